@@ -27,7 +27,7 @@
 //   Remote        stub          raws    pointers  free           kind    the last word names its watchers
 //   Failure       stub          0       1         reason         kind    points to a message in Bytes
 //
-// Marks are the global heap's (graph/marks.h), and no part of the value.
+// Marks are the global heap's (graph/tables/marks.h), and no part of the value.
 //
 // A thunk's states. The result overwrites word 1, after the code has read its free variables:
 //

@@ -7,16 +7,16 @@
 #include <algorithm>
 #include <utility>
 
-#include "graph/census.h"
-#include "graph/collection.h"
-#include "graph/cycles.h"
-#include "graph/demands.h"
-#include "graph/deposits.h"
-#include "graph/fetcher.h"
-#include "graph/packer.h"
+#include "graph/collection/census.h"
+#include "graph/collection/collection.h"
+#include "graph/collection/deposits.h"
+#include "graph/fetching/demands.h"
+#include "graph/fetching/fetcher.h"
+#include "graph/packets/packer.h"
+#include "graph/packets/unpacker.h"
 #include "graph/placement.h"
+#include "graph/repair/cycles.h"
 #include "graph/tables.h"
-#include "graph/unpacker.h"
 
 namespace lazuli::graph {
 namespace {

@@ -6,8 +6,8 @@
 #include "base/bytes.h"
 #include "graph/address.h"
 #include "graph/links.h"
-#include "graph/packet.h"
-#include "graph/slab.h"
+#include "graph/packets/packet.h"
+#include "graph/tables/slab.h"
 
 namespace lazuli::graph {
 

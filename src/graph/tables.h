@@ -4,14 +4,14 @@
 #include <utility>
 
 #include "graph/code_table.h"
-#include "graph/copies.h"
-#include "graph/directory.h"
-#include "graph/holds.h"
+#include "graph/collection/copies.h"
 #include "graph/host.h"
-#include "graph/images.h"
 #include "graph/links.h"
-#include "graph/placeholders.h"
-#include "graph/routes.h"
+#include "graph/packets/images.h"
+#include "graph/repair/routes.h"
+#include "graph/tables/directory.h"
+#include "graph/tables/holds.h"
+#include "graph/tables/placeholders.h"
 #include "machine/machine.h"
 
 namespace lazuli::graph {

@@ -1,0 +1,134 @@
+#include "graph/collection/collection.h"
+
+#include <algorithm>
+
+namespace lazuli::graph {
+namespace {
+
+constexpr size_t kLeastGrowthBytes = size_t{4} << 20;
+constexpr size_t kSmallHeapBytes = size_t{32} << 20;
+constexpr Duration kCachePeriod = 2s;
+// Rough costs of a major collection. Guessing keeps a simulation repeatable.
+constexpr Duration kFixedCost = 50us;
+constexpr Duration kCostPerByte = 1ns;
+constexpr Duration kCostPerPage = 1us;
+constexpr int kRestPerCost = 100;
+constexpr int kHurriedRestPerCost = 10;
+constexpr Duration kLeastRest = 20ms;
+constexpr Duration kLeastHurriedRest = 2ms;
+
+size_t with_growth(size_t bytes) { return bytes + bytes / 4 + kLeastGrowthBytes; }
+
+}  // namespace
+
+Collection::Collection(Tables& tables, Census& census)
+    : tables_(tables), census_(census), collected_at_(tables.host.now()), cache_aged_at_(collected_at_) {
+  tables_.heap.add_roots(this);
+}
+
+Collection::~Collection() { tables_.heap.remove_roots(this); }
+
+// The head of a stream is looked for before the heap has grown by much. A reader's hold hides a recipe that
+// pins the same cells, until it is released.
+bool Collection::may_pin_stream() const {
+  const size_t old_bytes = tables_.heap.old_bytes();
+  const size_t live_bytes = tables_.heap.statistics().live_bytes;
+  if (tables_.routes.has_rising_recipe() || cache_growth_.is_rising())
+    return old_bytes > with_growth(live_bytes);
+  return has_releases_ && live_bytes < kSmallHeapBytes && old_bytes > live_bytes + kSmallHeapBytes / 2;
+}
+
+Time Collection::step(Time now) {
+  heap::Heap& heap = tables_.heap;
+  if (may_pin_stream()) heap.collect(true);
+  has_changed_ = has_changed_ || has_releases_ || tables_.machine.runs() != runs_at_collection_;
+  if (!is_hurried_ && (!has_changed_ || tables_.placeholders.size() + tables_.copies.size() == 0))
+    return kNever;
+  const Duration cost = kFixedCost + (heap.old_bytes() + tables_.machine.stack_bytes()) * kCostPerByte +
+                        tables_.directory.page_count() * kCostPerPage;
+  const Duration rest = is_hurried_ ? std::max(kLeastHurriedRest, kHurriedRestPerCost * cost)
+                                    : std::max(kLeastRest, kRestPerCost * cost);
+  const Time due = collected_at_ + nodes_per_core_ * rest;
+  if (now < due) return due;
+  heap.collect(true);
+
+  return kNever;
+}
+
+void Collection::trace(heap::Collector& collector) {
+  phase_ = Phase::Roots;
+  held_bytes_ = 0;
+  has_changed_ = !collector.is_major();
+  if (collector.is_major()) {
+    collected_at_ = tables_.host.now();
+    runs_at_collection_ = tables_.machine.runs();
+    is_hurried_ = has_releases_ = false;
+    age_cache();
+  }
+  tables_.holds.trace(collector);
+}
+
+// What a cached input keeps on other nodes cannot be seen from here. So time passes faster for the cache
+// while the heap grows.
+void Collection::age_cache() {
+  const size_t live_bytes = tables_.heap.statistics().live_bytes;
+  live_at_ageing_bytes_ = std::min(live_at_ageing_bytes_, live_bytes);
+  if (collected_at_ <= cache_aged_at_ + kCachePeriod && live_bytes <= with_growth(live_at_ageing_bytes_))
+    return;
+  cache_aged_at_ = collected_at_;
+  live_at_ageing_bytes_ = live_bytes;
+  tables_.directory.age_cache();
+}
+
+void Collection::trace_cache(heap::Collector& collector) {
+  const size_t before = tables_.heap.old_bytes();
+  tables_.directory.trace_cached(collector);
+  if (!collector.is_major()) return;
+  if (tables_.directory.take_cache_hit()) cache_growth_ = {};
+  if (cache_growth_.is_runaway(tables_.heap.old_bytes() - before)) tables_.directory.drop_cache();
+}
+
+// The heap calls this only when the machine has nothing more to trace. For a census, the cache is a root.
+bool Collection::trace_dependents(heap::Collector& collector) {
+  const bool is_for_census = collector.is_major() && census_.is_open();
+  const size_t before = tables_.heap.old_bytes();
+  switch (phase_) {
+    case Phase::Roots:
+      if (is_for_census) {
+        tables_.holds.trace_undoubted(collector);
+        held_bytes_ = tables_.heap.old_bytes() - before;
+        trace_cache(collector);
+      }
+      phase_ = Phase::Undoubted;
+      return true;
+    case Phase::Undoubted:
+      if (collector.is_major()) census_.note_unreached(collector);
+      tables_.directory.trace_pinned(collector);
+      if (collector.is_major()) census_.note_held(held_bytes_ + tables_.heap.old_bytes() - before);
+      phase_ = Phase::Held;
+      return true;
+    case Phase::Held:
+      if (!is_for_census) trace_cache(collector);
+      phase_ = Phase::Cache;
+      return true;
+    case Phase::Cache:
+      if (collector.is_major()) needed_bytes_ = before;
+      tables_.directory.sweep(collector);
+      tables_.placeholders.let_go_of_unreached(collector);
+      tables_.copies.sweep(collector);
+      tables_.routes.begin_collection(collector);
+      phase_ = Phase::Recipes;
+      return true;
+    case Phase::Recipes:
+      break;
+  }
+  return tables_.routes.trace_recipes(collector);
+}
+
+void Collection::sweep(heap::Collector& collector) {
+  tables_.routes.end_collection();
+  tables_.placeholders.sweep(collector);
+  tables_.directory.sweep_placeholders(collector);
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,61 @@
+// The global heap's part in local collections, which is all that global collection is: a placeholder that
+// dies here releases its hold there. Not thread-safe.
+//
+// What is kept, from strongest to weakest:
+//   1. what tasks, requests and other nodes' holds reach
+//   2. what the cached inputs of recent loans reach
+//   3. what recipes reach. It keeps no hold and no request, so it keeps nothing alive on another node
+// The last two yield if they pin ever more memory. A cycle that spans nodes is found by a census.
+#pragma once
+
+#include <cstdint>
+
+#include "graph/collection/census.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+class Collection : private heap::Roots {
+ public:
+  Collection(Tables& tables, Census& census);
+  Collection(const Collection&) = delete;
+  Collection& operator=(const Collection&) = delete;
+  ~Collection() override;
+
+  // Something has become garbage that may keep other nodes busy.
+  void hurry() { is_hurried_ = true; }
+  void set_nodes_per_core(int64_t count) { nodes_per_core_ = count; }
+  // The start of the old space, which the last major collection filled before it came to the recipes.
+  [[nodiscard]] size_t needed_bytes() const { return needed_bytes_; }
+  void note_release() { has_releases_ = true; }
+  // Other nodes wait for this one to find its garbage, so it collects even if it has room, for a small share
+  // of its time. Returns when to call it again.
+  Time step(Time now);
+
+ private:
+  enum class Phase : uint8_t { Roots, Undoubted, Held, Cache, Recipes };
+
+  [[nodiscard]] bool may_pin_stream() const;
+  void age_cache();
+  void trace_cache(heap::Collector& collector);
+  void trace(heap::Collector& collector) override;
+  bool trace_dependents(heap::Collector& collector) override;
+  void sweep(heap::Collector& collector) override;
+
+  Tables& tables_;
+  Census& census_;
+  Phase phase_ = Phase::Roots;  // What has been traced.
+  size_t held_bytes_ = 0;
+  size_t needed_bytes_ = 0;
+  Growth cache_growth_;
+  Time collected_at_;
+  Time cache_aged_at_;
+  size_t live_at_ageing_bytes_ = 0;
+  int64_t nodes_per_core_ = 1;
+  uint64_t runs_at_collection_ = 0;
+  bool has_changed_ = true;
+  bool is_hurried_ = false;
+  bool has_releases_ = false;
+};
+
+}  // namespace lazuli::graph

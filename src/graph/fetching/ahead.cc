@@ -1,0 +1,206 @@
+#include "graph/fetching/ahead.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::graph {
+namespace {
+
+constexpr Duration kThunkTime = 500us;
+constexpr Duration kPacketTime = 500us;
+constexpr Duration kTimePerByte = 40ns;
+// A lazy tree that is deeper than this may be infinite, and its reader is surely not scanning it.
+constexpr uint64_t kMaxNesting = 24;
+constexpr int64_t kFreeWaits = 16;
+constexpr int64_t kMaxWaitCredit = 128;
+constexpr int64_t kWaitsPerOverrun = 32;
+constexpr int kMaxYields = 16;
+// Reading the clock costs more than a trivial thunk, so of those only some are timed.
+constexpr uint32_t kTimedOneIn = 32;
+
+}  // namespace
+
+Ahead::Ahead(Tables& tables, Plan plan, Value root, std::vector<Address> extras)
+    : tables_(tables),
+      plan_(plan),
+      time_left_(kPacketTime + (plan_.goes_on ? plan_.budget_bytes : 0) * kTimePerByte +
+                 std::min(extras.size(), plan_.sure_extras) * CodeTable::kTrivial),
+      extras_(std::move(extras)) {
+  walk_.start(plan_.order);
+  root_ = root;
+  tables_.heap.add_roots(this);
+}
+
+Ahead::~Ahead() {
+  if (task_) park();
+  tables_.heap.remove_roots(this);
+}
+
+bool Ahead::run() {
+  using Outcome = machine::Outcome::Kind;
+  for (;;) {
+    if (tables_.heap.needs_collection()) tables_.heap.collect();
+    if (task_) {
+      attempt_.since = tables_.host.now();
+    } else if (const std::optional<Value> goal = next_goal()) {
+      task_ = tables_.machine.spawn(*goal);
+    } else {
+      return true;
+    }
+    const auto [outcome, awaited] = tables_.machine.run(*task_, this);
+    stop_clock();
+    const bool has_yielded = outcome == Outcome::Yielded;
+    const bool has_overrun = has_yielded && (attempt_.spent > kThunkTime || ++attempt_.yields > kMaxYields);
+    if (!has_yielded || has_overrun) {
+      if (outcome != Outcome::Finished && outcome != Outcome::Failed) park();
+      task_.reset();
+      // One that waits for data says nothing of its cost, and one that waits for work is not cheap.
+      const bool is_blocked = outcome == Outcome::Blocked;
+      if (is_blocked && is_data(awaited)) attempt_.spent = {};
+      if (attempt_.code != nullptr)
+        end_attempt(has_overrun || (is_blocked && !is_data(awaited) && waits_often()));
+    }
+    if (tables_.machine.was_interrupted()) return false;
+  }
+}
+
+std::optional<Value> Ahead::next_goal() {
+  if (attempt_.code != nullptr) end_attempt(false);
+  while (const std::optional<Value> next = take()) {
+    const Value value = look(tables_.machine, *next);
+    if (!value.is_evaluated() && value.header().is_thunk() && begin_attempt(value)) return value;
+    visit(value);
+  }
+  return std::nullopt;
+}
+
+inline std::optional<Value> Ahead::take() {
+  if (root_ || ((walk_.empty() || bytes_ >= limit_bytes_) && take_extra())) return std::exchange(root_, {});
+  if (walk_.empty() || bytes_ >= limit_bytes_) return std::nullopt;
+  Walk::Frame& frame = walk_.top();
+  for (; frame.slot().is_immediate() && !frame.is_last(); ++frame.next) ++bytes_;
+  const Value value = frame.slot();
+  nesting_ = frame.note + (frame.is_last() || value.is_evaluated() ? 0 : 1);
+  walk_.advance();
+  return value;
+}
+
+bool Ahead::begin_attempt(Value thunk) {
+  const bool is_full = tables_.heap.old_bytes() > tables_.heap.limit_bytes() / 2;
+  if (!is_at_root_ && (nesting_ > kMaxNesting || is_full)) time_left_ = 0ns;
+  CodeTable::Code& code = tables_.code.of(thunk.header());
+  if (code.runs < kTimedOneIn) tables_.code.note_chain(thunk);
+  if (time_left_ <= 0ns ||
+      !code.should_try(plan_.lends && !is_at_root_ && code.is_lendable() ? CodeTable::kTrivial
+                                                                         : CodeTable::kCheap)) {
+    return false;
+  }
+  attempt_ = {thunk, &code, tables_.machine.sparks().created(), tables_.heap.top()};
+  has_evaluated_ = true;
+  ++code.runs;
+  if (code.runs % kTimedOneIn == 0 || code.runs < kTimedOneIn || code.cost >= CodeTable::kTrivial / 2) {
+    attempt_.since = tables_.host.now();
+  }
+  return true;
+}
+
+void Ahead::stop_clock() {
+  if (attempt_.since) attempt_.spent += std::max<Duration>(tables_.host.now() - *attempt_.since, 1ns);
+  attempt_.since.reset();
+}
+
+void Ahead::end_attempt(bool has_overrun) {
+  stop_clock();
+  CodeTable::Code& code = *std::exchange(attempt_.code, nullptr);
+
+  // A code that has long been cheap is forgiven a few overruns: the process may have been set aside.
+  const bool is_forgiven = has_overrun && code.waits < 0;
+  if (is_forgiven) code.waits += kWaitsPerOverrun;
+  if (!is_forgiven && (attempt_.spent > 0ns || has_overrun)) code.measure(attempt_.spent, has_overrun);
+  time_left_ -= attempt_.spent > 0ns ? attempt_.spent : code.cost;
+  const Value value = look(tables_.machine, std::exchange(attempt_.thunk, {}));
+  if (value.is_evaluated()) code.waits = std::max(std::min<int64_t>(code.waits, 0) - 1, -kMaxWaitCredit);
+  if (code.is_chained && has_built(value)) ++code.builds;
+  visit(value);
+}
+
+// A cheap thunk may chance upon a task that has not had its turn. One that makes sparks is surely work.
+bool Ahead::waits_often() {
+  CodeTable::Code& code = *attempt_.code;
+  return tables_.machine.sparks().created() != attempt_.sparks_before ||
+         (++code.waits > kFreeWaits && !code.stays_home());
+}
+
+// Whether the attempt's value is more than a cell for something that was there before.
+bool Ahead::has_built(Value value) const {
+  if (!value.is_evaluated() || value.is_immediate()) return false;
+  if (value.header().pointer_count() != 2) return true;
+  const Value element = follow(value.pointer(0));
+  return !element.is_immediate() && element.object() >= attempt_.top && element.object() < tables_.heap.top();
+}
+
+bool Ahead::take_extra() {
+  const Directory& directory = tables_.directory;
+  if (extras_taken_ == 0) root_bytes_ = bytes_;
+  while (extras_taken_ < extras_.size() && bytes_ < plan_.end_of_extra(extras_taken_)) {
+    const Entry entry = directory.find(extras_[extras_taken_++]);
+    if (plan_.skips(directory, entry)) continue;
+    is_at_root_ = true;
+    limit_bytes_ = plan_.goes_on ? plan_.total_bytes : bytes_ + plan_.extra_bytes(root_bytes_);
+    walk_.start(plan_.order);
+    root_ = directory.value(entry);
+    return true;
+  }
+  return false;
+}
+
+bool Ahead::is_known(Value value) const {
+  const Entry entry = tables_.directory.find(value);
+  return entry != kNoEntry && !plan_.resends && tables_.directory.is_reader(entry, plan_.reader);
+}
+
+inline void Ahead::visit(Value value) {
+  const bool is_root = std::exchange(is_at_root_, false);
+  if (!value.is_evaluated() || value.is_immediate()) {
+    ++bytes_;
+    return;
+  }
+  const size_t count = value.header().pointer_count();
+  // A cell in a chain has no byte of its own, and a packet must not end at a thunk for want of a byte.
+  const bool is_cell = count == 2 && is_leaf(follow(value.pointer(0)));
+  bytes_ += least_bytes(value) + (is_cell ? 0 : 1);
+  if (count == 0) return;
+  const bool is_markable = can_mark(value);
+  if (!is_root && ((is_markable && has_mark(value.header(), Mark::Surveyed)) || is_known(value))) return;
+  const size_t first = plan_.order == Order::Spine ? count - 1 : 0;
+  if (is_markable && first == 0) set_mark(value, Mark::Surveyed);
+  bytes_ += first;
+  walk_.push(value, first, count, is_root ? 0 : nesting_);
+}
+
+// Whether it waits only for a fetch, perhaps through other tasks.
+bool Ahead::is_data(Value awaited) const {
+  constexpr int kMaxWaits = 256;
+  for (int waits = 0; waits < kMaxWaits; ++waits) {
+    awaited = tables_.machine.inspect(awaited);
+    if (awaited.is_evaluated() || !awaited.header().is_blackhole()) break;
+    const machine::Task& task = tables_.machine.task(awaited.header().task());
+    if (task.state != machine::Task::State::Blocked) return false;
+    awaited = task.value;
+  }
+  const Placeholder* record = tables_.placeholders.of(awaited);
+  return record == nullptr || !record->is_lent();
+}
+
+void Ahead::park() {
+  tables_.machine.set_weak(*task_, true);
+  tables_.host.park(*task_);
+}
+
+void Ahead::trace(heap::Collector& collector) {
+  collector.trace(attempt_.thunk);
+  if (root_) collector.trace(*root_);
+  for (Walk::Frame& frame : walk_.frames()) collector.trace(frame.object);
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,79 @@
+// Evaluates, at their home, the cheap thunks that a packet is about to meet, so that they do not cost a round
+// trip each. Not thread-safe.
+//
+// Nobody may ever demand these thunks, so each has a budget. One that fails leaves its failure for whoever
+// demands it. One that blocks or overruns is parked with the host, and counts against its code.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "graph/packets/packer.h"
+#include "graph/packets/packet.h"
+#include "graph/packets/walk.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+class Ahead : private heap::Roots, private machine::Goals {
+ public:
+  // Covers what the plan's packet would hold of `root`, and then of `extras`.
+  Ahead(Tables& tables, Plan plan, Value root, std::vector<Address> extras = {});
+  Ahead(const Ahead&) = delete;
+  Ahead& operator=(const Ahead&) = delete;
+  ~Ahead() override;
+
+  // May collect. Returns false if it was interrupted: no task may then run before the host's next slice.
+  bool run();
+
+  [[nodiscard]] const Plan& plan() const { return plan_; }
+  [[nodiscard]] bool has_evaluated() const { return has_evaluated_; }
+  // The extras that it has come to.
+  [[nodiscard]] std::span<const Address> extras() const { return std::span(extras_).first(extras_taken_); }
+
+ private:
+  // The evaluation of one thunk.
+  struct Attempt {
+    Value thunk;
+    CodeTable::Code* code = nullptr;  // Null between attempts.
+    uint64_t sparks_before = 0;
+    const uint64_t* top = nullptr;  // Of the nursery, at the start.
+    std::optional<Time> since;      // While it is being timed.
+    Duration spent{};
+    int yields = 0;
+  };
+
+  std::optional<Value> next_goal() override;
+  bool begin_attempt(Value thunk);
+  void stop_clock();
+  void end_attempt(bool has_overrun);
+  std::optional<Value> take();
+  [[nodiscard]] bool has_built(Value value) const;
+  bool waits_often();
+  bool take_extra();
+  void visit(Value value);
+  [[nodiscard]] bool is_known(Value value) const;
+  [[nodiscard]] bool is_data(Value awaited) const;
+  void park();
+  void trace(heap::Collector& collector) override;
+
+  Tables& tables_;
+  Plan plan_;
+  Duration time_left_;
+  std::vector<Address> extras_;
+  size_t extras_taken_ = 0;
+  Walk walk_;
+  std::optional<Value> root_;  // Until it is taken.
+  bool is_at_root_ = true;
+  uint64_t nesting_ = 0;  // How many thunks off the spine were evaluated on the way to the value in hand.
+  bool has_evaluated_ = false;
+  size_t bytes_ = 0;
+  size_t limit_bytes_ = plan_.budget_bytes;
+  size_t root_bytes_ = 0;
+  std::optional<machine::TaskId> task_;
+  Attempt attempt_;
+};
+
+}  // namespace lazuli::graph

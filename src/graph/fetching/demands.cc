@@ -1,0 +1,278 @@
+#include "graph/fetching/demands.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "graph/global_heap.h"
+
+namespace lazuli::graph {
+namespace {
+
+constexpr size_t kWholeResultBytes = 2048;
+constexpr int kLazyPackets = 16;
+constexpr Duration kStepTime = 1ms;
+// Looking at every borrowed spark after each of them would be quadratic.
+constexpr size_t kAlwaysPolled = 16;
+constexpr Duration kPollTimePerSpark = 1us;
+
+}  // namespace
+
+Id Demands::add(PeerId peer, Fetch fetch, Value value) {
+  const auto [found, is_new] = ids_.try_emplace({peer, fetch.request});
+  if (!is_new) {
+    remove(found->second);
+    return add(peer, std::move(fetch), value);
+  }
+  tables_.links.watch(peer);
+  return found->second = demands_.add(
+             {.peer = peer,
+              .fetch = std::move(fetch),
+              .value = {tables_.heap, value},
+              .plan = {.reader = peer, .budget_bytes = kFirstPacketBytes, .whole_bytes = kWholeResultBytes}});
+}
+
+void Demands::remove(Id id) {
+  const Demand& demand = demands_[id];
+  tables_.links.unwatch(demand.peer);
+  ids_.erase({demand.peer, demand.fetch.request});
+  demands_.erase(id);
+}
+
+Demands::Demand* Demands::find(PeerId peer, Id request, Id& id) {
+  const auto found = ids_.find({peer, request});
+  return found == ids_.end() ? nullptr : &demands_[id = found->second];
+}
+
+void Demands::add_spark(PeerId lender, Id request, Value thunk) {
+  const Id id = add(lender, {.request = request}, thunk);
+  demands_[id].is_spark = true;
+  demands_[id].stage = Stage::Polled;
+  polled_sparks_.push_back(id);
+}
+
+void Demands::on_fetch(PeerId from, Fetch fetch, std::optional<Value> subject) {
+  const Entry entry = fetch.is_constant ? kNoEntry : tables_.directory.find(fetch.address);
+  if (!fetch.is_constant) tables_.holds.confirm(fetch.address);
+  for (const Address extra : fetch.extras) tables_.holds.confirm(extra);
+  if (redirects_.redirect(from, fetch)) return packer_.note_redirect(entry, from);
+  if (subject && is_dead_end(from, fetch, entry)) subject.reset();
+  const Plan plan = planner_.plan(from, fetch, entry);
+  const Id id = add(from, std::move(fetch), subject ? *subject : make_lost(tables_.heap));
+  demands_[id].plan = plan;
+  demands_[id].last_packet = tables_.holds.last_packet(from);
+  ready_.push_back(id);
+}
+
+// See Note [Shortcuts].
+bool Demands::is_dead_end(PeerId from, const Fetch& fetch, Entry entry) {
+  Placeholder* record = entry == kNoEntry ? nullptr : tables_.placeholders.of(tables_.directory.value(entry));
+  if (record == nullptr || record->address != fetch.address || fetch.is_repair) return false;
+  if (tables_.directory.is_held_by(entry, from)) {
+    if (record->source == from && record->takes_shortcut()) fetcher_.fail_over(*record);
+    return false;
+  }
+  if (record->holder == kNoPeer && record->asked == kNoPeer) return true;
+  if (record->is_lent() || record->failures > 0) return false;
+  // Of the ways to a relay, only the source's own redirects are sure to form no cycle.
+  return !fetch.is_relayed || record->is_following || record->source == from;
+}
+
+void Demands::on_demand(PeerId from, Id request) {
+  Id id = 0;
+  Demand* demand = find(from, request, id);
+  if (demand == nullptr) return;
+  demand->fetch.is_demanded = true;
+  make_ready(id);
+}
+
+bool Demands::on_cancel(PeerId from, Id request) {
+  Id id = 0;
+  const Demand* demand = find(from, request, id);
+  if (demand == nullptr) return false;
+  const bool is_spark = demand->is_spark;
+  remove(id);
+  return is_spark;
+}
+
+void Demands::on_peer_lost(PeerId peer) {
+  for (const Id id : demands_.ids()) {
+    if (demands_[id].peer == peer) remove(id);
+  }
+}
+
+void Demands::on_woken(Id id) {
+  if (demands_.find(id) != nullptr) make_ready(id);
+}
+
+void Demands::make_ready(Id id) {
+  if (std::exchange(demands_[id].stage, Stage::Ready) != Stage::Ready) ready_.push_back(id);
+}
+
+std::optional<Value> Demands::awaited(PeerId from, Id request) {
+  Id id = 0;
+  const Demand* demand = find(from, request, id);
+  return demand == nullptr ? std::nullopt : std::optional(demand->value.get());
+}
+
+Time Demands::poll(Time now) {
+  const auto has_moved_on = [&](Id id) {
+    const Demand* demand = demands_.find(id);
+    if (demand == nullptr || demand->stage != Stage::Polled) return true;
+    const Value value = demand->value.get();
+    if (!value.is_evaluated() && value.header().is_thunk()) return false;
+    make_ready(id);
+    return true;
+  };
+  std::erase_if(polled_, has_moved_on);
+  if (polled_sparks_.size() > kAlwaysPolled && now < poll_at_) return poll_at_;
+  std::erase_if(polled_sparks_, has_moved_on);
+  poll_at_ = now + polled_sparks_.size() * kPollTimePerSpark;
+  return kNever;
+}
+
+Time Demands::step(Time now) {
+  const Time next_poll = poll(now);
+  bool has_run_tasks = false;
+  for (size_t count = ready_.size(); count > 0; --count) {
+    const Id id = ready_.front();
+    ready_.pop_front();
+    const Demand* demand = demands_.find(id);
+    if (demand == nullptr) continue;
+    const bool may_run_tasks = !demand->is_spark;
+    has_run_tasks = has_run_tasks || may_run_tasks;
+    if (!advance(id)) {
+      ready_.push_back(id);
+      break;
+    }
+    if (may_run_tasks && count > 1 && tables_.host.now() > now + kStepTime) break;
+  }
+  // Those tasks may have entered a thunk that is polled.
+  const Time next = has_run_tasks ? std::min(next_poll, poll(now)) : next_poll;
+  return ready_.empty() ? next : now;
+}
+
+bool Demands::advance(Id id) {
+  Demand& demand = demands_[id];
+  for (;;) {
+    const bool is_interrupted = demand.ahead && !demand.ahead->run();
+    if (demand.fetch.is_constant && demand.ahead && !demand.value.get().is_evaluated())
+      lends_constants_ = true;
+    if (is_interrupted) return false;
+    const Value value = walk_path(demand);
+    if (machine::is_failure(value)) {
+      reply(id, value, Plan::Roots::Values);
+      return true;
+    }
+    if (value.is_evaluated()) {
+      if (demand.ahead && demand.ahead->plan().budget_bytes == 0) demand.ahead.reset();
+      return answer(id, value);
+    }
+    demand.ahead.reset();
+    if (demand.fetch.is_constant && lends_constants_ && value.header().is_thunk() &&
+        should_lend(demand, value)) {
+      reply(id, value, Plan::Roots::Loans);
+      return true;
+    }
+    if (value.header().is_thunk() && !demand.is_spark && !std::exchange(demand.was_tried, true)) {
+      demand.ahead = std::make_unique<Ahead>(tables_, Plan{.reader = demand.peer}, value);
+      continue;
+    }
+    const Placeholder* record = tables_.placeholders.of(value);
+    if (demand.fetch.is_constant && (record == nullptr || record->role != Placeholder::Role::Constant)) {
+      // The asker gets the constant's address, and fetches that like any other.
+      reply(id, value, Plan::Roots::Values);
+    } else if (value.header().is_thunk() && should_lend(demand, value)) {
+      reply(id, value, Plan::Roots::Loans);
+    } else {
+      wait(id, value);
+    }
+    return true;
+  }
+}
+
+bool Demands::answer(Id id, Value value) {
+  Demand& demand = demands_[id];
+  if (!demand.ahead && !demand.is_spark && demand.plan.budget_bytes > 0 &&
+      (lazy_packets_ > 0 || demand.was_tried)) {
+    demand.ahead = std::make_unique<Ahead>(tables_, demand.plan, value, std::move(demand.fetch.extras));
+    if (!demand.ahead->run()) return false;
+  }
+  reply(id, demand.value.get(), Plan::Roots::Values);
+  return true;
+}
+
+Value Demands::walk_path(Demand& demand) {
+  Path& path = demand.fetch.path;
+  Value value = look(tables_.machine, demand.value.get());
+  while (value.is_evaluated() && !path.empty()) {
+    if (value.is_immediate() || path.back().field >= value.header().pointer_count()) {
+      value = make_lost(tables_.heap);
+      break;
+    }
+    value = look(tables_.machine, value.pointer(path.back().field));
+    demand.was_tried = false;
+    if (--path.back().count == 0) path.pop_back();
+  }
+  demand.value.set(value);
+  return value;
+}
+
+// The root could not repair a thunk's free variables if this node died, and has no lender to fall back on.
+bool Demands::should_lend(const Demand& demand, Value thunk) const {
+  if (tables_.links.peer(demand.peer) == tables_.options.root) return false;
+  const Entry entry = tables_.directory.find(thunk);
+  return !demand.is_spark && !demand.fetch.is_repair && !demand.fetch.is_ahead &&
+         (entry == kNoEntry || !tables_.directory.has(entry, Flag::Settled));
+}
+
+void Demands::wait(Id id, Value value) {
+  Demand& demand = demands_[id];
+  const bool demanded = demand.fetch.is_demanded;
+  if (demand.fetch.is_ahead) {
+    tables_.links.add(demand.peer, Item::Decline).varint(demand.fetch.request);
+    return remove(id);
+  }
+  if (value.header().is_thunk()) {
+    demand.stage = Stage::Polled;
+    (demand.is_spark && !demanded ? polled_sparks_ : polled_).push_back(id);
+  } else {
+    demand.stage = Stage::Watched;
+    tables_.machine.watch(value, GlobalHeap::kTokenBit | id);
+  }
+  if (value.kind() == Kind::Remote) {
+    fetcher_.want(value, demanded);
+  } else if (demanded || !demand.is_spark) {
+    tables_.host.evaluate(value, demanded);
+  }
+}
+
+void Demands::reply(Id id, Value value, Plan::Roots roots) {
+  const Demand& demand = demands_[id];
+  const PeerId to = demand.peer;
+  Plan plan = roots == Plan::Roots::Loans
+                  ? Plan{.reader = to, .budget_bytes = kFirstPacketBytes, .roots = roots, .lends = true}
+                  : demand.plan;
+  plan.is_in_step = plan.is_in_step && demand.last_packet == tables_.holds.last_packet(to);
+  const std::span<const Address> extras = demand.ahead ? demand.ahead->extras() : demand.fetch.extras;
+  ByteWriter head;
+  head.varint(demand.fetch.request);
+  const Packer::Result result = packer_.pack(plan, {&value, 1}, extras);
+  const bool was_lazy = result.has_thunks || (demand.ahead && demand.ahead->has_evaluated());
+  lazy_packets_ = was_lazy ? kLazyPackets : std::max(lazy_packets_ - 1, 0);
+  spdlog::trace(
+      "packet at {:.6f} from {} to {}: {} of {} bytes, {} references, order {}, {} extras{}{}{}{}{}",
+      seconds(tables_.host.now().time_since_epoch()), tables_.options.self.address.str(),
+      tables_.links.peer(to).address.str(), result.bytes.size(), plan.budget_bytes, result.references,
+      static_cast<int>(plan.order), extras.size(), demand.is_spark ? ", write-back" : "",
+      result.has_loans ? ", loans" : "", plan.resends ? ", again" : "",
+      demand.fetch.is_ahead ? ", ahead" : "", plan.goes_on ? ", scan" : "");
+  remove(id);
+  head.varint(result.number);
+  if (result.is_bulk) return tables_.links.send_bulk(to, Item::Reply, head.view(), result.bytes);
+  ByteWriter& out = tables_.links.add(to, Item::Reply);
+  out.raw(head.view());
+  out.raw(result.bytes);
+}
+
+}  // namespace lazuli::graph

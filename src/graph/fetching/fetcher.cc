@@ -1,0 +1,331 @@
+#include "graph/fetching/fetcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "graph/fetching/read_ahead.h"
+#include "graph/fetching/redirects.h"
+#include "graph/repair/sightings.h"
+
+namespace lazuli::graph {
+
+namespace {
+
+using Role = Placeholder::Role;
+
+constexpr size_t kEvictableBytes = 1024;
+constexpr uint8_t kMaxRedirects = 12;
+constexpr uint8_t kMaxRounds = 8;
+
+}  // namespace
+
+void Fetcher::want(Value remote, bool demanded) {
+  if (Tripwire::is(remote)) {
+    const Value next = Tripwire::next(remote);
+    tables_.machine.resolve(remote, Tripwire::value(remote));
+    return fetch_ahead(tables_.placeholders.of(next), true);
+  }
+  Placeholder* record = tables_.placeholders.of(remote);
+  if (record == nullptr) return;
+  // Until a recipe is used, only a spark that is garbage can get there.
+  if (record->is_let_go && !demanded && tables_.counters.repairs == 0) return;
+  if (tables_.placeholders.find(record->carrier) != nullptr) tables_.code.at(record->code).is_shared = true;
+  const bool is_new = !std::exchange(record->is_wanted, true);
+  if (is_new && record->role != Role::Spark) ++tables_.counters.fetch_round_trips;
+  if (demanded && !std::exchange(record->is_demanded, true)) {
+    demanded_.push_back(Placeholders::id(*record));
+    if (record->asked != kNoPeer) tables_.links.add(record->asked, Item::Demand).varint(demanded_.back());
+  }
+  if (!is_new && record->asked != kNoPeer) return;
+  note_miss(tables_.placeholders, *record, probe_credit_, tables_.host.now());
+  const std::vector<Placeholder*> followers = scattered_followers(tables_.placeholders, *record);
+  for (Placeholder* follower : followers) fetch_ahead(follower, false);
+  if (record->asked == kNoPeer) ask(*record);
+}
+
+void Fetcher::enter(Value remote, bool demanded) {
+  Placeholder* record = tables_.placeholders.of(remote);
+  if (record != nullptr) record->is_entered = true;
+  if (record != nullptr && !record->is_wanted) whole_results_.on_miss(*record);
+  want(remote, demanded);
+}
+
+void Fetcher::fetch_results() {
+  for (Placeholder* record : whole_results_.take_due()) fetch_ahead(record, false);
+}
+
+void Fetcher::fetch_ahead(Placeholder* record, bool grows) {
+  if (record == nullptr || record->asked != kNoPeer || record->failures > 0 ||
+      tables_.links.is_suspected(record->source)) {
+    return;
+  }
+  if (grows) note_miss(tables_.placeholders, *record, probe_credit_, tables_.host.now());
+  send(*record, record->source, {.address = record->address, .is_ahead = true});
+}
+
+void Fetcher::ask(Placeholder& record) {
+  if (record.failures == 0) {
+    if (record.takes_shortcut() && tables_.links.is_suspected(record.source)) turn_to_holder(record);
+    if (record.source != kNoPeer && !tables_.links.is_suspected(record.source)) {
+      return send(record, record.source,
+                  {.address = record.address, .is_constant = record.role == Role::Constant});
+    }
+    ++record.failures;
+  }
+  if (record.is_lent()) return recall(record);
+  spread_sightings(tables_);
+  for (; std::optional<Anchor> anchor = tables_.routes.anchor(record.route(), record.failures - 1);
+       ++record.failures) {
+    if (ask_anchor(record, std::move(*anchor))) return;
+  }
+  // It may have given way in a cycle that another repair was to blame for.
+  if (std::exchange(record.gave_way, false) && Routes::has_recipe(record.route()) &&
+      ++record.rounds < kMaxRounds) {
+    record.failures = 1;
+    return ask(record);
+  }
+  const PeerId origin = record.address.origin;
+  if (record.role != Role::Value || !record.address || origin == kSelf || origin == record.source ||
+      tables_.links.is_suspected(origin)) {
+    return give_up(record);
+  }
+  record.source = origin;
+  send(record, origin, {.address = record.address});
+}
+
+// An anchor in this heap is asked like any other, by a message that does not leave the node.
+bool Fetcher::ask_anchor(Placeholder& record, Anchor anchor) {
+  if (anchor.value) {
+    if (anchor.value->is_immediate()) {
+      anchor.path.empty() ? tables_.placeholders.resolve(record, *anchor.value) : give_up(record);
+      return true;
+    }
+    const Entry entry = tables_.directory.name(*anchor.value);
+    if (!anchor.value->is_evaluated() && anchor.value->header().is_thunk() &&
+        !tables_.directory.has(entry, Flag::Settled)) {
+      tables_.directory.set(entry, Flag::Settled);
+      ++tables_.counters.repairs;
+      ++tables_.counters.duplicate_evaluations;
+    }
+    anchor.address = tables_.directory.address(entry);
+    tables_.holds.add(kSelf, entry);
+    tables_.placeholders.set_hold(record, kNoPeer, {});
+  }
+  if (!anchor.address || tables_.links.is_suspected(anchor.peer)) return false;
+  send(record, anchor.peer, {.address = anchor.address, .path = std::move(anchor.path)});
+  // The walk must not keep what it has passed, which may be a stream.
+  if (anchor.value) tables_.placeholders.release(kSelf, anchor.address);
+  return true;
+}
+
+void Fetcher::send(Placeholder& record, PeerId to, Fetch fetch) {
+  tables_.placeholders.open_request(record, to);
+  fetch.request = Placeholders::id(record);
+  fetch.is_demanded = record.is_demanded;
+  fetch.is_repair = record.failures > 0;
+  if (fetch.is_repair) repairs_.push_back(fetch.request);
+  fetch.was_dropped = record.was_dropped;
+
+  fetch.is_relayed = record.is_relayed;
+  fetch.is_direct = record.is_relayed || record.redirects >= kMaxRedirects || record.is_lent();
+  size_fetch(tables_.placeholders, record, fetch);
+  whole_results_.widen(record, fetch);
+
+  fetch.write(tables_.links, to);
+}
+
+void Fetcher::recall(Placeholder& record) {
+  const std::optional<Anchor> anchor = tables_.routes.anchor(record.route(), 0);
+  if (!anchor || !anchor->value || *anchor->value == record.remote) return give_up(record);
+  const Value recipe = *anchor->value;
+  // The collector evaluates selectors, so a recipe need not be a thunk any more.
+  const bool is_thunk = !recipe.is_evaluated() && recipe.header().is_thunk();
+  const bool is_idle_spark = is_thunk && record.role == Role::Spark && !record.is_demanded;
+  if (is_thunk) tables_.directory.set(tables_.directory.bind(record.address, recipe), Flag::Settled);
+  tables_.placeholders.resolve(record, recipe);
+  ++tables_.counters.repairs;
+  ++tables_.counters.duplicate_evaluations;
+  if (is_idle_spark) tables_.host.respark(recipe);
+}
+
+void Fetcher::turn_to_holder(Placeholder& record) {
+  record.source = record.holder;
+  record.redirected_by = kNoPeer;
+  record.redirects = kMaxRedirects;
+  record.is_relayed = record.is_following = false;
+}
+
+void Fetcher::give_up(Placeholder& record) {
+  spdlog::debug("no way is left to slot {} of {}, after {} tries: role {}, source {}", record.address.slot,
+                record.address.origin, record.failures, static_cast<int>(record.role), record.source);
+  has_loss_ = true;
+  tables_.placeholders.resolve(record, make_lost(tables_.heap));
+}
+
+void Fetcher::fail_over(Placeholder& record) {
+  spdlog::debug("slot {} of {} is lost, at try {}: role {}, source {}, holder {}", record.address.slot,
+                record.address.origin, record.failures, static_cast<int>(record.role), record.source,
+                static_cast<int>(record.holder));
+  tables_.placeholders.cancel_request(record);
+  // A relay need not have kept its copy.
+  const bool was_relay =
+      record.failures == 0 && record.redirected_by != kNoPeer && record.source != record.redirected_by;
+  if (was_relay) {
+    record.source = record.redirected_by;
+    if (!std::exchange(record.is_following, false)) record.redirects = kMaxRedirects;
+    record.is_relayed = false;
+  } else if (record.takes_shortcut()) {
+    turn_to_holder(record);
+  } else {
+    ++record.failures;
+  }
+  if (record.is_wanted || record.role == Role::Spark) ask(record);
+}
+
+Placeholder* Fetcher::open_record(Id request, PeerId peer) {
+  Placeholder* record = tables_.placeholders.find(request);
+  return record != nullptr && record->asked == peer ? record : nullptr;
+}
+
+void Fetcher::on_reply(ByteReader& in, PeerId from) {
+  Placeholder* record = open_record(in.varint(), from);
+  // Even a packet that comes too late holds references, and perhaps loans.
+  if (record == nullptr) return static_cast<void>(read_reply(in, from, {}, {}));
+
+  // Unpacking may end the record, and its hold may have to outlast that.
+  tables_.placeholders.close_request(*record);
+  const Id request = Placeholders::id(*record);
+  const Placeholder asked = *record;
+  const Value route = record->route();
+  record->holder = kNoPeer;
+  const Reply reply = read_reply(in, from, asked, route);
+
+  record = tables_.placeholders.find(request);
+  if (record != nullptr) {
+    tables_.placeholders.set_hold(*record, asked.holder, asked.held);
+    const bool will_do =
+        reply.value.is_evaluated() || record->failures == 0 || machine::is_failure(reply.value);
+    if (is_lost(reply.value) || reply.value == asked.remote || !will_do) return fail_over(*record);
+    record->holder = kNoPeer;
+    tables_.placeholders.resolve(*record, reply.value);
+  }
+  keep(asked, route, reply);
+  if (reply.next.is_evaluated()) return;
+  if (asked.is_wanted) return fetch_ahead(tables_.placeholders.of(reply.next), true);
+  if (reply.value.is_evaluated()) {
+    // Nothing has seen the link yet, so it can still be led through a tripwire.
+    *asked.remote.object() = abi::kAlias.bits;
+    tables_.heap.write(asked.remote.pointer(0), Tripwire::make(tables_.machine, reply.value, reply.next));
+  }
+}
+
+Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholder& asked, Value route) {
+  const size_t before = in.rest().size();
+  Reply reply{.value = unpacker_.unpack_reply(in, from, route), .bytes = before - in.rest().size()};
+  Frontier& frontier = unpacker_.last_yield().frontier;
+  if (asked.frontier) asked.frontier->extras += unpacker_.last_yield().extras;
+
+  frontier.probes = asked.wish.probes;
+  if (asked.wish.is_eager) frontier.eagerness = 2 * unpacker_.last_yield().extras;
+  if (asked.wish.goes_on) frontier.bytes = reply.bytes;
+  if (asked.role == Role::Spark || !reply.value.is_evaluated()) frontier.bytes = 0;
+  const bool is_scan = asked.wish.goes_on || asked.wish.order == Order::Spine;
+  if (is_scan && reply.bytes >= kLargePacketBytes && !frontier.members.empty()) {
+    const Placeholder* next =
+        tables_.placeholders.find(asked.wish.goes_on ? frontier.members.front() : frontier.spine);
+    if (next != nullptr) reply.next = next->remote;
+  }
+  // A relay knows what it has sent, and no other node does.
+  for (const Id member : asked.is_relayed ? frontier.members : std::vector<Id>()) {
+    Placeholder* record = tables_.placeholders.find(member);
+    if (record != nullptr && record->source == from) record->is_relayed = true;
+  }
+  whole_results_.on_packet(asked, frontier, reply.bytes);
+  // Like an input, a constant is read by many nodes, each starting from the same small packet.
+  frontier.is_input = asked.role == Role::Constant;
+  frontier.is_common = asked.is_common();
+  if (frontier.is_common) note_common(tables_, asked, from, reply.value, frontier);
+  tables_.placeholders.add_frontier(std::move(frontier));
+  return reply;
+}
+
+void Fetcher::keep(const Placeholder& asked, Value route, const Reply& reply) {
+  const bool is_structure =
+      reply.value.is_evaluated() && !reply.value.is_immediate() && reply.value.header().pointer_count() > 0;
+  const Entry entry = is_structure ? tables_.directory.find(reply.value) : kNoEntry;
+  const bool is_copy =
+      entry != kNoEntry && (tables_.directory.address(entry).origin != kSelf || asked.was_dropped);
+  if (is_copy && asked.role == Role::Spark && unpacker_.last_yield().is_partial)
+    tables_.directory.set(entry, Flag::Partial);
+  if (asked.holder == kNoPeer) return;
+  if (is_copy && asked.failures == 0 &&
+      (reply.bytes >= kEvictableBytes || unpacker_.last_yield().is_partial)) {
+    return tables_.copies.add(reply.value, asked, route);
+  }
+  tables_.placeholders.release(asked.holder, asked.held);
+}
+
+void Fetcher::change_source(Placeholder& record, PeerId source) {
+  tables_.placeholders.set_route(record,
+                                 tables_.routes.through_peer(record.source, record.address, record.route()));
+  record.redirected_by = std::exchange(record.source, source);
+  ++record.redirects;
+}
+
+// The rest of a loan's frontier is probably the same structure, which should all come from one node.
+void Fetcher::follow_relay(const Placeholder& record) {
+  constexpr size_t kMaxMembers = 1024;
+  if (!record.frontier || !record.frontier->is_input || record.frontier->members.size() > kMaxMembers) return;
+  for (const Id member : record.frontier->members) {
+    Placeholder* other = tables_.placeholders.find(member);
+    if (other == nullptr || other->role != Role::Value || other->source != record.redirected_by ||
+        other->asked != kNoPeer || other->failures > 0 || other->redirects > 0)
+      continue;
+    change_source(*other, record.source);
+    other->is_relayed = other->is_following = true;
+  }
+}
+
+void Fetcher::on_redirect(ByteReader& in, PeerId from) {
+  Placeholder* record = open_record(in.varint(), from);
+  const PeerId source = tables_.links.read_peer(in, from);
+  const bool is_relay = in.byte() != 0;
+  if (record == nullptr) return;
+  tables_.placeholders.close_request(*record);
+  change_source(*record, source);
+  record->is_relayed = is_relay;
+  if (is_relay) follow_relay(*record);
+  record->is_wanted ? ask(*record) : fetch_ahead(record, false);
+}
+
+void Fetcher::on_moved(ByteReader& in, PeerId from) {
+  const Entry entry = tables_.directory.find(tables_.links.read_address(in, from));
+  const PeerId source = tables_.links.read_peer(in, from);
+  Placeholder* record = entry == kNoEntry ? nullptr : tables_.placeholders.of(tables_.directory.value(entry));
+  if (record == nullptr || record->role != Role::Value || record->source != from ||
+      record->asked != kNoPeer || record->failures > 0 || record->redirects >= kMaxRedirects ||
+      source == kSelf) {
+    return;
+  }
+  change_source(*record, source);
+  note_move(*record);
+}
+
+void Fetcher::on_decline(ByteReader& in, PeerId from) {
+  Placeholder* record = open_record(in.varint(), from);
+  if (record == nullptr) return;
+  tables_.placeholders.close_request(*record);
+  if (record->is_wanted) ask(*record);
+}
+
+void Fetcher::on_peer_lost(PeerId peer) {
+  for (const Id id : tables_.placeholders.ids()) {
+    if (Placeholder* record = open_record(id, peer)) {
+      tables_.placeholders.close_request(*record);
+      fail_over(*record);
+    }
+  }
+}
+
+}  // namespace lazuli::graph

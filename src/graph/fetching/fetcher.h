@@ -1,0 +1,94 @@
+// The asking side: gets the values of this node's placeholders. Not thread-safe.
+//
+//             wanted                   reply
+//     idle ------------> asked ------------------------> resolved
+//      ^  <-------------  |  ^
+//    made    declined     |  '-- redirected: ask a node that has asked before
+//                         |
+//                         '-- "lost", or the peer is lost: ask the next of
+//                               1. its holder
+//                               2. the anchors of its route (see Note [Routes])
+//                               3. the origin of its address
+//                             and with none left, it is resolved to a Lost failure
+//
+// A spark's placeholder starts as asked. One for a lost loan becomes its recipe again. Any other stays a
+// placeholder until its value is evaluated, so a repair that waits for itself is never taken for <<loop>>.
+//
+// Note [Shortcuts]
+// Only a placeholder's holder is sure to have the value, or a placeholder with a holder of its own. Holds
+// form no cycle, so while nothing fails they lead to the value. To ask any other node is a shortcut. That
+// node may have dropped the value and been told of it again, even by the asker, so it answers "lost" unless
+// it has the value, has lent it, or is a relay. In a cycle of waits, a shortcut gives way first.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "graph/fetching/read_ahead.h"
+#include "graph/fetching/whole_results.h"
+#include "graph/messages.h"
+#include "graph/packets/unpacker.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+class Fetcher {
+ public:
+  Fetcher(Tables& tables, Unpacker& unpacker) : tables_(tables), unpacker_(unpacker) {}
+
+  // Something waits for a Remote. It may be resolved within the call.
+  void want(Value remote, bool demanded);
+  // Likewise, and it is a task of this node.
+  void enter(Value remote, bool demanded);
+  // Memory is short.
+  void shed() { whole_results_.forget(); }
+  // Gives up on the open request, and tries the next way.
+  void fail_over(Placeholder& record);
+
+  void on_reply(ByteReader& in, PeerId from);
+  void on_redirect(ByteReader& in, PeerId from);
+  void on_moved(ByteReader& in, PeerId from);
+  void on_decline(ByteReader& in, PeerId from);
+  void on_peer_lost(PeerId peer);
+
+  // Fetches the results that are likely to be read whole.
+  void fetch_results();
+
+  // The requests that have become demanded since the last call.
+  std::vector<Id> take_demanded() { return std::exchange(demanded_, {}); }
+  // Likewise those that have asked an anchor.
+  std::vector<Id> take_repairs() { return std::exchange(repairs_, {}); }
+  // Whether a value has been given up as lost since the last call.
+  bool take_loss() { return std::exchange(has_loss_, false); }
+
+ private:
+  struct Reply {
+    Value value;
+    Value next;  // What to fetch ahead, unless it is evaluated.
+    size_t bytes = 0;
+  };
+
+  Placeholder* open_record(Id request, PeerId peer);
+  Reply read_reply(ByteReader& in, PeerId from, const Placeholder& asked, Value route);
+  void keep(const Placeholder& asked, Value route, const Reply& reply);
+  void ask(Placeholder& record);
+  bool ask_anchor(Placeholder& record, Anchor anchor);
+  void send(Placeholder& record, PeerId to, Fetch fetch);
+  void change_source(Placeholder& record, PeerId source);
+  void follow_relay(const Placeholder& record);
+  void recall(Placeholder& record);
+  static void turn_to_holder(Placeholder& record);
+  void give_up(Placeholder& record);
+  void fetch_ahead(Placeholder* record, bool grows);
+
+  Tables& tables_;
+  Unpacker& unpacker_;
+  WholeResults whole_results_{tables_.placeholders};
+  ProbeCredit probe_credit_;
+  std::vector<Id> demanded_;
+  std::vector<Id> repairs_;
+  bool has_loss_ = false;
+};
+
+}  // namespace lazuli::graph

@@ -1,0 +1,28 @@
+// Finds whether something is small before any of it is packed. It reads no more than the limit's worth. Not
+// thread-safe.
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "graph/packets/walk.h"
+#include "graph/tables/directory.h"
+
+namespace lazuli::graph {
+
+class Measure {
+ public:
+  enum class Scope : uint8_t { All, Private };
+
+  explicit Measure(const Directory& directory) : directory_(directory) {}
+
+  // Counts what the roots reach that `reader` lacks, through data and through the free variables of thunks
+  // that could be lent with them. Sharing among the objects only makes it answer no too soon.
+  bool fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes);
+
+ private:
+  const Directory& directory_;
+  Walk walk_;
+};
+
+}  // namespace lazuli::graph

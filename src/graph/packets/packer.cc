@@ -1,0 +1,342 @@
+#include "graph/packets/packer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::graph {
+namespace {
+
+// An array cannot be cut, so its elements get room of their own.
+constexpr size_t kElementBytes = 32;
+constexpr size_t kHeadBytesPerRoot = 192;
+// A smaller array is probably a node of a map.
+constexpr size_t kMaxNodeElements = 64;
+constexpr size_t kManyCuts = 256;
+constexpr size_t kGraphCuts = 8;
+
+constexpr uint64_t kAllPrivate = UINT64_MAX;
+
+}  // namespace
+
+Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std::span<const Address> extras) {
+  plan_ = plan;
+  last_variables_ = {};
+  cuts_ = 0;
+  if (plan.tangle_bytes > 0 && replay_image(look(tables_.machine, roots.front())))
+    return std::exchange(result_, {});
+  set_limits(roots);
+  writer_.start(is_tangle_ ? kNoPeer : plan_.reader, plan_.order, roots.size());
+  walk_.start(plan_.order);
+  const absl::Cleanup restore_headers = [this] { listing_.abandon(); };
+  for (const Value root : roots) {
+    if (plan.roots == Plan::Roots::Sparks) result_.sparks.push_back(0);
+    put(root, {.is_root = true, .is_private = plan.lends || plan.whole_bytes > 0});
+  }
+  walk();
+  if (!is_tangle_) put_extras(extras);
+  finish(plan.roots == Plan::Roots::Sparks ? roots.size() : 0);
+  return std::exchange(result_, {});
+}
+
+// Returns whether it named any.
+bool Packer::put_names() {
+  Directory& directory = tables_.directory;
+  const bool is_graph =
+      cuts_ >= kManyCuts || (cuts_ >= kGraphCuts && 2 * listing_.repeats() > listing_.size());
+  const uint64_t first_slot = directory.next_slot();
+  writer_.start_names(first_slot);
+  listing_.finish(is_graph, [&](uint32_t number, Value object) {
+    const Entry entry = directory.add(object);
+    directory.set(entry, Flag::Shared);
+    bring(entry);
+    writer_.put_name(number);
+    if (is_tangle_) addresses_.push_back(directory.address(entry));
+  });
+  return directory.next_slot() != first_slot;
+}
+
+void Packer::finish(size_t sparks) {
+  const bool has_names = put_names();
+  const bool is_image = is_tangle_ && result_.references == 0 && known_.empty() && !result_.has_loans &&
+                        writer_.size() >= kLargePacketBytes;
+  result_.bytes = writer_.finish(is_image);
+  number_packet(tables_.directory.end_visits() > sparks || has_names);
+  tables_.placeholders.add_frontier({.members = std::exchange(loans_, {})});
+  std::vector<Address> addresses = std::exchange(addresses_, {});
+  if (is_image) tables_.images.add({std::move(addresses), std::string(result_.bytes), tables_.host.now()});
+}
+
+const Images::Image* Packer::image_of(Entry entry) {
+  return entry == kNoEntry ? nullptr
+                           : tables_.images.use(tables_.directory.address(entry), tables_.host.now());
+}
+
+void Packer::note_redirect(Entry entry, PeerId reader) {
+  Directory& directory = tables_.directory;
+  const Images::Image* image = image_of(entry);
+  for (const Address address : image == nullptr ? std::span<const Address>() : image->addresses) {
+    if (const Entry named = directory.find(address); named != kNoEntry) directory.add_reader(named, reader);
+  }
+}
+
+bool Packer::replay_image(Value root) {
+  Directory& directory = tables_.directory;
+  const Images::Image* image = image_of(directory.find(root));
+  if (image == nullptr) return false;
+  for (const Address address : image->addresses) {
+    const Entry named = directory.find(address);
+    if (named == kNoEntry) continue;
+    directory.set(named, Flag::Shared);
+    bring(named);
+  }
+  result_.bytes = image->bytes;
+  number_packet(true);
+  return true;
+}
+
+inline void Packer::bring(Entry entry) {
+  tables_.directory.add_reader(entry, plan_.reader);
+  brought_.push_back(entry);
+}
+
+void Packer::number_packet(bool has_addresses) {
+  // Nothing that speaks of a loan may overtake it. One that overtook what it calls known would be taken to
+  // show that the reader has dropped that.
+  const bool follows_bulk = std::exchange(names_bulk_, false);
+  result_.is_bulk = !result_.has_loans && (result_.bytes.size() >= kLargePacketBytes || follows_bulk);
+  if (!result_.is_bulk) brought_.clear();
+  if (has_addresses)
+    result_.number = tables_.holds.add_packet(plan_.reader, std::exchange(known_, {}), brought_);
+  brought_.clear();
+}
+
+void Packer::set_limits(std::span<const Value> roots) {
+  const size_t fixed_bytes = tables_.options.packet_bytes;
+  limit_ = private_limit_ = fixed_bytes != 0 ? fixed_bytes : plan_.budget_bytes;
+  is_tangle_ = plan_.tangle_bytes > 0 && tangles_.starts_at(look(tables_.machine, roots.front()),
+                                                            plan_.resends ? kNoPeer : plan_.reader);
+  if (is_tangle_) {
+    limit_ = private_limit_ = plan_.tangle_bytes;
+    plan_.order = Order::DepthFirst;
+  }
+  is_whole_ = false;
+  if (plan_.whole_bytes == 0 || fixed_bytes != 0) return;
+  // The measure leaves out addresses.
+  const size_t whole_limit = 4 * plan_.whole_bytes;
+  const auto fits = [&](Measure::Scope scope) {
+    return measure_.fits(roots, plan_.reader, scope, plan_.whole_bytes);
+  };
+  is_whole_ = fits(Measure::Scope::All);
+  if (is_whole_) {
+    limit_ = private_limit_ = whole_limit;
+    plan_.order = Order::DepthFirst;
+  } else if (fits(Measure::Scope::Private)) {
+    private_limit_ = whole_limit;
+  } else {
+    private_limit_ = roots.size() * kHeadBytesPerRoot;
+    if (!plan_.lends) limit_ = std::min(limit_, private_limit_);
+  }
+}
+
+inline bool Packer::is_feed(const Walk::Frame& frame) {
+  if (frame.object.is_evaluated() || plan_.roots != Plan::Roots::Sparks) return false;
+  const auto is_spark = [&](Value variable) {
+    const Value value = follow(variable);
+    return !value.is_evaluated() && value.header().is_thunk() && tables_.code.of(value.header()).is_sparked;
+  };
+  return is_spark(frame.slot()) && follow(frame.slot()).header().low() != frame.object.header().low() &&
+         std::ranges::count_if(frame.object.pointers(), is_spark) == 1;
+}
+
+void Packer::walk() {
+  constexpr size_t kObjectsPerKnown = 256;
+  for (;;) {
+    copier_.run({.order = plan_.order,
+                 .limit_bytes = limit_,
+                 .private_limit_bytes = private_limit_,
+                 .wary_until = is_tangle_ ? 0 : known_.size() * kObjectsPerKnown});
+    if (walk_.empty()) return;
+    const Walk::Frame from = walk_.top();
+    walk_.advance();
+    const bool is_variable = !from.object.is_evaluated();
+    put(from.slot(),
+        {.is_private = (is_variable ? from.note >> from.next % 64 & 1 : from.note & Copier::kPrivate) != 0,
+         .is_variable = is_variable,
+         .is_element = from.end > kMaxNodeElements,
+         .is_feed = is_feed(from),
+         .is_aside = plan_.order == Order::Spine && !from.is_last()});
+  }
+}
+
+void Packer::put_extras(std::span<const Address> extras) {
+  Directory& directory = tables_.directory;
+  const size_t each_bytes = plan_.extra_bytes(writer_.size());
+
+  const bool resends = plan_.resends;
+  plan_.roots = Plan::Roots::Values;
+  for (size_t number = 0; number < extras.size(); ++number) {
+    const Address address = extras[number];
+    const size_t end = plan_.end_of_extra(number);
+    if (writer_.size() >= end) break;
+    const Entry entry = directory.find(address);
+    plan_.resends = resends;
+    if (plan_.skips(directory, entry)) continue;
+    const Value value = look(tables_.machine, directory.value(entry));
+    if (!value.is_evaluated()) continue;
+    plan_.resends =
+        resends || (directory.is_reader(entry, plan_.reader) && !directory.has(entry, Flag::Visited));
+    limit_ = private_limit_ = plan_.goes_on ? end : std::min(end, writer_.size() + each_bytes);
+    writer_.start_extra(address);
+    bring(entry);
+    walk_.start(plan_.order);
+    put(value, {.is_root = true, .is_private = plan_.lends && directory.has(entry, Flag::Private)});
+    walk();
+  }
+}
+
+inline void Packer::put(Value value, Place place) {
+  value = look(tables_.machine, place.is_root ? value : follow_selectors(value));
+  if (is_leaf(value)) return writer_.put_leaf(value);
+  value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);
+}
+
+void Packer::put_evaluated(Value value, Place place) {
+  Directory& directory = tables_.directory;
+  const Header header = value.header();
+  if (Listing::has(value)) return writer_.put_back(Listing::Stretch(listing_, 0).repeat(header));
+  Entry entry = directory.find(value);
+  const bool is_new = entry == kNoEntry;
+  if (is_new) entry = directory.add(value);
+  if (directory.visit(entry)) return writer_.put_seen(directory.address(entry));
+
+  const bool was_sent =
+      is_new ? header.has_marks() && has_mark(header, Mark::Sent) : directory.has(entry, Flag::Shared);
+  const bool is_private = place.is_private && (place.is_root || !was_sent);
+  const uint64_t note = (is_private ? Copier::kPrivate : 0) | (was_sent ? Copier::kSentBefore : 0);
+  const bool is_widespread = !is_new && plan_.roots == Plan::Roots::Sparks && directory.is_widespread(entry);
+  directory.set(entry, Flag::Shared);
+  if (place.is_root && header.kind() == Kind::Array && plan_.whole_bytes == 0 &&
+      tables_.options.packet_bytes == 0) {
+    limit_ = private_limit_ =
+        std::max(private_limit_, writer_.size() + header.pointer_count() * kElementBytes);
+  }
+  // Bytes always go with what points to them, since the primitives that read them cannot wait.
+  if (place.is_root || header.kind() == Kind::Bytes) return put_copy(value, entry, note);
+
+  const bool is_known = plan_.reader == kSelf || is_widespread ||
+                        (!is_new && (directory.is_reader(entry, plan_.reader) ||
+                                     directory.address(entry).origin == plan_.reader));
+  const bool is_left_whole =
+      place.is_variable && !is_known && !is_whole_ && tangles_.starts_at(value, plan_.reader);
+  const bool fits = !place.is_aside && !is_left_whole && has_room(header.pointer_count(), is_private);
+  if (fits && (!is_known || plan_.resends)) return put_copy(value, entry, note);
+  if (is_known) {
+    known_.push_back(value);
+    names_bulk_ = names_bulk_ || tables_.holds.is_coming_in_bulk(plan_.reader, entry);
+    writer_.put_address(directory.address(entry));
+    return writer_.put_reference(op::kKnown);
+  }
+  directory.assign(entry, Flag::Private, is_private && plan_.lends);
+  if (!place.is_element) ++cuts_;
+  put_reference(entry, op::kHere);
+}
+
+void Packer::put_copy(Value value, Entry entry, uint64_t note) {
+  bring(entry);
+  writer_.put_named(tables_.directory.address(entry), value);
+  if (is_tangle_) addresses_.push_back(tables_.directory.address(entry));
+  copier_.push_named(value, note, plan_.order);
+}
+
+void Packer::put_unevaluated(Value value, Place place) {
+  // A loss is sent only to whoever asks for that very value, who may know another way to it.
+  if (machine::is_failure(value) && (place.is_root || !is_lost(value))) return writer_.put_failure(value);
+  Directory& directory = tables_.directory;
+  const Entry entry = directory.name(value);
+  if (directory.visit(entry)) return writer_.put_seen(directory.address(entry));
+
+  const bool is_thunk = value.header().is_thunk();
+  if (is_thunk && place.is_root && plan_.roots != Plan::Roots::Values) {
+    return lend(value, entry, plan_.roots == Plan::Roots::Sparks);
+  }
+  const bool is_private = is_thunk && plan_.lends && place.is_private && !place.is_root &&
+                          !place.is_element && !directory.has(entry, Flag::Shared) &&
+                          !directory.has(entry, Flag::Settled) &&
+                          (place.is_feed || tables_.code.note_chain(value).is_lendable());
+  // A loan's own thunks go even if its data is cut short.
+  result_.has_feeds = result_.has_feeds || (is_private && place.is_feed);
+  if (is_private && !place.is_aside && (has_room(0, true) || has_room(0, false)))
+    return lend(value, entry, false);
+  directory.set(entry, Flag::Shared);
+  directory.assign(entry, Flag::Private, is_private);
+  result_.has_thunks = result_.has_thunks || (is_thunk && !tables_.code.of(value.header()).is_sparked);
+
+  const Placeholder* record = tables_.placeholders.of(value);
+  // It went with one spark, and another needs it too.
+  if (record != nullptr && plan_.lends && tables_.placeholders.find(record->carrier) != nullptr)
+    tables_.code.at(record->code).is_shared = true;
+  const PeerId source =
+      record != nullptr && record->address == directory.address(entry) ? record->public_source() : kNoPeer;
+  const bool relays =
+      !place.is_element &&
+      (plan_.is_relay || (tables_.parent != kNoPeer && record != nullptr && record->is_common()));
+  const bool forwards = source != kNoPeer && !relays && !tables_.links.is_suspected(source);
+  put_reference(entry, forwards ? op::kThere : op::kHere);
+  if (forwards) writer_.put_peer(source);
+}
+
+void Packer::put_reference(Entry entry, uint8_t op) {
+  writer_.put_address(tables_.directory.address(entry));
+  writer_.put_reference(op);
+  tables_.holds.add(plan_.reader, entry);
+  ++result_.references;
+}
+
+// The thunk becomes a placeholder, and a copy of it becomes the recipe.
+void Packer::lend(Value thunk, Entry entry, bool is_spark) {
+  const Header header = thunk.header();
+  const Value recipe = tables_.heap.allocate(header);
+  std::copy_n(thunk.object() + 1, header.words() - 1, recipe.object() + 1);
+  const Address address = tables_.directory.address(entry);
+  Placeholder& record =
+      tables_.placeholders.make({.address = address,
+                                 .source = plan_.reader,
+                                 .role = is_spark ? Placeholder::Role::Spark : Placeholder::Role::Loan},
+                                tables_.routes.from_recipe(recipe));
+  record.code = tables_.code.of(header).number;
+  if (is_spark) {
+    tables_.placeholders.open_request(record, plan_.reader);
+    tables_.code.of(header).is_sparked = true;
+    result_.sparks.back() = Placeholders::id(record);
+  } else {
+    tables_.placeholders.set_hold(record, plan_.reader, address);
+    record.carrier = result_.sparks.empty() ? 0 : result_.sparks.front();
+    loans_.push_back(Placeholders::id(record));
+  }
+  tables_.machine.resolve(thunk, record.remote);
+  tables_.directory.bind(address, record.remote);
+  result_.has_loans = true;
+  writer_.put_named(address, recipe);
+  walk_.push(recipe, 0, header.pointer_count(), is_spark ? private_variables(recipe) : kAllPrivate);
+}
+
+// Data that is new may yet be shared by the sparks to come, unless it was new for the last spark too.
+uint64_t Packer::private_variables(Value spark) {
+  uint64_t are_new = 0;
+  uint64_t are_thunks = 0;
+  for (size_t i = 0; i < spark.header().pointer_count(); ++i) {
+    const Value value = follow(spark.pointer(i));
+    const Entry entry = is_leaf(value) ? kNoEntry : tables_.directory.find(value);
+    // All the sparks of a batch are read before any of their variables is sent.
+    const bool is_repeated = i < last_variables_.size() && std::exchange(last_variables_[i], value) == value;
+    const uint64_t bit = uint64_t{1} << i % 64;
+    if (!is_repeated && (entry == kNoEntry || !tables_.directory.has(entry, Flag::Shared))) are_new |= bit;
+    if (!value.is_evaluated()) are_thunks |= bit;
+  }
+  const uint64_t were_new = std::exchange(tables_.code.of(spark.header()).new_variables, are_new);
+  return are_thunks | (are_new & were_new);
+}
+
+}  // namespace lazuli::graph

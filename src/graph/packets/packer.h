@@ -1,0 +1,141 @@
+// Makes packets. Not thread-safe.
+//
+// Evaluated objects are copied until the budget is spent, unless the reader has been sent them before. An
+// object is private if nothing on the way to it has been in another packet, so it is probably this reader's
+// alone. A private thunk in a spark's input is lent. Everything else becomes a reference, which the reader
+// holds.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "graph/packets/copier.h"
+#include "graph/packets/listing.h"
+#include "graph/packets/measure.h"
+#include "graph/packets/packet.h"
+#include "graph/packets/packet_writer.h"
+#include "graph/packets/tangles.h"
+#include "graph/packets/walk.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+struct Plan {
+  enum class Roots : uint8_t {
+    Values,  // Evaluated ones are copied, whatever the budget.
+    Loans,   // Thunks too.
+    Sparks,  // Likewise, and the borrower writes them back.
+  };
+
+  PeerId reader = kNoPeer;
+  size_t budget_bytes = 0;  // For the roots.
+  size_t total_bytes = 0;   // With the extras.
+  size_t sure_extras = 0;
+  size_t spare_bytes = 0;   // The other extras must fit in this.
+  size_t tangle_bytes = 0;  // The budget if the root turns out to be a tangle.
+  // If not 0: all that the roots reach goes if it fits in this, or else their private objects if those do, or
+  // else little.
+  size_t whole_bytes = 0;
+  Order order = Order::BreadthFirst;
+  Roots roots = Roots::Values;
+  bool lends = false;
+  bool goes_on = false;  // The extras continue a scan, and each may take all the room.
+  bool resends = false;  // The reader has dropped what it was sent.
+  // Nothing is on its way to the reader, so it has dropped any extra that it was sent.
+  bool is_in_step = false;
+  bool is_relay = false;  // The reader is to get the rest from this node too.
+
+  // An extra is probably like the root. If it is much larger, it is probably not wanted.
+  [[nodiscard]] size_t extra_bytes(size_t root_bytes) const {
+    return std::max(2 * root_bytes, sure_extras >= kEagerExtras ? kFirstPacketBytes : kFirstPacketBytes / 8);
+  }
+  // The bytes of the packet at which the extra of this number must end.
+  [[nodiscard]] size_t end_of_extra(size_t number) const {
+    return number < sure_extras ? total_bytes : spare_bytes;
+  }
+  [[nodiscard]] bool skips(const Directory& directory, Entry extra) const {
+    return extra == kNoEntry || (!resends && !is_in_step && directory.is_reader(extra, reader));
+  }
+};
+
+class Packer {
+ public:
+  struct Result {
+    uint64_t number = 0;     // A varint of this comes first. 0 if it needs no acknowledgement.
+    std::string_view bytes;  // Until the next packet is made.
+    std::vector<Id> sparks;  // For each root of Roots::Sparks, its request, or 0 if it was not a thunk.
+    size_t references = 0;
+    bool has_thunks = false;  // Among the references, and not sparks.
+
+    bool is_bulk = false;  // Urgent messages may overtake it.
+    bool has_loans = false;
+    bool has_feeds = false;  // Sparks that went along with their consumers.
+  };
+
+  explicit Packer(Tables& tables) : tables_(tables), writer_(tables.links, tables.code) {}
+
+  // Those of `extras` that are evaluated are added while the budget lasts.
+  Result pack(const Plan& plan, std::span<const Value> roots, std::span<const Address> extras = {});
+  // A reader has been sent elsewhere for the entry. If that is a tangle, it is about to have all of it.
+  void note_redirect(Entry entry, PeerId reader);
+
+ private:
+  struct Place {
+    bool is_root = false;
+    bool is_private = false;
+    bool is_variable = false;  // Of a thunk.
+    bool is_element = false;   // Of a large array, any thunk of which may be what another reader wants.
+    bool is_feed = false;      // The one spark that another kind of spark reads. It goes along.
+    bool is_aside = false;     // Off the spine.
+  };
+
+  void set_limits(std::span<const Value> roots);
+  bool put_names();
+  void finish(size_t sparks);
+  const Images::Image* image_of(Entry entry);
+  bool replay_image(Value root);
+  void bring(Entry entry);
+  void number_packet(bool has_addresses);
+
+  bool is_feed(const Walk::Frame& frame);
+  void walk();
+  void put_extras(std::span<const Address> extras);
+  void put(Value value, Place place);
+  void put_evaluated(Value value, Place place);
+  void put_copy(Value value, Entry entry, uint64_t note);
+  void put_unevaluated(Value value, Place place);
+  void put_reference(Entry entry, uint8_t op);
+  void lend(Value thunk, Entry entry, bool is_spark);
+  uint64_t private_variables(Value spark);
+  [[nodiscard]] bool has_room(size_t bytes, bool is_private) const {
+    return writer_.size() + bytes < (is_private ? private_limit_ : limit_);
+  }
+
+  Tables& tables_;
+  PacketWriter writer_;
+  Measure measure_{tables_.directory};
+  Tangles tangles_{tables_.directory};
+  Plan plan_;
+  Result result_;
+  size_t limit_ = 0;
+  size_t private_limit_ = 0;
+
+  bool is_tangle_ = false;
+  bool is_whole_ = false;  // All that the roots reach has room.
+  Walk walk_;  // The note of a thunk's frame has a bit for each private pointer. For others, see Copier.
+  Listing listing_;
+  Copier copier_{writer_, walk_, listing_};
+  std::vector<Id> loans_;
+  std::vector<Value> known_;
+  std::vector<Address> addresses_;  // Of a tangle's objects.
+  size_t cuts_ = 0;                 // Evaluated objects that found no room, outside large arrays.
+  std::array<Value, 16> last_variables_;
+  std::vector<Entry> brought_;
+  bool names_bulk_ = false;  // It calls something known that is still on its way.
+};
+
+}  // namespace lazuli::graph

@@ -1,0 +1,142 @@
+// The bytes of a packet, as packet.h describes them. It knows nothing of what to send. Not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <string_view>
+
+#include "graph/code_table.h"
+#include "graph/links.h"
+#include "graph/packets/packet.h"
+#include "graph/packets/scratch.h"
+
+namespace lazuli::graph {
+
+// Writes into room that has been reserved. Unlike a char, a char8_t cannot alias what a loop keeps in
+// registers.
+struct Pen {
+  static constexpr size_t kMaxVarintBytes = 10;
+  // Of a shape and raw words.
+  static constexpr size_t kMaxObjectBytes = (2 + kMaxFields) * kMaxVarintBytes;
+
+  char8_t* at = nullptr;
+
+  void byte(uint8_t value) { *at++ = value; }
+  void varint(uint64_t value) {
+    for (; value >= 0x80; value >>= 7) byte(value | 0x80);
+    byte(value);
+  }
+  void signed_varint(int64_t value) { varint(static_cast<uint64_t>(value) << 1 ^ (value >> 63)); }
+
+  void immediate(Value value) {
+    const bool is_word = (value.bits & 0xff) == Value::kSmallWordByte;
+    const uint8_t first = is_word ? op::kFirstSmallWord : op::kFirstNullary;
+    const uint8_t end = is_word ? op::kFirstShape : op::kFirstSmallWord;
+    if (static_cast<uint64_t>(value.payload()) < static_cast<uint64_t>(end - first))
+      return byte(first + value.payload());
+    byte(is_word ? op::kSmallWord : op::kNullary);
+    signed_varint(value.payload());
+  }
+  // All but the pointers of an object that has a shape.
+  [[gnu::always_inline]] void shaped(uint32_t shape, std::span<const uint64_t> words) {
+    const bool is_narrow = are_narrow(words);
+    const uint64_t code = op::shape_code(shape, is_narrow);
+    if (code <= UINT8_MAX - op::kFirstShape) {
+      byte(op::kFirstShape + code);
+    } else {
+      byte(op::kShape);
+      varint(code);
+    }
+    raws(words, is_narrow);
+  }
+  [[gnu::always_inline]] void raws(std::span<const uint64_t> words, bool is_narrow) {
+    for (const uint64_t word : words) {
+      if (is_narrow) {
+        signed_varint(static_cast<int64_t>(word));
+      } else {
+        std::memcpy(at, &word, sizeof word);
+        at += sizeof word;
+      }
+    }
+  }
+  void array(size_t length) {
+    byte(op::kArray);
+    varint(length);
+  }
+  // The numbered object that came so many before the last.
+  void back(size_t distance) {
+    byte(op::kBack);
+    varint(distance);
+  }
+};
+
+class PacketWriter {
+ public:
+  static constexpr uint32_t kNoShape = UINT32_MAX;
+
+  PacketWriter(Links& links, CodeTable& code) : links_(links), code_(code) {}
+
+  // With kNoPeer, every peer is spelt out.
+  void start(PeerId reader, Order order, size_t roots);
+  void start_extra(Address address);
+  // Ends the extras. The objects that get an address follow, and take this node's slots from `first_slot` on.
+  void start_names(uint64_t first_slot);
+  void put_name(uint32_t number);
+  // Returns the packet, which lasts until the next start().
+  std::string_view finish(bool is_image);
+  [[nodiscard]] size_t size() const { return bytes_.size(); }
+
+  // A pen with room for so many bytes. Nothing else may be put until it is closed.
+  Pen open(size_t bytes) { return {bytes_.reserve(bytes)}; }
+  void close(Pen pen) { bytes_.set_end(pen.at); }
+  // The number of an unmarked header's shape, if it has been used lately.
+  [[nodiscard]] uint32_t recent_shape(Header header) const {
+    const RecentShape& recent = recent_shapes_[hash(header)];
+    return recent.header == header ? recent.number : kNoShape;
+  }
+  // Makes it recent, and defines it if need be.
+  uint32_t put_shape(Header header);
+
+  void put_leaf(Value value);
+  // Comes before a reference.
+  void put_address(Address address);
+  // All but the object's pointers.
+  void put_named(Address address, Value object);
+  void put_back(size_t distance);
+  void put_seen(Address address);
+  void put_reference(uint8_t op) { put_op(op); }
+  void put_peer(PeerId peer);
+  void put_failure(Value failure);
+
+ private:
+  static constexpr int kShapeBits = 7;
+
+  struct RecentShape {
+    Header header;
+    uint32_t number = 0;
+  };
+
+  static size_t hash(Header header) { return (header.bits * 0x9e3779b97f4a7c15) >> (64 - kShapeBits); }
+
+  void put_op(uint8_t op) { bytes_.push() = op; }
+  void put_varint(uint64_t value);
+  void put_raw(std::string_view bytes);
+  void put_contents(Value object);
+  void put_relative(Address address, uint8_t near_op, uint8_t far_op);
+
+  Links& links_;
+  CodeTable& code_;
+  Scratch<char8_t> bytes_;
+  PeerId reader_ = kNoPeer;
+  Address next_;
+  uint32_t last_named_ = 0;
+  absl::flat_hash_map<uint64_t, uint32_t> shapes_;
+  std::array<RecentShape, size_t{1} << kShapeBits> recent_shapes_;
+  absl::flat_hash_map<PeerId, uint32_t> peers_;
+};
+
+}  // namespace lazuli::graph

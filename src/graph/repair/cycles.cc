@@ -1,0 +1,99 @@
+#include "graph/repair/cycles.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::graph {
+namespace {
+
+constexpr Duration kFirstProbe = 20ms;
+// A repair may have many useless routes to get through.
+constexpr Duration kFirstRepairProbe = 100us;
+constexpr Duration kLongestInterval = 2s;
+// The machine itself reports a cycle among its own tasks, but perhaps not yet.
+constexpr size_t kMaxLocalWaits = size_t{1} << 20;
+
+}  // namespace
+
+Time Cycles::step(Time now) {
+  for (const Id request : fetcher_.take_demanded()) timers_.push({now + kFirstProbe, kFirstProbe, request});
+  for (const Id request : fetcher_.take_repairs()) {
+    if (const Placeholder* record = tables_.placeholders.find(request))
+      timers_.push({now + kFirstRepairProbe, kFirstRepairProbe, request, record->requests});
+  }
+  while (!timers_.empty()) {
+    Timer timer = timers_.top();
+    Placeholder* record = tables_.placeholders.find(timer.request);
+    const bool is_waiting = record != nullptr && record->asked != kNoPeer &&
+                            (timer.repair_try ? record->requests == timer.repair_try : record->is_demanded);
+    if (is_waiting && timer.at > now) return timer.at;
+    timers_.pop();
+    if (!is_waiting) continue;
+    pass_on(*record, {});
+    timer.interval = std::min(2 * timer.interval, kLongestInterval);
+    timer.at = now + timer.interval;
+    timers_.push(timer);
+  }
+  return kNever;
+}
+
+void Cycles::on_probe(PeerId from, Probe probe) {
+  const std::optional<Value> awaited = demands_.awaited(from, probe.request);
+  if (!awaited) return;
+  Value value = tables_.machine.inspect(*awaited);
+  for (size_t waits = 0; !value.is_evaluated() && value.header().is_blackhole(); ++waits) {
+    const machine::Task& task = tables_.machine.task(value.header().task());
+    if (task.state != machine::Task::State::Blocked || waits == kMaxLocalWaits) return;
+    probe.passed_task = true;
+    value = tables_.machine.inspect(task.value);
+  }
+  Placeholder* record = tables_.placeholders.of(value);
+  if (record == nullptr || record->asked == kNoPeer) return;
+  if (probe.marked == kSelf && probe.marked_request == Placeholders::id(*record) &&
+      probe.marked_try == record->requests)
+    return end_cycle(*record, probe);
+  pass_on(*record, probe);
+}
+
+void Cycles::pass_on(Placeholder& record, Probe probe) {
+  if (probe.ends_shortcut && record.takes_shortcut()) return fetcher_.fail_over(record);
+  probe.request = Placeholders::id(record);
+  // Once a repair is known to be ahead, only a repair is worth marking.
+  const bool is_due = ++probe.hops >= probe.next_mark;
+  if (is_due && (record.failures > 0 || !probe.passed_repair || probe.hops >= 2 * probe.next_mark)) {
+    probe = {.request = probe.request,
+             .marked_request = probe.request,
+             .marked_try = record.requests,
+             .hops = probe.hops,
+             .next_mark = 2 * probe.hops,
+             .ends_shortcut = probe.ends_shortcut};
+  }
+  probe.passed_repair = probe.passed_repair || record.failures > 0;
+  probe.passed_shortcut = probe.passed_shortcut || record.takes_shortcut();
+  probe.write(tables_.links, record.asked);
+}
+
+void Cycles::end_cycle(Placeholder& record, const Probe& probe) {
+  spdlog::debug("a cycle of waits, through a task: {}, through a repair: {}", probe.passed_task,
+                probe.passed_repair);
+  if (probe.passed_task && !probe.passed_repair) {
+    return tables_.placeholders.resolve(
+        record, machine::make_failure(tables_.heap, machine::Reason::Loop, machine::kLoopMessage));
+  }
+  Probe onward = probe;
+  if (std::exchange(onward.passed_shortcut, false)) {
+    onward.ends_shortcut = true;
+  } else if (record.failures > 0 || !probe.passed_repair) {
+    record.gave_way = true;
+    return fetcher_.fail_over(record);
+  } else {
+    // It is the repair that must give way, so go on to mark that.
+    onward.next_mark = probe.hops;
+    onward.marked_request = 0;
+  }
+  pass_on(record, onward);
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,194 @@
+#include "graph/repair/routes.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::graph {
+namespace {
+
+constexpr uint64_t kMaxLinks = 4096;
+constexpr uint64_t kMaxForks = 32;
+constexpr size_t kMaxSightings = size_t{1} << 16;
+constexpr size_t kMaxSightedBytes = size_t{8} << 20;
+constexpr size_t kLargeBytes = size_t{16} << 10;
+constexpr size_t kWatchedBytes = size_t{2} << 20;
+constexpr size_t kRunawayBytes = size_t{16} << 20;
+constexpr uint32_t kRunawayRises = 2;
+
+// A link is a constructor. It points to the rest of the route, and a fork also to a second rest.
+enum Link : uint8_t { kRun, kPeer, kRecipe, kFork };
+enum Word : uint8_t { kBirth, kSize, kFirst, kSecond, kWords };
+// Added to the birth of a route that has no recipe.
+constexpr uint64_t kNoRecipe = uint64_t{1} << 63;
+// A route's size counts the links on its longest way, and this much for each fork.
+constexpr uint64_t kForkSize = uint64_t{1} << 32;
+
+uint64_t links_in(Value route) { return route.raw(kSize) % kForkSize; }
+uint64_t forks_in(Value route) { return route.raw(kSize) / kForkSize; }
+
+}  // namespace
+
+bool Growth::is_runaway(size_t pinned_bytes) {
+  const bool has_risen = pinned_bytes > kWatchedBytes && pinned_bytes > last_bytes_ + last_bytes_ / 16;
+  rises_ = has_risen ? rises_ + 1 : 0;
+  last_bytes_ = pinned_bytes;
+  return rises_ >= kRunawayRises && pinned_bytes > kRunawayBytes;
+}
+
+Value Routes::make_link(uint32_t kind, Value rest, uint64_t first, uint64_t second) {
+  const Value link = heap_.allocate(Header::make(Kind::Constructor, kind, 1, kWords));
+  link.pointer(0) = rest;
+  link.raw(kBirth) = rest.is_immediate() ? ++births_ + (kind == kRecipe ? 0 : kNoRecipe) : rest.raw(kBirth);
+  link.raw(kSize) = rest.is_immediate() ? 1 : rest.raw(kSize) + 1;
+  link.raw(kFirst) = first;
+  link.raw(kSecond) = second;
+  return link;
+}
+
+Value Routes::from_recipe(Value thunk) {
+  const Id id = recipes_.add({.thunk = thunk});
+  young_.push_back(id);
+  return recipes_[id].anchor = make_link(kRecipe, {}, id, 0);
+}
+
+// Another thunk can take over a selector's address, but only its own copies have that of any other thunk.
+Value Routes::to_variables(Value loan_route, Header thunk) {
+  const std::optional<Value> recipe = anchor(loan_route, 0).value_or(Anchor{}).value;
+  if (thunk.kind() != Kind::Thunk || !recipe || recipe->is_evaluated() || recipe->header() != thunk)
+    return {};
+  const Value variables = heap_.allocate(Header::make(Kind::Array, thunk.pointer_count()));
+  std::ranges::copy(recipe->pointers(), variables.pointers().begin());
+  return from_recipe(variables);
+}
+
+Value Routes::through_peer(PeerId peer, Address address, Value rest) {
+  if (!rest.is_immediate() && links_in(rest) >= kMaxLinks) rest = {};
+  return make_link(kPeer, rest, uint64_t{peer} << 32 | address.origin, address.slot);
+}
+
+Value Routes::extend(Value route, Run run) {
+  if (route.is_immediate() || links_in(route) >= kMaxLinks) return {};
+  if (route.header().low() == kRun && route.raw(kFirst) == run.field) {
+    return make_link(kRun, route.pointer(0), run.field, route.raw(kSecond) + run.count);
+  }
+  return make_link(kRun, route, run.field, run.count);
+}
+
+Value Routes::either(Value first, Value second) {
+  if (first.is_immediate()) return second;
+  if (second.is_immediate() || forks_in(first) + forks_in(second) >= kMaxForks) return first;
+  const Value fork = heap_.allocate(Header::make(Kind::Constructor, kFork, 2, kFirst));
+  fork.pointer(0) = first;
+  fork.pointer(1) = second;
+  fork.raw(kBirth) = birth(has_recipe(first) ? first : second);
+  fork.raw(kSize) =
+      (forks_in(first) + forks_in(second) + 1) * kForkSize + std::max(links_in(first), links_in(second));
+  return fork;
+}
+
+std::optional<Anchor> Routes::anchor(Value route, size_t number) {
+  Path path;
+  // Each rest that is still to be read, and how much of the path leads from it.
+  for (std::vector<std::pair<Value, size_t>> rests{{route, 0}}; !rests.empty();) {
+    Value link = rests.back().first;
+    path.resize(rests.back().second);
+    rests.pop_back();
+    for (; !link.is_immediate(); link = link.pointer(0)) {
+      if (link.header().low() == kRun) {
+        path.push_back({link.raw(kFirst), link.raw(kSecond)});
+      } else if (link.header().low() == kFork) {
+        rests.emplace_back(link.pointer(1), path.size());
+      } else if (number-- == 0) {
+        return read_anchor(link, std::move(path));
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+Anchor Routes::read_anchor(Value link, Path path) {
+  Anchor anchor{.path = std::move(path)};
+  if (link.header().low() == kPeer) {
+    anchor.peer = static_cast<PeerId>(link.raw(kFirst) >> 32);
+    anchor.address = {static_cast<PeerId>(link.raw(kFirst)), link.raw(kSecond)};
+  } else if (const Recipe* recipe = recipes_.find(link.raw(kFirst))) {
+    anchor.value = follow(recipe->thunk);
+  }
+  return anchor;
+}
+
+uint64_t Routes::birth(Value route) { return route.is_immediate() ? UINT64_MAX : route.raw(kBirth); }
+
+bool Routes::has_recipe(Value route) { return birth(route) < kNoRecipe; }
+
+void Routes::add_sighting(Sighting sighting) {
+  if (sightings_.size() == kMaxSightings) sightings_.pop_front();
+  sightings_.push_back(sighting);
+  young_sightings_ = std::min(young_sightings_ + 1, sightings_.size());
+}
+
+std::deque<Sighting> Routes::take_sightings() {
+  young_sightings_ = 0;
+  return std::exchange(sightings_, {});
+}
+
+void Routes::yield_large() {
+  take_sightings();
+  for (const Id id : recipes_.ids()) {
+    if (recipes_[id].growth.last_bytes() >= kLargeBytes) recipes_.erase(id);
+  }
+  std::erase_if(young_, [&](Id id) { return recipes_.find(id) == nullptr; });
+}
+
+void Routes::begin_collection(const heap::Collector& collector) {
+  unreached_ = std::exchange(young_, {});
+  has_traced_sightings_ = false;
+  if (!collector.is_major()) return;
+  unreached_ = recipes_.ids();
+  has_rising_recipe_ = false;
+}
+
+bool Routes::trace_recipes(heap::Collector& collector) {
+  if (trace_reached_recipes(collector)) return true;
+  if (std::exchange(has_traced_sightings_, true) || sightings_.empty()) return false;
+  trace_sightings(collector);
+  return true;
+}
+
+void Routes::trace_sightings(heap::Collector& collector) {
+  const size_t limit_bytes = heap_.old_bytes() + kMaxSightedBytes;
+  const size_t young = std::exchange(young_sightings_, 0);
+  for (size_t age = 0; age < (collector.is_major() ? sightings_.size() : young); ++age) {
+    if (collector.is_major() && heap_.old_bytes() > limit_bytes) {
+      sightings_.erase(sightings_.begin(), sightings_.end() - static_cast<ptrdiff_t>(age));
+      return;
+    }
+    Sighting& sighting = sightings_[sightings_.size() - 1 - age];
+    collector.trace(sighting.object);
+    collector.trace(sighting.route);
+    if (collector.is_young(sighting.object) || collector.is_young(sighting.route)) young_sightings_ = age + 1;
+  }
+}
+
+bool Routes::trace_reached_recipes(heap::Collector& collector) {
+  return std::erase_if(unreached_, [&](Id id) {
+           Recipe& recipe = recipes_[id];
+           if (!collector.survives(recipe.anchor)) return false;
+           const size_t before = heap_.old_bytes();
+           collector.trace(recipe.thunk);
+           const bool yields = collector.is_major() && recipe.growth.is_runaway(heap_.old_bytes() - before);
+           has_rising_recipe_ = has_rising_recipe_ || recipe.growth.is_rising();
+           if (yields) {
+             recipes_.erase(id);
+           } else if (collector.is_young(recipe.anchor) || collector.is_young(recipe.thunk)) {
+             young_.push_back(id);
+           }
+           return true;
+         }) > 0;
+}
+
+void Routes::end_collection() {
+  for (const Id id : std::exchange(unreached_, {})) recipes_.erase(id);
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,117 @@
+// Routes, and the recipes that they start from. Not thread-safe.
+//
+// Note [Routes]
+// A route says how else to get a placeholder's value. It is a list in the local heap, so routes share their
+// beginnings and are collected with their placeholders. Read from the placeholder outwards, each link is a
+// run of field selections, a fork (see Note [Sightings]) or an anchor:
+//
+//   Peer    a node that had this address, with a route of its own. It walks the path in its heap
+//   Recipe  a thunk that this node lent, or a top-level constant. It is evaluated again, once
+//
+// A route may pass several Peer anchors. They are tried nearest first, each with the path that leads from it.
+// Routes never travel: a receiver derives them from positions in the packet. An immediate is the empty route.
+//
+// A recipe is kept only while a route starts from it, and yields if it pins ever more memory.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "graph/address.h"
+#include "graph/tables/slab.h"
+#include "heap/heap.h"
+
+namespace lazuli::graph {
+
+// Tells, from one major collection to the next, whether something that is kept just in case has caught the
+// head of a stream.
+class Growth {
+ public:
+  bool is_runaway(size_t pinned_bytes);
+  [[nodiscard]] bool is_rising() const { return rises_ > 0; }
+  [[nodiscard]] size_t last_bytes() const { return last_bytes_; }
+
+ private:
+  size_t last_bytes_ = 0;
+  uint32_t rises_ = 0;
+};
+
+struct Anchor {
+  PeerId peer = kSelf;
+  Address address;             // If it is a peer's.
+  std::optional<Value> value;  // Otherwise, unless the recipe has yielded.
+  Path path;
+};
+
+// Another route to an object that this node had already.
+struct Sighting {
+  Value object;
+  Value route;
+};
+
+class Routes {
+ public:
+  explicit Routes(heap::Heap& heap) : heap_(heap) {}
+
+  Value from_recipe(Value thunk);
+  // For a lent thunk that has come home with this header: a route whose fields are its recipe's free
+  // variables.
+  Value to_variables(Value loan_route, Header thunk);
+
+  // Asks the peer first, and then follows `rest`.
+  Value through_peer(PeerId peer, Address address, Value rest);
+  // Gives the empty route if that one has grown too long.
+  Value extend(Value route, Run run);
+  // Tries all of `first` and then `second`, unless that makes too many ways.
+  Value either(Value first, Value second);
+
+  // Counts from 0.
+  std::optional<Anchor> anchor(Value route, size_t number);
+  // Tells when its first recipe was made, or without one its last anchor.
+  static uint64_t birth(Value route);
+  static bool has_recipe(Value route);
+  // The older is the less likely to depend on the other's recipe. One without a recipe is younger than any
+  // with.
+  static bool is_older(Value route, Value other) { return birth(route) < birth(other); }
+
+  // A placeholder may outlive the object that it was seen in. So the latest sightings keep their objects, as
+  // a recipe does, within a bound.
+  void add_sighting(Sighting sighting);
+  std::deque<Sighting> take_sightings();
+
+  // Gives up the sightings, and the recipes that pinned much at the last major collection.
+  void yield_large();
+
+  // The steps of a collection. Tracing repeats until it returns false.
+  void begin_collection(const heap::Collector& collector);
+  bool trace_recipes(heap::Collector& collector);
+  void end_collection();
+  // Whether a recipe pinned more at the last major collection than at the one before.
+  [[nodiscard]] bool has_rising_recipe() const { return has_rising_recipe_; }
+
+ private:
+  struct Recipe {
+    Value anchor;  // Weak.
+    Value thunk;
+    Growth growth;
+  };
+
+  Value make_link(uint32_t kind, Value rest, uint64_t first, uint64_t second);
+  bool trace_reached_recipes(heap::Collector& collector);
+  void trace_sightings(heap::Collector& collector);
+  Anchor read_anchor(Value link, Path path);
+
+  heap::Heap& heap_;
+  Slab<Recipe> recipes_;
+  std::vector<Id> young_;
+  std::vector<Id> unreached_;
+  std::deque<Sighting> sightings_;
+  size_t young_sightings_ = 0;  // The last so many. The others hold nothing young.
+  bool has_traced_sightings_ = false;
+  uint64_t births_ = 0;
+  bool has_rising_recipe_ = false;
+};
+
+}  // namespace lazuli::graph

@@ -1,0 +1,214 @@
+// Which local object each address stands for, and back. Few of the objects that cross a link have one: see
+// Note [Landmarks]. Addresses are given out in the order of packing, so entries are kept in pages of
+// neighbours.
+//
+// Entries are weak, unless pinned or cached. An Entry that is not pinned is valid until the next collection.
+// Not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "graph/address.h"
+#include "graph/tables/marks.h"
+#include "graph/tables/object_index.h"
+#include "heap/heap.h"
+#include "machine/failure.h"
+
+namespace lazuli::graph {
+
+using Entry = uint32_t;
+inline constexpr Entry kNoEntry = 0;
+
+enum class Flag : uint8_t {
+  Bound,
+  Copy,     // Bound to an evaluated object, whose own address this is. A thunk's address is not its value's.
+  Pinned,   // Another node holds it.
+  Cached,   // Loans have used it lately.
+  Stale,    // Cached, but not used in this period.
+  Shared,   // This node has sent its contents, or mentioned it unevaluated.
+  Settled,  // A thunk that is to be evaluated here.
+  Partial,  // A result that was written back in part.
+  Private,  // Mentioned once, in what is probably one reader's alone.
+  Visited,  // In the packet being made.
+  Count,
+};
+
+class Directory {
+ public:
+  explicit Directory(heap::Heap& heap);
+
+  // Never finds a failure: one object stands for all the different values that failed for want of the same
+  // one.
+  [[nodiscard]] Entry find(Value object) const {
+    if (object.is_immediate() || (can_mark(object) && !has_mark(object.header(), Mark::Named)))
+      return kNoEntry;
+    const Entry entry = index_.find(object);
+    if (!is_bound(entry) || value(entry) != object) return kNoEntry;
+    return machine::is_failure(object) ? kNoEntry : entry;
+  }
+  [[nodiscard]] Entry find(Address address) const {
+    const Entry entry = page_number(address) * kPageEntries + address.slot % kPageEntries;
+    return is_bound(entry) ? entry : kNoEntry;
+  }
+  // Gives a new address to an object that has none.
+  Entry add(Value object) { return bind({kSelf, next_slot_++}, object); }
+  [[nodiscard]] uint64_t next_slot() const { return next_slot_; }
+  // The object's entry, with a new address if it has none.
+  Entry name(Value object) {
+    const Entry entry = find(object);
+    return entry != kNoEntry ? entry : add(object);
+  }
+  // Flags stay if the address was bound already.
+  Entry bind(Address address, Value object) {
+    uint32_t number = page_number(address);
+    if (number == 0) number = add_page(address);
+    const Entry entry = number * kPageEntries + address.slot % kPageEntries;
+    Page& found = page(entry);
+    found.mask(Flag::Bound) |= bit(entry);
+    if (object.is_evaluated()) found.mask(Flag::Copy) |= bit(entry);
+    found.values[entry % kPageEntries] = object;
+    if (!object.is_immediate()) index_.set(object, entry);
+    if (!object.is_immediate() && can_mark(object)) set_mark(object, Mark::Named);
+    if (heap_.is_young(object)) young_.push_back(entry);
+    return entry;
+  }
+  // The entry must not be pinned.
+  void unbind(Entry entry) { keep_only(page(entry), ~bit(entry)); }
+
+  [[nodiscard]] Value value(Entry entry) const { return follow(page(entry).values[entry % kPageEntries]); }
+  [[nodiscard]] Address address(Entry entry) const {
+    return {page(entry).first.origin, page(entry).first.slot + entry % kPageEntries};
+  }
+  [[nodiscard]] bool has(Entry entry, Flag flag) const { return (page(entry).mask(flag) & bit(entry)) != 0; }
+  void set(Entry entry, Flag flag) { page(entry).mask(flag) |= bit(entry); }
+  void assign(Entry entry, Flag flag, bool is_set) { is_set ? set(entry, flag) : clear(entry, flag); }
+  void clear(Entry entry, Flag flag) { page(entry).mask(flag) &= ~bit(entry); }
+  // Returns whether the entry had been visited since the last call of end_visits.
+  bool visit(Entry entry) {
+    uint64_t& visited = page(entry).mask(Flag::Visited);
+    if (visited == 0) visited_pages_.push_back(entry / kPageEntries);
+    return (std::exchange(visited, visited | bit(entry)) & bit(entry)) != 0;
+  }
+  // Returns how many there were.
+  size_t end_visits();
+
+  // A reader has been sent the value, has asked for it, or sent it here. It may have dropped it since.
+  [[nodiscard]] bool is_reader(Entry entry, PeerId peer) const {
+    for (const Reader& reader : page(entry).readers) {
+      if (reader.peer == peer) return (reader.read & bit(entry)) != 0;
+    }
+    return false;
+  }
+  void add_reader(Entry entry, PeerId peer) { reader(page(entry), peer).read |= bit(entry); }
+  // Whether it is an input of so many loans that a borrower probably has it, from one lender or another.
+  [[nodiscard]] bool is_widespread(Entry entry) const {
+    constexpr size_t kReaders = 3;
+    return has(entry, Flag::Shared) && (has(entry, Flag::Cached) || (page(entry).readers.size() >= kReaders &&
+                                                                     readers(entry).size() >= kReaders));
+  }
+  [[nodiscard]] std::vector<PeerId> readers(Entry entry) const;
+
+  // An entry is pinned while any peer holds it. Returns false if this one did already.
+  bool hold(Entry entry, PeerId peer);
+  [[nodiscard]] bool is_held_by(Entry entry, PeerId peer) const;
+  void release(Entry entry, PeerId peer);
+  [[nodiscard]] std::vector<std::pair<PeerId, Entry>> holds() const;
+  void cache(Entry entry);
+  // Drops what has not been cached again since the last call.
+  void age_cache();
+  void drop_cache();
+  // Whether something that was cached has been cached again since the last call.
+  bool take_cache_hit() { return std::exchange(has_cache_hit_, false); }
+  // Unbinds the copies that nobody holds, so that later packets bring their own.
+  void forget_copies();
+  [[nodiscard]] std::vector<Entry> entries() const;
+  [[nodiscard]] size_t page_count() const { return numbers_.size(); }
+  [[nodiscard]] size_t capacity() const { return page_count() * kPageEntries; }
+
+  // The steps of a collection, in order. A placeholder that only recipes reach stays bound, so that it can
+  // be an anchor; anything else must survive without them.
+  void trace_pinned(heap::Collector& collector) { trace(collector, Flag::Pinned); }
+  void trace_cached(heap::Collector& collector) { trace(collector, Flag::Cached); }
+  void sweep(const heap::Collector& collector);
+  void sweep_placeholders(const heap::Collector& collector);
+
+ private:
+  static constexpr uint32_t kPageEntries = 64;
+
+  struct Reader {
+    PeerId peer = kNoPeer;
+    uint64_t read = 0;
+    uint64_t held = 0;
+  };
+
+  struct Recent {
+    uint64_t key = UINT64_MAX;
+    uint32_t number = 0;
+  };
+
+  struct Page {
+    Address first;
+    std::array<uint64_t, static_cast<size_t>(Flag::Count)> masks{};
+    absl::InlinedVector<Reader, 2> readers;  // The latest is first.
+    std::array<Value, kPageEntries> values;
+
+    uint64_t& mask(Flag flag) { return masks[static_cast<size_t>(flag)]; }
+  };
+
+  static uint64_t bit(Entry entry) { return uint64_t{1} << entry % kPageEntries; }
+  static uint64_t key(Address address) {
+    return uint64_t{address.origin} << (Address::kSlotBits - 6) | address.slot / kPageEntries;
+  }
+  static void keep_only(Page& page, uint64_t mask) {
+    for (uint64_t& flags : page.masks) flags &= mask;
+  }
+
+  [[nodiscard]] Page& page(Entry entry) const { return *pages_[entry / kPageEntries]; }
+  [[nodiscard]] bool is_bound(Entry entry) const {
+    return pages_[entry / kPageEntries] != nullptr && has(entry, Flag::Bound);
+  }
+  static Reader& reader(Page& page, PeerId peer) {
+    if (page.readers.empty() || page.readers.front().peer != peer) bring_forward(page, peer);
+    return page.readers.front();
+  }
+  static void bring_forward(Page& page, PeerId peer);
+  // Gives 0 if there is none.
+  [[nodiscard]] uint32_t page_number(Address address) const {
+    const Recent& found = recent(address);
+    return found.key == key(address) ? found.number : find_page(address);
+  }
+  Recent& recent(Address address) const {
+    return recent_[(address.slot / kPageEntries + address.origin * size_t{97}) % recent_.size()];
+  }
+  [[nodiscard]] uint32_t find_page(Address address) const;
+  uint32_t add_page(Address address);
+  template <typename Visit>
+  void for_each(Flag flag, const Visit& visit) const;
+  void trace(heap::Collector& collector, Flag flag);
+  bool update(Entry entry, const heap::Collector& collector);
+  void free_empty_pages();
+
+  heap::Heap& heap_;
+  std::vector<std::unique_ptr<Page>> pages_;  // Page 0 is never used.
+  std::vector<uint32_t> free_numbers_;
+  absl::flat_hash_map<uint64_t, uint32_t> numbers_;
+  mutable std::array<Recent, 512> recent_;
+  // By where an object is. A hint, to be checked: only a major collection removes what has moved or died.
+  ObjectIndex index_;
+
+  std::vector<Entry> young_;
+  std::vector<Entry> doubtful_;
+  std::vector<uint32_t> visited_pages_;
+  std::vector<uint32_t> emptied_pages_;
+  uint64_t next_slot_ = 0;
+  bool has_cache_hit_ = false;
+};
+
+}  // namespace lazuli::graph

@@ -1,0 +1,105 @@
+#include "graph/tables/placeholders.h"
+
+#include <utility>
+
+namespace lazuli::graph {
+
+Placeholder& Placeholders::make(const Placeholder& record, Value route) {
+  const Id id = records_.add(record);
+  const Value remote = machine_.make_remote(1, 1);
+  remote.pointer(0) = route;
+  remote.raw(0) = id;
+  records_[id].remote = remote;
+  young_.push_back(id);
+  return records_[id];
+}
+
+Placeholder* Placeholders::of(Value value) {
+  if (value.is_evaluated() || value.kind() != Kind::Remote || Tripwire::is(value)) return nullptr;
+  return records_.find(value.raw(0));
+}
+
+void Placeholders::add_frontier(Frontier frontier) {
+  if (frontier.members.empty()) return;
+  const auto shared = std::make_shared<Frontier>(std::move(frontier));
+  for (size_t index = 0; index < shared->members.size(); ++index) {
+    if (Placeholder* record = records_.find(shared->members[index])) {
+      record->frontier = shared;
+      record->index = index;
+    }
+  }
+}
+
+void Placeholders::set_hold(Placeholder& record, PeerId holder, Address held) {
+  if (record.holder != kNoPeer) release(record.holder, record.held);
+  record.holder = holder;
+  record.held = held;
+}
+
+void Placeholders::take_hold(Placeholder& record, PeerId sender, bool was_known) {
+  if (was_known) links_.write_address(links_.add(sender, Item::Hold), record.address, sender);
+  set_hold(record, sender, record.address);
+  record.is_let_go = false;
+}
+
+void Placeholders::release(PeerId holder, Address address) {
+  if (!links_.is_suspected(holder)) links_.write_address(links_.add(holder, Item::Release), address, holder);
+}
+
+void Placeholders::open_request(Placeholder& record, PeerId peer) {
+  record.asked = peer;
+  ++record.requests;
+  links_.watch(peer);
+}
+
+void Placeholders::close_request(Placeholder& record) {
+  links_.unwatch(std::exchange(record.asked, kNoPeer));
+}
+
+void Placeholders::cancel_request(Placeholder& record) {
+  if (record.asked == kNoPeer) return;
+  links_.add(record.asked, Item::Cancel).varint(id(record));
+  close_request(record);
+}
+
+void Placeholders::resolve(Placeholder& record, Value value) {
+  const Value remote = record.remote;
+  let_go(record);
+  records_.erase(id(record));
+  machine_.resolve(remote, value);
+}
+
+void Placeholders::let_go(Placeholder& record) {
+  cancel_request(record);
+  set_hold(record, kNoPeer, {});
+  record.is_wanted = record.is_demanded = false;
+}
+
+void Placeholders::let_go_of_unreached(const heap::Collector& collector) {
+  std::vector<Id> ids = std::exchange(young_, {});
+  if (collector.is_major()) ids = records_.ids();
+  for (const Id id : ids) {
+    Placeholder* record = records_.find(id);
+    if (record == nullptr) continue;
+    if (!collector.survives(record->remote)) {
+      if (record->role == Placeholder::Role::Spark && record->asked != kNoPeer) ++counters_.loans_cancelled;
+      let_go(*record);
+      record->is_let_go = true;
+      unreached_.push_back(id);
+    } else if (collector.is_young(record->remote)) {
+      young_.push_back(id);
+    }
+  }
+}
+
+void Placeholders::sweep(const heap::Collector& collector) {
+  for (const Id id : std::exchange(unreached_, {})) {
+    if (!collector.survives(records_[id].remote)) {
+      records_.erase(id);
+    } else if (collector.is_young(records_[id].remote)) {
+      young_.push_back(id);
+    }
+  }
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,175 @@
+// What each Remote object stands for. A node has one placeholder for an address, however often it is
+// mentioned. The object points to its route and holds its record's id. Not thread-safe.
+//
+// A record ends when its placeholder is resolved or collected, which cancels its request and releases its
+// hold. So does being reachable only from recipes: they must not keep work or data alive on other nodes.
+#pragma once
+
+#include <cstdint>
+
+#include <memory>
+
+#include <vector>
+
+#include "graph/address.h"
+#include "graph/links.h"
+#include "graph/packets/packet.h"
+#include "graph/tables/slab.h"
+#include "machine/machine.h"
+
+namespace lazuli::graph {
+
+struct Reading;
+
+// The placeholders that one packet left, and how they have been read. See Note [Read-ahead].
+struct Frontier {
+  std::vector<Id> members;  // In the packet's order.
+  Id spine = 0;             // The one that last pointers lead to, unless it is the first.
+  size_t bytes = 0;         // What a reader has used to come here. 0 for a loan or a write-back.
+  Order order = Order::BreadthFirst;
+  bool is_input = false;             // Of a loan, or of a constant.
+  bool is_common = false;            // An input, or reached from one.
+  std::shared_ptr<Reading> reading;  // If it is part of a spark's result. See Note [Whole results].
+
+  size_t eagerness = 0;  // Extras to begin with, since the fetch that brought it had use for many.
+
+  size_t probes = 0;  // Of the fetch that brought it.
+  size_t cursor = 0;  // After the last one entered.
+  size_t misses = 0;
+  size_t scan_length = 0;
+  size_t extras = 0;  // That have arrived.
+  Id request = 0;     // The last fetch that listed extras.
+  size_t moves = 0;   // Recent ones.
+};
+
+// What a placeholder's fetch asks for.
+struct Wish {
+  size_t budget_bytes = 0;
+  size_t extras = 0;
+  Order order = Order::DepthFirst;
+  size_t probes = 0;  // In a row, each in what the last one brought.
+  bool goes_on = false;
+  bool is_eager = false;  // The reader seems to want all that there is.
+};
+
+struct Placeholder {
+  enum class Role : uint8_t {
+    Value,     // For something on another node.
+    Loan,      // For a thunk that went to `source` inside a packet.
+    Spark,     // Likewise, and the borrower writes it back unasked.
+    Constant,  // The address's slot is the number of its code.
+  };
+
+  Value remote;  // Weak.
+  Address address;
+  PeerId source = kNoPeer;  // Where to fetch it from.
+  Role role = Role::Value;
+  bool was_dropped = false;  // The source thinks that this node has it.
+
+  bool is_relayed = false;    // The source is another reader.
+  bool is_following = false;  // It chose that source because a neighbour was redirected.
+  uint8_t redirects = 0;
+  PeerId redirected_by = kNoPeer;
+  std::shared_ptr<Frontier> frontier;  // May be null.
+  size_t index = 0;                    // In it.
+  Wish wish;
+
+  PeerId holder = kNoPeer;  // The node that keeps `held` alive for it.
+  Address held;
+
+  Id carrier = 0;  // For a Loan: the spark that it went with.
+  uint32_t code = 0;
+
+  PeerId asked = kNoPeer;  // While a request is open. The record's id names the request.
+  uint32_t failures = 0;   // How many ways of getting it have failed.
+  uint32_t requests = 0;   // How many it has opened.
+  uint8_t rounds = 0;      // How often it has tried all of its route.
+  bool gave_way = false;   // To a cycle of waits, in this round.
+  bool is_let_go = false;  // Only recipes reached it, and no packet has named it since.
+  bool is_wanted = false;
+  bool is_entered = false;  // By a task of this node.
+  bool is_demanded = false;
+
+  [[nodiscard]] bool is_common() const { return role == Role::Constant || (frontier && frontier->is_common); }
+  [[nodiscard]] bool is_lent() const { return role == Role::Loan || role == Role::Spark; }
+  // Whether it goes past its holder, to a node that need not have kept the value. See Note [Shortcuts].
+  [[nodiscard]] bool takes_shortcut() const {
+    return failures == 0 && holder != kNoPeer && holder != source && held == address;
+  }
+  // Where other nodes may be sent for it, or kNoPeer. A relay has only this node's needs in mind.
+  [[nodiscard]] PeerId public_source() const {
+    if ((role != Role::Value && role != Role::Loan) || failures > 0) return kNoPeer;
+    return is_relayed ? redirected_by : source;
+  }
+  [[nodiscard]] Value route() const { return remote.pointer(0); }
+};
+
+// A Remote that already has its value. Entering it shows that a reader has come to a packet that was fetched
+// ahead, so it is time to fetch the one after.
+struct Tripwire {
+  static constexpr uint8_t kSubkind = 1;
+
+  static bool is(Value value) {
+    return !value.is_evaluated() && value.kind() == Kind::Remote && value.header().extra() == kSubkind;
+  }
+  static Value make(machine::Machine& machine, Value value, Value next) {
+    const Value remote = machine.make_remote(2, 0, kSubkind);
+    remote.pointer(0) = value;
+    remote.pointer(1) = next;
+    return remote;
+  }
+  static Value value(Value tripwire) { return follow(tripwire.pointer(0)); }
+  static Value next(Value tripwire) { return follow(tripwire.pointer(1)); }
+};
+
+// Machine::inspect, which also sees through a tripwire.
+inline Value look(const machine::Machine& machine, Value value) {
+  if (value.is_evaluated()) return value;
+  value = machine.inspect(value);
+  return Tripwire::is(value) ? machine.inspect(Tripwire::value(value)) : value;
+}
+
+class Placeholders {
+ public:
+  Placeholders(machine::Machine& machine, Links& links, Counters& counters)
+      : machine_(machine), links_(links), counters_(counters) {}
+
+  // Fills in `remote`.
+  Placeholder& make(const Placeholder& record, Value route);
+  // Both give null if there is none.
+  Placeholder* of(Value value);
+  Placeholder* find(Id id) { return records_.find(id); }
+  static Id id(const Placeholder& record) { return record.remote.raw(0); }
+  [[nodiscard]] std::vector<Id> ids() const { return records_.ids(); }
+  [[nodiscard]] size_t size() const { return records_.size(); }
+
+  void add_frontier(Frontier frontier);
+
+  void set_route(Placeholder& record, Value route) { machine_.heap().write(record.remote.pointer(0), route); }
+  // Releases the hold that it had.
+  void set_hold(Placeholder& record, PeerId holder, Address held);
+  // For a mention in a packet. One of something thought to be known comes without a hold, so it asks for one.
+  void take_hold(Placeholder& record, PeerId sender, bool was_known);
+  void release(PeerId holder, Address address);
+  void open_request(Placeholder& record, PeerId peer);
+  void close_request(Placeholder& record);
+  void cancel_request(Placeholder& record);
+  // Ends the record.
+  void resolve(Placeholder& record, Value value);
+
+  // The steps of a collection: before recipes are traced, and after.
+  void let_go_of_unreached(const heap::Collector& collector);
+  void sweep(const heap::Collector& collector);
+
+ private:
+  void let_go(Placeholder& record);
+
+  machine::Machine& machine_;
+  Links& links_;
+  Counters& counters_;
+  Slab<Placeholder> records_;
+  std::vector<Id> young_;
+  std::vector<Id> unreached_;
+};
+
+}  // namespace lazuli::graph
