@@ -10,7 +10,7 @@ import Lazuli.Array
 import Lazuli.Prim (Word64)
 import Lazuli.Real (Ratio (..))
 
-infixr 0 $!!, `deepseq`
+infixr 0 $!!
 infixl 4 <$!!>
 
 class NFData a where

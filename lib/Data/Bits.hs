@@ -6,7 +6,7 @@ module Data.Bits (Bits (..), FiniteBits (..), bitDefault, testBitDefault, popCou
 import Lazuli.Num (smallOrBig)
 import Lazuli.Prim
 
-infixl 8 `shift`, `rotate`, `shiftL`, `shiftR`, `rotateL`, `rotateR`, `unsafeShiftL`, `unsafeShiftR`
+infixl 8 `shift`, `rotate`, `shiftL`, `shiftR`, `rotateL`, `rotateR`
 infixl 7 .&.
 infixl 6 `xor`
 infixl 5 .|.
@@ -171,7 +171,7 @@ instance Bits Integer where
   testBit (Big bytes) n
     | n >= 0 && indexByte bytes 7 == 0 =
         let at = 8 + shiftRight n 3 in at < bytesLength bytes && odd (shiftRight (indexByte bytes at) (andInt n 7))
-  testBit x n = odd (fromInteger (shiftR x n) :: Int)
+  testBit x n = n >= 0 && odd (fromInteger (shiftR x n) :: Int)
   bitSizeMaybe _ = Nothing
   isSigned _ = True
   popCount (Small x) | x >= 0 = countOnes x

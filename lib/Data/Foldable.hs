@@ -40,7 +40,7 @@ class Foldable t where
   foldr f end xs = case foldMap (\x -> Outward (f x)) xs of Outward g -> g end
   foldr' f end xs = foldl (\next x !acc -> next $! f x acc) id xs end
   foldl f start xs = case foldMap (\x -> Inward (\acc -> f acc x)) xs of Inward g -> g start
-  foldl' f start xs = List.foldl' f start (toList xs)
+  foldl' f start xs = foldr (\x next -> oneShot (\acc -> next $! f acc x)) id xs start
   foldr1 f xs = List.foldr1 f (toList xs)
   foldl1 f xs = List.foldl1 f (toList xs)
   toList xs = build (\cons nil -> foldr cons nil xs)
@@ -73,6 +73,7 @@ instance Monoid (Inward a) where
 instance Foldable [] where
   {-# INLINE foldr #-}
   {-# INLINE foldl #-}
+  {-# INLINE foldl' #-}
   {-# INLINE foldl1 #-}
   {-# INLINE foldr1 #-}
   {-# INLINE toList #-}
@@ -85,6 +86,7 @@ instance Foldable [] where
   {-# INLINE product #-}
   foldr f end xs = List.foldr f end xs
   foldl f start xs = List.foldl f start xs
+  foldl' f start xs = List.foldl' f start xs
   foldl1 f xs = List.foldl1 f xs
   foldr1 f xs = List.foldr1 f xs
   toList xs = xs

@@ -271,7 +271,7 @@ foldrWithKey, foldrWithKey' :: (k -> a -> b -> b) -> b -> Map k a -> b
 {-# INLINE foldrWithKey #-}
 {-# INLINE foldrWithKey' #-}
 foldrWithKey f end m = Core.foldAscending f end m
-foldrWithKey' f end m = List.foldl' (\acc (key, x) -> f key x acc) end (toDescList m)
+foldrWithKey' f end m = Core.foldBackStrictly (\acc key x -> f key x acc) end m
 
 foldlWithKey, foldlWithKey' :: (b -> k -> a -> b) -> b -> Map k a -> b
 {-# INLINE foldlWithKey #-}

@@ -29,7 +29,7 @@ import Data.Maybe (fromMaybe)
 import Lazuli.Balance (append)
 import qualified Lazuli.List as List
 import Lazuli.Set
-import Lazuli.Tree (fromEntries, noEntry)
+import Lazuli.Tree (fromEntries, hasKeysIn, noEntry)
 import Prelude hiding (drop, filter, foldl, foldr, map, null, splitAt, take)
 
 infixl 9 \\
@@ -104,7 +104,7 @@ size :: Set a -> Int
 size set = length set
 
 isSubsetOf, isProperSubsetOf, disjoint :: Ord a => Set a -> Set a -> Bool
-isSubsetOf (Set a) (Set b) = Map.isSubmapOfBy (\_ _ -> True) a b
+isSubsetOf (Set a) (Set b) = hasKeysIn a b
 isProperSubsetOf a b = size a < size b && isSubsetOf a b
 disjoint (Set a) (Set b) = Map.disjoint a b
 
@@ -178,7 +178,7 @@ foldr, foldr', fold :: (a -> b -> b) -> b -> Set a -> b
 {-# INLINE foldr' #-}
 {-# INLINE fold #-}
 foldr f end set = Foldable.foldr f end set
-foldr' f end set = List.foldl' (flip f) end (toDescList set)
+foldr' f end set = Foldable.foldr' f end set
 fold f end set = foldr f end set
 
 foldl, foldl' :: (b -> a -> b) -> b -> Set a -> b

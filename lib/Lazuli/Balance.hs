@@ -118,8 +118,13 @@ push !key x = carry Tip
     carry !right (Push left k y rest) | size left == size right = carry (node k y left right) rest
     carry right rest = Push right key x rest
 
+-- | The last key becomes a leaf, as in GHC. The shape shows in what a strict fold evaluates.
 finish :: Stack k a -> Map k a
-finish = go Tip
+finish Bottom = Tip
+finish (Push lower lastKey y stack) = go (insertLast lower) stack
   where
+    insertLast (Node _ key x left right) = balance key x left (insertLast right)
+    insertLast Tip = singleton lastKey y
+
     go !right (Push left key x rest) = go (link key x left right) rest
     go right Bottom = right

@@ -131,7 +131,7 @@ instance Enum Integer where
   toEnum n = Small n
   fromEnum = lowBits
   enumFrom first = build (\cons _ -> let go !n = cons n (go (n + 1)) in go first)
-  enumFromThen first second = let step = second - first; go !n = n : go (n + step) in step `seq` go first
+  enumFromThen first second = let step = second - first; go !n = n : go (n + step) in go first
   enumFromTo first limit = build $ \cons nil ->
     let go !n = if n > limit then nil else cons n (go (n + 1)) in go first
   enumFromThenTo first second limit = build $ \cons nil ->

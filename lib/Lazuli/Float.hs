@@ -66,13 +66,17 @@ instance Real Double where
   toRational = doubleToRational
   toFractional x = fromDouble x
 
+-- | Infinity counts as the first power of two that is out of range, and NaN as -1.5 times that.
+finiteFloat :: Float -> Double
+{-# INLINE finiteFloat #-}
+finiteFloat x = if isFinite (widen x) then widen x else beyondFloats (widen x)
+
+beyondFloats :: Double -> Double
+{-# NOINLINE beyondFloats #-}
+beyondFloats x = case decodeDouble x of (m, _) -> scaleDouble 76 (intToDouble m)
+
 instance Real Float where
-  toRational x
-    | isFinite (widen x) = doubleToRational (widen x)
-    | otherwise = doubleToRational (widen x) `scaledDown` 896
-    where
-      -- Infinity decodes as the first power of two that is out of range.
-      scaledDown (n :% d) k = integerShift n (negate k) :% d
+  toRational x = doubleToRational (finiteFloat x)
   toFractional x = fromDouble (widen x)
 
 -- | From 2^52 up, every Double is whole.
@@ -108,11 +112,11 @@ instance RealFrac Double where
         | otherwise = if part < 0 then n - 1 else n + 1
 
 instance RealFrac Float where
-  properFraction x = case properFraction (widen x) of (n, part) -> (n, narrow part)
-  truncate x = truncate (widen x)
-  floor x = floor (widen x)
-  ceiling x = ceiling (widen x)
-  round x = round (widen x)
+  properFraction x = case properFraction (finiteFloat x) of (n, part) -> (n, narrow part)
+  truncate x = truncate (finiteFloat x)
+  floor x = floor (finiteFloat x)
+  ceiling x = ceiling (finiteFloat x)
+  round x = round (finiteFloat x)
 
 instance Enum Double where
   {-# INLINE enumFromTo #-}

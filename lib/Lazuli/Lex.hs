@@ -20,9 +20,9 @@ lex :: ReadS String
 lex input = case dropWhile isSpace input of
   [] -> [([], [])]
   text@(c : rest)
-    | c == '\'' -> spelling scanChar text
-    | c == '"' -> spelling scanString text
-    | isDigit c -> spelling scanNumeral text
+    | c == '\'' -> quotedSpelling scanChar text
+    | c == '"' -> quotedSpelling scanString text
+    | isDigit c -> [(numeralSpelling text, after) | (_, after) <- scanNumeral text]
     | c `elem` ",;()[]{}`" -> [([c], rest)]
     | isAlpha c || c == '_' -> [span (\d -> isAlphaNum d || d == '_' || d == '\'') text]
     | isOperatorChar c -> [span isOperatorChar text]
@@ -32,6 +32,26 @@ isOperatorChar :: Char -> Bool
 isOperatorChar c
   | isAscii c = c `elem` "!#$%&*+./<=>?@\\^|-~:"
   | otherwise = inCategories 11 12 c || inCategories 17 21 c
+
+-- | The shortest prefix that ends in a quote and that the scanner accepts.
+quotedSpelling :: ReadS a -> ReadS String
+quotedSpelling scan text = [(head (filter (not . null . scan) candidates), rest) | (_, rest) <- scan text]
+  where
+    candidates = [take n text | (n, c) <- zip (iterate (+ 1) 1) text, c == head text]
+
+-- | The numeral that starts the text. This looks no further than 'scanNumeral'.
+numeralSpelling :: String -> String
+numeralSpelling ('0' : letter : text)
+  | letter == 'x' || letter == 'X', found@(_ : _) <- takeWhile isHexDigit text = '0' : letter : found
+  | letter == 'o' || letter == 'O', found@(_ : _) <- takeWhile isOctDigit text = '0' : letter : found
+numeralSpelling text = digits fraction text
+  where
+    digits next rest = case span isDigit rest of (found, after) -> found ++ next after
+    fraction ('.' : rest@(d : _)) | isDigit d = '.' : digits power rest
+    fraction rest = power rest
+    power rest = case (scanExponent rest, rest) of
+      ([_], e : first : others) -> e : first : takeWhile isDigit others
+      _ -> []
 
 -- | The characters that a scanner consumes.
 spelling :: ReadS a -> ReadS String
@@ -46,9 +66,9 @@ spelling scan text = [(measure 32, rest) | (_, rest) <- scan text]
         prefix = take limit text
 
 scanNumeral :: ReadS Numeral
-scanNumeral ('0' : letter : text@(d : _))
-  | (letter == 'x' || letter == 'X') && isHexDigit d = [(Whole n, rest) | (n, rest) <- scanDigits 16 isHexDigit text]
-  | (letter == 'o' || letter == 'O') && isOctDigit d = [(Whole n, rest) | (n, rest) <- scanDigits 8 isOctDigit text]
+scanNumeral ('0' : letter : text)
+  | letter == 'x' || letter == 'X', [(n, rest)] <- scanDigits 16 isHexDigit text = [(Whole n, rest)]
+  | letter == 'o' || letter == 'O', [(n, rest)] <- scanDigits 8 isOctDigit text = [(Whole n, rest)]
 scanNumeral text = case scanDigits 10 isDigit text of
   [(_, '.' : rest@(d : _))] | isDigit d ->
     let (fraction, after) = span isDigit rest

@@ -170,8 +170,7 @@ instance Num Float where
   negate = coerce negateDouble
   abs = coerce absDouble
   signum x = coerce (signum (widen x))
-  fromInteger (Small n) = intToFloat n
-  fromInteger n = narrow (encodeAsGhc n 0)
+  fromInteger n = narrow (integerToDouble n)
   fromInt = intToFloat
   fromWord w = convertUnsigned w
   settle = seq

@@ -250,14 +250,15 @@ instance Integral Integer where
   toInteger n = n
   commonDivisor a b = smallOrBig (\x y -> x == minInt || y == minInt) commonDivisor integerGcd a b
 
--- | A mantissa of 53 bits and an exponent, or two zeros.
+-- | A mantissa of 53 bits and an exponent, or two zeros. The sign of a NaN depends on how it was computed, so every
+-- NaN decodes as the processor's 0 / 0.
 decodeDouble :: Double -> (Int, Int)
 decodeDouble x
   | biased /= 0 = (signed (fraction + shiftLeft 1 52), biased - 1075)
   | fraction == 0 = (0, 0)
   | otherwise = let gap = leadingZeros fraction - 11 in (signed (shiftLeft fraction gap), negate 1074 - gap)
   where
-    bits = doubleToBits x
+    bits = if x == x then doubleToBits x else shiftLeft (negate 1) 51
     biased = andInt (shiftRight bits 52) 0x7ff
     fraction = andInt bits (shiftLeft 1 52 - 1)
     signed n = if bits < 0 then negate n else n

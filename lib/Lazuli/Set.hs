@@ -35,9 +35,11 @@ instance Ord a => Monoid (Set a) where
 instance Foldable Set where
   {-# INLINE foldr #-}
   {-# INLINE foldl' #-}
+  {-# INLINE foldr' #-}
   foldr f end (Set tree) = Tree.foldAscending (\x _ -> f x) end tree
   foldl f start (Set tree) = Tree.foldDescending (\x _ acc -> f acc x) start tree
   foldl' f start (Set tree) = Tree.foldStrictly (\acc x _ -> f acc x) start tree
+  foldr' f end (Set tree) = Tree.foldBackStrictly (\acc x _ -> f x acc) end tree
   length (Set tree) = size tree
   null (Set tree) = null tree
   minimum (Set tree) = least tree Tree.noEntry const

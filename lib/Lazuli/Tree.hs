@@ -93,8 +93,8 @@ rootEntry Tip = Nothing
 data Parts k a = Parts !(Map k a) !(Map k a) !(Map k a)
 
 splitAround :: Ord k => k -> Map k a -> Parts k a
-splitAround !_ Tip = Parts Tip Tip Tip
-splitAround key tree@(Node _ k x left right) = case compare key k of
+splitAround _ Tip = Parts Tip Tip Tip
+splitAround !key tree@(Node _ k x left right) = case compare key k of
   LT -> case splitAround key left of
     Parts Tip Tip _ -> Parts Tip Tip tree
     Parts lower at higher -> Parts lower at (link k x higher right)
@@ -134,7 +134,9 @@ merge combine onlyFirst onlySecond first second = go first second
          in linkMaybe key kept (go left lower) (go right higher)
 
 intersection, difference :: Ord k => Map k a -> Map k b -> Map k a
+intersection Tip _ = Tip
 intersection a b = merge (\_ x _ -> Just x) (const Tip) (const Tip) a b
+difference Tip _ = Tip
 difference a (Node 1 key _ _ _) = delete key a
 difference a b = merge (\_ _ _ -> Nothing) id (const Tip) a b
 
@@ -148,8 +150,18 @@ disjoint (Node _ key _ left right) b = case splitAround key b of
 
 isSubmapOfBy :: Ord k => (a -> b -> Bool) -> Map k a -> Map k b -> Bool
 {-# INLINE isSubmapOfBy #-}
-isSubmapOfBy related a b =
-  size a <= size b && foldAscending (\key x rest -> search key b False (related x) && rest) True a
+isSubmapOfBy related a b = hasKeysIn a b && allFromRoot (\key x -> search key b False (related x)) a
+
+hasKeysIn :: Ord k => Map k a -> Map k b -> Bool
+hasKeysIn a b = size a <= size b && allFromRoot (\key _ -> search key b False (const True)) a
+
+-- | Tests a node before its subtrees, as GHC does where the order shows only in what is evaluated.
+allFromRoot :: (k -> a -> Bool) -> Map k a -> Bool
+{-# INLINE allFromRoot #-}
+allFromRoot test tree = go tree
+  where
+    go (Node _ key x left right) = test key x && go left && go right
+    go Tip = True
 
 -- Every entry
 
@@ -200,12 +212,18 @@ foldInOrder before after f end tree = descend tree []
     visit (Node _ key x left right) later = let !next = after left right in f key x (descend next later)
     visit Tip _ = end
 
--- | A strict left fold, which needs no stack on the heap.
-foldStrictly :: (r -> k -> a -> r) -> r -> Map k a -> r
+-- | Strict folds, which need no stack on the heap. As in GHC, the result for a subtree is evaluated only if the
+-- function needs it.
+foldStrictly, foldBackStrictly :: (r -> k -> a -> r) -> r -> Map k a -> r
 {-# INLINE foldStrictly #-}
+{-# INLINE foldBackStrictly #-}
 foldStrictly f start tree = go start tree
   where
-    go !acc (Node _ key x left right) = let !before = go acc left in go (f before key x) right
+    go !acc (Node _ key x left right) = go (f (go acc left) key x) right
+    go acc Tip = acc
+foldBackStrictly f start tree = go start tree
+  where
+    go !acc (Node _ key x left right) = go (f (go acc right) key x) left
     go acc Tip = acc
 
 toAscList :: Map k a -> [(k, a)]
@@ -274,6 +292,8 @@ instance Foldable (Map k) where
   foldl f start tree = foldDescending (\_ x acc -> f acc x) start tree
   foldl' f start tree = foldStrictly (\acc _ x -> f acc x) start tree
   toList tree = elems tree
+  foldr' f end tree = foldBackStrictly (\acc _ x -> f x acc) end tree
+  elem wanted tree = not (allFromRoot (\_ x -> not (wanted == x)) tree)
   length = size
   null tree = size tree == 0
 

@@ -170,7 +170,26 @@ disjoint a b = null (intersection a b)
 
 isSubmapOfBy :: (a -> b -> Bool) -> IntMap a -> IntMap b -> Bool
 {-# INLINE isSubmapOfBy #-}
-isSubmapOfBy related a b = foldAscending (\key x rest -> search key b False (related x) && rest) True a
+isSubmapOfBy related a b =
+  allUnsigned (\key _ -> search key b False (const True)) a && allUnsigned (\key x -> search key b False (related x)) a
+
+-- | Tests the negative keys last, as GHC does where the order shows only in what is evaluated.
+allUnsigned :: (Int -> a -> Bool) -> IntMap a -> Bool
+{-# INLINE allUnsigned #-}
+allUnsigned test trie = go trie
+  where
+    go branch@(Branch _ _ _ children) = all (go . slot children) (unsignedSlots branch)
+    go (Leaf key x) = test key x
+    go Tip = True
+
+-- | The slots of a branch, with those of negative keys last.
+unsignedSlots :: IntMap a -> [Int]
+{-# INLINE unsignedSlots #-}
+unsignedSlots (Branch _ shift digits _) = [if at < count then at else at - count | at <- [first .. first + count - 1]]
+  where
+    !count = countOnes digits
+    !first = if shift + digitBits == 64 then slotOf digits (digitAt shift 0) else 0
+unsignedSlots _ = []
 
 -- Every entry
 
@@ -250,12 +269,20 @@ fromEntries entry (first : others) = case entry first of (key, x) -> ascending B
         | otherwise -> List.foldl' add (finish (Leaf key x) stack) rest
     add trie e = case entry e of (key, x) -> insert key x trie
 
+-- | Whether two maps have the same keys, and values that pass a test.
+inStep :: (a -> a -> Bool) -> IntMap a -> IntMap a -> Bool
+{-# INLINE inStep #-}
+inStep related first second = go first second
+  where
+    go branch@(Branch p s digits as) (Branch q t digits' bs) =
+      p == q && s == t && digits == digits' && and [go (slot as i) (slot bs i) | i <- unsignedSlots branch]
+    go (Leaf p x) (Leaf q y) = p == q && related x y
+    go Tip Tip = True
+    go _ _ = False
+
+-- No value is evaluated unless all the keys agree.
 instance Eq a => Eq (IntMap a) where
-  Branch p s digits as == Branch q t digits' bs =
-    p == q && s == t && digits == digits' && and [slot as i == slot bs i | i <- [0 .. countOnes digits - 1]]
-  Leaf p x == Leaf q y = p == q && x == y
-  Tip == Tip = True
-  _ == _ = False
+  a == b = inStep (\_ _ -> True) a b && inStep (==) a b
 
 instance Ord a => Ord (IntMap a) where
   compare a b = compare (toAscList a) (toAscList b)
@@ -284,6 +311,7 @@ instance Foldable IntMap where
   foldl f start trie = foldDescending (\_ x acc -> f acc x) start trie
   foldl' f start trie = foldStrictly (\acc _ x -> f acc x) start trie
   toList trie = elems trie
+  elem wanted trie = not (allUnsigned (\_ x -> not (wanted == x)) trie)
   length = size
   null Tip = True
   null _ = False

@@ -31,7 +31,6 @@ class Lexer {
   Lexer(const SourceFile& file, Names& names) : file_(file), names_(names), text_(file.text()) {}
 
   Tokens run() && {
-    if (text_.starts_with("#!")) skip_line();
     while (offset_ < text_.size()) step();
     out_.tokens.push_back({.kind = Kind::End, .starts_line = true, .offset = last_token_end_});
     return std::move(out_);
@@ -129,6 +128,8 @@ class Lexer {
     const std::string_view text = slice(offset_, end);
     if (text.size() >= 2 && text.find_first_not_of('-') == std::string_view::npos) {
       skip_line();
+    } else if (column_ == 1 && text.starts_with("#!")) {
+      skip_line();
     } else if (in_pragma_ && rest().starts_with("#-}")) {
       in_pragma_ = false;
       emit(Kind::Reserved, "#-}", offset_ + 3);
@@ -163,6 +164,8 @@ class Lexer {
       emit(Kind::Char, "", character.end).code = character.code;
     } else if (is_one_of(first, "(),;[]`{}")) {
       emit(Kind::Reserved, slice(offset_, offset_ + 1), offset_ + 1);
+    } else if (decode_utf8(rest()).size == 0) {
+      refuse_encoding(here());
     } else {
       fail(here(), "unexpected character U+{:04X}", static_cast<uint32_t>(decode_utf8(rest()).code));
     }

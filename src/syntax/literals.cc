@@ -134,6 +134,7 @@ class LiteralReader {
     if (peek() == '\n' || peek() == '\0') fail(start_, "this literal does not end on its line");
     if (peek() == '\\') return escape();
     const Decoded next = decode_utf8(text_.substr(offset_));
+    if (next.size == 0) refuse_encoding(here());
     if (is_control(next.code)) fail(here(), "write a control character as an escape, such as \\t");
     offset_ += next.size;
     return next.code;

@@ -57,17 +57,10 @@ SourceFile::SourceFile(std::string name, std::string_view text, Origin origin)
   }
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   text_ = absl::StrReplaceAll({text.data(), text.size()}, {{"\r\n", "\n"}, {"\r", "\n"}});
-  check_encoding();
-  if (absl::EndsWithIgnoreCase(name_, ".lhs")) remove_commentary();
-}
-
-void SourceFile::check_encoding() const {
-  for (uint32_t offset = 0; offset < text_.size();) {
-    const Decoded next = decode_utf8(text().substr(offset));
-    if (next.size == 0 || next.code == 0)
-      fail({this, offset}, "the file is not UTF-8 text: save it as UTF-8");
-    offset += next.size;
+  if (const size_t null = text_.find('\0'); null != std::string::npos) {
+    refuse_encoding({this, static_cast<uint32_t>(null)});
   }
+  if (absl::EndsWithIgnoreCase(name_, ".lhs")) remove_commentary();
 }
 
 void SourceFile::remove_commentary() {
@@ -79,7 +72,8 @@ void SourceFile::remove_commentary() {
     if (in_block) {
       in_block = !line.starts_with("\\end{code}");
       if (in_block) code += line;
-    } else if (line.starts_with("\\begin{code}")) {
+    } else if (line.substr(std::min(line.find_first_not_of(" \t"), line.size()))
+                   .starts_with("\\begin{code}")) {
       in_block = true;
       block_offset = offset;
     } else if (line.starts_with('>')) {
@@ -112,6 +106,8 @@ void throw_compile_error(Position position, std::string_view cause) {
   throw Error("{}: error: {}\n{:>5} | {}\n      | {:>{}}", to_text(position), cause, line.number, shown, '^',
               column);
 }
+
+void refuse_encoding(Position position) { fail(position, "the file is not UTF-8 text: save it as UTF-8"); }
 
 void check_depth(Position position) {
   if (deep_stack_is_nearly_full()) fail(position, "the program is nested too deeply here");

@@ -1,7 +1,8 @@
 // Source files, positions in them, and the form of a compile error.
 //
-// A SourceFile is immutable. Its text is valid UTF-8 with "\n" line ends, no byte order mark and no literate
-// commentary, and every line and column is where the author sees it.
+// A SourceFile is immutable. Its text has "\n" line ends, no null byte, no byte order mark and no literate
+// commentary, and every line and column is where the author sees it. The lexer checks that it is UTF-8, which
+// comments need not be.
 #pragma once
 
 #include <fmt/format.h>
@@ -19,7 +20,7 @@ class SourceFile {
  public:
   enum class Origin : uint8_t { User, Library };
 
-  // Throws Error if the text is too large, is not UTF-8, or is a malformed literate file.
+  // Throws Error if the text is too large, has a null byte, or is a malformed literate file.
   SourceFile(std::string name, std::string_view text, Origin origin);
 
   [[nodiscard]] const std::string& name() const { return name_; }
@@ -27,7 +28,6 @@ class SourceFile {
   [[nodiscard]] bool is_library() const { return origin_ == Origin::Library; }
 
  private:
-  void check_encoding() const;
   void remove_commentary();
 
   std::string name_;
@@ -60,6 +60,8 @@ template <typename... Args>
 [[noreturn]] inline void unsupported(Position position, std::string_view feature) {
   fail(position, "unsupported feature: {}", feature);
 }
+
+[[noreturn]] void refuse_encoding(Position position);
 
 // Refuses the program if a pass is about to run out of stack at this position.
 void check_depth(Position position);

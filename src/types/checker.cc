@@ -146,8 +146,8 @@ std::vector<const Entity*> Checker::define_methods(const Instance& instance) {
   for (Entity* constructor : instance.type->members) {
     scope.add({.name = arena.intern(derived_constructor_name(*constructor))}, constructor);
   }
-  const syntax::SourceFile* file = arena.add(
-      syntax::SourceFile("derived " + owner, derived_methods(instance), syntax::SourceFile::Origin::Library));
+  const syntax::SourceFile* file = arena.add(syntax::SourceFile(
+      "<derived " + owner + ">", derived_methods(instance), syntax::SourceFile::Origin::Library));
   const syntax::Module* parsed = syntax::Parser(*file, arena).module(syntax::Parser::Extent::Whole);
   return define_methods(*instance.type_class, parsed->values, module, scope, owner);
 }

@@ -23,6 +23,7 @@ Results differ from GHC's in these places:
 | `log`, trigonometric functions | The last bit, for at most 4 arguments in 1,000 |
 | `exp`, `**`, `asinh`, `acosh`, and `cosh` of a `Float` | The last bit, for at most 1 argument in 1,000 |
 | `compare` on `IntSet` | The order of the ascending lists. GHC 9.0 errs for some keys outside 0 to 63 |
+| A strict fold, `elem` or a test for a submap, over undefined values | The tree's shape can decide which fails |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |
 """
 

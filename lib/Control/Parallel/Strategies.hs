@@ -11,16 +11,18 @@ module Control.Parallel.Strategies
   , evalList, parList, parListChunk, parMap, evalBuffer, parBuffer
   , evalListN, parListN, evalListNth, parListNth, evalListSplitAt, parListSplitAt
   , evalTuple2, evalTuple3, evalTuple4, parTuple2, parTuple3, parTuple4
-  , ($|), ($||), NFData
+  , ($|), ($||), (.|), (.||), (-|), (-||), NFData
+    -- * Older names
+  , Done, demanding, sparking, (>|), (>||), rwhnf, unEval
+  , seqTraverse, parTraverse, seqList, seqPair, parPair, seqTriple, parTriple
   ) where
 
-import Control.DeepSeq
+import Control.DeepSeq (NFData, deepseq)
 import Control.Parallel
 import Lazuli.Prim (lazy, spark, sparkHere)
 
 infixr 9 `dot`
 infixl 0 `using`
-infixl 6 $|, $||
 
 -- | Evaluating one of these takes its steps, and leaves its result unevaluated.
 data Eval a = Done a
@@ -186,3 +188,42 @@ parTuple4 sa sb sc sd = evalTuple4 (rparWith sa) (rparWith sb) (rparWith sc) (rp
 ($|), ($||) :: (a -> b) -> Strategy a -> a -> b
 (f $| strategy) x = runEval (f <$> strategy x)
 (f $|| strategy) x = let y = x `using` strategy in y `par` f y
+
+(.|), (.||) :: (b -> c) -> Strategy b -> (a -> b) -> a -> c
+(.|) f strategy g = (f $| strategy) . g
+(.||) f strategy g = (f $|| strategy) . g
+
+(-|), (-||) :: (a -> b) -> Strategy b -> (b -> c) -> a -> c
+(-|) f strategy g = (g $| strategy) . f
+(-||) f strategy g = (g $|| strategy) . f
+
+type Done = ()
+
+demanding, sparking :: a -> Done -> a
+demanding x done = done `pseq` x
+sparking x done = done `par` x
+
+(>|), (>||) :: Done -> Done -> Done
+(>|) = seq
+(>||) = par
+
+rwhnf :: Strategy a
+rwhnf = rseq
+
+unEval :: Eval a -> a
+unEval = runEval
+
+seqTraverse, parTraverse :: Traversable t => Strategy a -> Strategy (t a)
+seqTraverse = evalTraversable
+parTraverse = parTraversable
+
+seqList :: Strategy a -> Strategy [a]
+seqList = evalList
+
+seqPair, parPair :: Strategy a -> Strategy b -> Strategy (a, b)
+seqPair = evalTuple2
+parPair = parTuple2
+
+seqTriple, parTriple :: Strategy a -> Strategy b -> Strategy c -> Strategy (a, b, c)
+seqTriple = evalTuple3
+parTriple = parTuple3

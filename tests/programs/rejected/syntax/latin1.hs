@@ -1,3 +1,1 @@
-x = "café"
-main :: IO ()
-main = return ()
+main = putStrLn "café"

@@ -1,0 +1,4 @@
+Notes in Latin-1: café
+  \begin{code}
+main = putStrLn "ok"
+\end{code}
