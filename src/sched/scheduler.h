@@ -64,6 +64,10 @@ class Scheduler {
     virtual void push(const net::Peer& to, const Batch& batch) = 0;
     virtual void on_spark_ended(Value result) = 0;
     virtual void on_root_ended(const machine::Outcome& outcome) = 0;
+    // These two come from any evaluator. The loop should call settle() soon.
+    virtual void on_attention() {}
+    // A sleeping evaluator would find work.
+    virtual void on_work() {}
   };
 
   // The sparks of one kind that have ended here lately.
@@ -100,6 +104,16 @@ class Scheduler {
   Time next_work(Time now);
   // Runs for about a nursery's worth of allocation at most, and returns the time.
   Time run(Time now);
+
+  // The calling evaluator turns to something else, so another may go on with its task.
+  void release() {}
+  // Whether settle() has something to pass on.
+  [[nodiscard]] bool needs_settling() const { return false; }
+  // Where the task that the calling evaluator would go on with has stopped, for profiles.
+  [[nodiscard]] std::optional<uint32_t> code_address() const {
+    if (tasks_.first() == nullptr) return std::nullopt;
+    return machine_.task(tasks_.first()->id).stack.code_address();
+  }
 
   Appetite appetite(Duration round_trip, Time now);
   // When an appetite that is kNone may change by itself.
