@@ -29,7 +29,7 @@ Row = dict[str, list[Sample]]
 
 def parse_options(words: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("workloads", nargs="+", metavar="WORKLOAD", help="a name, or search, stress or all")
+    parser.add_argument("workloads", nargs="+", metavar="WORKLOAD", help="a name, or search, stress, sharing or all")
     parser.add_argument("--size", choices=catalogue.SIZES, default="medium")
     parser.add_argument("--nodes", type=lambda text: [int(count) for count in text.split(",")], metavar="N,...",
                         help="local clusters of these sizes")
