@@ -83,11 +83,11 @@ void remove_job(store::Client& client, const Hash& job, const Query& /*query*/) 
 
 void list(const Query& query) {
   const store::JobList found = store::Client(query.cluster.load()).list();
-  if (!found.complete) fmt::print(stderr, "A replica is still catching up, so jobs may be missing.\n");
-  if (!query.json) return print_table(jobs_table(found.jobs));
   Json jobs = Json::array();
   for (const store::JobStatus& job : found.jobs) jobs.push_back(status_json(job));
-  print_json(jobs);
+  query.json ? print_json(jobs) : print_table(jobs_table(found.jobs));
+  if (!found.complete)
+    throw ExitError(kUnavailable, "older jobs are left out until the third replica is back");
 }
 
 void prune(const Query& query) {

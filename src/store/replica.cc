@@ -91,12 +91,12 @@ Task<> Replica::handle(Incoming incoming) {
 
 Task<Reply> Replica::answer_user(const net::Identity& identity, Request& request) {
   merger_.require_serving();
-  users_.admit(identity);
+  users_.screen(identity);
   if (request.has_prepare() || request.has_commit() || request.has_push() || request.has_discard_upload())
     users_.charge(identity, request.body_case());
+  if (request.has_ping()) co_return Reply();
+  co_await users_.admit(identity);
   switch (request.body_case()) {
-    case Request::kPing:
-      break;
     case Request::kPrepare:
       co_return co_await submissions_.prepare(identity, *request.mutable_prepare());
     case Request::kResolve:

@@ -134,20 +134,21 @@ Duration Session::patience_for(const Hash& job, Duration otherwise) const {
   return followed_ == job ? ReplicaCaller::kForever : otherwise;
 }
 
-Task<Reply> Session::get_status(Hash job, bool linger, Duration patience) {
+Task<Reply> Session::get_status(Hash job, bool linger, bool followed) {
   Request request;
   request.mutable_get_status()->set_job(bytes_of(job));
   request.mutable_get_status()->set_linger(linger);
-  Reply reply = co_await caller_.call(std::move(request), patience);
+  request.mutable_get_status()->set_followed(followed);
+  Reply reply = co_await caller_.call(std::move(request), followed ? ReplicaCaller::kForever : kPatience);
   if (reply.jobs(0).state() == SAVED) last_saved_ = reply;
   co_return reply;
 }
 
-Task<JobStatus> Session::status(Hash job) { co_return (co_await get_status(job, false, kPatience)).jobs(0); }
+Task<JobStatus> Session::status(Hash job) { co_return (co_await get_status(job, false, false)).jobs(0); }
 
 Task<JobStatus> Session::wait(Hash job, Client::Observer observer) {
   while (true) {
-    const JobStatus seen = (co_await get_status(job, true, patience_for(job, kPatience))).jobs(0);
+    const JobStatus seen = (co_await get_status(job, true, followed_ == job)).jobs(0);
     followed_ = job;
     if (is_finished(seen.state())) co_return seen;
     if (observer) observer(seen);
@@ -158,6 +159,7 @@ Task<> Session::fetch_chunk(Hash job, uint64_t index, Future<Reply> reply) {
   Request request;
   request.mutable_get_result()->set_job(bytes_of(job));
   request.mutable_get_result()->set_index(index);
+  request.mutable_get_result()->set_followed(followed_ == job);
   try {
     reply.set(co_await caller_.call(std::move(request), patience_for(job, kTransferPatience)));
   } catch (const StoreError& error) {
@@ -167,7 +169,7 @@ Task<> Session::fetch_chunk(Hash job, uint64_t index, Future<Reply> reply) {
 
 Task<> Session::result(Hash job, Client::Sink sink) {
   if (last_saved_.jobs().empty() || last_saved_.jobs(0).id() != job.view()) {
-    const JobStatus seen = (co_await get_status(job, false, patience_for(job, kPatience))).jobs(0);
+    const JobStatus seen = (co_await get_status(job, false, followed_ == job)).jobs(0);
     if (seen.state() == FAILED) reject("{}", seen.error());
     if (seen.state() == CANCELLED)
       reject("job {} was cancelled{}{}", job.hex(), seen.error().empty() ? "" : ": ", seen.error());

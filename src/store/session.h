@@ -45,7 +45,7 @@ class Session : public net::Process {
   Task<> discard_upload(std::string nonce);
   Task<Hash> send_commit(Request request, std::string user);
   Task<> fetch_chunk(Hash job, uint64_t index, Future<Reply> reply);
-  Task<Reply> get_status(Hash job, bool linger, Duration patience);
+  Task<Reply> get_status(Hash job, bool linger, bool followed);
   [[nodiscard]] Duration patience_for(const Hash& job, Duration otherwise) const;
   std::string fresh_name();
 

@@ -83,6 +83,7 @@ Task<> Dispatcher::tend(JobPointer job, Task<> (Dispatcher::*care)(Job&)) {
 Task<> Dispatcher::cancel_if_revoked(Job& job) {
   const Hash folder = Hash::of(job.record.user());
   const View view = co_await quorum_.read({key_of(Kind::kUser, folder)});
+  view.require_certain();
   co_await quorum_.write_back(view);
   if (!view.get<User>(Kind::kUser, folder).value_or(User()).revoked()) co_return;
   Outcome outcome;

@@ -13,6 +13,8 @@ bool may_see(const net::Identity& identity, const JobRecord& job) {
 
 [[noreturn]] void no_such_job(const Hash& id) { reject("there is no job {}", id.hex()); }
 
+[[noreturn]] void deleted_job(const Hash& id) { reject("job {} has been deleted", id.hex()); }
+
 JobState state_of(Outcome::Kind kind) {
   if (kind == Outcome::SAVED) return SAVED;
   return kind == Outcome::CANCELLED ? CANCELLED : FAILED;
@@ -20,12 +22,17 @@ JobState state_of(Outcome::Kind kind) {
 
 }  // namespace
 
-Task<JobView> JobService::look_up(const net::Identity& identity, Hash id) {
+bool JobService::may_show(const View& view, const JobRecord& job) const {
+  return view.certain(job.witnesses()) || quorum_.broken() == Rule::kShowWhenCertain;
+}
+
+Task<JobView> JobService::look_up(const net::Identity& identity, Hash id, bool followed) {
   JobView seen = co_await read_job(quorum_, id);
   if (!seen.job && !seen.deleted) seen.view.require_certain();
   if (seen.job && !may_see(identity, *seen.job)) no_such_job(id);
+  if (seen.job && !followed && !may_show(seen.view, *seen.job)) throw_uncertain();
   co_await quorum_.write_back(seen.view);
-  if (seen.deleted) reject("job {} has been deleted", id.hex());
+  if (seen.deleted) deleted_job(id);
   if (!seen.job) no_such_job(id);
   co_return seen;
 }
@@ -57,8 +64,8 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   return status;
 }
 
-Task<Reply> JobService::report(const net::Identity& identity, Hash id, bool waiting) {
-  const JobView seen = co_await look_up(identity, id);
+Task<Reply> JobService::report(const net::Identity& identity, Hash id, bool followed, bool waiting) {
+  const JobView seen = co_await look_up(identity, id, followed);
   const JobRecord& job = seen.job.value();
   // Either answer denies that there is a saved result, except to a client that will ask again anyway.
   if (seen.outcome ? seen.outcome->kind() < Outcome::PROGRAM_FAILURE : !waiting) {
@@ -73,7 +80,7 @@ Task<Reply> JobService::report(const net::Identity& identity, Hash id, bool wait
 Task<Reply> JobService::status(const net::Identity& identity, const GetStatus& request) {
   const Hash id = Hash::from_bytes(request.job());
   if (request.linger()) co_await dispatcher_.await_end(id, kLinger);
-  co_return co_await report(identity, id, request.linger());
+  co_return co_await report(identity, id, request.followed(), request.linger());
 }
 
 Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
@@ -101,7 +108,21 @@ Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
     bytes += reply.jobs().rbegin()->ByteSizeLong();
   }
   if (!unshared.empty()) co_await quorum_.write(std::move(unshared));
+  if (reply.incomplete()) co_await drop_uncertain(reply);
   co_return reply;
+}
+
+Task<> JobService::drop_uncertain(Reply& page) {
+  std::vector<std::string> tombstones;
+  for (const JobStatus& job : page.jobs())
+    tombstones.push_back(key_of(Kind::kTombstone, Hash::from_bytes(job.id())));
+  const View view = co_await quorum_.read(std::move(tombstones));
+  const auto dropped = std::ranges::remove_if(*page.mutable_jobs(), [&](const JobStatus& status) {
+    const Hash id = Hash::from_bytes(status.id());
+    const auto job = ledger_.get_as<JobRecord>(key_of(Kind::kJob, id));
+    return !job || view.find(Kind::kTombstone, id) != nullptr || !may_show(view, *job);
+  });
+  page.mutable_jobs()->erase(dropped.begin(), dropped.end());
 }
 
 Task<JobRecord> JobService::fetch_job(const net::Identity& identity, Hash id) {
@@ -150,9 +171,14 @@ Task<> JobService::put_result(PutChunk& request) {
 
 Task<Reply> JobService::result_chunk(const net::Identity& identity, const GetChunk& request) {
   const Hash id = Hash::from_bytes(request.job());
-  co_await fetch_job(identity, id);
+  // The outcome of a large result is large too, so each chunk reads only the tombstone from a majority.
+  const JobRecord job = co_await fetch_job(identity, id);
+  const View view = co_await quorum_.read({key_of(Kind::kTombstone, id)});
+  if (view.find(Kind::kTombstone, id) != nullptr) deleted_job(id);
+  if (!request.followed() && !may_show(view, job)) throw_uncertain();
   std::optional<Outcome> outcome = ledger_.get_as<Outcome>(key_of(Kind::kOutcome, id));
-  if (!outcome || outcome->kind() != Outcome::SAVED) outcome = (co_await look_up(identity, id)).outcome;
+  if (!outcome || outcome->kind() != Outcome::SAVED)
+    outcome = (co_await look_up(identity, id, request.followed())).outcome;
   if (!outcome || outcome->kind() != Outcome::SAVED) unavailable("the job's result cannot be reached");
   co_return co_await chunk_of(outcome->result(), request.index());
 }
@@ -174,7 +200,7 @@ Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
   outcome.set_kind(Outcome::CANCELLED);
   *outcome.mutable_stats() = status_of(id, seen.job.value(), seen.lease, std::nullopt).stats();
   co_await settle(quorum_, id, std::move(outcome));
-  co_return co_await report(identity, id, false);
+  co_return co_await report(identity, id, false, false);
 }
 
 Task<> JobService::remove(const net::Identity& identity, Hash id) {

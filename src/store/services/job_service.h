@@ -1,5 +1,8 @@
 // Answers about jobs that have been submitted, and takes in what their roots produce. One thread. All throw
 // StoreError. To a user, another's job does not exist.
+//
+// To show a job is to deny that it has a tombstone, so it needs a certain read. Only a command that has had
+// such an answer, and so began before any deletion, goes on with the best of two.
 #pragma once
 
 #include "store/services/disk_shares.h"
@@ -25,8 +28,10 @@ class JobService {
 
  private:
   // The job exists and is the asker's, and what is returned is at a majority.
-  Task<JobView> look_up(const net::Identity& identity, Hash id);
-  Task<Reply> report(const net::Identity& identity, Hash id, bool waiting);
+  Task<JobView> look_up(const net::Identity& identity, Hash id, bool followed = false);
+  Task<Reply> report(const net::Identity& identity, Hash id, bool followed, bool waiting);
+  [[nodiscard]] bool may_show(const View& view, const JobRecord& job) const;
+  Task<> drop_uncertain(Reply& page);
   Task<JobRecord> fetch_job(const net::Identity& identity, Hash id);
   Task<Reply> chunk_of(const Manifest& manifest, uint64_t index);
   [[nodiscard]] JobStatus status_of(const Hash& id, const JobRecord& job, const std::optional<Lease>& lease,

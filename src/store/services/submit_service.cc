@@ -79,10 +79,7 @@ JobRecord SubmitService::describe(const net::Identity& identity, const Commit& r
     pinned.set_hash(bytes_of(Hash::of(source.text())));
   }
   job.set_coordinator(peers_.self());
-  // A key that was used before may name a job that is older than these lives, which the read then missed.
-  if (request.first_use_of_key() || seen.view.certain()) {
-    for (const Standing& answer : seen.view.answers) job.add_witnesses(answer.life());
-  }
+  for (const Standing& answer : seen.view.answers) job.add_witnesses(answer.life());
   return job;
 }
 
@@ -92,6 +89,8 @@ Task<> SubmitService::commit(const net::Identity& identity, const Commit& reques
   const Hash id = job_id(user, request);
   const JobView seen = co_await read_job(quorum_, id);
   if (seen.deleted) refuse("job {} has been deleted: submit it with another --id", id.hex());
+  // A key that was used before may name a job that was deleted, and is older than the lives that answered.
+  if (!request.first_use_of_key()) seen.view.require_certain(seen.job.value_or(JobRecord()).witnesses());
   if (seen.job) co_return co_await quorum_.write(*seen.view.find(Kind::kJob, id));
 
   seen.view.require_room();

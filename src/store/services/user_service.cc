@@ -11,6 +11,12 @@ void check_name(const std::string& name) {
   if (!net::is_valid_user_name(name)) refuse("a user's name has 1 to 64 letters, digits, '.', '_' and '-'");
 }
 
+void check_serial(const net::Identity& identity, const std::optional<User>& user) {
+  if (user && (identity.serial < user->serial() || (identity.serial == user->serial() && user->revoked()))) {
+    refuse("this credential of {} has been revoked", identity.user);
+  }
+}
+
 }  // namespace
 
 std::string acting_user(const net::Identity& identity, const std::string& named) {
@@ -23,12 +29,17 @@ std::string acting_user(const net::Identity& identity, const std::string& named)
   return named;
 }
 
-void UserService::admit(const net::Identity& identity) {
+void UserService::screen(const net::Identity& identity) {
   if (identity.is_member()) return;
-  const auto user = ledger_.get_as<User>(key_of(Kind::kUser, Hash::of(identity.user)));
-  if (user && (identity.serial < user->serial() || (identity.serial == user->serial() && user->revoked()))) {
-    refuse("this credential of {} has been revoked", identity.user);
-  }
+  check_serial(identity, ledger_.get_as<User>(key_of(Kind::kUser, Hash::of(identity.user))));
+}
+
+Task<> UserService::admit(const net::Identity& identity) {
+  if (identity.is_member()) co_return;
+  const Hash folder = Hash::of(identity.user);
+  const View view = co_await quorum_.read({key_of(Kind::kUser, folder)});
+  check_serial(identity, view.get<User>(Kind::kUser, folder));
+  if (quorum_.broken() != Rule::kAdmitWhenCertain) view.require_certain();
 }
 
 void UserService::charge(const net::Identity& identity, Request::BodyCase kind) {
@@ -46,10 +57,12 @@ Task<Reply> UserService::set_user(const std::string& name, bool revoked) {
   if (name == kOperator) refuse("the name {} belongs to the holders of the cluster key", name);
   const Hash folder = Hash::of(name);
   const View view = co_await quorum_.read({key_of(Kind::kUser, folder)});
+  // A serial below one that the read had missed would revoke nothing.
+  view.require_certain();
   const std::optional<User> known = view.get<User>(Kind::kUser, folder);
-  if (revoked && !known && view.certain()) reject("there is no user {}", name);
+  if (revoked && !known) reject("there is no user {}", name);
 
-  // Serials follow the clock, so a new one is above the last even when the read could not be certain.
+  // Serials follow the clock where they can, so that two commands that race do not issue the same one.
   User user;
   user.set_name(name);
   user.set_serial(std::max(clock_.unix_ms(), known.value_or(User()).serial() + 1));

@@ -1,7 +1,8 @@
 // Who may use the store, and how fast. One thread. All throw StoreError.
 //
 // The transport has already checked that a credential was issued. A user's record only says which serials
-// are no longer good, so a replica that lacks the record still admits the user.
+// are no longer good, so admitting a user denies that there is a newer record, and must be as certain as any
+// other denial. It is done for each request, and nothing is remembered: no clock bounds a revocation.
 #pragma once
 
 #include <map>
@@ -19,8 +20,10 @@ class UserService {
   UserService(Ledger& ledger, Merger& merger, Quorum& quorum, WallClock clock)
       : ledger_(ledger), merger_(merger), quorum_(quorum), clock_(clock) {}
 
-  // Refuses a revoked credential.
-  void admit(const net::Identity& identity);
+  // Refuses a credential that this replica knows to be revoked. That is quick, and grants nothing.
+  void screen(const net::Identity& identity);
+  // Refuses every credential whose revocation was acknowledged before the call.
+  Task<> admit(const net::Identity& identity);
   // Refuses a user who submits or pushes too fast. Each kind of request has an allowance of its own.
   void charge(const net::Identity& identity, Request::BodyCase kind);
 

@@ -89,6 +89,72 @@ TEST_F(Sharing, ARevokedOrReplacedCredentialGetsNothing) {
   EXPECT_EQ(exit_of([&] { world.submit({}, add_user("ann")); }), "0");
 }
 
+TEST_F(Sharing, AReplicaThatCouldNotStoreARevocationStillRefusesTheCredential) {
+  const Hash job = world.submit({}, ann);
+  world.wait(job);
+  for (size_t full = 0; full < kReplicas; ++full) {
+    const World::User leaked = add_user("ann");
+    world.network.run_for(1s);
+    world.store.disk(full).room = SimDisk::Room::kFull;
+    add_user("ann");
+    for (size_t other = 0; other < kReplicas; ++other) {
+      if (other != full) world.network.cut_one_way(leaked.address, world.store.addresses()[other]);
+    }
+    EXPECT_THAT(exit_of([&] { world.run(leaked, leaked.session->status(job)); }), HasSubstr("revoked"));
+    EXPECT_THAT(exit_of([&] { world.run(leaked, leaked.session->remove(job)); }), HasSubstr("revoked"));
+    EXPECT_THAT(exit_of([&] { world.submit({}, leaked); }), HasSubstr("revoked"));
+    world.network.heal();
+    world.store.disk(full).room = SimDisk::Room::kPlenty;
+  }
+  EXPECT_EQ(world.result(job), Toy().output());
+}
+
+TEST_F(Sharing, AnOldDiskBesideOneThatMissedItRevivesNeitherACredentialNorAJob) {
+  const Toy large{.text = "traced", .output_bytes = 2 * kChunkBytes, .key = "k"};
+  const Hash deleted = world.submit(large);
+  const Hash kept = world.submit({}, ann);
+  world.wait(deleted);
+  world.wait(kept);
+  world.network.run_for(1s);
+  const MemoryTable backup = world.store.disk(1).table();
+  world.store.kill(0);
+  Request revoke;
+  revoke.mutable_revoke_user()->set_name("ann");
+  ASSERT_EQ(ask(world.admin(), revoke), "0");
+  world.run(world.admin(), world.admin().session->remove(deleted));
+  world.store.kill(1);
+  world.store.kill(2);
+  world.store.disk(1).table() = backup;
+  world.store.start(0);
+  world.store.start(1);
+
+  const auto requests_about = [](const Hash& job) {
+    std::array<Request, 5> requests;
+    requests[0].mutable_get_status()->set_job(bytes_of(job));
+    requests[1].mutable_get_result()->set_job(bytes_of(job));
+    requests[2].mutable_get_trace()->set_job(bytes_of(job));
+    requests[3].mutable_cancel()->set_job(bytes_of(job));
+    requests[4].mutable_remove()->set_job(bytes_of(job));
+    return requests;
+  };
+  const auto unsure = StartsWith("69: the store cannot be sure");
+  for (const Request& request : requests_about(kept)) EXPECT_THAT(ask(ann, request), unsure);
+  for (const Request& request : requests_about(deleted)) EXPECT_THAT(ask(world.admin(), request), unsure);
+  EXPECT_THAT(exit_of([&] { world.submit({}, ann); }), unsure);
+  EXPECT_THAT(exit_of([&] { world.submit(large); }), unsure);
+  const Hash later = world.submit({});
+  EXPECT_EQ(world.finish(later), Toy().output());
+  const JobList list = world.run(world.admin(), world.admin().session->list());
+  ASSERT_EQ(list.jobs.size(), 1);
+  EXPECT_EQ(list.jobs[0].id(), later.view());
+
+  world.store.start(2);
+  world.network.run_for(1s);
+  EXPECT_THAT(exit_of([&] { world.submit({}, ann); }), HasSubstr("revoked"));
+  EXPECT_THAT(exit_of([&] { world.status(deleted); }), HasSubstr("has been deleted"));
+  EXPECT_EQ(world.result(kept), Toy().output());
+}
+
 TEST_F(Sharing, AFloodIsRefusedAndOthersAreNot) {
   std::string refusal = "0";
   for (int i = 0; i < 3 * kSubmissionBurst && refusal == "0"; ++i) {
