@@ -51,16 +51,27 @@ struct ClusterOption {
   std::string path;
 };
 
+// A program, and where its imports come from.
+struct ProgramOptions {
+  void add_to(CLI::App& parser);
+  // The modules that are in files.
+  [[nodiscard]] store::Program gather() const;
+  [[nodiscard]] store::Versions versions() const;
+
+  std::string file;
+  std::vector<std::string> folders;
+  std::vector<std::string> pins;
+};
+
 // What is needed to submit a job.
 struct JobOptions {
   void add_to(CLI::App& parser);
   // Reads the sources. The input is read from standard input later, if at all.
   [[nodiscard]] store::Submission submission(const Arguments& arguments) const;
 
-  std::string file;
+  ProgramOptions program;
   std::string key;
   std::string user;
-  std::vector<std::string> pins;
   uint64_t memory_bytes = 0;
   double seconds = 0;
 };
@@ -84,9 +95,6 @@ struct ServerOptions {
 CLI::Option* add_size_option(CLI::App& parser, const std::string& name, uint64_t& bytes,
                              const std::string& help);
 CLI::Option* add_node_count_option(CLI::App& parser, size_t& count, const std::string& help);
-void add_pin_option(CLI::App& parser, std::vector<std::string>& pins);
-// Reads MODULE=VERSION pairs. Throws ExitError.
-std::map<std::string, uint64_t> parse_pins(const std::vector<std::string>& pins);
 // Throws ExitError.
 net::Address parse_address(const std::string& text);
 

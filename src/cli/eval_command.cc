@@ -1,7 +1,6 @@
 // lazuli eval
 #include "cli/commands.h"
 #include "cli/exit.h"
-#include "cli/sources.h"
 #include "cli/streams.h"
 #include "code/compile.h"
 #include "code/loader.h"
@@ -12,9 +11,8 @@ namespace lazuli::cli {
 namespace {
 
 struct EvalOptions {
-  std::string file;
+  ProgramOptions program;
   ClusterOption cluster;
-  std::vector<std::string> pins;
   bool no_optimise = false;
   std::string cache_folder;
   uint64_t memory_bytes = machine::Options().heap.limit_bytes;
@@ -31,14 +29,15 @@ code::CompileResult compile(const store::Program& program, const EvalOptions& op
   return code::compile(request);
 }
 
-// The cluster is asked only if the files here are not enough, so that eval works while it is down.
+// The cluster is asked only for pins, or if the files here are not enough, so eval works while it is down.
 code::Executable build(const EvalOptions& options) {
-  const store::Program local = gather_program(options.file);
-  code::CompileResult result = compile(local, options);
-  if (result.status == code::CompileResult::Status::Refused && options.cluster.given()) {
+  const store::Program local = options.program.gather();
+  const store::Versions pins = options.program.versions();
+  const auto resolved = [&] { return store::Client(options.cluster.load()).resolve(local, pins); };
+  code::CompileResult result = compile(pins.empty() ? local : resolved(), options);
+  if (result.status == code::CompileResult::Status::Refused && pins.empty() && options.cluster.given()) {
     try {
-      result =
-          compile(store::Client(options.cluster.load()).resolve(local, parse_pins(options.pins)), options);
+      result = compile(resolved(), options);
     } catch (const Error& error) {
       result.error += fmt::format("\nPushed modules could not be looked up: {}", error.what());
     }
@@ -72,12 +71,9 @@ void add_eval_command(CLI::App& app, const Arguments& arguments) {
       Command<EvalOptions>(app, "eval", "Evaluate a program in one process, ignoring sparks",
                            "  lazuli eval Queens.hs -- 12\n  lazuli eval --stats Sort.hs < words.txt",
                            [&arguments](const EvalOptions& given) { evaluate(given, arguments); });
-  parser.add_option("FILE", options->file, "The main module. Its arguments follow --")
-      ->required()
-      ->check(CLI::ExistingFile);
+  options->program.add_to(parser);
   add_size_option(parser, "--memory", options->memory_bytes, "Fail if the program holds more than this");
   options->cluster.add_to(parser);
-  add_pin_option(parser, options->pins);
   parser.add_flag("--stats", options->stats, "Print times and heap counters to standard error");
   parser.add_option("--cache", options->cache_folder, "Keep compiled code here between runs")
       ->type_name("DIR")

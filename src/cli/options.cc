@@ -36,26 +36,59 @@ net::ClusterConfig ClusterOption::load() const {
   }
 }
 
-void JobOptions::add_to(CLI::App& parser) {
+void ProgramOptions::add_to(CLI::App& parser) {
   parser.add_option("FILE", file, "The main module. Its arguments follow --")
       ->required()
       ->check(CLI::ExistingFile);
+  parser.add_option("-i", folders, "Look for imported modules here too, after FILE's own folder")
+      ->type_name("DIR")
+      ->delimiter(':')
+      ->allow_extra_args(false)
+      ->check(CLI::ExistingDirectory.description(""));
+  parser
+      .add_option("--pin", pins, "Import this version of a pushed module, with the imports that it had then")
+      ->type_name("MODULE=VERSION")
+      ->allow_extra_args(false);
+}
+
+store::Program ProgramOptions::gather() const {
+  syntax::Lookup lookup{.folders = {folders.begin(), folders.end()}};
+  for (const auto& [module, version] : versions()) lookup.skipped.insert(module);
+  return gather_program(file, lookup);
+}
+
+store::Versions ProgramOptions::versions() const {
+  store::Versions versions;
+  for (const std::string& pin : pins) {
+    const size_t equals = pin.find('=');
+    uint64_t version = 0;
+    if (equals == std::string::npos || !absl::SimpleAtoi(pin.substr(equals + 1), &version) || version == 0) {
+      throw ExitError(kWrongUsage, fmt::format("--pin takes MODULE=VERSION, not '{}'", pin));
+    }
+    const auto& [module, first] = *versions.try_emplace(pin.substr(0, equals), version).first;
+    if (first != version)
+      throw ExitError(kWrongUsage, fmt::format("{} is pinned to both {} and {}", module, first, version));
+  }
+  return versions;
+}
+
+void JobOptions::add_to(CLI::App& parser) {
+  program.add_to(parser);
   parser.add_option("--id", key, "The same KEY, program and input name the same job")->type_name("KEY");
   add_size_option(parser, "--memory", memory_bytes, "Fail the job if it needs more memory than this");
   parser.add_option("--time-limit", seconds, "Fail the job if it runs for longer than this")
       ->type_name("SECONDS")
       ->check(CLI::Range(0.001, 1e9).description(""));
-  add_pin_option(parser, pins);
   parser.add_option("--user", user, "With the cluster key: whose job it is")->type_name("NAME");
 }
 
 store::Submission JobOptions::submission(const Arguments& arguments) const {
-  store::Submission submission{.program = gather_program(file),
+  store::Submission submission{.program = program.gather(),
                                .arguments = arguments,
                                .read_input = read_standard_input,
                                .input_bytes = input_bytes_left(),
                                .key = key,
-                               .versions = parse_pins(pins),
+                               .versions = program.versions(),
                                .user = user};
   submission.limits.set_memory_bytes(memory_bytes);
   submission.limits.set_seconds(seconds);
@@ -106,25 +139,6 @@ CLI::Option* add_node_count_option(CLI::App& parser, size_t& count, const std::s
   return parser.add_option("-n,--nodes", count, help)
       ->type_name("N")
       ->check(CLI::Range(1, kMaxNodesPerMachine).description(""));
-}
-
-void add_pin_option(CLI::App& parser, std::vector<std::string>& pins) {
-  parser.add_option("--pin", pins, "Import this version of a pushed module, not its newest")
-      ->type_name("MODULE=VERSION")
-      ->allow_extra_args(false);
-}
-
-std::map<std::string, uint64_t> parse_pins(const std::vector<std::string>& pins) {
-  std::map<std::string, uint64_t> versions;
-  for (const std::string& pin : pins) {
-    const size_t equals = pin.find('=');
-    uint64_t version = 0;
-    if (equals == std::string::npos || !absl::SimpleAtoi(pin.substr(equals + 1), &version) || version == 0) {
-      throw ExitError(kWrongUsage, fmt::format("--pin takes MODULE=VERSION, not '{}'", pin));
-    }
-    versions[pin.substr(0, equals)] = version;
-  }
-  return versions;
 }
 
 net::Address parse_address(const std::string& text) {

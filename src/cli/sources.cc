@@ -1,7 +1,6 @@
 #include "cli/sources.h"
 
 #include "cli/exit.h"
-#include "syntax/imports.h"
 
 namespace lazuli::cli {
 namespace {
@@ -15,9 +14,9 @@ store::Source to_source(syntax::ModuleFile module) {
   return source;
 }
 
-auto refusing_large(const auto& read, const std::filesystem::path& file) {
+auto refusing_large(const auto& read) {
   try {
-    return read(file);
+    return read();
   } catch (const syntax::ProgramTooLarge& error) {
     throw ExitError(kUnavailable, error.what());
   }
@@ -26,12 +25,12 @@ auto refusing_large(const auto& read, const std::filesystem::path& file) {
 }  // namespace
 
 store::Source read_source(const std::filesystem::path& file) {
-  return to_source(refusing_large(syntax::read_module, file));
+  return to_source(refusing_large([&] { return syntax::read_module(file); }));
 }
 
-store::Program gather_program(const std::filesystem::path& main_file) {
+store::Program gather_program(const std::filesystem::path& main_file, const syntax::Lookup& lookup) {
   store::Program program;
-  for (syntax::ModuleFile& module : refusing_large(syntax::read_program, main_file))
+  for (syntax::ModuleFile& module : refusing_large([&] { return syntax::read_program(main_file, lookup); }))
     *program.add_sources() = to_source(std::move(module));
   return program;
 }

@@ -43,7 +43,9 @@ void run_replica(const ReplicaOptions& options) {
   const auto wake = [&transport] { transport->wake(); };
   store::SqliteDisk disk(options.data_dir, wake);
   ChildCompiler compiler(options.data_dir / "cache", wake);
-  const Duration unix_offset = std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch();
+  const auto unix_offset = [] {
+    return std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch();
+  };
   store::Replica replica(*transport, {options.config.replicas, unix_offset}, disk, compiler);
   spdlog::info("{} listens at {}", options.name, options.listen.str());
 

@@ -160,10 +160,12 @@ std::string Client::trace(const Hash& job) { return impl_->run(impl_->session().
 void Client::remove(const Hash& job) { impl_->run(impl_->session().remove(job)); }
 
 size_t Client::prune(Duration age) {
-  const auto latest = std::chrono::system_clock::now().time_since_epoch() - age;
+  Request clocks;
+  clocks.mutable_read_clocks();
+  const auto latest = std::chrono::milliseconds(impl_->ask(clocks).standing().unix_ms()) - age;
   size_t removed = 0;
   for (const JobStatus& job : list().jobs) {
-    if (!is_finished(job.state()) || std::chrono::milliseconds(job.submitted_unix_ms()) > latest) continue;
+    if (!is_finished(job.state()) || std::chrono::milliseconds(job.aged_from_unix_ms()) > latest) continue;
     remove(Hash::from_bytes(job.id()));
     ++removed;
   }

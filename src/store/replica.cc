@@ -28,7 +28,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       shares_(executor_, ledger_, merger_),
       roster_(rpc_, peers_),
       code_(rpc_, peers_, quorum_, compiler),
-      dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_, clock_),
+      dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_),
       users_(ledger_, merger_, quorum_, clock_),
       modules_(executor_, random_, ledger_, merger_, quorum_, code_, clock_),
       submissions_(peers_, ledger_, merger_, quorum_, code_, dispatcher_, modules_, shares_, clock_),
@@ -108,6 +108,11 @@ Task<Reply> Replica::answer_user(const net::Identity& identity, Request& request
       co_await submissions_.commit(identity, request.commit());
       ++counters_.submissions;
       break;
+    case Request::kReadClocks: {
+      Reply reply;
+      reply.mutable_standing()->set_unix_ms(earliest_clock(co_await quorum_.read({})));
+      co_return reply;
+    }
     case Request::kSweepUploads:
       co_await submissions_.sweep_uploads();
       break;
@@ -162,7 +167,9 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
       *reply.mutable_standing() = merger_.standing();
       break;
     case Request::kRead:
-      co_return quorum_.answer_read(request.read());
+      reply = quorum_.answer_read(request.read());
+      reply.mutable_standing()->set_unix_ms(clock_.unix_ms());
+      break;
     case Request::kMerge:
       co_return merger_.answer_merge(request.merge());
     case Request::kCopy:

@@ -13,7 +13,7 @@ namespace lazuli::store {
 
 struct ReplicaSettings {
   std::vector<net::Address> replicas;
-  Duration unix_offset{};  // Added to a Time, gives the time since 1970.
+  std::function<Duration()> unix_offset;  // As in WallClock.
   Rule broken = Rule::kNone;
 };
 

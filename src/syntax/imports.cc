@@ -14,12 +14,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::optional<fs::path> find_module(const fs::path& folder, std::string module) {
+std::optional<fs::path> find_module(const std::vector<fs::path>& folders, std::string module) {
   std::ranges::replace(module, '.', '/');
-  for (const char* extension : {".hs", ".lhs"}) {
-    fs::path file = folder / (module + extension);
-    std::error_code unreadable;
-    if (is_regular_file(file, unreadable)) return file;
+  for (const fs::path& folder : folders) {
+    for (const char* extension : {".hs", ".lhs"}) {
+      fs::path file = folder / (module + extension);
+      std::error_code unreadable;
+      if (is_regular_file(file, unreadable)) return file;
+    }
   }
   return std::nullopt;
 }
@@ -51,14 +53,16 @@ ModuleFile read_module(const fs::path& file) {
   return module;
 }
 
-std::vector<ModuleFile> read_program(const fs::path& main_file) {
+std::vector<ModuleFile> read_program(const fs::path& main_file, const Lookup& lookup) {
+  std::vector<fs::path> folders{main_file.parent_path()};
+  folders.insert(folders.end(), lookup.folders.begin(), lookup.folders.end());
   std::vector<ModuleFile> modules{read_module(main_file)};
   absl::flat_hash_set<std::string> seen{modules[0].summary.name};
   size_t total_bytes = modules[0].text.size();
   for (size_t next = 0; next < modules.size(); ++next) {
     for (const std::string& import : std::vector(modules[next].summary.imports)) {
-      const std::optional<fs::path> file = find_module(main_file.parent_path(), import);
-      if (!file || !seen.insert(import).second) continue;
+      const std::optional<fs::path> file = find_module(folders, import);
+      if (!file || lookup.skipped.contains(import) || !seen.insert(import).second) continue;
       const ModuleFile& found = modules.emplace_back(read_module(*file));
       check_size(main_file, total_bytes += found.text.size());
       if (found.summary.name != import) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,8 +33,13 @@ struct ProgramTooLarge : Error {
 // Both throw ProgramTooLarge past the limit on a program's bytes, and Error for anything else.
 ModuleFile read_module(const std::filesystem::path& file);
 
-// The main module first, then each module beside it that it needs: A.B is A/B.hs or A/B.lhs. Other imports
-// are left for the library and for pushed modules.
-std::vector<ModuleFile> read_program(const std::filesystem::path& main_file);
+struct Lookup {
+  std::vector<std::filesystem::path> folders;  // Searched in order, after the main module's.
+  std::set<std::string> skipped;               // Modules that are not to come from files.
+};
+
+// The main module first, then each module that it needs and that has a file: A.B is A/B.hs or A/B.lhs. Other
+// imports are left for the library and for pushed modules.
+std::vector<ModuleFile> read_program(const std::filesystem::path& main_file, const Lookup& lookup = {});
 
 }  // namespace lazuli::syntax

@@ -21,7 +21,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kOutcome = 'O',         // job                               Outcome::Kind   Outcome
   kTrace = 'T',           // job                               attempt         bytes
   kChunk = 'C',           // job or upload   the chunk's hash  0               bytes
-  kUpload = 'I',          // upload                            0               Upload
+  kUpload = 'I',          // upload                            condemned       Upload
   kTombstone = 'D',       // job or upload                     0
   kModule = 'M',          // module's name   a hash            version         ModuleRecord
   kPromise = 'B',         // question                          ballot

@@ -9,6 +9,7 @@ namespace {
 constexpr int kBusyTimeoutMs = 10'000;
 // Free pages that are kept for the next writes.
 constexpr uint64_t kSparePages = 32;
+constexpr uint64_t kSynchronousFull = 2;
 
 // Sorts after every key that begins with the prefix.
 std::string end_of(std::string_view prefix) { return std::string(prefix).append(2 * 64, '\xff'); }
@@ -120,6 +121,11 @@ SqliteTable::SqliteTable(const std::filesystem::path& file) : file_(file) {
     throw Error("{} has format version {}, and this program reads version {}", file.string(), version,
                 kStoreFormatVersion);
   }
+  // A backup may have been made in another mode, in which a commit is not durable until its folder is synced.
+  if (Query mode = query("PRAGMA journal_mode = WAL"); !mode.next() || mode.bytes(0) != "wal")
+    throw Error("{} cannot have a write-ahead log, without which its commits may be lost", file.string());
+  if (number("PRAGMA synchronous") < kSynchronousFull)
+    throw Error("{}: SQLite will not sync every commit", file.string());
   // A killed process can leave a commit that was written but never synced. This syncs it before it is relied
   // on. It may fail on a full disk, but only after that.
   sqlite3_wal_checkpoint_v2(opened, nullptr, SQLITE_CHECKPOINT_PASSIVE, nullptr, nullptr);

@@ -15,7 +15,7 @@ constexpr double kBreadthTolerance = 0.1;
 }  // namespace
 
 Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, const Merger& merger, Quorum& quorum,
-                       const Roster& roster, CodeService& code, WallClock clock)
+                       const Roster& roster, CodeService& code)
     : rpc_(rpc),
       peers_(peers),
       ledger_(ledger),
@@ -23,7 +23,6 @@ Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, const Merge
       quorum_(quorum),
       roster_(roster),
       code_(code),
-      clock_(clock),
       resting_(rpc.executor()) {
   rpc_.executor().spawn(patrol());
 }

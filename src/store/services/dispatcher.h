@@ -36,7 +36,7 @@ inline constexpr Duration kYoungRoot = 60s;
 class Dispatcher {
  public:
   Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, const Merger& merger, Quorum& quorum,
-             const Roster& roster, CodeService& code, WallClock clock);
+             const Roster& roster, CodeService& code);
 
   // A job that this replica has just committed.
   void start(const Hash& id, const JobRecord& record);
@@ -110,7 +110,6 @@ class Dispatcher {
   Quorum& quorum_;
   const Roster& roster_;
   CodeService& code_;
-  const WallClock clock_;
 
   std::map<Hash, JobPointer> jobs_;
   std::multimap<Hash, Future<bool>> awaiting_end_;

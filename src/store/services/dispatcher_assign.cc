@@ -167,10 +167,10 @@ Task<> Dispatcher::assign(Job& job) {
 
 Lease Dispatcher::next_lease(const Job& job) const {
   Lease lease;
-  lease.set_first_start_unix_ms(clock_.unix_ms());
   if (job.root) {
     const Root& old = *job.root;
     lease = old.lease;
+    lease.set_earlier_seconds(std::max(lease.earlier_seconds(), old.report.stats().run_seconds()));
     if (old.never_began) lease.set_starts(lease.starts() - 1);
     if (old.lost && old.seen_alive) {
       lease.set_strikes(lease.strikes() + (old.heard - old.since < kYoungRoot ? kStrikesForYoungRoot : 1));
@@ -196,8 +196,7 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_executable(bundle.executable());
   order.set_input_bytes(job.record.input().size_bytes());
   order.set_earlier_starts(lease.starts() - 1);
-  const uint64_t earlier_ms = clock_.unix_ms() - std::min(clock_.unix_ms(), lease.first_start_unix_ms());
-  order.set_earlier_seconds(seconds(std::chrono::milliseconds(earlier_ms)));
+  order.set_earlier_seconds(lease.earlier_seconds());
   order.set_compile_seconds(job.record.compile_seconds());
   order.set_user_breadth(breadths().at(job.record.user()));
   return order;

@@ -4,16 +4,9 @@
 #include <optional>
 
 #include "store/records/quorum.h"
+#include "store/services/wall_clock.h"
 
 namespace lazuli::store {
-
-// Milliseconds since 1970, for people and for ages. Nothing's safety rests on it.
-struct WallClock {
-  const Executor& executor;
-  Duration offset;
-
-  [[nodiscard]] uint64_t unix_ms() const { return (executor.now().time_since_epoch() + offset) / 1ms; }
-};
 
 struct JobView {
   View view;

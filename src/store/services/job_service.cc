@@ -43,6 +43,7 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   status.set_id(bytes_of(id));
   status.set_user(job.user());
   status.set_submitted_unix_ms(job.submitted_unix_ms());
+  status.set_aged_from_unix_ms(std::max(job.submitted_unix_ms(), job.aged_from_unix_ms()));
   status.set_main_file(job.main_file());
   *status.mutable_arguments() = job.arguments();
   status.set_input_bytes(job.input().size_bytes());

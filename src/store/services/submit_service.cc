@@ -1,15 +1,25 @@
 #include "store/services/submit_service.h"
 
-#include <set>
-
 namespace lazuli::store {
 namespace {
 
 constexpr Duration kAbandonedUploadAge = 24h;
+constexpr uint64_t kCondemned = 1;
+constexpr std::string_view kSweptMessage = "the upload took over a day, and was pruned";
 
 // Users choose their nonces, so the folder includes the user: nobody can name another's input.
 Hash upload_folder(const net::Identity& identity, std::string_view nonce) {
   return Hash::of(fmt::format("upload/{}/{}", identity.user, nonce));
+}
+
+// Whether the job has parts in its upload's folder, and a sweep has begun on those.
+Task<bool> is_swept(Quorum& quorum, const JobRecord& job) {
+  if (job.input().chunks().empty() && !job.program().empty()) co_return false;
+  const Hash folder = Hash::from_bytes(job.input().folder());
+  const View view = co_await quorum.read({key_of(Kind::kUpload, folder), key_of(Kind::kTombstone, folder)});
+  const Record* upload = view.find(Kind::kUpload, folder);
+  co_return view.find(Kind::kTombstone, folder) != nullptr ||
+      (upload != nullptr && upload->rank() == kCondemned);
 }
 
 }  // namespace
@@ -41,7 +51,7 @@ Task<> SubmitService::stage(std::string user, Record record) {
   std::vector<Record> records;
   if (!ledger_.has(Kind::kUpload, folder)) {
     Upload upload;
-    upload.set_begun_unix_ms(clock_.unix_ms());
+    upload.set_begun_unix_ms(latest_clock(co_await quorum_.read({})));
     upload.set_user(user);
     records.push_back(make_record(key_of(Kind::kUpload, folder), 0, upload.SerializeAsString()));
   }
@@ -69,6 +79,7 @@ JobRecord SubmitService::describe(const net::Identity& identity, const Commit& r
   job.mutable_input()->set_folder(bytes_of(upload_folder(identity, request.input().folder())));
   *job.mutable_limits() = request.limits();
   job.set_submitted_unix_ms(clock_.unix_ms());
+  job.set_aged_from_unix_ms(latest_clock(seen.view));
   job.set_compile_seconds(request.compile_seconds());
   job.set_main_file(request.program().sources(0).file_name());
   for (const Source& source : request.program().sources()) {
@@ -106,11 +117,13 @@ Task<> SubmitService::commit(const net::Identity& identity, const Commit& reques
     co_await stage(identity.user,
                    make_record(key_of(Kind::kProgram, Hash::from_bytes(job.input().folder())), 0, program));
   }
+  if (co_await is_swept(quorum_, job)) refuse("{}", kSweptMessage);
   try {
     co_await quorum_.write(make_record(key_of(Kind::kJob, id), 0, job.SerializeAsString()));
+    if (co_await is_swept(quorum_, job)) unavailable("{}", kSweptMessage);
   } catch (const StoreError& error) {
     if (quorum_.broken() == Rule::kRefuseOnlyUnwritten) refuse("{}", error.what());
-    throw;
+    throw StoreError(StoreError::Kind::kUnknown, error.what());
   }
   dispatcher_.start(id, job);
 }
@@ -119,22 +132,31 @@ Task<> SubmitService::discard_upload(const net::Identity& identity, std::string_
   return quorum_.write(tombstone(upload_folder(identity, nonce)));
 }
 
+Task<> SubmitService::keep_committed(std::map<Hash, Record>& uploads) {
+  if (uploads.empty()) co_return;
+  if (!co_await merger_.catch_up()) throw_uncertain();
+  for (const Record& summary : ledger_.scan(prefix_of(Kind::kJob))) {
+    if (const auto job = ledger_.get_as<JobRecord>(summary.key()))
+      uploads.erase(Hash::from_bytes(job->input().folder()));
+  }
+}
+
+// A sweep condemns, and then looks for the job. A commit writes the job, and then looks whether its upload is
+// condemned. So one sees the other, and no job is acknowledged without its input.
 Task<> SubmitService::sweep_uploads() {
   if (!co_await merger_.catch_up()) throw_uncertain();
-  std::set<std::string> abandoned;
+  const uint64_t now_ms = earliest_clock(co_await quorum_.read({}));
+  std::map<Hash, Record> abandoned;
   for (const Record& summary : ledger_.scan(prefix_of(Kind::kUpload))) {
     const auto upload = ledger_.get_as<Upload>(summary.key());
-    if (upload && upload->begun_unix_ms() + kAbandonedUploadAge / 1ms < clock_.unix_ms()) {
-      abandoned.insert(bytes_of(folder_of(summary.key())));
-    }
+    if (upload && upload->begun_unix_ms() + kAbandonedUploadAge / 1ms < now_ms)
+      abandoned[folder_of(summary.key())] =
+          make_record(summary.key(), kCondemned, upload->SerializeAsString());
   }
-  if (abandoned.empty()) co_return;
-  for (const Record& summary : ledger_.scan(prefix_of(Kind::kJob))) {
-    if (const auto job = ledger_.get_as<JobRecord>(summary.key())) abandoned.erase(job->input().folder());
-  }
-  for (const std::string& folder : abandoned) {
-    co_await quorum_.write(tombstone(Hash::from_bytes(folder)));
-  }
+  co_await keep_committed(abandoned);
+  for (const auto& [folder, condemned] : abandoned) co_await quorum_.write(condemned);
+  co_await keep_committed(abandoned);
+  for (const auto& [folder, condemned] : abandoned) co_await quorum_.write(tombstone(folder));
 }
 
 }  // namespace lazuli::store

@@ -30,7 +30,7 @@ class SubmitService {
         dispatcher_(dispatcher),
         modules_(modules),
         shares_(shares),
-        clock_(clock) {}
+        clock_(std::move(clock)) {}
 
   // Appends the pushed modules that the program needs, and returns them.
   Task<Reply> resolve(Prepare& request);
@@ -45,6 +45,8 @@ class SubmitService {
  private:
   // Stores a part of an upload, which nothing reads until a job's record names it.
   Task<> stage(std::string user, Record record);
+  // Takes out the uploads that a job names.
+  Task<> keep_committed(std::map<Hash, Record>& uploads);
   [[nodiscard]] JobRecord describe(const net::Identity& identity, const Commit& request,
                                    const JobView& seen) const;
 

@@ -9,6 +9,7 @@ constexpr uint32_t kFirstReplicaIp = 0x0afe0001;
 constexpr uint32_t kFirstClientIp = 0x0aff0000;
 constexpr uint16_t kReplicaPort = 7400;
 constexpr Duration kCompileTime = 20ms;
+constexpr Duration kAge = 24h * 365 * 50;  // From 1970 to the simulation's start.
 
 }  // namespace
 
@@ -59,6 +60,7 @@ SimCluster::~SimCluster() {
 void SimCluster::start(size_t replica) {
   if (alive(replica)) return;
   compilers_.at(replica) = std::make_unique<SimCompiler>(network_, compile_);
+  settings_.unix_offset = [this, replica] { return kAge + skews_.at(replica); };
   replicas_.at(replica) =
       &network_.emplace<Replica>(addresses().at(replica), settings_, disk(replica), *compilers_.at(replica));
 }

@@ -34,6 +34,9 @@ class SimCluster {
   void kill(size_t replica);
   void power_off(size_t replica);
 
+  // Sets a replica's time of day this far ahead of the true one.
+  void set_clock(size_t replica, Duration skew) { skews_.at(replica) = skew; }
+
   // A new client, which the network owns. After spawning a task on its executor, wake its transport.
   Session& connect(const net::Identity& identity = {});
   [[nodiscard]] net::Address last_client() const;
@@ -47,6 +50,7 @@ class SimCluster {
   std::array<std::unique_ptr<SimDisk>, kReplicas> disks_;
   std::array<std::unique_ptr<SimCompiler>, kReplicas> compilers_;
   std::array<Replica*, kReplicas> replicas_{};
+  std::array<Duration, kReplicas> skews_{};
   uint32_t clients_ = 0;
 };
 

@@ -192,6 +192,33 @@ TEST_F(Sharing, OnlyACheckedModuleIsPublishedAndOnlyByItsOwner) {
   EXPECT_EQ(world.run(bob, bob.session->ask(request)).modules_size(), 3);
 }
 
+TEST_F(Sharing, APinOfAVersionWithoutAListOfImportsTakesThoseOfItsTime) {
+  const auto plant = [&](const std::string& name, uint64_t version, uint64_t unix_ms,
+                         const std::string& import) {
+    ModuleRecord module;
+    module.mutable_version()->set_module(name);
+    module.mutable_version()->set_version(version);
+    module.mutable_version()->set_pushed_unix_ms(unix_ms);
+    module.mutable_source()->set_module(name);
+    module.mutable_source()->set_version(version);
+    module.mutable_source()->set_text(fmt::format("{}{}", name, version));
+    module.mutable_source()->add_imports(import);
+    Request request;
+    *request.mutable_write()->add_records() =
+        make_record(key_of(Kind::kModule, Hash::of(name), Hash::of(module.source().text()).view()), version,
+                    module.SerializeAsString());
+    ASSERT_EQ(ask(world.admin(), request), "0");
+  };
+  plant("Util", 1, 100, "Prelude");
+  plant("Util", 2, 200, "Prelude");
+  plant("Lib", 1, 300, "Util");
+  plant("Util", 3, 400, "Prelude");
+  world.network.run_for(5s);
+  EXPECT_EQ(push(ann, "Util", "Util4").version(), 4);
+  EXPECT_EQ(world.finish(submit_importing("Lib", 1, {{"Lib", 1}})), "plain;Lib1;Util2;");
+  EXPECT_EQ(world.finish(submit_importing("Lib")), "plain;Lib1;Util4;");
+}
+
 TEST_F(Sharing, AnAbandonedUploadIsSweptAfterADay) {
   Request put;
   put.mutable_put_input()->set_data("never committed");

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
+#include <sqlite3.h>
 
 #include <cstdlib>
 #include <semaphore>
@@ -60,6 +61,23 @@ std::string describe(Table& table) {
     text += table.get(summary.key()).value().SerializeAsString();
   }
   return text;
+}
+
+TEST_F(SqliteDiskTest, ARestoredBackupHasAWriteAheadLogAgain) {
+  disk.reset();
+  const std::filesystem::path file = folder / "store.db";
+  const std::filesystem::path backup = folder / "backup.db";
+  sqlite3* database = nullptr;
+  ASSERT_EQ(sqlite3_open(file.c_str(), &database), SQLITE_OK);
+  const std::string vacuum = fmt::format("VACUUM INTO '{}'", backup.string());
+  ASSERT_EQ(sqlite3_exec(database, vacuum.c_str(), nullptr, nullptr, nullptr), SQLITE_OK);
+  sqlite3_close(database);
+  std::filesystem::rename(backup, file);
+  // The byte of SQLite's header that is 2 in that mode.
+  const auto mode = [&] { return read_file(file).at(18); };
+  ASSERT_EQ(mode(), 1);
+  reopen();
+  EXPECT_EQ(mode(), 2);
 }
 
 TEST_F(SqliteDiskTest, BehavesAsTheSimulatedDiskDoesAcrossReopening) {

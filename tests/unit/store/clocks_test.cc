@@ -1,0 +1,92 @@
+// One replica's clock is wrong: see Note [Clocks].
+#include <gmock/gmock.h>
+
+#include "unit/store/world.h"
+
+namespace lazuli::store {
+namespace {
+
+constexpr Duration kYear = 24h * 365;
+
+class WrongClock : public testing::TestWithParam<std::tuple<size_t, Duration>> {
+ protected:
+  WrongClock() { world.store.set_clock(wrong, std::get<Duration>(GetParam())); }
+
+  Reply ask(const Request& request) { return world.run(world.admin(), world.admin().session->ask(request)); }
+  void sweep() {
+    Request request;
+    request.mutable_sweep_uploads();
+    ask(request);
+    world.network.run_for(1s);
+  }
+  // Leaves the wrong clock in every majority.
+  void kill_a_right_one() { world.store.kill((wrong + 1) % kReplicas); }
+  size_t chunks() { return world.store.disk(wrong).table().scan(prefix_of(Kind::kChunk), "", 10).size(); }
+
+  const size_t wrong = std::get<size_t>(GetParam());
+  World world;
+};
+
+TEST_P(WrongClock, ANewJobIsNotOldEvenAfterTheClockIsSetRight) {
+  kill_a_right_one();
+  const Hash job = world.submit({});
+  Request clocks;
+  clocks.mutable_read_clocks();
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_LT(ask(clocks).standing().unix_ms(), world.wait(job).aged_from_unix_ms() + 60'000);
+    world.store.set_clock(wrong, {});
+  }
+}
+
+TEST_P(WrongClock, ANewUploadIsNotSwept) {
+  kill_a_right_one();
+  Request put;
+  put.mutable_put_input()->set_data("under way");
+  ask(put);
+  sweep();
+  world.store.set_clock(wrong, {});
+  sweep();
+  EXPECT_EQ(chunks(), 1);
+}
+
+TEST_P(WrongClock, ARestartedJobIsChargedOnlyTheTimeThatItRan) {
+  const Hash job = world.submit({.text = "forever"});
+  world.network.run_for(5s);
+  world.network.crash(World::node_address(world.root_of(job)));
+  world.store.kill(wrong);
+  world.network.run_for(5s);
+  const Stats stats = world.status(job).stats();
+  EXPECT_EQ(stats.restarts(), 1);
+  EXPECT_THAT(stats.run_seconds(), testing::AllOf(testing::Gt(6), testing::Lt(10.5)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Clocks, WrongClock,
+                         testing::Combine(testing::Range(size_t{0}, kReplicas),
+                                          testing::Values(-kYear, kYear)));
+
+TEST(Clocks, AJobWhoseUploadWasSweptIsRefused) {
+  World world;
+  const auto ask = [&](const Request& request) {
+    return exit_of([&] { world.run(world.admin(), world.admin().session->ask(request)); });
+  };
+  Request put;
+  put.mutable_put_input()->set_folder("nonce");
+  put.mutable_put_input()->set_data(std::string(kChunkBytes, 'x'));
+  ASSERT_EQ(ask(put), "0");
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.set_clock(replica, 25h);
+  Request sweep;
+  sweep.mutable_sweep_uploads();
+  ASSERT_EQ(ask(sweep), "0");
+
+  Request request;
+  Commit& commit = *request.mutable_commit();
+  *commit.mutable_program() = Toy{.text = "input"}.submission().program;
+  commit.set_key("key");
+  commit.mutable_input()->set_folder("nonce");
+  commit.mutable_input()->set_size_bytes(kChunkBytes);
+  commit.mutable_input()->add_chunks(bytes_of(Hash::of(put.put_input().data())));
+  EXPECT_EQ(ask(request), "69: the upload took over a day, and was pruned");
+}
+
+}  // namespace
+}  // namespace lazuli::store
