@@ -43,7 +43,7 @@ inline constexpr uint32_t kBlocksAddress = 0x1001'0000;
 inline constexpr uint32_t kBlocksEnd = 0x7000'0000;
 
 // An object is young if its address and hp agree above this bit.
-inline constexpr int kYoungShift = 27;
+inline constexpr int kYoungShift = 34;
 inline constexpr size_t kAllocationSlackBytes = size_t{64} << 10;
 inline constexpr size_t kMaxInlineArrayLength = 256;  // A longer array is made by the runtime.
 inline constexpr size_t kMaxInlineCopyLength = 16;    // The runtime's memcpy is quicker for more.

@@ -13,9 +13,9 @@ constexpr size_t kSmallWords = 4;
 constexpr int kPlainKinds = 1 << static_cast<int>(Kind::Constructor) | 1 << static_cast<int>(Kind::Thunk);
 constexpr size_t kCondemnedYoungBytes = 2 * Spaces::kPartBytes;
 
-// The slots that wait to be copied from. One collection runs at a time, so all heaps share it.
+// The slots that wait to be copied from. A thread runs one collection at a time.
 const Region& pending_slots() {
-  static const Region region(size_t{128} << 30, 4096);
+  static thread_local const Region region(size_t{64} << 30, 4096);
   return region;
 }
 

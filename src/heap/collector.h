@@ -31,6 +31,9 @@ class Collector {
   // collection keeps every old object.
   bool survives(Value& reference) const;
 
+  // Grows by the size of all that is kept in the old space.
+  [[nodiscard]] size_t kept_bytes() const { return spaces_.old_bytes(); }
+
   // Counts memory outside the heap that was searched for roots, such as a stack, in the cost of collecting.
   void note_scanned(size_t bytes) { root_bytes_ += bytes; }
 

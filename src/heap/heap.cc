@@ -1,7 +1,7 @@
 #include "heap/heap.h"
 
 #include <algorithm>
-#include <numeric>
+#include <bit>
 
 #include "code/abi.h"
 
@@ -12,8 +12,7 @@ constexpr size_t kWordBytes = sizeof(uint64_t);
 constexpr size_t kMinNurseryBytes = size_t{512} << 10;
 constexpr size_t kMaxNurseryBytes = size_t{16} << 20;
 constexpr size_t kLargeObjectBytes = size_t{128} << 10;
-// C++ code may fill the nursery past its limit, up to here.
-constexpr size_t kNurseryRoomWords = (Spaces::kPartBytes - 4 * abi::kAllocationSlackBytes) / kWordBytes;
+constexpr size_t kMaxStrideBytes = size_t{40} << 20;
 // The old space may grow by this many nurseries, at least, between major collections.
 constexpr size_t kMinGrowthNurseries = 16;
 constexpr size_t kMajorOverheadBytes = 1024;  // A major collection of nothing takes as long as copying this.
@@ -25,7 +24,8 @@ constexpr size_t kMaxKeptBytes = size_t{256} << 20;
 // headroom, in steps, so that a small heap keeps its reservation.
 size_t addresses_for(size_t old_bytes, const Options& options) {
   const size_t steps = 2 + 8 * old_bytes / options.headroom_bytes;
-  return std::min(4 * options.limit_bytes, steps * (options.headroom_bytes / 2)) + 8 * Spaces::kPartBytes;
+  return std::min(4 * options.limit_bytes, steps * (options.headroom_bytes / 2)) +
+         8 * kMaxStrideBytes * options.evaluators;
 }
 
 }  // namespace
@@ -35,26 +35,49 @@ Heap::Heap(const Options& options)
       spaces_(addresses_for(0, options)),
       nursery_bytes_(options.nursery_bytes == 0 ? kMinNurseryBytes
                                                 : std::min(options.nursery_bytes, kMaxNurseryBytes)),
-      top_(spaces_.nursery()),
-      limit_(top_ + nursery_bytes_ / kWordBytes),
-      major_threshold_bytes_(kMinGrowthNurseries * nursery_bytes_) {}
+      stride_bytes_(std::min(kMaxStrideBytes, std::bit_floor(Spaces::kPartBytes / options.evaluators))),
+      allocators_(options.evaluators),
+      world_(options.evaluators),
+      major_threshold_bytes_(kMinGrowthNurseries * nursery_bytes_) {
+  LAZULI_CHECK(options.evaluators <= kMaxEvaluators);
+  for (size_t i = 0; i < allocators_.size(); ++i)
+    allocators_[i].nursery = spaces_.nursery() + i * stride_bytes_ / kWordBytes;
+  empty_nurseries();
+}
+
+void Heap::empty_nurseries() {
+  for (Allocator& one : allocators_) {
+    one.top = one.nursery;
+    one.limit = one.top + std::min(nursery_bytes_, stride_bytes_ / 2) / kWordBytes;
+  }
+}
+
+uint64_t* Heap::allocate_old(size_t words) {
+  const std::scoped_lock lock(mutex_);
+  uint64_t* object = std::exchange(spaces_.old_top, spaces_.old_top + words);
+  old_bytes_.store(spaces_.old_bytes(), std::memory_order_relaxed);
+  if (old_bytes() > major_threshold_bytes_) request_collection(true);
+  return object;
+}
 
 Value Heap::allocate(Header header) {
   const size_t words = header.words();
   const size_t bytes = words * kWordBytes;
-  const bool is_young = bytes < kLargeObjectBytes && top_ + words < spaces_.nursery() + kNurseryRoomWords;
+  Allocator& own = allocator();
+  // C++ code may fill the nursery past its limit.
+  const uint64_t* end = own.nursery + (stride_bytes_ - 4 * abi::kAllocationSlackBytes) / kWordBytes;
+  const bool is_young = bytes < kLargeObjectBytes && own.top + words < end;
   if (!is_young && (bytes > options_.limit_bytes || old_bytes() + bytes > most_old_bytes())) {
     throw OutOfMemory("out of memory: no room for an object of {} bytes under the limit of {}", bytes,
                       options_.limit_bytes);
   }
-  uint64_t*& top = is_young ? top_ : spaces_.old_top;
-  uint64_t* object = std::exchange(top, top + words);
+  uint64_t* object = is_young ? std::exchange(own.top, own.top + words) : allocate_old(words);
   object[words - 1] = 0;
   object[0] = header.bits;
   const Value value = Value::of(object);
   if (!is_young) {
-    statistics_.allocated_bytes += bytes;
-    if (header.pointer_count() > 0) born_old_.push_back(value);
+    own.born_old_bytes += bytes;
+    if (header.pointer_count() > 0) own.born_old.push_back(value);
   }
   return value;
 }
@@ -78,31 +101,59 @@ Value Heap::make_bytes(std::string_view bytes) {
   return value;
 }
 
-void Heap::collect(bool major) {
+void Heap::stop_here() {
+  const Access access(*this);
+  const size_t self = this_evaluator();
+  do {
+    if (request_ != 0 && world_.try_stop(self)) {
+      if (const uint8_t request = request_.exchange(0)) run_collection((request & kMajorRequest) != 0);
+      return world_.resume(self);
+    }
+    world_.park(self);
+  } while (request_ != 0);
+}
+
+std::span<uint64_t> Heap::compact() {
+  collect(true);
+  return {spaces_.old[spaces_.old_side].begin(), spaces_.old_top};
+}
+
+void Heap::run_collection(bool major) {
   const Time start = now();
   const size_t old_before = old_bytes();
-  statistics_.allocated_bytes += (top_ - spaces_.nursery()) * kWordBytes;
+  for (Allocator& one : allocators_)
+    statistics_.allocated_bytes +=
+        (one.top - one.nursery) * kWordBytes + std::exchange(one.born_old_bytes, 0);
   const bool is_paid_for = old_before + scanned_root_bytes_ < major_credit_bytes_;
   major = major || old_before > major_threshold_bytes_ || is_paid_for || is_worth_tidying();
   if (major) spaces_.reserve_next_side(addresses_for(old_before, options_));
 
   std::swap(spaces_.remembered, scanned_);
   Collector collector(spaces_, major);
-  if (!major) {
-    for (const Value object : born_old_) {
+  for (Allocator& one : allocators_) {
+    for (const Value object : one.born_old) {
       for (Value& slot : object.pointers()) {
         if (is_young(slot)) scanned_.push_back(&slot);
       }
     }
-    collector.trace_old_slots(scanned_);
+    scanned_.insert(scanned_.end(), one.remembered.begin(), one.remembered.end());
+    one.born_old.clear();
+    one.remembered.clear();
   }
+  if (!major) collector.trace_old_slots(scanned_);
   scanned_.clear();
-  born_old_.clear();
   trace_handles(collector);
   for (Roots* roots : roots_) roots->trace(collector);
+  for (size_t part = 0; part < evaluators(); ++part) {
+    for (Roots* roots : roots_) roots->trace_part(collector, part);
+  }
   while (std::ranges::any_of(roots_, [&](Roots* roots) { return roots->trace_dependents(collector); })) {
   }
+  for (size_t part = 0; part < evaluators(); ++part) {
+    for (Roots* roots : roots_) roots->sweep_part(collector, part);
+  }
   for (Roots* roots : roots_) roots->sweep(collector);
+  old_bytes_ = spaces_.old_bytes();
   const size_t survivor_bytes = collector.finish();
   statistics_.copied_bytes += survivor_bytes + old_bytes() - (major ? 0 : old_before);
 
@@ -117,8 +168,8 @@ void Heap::collect(bool major) {
     statistics_.promoted_bytes += old_bytes() - old_before;
     resize_nursery(survivor_bytes + old_bytes() - old_before);
   }
-  top_ = spaces_.nursery();
-  limit_ = top_ + nursery_bytes_ / kWordBytes;
+  empty_nurseries();
+  if (old_bytes() > major_threshold_bytes_) request_collection(true);
   statistics_.collection_time += now() - start;
 }
 
@@ -199,33 +250,47 @@ void Heap::substitute(std::span<const Substitution> substitutions) {
   spaces_.originals.clear();
 }
 
-void Heap::add_roots(Roots* roots) { roots_.push_back(roots); }
-void Heap::remove_roots(Roots* roots) { std::erase(roots_, roots); }
-
-uint32_t Heap::new_handle() {
-  if (free_handles_.empty()) {
-    handles_.emplace_back();
-    return handles_.size() - 1;
-  }
-  const uint32_t index = free_handles_.back();
-  free_handles_.pop_back();
-  return index;
+void Heap::add_roots(Roots* roots) {
+  const std::scoped_lock lock(mutex_);
+  roots_.push_back(roots);
 }
 
-void Heap::set_handle(uint32_t index, Value value) {
-  if (is_young(value) && !is_young(handles_[index])) young_handles_.push_back(index);
-  handles_[index] = value;
+void Heap::remove_roots(Roots* roots) {
+  const std::scoped_lock lock(mutex_);
+  std::erase(roots_, roots);
+}
+
+Value* Heap::new_handle() {
+  const std::scoped_lock lock(mutex_);
+  if (free_handles_.empty()) return &handles_.emplace_back();
+  Value* handle = free_handles_.back();
+  free_handles_.pop_back();
+  return handle;
+}
+
+void Heap::free_handle(Value* handle) {
+  const std::scoped_lock lock(mutex_);
+  *handle = {};
+  free_handles_.push_back(handle);
+}
+
+void Heap::set_handle(Value* handle, Value value) {
+  if (is_young(value) && !is_young(*handle)) {
+    const std::scoped_lock lock(mutex_);
+    young_handles_.push_back(handle);
+  }
+  *handle = value;
 }
 
 void Heap::trace_handles(Collector& collector) {
   if (collector.is_major()) {
     // Skipping an indirection can take any handle to a young object.
-    young_handles_.resize(handles_.size());
-    std::iota(young_handles_.begin(), young_handles_.end(), 0);
+    young_handles_.clear();
+    for (Value& handle : handles_) young_handles_.push_back(&handle);
   }
-  std::erase_if(young_handles_, [&](uint32_t index) {
-    collector.trace(handles_[index]);
-    return !is_young(handles_[index]);
+  std::erase_if(young_handles_, [&](Value* handle) {
+    collector.trace(*handle);
+    return !is_young(*handle);
   });
 }
 

@@ -1,11 +1,16 @@
 // One job's private heap on one node: a nursery, a survivor space and an old space, all collected by copying.
 //
-// Not thread-safe. Only collect() moves objects, so C++ code may allocate freely and hold Values until then.
-// To keep a Value longer, use a Handle, or be a Roots.
+// Its evaluators share it, each under an Access and with a nursery of its own. Objects move only while a
+// thread is at a safe point or has no Access, so C++ code may allocate freely and hold Values until then. To
+// keep a Value longer, use a Handle, or be a Roots.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
+#include <functional>
+#include <mutex>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -15,6 +20,7 @@
 #include "code/object.h"
 #include "heap/collector.h"
 #include "heap/region.h"
+#include "heap/world.h"
 
 namespace lazuli::heap {
 
@@ -23,17 +29,21 @@ struct Options {
   size_t limit_bytes = size_t{64} << 30;  // Bounds the address space reserved. The owner enforces it.
   // Addresses reserved for the old space to grow into. A process has 128 TiB for the heaps of all its jobs.
   size_t headroom_bytes = size_t{32} << 30;
+  size_t evaluators = 1;
 };
 
-// Whatever holds Values across collections. The three steps run in this order.
+// Whatever holds Values across collections. The steps run in this order, with the evaluators stopped. A step
+// for parts is called for every evaluator's number, in parallel, and if possible on that evaluator's thread.
 class Roots {
  public:
   virtual ~Roots() = default;
   // Keeps what is held strongly.
   virtual void trace(Collector& /*collector*/) {}
+  virtual void trace_part(Collector& /*collector*/, size_t /*evaluator*/) {}
   // Keeps what is held only if something else has survived. Repeats until no Roots returns true.
   virtual bool trace_dependents(Collector& /*collector*/) { return false; }
   // Updates or forgets what is held weakly, with Collector::survives.
+  virtual void sweep_part(const Collector& /*collector*/, size_t /*evaluator*/) {}
   virtual void sweep(Collector& /*collector*/) {}
 };
 
@@ -50,6 +60,34 @@ struct Statistics {
 
 class Heap {
  public:
+  // The calling evaluator may use objects. It nests, and with one evaluator it may be left out. Under it,
+  // never wait for a lock whose holder may reach a safe point.
+  class Access {
+   public:
+    explicit Access(Heap& heap) : world_(heap.world_) { world_.enter(self_); }
+    Access(const Access&) = delete;
+    Access& operator=(const Access&) = delete;
+    ~Access() { world_.leave(self_); }
+
+   private:
+    friend class Heap;
+
+    World& world_;
+    size_t self_ = this_evaluator();
+  };
+
+  // Access, while no other evaluator runs. It nests. Taking it under a mere Access is a safe point.
+  class Exclusive {
+   public:
+    explicit Exclusive(Heap& heap) : access_(heap) {
+      while (!access_.world_.try_stop(access_.self_)) access_.world_.park(access_.self_);
+    }
+    ~Exclusive() { access_.world_.resume(access_.self_); }
+
+   private:
+    Access access_;
+  };
+
   explicit Heap(const Options& options);
   Heap(const Heap&) = delete;
   Heap& operator=(const Heap&) = delete;
@@ -60,9 +98,10 @@ class Heap {
   // A fast allocate() for a constructor, a function or a thunk. Its pointers start as immediates, and must be
   // set by write(). `is_lasting` says that it will outlive the nursery.
   Value allocate_small(Header header, bool is_lasting) {
-    uint64_t*& top = is_lasting || top_ > limit_ ? spaces_.old_top : top_;
-    uint64_t* object = top;
-    top += std::max<size_t>(1 + header.pointers() + header.raws(), header.is_thunk() ? 2 : 1);
+    Allocator& own = allocator();
+    const size_t words = std::max<size_t>(1 + header.pointers() + header.raws(), 2);
+    uint64_t* object =
+        is_lasting || own.top > own.limit ? allocate_old(words) : std::exchange(own.top, own.top + words);
     object[0] = header.bits;
     object[1] = Value{}.bits;  // Every space has room beyond its last object.
     for (size_t i = 1; i < header.pointers(); ++i) object[1 + i] = Value{}.bits;
@@ -74,7 +113,7 @@ class Heap {
   // Stores into an object that may be older than the last collection.
   void write(Value& slot, Value value) {
     slot = value;
-    if (is_young(value) && !spaces_.young.contains(&slot)) spaces_.remembered.push_back(&slot);
+    if (is_young(value) && !spaces_.young.contains(&slot)) remember(&slot);
   }
 
   // Only young objects move in a minor collection.
@@ -83,41 +122,85 @@ class Heap {
   }
 
   [[nodiscard]] bool needs_collection() const {
-    return top_ > limit_ || old_bytes() > major_threshold_bytes_;
+    return top() > limit() || request_.load(std::memory_order_relaxed) != 0;
   }
-  // A minor collection, unless `major` is set or the old space has grown enough.
-  void collect(bool major = false);
+  // Whether the caller should come to a safe point soon.
+  [[nodiscard]] bool should_stop() const { return request_ != 0 || world_.is_awaited(this_evaluator()); }
+  // Lets another evaluator's stop pass, and any collection that has been requested.
+  void safe_point() {
+    if (should_stop()) stop_here();
+  }
+  // A minor collection at the next safe point, unless `major` is set or the old space has grown enough. It
+  // needs no Access.
+  void request_collection(bool major) { request_ |= major ? kMajorRequest : kMinorRequest; }
+  void collect(bool major = false) {
+    request_collection(major);
+    stop_here();
+  }
+  // A major collection, which leaves whole objects end to end, in depth-first order. Under Exclusive.
+  std::span<uint64_t> compact();
+
+  // How the heap brings a running evaluator to a safe point. Called from any thread.
+  void set_interrupter(std::function<void(size_t evaluator)> interrupter) {
+    world_.set_interrupter(std::move(interrupter));
+  }
+  // Called during a large collection, to have idle evaluators call help().
+  void set_recruiter(std::function<void()> recruiter) { recruiter_ = std::move(recruiter); }
+  [[nodiscard]] bool wants_help() const { return false; }
+  // Takes part in the collection that is under way, if any. It needs no Access.
+  void help() {
+    if (wants_help()) const Access access(*this);
+  }
 
   struct Substitution {
     Value object;  // Evaluated, with a pointer at least.
     Value substitute;
   };
   // A major collection, after which every field and weak reference that pointed to one of the objects points
-  // to its substitute. Roots keep the object, since what is on a stack must stay evaluated.
+  // to its substitute. Roots keep the object, since what is on a stack must stay evaluated. Under
+  // Exclusive.
   void substitute(std::span<const Substitution> substitutions);
 
   void add_roots(Roots* roots);
   void remove_roots(Roots* roots);
 
-  [[nodiscard]] size_t old_bytes() const { return spaces_.old_bytes(); }  // Live or not.
-  // Just after a major collection it holds whole objects end to end, in depth-first order.
-  [[nodiscard]] std::span<uint64_t> old_space() const {
-    return {spaces_.old[spaces_.old_side].begin(), spaces_.old_top};
-  }
+  [[nodiscard]] size_t evaluators() const { return options_.evaluators; }
+  [[nodiscard]] size_t old_bytes() const {
+    return old_bytes_.load(std::memory_order_relaxed);
+  }  // Live or not.
   [[nodiscard]] size_t limit_bytes() const { return options_.limit_bytes; }
   [[nodiscard]] const Statistics& statistics() const { return statistics_; }
 
   // For the evaluator, whose code allocates in the nursery directly.
-  [[nodiscard]] uint64_t* top() const { return top_; }
-  [[nodiscard]] uint64_t* limit() const { return limit_; }
-  void set_top(uint64_t* top) { top_ = top; }
-  void remember(Value* slot) { spaces_.remembered.push_back(slot); }
+  [[nodiscard]] uint64_t* top() const { return allocator().top; }
+  [[nodiscard]] uint64_t* limit() const { return allocator().limit; }
+  void set_top(uint64_t* top) { allocator().top = top; }
+  void remember(Value* slot) { allocator().remembered.push_back(slot); }
 
  private:
   friend class Handle;
 
-  uint32_t new_handle();
-  void set_handle(uint32_t index, Value value);
+  static constexpr uint8_t kMinorRequest = 1;
+  static constexpr uint8_t kMajorRequest = 2;
+
+  struct alignas(kCacheLineBytes) Allocator {
+    uint64_t* top = nullptr;
+    uint64_t* limit = nullptr;
+    uint64_t* nursery = nullptr;
+    std::vector<Value*> remembered;
+    std::vector<Value> born_old;  // Allocated in the old space since the last collection.
+    size_t born_old_bytes = 0;
+  };
+
+  Allocator& allocator() { return allocators_[this_evaluator()]; }
+  [[nodiscard]] const Allocator& allocator() const { return allocators_[this_evaluator()]; }
+  uint64_t* allocate_old(size_t words);
+  void stop_here();
+  void run_collection(bool major);
+  void empty_nurseries();
+  Value* new_handle();
+  void free_handle(Value* handle);
+  void set_handle(Value* handle, Value value);
   [[nodiscard]] size_t most_old_bytes() const;
   void trace_handles(Collector& collector);
   void plan_next_major(size_t live_bytes);
@@ -129,19 +212,23 @@ class Heap {
   Options options_;
   Spaces spaces_;
   size_t nursery_bytes_;
-  uint64_t* top_;
-  uint64_t* limit_;
+  size_t stride_bytes_;
+  std::vector<Allocator> allocators_;
+  World world_;
+  std::function<void()> recruiter_;
+  std::atomic<uint8_t> request_ = 0;
+  std::atomic<size_t> old_bytes_ = 0;
+  std::mutex mutex_;  // For the old space, the list of roots and the handles.
   size_t major_threshold_bytes_ = 0;
   size_t major_credit_bytes_ = 0;
   uint64_t allocated_at_major_bytes_ = 0;
   size_t scanned_root_bytes_ = 0;  // By the last major collection.
-  std::vector<Value> born_old_;    // Allocated in the old space since the last collection.
   std::vector<Value*> scanned_;    // The remembered slots, during a collection.
   double minor_copied_bytes_ = 0;  // The recent mean.
   std::vector<Roots*> roots_;
-  std::vector<Value> handles_;
-  std::vector<uint32_t> young_handles_;
-  std::vector<uint32_t> free_handles_;
+  std::deque<Value> handles_;
+  std::vector<Value*> young_handles_;
+  std::vector<Value*> free_handles_;
   Statistics statistics_;
 };
 
@@ -150,26 +237,24 @@ class Heap {
 class Handle {
  public:
   Handle() = default;
-  Handle(Heap& heap, Value value) : heap_(&heap), index_(heap.new_handle()) { set(value); }
-  Handle(Handle&& other) noexcept : heap_(std::exchange(other.heap_, nullptr)), index_(other.index_) {}
+  Handle(Heap& heap, Value value) : heap_(&heap), slot_(heap.new_handle()) { set(value); }
+  Handle(Handle&& other) noexcept : heap_(std::exchange(other.heap_, nullptr)), slot_(other.slot_) {}
   Handle& operator=(Handle&& other) noexcept {
     std::swap(heap_, other.heap_);
-    std::swap(index_, other.index_);
+    std::swap(slot_, other.slot_);
     return *this;
   }
   ~Handle() {
-    if (heap_ == nullptr) return;
-    set(Value{});
-    heap_->free_handles_.push_back(index_);
+    if (heap_ != nullptr) heap_->free_handle(slot_);
   }
 
   explicit operator bool() const { return heap_ != nullptr; }
-  [[nodiscard]] Value get() const { return follow(heap_->handles_[index_]); }
-  void set(Value value) { heap_->set_handle(index_, value); }
+  [[nodiscard]] Value get() const { return follow(*slot_); }
+  void set(Value value) { heap_->set_handle(slot_, value); }
 
  private:
   Heap* heap_ = nullptr;
-  uint32_t index_ = 0;
+  Value* slot_ = nullptr;
 };
 
 }  // namespace lazuli::heap

@@ -47,7 +47,7 @@ class Region {
 // The young region is [survivors 0][nursery][survivors 1], so what a minor collection empties is always one
 // range.
 struct Spaces {
-  static constexpr size_t kPartBytes = size_t{40} << 20;
+  static constexpr size_t kPartBytes = size_t{4} << 30;
   static constexpr size_t kPartWords = kPartBytes / sizeof(uint64_t);
 
   explicit Spaces(size_t old_bytes);

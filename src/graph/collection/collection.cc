@@ -81,22 +81,22 @@ void Collection::age_cache() {
 }
 
 void Collection::trace_cache(heap::Collector& collector) {
-  const size_t before = tables_.heap.old_bytes();
+  const size_t before = collector.kept_bytes();
   tables_.directory.trace_cached(collector);
   if (!collector.is_major()) return;
   if (tables_.directory.take_cache_hit()) cache_growth_ = {};
-  if (cache_growth_.is_runaway(tables_.heap.old_bytes() - before)) tables_.directory.drop_cache();
+  if (cache_growth_.is_runaway(collector.kept_bytes() - before)) tables_.directory.drop_cache();
 }
 
 // The heap calls this only when the machine has nothing more to trace. For a census, the cache is a root.
 bool Collection::trace_dependents(heap::Collector& collector) {
   const bool is_for_census = collector.is_major() && census_.is_open();
-  const size_t before = tables_.heap.old_bytes();
+  const size_t before = collector.kept_bytes();
   switch (phase_) {
     case Phase::Roots:
       if (is_for_census) {
         tables_.holds.trace_undoubted(collector);
-        held_bytes_ = tables_.heap.old_bytes() - before;
+        held_bytes_ = collector.kept_bytes() - before;
         trace_cache(collector);
       }
       phase_ = Phase::Undoubted;
@@ -104,7 +104,7 @@ bool Collection::trace_dependents(heap::Collector& collector) {
     case Phase::Undoubted:
       if (collector.is_major()) census_.note_unreached(collector);
       tables_.directory.trace_pinned(collector);
-      if (collector.is_major()) census_.note_held(held_bytes_ + tables_.heap.old_bytes() - before);
+      if (collector.is_major()) census_.note_held(held_bytes_ + collector.kept_bytes() - before);
       phase_ = Phase::Held;
       return true;
     case Phase::Held:

@@ -74,10 +74,10 @@ bool may_be_root(Value object, bool is_pointed_to) {
 }  // namespace
 
 std::vector<Portion> choose_portions(Tables& tables, const Collection& collection, size_t wanted_bytes) {
-  tables.heap.collect(true);
+  const std::span<uint64_t> whole = tables.heap.compact();
   const absl::flat_hash_set<uint64_t> fixed = fixed_objects(tables);
   const size_t usual_bytes = std::min(kUsualBytes, tables.heap.limit_bytes() / kLimitParts);
-  const std::span<uint64_t> space = tables.heap.old_space().first(collection.needed_bytes() / kWordBytes);
+  const std::span<uint64_t> space = whole.first(collection.needed_bytes() / kWordBytes);
   std::vector<Portion> all;
   const uint64_t* reach = nullptr;
   for (uint64_t *next = space.data(), *end = space.data() + space.size(); next < end;) {

@@ -156,10 +156,10 @@ bool Routes::trace_recipes(heap::Collector& collector) {
 }
 
 void Routes::trace_sightings(heap::Collector& collector) {
-  const size_t limit_bytes = heap_.old_bytes() + kMaxSightedBytes;
+  const size_t limit_bytes = collector.kept_bytes() + kMaxSightedBytes;
   const size_t young = std::exchange(young_sightings_, 0);
   for (size_t age = 0; age < (collector.is_major() ? sightings_.size() : young); ++age) {
-    if (collector.is_major() && heap_.old_bytes() > limit_bytes) {
+    if (collector.is_major() && collector.kept_bytes() > limit_bytes) {
       sightings_.erase(sightings_.begin(), sightings_.end() - static_cast<ptrdiff_t>(age));
       return;
     }
@@ -174,9 +174,10 @@ bool Routes::trace_reached_recipes(heap::Collector& collector) {
   return std::erase_if(unreached_, [&](Id id) {
            Recipe& recipe = recipes_[id];
            if (!collector.survives(recipe.anchor)) return false;
-           const size_t before = heap_.old_bytes();
+           const size_t before = collector.kept_bytes();
            collector.trace(recipe.thunk);
-           const bool yields = collector.is_major() && recipe.growth.is_runaway(heap_.old_bytes() - before);
+           const bool yields =
+               collector.is_major() && recipe.growth.is_runaway(collector.kept_bytes() - before);
            has_rising_recipe_ = has_rising_recipe_ || recipe.growth.is_rising();
            if (yields) {
              recipes_.erase(id);
