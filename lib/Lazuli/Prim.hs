@@ -124,3 +124,7 @@ foreign import prim "Argument" argument :: Int -> Bytes
 foreign import prim "InputChunk" inputChunk :: Int -> Bytes
 foreign import prim "PutChar" emitChar :: Char -> Int -> Int
 foreign import prim "PutAscii" emitAscii :: Int -> Int -> Int
+foreign import prim "FileNumber" fileNumber :: Bytes -> Int
+foreign import prim "FileChunk" fileChunk :: Int -> Bytes
+foreign import prim "WriteLog" emitLog :: Bytes -> Int -> Int
+foreign import prim "Exit" exit :: Int -> Int

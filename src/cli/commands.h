@@ -51,16 +51,19 @@ struct ClusterOption {
   std::string path;
 };
 
-// A program, and where its imports come from.
+// A program, where its imports come from, and the files that it may read.
 struct ProgramOptions {
   void add_to(CLI::App& parser);
   // The modules that are in files.
   [[nodiscard]] store::Program gather() const;
   [[nodiscard]] store::Versions versions() const;
+  // By the names that the program knows them by.
+  [[nodiscard]] std::map<std::string, std::shared_ptr<std::FILE>> open_files() const;
 
   std::string file;
   std::vector<std::string> folders;
   std::vector<std::string> pins;
+  std::vector<std::string> files;
 };
 
 // What is needed to submit a job.

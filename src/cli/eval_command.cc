@@ -54,7 +54,13 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
   machine::Options settings{.arguments = arguments};
   settings.heap.nursery_bytes = options.nursery_bytes;
   settings.heap.limit_bytes = options.memory_bytes;
-  const heap::Statistics heap = machine::evaluate(entry, std::move(settings), input_file(), output_file());
+  machine::Streams streams{input_file(), output_file()};
+  const auto files = options.program.open_files();
+  for (const auto& [name, stream] : files) {
+    settings.files.push_back(name);
+    streams.files.push_back(stream.get());
+  }
+  const heap::Statistics heap = machine::evaluate(entry, std::move(settings), streams);
   if (!options.stats) return;
   fmt::print(stderr,
              "compile_seconds {:.4f}\nrun_seconds {:.4f}\ncollection_seconds {:.4f}\nallocated_bytes {}\n"

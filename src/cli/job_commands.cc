@@ -1,4 +1,4 @@
-// lazuli submit, result, status, jobs, cancel, trace, delete, prune
+// lazuli submit, result, status, jobs, cancel, log, trace, delete, prune
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
@@ -79,6 +79,10 @@ void trace(store::Client& client, const Hash& job, const Query& query) {
   query.output.empty() ? print(timeline) : save_file(query.output, timeline);
 }
 
+void print_log(store::Client& client, const Hash& job, const Query& /*query*/) {
+  print(client.status(job).stats().log());
+}
+
 void remove_job(store::Client& client, const Hash& job, const Query& /*query*/) { client.remove(job); }
 
 void list(const Query& query) {
@@ -129,6 +133,9 @@ void add_job_commands(CLI::App& app, const Arguments& arguments) {
   const Command<Query> listing(app, "jobs", "List your jobs, oldest first", "  lazuli jobs --json", list);
   listing.parser.add_flag("--json", listing.options->json, "Print JSON");
   listing.options->cluster.add_to(listing.parser);
+
+  about_one_job(app, "log", "Print what a job has traced or written to stderr so far", "  lazuli log $job",
+                print_log);
 
   about_one_job(app, "cancel", "Stop a job", "  lazuli cancel $job", cancel);
 

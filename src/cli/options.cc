@@ -5,6 +5,7 @@
 #include "cli/exit.h"
 #include "cli/sources.h"
 #include "cli/streams.h"
+#include "machine/input.h"
 #include "store/client.h"
 
 namespace lazuli::cli {
@@ -49,6 +50,23 @@ void ProgramOptions::add_to(CLI::App& parser) {
       .add_option("--pin", pins, "Import this version of a pushed module, with the imports that it had then")
       ->type_name("MODULE=VERSION")
       ->allow_extra_args(false);
+  parser
+      .add_option("--file", files, "Attach a file, which the program can read with readFile under this path")
+      ->type_name("PATH")
+      ->allow_extra_args(false)
+      ->check(CLI::ExistingFile.description(""));
+}
+
+std::map<std::string, std::shared_ptr<std::FILE>> ProgramOptions::open_files() const {
+  std::map<std::string, std::shared_ptr<std::FILE>> opened;
+  for (const std::string& path : files) {
+    if (!std::filesystem::is_regular_file(path))
+      throw ExitError(kWrongUsage, fmt::format("--file takes a regular file, and {} is none", path));
+    std::FILE* stream = std::fopen(path.c_str(), "re");
+    if (stream == nullptr) throw Error("cannot open {}: {}", path, system_reason());
+    opened[machine::attached_name(path)].reset(stream, &std::fclose);
+  }
+  return opened;
 }
 
 store::Program ProgramOptions::gather() const {
@@ -90,6 +108,14 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
                                .key = key,
                                .versions = program.versions(),
                                .user = user};
+  for (const auto& [name, stream] : program.open_files()) {
+    submission.input_bytes += std::filesystem::file_size(name);
+    submission.files[name] = [name, stream](std::span<char> buffer) {
+      const size_t size = std::fread(buffer.data(), 1, buffer.size(), stream.get());
+      if (std::ferror(stream.get()) != 0) throw Error("cannot read {}: {}", name, system_reason());
+      return size;
+    };
+  }
   submission.limits.set_memory_bytes(memory_bytes);
   submission.limits.set_seconds(seconds);
   return submission;

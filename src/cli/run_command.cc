@@ -109,6 +109,7 @@ void run(const RunOptions& options, const Arguments& arguments) {
   InterruptibleClient client(temporary ? temporary->config() : options.cluster.load());
   const store::JobStatus status = submit_and_wait(client, submission, temporary.has_value(), options.quiet);
   const Hash job = Hash::from_bytes(status.id());
+  fmt::print(stderr, "{}", status.stats().log());
   if (status.state() == store::FAILED && !options.trace_file.empty()) {
     try {
       save_file(options.trace_file, client.trace(job));

@@ -125,7 +125,7 @@ void run(const code::Executable& executable, const Arguments& arguments) {
     options.heap.nursery_bytes = std::stoull(bytes);
   const std::clock_t start = std::clock();
   const heap::Statistics heap =
-      machine::evaluate(code::Loader::instance().load(executable), options, stdin, stdout);
+      machine::evaluate(code::Loader::instance().load(executable), options, {stdin, stdout});
   if (!arguments.times) return;
   fmt::print(
       stderr,

@@ -1,10 +1,12 @@
 // A run: entering a task, and serving the calls that its code makes through Stub::Runtime.
 #include <utf8proc.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 
 #include "base/primitive.h"
+#include "machine/input.h"
 #include "machine/machine.h"
 #include "machine/primitives.h"
 #include "machine/registers.h"
@@ -139,7 +141,17 @@ Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uin
       return options_.arguments.size();
     case number(Primitive::Argument):
       return heap_.make_bytes(options_.arguments.at(a)).bits;
+    case number(Primitive::FileNumber): {
+      const auto found = std::ranges::find(options_.files, attached_name(Value{a}.bytes()));
+      return found == options_.files.end() ? 0 : 1 + (found - options_.files.begin());
+    }
+    case number(Primitive::WriteLog):
+      host_.log(Value{a}.bytes());
+      return b;
+    case number(Primitive::Exit):
+      return stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Exit, {}));
     case number(Primitive::InputChunk):
+    case number(Primitive::FileChunk):
       return read_input(a);
     default:
       try {

@@ -14,6 +14,7 @@ enum class Reason : uint8_t {
   Loop,    // Likewise: a value depends on itself.
   Lost,    // The cluster's: the value may be had another way.
   Memory,  // The cluster's: an object was too large.
+  Exit,    // No failure: `main` has ended itself.
 };
 
 inline constexpr std::string_view kLoopMessage = "<<loop>>";

@@ -36,7 +36,9 @@ class Host {
   // The first use here of a top-level constant. Given its fresh thunk, returns that, or a Remote to stand for
   // it.
   virtual Value constant(Value thunk) { return thunk; }
-  // A chunk of the job's input, empty from the end on; or nothing if it must be fetched first.
+  // What the program writes to its log. It may come from several evaluators at once.
+  virtual void log(std::string_view /*text*/) {}
+  // An InputPiece, empty from the end of its file on; or nothing if it must be fetched first.
   virtual std::optional<std::string_view> input_chunk(uint64_t index) = 0;
 };
 
@@ -53,6 +55,7 @@ struct Options {
   std::vector<std::string> arguments;
   // If not 0, a run ends after this many safe points, which makes it repeatable, and slow.
   uint64_t safe_points_per_run = 0;
+  std::vector<std::string> files;  // Each one's attached_name.
 };
 
 struct Outcome {

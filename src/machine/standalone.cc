@@ -11,36 +11,42 @@
 
 #include "base/error.h"
 #include "base/memory.h"
+#include "machine/input.h"
 
 namespace lazuli::machine {
 namespace {
 
-// Reads the input as it is demanded. The library asks for each chunk once and in order, so only
-// one is kept.
+// Reads the input as it is demanded. The library asks for each piece of standard input once and in order, so
+// only one piece is kept.
 class StreamedInput : public Host {
  public:
-  explicit StreamedInput(std::FILE* input) : input_(input) {}
+  explicit StreamedInput(const Streams& streams) : streams_(streams) {}
 
-  std::optional<std::string_view> input_chunk(uint64_t index) override {
-    if (index >= next_index_) return std::nullopt;
-    LAZULI_CHECK(index + 1 == next_index_);
+  void log(std::string_view text) override { std::fwrite(text.data(), 1, text.size(), streams_.log); }
+
+  std::optional<std::string_view> input_chunk(uint64_t number) override {
+    if (number != number_) return std::nullopt;
     return chunk_;
   }
 
-  void read_next() {
+  void read(uint64_t number) {
+    const InputPiece piece(number);
+    std::FILE* file = piece.file == 0 ? streams_.input : streams_.files.at(piece.file - 1);
+    const bool is_there =
+        piece.file == 0 || std::fseek(file, static_cast<long>(piece.index * kChunkBytes), SEEK_SET) == 0;
     chunk_.resize(kChunkBytes);
-    chunk_.resize(std::fread(chunk_.data(), 1, kChunkBytes, input_));
-    if (std::ferror(input_) != 0)
+    chunk_.resize(std::fread(chunk_.data(), 1, kChunkBytes, file));
+    if (!is_there || std::ferror(file) != 0)
       throw Error("cannot read the input: {}", std::generic_category().message(errno));
-    ++next_index_;
+    number_ = number;
   }
 
  private:
   static constexpr size_t kChunkBytes = size_t{64} << 10;
 
-  std::FILE* input_;
+  const Streams& streams_;
   std::string chunk_;
-  uint64_t next_index_ = 0;
+  std::optional<uint64_t> number_;
 };
 
 // Recursion can fill memory without allocating, so only a timer gives a chance to check the limit.
@@ -60,20 +66,21 @@ void write_output(std::string_view text, std::FILE* output) {
 
 }  // namespace
 
-heap::Statistics evaluate(Header entry, Options options, std::FILE* input, std::FILE* output) {
+heap::Statistics evaluate(Header entry, Options options, const Streams& streams) {
   // A major collection needs room for a second copy.
   const size_t limit_bytes = options.heap.limit_bytes =
       std::min(options.heap.limit_bytes, SystemMemory().limit_bytes() / 3);
-  StreamedInput host(input);
+  StreamedInput host(streams);
   Machine machine(std::move(options), host);
   const std::jthread timer(interrupt_regularly);
   const TaskId root = machine.spawn(machine.heap().allocate(entry));
   for (;;) {
     const Outcome outcome = machine.run(root);
-    write_output(machine.take_output(), output);
+    write_output(machine.take_output(), streams.output);
     if (outcome.kind == Outcome::Kind::Finished) return machine.heap().statistics();
-    if (outcome.kind == Outcome::Kind::NeedsInput) host.read_next();
+    if (outcome.kind == Outcome::Kind::NeedsInput) host.read(outcome.value.payload());
     if (outcome.kind == Outcome::Kind::Failed) {
+      if (reason_of(outcome.value) == Reason::Exit) return machine.heap().statistics();
       if (reason_of(outcome.value) == Reason::Memory)
         throw heap::OutOfMemory("{}", message_of(outcome.value));
       throw Error("{}", message_of(outcome.value));

@@ -2,15 +2,23 @@
 #pragma once
 
 #include <cstdio>
+#include <vector>
 
 #include "code/object.h"
 #include "machine/machine.h"
 
 namespace lazuli::machine {
 
+struct Streams {
+  std::FILE* input;
+  std::FILE* output;
+  std::FILE* log = stderr;
+  std::vector<std::FILE*> files;  // As in Options::files.
+};
+
 // `entry` is the header of the program's entry thunk, whose blocks are mapped. Output is written as it is
 // made. Throws Error with the program's message if it fails, and heap::OutOfMemory past
 // options.heap.limit_bytes.
-heap::Statistics evaluate(Header entry, Options options, std::FILE* input, std::FILE* output);
+heap::Statistics evaluate(Header entry, Options options, const Streams& streams);
 
 }  // namespace lazuli::machine

@@ -24,6 +24,12 @@ std::vector<Header> code_of(const wire::Spec& spec) {
   return headers;
 }
 
+std::vector<std::string> file_names(const wire::Spec& spec) {
+  std::vector<std::string> names;
+  for (const store::AttachedFile& file : spec.files()) names.push_back(file.name());
+  return names;
+}
+
 size_t limit_of(const wire::Spec& spec, const Settings& settings) {
   const uint64_t asked_bytes = spec.limits().memory_bytes();
   return asked_bytes == 0 ? settings.memory_limit_bytes : std::min(asked_bytes, settings.memory_limit_bytes);
@@ -40,10 +46,11 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       room_bytes_(limit_bytes_),
       now_(now),
       code_(code_of(spec)),
-      input_(context.store, Hash::from_bytes(spec.job()), spec.input_bytes()),
+      input_(context.store, Hash::from_bytes(spec.job()), spec.input_bytes(), spec.files()),
       machine_({{context.settings.nursery_bytes, limit_bytes_},
                 {spec.arguments().begin(), spec.arguments().end()},
-                context.settings.safe_points_per_run},
+                context.settings.safe_points_per_run,
+                file_names(spec)},
                *this),
       scheduler_(machine_, context.clock, *this, now),
       global_heap_({.self = context.transport.self(),
@@ -212,6 +219,8 @@ void Evaluation::on_root_ended(const machine::Outcome& outcome) {
     case machine::Reason::Lost:
       ending_->kind = Ending::Kind::kLost;
       break;
+    case machine::Reason::Exit:
+      break;
     case machine::Reason::Memory:
       ending_->kind = Ending::Kind::kClusterError;
       break;
@@ -231,6 +240,7 @@ void Evaluation::count(wire::Tally& tally) {
   const size_t live_bytes = heap.major_collections == 0 ? machine_.heap().old_bytes() : heap.live_bytes;
 
   store::Stats& stats = *tally.mutable_stats();
+  stats.set_log(log_.text());
   stats.set_sparks_created(machine_.sparks().created());
   stats.set_sparks_stolen(stealing.sparks_stolen);
   stats.set_peak_live_bytes(std::max(heap.peak_live_bytes, live_bytes));

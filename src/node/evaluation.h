@@ -13,6 +13,7 @@
 #include "machine/machine.h"
 #include "node/context.h"
 #include "node/input_cache.h"
+#include "node/job_log.h"
 #include "node/timeline.h"
 #include "sched/crowding.h"
 #include "sched/keeper.h"
@@ -79,6 +80,7 @@ class Evaluation : private machine::Host,
   };
 
   Value constant(Value thunk) override { return global_heap_.constant(thunk); }
+  void log(std::string_view text) override { log_.append(text); }
   std::optional<std::string_view> input_chunk(uint64_t index) override { return input_.chunk(index); }
 
   void send(const net::Peer& to, std::string bytes, net::Priority priority) override;
@@ -117,6 +119,7 @@ class Evaluation : private machine::Host,
   std::map<net::Peer, Contact> contacts_;
   sched::CodeNumbers code_;
   InputCache input_;
+  JobLog log_;
   machine::Machine machine_;
   sched::Scheduler scheduler_;
   graph::GlobalHeap global_heap_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "machine/input.h"
+
 namespace lazuli::node {
 namespace {
 
@@ -10,14 +12,27 @@ constexpr uint64_t kChunksAhead = 2;
 
 }  // namespace
 
-InputCache::InputCache(store::NodeLink& store, const Hash& job, uint64_t input_bytes)
-    : store_(store), job_(job), chunks_((input_bytes + store::kChunkBytes - 1) / store::kChunkBytes) {}
+InputCache::InputCache(store::NodeLink& store, const Hash& job, uint64_t input_bytes, const Files& files)
+    : store_(store), job_(job) {
+  uint64_t end = 0;
+  for (const store::AttachedFile& file : files) ends_.push_back(end += file.size_bytes());
+  ends_.push_back(input_bytes);
+}
 
-std::optional<std::string_view> InputCache::chunk(uint64_t index) {
-  if (index >= chunks_) return "";
+std::optional<std::string_view> InputCache::chunk(uint64_t number) {
+  using store::kChunkBytes;
+  const machine::InputPiece piece(number);
+  const size_t part = (piece.file == 0 ? ends_.size() : piece.file) - 1;
+  const uint64_t begin = part == 0 ? 0 : ends_[part - 1];
+  const uint64_t end = ends_.at(part);
+  const uint64_t index = begin / kChunkBytes + piece.index;
+  const uint64_t from = std::max(begin, index * kChunkBytes);
+  if (from >= end) return "";
   const std::string* bytes = find_or_ask(index);
-  for (uint64_t next = index + 1; next <= index + kChunksAhead && next < chunks_; ++next) find_or_ask(next);
-  return bytes == nullptr ? std::nullopt : std::optional<std::string_view>(*bytes);
+  for (uint64_t next = index + 1; next <= index + kChunksAhead && next * kChunkBytes < end; ++next)
+    find_or_ask(next);
+  if (bytes == nullptr) return std::nullopt;
+  return std::string_view(*bytes).substr(from % kChunkBytes, end - from);
 }
 
 const std::string* InputCache::find_or_ask(uint64_t index) {

@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/hash.h"
 #include "store/node_link.h"
@@ -18,10 +19,13 @@ namespace lazuli::node {
 
 class InputCache {
  public:
-  InputCache(store::NodeLink& store, const Hash& job, uint64_t input_bytes);
+  using Files = google::protobuf::RepeatedPtrField<store::AttachedFile>;
 
-  // Empty from the end on. If the chunk is not here, it is on its way.
-  std::optional<std::string_view> chunk(uint64_t index);
+  InputCache(store::NodeLink& store, const Hash& job, uint64_t input_bytes, const Files& files);
+
+  // A machine::InputPiece: the part of one chunk that is in its file. Empty from the end on. If the chunk is
+  // not here, it is on its way.
+  std::optional<std::string_view> chunk(uint64_t number);
   // Whether any has come since the last call.
   bool take_arrivals() { return std::exchange(shelf_->has_arrivals, false); }
   // The store no longer has the job.
@@ -40,7 +44,7 @@ class InputCache {
 
   store::NodeLink& store_;
   Hash job_;
-  uint64_t chunks_;
+  std::vector<uint64_t> ends_;  // Of each file in the input, and then of standard input.
   std::shared_ptr<Shelf> shelf_ = std::make_shared<Shelf>();
 };
 

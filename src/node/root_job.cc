@@ -30,6 +30,7 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   spec.set_user(order.user());
   *spec.mutable_arguments() = order.arguments();
   *spec.mutable_limits() = order.limits();
+  *spec.mutable_files() = order.files();
   spec.set_input_bytes(order.input_bytes());
   for (const code::NamedBlock& block : executable.blocks) spec.mutable_blocks()->append(block.hash.view());
   return spec;

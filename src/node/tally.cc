@@ -4,6 +4,8 @@
 #include <ranges>
 #include <vector>
 
+#include "node/job_log.h"
+
 namespace lazuli::node {
 namespace {
 
@@ -20,6 +22,7 @@ void add_to(store::Stats& total, const store::Stats& part) {
   total.set_max_block_sends(std::max(total.max_block_sends(), part.max_block_sends()));
   total.set_repairs(total.repairs() + part.repairs());
   total.set_duplicate_evaluations(total.duplicate_evaluations() + part.duplicate_evaluations());
+  if (!part.log().empty()) JobLog::shorten(total.mutable_log()->append(part.log()));
   for (const auto& [name, value] : part.more()) {
     double& sum = (*total.mutable_more())[name];
     sum = name.starts_with("max_") ? std::max(sum, value) : sum + value;

@@ -21,6 +21,14 @@ void check_shape(const Manifest& input) {
   for (const std::string& chunk : input.chunks()) {
     if (chunk.size() != sizeof(Hash)) refuse("the input's manifest is malformed");
   }
+  uint64_t left_bytes = input.size_bytes();
+  size_t name_bytes = 0;
+  for (const AttachedFile& file : input.files()) {
+    if (file.size_bytes() > left_bytes) refuse("the input's manifest is malformed");
+    left_bytes -= file.size_bytes();
+    name_bytes += file.name().size() + 1;
+  }
+  check_size("the files' names have", name_bytes, kMaxArgumentBytes);
 }
 
 }  // namespace
@@ -46,6 +54,7 @@ Hash job_id(std::string_view user, const Commit& commit) {
   for (const std::string& argument : commit.arguments()) out.sized(argument);
   out.sized(commit.input().tail());
   for (const std::string& chunk : commit.input().chunks()) out.sized(chunk);
+  for (const AttachedFile& file : commit.input().files()) out.sized(file.SerializeAsString());
   return Hash::of(out.view());
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "store/chunk_writer.h"
 #include "store/encoding.h"
 #include "store/limits.h"
 
@@ -75,7 +74,8 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
   commit.set_compile_seconds(prepared.compile_seconds());
   const std::string nonce = fresh_name();
   commit.mutable_input()->set_folder(nonce);
-  const bool uploads = prepared.uses_input() && submission.read_input;
+  if (!prepared.uses_input()) submission.read_input = nullptr;
+  const bool uploads = submission.read_input || !submission.files.empty();
   std::exception_ptr refusal;
   try {
     if (uploads) *commit.mutable_input() = co_await upload(submission, nonce);
@@ -112,11 +112,9 @@ Task<> Session::discard_upload(std::string nonce) {
   co_await ask(std::move(request));
 }
 
-Task<Manifest> Session::upload(const Submission& submission, std::string nonce) {
-  check_input_size(submission.input_bytes);
-  ChunkWriter writer(executor_, caller_, ChunkWriter::Stream::kInput, std::move(nonce), kTransferPatience);
+Task<> Session::append(ChunkWriter& writer, const Reader& read) {
   std::string buffer(kChunkBytes / 4, '\0');
-  while (const size_t size = submission.read_input(buffer)) {
+  while (const size_t size = read(buffer)) {
     const uint64_t chunks_before = writer.size_bytes() / kChunkBytes;
     writer.append(std::string_view(buffer).substr(0, size));
     check_input_size(writer.size_bytes());
@@ -125,7 +123,22 @@ Task<Manifest> Session::upload(const Submission& submission, std::string nonce) 
     co_await writer.await_room();
   }
   co_await executor_.sleep(1ns);
-  co_return co_await writer.finish();
+}
+
+Task<Manifest> Session::upload(const Submission& submission, std::string nonce) {
+  check_input_size(submission.input_bytes);
+  ChunkWriter writer(executor_, caller_, ChunkWriter::Stream::kInput, std::move(nonce), kTransferPatience);
+  std::vector<AttachedFile> files;
+  for (const auto& [name, read] : submission.files) {
+    const uint64_t begin = writer.size_bytes();
+    co_await append(writer, read);
+    files.emplace_back().set_name(name);
+    files.back().set_size_bytes(writer.size_bytes() - begin);
+  }
+  if (submission.read_input) co_await append(writer, submission.read_input);
+  Manifest manifest = co_await writer.finish();
+  manifest.mutable_files()->Assign(files.begin(), files.end());
+  co_return manifest;
 }
 
 // A store that cannot be reached at all is reported. Once it has acknowledged a job, or answered a wait for

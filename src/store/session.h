@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "store/chunk_writer.h"
 #include "store/client.h"
 #include "store/rpc/replica_caller.h"
 
@@ -41,6 +42,7 @@ class Session : public net::Process {
   Task<Reply> ask(Request request);
 
  private:
+  Task<> append(ChunkWriter& writer, const Reader& read);
   Task<Manifest> upload(const Submission& submission, std::string nonce);
   Task<> discard_upload(std::string nonce);
   Task<Hash> send_commit(Request request, std::string user);

@@ -14,14 +14,17 @@ namespace lazuli::store {
 
 using Versions = std::map<std::string, uint64_t>;
 
+// Fills the start of the buffer, and returns how much: 0 at the end.
+using Reader = std::function<size_t(std::span<char>)>;
+
 struct Submission {
   // The main module first, then the user's own modules. Other imports are looked up among pushed modules.
   Program program;
   std::vector<std::string> arguments;
-  // Fills the start of the buffer, and returns how much: 0 at the end. Called only if the compiled program
-  // can use its input. Unset means an empty input.
-  std::function<size_t(std::span<char>)> read_input;
-  // Its size, if that is known beforehand, so that a refusal need not wait for the upload.
+  // Called only if the compiled program can use its input. Unset means an empty input.
+  Reader read_input;
+  std::map<std::string, Reader> files;  // By name.
+  // Of both, as far as that is known beforehand, so that a refusal need not wait for the upload.
   uint64_t input_bytes = 0;
   // The same key, program, arguments and input name the same job. Empty means a fresh key.
   std::string key;

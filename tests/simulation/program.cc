@@ -34,7 +34,7 @@ Answer Program::evaluate() const {
   std::FILE* output = open_memstream(&buffer, &size);
   Answer answer;
   try {
-    machine::evaluate(code::Loader::instance().load(executable), {.arguments = arguments}, stdin, output);
+    machine::evaluate(code::Loader::instance().load(executable), {.arguments = arguments}, {stdin, output});
   } catch (const Error& error) {
     answer.error = error.what();
   }

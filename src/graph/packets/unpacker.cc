@@ -222,7 +222,7 @@ Value Unpacker::read(Place place) {
       return add_named(read_contents(in_->byte()), place);
     case op::kFailure: {
       const auto reason = static_cast<machine::Reason>(in_->byte());
-      if (reason > machine::Reason::Memory) malformed("an unknown failure");
+      if (reason > machine::Reason::Exit) malformed("an unknown failure");
       return machine::make_failure(tables_.heap, reason, in_->sized());
     }
     case op::kChain:

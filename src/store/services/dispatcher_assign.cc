@@ -194,6 +194,7 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   *order.mutable_arguments() = job.record.arguments();
   *order.mutable_limits() = job.record.limits();
   order.set_executable(bundle.executable());
+  *order.mutable_files() = job.record.input().files();
   order.set_input_bytes(job.record.input().size_bytes());
   order.set_earlier_starts(lease.starts() - 1);
   order.set_earlier_seconds(lease.earlier_seconds());

@@ -106,6 +106,7 @@ Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
     if (stored) outcome = decode<Outcome>(stored->value());
     if (stored && !ledger_.is_shared(stored->key())) unshared.push_back(*stored);
     *reply.add_jobs() = status_of(id, *job, ledger_.get_as<Lease>(key_of(Kind::kLease, id)), outcome);
+    reply.mutable_jobs()->rbegin()->mutable_stats()->clear_log();
     bytes += reply.jobs().rbegin()->ByteSizeLong();
   }
   if (!unshared.empty()) co_await quorum_.write(std::move(unshared));

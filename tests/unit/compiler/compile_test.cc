@@ -26,7 +26,7 @@ std::string output_of(const CompileRequest& request) {
   if (!result.ok()) return result.error;
   std::string text(1024, '\0');
   std::FILE* output = fmemopen(text.data(), text.size(), "w");
-  machine::evaluate(code::Loader::instance().load(result.executable), {}, stdin, output);
+  machine::evaluate(code::Loader::instance().load(result.executable), {}, {stdin, output});
   text.resize(std::ftell(output));
   EXPECT_EQ(std::fclose(output), 0);
   return text;

@@ -1,0 +1,23 @@
+// Names the pieces of a job's input. Plain values.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace lazuli::machine {
+
+struct InputPiece {
+  explicit InputPiece(uint64_t number) : file(number >> 32), index(static_cast<uint32_t>(number)) {}
+
+  uint64_t file;  // 0 is standard input, and then come the attached files.
+  uint64_t index;
+};
+
+// The spelling under which an attached file is known.
+inline std::string attached_name(std::string_view path) {
+  return std::filesystem::path(path).lexically_normal();
+}
+
+}  // namespace lazuli::machine
