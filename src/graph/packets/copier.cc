@@ -82,7 +82,7 @@ void Copier::push_named(Value object, uint64_t note, Order order) {
   const Header header = object.header();
   const size_t count = header.pointer_count();
   Listing::Stretch listing(listing_, 1);
-  if (Listing::can_list(object)) {
+  if (can_mark(object)) {
     listing.add(object, header, Listing::kNoParent);
   } else {
     listing.skip();
@@ -130,7 +130,7 @@ Copier::Stop Copier::run_stretch(Rules rules) {
     const Header header = value.header();
     if (!from.object.is_evaluated() || !can_mark(value)) return stop(Stop::kDecision);
     if (has_mark(header, Mark::Listed)) {
-      pen.back(listing.repeat(header));
+      pen.back(listing.repeat(value));
       walk.prefetch();
       walk.advance();
       continue;
@@ -144,7 +144,7 @@ Copier::Stop Copier::run_stretch(Rules rules) {
           was_sent && ((from.note & kSentBefore) == 0 || listing.size() < rules.wary_until);
       const bool is_aside = rules.order == Order::Spine && !from.is_last();
       const size_t limit_bytes = note == kPrivate ? rules.private_limit_bytes : rules.limit_bytes;
-      if (has_mark(header, Mark::Named) || is_entry_point || is_aside || !Listing::can_list(value) ||
+      if (has_mark(header, Mark::Named) || is_entry_point || is_aside ||
           pen.at - start + count >= limit_bytes) {
         return stop(Stop::kDecision);
       }

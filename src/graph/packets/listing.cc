@@ -11,6 +11,14 @@ void Listing::add_up_weights() {
   }
 }
 
+uint32_t Listing::number_of(Value object, size_t size) {
+  while (indexed_ < size) {
+    ++indexed_;
+    numbers_[listed_[indexed_].object.bits] = indexed_;
+  }
+  return numbers_.at(object.bits);
+}
+
 void Listing::abandon() {
   for (const Listed& listed : listed_) {
     if (!listed.object.is_immediate()) restore(listed);
@@ -21,7 +29,8 @@ void Listing::abandon() {
 void Listing::clear() {
   listed_.clear();
   listed_.push() = {};
-  repeats_ = 0;
+  numbers_.clear();
+  indexed_ = repeats_ = 0;
 }
 
 }  // namespace lazuli::graph

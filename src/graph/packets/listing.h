@@ -19,6 +19,8 @@
 // thunk below it has an address.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
@@ -36,7 +38,6 @@ class Listing {
   // Numbers start at 1.
   static constexpr uint32_t kNoParent = 0;
 
-  static bool can_list(Value object) { return can_mark(object) && object.header().low() <= UINT16_MAX; }
   // Whether an evaluated object, which is no immediate, has been added.
   static bool has(Value object) {
     return object.header().has_marks() && has_mark(object.header(), Mark::Listed);
@@ -56,11 +57,10 @@ class Listing {
     }
 
     [[nodiscard]] size_t size() const { return size_; }
-    // Returns its number. Until finish(), its header has Mark::Listed and that number for its low bits, so
-    // nothing else may read the index of a constructor or the length of an array.
+    // Returns the number of an object that can be marked. It has Mark::Listed until finish().
     uint32_t add(Value object, Header header, uint32_t parent) {
-      listed_[++size_] = {object, parent, static_cast<uint16_t>(header.low()), weight_of(header.words())};
-      *object.object() = (header.bits - header.low() + size_) | static_cast<uint64_t>(Mark::Listed);
+      listed_[++size_] = {object, parent, weight_of(header.words())};
+      set_mark(object, Mark::Listed);
       return size_;
     }
     // Uses up a number, for an object that cannot be listed.
@@ -70,9 +70,9 @@ class Listing {
       listed_[size_].weight_words = weight_of(listed_[size_].weight_words + words);
     }
     // For a second pointer to a listed object: how many have been numbered since.
-    size_t repeat(Header listed) {
+    size_t repeat(Value object) {
       ++repeats_;
-      return size_ - listed.low();
+      return size_ - listing_.number_of(object, size_);
     }
 
    private:
@@ -87,7 +87,7 @@ class Listing {
   [[nodiscard]] size_t size() const { return listed_.size() - 1; }
   [[nodiscard]] size_t repeats() const { return repeats_; }
 
-  // Restores the headers, with Mark::Sent. Calls `name` with the number and the value of each object that is
+  // Turns Mark::Listed into Mark::Sent. Calls `name` with the number and the value of each object that is
   // to get an address, in order: the landmarks, or all that have none.
   template <typename Name>
   void finish(bool names_all, const Name& name) {
@@ -101,7 +101,7 @@ class Listing {
     }
     clear();
   }
-  // Only restores the headers.
+  // Only changes the marks.
   void abandon();
 
  private:
@@ -110,20 +110,22 @@ class Listing {
   struct Listed {
     Value object;
     uint32_t parent = kNoParent;
-    uint16_t low = 0;
     uint16_t weight_words = 0;
   };
 
   static uint16_t weight_of(size_t words) { return std::min(words, kLandmarkWords); }
   static void restore(const Listed& listed) {
-    constexpr uint64_t kReplaced = UINT32_MAX | static_cast<uint64_t>(Mark::Listed);
-    uint64_t& header = *listed.object.object();
-    header = (header & ~kReplaced) | listed.low | static_cast<uint64_t>(Mark::Sent);
+    change_marks(listed.object, static_cast<uint64_t>(Mark::Sent), static_cast<uint64_t>(Mark::Listed));
   }
+  // Among the first `size` objects.
+  uint32_t number_of(Value object, size_t size);
   void add_up_weights();
   void clear();
 
   Scratch<Listed> listed_;
+  // Of the first so many. A tree has no second pointers, so this is filled only when one is met.
+  absl::flat_hash_map<uint64_t, uint32_t> numbers_;
+  size_t indexed_ = 0;
   size_t repeats_ = 0;
 };
 

@@ -205,7 +205,7 @@ inline void Packer::put(Value value, Place place) {
 void Packer::put_evaluated(Value value, Place place) {
   Directory& directory = tables_.directory;
   const Header header = value.header();
-  if (Listing::has(value)) return writer_.put_back(Listing::Stretch(listing_, 0).repeat(header));
+  if (Listing::has(value)) return writer_.put_back(Listing::Stretch(listing_, 0).repeat(value));
   Entry entry = directory.find(value);
   const bool is_new = entry == kNoEntry;
   if (is_new) entry = directory.add(value);

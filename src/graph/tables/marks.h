@@ -2,6 +2,7 @@
 // depends on one.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 #include "code/abi.h"
@@ -19,8 +20,16 @@ enum class Mark : uint64_t {
 // Not for immediates. The constant data of blocks is read-only.
 inline bool can_mark(Value object) { return object.header().has_marks() && object.bits >= abi::kBlocksEnd; }
 
-// Both are for objects that can be marked.
+// The rest are for objects that can be marked. Evaluators read headers meanwhile, so a change stores only the
+// byte of the marks. One thread makes all changes.
 inline bool has_mark(Header header, Mark mark) { return (header.bits & static_cast<uint64_t>(mark)) != 0; }
-inline void set_mark(Value object, Mark mark) { *object.object() |= static_cast<uint64_t>(mark); }
+
+inline void change_marks(Value object, uint64_t set, uint64_t cleared) {
+  constexpr int kMarksByte = 6;
+  const std::atomic_ref marks(reinterpret_cast<char8_t*>(object.object())[kMarksByte]);
+  marks.store((marks.load(std::memory_order_relaxed) & ~(cleared >> 8 * kMarksByte)) | set >> 8 * kMarksByte,
+              std::memory_order_relaxed);
+}
+inline void set_mark(Value object, Mark mark) { change_marks(object, static_cast<uint64_t>(mark), 0); }
 
 }  // namespace lazuli::graph
