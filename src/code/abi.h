@@ -11,9 +11,15 @@
 // Value. Any field, element or free variable may have tag 0, even one that was evaluated when it was stored,
 // since a copy on another node may hold a placeholder there. Values on the stack stay evaluated.
 //
-// A thunk's code reads its free variables, stores Registers::blackhole as its header, computes its value and
-// then, if it is still a Blackhole and is young, stores the value in word 1 and kIndirection as its header.
-// Otherwise it ends with a tail call of Stub::Update (hp, thunk, value).
+// Registers. Each evaluator has its own, at the base of its thread's segment %gs.
+//
+// Thunks. A thunk's code reads its free variables, and claims the thunk by changing its header to
+// Registers::blackhole: with a plain store if it lies in the private range, or else with a compare-and-swap
+// from its own header plus Registers::claim_bias. If that fails, it ends with a tail call of Stub::Claim (hp,
+// thunk). It computes its value and then, if the thunk is young and its header is Registers::updatable,
+// stores the value in word 1 and *then* kIndirection as its header. Otherwise it ends with a tail call of
+// Stub::Update (hp, thunk, value). Whoever looks for an Indirection loads the header first. See Note [Sharing
+// thunks] in machine/waits.cc.
 //
 // Allocation. Objects are written at hp, which moves up, and the limit is checked afterwards. A safe point is
 // `if (hp > Registers::heap_limit)` call Stub::Yield (hp); the load is volatile, since another thread may
@@ -36,8 +42,7 @@
 
 namespace lazuli::abi {
 
-// Fixed addresses below 2 GiB, so that code addresses fit in a header and registers need no base pointer.
-inline constexpr uint32_t kRegistersAddress = 0x1000'0000;
+// Fixed addresses below 2 GiB, so that code addresses fit in a header.
 inline constexpr uint32_t kStubsAddress = 0x1000'1000;
 inline constexpr uint32_t kBlocksAddress = 0x1001'0000;
 inline constexpr uint32_t kBlocksEnd = 0x7000'0000;
@@ -51,23 +56,32 @@ inline constexpr size_t kArgumentRegisters = 9;
 inline constexpr size_t kResultRegisters = 2;
 inline constexpr size_t kMaxConstants = size_t{1} << 22;
 
-struct Registers {
+struct alignas(128) Registers {
   std::atomic<uint64_t> heap_limit;
   uint64_t blackhole;  // The header that names the running task.
   // The job's top-level constants. The loader gives each a slot. An entry that is 0 is made by
   // Call::Constant.
   uint64_t* constants;
-  uint64_t* sparks;
+  std::atomic<uint64_t*> sparks;
   uint64_t* written;
 
-  // For the stubs alone.
+  // No other thread can enter a thunk whose address, less private_from, is below private_bytes.
+  uint64_t private_from;
+  uint64_t private_bytes;
+  // 0 and `blackhole`, except while the run is sampled: every claim and update then goes to the runtime.
+  uint64_t claim_bias;
+  uint64_t updatable;
+
+  // For the stubs and the runtime alone.
   uint64_t task_stack;
   uint64_t system_stack;
   uint64_t handler;
   uint64_t barrier;
+  uint64_t next_code;
+  std::atomic<bool> is_interrupted;
 
   // Spark stores 0 here: in heap_limit, to yield at the next safe point, or else in `unread`.
-  void* spark_signal;
+  std::atomic<void*> spark_signal;
   uint64_t unread;
 
   std::array<uint64_t, 256> spill;
@@ -84,7 +98,9 @@ enum class Stub : uint8_t {
   Barrier,
   Finished,
   Yield,
-  YieldAndReturn
+  YieldAndReturn,
+  Claim,
+  Continue
 };
 
 inline constexpr uint32_t kStubBytes = 128;
@@ -103,6 +119,7 @@ enum class Call : uint16_t {
   Blocked,
   Update,
   Finished,
+  Claim,
 };
 
 // What lies above a return address.

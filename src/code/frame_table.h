@@ -1,5 +1,6 @@
 // The table behind abi::frame_at, which the loader fills. It shadows the code with one number for every four
-// bytes, so a look-up is two loads. Not thread-safe.
+// bytes, so a look-up is two loads. One thread may add frames while others look up those of
+// code that has run.
 #pragma once
 
 #include <cstdint>

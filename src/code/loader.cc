@@ -57,7 +57,8 @@ Loader::Loader() : published_end_(abi::kBlocksAddress) {
 void Loader::add(const Hash& hash, std::string_view bytes) { add(std::array{BlockView{hash, bytes}}); }
 
 void Loader::add(std::span<const BlockView> blocks) {
-  size_t most_bytes = 0;
+  const std::scoped_lock lock(mutex_);
+  size_t most_bytes = kPageBytes;
   for (const auto& [hash, bytes] : blocks) most_bytes += bytes.size() + kImageAlignment;
   unpublished_.reserve(most_bytes);
   try {
@@ -152,16 +153,17 @@ void Loader::relocate(Block& block, const Held& held) const {
 
 void Loader::publish() {
   if (unpublished_.empty()) return;
-  const uint32_t first_page = published_end_ / kPageBytes * kPageBytes;
-  const size_t length = published_end_ - first_page + unpublished_.size();
-  LAZULI_CHECK(mprotect(pointer_to(first_page), length, PROT_READ | PROT_WRITE) == 0);
-  std::memcpy(pointer_to(published_end_), unpublished_.data(), unpublished_.size());
-  LAZULI_CHECK(mprotect(pointer_to(first_page), length, PROT_READ | PROT_EXEC) == 0);
+  unpublished_.resize((unpublished_.size() + kPageBytes - 1) / kPageBytes * kPageBytes, kTrapInstruction);
+  void* const pages = pointer_to(published_end_);
+  LAZULI_CHECK(mprotect(pages, unpublished_.size(), PROT_READ | PROT_WRITE) == 0);
+  std::memcpy(pages, unpublished_.data(), unpublished_.size());
+  LAZULI_CHECK(mprotect(pages, unpublished_.size(), PROT_READ | PROT_EXEC) == 0);
   published_end_ += unpublished_.size();
   std::string().swap(unpublished_);
 }
 
 void Loader::write_perf_map(const Executable& executable) const {
+  const std::scoped_lock lock(mutex_);
   std::ofstream out(fmt::format("/tmp/perf-{}.map", getpid()), std::ios::app);
   for (const NamedBlock& block : executable.blocks) {
     const uint32_t address = blocks_.at(block.hash).address;
@@ -171,14 +173,19 @@ void Loader::write_perf_map(const Executable& executable) const {
   }
 }
 
-bool Loader::is_held(const Hash& block) const { return blocks_.contains(block); }
+bool Loader::is_held(const Hash& block) const {
+  const std::scoped_lock lock(mutex_);
+  return blocks_.contains(block);
+}
 
 bool Loader::is_mapped(const Hash& block) const {
+  const std::scoped_lock lock(mutex_);
   const auto found = blocks_.find(block);
   return found != blocks_.end() && found->second.address != 0;
 }
 
 std::vector<Hash> Loader::missing(const Hash& block) const {
+  const std::scoped_lock lock(mutex_);
   std::vector<Hash> result;
   absl::flat_hash_set<Hash> seen;
   for (std::vector<Hash> open{block}; !open.empty();) {
@@ -192,22 +199,26 @@ std::vector<Hash> Loader::missing(const Hash& block) const {
 }
 
 std::string_view Loader::bytes(const Hash& block) const {
+  const std::scoped_lock lock(mutex_);
   const auto found = blocks_.find(block);
   return found == blocks_.end() ? std::string_view{} : found->second.bytes;
 }
 
 std::span<const Hash> Loader::dependencies(const Hash& block) const {
+  const std::scoped_lock lock(mutex_);
   const auto found = blocks_.find(block);
   return found == blocks_.end() ? std::span<const Hash>{} : found->second.dependencies;
 }
 
 const MappedEntry* Loader::find(const EntryName& name) const {
+  const std::scoped_lock lock(mutex_);
   const auto found = blocks_.find(name.block);
   if (found == blocks_.end() || name.index >= found->second.entries.size()) return nullptr;
   return &found->second.entries[name.index];
 }
 
 std::optional<CodeLocation> Loader::locate(uint32_t address) const {
+  const std::scoped_lock lock(mutex_);
   const auto after = std::ranges::upper_bound(by_address_, address, {}, &Held::address);
   if (after == by_address_.begin()) return std::nullopt;
   const Held& held = **std::prev(after);
@@ -215,9 +226,13 @@ std::optional<CodeLocation> Loader::locate(uint32_t address) const {
   return CodeLocation{held.hash, address - held.address};
 }
 
-size_t Loader::mapped_bytes() const { return published_end_ - abi::kBlocksAddress; }
+size_t Loader::mapped_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return published_end_ - abi::kBlocksAddress;
+}
 
 void Loader::clear() {
+  const std::scoped_lock lock(mutex_);
   reserve_addresses(MAP_FIXED);
   clear_frames();
   by_address_.clear();

@@ -1,7 +1,7 @@
 // Checks blocks and maps them at abi::kBlocksAddress. There is one loader in a process.
 //
-// Not thread-safe: use it on the thread that runs generated code. No page is ever writable and executable at
-// once, so mapping a block briefly stops its neighbour from being executable.
+// Thread-safe, also while other threads run generated code, except for clear(). No page is ever writable and
+// executable at once, so each call of add() starts on a fresh page.
 //
 //   unknown --add, if the hash matches--> held --its dependencies are all mapped--> mapped
 #pragma once
@@ -11,6 +11,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -93,6 +94,7 @@ class Loader {
   void publish();
   void write_perf_map(const Executable& executable) const;
 
+  mutable std::recursive_mutex mutex_;
   absl::node_hash_map<Hash, Held> blocks_;
   absl::flat_hash_map<Hash, std::vector<Held*>> waiting_for_;
   std::vector<const Held*> by_address_;

@@ -29,9 +29,10 @@
 //
 // Marks are the global heap's (graph/tables/marks.h), and no part of the value.
 //
-// A thunk's states. The result overwrites word 1, after the code has read its free variables:
+// A thunk's states. The result overwrites word 1, and only then the header. Another thread may change the
+// header of anything with tag 0 at any time, but for a link's:
 //
-//   Thunk --entered--> Blackhole --updated--> Indirection
+//   Thunk --claimed--> Blackhole --updated--> Indirection
 //     |                    '--awaited--> Watched --updated--^
 //     '--lent--> Alias to a Remote --resolved--> Indirection or Alias
 //
@@ -141,7 +142,9 @@ struct Value {
   [[nodiscard]] uint64_t* object() const {
     return reinterpret_cast<uint64_t*>(bits & ~kTagMask);  // NOLINT(performance-no-int-to-ptr)
   }
-  [[nodiscard]] Header header() const { return {*object()}; }
+  [[nodiscard]] Header header() const { return {__atomic_load_n(object(), __ATOMIC_ACQUIRE)}; }
+  // Whoever then reads the header also sees the fields that were stored before it.
+  void set_header(Header header) const { __atomic_store_n(object(), header.bits, __ATOMIC_RELEASE); }
   [[nodiscard]] Kind kind() const { return header().kind(); }
   [[nodiscard]] Value& pointer(size_t index) const { return reinterpret_cast<Value*>(object())[1 + index]; }
   [[nodiscard]] std::span<Value> pointers() const { return {&pointer(0), header().pointer_count()}; }

@@ -12,11 +12,11 @@ namespace {
 
 constexpr unsigned kCollectedAddressSpace = 1;
 
-int64_t spill_offset(size_t index) {
+size_t spill_offset(size_t index) {
   if (index >= std::tuple_size_v<decltype(abi::Registers::spill)>) {
     throw Error("a function has too many arguments or results to compile");
   }
-  return static_cast<int64_t>(offsetof(abi::Registers, spill) + index * sizeof(uint64_t));
+  return offsetof(abi::Registers, spill) + index * sizeof(uint64_t);
 }
 
 }  // namespace
@@ -26,7 +26,7 @@ void Emitter::receive_arguments() {
   for (size_t i = 0; i < procedure_.params.size(); ++i) {
     set(procedure_.params[i], i < abi::kArgumentRegisters
                                   ? function_->getArg(1 + i)
-                                  : load(registers(), spill_offset(i - abi::kArgumentRegisters)));
+                                  : load_register(spill_offset(i - abi::kArgumentRegisters)));
   }
 }
 
@@ -37,7 +37,7 @@ Emitter::Word Emitter::callee(const Atom& code) {
 // Stores the words that the registers cannot hold, and returns hp and the others.
 Emitter::Words Emitter::with_spill(Words words, size_t in_registers) {
   for (size_t i = in_registers; i < words.size(); ++i)
-    store(registers(), spill_offset(i - in_registers), words[i]);
+    store_register(spill_offset(i - in_registers), words[i]);
   words.truncate(std::min(words.size(), in_registers));
   words.insert(words.begin(), hp_);
   return words;
@@ -62,7 +62,7 @@ void Emitter::call(Word code, const Words& args, const Instruction& instruction,
   hp_ = ir_.CreateExtractValue(returned, 0);
   for (size_t i = 0; i < results.size(); ++i) {
     set(results[i], i < abi::kResultRegisters ? ir_.CreateExtractValue(returned, 1 + i)
-                                              : load(registers(), spill_offset(i - abi::kResultRegisters)));
+                                              : load_register(spill_offset(i - abi::kResultRegisters)));
   }
 }
 
@@ -95,6 +95,30 @@ void Emitter::enter(const Instruction& instruction) {
   give({value});
 }
 
+void Emitter::claim(const Instruction& instruction) {
+  const Word thunk = get(instruction.args[0]);
+  const Word blackhole = load_register(offsetof(abi::Registers, blackhole));
+  const Word is_shared =
+      ir_.CreateICmpUGE(ir_.CreateSub(thunk, load_register(offsetof(abi::Registers, private_from))),
+                        load_register(offsetof(abi::Registers, private_bytes)));
+  const auto [shared, alone] = fork(is_shared, kOften);
+  llvm::BasicBlock* claimed = llvm::BasicBlock::Create(ir_.getContext(), "", function_, alone->getNextNode());
+  ir_.SetInsertPoint(alone);
+  store(thunk, 0, blackhole);
+  ir_.CreateBr(claimed);
+
+  ir_.SetInsertPoint(shared);
+  const Word expected =
+      ir_.CreateAdd(get(instruction.args[1]), load_register(offsetof(abi::Registers, claim_bias)));
+  const Word swap =
+      ir_.CreateAtomicCmpXchg(address(thunk, 0), expected, blackhole, llvm::Align(8),
+                              llvm::AtomicOrdering::AcquireRelease, llvm::AtomicOrdering::Acquire);
+  side_exit(ir_.CreateNot(ir_.CreateExtractValue(swap, 1)), kRarely,
+            [&] { tail_call(global(Atom::stub(abi::Stub::Claim)), {thunk}); });
+  ir_.CreateBr(claimed);
+  ir_.SetInsertPoint(claimed);
+}
+
 void Emitter::update(const Instruction& instruction) {
   const Word thunk = get(instruction.args[0]);
   const Word value = get(instruction.args[1]);
@@ -108,17 +132,18 @@ void Emitter::update(const Instruction& instruction) {
   };
   if (instruction.checks_heap) leave_to_stub_if(is_past_limit());
   leave_to_stub_if(ir_.CreateNot(is_young(thunk)));
-  leave_to_stub_if(ir_.CreateICmpNE(load(thunk, 0), load(registers(), offsetof(abi::Registers, blackhole))));
-  store(thunk, offset_of(0, 0), number(abi::kIndirection.bits));
+  leave_to_stub_if(ir_.CreateICmpNE(load(thunk, 0), load_register(offsetof(abi::Registers, updatable))));
   store(thunk, offset_of(1, 0), value);
+  ir_.CreateAlignedStore(number(abi::kIndirection.bits), address(thunk, 0), llvm::Align(8))
+      ->setAtomic(llvm::AtomicOrdering::Release);
   give({value});
 }
 
 void Emitter::shorten(const Instruction& instruction) {
   const Word value = get(instruction.args[0]);
   side_path(has_no_bits(value, Value::kTagMask), kSometimes, instruction, [&] {
-    const Word is_link = ir_.CreateICmpEQ(load(value, 0, 32), number(abi::kIndirection.low()));
-    set(instruction.results[0], ir_.CreateSelect(is_link, load(value, offset_of(1, 0)), value));
+    const Word is_link = ir_.CreateICmpEQ(load_in_order(value, 0, 32), number(abi::kIndirection.low()));
+    set(instruction.results[0], ir_.CreateSelect(is_link, load_in_order(value, offset_of(1, 0)), value));
   });
 }
 
@@ -130,8 +155,8 @@ void Emitter::evaluate(const Instruction& instruction, Odds odds) {
                      [&] { call(code_of(value), {value}, instruction, {&local, 1}); });
   }
   side_path(has_no_bits(value, Value::kTagMask), odds, instruction, [&] {
-    const Word code = load(value, 0, 32);
-    set(local, load(value, offset_of(1, 0)));
+    const Word code = load_in_order(value, 0, 32);
+    set(local, load_in_order(value, offset_of(1, 0)));
     side_path(ir_.CreateICmpNE(code, number(abi::kIndirection.low())), kOften, instruction,
               [&] { call(address(code, 0), {value}, instruction, {&local, 1}); });
   });
@@ -153,8 +178,7 @@ void Emitter::evaluate_word(const Instruction& instruction) {
 
 void Emitter::constant(const Instruction& instruction) {
   const Word slot_offset = get(instruction.args[0]);
-  const Word value =
-      load(ir_.CreateAdd(load(registers(), offsetof(abi::Registers, constants)), slot_offset), 0);
+  const Word value = load(ir_.CreateAdd(load_register(offsetof(abi::Registers, constants)), slot_offset), 0);
   set(instruction.results[0], value);
   side_path(ir_.CreateIsNull(value), kRarely, instruction, [&] {
     const Words args{number(static_cast<uint64_t>(abi::Call::Constant)), ir_.CreateLShr(slot_offset, 3),

@@ -117,7 +117,7 @@ void Emitter::emit(const Instruction& instruction) {
     case Op::Call:
       return call(callee(args[0]), get_all(args.subspan(1)), instruction, instruction.results);
     case Op::Blackhole:
-      return store(get(args[0]), 0, load(registers(), offsetof(abi::Registers, blackhole)));
+      return claim(instruction);
     case Op::SafePoint:
       return side_path(is_past_limit(), kRarely, instruction,
                        [&] { call(global(Atom::stub(abi::Stub::Yield)), {}, instruction, {}); });
@@ -260,12 +260,22 @@ Emitter::Word Emitter::load(Word base, int64_t offset, unsigned bits) {
   return ir_.CreateZExt(ir_.CreateLoad(ir_.getIntNTy(bits), address(base, offset)), ir_.getInt64Ty());
 }
 
+Emitter::Word Emitter::load_in_order(Word base, int64_t offset, unsigned bits) {
+  const Word loaded = ir_.CreateLoad(ir_.getIntNTy(bits), address(base, offset), /*isVolatile=*/true);
+  return ir_.CreateZExt(loaded, ir_.getInt64Ty());
+}
+
+Emitter::Word Emitter::register_address(size_t offset) {
+  constexpr unsigned kSegmentGs = 256;  // As an address space.
+  return ir_.CreateIntToPtr(number(offset), ir_.getPtrTy(kSegmentGs));
+}
+
 Emitter::Word Emitter::is_young(Word value) {
   return ir_.CreateICmpULT(ir_.CreateXor(value, hp_), number(uint64_t{1} << abi::kYoungShift));
 }
 
 Emitter::Word Emitter::is_past_limit() {
-  const Word limit = address(registers(), offsetof(abi::Registers, heap_limit));
+  const Word limit = register_address(offsetof(abi::Registers, heap_limit));
   return ir_.CreateICmpUGT(hp_, ir_.CreateLoad(ir_.getInt64Ty(), limit, /*isVolatile=*/true));
 }
 

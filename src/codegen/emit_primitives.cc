@@ -133,7 +133,7 @@ Emitter::Word Emitter::object_primitive(const Instruction& instruction) {
       side_path(has_no_bits(args[0], Value::kTagMask), kMostly, instruction, [&] {
         push_log(offsetof(abi::Registers, sparks),
                  {args[0], ir_.CreatePtrToInt(ir_.CreateStackSave(), ir_.getInt64Ty())});
-        const Word signal = load(registers(), offsetof(abi::Registers, spark_signal));
+        const Word signal = load_register(offsetof(abi::Registers, spark_signal));
         ir_.CreateStore(number(0), address(signal, 0), /*isVolatile=*/true);
       });
       return number(0);
@@ -188,11 +188,10 @@ Emitter::Word Emitter::constructor_index(const Instruction& instruction) {
 }
 
 void Emitter::push_log(size_t register_offset, const Words& items) {
-  const auto head = static_cast<int64_t>(register_offset);
   const Word cell = take_heap(number((1 + items.size()) * sizeof(uint64_t)));
-  store(cell, 0, load(registers(), head));
+  store(cell, 0, load_register(register_offset));
   for (size_t i = 0; i < items.size(); ++i) store(cell, offset_of(1 + i, 0), items[i]);
-  store(registers(), head, cell);
+  store_register(register_offset, cell);
 }
 
 }  // namespace lazuli::codegen

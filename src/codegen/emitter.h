@@ -54,7 +54,11 @@ class Emitter {
   Word address(Word base, int64_t offset);
   Word load(Word base, int64_t offset, unsigned bits = 64);
   void store(Word base, int64_t offset, Word value) { ir_.CreateStore(value, address(base, offset)); }
-  Word registers() { return number(abi::kRegistersAddress); }
+  // Keeps its order with other such loads.
+  Word load_in_order(Word base, int64_t offset, unsigned bits = 64);
+  Word register_address(size_t offset);
+  Word load_register(size_t offset) { return ir_.CreateLoad(ir_.getInt64Ty(), register_address(offset)); }
+  void store_register(size_t offset, Word value) { ir_.CreateStore(value, register_address(offset)); }
   Word take_heap(Word bytes) { return std::exchange(hp_, ir_.CreateAdd(hp_, bytes)); }
   Word has_no_bits(Word value, uint64_t mask) { return ir_.CreateIsNull(ir_.CreateAnd(value, mask)); }
   Word is_young(Word value);
@@ -69,6 +73,7 @@ class Emitter {
   void give(const Words& results);
   void emit_return(const Instruction& instruction);
   void enter(const Instruction& instruction);
+  void claim(const Instruction& instruction);
   void update(const Instruction& instruction);
   void shorten(const Instruction& instruction);
   void evaluate(const Instruction& instruction, Odds odds);

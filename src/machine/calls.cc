@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <mutex>
 
 #include "base/primitive.h"
 #include "machine/input.h"
@@ -17,8 +18,10 @@ namespace {
 constexpr size_t kOutputBytesPerRun = size_t{256} << 10;
 constexpr Duration kOperationWait = 2ms;
 
-Machine* running = nullptr;
-std::atomic<bool> interrupted = false;
+// No header is this much more than a thunk's.
+constexpr uint64_t kSpoilingBias = uint64_t{1} << 63;
+
+constinit thread_local Evaluator* running = nullptr;
 
 void append_utf8(std::string& text, uint64_t code_point) {
   if (code_point < 0x80) return text.push_back(static_cast<char>(code_point));
@@ -32,111 +35,147 @@ constexpr uint64_t number(abi::Call call) { return static_cast<uint64_t>(call); 
 
 }  // namespace
 
-void Machine::interrupt() {
-  interrupted = true;
-  registers().heap_limit = 0;
+void Machine::interrupt(size_t evaluator) {
+  registers(evaluator).is_interrupted = true;
+  registers(evaluator).heap_limit = 0;
 }
 
-void Machine::request_yield() {
-  must_yield_ = true;
-  registers().heap_limit.store(0, std::memory_order_relaxed);
+void Machine::ask_for_sparks(size_t evaluator) {
+  abi::Registers& regs = registers(evaluator);
+  if (regs.spark_signal != &regs.heap_limit) regs.spark_signal = &regs.heap_limit;
+  if (regs.sparks != nullptr) regs.heap_limit = 0;
 }
 
-void Machine::enter(Task& task) {
-  abi::Registers& regs = registers();
-  uint64_t* const stack = task.stack.resume();
+void Machine::enter(Evaluator& self, Task& task) {
   uint64_t value = task.value.bits;
-  if (task.state == Task::State::NeedsInput) {
-    const std::optional<uint64_t> chunk = read_input(task.value.payload());
+  const Task::State state = task.state.load(std::memory_order_relaxed);
+  task.state.store(Task::State::Yielded, std::memory_order_relaxed);
+  task.awaited.store({}, std::memory_order_relaxed);
+  if (state == Task::State::NeedsInput) {
+    const std::optional<uint64_t> chunk = read_input(self, task.value.payload());
     if (!chunk) return;
     value = *chunk;
   }
   if (task.operation) {
-    const std::optional<uint64_t> result = await_operation(task);
+    const std::optional<uint64_t> result = await_operation(self, task);
     if (!result) return;
     value = *result;
   }
-  const bool forces = task.state == Task::State::Fresh || task.state == Task::State::Blocked;
-  task.state = Task::State::Yielded;
+  const bool forces = state == Task::State::Fresh || state == Task::State::Blocked;
 
-  running = this;
-  must_yield_ = false;
-  safe_points_left_ = options_.safe_points_per_run;
-  regs.handler = reinterpret_cast<uint64_t>(&handle_call);
-  regs.blackhole = Header::make(Kind::Blackhole, abi::address(abi::Stub::Blocked)).bits | uint64_t{current_}
-                                                                                              << 32;
-  regs.constants = constants_.begin();
-  regs.spark_signal = yields_at_spark_ ? static_cast<void*>(&regs.heap_limit) : &regs.unread;
-  regs.heap_limit = safe_points_left_ > 0 ? 0 : reinterpret_cast<uint64_t>(heap_.limit());
-  if (interrupted) request_yield();
+  abi::Registers& regs = self.registers;
+  uint64_t* const stack = task.stack.resume(regs);
+  running = &self;
+  self.must_yield = false;
+  self.safe_points_left = options_.safe_points_per_run;
+  self.is_sampled = sampler_ != nullptr && sampler_->begin_run(self.current, heap_.top());
+  set_registers(self);
+  if (!renew_limit(self)) self.request_yield();
   lazuli_enter(stack, heap_.top(), value, abi::address(forces ? abi::Stub::Force : abi::Stub::Return));
-  was_interrupted_ = interrupted.exchange(false);
-  task.stack.suspend(reinterpret_cast<uint64_t*>(regs.task_stack));  // NOLINT(performance-no-int-to-ptr)
-  drain_logs(regs.task_stack + task.stack.bytes());
+  if (self.is_sampled) sampler_->end_run();
+  self.was_interrupted = regs.is_interrupted && regs.is_interrupted.exchange(false);
+  task.stack.suspend(regs);
+  drain_logs(self, regs.task_stack + task.stack.bytes());
 }
 
-void Machine::drain_logs(uintptr_t stack_base) {
-  abi::Registers& regs = registers();
-  sparks_.add_log(std::exchange(regs.sparks, nullptr), current_, stack_base);
+void Machine::set_registers(Evaluator& self) {
+  abi::Registers& regs = self.registers;
+  install(regs);
+  regs.handler = reinterpret_cast<uint64_t>(&handle_call);
+  regs.blackhole = blackhole_of(self.current).bits;
+  regs.constants = constants_.begin();
+  regs.spark_signal.store(self.yields_at_spark ? static_cast<void*>(&regs.heap_limit) : &regs.unread,
+                          std::memory_order_relaxed);
+  regs.private_from = 0;
+  regs.private_bytes = evaluators_.size() == 1 && !self.is_sampled ? UINT64_MAX : 0;
+  regs.claim_bias = self.is_sampled ? kSpoilingBias : 0;
+  regs.updatable = self.is_sampled ? 0 : regs.blackhole;
+}
+
+// Other threads give a reason and then lower the limit, so this raises the limit and then looks for reasons.
+// Returns whether the run may go on.
+bool Machine::renew_limit(Evaluator& self) {
+  self.registers.heap_limit =
+      options_.safe_points_per_run > 0 ? 0 : reinterpret_cast<uint64_t>(heap_.limit());
+  poll_requests(self);
+  return !must_stop(self);
+}
+
+bool Machine::must_stop(const Evaluator& self) const {
+  return self.must_yield || self.registers.is_interrupted || heap_.should_stop() || heap_.needs_collection();
+}
+
+void Machine::drain_logs(Evaluator& self, uintptr_t stack_base) {
+  abi::Registers& regs = self.registers;
+  self.sparks.add_log(regs.sparks.load(std::memory_order_relaxed), self.current, stack_base);
+  regs.sparks.store(nullptr, std::memory_order_relaxed);
   // NOLINTBEGIN(performance-no-int-to-ptr)
   for (uint64_t* cell = std::exchange(regs.written, nullptr); cell != nullptr;
        cell = reinterpret_cast<uint64_t*>(cell[0])) {
     auto* slot = reinterpret_cast<Value*>(cell[1]);
-    heap_.write(*slot, *slot);
+    if (heap_.is_young(*slot)) heap_.remember(slot);
   }
   // NOLINTEND(performance-no-int-to-ptr)
 }
 
 Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b,
                                     uint64_t /*c*/) noexcept {
-  Machine& machine = *running;
+  Evaluator& self = *running;
+  Machine& machine = self.machine;
   machine.heap_.set_top(hp);
   try {
-    const std::optional<uint64_t> result = machine.serve(call, a, b);
+    const std::optional<uint64_t> result = machine.serve(self, call, a, b);
     if (!result) return {};
-    if (machine.heap_.needs_collection()) machine.request_yield();
+    if (machine.heap_.needs_collection()) self.request_yield();
     return {machine.heap_.top(), *result};
   } catch (const heap::OutOfMemory& error) {
-    machine.stop(Outcome::Kind::Failed, make_failure(machine.heap_, Reason::Memory, error.what()));
+    self.stop(Outcome::Kind::Failed, make_failure(machine.heap_, Reason::Memory, error.what()));
     return {};
   }
 }
 
 // Gives the call's result, or nothing if the run has stopped.
-[[gnu::always_inline]] inline std::optional<uint64_t> Machine::serve(uint64_t call, uint64_t a, uint64_t b) {
+[[gnu::always_inline]] inline std::optional<uint64_t> Machine::serve(Evaluator& self, uint64_t call,
+                                                                     uint64_t a, uint64_t b) {
   switch (call) {
     case number(abi::Call::Yield):
-      if (safe_points_left_-- > 1 && options_.safe_points_per_run > 0 && !must_yield_ &&
-          !heap_.needs_collection() && !(yields_at_spark_ && registers().sparks != nullptr))
+      if ((options_.safe_points_per_run == 0 || self.safe_points_left-- > 1) && renew_limit(self) &&
+          (self.registers.sparks == nullptr || self.registers.spark_signal == &self.registers.unread))
         return a;
-      return stop(Outcome::Kind::Yielded, Value{a});
+      return self.stop(Outcome::Kind::Yielded, Value{a});
     case number(abi::Call::Constant):
       return constant(a, Header{b});
     case number(abi::Call::Blocked):
-      return block_on(inspect(Value{a}));
+      return block_on(self, Value{a});
+    case number(abi::Call::Claim):
+      return claim_sampled(self, Value{a});
     case number(abi::Call::Update):
-      if (Value{a}.kind() == Kind::Watched) request_yield();
-      update(Value{a}, Value{b});
-      if (heap_.needs_collection()) return stop(Outcome::Kind::Yielded, Value{b});
+      if (self.is_sampled) sampler_->on_update(Value{a}, Value{b}, heap_.top());
+      if (Value{a}.kind() == Kind::Watched) {
+        self.task->watches.wake(Value{a}, self.woken);
+        self.request_yield();
+      }
+      link(Value{a}, Value{b});
+      if (heap_.needs_collection() || heap_.should_stop()) return self.stop(Outcome::Kind::Yielded, Value{b});
       return b;
     case number(abi::Call::Finished):
-      if (goals_ != nullptr && !must_yield_ && !interrupted && !heap_.needs_collection()) {
-        if (const std::optional<Value> goal = goals_->next_goal()) return goal->bits;
+      if (self.goals != nullptr && !must_stop(self)) {
+        if (const std::optional<Value> goal = self.goals->next_goal()) return goal->bits;
       }
-      return stop(Outcome::Kind::Finished, Value{a});
+      return self.stop(Outcome::Kind::Finished, Value{a});
     case number(Primitive::PutChar):
-      append_utf8(output_, a);
-      if (output_.size() >= kOutputBytesPerRun) request_yield();
+      append_utf8(self.output, a);
+      if (self.output.size() >= kOutputBytesPerRun) self.request_yield();
       return b;
     case number(Primitive::PutAscii):
-      for (uint64_t rest = a; rest != 0; rest >>= 8) output_.push_back(static_cast<char>(rest));
-      if (output_.size() >= kOutputBytesPerRun) request_yield();
+      for (uint64_t rest = a; rest != 0; rest >>= 8) self.output.push_back(static_cast<char>(rest));
+      if (self.output.size() >= kOutputBytesPerRun) self.request_yield();
       return b;
     case number(Primitive::SparkHere):
-      sparks_.set_scout(Value{a});
+      self.sparks.set_scout(Value{a});
       return 0;
     case number(Primitive::Raise):
-      return stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Error, Value{a}.bytes()));
+      return self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Error, Value{a}.bytes()));
     case number(Primitive::ArgumentCount):
       return options_.arguments.size();
     case number(Primitive::Argument):
@@ -149,64 +188,56 @@ Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uin
       host_.log(Value{a}.bytes());
       return b;
     case number(Primitive::Exit):
-      return stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Exit, {}));
+      return self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Exit, {}));
     case number(Primitive::InputChunk):
     case number(Primitive::FileChunk):
-      return read_input(a);
+      return read_input(self, a);
     default:
       try {
         return run_primitive(heap_, static_cast<Primitive>(call), a, b);
       } catch (const LongOperation& operation) {
-        tasks_[current_]->operation = std::make_unique<SideProcess>(operation.compute);
-        tasks_[current_]->finish_operation = operation.finish;
-        return stop(Outcome::Kind::Yielded, Value::small_word(0));
+        self.task->operation = std::make_unique<SideProcess>(operation.compute);
+        self.task->finish_operation = operation.finish;
+        return self.stop(Outcome::Kind::Yielded, Value::small_word(0));
       }
   }
 }
 
 // The wait counts as the task's running time, so its job pays for the operation.
-std::optional<uint64_t> Machine::await_operation(Task& task) {
+std::optional<uint64_t> Machine::await_operation(Evaluator& self, Task& task) {
   try {
     const std::optional<std::string> bytes = task.operation->wait(kOperationWait);
-    if (!bytes) return stop(Outcome::Kind::Yielded, task.value);
+    if (!bytes) return self.stop(Outcome::Kind::Yielded, task.value);
     task.operation.reset();
     return task.finish_operation(heap_, *bytes);
   } catch (const heap::OutOfMemory& error) {
-    return stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Memory, error.what()));
+    return self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Memory, error.what()));
   }
 }
 
-std::nullopt_t Machine::stop(Outcome::Kind kind, Value value) {
-  outcome_ = {kind, value};
-  return std::nullopt;
+// The thunk's code then starts again, and finds this one thunk private.
+uint64_t Machine::claim_sampled(Evaluator& self, Value thunk) {
+  const std::optional<Header> header = claim(thunk, self.current);
+  if (!header) return self.continue_at(abi::address(abi::Stub::Force), thunk);
+  sampler_->on_entry(thunk, *header, heap_.top());
+  self.registers.private_from = thunk.bits;
+  self.registers.private_bytes = 1;
+  return self.continue_at(header->low(), thunk);
 }
 
-std::nullopt_t Machine::block_on(Value object) {
-  if (is_failure(object)) return stop(Outcome::Kind::Failed, object);
-  // Every wait is checked as it begins, so a chain of them that does not end comes back to this task.
-  Value awaited = object;
-  for (size_t steps = 0; steps <= tasks_.size() && !awaited.is_evaluated() && awaited.header().is_blackhole();
-       ++steps) {
-    const TaskId owner = awaited.header().task();
-    if (owner == current_)
-      return stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Loop, kLoopMessage));
-    if (tasks_[owner]->state != Task::State::Blocked) break;
-    awaited = inspect(tasks_[owner]->value);
-  }
-  return stop(Outcome::Kind::Blocked, object);
-}
-
-std::optional<uint64_t> Machine::read_input(uint64_t index) {
+std::optional<uint64_t> Machine::read_input(Evaluator& self, uint64_t index) {
+  const std::scoped_lock lock(mutex_);
   const std::optional<std::string_view> chunk = host_.input_chunk(index);
-  if (!chunk) return stop(Outcome::Kind::NeedsInput, Value::small_word(static_cast<int64_t>(index)));
+  if (!chunk) return self.stop(Outcome::Kind::NeedsInput, Value::small_word(static_cast<int64_t>(index)));
   return heap_.make_bytes(*chunk).bits;
 }
 
 uint64_t Machine::constant(uint64_t slot, Header header) {
   LAZULI_CHECK(slot < abi::kMaxConstants);
+  const std::scoped_lock lock(mutex_);
   uint64_t& entry = constants_.begin()[slot];
   if (entry == 0) {
-    entry = host_.constant(heap_.allocate(header)).bits;
+    __atomic_store_n(&entry, host_.constant(heap_.allocate(header)).bits, __ATOMIC_RELEASE);
     constant_slots_.push_back(slot);
     has_young_constants_ = true;
   }

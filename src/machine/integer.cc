@@ -15,12 +15,13 @@ namespace {
 
 // Where results are computed, so that most operations allocate nothing outside the heap.
 mpz_ptr scratch() {
-  static const mpz_ptr number = [] {
-    static mpz_t storage;
-    mpz_init(storage);
-    return storage;
-  }();
-  return number;
+  struct Scratch {
+    Scratch() { mpz_init(number); }
+    ~Scratch() { mpz_clear(number); }
+    mpz_t number;
+  };
+  static thread_local Scratch scratch;
+  return scratch.number;
 }
 
 uint64_t store(heap::Heap& heap, mpz_srcptr number) {

@@ -1,156 +1,167 @@
-// Tasks, and the machine as the collector's roots. calls.cc has what happens during a run.
+// Tasks, and the machine as the collector's roots. calls.cc has what happens during a run, and waits.cc how
+// tasks wait for each other.
 #include "machine/machine.h"
 
 #include <algorithm>
 
 #include "base/error.h"
+#include "machine/registers.h"
 
 namespace lazuli::machine {
-namespace {
-
-constexpr size_t kMaxTasks = size_t{1} << 24;  // A blackhole's header has 24 bits for its task.
-
-}  // namespace
 
 Machine::Machine(Options options, Host& host)
     : options_(std::move(options)),
       host_(host),
       heap_(options_.heap),
       constants_(abi::kMaxConstants * sizeof(Value), 4096) {
+  LAZULI_CHECK(options_.heap.evaluators <= kMaxEvaluators);
+  for (size_t index = 0; index < options_.heap.evaluators; ++index)
+    evaluators_.push_back(std::make_unique<Evaluator>(*this, registers(index)));
   heap_.add_roots(this);
+  heap_.set_interrupter([](size_t evaluator) { registers(evaluator).heap_limit = 0; });
 }
 
-Machine::~Machine() = default;
+Machine::~Machine() {
+  for (TaskId id = 0; id < tasks_.size(); ++id) tasks_[id].stack.clear();
+  Stack::trim_idle_slots();
+}
 
 TaskId Machine::spawn(Value goal) {
-  if (free_ids_.empty()) {
-    LAZULI_CHECK(tasks_.size() < kMaxTasks);
-    free_ids_.push_back(tasks_.size());
-    tasks_.emplace_back();
-  }
-  const TaskId id = free_ids_.back();
-  free_ids_.pop_back();
-  tasks_[id] = std::make_unique<Task>();
-  tasks_[id]->value = goal;
-  stack_bytes_ += tasks_[id]->stack.bytes();
-  mark_dirty(id);
+  Evaluator& self = this->self();
+  const TaskId id = tasks_.take_id(self.spare_ids);
+  Task& task = tasks_[id];
+  task.state.store(Task::State::Fresh, std::memory_order_relaxed);
+  task.is_weak.store(false, std::memory_order_relaxed);
+  task.value = goal;
+  task.promoted_bytes = 0;
+  task.is_promoter = false;
+  task.stack.start();
+  self.stack_bytes += task.stack.bytes();
+  mark_dirty(self, id);
   return id;
 }
 
-Outcome Machine::run(TaskId id, Goals* goals) {
-  goals_ = goals;
-  if (heap_.needs_collection()) collect();
-  Task& task = *tasks_[id];
-  if (task.state == Task::State::Abandoned) return {};
-  LAZULI_CHECK(task.state != Task::State::Failed);
-  current_ = id;
-  ++runs_;
-  mark_dirty(id);
-  stack_bytes_ -= task.stack.bytes();
-  enter(task);
-  if (heap_.needs_collection()) task.stack.merge_updates(heap_);
-  stack_bytes_ += task.stack.bytes();
-
-  task.value = outcome_.value;
-  switch (outcome_.kind) {
-    case Outcome::Kind::Finished:
-      free_task(id);
-      return outcome_;
-    case Outcome::Kind::Failed:
-      fail(id, outcome_.value);
-      return outcome_;
-    case Outcome::Kind::Yielded:
-      task.state = Task::State::Yielded;
-      break;
-    case Outcome::Kind::Blocked:
-      task.state = Task::State::Blocked;
-      break;
-    case Outcome::Kind::NeedsInput:
-      task.state = Task::State::NeedsInput;
-      break;
+Outcome Machine::run_slice(TaskId id, Goals* goals) {
+  Evaluator& self = this->self();
+  Task& task = tasks_[id];
+  if (task.state == Task::State::Abandoned || heap_.top() > heap_.limit()) return {};
+  {
+    const std::scoped_lock lock(task.lock);
+    LAZULI_CHECK(task.state != Task::State::Failed && task.state != Task::State::Free &&
+                 task.runner == nullptr);
+    task.runner.store(&self.registers, std::memory_order_relaxed);
   }
-  task.stack.set_aside();
-  return outcome_;
+  self.current = id;
+  self.task = &task;
+  self.goals = goals;
+  self.runs += 1;
+  mark_dirty(self, id);
+  const size_t bytes_before = task.stack.bytes();
+  enter(self, task);
+  if (heap_.needs_collection() || heap_.should_stop()) task.stack.merge_updates(heap_);
+  self.stack_bytes += task.stack.bytes() - bytes_before;
+  if (!self.output.empty()) {
+    const std::scoped_lock lock(mutex_);
+    output_ += self.output;
+    self.output.clear();
+    has_output_ = true;
+  }
+  end_run(self, task);
+  return self.outcome;
 }
 
-void Machine::collect() {
-  const uint64_t before = heap_.statistics().promoted_bytes;
-  heap_.collect();
-  if (tasks_[current_]) tasks_[current_]->promoted_bytes += heap_.statistics().promoted_bytes - before;
+void Machine::end_run(Evaluator& self, Task& task) {
+  const Outcome::Kind kind = self.outcome.kind;
+  task.value = self.outcome.value;
+  if (kind != Outcome::Kind::Finished && kind != Outcome::Kind::Failed) task.stack.set_aside();
+  if (kind == Outcome::Kind::Blocked) task.state.store(Task::State::Blocked, std::memory_order_release);
+  if (kind == Outcome::Kind::NeedsInput) task.state.store(Task::State::NeedsInput, std::memory_order_release);
+  {
+    const std::scoped_lock lock(task.lock);
+    serve_requests(self);
+    task.runner.store(nullptr, std::memory_order_relaxed);
+  }
+  if (kind == Outcome::Kind::Finished) free_task(self.current);
+  if (kind == Outcome::Kind::Failed) leave_failure(self, self.current, task.value);
 }
 
 void Machine::fail(TaskId id, Value failure) {
-  Task& task = *tasks_[id];
-  if (task.state == Task::State::Abandoned) return;
-  if (task.state == Task::State::Fresh) return free_task(id);
-  stack_bytes_ -= task.stack.bytes();
-  task.stack.clear();
-  task.operation.reset();
-  task.state = Task::State::Failed;
-  task.value = failure;
-  mark_dirty(id);
-  for (const uint32_t number : std::exchange(task.watches, {})) watches_.wake_if_owned(number, id);
+  const Task::State state = tasks_[id].state;
+  if (state == Task::State::Abandoned) return;
+  state == Task::State::Fresh ? free_task(id) : leave_failure(self(), id, failure);
 }
 
-void Machine::set_weak(TaskId id, bool weak) { tasks_[id]->is_weak = weak; }
+void Machine::leave_failure(Evaluator& self, TaskId id, Value failure) {
+  Task& task = tasks_[id];
+  empty_task(self, task);
+  task.value = failure;
+  mark_dirty(self, id);
+  const std::scoped_lock lock(task.lock);
+  task.state = Task::State::Failed;
+  task.watches.wake_all(self.woken);
+}
 
 std::vector<TaskId> Machine::take_abandoned() {
+  const std::scoped_lock lock(mutex_);
   for (const TaskId id : abandoned_) free_task(id);
   return std::exchange(abandoned_, {});
 }
 
+std::string Machine::take_output() {
+  if (!has_output_) return {};
+  const std::scoped_lock lock(mutex_);
+  has_output_ = false;
+  return std::exchange(output_, {});
+}
+
+// An evaluator may have freed what another's count does not show yet.
+size_t Machine::stack_bytes() const {
+  uint64_t sum = 0;
+  for (const auto& evaluator : evaluators_) sum += evaluator->stack_bytes.get();
+  return std::max<int64_t>(0, static_cast<int64_t>(sum));
+}
+
+uint64_t Machine::runs() const {
+  uint64_t sum = 0;
+  for (const auto& evaluator : evaluators_) sum += evaluator->runs.get();
+  return sum;
+}
+
+void Machine::empty_task(Evaluator& self, Task& task) {
+  self.stack_bytes -= task.stack.bytes();
+  task.stack.clear();
+  task.operation.reset();
+  task.value = {};
+  task.awaited.store({}, std::memory_order_relaxed);
+}
+
 void Machine::free_task(TaskId id) {
-  stack_bytes_ -= tasks_[id]->stack.bytes();
-  tasks_[id].reset();
-  free_ids_.push_back(id);
+  Evaluator& self = this->self();
+  empty_task(self, tasks_[id]);
+  tasks_[id].state.store(Task::State::Free, std::memory_order_relaxed);
+  tasks_.give_id(id, self.spare_ids);
 }
 
-void Machine::mark_dirty(TaskId id) {
-  if (!std::exchange(tasks_[id]->is_dirty, true)) dirty_.push_back(id);
+void Machine::mark_dirty(Evaluator& self, TaskId id) {
+  if (!std::exchange(tasks_[id].is_dirty, true)) self.dirty.push_back(id);
 }
 
-Value Machine::inspect(Value value) const {
-  value = follow(value);
-  if (value.is_evaluated() || !value.header().is_blackhole()) return value;
-  const Task& owner = *tasks_[value.header().task()];
-  return owner.state == Task::State::Failed ? owner.value : value;
-}
-
-Value Machine::make_remote(uint32_t pointers, uint32_t raws, uint8_t subkind) {
-  LAZULI_CHECK(pointers <= kMaxFields && raws < kMaxFields);
-  const Value remote = heap_.allocate(
-      Header::make(Kind::Remote, abi::address(abi::Stub::Blocked), pointers, raws + 1, subkind));
-  remote.raw(raws) = Value{}.bits;
-  return remote;
-}
-
-void Machine::resolve(Value object, Value value) {
-  value = follow(value);
-  LAZULI_CHECK(!object.is_evaluated() && (object.header().is_thunk() || object.kind() == Kind::Remote) &&
-               value != object);
-  update(object, value);
-}
-
-void Machine::update(Value thunk, Value value) {
-  watches_.wake(thunk);
-  *thunk.object() = (value.is_evaluated() ? abi::kIndirection : abi::kAlias).bits;
-  heap_.write(thunk.pointer(0), value);
-}
-
-void Machine::watch(Value object, uint64_t token) {
-  const std::optional<uint32_t> number = watches_.add(object, token);
-  if (!number || object.kind() == Kind::Remote) return;
-  const TaskId id = object.header().task();
-  LAZULI_CHECK(tasks_[id]->state != Task::State::Failed);
-  // A task updates its blackholes in the reverse of the order in which it made them, so stale watches are
-  // mostly last.
-  std::vector<uint32_t>& watches = tasks_[id]->watches;
-  while (!watches.empty() && (watches.back() == *number || !watches_.is_owned(watches.back(), id)))
-    watches.pop_back();
-  watches.push_back(*number);
+// What the last collection promoted is known only now.
+void Machine::credit_promotions() {
+  const uint64_t total_bytes = heap_.statistics().promoted_bytes;
+  const uint64_t bytes = total_bytes - std::exchange(credited_bytes_, total_bytes);
+  for (const TaskId id : promoters_) {
+    if (std::exchange(tasks_[id].is_promoter, false)) tasks_[id].promoted_bytes += bytes / promoters_.size();
+  }
+  promoters_.clear();
+  for (const auto& evaluator : evaluators_) {
+    Task* const task = std::exchange(evaluator->task, nullptr);
+    if (task != nullptr && !std::exchange(task->is_promoter, true)) promoters_.push_back(evaluator->current);
+  }
 }
 
 void Machine::trace(heap::Collector& collector) {
+  credit_promotions();
   if (std::exchange(has_young_constants_, false) || collector.is_major()) {
     for (const uint32_t slot : constant_slots_) {
       Value& constant = reinterpret_cast<Value*>(constants_.begin())[slot];
@@ -158,20 +169,27 @@ void Machine::trace(heap::Collector& collector) {
       has_young_constants_ = has_young_constants_ || collector.is_young(constant);
     }
   }
-
-  std::vector<TaskId> dirty = std::exchange(dirty_, {});
-  std::erase_if(dirty, [&](TaskId id) { return !tasks_[id] || !std::exchange(tasks_[id]->is_dirty, false); });
-  if (!collector.is_major()) {
-    for (const TaskId id : dirty) trace_task(id, collector);
-    return;
-  }
+  if (!collector.is_major()) return;
   collector.note_scanned(tasks_.size() * sizeof(Value));
-  for (TaskId id = 0; id < tasks_.size(); ++id) {
-    if (!tasks_[id]) continue;
-    Task& task = *tasks_[id];
-    task.is_reached =
-        task.state == Task::State::Fresh || (task.state != Task::State::Failed && !task.is_weak);
-    if (task.is_reached) trace_task(id, collector);
+  for (const auto& evaluator : evaluators_) evaluator->dirty.clear();
+}
+
+void Machine::trace_part(heap::Collector& collector, size_t evaluator) {
+  Evaluator& part = *evaluators_[evaluator];
+  if (!collector.is_major()) {
+    std::swap(part.dirty, part.traced);
+    for (const TaskId id : part.traced) {
+      tasks_[id].is_dirty = false;
+      trace_task(part, id, collector);
+    }
+    return part.traced.clear();
+  }
+  for (size_t id = evaluator; id < tasks_.size(); id += evaluators_.size()) {
+    Task& task = tasks_[id];
+    const Task::State state = task.state;
+    task.is_dirty = false;
+    task.is_reached = state == Task::State::Fresh || (state != Task::State::Failed && !task.is_weak);
+    if (task.is_reached && state != Task::State::Free) trace_task(part, id, collector);
   }
 }
 
@@ -181,35 +199,37 @@ bool Machine::trace_dependents(heap::Collector& collector) {
   while (!reached.empty()) {
     const TaskId id = reached.back();
     reached.pop_back();
-    if (std::exchange(tasks_[id]->is_reached, true)) continue;
-    trace_task(id, collector);
+    if (std::exchange(tasks_[id].is_reached, true)) continue;
+    trace_task(self(), id, collector);
     traced = true;
   }
   return traced;
 }
 
-void Machine::trace_task(TaskId id, heap::Collector& collector) {
-  Task& task = *tasks_[id];
+void Machine::trace_task(Evaluator& self, TaskId id, heap::Collector& collector) {
+  Task& task = tasks_[id];
   const bool stack_is_young = task.stack.trace(collector);
   collector.trace(task.value);
-  if (stack_is_young || collector.is_young(task.value)) mark_dirty(id);
+  if (task.state == Task::State::Blocked) task.awaited.store(task.value, std::memory_order_relaxed);
+  if (stack_is_young || collector.is_young(task.value)) mark_dirty(self, id);
+}
+
+void Machine::sweep_part(const heap::Collector& collector, size_t evaluator) {
+  evaluators_[evaluator]->sparks.sweep(collector);
 }
 
 void Machine::sweep(heap::Collector& collector) {
-  sparks_.sweep(collector);
-  watches_.sweep(collector);
+  remote_watches_.sweep(collector);
   if (!collector.is_major()) return;
   for (TaskId id = 0; id < tasks_.size(); ++id) {
-    if (!tasks_[id] || tasks_[id]->is_reached || tasks_[id]->state == Task::State::Abandoned) continue;
-    Task& task = *tasks_[id];
+    Task& task = tasks_[id];
+    if (task.state == Task::State::Free || task.is_reached || task.state == Task::State::Abandoned) continue;
     if (task.state == Task::State::Failed) {
       free_task(id);
       continue;
     }
-    stack_bytes_ -= task.stack.bytes();
-    task.stack.clear();
-    task.value = {};
-    task.operation.reset();
+    empty_task(self(), task);
+    task.watches.clear();
     task.state = Task::State::Abandoned;
     abandoned_.push_back(id);
   }

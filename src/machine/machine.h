@@ -1,7 +1,9 @@
-// One job's evaluator on one node: its heap, its tasks, its sparks and its top-level constants. It has no
-// policy: its owner chooses which task runs, and says what a placeholder stands for.
+// One job's evaluators on one node: its heap, its tasks, its sparks and its top-level constants. It has no
+// policy: its owner chooses which task runs where, and says what a placeholder stands for.
 //
-// Not thread-safe, except interrupt(). All the machines of a process run on one thread, one at a time.
+// Every call is thread-safe under heap::Heap::Access, and acts for heap::this_evaluator(). A call that names
+// a task must not race with a run of that task, except for awaited() and Task::state. The machines of a
+// process share its evaluators, and each evaluator runs one task at a time.
 //
 //   spawn --> ready --run--> Finished, Failed (the task is gone)
 //               ^     '----> Yielded, Blocked, NeedsInput
@@ -11,25 +13,30 @@
 // same way.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
-#include <deque>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/spin_lock.h"
 #include "code/abi.h"
 #include "code/object.h"
 #include "heap/heap.h"
+#include "machine/evaluator.h"
 #include "machine/failure.h"
+#include "machine/sampler.h"
 #include "machine/spark_pool.h"
 #include "machine/task.h"
+#include "machine/task_table.h"
 #include "machine/watches.h"
 
 namespace lazuli::machine {
 
-// Called from inside Machine::run. It may allocate, but not collect or run.
+// Called from inside Machine::run, by one evaluator at a time. It may allocate, but not collect or run.
 class Host {
  public:
   virtual ~Host() = default;
@@ -42,14 +49,6 @@ class Host {
   virtual std::optional<std::string_view> input_chunk(uint64_t index) = 0;
 };
 
-// Gives a task one goal after another, which costs far less than a task for each. Called from inside
-// Machine::run, when the last goal has its value. It may not allocate, collect or run.
-class Goals {
- public:
-  virtual ~Goals() = default;
-  virtual std::optional<Value> next_goal() = 0;
-};
-
 struct Options {
   heap::Options heap;
   std::vector<std::string> arguments;
@@ -58,74 +57,87 @@ struct Options {
   std::vector<std::string> files;  // Each one's attached_name.
 };
 
-struct Outcome {
-  enum class Kind : uint8_t {
-    Yielded,     // The nursery is full, the output is large, a watch has woken, or someone interrupted.
-    Finished,    // `value` is the goal's value.
-    Failed,      // `value` is a Failure.
-    Blocked,     // `value` is a Remote, or another task's blackhole.
-    NeedsInput,  // `value.payload()` is the chunk.
-  };
-  Kind kind = Kind::Yielded;
-  Value value;
-};
-
 class Machine : private heap::Roots {
  public:
   Machine(Options options, Host& host);
   ~Machine() override;
 
   heap::Heap& heap() { return heap_; }
-  SparkPool& sparks() { return sparks_; }
+  [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
+  SparkPool& sparks() { return self().sparks; }
+  SparkPool& sparks(size_t evaluator) { return evaluators_[evaluator]->sparks; }
 
   // Tasks. An id may be used again once its task is gone.
 
   // A task that evaluates `goal` to its head. For a job's root, the goal is heap().allocate(the entry's
   // header).
   TaskId spawn(Value goal);
-  // Collects first if that is due. Returns within a nursery's worth of allocation, or soon after interrupt().
-  // A cycle of waits among this machine's own blackholes fails with Reason::Loop.
-  Outcome run(TaskId id, Goals* goals = nullptr);
-  // While this is set, a run also ends just after its first spark.
-  void set_yields_at_spark(bool yields) { yields_at_spark_ = yields; }
-  // Whether interrupt() came during the last run, or before it.
-  [[nodiscard]] bool was_interrupted() const { return was_interrupted_; }
+  // Collects if that is due, or waits for another evaluator's stop.
+  void safe_point() { heap_.needs_collection() ? heap_.collect() : heap_.safe_point(); }
+  // Passes no safe point. Returns within a nursery's worth of allocation, or soon after interrupt() or
+  // Heap::should_stop(). A cycle of waits among this machine's own blackholes fails with Reason::Loop.
+  Outcome run_slice(TaskId id, Goals* goals = nullptr);
+  Outcome run(TaskId id, Goals* goals = nullptr) {
+    safe_point();
+    return run_slice(id, goals);
+  }
+  // Makes the run that is under way on an evaluator end once it has made a spark. Safe from any thread.
+  static void ask_for_sparks(size_t evaluator);
+  // While this is set, this evaluator's runs also end just after their first spark.
+  void set_yields_at_spark(bool yields) { self().yields_at_spark = yields; }
+  // Whether interrupt() came during this evaluator's last run, or before it.
+  [[nodiscard]] bool was_interrupted() const { return self().was_interrupted; }
   // Ends a task from outside, with a Failure.
   void fail(TaskId id, Value failure);
   // A major collection removes a weak task that has started if nothing else can reach any of its blackholes.
-  void set_weak(TaskId id, bool weak);
-  // The weak tasks removed since the last call. Their ids are not used again before it.
+  void set_weak(TaskId id, bool weak) { tasks_[id].is_weak.store(weak, std::memory_order_relaxed); }
+  // The weak tasks removed since the last call. Until it, their ids are not used again, and a run of one only
+  // yields.
   std::vector<TaskId> take_abandoned();
-  [[nodiscard]] const Task& task(TaskId id) const { return *tasks_[id]; }
-  [[nodiscard]] size_t stack_bytes() const { return stack_bytes_; }  // Of all tasks.
+  [[nodiscard]] const Task& task(TaskId id) const { return tasks_[id]; }
+  // What a task is blocked on, inspected. The answer may be out of date at once.
+  [[nodiscard]] std::optional<Value> awaited(TaskId id) const;
+  [[nodiscard]] size_t stack_bytes() const;  // Of all tasks, when they last stopped.
 
   // How many runs there have been. Any of them may have dropped a reference, without allocating.
-  [[nodiscard]] uint64_t runs() const { return runs_; }
-  // Those of the last run, if Options::safe_points_per_run has them counted.
+  [[nodiscard]] uint64_t runs() const;
+  // Those of this evaluator's last run, if Options::safe_points_per_run has them counted.
   [[nodiscard]] uint64_t safe_points_passed() const {
-    return options_.safe_points_per_run - safe_points_left_;
+    return options_.safe_points_per_run - self().safe_points_left;
   }
 
-  // Makes the run that is under way in this process, or else the next one, yield. Safe from any thread.
-  static void interrupt();
+  // Makes the run that is under way on an evaluator of this process, or else its next one, yield. Safe from
+  // any thread, and in a signal handler.
+  static void interrupt(size_t evaluator = 0);
+  // From inside a run: ends it at its next safe point.
+  void request_yield() { self().request_yield(); }
+  // Not while any task runs. Null is none.
+  void set_sampler(Sampler* sampler) { sampler_ = sampler; }
 
   // Objects.
 
-  // Follows indirections, and gives the Failure for a failed task's blackhole. What remains is evaluated, or
-  // is a thunk, a live task's blackhole (header().task()), a Remote or a Failure.
+  // Follows indirections, and gives the Failure for a failed task's blackhole. What remains was evaluated, or
+  // was a thunk, a live task's blackhole (header().task()), a Remote or a Failure.
   [[nodiscard]] Value inspect(Value value) const;
   // An object that blocks whoever enters it. The caller fills pointer(i) and raw(i); header().extra() is
   // `subkind`.
   Value make_remote(uint32_t pointers, uint32_t raws, uint8_t subkind = 0);
-  // Turns a thunk or a Remote into a link to `value`, which must not lead back to it, and wakes its watchers.
+  // Takes a thunk that nobody has entered away from the evaluators, and gives the header that it had. It is
+  // then a blackhole of kClaimant, with its variables intact. Call resolve() or unclaim() soon, and before
+  // the next safe point: whoever enters it meanwhile spins.
+  static std::optional<Header> try_claim(Value thunk);
+  static void unclaim(Value thunk, Header header) { thunk.set_header(header); }
+  // Turns a Remote, a claimed thunk, or a thunk that no evaluator can be entering, into a link to `value`,
+  // which must not lead back to it, and wakes its watchers.
   void resolve(Value object, Value value);
-  // Puts `token` in take_woken(), once, when a live blackhole or a Remote is updated, resolved or failed. It
-  // does not keep the object alive.
+  // Puts `token` in some evaluator's take_woken(), once, when a live blackhole or a Remote is updated,
+  // resolved or failed; at once, if the object is neither. It does not keep the object alive.
   void watch(Value object, uint64_t token);
-  std::vector<uint64_t> take_woken() { return watches_.take_woken(); }
+  // What this evaluator's runs and calls have woken.
+  std::vector<uint64_t> take_woken() { return std::exchange(self().woken, {}); }
 
   // What the program has printed since the last call.
-  std::string take_output() { return std::exchange(output_, {}); }
+  std::string take_output();
 
  private:
   struct Reply {
@@ -133,47 +145,62 @@ class Machine : private heap::Roots {
     uint64_t result;
   };
 
+  [[nodiscard]] Evaluator& self() const { return *evaluators_[heap::this_evaluator()]; }
+
+  // calls.cc
+  void enter(Evaluator& self, Task& task);
+  void set_registers(Evaluator& self);
   static Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b, uint64_t c) noexcept;
-  std::optional<uint64_t> serve(uint64_t call, uint64_t a, uint64_t b);
-  std::nullopt_t stop(Outcome::Kind kind, Value value = {});
-  std::nullopt_t block_on(Value object);
-  std::optional<uint64_t> read_input(uint64_t index);
-  std::optional<uint64_t> await_operation(Task& task);
+  std::optional<uint64_t> serve(Evaluator& self, uint64_t call, uint64_t a, uint64_t b);
+  bool renew_limit(Evaluator& self);
+  [[nodiscard]] bool must_stop(const Evaluator& self) const;
+  uint64_t claim_sampled(Evaluator& self, Value thunk);
+  std::optional<uint64_t> read_input(Evaluator& self, uint64_t index);
+  std::optional<uint64_t> await_operation(Evaluator& self, Task& task);
   uint64_t constant(uint64_t slot, Header header);
-  void update(Value thunk, Value value);
-  void enter(Task& task);
-  void request_yield();
-  void drain_logs(uintptr_t stack_base);
-  void mark_dirty(TaskId id);
-  void collect();
+  void drain_logs(Evaluator& self, uintptr_t stack_base);
+
+  // waits.cc
+  std::optional<uint64_t> block_on(Evaluator& self, Value object);
+  Value spin_on(Evaluator& self, Value object);
+  [[nodiscard]] bool leads_to(Value object, TaskId id) const;
+  static void serve_requests(Evaluator& self);
+  static void poll_requests(Evaluator& self);
+  void link(Value object, Value value);
+
+  // machine.cc
+  void end_run(Evaluator& self, Task& task);
+  void leave_failure(Evaluator& self, TaskId id, Value failure);
+  void mark_dirty(Evaluator& self, TaskId id);
+  void empty_task(Evaluator& self, Task& task);
   void free_task(TaskId id);
+  void credit_promotions();
 
   void trace(heap::Collector& collector) override;
+  void trace_part(heap::Collector& collector, size_t evaluator) override;
   bool trace_dependents(heap::Collector& collector) override;
+  void sweep_part(const heap::Collector& collector, size_t evaluator) override;
   void sweep(heap::Collector& collector) override;
-  void trace_task(TaskId id, heap::Collector& collector);
+  void trace_task(Evaluator& self, TaskId id, heap::Collector& collector);
 
   Options options_;
   Host& host_;
+  Sampler* sampler_ = nullptr;
   heap::Heap heap_;
-  SparkPool sparks_;
-  Watches watches_;
+  std::vector<std::unique_ptr<Evaluator>> evaluators_;
+  TaskTable tasks_;
   heap::Region constants_;
+  uint64_t credited_bytes_ = 0;
+  std::vector<TaskId> promoters_;  // The tasks that ran just before the last collection.
+  std::atomic<bool> has_output_ = false;
+
+  alignas(64) SpinLock remotes_lock_;
+  Watches remote_watches_;
+
+  alignas(64) std::mutex mutex_;  // For the host, and all that follows.
   std::vector<uint32_t> constant_slots_;
   bool has_young_constants_ = false;
-  std::vector<std::unique_ptr<Task>> tasks_;
-  std::vector<TaskId> free_ids_;
-  std::vector<TaskId> dirty_;  // The tasks that may hold young objects.
   std::vector<TaskId> abandoned_;
-  TaskId current_ = 0;  // The task that runs, or ran last.
-  bool must_yield_ = false;
-  bool yields_at_spark_ = false;
-  size_t stack_bytes_ = 0;
-  uint64_t safe_points_left_ = 0;
-  uint64_t runs_ = 0;
-  Goals* goals_ = nullptr;
-  bool was_interrupted_ = false;
-  Outcome outcome_;
   std::string output_;
 };
 

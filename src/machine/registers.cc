@@ -1,10 +1,15 @@
 #include "machine/registers.h"
 
+#include <asm/prctl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <array>
 #include <cstring>
-#include <new>
+#include <mutex>
 
+#include "base/descriptor.h"
 #include "base/error.h"
 #include "machine/stub_constants.h"
 
@@ -18,45 +23,50 @@ using abi::Registers;
 constexpr size_t kPageBytes = 4096;
 
 static_assert(STUB_BYTES == abi::kStubBytes);
-static_assert(REGISTER_HEAP_LIMIT == abi::kRegistersAddress + offsetof(Registers, heap_limit));
-static_assert(REGISTER_WRITTEN == abi::kRegistersAddress + offsetof(Registers, written));
-static_assert(REGISTER_TASK_STACK == abi::kRegistersAddress + offsetof(Registers, task_stack));
-static_assert(REGISTER_SYSTEM_STACK == abi::kRegistersAddress + offsetof(Registers, system_stack));
-static_assert(REGISTER_HANDLER == abi::kRegistersAddress + offsetof(Registers, handler));
-static_assert(REGISTER_BARRIER == abi::kRegistersAddress + offsetof(Registers, barrier));
-static_assert(KIND_WATCHED == static_cast<int>(Kind::Watched));
+static_assert(REGISTER_HEAP_LIMIT == offsetof(Registers, heap_limit));
+static_assert(REGISTER_WRITTEN == offsetof(Registers, written));
+static_assert(REGISTER_TASK_STACK == offsetof(Registers, task_stack));
+static_assert(REGISTER_SYSTEM_STACK == offsetof(Registers, system_stack));
+static_assert(REGISTER_HANDLER == offsetof(Registers, handler));
+static_assert(REGISTER_BARRIER == offsetof(Registers, barrier));
+static_assert(REGISTER_CLAIM_BIAS == offsetof(Registers, claim_bias));
+static_assert(REGISTER_UPDATABLE == offsetof(Registers, updatable));
+static_assert(REGISTER_NEXT_CODE == offsetof(Registers, next_code));
 static_assert(HEADER_INDIRECTION == abi::kIndirection.bits);
 static_assert(UNIT == Value::nullary(0).bits);
 static_assert(CALL_YIELD == static_cast<int>(abi::Call::Yield));
 static_assert(CALL_BLOCKED == static_cast<int>(abi::Call::Blocked));
 static_assert(CALL_UPDATE == static_cast<int>(abi::Call::Update));
 static_assert(CALL_FINISHED == static_cast<int>(abi::Call::Finished));
-static_assert(sizeof(Registers) <= kPageBytes);
+static_assert(CALL_CLAIM == static_cast<int>(abi::Call::Claim));
 
-void* map_page(uintptr_t address) {
-  void* wanted = reinterpret_cast<void*>(address);  // NOLINT(performance-no-int-to-ptr)
-  void* page = mmap(wanted, kPageBytes, PROT_READ | PROT_WRITE,
-                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
-  if (page != wanted) throw Error("cannot map the evaluator's page at {:#x}", address);
-  return page;
-}
+constinit std::array<Registers, kMaxEvaluators> all_registers{};
 
-Registers* map_registers_and_stubs() {
-  void* stubs = map_page(abi::kStubsAddress);
+void map_stubs() {
+  void* const wanted = reinterpret_cast<void*>(abi::kStubsAddress);  // NOLINT(performance-no-int-to-ptr)
+  if (mmap(wanted, kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1,
+           0) != wanted)
+    throw Error("cannot map the evaluator's page at {:#x}", abi::kStubsAddress);
   const size_t bytes =
       reinterpret_cast<uintptr_t>(lazuli_stubs_end) - reinterpret_cast<uintptr_t>(lazuli_stubs);
   LAZULI_CHECK(bytes <= kPageBytes);
-  std::memcpy(stubs, lazuli_stubs, bytes);
-  if (mprotect(stubs, kPageBytes, PROT_READ | PROT_EXEC) != 0)
+  std::memcpy(wanted, lazuli_stubs, bytes);
+  if (mprotect(wanted, kPageBytes, PROT_READ | PROT_EXEC) != 0)
     throw Error("cannot make the evaluator's stubs executable");
-  return new (map_page(abi::kRegistersAddress)) Registers{};
 }
 
 }  // namespace
 
-abi::Registers& registers() {
-  static Registers* const mapped = map_registers_and_stubs();
-  return *mapped;
+Registers& registers(size_t evaluator) { return all_registers[evaluator]; }
+
+void install(Registers& registers) {
+  static thread_local Registers* installed = nullptr;
+  if (installed == &registers) return;
+  static std::once_flag mapped;
+  std::call_once(mapped, map_stubs);
+  if (syscall(SYS_arch_prctl, ARCH_SET_GS, &registers) != 0)
+    throw Error("cannot set the evaluator's segment register: {}", system_reason());
+  installed = &registers;
 }
 
 }  // namespace lazuli::machine

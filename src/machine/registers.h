@@ -1,4 +1,4 @@
-// The process's one set of registers and stubs, at the addresses that abi.h fixes.
+// Each evaluator's registers, which serve every machine of the process, and the stubs. Thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,11 @@ extern "C" void lazuli_enter(uint64_t* stack, uint64_t* hp, uint64_t value, uint
 
 namespace lazuli::machine {
 
-// The first call, from any thread, maps them.
-abi::Registers& registers();
+inline constexpr size_t kMaxEvaluators = 1024;
+
+// Safe in a signal handler.
+abi::Registers& registers(size_t evaluator);
+// Makes them those that generated code uses on this thread. Throws Error.
+void install(abi::Registers& registers);
 
 }  // namespace lazuli::machine

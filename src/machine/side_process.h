@@ -24,11 +24,11 @@ class SideProcess {
 
   // The bytes, if they are all there within the limit. Throws heap::OutOfMemory if the copy has died.
   std::optional<std::string> wait(Duration limit);
-  // The time that this process has spent in wait(), while copies worked in its place.
+  // The time that this thread has spent in wait(), while copies worked in its place.
   static Duration waited() { return waited_; }
 
  private:
-  static inline Duration waited_{};
+  static inline thread_local Duration waited_{};
 
   pid_t pid_ = 0;
   Descriptor pipe_;

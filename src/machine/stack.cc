@@ -1,7 +1,12 @@
 #include "machine/stack.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <cstring>
+#include <mutex>
 #include <ranges>
 
 #include "code/abi.h"
@@ -16,13 +21,57 @@ constexpr size_t kSlotBytes = size_t{256} << 30;
 constexpr size_t kWarmBytes = size_t{2} << 20;
 constexpr size_t kShallowBytes = size_t{16} << 10;
 constexpr size_t kMaxKeptSlots = 64;  // Beyond them, deep stacks are copied out too.
-constexpr size_t kMaxIdleSlots = 2;
+constexpr size_t kMaxIdleSlots = 32;
 constexpr size_t kBarrierFrames = 48;
 constexpr size_t kMinMergeWords = 64;
 
-struct SlotPool {
-  std::vector<std::unique_ptr<heap::Region>> idle;
-  size_t in_use = 0;
+using Slot = std::unique_ptr<heap::Region>;
+
+class SlotPool {
+ public:
+  Slot take() {
+    if (heap::Region* slot = at_hand().exchange(nullptr)) return Slot(slot);
+    if (const std::scoped_lock lock(mutex_); !idle_.empty()) {
+      Slot slot = std::move(idle_.back());
+      idle_.pop_back();
+      return slot;
+    }
+    Slot slot = std::make_unique<heap::Region>(kSlotBytes, kWarmBytes);
+    slot->use_huge_pages(0, kSlotBytes - kWarmBytes);
+    LAZULI_CHECK(mprotect(slot->begin(), kWarmBytes, PROT_NONE) == 0);
+    return slot;
+  }
+
+  void give(Slot slot) {
+    slot.reset(at_hand().exchange(slot.release()));
+    if (!slot) return;
+    const std::scoped_lock lock(mutex_);
+    if (idle_.size() < kMaxIdleSlots) idle_.push_back(std::move(slot));
+  }
+
+  void trim() {
+    const std::scoped_lock lock(mutex_);
+    idle_.clear();
+    for (Hand& hand : hands_) {
+      if (hand.slot == nullptr) continue;
+      Slot slot(hand.slot.exchange(nullptr));
+      if (slot) slot->release(0, kSlotBytes - kShallowBytes);
+      slot.reset(hand.slot.exchange(slot.release()));
+    }
+  }
+
+  std::atomic<size_t> kept = 0;  // By stacks that are set aside.
+
+ private:
+  struct alignas(64) Hand {
+    std::atomic<heap::Region*> slot;
+  };
+
+  std::atomic<heap::Region*>& at_hand() { return hands_[heap::this_evaluator()].slot; }
+
+  std::array<Hand, kMaxEvaluators> hands_;
+  std::mutex mutex_;
+  std::vector<Slot> idle_;
 };
 
 SlotPool& slots() {
@@ -34,8 +83,14 @@ Value& root_of(uint64_t* frame, uint16_t offset) { return reinterpret_cast<Value
 
 }  // namespace
 
-Stack::Stack() : saved_{abi::address(abi::Stub::Finished)} {}
 Stack::~Stack() { release_slot(); }
+
+void Stack::trim_idle_slots() { slots().trim(); }
+
+void Stack::start() {
+  saved_.assign(1, abi::address(abi::Stub::Finished));
+  depth_words_ = 1;
+}
 
 uint64_t* Stack::base() { return slot_ ? slot_->end() : saved_.data() + saved_.size(); }
 
@@ -45,51 +100,46 @@ uint32_t Stack::code_address() const {
   return slot_ ? *(slot_->end() - depth_words_) : saved_[saved_.size() - depth_words_];
 }
 
-uint64_t* Stack::resume() {
+uint64_t* Stack::resume(abi::Registers& registers) {
   if (!slot_) {
     const uint64_t* saved = base() - depth_words_;
-    SlotPool& pool = slots();
-    if (pool.idle.empty()) {
-      slot_ = std::make_unique<heap::Region>(kSlotBytes, kWarmBytes);
-      slot_->use_huge_pages(0, kSlotBytes - kWarmBytes);
-    } else {
-      slot_ = std::move(pool.idle.back());
-      pool.idle.pop_back();
-    }
-    ++pool.in_use;
+    slot_ = slots().take();
     std::memcpy(base() - depth_words_, saved, bytes());
   }
-  registers().barrier = reinterpret_cast<uint64_t>(barriers_.data() + barriers_.size());
+  registers.barrier = reinterpret_cast<uint64_t>(barriers_.data() + barriers_.size());
   return base() - depth_words_;
 }
 
-void Stack::suspend(const uint64_t* pointer) {
-  depth_words_ = base() - pointer;
+void Stack::suspend(const abi::Registers& registers) {
+  depth_words_ = (reinterpret_cast<uint64_t>(base()) - registers.task_stack) / kWordBytes;
   peak_words_ = std::max(peak_words_, depth_words_);
-  barriers_.resize((registers().barrier - reinterpret_cast<uint64_t>(barriers_.data())) / sizeof(Barrier));
+  barriers_.resize((registers.barrier - reinterpret_cast<uint64_t>(barriers_.data())) / sizeof(Barrier));
 }
 
 void Stack::set_aside() {
-  if (!slot_ || (bytes() > kShallowBytes && slots().in_use <= kMaxKeptSlots)) return;
+  if (!slot_) return;
+  if (bytes() > kShallowBytes && (is_kept_ || slots().kept < kMaxKeptSlots)) {
+    if (!std::exchange(is_kept_, true)) ++slots().kept;
+    return;
+  }
   saved_.assign(base() - depth_words_, base());
   release_slot();
 }
 
 void Stack::clear() {
+  constexpr size_t kReusedWords = 128;
   release_slot();
-  saved_ = std::vector<uint64_t>();
+  if (saved_.capacity() > kReusedWords) saved_ = std::vector<uint64_t>();
   barriers_ = std::vector<Barrier>();
   depth_words_ = 0;
 }
 
 void Stack::release_slot() {
   if (!slot_) return;
-  SlotPool& pool = slots();
-  --pool.in_use;
+  if (std::exchange(is_kept_, false)) --slots().kept;
   if (peak_words_ * kWordBytes > kWarmBytes) slot_->release(0, kSlotBytes - kWarmBytes);
   peak_words_ = 0;
-  if (pool.idle.size() < kMaxIdleSlots) pool.idle.push_back(std::move(slot_));
-  slot_.reset();
+  slots().give(std::move(slot_));
 }
 
 void Stack::remove_barriers() {
@@ -118,8 +168,8 @@ void Stack::merge_updates(heap::Heap& heap) {
     const abi::Frame frame = abi::frame_at(*at);
     const Value thunk = frame.only_updates && frame.roots.size() == 1 ? root_of(at, frame.roots[0]) : Value{};
     if (!kept.is_immediate() && !thunk.is_immediate() && thunk.kind() == Kind::Blackhole) {
-      *thunk.object() = abi::kAlias.bits;
       heap.write(thunk.pointer(0), kept);
+      thunk.set_header(abi::kAlias);
       continue;
     }
     kept = thunk;

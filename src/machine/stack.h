@@ -4,7 +4,8 @@
 // A minor collection skips the frames that an earlier one made old. Their return addresses are replaced, at
 // intervals, by Stub::Barrier, which pops the true address from a list as the stack shrinks past it.
 //
-// Not thread-safe: slots are pooled across the process.
+// A stack is for one thread at a time. Slots are pooled across the process, and each evaluator has one at
+// hand.
 #pragma once
 
 #include <cstddef>
@@ -12,24 +13,30 @@
 #include <memory>
 #include <vector>
 
+#include "code/abi.h"
 #include "heap/heap.h"
 
 namespace lazuli::machine {
 
 class Stack {
  public:
-  Stack();
+  Stack() = default;
   Stack(const Stack&) = delete;
   Stack& operator=(const Stack&) = delete;
   ~Stack();
 
+  // Gives back the memory of the slots that are not in use.
+  static void trim_idle_slots();
+
+  // Makes an empty stack that of a fresh task.
+  void start();
   [[nodiscard]] size_t bytes() const { return depth_words_ * sizeof(uint64_t); }
   // Where the task stopped, for profiles.
   [[nodiscard]] uint32_t code_address() const;
 
   // Moves into a slot, sets the barrier register, and returns the stack pointer. suspend() takes both back.
-  uint64_t* resume();
-  void suspend(const uint64_t* pointer);
+  uint64_t* resume(abi::Registers& registers);
+  void suspend(const abi::Registers& registers);
   // Gives up the slot, unless the stack is deep.
   void set_aside();
   void clear();
@@ -54,7 +61,8 @@ class Stack {
   std::unique_ptr<heap::Region> slot_;
   std::vector<uint64_t> saved_;
   std::vector<Barrier> barriers_;  // Deepest first.
-  size_t depth_words_ = 1;
+  bool is_kept_ = false;           // It has been set aside with its slot.
+  size_t depth_words_ = 0;
   size_t peak_words_ = 0;
 };
 

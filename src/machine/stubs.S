@@ -12,17 +12,17 @@ lazuli_stubs:
 
 // Runtime (hp, call, a, b, c). The handler runs on the system stack; a null hp from it ends the run.
 .Lruntime:
-        mov [REGISTER_TASK_STACK], rsp
-        mov rsp, [REGISTER_SYSTEM_STACK]
+        mov qword ptr gs:[REGISTER_TASK_STACK], rsp
+        mov rsp, qword ptr gs:[REGISTER_SYSTEM_STACK]
         mov rdi, r13
         mov rsi, rbp
         mov rdx, r12
         mov rcx, rbx
         mov r8, r14
-        call [REGISTER_HANDLER]
+        call qword ptr gs:[REGISTER_HANDLER]
         test rax, rax
         jz 1f
-        mov rsp, [REGISTER_TASK_STACK]
+        mov rsp, qword ptr gs:[REGISTER_TASK_STACK]
         ret
 1:      add rsp, 8
         pop r15
@@ -33,20 +33,21 @@ lazuli_stubs:
         pop rbp
         ret
 
-// Update (hp, thunk, value), for a thunk that is old or watched.
+// Update (hp, thunk, value), for a thunk that is old, watched or sampled.
         .balign STUB_BYTES
-        cmp byte ptr [rbp + 7], KIND_WATCHED
-        je 1f
-        cmp r13, [REGISTER_HEAP_LIMIT]
+        mov rax, [rbp]
+        cmp rax, qword ptr gs:[REGISTER_UPDATABLE]
+        jne 1f
+        cmp r13, qword ptr gs:[REGISTER_HEAP_LIMIT]
         ja 1f
+        mov [rbp + 8], r12
         movabs rax, HEADER_INDIRECTION
         mov [rbp], rax
         add rbp, 8
-        mov [rbp], r12
-        mov rax, [REGISTER_WRITTEN]
+        mov rax, qword ptr gs:[REGISTER_WRITTEN]
         mov [r13], rax
         mov [r13 + 8], rbp
-        mov [REGISTER_WRITTEN], r13
+        mov qword ptr gs:[REGISTER_WRITTEN], r13
         lea rax, [r13 + 16]
         mov rdx, r12
         ret
@@ -89,9 +90,9 @@ lazuli_stubs:
 
 // Barrier: a return address that stands for the last one in the stack's list.
         .balign STUB_BYTES
-        mov r8, [REGISTER_BARRIER]
+        mov r8, qword ptr gs:[REGISTER_BARRIER]
         sub r8, 16
-        mov [REGISTER_BARRIER], r8
+        mov qword ptr gs:[REGISTER_BARRIER], r8
         jmp [r8]
 
 // Finished: the return address at the bottom of every stack.
@@ -119,6 +120,20 @@ lazuli_stubs:
         mov r12, rbp
         mov ebp, CALL_YIELD
         jmp .Lruntime
+
+// Claim (hp, thunk): its code has lost the race for it, or the run is sampled.
+        .balign STUB_BYTES
+        cmp qword ptr gs:[REGISTER_CLAIM_BIAS], 0
+        je .Lforce
+        mov r12, rbp
+        mov ebp, CALL_CLAIM
+        jmp .Lruntime
+
+// Continue: a return address that the runtime pushes, to pass its result to Registers::next_code.
+        .balign STUB_BYTES
+        mov r13, rax
+        mov rbp, rdx
+        jmp qword ptr gs:[REGISTER_NEXT_CODE]
 lazuli_stubs_end:
 
 // void lazuli_enter(uint64_t* stack, uint64_t* hp, uint64_t value, uint64_t stub)
@@ -133,7 +148,7 @@ lazuli_enter:
         push r14
         push r15
         sub rsp, 8
-        mov [REGISTER_SYSTEM_STACK], rsp
+        mov qword ptr gs:[REGISTER_SYSTEM_STACK], rsp
         mov rsp, rdi
         mov r13, rsi
         mov rbp, rdx

@@ -1,42 +1,77 @@
-// A task: a stack, and what to do when it next runs. Only its Machine changes it.
+// A task: a stack, and what to do when it next runs. Only its Machine changes it. Any thread may read the
+// atomic fields; the others belong to the evaluator that runs it.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "base/spin_lock.h"
+#include "code/abi.h"
 #include "code/object.h"
 #include "machine/primitives.h"
 #include "machine/side_process.h"
 #include "machine/stack.h"
+#include "machine/watches.h"
 
 namespace lazuli::machine {
 
 using TaskId = uint32_t;
 
-struct Task {
+// The owner of what Machine::try_claim takes. A blackhole's header has 24 bits for its task.
+inline constexpr TaskId kClaimant = (1 << 24) - 1;
+
+constexpr Header blackhole_of(TaskId id) {
+  return {Header::make(Kind::Blackhole, abi::address(abi::Stub::Blocked)).bits | uint64_t{id} << 32};
+}
+
+// Makes a thunk a task's blackhole, unless it has been entered, and gives the header that it had.
+inline std::optional<Header> claim(Value thunk, TaskId id) {
+  Header header = thunk.header();
+  if (!header.is_thunk() || !__atomic_compare_exchange_n(thunk.object(), &header.bits, blackhole_of(id).bits,
+                                                         false, __ATOMIC_ACQ_REL, __ATOMIC_ACQUIRE))
+    return std::nullopt;
+  return header;
+}
+
+struct alignas(64) Task {
   enum class State : uint8_t {
-    Fresh,  // `value` is the goal.
-    Yielded,
+    Free,
+    Fresh,       // `value` is the goal.
+    Yielded,     // Or running.
     Blocked,     // On `value`.
     NeedsInput,  // `value.payload()` is the chunk.
     Failed,      // With `value`. The record stays while any of its blackholes does.
     Abandoned,
   };
+  // A watch that waits for the running task to set it.
+  struct Request {
+    Value object;
+    uint64_t token;
+  };
 
-  State state = State::Fresh;
+  std::atomic<State> state = State::Free;
+  std::atomic<bool> is_weak = false;
+  std::atomic<bool> has_requests = false;
+  SpinLock lock;  // For `runner`, `requests`, and `watches` while there is no runner.
+  std::atomic<abi::Registers*> runner = nullptr;
+  std::atomic<Value> awaited;  // From just before it blocks until it runs again. Otherwise an immediate.
+  std::vector<Request> requests;
+
   Value value;
+  Watches watches;  // On its blackholes.
   Stack stack;
   // The long operation whose result a yielded task waits for.
   std::unique_ptr<SideProcess> operation;
   LongOperation::Finish finish_operation = nullptr;
-  uint64_t promoted_bytes =
-      0;  // By collections that followed its runs: a bound on the heap that it has built.
-  bool is_weak = false;
+  // Its share of the collections that followed its runs: an estimate of the heap that it has built.
+  uint64_t promoted_bytes = 0;
 
   bool is_dirty = false;
-  bool is_reached = false;        // In the major collection under way.
-  std::vector<uint32_t> watches;  // On its blackholes, perhaps stale.
+  bool is_promoter = false;
+  bool is_reached = false;  // In the major collection under way.
 };
 
 }  // namespace lazuli::machine

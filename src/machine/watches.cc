@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "base/error.h"
-
 namespace lazuli::machine {
 namespace {
 
@@ -17,40 +15,35 @@ bool is_watched(Value object) {
 
 }  // namespace
 
-std::optional<uint32_t> Watches::add(Value object, uint64_t token) {
-  LAZULI_CHECK(!object.is_evaluated() && (object.header().is_blackhole() || object.kind() == Kind::Remote));
-  if (is_watched(object)) {
-    watches_[watch_of(object).payload()].tokens.push_back(token);
-    return std::nullopt;
-  }
+void Watches::add(Value object, uint64_t token) {
+  if (is_watched(object)) return watches_[watch_of(object).payload()].tokens.push_back(token);
   if (free_.empty()) {
     free_.push_back(watches_.size());
     watches_.emplace_back();
   }
   const uint32_t number = free_.back();
   free_.pop_back();
-  watches_[number] = {object, {token}};
-  young_.push_back(number);
-  if (object.kind() == Kind::Blackhole)
-    *object.object() += Header::make(Kind::Watched, 0).bits - Header::make(Kind::Blackhole, 0).bits;
+  watches_[number].tokens = {token};
   watch_of(object) = Value::small_word(number);
-  return number;
+  if (object.kind() == Kind::Remote) {
+    watches_[number].remote = object;
+    young_.push_back(number);
+  } else {
+    constexpr uint64_t kStep = Header::make(Kind::Watched, 0).bits - Header::make(Kind::Blackhole, 0).bits;
+    object.set_header({object.header().bits + kStep});
+  }
 }
 
-void Watches::wake(Value object) {
+void Watches::wake(Value object, Tokens& woken) {
   if (!is_watched(object)) return;
   const auto number = static_cast<uint32_t>(watch_of(object).payload());
-  woken_.insert(woken_.end(), watches_[number].tokens.begin(), watches_[number].tokens.end());
+  woken.insert(woken.end(), watches_[number].tokens.begin(), watches_[number].tokens.end());
   release(number);
 }
 
-bool Watches::is_owned(uint32_t number, TaskId owner) const {
-  const Value object = watches_[number].object;
-  return !object.is_immediate() && object.kind() == Kind::Watched && object.header().task() == owner;
-}
-
-void Watches::wake_if_owned(uint32_t number, TaskId owner) {
-  if (is_owned(number, owner)) wake(watches_[number].object);
+void Watches::wake_all(Tokens& woken) {
+  for (const Watch& watch : watches_) woken.insert(woken.end(), watch.tokens.begin(), watch.tokens.end());
+  clear();
 }
 
 void Watches::release(uint32_t number) {
@@ -64,8 +57,8 @@ void Watches::sweep(const heap::Collector& collector) {
     std::iota(young_.begin(), young_.end(), 0);
   }
   std::erase_if(young_, [&](uint32_t number) {
-    if (!collector.survives(watches_[number].object)) release(number);
-    return !collector.is_young(watches_[number].object);
+    if (!collector.survives(watches_[number].remote)) release(number);
+    return !collector.is_young(watches_[number].remote);
   });
 }
 

@@ -71,7 +71,7 @@ NodeCounters counters_of(const Node& node) {
 void run_node(const NodeOptions& options) {
   const auto transport = net::SocketTransport::open(
       {.credential = options.config.credential, .listen = options.listen, .emulation = options.emulation});
-  transport->set_interrupt(&machine::Machine::interrupt, kTick);
+  transport->set_interrupt([] { machine::Machine::interrupt(); }, kTick);
   const net::StopSignals signals(*transport);
   sched::RealClock clock;
   Node node(*transport, make_settings(options), clock);

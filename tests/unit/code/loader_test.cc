@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <fstream>
+#include <thread>
 
 #include "base/error.h"
 #include "code/abi.h"
@@ -158,13 +160,29 @@ TEST_F(LoaderTest, FindsTheFrameOfEachCall) {
 }
 
 TEST_F(LoaderTest, PacksSmallBlocksIntoPagesThatAreNotWritable) {
-  for (int value = 0; value < 200; ++value) EXPECT_EQ(call_at(address_of(add(returning(value)))), value);
-  EXPECT_EQ(loader.mapped_bytes(), 200 * kImageAlignment);
+  std::vector<std::string> blocks;
+  for (int value = 0; value < 256; ++value) blocks.push_back(returning(value).serialise());
+  std::vector<BlockView> views;
+  for (const std::string& block : blocks) views.emplace_back(Hash::of(block), block);
+  loader.add(views);
+  for (int value = 0; value < 256; ++value) EXPECT_EQ(call_at(address_of(views[value].first)), value);
+  EXPECT_EQ(loader.mapped_bytes(), 256 * kImageAlignment);
   std::ifstream maps("/proc/self/maps");
   std::string line;
   while (std::getline(maps, line) && !line.starts_with(fmt::format("{:x}-", abi::kBlocksAddress))) {
   }
   EXPECT_THAT(line, HasSubstr(" r-xp "));
+}
+
+TEST_F(LoaderTest, MapsBlocksWhileAnotherThreadRunsTheLatest) {
+  std::atomic<Hash*> latest = nullptr;
+  std::vector<Hash> names(256);
+  const std::jthread runner([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (const Hash* name = latest) ASSERT_EQ(call_at(address_of(*name)), name - names.data());
+    }
+  });
+  for (int value = 0; value < 256; ++value) latest = &(names[value] = add(returning(value)));
 }
 
 TEST_F(LoaderTest, LoadsAnExecutableOnlyIfItIsWhole) {
