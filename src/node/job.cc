@@ -67,9 +67,9 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
     case wire::Control::kGone:
       return forget(from, now);
     case wire::Control::kAbort:
-      if (tree_.is_root() && evaluation_)
-        on_ending({Ending::Kind::kClusterError, control.abort().reason()}, now);
-      return;
+      if (!tree_.is_root() || !evaluation_) return;
+      crowded_bytes_ = control.abort().crowded_bytes();
+      return on_ending({Ending::Kind::kClusterError, control.abort().reason()}, now);
     case wire::Control::BODY_NOT_SET:
       throw Error("empty message about a job");
   }
@@ -140,7 +140,6 @@ void Job::stop_evaluation() {
   stopped_ = std::move(evaluation_);
   if (tree_.state() == JobTree::State::kRunning) return;
   has_ended_everywhere_ = true;
-  if (tally_.stats().nodes_used() > 0) *tally_.add_timelines() = timeline_.encode(context_.settings.name);
 }
 
 void Job::follow_roster(const std::optional<net::Peer>& first_victim) {
@@ -173,6 +172,7 @@ void Job::run(size_t room_bytes, Time& now) { evaluation_->run(room_bytes, now);
 void Job::on_ending(const Ending& ending, Time /*now*/) {
   wire::Control control;
   control.mutable_abort()->set_reason(ending.message);
+  control.mutable_abort()->set_crowded_bytes(crowded_bytes_);
   send(tree_.roster().root(), control);
   leave();
 }
@@ -227,6 +227,10 @@ const wire::Tally& Job::own_tally() {
   more["waiting_for_data_seconds"] = seconds(timeline_.total(Activity::kWaitingForData));
   more["waiting_for_turn_seconds"] = seconds(timeline_.total(Activity::kWaitingForTurn));
   tally_.mutable_progress()->set_nodes_working(lately > Duration{} ? 1 : 0);
+  tally_.mutable_progress()->set_crowded_bytes(crowded_bytes_);
+  tally_.clear_timelines();
+  if (stats.nodes_used() > 0 && (tree_.wants_timelines() || tree_.state() != JobTree::State::kRunning))
+    *tally_.add_timelines() = timeline_.encode(context_.settings.name);
   return tally_;
 }
 

@@ -42,6 +42,9 @@ class Job {
   // It had work, but another job ran.
   void on_passed_over(Time from, Time to) { timeline_.add(Activity::kWaitingForTurn, from, to); }
 
+  // Its room on this node if other jobs hold much of the memory, and otherwise 0.
+  void set_crowded_bytes(size_t bytes) { crowded_bytes_ = bytes; }
+
   // Takes no more work from other nodes.
   void drain();
   // Ends this node's part at once, and tells the nodes that may depend on it.
@@ -54,6 +57,7 @@ class Job {
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] bool is_root() const { return tree_.is_root(); }
   [[nodiscard]] const wire::Spec& spec() const { return spec_; }
+  [[nodiscard]] Time start() const { return tree_.start(); }
   [[nodiscard]] Duration busy_time() const { return timeline_.busy(); }
   [[nodiscard]] size_t used_bytes() const { return evaluation_ ? evaluation_->used_bytes() : 0; }
   // Null unless it is running.
@@ -100,6 +104,7 @@ class Job {
   Duration processor_time_at_last_tally_;
   // Since when it has had nothing to do but wait for data, and where the last task to block did so.
   std::optional<std::pair<Time, uint32_t>> waiting_;
+  size_t crowded_bytes_ = 0;
   bool is_loading_ = true;
   bool is_draining_ = false;
   bool is_over_ = false;

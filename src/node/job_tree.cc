@@ -68,6 +68,7 @@ bool JobTree::on_pulse(const net::Peer& from, const wire::Pulse& pulse, Time now
   if (state_ == State::kEnding) return false;
   deadline_ = pulse.is_last() ? now + std::min(Duration(pulse.patience_ns()), kOrphanLife) : kNever;
   is_for_good_ = pulse.is_for_good();
+  wants_timelines_ = pulse.wants_timelines();
   if (pulse.is_last()) state_ = State::kEnding;
   pass_on(now);
   return !pulse.is_last();
@@ -103,6 +104,7 @@ void JobTree::send_pulse(size_t place, Child& child, Time now) {
   wire::Pulse& pulse = *message.mutable_pulse();
   pulse.set_sequence(child.sequence = sequence_);
   pulse.set_age_ns((now - start_).count());
+  pulse.set_wants_timelines(wants_timelines_);
   if (state_ != State::kRunning) {
     pulse.set_is_last(true);
     pulse.set_is_for_good(is_for_good_);

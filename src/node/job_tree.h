@@ -42,6 +42,7 @@ class JobTree {
   void spread(Time now);
   void update_roster(std::span<const net::Peer> members);
   void pulse(Time now);
+  void set_wants_timelines(bool wanted) { wants_timelines_ = wanted; }
   void end(Duration patience, bool is_for_good, Time now);
 
   // Returns whether to answer it with report(). Throws Error on a malformed one.
@@ -60,6 +61,7 @@ class JobTree {
   // It has ended, and the job will not run again.
   [[nodiscard]] bool is_for_good() const { return is_for_good_; }
   [[nodiscard]] bool has_spread() const { return has_spread_; }
+  [[nodiscard]] bool wants_timelines() const { return wants_timelines_; }
   [[nodiscard]] size_t place() const { return place_; }
   [[nodiscard]] Time start() const { return start_; }
   [[nodiscard]] const sched::Roster& roster() const { return roster_; }
@@ -95,6 +97,7 @@ class JobTree {
   State state_ = State::kRunning;
   bool has_spread_;
   bool is_for_good_ = false;
+  bool wants_timelines_ = false;
   uint64_t sequence_ = 0;
   std::optional<net::Peer> parent_;
   net::Watch parent_watch_;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kEndedRunsKept = 4096;
 constexpr size_t kSmallJobBytes = size_t{32} << 20;
+constexpr size_t kLeastRoomParts = 4;
 constexpr size_t kMaxEarlyMessages = 512;
 
 std::filesystem::path folder(const Settings& settings, const char* name) {
@@ -138,6 +139,23 @@ void Node::stop_root(const Hash& job, Time now) {
   roots_.erase(found);
 }
 
+void Node::on_limit(const Hash& job, const std::string& message, Time now) {
+  if (const auto found = roots_.find(job); found != roots_.end()) found->second->on_limit(message, now);
+}
+
+void Node::on_trace_wanted(const Hash& job, Time /*now*/) {
+  if (const auto found = roots_.find(job); found != roots_.end()) found->second->on_trace_wanted();
+}
+
+store::NodeUse Node::use() const {
+  store::NodeUse use{.busy = busy_in_ended_jobs_, .memory_limit_bytes = settings_.memory_limit_bytes};
+  for (const auto& [run, job] : jobs_) {
+    use.busy += job->busy_time();
+    use.live_bytes += job->used_bytes();
+  }
+  return use;
+}
+
 void Node::on_user_breadth(const Hash& job, double breadth) {
   if (const auto found = roots_.find(job); found != roots_.end())
     shares_.set_breadth(found->second->run_id(), breadth);
@@ -185,13 +203,28 @@ void Node::run_a_job(Time& now) {
   }
 }
 
-// A job may use all that the others leave, and an equal part in any case.
-size_t Node::room_for(const Job& job) const {
+// A user may use all that the others leave, and an equal part in any case. Of that, a job may use what the
+// user's earlier jobs leave: when they do not all fit, the one that has done least gives way.
+size_t Node::room_for(Job& job) const {
   const size_t limit_bytes = settings_.memory_limit_bytes;
   size_t others_bytes = 0;
-  for (const auto& [run, other] : jobs_) others_bytes += other.get() == &job ? 0 : other->used_bytes();
-  const size_t room_bytes =
-      std::max(limit_bytes - std::min(limit_bytes, others_bytes), limit_bytes / jobs_.size());
+  size_t earlier_bytes = 0;
+  absl::flat_hash_set<std::string_view> others;
+  for (const auto& [run, other] : jobs_) {
+    if (other->spec().user() != job.spec().user()) {
+      others_bytes += other->used_bytes();
+      others.insert(other->spec().user());
+    } else if (std::pair(other->start(), run) < std::pair(job.start(), job.run_id())) {
+      earlier_bytes += other->used_bytes();
+    }
+  }
+  const size_t user_bytes =
+      std::max(limit_bytes - std::min(limit_bytes, others_bytes), limit_bytes / (1 + others.size()));
+  const size_t room_bytes = std::max(user_bytes - std::min(user_bytes, earlier_bytes),
+                                     limit_bytes / kLeastRoomParts / jobs_.size());
+  const uint64_t asked_bytes = job.spec().limits().memory_bytes();
+  const bool is_crowded = room_bytes < store::uncrowded_bytes(limit_bytes, asked_bytes);
+  job.set_crowded_bytes(is_crowded ? room_bytes : 0);
   if (job.used_bytes() < kSmallJobBytes || !settings_.free_memory_bytes) return room_bytes;
   // A major collection needs as much again as is live.
   return std::min(room_bytes, (job.used_bytes() + settings_.free_memory_bytes()) / 2);
@@ -203,6 +236,7 @@ void Node::remove_finished_jobs() {
     if (!job->is_over()) return false;
     std::erase_if(roots_, [&](const auto& root) { return root.second == entry.second.get(); });
     shares_.remove(run);
+    busy_in_ended_jobs_ += job->busy_time();
     left_.insert(run);
     if (job->has_ended_everywhere()) ended_.push_back(run);
     return true;

@@ -40,6 +40,9 @@ class Node : public net::Process, private store::NodeLink::Listener {
   void on_members(std::span<const net::Peer> joined, std::span<const net::Peer> left, Time now) override;
   void run_root(const store::RootOrder& order, Time now) override;
   void stop_root(const Hash& job, Time now) override;
+  void on_limit(const Hash& job, const std::string& message, Time now) override;
+  void on_trace_wanted(const Hash& job, Time now) override;
+  [[nodiscard]] store::NodeUse use() const override;
   void on_user_breadth(const Hash& job, double breadth) override;
   void on_result_room(const Hash& job, Time now) override;
 
@@ -52,7 +55,8 @@ class Node : public net::Process, private store::NodeLink::Listener {
   Time serve_jobs(Time& now);
   void run_a_job(Time& now);
   void remove_finished_jobs();
-  [[nodiscard]] size_t room_for(const Job& job) const;
+  // Also tells the job whether it is crowded.
+  size_t room_for(Job& job) const;
 
   Settings settings_;
   net::Transport& transport_;
@@ -68,6 +72,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   absl::flat_hash_set<RunId> left_;  // Runs that this node will not join again.
   std::deque<RunId> ended_;          // Those of left_ that can be forgotten in time, oldest first.
   std::deque<std::pair<RunId, net::Message>> early_;  // From thieves that heard of a run first.
+  Duration busy_in_ended_jobs_{};
   bool has_joined_ = false;
   bool is_draining_ = false;
 };

@@ -20,7 +20,10 @@ constexpr Duration kMaxPatience = 2s;
 // A change of the roster is told sooner than the next pulse, but changes often come together.
 constexpr Duration kNewsInterval = 20ms;
 constexpr Duration kLongestWaitForKeptWork = 5s;
-constexpr double kLongestLimitSeconds = 1e9;
+// The queue waits for the first report to learn whether the job makes sparks.
+constexpr Duration kFirstPulse = 50ms;
+// Each pulse brings the timelines one level up the tree.
+constexpr int kPulsesForTrace = 10;
 
 wire::Spec make_spec(const store::RootOrder& order, const code::Executable& executable) {
   wire::Spec spec;
@@ -43,12 +46,8 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
     : Job(context, run, make_spec(order, executable), {context.transport.self(), context.members}, now),
       job_(Hash::from_bytes(order.job())),
       executable_(std::move(executable)),
-
-      last_pulse_(now) {
-  if (const double limit = order.limits().seconds(); limit > 0 && limit < kLongestLimitSeconds) {
-    deadline_ = now + std::chrono::duration_cast<Duration>(
-                          std::chrono::duration<double>(limit - order.earlier_seconds()));
-  }
+      last_pulse_(now),
+      pulse_interval_(kFirstPulse) {
   context.blocks.open(run, job_, split_hashes(spec().blocks()), 0, {});
 }
 
@@ -63,11 +62,6 @@ void RootJob::on_loaded() {
 void RootJob::on_cannot_load(Time now) { on_ending({Ending::Kind::kLost}, now); }
 
 Time RootJob::serve(Time& now) {
-  if (evaluation() != nullptr && now >= deadline_) {
-    on_ending({Ending::Kind::kClusterError,
-               fmt::format("out of time: the job ran past its limit of {:g} s", spec().limits().seconds())},
-              now);
-  }
   if (evaluation() != nullptr && !tree().has_spread() && !evaluation()->ending()) {
     // A later attempt replaces the earlier one wherever that still runs.
     const bool has_work = now - tree().start() >= kLeastSpreadAge && evaluation()->scheduler().has_spare(now);
@@ -76,16 +70,33 @@ Time RootJob::serve(Time& now) {
       follow_roster({});
     }
   }
-  if (evaluation() != nullptr && now >= last_pulse_ + pulse_interval_) {
-    last_pulse_ = now;
-    pulse_interval_ = JobTree::kPulseInterval;
-    tree().pulse(now);
-    const wire::Tally tally = total(now);
-    context().store.report(job_, tally.stats(), tally.progress());
-  }
+  if (evaluation() != nullptr && now >= last_pulse_ + pulse_interval_) pulse(now);
   Time next = Job::serve(now);
   next = std::min(next, await_kept_work(now));
-  return evaluation() == nullptr ? next : std::min({next, last_pulse_ + pulse_interval_, deadline_});
+  return evaluation() == nullptr ? next : std::min(next, last_pulse_ + pulse_interval_);
+}
+
+void RootJob::pulse(Time now) {
+  last_pulse_ = now;
+  pulse_interval_ = pulses_until_trace_ > 1 ? kNewsInterval : JobTree::kPulseInterval;
+  tree().pulse(now);
+  const wire::Tally tally = total(now);
+  context().store.report(job_, tally.stats(), tally.progress());
+  if (pulses_until_trace_ == 0 || --pulses_until_trace_ > 0) return;
+  tree().set_wants_timelines(false);
+  context().store.give_trace(job_, render_trace(tally, executable_));
+}
+
+void RootJob::on_trace_wanted() {
+  if (pulses_until_trace_ == 0) pulses_until_trace_ = tree().has_spread() ? kPulsesForTrace : 1;
+  pulse_interval_ = kNewsInterval;
+  tree().set_wants_timelines(true);
+}
+
+void RootJob::on_limit(const std::string& message, Time now) {
+  if (tree().state() != JobTree::State::kRunning) return;
+  is_past_limit_ = true;
+  on_ending({Ending::Kind::kClusterError, message}, now);
 }
 
 // A spark that is entered before its record has come is evaluated again.
@@ -135,8 +146,8 @@ void RootJob::on_ending(const Ending& ending, Time now) {
 
 void RootJob::on_tree_ended(Time now) {
   Job::on_tree_ended(now);
-  if (!ending_) return;
   wire::Tally tally = total(now);
+  if (!ending_) return context().store.give_trace(job_, render_trace(tally, executable_));
   store::Stats& stats = *tally.mutable_stats();
   for (std::string& note :
        explain_speedup(tally, own_tally().stats(), tree().roster().peers().size(), executable_)) {
@@ -150,8 +161,10 @@ void RootJob::on_tree_ended(Time now) {
       return store.fail(job_, store::Blame::kProgram, ending_->message, stats,
                         render_trace(tally, executable_));
     case Ending::Kind::kClusterError:
+      if (tally.progress().crowded_bytes() > 0 && !is_past_limit_)
+        return store.abandon_crowded(job_, stats, tally.progress());
       // A repair can need more memory than the program does, as when it makes a stream again.
-      if (stats.repairs() > 0 && now < deadline_) return store.abandon(job_);
+      if (stats.repairs() > 0 && !is_past_limit_) return store.abandon(job_);
       return store.fail(job_, store::Blame::kCluster, ending_->message, stats,
                         render_trace(tally, executable_));
     case Ending::Kind::kLost:

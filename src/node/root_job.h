@@ -1,5 +1,5 @@
 // The part of the node that evaluates a job's `main`: it streams the output to the store, spreads the job
-// once there are sparks to share, enforces its time limit, ends it everywhere and hands the outcome to the
+// once there are sparks to share, ends it everywhere and hands the outcome to the
 // store.
 #pragma once
 
@@ -22,6 +22,8 @@ class RootJob : public Job {
 
   void on_members(std::span<const net::Peer> members);
   void on_result_room();
+  void on_limit(const std::string& message, Time now);
+  void on_trace_wanted();
   // Ends the run without an outcome.
   void cancel(Time now);
 
@@ -32,17 +34,19 @@ class RootJob : public Job {
   void on_tree_ended(Time now) override;
   // Returns when to call it again.
   Time await_kept_work(Time now);
+  void pulse(Time now);
   void write_output();
   wire::Tally total(Time now);
 
   Hash job_;
   code::Executable executable_;
 
-  Time deadline_ = kNever;
   Time last_pulse_;
-  Duration pulse_interval_ = JobTree::kPulseInterval;
+  Duration pulse_interval_;
+  int pulses_until_trace_ = 0;
   uint64_t result_bytes_ = 0;
   bool awaits_kept_work_ = false;
+  bool is_past_limit_ = false;
   std::optional<Ending> ending_;
 };
 

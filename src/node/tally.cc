@@ -33,6 +33,7 @@ void add_to(store::Progress& total, const store::Progress& part) {
   total.set_nodes_working(total.nodes_working() + part.nodes_working());
   total.set_sparks_waiting(total.sparks_waiting() + part.sparks_waiting());
   total.set_live_bytes(total.live_bytes() + part.live_bytes());
+  total.set_crowded_bytes(std::max(total.crowded_bytes(), part.crowded_bytes()));
   total.set_result_bytes(total.result_bytes() + part.result_bytes());
 }
 

@@ -35,6 +35,14 @@ ChunkWriter::~ChunkWriter() { queue_->abandoned = true; }
 
 bool ChunkWriter::has_room() const { return queue_->unstored < kWindowChunks; }
 
+bool ChunkWriter::is_sending() const { return queue_->senders > 0; }
+
+Manifest ChunkWriter::so_far() const {
+  Manifest manifest = manifest_;
+  manifest.set_tail(partial_);
+  return manifest;
+}
+
 void ChunkWriter::append(std::string_view bytes) {
   manifest_.set_size_bytes(manifest_.size_bytes() + bytes.size());
   while (!bytes.empty()) {

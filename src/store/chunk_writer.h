@@ -26,6 +26,10 @@ class ChunkWriter {
   [[nodiscard]] uint64_t size_bytes() const { return manifest_.size_bytes(); }
   // Appending only while there is room bounds the queue.
   [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool is_sending() const;
+  // All that has been appended. Its last chunks may not be stored yet, and its tail may be as long as a
+  // chunk.
+  [[nodiscard]] Manifest so_far() const;
   // These throw StoreError if a chunk could not be stored. One coroutine at a time may wait in them.
   Task<> await_room();
   // Returns once a majority has every chunk.

@@ -213,7 +213,8 @@ std::vector<std::string> Client::nodes() {
   Request request;
   request.mutable_list_nodes();
   const Reply reply = impl_->ask(request);
-  std::vector<std::string> names(reply.data().begin(), reply.data().end());
+  std::vector<std::string> names;
+  for (const NodeState& node : reply.nodes()) names.push_back(node.name());
   std::ranges::sort(names);
   return names;
 }

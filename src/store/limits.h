@@ -1,6 +1,7 @@
 // The store's stated limits. docs/store.md lists them for users.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -29,6 +30,11 @@ inline constexpr double kSubmissionsPerSecond = 100;
 inline constexpr double kSubmissionBurst = 1000;
 inline constexpr size_t kMaxUnfinishedJobs = 1000;
 inline constexpr size_t kCompilationsForEachUser = 2;  // At once. Further ones wait.
+
+// A job that runs out of memory with this much room on a node fails. With less, it waits for its neighbours.
+inline constexpr uint64_t uncrowded_bytes(uint64_t node_bytes, uint64_t asked_bytes) {
+  return std::min(node_bytes / 16 * 15, asked_bytes == 0 ? node_bytes : asked_bytes);
+}
 
 // With less free than this, a replica refuses inputs, results and programs, so that jobs can still be
 // finished and deleted.

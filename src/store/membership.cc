@@ -7,6 +7,7 @@ namespace lazuli::store {
 namespace {
 
 constexpr Duration kJoinTimeout = 10s;
+constexpr Duration kMeasureInterval = 1s;
 constexpr Duration kMinBackoff = 20ms;
 constexpr Duration kMaxBackoff = 500ms;
 
@@ -26,25 +27,39 @@ Nodes without(const Nodes& nodes, const Nodes& except) {
 
 }  // namespace
 
-Membership::Membership(Rpc& rpc, std::vector<net::Address> replicas, std::string name, Changed changed)
+Membership::Membership(Rpc& rpc, std::vector<net::Address> replicas, std::function<NodeState()> measure,
+                       Changed changed)
     : rpc_(rpc),
       replicas_(std::move(replicas)),
-      name_(std::move(name)),
+      measure_(std::move(measure)),
       changed_(std::move(changed)),
       lost_(rpc.executor()) {
+  rpc_.executor().spawn(keep_measuring());
   rpc_.executor().spawn(stay_joined());
+}
+
+Task<> Membership::keep_measuring() {
+  state_ = measure_();
+  while (!leaving_) {
+    co_await rpc_.executor().sleep(kMeasureInterval);
+    const NodeState before = std::exchange(state_, measure_());
+    if (before.SerializeAsString() == state_.SerializeAsString()) continue;
+    Request request;
+    *request.mutable_node_state() = state_;
+    rpc_.notify(replica_, request);
+  }
 }
 
 Task<> Membership::stay_joined() {
   Executor& executor = rpc_.executor();
   Request request;
-  request.mutable_join()->set_name(name_);
   const size_t first = rpc_.transport().self().incarnation % replicas_.size();
   Duration backoff = kMinBackoff;
   for (size_t tries = 1; !leaving_; ++tries) {
     replica_ = net::Peer::any_at(replicas_[(first + tries) % replicas_.size()]);
     lost_ = Future<bool>(executor);
     joined_ = false;
+    *request.mutable_join() = state_;
     {
       const net::Watch watch(rpc_.transport(), replica_);
       if (!failed(co_await rpc_.call(replica_, request, kJoinTimeout))) co_await lost_;

@@ -19,7 +19,9 @@ class Membership {
  public:
   using Changed = std::function<void(std::span<const net::Peer> joined, std::span<const net::Peer> left)>;
 
-  Membership(Rpc& rpc, std::vector<net::Address> replicas, std::string name, Changed changed);
+  // `measure` is called once a second.
+  Membership(Rpc& rpc, std::vector<net::Address> replicas, std::function<NodeState()> measure,
+             Changed changed);
 
   [[nodiscard]] const std::vector<net::Peer>& members() const { return members_; }
   void on_changes(const net::Peer& from, const MemberChanges& changes);
@@ -28,12 +30,14 @@ class Membership {
 
  private:
   Task<> stay_joined();
+  Task<> keep_measuring();
 
   Rpc& rpc_;
   const std::vector<net::Address> replicas_;
-  const std::string name_;
+  const std::function<NodeState()> measure_;
   const Changed changed_;
   std::vector<net::Peer> members_;
+  NodeState state_;
   net::Peer replica_;
   Future<bool> lost_;
   bool joined_ = false;

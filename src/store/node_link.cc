@@ -2,17 +2,24 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <map>
 
 #include "store/chunk_writer.h"
 #include "store/encoding.h"
+#include "store/job_meter.h"
 #include "store/membership.h"
 
 namespace lazuli::store {
 namespace {
 
 constexpr Duration kReportInterval = 250ms;
-constexpr Duration kTracePatience = 10s;
+// A root whose node gives no counters for this long repeats the last.
+constexpr Duration kLongestSilence = 400ms;
+constexpr Duration kRemainsPatience = 10s;
+// For the last timelines of a job that has been stopped.
+constexpr Duration kTracePatience = 3s;
+constexpr Duration kPollInterval = 10ms;
 
 }  // namespace
 
@@ -23,9 +30,9 @@ class NodeLink::Impl {
         listener_(listener),
         rpc_(transport, executor_),
         caller_(rpc_, replicas),
-        membership_(rpc_, std::move(replicas), name_,
-                    [this](auto joined, auto left) { listener_.on_members(joined, left, executor_.now()); }) {
-  }
+        membership_(
+            rpc_, std::move(replicas), [this] { return measure(); },
+            [this](auto joined, auto left) { listener_.on_members(joined, left, executor_.now()); }) {}
   ~Impl() { executor_.clear(); }
 
  private:
@@ -34,25 +41,38 @@ class NodeLink::Impl {
   struct Root {
     RootOrder order;
     Time started;
+    Time reported;
+    JobMeter meter;
     std::optional<ChunkWriter> result;
     Stats stats;
     Progress progress;
     bool saving = false;
+    std::optional<std::string> last_trace;
+    std::vector<Incoming> wanting_trace;
   };
+  enum class News : uint8_t { kRunning, kAbandoned, kCrowded };
   using RootPointer = std::shared_ptr<Root>;
 
   void on_request(const Incoming& incoming);
   void run(const net::Peer& replica, const RootOrder& order);
-  void stop(const Hash& job);
+  void stop(const Hash& job, bool keeps_remains);
+  void answer_output(const Incoming& incoming);
+  void answer_trace(const Incoming& incoming);
+  void give_trace(Root& root, std::string trace);
+  NodeState measure();
+  [[nodiscard]] RootPointer find(const Hash& job) const;
+  void meter(const Hash& job, Root& root);
+  void abandon(const Hash& job, News news);
   [[nodiscard]] RootPointer running(const Hash& job) const;
   [[nodiscard]] Stats totals(const Root& root) const;
-  void report(const Hash& job, const Root& root, bool is_abandoned);
+  void report(const Hash& job, Root& root, News news);
   Task<> keep_reporting(Hash job, std::weak_ptr<Root> weak_root);
   void conclude(const Hash& job, Outcome::Kind kind, std::string_view error, const Stats& stats,
                 std::string trace);
-  Task<> deliver(Hash job, RootPointer root, Outcome outcome, std::string trace);
+  Task<> deliver(Hash job, RootPointer root, Outcome outcome);
   Task<> store_outcome(const Hash& job, Root& root, Outcome outcome);
-  Task<> store_trace(const Hash& job, uint64_t attempt, std::string trace);
+  Task<> leave_remains(Hash job, RootPointer root);
+  Task<> store_remains(const Hash& job, const Root& root);
   Task<> fetch(Request request, std::function<void(std::optional<std::vector<std::string>>)> done);
 
   const std::string name_;
@@ -62,6 +82,9 @@ class NodeLink::Impl {
   ReplicaCaller caller_;
   Membership membership_;
   std::map<Hash, RootPointer> roots_;
+  std::map<Hash, RootPointer> ended_;  // Until their remains are stored.
+  Time measured_at_;
+  Duration busy_at_measure_{};
   size_t deliveries_ = 0;
   bool leaving_ = false;
 };
@@ -81,12 +104,62 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
     rpc_.reply(incoming, reply);
   } else if (request.has_update_root()) {
     const Hash job = Hash::from_bytes(request.update_root().job());
-    if (running(job)) listener_.on_user_breadth(job, request.update_root().user_breadth());
+    if (const RootPointer root = running(job)) {
+      root->meter.set_pace(request.update_root().pace());
+      listener_.on_user_breadth(job, request.update_root().user_breadth());
+    }
+  } else if (request.has_peek_output()) {
+    answer_output(incoming);
+  } else if (request.has_peek_trace()) {
+    answer_trace(incoming);
   } else if (request.has_stop_root()) {
     const Hash job = Hash::from_bytes(request.stop_root().job());
     const RootPointer root = running(job);
-    if (root && root->order.attempt() <= request.stop_root().attempt()) stop(job);
+    if (root && root->order.attempt() <= request.stop_root().attempt())
+      stop(job, request.stop_root().keeps_remains());
   }
+}
+
+void NodeLink::Impl::answer_output(const Incoming& incoming) {
+  const GetOutput& request = incoming.request.peek_output();
+  const RootPointer root = find(Hash::from_bytes(request.job()));
+  Reply reply;
+  reply.set_running(root && root->result);
+  if (reply.running() && root->result->size_bytes() > request.offset())
+    *reply.mutable_result() = root->result->so_far();
+  rpc_.reply(incoming, reply);
+}
+
+void NodeLink::Impl::answer_trace(const Incoming& incoming) {
+  const Hash job = Hash::from_bytes(incoming.request.peek_trace().job());
+  const RootPointer root = find(job);
+  if (!root) return rpc_.reply(incoming, {});
+  root->wanting_trace.push_back(incoming);
+  if (root->last_trace) return give_trace(*root, *root->last_trace);
+  if (running(job)) listener_.on_trace_wanted(job, executor_.now());
+}
+
+void NodeLink::Impl::give_trace(Root& root, std::string trace) {
+  if (trace.size() > kMaxTraceBytes) trace.clear();
+  Reply reply;
+  if (!root.wanting_trace.empty() && !trace.empty()) reply.add_data(trace);
+  for (const Incoming& wanting : std::exchange(root.wanting_trace, {})) rpc_.reply(wanting, reply);
+  if (root.saving) root.last_trace = std::move(trace);
+}
+
+NodeState NodeLink::Impl::measure() {
+  constexpr double kSteps = 20;  // So that a steady load is not told again.
+  const NodeUse use = listener_.use();
+  const Duration busy = use.busy - std::exchange(busy_at_measure_, use.busy);
+  const Duration span = executor_.now() - std::exchange(measured_at_, executor_.now());
+  NodeState state;
+  state.set_name(name_);
+  state.set_threads(use.threads);
+  if (busy > Duration{} && span > Duration{})
+    state.set_busy_threads(static_cast<float>(std::round(kSteps * seconds(busy) / seconds(span)) / kSteps));
+  state.set_memory_bytes(use.memory_limit_bytes);
+  state.set_live_bytes(use.live_bytes);
+  return state;
 }
 
 void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
@@ -98,10 +171,9 @@ void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
     current.set_attempt(std::max(current.attempt(), order.attempt()));
     return;
   }
-  const RootPointer root = roots_[job] = std::make_shared<Root>();
-  root->order = order;
+  const Time now = executor_.now();
+  const RootPointer root = roots_[job] = std::make_shared<Root>(order, now, now, JobMeter(order, now));
   root->order.clear_executable();
-  root->started = executor_.now();
   root->result.emplace(executor_, caller_, ChunkWriter::Stream::kResult, order.job(), ReplicaCaller::kForever,
                        [this, job] {
                          if (running(job)) listener_.on_result_room(job, executor_.now());
@@ -110,9 +182,29 @@ void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
   listener_.run_root(order, executor_.now());
 }
 
-void NodeLink::Impl::stop(const Hash& job) {
-  roots_.erase(job);
+void NodeLink::Impl::stop(const Hash& job, bool keeps_remains) {
+  const RootPointer root = roots_.extract(job).mapped();
+  if (keeps_remains) {
+    root->saving = true;
+    ended_[job] = root;
+    executor_.spawn(leave_remains(job, root));
+  } else {
+    give_trace(*root, {});
+  }
   listener_.stop_root(job, executor_.now());
+}
+
+void NodeLink::Impl::abandon(const Hash& job, News news) {
+  const RootPointer root = running(job);
+  if (!root) return;
+  roots_.erase(job);
+  give_trace(*root, {});
+  report(job, *root, news);
+}
+
+NodeLink::Impl::RootPointer NodeLink::Impl::find(const Hash& job) const {
+  if (roots_.contains(job)) return roots_.at(job);
+  return ended_.contains(job) ? ended_.at(job) : nullptr;
 }
 
 NodeLink::Impl::RootPointer NodeLink::Impl::running(const Hash& job) const {
@@ -128,21 +220,31 @@ Stats NodeLink::Impl::totals(const Root& root) const {
   return stats;
 }
 
+void NodeLink::Impl::meter(const Hash& job, Root& root) {
+  root.meter.advance(executor_.now(), root.stats.cpu_seconds(), root.result && root.result->has_room());
+  if (const auto excess = root.meter.excess(); excess && running(job))
+    listener_.on_limit(job, *excess, executor_.now());
+}
+
 Task<> NodeLink::Impl::keep_reporting(Hash job, std::weak_ptr<Root> weak_root) {
-  while (true) {
-    co_await executor_.sleep(kReportInterval);
+  for (Duration pause{};; co_await executor_.sleep(pause)) {
     const RootPointer root = weak_root.lock();
-    if (!root) co_return;
-    report(job, *root, false);
+    if (!root || !roots_.contains(job) || roots_.at(job) != root) co_return;
+    if (pause != Duration{}) meter(job, *root);
+    if (executor_.now() - root->reported >= kLongestSilence) report(job, *root, News::kRunning);
+    pause = root->meter.time_left(kReportInterval);
   }
 }
 
-void NodeLink::Impl::report(const Hash& job, const Root& root, bool is_abandoned) {
+void NodeLink::Impl::report(const Hash& job, Root& root, News news) {
+  root.reported = executor_.now();
   Request request;
   Attempt& attempt = *request.mutable_report();
   attempt.set_job(bytes_of(job));
   attempt.set_attempt(root.order.attempt());
-  attempt.set_is_abandoned(is_abandoned);
+  attempt.set_is_abandoned(news != News::kRunning);
+  attempt.set_is_crowded(news == News::kCrowded);
+  *attempt.mutable_spent() = root.meter.spent();
   *attempt.mutable_stats() = totals(root);
   *attempt.mutable_progress() = root.progress;
   if (root.result) attempt.mutable_progress()->set_result_bytes(root.result->size_bytes());
@@ -155,25 +257,24 @@ void NodeLink::Impl::conclude(const Hash& job, Outcome::Kind kind, std::string_v
   if (!root) return;
   root->saving = true;
   root->stats = stats;
-  if (kind != Outcome::SAVED) root->result.reset();
-  if (trace.size() > kMaxTraceBytes) trace.clear();
+  give_trace(*root, std::move(trace));
   Outcome outcome;
   outcome.set_kind(kind);
   outcome.set_error(std::string(error.substr(0, kMaxErrorBytes)));
   outcome.set_root(name_);
-  outcome.set_traced(!trace.empty());
   ++deliveries_;
-  executor_.spawn(deliver(job, root, std::move(outcome), std::move(trace)));
+  executor_.spawn(deliver(job, root, std::move(outcome)));
 }
 
-Task<> NodeLink::Impl::deliver(Hash job, RootPointer root, Outcome outcome, std::string trace) {
-  const uint64_t attempt = root->order.attempt();
+Task<> NodeLink::Impl::deliver(Hash job, RootPointer root, Outcome outcome) {
+  const bool is_saved = outcome.kind() == Outcome::SAVED;
   const bool stored = co_await succeeds(store_outcome(job, *root, std::move(outcome)));
   roots_.erase(job);
-  root.reset();
   if (stored) {
+    if (is_saved) root->result.reset();
+    ended_[job] = root;
     listener_.on_saved(job, executor_.now());
-    if (!trace.empty()) co_await succeeds(store_trace(job, attempt, std::move(trace)));
+    co_await leave_remains(job, root);
   } else {
     spdlog::error("the store refused the outcome of job {}", job.hex());
   }
@@ -181,7 +282,8 @@ Task<> NodeLink::Impl::deliver(Hash job, RootPointer root, Outcome outcome, std:
 }
 
 Task<> NodeLink::Impl::store_outcome(const Hash& job, Root& root, Outcome outcome) {
-  if (root.result) *outcome.mutable_result() = co_await root.result->finish();
+  if (root.result && outcome.kind() == Outcome::SAVED)
+    *outcome.mutable_result() = co_await root.result->finish();
   *outcome.mutable_stats() = totals(root);
   Request request;
   request.mutable_save()->set_job(bytes_of(job));
@@ -189,12 +291,26 @@ Task<> NodeLink::Impl::store_outcome(const Hash& job, Root& root, Outcome outcom
   co_await caller_.call(std::move(request), ReplicaCaller::kForever);
 }
 
-Task<> NodeLink::Impl::store_trace(const Hash& job, uint64_t attempt, std::string trace) {
+Task<> NodeLink::Impl::leave_remains(Hash job, RootPointer root) {
+  const Time start = executor_.now();
+  while (!root->last_trace && executor_.now() < start + kTracePatience)
+    co_await executor_.sleep(kPollInterval);
+  if (!root->last_trace) give_trace(*root, {});
+  co_await succeeds(store_remains(job, *root));
+  while (root->result && root->result->is_sending() && executor_.now() < start + kRemainsPatience)
+    co_await executor_.sleep(kPollInterval);
+  ended_.erase(job);
+}
+
+Task<> NodeLink::Impl::store_remains(const Hash& job, const Root& root) {
   Request request;
-  request.mutable_put_trace()->set_job(bytes_of(job));
-  request.mutable_put_trace()->set_attempt(attempt);
-  request.mutable_put_trace()->set_trace(std::move(trace));
-  co_await caller_.call(std::move(request), kTracePatience);
+  Attempt& remains = *request.mutable_put_remains();
+  remains.set_job(bytes_of(job));
+  remains.set_attempt(root.order.attempt());
+  remains.set_trace(root.last_trace.value_or(""));
+  if (root.result) *remains.mutable_output() = root.result->so_far();
+  if (remains.trace().empty() && remains.output().size_bytes() == 0) co_return;
+  co_await caller_.call(std::move(request), kRemainsPatience);
 }
 
 Task<> NodeLink::Impl::fetch(Request request,
@@ -242,6 +358,12 @@ void NodeLink::report(const Hash& job, const Stats& stats, const Progress& progr
   if (const Impl::RootPointer root = impl_->running(job)) {
     root->stats = stats;
     root->progress = progress;
+    // The listener is called only from step().
+    impl_->executor_.after({}, [this, job, root] {
+      if (impl_->running(job) != root) return;
+      impl_->meter(job, *root);
+      impl_->report(job, *root, Impl::News::kRunning);
+    });
   }
 }
 
@@ -269,11 +391,16 @@ void NodeLink::fail(const Hash& job, Blame blame, std::string_view message, cons
   impl_->conclude(job, kind, message, stats, std::move(trace));
 }
 
-void NodeLink::abandon(const Hash& job) {
-  const Impl::RootPointer root = impl_->running(job);
-  if (!root) return;
-  impl_->roots_.erase(job);
-  impl_->report(job, *root, true);
+void NodeLink::abandon(const Hash& job) { impl_->abandon(job, Impl::News::kAbandoned); }
+
+void NodeLink::abandon_crowded(const Hash& job, const Stats& stats, const Progress& progress) {
+  report(job, stats, progress);
+  impl_->abandon(job, Impl::News::kCrowded);
+}
+
+void NodeLink::give_trace(const Hash& job, std::string trace) {
+  if (const Impl::RootPointer root = impl_->find(job); root && !root->last_trace)
+    impl_->give_trace(*root, std::move(trace));
 }
 
 bool NodeLink::saving() const { return impl_->deliveries_ > 0; }

@@ -10,6 +10,7 @@
 //                                 | stop_root, abandon                                  on_saved
 //                                 +---------------------> (no job)
 //
+// A job that ends unsaved leaves its remains in the store: its output so far, and its timeline.
 // Calls about a job that is not running here are ignored.
 #pragma once
 
@@ -30,6 +31,13 @@ namespace lazuli::store {
 
 enum class Blame : uint8_t { kProgram, kCluster };
 
+struct NodeUse {
+  size_t threads = 1;
+  Duration busy{};  // Since the node started, summed over its threads.
+  size_t memory_limit_bytes = 0;
+  size_t live_bytes = 0;
+};
+
 class NodeLink {
  public:
   class Listener {
@@ -42,6 +50,11 @@ class NodeLink {
     virtual void run_root(const RootOrder& order, Time now) = 0;
     // The job was cancelled, has finished elsewhere, or has a newer root.
     virtual void stop_root(const Hash& job, Time now) = 0;
+    // The job has passed a limit, and should fail with the message.
+    virtual void on_limit(const Hash& job, const std::string& message, Time now) = 0;
+    // Answer it with give_trace.
+    virtual void on_trace_wanted(const Hash& job, Time now) = 0;
+    [[nodiscard]] virtual NodeUse use() const = 0;
     // RootOrder::user_breadth has changed.
     virtual void on_user_breadth(const Hash& /*job*/, double /*breadth*/) {}
     // result_has_room has become true again.
@@ -63,7 +76,7 @@ class NodeLink {
   // Leaves the list, and so gets no more roots.
   void leave();
 
-  // The newest counters of a running job. Cheap: they are sent four times a second.
+  // Sends the newest counters of a running job. Call it a few times a second.
   void report(const Hash& job, const Stats& stats, const Progress& progress);
   // Appends to the result, in pieces of any size. Stop evaluating the result while there is no room. A
   // result that passes kMaxResultBytes fails the job, and stop_root follows.
@@ -76,6 +89,10 @@ class NodeLink {
             std::string trace = {});
   // Gives the job back, for another node to begin again.
   void abandon(const Hash& job);
+  // Gives it back, to wait until a node has more room than `progress.crowded_bytes`.
+  void abandon_crowded(const Hash& job, const Stats& stats, const Progress& progress);
+  // The timeline so far. Call it also after stop_root.
+  void give_trace(const Hash& job, std::string trace);
   // Whether any outcome is still on its way. Wait a little for this before exiting.
   [[nodiscard]] bool saving() const;
 

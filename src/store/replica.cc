@@ -147,7 +147,10 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
   Reply reply;
   switch (request.body_case()) {
     case Request::kJoin:
-      roster_.join(from, request.join().name());
+      roster_.join(from, request.join());
+      break;
+    case Request::kNodeState:
+      roster_.update(from, request.node_state());
       break;
     case Request::kLeave:
       roster_.remove(from);
@@ -191,7 +194,7 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
     case Request::kListUsers:
       co_return co_await users_.list();
     case Request::kListNodes:
-      for (const auto& [node, name] : roster_.nodes()) reply.add_data(name);
+      for (const auto& [node, state] : roster_.nodes()) *reply.add_nodes() = state;
       break;
     case Request::kGetInput:
       co_return co_await jobs_.input_chunk(request.get_input());
@@ -204,9 +207,8 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
       co_await settle(quorum_, Hash::from_bytes(request.save().job()), request.save().outcome());
       ++counters_.outcomes;
       break;
-    case Request::kPutTrace:
-      co_await quorum_.write(make_record(key_of(Kind::kTrace, Hash::from_bytes(request.put_trace().job())),
-                                         request.put_trace().attempt(), request.put_trace().trace()));
+    case Request::kPutRemains:
+      co_await jobs_.put_remains(request.put_remains());
       break;
     default:
       refuse("the replica does not know that request");

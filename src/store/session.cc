@@ -206,7 +206,6 @@ Task<> Session::result(Hash job, Client::Sink sink) {
   sink(manifest.tail());
 }
 
-// It is stored after the outcome, and never if the root dies in between, so the wait has an end.
 Task<std::string> Session::trace(Hash job) {
   Request request;
   request.mutable_get_trace()->set_job(bytes_of(job));

@@ -16,7 +16,8 @@ constexpr std::string_view kFullMessage = "the replicas' disks are full: delete 
 
 bool is_bulky(const Record& record) {
   const Kind kind = kind_of(record.key());
-  return kind == Kind::kChunk || kind == Kind::kProgram || kind == Kind::kTrace || kind == Kind::kModule;
+  return kind == Kind::kChunk || kind == Kind::kProgram || kind == Kind::kTrace || kind == Kind::kPreview ||
+         kind == Kind::kModule;
 }
 
 }  // namespace

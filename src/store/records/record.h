@@ -20,6 +20,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kLease = 'L',           // job                               attempt         Lease
   kOutcome = 'O',         // job                               Outcome::Kind   Outcome
   kTrace = 'T',           // job                               attempt         bytes
+  kPreview = 'V',         // job                               size in bytes   Manifest, of an unsaved result
   kChunk = 'C',           // job or upload   the chunk's hash  0               bytes
   kUpload = 'I',          // upload                            condemned       Upload
   kTombstone = 'D',       // job or upload                     0
@@ -32,7 +33,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
 // clang-format on
 
 inline constexpr std::array kBuriedKinds = {Kind::kJob,   Kind::kProgram, Kind::kLease, Kind::kOutcome,
-                                            Kind::kTrace, Kind::kChunk,   Kind::kUpload};
+                                            Kind::kTrace, Kind::kPreview, Kind::kChunk, Kind::kUpload};
 
 inline std::string prefix_of(Kind kind) { return {static_cast<char>(kind)}; }
 std::string key_of(Kind kind, const Hash& folder, std::string_view suffix = {});

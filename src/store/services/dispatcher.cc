@@ -10,6 +10,7 @@ namespace lazuli::store {
 namespace {
 
 constexpr Duration kShunFor = 2s;
+constexpr Duration kAskTimeout = 5s;
 constexpr double kBreadthTolerance = 0.1;
 
 }  // namespace
@@ -100,6 +101,8 @@ void Dispatcher::stop(const net::Peer& node, const Hash& id, uint64_t attempt) {
   Request request;
   request.mutable_stop_root()->set_job(bytes_of(id));
   request.mutable_stop_root()->set_attempt(attempt);
+  const std::optional<Record> outcome = ledger_.summary(key_of(Kind::kOutcome, id));
+  request.mutable_stop_root()->set_keeps_remains(outcome && outcome->rank() != Outcome::SAVED);
   rpc_.notify(node, request);
 }
 
@@ -145,6 +148,10 @@ Task<> Dispatcher::await_end(Hash id, Duration limit) {
   awaiting_end_.erase(waiter);
 }
 
+Future<Reply> Dispatcher::ask_root(const Lease& lease, const Request& request) {
+  return rpc_.call(net::Peer::from_bytes(lease.node()), request, kAskTimeout);
+}
+
 void Dispatcher::describe(const Hash& id, JobStatus& status) const {
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) return;
@@ -184,6 +191,7 @@ void Dispatcher::tell_breadths() {
     Request request;
     request.mutable_update_root()->set_job(bytes_of(id));
     request.mutable_update_root()->set_user_breadth(root->told_breadth = breadth);
+    request.mutable_update_root()->set_pace(1);
     rpc_.notify(root->node, request);
   }
 }

@@ -46,6 +46,7 @@ class Dispatcher {
 
   // Returns when this replica has the job's outcome, or after the limit.
   Task<> await_end(Hash id, Duration limit);
+  Future<Reply> ask_root(const Lease& lease, const Request& request);
   // Adds what the root last reported.
   void describe(const Hash& id, JobStatus& status) const;
   [[nodiscard]] size_t unfinished_jobs() const { return jobs_.size(); }

@@ -148,7 +148,7 @@ Task<> Dispatcher::assign(Job& job) {
   const std::optional<net::Peer> node = choose_node(job);
   if (!node) co_return;
   lease.set_node(node->bytes());
-  lease.set_node_name(roster_.nodes().at(*node));
+  lease.set_node_name(roster_.nodes().at(*node).name());
   if (job.root) {
     spdlog::info("job {} moves from {} to {}", job.id.hex(), job.root->lease.node_name(), lease.node_name());
     if (job.root->node != *node) stop(job.root->node, job.id, replaced);
@@ -198,6 +198,8 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_input_bytes(job.record.input().size_bytes());
   order.set_earlier_starts(lease.starts() - 1);
   order.set_earlier_seconds(lease.earlier_seconds());
+  order.mutable_spent()->set_seconds(lease.earlier_seconds());
+  order.set_pace(1);
   order.set_compile_seconds(job.record.compile_seconds());
   order.set_user_breadth(breadths().at(job.record.user()));
   return order;
@@ -214,7 +216,7 @@ std::optional<net::Peer> Dispatcher::choose_node(const Job& job) {
     is_shared = is_shared || other->record.user() != user;
   }
   std::optional<std::tuple<Time, size_t, uint64_t, net::Peer>> best;
-  for (const auto& [node, name] : roster_.nodes()) {
+  for (const auto& [node, state] : roster_.nodes()) {
     if (shunned_until_.contains(node)) continue;
     const auto found = roots.find(node);
     const auto recent = is_shared ? recent_roots_.find({user, node}) : recent_roots_.end();

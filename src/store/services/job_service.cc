@@ -171,6 +171,17 @@ Task<> JobService::put_result(PutChunk& request) {
   refuse("{}", failure.error());
 }
 
+Task<> JobService::put_remains(const Attempt& remains) {
+  const Hash id = Hash::from_bytes(remains.job());
+  std::vector<Record> records;
+  if (const Manifest& output = remains.output(); output.size_bytes() > 0)
+    records.push_back(
+        make_record(key_of(Kind::kPreview, id), output.size_bytes(), output.SerializeAsString()));
+  if (!remains.trace().empty())
+    records.push_back(make_record(key_of(Kind::kTrace, id), remains.attempt(), remains.trace()));
+  return quorum_.write(std::move(records));
+}
+
 Task<Reply> JobService::result_chunk(const net::Identity& identity, const GetChunk& request) {
   const Hash id = Hash::from_bytes(request.job());
   // The outcome of a large result is large too, so each chunk reads only the tombstone from a majority.
@@ -187,10 +198,17 @@ Task<Reply> JobService::result_chunk(const net::Identity& identity, const GetChu
 
 Task<Reply> JobService::trace(const net::Identity& identity, Hash id) {
   const JobView seen = co_await look_up(identity, id);
-  if (!seen.outcome) reject("job {} has no timeline until it finishes", id.hex());
-  if (!seen.outcome->traced()) reject("job {} ended without a timeline", id.hex());
-  std::optional<Record> trace = co_await quorum_.fetch(key_of(Kind::kTrace, id));
-  if (!trace) unavailable("the timeline of job {} has not been stored", id.hex());
+  const std::string key = key_of(Kind::kTrace, id);
+  // A root answers for its job until it has stored the timeline, so it is asked first.
+  if (seen.lease && !ledger_.summary(key)) {
+    Request request;
+    request.mutable_peek_trace()->set_job(bytes_of(id));
+    Reply reply = co_await dispatcher_.ask_root(*seen.lease, request);
+    if (!reply.data().empty()) co_return reply;
+  }
+  std::optional<Record> trace = co_await quorum_.fetch(key);
+  if (!trace && seen.outcome) reject("job {} ended without a timeline", id.hex());
+  if (!trace) reject("job {} is not running, and has no timeline yet", id.hex());
   Reply reply;
   reply.add_data(std::move(*trace->mutable_value()));
   co_return reply;

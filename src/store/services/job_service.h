@@ -25,6 +25,7 @@ class JobService {
   Task<Reply> input_chunk(const GetChunk& request);
   // Fails the job instead, if its user has no room.
   Task<> put_result(PutChunk& request);
+  Task<> put_remains(const Attempt& remains);
 
  private:
   // The job exists and is the asker's, and what is returned is at a majority.

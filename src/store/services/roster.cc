@@ -8,11 +8,9 @@ constexpr Duration kRepeatInterval = 1s;
 constexpr Duration kGrace = 3s;
 constexpr Duration kGatherForEachNode = 200us;
 
-using Nodes = std::map<net::Peer, std::string>;
-
-std::string packed_difference(const Nodes& nodes, const Nodes& except) {
+std::string packed_difference(const Roster::Nodes& nodes, const Roster::Nodes& except) {
   ByteWriter out;
-  for (const auto& [node, name] : nodes) {
+  for (const auto& [node, state] : nodes) {
     if (!except.contains(node)) node.write(out);
   }
   return out.take();
@@ -22,10 +20,17 @@ std::string packed_difference(const Nodes& nodes, const Nodes& except) {
 
 Roster::Roster(Rpc& rpc, const Peers& peers) : rpc_(rpc), peers_(peers) { rpc_.executor().spawn(repeat()); }
 
-void Roster::join(const net::Peer& node, const std::string& name) {
-  own_[node] = {name, net::Watch(rpc_.transport(), node)};
+void Roster::join(const net::Peer& node, const NodeState& state) {
+  own_[node] = {state, net::Watch(rpc_.transport(), node)};
   own_changed_ = true;
   publish_soon();
+}
+
+void Roster::update(const net::Peer& node, const NodeState& state) {
+  const auto found = own_.find(node);
+  if (found == own_.end()) return;
+  found->second.state = state;
+  if (all_.contains(node)) all_.at(node) = state;
 }
 
 void Roster::remove(const net::Peer& node) {
@@ -51,7 +56,7 @@ void Roster::tell_peers() {
   for (const auto& [node, own] : own_) {
     Member& member = *members.add_members();
     member.set_peer(node.bytes());
-    member.set_name(own.name);
+    *member.mutable_state() = own.state;
   }
   for (const size_t peer : peers_.others()) rpc_.notify(peers_.peer(peer), request);
 }
@@ -78,10 +83,10 @@ void Roster::publish() {
   if (std::exchange(own_changed_, false)) tell_peers();
 
   Nodes all;
-  for (const auto& [node, own] : own_) all.emplace(node, own.name);
+  for (const auto& [node, own] : own_) all.emplace(node, own.state);
   for (const Reported& reported : reported_) {
     for (const Member& member : reported.members.members()) {
-      all.emplace(net::Peer::from_bytes(member.peer()), member.name());
+      all.emplace(net::Peer::from_bytes(member.peer()), member.state());
     }
   }
   Request whole;

@@ -2,7 +2,8 @@
 //
 // Each node joins one replica, and the two watch each other. Replicas tell each other their own nodes, and
 // each tells its own nodes how the union has changed. So an idle node costs one connection and no messages
-// but heartbeats. Changes are gathered for longer in a larger cluster.
+// but heartbeats, and a busy one a message a second with its load. Changes are gathered for longer in a
+// larger cluster.
 #pragma once
 
 #include <array>
@@ -16,12 +17,14 @@ namespace lazuli::store {
 
 class Roster {
  public:
+  using Nodes = std::map<net::Peer, NodeState>;
+
   Roster(Rpc& rpc, const Peers& peers);
 
-  // Each node's name.
-  [[nodiscard]] const std::map<net::Peer, std::string>& nodes() const { return all_; }
+  [[nodiscard]] const Nodes& nodes() const { return all_; }
 
-  void join(const net::Peer& node, const std::string& name);
+  void join(const net::Peer& node, const NodeState& state);
+  void update(const net::Peer& node, const NodeState& state);
   // It was lost, or asked to leave.
   void remove(const net::Peer& node);
   void on_members(const net::Peer& replica, const Members& members);
@@ -29,7 +32,7 @@ class Roster {
 
  private:
   struct Own {
-    std::string name;
+    NodeState state;
     net::Watch watch;
     bool has_list = false;
   };
@@ -46,7 +49,7 @@ class Roster {
   const Peers& peers_;
   std::map<net::Peer, Own> own_;
   std::array<Reported, kReplicas> reported_;
-  std::map<net::Peer, std::string> all_;  // As last published.
+  Nodes all_;  // As last published.
   bool own_changed_ = false;
   bool publishing_ = false;
 };

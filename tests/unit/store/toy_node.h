@@ -13,6 +13,8 @@
 
 namespace lazuli::store {
 
+inline constexpr size_t kToyNodeBytes = 1000 << 20;
+
 inline bool says(std::string_view text, std::string_view word) { return text.find(word) != text.npos; }
 
 // The executable's one block is the text of all the modules.
@@ -105,7 +107,16 @@ class ToyNode : public net::Process, NodeLink::Listener {
   }
   void on_user_breadth(const Hash& job, double breadth) override { log_.breadths[job] = breadth; }
   void on_result_room(const Hash& /*job*/, Time /*now*/) override {}
-  void stop_root(const Hash& job, Time /*now*/) override { runs_.erase(job); }
+  void stop_root(const Hash& job, Time now) override {
+    runs_.erase(job);
+    on_trace_wanted(job, now);
+  }
+  void on_trace_wanted(const Hash& job, Time /*now*/) override { link_.give_trace(job, "{}"); }
+  void on_limit(const Hash& job, const std::string& message, Time /*now*/) override {
+    link_.fail(job, Blame::kCluster, message, {});
+    runs_.erase(job);
+  }
+  [[nodiscard]] NodeUse use() const override { return {.memory_limit_bytes = kToyNodeBytes}; }
 
   void run_root(const RootOrder& order, Time now) override {
     const Hash job = Hash::from_bytes(order.job());

@@ -1,0 +1,47 @@
+#include "store/job_meter.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::store {
+namespace {
+
+// Calls come several times a second, so after a longer gap the process was stopped.
+constexpr Duration kLongestGap = 2s;
+constexpr Duration kLeastTimeLeft = 1ms;
+
+}  // namespace
+
+JobMeter::JobMeter(const RootOrder& order, Time now)
+    : limits_(order.limits()),
+      earlier_cpu_seconds_(order.spent().cpu_seconds()),
+      spent_(order.spent()),
+      pace_(order.pace()),
+      counted_until_(now) {}
+
+void JobMeter::advance(Time now, double cpu_seconds, bool could_run) {
+  const Duration gap = std::clamp(now - counted_until_, Duration{}, kLongestGap);
+  counted_until_ = std::max(counted_until_, now);
+  if (could_run) spent_.set_seconds(spent_.seconds() + pace_ * seconds(gap));
+  spent_.set_cpu_seconds(std::max(spent_.cpu_seconds(), earlier_cpu_seconds_ + cpu_seconds));
+}
+
+std::optional<std::string> JobMeter::excess() const {
+  if (limits_.seconds() > 0 && spent_.seconds() >= limits_.seconds())
+    return fmt::format("out of time: the job ran past its limit of {:g} s", limits_.seconds());
+  if (limits_.cpu_seconds() > 0 && spent_.cpu_seconds() >= limits_.cpu_seconds()) {
+    return fmt::format("out of processor time: the job used more than its --cpu-limit of {:g} s",
+                       limits_.cpu_seconds());
+  }
+  return std::nullopt;
+}
+
+Duration JobMeter::time_left(Duration at_most) const {
+  const double left = limits_.seconds() - spent_.seconds();
+  if (left <= 0 || left >= seconds(at_most)) return at_most;
+  return kLeastTimeLeft + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(left));
+}
+
+}  // namespace lazuli::store
