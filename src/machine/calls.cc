@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kOutputBytesPerRun = size_t{256} << 10;
 constexpr Duration kOperationWait = 2ms;
+constexpr Duration kOperationPoll = 50us;
 
 // No header is this much more than a thunk's.
 constexpr uint64_t kSpoilingBias = uint64_t{1} << 63;
@@ -195,8 +196,8 @@ Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uin
     default:
       try {
         return run_primitive(heap_, static_cast<Primitive>(call), a, b);
-      } catch (const LongOperation& operation) {
-        self.task->operation = std::make_unique<SideProcess>(operation.compute);
+      } catch (LongOperation& operation) {
+        self.task->operation = std::move(operation.work);
         self.task->finish_operation = operation.finish;
         return self.stop(Outcome::Kind::Yielded, Value::small_word(0));
       }
@@ -206,7 +207,11 @@ Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uin
 // The wait counts as the task's running time, so its job pays for the operation.
 std::optional<uint64_t> Machine::await_operation(Evaluator& self, Task& task) {
   try {
-    const std::optional<std::string> bytes = task.operation->wait(kOperationWait);
+    const Duration step = evaluators_.size() == 1 ? kOperationWait : kOperationPoll;
+    std::optional<std::string> bytes;
+    for (const Time end = now() + kOperationWait;
+         !bytes && now() < end && !heap_.should_stop() && !task.has_requests;)
+      bytes = task.operation->wait(step);
     if (!bytes) return self.stop(Outcome::Kind::Yielded, task.value);
     task.operation.reset();
     return task.finish_operation(heap_, *bytes);

@@ -50,18 +50,20 @@ std::string to_bytes(mpz_srcptr number) {
                       mpz_size(number) * sizeof(mp_limb_t));
 }
 
-uint64_t from_bytes(heap::Heap& heap, std::string_view bytes) {
+mpz_srcptr view_of(std::string_view bytes, mpz_ptr view) {
   const auto limbs = static_cast<mp_size_t>(bytes.size() / sizeof(mp_limb_t) - 1);
-  mpz_t view;
-  return store(heap, mpz_roinit_n(view, reinterpret_cast<const mp_limb_t*>(bytes.data()) + 1,
-                                  bytes.front() == '-' ? -limbs : limbs));
+  return mpz_roinit_n(view, reinterpret_cast<const mp_limb_t*>(bytes.data()) + 1,
+                      bytes.front() == '-' ? -limbs : limbs);
 }
 
-// Whether an operation on numbers of these many limbs takes about a tenth of a second, or more. A product
-// costs a nanosecond for each pair of limbs until GMP's faster methods take over, and the others cost some
-// products.
-bool is_long(Primitive primitive, uint64_t left, uint64_t right) {
-  constexpr uint64_t kLongNanoseconds = 100'000'000;
+uint64_t from_bytes(heap::Heap& heap, std::string_view bytes) {
+  mpz_t view;
+  return store(heap, view_of(bytes, view));
+}
+
+// About how many nanoseconds an operation on numbers of these many limbs takes. A product costs one for each
+// pair of limbs until GMP's faster methods take over, and the others cost some products.
+uint64_t cost_of(Primitive primitive, uint64_t left, uint64_t right) {
   const auto product = [](uint64_t a, uint64_t b) {
     return std::max(a, b) * std::min({a, b, uint64_t{200}});
   };
@@ -69,20 +71,35 @@ bool is_long(Primitive primitive, uint64_t left, uint64_t right) {
   const auto [shorter, longer] = std::minmax(left, right);
   switch (primitive) {
     case Primitive::IntegerMul:
-      return product(left, right) > kLongNanoseconds;
+      return product(left, right);
     case Primitive::IntegerQuot:
     case Primitive::IntegerRem:
     case Primitive::IntegerDiv:
     case Primitive::IntegerMod:
-      return division(left, right) > kLongNanoseconds;
+      return division(left, right);
     case Primitive::IntegerGcd:
-      return division(longer, shorter) + 30 * product(shorter, shorter) > kLongNanoseconds;
+      return division(longer, shorter) + 30 * product(shorter, shorter);
     case Primitive::IntegerShow:
     case Primitive::IntegerRead:
-      return 6 * product(left, left) > kLongNanoseconds;
+      return 6 * product(left, left);
     default:
-      return false;
+      return 0;
   }
+}
+
+// One of this cost must end when its job does.
+constexpr uint64_t kHugeNanoseconds = 100'000'000;
+
+// While it lasts, the heap's other evaluators cannot collect.
+bool is_long(const heap::Heap& heap, uint64_t nanoseconds) {
+  constexpr uint64_t kSharedHeapNanoseconds = 2'000'000;
+  return nanoseconds > (heap.evaluators() == 1 ? kHugeNanoseconds : kSharedHeapNanoseconds);
+}
+
+[[noreturn]] void set_aside(uint64_t nanoseconds, SideWork::Compute compute, LongOperation::Finish finish) {
+  throw LongOperation{nanoseconds > kHugeNanoseconds ? SideWork::in_process(compute)
+                                                     : SideWork::in_thread(std::move(compute)),
+                      finish};
 }
 
 [[gnu::always_inline]] inline uint64_t binary(heap::Heap& heap, Primitive primitive,
@@ -100,12 +117,14 @@ bool is_long(Primitive primitive, uint64_t left, uint64_t right) {
     }
   }
   check_size(heap, (left.limbs() + right.limbs()) * GMP_LIMB_BITS);
-  if (is_long(primitive, left.limbs(), right.limbs())) {
-    throw LongOperation{[=] {
-                          operation(scratch(), Operand(a).get(), Operand(b).get());
-                          return to_bytes(scratch());
-                        },
-                        from_bytes};
+  if (const uint64_t cost = cost_of(primitive, left.limbs(), right.limbs()); is_long(heap, cost)) {
+    auto compute = [operation, x = to_bytes(left.get()), y = to_bytes(right.get())] {
+      mpz_t x_view;
+      mpz_t y_view;
+      operation(scratch(), view_of(x, x_view), view_of(y, y_view));
+      return to_bytes(scratch());
+    };
+    set_aside(cost, std::move(compute), from_bytes);
   }
   operation(scratch(), left.get(), right.get());
   return store(heap, scratch());
@@ -146,28 +165,35 @@ double encode_double(const Operand& mantissa, int64_t exponent) {
   return mpz_sgn(mantissa.get()) < 0 ? -magnitude : magnitude;
 }
 
-uint64_t show(heap::Heap& heap, uint64_t a) {
-  const auto compute = [a] {
-    const Operand number(a);
-    std::string text(mpz_sizeinbase(number.get(), 10) + 2, '\0');
-    text.resize(std::strlen(mpz_get_str(text.data(), 10, number.get())));
-    return text;
-  };
-  const auto finish = [](heap::Heap& into, std::string_view text) { return into.make_bytes(text).bits; };
-  if (is_long(Primitive::IntegerShow, Operand(a).limbs(), 0)) throw LongOperation{compute, finish};
-  return finish(heap, compute());
+std::string to_digits(mpz_srcptr number) {
+  std::string text(mpz_sizeinbase(number, 10) + 2, '\0');
+  text.resize(std::strlen(mpz_get_str(text.data(), 10, number)));
+  return text;
 }
 
-uint64_t read(heap::Heap& heap, std::string_view digits) {
-  constexpr size_t kDigitsInALimb = 19;
-  const auto parse = [digits] {
-    LAZULI_CHECK(mpz_set_str(scratch(), std::string(digits).c_str(), 10) == 0);
-    return scratch();
-  };
-  if (is_long(Primitive::IntegerRead, digits.size() / kDigitsInALimb, 0)) {
-    throw LongOperation{[parse] { return to_bytes(parse()); }, from_bytes};
+uint64_t show(heap::Heap& heap, const Operand& number) {
+  const auto finish = [](heap::Heap& into, std::string_view text) { return into.make_bytes(text).bits; };
+  if (const uint64_t cost = cost_of(Primitive::IntegerShow, number.limbs(), 0); is_long(heap, cost)) {
+    auto compute = [bytes = to_bytes(number.get())] {
+      mpz_t view;
+      return to_digits(view_of(bytes, view));
+    };
+    set_aside(cost, std::move(compute), finish);
   }
-  return store(heap, parse());
+  return finish(heap, to_digits(number.get()));
+}
+
+mpz_srcptr from_digits(const std::string& digits) {
+  LAZULI_CHECK(mpz_set_str(scratch(), digits.c_str(), 10) == 0);
+  return scratch();
+}
+
+uint64_t read(heap::Heap& heap, std::string digits) {
+  constexpr size_t kDigitsInALimb = 19;
+  if (const uint64_t cost = cost_of(Primitive::IntegerRead, digits.size() / kDigitsInALimb, 0);
+      is_long(heap, cost))
+    set_aside(cost, [digits = std::move(digits)] { return to_bytes(from_digits(digits)); }, from_bytes);
+  return store(heap, from_digits(digits));
 }
 
 uint64_t low_word(const Operand& number) {
@@ -217,9 +243,9 @@ uint64_t run_integer_primitive(heap::Heap& heap, Primitive primitive, uint64_t a
     case Primitive::IntegerLog2:
       return Operand(a).bits() - 1;
     case Primitive::IntegerShow:
-      return show(heap, a);
+      return show(heap, Operand(a));
     case Primitive::IntegerRead:
-      return read(heap, Value{a}.bytes());
+      return read(heap, std::string(Value{a}.bytes()));
     case Primitive::IntegerEncodeDouble:
       return std::bit_cast<uint64_t>(encode_double(Operand(a), static_cast<int64_t>(b)));
     default:

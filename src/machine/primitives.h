@@ -2,21 +2,21 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
-#include <string>
+#include <memory>
 #include <string_view>
 
 #include "base/primitive.h"
 #include "heap/heap.h"
+#include "machine/side_work.h"
 
 namespace lazuli::machine {
 
-// Thrown in place of an operation that would hold the evaluator for a tenth of a second or more. `compute`
-// must be called before the next collection, and `finish` makes the result from what it gave.
+// Thrown in place of an operation that would be too long without a safe point. `finish` makes the result from
+// what `work` gives.
 struct LongOperation {
   using Finish = uint64_t (*)(heap::Heap&, std::string_view);
 
-  std::function<std::string()> compute;
+  std::unique_ptr<SideWork> work;
   Finish finish;
 };
 

@@ -12,7 +12,7 @@
 #include "code/abi.h"
 #include "code/object.h"
 #include "machine/primitives.h"
-#include "machine/side_process.h"
+#include "machine/side_work.h"
 #include "machine/stack.h"
 #include "machine/watches.h"
 
@@ -64,7 +64,7 @@ struct alignas(64) Task {
   Watches watches;  // On its blackholes.
   Stack stack;
   // The long operation whose result a yielded task waits for.
-  std::unique_ptr<SideProcess> operation;
+  std::unique_ptr<SideWork> operation;
   LongOperation::Finish finish_operation = nullptr;
   // Its share of the collections that followed its runs: an estimate of the heap that it has built.
   uint64_t promoted_bytes = 0;

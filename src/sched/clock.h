@@ -5,7 +5,7 @@
 
 #include "base/processor_time.h"
 #include "base/time.h"
-#include "machine/side_process.h"
+#include "machine/side_work.h"
 
 namespace lazuli::sched {
 
@@ -25,7 +25,7 @@ class RealClock : public Clock {
   Time after_work(Time /*start*/, uint64_t /*safe_points*/) override { return now(); }
   [[nodiscard]] Time read(Time /*known*/) const override { return now(); }
   [[nodiscard]] Duration processor_time() const override {
-    return thread_processor_time() + machine::SideProcess::waited();
+    return thread_processor_time() + machine::SideWork::waited();
   }
 };
 

@@ -1,6 +1,5 @@
-#include "machine/side_process.h"
+#include "machine/side_work.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
@@ -8,8 +7,12 @@
 
 #include <array>
 #include <csignal>
+#include <future>
+#include <system_error>
+#include <thread>
 
 #include "base/bytes.h"
+#include "base/descriptor.h"
 #include "heap/heap.h"
 
 namespace lazuli::machine {
@@ -39,9 +42,40 @@ constexpr size_t kReadBytes = size_t{64} << 10;
   _exit(0);
 }
 
-}  // namespace
+class SideThread : public SideWork {
+ public:
+  explicit SideThread(Compute compute) try {
+    std::packaged_task<std::string()> task(std::move(compute));
+    bytes_ = task.get_future();
+    std::thread(std::move(task)).detach();
+  } catch (const std::system_error& error) {
+    throw heap::OutOfMemory("cannot start a thread for a long operation: {}", error.what());
+  }
 
-SideProcess::SideProcess(const std::function<std::string()>& compute) {
+ private:
+  std::optional<std::string> take(Duration limit) override {
+    return bytes_.wait_for(limit) == std::future_status::ready ? std::optional(bytes_.get()) : std::nullopt;
+  }
+
+  std::future<std::string> bytes_;
+};
+
+class SideProcess : public SideWork {
+ public:
+  explicit SideProcess(const Compute& compute);
+  SideProcess(const SideProcess&) = delete;
+  SideProcess& operator=(const SideProcess&) = delete;
+  ~SideProcess() override;
+
+ private:
+  std::optional<std::string> take(Duration limit) override;
+
+  pid_t pid_ = 0;
+  Descriptor pipe_;
+  std::string received_;
+};
+
+SideProcess::SideProcess(const Compute& compute) {
   std::array ends{-1, -1};
   const bool has_pipe = pipe2(ends.data(), O_CLOEXEC) == 0;
   pipe_ = Descriptor(ends[0]);
@@ -57,11 +91,11 @@ SideProcess::~SideProcess() {
   while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
-std::optional<std::string> SideProcess::wait(Duration limit) {
+std::optional<std::string> SideProcess::take(Duration limit) {
   pollfd ready{pipe_.get(), POLLIN, 0};
-  const Time start = now();
-  const absl::Cleanup count = [start] { waited_ += now() - start; };
-  while (now() < start + limit && poll(&ready, 1, static_cast<int>(limit / 1ms)) > 0) {
+  const Time end = now() + limit;
+  const timespec timeout{limit / 1s, limit % 1s / 1ns};
+  while (now() < end && ppoll(&ready, 1, &timeout, nullptr) > 0) {
     std::array<char, kReadBytes> buffer;
     const ssize_t size = read(pipe_.get(), buffer.data(), buffer.size());
     if (size <= 0) throw heap::OutOfMemory("out of memory: the process for a long operation has died");
@@ -72,6 +106,23 @@ std::optional<std::string> SideProcess::wait(Duration limit) {
     }
   }
   return std::nullopt;
+}
+
+}  // namespace
+
+std::unique_ptr<SideWork> SideWork::in_thread(Compute compute) {
+  return std::make_unique<SideThread>(std::move(compute));
+}
+
+std::unique_ptr<SideWork> SideWork::in_process(const Compute& compute) {
+  return std::make_unique<SideProcess>(compute);
+}
+
+std::optional<std::string> SideWork::wait(Duration limit) {
+  const Time start = now();
+  std::optional<std::string> bytes = take(limit);
+  waited_ += now() - start;
+  return bytes;
 }
 
 }  // namespace lazuli::machine
