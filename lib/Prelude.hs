@@ -35,7 +35,7 @@ module Prelude
   , ReadS, Read (..), reads, readParen, read, lex
     -- * Input and output
   , IO, putChar, putStr, putStrLn, print, getChar, getLine, getContents, interact, readIO, readLn
-  , FilePath, IOError, ioError, userError
+  , FilePath, readFile, IOError, ioError, userError
   ) where
 
 import Data.Foldable

@@ -8,7 +8,8 @@
 module Lazuli.IO
   ( IO, IOError, FilePath, runMain, userError, ioError
   , putChar, putStr, putStrLn, print
-  , getArgs, getChar, getLine, getContents, interact, readIO, readLn
+  , getArgs, getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
+  , Input (..), Outcome (..), action, output, unread, fileChunks
   ) where
 
 import Lazuli.Base
@@ -26,7 +27,8 @@ newtype IO a = IO (Int -> Input -> Outcome a)
 
 data Outcome a = Outcome !Int Input a
 
-data Input = Untouched | Remaining String | Taken
+-- | 'Undecoded' is a place in a numbered chunk.
+data Input = Untouched | Undecoded !Int !Bytes !Int | Remaining String | Taken
 
 type FilePath = String
 
@@ -122,6 +124,7 @@ getArgs = pure (map (\i -> unpackString (argument i)) (enumFromTo 0 (argumentCou
 unread :: Int -> Input -> String
 {-# NOINLINE unread #-}
 unread token Untouched = decodeChunks inputChunk token
+unread _ (Undecoded number bytes at) = decodeFrom inputChunk number bytes at
 unread _ (Remaining text) = text
 unread _ Taken = error "standard input has already been taken by getContents"
 
@@ -152,3 +155,20 @@ readIO text = either (\problem -> fail ("Prelude.readIO: " ++ problem)) pure (pa
 
 readLn :: Read a => IO a
 readLn = getLine >>= readIO
+
+isEOF :: IO Bool
+isEOF = action $ \token input -> case input of
+  Undecoded number bytes at ->
+    let !ended = at >= bytesLength bytes && bytesLength (inputChunk (number + 1)) == 0 in Outcome token input ended
+  Untouched -> let !bytes = inputChunk token in Outcome token (Undecoded token bytes 0) (bytesLength bytes == 0)
+  _ -> let !text = unread token input in Outcome token input (null text)
+
+-- | The number of an attached file's first chunk. As with 'unread', the token keeps it from being a constant.
+fileChunks :: FilePath -> IO Int
+{-# NOINLINE fileChunks #-}
+fileChunks path = action $ \token input -> case fileNumber (packString path) of
+  0 -> error ("readFile: " ++ path ++ " is not attached to the job: give it with --file")
+  number -> let !first = shiftLeft number 32 + token in Outcome token input first
+
+readFile :: FilePath -> IO String
+readFile path = fmap (decodeChunks fileChunk) (fileChunks path)

@@ -4,7 +4,7 @@
 --
 -- The runtime's shortest digits differ from GHC's in two cases: GHC never picks a number that is exactly halfway
 -- to a neighbour, and it breaks a tie in the last digit upwards. Numbers that could meet either use 'exactDigits'.
-module Lazuli.ShowFloat () where
+module Lazuli.ShowFloat (exactDigits) where
 
 import Lazuli.Base
 import Lazuli.Char

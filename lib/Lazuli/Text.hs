@@ -3,7 +3,7 @@
 
 -- | Conversion between strings and UTF-8, and failure with a message.
 module Lazuli.Text
-  ( unpackString, equalStrings, decodeChunks, packString, error, errorWithoutStackTrace, undefined
+  ( unpackString, equalStrings, decodeChunks, decodeFrom, packString, error, errorWithoutStackTrace, undefined
   ) where
 
 import Lazuli.Base

@@ -13,17 +13,17 @@ struct Feature {
 };
 
 constexpr auto kFeatures = std::to_array<Feature>({
-    {"unsafePerformIO and other unsafe operations", " System.IO.Unsafe Unsafe.Coerce Debug.Trace ",
+    {"unsafePerformIO and other unsafe operations", " System.IO.Unsafe Unsafe.Coerce ",
      " unsafePerformIO unsafeInterleaveIO unsafeCoerce "},
     {"mutable state",
      " Data.IORef Data.STRef Control.Monad.ST Data.Array.ST Data.Array.IO Data.Array.MArray ",
      " IORef newIORef STRef newSTRef runST "},
-    {"catching exceptions", " Control.Exception System.IO.Error ", " catch ioError userError IOError "},
+    {"catching exceptions", " System.IO.Error ", " catch catches handle try bracket finally onException SomeException Exception "},
     {"threads", " Control.Concurrent Control.Monad.STM GHC.Conc ", " forkIO MVar newMVar "},
     {"clocks", " Data.Time System.CPUTime System.Timeout GHC.Clock ", " getCPUTime getCurrentTime "},
     {"random devices", " System.Random ", " randomIO randomRIO "},
-    {"files and handles", " System.IO System.Directory System.Process ",
-     " readFile writeFile appendFile openFile hPutStrLn hFlush hSetBuffering "},
+    {"files other than attached ones", " System.Directory System.Process ",
+     " writeFile appendFile openFile withFile "},
     {"the foreign function interface (FFI)", " Foreign ", ""},
     {"Template Haskell", " Language.Haskell.TH ", ""},
     {"generic deriving", " GHC.Generics Data.Data Data.Typeable ", " Generic Generic1 Typeable "},

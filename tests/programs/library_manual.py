@@ -24,6 +24,8 @@ Results differ from GHC's in these places:
 | `exp`, `**`, `asinh`, `acosh`, and `cosh` of a `Float` | The last bit, for at most 1 argument in 1,000 |
 | `compare` on `IntSet` | The order of the ascending lists. GHC 9.0 errs for some keys outside 0 to 63 |
 | A strict fold, `elem` or a test for a submap, over undefined values | The tree's shape can decide which fails |
+| `stimes 0` | Fails for every type. `mtimesDefault` does not |
+| `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |
 """
 
@@ -46,6 +48,11 @@ def public_modules() -> list[str]:
     return ["Prelude", *sorted(name for name in names if name != "Prelude" and not name.startswith("Lazuli."))]
 
 
+def constructor_of(choice: str) -> str:
+    infix = re.search(r" (:[^\w\s:]+) ", choice)
+    return f"({infix[1]})" if infix else choice.split()[0]
+
+
 def parts_of(name: str) -> list[str]:
     """The methods of a class, or the constructors and fields of a type."""
     everything = "\n".join(path.read_text() for path in sorted(LIBRARY.rglob("*.hs")))
@@ -53,7 +60,7 @@ def parts_of(name: str) -> list[str]:
         return [method for line in re.findall(r"^  (.*?) ::", found[1], re.MULTILINE) for method in line.split(", ")]
     found = re.search(rf"^(?:data|newtype) {name}\b[^=]*=(.*(?:\n  \|.*)*)", everything, re.MULTILINE)
     assert found, f"{name} is not declared in lib/"
-    return [choice.split()[0] for choice in found[1].split("|")] + re.findall(r"\{(\w+) ::", found[1])
+    return [constructor_of(choice) for choice in found[1].split(" | ")] + re.findall(r"(\w+) ::", found[1])
 
 
 def export_list(module: str) -> list[re.Match[str]]:

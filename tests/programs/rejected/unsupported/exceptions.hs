@@ -1,3 +1,3 @@
-import Control.Exception
+import Control.Exception (catch)
 main :: IO ()
 main = return ()

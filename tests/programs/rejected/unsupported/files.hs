@@ -1,2 +1,2 @@
 main :: IO ()
-main = readFile "input" >>= putStr
+main = writeFile "output" ""

@@ -1,0 +1,99 @@
+-- | Wrappers that choose a semigroup.
+module Data.Semigroup
+  ( Semigroup (..), sconcat, stimes, mtimesDefault, NonEmpty (..)
+  , Min (..), Max (..), First (..), Last (..), Arg (..), ArgMin, ArgMax
+  , Dual (..), Endo (..), All (..), Any (..), Sum (..), Product (..)
+  ) where
+
+import Control.DeepSeq (NFData (..))
+import Data.List.NonEmpty (NonEmpty (..))
+import Data.Monoid hiding (First (..), Last (..))
+
+sconcat :: Semigroup a => NonEmpty a -> a
+sconcat = foldr1 (<>)
+
+stimes :: (Semigroup a, Integral b) => b -> a -> a
+stimes n x
+  | n <= 0 = error "stimes: positive multiplier expected"
+  | n == 1 = x
+  | even n = stimes (n `quot` 2) (x <> x)
+  | otherwise = stimes (n `quot` 2) (x <> x) <> x
+
+mtimesDefault :: (Integral b, Monoid a) => b -> a -> a
+mtimesDefault n x = if n == 0 then mempty else stimes n x
+
+-- | Compared by its first field alone.
+data Arg a b = Arg a b
+  deriving (Show, Read)
+
+type ArgMin a b = Min (Arg a b)
+
+type ArgMax a b = Max (Arg a b)
+
+instance Eq a => Eq (Arg a b) where
+  Arg a _ == Arg b _ = a == b
+
+instance Ord a => Ord (Arg a b) where
+  compare (Arg a _) (Arg b _) = compare a b
+  min x@(Arg a _) y@(Arg b _) = if a <= b then x else y
+  max x@(Arg a _) y@(Arg b _) = if a >= b then x else y
+
+instance Functor (Arg a) where
+  fmap f (Arg a b) = Arg a (f b)
+
+instance (NFData a, NFData b) => NFData (Arg a b) where
+  rnf (Arg a b) = rnf a `seq` rnf b
+
+newtype Min a = Min {getMin :: a}
+  deriving (Eq, Ord, Show, Read, Bounded)
+
+instance Ord a => Semigroup (Min a) where
+  Min a <> Min b = Min (min a b)
+
+instance (Ord a, Bounded a) => Monoid (Min a) where
+  mempty = maxBound
+
+instance Functor Min where
+  fmap f (Min a) = Min (f a)
+
+instance NFData a => NFData (Min a) where
+  rnf (Min a) = rnf a
+
+newtype Max a = Max {getMax :: a}
+  deriving (Eq, Ord, Show, Read, Bounded)
+
+instance Ord a => Semigroup (Max a) where
+  Max a <> Max b = Max (max a b)
+
+instance (Ord a, Bounded a) => Monoid (Max a) where
+  mempty = minBound
+
+instance Functor Max where
+  fmap f (Max a) = Max (f a)
+
+instance NFData a => NFData (Max a) where
+  rnf (Max a) = rnf a
+
+newtype First a = First {getFirst :: a}
+  deriving (Eq, Ord, Show, Read, Bounded)
+
+instance Semigroup (First a) where
+  a <> _ = a
+
+instance Functor First where
+  fmap f (First a) = First (f a)
+
+instance NFData a => NFData (First a) where
+  rnf (First a) = rnf a
+
+newtype Last a = Last {getLast :: a}
+  deriving (Eq, Ord, Show, Read, Bounded)
+
+instance Semigroup (Last a) where
+  _ <> b = b
+
+instance Functor Last where
+  fmap f (Last a) = Last (f a)
+
+instance NFData a => NFData (Last a) where
+  rnf (Last a) = rnf a

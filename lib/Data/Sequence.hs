@@ -1,0 +1,314 @@
+{-# LANGUAGE BangPatterns #-}
+
+-- | Finite sequences, with quick access to both ends. The items are lazy, and the structure is built at once.
+module Data.Sequence
+  ( Seq
+    -- * Building
+  , empty, singleton, (<|), (|>), (><), fromList, fromFunction, replicate, replicateA, replicateM, cycleTaking
+  , iterateN, unfoldr, unfoldl
+    -- * Ends
+  , null, length, ViewL (..), viewl, ViewR (..), viewr
+    -- * Positions
+  , lookup, (!?), index, adjust, adjust', update, take, drop, splitAt, insertAt, deleteAt
+    -- * Searching
+  , elemIndexL, elemIndicesL, elemIndexR, elemIndicesR, findIndexL, findIndicesL, findIndexR, findIndicesR
+    -- * Parts
+  , tails, inits, chunksOf, takeWhileL, takeWhileR, dropWhileL, dropWhileR, spanl, spanr, breakl, breakr
+  , partition, filter
+    -- * Sorting
+  , sort, sortBy, sortOn, unstableSort, unstableSortBy, unstableSortOn
+    -- * Folds and maps
+  , foldMapWithIndex, foldlWithIndex, foldrWithIndex, mapWithIndex, traverseWithIndex, reverse, intersperse
+  , scanl, scanl1, scanr, scanr1, zip, zipWith, zip3, zipWith3, unzip, unzipWith
+  ) where
+
+import Control.Applicative (Alternative ((<|>)))
+import qualified Control.Applicative as Alternative (empty)
+import Control.DeepSeq (NFData (..))
+import Control.Monad (MonadPlus)
+import qualified Control.Monad as Monad
+import Data.Foldable (foldl', toList)
+import qualified Data.List as List
+import Data.Maybe (fromMaybe, listToMaybe)
+import Data.Tuple (swap)
+import Lazuli.Fingers
+import Lazuli.Prim (Box (..))
+import Lazuli.Read (readsApplied)
+import Prelude hiding
+  ( drop, filter, length, lookup, null, replicate, reverse, scanl, scanl1, scanr, scanr1, splitAt, take, unzip, zip
+  , zip3, zipWith, zipWith3
+  )
+
+infixr 5 <|, ><, :<
+infixl 5 |>, :>
+
+data ViewL a = EmptyL | a :< Seq a
+  deriving (Eq, Ord, Show)
+
+data ViewR a = EmptyR | Seq a :> a
+  deriving (Eq, Ord, Show)
+
+instance Eq a => Eq (Seq a) where
+  a == b = size a == size b && toList a == toList b
+
+instance Ord a => Ord (Seq a) where
+  compare a b = compare (toList a) (toList b)
+
+instance Show a => Show (Seq a) where
+  showsPrec precedence xs = showParen (precedence > 10) (showString "fromList " . shows (toList xs))
+
+instance Read a => Read (Seq a) where
+  readsPrec = readsApplied "fromList" fromList
+
+instance Semigroup (Seq a) where
+  (<>) = (><)
+
+instance Monoid (Seq a) where
+  mempty = Nil
+
+instance Functor Seq where
+  fmap f = mapItems (const f)
+
+instance Foldable Seq where
+  foldr = foldrItems
+  foldl' = foldlItems
+  length = size
+  null = null
+
+instance Traversable Seq where
+  traverse f xs = fromList <$> traverse f (toList xs)
+
+instance Applicative Seq where
+  pure = singleton
+  fs <*> xs = fs >>= (<$> xs)
+
+instance Monad Seq where
+  xs >>= f = foldl' (\done x -> done >< f x) Nil xs
+
+instance MonadFail Seq where
+  fail _ = Nil
+
+instance Alternative Seq where
+  empty = Nil
+  (<|>) = (><)
+
+instance MonadPlus Seq
+
+instance NFData a => NFData (Seq a) where
+  rnf = foldl' (const rnf) ()
+
+empty :: Seq a
+empty = Nil
+
+singleton :: a -> Seq a
+singleton x = Single (Item x)
+
+(<|) :: a -> Seq a -> Seq a
+x <| xs = pushFront (Item x) xs
+
+(|>) :: Seq a -> a -> Seq a
+xs |> x = pushBack xs (Item x)
+
+(><) :: Seq a -> Seq a -> Seq a
+(><) = append
+
+fromList :: [a] -> Seq a
+{-# INLINE fromList #-}
+fromList xs = foldl' (|>) Nil xs
+
+viaList :: ([a] -> [b]) -> Seq a -> Seq b
+{-# INLINE viaList #-}
+viaList f xs = fromList (f (toList xs))
+
+counted :: String -> Int -> a -> a
+counted name n x = if n < 0 then error ("Data.Sequence." ++ name ++ ": the length is negative") else x
+
+fromFunction :: Int -> (Int -> a) -> Seq a
+fromFunction n f = counted "fromFunction" n (fromList (map f [0 .. n - 1]))
+
+-- | Halves share their nodes, so the length may be vast.
+replicate :: Int -> a -> Seq a
+replicate n x
+  | n <= 8 = counted "replicate" n (fromList (List.replicate n x))
+  | otherwise = let half = replicate (n `quot` 2) x in if even n then half >< half else (half >< half) |> x
+
+replicateA, replicateM :: Applicative f => Int -> f a -> f (Seq a)
+replicateA n action = counted "replicateA" n (fromList <$> Monad.replicateM n action)
+replicateM = replicateA
+
+cycleTaking :: Int -> Seq a -> Seq a
+cycleTaking n = viaList (List.take n . cycle)
+
+iterateN :: Int -> (a -> a) -> a -> Seq a
+iterateN n f x = counted "iterateN" n (fromList (List.take n (iterate f x)))
+
+unfoldr :: (b -> Maybe (a, b)) -> b -> Seq a
+unfoldr f seed = fromList (List.unfoldr f seed)
+
+unfoldl :: (b -> Maybe (b, a)) -> b -> Seq a
+unfoldl f seed = foldl' (flip (<|)) Nil (List.unfoldr (fmap swap . f) seed)
+
+null :: Seq a -> Bool
+null Nil = True
+null _ = False
+
+length :: Seq a -> Int
+length = size
+
+viewl :: Seq a -> ViewL a
+{-# INLINE viewl #-}
+viewl xs = case popFront xs of
+  Some (Item x) rest -> x :< rest
+  _ -> EmptyL
+
+viewr :: Seq a -> ViewR a
+{-# INLINE viewr #-}
+viewr xs = case popBack xs of
+  Some (Item x) rest -> rest :> x
+  _ -> EmptyR
+
+has :: Seq a -> Int -> Bool
+has xs i = 0 <= i && i < size xs
+
+lookup :: Int -> Seq a -> Maybe a
+lookup i xs = if has xs i then case itemAt i xs of Box x -> Just x else Nothing
+
+(!?) :: Seq a -> Int -> Maybe a
+xs !? i = lookup i xs
+
+index :: Seq a -> Int -> a
+index xs i = fromMaybe (outOfRange i (size xs)) (lookup i xs)
+
+outOfRange :: Int -> Int -> a
+{-# NOINLINE outOfRange #-}
+outOfRange i n = error ("Data.Sequence.index: position " ++ show i ++ " is not in a sequence of " ++ show n)
+
+alter :: (a -> Box a) -> Int -> Seq a -> Seq a
+alter f i xs = if has xs i then alterAt f i xs else xs
+
+adjust, adjust' :: (a -> a) -> Int -> Seq a -> Seq a
+adjust f = alter (Box . f)
+adjust' f = alter (\x -> Box $! f x)
+
+update, insertAt :: Int -> a -> Seq a -> Seq a
+update i x = alter (const (Box x)) i
+insertAt i x xs = case splitAt i xs of (before, after) -> (before |> x) >< after
+
+take, drop, deleteAt :: Int -> Seq a -> Seq a
+take n = fst . splitAt n
+drop n = snd . splitAt n
+deleteAt i xs = if has xs i then case splitAround i xs of (before, _, after) -> before >< after else xs
+
+splitAt :: Int -> Seq a -> (Seq a, Seq a)
+splitAt n xs
+  | n <= 0 = (Nil, xs)
+  | n >= size xs = (xs, Nil)
+  | otherwise = case splitAround n xs of (before, x, after) -> (before, pushFront x after)
+
+elemIndexL, elemIndexR :: Eq a => a -> Seq a -> Maybe Int
+elemIndexL x = findIndexL (x ==)
+elemIndexR x = findIndexR (x ==)
+
+elemIndicesL, elemIndicesR :: Eq a => a -> Seq a -> [Int]
+elemIndicesL x = findIndicesL (x ==)
+elemIndicesR x = findIndicesR (x ==)
+
+findIndexL, findIndexR :: (a -> Bool) -> Seq a -> Maybe Int
+findIndexL p = listToMaybe . findIndicesL p
+findIndexR p = listToMaybe . findIndicesR p
+
+findIndicesL, findIndicesR :: (a -> Bool) -> Seq a -> [Int]
+findIndicesL p = List.findIndices p . toList
+findIndicesR p xs = map (size xs - 1 -) (List.findIndices p (List.unfoldr fromBack xs))
+  where
+    fromBack ys = case viewr ys of
+      rest :> y -> Just (y, rest)
+      EmptyR -> Nothing
+
+tails, inits :: Seq a -> Seq (Seq a)
+tails xs = fromFunction (size xs + 1) (`drop` xs)
+inits xs = fromFunction (size xs + 1) (`take` xs)
+
+chunksOf :: Int -> Seq a -> Seq (Seq a)
+chunksOf _ Nil = Nil
+chunksOf n xs
+  | n <= 0 = error "Data.Sequence.chunksOf: the length is not positive"
+  | otherwise = fromFunction ((size xs - 1) `quot` n + 1) (\i -> take n (drop (i * n) xs))
+
+takeWhileL, takeWhileR, dropWhileL, dropWhileR, filter :: (a -> Bool) -> Seq a -> Seq a
+takeWhileL p = fst . spanl p
+takeWhileR p = fst . spanr p
+dropWhileL p = snd . spanl p
+dropWhileR p = snd . spanr p
+filter p = foldl' (\kept x -> if p x then kept |> x else kept) Nil
+
+spanl, spanr, breakl, breakr, partition :: (a -> Bool) -> Seq a -> (Seq a, Seq a)
+spanl p = breakl (not . p)
+spanr p = breakr (not . p)
+breakl p xs = splitAt (fromMaybe (size xs) (findIndexL p xs)) xs
+breakr p xs = swap (splitAt (maybe 0 (+ 1) (findIndexR p xs)) xs)
+partition p = foldl' (\(!yes, !no) x -> if p x then (yes |> x, no) else (yes, no |> x)) (Nil, Nil)
+
+sort, unstableSort :: Ord a => Seq a -> Seq a
+sort = viaList List.sort
+unstableSort = sort
+
+sortBy, unstableSortBy :: (a -> a -> Ordering) -> Seq a -> Seq a
+sortBy order = viaList (List.sortBy order)
+unstableSortBy = sortBy
+
+sortOn, unstableSortOn :: Ord b => (a -> b) -> Seq a -> Seq a
+sortOn key = viaList (List.sortOn key)
+unstableSortOn = sortOn
+
+numbered :: Seq a -> [(Int, a)]
+numbered = List.zip [0 ..] . toList
+
+foldMapWithIndex :: Monoid m => (Int -> a -> m) -> Seq a -> m
+foldMapWithIndex f = foldMap (uncurry f) . numbered
+
+foldlWithIndex :: (b -> Int -> a -> b) -> b -> Seq a -> b
+foldlWithIndex f start = foldl (\acc (i, x) -> f acc i x) start . numbered
+
+foldrWithIndex :: (Int -> a -> b -> b) -> b -> Seq a -> b
+foldrWithIndex f end = foldr (uncurry f) end . numbered
+
+mapWithIndex :: (Int -> a -> b) -> Seq a -> Seq b
+mapWithIndex = mapItems
+
+traverseWithIndex :: Applicative f => (Int -> a -> f b) -> Seq a -> f (Seq b)
+traverseWithIndex f xs = fromList <$> traverse (uncurry f) (numbered xs)
+
+reverse :: Seq a -> Seq a
+reverse = mirror
+
+intersperse :: a -> Seq a -> Seq a
+intersperse separator = viaList (List.intersperse separator)
+
+scanl :: (a -> b -> a) -> a -> Seq b -> Seq a
+scanl f start = viaList (List.scanl f start)
+
+scanr :: (a -> b -> b) -> b -> Seq a -> Seq b
+scanr f end = viaList (List.scanr f end)
+
+scanl1, scanr1 :: (a -> a -> a) -> Seq a -> Seq a
+scanl1 f = viaList (List.scanl1 f)
+scanr1 f = viaList (List.scanr1 f)
+
+zip :: Seq a -> Seq b -> Seq (a, b)
+zip = zipWith (,)
+
+zipWith :: (a -> b -> c) -> Seq a -> Seq b -> Seq c
+zipWith f xs = viaList (List.zipWith f (toList xs))
+
+zip3 :: Seq a -> Seq b -> Seq c -> Seq (a, b, c)
+zip3 = zipWith3 (,,)
+
+zipWith3 :: (a -> b -> c -> d) -> Seq a -> Seq b -> Seq c -> Seq d
+zipWith3 f xs ys = viaList (List.zipWith3 f (toList xs) (toList ys))
+
+unzip :: Seq (a, b) -> (Seq a, Seq b)
+unzip pairs = (fst <$> pairs, snd <$> pairs)
+
+unzipWith :: (a -> (b, c)) -> Seq a -> (Seq b, Seq c)
+unzipWith f = unzip . fmap f

@@ -1,0 +1,94 @@
+{-# LANGUAGE BangPatterns #-}
+
+-- | Slices of bytes, and reading and writing them without decoding.
+module Lazuli.ByteString
+  ( ByteString (..), byteAt, slice, whole, fromBytes, concatenate, rawContents, rawLine, rawFile, putRaw, logRaw
+  ) where
+
+import Lazuli.IO
+import Lazuli.Prim
+import Lazuli.Text (packString)
+
+-- | The offset and the length.
+data ByteString = Slice !Bytes !Int !Int
+
+byteAt :: ByteString -> Int -> Int
+{-# INLINE byteAt #-}
+byteAt (Slice bytes offset _) i = indexByte bytes (offset + i)
+
+-- | From one position up to another, both in range.
+slice :: Int -> Int -> ByteString -> ByteString
+{-# INLINE slice #-}
+slice from to (Slice bytes offset _) = Slice bytes (offset + from) (to - from)
+
+whole :: Bytes -> ByteString
+whole bytes = Slice bytes 0 (bytesLength bytes)
+
+fromBytes :: [Int] -> ByteString
+fromBytes values = let !empty = newBytes (length values) in whole (fill 0 values empty)
+  where
+    fill !_ [] !bytes = bytes
+    fill i (byte : rest) bytes = let !written = writeByte bytes i (andInt byte 0xff) in fill (i + 1) rest written
+
+concatenate :: [ByteString] -> ByteString
+concatenate [one] = one
+concatenate pieces = joined pieces
+
+joined :: [ByteString] -> ByteString
+{-# NOINLINE joined #-}
+joined pieces = let !empty = newBytes (sum [n | Slice _ _ n <- pieces]) in whole (fill 0 pieces empty)
+  where
+    fill !_ [] !bytes = bytes
+    fill at (piece@(Slice _ _ n) : rest) bytes = copy 0 bytes
+      where
+        copy !i !target
+          | i == n = fill (at + n) rest target
+          | otherwise = let !written = writeByte target (at + i) (byteAt piece i) in copy (i + 1) written
+
+chunksFrom :: (Int -> Bytes) -> Int -> [ByteString]
+chunksFrom chunk number = case chunk number of
+  bytes -> if bytesLength bytes == 0 then [] else whole bytes : chunksFrom chunk (number + 1)
+
+rawContents :: IO ByteString
+rawContents = action $ \token input ->
+  let !contents = case input of
+        Untouched -> concatenate (chunksFrom inputChunk token)
+        Undecoded number bytes at -> concatenate (restOf bytes at : chunksFrom inputChunk (number + 1))
+        _ -> whole (packString (unread token input))
+   in Outcome token Taken contents
+
+restOf :: Bytes -> Int -> ByteString
+restOf bytes at = Slice bytes at (bytesLength bytes - at)
+
+rawLine :: IO ByteString
+rawLine = do
+  ended <- isEOF
+  if ended then error "Data.ByteString.getLine: end of file" else action line
+  where
+    line token (Undecoded first firstBytes start) = search [] first firstBytes start start
+      where
+        search pieces !number !bytes !from !at
+          | at < bytesLength bytes && indexByte bytes at /= 10 = search pieces number bytes from (at + 1)
+          | at < bytesLength bytes = finish (Undecoded number bytes (at + 1))
+          | bytesLength bytes == 0 = finish (Remaining [])
+          | otherwise = search (Slice bytes from (at - from) : pieces) (number + 1) (inputChunk (number + 1)) 0 0
+          where
+            finish input = Outcome token input $! concatenate (reverse (Slice bytes from (at - from) : pieces))
+    line token input = case break (== '\n') (unread token input) of
+      (text, rest) -> Outcome token (Remaining (drop 1 rest)) $! whole (packString text)
+
+rawFile :: FilePath -> IO ByteString
+rawFile path = fileChunks path >>= \first -> pure $! concatenate (chunksFrom fileChunk first)
+
+putRaw, logRaw :: ByteString -> IO ()
+putRaw text@(Slice _ _ n) = output (go 0 0 0)
+  where
+    go !gathered !bits !i !token
+      | i == n = emitAscii gathered token
+      | byte == 0 = go 0 0 (i + 1) $! emitChar '\0' $! emitAscii gathered token
+      | bits == 56 = go 0 0 (i + 1) $! emitAscii more token
+      | otherwise = go more (bits + 8) (i + 1) token
+      where
+        byte = byteAt text i
+        more = orInt gathered (shiftLeft byte bits)
+logRaw text = case joined [text] of Slice bytes _ _ -> output (emitLog bytes)

@@ -1,0 +1,260 @@
+{-# LANGUAGE BangPatterns #-}
+
+-- | The finger tree behind Data.Sequence (Hinze and Paterson 2006), counted by size.
+--
+-- The nodes of one level are all equally deep, and the middle's are one deeper. The types do not say so, since
+-- polymorphic recursion would pass dictionaries. All but the items is strict.
+module Lazuli.Fingers
+  ( Seq (..), Node (..), View (..), size, pushFront, pushBack, popFront, popBack, append, splitAround
+  , itemAt, alterAt, mapItems, mirror, foldrItems, foldlItems
+  ) where
+
+import Data.List (foldl')
+import Lazuli.Prim (Box (..))
+
+data Node a = Item a | Pair !Int !(Node a) !(Node a) | Triple !Int !(Node a) !(Node a) !(Node a)
+
+data Digit a
+  = One !(Node a)
+  | Two !(Node a) !(Node a)
+  | Three !(Node a) !(Node a) !(Node a)
+  | Four !(Node a) !(Node a) !(Node a) !(Node a)
+
+data Seq a = Nil | Single !(Node a) | Deep !Int !(Digit a) !(Seq a) !(Digit a)
+
+data View a = None | Some !(Node a) !(Seq a)
+
+weight :: Node a -> Int
+{-# INLINE weight #-}
+weight (Item _) = 1
+weight (Pair n _ _) = n
+weight (Triple n _ _ _) = n
+
+size :: Seq a -> Int
+{-# INLINE size #-}
+size Nil = 0
+size (Single a) = weight a
+size (Deep n _ _ _) = n
+
+foldDigit :: (Node a -> b -> b) -> b -> Digit a -> b
+{-# INLINE foldDigit #-}
+foldDigit f end (One a) = f a end
+foldDigit f end (Two a b) = f a (f b end)
+foldDigit f end (Three a b c) = f a (f b (f c end))
+foldDigit f end (Four a b c d) = f a (f b (f c (f d end)))
+
+digitWeight :: Digit a -> Int
+digitWeight = foldDigit (\a n -> weight a + n) 0
+
+nodesOf :: Digit a -> [Node a]
+nodesOf = foldDigit (:) []
+
+triple :: Node a -> Node a -> Node a -> Node a
+triple a b c = Triple (weight a + weight b + weight c) a b c
+
+children :: Node a -> Digit a
+children (Pair _ a b) = Two a b
+children (Triple _ a b c) = Three a b c
+children item = One item
+
+fromDigit :: Digit a -> Seq a
+fromDigit = foldDigit pushFront Nil
+
+pushFront :: Node a -> Seq a -> Seq a
+pushFront !x Nil = Single x
+pushFront x (Single a) = Deep (weight x + weight a) (One x) Nil (One a)
+pushFront x (Deep n front middle back) = case front of
+  One a -> Deep total (Two x a) middle back
+  Two a b -> Deep total (Three x a b) middle back
+  Three a b c -> Deep total (Four x a b c) middle back
+  Four a b c d -> Deep total (Two x a) (pushFront (triple b c d) middle) back
+  where
+    total = weight x + n
+
+pushBack :: Seq a -> Node a -> Seq a
+pushBack Nil !x = Single x
+pushBack (Single a) x = Deep (weight a + weight x) (One a) Nil (One x)
+pushBack (Deep n front middle back) x = case back of
+  One a -> Deep total front middle (Two a x)
+  Two a b -> Deep total front middle (Three a b x)
+  Three a b c -> Deep total front middle (Four a b c x)
+  Four a b c d -> Deep total front (pushBack middle (triple a b c)) (Two d x)
+  where
+    total = n + weight x
+
+popFront, popBack :: Seq a -> View a
+{-# INLINE popFront #-}
+{-# INLINE popBack #-}
+popFront Nil = None
+popFront (Single a) = Some a Nil
+popFront (Deep n front middle back) = case front of
+  One a -> Some a (withoutFront middle back)
+  Two a b -> Some a (Deep (n - weight a) (One b) middle back)
+  Three a b c -> Some a (Deep (n - weight a) (Two b c) middle back)
+  Four a b c d -> Some a (Deep (n - weight a) (Three b c d) middle back)
+popBack Nil = None
+popBack (Single a) = Some a Nil
+popBack (Deep n front middle back) = case back of
+  One a -> Some a (withoutBack front middle)
+  Two a b -> Some b (Deep (n - weight b) front middle (One a))
+  Three a b c -> Some c (Deep (n - weight c) front middle (Two a b))
+  Four a b c d -> Some d (Deep (n - weight d) front middle (Three a b c))
+
+withoutFront :: Seq a -> Digit a -> Seq a
+{-# NOINLINE withoutFront #-}
+withoutFront middle back = case popFront middle of
+  None -> fromDigit back
+  Some a rest -> Deep (size middle + digitWeight back) (children a) rest back
+
+withoutBack :: Digit a -> Seq a -> Seq a
+{-# NOINLINE withoutBack #-}
+withoutBack front middle = case popBack middle of
+  None -> fromDigit front
+  Some a rest -> Deep (digitWeight front + size middle) front rest (children a)
+
+append :: Seq a -> Seq a -> Seq a
+append left right = glue left [] right
+
+glue :: Seq a -> [Node a] -> Seq a -> Seq a
+glue Nil between right = foldr pushFront right between
+glue left between Nil = foldl' pushBack left between
+glue (Single a) between right = pushFront a (foldr pushFront right between)
+glue left between (Single a) = pushBack (foldl' pushBack left between) a
+glue (Deep m front left inner) between (Deep n outer right back) =
+  Deep (m + sum (map weight between) + n) front (glue left (grouped (foldDigit (:) rest inner)) right) back
+  where
+    rest = between ++ nodesOf outer
+    pair a b = Pair (weight a + weight b) a b
+    grouped [a, b] = [pair a b]
+    grouped [a, b, c, d] = [pair a b, pair c d]
+    grouped (a : b : c : more) = triple a b c : grouped more
+    grouped _ = []
+
+-- | What comes before the node that holds a position, that node, and what comes after. The position is in range.
+splitAround :: Int -> Seq a -> (Seq a, Node a, Seq a)
+splitAround !i (Deep _ front middle back)
+  | i < inFront = divide i Nil (nodesOf front) (withoutFront middle back)
+  | i < inFront + size middle = case splitAround (i - inFront) middle of
+      (left, node, right) ->
+        divide (i - inFront - size left) (withoutBack front left) (nodesOf (children node)) (withoutFront right back)
+  | otherwise = divide (i - inFront - size middle) (withoutBack front middle) (nodesOf back) Nil
+  where
+    inFront = digitWeight front
+    divide !j !before (a : rest) after
+      | j < weight a = (before, a, foldr pushFront after rest)
+      | otherwise = divide (j - weight a) (pushBack before a) rest after
+    divide _ _ [] _ = error "Data.Sequence: split past the end"
+splitAround _ (Single a) = (Nil, a, Nil)
+splitAround _ Nil = error "Data.Sequence: split of nothing"
+
+-- | The position is in range.
+itemAt :: Int -> Seq a -> Box a
+itemAt !i (Deep _ front middle back)
+  | i < inFront = inDigit i front
+  | j < 0 = itemAt (i - inFront) middle
+  | otherwise = inDigit j back
+  where
+    inFront = digitWeight front
+    j = i - inFront - size middle
+itemAt i (Single a) = inNode i a
+itemAt _ Nil = error "Data.Sequence: item of nothing"
+
+inDigit :: Int -> Digit a -> Box a
+inDigit !i digit = case digit of
+  One a -> inNode i a
+  Two a b -> inTwo i a b
+  Three a b c -> inThree i a b c
+  Four a b c d -> if i < weight a then inNode i a else inThree (i - weight a) b c d
+
+inNode :: Int -> Node a -> Box a
+inNode !_ (Item x) = Box x
+inNode i (Pair _ a b) = inTwo i a b
+inNode i (Triple _ a b c) = inThree i a b c
+
+inTwo :: Int -> Node a -> Node a -> Box a
+{-# INLINE inTwo #-}
+inTwo i a b = if i < weight a then inNode i a else inNode (i - weight a) b
+
+inThree :: Int -> Node a -> Node a -> Node a -> Box a
+{-# INLINE inThree #-}
+inThree i a b c = if i < weight a then inNode i a else inTwo (i - weight a) b c
+
+-- | The position is in range.
+alterAt :: (a -> Box a) -> Int -> Seq a -> Seq a
+alterAt f = tree
+  where
+    tree !i (Deep n front middle back)
+      | i < inFront = Deep n (digit i front) middle back
+      | j < 0 = Deep n front (tree (i - inFront) middle) back
+      | otherwise = Deep n front middle (digit j back)
+      where
+        inFront = digitWeight front
+        j = i - inFront - size middle
+    tree i (Single a) = Single (node i a)
+    tree _ Nil = Nil
+
+    digit !i (One a) = One (node i a)
+    digit i (Two a b) = two Two i a b
+    digit i (Three a b c) = three Three i a b c
+    digit i (Four a b c d) = if i < weight a then Four (node i a) b c d else three (Four a) (i - weight a) b c d
+
+    node !_ (Item x) = case f x of Box y -> Item y
+    node i (Pair n a b) = if i < weight a then Pair n (node i a) b else Pair n a (node (i - weight a) b)
+    node i (Triple n a b c)
+      | i < weight a = Triple n (node i a) b c
+      | i < n - weight c = Triple n a (node (i - weight a) b) c
+      | otherwise = Triple n a b (node (i - n + weight c) c)
+
+    two make i a b = if i < weight a then make (node i a) b else make a (node (i - weight a) b)
+    three make i a b c = if i < weight a then make (node i a) b c else two (make a) (i - weight a) b c
+
+mapItems :: (Int -> a -> b) -> Seq a -> Seq b
+mapItems f = tree 0
+  where
+    tree !_ Nil = Nil
+    tree i (Single a) = Single (node i a)
+    tree i (Deep n front middle back) =
+      Deep n (digit i front) (tree (i + digitWeight front) middle) (digit (i + n - digitWeight back) back)
+
+    digit !i (One a) = One (node i a)
+    digit i (Two a b) = Two (node i a) (node (i + weight a) b)
+    digit i (Three a b c) = let j = i + weight a in Three (node i a) (node j b) (node (j + weight b) c)
+    digit i (Four a b c d) =
+      let j = i + weight a
+          k = j + weight b
+       in Four (node i a) (node j b) (node k c) (node (k + weight c) d)
+
+    node !i (Item x) = Item (f i x)
+    node i (Pair n a b) = Pair n (node i a) (node (i + weight a) b)
+    node i (Triple n a b c) = Triple n (node i a) (node (i + weight a) b) (node (i + n - weight c) c)
+
+mirror :: Seq a -> Seq a
+mirror = foldlItems (\reversed x -> pushFront (Item x) reversed) Nil
+
+foldrItems :: (a -> b -> b) -> b -> Seq a -> b
+foldrItems f = flip tree
+  where
+    tree Nil rest = rest
+    tree (Single a) rest = node a rest
+    tree (Deep _ front middle back) rest = foldDigit node (tree middle (foldDigit node rest back)) front
+
+    node (Item x) rest = f x rest
+    node (Pair _ a b) rest = node a (node b rest)
+    node (Triple _ a b c) rest = node a (node b (node c rest))
+
+-- | Strict in what it accumulates.
+foldlItems :: (b -> a -> b) -> b -> Seq a -> b
+foldlItems f = tree
+  where
+    tree !acc Nil = acc
+    tree acc (Single a) = node acc a
+    tree acc (Deep _ front middle back) = digit (tree (digit acc front) middle) back
+
+    digit !acc (One a) = node acc a
+    digit acc (Two a b) = node (node acc a) b
+    digit acc (Three a b c) = node (node (node acc a) b) c
+    digit acc (Four a b c d) = node (node (node (node acc a) b) c) d
+
+    node !acc (Item x) = f acc x
+    node acc (Pair _ a b) = node (node acc a) b
+    node acc (Triple _ a b c) = node (node (node acc a) b) c

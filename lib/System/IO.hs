@@ -1,0 +1,64 @@
+-- | The standard handles, and attached files. Whatever sets buffering, echo or encoding does nothing.
+module System.IO
+  ( IO, FilePath, Handle, stdin, stdout, stderr
+    -- * Output
+  , putChar, putStr, putStrLn, print, hPutChar, hPutStr, hPutStrLn, hPrint
+    -- * Input
+  , getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
+  , hGetChar, hGetLine, hGetContents, hIsEOF
+    -- * Settings
+  , BufferMode (..), hSetBuffering, hFlush, hClose, hSetEcho, TextEncoding, utf8, hSetEncoding
+  ) where
+
+import Lazuli.Handle
+import Lazuli.IO (isEOF, output)
+import Lazuli.Log
+
+data BufferMode = NoBuffering | LineBuffering | BlockBuffering (Maybe Int)
+  deriving (Eq, Ord, Show, Read)
+
+data TextEncoding = Utf8
+
+instance Show TextEncoding where
+  show Utf8 = "UTF-8"
+
+stdin, stdout, stderr :: Handle
+stdin = Stdin
+stdout = Stdout
+stderr = Stderr
+
+hPutChar :: Handle -> Char -> IO ()
+hPutChar handle c = hPutStr handle [c]
+
+hPutStr, hPutStrLn :: Handle -> String -> IO ()
+hPutStr handle text = writing (putStr text) (output (logString text)) handle
+hPutStrLn handle text = writing (putStrLn text) (output (logString (text ++ "\n"))) handle
+
+hPrint :: Show a => Handle -> a -> IO ()
+hPrint handle x = hPutStrLn handle (show x)
+
+hGetChar :: Handle -> IO Char
+hGetChar = reading getChar
+
+hGetLine, hGetContents :: Handle -> IO String
+hGetLine = reading getLine
+hGetContents = reading getContents
+
+hIsEOF :: Handle -> IO Bool
+hIsEOF = reading isEOF
+
+hSetBuffering :: Handle -> BufferMode -> IO ()
+hSetBuffering _ _ = pure ()
+
+hFlush, hClose :: Handle -> IO ()
+hFlush _ = pure ()
+hClose _ = pure ()
+
+hSetEcho :: Handle -> Bool -> IO ()
+hSetEcho _ _ = pure ()
+
+utf8 :: TextEncoding
+utf8 = Utf8
+
+hSetEncoding :: Handle -> TextEncoding -> IO ()
+hSetEncoding _ _ = pure ()
