@@ -127,3 +127,20 @@ either _ right (Right b) = right b
 -- | What a failed match calls, with its message.
 patternFail :: Bytes -> a
 patternFail message = raise message
+
+-- | The compiler makes an instance for each place in a program that needs one. So a function with this in its
+-- context has a copy for each call, whose failures can say where that is.
+class Located where
+  -- | How a message starts.
+  site :: Bytes
+
+class IsString a where
+  fromString :: String -> a
+
+instance Same a Char => IsString [a] where
+  fromString = coerce
+
+-- | Stands for GHC's equality of types.
+class Same a b | a -> b, b -> a
+
+instance Same a a

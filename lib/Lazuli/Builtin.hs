@@ -7,6 +7,7 @@ module Lazuli.Builtin
   , Num (..), Fractional (..), Monad (..), MonadFail (..)
   , build, augment, foldr, oneShot, map, error, otherwise, not, (&&), (.), seq
   , showParen, showString, readParen, lex
+  , Maybe (..), Functor (fmap), Applicative (pure, (<*>)), Located, fromString
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger
   ) where
 

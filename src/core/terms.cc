@@ -63,8 +63,8 @@ size_t code_size(const Expr* expr, size_t limit) {
 }
 
 bool is_library(const Var* global) {
-  static constexpr std::array<std::string_view, 6> kPrefixes = {"Lazuli.",  "Prelude.", "Data.",
-                                                                "Control.", "System.",  "Text."};
+  static constexpr auto kPrefixes = std::to_array<std::string_view>(
+      {"Lazuli.", "Prelude.", "Data.", "Control.", "System.", "Text.", "Numeric.", "Debug.", "GHC."});
   return std::ranges::any_of(kPrefixes,
                              [&](std::string_view prefix) { return global->name.starts_with(prefix); });
 }

@@ -13,7 +13,7 @@ constexpr size_t kMaxSuffixBytes = 60;
 void append_names(const DictionaryList& closed, std::string& out) {
   for (const Dictionary* dictionary : closed) {
     if (out.size() > kMaxSuffixBytes) return;
-    out += fmt::format("@{}", dictionary->instance->type->name);
+    if (dictionary->instance->type != nullptr) out += fmt::format("@{}", dictionary->instance->type->name);
     append_names(dictionary->parts, out);
   }
 }
@@ -37,14 +37,19 @@ const Dictionary* Dictionaries::of_parameter(const syntax::Entity& type_class, c
 
 const Dictionary* Dictionaries::superclass(const Dictionary& dictionary, uint32_t index) {
   if (dictionary.instance == nullptr) {
-    return &all_.emplace_back(Dictionary{.type_class = checker_.superclasses(*dictionary.type_class)[index],
-                                         .index = index,
-                                         .parts = {&dictionary}});
+    return &all_.emplace_back(
+        Dictionary{.type_class = checker_.superclasses(*dictionary.type_class)[index].type_class,
+                   .index = index,
+                   .parts = {&dictionary}});
   }
-  const types::CheckedInstance& checked = checker_.checked(*dictionary.instance);
+  return evaluate_within(dictionary, *checker_.checked(*dictionary.instance).superclasses[index]);
+}
+
+const Dictionary* Dictionaries::evaluate_within(const Dictionary& dictionary,
+                                                const types::Evidence& evidence) {
   Substitution substitution;
-  substitute(checked.parameters, dictionary.parts, substitution);
-  return evaluate(*checked.superclasses[index], substitution);
+  substitute(checker_.checked(*dictionary.instance).parameters, dictionary.parts, substitution);
+  return evaluate(evidence, substitution);
 }
 
 DictionaryList Dictionaries::evaluate(const types::EvidenceList& evidence, const Substitution& substitution) {

@@ -39,6 +39,8 @@ class Dictionaries {
   const Dictionary* of_instance(const types::Instance& instance, const DictionaryList& parts);
   const Dictionary* of_parameter(const syntax::Entity& type_class, core::Var* parameter);
   const Dictionary* superclass(const Dictionary& dictionary, uint32_t index);
+  // For evidence in terms of the parameters of the dictionary's instance.
+  const Dictionary* evaluate_within(const Dictionary& dictionary, const types::Evidence& evidence);
   DictionaryList evaluate(const types::EvidenceList& evidence, const Substitution& substitution);
 
  private:

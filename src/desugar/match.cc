@@ -18,7 +18,7 @@ using syntax::Pattern;
 using Kind = Pattern::Kind;
 
 struct Matcher::Row {
-  enum class Sort : uint8_t { Anything, Constructor, Word, SmallInteger, Test };
+  enum class Sort : uint8_t { Anything, Constructor, Word, SmallInteger, Test, View };
 
   std::vector<const Pattern*> patterns;  // The last is matched first.
   std::function<Expr*(Exit&)> body;
@@ -32,7 +32,7 @@ struct Matcher::Row {
 
   // Whether this row can join a run that starts with `leader`.
   [[nodiscard]] bool continues(const Row& leader) const {
-    return sort == leader.sort && sort != Sort::Test &&
+    return sort == leader.sort && sort < Sort::Test &&
            (sort != Sort::Anything || leader.is_forced || !is_forced);
   }
 };
@@ -42,6 +42,7 @@ namespace {
 void collect_variables(const Pattern& pattern, std::vector<Entity*>& out) {
   if (pattern.kind == Kind::Var) out.push_back(pattern.entity);
   if (pattern.kind == Kind::Equal) return;
+  if (pattern.kind == Kind::View) return collect_variables(*pattern.items[1], out);
   for (const Pattern* part : pattern.items) collect_variables(*part, out);
 }
 
@@ -211,6 +212,8 @@ void Matcher::take_first_pattern(Row& row, Var* subject) {
     row.key = pattern->code;
   } else if (pattern->kind == Kind::Equal) {
     classify_constant(row);
+  } else if (pattern->kind == Kind::View) {
+    row.sort = Row::Sort::View;
   }
 }
 
@@ -237,13 +240,21 @@ Expr* Matcher::match_run(const Subjects& rest, Var* subject, Rows run, Exit& exi
     return match_words(rest, subject, run, exit);
   const bool is_forced = run[0].is_forced;
   const Pattern& first = *run[0].first;
-  Expr* result = match(rest, run, exit);
+  Expr* result = sort == Row::Sort::View ? match_view(rest, subject, run, exit) : match(rest, run, exit);
   if (sort == Row::Sort::Test) {
     Expr* equals = translator_.expression(*first.items[0]);
     Expr* test = program_.app(equals, {program_.ref(subject), translator_.expression(*first.items[1])});
     result = representation_.branch(test, result, jump(exit));
   }
   return is_forced ? inspect(subject, {default_alt(result)}) : result;
+}
+
+Expr* Matcher::match_view(Subjects rest, Var* subject, Rows row, Exit& exit) {
+  const Pattern& view = *row[0].first;
+  Expr* value = program_.app(translator_.expression(*view.items[0]), {program_.ref(subject)});
+  Var* viewed = rest.emplace_back(program_.new_var(name_for(*view.items[1])));
+  row[0].patterns.push_back(view.items[1]);
+  return bind_subject(viewed, value, match(std::move(rest), row, exit));
 }
 
 Expr* Matcher::inspect(Var* subject, std::vector<Alt> alts) {

@@ -6,6 +6,7 @@
 //   constructors   one `case`, whose alternatives go on with the fields
 //   constants      of a machine word, a character or a small Integer: one `case` on the word
 //   other tests    a call of (==), for one row
+//   views          a call of the function, for one row, whose result is matched next
 // What to do when a run or a guard fails is a let-bound lambda of one ignored argument. It is only ever
 // called in tail position, so it becomes a jump. Clauses that cannot be reached are not translated.
 #pragma once
@@ -65,6 +66,7 @@ class Matcher {
   void take_first_pattern(Row& row, core::Var* subject);
   void classify_constant(Row& row);
   core::Expr* match_run(const Subjects& rest, core::Var* subject, Rows run, Exit& exit);
+  core::Expr* match_view(Subjects rest, core::Var* subject, Rows row, Exit& exit);
   core::Expr* inspect(core::Var* subject, std::vector<core::Alt> alts);
   core::Expr* match_constructors(const Subjects& rest, core::Var* subject, Rows run, Exit& exit);
   core::Alt match_fields(Subjects rest, Rows rows, Exit& exit);

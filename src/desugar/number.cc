@@ -12,12 +12,13 @@ namespace {
 mpz_class integer_value(std::string_view integer) {
   if (integer.starts_with("0x")) return mpz_class(std::string(integer.substr(2)), 16);
   if (integer.starts_with("0o")) return mpz_class(std::string(integer.substr(2)), 8);
+  if (integer.starts_with("0b")) return mpz_class(std::string(integer.substr(2)), 2);
   return mpz_class(std::string(integer), 10);
 }
 
-// The C library reads hexadecimal too, but not octal.
+// The C library reads hexadecimal too, but not octal or binary.
 std::string for_c_library(std::string_view number) {
-  return number.starts_with("0o") ? decimal_digits(number) : std::string(number);
+  return number.starts_with("0o") || number.starts_with("0b") ? decimal_digits(number) : std::string(number);
 }
 
 }  // namespace

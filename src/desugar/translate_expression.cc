@@ -17,6 +17,13 @@ constexpr size_t kMaxTerms = 2000000;
 
 }  // namespace
 
+// Without the file's folder, so that the code does not depend on where it was compiled.
+std::string place_of(syntax::Position position) {
+  if (position.file->is_library()) return "";
+  const std::string_view path = position.file->name();
+  return fmt::format("{}:{}: ", path.substr(path.rfind('/') + 1), position.file->line_of(position.offset));
+}
+
 void Translator::count_term(syntax::Position position) {
   syntax::check_depth(position);
   if (++translated_terms_ > kMaxTerms) {
@@ -29,6 +36,14 @@ void Translator::count_term(syntax::Position position) {
 
 Expr* Translator::expression(const syntax::Expr& expr) {
   count_term(expr.position);
+  const types::EvidenceList& parameters = checker_.polytype_parameters(expr);
+  DictionaryList dictionaries;
+  std::vector<Var*> variables = dictionary_parameters(parameters, dictionaries);
+  substitute(parameters, dictionaries, substitution_);
+  return program_.lam(std::move(variables), monomorphic(expr));
+}
+
+Expr* Translator::monomorphic(const syntax::Expr& expr) {
   switch (expr.kind) {
     case Kind::Var:
       return use(*expr.entity, dictionaries_for(expr));

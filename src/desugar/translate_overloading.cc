@@ -29,7 +29,8 @@ Expr* Translator::use(const Entity& variable, const DictionaryList& dictionaries
   if (variable.kind == Entity::Kind::Method) return use_method(variable, dictionaries);
   if (variable.primitive) return primitive(variable);
   const bool is_matched = variable.module == nullptr && !copies_.contains(variable.binding);
-  return is_matched ? program_.ref(value_of(variable)) : use_binding(variable, dictionaries);
+  return is_matched ? pass(program_.ref(value_of(variable)), dictionaries)
+                    : use_binding(variable, dictionaries);
 }
 
 Expr* Translator::use_binding(const Entity& variable, const DictionaryList& dictionaries) {
@@ -64,7 +65,17 @@ Expr* Translator::use_method(const Entity& method, const DictionaryList& diction
         representation_.select(materialise(of_class), representation_.dictionary(*method.parent), field),
         own);
   }
-  if (const Entity* body = checker_.checked(*of_class.instance).methods[method.index]) {
+  if (of_class.instance->source == types::Instance::Source::Site) {
+    return program_.bytes(place_of(of_class.instance->position));
+  }
+  const types::CheckedInstance& checked = checker_.checked(*of_class.instance);
+  if (checked.borrowed != nullptr) {
+    count_term(of_class.instance->position);
+    DictionaryList borrowed = dictionaries;
+    borrowed[0] = dictionaries_.evaluate_within(of_class, *checked.borrowed);
+    return use_method(method, borrowed);
+  }
+  if (const Entity* body = checked.methods[method.index]) {
     DictionaryList all = of_class.parts;
     all.insert(all.end(), own.begin(), own.end());
     return use_binding(*body, all);
@@ -72,7 +83,7 @@ Expr* Translator::use_method(const Entity& method, const DictionaryList& diction
   if (const Entity* body = checker_.default_of(method)) return use_binding(*body, dictionaries);
   return call_with_bytes("patternFail",
                          fmt::format("the instance `{} {}` does not define `{}`", method.parent->name,
-                                     of_class.instance->type->name, method.name));
+                                     of_class.instance->type_name(), method.name));
 }
 
 std::vector<Var*> Translator::dictionary_parameters(const types::EvidenceList& parameters,
@@ -106,7 +117,8 @@ Var* Translator::instance_function(const types::Instance& instance) {
   if (const auto found = instance_functions_.find(&instance); found != instance_functions_.end())
     return found->second;
   const Entity& type_class = *instance.type_class;
-  Var* var = new_global(fmt::format("{}.{}.{}", instance.module->name, type_class.name, instance.type->name));
+  Var* var =
+      new_global(fmt::format("{}.{}.{}", instance.module->name, type_class.name, instance.type_name()));
   var->is_dictionary = true;
   instance_functions_[&instance] = var;
 

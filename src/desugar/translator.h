@@ -29,6 +29,9 @@
 
 namespace lazuli::desugar {
 
+// How a message starts: "Main.hs:12: ". Empty for the library.
+std::string place_of(syntax::Position position);
+
 class Translator {
  public:
   using Body = absl::FunctionRef<core::Expr*()>;
@@ -94,6 +97,7 @@ class Translator {
   DictionaryList dictionaries_for(const syntax::Expr& use);
 
   void count_term(syntax::Position position);
+  core::Expr* monomorphic(const syntax::Expr& expr);
   core::Expr* application(const syntax::Expr& expr);
   core::Expr* lambda(const std::vector<syntax::Clause>& clauses, std::string_view cause);
   std::vector<core::Expr*> expressions(std::span<syntax::Expr* const> items);

@@ -15,27 +15,26 @@ namespace lazuli::syntax {
 struct Declarations;
 struct Entity;
 struct Expr;
+struct QualifiedType;
 using Pattern = Expr;
 
-// Lists, tuples and functions are applications of "[]", "(,)" and "->".
+// Lists, tuples and functions are applications of "[]", "(,)" and "->". A constraint is a class applied to
+// types.
 struct TypeExpr {
-  enum class Kind : uint8_t { Var, Con, App };
+  enum class Kind : uint8_t { Var, Con, App, Qualified };
   Kind kind = Kind::Var;
   Position position;
-  QualifiedName name;                  // Var, Con
-  std::vector<const TypeExpr*> items;  // App: a Var or Con, and then its arguments.
-};
+  QualifiedName name;                        // Var, Con
+  std::vector<const TypeExpr*> items;        // App: a Var or Con, and then its arguments.
+  const QualifiedType* qualified = nullptr;  // Qualified
 
-struct Constraint {
-  Position position;
-  QualifiedName class_name;
-  const TypeExpr* type = nullptr;
+  [[nodiscard]] const TypeExpr& head() const { return kind == Kind::App ? *items[0] : *this; }
 };
 
 struct QualifiedType {
   bool has_forall = false;
   std::vector<Name> variables;  // Of the `forall`.
-  std::vector<Constraint> context;
+  std::vector<const TypeExpr*> context;
   const TypeExpr* type = nullptr;
 };
 
@@ -85,6 +84,7 @@ struct Expr {
     Lazy,   // ~items[0]
     Bang,   // !items[0]
     Equal,  // Matches v if items[0] v items[1], where items[0] is (==) and items[1] is a constant.
+    View,   // Matches v if items[0] v matches items[1].
     // Sugar.
     Infix,          // items: operands, with a Var or Con between each two, and a Negate before any
     Negate,         // -items[0]. It has no items inside an Infix.
@@ -95,9 +95,12 @@ struct Expr {
     Range,          // name is the method, such as enumFromTo, and items are its arguments
     Do,             // statements
     Comprehension,  // [items[0] | statements]
+    Matched,        // The results of a pattern synonym's matcher: Just the items,
+    Unmatched,      // or Nothing.
     Record,         // items[0] {items[1] = items[2], ...}: construction, update or pattern
   };
   Kind kind = Kind::Var;
+  bool has_wildcard = false;  // Record: it ends in `..`.
   char32_t code = 0;
   Position position;
   QualifiedName name;
@@ -107,6 +110,7 @@ struct Expr {
   std::vector<Statement> statements;
   Declarations* declarations = nullptr;
   const QualifiedType* type = nullptr;
+  std::vector<const QualifiedType*> type_arguments;  // Var, Con: `@T`, or null for `@_`.
 };
 
 // `name patterns = ...` in one or more clauses, or `pattern = ...` in one clause that has no patterns.

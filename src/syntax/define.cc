@@ -59,6 +59,13 @@ class Definer {
     fixities(decl.methods);
   }
 
+  void synonym(const PatternSynonym& decl) {
+    Entity* entity = by_name_.at(std::pair(Namespace::Value, decl.name));
+    entity->matcher = by_name_.at(std::pair(Namespace::Value, decl.matcher));
+    entity->matcher->inlining = Inlining::Always;
+    entity->index = decl.arity;
+  }
+
   void primitive(const PrimitiveDecl& decl) {
     Entity* entity = define(Kind::Variable, decl.name, decl.position);
     entity->signature = decl.type;
@@ -98,7 +105,9 @@ class Definer {
     if (pattern.kind == Expr::Kind::Var)
       pattern.entity = variable(binding, pattern.name.name, pattern.position);
     if (pattern.kind == Expr::Kind::TupleSection) return;
-    for (size_t i = 0; i < pattern.items.size(); i += pattern.kind == Expr::Kind::Record ? 2 : 1) {
+    if (pattern.has_wildcard) unsupported(pattern.position, "a record wildcard in a top-level binding");
+    const size_t first = pattern.kind == Expr::Kind::View ? 1 : 0;
+    for (size_t i = first; i < pattern.items.size(); i += pattern.kind == Expr::Kind::Record ? 2 : 1) {
       pattern_variables(binding, *pattern.items[i]);
     }
   }
@@ -171,6 +180,7 @@ void define_top_level(Module& module, Arena& arena) {
   Definer definer(&module, arena);
   definer.bindings(module.values);
   for (TypeDecl* decl : module.types) definer.type(*decl);
+  for (const PatternSynonym& decl : module.pattern_synonyms) definer.synonym(decl);
   for (const PrimitiveDecl& decl : module.primitives) definer.primitive(decl);
   attach_properties(definer, module.values);
   module.entities = definer.take();
@@ -187,14 +197,18 @@ std::vector<Entity*> define_locals(const Declarations& declarations, Arena& aren
   return definer.take();
 }
 
-std::vector<Entity*> define_method_bodies(const Declarations& declarations, Module& module, Arena& arena) {
+std::vector<Entity*> define_method_bodies(const Declarations& declarations, bool has_own_signatures,
+                                          Module& module, Arena& arena) {
   for (const Binding* binding : declarations.bindings) {
     if (binding->pattern != nullptr) fail(binding->position, "a method cannot be defined by a pattern");
   }
   Definer definer(&module, arena);
   definer.bindings(declarations);
+  if (has_own_signatures) definer.signatures(declarations);
   definer.pragmas(declarations);
-  return definer.take();
+  std::vector<Entity*> bodies = definer.take();
+  for (Entity* body : bodies) body->is_instance_method = has_own_signatures;
+  return bodies;
 }
 
 }  // namespace lazuli::syntax

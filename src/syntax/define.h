@@ -13,7 +13,8 @@ void define_top_level(Module& module, Arena& arena);
 // For the bindings of a `let` or `where`.
 std::vector<Entity*> define_locals(const Declarations& declarations, Arena& arena);
 
-// For the defaults of a class or the methods of an instance.
-std::vector<Entity*> define_method_bodies(const Declarations& declarations, Module& module, Arena& arena);
+// For the defaults of a class or the methods of an instance, whose signatures are their own.
+std::vector<Entity*> define_method_bodies(const Declarations& declarations, bool has_own_signatures,
+                                          Module& module, Arena& arena);
 
 }  // namespace lazuli::syntax

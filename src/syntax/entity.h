@@ -25,7 +25,8 @@ struct Entity {
   enum class Kind : uint8_t { Variable, Field, Method, Constructor, Data, Newtype, Synonym, Class };
   Kind kind = Kind::Variable;
   Inlining inlining = Inlining::Auto;
-  uint32_t index = 0;  // A constructor's or method's position in its declaration.
+  bool is_instance_method = false;
+  uint32_t index = 0;  // A constructor's or method's position in its declaration. A pattern synonym's arity.
   Name name;
   Position position;
   Module* module = nullptr;  // Null for a local variable.
@@ -40,6 +41,10 @@ struct Entity {
   Binding* binding = nullptr;  // Null for a method, a primitive and a variable of an argument's pattern.
   const QualifiedType* signature = nullptr;
   Name primitive;
+
+  // A pattern synonym is a Variable, which builds its values. `matcher` gives Just its arguments, or Nothing.
+  Entity* matcher = nullptr;
+  std::vector<Entity*> synonyms;  // Of a type: those that an export list has bundled with it.
 
   [[nodiscard]] Namespace space() const { return kind >= Kind::Data ? Namespace::Type : Namespace::Value; }
   [[nodiscard]] bool has_declared_type() const { return signature != nullptr || kind != Kind::Variable; }

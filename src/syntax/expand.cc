@@ -39,6 +39,7 @@ Expr* Expander::node(Kind kind, std::vector<Expr*> items) {
 Expr* Expander::text(Kind kind, std::string_view value) {
   Expr* result = node(kind);
   result->name.name = modules_.arena().intern(value);
+  if (kind == Kind::String) result->entity = modules_.builtin_value("unpackString");
   return result;
 }
 
@@ -112,6 +113,10 @@ Expr* Expander::tuple_section(const std::vector<Expr*>& components) {
   }
   return case_of(given,
                  {clause(given_names, lambda({clause(missing_names, call(tuple_name(all.size()), all))}))});
+}
+
+Expr* Expander::overloaded_string(const Expr& string) {
+  return call("fromString", {text(Kind::String, string.name.name.text())});
 }
 
 Expr* Expander::do_block(const std::vector<Statement>& statements) {
@@ -214,6 +219,14 @@ Clause Expander::entry(QualifiedName main) {
   Expr* action = node(Kind::Var);
   action->name = main;
   return clause({ref(ignored)}, call("runMain", {action, ref(ignored)}));
+}
+
+Expr* Expander::matched(const std::vector<Expr*>& arguments) {
+  return call("Just", {arguments.size() == 1 ? arguments[0] : call(tuple_name(arguments.size()), arguments)});
+}
+
+Pattern* Expander::synonym_pattern(const Pattern& pattern) {
+  return node(Kind::View, {ref(pattern.entity->matcher), matched(pattern.items)});
 }
 
 Pattern* Expander::list_pattern(const std::vector<Pattern*>& elements) {

@@ -6,6 +6,7 @@
 //   (e op)                  =>  op e
 //   (op e)                  =>  case e of y -> \x -> op x y
 //   (e, )                   =>  case e of y -> \x -> (y, x)
+//   "text"                  =>  fromString "text"            under OverloadedStrings
 //   do {e; rest}            =>  e >> do {rest}
 //   do {p <- e; rest}       =>  e >>= \case {p -> do {rest}; _ -> fail "..."}
 //   [e | qs]                =>  build (\c n -> Q[qs] n), where
@@ -36,6 +37,7 @@ class Expander {
   Expr* apply(Expr* function, const std::vector<Expr*>& arguments);
   Expr* right_section(Expr* op, Expr* operand);
   Expr* tuple_section(const std::vector<Expr*>& components);
+  Expr* overloaded_string(const Expr& string);
   Expr* do_block(const std::vector<Statement>& statements);
   Expr* comprehension(Expr* element, const std::vector<Statement>& qualifiers);
 
@@ -46,6 +48,8 @@ class Expander {
 
   Clause entry(QualifiedName main);  // x = runMain main x
 
+  Expr* matched(const std::vector<Expr*>& arguments);  // What a pattern synonym's matcher gives.
+  Pattern* synonym_pattern(const Pattern& pattern);
   Pattern* list_pattern(const std::vector<Pattern*>& elements);
   Pattern* equality_pattern(const Expr& constant);
 

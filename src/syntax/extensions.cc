@@ -8,21 +8,88 @@ namespace lazuli::syntax {
 namespace {
 
 // In the order of Extension.
-constexpr auto kNames = std::to_array<std::string_view>(
-    {"BangPatterns", "LambdaCase", "TupleSections", "MultiWayIf", "ScopedTypeVariables", "NumericUnderscores",
-     "NoImplicitPrelude", "NoMonomorphismRestriction"});
+constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
+                                                         "LambdaCase",
+                                                         "TupleSections",
+                                                         "MultiWayIf",
+                                                         "ScopedTypeVariables",
+                                                         "NumericUnderscores",
+                                                         "NoImplicitPrelude",
+                                                         "NoMonomorphismRestriction",
+                                                         "ExplicitForAll",
+                                                         "RecordWildCards",
+                                                         "NamedFieldPuns",
+                                                         "ViewPatterns",
+                                                         "TypeApplications",
+                                                         "ImportQualifiedPost",
+                                                         "BinaryLiterals",
+                                                         "BlockArguments",
+                                                         "EmptyCase",
+                                                         "OverloadedStrings",
+                                                         "ConstraintKinds",
+                                                         "AllowAmbiguousTypes",
+                                                         "GeneralizedNewtypeDeriving",
+                                                         "DeriveAnyClass",
+                                                         "PatternSynonyms",
+                                                         "StrictData",
+                                                         "Strict"});
 
-// These ask for what is always so.
-constexpr auto kWithoutEffect =
-    std::to_array<std::string_view>({"Haskell2010", "Haskell98", "Safe", "Trustworthy", "PatternGuards",
-                                     "EmptyDataDecls", "DoAndIfThenElse", "ImplicitPrelude"});
+constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>({
+    {"ScopedTypeVariables", Extension::ExplicitForAll},
+    {"RankNTypes", Extension::ExplicitForAll},
+    {"Rank2Types", Extension::ExplicitForAll},
+    {"ExistentialQuantification", Extension::ExplicitForAll},
+    {"GeneralisedNewtypeDeriving", Extension::GeneralizedNewtypeDeriving},
+    {"Strict", Extension::StrictData},
+});
+
+// The first list asks for what is always so. The second is for features that are refused where they are used.
+constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
+                                                                 "Haskell98",
+                                                                 "Safe",
+                                                                 "Trustworthy",
+                                                                 "PatternGuards",
+                                                                 "EmptyDataDecls",
+                                                                 "DoAndIfThenElse",
+                                                                 "ImplicitPrelude",
+                                                                 "MultiParamTypeClasses",
+                                                                 "FunctionalDependencies",
+                                                                 "FlexibleContexts",
+                                                                 "FlexibleInstances",
+                                                                 "TypeSynonymInstances",
+                                                                 "UndecidableInstances",
+                                                                 "OverlappingInstances",
+                                                                 "ConstrainedClassMethods",
+                                                                 "InstanceSigs",
+                                                                 "KindSignatures",
+                                                                 "StandaloneDeriving",
+                                                                 "DerivingStrategies",
+                                                                 "DerivingVia",
+                                                                 "DeriveFunctor",
+                                                                 "DeriveFoldable",
+                                                                 "DeriveTraversable",
+                                                                 "DeriveGeneric",
+                                                                 "PostfixOperators",
+                                                                 "NondecreasingIndentation"});
+constexpr auto kRefusedAtUse =
+    std::to_array<std::string_view>({"GADTs", "TypeFamilies", "MonoLocalBinds", "TypeOperators", "DataKinds",
+                                     "DeriveDataTypeable", "DefaultSignatures", "ParallelListComp"});
 
 }  // namespace
 
 void Extensions::enable(std::string_view name, Position position) {
+  bool is_known = std::ranges::count(kWithoutEffect, name) + std::ranges::count(kRefusedAtUse, name) > 0;
+  const auto turn_on = [&](Extension extension) {
+    bits_ |= bit(extension);
+    is_known = true;
+  };
   if (const auto* found = std::ranges::find(kNames, name); found != kNames.end()) {
-    bits_ |= bit(static_cast<Extension>(found - kNames.begin()));
-  } else if (std::ranges::count(kWithoutEffect, name) == 0 && !position.file->is_library()) {
+    turn_on(static_cast<Extension>(found - kNames.begin()));
+  }
+  for (const auto& [cause, implied] : kImplied) {
+    if (cause == name) turn_on(implied);
+  }
+  if (!is_known && !position.file->is_library()) {
     unsupported(position, name == "CPP" ? "the C preprocessor (CPP)" : fmt::format("the extension {}", name));
   }
 }
@@ -30,7 +97,8 @@ void Extensions::enable(std::string_view name, Position position) {
 void Extensions::require(Extension extension, Position position) const {
   if (has(extension) || position.file->is_library()) return;
   fail(position, "this needs {{-# LANGUAGE {} #-}} at the top of the file",
-       kNames.at(static_cast<size_t>(extension)));
+       extension == Extension::ExplicitForAll ? "ScopedTypeVariables"
+                                              : kNames.at(static_cast<size_t>(extension)));
 }
 
 }  // namespace lazuli::syntax

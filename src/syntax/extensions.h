@@ -17,6 +17,23 @@ enum class Extension : uint8_t {
   NumericUnderscores,
   NoImplicitPrelude,
   NoMonomorphismRestriction,
+  ExplicitForAll,
+  RecordWildCards,
+  NamedFieldPuns,
+  ViewPatterns,
+  TypeApplications,
+  ImportQualifiedPost,
+  BinaryLiterals,
+  BlockArguments,
+  EmptyCase,
+  OverloadedStrings,
+  ConstraintKinds,
+  AllowAmbiguousTypes,
+  GeneralizedNewtypeDeriving,
+  DeriveAnyClass,
+  PatternSynonyms,
+  StrictData,
+  Strict,
 };
 
 class Extensions {

@@ -24,7 +24,7 @@ struct Token {
     ConId,
     VarSym,
     ConSym,
-    Integer,   // `name` is its digits without underscores, after "0x" or "0o" unless they are decimal.
+    Integer,   // `name` is its digits without underscores, after "0x", "0o" or "0b" unless they are decimal.
     Fraction,  // `name` is its text without underscores.
     Char,      // `code`
     String,    // `name` is its value in UTF-8.

@@ -37,9 +37,10 @@ class LiteralReader {
   explicit LiteralReader(Position start) : start_(start), text_(start.file->text()), offset_(start.offset) {}
 
   Literal number(const Extensions& extensions) {
-    const int base = peek() == '0' ? base_of(peek(1)) : 10;
+    const int base = peek() != '0' ? 10 : absl::ascii_tolower(peek(1)) == 'b' ? 2 : base_of(peek(1));
     if (base != 10 && is_digit(peek(after_underscores(2)), base)) {
-      result_.text = base == 16 ? "0x" : "0o";
+      if (base == 2) extensions.require(Extension::BinaryLiterals, start_);
+      result_.text = {'0', absl::ascii_tolower(peek(1))};
       offset_ += 2;
       digits(base);
     } else {
@@ -49,9 +50,6 @@ class LiteralReader {
     }
     if (offset_ - start_.offset > result_.text.size())
       extensions.require(Extension::NumericUnderscores, start_);
-    if (result_.text == "0" && absl::ascii_tolower(peek()) == 'b' && is_digit(peek(1), 2)) {
-      unsupported(start_, "binary literals");
-    }
     return finish();
   }
 

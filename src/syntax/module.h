@@ -52,6 +52,24 @@ struct ConstructorDecl {
   std::vector<FieldDecl> fields;
 };
 
+// How an instance is derived.
+struct Derivation {
+  enum class Strategy : uint8_t { Unstated, Stock, Newtype, AnyClass, Via };
+  Strategy strategy = Strategy::Unstated;
+  const TypeExpr* via = nullptr;
+};
+
+struct DerivedClass {
+  const TypeExpr* constraint = nullptr;  // Without its last argument.
+  Derivation derivation;
+};
+
+// The parameters of a class, by index, that determine others.
+struct Dependency {
+  std::vector<size_t> from;
+  std::vector<size_t> to;
+};
+
 // A declaration of a data type, a newtype, a synonym or a class.
 struct TypeDecl {
   Entity::Kind kind = Entity::Kind::Data;
@@ -59,18 +77,25 @@ struct TypeDecl {
   Name name;
   std::vector<Name> parameters;
   std::vector<ConstructorDecl> constructors;
-  std::vector<LocatedName> derived;
+  std::vector<DerivedClass> derived;
   const TypeExpr* expansion = nullptr;  // Of a synonym.
-  std::vector<Constraint> superclasses;
+  std::vector<const TypeExpr*> superclasses;
+  std::vector<Dependency> dependencies;
   Declarations methods;  // Their signatures and defaults.
   Entity* entity = nullptr;
 };
 
 struct InstanceDecl {
-  std::vector<Constraint> context;
-  Constraint head;
-  bool is_derived = false;  // `deriving instance`, in the library.
+  const QualifiedType* head = nullptr;
+  std::optional<Derivation> derivation;  // Of `deriving instance`.
   Declarations methods;
+};
+
+// The parser has made a binding of each name.
+struct PatternSynonym {
+  Name name;
+  Name matcher;
+  uint32_t arity = 0;
 };
 
 // In the library: `foreign import prim "Add" name :: type`.
@@ -96,6 +121,7 @@ struct Module {
   std::vector<Import> imports;
   std::vector<TypeDecl*> types;
   std::vector<InstanceDecl*> instances;
+  std::vector<PatternSynonym> pattern_synonyms;
   std::vector<PrimitiveDecl> primitives;
   std::vector<Specialisation> specialisations;
   std::optional<std::vector<const TypeExpr*>> default_types;

@@ -10,6 +10,14 @@ using Kind = Token::Kind;
 Declarations* Parser::local_declarations() {
   Declarations* result = arena_.add(Declarations{});
   declarations(*result);
+  if (!in_.extensions().has(Extension::Strict)) return result;
+  for (Binding* binding : result->bindings) {
+    if (binding->is_function()) continue;
+    if (const Name name = std::exchange(binding->name, {})) {
+      binding->pattern = named(Expr::Kind::Var, binding->position, {.name = name});
+    }
+    binding->pattern = strict_if_asked(binding->pattern);
+  }
   return result;
 }
 
@@ -26,6 +34,8 @@ void Parser::declaration(Declarations& out) {
     inline_pragma(out);
   } else if (first.is("type") || first.is("data")) {
     fail(in_.position(), "a type can be declared only at the top level, and type families are unsupported");
+  } else if (first.is("default")) {
+    unsupported(in_.position(), "default signatures");
   } else if (Expr* left = operator_chain();
              left->kind == Expr::Kind::Var && (in_.peek().is(",") || in_.peek().is("::"))) {
     signature(out, left);
@@ -81,6 +91,7 @@ void Parser::binding(Declarations& out, Expr* left) {
   if (in_.peek().kind >= Kind::NewLine) {
     fail(left->position, "parse error: expected a declaration, but this has no `=`");
   }
+  for (Pattern*& pattern : clause.patterns) pattern = strict_if_asked(pattern);
   right_side(clause, "=");
   Binding* previous = out.bindings.empty() ? nullptr : out.bindings.back();
   if (name && previous != nullptr && previous->name == name && previous->is_function()) {
@@ -151,8 +162,15 @@ Statement Parser::statement() {
     return result;
   }
   result.value = expression();
-  if (in_.accept("<-")) result.pattern = std::exchange(result.value, expression());
+  if (in_.accept("<-")) result.pattern = strict_if_asked(std::exchange(result.value, expression()));
   return result;
+}
+
+// Under Strict a pattern gains a `!`, or loses its `~`.
+Pattern* Parser::strict_if_asked(Pattern* pattern) {
+  if (!in_.extensions().has(Extension::Strict) || pattern->kind == Expr::Kind::Bang) return pattern;
+  return pattern->kind == Expr::Kind::Lazy ? pattern->items[0]
+                                           : node(Expr::Kind::Bang, pattern->position, {pattern});
 }
 
 }  // namespace lazuli::syntax

@@ -84,7 +84,7 @@ Expr* Parser::lambda() {
   }
   Clause& clause = result->clauses.emplace_back(Clause{.position = result->position});
   do {
-    clause.patterns.push_back(atom());
+    clause.patterns.push_back(strict_if_asked(atom()));
     check_length(clause.patterns.size());
   } while (at_atom());
   in_.expect("->");
@@ -132,11 +132,16 @@ Expr* Parser::case_expression() {
 std::vector<Clause> Parser::alternatives() {
   std::vector<Clause> clauses;
   block(TokenStream::Block::Items, [&] {
-    Clause& clause = clauses.emplace_back(Clause{.position = in_.position(), .patterns = {operator_chain()}});
+    Clause& clause = clauses.emplace_back(
+        Clause{.position = in_.position(), .patterns = {strict_if_asked(operator_chain())}});
     right_side(clause, "->");
   });
-  if (clauses.empty()) in_.fail_expecting("an alternative of the `case`");
-  return clauses;
+  if (!clauses.empty()) return clauses;
+  if (!in_.extensions().has(Extension::EmptyCase)) in_.fail_expecting("an alternative of the `case`");
+  const Position position = in_.position();
+  return {{.position = position,
+           .patterns = {node(Form::Bang, position, {node(Form::Wildcard, position)})},
+           .bodies = {{.body = named(Form::Failure, position, {.name = arena_.intern("an empty case")})}}}};
 }
 
 Expr* Parser::do_block() {
@@ -153,14 +158,34 @@ Expr* Parser::do_block() {
 
 Expr* Parser::application() {
   Expr* function = atom();
-  if (in_.peek().is("@")) unsupported(in_.position(), "type applications");
-  if (!at_atom()) return function;
+  while (in_.peek().is("@") && (function->kind == Form::Var || function->kind == Form::Con)) {
+    in_.extensions().require(Extension::TypeApplications, in_.position());
+    in_.take();
+    function->type_arguments.push_back(in_.accept("_") ? nullptr
+                                                       : arena_.add(QualifiedType{.type = atomic_type()}));
+  }
+  if (!at_atom() && !at_block()) return function;
   Expr* result = node(Form::App, function->position, {function});
   while (at_atom()) {
     result->items.push_back(atom());
     check_length(result->items.size());
   }
+  for (; at_block(); check_length(result->items.size())) result->items.push_back(operand());
   return result;
+}
+
+bool Parser::at_block() const {
+  const Token& next = in_.peek();
+  return in_.extensions().has(Extension::BlockArguments) &&
+         (next.is("do") || next.is("\\") || next.is("case") || next.is("if") || next.is("let"));
+}
+
+Expr* Parser::with_view(Expr* expr) {
+  if (!in_.peek().is("->")) return expr;
+  in_.extensions().require(Extension::ViewPatterns, in_.position());
+  const Nesting nesting(*this);
+  in_.take();
+  return node(Form::View, expr->position, {expr, with_view(expression())});
 }
 
 bool Parser::at_atom() const {
@@ -227,11 +252,20 @@ Expr* Parser::record(Expr* subject) {
   if (!in_.peek().is("}")) {
     comma_separated([&] {
       const Position position = in_.position();
-      if (in_.peek().is("..")) unsupported(position, "record wildcards (RecordWildCards)");
-      result->items.push_back(named(Form::Var, position, variable_or_constructor()));
-      if (in_.peek().is(",") || in_.peek().is("}")) unsupported(position, "field puns (NamedFieldPuns)");
+      if (in_.accept("..")) {
+        in_.extensions().require(Extension::RecordWildCards, position);
+        result->has_wildcard = true;
+        return;
+      }
+      const QualifiedName field = variable_or_constructor();
+      result->items.push_back(named(Form::Var, position, field));
+      if (in_.peek().is(",") || in_.peek().is("}")) {
+        in_.extensions().require(Extension::NamedFieldPuns, position);
+        result->items.push_back(named(Form::Var, position, {.name = field.name}));
+        return;
+      }
       in_.expect("=");
-      result->items.push_back(expression());
+      result->items.push_back(with_view(expression()));
     });
   }
   in_.close_block();
@@ -251,9 +285,8 @@ Expr* Parser::parenthesised() {
     return section;
   }
   Expr* trailing_operator = nullptr;
-  Expr* first = with_annotation(operator_chain(&trailing_operator));
+  Expr* first = with_view(with_annotation(operator_chain(&trailing_operator)));
   if (in_.peek().is(",")) return tuple(position, first);
-  if (in_.peek().is("->")) unsupported(in_.position(), "view patterns");
   in_.expect(")");
   if (trailing_operator == nullptr) return node(Form::Parenthesised, position, {first});
   return node(Form::LeftSection, position, {first, trailing_operator});
@@ -261,7 +294,8 @@ Expr* Parser::parenthesised() {
 
 Expr* Parser::tuple(Position position, Expr* first) {
   std::vector<Expr*> items = {first};
-  while (in_.accept(",")) items.push_back(in_.peek().is(",") || in_.peek().is(")") ? nullptr : expression());
+  while (in_.accept(","))
+    items.push_back(in_.peek().is(",") || in_.peek().is(")") ? nullptr : with_view(expression()));
   in_.expect(")");
   Expr* constructor = named(Form::Con, position, tuple_constructor(items.size(), position));
   const auto missing = static_cast<size_t>(std::ranges::count(items, nullptr));
@@ -280,7 +314,7 @@ Expr* Parser::bracketed() {
   if (in_.accept("]")) return named(Form::Con, position, {.name = arena_.intern("[]")});
   if (in_.peek().is("|")) unsupported(position, "Template Haskell");
   Expr* result = node(Form::List, position);
-  comma_separated([&] { result->items.push_back(expression()); });
+  comma_separated([&] { result->items.push_back(with_view(expression())); });
   if (result->items.size() <= 2 && in_.accept("..")) {
     result = range(position, result->items);
   } else if (result->items.size() == 1 && in_.accept("|")) {

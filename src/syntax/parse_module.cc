@@ -1,6 +1,7 @@
 // The header, the imports, and the declarations that appear only at the top level.
 #include <algorithm>
 
+#include "syntax/limits.h"
 #include "syntax/parser.h"
 
 namespace lazuli::syntax {
@@ -66,11 +67,15 @@ ListItem Parser::list_item() {
     item.name.name = module_name();
     return item;
   }
-  if (in_.peek().kind == Kind::ConId) item.kind = ListItem::Kind::Type;
+  if (at_pattern_keyword()) {
+    in_.take();
+  } else if (in_.peek().kind == Kind::ConId) {
+    item.kind = ListItem::Kind::Type;
+  }
   item.name = variable_or_constructor();
   if (item.kind != ListItem::Kind::Type || !in_.accept("(")) return item;
   item.has_all_members = in_.accept("..");
-  if (!item.has_all_members && !in_.peek().is(")")) {
+  if (item.has_all_members ? in_.accept(",") : !in_.peek().is(")")) {
     comma_separated([&] { item.members.push_back({in_.position(), variable_or_constructor()}); });
   }
   in_.expect(")");
@@ -82,7 +87,10 @@ Import Parser::import() {
   Import import{.is_qualified = in_.accept_word("qualified")};
   import.position = in_.position();
   import.module_name = module_name();
-  if (in_.peek().is_word("qualified")) unsupported(in_.position(), "`qualified` after the module's name");
+  if (in_.peek().is_word("qualified")) {
+    in_.extensions().require(Extension::ImportQualifiedPost, in_.position());
+    import.is_qualified = in_.accept_word("qualified");
+  }
   import.alias = in_.accept_word("as") ? module_name() : import.module_name;
   const bool says_hiding = in_.accept_word("hiding");
   if (says_hiding || in_.peek().is("(")) {
@@ -103,10 +111,9 @@ void Parser::top_declaration(Module& module) {
   } else if (in_.accept("class")) {
     module.types.push_back(class_declaration());
   } else if (in_.peek().is("instance")) {
-    module.instances.push_back(instance_declaration(false));
+    module.instances.push_back(instance_declaration());
   } else if (in_.accept("deriving")) {
-    if (!file_.is_library()) unsupported(position, "standalone deriving");
-    module.instances.push_back(instance_declaration(true));
+    module.instances.push_back(standalone_deriving());
   } else if (in_.peek().is("default")) {
     default_declaration(module);
   } else if (in_.accept("foreign")) {
@@ -114,13 +121,16 @@ void Parser::top_declaration(Module& module) {
     module.primitives.push_back(primitive_declaration());
   } else if (in_.accept("{-# SPECIALIZE")) {
     module.specialisations.push_back(specialisation());
+  } else if (at_pattern_keyword()) {
+    in_.take();
+    pattern_declaration(module);
   } else {
     declaration(module.values);
   }
 }
 
 TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
-  const TypeExpr* name = head->kind == TypeExpr::Kind::App ? head->items[0] : head;
+  const TypeExpr* name = &head->head();
   if (name->name.name.text() == "family") unsupported(head->position, "type families");
   if (name->kind != TypeExpr::Kind::Con ||
       std::string_view("([-").find(name->name.name.text()[0]) != std::string_view::npos) {
@@ -136,7 +146,7 @@ TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
     }
     decl->parameters.push_back(parameter->name.name);
   }
-  if (in_.peek().is("::")) unsupported(in_.position(), "kind signatures");
+  if (in_.accept("::")) skip_kind();
   return decl;
 }
 
@@ -146,13 +156,21 @@ TypeDecl* Parser::data_declaration(Entity::Kind kind) {
   if (in_.peek().is("=>")) unsupported(head->position, "contexts on data types");
   TypeDecl* decl = type_head(kind, head);
   if (in_.peek().is("where")) unsupported(in_.position(), "GADTs");
-  for (bool more = in_.accept("="); more; more = in_.accept("|")) decl->constructors.push_back(constructor());
-  if (in_.accept("deriving")) decl->derived = derived_classes();
+  for (bool more = in_.accept("="); more; more = in_.accept("|")) {
+    const ConstructorDecl& added = decl->constructors.emplace_back(constructor());
+    if (added.fields.size() > kMaxConstructorFields) {
+      fail(added.position,
+           "the constructor `{}` has {} fields, and the limit is 255 pointers and 255 unboxed fields",
+           added.name, added.fields.size());
+    }
+  }
+  while (in_.accept("deriving")) deriving_clause(decl->derived);
   if (kind == Entity::Kind::Newtype) {
     if (decl->constructors.size() != 1 || decl->constructors[0].fields.size() != 1) {
       fail(decl->position, "a newtype must have one constructor, with one field");
     }
-    const FieldDecl& field = decl->constructors[0].fields[0];
+    FieldDecl& field = decl->constructors[0].fields[0];
+    if (in_.extensions().has(Extension::StrictData)) field.is_strict = false;
     if (field.is_strict) fail(field.position, "the field of a newtype cannot be strict");
   }
   return decl;
@@ -168,7 +186,9 @@ ConstructorDecl Parser::constructor() {
     record_fields(decl);
     return decl;
   }
-  while (at_atomic_type() || in_.peek().is("!")) decl.fields.push_back(positional_field());
+  while (at_atomic_type() || in_.peek().is("!") || in_.peek().is("~")) {
+    decl.fields.push_back(positional_field());
+  }
   if (in_.peek().is("=>")) unsupported(decl.position, "existential types");
   if (is_prefix && !at_operator()) return decl;
   if (!at_operator() || (!is_prefix && decl.fields.empty()))
@@ -176,8 +196,10 @@ ConstructorDecl Parser::constructor() {
 
   // What was read is the left operand of an infix constructor.
   if (is_prefix)
-    decl.fields.insert(decl.fields.begin(),
-                       {decl.position, {}, type_constructor({.name = decl.name}, decl.position)});
+    decl.fields.insert(decl.fields.begin(), {decl.position,
+                                             {},
+                                             type_constructor({.name = decl.name}, decl.position),
+                                             in_.extensions().has(Extension::StrictData)});
   FieldDecl left = decl.fields[0];
   for (size_t i = 1; i < decl.fields.size(); ++i) left.type = apply_type(left.type, {decl.fields[i].type});
   const Expr* name = infix_operator();
@@ -185,12 +207,19 @@ ConstructorDecl Parser::constructor() {
     fail(name->position, "parse error: `{}` is not a constructor", to_text(name->name));
   }
   const FieldDecl right =
-      in_.peek().is("!") ? positional_field() : FieldDecl{in_.position(), {}, applied_type()};
+      at_atomic_type()
+          ? FieldDecl{in_.position(), {}, applied_type(), in_.extensions().has(Extension::StrictData)}
+          : positional_field();
   return {name->position, unqualified(name->name, name->position), true, {left, right}};
 }
 
+bool Parser::field_is_strict() {
+  if (in_.peek().is("~")) in_.extensions().require(Extension::StrictData, in_.position());
+  return in_.accept("!") || (!in_.accept("~") && in_.extensions().has(Extension::StrictData));
+}
+
 FieldDecl Parser::positional_field() {
-  FieldDecl field{.position = in_.position(), .is_strict = in_.accept("!")};
+  FieldDecl field{.position = in_.position(), .is_strict = field_is_strict()};
   field.type = atomic_type();
   return field;
 }
@@ -202,8 +231,9 @@ void Parser::record_fields(ConstructorDecl& constructor) {
       const size_t first = constructor.fields.size();
       comma_separated([&] { constructor.fields.push_back({in_.position(), variable_binder()}); });
       in_.expect("::");
-      const bool is_strict = in_.accept("!");
-      const TypeExpr* field_type = is_strict ? atomic_type() : type();
+      const bool is_marked = in_.peek().is("!") || in_.peek().is("~");
+      const bool is_strict = field_is_strict();
+      const TypeExpr* field_type = is_marked ? atomic_type() : type();
       for (size_t i = first; i < constructor.fields.size(); ++i) {
         constructor.fields[i].type = field_type;
         constructor.fields[i].is_strict = is_strict;
@@ -213,19 +243,26 @@ void Parser::record_fields(ConstructorDecl& constructor) {
   in_.close_block();
 }
 
-std::vector<LocatedName> Parser::derived_classes() {
-  std::vector<LocatedName> classes;
-  const auto one = [&] { classes.push_back({in_.position(), take_name(Kind::ConId, "a class")}); };
-  if (in_.peek().kind == Kind::VarId || in_.peek().is("newtype")) {
-    unsupported(in_.position(), "deriving strategies");
-  }
+Derivation Parser::derivation() {
+  using enum Derivation::Strategy;
+  if (in_.accept_word("stock")) return {Stock};
+  if (in_.accept("newtype")) return {Newtype};
+  if (in_.accept_word("via")) return {Via, applied_type()};
+  return {in_.accept_word("anyclass") ? AnyClass : Unstated};
+}
+
+void Parser::deriving_clause(std::vector<DerivedClass>& out) {
+  const size_t first = out.size();
+  Derivation how = derivation();
   if (in_.accept("(")) {
-    if (!in_.peek().is(")")) comma_separated(one);
+    if (!in_.peek().is(")")) comma_separated([&] { out.push_back({applied_type()}); });
     in_.expect(")");
   } else {
-    one();
+    const Position position = in_.position();
+    out.push_back({type_constructor(take_name(Kind::ConId, "a class"), position)});
   }
-  return classes;
+  if (in_.peek().is_word("via")) how = derivation();
+  for (size_t i = first; i < out.size(); ++i) out[i].derivation = how;
 }
 
 TypeDecl* Parser::synonym_declaration() {
@@ -237,25 +274,42 @@ TypeDecl* Parser::synonym_declaration() {
 }
 
 TypeDecl* Parser::class_declaration() {
-  std::vector<Constraint> context;
-  TypeDecl* decl = type_head(Entity::Kind::Class, type_after_context(context));
-  if (decl->parameters.size() != 1) unsupported(decl->position, "multi-parameter classes");
-  decl->superclasses = std::move(context);
+  const QualifiedType* head = qualified_type();
+  TypeDecl* decl = type_head(Entity::Kind::Class, head->type);
+  decl->superclasses = head->context;
+  if (in_.accept("|")) comma_separated([&] { decl->dependencies.push_back(dependency(*decl)); });
   if (in_.accept("where")) declarations(decl->methods);
   return decl;
 }
 
-InstanceDecl* Parser::instance_declaration(bool is_derived) {
+Dependency Parser::dependency(const TypeDecl& type_class) {
+  const auto parameters = [&] {
+    std::vector<size_t> indices;
+    while (in_.peek().kind == Kind::VarId) {
+      const auto found = std::ranges::find(type_class.parameters, in_.peek().name);
+      if (found == type_class.parameters.end()) in_.fail_expecting("a parameter of the class");
+      indices.push_back(found - type_class.parameters.begin());
+      in_.take();
+    }
+    return indices;
+  };
+  Dependency result{.from = parameters()};
+  in_.expect("->");
+  result.to = parameters();
+  return result;
+}
+
+InstanceDecl* Parser::instance_declaration() {
   in_.expect("instance");
-  InstanceDecl* decl = arena_.add(InstanceDecl{.is_derived = is_derived});
-  const QualifiedType* head = qualified_type();
-  decl->context = head->context;
-  decl->head = constraint(head->type);
-  if (!is_derived && in_.accept("where")) declarations(decl->methods);
-  if (!decl->methods.signatures.empty()) {
-    unsupported(decl->methods.signatures[0].position, "signatures in instances (InstanceSigs)");
-  }
+  InstanceDecl* decl = arena_.add(InstanceDecl{.head = qualified_type()});
+  if (in_.accept("where")) declarations(decl->methods);
   return decl;
+}
+
+InstanceDecl* Parser::standalone_deriving() {
+  const Derivation how = derivation();
+  in_.expect("instance");
+  return arena_.add(InstanceDecl{.head = qualified_type(), .derivation = how});
 }
 
 void Parser::default_declaration(Module& module) {

@@ -1,4 +1,6 @@
 // Types and contexts.
+#include <algorithm>
+
 #include "syntax/parser.h"
 
 namespace lazuli::syntax {
@@ -6,48 +8,54 @@ namespace lazuli::syntax {
 using Kind = Token::Kind;
 
 const QualifiedType* Parser::qualified_type() {
-  QualifiedType* result = arena_.add(QualifiedType{});
-  if (in_.peek().is_word("forall")) {
-    in_.extensions().require(Extension::ScopedTypeVariables, in_.position());
-    in_.take();
-    result->has_forall = true;
-    while (!in_.accept_word("."))
-      result->variables.push_back(take_name(Kind::VarId, "a type variable or `.`").name);
-  }
-  result->type = type_after_context(result->context);
-  return result;
+  const TypeExpr* whole = type();
+  return whole->qualified != nullptr ? whole->qualified : arena_.add(QualifiedType{.type = whole});
 }
 
-const TypeExpr* Parser::type_after_context(std::vector<Constraint>& context) {
-  const TypeExpr* result = type();
-  while (in_.accept("=>")) {
-    const TypeExpr* head = result->kind == TypeExpr::Kind::App ? result->items[0] : result;
-    if (head->name.name.text().starts_with('(')) {
-      for (size_t i = 1; i < result->items.size(); ++i) context.push_back(constraint(result->items[i]));
-    } else {
-      context.push_back(constraint(result));
-    }
-    result = type();
+// Reads the type that follows a `forall` or a context. A context at its start joins that one.
+const TypeExpr* Parser::qualify(QualifiedType qualified, Position position) {
+  qualified.type = type();
+  if (const QualifiedType* inner = qualified.type->qualified; inner != nullptr && !inner->has_forall) {
+    std::ranges::copy(inner->context, std::back_inserter(qualified.context));
+    qualified.type = inner->type;
   }
-  return result;
-}
-
-Constraint Parser::constraint(const TypeExpr* type) {
-  if (type->kind != TypeExpr::Kind::App || type->items[0]->kind != TypeExpr::Kind::Con ||
-      type->items[0]->name.name.text() == "->") {
-    fail(type->position, "expected a class and a type, such as `Eq a`");
-  }
-  if (type->items.size() > 2) unsupported(type->position, "multi-parameter classes");
-  return {type->position, type->items[0]->name, type->items[1]};
+  return arena_.add(TypeExpr{.kind = TypeExpr::Kind::Qualified,
+                             .position = position,
+                             .qualified = arena_.add(std::move(qualified))});
 }
 
 const TypeExpr* Parser::type() {
   const Nesting nesting(*this);
-  if (in_.peek().is_word("forall")) unsupported(in_.position(), "higher-rank types");
+  const Position position = in_.position();
+  if (in_.accept_word("forall")) {
+    in_.extensions().require(Extension::ExplicitForAll, position);
+    QualifiedType qualified{.has_forall = true};
+    while (!in_.accept_word(".")) {
+      if (!at_atomic_type()) in_.fail_expecting("a type variable or `.`");
+      const TypeExpr* variable = atomic_type();
+      if (variable->kind != TypeExpr::Kind::Var) fail(variable->position, "expected a type variable");
+      qualified.variables.push_back(variable->name.name);
+    }
+    return qualify(std::move(qualified), position);
+  }
   const TypeExpr* left = applied_type();
   if (in_.peek().is_word("~")) unsupported(in_.position(), "equality constraints");
+  if (in_.accept("=>")) return qualify({.context = {left}}, position);
   if (!in_.accept("->")) return left;
   return apply_type(type_constructor({.name = arena_.intern("->")}, left->position), {left, type()});
+}
+
+// Kinds are inferred, so a written one is passed over.
+void Parser::skip_kind() {
+  const Nesting nesting(*this);
+  do {
+    if (in_.accept("(")) {
+      skip_kind();
+      in_.expect(")");
+    } else if (!in_.accept_word("*")) {
+      take_name(Kind::ConId, "a kind");
+    }
+  } while (in_.accept("->"));
 }
 
 const TypeExpr* Parser::applied_type() {
@@ -90,8 +98,7 @@ const TypeExpr* Parser::parenthesised_type() {
   while (in_.accept(",")) ++commas;
   std::vector<const TypeExpr*> components;
   if (commas == 0 && !in_.peek().is(")")) comma_separated([&] { components.push_back(type()); });
-  if (in_.peek().is("=>")) unsupported(in_.position(), "higher-rank types");
-  if (in_.peek().is("::")) unsupported(in_.position(), "kind signatures");
+  if (in_.accept("::")) skip_kind();
   in_.expect(")");
   if (components.size() == 1) return components[0];
   const size_t size = commas > 0 ? commas + 1 : components.size();
@@ -104,6 +111,7 @@ const TypeExpr* Parser::type_constructor(QualifiedName name, Position position) 
 
 const TypeExpr* Parser::apply_type(const TypeExpr* function, const std::vector<const TypeExpr*>& arguments) {
   if (arguments.empty()) return function;
+  if (function->qualified != nullptr) fail(function->position, "this type cannot take arguments");
   TypeExpr result{.kind = TypeExpr::Kind::App, .position = function->position};
   result.items = function->kind == TypeExpr::Kind::App ? function->items : std::vector{function};
   result.items.insert(result.items.end(), arguments.begin(), arguments.end());

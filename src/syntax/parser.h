@@ -4,7 +4,8 @@
 //   a pattern, and the left side of a binding, as an expression;
 //   a context, and the head of a declaration, as a type;
 //   a chain of operators as a flat list, since fixities are not known yet.
-// The methods are defined in parse_module.cc, parse_type.cc, parse_binding.cc and parse_expression.cc.
+// The methods are defined in parse_module.cc, parse_synonym.cc, parse_type.cc, parse_binding.cc and
+// parse_expression.cc.
 #pragma once
 
 #include <functional>
@@ -60,18 +61,30 @@ class Parser {
   TypeDecl* data_declaration(Entity::Kind kind);
   TypeDecl* synonym_declaration();
   TypeDecl* class_declaration();
-  InstanceDecl* instance_declaration(bool is_derived);
+  Dependency dependency(const TypeDecl& type_class);
+  InstanceDecl* instance_declaration();
+  InstanceDecl* standalone_deriving();
   void default_declaration(Module& module);
   PrimitiveDecl primitive_declaration();
   Specialisation specialisation();
   ConstructorDecl constructor();
   FieldDecl positional_field();
   void record_fields(ConstructorDecl& constructor);
-  std::vector<LocatedName> derived_classes();
+  bool field_is_strict();
+  Derivation derivation();
+  void deriving_clause(std::vector<DerivedClass>& out);
+
+  // Pattern synonyms.
+  [[nodiscard]] bool at_pattern_keyword() const;
+  void pattern_declaration(Module& module);
+  Name split_synonym(Expr* left, std::vector<Pattern*>& arguments);
+  Clause matcher_clause(Pattern* pattern, Expr* result);
+  Expr* copy(const Pattern& pattern);
 
   // Types.
   const QualifiedType* qualified_type();
-  const TypeExpr* type_after_context(std::vector<Constraint>& context);
+  const TypeExpr* qualify(QualifiedType qualified, Position position);
+  void skip_kind();
   const TypeExpr* type();
   const TypeExpr* applied_type();
   const TypeExpr* atomic_type();
@@ -79,7 +92,6 @@ class Parser {
   [[nodiscard]] bool at_atomic_type() const;
   const TypeExpr* type_constructor(QualifiedName name, Position position);
   const TypeExpr* apply_type(const TypeExpr* function, const std::vector<const TypeExpr*>& arguments);
-  static Constraint constraint(const TypeExpr* type);
 
   // Bindings.
   Declarations* local_declarations();
@@ -93,6 +105,7 @@ class Parser {
   void right_side(Clause& clause, std::string_view separator);
   std::vector<GuardedBody> guarded_bodies(std::string_view separator);
   Statement statement();
+  Pattern* strict_if_asked(Pattern* pattern);
 
   // Expressions and patterns.
   Expr* node(Expr::Kind kind, Position position, std::vector<Expr*> items = {});
@@ -110,6 +123,8 @@ class Parser {
   Expr* do_block();
   std::vector<Clause> alternatives();
   Expr* application();
+  [[nodiscard]] bool at_block() const;
+  Expr* with_view(Expr* expr);
   [[nodiscard]] bool at_atom() const;
   Expr* atom();
   Expr* simple_atom();

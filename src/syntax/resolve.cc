@@ -18,6 +18,7 @@ using Kind = Expr::Kind;
 
 bool can_fail(const Pattern& pattern) {
   if (pattern.kind == Kind::Char || pattern.kind == Kind::Equal) return true;
+  if (pattern.kind == Kind::View) return can_fail(*pattern.items[1]);
   if (pattern.kind == Kind::Con && pattern.entity->parent->members.size() > 1) return true;
   return pattern.kind != Kind::Lazy &&
          std::ranges::any_of(pattern.items, [](const Pattern* part) { return can_fail(*part); });
@@ -52,6 +53,10 @@ class Locals {
   // Uses of the innermost frame's variables are credited to this binding from now on.
   void set_user(Binding* binding) { frames_.back().user = binding; }
 
+  [[nodiscard]] bool has(Name name) const {
+    return visible_.contains(name) && visible_.at(name).entity != nullptr;
+  }
+
   Entity* use(Name name) {
     const auto found = visible_.find(name);
     if (found == visible_.end() || found->second.entity == nullptr) return nullptr;
@@ -84,6 +89,7 @@ class Resolver {
     check_depth(expr.position);
     while (Expr* expanded = expand_expression(expr)) expr = std::move(*expanded);
     if (expr.kind == Kind::Var || expr.kind == Kind::Con) link(expr);
+    if (expr.kind == Kind::Con && expr.entity->matcher != nullptr) expr.kind = Kind::Var;
     const size_t depth = locals_.depth();
     if (expr.declarations != nullptr) declarations(*expr.declarations);
     for (Expr* item : expr.items) expression(*item);
@@ -98,13 +104,19 @@ class Resolver {
     const bool is_missing = !name.name.qualifier && scope_.find(Namespace::Value, name.name).empty();
     name.entity = scope_.resolve(Namespace::Value, name.name, name.position,
                                  is_missing ? modules_.exporter_of(name.name.name) : "");
-    if (top_ != nullptr && name.entity->module == &module_ && name.entity->binding != nullptr) {
-      top_->uses.push_back(name.entity);
-    }
+    note_use(name.entity);
+  }
+
+  void note_use(Entity* global) {
+    if (top_ != nullptr && global->module == &module_ && global->binding != nullptr)
+      top_->uses.push_back(global);
   }
 
   // Opens a frame, which the caller closes.
   void declarations(const Declarations& block) {
+    for (const Binding* member : block.bindings) {
+      if (member->pattern != nullptr) expand_wildcards(*member->pattern);
+    }
     locals_.open_frame();
     for (Entity* entity : define_locals(block, modules_.arena())) locals_.add(entity);
     for (Binding* member : block.bindings) {
@@ -162,15 +174,23 @@ class Resolver {
       case Kind::Comprehension:
         return expander.comprehension(expr.items[0], expr.statements);
       case Kind::Record:
+        expand_wildcard(expr, false);
         link_fields(expr);
         return expr.items[0]->kind == Kind::Con ? expander.record_construction(expr)
                                                 : expander.record_update(expr);
+      case Kind::Matched:
+        return expander.matched(expr.items);
+      case Kind::Unmatched:
+        return expander.call("Nothing", {});
+      case Kind::String:
+        return is_overloaded(expr) ? expander.overloaded_string(expr) : nullptr;
       case Kind::Bang:
         fail(expr.position,
              "`!` directly before a term marks a pattern: to use the operator, put a space after it");
       case Kind::Wildcard:
       case Kind::As:
       case Kind::Lazy:
+      case Kind::View:
         fail(expr.position, "expected an expression, but this is a pattern");
       default:
         return nullptr;
@@ -199,8 +219,44 @@ class Resolver {
     return tree->items[is_left ? 1 : 2];
   }
 
+  // A string that an expansion has made is plain, and has an entity to say so.
+  [[nodiscard]] bool is_overloaded(const Expr& string) const {
+    return string.entity == nullptr && string.position.file == module_.file &&
+           module_.extensions.has(Extension::OverloadedStrings);
+  }
+
+  // `..` stands for a pun of each other field in scope: in a construction, of each that a local variable
+  // names.
+  void expand_wildcard(Expr& record, bool is_pattern) {
+    if (!std::exchange(record.has_wildcard, false)) return;
+    if (record.items[0]->kind != Kind::Con) fail(record.position, "a record update cannot have `..`");
+    link_fields(record);
+    for (Entity* field : record.items[0]->entity->fields) {
+      bool is_wanted = scope_.has_under_any_name(field) && (is_pattern || locals_.has(field->name));
+      for (size_t i = 1; i < record.items.size(); i += 2)
+        is_wanted = is_wanted && record.items[i]->entity != field;
+      if (!is_wanted) continue;
+      for (Entity* entity : {field, static_cast<Entity*>(nullptr)}) {
+        record.items.push_back(modules_.arena().add(
+            Expr{.position = record.position, .name = {.name = field->name}, .entity = entity}));
+      }
+    }
+  }
+
+  // The variables of a binding are defined before its pattern is resolved.
+  void expand_wildcards(Pattern& pattern) {
+    if (pattern.kind == Kind::View) return expand_wildcards(*pattern.items[1]);
+    expand_wildcard(pattern, true);
+    for (Pattern* part : pattern.items) {
+      if (part != nullptr) expand_wildcards(*part);
+    }
+  }
+
   void link_fields(Expr& record) {
     if (record.items[0]->kind == Kind::Con) link(*record.items[0]);
+    if (record.items[0]->kind == Kind::Con && record.items[0]->entity->matcher != nullptr) {
+      unsupported(record.position, "record syntax for a pattern synonym");
+    }
     absl::flat_hash_set<const Entity*> seen;
     for (size_t i = 1; i < record.items.size(); i += 2) {
       Expr& field = *record.items[i];
@@ -220,9 +276,17 @@ class Resolver {
       expression(*node.items[1]);
       return;
     }
+    if (node.kind == Kind::View) {
+      expression(*node.items[0]);
+      return pattern(*node.items[1]);
+    }
+    if (!node.type_arguments.empty()) fail(node.position, "a pattern cannot have a type argument");
     if (node.kind == Kind::Var) pattern_variable(node);
-    if (node.kind == Kind::Con) check_arity(node);
-    if (node.kind == Kind::Bang) module_.extensions.require(Extension::BangPatterns, node.position);
+    const Extensions& extensions = module_.extensions;
+    if (node.kind == Kind::Bang && !extensions.has(Extension::Strict) &&
+        !extensions.has(Extension::EmptyCase)) {
+      extensions.require(Extension::BangPatterns, node.position);
+    }
     if (node.kind == Kind::Typed) module_.extensions.require(Extension::ScopedTypeVariables, node.position);
     for (Pattern* part : node.items) pattern(*part);
   }
@@ -237,7 +301,8 @@ class Resolver {
 
   void check_arity(Pattern& node) {
     link(node);
-    const size_t arity = node.entity->constructor->fields.size();
+    const size_t arity =
+        node.entity->matcher != nullptr ? node.entity->index : node.entity->constructor->fields.size();
     if (node.items.size() == arity) return;
     fail(node.position, "the constructor `{}` takes {} argument{}, but this pattern gives it {}",
          node.entity->name, arity, arity == 1 ? "" : "s", node.items.size());
@@ -254,13 +319,20 @@ class Resolver {
         if (node.items[0]->kind != Kind::Con) break;
         node.items[0]->items.assign(node.items.begin() + 1, node.items.end());
         return node.items[0];
+      case Kind::Con:
+        check_arity(node);
+        if (node.entity->matcher == nullptr) return nullptr;
+        note_use(node.entity->matcher);
+        return expander.synonym_pattern(node);
       case Kind::List:
         return expander.list_pattern(node.items);
       case Kind::Record:
         if (node.items[0]->kind != Kind::Con) break;
+        expand_wildcard(node, true);
         link_fields(node);
         return expander.record_pattern(node);
       case Kind::String:
+        if (is_overloaded(node)) return expander.equality_pattern(*expander.overloaded_string(node));
         return node.name.name.text().empty() ? expander.list_pattern({}) : expander.equality_pattern(node);
       case Kind::Negate:
         if (node.items[0]->kind != Kind::Integer && node.items[0]->kind != Kind::Fraction) break;
@@ -269,8 +341,7 @@ class Resolver {
       case Kind::Fraction:
         return expander.equality_pattern(node);
       default:
-        if (node.kind < Kind::App || (node.kind >= Kind::Wildcard && node.kind <= Kind::Equal))
-          return nullptr;
+        if (node.kind < Kind::App || (node.kind >= Kind::Wildcard && node.kind <= Kind::View)) return nullptr;
     }
     fail(node.position, "parse error: expected a pattern, but this is an expression");
   }

@@ -27,7 +27,7 @@ struct Line {
 Line line_at(Position position) {
   const std::string_view head = position.file->text().substr(0, position.offset);
   const std::string_view tail = position.file->text().substr(position.offset);
-  return {.number = 1 + static_cast<size_t>(std::ranges::count(head, '\n')),
+  return {.number = position.file->line_of(position.offset),
           .before = head.substr(head.rfind('\n') + 1),
           .after = tail.substr(0, tail.find('\n'))};
 }
@@ -61,6 +61,12 @@ SourceFile::SourceFile(std::string name, std::string_view text, Origin origin)
     refuse_encoding({this, static_cast<uint32_t>(null)});
   }
   if (absl::EndsWithIgnoreCase(name_, ".lhs")) remove_commentary();
+  for (size_t end = text_.find('\n'); end != std::string::npos; end = text_.find('\n', end + 1))
+    line_ends_.push_back(end);
+}
+
+size_t SourceFile::line_of(uint32_t offset) const {
+  return 1 + (std::ranges::lower_bound(line_ends_, offset) - line_ends_.begin());
 }
 
 void SourceFile::remove_commentary() {

@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 namespace lazuli::syntax {
 
@@ -26,12 +27,14 @@ class SourceFile {
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] std::string_view text() const { return text_; }
   [[nodiscard]] bool is_library() const { return origin_ == Origin::Library; }
+  [[nodiscard]] size_t line_of(uint32_t offset) const;  // From 1.
 
  private:
   void remove_commentary();
 
   std::string name_;
   std::string text_;
+  std::vector<uint32_t> line_ends_;
   Origin origin_;
 };
 

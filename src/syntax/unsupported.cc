@@ -26,7 +26,7 @@ constexpr auto kFeatures = std::to_array<Feature>({
      " writeFile appendFile openFile withFile "},
     {"the foreign function interface (FFI)", " Foreign ", ""},
     {"Template Haskell", " Language.Haskell.TH ", ""},
-    {"generic deriving", " GHC.Generics Data.Data Data.Typeable ", " Generic Generic1 Typeable "},
+    {"generic deriving", " Data.Data Data.Typeable ", " Generic1 Typeable "},
 });
 
 bool lists(std::string_view list, std::string_view word) {

@@ -71,7 +71,7 @@ void Checker::check_methods(const syntax::Module& module, Inference& inference) 
   for (const Instance& instance : instances_.all()) {
     if (instance.module != &module) continue;
     for (const Entity* method : checked(instance).methods) {
-      // Derived code of a user's module is sure to check, so it can wait until it is used.
+      // The code of a `deriving` clause is sure to check, so a user's can wait until it is used.
       if (method != nullptr && (instance.methods != nullptr || module.file->is_library())) {
         check_pending(*method->binding, inference);
       }
@@ -98,6 +98,10 @@ const EvidenceList& Checker::parameters(const syntax::Expr& annotated) const {
   return find_or_none(overloading_.annotation_parameters, &annotated);
 }
 
+const EvidenceList& Checker::polytype_parameters(const syntax::Expr& expr) const {
+  return find_or_none(overloading_.polytype_parameters, &expr);
+}
+
 const EvidenceList& Checker::arguments(const syntax::Expr& use) const {
   return find_or_none(overloading_.arguments, &use);
 }
@@ -107,7 +111,8 @@ std::vector<const Entity*> Checker::define_methods(const Entity& type_class,
                                                    const syntax::Declarations& bodies, syntax::Module& module,
                                                    const syntax::Scope& scope, std::string_view owner) {
   std::vector<const Entity*> methods(type_class.members.size());
-  for (Entity* body : define_method_bodies(bodies, module, modules_.arena())) {
+  for (Entity* body :
+       define_method_bodies(bodies, &bodies != &type_class.declaration->methods, module, modules_.arena())) {
     const auto method = std::ranges::find(type_class.members, body->name, &Entity::name);
     if (method == type_class.members.end()) {
       syntax::fail(body->position, "`{}` is not a method of the class `{}`", body->name, type_class.name);
@@ -127,7 +132,9 @@ void Checker::define_defaults(const Entity& type_class) {
     const Entity* body = defaults_[method] = bodies[method->index];
     if (body == nullptr) continue;
     Scheme scheme = environment_.scheme_of(*method);
-    scheme.scoped = module.extensions.has(syntax::Extension::ScopedTypeVariables) ? 1 : 0;
+    scheme.scoped = module.extensions.has(syntax::Extension::ScopedTypeVariables)
+                        ? type_class.declaration->parameters.size()
+                        : 0;
     environment_.set_scheme(*body, std::move(scheme));
   }
 }
@@ -136,8 +143,9 @@ const Entity* Checker::default_of(const Entity& method) const { return defaults_
 
 std::vector<const Entity*> Checker::define_methods(const Instance& instance) {
   syntax::Module& module = *instance.module;
-  const std::string owner = fmt::format("{}.{}", instance.type_class->name, instance.type->name);
-  if (instance.methods != nullptr) {
+  const std::string owner = fmt::format("{}.{}", instance.type_class->name, instance.type_name());
+  if (instance.source != Instance::Source::Generated) {
+    if (instance.methods == nullptr) return std::vector<const Entity*>(instance.type_class->members.size());
     return define_methods(*instance.type_class, *instance.methods, module, module.scope, owner);
   }
   syntax::Arena& arena = modules_.arena();
@@ -146,8 +154,10 @@ std::vector<const Entity*> Checker::define_methods(const Instance& instance) {
   for (Entity* constructor : instance.type->members) {
     scope.add({.name = arena.intern(derived_constructor_name(*constructor))}, constructor);
   }
-  const syntax::SourceFile* file = arena.add(syntax::SourceFile(
-      "<derived " + owner + ">", derived_methods(instance), syntax::SourceFile::Origin::Library));
+  for (Entity* method : instance.type_class->members) scope.add({.name = method->name}, method);
+  const syntax::SourceFile* file =
+      arena.add(syntax::SourceFile("<derived " + owner + ">", derived_methods(instance, environment_),
+                                   syntax::SourceFile::Origin::Library));
   const syntax::Module* parsed = syntax::Parser(*file, arena).module(syntax::Parser::Extent::Whole);
   return define_methods(*instance.type_class, parsed->values, module, scope, owner);
 }
@@ -157,7 +167,11 @@ const CheckedInstance& Checker::checked(const Instance& instance) {
   CheckedInstance& result = entry->second;
   if (!is_new) return result;
   result.parameters = Inference(environment_, solver_, overloading_, *instance.module)
-                          .superclass_evidence(instance, result.superclasses);
+                          .instance_evidence(instance, result.superclasses);
+  if (instance.source == Instance::Source::Borrowed) {
+    result.borrowed = result.superclasses.back();
+    result.superclasses.pop_back();
+  }
   result.methods = define_methods(instance);
   for (const Entity* method : instance.type_class->members) {
     if (const Entity* body = result.methods[method->index]) {
@@ -167,13 +181,13 @@ const CheckedInstance& Checker::checked(const Instance& instance) {
   return result;
 }
 
-// The method's scheme, with the instance's type for the class's parameter and its context for the class.
+// The method's scheme, with the instance's types for the class's parameters and its context for the class.
 Scheme Checker::method_scheme(const Instance& instance, const Entity& method) {
   TypeStore& store = environment_.store();
   const Scheme& general = environment_.scheme_of(method);
   Scheme scheme = instance.head;
-  std::vector<Type*> replacements = {instance.head.type};
-  for (size_t i = 1; i < general.variables.size(); ++i) {
+  std::vector<Type*> replacements = spine_of(instance.head.type).arguments;
+  for (size_t i = replacements.size(); i < general.variables.size(); ++i) {
     replacements.push_back(store.bound(scheme.variables.size(), general.variables[i]));
     scheme.variables.push_back(general.variables[i]);
   }
@@ -186,18 +200,9 @@ Scheme Checker::method_scheme(const Instance& instance, const Entity& method) {
 }
 
 std::vector<const Entity*> Checker::field_representations(const Entity& constructor) {
-  constexpr int kMaxNewtypes = 16;  // A newtype can be recursive.
   std::vector<const Entity*> representations;
   for (Type* type : environment_.field_types(constructor)) {
-    Spine spine = spine_of(type);
-    const auto is_newtype = [&] {
-      return spine.head->kind == Type::Kind::Con && spine.head->constructor->kind == Entity::Kind::Newtype;
-    };
-    for (int i = 0; i < kMaxNewtypes && is_newtype(); ++i) {
-      Type* wrapped = environment_.field_types(*spine.head->constructor->members[0])[0];
-      spine = spine_of(environment_.store().substitute(wrapped, spine.arguments, constructor.position));
-    }
-    representations.push_back(spine.head->constructor);
+    representations.push_back(spine_of(environment_.representation(type)).head->constructor);
   }
   return representations;
 }

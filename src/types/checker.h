@@ -17,8 +17,9 @@
 namespace lazuli::types {
 
 struct CheckedInstance {
-  EvidenceList parameters;    // For its context.
-  EvidenceList superclasses;  // In terms of the parameters.
+  EvidenceList parameters;             // For its context.
+  EvidenceList superclasses;           // In terms of the parameters.
+  const Evidence* borrowed = nullptr;  // Likewise.
   // For each method, a variable whose parameters are the instance's and then the method's own. Null if the
   // instance leaves it out.
   std::vector<const Entity*> methods;
@@ -33,12 +34,13 @@ class Checker {
   // The dictionaries that a binding takes. After this call, its syntax is resolved and has its evidence.
   const EvidenceList& parameters(syntax::Binding& binding);
   const EvidenceList& parameters(const syntax::Expr& annotated) const;
+  const EvidenceList& polytype_parameters(const syntax::Expr& expr) const;
   const EvidenceList& arguments(const syntax::Expr& use) const;
 
   const CheckedInstance& checked(const Instance& instance);
   // A variable with the method's own scheme, or null if the class has no default.
   const Entity* default_of(const Entity& method) const;
-  const std::vector<const Entity*>& superclasses(const Entity& type_class) {
+  const std::vector<Predicate>& superclasses(const Entity& type_class) {
     return environment_.superclasses(type_class);
   }
 

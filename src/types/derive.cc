@@ -1,6 +1,7 @@
 #include "types/derive.h"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -230,51 +231,198 @@ std::string derive_read(const Entity& type) {
   return format("readsPrec d s = [result | parser <- {}[], result <- parser s]\n", parsers);
 }
 
-enum class Shape : uint8_t { Any, Enumeration, EnumerationOrProduct };
+std::string derive_rnf(const Entity& type) {
+  std::string text;
+  for (const Entity* constructor : type.members) {
+    text +=
+        format("rnf {} = {}()\n", applied(*constructor, 'a'), for_fields(*constructor, "rnf a{0} `seq` "));
+  }
+  return text;
+}
 
-struct Derivation {
-  std::string_view class_name;
-  Shape shape;
-  std::string (*methods)(const Entity& type);
+// Derives Functor, Foldable and Traversable, whose methods pass a function `f` through the type of each
+// field.
+class Mapper {
+ public:
+  Mapper(const Instance& instance, Environment& environment)
+      : instance_(instance),
+        environment_(environment),
+        store_(environment.store()),
+        is_map_(instance.type_class->name.text() == "Functor"),
+        is_fold_(instance.type_class->name.text() == "Foldable") {}
+
+  std::string methods() {
+    std::string text;
+    std::vector<Type*> arguments = instance_.type_arguments();
+    arguments.push_back(parameter_);
+    for (const Entity* constructor : instance_.type->members) {
+      std::vector<Type*> fields = environment_.field_types(*constructor);
+      for (Type*& field : fields) field = store_.substitute(field, arguments, instance_.position);
+      text += format("{} f{} {} = {}\n", method(), is_fold_ ? " z" : "", applied(*constructor, 'a'),
+                     right_side(derived_constructor_name(*constructor), fields));
+    }
+    return text;
+  }
+
+  std::vector<std::pair<Type*, Position>> containers;  // That the methods go through.
+
+ private:
+  [[nodiscard]] std::string_view method() const { return is_map_ ? "fmap" : is_fold_ ? "foldr" : "traverse"; }
+
+  bool has_parameter(Type* type) {
+    bool found = false;
+    store_.for_each_variable(
+        type, [&](const Type* variable) { found |= variable == parameter_; }, instance_.position);
+    return found;
+  }
+
+  // For fields named a0, a1 and so on. A fold ends in z.
+  std::string right_side(const std::string& constructor, const std::vector<Type*>& fields) {
+    std::string rebuilt = constructor;
+    std::string parameters;
+    std::vector<std::string> calls;
+    for (size_t i = 0; i < fields.size(); ++i) {
+      const bool changes = has_parameter(fields[i]);
+      if (changes) calls.push_back(format("({} a{})", function_for(fields[i]), i));
+      if (changes) parameters += format(" b{}", i);
+      rebuilt += changes && is_map_ ? " " + calls.back() : format(" {}{}", changes ? 'b' : 'a', i);
+    }
+    if (is_map_) return rebuilt;
+    if (is_fold_) {
+      std::string folded = "z";
+      for (size_t i = calls.size(); i-- > 0;) folded = format("({} {})", calls[i], folded);
+      return folded;
+    }
+    if (calls.empty()) return format("pure ({})", rebuilt);
+    return format("fmap (\\{} -> {}) {}", parameters, rebuilt, fmt::join(calls, " <*> "));
+  }
+
+  std::string function_for(Type* type) {
+    if (type == parameter_) return "f";
+    if (is_polytype(type)) return function_for(type->argument);
+    const Spine spine = spine_of(type);
+    const Entity* head = spine.head->constructor;
+    if (head != nullptr && head->name.text().starts_with('(')) {
+      return format("(\\({} {}){} -> {})", head->name, for_fields(*head->members[0], "a{0}", " "),
+                    is_fold_ ? " z" : "", right_side(std::string(head->name.text()), spine.arguments));
+    }
+    if (is_map_ && store_.is_function(type)) {
+      return format("(\\g x -> {} (g ({} x)))", function_or_identity(spine.arguments[1]),
+                    function_or_identity(spine.arguments[0]));
+    }
+    if (has_parameter(type->function)) {
+      syntax::fail(instance_.position,
+                   "cannot derive `{}` for `{}`: its last parameter is not last in a field's type",
+                   instance_.type_class->name, instance_.type->name);
+    }
+    containers.emplace_back(type->function, instance_.position);
+    const std::string inner = function_for(type->argument);
+    return is_fold_ ? format("(\\x z -> foldr {} z x)", inner) : format("({} {})", method(), inner);
+  }
+
+  std::string function_or_identity(Type* type) {
+    return has_parameter(type) ? function_for(type) : "(\\x -> x)";
+  }
+
+  const Instance& instance_;
+  Environment& environment_;
+  TypeStore& store_;
+  bool is_map_;
+  bool is_fold_;
+  Type* parameter_ = store_.rigid({}, 0);
 };
 
-constexpr auto kDerivations = std::to_array<Derivation>({
-    {"Eq", Shape::Any, derive_eq},
-    {"Ord", Shape::Any, derive_ord},
-    {"Show", Shape::Any, derive_show},
-    {"Read", Shape::Any, derive_read},
-    {"Enum", Shape::Enumeration, derive_enum},
-    {"Bounded", Shape::EnumerationOrProduct, derive_bounded},
-    {"Ix", Shape::EnumerationOrProduct, derive_ix},
+enum class Shape : uint8_t { Any, Container, Enumeration, EnumerationOrProduct };
+enum class Use : uint8_t { Stock, AlsoForNewtypes, GenericDefault };
+
+struct Rule {
+  std::string_view class_name;
+  Use use;
+  Shape shape;
+  std::string (*methods)(const Entity& type) = nullptr;
+};
+
+constexpr auto kRules = std::to_array<Rule>({
+    {"Eq", Use::AlsoForNewtypes, Shape::Any, derive_eq},
+    {"Ord", Use::AlsoForNewtypes, Shape::Any, derive_ord},
+    {"Show", Use::AlsoForNewtypes, Shape::Any, derive_show},
+    {"Read", Use::AlsoForNewtypes, Shape::Any, derive_read},
+    {"Enum", Use::Stock, Shape::Enumeration, derive_enum},
+    {"Bounded", Use::Stock, Shape::EnumerationOrProduct, derive_bounded},
+    {"Ix", Use::Stock, Shape::EnumerationOrProduct, derive_ix},
+    {"Functor", Use::Stock, Shape::Container},
+    {"Foldable", Use::Stock, Shape::Container},
+    {"Traversable", Use::AlsoForNewtypes, Shape::Container},
+    {"Generic", Use::AlsoForNewtypes, Shape::Any},
+    {"NFData", Use::GenericDefault, Shape::Any, derive_rnf},
 });
 
-const Derivation* derivation_of(const Instance& instance) {
-  return std::ranges::find(kDerivations, instance.type_class->name.text(), &Derivation::class_name);
+const Rule* rule_for(const Instance& instance) {
+  const Rule* found = std::ranges::find(kRules, instance.type_class->name.text(), &Rule::class_name);
+  return found != kRules.end() && instance.type_class->module->file->is_library() ? found : nullptr;
 }
 
 }  // namespace
 
-void check_derivable(const Instance& instance, syntax::ModuleSet& modules) {
+bool is_stock(const Instance& instance) {
+  return rule_for(instance) != nullptr && rule_for(instance)->use != Use::GenericDefault;
+}
+
+// A newtype of anything but an application can only have a Functor or a Foldable of its own.
+bool is_better_generated(const Instance& instance) {
+  if (!is_stock(instance)) return false;
+  if (rule_for(instance)->shape != Shape::Container) return rule_for(instance)->use == Use::AlsoForNewtypes;
+  const syntax::TypeExpr& field = *instance.type->members[0]->constructor->fields[0].type;
+  return rule_for(instance)->use == Use::AlsoForNewtypes || field.items.empty() ||
+         field.items.back()->kind != syntax::TypeExpr::Kind::Var ||
+         field.head().name.name.text().starts_with('(');
+}
+
+bool has_generic_default(const Instance& instance) {
+  return rule_for(instance) != nullptr && !is_stock(instance) && instance.type != nullptr &&
+         !instance.type->members.empty();
+}
+
+void check_derivable(const Instance& instance) {
   const Entity& type = *instance.type;
-  const Derivation* derivation = derivation_of(instance);
-  if (derivation == kDerivations.end() ||
-      modules.builtin_type(derivation->class_name) != instance.type_class) {
-    syntax::unsupported(instance.position,
-                        format("deriving `{}`; only Eq, Ord, Show, Read, Enum, Bounded and Ix can be derived",
-                               instance.type_class->name));
-  }
   const auto refuse = [&](std::string_view reason) {
-    syntax::fail(instance.position, "cannot derive `{}` for `{}`: {}", derivation->class_name, type.name,
+    syntax::fail(instance.position, "cannot derive `{}` for `{}`: {}", instance.type_class->name, type.name,
                  reason);
   };
+  if (!is_stock(instance)) {
+    refuse(type.kind == Entity::Kind::Newtype ? "this needs GeneralizedNewtypeDeriving"
+                                              : "this needs DeriveAnyClass");
+  }
+  const Shape shape = rule_for(instance)->shape;
   if (type.members.empty()) refuse("it has no constructors");
-  if (derivation->shape == Shape::Any || is_enumeration(type)) return;
-  if (derivation->shape == Shape::Enumeration) refuse("its constructors must have no fields");
+  if (shape <= Shape::Container || is_enumeration(type)) return;
+  if (shape == Shape::Enumeration) refuse("its constructors must have no fields");
   if (type.members.size() > 1) refuse("it must have one constructor, or constructors without fields");
 }
 
-std::string derived_methods(const Instance& instance) {
-  return derivation_of(instance)->methods(*instance.type);
+std::vector<std::pair<Type*, Position>> types_in_class(const Instance& instance, Environment& environment) {
+  if (rule_for(instance)->shape == Shape::Container) {
+    Mapper mapper(instance, environment);
+    mapper.methods();
+    return mapper.containers;
+  }
+  std::vector<std::pair<Type*, Position>> types;
+  if (rule_for(instance)->methods == nullptr) return types;
+  for (const Entity* constructor : instance.type->members) {
+    const std::vector<Type*> fields = environment.field_types(*constructor);
+    for (size_t i = 0; i < fields.size(); ++i) {
+      const Position position = constructor->constructor->fields[i].position;
+      environment.store().for_each_variable(fields[i], [](Type*) {}, position);  // Bounds its size.
+      types.emplace_back(fields[i], position);
+    }
+  }
+  return types;
+}
+
+std::string derived_methods(const Instance& instance, Environment& environment) {
+  const Rule& rule = *rule_for(instance);
+  if (rule.shape == Shape::Container) return Mapper(instance, environment).methods();
+  return rule.methods != nullptr ? rule.methods(*instance.type) : "";
 }
 
 std::string derived_constructor_name(const Entity& constructor) { return format("K{}", constructor.index); }

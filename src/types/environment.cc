@@ -29,36 +29,35 @@ class Environment::Converter {
 
   Scheme signature(const syntax::QualifiedType& written) {
     scheme_.variables.insert(scheme_.variables.end(), written.variables.begin(), written.variables.end());
-    if (written.has_forall) scheme_.scoped = scheme_.variables.size();
-    quantifies_ = !written.has_forall;
-    Type* result = type(*written.type);
-    for (const syntax::Constraint& constraint : written.context) {
-      const Predicate& added = add_predicate(constraint);
-      if (!mentions_all(result, added.type, constraint.position)) {
-        fail(constraint.position, "the constraint `{}` is ambiguous: its variable is not in the type",
-             Printer().show(added));
-      }
+    if (written.has_forall && module_.extensions.has(syntax::Extension::ScopedTypeVariables)) {
+      scheme_.scoped = scheme_.variables.size();
     }
+    quantifies_ = !written.has_forall;
+    add_context(written.context);
+    Type* result = hoist(type(*written.type), written.type->position);
+    if (!written.context.empty()) refuse_ambiguity(result, written.context[0]->position);
     return finish(result);
   }
 
-  const Predicate& add_predicate(const syntax::Constraint& constraint) {
-    const Predicate predicate{resolve_class({constraint.position, constraint.class_name}, module_),
-                              type(*constraint.type)};
-    if (spine_of(predicate.type).head->kind == Type::Kind::Con) {
-      syntax::unsupported(constraint.position,
-                          "a constraint on a type that is not a variable (FlexibleContexts)");
-    }
-    return scheme_.context.emplace_back(predicate);
+  void add_context(const std::vector<const TypeExpr*>& written) { add_context(written, scheme_.context); }
+
+  // Moves each `forall` and context that is not to the left of an arrow into the scheme.
+  Type* hoist(Type* type, Position position) {
+    const auto bind = [&](Name name) {
+      scheme_.variables.push_back(name);
+      return store_.bound(scheme_.variables.size() - 1, name);
+    };
+    return hoist(type, bind, scheme_.context, position);
   }
 
   Type* type(const TypeExpr& written) {
-    const TypeExpr& head = written.kind == TypeExpr::Kind::App ? *written.items[0] : written;
+    if (written.kind == TypeExpr::Kind::Qualified) return polytype(*written.qualified, written.position);
+    const TypeExpr& head = written.head();
+    Type* const head_variable = head.kind == TypeExpr::Kind::Var ? variable(head) : nullptr;
     std::vector<Type*> arguments;
     for (size_t i = 1; i < written.items.size(); ++i) arguments.push_back(type(*written.items[i]));
-    Type* result = head.kind == TypeExpr::Kind::Var ? variable(head) : constructor(head, arguments);
-    for (Type* argument : arguments) result = store_.apply(result, argument);
-    return result;
+    Type* function = head_variable != nullptr ? head_variable : constructor(head, arguments);
+    return store_.apply(function, arguments);
   }
 
   bool mentions_all(Type* whole, Type* part, Position position) {
@@ -78,8 +77,61 @@ class Environment::Converter {
   }
 
  private:
+  void add_context(const std::vector<const TypeExpr*>& written, std::vector<Predicate>& out) {
+    for (const TypeExpr* constraint : written) add_predicates(type(*constraint), constraint->position, out);
+  }
+
+  // A context is a tuple of them, perhaps through a synonym.
+  static void add_predicates(Type* constraint, Position position, std::vector<Predicate>& out) {
+    const Spine spine = spine_of(constraint);
+    const Entity* head = spine.head->constructor;
+    if (head != nullptr && head->kind == Entity::Kind::Class) return out.push_back({head, constraint});
+    if (head == nullptr || !head->name.text().starts_with('(')) {
+      fail(position, "`{}` is a type, not a class", Printer().show(constraint));
+    }
+    for (Type* part : spine.arguments) add_predicates(part, position, out);
+  }
+
+  // A variable that only the context mentions can be found through a functional dependency, or not at all.
+  void refuse_ambiguity(Type* type, Position position) {
+    if (module_.extensions.has(syntax::Extension::AllowAmbiguousTypes)) return;
+    for (const Predicate& predicate : scheme_.context) {
+      if (!predicate.type_class->declaration->dependencies.empty()) type = store_.apply(type, predicate.type);
+    }
+    for (const Predicate& predicate : scheme_.context) {
+      if (mentions_all(type, predicate.type, position)) continue;
+      fail(position, "the constraint `{}` is ambiguous: its variable is not in the type",
+           Printer().show(predicate));
+    }
+  }
+
+  Type* hoist(Type* type, absl::FunctionRef<Type*(Name)> bind, std::vector<Predicate>& context,
+              Position position) {
+    if (is_polytype(type)) {
+      const Polytype opened = store_.open(type, bind, position);
+      context.insert(context.end(), opened.context.begin(), opened.context.end());
+      return hoist(opened.type, bind, context, position);
+    }
+    if (!store_.is_function(type)) return type;
+    Type* result = hoist(type->argument, bind, context, position);
+    return result == type->argument ? type : store_.apply(type->function, result);
+  }
+
+  Type* polytype(const syntax::QualifiedType& written, Position position) {
+    Polytype result;
+    const auto bind = [&](Name name) { return result.variables.emplace_back(store_.quantified(name)); };
+    for (const Name name : written.variables) inner_.push_back(bind(name));
+    add_context(written.context, result.context);
+    result.type = hoist(type(*written.type), bind, result.context, position);
+    inner_.resize(inner_.size() - written.variables.size());
+    return store_.close(result);
+  }
+
   Type* variable(const TypeExpr& written) {
     const Name name = written.name.name;
+    for (size_t i = inner_.size(); i-- > 0;) {
+      if (inner_[i]->name == name) return inner_[i];
+    }
     std::vector<Name>& variables = scheme_.variables;
     const size_t index = std::ranges::find(variables, name) - variables.begin();
     if (index < variables.size()) return store_.bound(index, name);
@@ -110,6 +162,7 @@ class Environment::Converter {
   const syntax::Module& module_;
   const TypeVariables* outer_;
   Scheme scheme_;
+  std::vector<Type*> inner_;  // The variables of the enclosing polytypes.
   bool quantifies_ = false;
 };
 
@@ -150,12 +203,15 @@ Scheme Environment::synonym_scheme(const Entity& synonym) {
 Scheme Environment::method_scheme(const Entity& method) {
   const std::vector<Name>& parameters = method.parent->declaration->parameters;
   Scheme scheme = Converter(*this, *method.module, parameters).signature(*method.signature);
-  Type* parameter = store_.bound(0, parameters[0]);
-  if (!Converter(*this, *method.module, scheme.variables)
-           .mentions_all(scheme.type, parameter, method.position)) {
-    fail(method.position, "the type of the method `{}` must mention `{}`", method.name, parameters[0]);
+  Type* own_class = generic_type(*method.parent).type;
+  const bool may_omit = !method.parent->declaration->dependencies.empty() ||
+                        method.module->extensions.has(syntax::Extension::AllowAmbiguousTypes);
+  for (size_t i = 0; i < parameters.size() && !may_omit; ++i) {
+    Converter converter(*this, *method.module, scheme.variables);
+    if (converter.mentions_all(scheme.type, store_.bound(i, parameters[i]), method.position)) continue;
+    fail(method.position, "the type of the method `{}` must mention `{}`", method.name, parameters[i]);
   }
-  scheme.context.insert(scheme.context.begin(), {method.parent, parameter});
+  scheme.context.insert(scheme.context.begin(), {method.parent, own_class});
   return scheme;
 }
 
@@ -165,9 +221,9 @@ Scheme Environment::selector_scheme(const Entity& field) {
     const auto found = std::ranges::find(constructor->fields, &field);
     if (found == constructor->fields.end()) continue;
     const syntax::FieldDecl& decl = constructor->constructor->fields[found - constructor->fields.begin()];
-    scheme.type =
-        store_.function(scheme.type, Converter(*this, *field.module, scheme.variables).type(*decl.type));
-    break;
+    Converter converter(*this, *field.module, scheme.variables);
+    return converter.finish(
+        converter.hoist(store_.function(scheme.type, converter.type(*decl.type)), decl.position));
   }
   return scheme;
 }
@@ -178,18 +234,19 @@ Scheme Environment::convert(const syntax::QualifiedType& signature, const syntax
   return Converter(*this, module, {}, &outer).signature(signature);
 }
 
-Scheme Environment::convert(const syntax::InstanceDecl& instance, const syntax::Module& module) {
-  kinds_.check_instance(instance, module);
-  Converter converter(*this, module, {});
+Scheme Environment::convert(const TypeExpr& type, const syntax::Module& module,
+                            const std::vector<Name>& variables, const TypeVariables& outer) {
+  Converter converter(*this, module, variables, &outer);
   converter.quantify_new_variables(true);
-  Type* type = converter.type(*instance.head.type);
-  converter.quantify_new_variables(false);
-  for (const syntax::Constraint& constraint : instance.context) {
-    if (converter.add_predicate(constraint).type->kind != Type::Kind::Bound) {
-      syntax::unsupported(constraint.position,
-                          "an instance's context on more than a variable (FlexibleContexts)");
-    }
-  }
+  return converter.finish(converter.type(type));
+}
+
+Scheme Environment::convert(const syntax::InstanceDecl& instance, const syntax::Module& module) {
+  kinds_.check_instance(*instance.head, module);
+  Converter converter(*this, module, instance.head->variables);
+  converter.quantify_new_variables(true);
+  Type* type = converter.type(*instance.head->type);
+  converter.add_context(instance.head->context);
   return converter.finish(type);
 }
 
@@ -201,6 +258,20 @@ Scheme Environment::generic_type(const Entity& data_type) {
   return scheme;
 }
 
+Type* Environment::representation(Type* type) {
+  constexpr int kMaxNewtypes = 16;  // A newtype can be recursive.
+  for (int i = 0; i < kMaxNewtypes; ++i) {
+    const Spine spine = spine_of(type);
+    const Entity* head = spine.head->constructor;
+    if (head == nullptr || head->kind != Entity::Kind::Newtype ||
+        spine.arguments.size() != head->declaration->parameters.size()) {
+      break;
+    }
+    type = store_.substitute(field_types(*head->members[0])[0], spine.arguments, head->position);
+  }
+  return type;
+}
+
 std::vector<Type*> Environment::field_types(const Entity& constructor) {
   Converter converter(*this, *constructor.module, constructor.parent->declaration->parameters);
   std::vector<Type*> types;
@@ -209,30 +280,35 @@ std::vector<Type*> Environment::field_types(const Entity& constructor) {
   return types;
 }
 
-const std::vector<const Entity*>& Environment::superclasses(const Entity& type_class) {
+const std::vector<Predicate>& Environment::superclasses(const Entity& type_class) {
   if (const auto found = superclasses_.find(&type_class); found != superclasses_.end()) return found->second;
   if (!unfinished_.insert(&type_class).second) {
     fail(type_class.position, "the class `{}` is its own superclass", type_class.name);
   }
   syntax::check_depth(type_class.position);
   Converter converter(*this, *type_class.module, type_class.declaration->parameters);
-  std::vector<const Entity*> result;
-  for (const syntax::Constraint& constraint : type_class.declaration->superclasses) {
-    const Predicate predicate = converter.add_predicate(constraint);
-    if (predicate.type->kind != Type::Kind::Bound) {
-      fail(constraint.position, "a superclass must be applied to the class's own variable");
-    }
-    superclasses(*result.emplace_back(predicate.type_class));
-  }
+  converter.add_context(type_class.declaration->superclasses);
+  std::vector<Predicate> result = converter.finish(nullptr).context;
+  for (const Predicate& superclass : result) superclasses(*superclass.type_class);
   return superclasses_[&type_class] = std::move(result);
 }
 
-bool Environment::implies(const Entity& type_class, const Entity& ancestor) {
-  std::vector<const Entity*> found = {&type_class};
+std::vector<Predicate> Environment::superclasses(Predicate predicate, Position position) {
+  std::vector<Predicate> result = superclasses(*predicate.type_class);
+  const std::vector<Type*> arguments = spine_of(predicate.type).arguments;
+  for (Predicate& superclass : result) superclass = store_.substitute(superclass, arguments, position);
+  return result;
+}
+
+bool Environment::implies(Predicate stronger, Predicate weaker, Position position) {
+  std::vector<Predicate> found = {stronger};
   for (size_t next = 0; next < found.size(); ++next) {
-    if (found[next] == &ancestor) return true;
-    for (const Entity* superclass : superclasses(*found[next])) {
-      if (std::ranges::count(found, superclass) == 0) found.push_back(superclass);
+    if (store_.equal(found[next].type, weaker.type, position)) return true;
+    for (const Predicate& superclass : superclasses(found[next], position)) {
+      const auto is_same = [&](const Predicate& known) {
+        return store_.equal(known.type, superclass.type, position);
+      };
+      if (std::ranges::none_of(found, is_same)) found.push_back(superclass);
     }
   }
   return false;

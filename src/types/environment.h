@@ -1,7 +1,8 @@
 // The type of each entity, and the conversion of written types. Not thread-safe.
 //
-// A declared type is converted when it is first asked for. The scheme of a method has the class's parameter
-// as its first variable, and the class as its first predicate.
+// A declared type is converted when it is first asked for. The scheme of a method has the class's parameters
+// as its first variables, and the class as its first predicate. A `forall` or a context to the right of an
+// arrow moves to the front.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -35,14 +36,20 @@ class Environment {
   // Quantifies the signature's variables that are not among `outer`.
   Scheme convert(const syntax::QualifiedType& signature, const syntax::Module& module,
                  const TypeVariables& outer);
-  // The variables of the instance's type, its context, and that type.
+  // A type of any kind, or a class with some of its arguments. Its other variables follow `variables`.
+  Scheme convert(const syntax::TypeExpr& type, const syntax::Module& module,
+                 const std::vector<Name>& variables, const TypeVariables& outer = {});
+  // The variables of the instance, its context, and the predicate that it gives.
   Scheme convert(const syntax::InstanceDecl& instance, const syntax::Module& module);
   // A data type applied to its parameters.
   Scheme generic_type(const Entity& data_type);
 
-  std::vector<Type*> field_types(const Entity& constructor);  // In terms of Bound parameters.
-  const std::vector<const Entity*>& superclasses(const Entity& type_class);
-  bool implies(const Entity& type_class, const Entity& ancestor);  // Also if they are the same.
+  Type* representation(Type* type);  // Without the newtypes at its head.
+
+  std::vector<Type*> field_types(const Entity& constructor);             // In terms of Bound parameters.
+  const std::vector<Predicate>& superclasses(const Entity& type_class);  // Likewise.
+  std::vector<Predicate> superclasses(Predicate predicate, Position position);
+  bool implies(Predicate stronger, Predicate weaker, Position position);  // Also if they are the same.
 
  private:
   class Converter;
@@ -56,7 +63,7 @@ class Environment {
   TypeStore store_;
   Kinds kinds_;
   absl::node_hash_map<const Entity*, Scheme> schemes_;
-  absl::node_hash_map<const Entity*, std::vector<const Entity*>> superclasses_;
+  absl::node_hash_map<const Entity*, std::vector<Predicate>> superclasses_;
   absl::flat_hash_set<const Entity*> unfinished_;  // Synonyms and classes, to find cycles.
 };
 

@@ -35,6 +35,8 @@ struct Overloading {
   absl::node_hash_map<const syntax::Expr*, EvidenceList> arguments;
   absl::node_hash_map<const syntax::Binding*, EvidenceList> binding_parameters;
   absl::node_hash_map<const syntax::Expr*, EvidenceList> annotation_parameters;
+  // Of an expression that stands where a polytype with a context is expected. It takes them at run time.
+  absl::node_hash_map<const syntax::Expr*, EvidenceList> polytype_parameters;
 };
 
 }  // namespace lazuli::types

@@ -20,7 +20,7 @@ class Quantifier {
 
   Type* quantify(Type* type, Position position) {
     const auto replace = [&](Type* variable) {
-      if (variable->level < level_) return variable;
+      if (variable->level < level_ || variable->kind == Type::Kind::Quantified) return variable;
       Type*& bound = bound_[variable];
       if (bound == nullptr) {
         bound = store_.bound(variables_.size(), variable->name);
@@ -31,17 +31,19 @@ class Quantifier {
     return store_.map_variables(type, replace, position);
   }
 
-  // Whether the predicate has variables to quantify, and all of them are in the types quantified so far.
-  bool covers(const Wanted& wanted) {
-    bool has_any = false;
-    bool has_all = true;
-    const auto note = [&](const Type* variable) {
-      if (variable->level < level_) return;
-      has_any = true;
-      has_all = has_all && bound_.contains(variable);
+  // The predicates that mention a variable quantified so far. Their other variables are quantified too.
+  std::vector<Wanted> take_connected(std::vector<Wanted> wanted) {
+    std::vector<Wanted> connected;
+    const auto take = [&](const Wanted& one) {
+      bool is_connected = false;
+      const auto note = [&](const Type* variable) { is_connected |= bound_.contains(variable); };
+      store_.for_each_variable(one.predicate.type, note, one.position);
+      if (is_connected) quantify(connected.emplace_back(one).predicate.type, one.position);
+      return is_connected;
     };
-    store_.for_each_variable(wanted.predicate.type, note, wanted.position);
-    return has_any && has_all;
+    for (size_t known = 0; std::exchange(known, variables_.size()) != variables_.size();)
+      std::erase_if(wanted, take);
+    return connected;
   }
 
  private:
@@ -81,15 +83,26 @@ void Inference::bindings(const std::vector<Binding*>& list) {
 }
 
 void Inference::declared_binding(const Binding& binding, const Scheme& scheme) {
-  EvidenceList parameters =
-      with_signature(scheme, binding.position, [&](Type* type) { check_binding(binding, type); });
+  EvidenceList parameters = with_signature(scheme, binding.position, [&](Type* type) {
+    // The signature of an instance's method may only name its type's parts.
+    const Entity& variable = *binding.variables[0];
+    if (variable.is_instance_method && variable.signature != nullptr) {
+      unify(type, pattern_signature(*variable.signature, variable.signature->has_forall), binding.position);
+    }
+    check_binding(binding, type);
+  });
   if (!parameters.empty()) out_.binding_parameters[&binding] = std::move(parameters);
 }
 
-EvidenceList Inference::superclass_evidence(const Instance& instance, EvidenceList& out) {
-  return with_signature(instance.head, instance.position, [&](Type* type) {
-    for (const Entity* superclass : environment_.superclasses(*instance.type_class)) {
-      out.push_back(wanted_.emplace_back(solver_.want({superclass, type}, instance.position)).evidence);
+EvidenceList Inference::instance_evidence(const Instance& instance, EvidenceList& out) {
+  std::vector<Predicate> needed = environment_.superclasses(instance.predicate(), instance.position);
+  if (instance.source == Instance::Source::Borrowed) needed.push_back(instance.borrowed);
+  Scheme all = instance.head;
+  all.type = builtin("()");
+  for (const Predicate& predicate : needed) all.type = store_.apply(all.type, predicate.type);
+  return with_signature(all, instance.position, [&](Type* type) {
+    for (Type* predicate : spine_of(type).arguments) {
+      out.push_back(wanted_.emplace_back(solver_.want(as_predicate(predicate), instance.position)).evidence);
     }
   });
 }
@@ -104,21 +117,30 @@ std::vector<Type*> Inference::rigid_variables(const Scheme& scheme) {
 // Gives the parameters for the scheme's context.
 EvidenceList Inference::with_signature(const Scheme& scheme, Position position,
                                        absl::FunctionRef<void(Type*)> body) {
-  std::vector<Wanted> outer_wanted = std::exchange(wanted_, {});
   const size_t outer_variables = type_variables_.size();
   ++level_;
-  const std::vector<Type*> variables = rigid_variables(scheme);
-  for (size_t i = 0; i < scheme.scoped; ++i) type_variables_.emplace_back(scheme.variables[i], variables[i]);
-  body(store_.substitute(scheme.type, variables, position));
-
-  std::vector<Predicate> context = scheme.context;
-  for (Predicate& predicate : context)
-    predicate.type = store_.substitute(predicate.type, variables, position);
-  EvidenceList parameters;
-  const std::vector<Given> givens = solver_.assume(context, parameters, position);
-  defer(solver_.solve(std::exchange(wanted_, std::move(outer_wanted)), givens, level_, module_));
+  Polytype opened{rigid_variables(scheme), scheme.context};
+  for (size_t i = 0; i < scheme.scoped; ++i)
+    type_variables_.emplace_back(scheme.variables[i], opened.variables[i]);
+  for (Predicate& predicate : opened.context)
+    predicate = store_.substitute(predicate, opened.variables, position);
+  opened.type = store_.substitute(scheme.type, opened.variables, position);
+  EvidenceList parameters = with_context(opened, position, body);
   --level_;
   type_variables_.resize(outer_variables);
+  return parameters;
+}
+
+// The variables are rigid, and of the current level.
+EvidenceList Inference::with_context(const Polytype& opened, Position position,
+                                     absl::FunctionRef<void(Type*)> body) {
+  std::vector<Wanted> outer_wanted = std::exchange(wanted_, {});
+  EvidenceList parameters;
+  const std::vector<Given> own = solver_.assume(opened.context, parameters, position);
+  givens_.insert(givens_.begin(), own.begin(), own.end());
+  body(opened.type);
+  defer(solver_.solve(std::exchange(wanted_, std::move(outer_wanted)), givens_, level_, module_));
+  givens_.erase(givens_.begin(), givens_.begin() + std::ssize(own));
   return parameters;
 }
 
@@ -131,7 +153,7 @@ void Inference::inferred_group(const std::vector<Binding*>& group) {
   for (const Binding* binding : group) {
     check_binding(*binding, binding->pattern == nullptr ? open_.at(binding->variables[0]).type : fresh());
   }
-  std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)));
+  std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_);
   if (is_restricted(group)) {
     for (const Wanted& one : wanted) {
       const auto lift = [&](Type* variable) {
@@ -139,7 +161,7 @@ void Inference::inferred_group(const std::vector<Binding*>& group) {
       };
       store_.for_each_variable(one.predicate.type, lift, one.position);
     }
-    defer(solver_.solve(std::exchange(wanted, {}), {}, level_, module_));
+    defer(solver_.solve(std::exchange(wanted, {}), givens_, level_, module_));
   }
   generalise(group, wanted);
   --level_;
@@ -189,11 +211,11 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
     }
   }
 
-  std::vector<Wanted> quantified = wanted;
-  std::erase_if(quantified, [&](const Wanted& one) { return !quantifier.covers(one); });
-  std::vector<Predicate> context = solver_.minimal_context(quantified);
+  std::vector<Predicate> context = solver_.minimal_context(quantifier.take_connected(wanted));
   EvidenceList parameters;
-  defer(solver_.solve(wanted, solver_.assume(context, parameters, position), level_, module_));
+  std::vector<Given> givens = solver_.assume(context, parameters, position);
+  givens.insert(givens.end(), givens_.begin(), givens_.end());
+  defer(solver_.solve(wanted, givens, level_, module_));
   for (Predicate& predicate : context) predicate.type = quantifier.quantify(predicate.type, position);
 
   for (const auto& [variable, open] : variables) {

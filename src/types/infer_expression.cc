@@ -1,4 +1,6 @@
 // Expressions and patterns.
+#include <algorithm>
+
 #include "base/error.h"
 #include "types/inference.h"
 #include "types/printer.h"
@@ -31,12 +33,34 @@ void Inference::want(Predicate predicate, const Expr& use) {
 }
 
 Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
-  std::vector<Type*> variables(scheme.variables.size());
-  for (Type*& variable : variables) variable = fresh();
-  for (const Predicate& predicate : scheme.context) {
-    want({predicate.type_class, store_.substitute(predicate.type, variables, use.position)}, use);
+  size_t next = 0;
+  const auto choose = [&](Name /*variable*/) {
+    const syntax::QualifiedType* written =
+        next < use.type_arguments.size() ? use.type_arguments[next] : nullptr;
+    ++next;
+    return written != nullptr ? type_argument(*written) : fresh();
+  };
+  std::vector<Type*> variables;
+  std::ranges::transform(scheme.variables, std::back_inserter(variables), choose);
+  for (const Predicate& predicate : scheme.context)
+    want(store_.substitute(predicate, variables, use.position), use);
+  Type* type = store_.substitute(scheme.type, variables, use.position);
+  if (use.kind == Kind::Var && scheme.context.empty() && is_polytype(type)) {
+    const Polytype opened = store_.open(type, choose, use.position);
+    for (const Predicate& predicate : opened.context) want(predicate, use);
+    type = opened.type;
   }
-  return store_.substitute(scheme.type, variables, use.position);
+  if (next < use.type_arguments.size())
+    fail(use.position, "`{}` is given too many type arguments", to_text(use.name));
+  return type;
+}
+
+Type* Inference::type_argument(const syntax::QualifiedType& written) {
+  const Scheme scheme = environment_.convert(*written.type, module_, {}, type_variables_);
+  if (!scheme.variables.empty()) {
+    fail(written.type->position, "the type variable `{}` is not in scope", scheme.variables[0]);
+  }
+  return scheme.type;
 }
 
 Type* Inference::infer(const Expr& expr) {
@@ -51,6 +75,7 @@ Type* Inference::infer(const Expr& expr) {
 
 void Inference::check(const Expr& expr, Type* expected) {
   syntax::check_depth(expr.position);
+  if (is_polytype(expected)) return check_polymorphic(expr, expected);
   switch (expr.kind) {
     case Kind::Var:
     case Kind::Con:
@@ -58,7 +83,9 @@ void Inference::check(const Expr& expr, Type* expected) {
       break;
     case Kind::Integer:
     case Kind::Fraction:
-      want({environment_.modules().builtin_type(expr.kind == Kind::Integer ? "Num" : "Fractional"), expected},
+      want(store_.predicate(
+               environment_.modules().builtin_type(expr.kind == Kind::Integer ? "Num" : "Fractional"),
+               expected),
            expr);
       break;
     case Kind::Char:
@@ -100,6 +127,15 @@ void Inference::check(const Expr& expr, Type* expected) {
     default:
       LAZULI_CHECK(expr.kind == Kind::Failure);
   }
+}
+
+void Inference::check_polymorphic(const Expr& expr, Type* expected) {
+  ++level_;
+  const Polytype opened =
+      store_.open(expected, [&](Name name) { return store_.rigid(name, level_); }, expr.position);
+  EvidenceList parameters = with_context(opened, expr.position, [&](Type* type) { check(expr, type); });
+  if (!parameters.empty()) out_.polytype_parameters[&expr] = std::move(parameters);
+  --level_;
 }
 
 void Inference::check_application(const Expr& expr, Type* expected) {
@@ -193,7 +229,16 @@ void Inference::check_pattern(const syntax::Pattern& pattern, Type* expected) {
       check(*pattern.items[1], expected);
       check(*pattern.items[0], store_.function(expected, store_.function(expected, builtin("Bool"))));
       break;
+    case Kind::View: {
+      Type* result = fresh();
+      check(*pattern.items[0], store_.function(expected, result));
+      check_pattern(*pattern.items[1], result);
+      break;
+    }
     case Kind::Typed:
+      if (pattern.type->has_forall || !pattern.type->context.empty()) {
+        syntax::unsupported(pattern.position, "a polymorphic type in a pattern");
+      }
       unify(expected, pattern_signature(*pattern.type), pattern.position);
       [[fallthrough]];
     default:
@@ -202,13 +247,14 @@ void Inference::check_pattern(const syntax::Pattern& pattern, Type* expected) {
 }
 
 // A variable that is new here names whatever type it meets.
-Type* Inference::pattern_signature(const syntax::QualifiedType& signature) {
+Type* Inference::pattern_signature(const syntax::QualifiedType& signature, bool binds) {
   const Position position = signature.type->position;
-  if (signature.has_forall || !signature.context.empty()) syntax::unsupported(position, "higher-rank types");
   const Scheme scheme = environment_.convert(signature, module_, type_variables_);
   std::vector<Type*> variables;
-  for (const Name name : scheme.variables)
-    type_variables_.emplace_back(name, variables.emplace_back(fresh()));
+  for (const Name name : scheme.variables) {
+    variables.push_back(fresh());
+    if (binds) type_variables_.emplace_back(name, variables.back());
+  }
   return store_.substitute(scheme.type, variables, position);
 }
 

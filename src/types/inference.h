@@ -3,7 +3,8 @@
 // An expression is checked against the type that its context expects, so that a mismatch is reported at the
 // smallest term that has it. A binding is checked one level deeper than its surroundings, and what is still
 // at that level afterwards is generalised. A binding with a signature is checked with the signature's
-// variables rigid. The methods are defined in infer_binding.cc and infer_expression.cc.
+// variables rigid, and so is an expression where a polytype is expected. The methods are defined in
+// infer_binding.cc and infer_expression.cc.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,8 +25,8 @@ class Inference {
   void declared_binding(const syntax::Binding& binding, const Scheme& scheme);
   Type* infer(const syntax::Expr& expr);
 
-  // Solves an instance's superclasses, in terms of the parameters that it gives.
-  EvidenceList superclass_evidence(const Instance& instance, EvidenceList& out);
+  // Solves an instance's superclasses, and then what it borrows, in terms of the parameters that it gives.
+  EvidenceList instance_evidence(const Instance& instance, EvidenceList& out);
 
   // Defaults what the monomorphism restriction has left open. Call it last.
   void finish();
@@ -44,12 +45,14 @@ class Inference {
   [[nodiscard]] bool is_restricted(const std::vector<syntax::Binding*>& group) const;
   void generalise(const std::vector<syntax::Binding*>& group, const std::vector<Wanted>& wanted);
   EvidenceList with_signature(const Scheme& scheme, Position position, absl::FunctionRef<void(Type*)> body);
+  EvidenceList with_context(const Polytype& opened, Position position, absl::FunctionRef<void(Type*)> body);
   std::vector<Type*> rigid_variables(const Scheme& scheme);
   void defer(const std::vector<Wanted>& wanted) {
     wanted_.insert(wanted_.end(), wanted.begin(), wanted.end());
   }
 
   void check(const syntax::Expr& expr, Type* expected);
+  void check_polymorphic(const syntax::Expr& expr, Type* expected);
   void check_application(const syntax::Expr& expr, Type* expected);
   void check_function(const std::vector<syntax::Clause>& clauses, Type* expected, Position position);
   void check_clauses(const std::vector<syntax::Clause>& clauses, std::span<Type* const> arguments,
@@ -57,7 +60,8 @@ class Inference {
   void check_guard(const syntax::Statement& guard);
   void check_annotation(const syntax::Expr& expr, Type* expected);
   void check_pattern(const syntax::Pattern& pattern, Type* expected);
-  Type* pattern_signature(const syntax::QualifiedType& signature);
+  Type* pattern_signature(const syntax::QualifiedType& signature, bool binds = true);
+  Type* type_argument(const syntax::QualifiedType& written);
   Type* instantiate(const Scheme& scheme, const syntax::Expr& use);
   void want(Predicate predicate, const syntax::Expr& use);
   void unify(Type* expected, Type* actual, Position position);
@@ -74,6 +78,7 @@ class Inference {
   const syntax::Module& module_;
   uint32_t level_ = 0;
   std::vector<Wanted> wanted_;  // By the innermost binding.
+  std::vector<Given> givens_;   // By all the enclosing ones.
   TypeVariables type_variables_;
   absl::flat_hash_map<const Entity*, OpenVariable> open_;
 };

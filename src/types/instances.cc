@@ -8,73 +8,33 @@
 namespace lazuli::types {
 
 using syntax::fail;
+using Match = TypeStore::Match;
+using Source = Instance::Source;
 
 namespace {
 
-bool is_simple_head(const syntax::TypeExpr& written, const Spine& spine) {
-  const syntax::TypeExpr& head = written.items.empty() ? written : *written.items[0];
-  if (spine.head->kind != Type::Kind::Con || spine.head->constructor->name != head.name.name) return false;
-  for (size_t i = 0; i < spine.arguments.size(); ++i) {
-    if (spine.arguments[i]->kind != Type::Kind::Bound || spine.arguments[i]->index != i) return false;
-  }
-  return true;
+// Null if the class has no parameters.
+Type* last_head(Type* predicate) {
+  return predicate->kind == Type::Kind::App ? spine_of(predicate->argument).head : nullptr;
+}
+
+[[noreturn]] void refuse_derivation(const Instance& instance, std::string_view reason) {
+  fail(instance.position, "cannot derive `{}` for `{}`: {}", instance.type_class->name, instance.type_name(),
+       reason);
 }
 
 }  // namespace
 
-Instances::Instances(Environment& environment) : environment_(environment) {
+// The context of a `deriving` clause is the least that gives its methods what they need.
+Instances::Instances(Environment& environment) : environment_(environment), store_(environment.store()) {
+  std::deque<Instance*> unsettled;
   for (syntax::Module* module : environment.modules().modules()) {
     for (const syntax::InstanceDecl* decl : module->instances) add_declared(*decl, *module);
-  }
-  add_derived();
-}
-
-const Instance* Instances::find(const Entity* type_class, const Entity* type) const {
-  const auto found = by_head_.find(std::pair(type_class, type));
-  return found == by_head_.end() ? nullptr : found->second;
-}
-
-Instance& Instances::add(Instance instance) {
-  if (instance.module->extensions.has(syntax::Extension::ScopedTypeVariables)) {
-    instance.head.scoped = instance.head.variables.size();
-  }
-  Instance& added = instances_.emplace_back(std::move(instance));
-  if (added.methods == nullptr) check_derivable(added, environment_.modules());
-  const auto [entry, is_new] = by_head_.emplace(std::pair(added.type_class, added.type), &added);
-  if (!is_new) {
-    fail(added.position, "there is already an instance `{}`, at {}",
-         Printer().show(Predicate{added.type_class, added.head.type}), to_text(entry->second->position));
-  }
-  return added;
-}
-
-void Instances::add_declared(const syntax::InstanceDecl& decl, syntax::Module& module) {
-  Scheme head = environment_.convert(decl, module);
-  const Spine spine = spine_of(head.type);
-  if (!is_simple_head(*decl.head.type, spine)) {
-    syntax::unsupported(
-        decl.head.type->position,
-        "an instance of anything but a data type applied to distinct variables (FlexibleInstances)");
-  }
-  add({.type_class = resolve_class({decl.head.position, decl.head.class_name}, module),
-       .type = spine.head->constructor,
-       .head = std::move(head),
-       .module = &module,
-       .position = decl.head.position,
-       .methods = decl.is_derived ? nullptr : &decl.methods});
-}
-
-// The context of a derived instance is the least that gives every field an instance.
-void Instances::add_derived() {
-  std::deque<Instance*> unsettled;
-  for (syntax::Module* module : environment_.modules().modules()) {
     for (const syntax::TypeDecl* decl : module->types) {
-      for (const syntax::LocatedName& name : decl->derived) {
-        unsettled.push_back(&add({.type_class = resolve_class(name, *module),
-                                  .type = decl->entity,
-                                  .head = environment_.generic_type(*decl->entity),
-                                  .module = module,
-                                  .position = name.position}));
+      for (const syntax::DerivedClass& derived : decl->derived) {
+        Instance& added = add(derived_instance(derived, *decl->entity));
+        choose_source(added, derived.derivation);
+        unsettled.push_back(&added);
       }
     }
   }
@@ -84,43 +44,197 @@ void Instances::add_derived() {
   }
 }
 
+std::vector<const Instance*> Instances::candidates(Predicate predicate) const {
+  std::vector<const Instance*> found;
+  const auto take = [&](const auto& table, const auto& key) {
+    if (const auto entry = table.find(key); entry != table.end()) {
+      found.insert(found.end(), entry->second.begin(), entry->second.end());
+    }
+  };
+  const Type* head = last_head(predicate.type);
+  if (head != nullptr && head->kind == Type::Kind::Unknown) {
+    take(by_class_, predicate.type_class);
+    return found;
+  }
+  if (head != nullptr && head->constructor != nullptr)
+    take(by_type_, std::pair(predicate.type_class, head->constructor));
+  take(by_type_, std::pair<const Entity*, const Entity*>(predicate.type_class, nullptr));
+  return found;
+}
+
+Instances::Choice Instances::choose(Predicate predicate, Position position) const {
+  const Type* head = last_head(predicate.type);
+  if (head != nullptr && head->kind == Type::Kind::Unknown &&
+      !by_type_.contains(std::pair<const Entity*, const Entity*>(predicate.type_class, nullptr))) {
+    return {.is_open = true};
+  }
+  Choice best;
+  std::vector<const Instance*> matching;
+  for (const Instance* instance : candidates(predicate)) {
+    std::vector<Type*> variables(instance->head.variables.size());
+    const Match match = store_.match(instance->head.type, predicate.type, variables, position);
+    if (match == Match::Perhaps) return {.is_open = true};
+    if (match == Match::No) continue;
+    matching.push_back(instance);
+    if (best.instance == nullptr || is_as_specific(*instance, *best.instance))
+      best = {instance, std::move(variables)};
+  }
+  for (const Instance* other : matching) {
+    if (other == best.instance || is_as_specific(*best.instance, *other)) continue;
+    fail(position, "the instances at {} and at {} both give `{}`", to_text(best.instance->position),
+         to_text(other->position), Printer().show(predicate));
+  }
+  return best;
+}
+
+bool Instances::is_as_specific(const Instance& instance, const Instance& other) const {
+  std::vector<Type*> variables(other.head.variables.size());
+  return store_.match(other.head.type, instance.head.type, variables, instance.position) == Match::Yes;
+}
+
+const Instance& Instances::site(const Entity& located, Position position) {
+  const bool is_library = position.file->is_library();
+  if (is_library && library_site_ != nullptr) return *library_site_;
+  const Instance& added = sites_.emplace_back(Instance{.source = Source::Site,
+                                                       .type_class = &located,
+                                                       .head = {.type = store_.constructor(&located)},
+                                                       .module = located.module,
+                                                       .position = position});
+  if (is_library) library_site_ = &added;
+  return added;
+}
+
+Instance& Instances::add(Instance instance) {
+  instance.type_class = spine_of(instance.head.type).head->constructor;
+  if (instance.type_class == nullptr || instance.type_class->kind != Entity::Kind::Class) {
+    fail(instance.position, "`{}` is a type, not a class", Printer().show(spine_of(instance.head.type).head));
+  }
+  if (const Type* head = last_head(instance.head.type)) instance.type = head->constructor;
+  if (instance.module->extensions.has(syntax::Extension::ScopedTypeVariables)) {
+    instance.head.scoped = instance.head.variables.size();
+  }
+  Instance& added = instances_.emplace_back(std::move(instance));
+  std::vector<const Instance*>& similar = by_type_[{added.type_class, added.type}];
+  for (const Instance* other : similar) {
+    if (!is_as_specific(added, *other) || !is_as_specific(*other, added)) continue;
+    fail(added.position, "there is already an instance `{}`, at {}", Printer().show(added.predicate()),
+         to_text(other->position));
+  }
+  similar.push_back(&added);
+  by_class_[added.type_class].push_back(&added);
+  return added;
+}
+
+void Instances::add_declared(const syntax::InstanceDecl& decl, syntax::Module& module) {
+  Instance& added = add({.head = environment_.convert(decl, module),
+                         .module = &module,
+                         .position = decl.head->type->position,
+                         .methods = &decl.methods});
+  if (decl.derivation) return choose_source(added, *decl.derivation);
+  if (decl.methods.bindings.empty() && has_generic_default(added)) added.source = Source::Generated;
+}
+
+// The type leaves off as many parameters as the class gives it.
+Instance Instances::derived_instance(const syntax::DerivedClass& derived, const Entity& type) {
+  const Position position = derived.constraint->position;
+  Scheme head = environment_.convert(*derived.constraint, *type.module, type.declaration->parameters);
+  const Spine spine = spine_of(head.type);
+  const Entity* type_class = spine.head->constructor;
+  if (type_class == nullptr || type_class->kind != Entity::Kind::Class) {
+    fail(position, "`{}` is a type, not a class", Printer().show(spine.head));
+  }
+  const size_t dropped = environment_.kinds().arity_of_last_parameter(*type_class);
+  if (spine.arguments.size() + 1 != type_class->declaration->parameters.size() ||
+      dropped > type.declaration->parameters.size()) {
+    fail(position, "cannot derive `{}` for `{}`: their kinds do not fit", type_class->name, type.name);
+  }
+  Type* subject = environment_.generic_type(type).type;
+  for (size_t i = 0; i < dropped; ++i) subject = subject->function;
+  head.type = store_.apply(head.type, subject);
+  return {.head = std::move(head), .module = type.module, .position = position};
+}
+
+void Instances::choose_source(Instance& instance, const syntax::Derivation& derivation) {
+  using enum syntax::Derivation::Strategy;
+  if (instance.type == nullptr) refuse_derivation(instance, "it is not a data type");
+  const syntax::Extensions& extensions = instance.module->extensions;
+  const bool may_borrow = instance.type->kind == Entity::Kind::Newtype &&
+                          extensions.has(syntax::Extension::GeneralizedNewtypeDeriving);
+  syntax::Derivation::Strategy strategy = derivation.strategy;
+  if (strategy == Unstated) {
+    const bool is_any_class = extensions.has(syntax::Extension::DeriveAnyClass) && !is_stock(instance);
+    strategy = is_any_class ? AnyClass : may_borrow && !is_better_generated(instance) ? Newtype : Stock;
+  }
+  if (strategy == Newtype || strategy == Via) return borrow(instance, derivation.via);
+  if (strategy == AnyClass && !has_generic_default(instance)) return;
+  if (strategy == Stock) check_derivable(instance);
+  instance.source = Source::Generated;
+}
+
+void Instances::borrow(Instance& instance, const syntax::TypeExpr* via) {
+  if (instance.type->kind != Entity::Kind::Newtype) refuse_derivation(instance, "it is not a newtype");
+  std::vector<Type*> arguments = instance.type_arguments();
+  const size_t kept = arguments.size();
+  while (arguments.size() < instance.type->declaration->parameters.size())
+    arguments.push_back(store_.rigid({}, 0));
+  Type* wrapped = store_.substitute(environment_.field_types(*instance.type->members[0])[0], arguments,
+                                    instance.position);
+  for (size_t i = arguments.size(); i-- > kept; wrapped = wrapped->function) {
+    if (wrapped->argument != arguments[i])
+      refuse_derivation(instance, "its field does not end in its last parameter");
+  }
+  const auto refuse_rigid = [&](const Type* variable) {
+    if (variable->kind == Type::Kind::Rigid)
+      refuse_derivation(instance, "its field has its last parameter twice");
+  };
+  store_.for_each_variable(wrapped, refuse_rigid, instance.position);
+  if (via != nullptr) {
+    const Scheme other = environment_.convert(*via, *instance.module, instance.head.variables);
+    if (other.variables.size() > instance.head.variables.size() ||
+        !store_.equal(environment_.representation(other.type), environment_.representation(wrapped),
+                      via->position)) {
+      refuse_derivation(instance, "the type after `via` is not represented in the same way");
+    }
+    wrapped = other.type;
+  }
+  instance.source = Source::Borrowed;
+  instance.borrowed = {instance.type_class, store_.apply(instance.head.type->function, wrapped)};
+}
+
 bool Instances::grow_context(Instance& instance) {
   const size_t size = instance.head.context.size();
-  for (const Entity* constructor : instance.type->members) {
-    const std::vector<Type*> fields = environment_.field_types(*constructor);
-    for (size_t i = 0; i < fields.size(); ++i) {
-      const Position position = constructor->constructor->fields[i].position;
-      environment_.store().for_each_variable(fields[i], [](Type*) {}, position);  // Bounds its size.
-      require(instance, {instance.type_class, fields[i]}, position);
+  if (instance.source == Source::Borrowed) require(instance, instance.borrowed, instance.position);
+  if (instance.source == Source::Generated) {
+    for (const auto& [type, position] : types_in_class(instance, environment_)) {
+      require(instance, store_.predicate(instance.type_class, type), position);
     }
   }
-  for (const Entity* superclass : environment_.superclasses(*instance.type_class)) {
-    require(instance, {superclass, instance.head.type}, instance.position);
+  for (const Predicate& superclass : environment_.superclasses(instance.predicate(), instance.position)) {
+    require(instance, superclass, instance.position);
   }
   return instance.head.context.size() > size;
 }
 
-void Instances::require(Instance& instance, Predicate predicate, Position position) {
+void Instances::require(Instance& instance, Predicate predicate, Position position, size_t depth) {
   std::vector<Predicate>& context = instance.head.context;
-  if (predicate.type->kind == Type::Kind::Bound) {
+  Choice choice = choose(predicate, position);
+  std::ranges::replace(choice.variables, nullptr, store_.rigid({}, 0));
+  if (choice.instance == nullptr || depth > kMaxInstanceDepth) {
+    if (predicate.type->kind != Type::Kind::App || predicate.type->argument->kind != Type::Kind::Bound) {
+      fail(position, "cannot derive `{}` for `{}`: there is no instance `{}`", instance.type_class->name,
+           instance.type->name, Printer().show(predicate));
+    }
     const auto covers = [&](const Predicate& known) {
-      return known.type->index == predicate.type->index &&
-             environment_.implies(*known.type_class, *predicate.type_class);
+      return environment_.implies(known, predicate, position);
     };
     if (std::ranges::none_of(context, covers)) context.push_back(predicate);
     return;
   }
-  const Spine spine = spine_of(predicate.type);
-  const Instance* found = find(predicate.type_class, spine.head->constructor);
-  if (found == nullptr) {
-    fail(position, "cannot derive `{}` for `{}`: there is no instance `{}`", instance.type_class->name,
-         instance.type->name, Printer().show(predicate));
-  }
-  std::vector<Instance*>& readers = readers_[found];
+  std::vector<Instance*>& readers = readers_[choice.instance];
   if (readers.empty() || readers.back() != &instance) readers.push_back(&instance);
   // A copy, since it may be the context that is growing.
-  for (const Predicate& needed : std::vector(found->head.context)) {
-    require(instance, {needed.type_class, spine.arguments.at(needed.type->index)}, position);
+  for (const Predicate& needed : std::vector(choice.instance->head.context)) {
+    require(instance, store_.substitute(needed, choice.variables, position), position, depth + 1);
   }
 }
 

@@ -1,46 +1,83 @@
 // Every instance of the program, written or derived. Not thread-safe.
 //
-// An instance is of a type constructor applied to distinct variables, and its context constrains only those.
-// So a class and a constructor have at most one instance, and reducing a predicate by instances always ends.
+// Instances may overlap. A predicate gets the most specific one that matches it, once no other could come to.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <string>
 #include <utility>
 
 #include "types/environment.h"
 
 namespace lazuli::types {
 
+// A bound on reducing one predicate by instances, which need not end.
+inline constexpr size_t kMaxInstanceDepth = 1200;
+
 struct Instance {
+  enum class Source : uint8_t {
+    Written,    // `methods`, which may be none.
+    Generated,  // The methods that derive.h writes.
+    Borrowed,   // Those of `borrowed`, for a type that is represented in the same way.
+    Site,       // Of the class Located: it stands for `position`.
+  };
+
+  Source source = Source::Written;
   const Entity* type_class = nullptr;
-  const Entity* type = nullptr;
-  Scheme head;  // Variable i is argument i of the type.
+  const Entity* type = nullptr;  // At the head of its last argument, unless a variable is.
+  Scheme head;                   // Its type is the predicate that it gives.
   syntax::Module* module = nullptr;
   Position position;
-  const syntax::Declarations* methods = nullptr;  // Null if it is derived.
+  const syntax::Declarations* methods = nullptr;
+  Predicate borrowed;
+
+  [[nodiscard]] Predicate predicate() const { return {type_class, head.type}; }
+  [[nodiscard]] std::string type_name() const {
+    return type != nullptr ? std::string(type->name.text()) : "_";
+  }
+  // The arguments of `type`.
+  [[nodiscard]] std::vector<Type*> type_arguments() const { return spine_of(head.type->argument).arguments; }
 };
 
 class Instances {
  public:
+  struct Choice {
+    const Instance* instance = nullptr;
+    std::vector<Type*> variables;  // The instance's. Null for one that only its context mentions.
+    bool is_open = false;          // There is none yet, but there may be once more is known.
+  };
+
   explicit Instances(Environment& environment);
 
-  [[nodiscard]] const Instance* find(const Entity* type_class, const Entity* type) const;
+  [[nodiscard]] Choice choose(Predicate predicate, Position position) const;
+  // Those whose last arguments could be the predicate's.
+  [[nodiscard]] std::vector<const Instance*> candidates(Predicate predicate) const;
   [[nodiscard]] const std::deque<Instance>& all() const { return instances_; }
+
+  // All the library's positions share one.
+  const Instance& site(const Entity& located, Position position);
 
  private:
   Instance& add(Instance instance);
   void add_declared(const syntax::InstanceDecl& decl, syntax::Module& module);
-  void add_derived();
+  Instance derived_instance(const syntax::DerivedClass& derived, const Entity& type);
+  void choose_source(Instance& instance, const syntax::Derivation& derivation);
+  void borrow(Instance& instance, const syntax::TypeExpr* via);
   bool grow_context(Instance& instance);
-  void require(Instance& instance, Predicate predicate, Position position);
+  void require(Instance& instance, Predicate predicate, Position position, size_t depth = 0);
+  [[nodiscard]] bool is_as_specific(const Instance& instance, const Instance& other) const;
 
   Environment& environment_;
+  TypeStore& store_;
   std::deque<Instance> instances_;
-  absl::flat_hash_map<std::pair<const Entity*, const Entity*>, const Instance*> by_head_;
+  absl::flat_hash_map<std::pair<const Entity*, const Entity*>, std::vector<const Instance*>> by_type_;
+  absl::flat_hash_map<const Entity*, std::vector<const Instance*>> by_class_;
   // The derived instances whose contexts were worked out from an instance's, as it is now.
   absl::flat_hash_map<const Instance*, std::vector<Instance*>> readers_;
+  std::deque<Instance> sites_;
+  const Instance* library_site_ = nullptr;
 };
 
 }  // namespace lazuli::types

@@ -7,12 +7,6 @@ namespace lazuli::types {
 using syntax::fail;
 using syntax::TypeExpr;
 
-const Entity* resolve_class(const syntax::LocatedName& name, const syntax::Module& module) {
-  const Entity* entity = module.scope.resolve(syntax::Namespace::Type, name.name, name.position);
-  if (entity->kind != Entity::Kind::Class) fail(name.position, "`{}` is a type, not a class", entity->name);
-  return entity;
-}
-
 Kinds::Kinds(syntax::ModuleSet& modules, TypeStore& store)
     : store_(store),
       star_entity_{.kind = Entity::Kind::Data, .name = modules.arena().intern("*")},
@@ -40,29 +34,61 @@ void Kinds::check_declaration(const syntax::TypeDecl& decl, const syntax::Module
   for (const syntax::ConstructorDecl& constructor : decl.constructors) {
     for (const syntax::FieldDecl& field : constructor.fields) check(*field.type, star_, context);
   }
+  for (const TypeExpr* superclass : decl.superclasses) check_constraint(*superclass, context);
+  for (const auto& signature : decl.methods.signatures) {
+    Context own = context;
+    check(*signature.value, own);
+  }
+  context.allows_classes = module.extensions.has(syntax::Extension::ConstraintKinds);
   if (decl.expansion != nullptr) check(*decl.expansion, result, context);
-  for (const syntax::Constraint& superclass : decl.superclasses) check(superclass, context);
-  for (const auto& signature : decl.methods.signatures) check(*signature.value, context);
 }
 
 void Kinds::check_signature(const syntax::QualifiedType& signature, const syntax::Module& module) {
-  check(signature, Context{module});
-}
-
-void Kinds::check_instance(const syntax::InstanceDecl& instance, const syntax::Module& module) {
   Context context{module};
-  check(instance.head, context);
-  for (const syntax::Constraint& constraint : instance.context) check(constraint, context);
+  check(signature, context);
 }
 
-void Kinds::check(const syntax::QualifiedType& signature, Context context) {
-  for (const syntax::Constraint& constraint : signature.context) check(constraint, context);
+void Kinds::check_instance(const syntax::QualifiedType& head, const syntax::Module& module) {
+  Context context{module};
+  check_constraint(*head.type, context);
+  for (const TypeExpr* constraint : head.context) check_constraint(*constraint, context);
+}
+
+size_t Kinds::arity_of_last_parameter(const Entity& type_class) const {
+  Type* last = star_;
+  for (Type* kind = kinds_.at(&type_class); store_.is_function(kind);)
+    store_.split_function(kind, last, kind, {});
+  size_t arity = 0;
+  for (; store_.is_function(last); ++arity) last = follow(last)->argument;
+  return arity;
+}
+
+void Kinds::check(const syntax::QualifiedType& signature, Context& context) {
+  std::vector<Type*> hidden;
+  for (const Name name : signature.variables)
+    hidden.push_back(std::exchange(context.variables[name], nullptr));
+  for (const TypeExpr* constraint : signature.context) check_constraint(*constraint, context);
   check(*signature.type, star_, context);
+  for (size_t i = hidden.size(); i-- > 0;) context.variables[signature.variables[i]] = hidden[i];
 }
 
-void Kinds::check(const syntax::Constraint& constraint, Context& context) {
-  const Entity* type_class = resolve_class({constraint.position, constraint.class_name}, context.module);
-  check(*constraint.type, spine_of(kinds_.at(type_class)).arguments[0], context);
+void Kinds::check_constraint(const TypeExpr& constraint, Context& context) {
+  const TypeExpr& head = constraint.head();
+  if (head.kind != TypeExpr::Kind::Con || head.name.name.text() == "->") {
+    fail(constraint.position, "expected a class and a type, such as `Eq a`");
+  }
+  const Entity* entity = context.module.scope.resolve(syntax::Namespace::Type, head.name, head.position);
+  if (entity->name.text().starts_with('(')) {
+    for (size_t i = 1; i < constraint.items.size(); ++i) check_constraint(*constraint.items[i], context);
+    return;
+  }
+  if (entity->kind != Entity::Kind::Class && entity->kind != Entity::Kind::Synonym) {
+    fail(head.position, "`{}` is a type, not a class", entity->name);
+  }
+  Type* kind = apply_kind(kinds_.at(entity), constraint, context);
+  if (store_.unify(kind, star_, head.position) != TypeStore::Outcome::Unified) {
+    fail(head.position, "the class `{}` is given too few arguments", entity->name);
+  }
 }
 
 void Kinds::check(const TypeExpr& type, Type* expected, Context& context) {
@@ -82,10 +108,18 @@ Type* Kinds::kind_of(const TypeExpr& type, Context& context) {
   }
   if (type.kind == TypeExpr::Kind::Con) {
     const Entity* entity = context.module.scope.resolve(syntax::Namespace::Type, type.name, type.position);
-    if (entity->kind == Entity::Kind::Class) fail(type.position, "`{}` is a class, not a type", entity->name);
+    if (entity->kind == Entity::Kind::Class && !context.allows_classes) {
+      fail(type.position, "`{}` is a class, not a type", entity->name);
+    }
     return kinds_.at(entity);
   }
-  Type* result = kind_of(*type.items[0], context);
+  if (type.kind == TypeExpr::Kind::App) return apply_kind(kind_of(type.head(), context), type, context);
+  check(*type.qualified, context);
+  return star_;
+}
+
+// The kind of `type`, given that of its head.
+Type* Kinds::apply_kind(Type* result, const TypeExpr& type, Context& context) {
   for (size_t i = 1; i < type.items.size(); ++i) {
     Type* parameter = nullptr;
     if (!store_.split_function(result, parameter, result, type.position)) {

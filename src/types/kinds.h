@@ -17,27 +17,29 @@ class Kinds {
   void infer(const syntax::Module& module);
 
   void check_signature(const syntax::QualifiedType& signature, const syntax::Module& module);
-  void check_instance(const syntax::InstanceDecl& instance, const syntax::Module& module);
+  void check_instance(const syntax::QualifiedType& head, const syntax::Module& module);
+
+  // How many arguments the last parameter of a class takes.
+  [[nodiscard]] size_t arity_of_last_parameter(const Entity& type_class) const;
 
  private:
   struct Context {
     const syntax::Module& module;
     absl::flat_hash_map<Name, Type*> variables;
+    bool allows_classes = false;  // A constraint has the kind of a type.
   };
 
   void check_declaration(const syntax::TypeDecl& decl, const syntax::Module& module);
-  void check(const syntax::QualifiedType& signature, Context context);
-  void check(const syntax::Constraint& constraint, Context& context);
+  void check(const syntax::QualifiedType& signature, Context& context);
+  void check_constraint(const syntax::TypeExpr& constraint, Context& context);
   void check(const syntax::TypeExpr& type, Type* expected, Context& context);
   Type* kind_of(const syntax::TypeExpr& type, Context& context);
+  Type* apply_kind(Type* result, const syntax::TypeExpr& type, Context& context);
 
   TypeStore& store_;
   Entity star_entity_;
   Type* star_;
-  absl::flat_hash_map<const Entity*, Type*> kinds_;  // A class has the kind of a function of its parameter.
+  absl::flat_hash_map<const Entity*, Type*> kinds_;  // A class has the kind of a function of its parameters.
 };
-
-// The class that a constraint names.
-const Entity* resolve_class(const syntax::LocatedName& name, const syntax::Module& module);
 
 }  // namespace lazuli::types

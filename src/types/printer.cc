@@ -16,13 +16,10 @@ std::string parenthesise(bool is_needed, const std::string& text) {
 
 }  // namespace
 
-std::string Printer::show(const Predicate& predicate) {
-  return fmt::format("{} {}", predicate.type_class->name, show(predicate.type, Place::Argument));
-}
-
 std::string Printer::show(Type* type, Place place) {
   if (++parts_ > kMaxShownParts) return "...";
   const Spine spine = spine_of(type);
+  if (is_polytype(type)) return parenthesise(place != Place::Top, show_polytype(spine));
   if (std::string special = show_special(spine, place); !special.empty()) return special;
   std::string text = show_head(spine.head);
   for (Type* argument : spine.arguments) text += " " + show(argument, Place::Argument);
@@ -43,6 +40,14 @@ std::string Printer::show_special(const Spine& spine, Place place) {
   std::string text;
   for (Type* argument : arguments) text += (text.empty() ? "" : ", ") + show(argument);
   return parenthesise(true, text);
+}
+
+std::string Printer::show_polytype(const Spine& spine) {
+  std::string text = "forall";
+  for (Type* variable : spine_of(spine.arguments[0]).arguments) text += " " + show(variable);
+  text += ". ";
+  for (Type* predicate : spine_of(spine.arguments[1]).arguments) text += show(predicate) + " => ";
+  return text + show(spine.arguments[2]);
 }
 
 std::string Printer::show_head(const Type* head) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "types/printer.h"
 
@@ -19,6 +20,10 @@ bool is_standard(const Entity& type_class) {
       {"Eq", "Ord", "Enum", "Ix", "Bounded", "Show", "Read", "Num", "Real", "Integral", "Fractional",
        "Floating", "RealFrac", "RealFloat", "Semigroup", "Monoid"});
   return type_class.module->file->is_library() && std::ranges::count(kStandard, type_class.name.text()) > 0;
+}
+
+bool has_dependencies(const Wanted& wanted) {
+  return !wanted.predicate.type_class->declaration->dependencies.empty();
 }
 
 [[noreturn]] void refuse_ambiguous(const Wanted& wanted) {
@@ -42,14 +47,14 @@ std::vector<Given> Solver::assume(const std::vector<Predicate>& context, Evidenc
   }
   for (size_t next = 0; next < givens.size(); ++next) {
     const Given given = givens[next];
-    const std::vector<const Entity*>& superclasses = environment_.superclasses(*given.predicate.type_class);
+    const std::vector<Predicate> superclasses = environment_.superclasses(given.predicate, position);
     for (uint32_t i = 0; i < superclasses.size(); ++i) {
-      const Predicate implied{superclasses[i], given.predicate.type};
-      if (find(givens, implied, position) != nullptr) continue;
-      givens.push_back({implied, &evidence_.emplace_back(Evidence{.kind = Evidence::Kind::Superclass,
-                                                                  .index = i,
-                                                                  .type_class = superclasses[i],
-                                                                  .parts = {given.evidence}})});
+      if (find(givens, superclasses[i], position) != nullptr) continue;
+      givens.push_back(
+          {superclasses[i], &evidence_.emplace_back(Evidence{.kind = Evidence::Kind::Superclass,
+                                                             .index = i,
+                                                             .type_class = superclasses[i].type_class,
+                                                             .parts = {given.evidence}})});
     }
   }
   return givens;
@@ -63,33 +68,113 @@ const Given* Solver::find(const std::vector<Given>& givens, Predicate predicate,
   return found == givens.end() ? nullptr : &*found;
 }
 
-std::vector<Wanted> Solver::reduce(const std::vector<Wanted>& wanted) {
-  std::vector<Wanted> reduced;
-  for (const Wanted& one : wanted) {
-    store_.for_each_variable(one.predicate.type, [](Type*) {}, one.position);  // Bounds its size.
-    reduce(one, reduced);
-  }
-  return reduced;
+std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens) {
+  return reduce(std::move(wanted), givens, Care::WaitForGivens);
 }
 
-void Solver::reduce(const Wanted& wanted, std::vector<Wanted>& out) {
-  const Spine spine = spine_of(wanted.predicate.type);
-  if (spine.head->kind != Type::Kind::Con) {
-    out.push_back(wanted);
+std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, Care care) {
+  for (bool again = true; again;) {
+    const size_t improvements = improvements_;
+    std::vector<Wanted> reduced;
+    for (const Wanted& one : wanted) {
+      store_.for_each_variable(one.predicate.type, [](Type*) {}, one.position);  // Bounds its size.
+      reduce(one, givens, care, 0, reduced);
+    }
+    wanted = std::move(reduced);
+    improve_each_other(wanted);
+    again = improvements_ != improvements;
+  }
+  return wanted;
+}
+
+void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
+                    std::vector<Wanted>& out) {
+  const auto& [predicate, evidence, position] = wanted;
+  if (depth > kMaxInstanceDepth)
+    fail(position, "the search for an instance `{}` does not end", predicate.type_class->name);
+  if (has_dependencies(wanted)) improve(wanted, givens);
+  if (const Given* given = find(givens, predicate, position)) {
+    *evidence = *given->evidence;
     return;
   }
-  const Instance* instance = instances_.find(wanted.predicate.type_class, spine.head->constructor);
-  if (instance == nullptr || instance->head.variables.size() != spine.arguments.size()) {
-    const bool is_function = spine.head->constructor->name.text() == "->";
-    fail(wanted.position, "there is no instance `{}`{}", Printer().show(wanted.predicate),
-         is_function ? "; perhaps a function has too few or too many arguments" : "");
+  const auto may_be_it = [&](const Given& given) {
+    return store_.match(given.predicate.type, predicate.type, {}, position) != TypeStore::Match::No;
+  };
+  const bool may_be_given = std::ranges::any_of(givens, may_be_it);
+  Instances::Choice choice = instances_.choose(predicate, position);
+  if (predicate.type_class == located_) choice = {&instances_.site(*located_, position)};
+  if (choice.instance == nullptr && !choice.is_open && !may_be_given) refuse_if_hopeless(wanted);
+  if (choice.instance == nullptr || (may_be_given && care == Care::WaitForGivens))
+    return out.push_back(wanted);
+
+  evidence->kind = Evidence::Kind::Instance;
+  evidence->instance = choice.instance;
+  for (const Predicate& needed : choice.instance->head.context) {
+    const Wanted part = want(store_.substitute(needed, complete(choice.variables), position), position);
+    evidence->parts.push_back(part.evidence);
+    reduce(part, givens, care, depth + 1, out);
   }
-  wanted.evidence->kind = Evidence::Kind::Instance;
-  wanted.evidence->instance = instance;
-  for (const Predicate& needed : instance->head.context) {
-    const Wanted part = want({needed.type_class, spine.arguments[needed.type->index]}, wanted.position);
-    wanted.evidence->parts.push_back(part.evidence);
-    reduce(part, out);
+}
+
+// With a variable at the head of an argument, it may yet become part of a context.
+void Solver::refuse_if_hopeless(const Wanted& wanted) {
+  const std::vector<Type*> arguments = spine_of(wanted.predicate.type).arguments;
+  if (std::ranges::any_of(arguments, [](Type* type) { return spine_of(type).head->constructor == nullptr; }))
+    return;
+  fail(wanted.position, "there is no instance `{}`{}", Printer().show(wanted.predicate),
+       std::ranges::any_of(arguments, [&](Type* type) { return store_.is_function(type); })
+           ? "; perhaps a function has too few or too many arguments"
+           : "");
+}
+
+// Gives each variable of an instance that its head does not mention a type to be found.
+std::vector<Type*>& Solver::complete(std::vector<Type*>& variables) {
+  for (Type*& variable : variables) {
+    if (variable == nullptr) variable = store_.unknown(UINT32_MAX - 1);
+  }
+  return variables;
+}
+
+void Solver::improve(const Wanted& wanted, const std::vector<Given>& givens) {
+  for (const Given& given : givens) {
+    if (given.predicate.type_class == wanted.predicate.type_class) improve(wanted, given.predicate.type, 0);
+  }
+  for (const Instance* instance : instances_.candidates(wanted.predicate)) {
+    improve(wanted, instance->head.type, instance->head.variables.size());
+  }
+}
+
+void Solver::improve_each_other(const std::vector<Wanted>& wanted) {
+  std::vector<Given> distinct;
+  for (const Wanted& one : wanted) {
+    if (!has_dependencies(one)) continue;
+    for (const Given& other : distinct) {
+      if (other.predicate.type_class == one.predicate.type_class) improve(one, other.predicate.type, 0);
+    }
+    if (find(distinct, one.predicate, one.position) == nullptr) distinct.push_back({one.predicate});
+  }
+}
+
+// `other` is a predicate of the same class that holds, for all types in place of its Bound variables.
+void Solver::improve(const Wanted& wanted, Type* other, size_t other_variables) {
+  const std::vector<Type*> ours = spine_of(wanted.predicate.type).arguments;
+  const std::vector<Type*> theirs = spine_of(other).arguments;
+  for (const syntax::Dependency& dependency : wanted.predicate.type_class->declaration->dependencies) {
+    std::vector<Type*> variables(other_variables);
+    const auto agrees = [&](size_t i) {
+      return store_.match(theirs[i], ours[i], variables, wanted.position) == TypeStore::Match::Yes;
+    };
+    if (!std::ranges::all_of(dependency.from, agrees) || std::ranges::all_of(dependency.to, agrees)) continue;
+    ++improvements_;
+    for (const size_t i : dependency.to) {
+      Type* determined = store_.substitute(theirs[i], complete(variables), wanted.position);
+      if (store_.unify(ours[i], determined, wanted.position) == TypeStore::Outcome::Unified) continue;
+      Printer printer;
+      const std::string needed = printer.show(wanted.predicate);
+      fail(wanted.position,
+           "type mismatch: this needs `{}`, but the class's dependency says that `{}` is `{}`", needed,
+           printer.show(ours[i]), printer.show(determined));
+    }
   }
 }
 
@@ -97,8 +182,7 @@ std::vector<Predicate> Solver::minimal_context(const std::vector<Wanted>& wanted
   std::vector<Predicate> context;
   for (const Wanted& one : wanted) {
     const auto implies = [&](const Predicate& stronger, const Predicate& weaker) {
-      return store_.equal(stronger.type, weaker.type, one.position) &&
-             environment_.implies(*stronger.type_class, *weaker.type_class);
+      return environment_.implies(stronger, weaker, one.position);
     };
     if (std::ranges::any_of(context, [&](const Predicate& kept) { return implies(kept, one.predicate); }))
       continue;
@@ -112,11 +196,16 @@ std::vector<Wanted> Solver::solve(const std::vector<Wanted>& wanted, const std::
                                   uint32_t level, const syntax::Module& module) {
   std::vector<Wanted> deferred;
   std::vector<Wanted> ambiguous;
-  for (const Wanted& one : reduce(wanted)) {
-    if (const Given* given = find(givens, one.predicate, one.position)) {
-      *one.evidence = *given->evidence;
-      continue;
-    }
+  std::vector<Wanted> left = reduce(wanted, givens);
+  const auto is_own = [&](const Wanted& one) {
+    bool found = false;
+    store_.for_each_variable(
+        one.predicate.type, [&](const Type* variable) { found |= variable->level >= level; }, one.position);
+    return found || level == 0;
+  };
+  std::ranges::remove_copy_if(left, std::back_inserter(deferred), is_own);
+  std::erase_if(left, std::not_fn(is_own));
+  for (const Wanted& one : reduce(std::move(left), givens, Care::UseInstances)) {
     bool has_unknown = false;
     bool has_rigid = false;
     const auto note = [&](const Type* variable) {
@@ -129,33 +218,43 @@ std::vector<Wanted> Solver::solve(const std::vector<Wanted>& wanted, const std::
     }
     (has_unknown ? ambiguous : deferred).push_back(one);
   }
-  apply_defaults(ambiguous, module);
+  apply_defaults(std::move(ambiguous), givens, module);
   return deferred;
 }
 
-void Solver::apply_defaults(const std::vector<Wanted>& ambiguous, const syntax::Module& module) {
-  absl::flat_hash_map<const Type*, std::vector<const Wanted*>> by_unknown;
-  for (const Wanted& one : ambiguous) by_unknown[follow(one.predicate.type)].push_back(&one);
-  for (const Wanted& one : ambiguous) {
-    Type* type = follow(one.predicate.type);
-    if (type->kind == Type::Kind::Unknown) type->link = default_for(by_unknown.at(type), module);
+// Only the predicates on a lone variable decide its default. The others must then hold.
+void Solver::apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Given>& givens,
+                            const syntax::Module& module) {
+  const auto lone_variable = [](const Wanted& one) {
+    Type* type = one.predicate.type;
+    const bool is_unary = type->kind == Type::Kind::App && type->function->kind == Type::Kind::Con;
+    return is_unary && follow(type->argument)->kind == Type::Kind::Unknown ? follow(type->argument) : nullptr;
+  };
+  while (!ambiguous.empty()) {
+    absl::flat_hash_map<const Type*, std::vector<const Wanted*>> by_unknown;
+    for (const Wanted& one : ambiguous) by_unknown[lone_variable(one)].push_back(&one);
+    if (by_unknown.size() == 1 && by_unknown.contains(nullptr)) refuse_ambiguous(ambiguous[0]);
+    for (const Wanted& one : ambiguous) {
+      if (Type* type = lone_variable(one)) type->link = default_for(by_unknown.at(type), module);
+    }
+    ambiguous = reduce(std::move(ambiguous), givens, Care::UseInstances);
   }
-  const std::vector<Wanted> unsolved = reduce(ambiguous);
-  if (!unsolved.empty()) refuse_ambiguous(unsolved[0]);
 }
 
 Type* Solver::default_for(const std::vector<const Wanted*>& wanted, const syntax::Module& module) {
-  const Entity& num = *environment_.modules().builtin_type("Num");
+  const Predicate numeric =
+      store_.predicate(environment_.modules().builtin_type("Num"), wanted[0]->predicate.type->argument);
   bool is_numeric = false;
   for (const Wanted* one : wanted) {
     const Entity& type_class = *one->predicate.type_class;
     if (!is_standard(type_class)) refuse_ambiguous(*one);
-    is_numeric = is_numeric || environment_.implies(type_class, num);
+    is_numeric = is_numeric || environment_.implies(one->predicate, numeric, one->position);
   }
   if (!is_numeric) refuse_ambiguous(*wanted[0]);
   for (Type* candidate : default_types(module)) {
     const auto has_instance = [&](const Wanted* one) {
-      return instances_.find(one->predicate.type_class, spine_of(candidate).head->constructor) != nullptr;
+      return instances_.choose(store_.predicate(one->predicate.type_class, candidate), one->position)
+                 .instance != nullptr;
     };
     if (std::ranges::all_of(wanted, has_instance)) return candidate;
   }

@@ -1,8 +1,8 @@
 // Solves the predicates that inference asks for, and fills in their evidence. Not thread-safe.
 //
-// A wanted predicate is first reduced by instances until its type has a variable at its head. When the
-// binding that it arose in ends, it is then
-//   solved      if the binding's context gives it, perhaps through superclasses;
+// A wanted predicate is solved by a given one, perhaps through superclasses, or else reduced by an instance.
+// Functional dependencies unify its arguments with those of instances, and of other predicates. When the
+// binding that it arose in ends, what is left is
 //   deferred    to the enclosing binding, if all its variables belong there;
 //   defaulted   if it is on an unknown type that nothing outside can determine (section 4.3.4 of the Report);
 //   refused     otherwise.
@@ -29,7 +29,7 @@ struct Given {
 
 class Solver {
  public:
-  Solver(Environment& environment, const Instances& instances)
+  Solver(Environment& environment, Instances& instances)
       : environment_(environment), store_(environment.store()), instances_(instances) {}
 
   Wanted want(Predicate predicate, Position position);
@@ -38,7 +38,8 @@ class Solver {
   std::vector<Given> assume(const std::vector<Predicate>& context, EvidenceList& parameters,
                             Position position);
 
-  std::vector<Wanted> reduce(const std::vector<Wanted>& wanted);
+  // Goes as far as it can. `givens` are all that are in scope.
+  std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens);
 
   // The fewest predicates that imply these, which are reduced.
   std::vector<Predicate> minimal_context(const std::vector<Wanted>& wanted);
@@ -48,16 +49,28 @@ class Solver {
                             uint32_t level, const syntax::Module& module);
 
  private:
-  void reduce(const Wanted& wanted, std::vector<Wanted>& out);
+  enum class Care : uint8_t { WaitForGivens, UseInstances };  // If a given may turn out to be what is wanted.
+
+  std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, Care care);
+  void reduce(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
+              std::vector<Wanted>& out);
+  void refuse_if_hopeless(const Wanted& wanted);
+  std::vector<Type*>& complete(std::vector<Type*>& variables);
+  void improve(const Wanted& wanted, const std::vector<Given>& givens);
+  void improve_each_other(const std::vector<Wanted>& wanted);
+  void improve(const Wanted& wanted, Type* other, size_t other_variables);
   const Given* find(const std::vector<Given>& givens, Predicate predicate, Position position);
-  void apply_defaults(const std::vector<Wanted>& ambiguous, const syntax::Module& module);
+  void apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Given>& givens,
+                      const syntax::Module& module);
   Type* default_for(const std::vector<const Wanted*>& wanted, const syntax::Module& module);
   std::vector<Type*> default_types(const syntax::Module& module);
 
   Environment& environment_;
   TypeStore& store_;
-  const Instances& instances_;
+  Instances& instances_;
+  const Entity* located_ = environment_.modules().builtin_type("Located");
   std::deque<Evidence> evidence_;
+  size_t improvements_ = 0;  // By functional dependencies.
 };
 
 }  // namespace lazuli::types

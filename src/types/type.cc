@@ -23,6 +23,19 @@ Spine spine_of(Type* type) {
   return spine;
 }
 
+Predicate as_predicate(Type* applied_class) {
+  return {spine_of(applied_class).head->constructor, applied_class};
+}
+
+bool is_polytype(Type* type) {
+  type = follow(type);
+  for (int i = 0; i < 3; ++i) {
+    if (type->kind != Kind::App) return false;
+    type = type->function;
+  }
+  return type->kind == Kind::Forall;
+}
+
 // One traversal. Types share their parts, so a small one in memory can be exponentially large as a tree.
 class TypeStore::Walk {
  public:
@@ -37,6 +50,7 @@ class TypeStore::Walk {
     if (left->kind != Kind::App || right->kind != Kind::App) {
       return is_same_constructor(left, right) ? Outcome::Unified : Outcome::Different;
     }
+    if (is_polytype(left) || is_polytype(right)) return unify_polytypes(left, right);
     const Outcome outcome = unify(left->function, right->function);
     return outcome == Outcome::Unified ? unify(left->argument, right->argument) : outcome;
   }
@@ -49,6 +63,21 @@ class TypeStore::Walk {
            equal(left->argument, right->argument);
   }
 
+  Match match(Type* pattern, Type* type, std::span<Type*> for_bound) {
+    pattern = step(pattern);
+    type = follow(type);
+    if (pattern->kind == Kind::Bound && !for_bound.empty()) {
+      Type*& found = for_bound[pattern->index];
+      if (found == nullptr) found = type;
+      return found == type ? Match::Yes : match(found, type, {});
+    }
+    if (pattern == type || is_same_constructor(pattern, type)) return Match::Yes;
+    if (pattern->kind == Kind::Unknown || type->kind == Kind::Unknown) return Match::Perhaps;
+    if (pattern->kind != Kind::App || type->kind != Kind::App) return Match::No;
+    const Match first = match(pattern->function, type->function, for_bound);
+    return first == Match::No ? first : std::min(first, match(pattern->argument, type->argument, for_bound));
+  }
+
   Type* substitute(Type* type, std::span<Type* const> for_bound) {
     if (!step(type)->has_bound) return type;
     if (type->kind == Kind::Bound) return for_bound[type->index];
@@ -57,7 +86,8 @@ class TypeStore::Walk {
 
   Type* map_variables(Type* type, absl::FunctionRef<Type*(Type*)> replace) {
     type = step(type);
-    if (type->kind == Kind::Unknown || type->kind == Kind::Rigid) return replace(type);
+    if (type->kind == Kind::Unknown || type->kind == Kind::Rigid || type->kind == Kind::Quantified)
+      return replace(type);
     if (type->kind != Kind::App) return type;
     Type* function = map_variables(type->function, replace);
     Type* argument = map_variables(type->argument, replace);
@@ -68,12 +98,32 @@ class TypeStore::Walk {
     for (type = step(type); type->kind == Kind::App; type = step(type->argument)) {
       for_each_variable(type->function, visit);
     }
-    if (type->kind != Kind::Con) visit(type);
+    if (type->kind <= Kind::Bound) visit(type);
   }
 
  private:
   static bool is_same_constructor(const Type* left, const Type* right) {
-    return left->kind == Kind::Con && right->kind == Kind::Con && left->constructor == right->constructor;
+    if (left->kind != right->kind) return false;
+    return left->kind == Kind::Bound ? left->index == right->index
+                                     : left->kind == Kind::Con && left->constructor == right->constructor;
+  }
+
+  // Their variables pair off in order, and are deeper than any Unknown that could take one away.
+  Outcome unify_polytypes(Type* left, Type* right) {
+    if (!is_polytype(left) || !is_polytype(right)) return Outcome::Different;
+    const Polytype first =
+        store_.open(left, [&](Name name) { return store_.rigid(name, UINT32_MAX); }, position_);
+    if (spine_of(right->function->function->argument).arguments.size() != first.variables.size()) {
+      return Outcome::Different;
+    }
+    size_t next = 0;
+    const Polytype second = store_.open(right, [&](Name) { return first.variables[next++]; }, position_);
+    if (first.context.size() != second.context.size()) return Outcome::Different;
+    Outcome outcome = unify(first.type, second.type);
+    for (size_t i = 0; outcome == Outcome::Unified && i < first.context.size(); ++i) {
+      outcome = unify(first.context[i].type, second.context[i].type);
+    }
+    return outcome;
   }
 
   Type* step(Type* type) {
@@ -114,15 +164,45 @@ Type* TypeStore::apply(Type* function, Type* argument) {
               .argument = argument});
 }
 
+Type* TypeStore::apply(Type* function, std::span<Type* const> arguments) {
+  for (Type* argument : arguments) function = apply(function, argument);
+  return function;
+}
+
+Type* TypeStore::close(const Polytype& polytype) {
+  Type* context = forall_;
+  for (const Predicate& predicate : polytype.context) context = apply(context, predicate.type);
+  return apply(forall_, {{apply(forall_, polytype.variables), context, polytype.type}});
+}
+
+Polytype TypeStore::open(Type* polytype, absl::FunctionRef<Type*(Name)> replace, Position position) {
+  const std::vector<Type*> parts = spine_of(polytype).arguments;
+  const std::vector<Type*> own = spine_of(parts[0]).arguments;
+  Polytype result;
+  for (const Type* variable : own) result.variables.push_back(replace(variable->name));
+  const auto replacement = [&](Type* variable) {
+    const auto found = std::ranges::find(own, variable);
+    return found == own.end() ? variable : result.variables[found - own.begin()];
+  };
+  for (Type* predicate : spine_of(parts[1]).arguments) {
+    result.context.push_back(as_predicate(map_variables(predicate, replacement, position)));
+  }
+  result.type = map_variables(parts[2], replacement, position);
+  return result;
+}
+
+bool TypeStore::is_function(Type* type) const {
+  type = follow(type);
+  const Type* partial = type->kind == Kind::App ? follow(type->function) : type;
+  return partial->kind == Kind::App && follow(partial->function)->constructor == arrow_->constructor;
+}
+
 bool TypeStore::split_function(Type* type, Type*& from, Type*& to, Position position) {
   type = follow(type);
-  if (type->kind == Kind::App) {
-    const Type* partial = follow(type->function);
-    if (partial->kind == Kind::App && follow(partial->function)->constructor == arrow_->constructor) {
-      from = partial->argument;
-      to = type->argument;
-      return true;
-    }
+  if (is_function(type)) {
+    from = follow(type->function)->argument;
+    to = type->argument;
+    return true;
   }
   // Unification lifts the two sides to the level of whatever they become part of.
   from = unknown(UINT32_MAX);
@@ -136,6 +216,10 @@ TypeStore::Outcome TypeStore::unify(Type* left, Type* right, Position position) 
 
 bool TypeStore::equal(Type* left, Type* right, Position position) {
   return Walk(*this, position).equal(left, right);
+}
+
+TypeStore::Match TypeStore::match(Type* pattern, Type* type, std::span<Type*> for_bound, Position position) {
+  return Walk(*this, position).match(pattern, type, for_bound);
 }
 
 Type* TypeStore::substitute(Type* type, std::span<Type* const> for_bound, Position position) {

@@ -4,12 +4,12 @@ import re
 
 import pytest
 from library_manual import MANUAL, exported_names, manual, public_modules
-from programs import PROGRAMS, Program, find_programs
+from programs import Program, find_programs
 
 
 def all_modules(program: Program) -> str:
     files = program.stem.glob("*.hs") if program.stem.is_dir() else [program.source]
-    return "\n".join(file.read_text() for file in files)
+    return "\n".join(file.read_text(errors="replace") for file in files)
 
 
 def test_manual_is_current() -> None:
@@ -18,7 +18,7 @@ def test_manual_is_current() -> None:
 
 @pytest.mark.parametrize("module", public_modules())
 def test_every_function_is_used_by_a_program(module: str) -> None:
-    sources = [all_modules(program) for program in find_programs(PROGRAMS / "library") if program.follows_ghc]
+    sources = [all_modules(program) for program in find_programs() if program.follows_ghc]
     imports = re.compile(rf"^import (qualified )?{re.escape(module)}\s", re.MULTILINE)
     text = "\n".join(source for source in sources if module == "Prelude" or imports.search(source))
     functions = [name.strip("()") for name in exported_names(module) if not name[0].isupper()]

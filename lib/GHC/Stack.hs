@@ -1,0 +1,6 @@
+-- | A constraint that always holds.
+module GHC.Stack (HasCallStack) where
+
+class HasCallStack
+
+instance HasCallStack

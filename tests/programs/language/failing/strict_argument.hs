@@ -1,0 +1,4 @@
+{-# LANGUAGE Strict #-}
+
+main :: IO ()
+main = print ((\_ -> 1) (error "evaluated"))

@@ -1,0 +1,4 @@
+{-# LANGUAGE RankNTypes #-}
+run :: (forall s. s -> a) -> a
+run f = f ()
+main = print (run id)

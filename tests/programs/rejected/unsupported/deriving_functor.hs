@@ -1,3 +1,0 @@
-data T a = T a deriving Functor
-main :: IO ()
-main = return ()

@@ -1,4 +1,0 @@
-class C a
-instance C String
-main :: IO ()
-main = return ()

@@ -1,3 +1,0 @@
-{-# LANGUAGE BangPatterns, GADTs #-}
-main :: IO ()
-main = return ()

@@ -1,3 +1,0 @@
-data T = T deriving Generic
-main :: IO ()
-main = return ()

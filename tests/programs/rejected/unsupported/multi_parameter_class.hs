@@ -1,4 +1,0 @@
-class Convert a b where
-  convert :: a -> b
-main :: IO ()
-main = return ()

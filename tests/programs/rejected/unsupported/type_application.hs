@@ -1,3 +1,0 @@
-x = read @Int "1"
-main :: IO ()
-main = return ()
