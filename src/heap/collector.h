@@ -1,8 +1,11 @@
-// One collection. It copies depth first, so a list or a tree ends up in the order in which it is walked. It
-// also removes indirections and evaluates selector thunks whose record is ready.
+// One thread's share of a collection. It goes depth first, so a list or a tree ends up in the order in which
+// it is walked. It also removes indirections and evaluates selector thunks whose record is ready.
 //
 // An object that survives the nursery goes to a survivor space, and the next time to the old space. One that
 // an old object points to goes there at once.
+//
+// Not thread-safe: each thread has its own. Two that reach one object both copy it, and a compare-and-swap of
+// its header picks the winner. For a selector or a big object, the header is first swapped for kBusy.
 #pragma once
 
 #include <cstddef>
@@ -11,57 +14,93 @@
 #include <vector>
 
 #include "code/object.h"
-#include "heap/region.h"
+#include "heap/spaces.h"
+#include "heap/tally.h"
 
 namespace lazuli::heap {
 
-class Collector {
+class Collection;
+
+class alignas(kCacheLineBytes) Collector {
  public:
-  Collector(Spaces& spaces, bool major);
+  Collector(Collection& collection, Spaces& spaces, size_t evaluator);
 
   [[nodiscard]] bool is_major() const { return major_; }
   [[nodiscard]] bool is_young(Value value) const {
     return !value.is_immediate() && spaces_.young.contains(value.object());
   }
 
-  // Keeps a value and all that it reaches, and updates the root. `promote` leaves the root pointing at
-  // nothing young.
-  void trace(Value& root, bool promote = false);
+  // Keeps a value, and updates the root. What it reaches is kept before the next call of trace_dependents.
+  // `promote` makes it old, unless it has been kept already.
+  void trace(Value& root, bool promote = false) {
+    if (may_be_condemned(root)) trace_condemned(root, promote);
+  }
   // Whether a value has been kept so far; if so, updates the reference, skipping indirections. A minor
   // collection keeps every old object.
   bool survives(Value& reference) const;
-
-  // Grows by the size of all that is kept in the old space.
-  [[nodiscard]] size_t kept_bytes() const { return spaces_.old_bytes(); }
+  // Grows by the size of all that is kept in the old space. It waits for the other threads. Not for parts.
+  size_t kept_bytes();
 
   // Counts memory outside the heap that was searched for roots, such as a stack, in the cost of collecting.
-  void note_scanned(size_t bytes) { root_bytes_ += bytes; }
+  void note_scanned(size_t bytes) { tally_.root_words += bytes / kWordBytes; }
 
   // The owners of the blackholes that a major collection has kept so far, with repeats.
   std::vector<uint32_t>& reached_tasks() { return reached_tasks_; }
 
  private:
-  friend class Heap;
+  friend class Collection;
 
-  void trace_old_slots(std::span<Value* const> slots);
-  // Returns the bytes now in the survivor space.
-  size_t finish();
+  struct Seen {
+    Value value;
+    Header header;
+  };
 
+  // Before any work for the collection under way.
+  void join();
+  void trace_allocations(Allocator& allocator);
+  void push(std::span<Value* const> slots);
+  void drain();
+
+  [[nodiscard]] bool may_be_condemned(Value value) const {
+    return !value.is_immediate() && (value.bits - young_from_ < 2 * Spaces::kPartBytes ||
+                                     (major_ && tables_.contains(value.object())));
+  }
   [[nodiscard]] bool is_condemned(Value value) const;
-  Value evaluate_selector(Value selector, int depth);
-  template <bool kMajor>
-  void copy_from(Value* slot, bool promote, bool is_old_slot, Value** pending);
+  void trace_condemned(Value& root, bool promote);
+  void run(Value* slot, bool promote, bool is_old_slot);
+  template <bool kMajor, bool kShared>
+  void copy_from(Value* slot, bool promote, bool is_old_slot);
+  Value keep_unusual(Value value, bool promote);
+  Value copy(Value value, Header header, bool promote);
+  void mark(Value value, Header header);
+  Value evaluate_selector(Value selector, Header header, int depth);
+  static Seen peek(Value value);
+  bool claim(Value value, Header header);
+  void push_fields(uint64_t* object, size_t pointers);
+  void push_condemned(Value* first, size_t count);
   void remember(Value* slot);
-  void note_reached(Header blackhole);
+  void share();
 
+  Collection& collection_;
   Spaces& spaces_;
-  bool major_;
-  uintptr_t young_from_;
-  const Region& old_from_;
-  Value** pending_;  // The bottom of a stack of slots that wait to be copied from.
-  uint64_t* survivor_top_;
-  size_t root_bytes_ = 0;
+  const size_t evaluator_;
+  const Arena::Tables tables_;
+  OldSpace::Buffer& old_;
+  uint64_t number_ = 0;  // Of the collection that it has joined.
+  bool major_ = false;
+  uintptr_t young_from_ = 0;
+  uint64_t* survivor_top_ = nullptr;
+  uint64_t* survivor_end_ = nullptr;
+  // A stack of slots that wait to be copied from. An odd address stands for a piece of an array.
+  Value** floor_ = nullptr;
+  Value** bottom_ = nullptr;
+  Value** pending_ = nullptr;
+  Value** peak_ = nullptr;
+  size_t fuel_ = 0;  // Slots until the next chance to share.
+  Value* last_bottom_ = nullptr;
+  bool has_woken_helper_ = false;
   std::vector<uint32_t> reached_tasks_;
+  alignas(kCacheLineBytes) Tally tally_;  // Of all collections.
 };
 
 }  // namespace lazuli::heap

@@ -1,4 +1,5 @@
-// One job's private heap on one node: a nursery, a survivor space and an old space, all collected by copying.
+// One job's private heap on one node: nurseries, survivor spaces and an old space. docs/collector.md has the
+// design.
 //
 // Its evaluators share it, each under an Access and with a nursery of its own. Objects move only while a
 // thread is at a safe point or has no Access, so C++ code may allocate freely and hold Values until then. To
@@ -8,7 +9,6 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <mutex>
 #include <span>
@@ -18,33 +18,21 @@
 
 #include "base/time.h"
 #include "code/object.h"
+#include "heap/collection.h"
 #include "heap/collector.h"
+#include "heap/handles.h"
+#include "heap/pacing.h"
 #include "heap/region.h"
+#include "heap/roots.h"
+#include "heap/spaces.h"
 #include "heap/world.h"
 
 namespace lazuli::heap {
 
 struct Options {
   size_t nursery_bytes = 0;               // 0 sizes it to the cache, and grows it while much survives.
-  size_t limit_bytes = size_t{64} << 30;  // Bounds the address space reserved. The owner enforces it.
-  // Addresses reserved for the old space to grow into. A process has 128 TiB for the heaps of all its jobs.
-  size_t headroom_bytes = size_t{32} << 30;
+  size_t limit_bytes = size_t{64} << 30;  // The owner enforces it.
   size_t evaluators = 1;
-};
-
-// Whatever holds Values across collections. The steps run in this order, with the evaluators stopped. A step
-// for parts is called for every evaluator's number, in parallel, and if possible on that evaluator's thread.
-class Roots {
- public:
-  virtual ~Roots() = default;
-  // Keeps what is held strongly.
-  virtual void trace(Collector& /*collector*/) {}
-  virtual void trace_part(Collector& /*collector*/, size_t /*evaluator*/) {}
-  // Keeps what is held only if something else has survived. Repeats until no Roots returns true.
-  virtual bool trace_dependents(Collector& /*collector*/) { return false; }
-  // Updates or forgets what is held weakly, with Collector::survives.
-  virtual void sweep_part(const Collector& /*collector*/, size_t /*evaluator*/) {}
-  virtual void sweep(Collector& /*collector*/) {}
 };
 
 struct Statistics {
@@ -100,8 +88,8 @@ class Heap {
   Value allocate_small(Header header, bool is_lasting) {
     Allocator& own = allocator();
     const size_t words = std::max<size_t>(1 + header.pointers() + header.raws(), 2);
-    uint64_t* object =
-        is_lasting || own.top > own.limit ? allocate_old(words) : std::exchange(own.top, own.top + words);
+    uint64_t* object = is_lasting || own.top > spaces_.limit(own) ? allocate_old(words)
+                                                                  : std::exchange(own.top, own.top + words);
     object[0] = header.bits;
     object[1] = Value{}.bits;  // Every space has room beyond its last object.
     for (size_t i = 1; i < header.pointers(); ++i) object[1 + i] = Value{}.bits;
@@ -109,6 +97,10 @@ class Heap {
   }
   Value make_word(int64_t word);
   Value make_bytes(std::string_view bytes);
+
+  // So many bytes that the caller has just made old will live, so they bring the next major collection no
+  // nearer. Call it before or soon after.
+  void note_lasting(size_t bytes) { pacing_.note_lasting(bytes); }
 
   // Stores into an object that may be older than the last collection.
   void write(Value& slot, Value value) {
@@ -138,15 +130,15 @@ class Heap {
     stop_here();
   }
   // A major collection, which leaves whole objects end to end, in depth-first order. Under Exclusive.
-  std::span<uint64_t> compact();
+  Words compact();
 
   // How the heap brings a running evaluator to a safe point. Called from any thread.
   void set_interrupter(std::function<void(size_t evaluator)> interrupter) {
     world_.set_interrupter(std::move(interrupter));
   }
   // Called during a large collection, to have idle evaluators call help().
-  void set_recruiter(std::function<void()> recruiter) { recruiter_ = std::move(recruiter); }
-  [[nodiscard]] bool wants_help() const { return false; }
+  void set_recruiter(std::function<void()> recruiter) { collection_.set_recruiter(std::move(recruiter)); }
+  [[nodiscard]] bool wants_help() const { return collection_.wants_help(); }
   // Takes part in the collection that is under way, if any. It needs no Access.
   void help() {
     if (wants_help()) const Access access(*this);
@@ -165,17 +157,15 @@ class Heap {
   void remove_roots(Roots* roots);
 
   [[nodiscard]] size_t evaluators() const { return options_.evaluators; }
-  [[nodiscard]] size_t old_bytes() const {
-    return old_bytes_.load(std::memory_order_relaxed);
-  }  // Live or not.
+  [[nodiscard]] size_t old_bytes() const { return spaces_.old.bytes(); }  // Live or not.
   [[nodiscard]] size_t limit_bytes() const { return options_.limit_bytes; }
   [[nodiscard]] const Statistics& statistics() const { return statistics_; }
 
   // For the evaluator, whose code allocates in the nursery directly.
   [[nodiscard]] uint64_t* top() const { return allocator().top; }
-  [[nodiscard]] uint64_t* limit() const { return allocator().limit; }
+  [[nodiscard]] uint64_t* limit() const { return spaces_.limit(allocator()); }
   void set_top(uint64_t* top) { allocator().top = top; }
-  void remember(Value* slot) { allocator().remembered.push_back(slot); }
+  void remember(Value* slot) { allocator().remembered[spaces_.side].push_back(slot); }
 
  private:
   friend class Handle;
@@ -183,52 +173,29 @@ class Heap {
   static constexpr uint8_t kMinorRequest = 1;
   static constexpr uint8_t kMajorRequest = 2;
 
-  struct alignas(kCacheLineBytes) Allocator {
-    uint64_t* top = nullptr;
-    uint64_t* limit = nullptr;
-    uint64_t* nursery = nullptr;
-    std::vector<Value*> remembered;
-    std::vector<Value> born_old;  // Allocated in the old space since the last collection.
-    size_t born_old_bytes = 0;
-  };
-
-  Allocator& allocator() { return allocators_[this_evaluator()]; }
-  [[nodiscard]] const Allocator& allocator() const { return allocators_[this_evaluator()]; }
-  uint64_t* allocate_old(size_t words);
+  Allocator& allocator() { return spaces_.allocators[this_evaluator()]; }
+  [[nodiscard]] const Allocator& allocator() const { return spaces_.allocators[this_evaluator()]; }
+  uint64_t* allocate_old(size_t words) {
+    constexpr size_t kMaxUncountedWords = 512;
+    Allocator& own = allocator();
+    if ((own.uncounted_words += words) > kMaxUncountedWords) count_old();
+    return spaces_.old.allocate(own.old, words);
+  }
+  void count_old();
   void stop_here();
-  void run_collection(bool major);
-  void empty_nurseries();
-  Value* new_handle();
-  void free_handle(Value* handle);
-  void set_handle(Value* handle, Value value);
-  [[nodiscard]] size_t most_old_bytes() const;
-  void trace_handles(Collector& collector);
-  void plan_next_major(size_t live_bytes);
-  [[nodiscard]] size_t kept_bytes() const;
-  [[nodiscard]] bool is_worth_tidying() const;
-  void update_major_credit(size_t old_before_bytes);
-  void resize_nursery(size_t survived_bytes);
+  Words run_collection(const Collection::Plan& plan);
 
   Options options_;
   Spaces spaces_;
-  size_t nursery_bytes_;
-  size_t stride_bytes_;
-  std::vector<Allocator> allocators_;
+  Signal parked_;
+  Collection collection_;
   World world_;
-  std::function<void()> recruiter_;
-  std::atomic<uint8_t> request_ = 0;
-  std::atomic<size_t> old_bytes_ = 0;
-  std::mutex mutex_;  // For the old space, the list of roots and the handles.
-  size_t major_threshold_bytes_ = 0;
-  size_t major_credit_bytes_ = 0;
-  uint64_t allocated_at_major_bytes_ = 0;
-  size_t scanned_root_bytes_ = 0;  // By the last major collection.
-  std::vector<Value*> scanned_;    // The remembered slots, during a collection.
-  double minor_copied_bytes_ = 0;  // The recent mean.
+  alignas(kCacheLineBytes) std::atomic<uint8_t> request_ = 0;
+  alignas(kCacheLineBytes) std::atomic<size_t> born_old_bytes_ = 0;
+  Pacing pacing_;
+  Handles handles_;
+  std::mutex roots_mutex_;
   std::vector<Roots*> roots_;
-  std::deque<Value> handles_;
-  std::vector<Value*> young_handles_;
-  std::vector<Value*> free_handles_;
   Statistics statistics_;
 };
 
@@ -237,7 +204,7 @@ class Heap {
 class Handle {
  public:
   Handle() = default;
-  Handle(Heap& heap, Value value) : heap_(&heap), slot_(heap.new_handle()) { set(value); }
+  Handle(Heap& heap, Value value) : heap_(&heap), slot_(heap.handles_.add()) { set(value); }
   Handle(Handle&& other) noexcept : heap_(std::exchange(other.heap_, nullptr)), slot_(other.slot_) {}
   Handle& operator=(Handle&& other) noexcept {
     std::swap(heap_, other.heap_);
@@ -245,12 +212,15 @@ class Handle {
     return *this;
   }
   ~Handle() {
-    if (heap_ != nullptr) heap_->free_handle(slot_);
+    if (heap_ != nullptr) heap_->handles_.remove(slot_);
   }
 
   explicit operator bool() const { return heap_ != nullptr; }
   [[nodiscard]] Value get() const { return follow(*slot_); }
-  void set(Value value) { heap_->set_handle(slot_, value); }
+  void set(Value value) {
+    if (heap_->is_young(value) && !heap_->is_young(*slot_)) heap_->handles_.note_young(slot_);
+    *slot_ = value;
+  }
 
  private:
   Heap* heap_ = nullptr;

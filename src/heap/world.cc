@@ -1,5 +1,7 @@
 #include "heap/world.h"
 
+#include <algorithm>
+
 namespace lazuli::heap {
 
 void World::enter(size_t self) {
@@ -21,7 +23,10 @@ void World::park(size_t self) {
   while (is_awaited(self)) {
     seat.state = State::Parked;
     arrival_.notify();
-    resumption_.await([&] { return !is_stopped_; });
+    while (is_stopped_) {
+      crew_.help(self);
+      resumption_.await([&] { return !is_stopped_ || crew_.has_work(self); });
+    }
     seat.state = State::Running;
   }
 }
@@ -37,6 +42,10 @@ bool World::try_stop(size_t self) {
   }
   ++seats_[self].stops;
   return true;
+}
+
+bool World::has_parked() const {
+  return std::ranges::any_of(seats_, [](const Seat& seat) { return seat.state == State::Parked; });
 }
 
 void World::resume(size_t self) {

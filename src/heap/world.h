@@ -13,6 +13,7 @@
 #include <functional>
 #include <vector>
 
+#include "heap/crew.h"
 #include "heap/signal.h"
 
 namespace lazuli::heap {
@@ -29,7 +30,9 @@ inline void set_this_evaluator(size_t evaluator) { internal::evaluator = evaluat
 
 class World {
  public:
-  explicit World(size_t evaluators) : seats_(evaluators) {}
+  // Parked evaluators wait on `signal`, and help `crew`.
+  World(size_t evaluators, Crew& crew, Signal& signal)
+      : seats_(evaluators), crew_(crew), resumption_(signal) {}
 
   void set_interrupter(std::function<void(size_t)> interrupter) { interrupter_ = std::move(interrupter); }
 
@@ -45,6 +48,7 @@ class World {
   // Returns when no other evaluator runs, or fails at once if another has begun a stop. These nest too.
   bool try_stop(size_t self);
   void resume(size_t self);
+  [[nodiscard]] bool has_parked() const;
 
  private:
   enum class State : uint8_t { Away, Running, Parked };
@@ -56,10 +60,11 @@ class World {
   };
 
   std::vector<Seat> seats_;
+  Crew& crew_;
+  Signal& resumption_;
   std::function<void(size_t)> interrupter_;
   alignas(kCacheLineBytes) std::atomic<bool> is_stopped_ = false;
   Signal arrival_;
-  Signal resumption_;
 };
 
 }  // namespace lazuli::heap

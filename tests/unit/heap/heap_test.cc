@@ -58,8 +58,8 @@ TEST(Heap, AListOfMillionsIsCopiedAndThenFreed) {
   EXPECT_EQ(heap.statistics().live_bytes, 0);
 }
 
-TEST(Heap, TheOldSpaceOutgrowsItsFirstReservation) {
-  Heap heap({.headroom_bytes = size_t{1} << 20});
+TEST(Heap, LargeArraysAreNeverCopied) {
+  Heap heap(kSmall);
   constexpr size_t kArrays = 500;  // 400 MB.
   constexpr size_t kLength = 100'000;
   Handle list(heap, Value{});
@@ -74,6 +74,7 @@ TEST(Heap, TheOldSpaceOutgrowsItsFirstReservation) {
   for (Value cell = list.get(); !cell.is_immediate(); cell = cell.pointer(1))
     ASSERT_EQ(cell.pointer(0).pointer(kLength - 1).payload(), --expected);
   EXPECT_EQ(expected, 0);
+  EXPECT_LT(heap.statistics().copied_bytes, kLength * sizeof(Value));
 }
 
 TEST(Heap, AProcessHoldsAThousandHeapsThatMayEachFillALargeMachine) {

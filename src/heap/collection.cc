@@ -1,0 +1,119 @@
+#include "heap/collection.h"
+
+#include <algorithm>
+
+#include "heap/world.h"
+
+namespace lazuli::heap {
+namespace {
+
+constexpr size_t kChancesBeforeRecruiting = 100;  // About 0.2 ms of copying, which waking threads would cost.
+constexpr size_t kChunksWorthSharing = 64;
+
+}  // namespace
+
+Collection::Collection(Spaces& spaces, Signal& signal)
+    : spaces_(spaces), crew_(spaces.allocators.size(), *this, signal) {
+  for (size_t i = 0; i < spaces.allocators.size(); ++i) collectors_.emplace_back(*this, spaces, i);
+}
+
+Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roots) {
+  plan_ = plan;
+  roots_ = roots;
+  leader_ = this_evaluator();
+  is_shared_ = plan.has_helpers && plan.in_place != OldSpace::InPlace::Nothing;
+  chances_ = 0;
+  ++number_;
+  spaces_.side ^= 1;
+  if (plan.is_major) condemn();
+  Collector& leader = collectors_[leader_];
+  leader.join();
+
+  for (Roots* one : roots) one->trace(leader);
+  run_parts(Step::Trace);
+  do {
+    crew_.finish(leader_);
+    for (size_t i = 0; plan.is_major && i < collectors_.size(); ++i) {
+      if (i == leader_) continue;
+      std::vector<uint32_t>& reached = collectors_[i].reached_tasks_;
+      leader.reached_tasks_.insert(leader.reached_tasks_.end(), reached.begin(), reached.end());
+      reached.clear();
+    }
+  } while (std::ranges::any_of(roots, [&](Roots* one) { return one->trace_dependents(leader); }));
+  leader.reached_tasks_.clear();
+  run_parts(Step::Sweep);
+  for (Roots* one : roots) one->sweep(leader);
+
+  Result result{settle()};
+  before_ += result.tally;
+  survivor_words_ = result.tally.survivor_words;
+  const size_t kept_bytes = (result.tally.promoted_words + result.tally.marked_words) * kWordBytes;
+  if (plan.is_major) {
+    if (plan.in_place == OldSpace::InPlace::Nothing) result.run = spaces_.old.close_run(leader.old_);
+    spaces_.old.condemned_chunks() < kChunksWorthSharing ? spaces_.old.measure(0, 1)
+                                                         : run_parts(Step::Measure);
+    result.hole_bytes = spaces_.old.sweep(kept_bytes);
+  } else {
+    spaces_.old.count(kept_bytes);
+  }
+  if (wants_help()) wants_help_ = false;
+  return result;
+}
+
+void Collection::condemn() {
+  size_t most_words = spaces_.old.bytes() / kWordBytes + survivor_words_;
+  for (Allocator& allocator : spaces_.allocators) {
+    most_words += allocator.top - allocator.nursery + std::exchange(allocator.uncounted_words, 0);
+    allocator.old.top = allocator.old.end = nullptr;
+  }
+  spaces_.old.condemn(plan_.in_place);
+  if (plan_.in_place == OldSpace::InPlace::Nothing)
+    spaces_.old.open_run(spaces_.allocators[leader_].old, most_words);
+}
+
+void Collection::run_parts(Step step) {
+  step_ = step;
+  if (is_shared_) return crew_.run_round(leader_);
+  for (size_t part = 0; part < collectors_.size(); ++part) do_part(leader_, part);
+}
+
+void Collection::do_part(size_t self, size_t part) {
+  Collector& collector = collectors_[self];
+  collector.join();
+  switch (step_) {
+    case Step::Trace:
+      collector.tally_.allocated_words += spaces_.empty_nursery(part);
+      collector.trace_allocations(spaces_.allocators[part]);
+      for (Roots* one : roots_) one->trace_part(collector, part);
+      return;
+    case Step::Sweep:
+      for (Roots* one : roots_) one->sweep_part(collector, part);
+      return;
+    case Step::Measure:
+      return spaces_.old.measure(part, collectors_.size());
+  }
+}
+
+void Collection::take_slots(size_t self, std::span<Value* const> slots) {
+  collectors_[self].join();
+  collectors_[self].push(slots);
+}
+
+bool Collection::may_share() {
+  if (collectors_.size() == 1 || plan_.in_place == OldSpace::InPlace::Nothing) return false;
+  if (this_evaluator() == leader_ && ++chances_ == kChancesBeforeRecruiting) {
+    if (!is_shared_) is_shared_ = true;
+    wants_help_ = true;
+    if (recruiter_) recruiter_();
+  }
+  return is_shared_;
+}
+
+Tally Collection::settle() {
+  crew_.finish(leader_);
+  Tally total;
+  for (const Collector& collector : collectors_) total += collector.tally_;
+  return total -= before_;
+}
+
+}  // namespace lazuli::heap

@@ -1,0 +1,78 @@
+// The steps of a collection, and the threads that take them. run() is called with the evaluators stopped.
+//
+// A collection is shared if other evaluators are parked when it starts, or once it has proved large enough to
+// wake some. Until then its leader needs no atomic instruction.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <span>
+
+#include "heap/collector.h"
+#include "heap/crew.h"
+#include "heap/roots.h"
+#include "heap/spaces.h"
+
+namespace lazuli::heap {
+
+class Collection : private Crew::Work {
+ public:
+  struct Plan {
+    bool is_major = false;
+    // With Nothing, one thread copies everything into one run.
+    OldSpace::InPlace in_place = OldSpace::InPlace::Large;
+    bool has_helpers = false;
+  };
+  struct Result {
+    Tally tally;
+    size_t hole_bytes = 0;
+    Words run;
+  };
+
+  Collection(Spaces& spaces, Signal& signal);
+
+  Result run(const Plan& plan, std::span<Roots* const> roots);
+
+  void set_recruiter(std::function<void()> recruiter) { recruiter_ = std::move(recruiter); }
+  [[nodiscard]] bool wants_help() const { return wants_help_.load(std::memory_order_relaxed); }
+  Crew& crew() { return crew_; }
+
+  // For the collectors.
+
+  [[nodiscard]] uint64_t number() const { return number_; }
+  [[nodiscard]] bool is_major() const { return plan_.is_major; }
+  [[nodiscard]] bool is_shared() const { return is_shared_; }
+  // Asked at intervals by a collector that has work to spare.
+  bool may_share();
+  // The leader waits until all that has been traced is kept, and gets the totals so far.
+  Tally settle();
+
+ private:
+  enum class Step : uint8_t { Trace, Sweep, Measure };
+
+  void condemn();
+  void run_parts(Step step);
+  void do_part(size_t self, size_t part) override;
+  void take_slots(size_t self, std::span<Value* const> slots) override;
+  void do_slots(size_t self) override { collectors_[self].drain(); }
+
+  Spaces& spaces_;
+  std::deque<Collector> collectors_;
+  std::function<void()> recruiter_;
+  std::span<Roots* const> roots_;
+  Plan plan_;
+  uint64_t number_ = 0;
+  size_t leader_ = 0;
+  Step step_ = Step::Trace;
+  bool is_shared_ = false;
+  Crew crew_;
+  alignas(kCacheLineBytes) std::atomic<bool> wants_help_ = false;
+  alignas(kCacheLineBytes) size_t chances_ = 0;  // That the leader has had to share.
+  Tally before_;
+  size_t survivor_words_ = 0;
+};
+
+}  // namespace lazuli::heap

@@ -1,0 +1,140 @@
+#include "heap/old_space.h"
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+#include <utility>
+
+namespace lazuli::heap {
+namespace {
+
+constexpr size_t kDenseWords = kChunkWords / 10 * 7;
+
+}  // namespace
+
+// A small job should not pay for clearing huge pages.
+OldSpace::OldSpace(size_t evaluators, size_t most_bytes)
+    : small_pages_words_((2 + evaluators / 4) * kHugePageWords), most_bytes_(most_bytes) {}
+
+OldSpace::~OldSpace() {
+  for (const auto [begin, end] : owned_.all()) arena_.give_back({begin, end});
+}
+
+void OldSpace::check_room(size_t bytes) const {
+  if (bytes > most_bytes_ || this->bytes() + bytes > 3 * most_bytes_) {
+    throw OutOfMemory("out of memory: no room for an object of {} bytes under the limit of {}", bytes,
+                      most_bytes_);
+  }
+}
+
+// Whole chunks. Under the lock.
+Words OldSpace::take(size_t words, Words* spare) {
+  words = round_up(words, kChunkWords);
+  if (const Words used_before = free_.take(words); !used_before.empty()) return used_before;
+  Words fresh = spare != nullptr ? std::exchange(*spare, {}) : Words{};
+  if (fresh.empty()) {
+    const size_t whole = round_up(words, kHugePageWords);
+    const bool is_small = owned_.words() + whole <= small_pages_words_;
+    fresh = arena_.take(whole, is_small ? Arena::Pages::Small : Arena::Pages::Huge);
+    owned_.add(fresh);
+    if (is_small) spare = nullptr;
+  }
+  spare != nullptr ? static_cast<void>(*spare = fresh.subspan(words)) : free_.add(fresh.subspan(words));
+  return fresh.first(words);
+}
+
+uint64_t* OldSpace::allocate_elsewhere(Buffer& buffer, size_t words) {
+  const std::scoped_lock lock(mutex_);
+  if (words >= kLargeWords)
+    return runs_.emplace_back(Run{take(words + kSmallWords, nullptr), State::Large}).words.data();
+  uint64_t* chunk = runs_.emplace_back(Run{take(kChunkWords, &buffer.spare), State::Fresh}).words.data();
+  buffer.top = chunk + words;
+  buffer.end = chunk + kChunkWords - kSmallWords;
+  return chunk;
+}
+
+void OldSpace::condemn(InPlace in_place) {
+  const auto stays = [&](State state) {
+    return (state == State::Large && in_place >= InPlace::Large) ||
+           (state == State::Dense && in_place >= InPlace::Dense) ||
+           (state == State::Fresh && in_place >= InPlace::Fresh);
+  };
+  std::swap(runs_, condemned_);
+  for (const Run& run : condemned_)
+    tables_.fate(run.words.data()) = stays(run.state) ? Fate::Marked : Fate::Copied;
+}
+
+void OldSpace::open_run(Buffer& buffer, size_t words) {
+  open_run_ = take(words + kSmallWords, nullptr);
+  buffer.top = open_run_.data();
+  buffer.end = buffer.top + words;
+}
+
+// Its objects straddle its chunks, so they must all move next time.
+Words OldSpace::close_run(Buffer& buffer) {
+  const Words used(open_run_.data(), buffer.top);
+  const size_t words = round_up(used.size() + kSmallWords, kChunkWords);
+  for (size_t at = 0; at < words; at += kChunkWords)
+    runs_.push_back({open_run_.subspan(at, kChunkWords), State::Sparse});
+  free_.add(open_run_.subspan(words));
+  buffer.top = buffer.end = nullptr;
+  return used;
+}
+
+void OldSpace::measure(size_t part, size_t parts) {
+  for (size_t i = condemned_.size() * part / parts; i < condemned_.size() * (part + 1) / parts; ++i) {
+    Run& run = condemned_[i];
+    run.marked_words = 0;
+    if (tables_.fate(run.words.data()) != Fate::Marked) continue;
+    const Words marks(&tables_.mark_word(run.words.data()),
+                      run.state == State::Large ? 1 : kChunkWords / Arena::kMarksPerWord);
+    size_t count = 0;
+    for (uint64_t& word : marks) count += std::popcount(std::exchange(word, 0));
+    run.marked_words = count;
+  }
+}
+
+size_t OldSpace::sweep(size_t live_bytes) {
+  for (Run& run : runs_) {
+    if (run.state == State::Fresh) run.state = State::Dense;
+  }
+  size_t hole_words = 0;
+  for (Run& run : condemned_) {
+    tables_.fate(run.words.data()) = Fate::None;
+    if (run.marked_words == 0) {
+      free_.add(run.words);
+      continue;
+    }
+    if (run.state != State::Large) {
+      run.state = run.marked_words >= kDenseWords ? State::Dense : State::Sparse;
+      hole_words += kChunkWords - run.marked_words;
+    }
+    runs_.push_back(run);
+  }
+  condemned_.clear();
+  bytes_ = live_bytes;
+  return hole_words * kWordBytes;
+}
+
+// From the top, since chunks are taken from the bottom.
+void OldSpace::trim(size_t kept_bytes) {
+  if (free_.words() * kWordBytes <= kept_bytes) return;
+  size_t excess_pages = (free_.words() - kept_bytes / kWordBytes) / kHugePageWords;
+  std::vector<Words> unwanted;
+  for (const auto [begin, end] : std::views::reverse(free_.all())) {
+    const size_t first = round_up(tables_.offset(begin), kHugePageBytes) / kHugePageBytes;
+    const size_t last = tables_.offset(end) / kHugePageBytes;
+    const size_t pages = std::min(excess_pages, last - std::min(first, last));
+    if (pages == 0) continue;
+    excess_pages -= pages;
+    uint64_t* whole_end = end - tables_.offset(end) % kHugePageBytes / kWordBytes;
+    unwanted.emplace_back(whole_end - pages * kHugePageWords, whole_end);
+  }
+  for (const Words range : unwanted) {
+    free_.remove(range);
+    owned_.remove(range);
+    arena_.give_back(range);
+  }
+}
+
+}  // namespace lazuli::heap

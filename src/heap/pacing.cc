@@ -1,0 +1,126 @@
+#include "heap/pacing.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace lazuli::heap {
+namespace {
+
+constexpr size_t kMiB = size_t{1} << 20;
+constexpr size_t kMinNurseryBytes = kMiB / 2;
+constexpr size_t kSharedNurseryBytes = 4 * kMiB;  // Stopping other threads takes time, so it must be rarer.
+constexpr size_t kMaxNurseryBytes = 16 * kMiB;
+// The old space may grow by this many nurseries, at least, between major collections.
+constexpr size_t kMinGrowthNurseries = 16;
+constexpr size_t kMajorOverheadBytes = 1024;  // A major collection of nothing takes as long as copying this.
+constexpr size_t kMinInPlaceBytes = 4 * kMiB;
+constexpr size_t kMinSpareBytes = 16 * kMiB;
+constexpr double kSmoothing = 0.125;
+
+size_t less(size_t bytes, size_t other) { return bytes - std::min(bytes, other); }
+size_t times(double factor, size_t bytes) { return static_cast<size_t>(factor * static_cast<double>(bytes)); }
+
+}  // namespace
+
+Pacing::Pacing(size_t nursery_bytes, size_t limit_bytes)
+    : is_nursery_fixed_(nursery_bytes != 0),
+      limit_bytes_(limit_bytes),
+      nursery_bytes_(is_nursery_fixed_ ? std::min(nursery_bytes, kMaxNurseryBytes) : kMinNurseryBytes),
+      threshold_bytes_(kMinGrowthNurseries * std::min(nursery_bytes_, kMinNurseryBytes)) {}
+
+Collection::Plan Pacing::plan(bool must_be_major, size_t old_bytes, bool has_helpers) const {
+  using InPlace = OldSpace::InPlace;
+  const bool is_paid_for = old_bytes + root_bytes_ < major_credit_bytes_;
+  const bool is_small = live_bytes_ < std::min(kMinInPlaceBytes, 8 * nursery_bytes_);
+  return {.is_major =
+              must_be_major || old_bytes > threshold_bytes() || is_paid_for || is_worth_tidying(old_bytes),
+          .in_place = is_small             ? InPlace::Large
+                      : did_fresh_survive_ ? InPlace::Fresh
+                                           : InPlace::Dense,
+          .has_helpers = has_helpers};
+}
+
+// Only a major collection removes the indirections of old thunks, such as those of a lazy table, and until it
+// does every look-up follows one. So one also runs whenever it would cost under a hundredth of the time
+// since.
+bool Pacing::is_worth_tidying(size_t old_bytes) const {
+  constexpr size_t kAllocatedPerCopiedByte = 1000;
+  constexpr size_t kMinCostBytes = size_t{32} << 10;
+  return allocated_since_bytes_ * std::sqrt(busy_) >
+         static_cast<double>(kAllocatedPerCopiedByte * (old_bytes + root_bytes_ + kMinCostBytes));
+}
+
+void Pacing::note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes) {
+  const Tally& tally = result.tally;
+  const auto allocated_bytes = static_cast<double>(tally.allocated_words * kWordBytes);
+  const double busy = std::max(1.0, allocated_bytes / static_cast<double>(nursery_bytes_));
+  busy_ += kSmoothing * ((plan.has_helpers ? busy : 1) - busy_);
+  if (plan.is_major) {
+    allocated_since_bytes_ = 0;
+    lasting_bytes_ = 0;
+    plan_next_major(result, old_before_bytes);
+    update_major_credit(less(old_before_bytes, (tally.promoted_words + tally.marked_words) * kWordBytes));
+  } else {
+    allocated_since_bytes_ += allocated_bytes / busy_;
+    const auto copied_bytes = static_cast<double>((tally.survivor_words + tally.promoted_words) * kWordBytes);
+    minor_copied_bytes_ += kSmoothing * (copied_bytes - minor_copied_bytes_);
+  }
+  if (!is_nursery_fixed_) resize_nursery(plan.has_helpers);
+}
+
+// The old space may grow to about two and a half times the live data, holes included, but less as it nears
+// the limit. If most of what was promoted has survived, the next lot is not copied again.
+void Pacing::plan_next_major(const Collection::Result& result, size_t old_before_bytes) {
+  constexpr double kGrowth = 1.4;
+  constexpr double kDense = 0.7;
+  const Tally& tally = result.tally;
+  const size_t live_bytes = (tally.survivor_words + tally.promoted_words + tally.marked_words) * kWordBytes;
+  did_fresh_survive_ = less(live_bytes, live_bytes_) >= times(kDense, less(old_before_bytes, live_bytes_));
+  live_bytes_ = live_bytes;
+  root_bytes_ = kMajorOverheadBytes + tally.root_words * kWordBytes;
+
+  const size_t cost_bytes = std::min({live_bytes + root_bytes_, nursery_bytes_, kMinNurseryBytes});
+  const size_t least = std::max(live_bytes / 8, times(1 + (busy_ - 1) / 4, kMinGrowthNurseries * cost_bytes));
+  const size_t wanted = std::max(live_bytes / 2, less(times(kGrowth, live_bytes), result.hole_bytes));
+  const size_t growth = std::max(least, std::min(wanted, less(limit_bytes_, live_bytes)));
+  threshold_bytes_ = live_bytes + growth;
+  // New pages must be cleared, which can take as long as the copying.
+  spare_bytes_ =
+      std::max(kMinSpareBytes, growth + std::min(tally.promoted_words * kWordBytes, limit_bytes_ / 16));
+}
+
+// A dead old thunk that was updated with a list keeps all the cells since alive, and has them promoted, the
+// last thunk too, so this never stops. While little is live it is cheaper to collect everything every time.
+// So the old garbage that a major collection finds is credit, which pays for more of them in place of minor
+// ones. It pays for many more while they copy less than the minor ones did.
+void Pacing::update_major_credit(size_t garbage_bytes) {
+  constexpr size_t kMinGarbagePerCost = 8;
+  constexpr size_t kCheaperCreditPerGarbage = 8;
+  constexpr size_t kMostCheaperMajors = 256;
+  const size_t cost_bytes = live_bytes_ + root_bytes_;
+  size_t most_bytes = times(busy_, std::min(nursery_bytes_, kMinNurseryBytes));
+  if (static_cast<double>(cost_bytes) < minor_copied_bytes_) {
+    most_bytes = kMostCheaperMajors * cost_bytes;
+    if (garbage_bytes > cost_bytes) major_credit_bytes_ += kCheaperCreditPerGarbage * garbage_bytes;
+  } else if (garbage_bytes > kMinGarbagePerCost * cost_bytes) {
+    major_credit_bytes_ += garbage_bytes;
+  }
+  major_credit_bytes_ = std::min(most_bytes, less(major_credit_bytes_, cost_bytes));
+}
+
+// A nursery that fits the cache is fastest, for the program and for the collector. A larger one gives objects
+// time to die, which pays for the misses only while much survives.
+void Pacing::resize_nursery(bool has_helpers) {
+  const size_t least = has_helpers && busy_ > 1.25 ? kSharedNurseryBytes : kMinNurseryBytes;
+  const size_t room = std::max({kMaxNurseryBytes, times(busy_, kSharedNurseryBytes), live_bytes_ / 2});
+  const size_t most = std::min(kMaxNurseryBytes, times(1 / busy_, std::min(room, limit_bytes_ / 16)));
+  const double survival = minor_copied_bytes_ / busy_ / static_cast<double>(nursery_bytes_);
+  if ((survival > 0.25 || nursery_bytes_ < least) && 2 * nursery_bytes_ <= most) {
+    nursery_bytes_ *= 2;
+  } else if (((survival < 0.06 && nursery_bytes_ > least) || nursery_bytes_ > 3 * most / 2) &&
+             nursery_bytes_ > kMinNurseryBytes) {
+    nursery_bytes_ /= 2;
+  }
+}
+
+}  // namespace lazuli::heap

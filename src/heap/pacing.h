@@ -1,0 +1,56 @@
+// When to collect, and what: the size of the nurseries, and when a collection is a major one. It looks at no
+// clock, so a simulation is repeatable. journal/collector.md has the measurements. Not thread-safe, but for
+// note_lasting() and the accessors.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "heap/collection.h"
+
+namespace lazuli::heap {
+
+class Pacing {
+ public:
+  // `nursery_bytes` is 0 unless it is fixed.
+  Pacing(size_t nursery_bytes, size_t limit_bytes);
+
+  [[nodiscard]] size_t nursery_bytes() const { return nursery_bytes_; }
+  // Of the old space, beyond which a major collection cannot wait.
+  [[nodiscard]] size_t threshold_bytes() const {
+    return std::min(threshold_bytes_ + lasting_bytes_.load(std::memory_order_relaxed),
+                    std::max(threshold_bytes_, limit_bytes_));
+  }
+  void note_lasting(size_t bytes) { lasting_bytes_.fetch_add(bytes, std::memory_order_relaxed); }
+  // The free pages that are worth keeping after a major collection.
+  [[nodiscard]] size_t spare_bytes() const { return spare_bytes_; }
+
+  [[nodiscard]] Collection::Plan plan(bool must_be_major, size_t old_bytes, bool has_helpers) const;
+  void note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes);
+
+ private:
+  [[nodiscard]] bool is_worth_tidying(size_t old_bytes) const;
+  void plan_next_major(const Collection::Result& result, size_t old_before_bytes);
+  void update_major_credit(size_t garbage_bytes);
+  void resize_nursery(bool has_helpers);
+
+  const bool is_nursery_fixed_;
+  const size_t limit_bytes_;
+  size_t nursery_bytes_;
+  size_t threshold_bytes_;
+  std::atomic<size_t> lasting_bytes_ = 0;
+  size_t spare_bytes_ = 0;
+  size_t major_credit_bytes_ = 0;
+  // These four are of the last major collection.
+  size_t live_bytes_ = 0;
+  size_t root_bytes_ = 0;
+  bool did_fresh_survive_ = false;
+  double allocated_since_bytes_ = 0;  // By the average busy evaluator.
+  // Recent means.
+  double minor_copied_bytes_ = 0;
+  double busy_ = 1;  // How many nurseries' worth is allocated between collections.
+};
+
+}  // namespace lazuli::heap
