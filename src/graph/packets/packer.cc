@@ -240,7 +240,7 @@ void Packer::put_evaluated(Value value, Place place) {
   }
   directory.assign(entry, Flag::Private, is_private && plan_.lends);
   if (!place.is_element) ++cuts_;
-  put_reference(entry, op::kHere);
+  put_reference(entry, op::kHere, false);
 }
 
 void Packer::put_copy(Value value, Entry entry, uint64_t note) {
@@ -283,12 +283,13 @@ void Packer::put_unevaluated(Value value, Place place) {
       !place.is_element &&
       (plan_.is_relay || (tables_.parent != kNoPeer && record != nullptr && record->is_common()));
   const bool forwards = source != kNoPeer && !relays && !tables_.links.is_suspected(source);
-  put_reference(entry, forwards ? op::kThere : op::kHere);
+  put_reference(entry, forwards ? op::kThere : op::kHere, record == nullptr || !record->is_ready());
   if (forwards) writer_.put_peer(source);
 }
 
-void Packer::put_reference(Entry entry, uint8_t op) {
+void Packer::put_reference(Entry entry, uint8_t op, bool is_lazy) {
   writer_.put_address(tables_.directory.address(entry));
+  if (is_lazy) writer_.put_reference(op::kLazy);
   writer_.put_reference(op);
   tables_.holds.add(plan_.reader, entry);
   ++result_.references;

@@ -55,8 +55,10 @@ enum : uint8_t {
   kNamed,  // Before an object that takes the next address
   kBack,   // varint: the numbered object that came so many before the last
 
-  kFirstNullary = 20,
-  kFirstSmallWord = 28,
+  kLazy = 20,  // Before a reference to something that is not evaluated
+
+  kFirstNullary = 24,
+  kFirstSmallWord = 32,
   kFirstShape = 64,  // Twice the shape's number, plus 1 if its raw words are varints
 };
 

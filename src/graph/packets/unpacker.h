@@ -1,5 +1,4 @@
-// Turns packets into objects. Whatever this node already has under an address is used in place of a new copy,
-// and a placeholder for an address is resolved as soon as any packet brings it. Not thread-safe.
+// Turns packets into objects. Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -7,7 +6,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "graph/packets/packet.h"
+#include "graph/packets/mentions.h"
+#include "graph/packets/packet_reader.h"
 #include "graph/packets/walk.h"
 #include "graph/repair/positions.h"
 #include "graph/tables.h"
@@ -32,9 +32,7 @@ class Unpacker {
   Yield& last_yield() { return yield_; }
 
  private:
-  struct Place {
-    uint32_t parent = Positions::kRoot;
-    uint32_t field = 0;
+  struct Place : Mentions::Place {
     bool is_spine = true;
   };
 
@@ -47,39 +45,26 @@ class Unpacker {
   void read_extra();
   bool read_stretch();
   Value read(Place place);
-  Value read_contents(uint8_t op);
   void read_names();
-  PeerId read_peer();
-  Address read_address();
-  void read_shape();
-  Value read_shaped(ByteReader& in, uint64_t code);
   Value read_chain(Place place);
-  Value read_reference(PeerId source, bool is_known, Place place);
-  void merge(Placeholder& record, PeerId source, bool is_known, Place place);
-  Value route_for(Address address, PeerId source, Place place);
+  Value read_reference(uint8_t op, Place place);
   Value seen(Address address);
   // Returns the object's position.
   uint32_t push_pointers(Value object, Place place);
   Value add_anonymous(Value object, Place place);
   Value add_named(Value object, Place place);
-  Value adopt_known(Entry entry, Value object);
-  Value route_below(const Placeholder& record, Value object, Place place);
-  void note_sighting(Entry entry, Place place);
   void keep_borrowed(Entry entry, bool is_root);
-  Address take_address();
 
   Tables& tables_;
   ByteReader* in_ = nullptr;
   PeerId sender_ = kNoPeer;
   bool has_sparks_ = false;
-  bool is_large_ = false;
-  Address next_;
+  PacketReader reader_{tables_.links, tables_.code, tables_.heap};
   Walk walk_;  // A frame's note is twice its object's position, plus 1 on the spine.
   Scratch<Value> numbered_;
   std::vector<Address> addresses_;  // Of the copies.
-  std::vector<Header> shapes_;
-  std::vector<PeerId> peers_;
   Positions positions_;
+  Mentions mentions_{tables_, positions_};
   std::vector<Value> roots_;
   Yield yield_;
 };

@@ -36,8 +36,8 @@ void Placeholders::set_hold(Placeholder& record, PeerId holder, Address held) {
   record.held = held;
 }
 
-void Placeholders::take_hold(Placeholder& record, PeerId sender, bool was_known) {
-  if (was_known) links_.write_address(links_.add(sender, Item::Hold), record.address, sender);
+void Placeholders::take_hold(Placeholder& record, PeerId sender, bool must_ask) {
+  if (must_ask) links_.write_address(links_.add(sender, Item::Hold), record.address, sender);
   set_hold(record, sender, record.address);
   record.is_let_go = false;
 }

@@ -65,6 +65,7 @@ struct Placeholder {
   PeerId source = kNoPeer;  // Where to fetch it from.
   Role role = Role::Value;
   bool was_dropped = false;  // The source thinks that this node has it.
+  bool is_lazy = false;      // It was not evaluated when it was last mentioned.
 
   bool is_relayed = false;    // The source is another reader.
   bool is_following = false;  // It chose that source because a neighbour was redirected.
@@ -91,6 +92,8 @@ struct Placeholder {
   bool is_demanded = false;
 
   [[nodiscard]] bool is_common() const { return role == Role::Constant || (frontier && frontier->is_common); }
+  // Whether its source is known to have it evaluated.
+  [[nodiscard]] bool is_ready() const { return role == Role::Value && !is_lazy; }
   [[nodiscard]] bool is_lent() const { return role == Role::Loan || role == Role::Spark; }
   // Whether it goes past its holder, to a node that need not have kept the value. See Note [Shortcuts].
   [[nodiscard]] bool takes_shortcut() const {
@@ -149,7 +152,7 @@ class Placeholders {
   // Releases the hold that it had.
   void set_hold(Placeholder& record, PeerId holder, Address held);
   // For a mention in a packet. One of something thought to be known comes without a hold, so it asks for one.
-  void take_hold(Placeholder& record, PeerId sender, bool was_known);
+  void take_hold(Placeholder& record, PeerId sender, bool must_ask);
   void release(PeerId holder, Address address);
   void open_request(Placeholder& record, PeerId peer);
   void close_request(Placeholder& record);

@@ -1,0 +1,51 @@
+// What an address in a packet does to the reader's tables. Whatever this node already has under the address
+// is used, and a placeholder for it is resolved as soon as any packet brings it. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+
+#include "graph/repair/positions.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+class Mentions {
+ public:
+  struct Place {
+    uint32_t parent = Positions::kRoot;
+    uint32_t field = 0;
+  };
+
+  struct Reference {
+    Address address;
+    PeerId sender = kNoPeer;
+    PeerId source = kNoPeer;
+    bool is_held = true;    // Otherwise the sender keeps it just long enough to be asked for a hold.
+    bool is_known = false;  // The sender thinks that this node has it.
+    bool is_lazy = false;   // It was not evaluated.
+  };
+  struct Taken {
+    Entry entry = kNoEntry;
+    Id made = 0;  // A new placeholder.
+  };
+
+  Mentions(Tables& tables, Positions& positions) : tables_(tables), positions_(positions) {}
+
+  Taken take_reference(const Reference& reference, Place place);
+  // A packet has brought an object for an entry that is bound. Returns what the entry now stands for.
+  Value adopt(Entry entry, Value object);
+  // Before that: gives routes to what lies below the object, which is at `position`.
+  void route_below(Entry entry, Value object, Place place, uint32_t position);
+  // See Note [Sightings].
+  void note_sighting(Value object, Place place);
+
+ private:
+  void merge(Placeholder& record, const Reference& reference, Place place);
+  Value route_for(const Reference& reference, Place place);
+  Value route_below(const Placeholder& record, Value object, Place place);
+
+  Tables& tables_;
+  Positions& positions_;
+};
+
+}  // namespace lazuli::graph
