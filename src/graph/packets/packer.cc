@@ -257,9 +257,11 @@ void Packer::put_unevaluated(Value value, Place place) {
   const Entry entry = directory.name(value);
   if (directory.visit(entry)) return writer_.put_seen(directory.address(entry));
 
-  const bool is_thunk = value.header().is_thunk();
-  if (is_thunk && place.is_root && plan_.roots != Plan::Roots::Values) {
-    return lend(value, entry, plan_.roots == Plan::Roots::Sparks);
+  const Header header = value.header();
+  const bool is_thunk = header.is_thunk();
+  if (is_thunk && place.is_root && plan_.roots != Plan::Roots::Values &&
+      try_lend(value, entry, plan_.roots == Plan::Roots::Sparks)) {
+    return;
   }
   const bool is_private = is_thunk && plan_.lends && place.is_private && !place.is_root &&
                           !place.is_element && !directory.has(entry, Flag::Shared) &&
@@ -267,11 +269,12 @@ void Packer::put_unevaluated(Value value, Place place) {
                           (place.is_feed || tables_.code.note_chain(value).is_lendable());
   // A loan's own thunks go even if its data is cut short.
   result_.has_feeds = result_.has_feeds || (is_private && place.is_feed);
-  if (is_private && !place.is_aside && (has_room(0, true) || has_room(0, false)))
-    return lend(value, entry, false);
+  if (is_private && !place.is_aside && (has_room(0, true) || has_room(0, false)) &&
+      try_lend(value, entry, false))
+    return;
   directory.set(entry, Flag::Shared);
   directory.assign(entry, Flag::Private, is_private);
-  result_.has_thunks = result_.has_thunks || (is_thunk && !tables_.code.of(value.header()).is_sparked);
+  result_.has_thunks = result_.has_thunks || (is_thunk && !tables_.code.of(header).is_sparked);
 
   const Placeholder* record = tables_.placeholders.of(value);
   // It went with one spark, and another needs it too.
@@ -295,9 +298,12 @@ void Packer::put_reference(Entry entry, uint8_t op, bool is_lazy) {
   ++result_.references;
 }
 
-// The thunk becomes a placeholder, and a copy of it becomes the recipe.
-void Packer::lend(Value thunk, Entry entry, bool is_spark) {
-  const Header header = thunk.header();
+// The thunk becomes a placeholder, and a copy of it becomes the recipe. Returns false if an evaluator has
+// entered it.
+bool Packer::try_lend(Value thunk, Entry entry, bool is_spark) {
+  const std::optional<Header> claimed = machine::Machine::try_claim(thunk);
+  if (!claimed) return false;
+  const Header header = *claimed;
   const Value recipe = tables_.heap.allocate(header);
   std::copy_n(thunk.object() + 1, header.words() - 1, recipe.object() + 1);
   const Address address = tables_.directory.address(entry);
@@ -321,6 +327,7 @@ void Packer::lend(Value thunk, Entry entry, bool is_spark) {
   result_.has_loans = true;
   writer_.put_named(address, recipe);
   walk_.push(recipe, 0, header.pointer_count(), is_spark ? private_variables(recipe) : kAllPrivate);
+  return true;
 }
 
 // Data that is new may yet be shared by the sparks to come, unless it was new for the last spark too.

@@ -109,7 +109,7 @@ class Packer {
   void put_copy(Value value, Entry entry, uint64_t note);
   void put_unevaluated(Value value, Place place);
   void put_reference(Entry entry, uint8_t op, bool is_lazy);
-  void lend(Value thunk, Entry entry, bool is_spark);
+  bool try_lend(Value thunk, Entry entry, bool is_spark);
   uint64_t private_variables(Value spark);
   [[nodiscard]] bool has_room(size_t bytes, bool is_private) const {
     return writer_.size() + bytes < (is_private ? private_limit_ : limit_);
