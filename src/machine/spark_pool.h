@@ -1,12 +1,14 @@
-// The sparks of one job on one node, oldest first. They are weak: a spark whose thunk has become garbage, or
-// has been entered, disappears. None is dropped for lack of room; the live heap bounds the pool. Not
-// thread-safe.
+// The sparks that one evaluator has made and no scheduler has taken yet, oldest first. They are weak: a spark
+// whose thunk has become garbage, or has been entered, disappears. None is dropped for lack of room; the live
+// heap bounds the pool. Only its evaluator uses it, but for created().
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "code/object.h"
 #include "heap/collector.h"
@@ -15,35 +17,36 @@
 namespace lazuli::machine {
 
 struct Spark {
-  Value thunk;
-  TaskId creator = 0;        // It may be gone.
-  uint32_t depth_words = 0;  // Of the creator's stack, when it made the spark.
-  uint64_t serial = 0;       // Counts the pool's sparks from 0.
+  Value thunk;               // It may have been entered since.
+  uint32_t code = 0;         // The address that the thunk's header had.
+  uint32_t depth_words = 0;  // Of its creator's stack.
 };
 
 class SparkPool {
  public:
   // Takes the log that generated code has written, newest cell first.
   void add_log(const uint64_t* cell, TaskId creator, uintptr_t stack_base);
-  void add(Value thunk, TaskId creator);
 
   // A scout is a thunk that makes more sparks, and must stay on this node. Only the last is kept, weakly too.
   void set_scout(Value thunk) { scout_ = thunk; }
   std::optional<Value> scout();
 
-  // Gives a thunk that nobody has entered.
-  std::optional<Spark> take_oldest();
+  [[nodiscard]] std::span<const Spark> all() const { return sparks_; }
+  void clear() {
+    sparks_.clear();
+    first_young_ = 0;
+  }
 
-  [[nodiscard]] size_t size() const { return sparks_.size(); }  // Includes some that have been entered.
-  [[nodiscard]] uint64_t created() const { return created_; }
+  [[nodiscard]] size_t size() const { return sparks_.size(); }
+  [[nodiscard]] uint64_t created() const { return created_.load(std::memory_order_relaxed); }
 
   void sweep(const heap::Collector& collector);
 
  private:
-  std::deque<Spark> sparks_;
+  std::vector<Spark> sparks_;
+  size_t first_young_ = 0;
   Value scout_;
-  uint64_t created_ = 0;
-  uint64_t first_young_serial_ = 0;
+  std::atomic<uint64_t> created_ = 0;
 };
 
 }  // namespace lazuli::machine

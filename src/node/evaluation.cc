@@ -160,6 +160,7 @@ void Evaluation::run(size_t room_bytes, Time& now) {
   perform(Activity::kEvaluating, now, [&] {
     const bool is_awaited = scheduler_.is_urgent();
     now_ = scheduler_.run(now_);
+    scheduler_.settle(now_);
     if (ending_) return;
     keeper_.step(nodes_, now_);
     guard_.step(room_bytes_, now_);
@@ -167,9 +168,7 @@ void Evaluation::run(size_t room_bytes, Time& now) {
     const Duration delay = scheduler_.is_ordered(now_) ? kOrderedWriteBackDelay : kWriteBackDelay;
     next_graph_step_ = std::min(next_graph_step_, can_wait ? now_ + delay : now_);
   });
-  if (const sched::TaskRecord* task = ending_ ? nullptr : scheduler_.tasks().first()) {
-    timeline_.sample(machine_.task(task->id).stack.code_address());
-  }
+  if (const auto address = ending_ ? std::nullopt : scheduler_.code_address()) timeline_.sample(*address);
 }
 
 void Evaluation::send(const net::Peer& to, std::string bytes, net::Priority priority) {

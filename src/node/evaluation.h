@@ -97,7 +97,7 @@ class Evaluation : private machine::Host,
   std::optional<net::Peer> place_for(Value thunk) override { return global_heap_.place_for(thunk); }
   void push(const net::Peer& to, const sched::Batch& batch) override { stealing_.push(to, batch, now_); }
   bool recall(Value thunk) override { return keeper_.recall(thunk, now_); }
-  bool recall_or_watch(Value thunk) override { return keeper_.recall_or_watch(thunk, now_); }
+  void on_spark_started(Value thunk, Value copy) override { keeper_.on_started(thunk, copy, now_); }
   void on_spark_ended(Value result) override { bundles_.on_result(result); }
   void on_root_ended(const machine::Outcome& outcome) override;
 

@@ -1,12 +1,14 @@
-// How long sparks have run, by their code and their depth. Not thread-safe.
+// How long sparks have run, by their code and their depth. Thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <mutex>
 #include <optional>
 #include <utility>
 
+#include "base/spin_lock.h"
 #include "base/time.h"
 
 namespace lazuli::sched {
@@ -23,12 +25,14 @@ class Grains {
 
   // `count` sparks took `mean` each.
   void record(Key key, Duration mean, uint64_t count = 1) {
+    const std::scoped_lock guard(lock_);
     if (means_.size() >= kMaxKeys) means_.clear();
     update({key.code, key.depth_words}, mean, count);
     update({key.code, kAnyDepth}, mean, count);
   }
 
   [[nodiscard]] std::optional<Duration> mean(Key key) const {
+    const std::scoped_lock guard(lock_);
     const auto found = means_.find({key.code, key.depth_words});
     return found == means_.end() ? std::nullopt : std::optional(found->second);
   }
@@ -48,6 +52,7 @@ class Grains {
     known = (known * kMemory + mean * weight) / (kMemory + weight);
   }
 
+  mutable SpinLock lock_;
   absl::flat_hash_map<std::pair<uint32_t, uint64_t>, Duration> means_;
 };
 

@@ -70,6 +70,7 @@ Keeper::~Keeper() { machine_.heap().remove_roots(this); }
 void Keeper::Troubles::distrust() { trust = std::max(trust - kTrustLost, -kMaxTrust); }
 
 void Keeper::on_loss() {
+  scheduler_.set_recovering();
   if (!std::exchange(is_recovering_, true)) busy_until_ -= kCredit;
 }
 
@@ -122,23 +123,21 @@ void Keeper::evaluate_input(Value thunk, std::vector<Value> open, Time now) {
 
 bool Keeper::recall(Value thunk, Time now) {
   return is_recovering_ && kept_.has_any_of(code_.number_of(thunk.header().low())) &&
-         consider(thunk, Size::kUnstarted, now) == Outcome::kRecalled;
+         consider(thunk, thunk, Size::kUnstarted, now) == Outcome::kRecalled;
 }
 
-bool Keeper::recall_or_watch(Value thunk, Time now) {
-  return consider(thunk, Size::kNew, now) == Outcome::kRecalled;
-}
+void Keeper::on_started(Value thunk, Value copy, Time now) { consider(thunk, copy, Size::kNew, now); }
 
-Keeper::Outcome Keeper::consider(Value thunk, Size size, Time now) {
-  const Namer::Result named = name(thunk, now);
+Keeper::Outcome Keeper::consider(Value thunk, Value unentered, Size size, Time now) {
+  const Namer::Result named = name(unentered, now);
   obstacles_.count(named.open, ++considered_);
-  const Watched spark{thunk, size, code_.number_of(thunk.header().low()), named.name};
+  const Watched spark{thunk, size, code_.number_of(unentered.header().low()), named.name};
   if (named.kind == Namer::Result::Kind::kNamed) return watch(spark) ? Outcome::kRecalled : Outcome::kTaken;
   if (named.kind == Namer::Result::Kind::kTooLarge || unnamed_.size() >= kMaxUnnamed)
     return Outcome::kRefused;
-  const Value copy = machine_.heap().allocate(thunk.header());
-  std::copy_n(thunk.object(), thunk.header().words(), copy.object());
-  unnamed_.push_back({spark, copy, thunk.header().low(), considered_, now, now + kFirstDelay});
+  const Value copy = machine_.heap().allocate(unentered.header());
+  std::copy_n(unentered.object(), unentered.header().words(), copy.object());
+  unnamed_.push_back({spark, copy, unentered.header().low(), considered_, now, now + kFirstDelay});
   next_try_ = std::min(next_try_, now + kFirstDelay);
   return Outcome::kTaken;
 }
@@ -248,7 +247,7 @@ void Keeper::name_waiting_sparks(Duration interval, Time now) {
       return false;
     const std::optional<Duration> each = scheduler_.expected_time(group);
     if (each && *each < std::max(shortest, interval / 1024)) return false;
-    return consider(thunk, Size::kLarge, now) != Outcome::kRefused;
+    return consider(thunk, thunk, Size::kLarge, now) != Outcome::kRefused;
   });
 }
 

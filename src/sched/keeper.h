@@ -40,8 +40,8 @@ class Keeper : private heap::Roots {
   void on_loss();
   // Resolves a thunk that nobody has entered, if its result has been kept. Returns whether it has.
   bool recall(Value thunk, Time now);
-  // The same for a spark that is about to start, and that may run long. Otherwise it watches it.
-  bool recall_or_watch(Value thunk, Time now);
+  // Watches a spark that has started, and may run long. `copy` is as it was before, and is never entered.
+  void on_started(Value thunk, Value copy, Time now);
   // Call it after slices of work, and at due(). `nodes` is the size of the roster.
   void step(size_t nodes, Time now);
   [[nodiscard]] Time due() const;
@@ -88,7 +88,7 @@ class Keeper : private heap::Roots {
 
   Namer::Result name(Value thunk, Time now);
   void evaluate_input(Value thunk, std::vector<Value> open, Time now);
-  Outcome consider(Value thunk, Size size, Time now);
+  Outcome consider(Value thunk, Value unentered, Size size, Time now);
   // These two return whether they have resolved the thunk.
   bool watch(const Watched& spark);
   bool resolve(const Watched& spark);

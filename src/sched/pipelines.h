@@ -1,6 +1,6 @@
 // Learns which kinds of spark are the input of other sparks, as in `parMap g (parMap f xs)`. Such a producer
 // is best left for its consumer to evaluate: its value is then used where it is made, and while it is young.
-// So it is started or lent only when there is nothing else. Not thread-safe.
+// So it is started or lent only when there is nothing else. Any evaluator may read it; note() is the loop's.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

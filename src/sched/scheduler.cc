@@ -1,32 +1,57 @@
-// Running tasks and starting sparks. sparing.cc has what concerns other nodes.
+// Which task an evaluator runs next.
+//
+// Urgent tasks come first (see Note [Urgency]). Otherwise it goes on with its task, or starts its own
+// earliest spark, and only now and then looks at what else there is: the earliest of the ready tasks and the
+// sparks wins.
+//
+// Note [Started work]
+// A task cannot move to another node, so the work that a node has started and not finished is a tail that the
+// whole job may wait for. It is bounded in three ways:
+//   - A spark displaces a ranked task only if it is earlier, and only while few are waiting.
+//   - A spark starts while long tasks wait only if it should be far shorter than any of them has run. Each
+//     further long task doubles that factor. An endless task passes any such mark, and a finite one ends, so
+//     their number is logarithmic in their length.
+//   - While sparks wait for an input, further ones start ever more slowly, if other nodes could take them.
 #include "sched/scheduler.h"
 
 #include <algorithm>
 #include <utility>
 
+#include "sched/thunks.h"
+
 namespace lazuli::sched {
 namespace {
 
-using machine::Outcome;
+// Short tasks run one after another for this long before the loop's evaluator looks at its messages, or
+// another at the node's other jobs.
+constexpr Duration kLoopBurst = 100us;
+constexpr Duration kBurst = 1ms;
+constexpr Duration kUrgentTurn = 1ms;
+constexpr Duration kLongTurn = 20ms;
+// Between looks at the ready tasks, and at the queues of other evaluators.
+constexpr Duration kLookInterval = 200us;
+constexpr Duration kProbeInterval = 1ms;
+// A spark is ripe after this part of reorder_time().
+constexpr int kRipeParts = 12;
+// What a thief takes of a list of short sparks.
+constexpr Duration kStolenTime = 200us;
+constexpr size_t kMaxStolenSparks = 1024;
 
-constexpr size_t kMaxTasks = 8192;
-// Short tasks run one after another for this long before the node looks at its messages.
-constexpr Duration kBurst = 100us;
-// Little is lost when a node holds many sparks that are shorter than this.
+// See Note [Started work]. The counts are for each evaluator.
+constexpr size_t kMaxDisplaced = 16;
+constexpr int kShorterBy = 4;
+constexpr Duration kUnknownSparkTime = 1s;
 constexpr Duration kShortSpark = 2ms;
 constexpr size_t kMaxStalledShortSparks = 64;
 constexpr Duration kFirstStallDelay = 500us;
 constexpr Duration kFirstInputDelay = 4ms;
 constexpr size_t kMaxStallDoublings = 7;
-// A run may be cut short by a spark once in this long, and a few times in a row.
-constexpr Duration kPromptLookCost = 250us;
-constexpr Duration kPromptLookCredit = 500us;
+// For the whole node. They cost only memory: a chain of them is the stack that one processor would have.
+constexpr size_t kMaxBlocked = size_t{1} << 16;
+
 constexpr size_t kLoansBeforeScouting = 32;
 // A long buffer of large elements must not grow.
 constexpr size_t kMaxScoutingBytes = size_t{32} << 20;
-constexpr Duration kStaleCredit = 20ms;
-constexpr Duration kLeastRipening = 500us;
-constexpr Duration kLongestRipening = 20ms;
 
 Duration stall_delay(size_t doublings) {
   return kFirstStallDelay * (1 << std::min(doublings, kMaxStallDoublings));
@@ -38,78 +63,22 @@ Scheduler::Scheduler(machine::Machine& machine, Clock& clock, Listener& listener
     : machine_(machine),
       clock_(clock),
       listener_(listener),
-      start_(now),
-      tasks_(machine, listener),
-      sparks_(machine.heap()) {}
+      evaluators_(machine.heap().evaluators()),
+      tasks_(machine, evaluators_.size()),
+      sparks_(machine.heap(), evaluators_.size()),
+      notes_(machine.heap(), evaluators_.size()),
+      calm_since_(now),
+      idle_(evaluators_.size()) {}
 
-void Scheduler::serve(Value value, bool demanded) {
-  tasks_.start(value, Rank::awaited(), demanded ? Urgency::kDemanded : Urgency::kAwaited);
+bool Scheduler::is_urgent() const {
+  const TaskRecord* task = tasks_.held();
+  return tasks_.waiting(Band::kUrgent) > 0 ||
+         (task != nullptr && Tasks::urgency(*task) != Urgency::kSpeculative);
 }
 
-void Scheduler::add_borrowed(const Batch& batch, Time now) {
-  auto thunk = batch.thunks.begin();
-  for (const Batch::Run& run : batch.runs) {
-    Rank rank = run.rank;
-    for (size_t i = 0; i < run.count; ++i, ++rank.steps.back()) add_spark(rank, *thunk++, true, now);
-  }
-  push_leaving();
-}
-
-void Scheduler::add_returned(Value thunk, Time now) { sparks_.add(Rank::awaited(), thunk, false, now); }
-
-void Scheduler::settle(Time now) {
-  push_leaving();
-  if (machine_.sparks().size() > 0) take_new_sparks(Rank::awaited(), {}, now);
-  tasks_.settle();
-  if (std::exchange(known_waste_, wasted()) != wasted()) last_waste_ = now;
-}
-
-void Scheduler::take_new_sparks(const Rank& parent, const Stamp& creator, Time now) {
-  Grains::Key key;
-  bool came_quickly = false;
-  while (const std::optional<machine::Spark> spark = machine_.sparks().take_oldest()) {
-    const Rank rank = parent.child(spark->depth_words, spark->serial);
-    const Grains::Key next{spark->thunk.header().low(), rank.depth_words};
-    came_quickly = std::exchange(key, next) == next;
-    ballast_.on_spark(key.code);
-    add_spark(rank, spark->thunk, false, now, creator);
-  }
-  push_leaving();
-  // Its creator often goes on to evaluate the spark's input, as when a list is cut into chunks. If the spark
-  // left at once, the input would go with it, and both nodes would wait for the other.
-  const Duration gap = std::exchange(newest_key_, key) == key ? now - newest_made_at_ : Duration{};
-  newest_made_at_ = now;
-  newest_ripe_at_ = came_quickly ? now : now + std::clamp(4 * gap, kLeastRipening, kLongestRipening);
-}
-
-void Scheduler::add_spark(const Rank& rank, Value thunk, bool is_borrowed, Time now, const Stamp& creator) {
-  if (!SparkQueue::is_waiting(thunk) || listener_.recall(thunk)) return;
-  pipelines_.note(thunk);
-  if (!leave_for_data(rank, thunk)) sparks_.add(rank, thunk, is_borrowed, now, creator);
-}
-
-bool Scheduler::leave_for_data(const Rank& rank, Value thunk) {
-  const std::optional<net::Peer> place = listener_.place_for(thunk);
-  if (!place) return false;
-  ballast_.on_placed(thunk, /*is_arrival=*/false);
-  Batch& batch = leaving_[*place];
-  batch.runs.push_back({rank, 1});
-  batch.thunks.push_back(thunk);
-  return true;
-}
-
-// Lending one spark may take another along.
-void Scheduler::push_leaving() {
-  if (leaving_.empty()) return;
-  for (const auto& [place, all] : std::exchange(leaving_, {})) {
-    Batch batch;
-    for (size_t i = 0; i < all.thunks.size(); ++i) {
-      if (!SparkQueue::is_waiting(all.thunks[i])) continue;
-      batch.runs.push_back(all.runs[i]);
-      batch.thunks.push_back(all.thunks[i]);
-    }
-    if (!batch.thunks.empty()) listener_.push(place, batch);
-  }
+std::optional<uint32_t> Scheduler::code_address() const {
+  const TaskRecord* task = tasks_.held();
+  return task == nullptr ? std::nullopt : std::optional(machine_.task(task->id).stack.code_address());
 }
 
 std::optional<Duration> Scheduler::expected_time(const Group& group) const {
@@ -120,135 +89,197 @@ std::optional<Duration> Scheduler::expected_time(const Group& group) const {
   return group.entered() < 2 || lately == Duration{} ? std::nullopt : std::optional(lately);
 }
 
-bool Scheduler::are_sparks_short() const { return last_spark_time_ && *last_spark_time_ < kShortSpark; }
+bool Scheduler::are_sparks_short() const {
+  const Duration time = last_spark_time_;
+  return time > Duration{} && time < kShortSpark;
+}
 
 Time Scheduler::admission_time() const {
-  if (is_full_ || tasks_.size() >= kMaxTasks) return kNever;
-  // A spark of a kind that has never ended is probably large, and waits for an input that the next would need
-  // too.
-  if (tasks_.stalled() > 0 && !last_spark_time_)
-    return last_start_ + std::max(kFirstInputDelay, stall_delay(tasks_.stalled() - 1));
+  if (is_full_ || refused_ >= evaluators_.size()) return kNever;
+  const size_t stalled = tasks_.stalled() / evaluators_.size();
   const size_t allowed = are_sparks_short() ? kMaxStalledShortSparks : 1;
-  if (tasks_.stalled() < allowed) return {};
-  return last_start_ + stall_delay(tasks_.stalled() - allowed);
-}
-
-const SparkQueue::Group* Scheduler::better_spark(const TaskRecord* first, Time now) {
-  if (first != nullptr && first->band == Band::kUrgent) return nullptr;
-  const auto is_consumer = [&](const Group& candidate) { return !pipelines_.is_producer(candidate); };
-  const Group* group = pipelines_.has_producers() ? sparks_.earliest(is_consumer) : nullptr;
-  if (group == nullptr) group = first != nullptr && pipelines_.has_producers() ? nullptr : sparks_.earliest();
-  if (group == nullptr || first == nullptr) return group;
-  if (first->band == Band::kRanked) {
-    // No other node can help with a task that makes no sparks. If all are needed, putting it off might leave
-    // it
-    // for last.
-    return (first->has_sparked || is_ordered(now)) && group->rank().is_before(first->rank) ? group : nullptr;
+  Time time = allowance_.next_start();
+  if (has_peers_ && stalled >= allowed) {
+    // A spark of a kind that has never ended is probably large, and waits for an input that the next would
+    // need too.
+    const Duration least = last_spark_time_.load() == Duration{} ? kFirstInputDelay : Duration{};
+    time = std::max(time, last_start_.load() + std::max(least, stall_delay(stalled - allowed)));
   }
-  return sparks_.shallowest([&](const Group& candidate) {
-    return is_consumer(candidate) &&
-           expected_time(candidate).value_or(Duration::max()) < first->ran_alone / 4;
-  });
+  return time;
 }
 
-bool Scheduler::should_scout() {
-  return has_sleepers_ && smooth_loans_ >= kLoansBeforeScouting && !is_full_ && tasks_.first() == nullptr &&
-         machine_.heap().statistics().live_bytes < kMaxScoutingBytes && machine_.sparks().scout();
+Scheduler::Backlog Scheduler::backlog(const Tasks::Outlook& outlook, const TaskRecord* held) const {
+  if (held == nullptr || Tasks::band(*held) != Band::kLong)
+    return {outlook.long_ones, outlook.least_long_run};
+  return {outlook.long_ones + 1, std::min(outlook.least_long_run, held->ran_alone)};
+}
+
+Duration Scheduler::longest_beside(const Backlog& backlog) const {
+  return backlog.least_run /
+         (int64_t{kShorterBy} << std::min<size_t>((backlog.count - 1) / evaluators_.size(), 32));
+}
+
+bool Scheduler::may_start(const Group& group, const Backlog& backlog) const {
+  return backlog.count == 0 || (!pipelines_.is_producer(group) &&
+                                expected_time(group).value_or(kUnknownSparkTime) < longest_beside(backlog));
 }
 
 Time Scheduler::next_work(Time now) {
-  if (tasks_.first() != nullptr || should_scout()) return now;
-  return sparks_.earliest() == nullptr ? kNever : std::max(now, admission_time());
+  if (tasks_.held() != nullptr) return now;
+  // Whoever makes work after this sees that somebody wants it.
+  if (!own().is_idle.load(std::memory_order_relaxed)) become_idle(now);
+  if (tasks_.waiting() > 0) return now;
+  return sparks_.empty() || tasks_.blocked() >= kMaxBlocked ? kNever : std::max(now, admission_time());
 }
 
-TaskRecord* Scheduler::choose(Time now) {
-  if (should_scout()) tasks_.start(*machine_.sparks().scout(), Rank::last(), Urgency::kSpeculative);
-  TaskRecord* first = tasks_.first();
-  if (owed_to_stale_ > Duration{} && first != nullptr && first->band != Band::kUrgent) {
-    if (TaskRecord* stale = tasks_.first_stale()) return stale;
+void Scheduler::become_idle(Time now) {
+  own().is_idle = true;
+  ++idle_;
+  if (!sparks_.empty() || !allowance_.may_show_sparks(now)) return;
+  for (size_t other = 0; other < evaluators_.size(); ++other) {
+    std::atomic<bool>& hides_sparks = evaluators_[other].hides_sparks;
+    if (hides_sparks.load(std::memory_order_relaxed) && hides_sparks.exchange(false))
+      machine_.ask_for_sparks(other);
   }
-  if (admission_time() > now) return first;
-  while (const Group* group = better_spark(first, now)) {
-    if (TaskRecord* task = start_spark(*group, now)) return task;
-  }
-  return first;
 }
 
-TaskRecord* Scheduler::start_spark(const Group& group, Time now) {
-  const Grains::Key key = group.key();
-  Rank rank = group.rank();
-  taken_.clear();
-  sparks_.take(group, 1, taken_);
-  const Value thunk = taken_.front().thunk;
-  if (leave_for_data(rank, thunk)) return nullptr;
-  last_spark_time_ = grains_.mean(key);
-  last_start_ = now;
-  TaskRecord& task = tasks_.start(thunk, std::move(rank), Urgency::kSpeculative);
-  const bool is_short = last_spark_time_ && *last_spark_time_ < kShortSpark / 8;
-  if (is_short || !listener_.recall_or_watch(thunk)) task.grain = key;
-  return &task;
-}
-
-// A stale task may be endless, or it may be the longest leaf of the search. So it gets half of the time.
-void Scheduler::share_with_stale(Band band, Duration took) {
-  if (band == Band::kStale) {
-    owed_to_stale_ = std::max(owed_to_stale_ - took, -kStaleCredit);
-  } else if (band == Band::kRanked && tasks_.first_stale() != nullptr) {
-    owed_to_stale_ += took;
-  }
+void Scheduler::release() {
+  tasks_.release();
+  if (!own().is_idle.exchange(true)) ++idle_;
+  offer_work();
 }
 
 Time Scheduler::run(Time now) {
-  const Time end = now + kBurst;
-  if (idle_since_) on_waited(now - *idle_since_, now);
-
-  for (;;) {
+  Evaluator& self = own();
+  const bool is_loop = heap::this_evaluator() == 0;
+  const Time end = now + (is_loop ? kLoopBurst : kBurst);
+  if (is_loop && idle_since_) on_waited(now - *idle_since_, now);
+  do {
+    machine_.safe_point();
     TaskRecord* task = choose(now);
-    push_leaving();
     if (task == nullptr) break;
-    // Code that allocates nothing would hide new sparks from the sleepers until the next tick.
-    const bool looks_promptly = has_sleepers_ && now >= next_prompt_look_;
-    machine_.set_yields_at_spark(looks_promptly || ballast_.expects_placement());
-    const Outcome outcome = machine_.run(task->id);
-    machine_.set_yields_at_spark(false);
-    const Time start = std::exchange(now, clock_.after_work(now, machine_.safe_points_passed()));
-    const std::optional<Rank> parent =
-        machine_.sparks().size() > 0 ? std::optional(task->rank) : std::nullopt;
-    const bool has_ended = outcome.kind == Outcome::Kind::Finished || outcome.kind == Outcome::Kind::Failed;
-    const bool was_root = task->is_root;
-    if (outcome.kind == Outcome::Kind::Finished && task->grain) {
-      search_kind_.on_result(outcome.value);
-      listener_.on_spark_ended(outcome.value);
+    if (self.is_idle.load(std::memory_order_relaxed)) {
+      self.is_idle = false;
+      --idle_;
     }
-    if (has_ended && task->grain) record_time(*task, task->ran + (now - start));
-    if (looks_promptly && parent)
-      next_prompt_look_ = std::max(next_prompt_look_, now - kPromptLookCredit) + kPromptLookCost;
-    worked_ += now - start;
-    share_with_stale(task->band, now - start);
-    Stamp creator = Tasks::stamp(*task);
-    creator.ran += now - start;
-    tasks_.account(*task, outcome, now - start, parent.has_value());
-    if (has_ended && was_root) {
-      listener_.on_root_ended(outcome);
-      break;
-    }
-    if (parent) take_new_sparks(*parent, creator, now);
-    tasks_.settle();
-    // After a task blocks, its fetch should leave at once.
-    if (!has_ended || now >= end) break;
-  }
-  idle_since_ = next_work(now) > now ? std::optional(now) : std::nullopt;
+    offer_work();
+    if (!run_slice(*task, now)) break;
+  } while (now < end && !(is_loop && needs_settling_));
+  self.hides_sparks.store(false, std::memory_order_relaxed);
+  report();
+  if (tasks_.held() == nullptr && sparks_.empty() && tasks_.waiting() == 0) start_scout(now);
+  const bool is_idle = next_work(now) > now;
+  if (is_loop) idle_since_ = is_idle && idle_ == evaluators_.size() ? std::optional(now) : std::nullopt;
   return now;
 }
 
-void Scheduler::record_time(const TaskRecord& task, Duration total) {
-  const Grains::Key key = *task.grain;
+TaskRecord* Scheduler::choose(Time now) {
+  TaskRecord* task = tasks_.held();
+  const bool is_urgent = task != nullptr && Tasks::band(*task) == Band::kUrgent;
+  if (tasks_.waiting(Band::kUrgent) > 0 &&
+      (!is_urgent || task->ran_this_turn >= kUrgentTurn || (tasks_.has_fresh_urgent() && idle_ == 0))) {
+    if (TaskRecord* urgent = tasks_.take(Band::kUrgent)) return urgent;
+  }
+  if (is_urgent) return task;
+  if (now < own().next_look && tasks_.waiting() <= own().ranked_seen) {
+    if (task != nullptr) return task;
+    std::optional<Sparks::Taken> spark = admission_time() <= now ? sparks_.take_own() : std::nullopt;
+    if (spark) return start(std::move(*spark), now);
+  }
+  return look_around(now);
+}
 
-  grains_.record(key, total);
-  if (timing_.count == 0 || key.depth_words < timing_.key.depth_words) timing_ = {key};
-  if (timing_.key != key) return;
-  timing_.total += total;
-  ++timing_.count;
+TaskRecord* Scheduler::look_around(Time now) {
+  Evaluator& self = own();
+  self.next_look = now + kLookInterval;
+  TaskRecord* const held = tasks_.held();
+  const Tasks::Outlook outlook = tasks_.outlook();
+  self.ranked_seen = outlook.ranked;
+  const Backlog waiting_long = backlog(outlook, held);
+  const bool holds_long = held != nullptr && Tasks::band(*held) == Band::kLong;
+  const auto take = [&](Band band) {
+    TaskRecord* task = tasks_.waiting(band) > 0 ? tasks_.take(band) : nullptr;
+    return task == nullptr ? held : task;
+  };
+  const auto take_long = [&] {
+    if (!holds_long) return take(Band::kLong);
+    return held->ran_alone - kLongTurn < outlook.least_long_run ? held : take(Band::kLong);
+  };
+  if (waiting_long.count > 0 && self.owed_to_long > Duration{}) return take_long();
+
+  const bool holds_first =
+      held != nullptr && !holds_long && !(outlook.earliest && outlook.earliest->is_before(held->turn_rank()));
+  const Rank* first = holds_first ? &held->turn_rank() : (outlook.earliest ? &*outlook.earliest : nullptr);
+  // No other node can help with a task that makes no sparks. If all are needed, putting it off might leave it
+  // for last.
+  const bool may_displace = outlook.ranked < kMaxDisplaced * evaluators_.size() &&
+                            (!holds_first || held->sparks_made > 0 || is_ordered(now));
+  if ((first == nullptr || may_displace) && admission_time() <= now && tasks_.blocked() < kMaxBlocked) {
+    if (std::optional<Sparks::Taken> spark = find_spark(first, waiting_long, now))
+      return start(std::move(*spark), now);
+  }
+  if (first == nullptr) return take_long();
+  return holds_first ? held : take(Band::kRanked);
+}
+
+std::optional<Sparks::Taken> Scheduler::find_spark(const Rank* before, const Backlog& backlog, Time now) {
+  Evaluator& self = own();
+  std::optional<Time> ripe_before;
+  if (now >= self.next_probe || (before == nullptr && sparks_.size_of(heap::this_evaluator()) == 0)) {
+    self.next_probe = now + kProbeInterval;
+    ripe_before = now - reorder_time(now) / kRipeParts;
+  }
+  const auto batch = [&](const Group& group) -> size_t {
+    const std::optional<Duration> each = expect(group.key());
+    return each ? std::min<size_t>(kStolenTime / std::max(*each, 1ns), kMaxStolenSparks) : 1;
+  };
+  const auto is_consumer = [&](const Group& group) {
+    return !pipelines_.is_producer(group) && may_start(group, backlog);
+  };
+  std::optional<Sparks::Taken> spark = sparks_.take({before, is_consumer, batch, ripe_before});
+  if (spark || before != nullptr || !pipelines_.has_producers()) return spark;
+  return sparks_.take({before, [&](const Group& group) { return may_start(group, backlog); }, batch, {}});
+}
+
+std::optional<Duration> Scheduler::expect(Grains::Key key) {
+  Evaluator& self = own();
+  if (std::exchange(self.key, key) != key) self.expected = grains_.mean(key);
+  return self.expected;
+}
+
+TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
+  Notes::Page& notes = notes_.own();
+  if (has_peers_ && reads_absent_data(spark.thunk)) {
+    notes.refused.push_back({spark.thunk, std::move(spark.rank)});
+    ++refused_;
+    own().next_look = now;
+    call_loop();
+    return tasks_.held();
+  }
+  const Duration expected = expect(spark.key).value_or(Duration{});
+  const Duration known = last_spark_time_.load(std::memory_order_relaxed);
+  if (has_peers_ && (expected > known * 5 / 4 || expected < known * 3 / 4)) last_spark_time_ = expected;
+  if (tasks_.stalled() + 1 >= evaluators_.size() && has_peers_) last_start_ = now;
+  note_start(spark.thunk, expected, notes);
+  TaskRecord& task = tasks_.begin(spark.thunk, std::move(spark.rank));
+  task.grain = spark.key;
+  return &task;
+}
+
+// The result of a spark that may run long is worth keeping, and its name must be taken from it as it is now.
+void Scheduler::note_start(Value thunk, Duration expected, Notes::Page& page) {
+  const bool is_short = expected > Duration{} && expected < kShortSpark / 8;
+  const std::optional<Value> copy = is_short ? std::nullopt : copy_of(machine_.heap(), thunk);
+  page.started = copy ? std::optional(Notes::Started{thunk, *copy}) : std::nullopt;
+}
+
+// The node has nothing to run or to give, and could make more sparks.
+void Scheduler::start_scout(Time now) {
+  const bool is_wanted = has_sleepers_
+                             ? smooth_loans_ >= kLoansBeforeScouting
+                             : evaluators_.size() > 1 && !has_peers_ && allowance_.may_show_sparks(now);
+  if (!is_wanted || is_full_ || machine_.heap().statistics().live_bytes >= kMaxScoutingBytes) return;
+  if (const std::optional<Value> scout = machine_.sparks().scout()) tasks_.begin(*scout, Rank::last());
 }
 
 }  // namespace lazuli::sched

@@ -55,24 +55,37 @@ constexpr size_t kManySparks = 256;
 }  // namespace
 
 Appetite Scheduler::appetite(Duration round_trip, Time now) {
-  const TaskRecord* first = tasks_.first();
-  if (admission_time() > now || (first != nullptr && first->band == Band::kUrgent)) return {};
-  const Group* next = sparks_.earliest();
-  if (first == nullptr && next == nullptr)
-    return {tasks_.stalled() > 0 && !are_sparks_short() ? Wish::kStalled : Wish::kIdle};
-  if (first != nullptr && first->band == Band::kStale) {
-    return owed_to_stale_ > Duration{} || better_spark(first, now) != nullptr
-               ? Appetite{}
-               : Appetite{Wish::kShort, first->ran_alone / 4};
+  const Tasks::Outlook outlook = tasks_.outlook();
+  Backlog long_ones{outlook.long_ones, outlook.least_long_run};
+  size_t urgent = tasks_.waiting(Band::kUrgent);
+  Duration ran{};
+  for (size_t evaluator = 0; evaluator < evaluators_.size(); ++evaluator) {
+    const TaskRecord* task = tasks_.held_by(evaluator);
+    if (task == nullptr) continue;
+    ran += task->ran;
+    if (Tasks::band(*task) == Band::kUrgent) ++urgent;
+    if (Tasks::band(*task) == Band::kLong)
+      long_ones = {long_ones.count + 1, std::min(long_ones.least_run, task->ran_alone)};
+  }
+  if (admission_time() > now || urgent >= evaluators_.size()) return {};
+  const size_t ready = tasks_.ready();
+  const auto width = static_cast<int64_t>(evaluators_.size());
+  if (ready < evaluators_.size() && sparks_.earliest() == nullptr)
+    return {tasks_.stalled() >= evaluators_.size() - ready && !are_sparks_short() ? Wish::kStalled
+                                                                                  : Wish::kIdle};
+  if (long_ones.count > 0 && long_ones.count + urgent == ready && ready >= evaluators_.size()) {
+    const bool has_short =
+        sparks_.shallowest([&](const Group& group) { return may_start(group, long_ones); }) != nullptr;
+    return has_short || own().owed_to_long > Duration{} ? Appetite{}
+                                                        : Appetite{Wish::kShort, longest_beside(long_ones)};
   }
 
   const Duration time_to_steal = 2 * round_trip + kBatchTime / 8;
-  if (last_spark_time_ && tasks_.ready() <= 1) {
-    const Duration ran = first == nullptr ? Duration{} : first->ran;
-    const Duration left = *last_spark_time_ * static_cast<int64_t>(sparks_.size() + tasks_.ready()) - ran;
-    if (left < time_to_steal && ran < 4 * kBatchTime) return {Wish::kSoon};
+  if (const Duration each = last_spark_time_; each > Duration{} && ready <= evaluators_.size()) {
+    const Duration left = each * static_cast<int64_t>(sparks_.size() + ready) - ran;
+    if (left < time_to_steal * width && ran < 4 * kBatchTime * width) return {Wish::kSoon};
   }
-  const std::optional<Rank> rank = is_ordered(now) ? rank_after(time_to_steal) : std::nullopt;
+  const std::optional<Rank> rank = is_ordered(now) ? rank_after(time_to_steal * width) : std::nullopt;
   return rank ? Appetite{Wish::kEarlier, {}, *rank} : Appetite{};
 }
 
@@ -93,7 +106,7 @@ std::optional<Rank> Scheduler::earliest_spare(Time now) {
 }
 
 Duration Scheduler::reorder_time(Time now) const {
-  return std::clamp((now - last_waste_.value_or(start_)) / kReorderParts, kLeastReorderTime, kLongBatchTime);
+  return std::clamp((now - calm_since_.load()) / kReorderParts, kLeastReorderTime, kLongBatchTime);
 }
 
 bool Scheduler::is_worth_reordering(const Group& group, Time now) const {
@@ -112,7 +125,7 @@ bool Scheduler::is_worth_lending(const Group& group, Duration each, size_t count
 
 bool Scheduler::suits(const Group& group, const Appetite& appetite, Time now) const {
   const std::optional<Duration> each = expected_time(group);
-  if (now < newest_ripe_at_ && !group.is_borrowed() && sparks_.is_only_newest(group)) return false;
+  if (sparks_.is_too_new(group, now)) return false;
   const auto half = static_cast<int64_t>((group.size() + 1) / 2);
   switch (appetite.kind) {
     case Wish::kNone:
@@ -135,7 +148,8 @@ bool Scheduler::suits(const Group& group, const Appetite& appetite, Time now) co
 
 const SparkQueue::Group* Scheduler::find_spare(const Appetite& appetite, Time now) {
   // This node would be idle itself.
-  const size_t kept = tasks_.first() == nullptr || appetite.kind == Wish::kSoon ? 1 : 0;
+  const size_t kept =
+      evaluators_.size() - (appetite.kind == Wish::kSoon ? 0 : std::min(tasks_.ready(), evaluators_.size()));
   if (sparks_.size() <= kept) return nullptr;
   const auto is_suitable = [&](const Group& group) {
     return suits(group, appetite, now) && !ballast_.holds(group, now);
@@ -159,7 +173,8 @@ void Scheduler::on_waited(Duration time, Time now) {
 }
 
 void Scheduler::set_has_sleepers(bool has_sleepers, Time now) {
-  if (std::exchange(has_sleepers_, has_sleepers) && !has_sleepers) sleepers_woke_at_ = now;
+  if (has_sleepers_ != has_sleepers && has_sleepers_.exchange(has_sleepers) && !has_sleepers)
+    sleepers_woke_at_ = now;
 }
 
 bool Scheduler::has_spare(Time now) { return find_spare({Wish::kIdle}, now) != nullptr; }

@@ -13,36 +13,32 @@ bool SparkQueue::Shallower::operator()(const Group* a, const Group* b) const {
   return std::tie(a->rank_.depth_words, a->number_) < std::tie(b->rank_.depth_words, b->number_);
 }
 
-SparkQueue::SparkQueue(heap::Heap& heap) : heap_(heap) { heap_.add_roots(this); }
-
-SparkQueue::~SparkQueue() { heap_.remove_roots(this); }
-
-bool SparkQueue::extends_last(const Rank& rank, bool is_borrowed) const {
-  if (last_ == nullptr || last_->is_borrowed_ != is_borrowed) return false;
+bool SparkQueue::extends_last(const Rank& rank, uint64_t step, bool is_borrowed) const {
+  if (last_ == nullptr || last_->is_borrowed() != is_borrowed) return false;
   const Rank& first = last_->rank_;
-  return first.depth_words == rank.depth_words && last_->sparks_.back().step < rank.steps.back() &&
+  return first.depth_words == rank.depth_words && last_->sparks_.back().step < step &&
          std::equal(first.steps.begin(), first.steps.end() - 1, rank.steps.begin(), rank.steps.end() - 1);
 }
 
-void SparkQueue::add(const Rank& rank, Value thunk, bool is_borrowed, Time now, const Stamp& creator) {
-  if (!is_waiting(thunk)) return;
-  if (!extends_last(rank, is_borrowed)) {
+void SparkQueue::add(const Rank& rank, std::span<const Spark> siblings, const Origin& origin) {
+  if (siblings.empty()) return;
+  if (!extends_last(rank, siblings.front().step, origin.is_borrowed)) {
     last_ = &young_.emplace_back();
     last_->position_ = std::prev(young_.end());
     last_->rank_ = rank;
-    last_->number_ = groups_made_++;
-    last_->made_at_ = now;
-    last_->is_borrowed_ = is_borrowed;
+    last_->rank_.steps.back() = siblings.front().step;
+    last_->number_ = last_number_ += kMaxEvaluators;
+    last_->origin_ = origin;
     by_rank_.insert(last_);
     by_depth_.insert(last_);
   } else if (!last_->is_young_) {
     last_->is_young_ = true;
     young_.splice(young_.end(), old_, last_->position_);
   }
-  last_->sparks_.push_back({thunk, rank.steps.back()});
-  ++last_->added_;
-  last_->stamp_ = creator;
-  ++size_;
+  last_->sparks_.insert(last_->sparks_.end(), siblings.begin(), siblings.end());
+  last_->added_ += siblings.size();
+  last_->origin_.creator = origin.creator;
+  size_ += siblings.size();
 }
 
 const SparkQueue::Group* SparkQueue::earliest() {
@@ -60,6 +56,15 @@ void SparkQueue::take(const Group& group, size_t count, std::vector<Spark>& out)
     out.push_back(spark);
     --count;
   }
+  reorder(source);
+}
+
+void SparkQueue::cut(const Group& group, size_t count, std::vector<Spark>& out) {
+  Group& source = *group.position_;
+  const auto part = std::span(source.sparks_).subspan(source.head_, std::min(count, source.size()));
+  out.insert(out.end(), part.begin(), part.end());
+  source.head_ += part.size();
+  size_ -= part.size();
   reorder(source);
 }
 
@@ -85,7 +90,7 @@ void SparkQueue::reorder(Group& group) {
   (group.is_young_ ? young_ : old_).erase(group.position_);
 }
 
-void SparkQueue::sweep(heap::Collector& collector) {
+void SparkQueue::sweep(const heap::Collector& collector) {
   if (collector.is_major()) {
     for (Group& group : old_) group.is_young_ = true;
     young_.splice(young_.end(), old_);

@@ -1,4 +1,4 @@
-// One job's waiting sparks on one node, its own and borrowed ones, in two orders: earliest first and
+// The sparks that wait with one evaluator, in two orders: earliest first and
 // shallowest first (see Note [Ranks]). Siblings, which one task made at one depth, form a group.
 //
 // Sparks are weak: one whose thunk is garbage, or has been entered, disappears. So the live heap bounds the
@@ -11,6 +11,7 @@
 #include <list>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "base/time.h"
@@ -21,28 +22,36 @@
 
 namespace lazuli::sched {
 
-class SparkQueue : private heap::Roots {
+class SparkQueue {
  public:
   struct Spark {
     Value thunk;
     uint64_t step = 0;  // The last of its rank.
+    uint32_t code = 0;
+  };
+
+  // Where a group's sparks came from.
+  struct Origin {
+    Time made_at;
+    Stamp creator;  // When it made the last of them.
+    bool is_borrowed = false;
   };
 
   class Group {
    public:
-    // No other group of this queue has had it.
+    // No other group of this node has had it.
     [[nodiscard]] uint64_t number() const { return number_; }
+    [[nodiscard]] size_t evaluator() const { return number_ % kMaxEvaluators; }
     // These four are of the first spark.
     [[nodiscard]] Value thunk() const { return sparks_[head_].thunk; }
     [[nodiscard]] const Rank& rank() const { return rank_; }
     [[nodiscard]] Grains::Key key() const { return {code(), rank_.depth_words}; }
-    [[nodiscard]] uint32_t code() const { return sparks_[head_].thunk.header().low(); }
+    [[nodiscard]] uint32_t code() const { return sparks_[head_].code; }
     // Includes some that have been entered.
     [[nodiscard]] size_t size() const { return sparks_.size() - head_; }
-    [[nodiscard]] bool is_borrowed() const { return is_borrowed_; }
-    [[nodiscard]] Time made_at() const { return made_at_; }
-    // Of their creator, when it made the last of them.
-    [[nodiscard]] const Stamp& stamp() const { return stamp_; }
+    [[nodiscard]] bool is_borrowed() const { return origin_.is_borrowed; }
+    [[nodiscard]] Time made_at() const { return origin_.made_at; }
+    [[nodiscard]] const Stamp& stamp() const { return origin_.creator; }
     // How many were entered here without being taken from the queue.
     [[nodiscard]] size_t entered() const { return entered_; }
     // How many have left it in any way.
@@ -59,22 +68,19 @@ class SparkQueue : private heap::Roots {
     size_t entered_ = 0;
     uint64_t number_ = 0;
     std::optional<uint64_t> visited_step_;
-    Time made_at_;
-    Stamp stamp_;
-    bool is_borrowed_ = false;
+    Origin origin_;
     bool is_young_ = true;
     std::list<Group>::iterator position_;
   };
 
-  explicit SparkQueue(heap::Heap& heap);
+  explicit SparkQueue(size_t evaluator) : last_number_(evaluator) {}
   SparkQueue(const SparkQueue&) = delete;
   SparkQueue& operator=(const SparkQueue&) = delete;
-  ~SparkQueue() override;
 
   static bool is_waiting(Value thunk) { return !thunk.is_evaluated() && thunk.header().is_thunk(); }
 
-  // Siblings must be added in order, and one after the other.
-  void add(const Rank& rank, Value thunk, bool is_borrowed, Time now, const Stamp& creator = {});
+  // Adds siblings, in order. `rank` is that of any of them.
+  void add(const Rank& rank, std::span<const Spark> siblings, const Origin& origin);
 
   // Whether the group is just the spark that was added last.
   [[nodiscard]] bool is_only_newest(const Group& group) const { return &group == last_ && group.size() == 1; }
@@ -96,6 +102,9 @@ class SparkQueue : private heap::Roots {
   void visit_new(const Visit& visit);
   // Takes the group's first spark and up to `count - 1` more.
   void take(const Group& group, size_t count, std::vector<Spark>& out);
+  // The same, but some may have been entered: it does not touch their thunks.
+  void cut(const Group& group, size_t count, std::vector<Spark>& out);
+  void sweep(const heap::Collector& collector);
 
   [[nodiscard]] size_t size() const { return size_; }  // Includes some that have been entered.
   // How many sparks have become garbage without being entered.
@@ -110,25 +119,24 @@ class SparkQueue : private heap::Roots {
   };
 
   static constexpr int kMaxGroupsSearched = 64;
+  static constexpr uint64_t kMaxEvaluators = 1 << 16;
 
   template <typename Order, typename Accept>
   const Group* search(const Order& groups, const Accept& accept);
-  [[nodiscard]] bool extends_last(const Rank& rank, bool is_borrowed) const;
+  [[nodiscard]] bool extends_last(const Rank& rank, uint64_t step, bool is_borrowed) const;
   // Drops the entered sparks at the front. Returns whether there were none, so the group is as it was.
   bool tidy(Group& group);
   // Puts a group whose front has changed in its place, or removes it if it is empty.
   void reorder(Group& group);
-  void sweep(heap::Collector& collector) override;
   void sweep_group(Group& group, const heap::Collector& collector);
 
-  heap::Heap& heap_;
   std::list<Group> young_;  // These may hold young thunks.
   std::list<Group> old_;
   std::set<Group*, Earlier> by_rank_;
   std::set<Group*, Shallower> by_depth_;
   Group* last_ = nullptr;
   size_t size_ = 0;
-  uint64_t groups_made_ = 0;
+  uint64_t last_number_;
   uint64_t wasted_ = 0;
 };
 

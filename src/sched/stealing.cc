@@ -69,6 +69,7 @@ void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& 
   far_ = roster.neighbours(place, false, kFarNeighbours);
   lifelines_ = roster.lifelines(place);
   nodes_ = roster.peers().size();
+  if (nodes_ > 1) scheduler_.set_has_peers();
   if (first_victim) hint_ = first_victim;
 }
 
@@ -77,6 +78,7 @@ void Stealing::send(const net::Peer& to, const wire::Steal& message) {
 }
 
 void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time now) {
+  scheduler_.set_has_peers();
   wire::Steal message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw Error("malformed message about stealing");

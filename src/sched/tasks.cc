@@ -1,6 +1,8 @@
 #include "sched/tasks.h"
 
 #include <algorithm>
+#include <bit>
+#include <mutex>
 #include <tuple>
 #include <utility>
 
@@ -9,233 +11,401 @@ namespace {
 
 using machine::Outcome;
 
-constexpr Duration kUrgentTurn = 1ms;
-constexpr Duration kStaleTurn = 20ms;
-
-// A watch's token, from its low end: the task, what to do, and the task's generation. kSpeculative wakes the
-// task, and any other urgency takes back a claim.
+// A watch's token, from its low end: the task, what to do, and the epoch of the task's id. kSpeculative wakes
+// the task, and any other urgency takes back a claim.
 constexpr int kIdBits = 24;
 constexpr int kActionBits = 2;
-constexpr uint64_t kGenerationMask = (uint64_t{1} << (63 - kIdBits - kActionBits)) - 1;
+constexpr int kEvaluatorBits = 16;
+// As in a wavefront, where starting further sparks finds further work.
+constexpr uint32_t kFewWaiters = 3;
 
-uint64_t make_token(machine::TaskId id, Urgency action, uint64_t generation) {
-  return (generation << kActionBits | static_cast<uint64_t>(action)) << kIdBits | id;
+uint64_t make_token(machine::TaskId id, Urgency action, uint64_t epoch) {
+  return (epoch << kActionBits | static_cast<uint64_t>(action)) << kIdBits | id;
 }
 
 size_t index(Urgency urgency) { return static_cast<size_t>(urgency); }
+size_t index(Band band) { return static_cast<size_t>(band); }
 
 }  // namespace
 
 bool Tasks::Sooner::operator()(const TaskRecord* a, const TaskRecord* b) const {
-  if (a->band != b->band) return a->band < b->band;
-  if (a->band != Band::kRanked) return std::tie(a->turn, a->generation) < std::tie(b->turn, b->generation);
-  return a->rank.steps == b->rank.steps ? a->generation < b->generation : a->rank.is_before(b->rank);
+  if (a->band == Band::kRanked && a->turn_rank().steps != b->turn_rank().steps)
+    return a->turn_rank().is_before(b->turn_rank());
+  return std::tie(a->turn, a->id) < std::tie(b->turn, b->id);
 }
 
 Urgency Tasks::urgency(const TaskRecord& task) {
-  if (task.claims[index(Urgency::kDemanded)] > 0) return Urgency::kDemanded;
-  return task.claims[index(Urgency::kAwaited)] > 0 ? Urgency::kAwaited : Urgency::kSpeculative;
+  for (const Urgency level : {Urgency::kDemanded, Urgency::kAwaited}) {
+    if (task.own_urgency == level || task.claims[index(level)].load(std::memory_order_relaxed) > 0)
+      return level;
+  }
+  return Urgency::kSpeculative;
+}
+
+Band Tasks::band(const TaskRecord& task) {
+  const Urgency level = urgency(task);
+  if (level != Urgency::kDemanded && task.ran_alone >= kLongAfter) return Band::kLong;
+  return level == Urgency::kSpeculative ? Band::kRanked : Band::kUrgent;
+}
+
+TaskRecord* Tasks::record(machine::TaskId id) const {
+  const size_t shelf = std::bit_width(id / kFirstShelf + 1) - 1;
+  TaskRecord* records = shelves_[shelf].load(std::memory_order_acquire);
+  return records == nullptr ? nullptr : records + (id + kFirstShelf - (kFirstShelf << shelf));
+}
+
+TaskRecord* Tasks::find(machine::TaskId id) const {
+  TaskRecord* task = record(id);
+  return task != nullptr && task->state.load(std::memory_order_acquire) != State::kEnded ? task : nullptr;
+}
+
+std::vector<TaskRecord*> Tasks::all() const {
+  std::vector<TaskRecord*> found;
+  for (size_t shelf = 0; shelf < kShelves; ++shelf) {
+    TaskRecord* records = shelves_[shelf];
+    for (size_t i = 0; records != nullptr && i < kFirstShelf << shelf; ++i) {
+      if (records[i].state != State::kEnded) found.push_back(&records[i]);
+    }
+  }
+  return found;
+}
+
+size_t Tasks::holders() const {
+  return std::ranges::count_if(seats_, [](const Seat& seat) { return seat.held != nullptr; });
+}
+
+Duration Tasks::ran_since(const Stamp& stamp) const {
+  const TaskRecord* task = find(stamp.task);
+  return task != nullptr && task->serial == stamp.serial ? std::max(task->ran.load() - stamp.ran, Duration{})
+                                                         : Duration{};
+}
+
+TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
+  if (record(id) == nullptr) {
+    const std::scoped_lock guard(lock_);
+    const size_t shelf = std::bit_width(id / kFirstShelf + 1) - 1;
+    if (shelves_[shelf] == nullptr) shelves_[shelf] = storage_.emplace_back(kFirstShelf << shelf).data();
+  }
+  TaskRecord& task = *record(id);
+  task.id = id;
+  task.rank = std::move(rank);
+  task.lent_rank.reset();
+  task.grain.reset();
+  task.is_root = task.has_blocked = false;
+  task.sparks_made = 0;
+  task.ran.store({}, std::memory_order_relaxed);
+  task.ran_this_turn = task.ran_alone = {};
+  task.serial.store(++seat().started << kEvaluatorBits | heap::this_evaluator(), std::memory_order_relaxed);
+  task.own_urgency = urgency;
+  task.aside = Aside::kNo;
+  return task;
+}
+
+TaskRecord& Tasks::spawn(Value goal, Rank rank, Urgency urgency) {
+  TaskRecord& task = add(machine_.spawn(goal), std::move(rank), urgency);
+  machine_.set_weak(task.id, true);
+  return task;
+}
+
+TaskRecord& Tasks::begin(Value goal, Rank rank) {
+  release();
+  TaskRecord& task = spawn(goal, std::move(rank), Urgency::kSpeculative);
+  task.state.store(State::kHeld, std::memory_order_release);
+  seat().held.store(&task, std::memory_order_relaxed);
+  return task;
 }
 
 TaskRecord& Tasks::start(Value goal, Rank rank, Urgency urgency) {
-  TaskRecord& task = add(machine_.spawn(goal), std::move(rank), urgency);
-  machine_.set_weak(task.id, true);
-  requeue(task);
+  TaskRecord& task = spawn(goal, std::move(rank), urgency);
+  const std::scoped_lock guard(lock_);
+  enqueue(task, /*is_fresh=*/true);
   return task;
 }
 
 TaskRecord& Tasks::start_root(Value goal) {
-  root_ = &start(goal, {}, Urgency::kDemanded);
-  root_->is_root = true;
-  machine_.set_weak(root_->id, false);
-  return *root_;
+  TaskRecord& task = start(goal, {}, Urgency::kDemanded);
+  task.is_root = true;
+  machine_.set_weak(task.id, false);
+  root_ = &task;
+  return task;
 }
 
 void Tasks::adopt_dormant(machine::TaskId id) {
-  add(id, Rank::awaited(), Urgency::kSpeculative).aside = Aside::kDormant;
+  TaskRecord& task = add(id, Rank::awaited(), Urgency::kSpeculative);
+  task.aside = Aside::kDormant;
+  const std::scoped_lock guard(lock_);
+  enqueue(task, /*is_fresh=*/true);
   if (machine_.task(id).watches.empty()) return;
   // It was interrupted while it evaluated ahead, and tasks that blocked on it meanwhile found no owner to
   // hurry.
-  for (const auto& waiter : records_) {
-    if (!waiter || !waiter->is_blocked || machine_.task(waiter->id).state != machine::Task::State::Blocked)
-      continue;
-    const Value awaited = machine_.inspect(machine_.task(waiter->id).value);
+  for (const TaskRecord* waiter : all()) {
+    const Value awaited =
+        waiter->state == State::kBlocked ? machine_.awaited(waiter->id).value_or(Value{}) : Value{};
     if (!awaited.is_evaluated() && awaited.header().is_blackhole() && awaited.header().task() == id)
       lend_urgency(awaited, std::max(urgency(*waiter), Urgency::kAwaited));
   }
 }
 
-TaskRecord* Tasks::first_stale() const {
-  TaskRecord* found = nullptr;
-  for (auto task = ready_.rbegin(); task != ready_.rend() && (*task)->band == Band::kStale; ++task)
-    found = *task;
-  return found;
-}
-
-TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
-  if (records_.size() <= id) records_.resize(id + 1);
-  LAZULI_CHECK(!records_[id]);
-  records_[id] = std::make_unique<TaskRecord>();
-  TaskRecord& task = *records_[id];
-  task.id = id;
-  task.rank = std::move(rank);
-  task.generation = ++generations_ & kGenerationMask;
-  task.claims[index(urgency)] = 1;
-  task.live_before_bytes = machine_.heap().statistics().live_bytes;
-  ++size_;
+TaskRecord* Tasks::take(Band band) {
+  const std::scoped_lock guard(lock_);
+  if (ready_[index(band)].empty()) return nullptr;
+  TaskRecord* task = *ready_[index(band)].begin();
+  detach(*task);
+  if (TaskRecord* last = seat().held.exchange(task)) enqueue(*last, /*is_fresh=*/false);
+  task->state = State::kHeld;
   return task;
 }
 
-void Tasks::remove(TaskRecord& task) {
-  unqueue(task);
-  if (task.is_stalled) --stalled_;
-  if (task.is_root) root_ = nullptr;
-  --size_;
-  records_[task.id].reset();
+void Tasks::release() {
+  if (held() == nullptr) return;
+  const std::scoped_lock guard(lock_);
+  enqueue(*seat().held.exchange(nullptr), /*is_fresh=*/false);
 }
 
-TaskRecord* Tasks::find(machine::TaskId id) const {
-  return id < records_.size() ? records_[id].get() : nullptr;
-}
-
-Duration Tasks::ran_since(const Stamp& stamp) const {
-  const TaskRecord* task = find(stamp.task);
-  return task != nullptr && task->generation == stamp.generation ? task->ran - stamp.ran : Duration{};
+Tasks::Outlook Tasks::outlook() const {
+  if (waiting(Band::kRanked) + waiting(Band::kLong) == 0) return {};
+  const std::scoped_lock guard(lock_);
+  const auto& ranked = ready_[index(Band::kRanked)];
+  const auto& long_ones = ready_[index(Band::kLong)];
+  Outlook outlook{.ranked = ranked.size(), .long_ones = long_ones.size()};
+  if (!ranked.empty()) outlook.earliest = (*ranked.begin())->turn_rank();
+  if (!long_ones.empty()) outlook.least_long_run = (*long_ones.begin())->ran_alone;
+  return outlook;
 }
 
 void Tasks::set_aside(TaskRecord& task, Aside aside) {
-  task.aside = aside;
-  requeue(task);
+  const std::scoped_lock guard(lock_);
+  if (std::exchange(task.aside, aside) == aside || task.state == State::kBlocked) return;
+  detach(task);
+  enqueue(task, /*is_fresh=*/true);
 }
 
 void Tasks::fail(TaskRecord& task, Value failure) {
+  const std::scoped_lock guard(lock_);
   machine_.fail(task.id, failure);
   remove(task);
 }
 
-void Tasks::unqueue(TaskRecord& task) {
-  if (std::exchange(task.is_ready, false)) ready_.erase(&task);
-}
-
-void Tasks::requeue(TaskRecord& task) {
-  const Urgency level = urgency(task);
-  const bool is_aside = task.aside == Aside::kHeld ||
-                        (task.aside == Aside::kDormant && level == Urgency::kSpeculative) ||
-                        (task.aside == Aside::kParked && level != Urgency::kDemanded);
-  if (task.is_blocked || is_aside) return unqueue(task);
-
-  Band band = level == Urgency::kSpeculative ? Band::kRanked : Band::kUrgent;
-  if (level != Urgency::kDemanded && task.ran_alone >= kStaleAfter) band = Band::kStale;
-  const bool was_in_band = task.is_ready && task.band == band;
-  int64_t turn = task.turn;
-  if (band == Band::kStale) {
-    turn = task.ran_alone / kStaleTurn;
-  } else if (band == Band::kUrgent && (!was_in_band || task.ran_this_turn >= kUrgentTurn)) {
-    turn = was_in_band ? ++turns_ : -++turns_;
-    task.ran_this_turn = {};
-  }
-  if (was_in_band && turn == task.turn) return;
-  unqueue(task);
-  task.band = band;
-  task.turn = turn;
-  task.is_ready = true;
-  ready_.insert(&task);
-}
-
-void Tasks::account(TaskRecord& task, const Outcome& outcome, Duration took, bool made_sparks) {
-  if (outcome.kind == Outcome::Kind::Finished || outcome.kind == Outcome::Kind::Failed) return remove(task);
-  task.ran += took;
-  task.ran_this_turn += took;
-  task.ran_alone += took;
-  if (made_sparks) {
-    task.has_sparked = true;
-    task.ran_alone = {};
-    task.promoted_before_bytes = machine_.task(task.id).promoted_bytes;
-    task.live_before_bytes = machine_.heap().statistics().live_bytes;
-  }
-  task.is_blocked = outcome.kind != Outcome::Kind::Yielded;
-  requeue(task);
-  if (outcome.kind == Outcome::Kind::Blocked) block(task, outcome.value);
-}
-
-void Tasks::block(TaskRecord& task, Value object) {
-  task.is_stalled = task.grain && !task.has_sparked;
-  if (task.is_stalled) {
-    ++stalled_;
-    ++stalls_;
-    stall_address_ = machine_.task(task.id).stack.code_address();
-  }
-  machine_.watch(object, make_token(task.id, Urgency::kSpeculative, task.generation));
-  if (object.kind() == Kind::Remote) return listener_.on_blocked(object, urgency(task) == Urgency::kDemanded);
-  const TaskRecord* owner = find(object.header().task());
-  const bool is_dormant = owner != nullptr && owner->aside == Aside::kDormant;
-  lend_urgency(object, std::max(urgency(task), is_dormant ? Urgency::kAwaited : Urgency::kSpeculative));
-}
-
-void Tasks::lend_urgency(Value blackhole, Urgency level) {
-  if (level == Urgency::kSpeculative) return;
-  while (TaskRecord* owner = find(blackhole.header().task())) {
-    const bool rises = urgency(*owner) < level;
-    ++owner->claims[index(level)];
-    machine_.watch(blackhole, make_token(owner->id, level, owner->generation));
-    if (!rises) return;
-    requeue(*owner);
-    const machine::Task& state = machine_.task(owner->id);
-    if (!owner->is_blocked || state.state != machine::Task::State::Blocked) return;
-    blackhole = machine_.inspect(state.value);
-    if (blackhole.is_evaluated()) return;
-    if (blackhole.kind() == Kind::Remote && level == Urgency::kDemanded)
-      listener_.on_blocked(blackhole, true);
-    if (blackhole.is_evaluated() || !blackhole.header().is_blackhole()) return;
-  }
-}
-
-void Tasks::wake(TaskRecord& task) {
-  task.is_blocked = false;
-  if (std::exchange(task.is_stalled, false)) --stalled_;
-  requeue(task);
-}
-
-void Tasks::wake_readers_of_input() {
-  for (const auto& task : records_) {
-    if (task && machine_.task(task->id).state == machine::Task::State::NeedsInput) wake(*task);
-  }
-}
-
-void Tasks::settle() {
+void Tasks::drop_abandoned() {
+  const std::scoped_lock guard(lock_);
   for (const machine::TaskId id : machine_.take_abandoned()) {
     TaskRecord* task = find(id);
     if (task == nullptr) continue;
     if (task->grain) ++wasted_;
     remove(*task);
   }
-  for (std::vector<uint64_t> tokens; !(tokens = machine_.take_woken()).empty();) {
-    for (const uint64_t token : tokens) on_token(token);
+}
+
+void Tasks::remove(TaskRecord& task) {
+  detach(task);
+  task.state = State::kEnded;
+  ++task.epoch;
+  for (std::atomic<uint32_t>& claims : task.claims) claims = 0;
+  if (task.is_root) root_ = nullptr;
+}
+
+void Tasks::detach(TaskRecord& task) {
+  switch (task.state.load()) {
+    case State::kEnded:
+      return;
+    case State::kHeld:
+      for (Seat& seat : seats_) {
+        if (seat.held == &task) seat.held = nullptr;
+      }
+      return;
+    case State::kReady:
+      ready_[index(task.band)].erase(&task);
+      --counts_.ready[index(task.band)];
+      if (task.turn < 0) --counts_.fresh;
+      return;
+    case State::kBlocked:
+      --blocked_;
+      if (task.blocker != nullptr) --std::exchange(task.blocker, nullptr)->waiters;
+      if (task.wait == Wait::kInputAsLeaf) --counts_.stalled;
+      return;
+    case State::kAside:
+      --counts_.aside;
+      return;
   }
 }
 
-void Tasks::on_token(uint64_t token) {
-  if (token >> 63 != 0) return listener_.on_woken(token);
-  TaskRecord* task = find(token & ((uint64_t{1} << kIdBits) - 1));
-  if (task == nullptr || task->generation != token >> (kIdBits + kActionBits)) return;
+void Tasks::enqueue(TaskRecord& task, bool is_fresh) {
+  const Urgency level = urgency(task);
+  if (task.aside == Aside::kHeld || (task.aside == Aside::kDormant && level == Urgency::kSpeculative) ||
+      (task.aside == Aside::kParked && level != Urgency::kDemanded)) {
+    task.state = State::kAside;
+    ++counts_.aside;
+    return;
+  }
+  task.state = State::kReady;
+  task.band = band(task);
+  task.turn = task.band == Band::kLong ? task.ran_alone.count() : ++turns_;
+  task.ran_this_turn = {};
+  if (is_fresh && task.band == Band::kUrgent) {
+    task.turn = -task.turn;
+    ++counts_.fresh;
+  }
+  ready_[index(task.band)].insert(&task);
+  ++counts_.ready[index(task.band)];
+}
+
+void Tasks::requeue(TaskRecord& task) {
+  const bool may_stay = task.state == State::kReady && task.band == band(task) && task.aside == Aside::kNo;
+  if (may_stay || (task.state != State::kReady && task.state != State::kAside)) return;
+  detach(task);
+  enqueue(task, /*is_fresh=*/true);
+}
+
+void Tasks::account(const Outcome& outcome, Duration took, bool made_sparks) {
+  TaskRecord& task = *held();
+  const bool is_first_run = task.ran.load(std::memory_order_relaxed) == Duration{};
+  task.ran.store(task.ran.load(std::memory_order_relaxed) + took, std::memory_order_relaxed);
+  task.ran_this_turn += took;
+  task.ran_alone += took;
+  if (made_sparks) {
+    task.ran_alone = {};
+    task.lent_rank.reset();
+  }
+  if (made_sparks || is_first_run) {
+    task.promoted_before_bytes = machine_.task(task.id).promoted_bytes;
+    task.live_before_bytes = machine_.heap().statistics().live_bytes;
+  }
+  // Whatever roused a task that was set aside may be over.
+  const bool may_rest = task.aside != Aside::kNo && urgency(task) != Urgency::kDemanded;
+  if (outcome.kind == Outcome::Kind::Yielded) return may_rest ? release() : void();
+  const std::scoped_lock guard(lock_);
+  seat().held = nullptr;
+  block(task, outcome);
+}
+
+void Tasks::end() {
+  TaskRecord& task = *held();
+  if (task.is_root) root_ = nullptr;
+  seat().held.store(nullptr, std::memory_order_relaxed);
+  task.state.store(State::kEnded, std::memory_order_release);
+}
+
+void Tasks::lose() {
+  const std::scoped_lock guard(lock_);
+  TaskRecord& task = *seat().held.exchange(nullptr);
+  task.aside = Aside::kHeld;
+  enqueue(task, /*is_fresh=*/false);
+}
+
+void Tasks::block(TaskRecord& task, const Outcome& outcome) {
+  task.state = State::kBlocked;
+  task.has_blocked = true;
+  task.lent_rank.reset();
+  task.wait = Wait::kTask;
+  ++blocked_;
+  if (outcome.kind != Outcome::Kind::Blocked) return;
+  const Value object = outcome.value;
+  machine_.watch(object, make_token(task.id, Urgency::kSpeculative, task.epoch));
+  if (object.kind() == Kind::Remote) {
+    task.wait = Wait::kInput;
+    note_remote_wait(task);
+  } else {
+    hurry(object, task);
+  }
+  if (task.wait != Wait::kInput || !task.grain || task.sparks_made > 0) return;
+  task.wait = Wait::kInputAsLeaf;
+  ++counts_.stalled;
+  ++stalls_;
+  stall_address_ = machine_.task(task.id).stack.code_address();
+}
+
+void Tasks::hurry(Value blackhole, TaskRecord& waiter) {
+  const Header header = blackhole.header();
+  TaskRecord* owner = header.is_blackhole() ? find(header.task()) : nullptr;
+  if (owner == nullptr) return;
+  const State state = owner->state;
+  waiter.blocker = owner;
+  if (++owner->waiters > kFewWaiters || (state == State::kBlocked && owner->wait != Wait::kTask))
+    waiter.wait = Wait::kInput;
+  if (state == State::kReady && waiter.rank.is_before(owner->turn_rank()) && owner->band == Band::kRanked) {
+    detach(*owner);
+    owner->lent_rank = waiter.rank;
+    enqueue(*owner, /*is_fresh=*/true);
+  }
+  const bool is_dormant = state != State::kHeld && owner->aside == Aside::kDormant;
+  lend_urgency(blackhole, std::max(urgency(waiter), is_dormant ? Urgency::kAwaited : Urgency::kSpeculative));
+}
+
+void Tasks::lend_urgency(Value blackhole, Urgency level) {
+  while (level != Urgency::kSpeculative) {
+    const Header header = blackhole.header();
+    TaskRecord* owner = header.is_blackhole() ? find(header.task()) : nullptr;
+    if (owner == nullptr) return;
+    const bool is_blocked = owner->state == State::kBlocked;
+    const bool rises = is_blocked && urgency(*owner) < level;
+    ++owner->claims[index(level)];
+    machine_.watch(blackhole, make_token(header.task(), level, owner->epoch));
+    requeue(*owner);
+    blackhole = rises ? machine_.awaited(header.task()).value_or(Value{}) : Value{};
+    if (blackhole.is_evaluated()) return;
+    if (blackhole.kind() == Kind::Remote && level == Urgency::kDemanded) note_remote_wait(*owner);
+  }
+}
+
+void Tasks::note_remote_wait(const TaskRecord& task) {
+  news_.remote_waits.push_back(task.id);
+  counts_.has_news = true;
+}
+
+Tasks::News Tasks::take_news() {
+  const std::scoped_lock guard(lock_);
+  counts_.has_news = false;
+  return std::exchange(news_, {});
+}
+
+void Tasks::wake_readers_of_input() {
+  const std::scoped_lock guard(lock_);
+  for (TaskRecord* task : all()) {
+    if (task->state != State::kBlocked || machine_.task(task->id).state != machine::Task::State::NeedsInput)
+      continue;
+    detach(*task);
+    enqueue(*task, /*is_fresh=*/true);
+  }
+}
+
+void Tasks::wake(bool takes_one) {
+  for (std::vector<uint64_t> tokens; !(tokens = machine_.take_woken()).empty();) {
+    const std::scoped_lock guard(lock_);
+    for (const uint64_t token : tokens) on_token(token, takes_one);
+  }
+}
+
+void Tasks::on_token(uint64_t token, bool takes_one) {
+  if (token >> 63 != 0) {
+    news_.tokens.push_back(token);
+    counts_.has_news = true;
+    return;
+  }
+  TaskRecord& task = *record(token & ((uint64_t{1} << kIdBits) - 1));
+  if (task.epoch != token >> (kIdBits + kActionBits)) return;
   const auto action = static_cast<Urgency>((token >> kIdBits) & ((1U << kActionBits) - 1));
-  if (action == Urgency::kSpeculative) return wake(*task);
-  --task->claims[index(action)];
-  requeue(*task);
+  if (action != Urgency::kSpeculative) {
+    --task.claims[index(action)];
+    return requeue(task);
+  }
+  detach(task);
+  if (!takes_one || held() != nullptr || task.aside != Aside::kNo) return enqueue(task, /*is_fresh=*/true);
+  task.state = State::kHeld;
+  task.ran_this_turn = {};
+  seat().held = &task;
 }
 
 uint64_t Tasks::hoard_bytes(const TaskRecord& task) const {
   const machine::Task& state = machine_.task(task.id);
+  if (task.ran.load() == Duration{}) return state.stack.bytes();
   const uint64_t live_bytes = machine_.heap().statistics().live_bytes;
   const uint64_t growth_bytes = live_bytes - std::min(live_bytes, task.live_before_bytes);
   return std::min(state.promoted_bytes - task.promoted_before_bytes, growth_bytes) + state.stack.bytes();
 }
 
 std::vector<TaskRecord*> Tasks::hoarders() const {
-  std::vector<TaskRecord*> found;
-  for (const auto& task : records_) {
-    if (task && urgency(*task) != Urgency::kDemanded) found.push_back(task.get());
-  }
+  std::vector<TaskRecord*> found = all();
+  std::erase_if(found, [](const TaskRecord* task) { return urgency(*task) == Urgency::kDemanded; });
   std::ranges::sort(found, std::greater{},
                     [&](const TaskRecord* task) { return std::pair(hoard_bytes(*task), task->id); });
   return found;

@@ -1,27 +1,32 @@
-// One job's tasks on one node: which wait for what, and which of the rest comes first. Not thread-safe.
+// One job's tasks on one node: which wait for what, and which of the rest comes first.
+//
+// Thread-safe under heap access, but for the calls marked as the loop's. An evaluator holds one task at most,
+// and starts, runs and ends it without a lock. The lock is for tasks that block, wake or change hands.
 //
 // Note [Urgency]
 // The root is demanded. A task that evaluates something for another node is awaited, or demanded if the asker
 // is. Any other task is speculative. A task that blocks on a blackhole lends its urgency to the owner, until
-// that blackhole is updated. Ready tasks run in three bands:
+// that blackhole is updated, and its rank too if the owner is waiting for its turn. There are three bands:
 //
 //   urgent    demanded or awaited. They take turns, and one that wakes goes first
 //   ranked    speculative, earliest first (see Note [Ranks])
-//   stale     not demanded, and has run long without making a spark, so it may never end. Least run first
+//   long      not demanded, and has run long without making a spark, so it may never end. Least run first
 //
-//   start --> ready <--woken-- blocked          A task that is set aside is not ready, whatever it waits for:
-//               |  '---run---->'                  held      the root, while its output has no room
-//               '--finished, failed, garbage      dormant   until something waits for it
-//                                                 parked    it hoards memory; until it is demanded
+//   begin --> held --blocks--> blocked        A task that is set aside does not run, whatever it waits for:
+//             | ^ '--> ended      |               held back  the root, while its output has no room
+//             v |                 |               dormant    until something waits for it
+//   start --> ready <---woken-----'               parked     it hoards memory; until it is demanded
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "base/spin_lock.h"
 #include "base/time.h"
 #include "machine/machine.h"
 #include "sched/grains.h"
@@ -30,124 +35,200 @@
 namespace lazuli::sched {
 
 enum class Urgency : uint8_t { kSpeculative, kAwaited, kDemanded };
-enum class Band : uint8_t { kUrgent, kRanked, kStale };
+enum class Band : uint8_t { kUrgent, kRanked, kLong };
 enum class Aside : uint8_t { kNo, kHeld, kDormant, kParked };
 
-struct TaskRecord {
+// The public fields are its holder's.
+struct alignas(heap::kCacheLineBytes) TaskRecord {
   machine::TaskId id = 0;
   Rank rank;
+  std::optional<Rank> lent_rank;     // An earlier one, from a task that waits for it.
   std::optional<Grains::Key> grain;  // Of a task that runs a spark.
   bool is_root = false;
-  bool has_sparked = false;
-  Duration ran{};
+  bool has_blocked = false;
+  uint64_t sparks_made = 0;
+  std::atomic<Duration> ran{};
+  Duration ran_this_turn{};
   // Since it started or last made a spark, and the memory at that time.
   Duration ran_alone{};
   uint64_t promoted_before_bytes = 0;
   uint64_t live_before_bytes = 0;
 
-  Band band = Band::kRanked;  // While it is ready.
+  [[nodiscard]] const Rank& turn_rank() const { return lent_rank ? *lent_rank : rank; }
 
  private:
   friend class Tasks;
 
-  uint64_t generation = 0;
-  std::array<uint32_t, 3> claims{};  // How many reasons it has for each urgency.
+  enum class State : uint8_t { kEnded, kHeld, kReady, kBlocked, kAside };
+  // What it is blocked on in the end. An input is on another node, or is a task that many wait for.
+  enum class Wait : uint8_t { kTask, kInput, kInputAsLeaf };
+
+  std::atomic<State> state = State::kEnded;
+  std::atomic<uint64_t> serial = 0;  // No other task has had it.
+  // A claim outlasts its task by a moment if it is made as the task ends, so these belong to the id. They
+  // start afresh, in a new epoch, only when a task is ended from outside.
+  std::array<std::atomic<uint32_t>, 3> claims{};
+  uint64_t epoch = 0;
+  Urgency own_urgency = Urgency::kSpeculative;
   Aside aside = Aside::kNo;
-  bool is_blocked = false;
-  bool is_stalled = false;
-  bool is_ready = false;
+  Wait wait = Wait::kTask;
+  TaskRecord* blocker = nullptr;
+  uint32_t waiters = 0;       // Those whose blocker this is. It belongs to the id.
+  Band band = Band::kRanked;  // These two while it is ready.
   int64_t turn = 0;
-  Duration ran_this_turn{};
 };
 
 // A point in one task's running time.
 struct Stamp {
   machine::TaskId task = 0;
-  uint64_t generation = 0;  // No task has 0.
+  uint64_t serial = 0;  // No task has 0.
   Duration ran{};
 };
 
 class Tasks {
  public:
-  class Listener {
-   public:
-    virtual ~Listener() = default;
-    virtual void on_blocked(Value remote, bool demanded) = 0;
-    // For a token with the top bit set.
-    virtual void on_woken(uint64_t token) = 0;
+  // The tasks that are ready but not urgent.
+  struct Outlook {
+    std::optional<Rank> earliest;  // Of the ranked.
+    size_t ranked = 0;
+    size_t long_ones = 0;
+    Duration least_long_run = Duration::max();
+  };
+  // What the global heap must hear.
+  struct News {
+    std::vector<machine::TaskId> remote_waits;
+    std::vector<uint64_t> tokens;  // With the top bit set.
   };
 
-  static constexpr Duration kStaleAfter = 100ms;
+  static constexpr Duration kLongAfter = 100ms;
 
-  Tasks(machine::Machine& machine, Listener& listener) : machine_(machine), listener_(listener) {}
+  Tasks(machine::Machine& machine, size_t evaluators) : machine_(machine), seats_(evaluators) {}
 
-  // Every task but a root is weak.
-  TaskRecord& start(Value goal, Rank rank, Urgency urgency);
-  TaskRecord& start_root(Value goal);
-  void adopt_dormant(machine::TaskId id);
-  void set_aside(TaskRecord& task, Aside aside);
-  // Ends a task from outside.
-  void fail(TaskRecord& task, Value failure);
+  // The calling evaluator's task. Needs no heap access.
+  [[nodiscard]] TaskRecord* held() const { return seat().held.load(std::memory_order_relaxed); }
+  // These two give up the task that it held. Every task but a root is weak.
+  TaskRecord& begin(Value goal, Rank rank);
+  // Null if the band is empty.
+  TaskRecord* take(Band band);
+  void release();
+  // One of these three follows each run of the held task.
+  void account(const machine::Outcome& outcome, Duration took, bool made_sparks);
+  void end();
+  // It has been found to be garbage, and waits for drop_abandoned().
+  void lose();
+  // After anything that may have updated a watched object. With `takes_one`, an evaluator that holds no task
+  // gets one of those that wake.
+  void wake(bool takes_one);
+  [[nodiscard]] Outlook outlook() const;
 
-  // The task that should run, if any is ready.
-  [[nodiscard]] TaskRecord* first() const { return ready_.empty() ? nullptr : *ready_.begin(); }
-  [[nodiscard]] TaskRecord* first_stale() const;
-  // After a run of `task`. If the run ended it, so does this.
-  void account(TaskRecord& task, const machine::Outcome& outcome, Duration took, bool made_sparks);
-  // After anything that may have collected, or updated a watched object.
-  void settle();
-  void wake_readers_of_input();
-
-  [[nodiscard]] TaskRecord* root() const { return root_; }
-  [[nodiscard]] size_t size() const { return size_; }
-  [[nodiscard]] size_t ready() const { return ready_.size(); }
-  // The sparks that have blocked before making a spark, so they wait for data, and cannot be shared out.
-  [[nodiscard]] size_t stalled() const { return stalled_; }
-  // If any has, the code address at which the last of them stopped.
+  // These need no heap access.
+  [[nodiscard]] size_t waiting(Band band) const { return counts_.ready[static_cast<size_t>(band)]; }
+  [[nodiscard]] size_t waiting() const {
+    return waiting(Band::kUrgent) + waiting(Band::kRanked) + waiting(Band::kLong);
+  }
+  // Whether the first urgent task has just started or woken.
+  [[nodiscard]] bool has_fresh_urgent() const { return counts_.fresh > 0; }
+  [[nodiscard]] size_t blocked() const { return blocked_; }
+  // The sparks that wait for an input and have made no spark, so their work cannot be shared out.
+  [[nodiscard]] size_t stalled() const { return counts_.stalled; }
+  [[nodiscard]] bool has_news() const { return counts_.has_news; }
+  [[nodiscard]] size_t holders() const;
+  // Those that are held, or ready to be.
+  [[nodiscard]] size_t ready() const { return holders() + waiting(); }
+  [[nodiscard]] size_t size() const { return ready() + blocked() + counts_.aside; }
+  // If any has stalled, the code address at which the last of them stopped.
   [[nodiscard]] std::optional<uint32_t> stalled_at() const {
-    return stalled_ > 0 ? std::optional(stall_address_) : std::nullopt;
+    return stalled() > 0 ? std::optional(stall_address_.load()) : std::nullopt;
   }
   // How often any has.
   [[nodiscard]] uint64_t stalls() const { return stalls_; }
   // How many that had run were found to be garbage.
   [[nodiscard]] uint64_t wasted() const { return wasted_; }
-  [[nodiscard]] static Stamp stamp(const TaskRecord& task) { return {task.id, task.generation, task.ran}; }
+  [[nodiscard]] TaskRecord* root() const { return root_; }
+  [[nodiscard]] static Stamp stamp(const TaskRecord& task) { return {task.id, task.serial, task.ran}; }
   // Zero if that task has ended.
   [[nodiscard]] Duration ran_since(const Stamp& stamp) const;
   [[nodiscard]] static Urgency urgency(const TaskRecord& task);
+  [[nodiscard]] static Band band(const TaskRecord& task);
+
+  // The rest are the loop's.
+  TaskRecord& start(Value goal, Rank rank, Urgency urgency);
+  TaskRecord& start_root(Value goal);
+  void adopt_dormant(machine::TaskId id);
+  void set_aside(TaskRecord& task, Aside aside);
+  void fail(TaskRecord& task, Value failure);
+  // After a major collection.
+  void drop_abandoned();
+  void wake_readers_of_input();
+  News take_news();
+  // Null if it has ended.
+  [[nodiscard]] TaskRecord* find(machine::TaskId id) const;
+  [[nodiscard]] const TaskRecord* held_by(size_t evaluator) const { return seats_[evaluator].held; }
   // An upper bound on the memory that it has filled since it last made a spark.
   [[nodiscard]] uint64_t hoard_bytes(const TaskRecord& task) const;
   // Those that are not demanded, the largest hoard first.
   [[nodiscard]] std::vector<TaskRecord*> hoarders() const;
 
  private:
+  using State = TaskRecord::State;
+  using Wait = TaskRecord::Wait;
+
+  struct alignas(heap::kCacheLineBytes) Seat {
+    std::atomic<TaskRecord*> held = nullptr;
+    uint64_t started = 0;
+  };
+  // Written under the lock, and read before every short spark.
+  struct alignas(heap::kCacheLineBytes) Counts {
+    std::array<std::atomic<uint32_t>, 3> ready{};
+    std::atomic<uint32_t> fresh = 0;
+    std::atomic<uint32_t> stalled = 0;
+    std::atomic<uint32_t> aside = 0;
+    std::atomic<bool> has_news = false;
+  };
   struct Sooner {
     bool operator()(const TaskRecord* a, const TaskRecord* b) const;
   };
 
+  // Shelf n has room for 2^n times as many records as the first, so no record ever moves.
+  static constexpr size_t kFirstShelf = 16;
+  static constexpr size_t kShelves = 21;
+
+  [[nodiscard]] Seat& seat() const { return seats_[heap::this_evaluator()]; }
+  // Null if no task has had an id near it.
+  [[nodiscard]] TaskRecord* record(machine::TaskId id) const;
+  [[nodiscard]] std::vector<TaskRecord*> all() const;
   TaskRecord& add(machine::TaskId id, Rank rank, Urgency urgency);
+  TaskRecord& spawn(Value goal, Rank rank, Urgency urgency);
+
+  // These are called under the lock.
   void remove(TaskRecord& task);
-  void unqueue(TaskRecord& task);
-  // Puts the task where its state now says, in the ready set or out of it.
+  // Takes it out of wherever it is counted.
+  void detach(TaskRecord& task);
+  // Makes a task that is detached ready, or sets it aside.
+  void enqueue(TaskRecord& task, bool is_fresh);
+  // After its urgency or its rank has changed.
   void requeue(TaskRecord& task);
-  void block(TaskRecord& task, Value object);
-  void wake(TaskRecord& task);
+  void block(TaskRecord& task, const machine::Outcome& outcome);
+  void hurry(Value blackhole, TaskRecord& waiter);
   void lend_urgency(Value blackhole, Urgency urgency);
-  void on_token(uint64_t token);
-  [[nodiscard]] TaskRecord* find(machine::TaskId id) const;
+  void on_token(uint64_t token, bool takes_one);
+  void note_remote_wait(const TaskRecord& task);
 
   machine::Machine& machine_;
-  Listener& listener_;
-  std::vector<std::unique_ptr<TaskRecord>> records_;  // By id.
-  std::set<TaskRecord*, Sooner> ready_;
-  TaskRecord* root_ = nullptr;
-  size_t size_ = 0;
-  size_t stalled_ = 0;
-  uint32_t stall_address_ = 0;
-  uint64_t stalls_ = 0;
-  uint64_t wasted_ = 0;
-  uint64_t generations_ = 0;
+  mutable std::vector<Seat> seats_;
+  std::array<std::atomic<TaskRecord*>, kShelves> shelves_{};
+  std::atomic<TaskRecord*> root_ = nullptr;
+  Counts counts_;
+
+  alignas(heap::kCacheLineBytes) mutable SpinLock lock_;
+  std::array<std::set<TaskRecord*, Sooner>, 3> ready_;  // By band.
+  std::atomic<uint32_t> blocked_ = 0;
   int64_t turns_ = 0;
+  News news_;
+  std::vector<std::vector<TaskRecord>> storage_;
+  std::atomic<uint32_t> stall_address_ = 0;
+  std::atomic<uint64_t> stalls_ = 0;
+  uint64_t wasted_ = 0;
 };
 
 }  // namespace lazuli::sched

@@ -1,4 +1,4 @@
-#include "sched/spark_queue.h"
+#include "sched/sparks.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -16,7 +16,7 @@ class SparkQueueTest : public testing::Test {
   Value spark(uint64_t label, uint64_t stack_words, bool is_reachable = true, const Rank& parent = {}) {
     const Value thunk = heap_.allocate(Header::make(Kind::Thunk, 0, 0, 1));
     thunk.raw(0) = label;
-    queue_.add(parent.child(stack_words, serial_++), thunk, false, {});
+    queue_.add(parent.child(stack_words, serial_++), thunk, {});
     if (is_reachable) handles_.emplace_back(heap_, thunk);
     return thunk;
   }
@@ -43,7 +43,7 @@ class SparkQueueTest : public testing::Test {
   }
 
   heap::Heap heap_{{.limit_bytes = 64 << 20}};
-  SparkQueue queue_{heap_};
+  Sparks queue_{heap_, 1};
   std::vector<heap::Handle> handles_;
   uint64_t serial_ = 0;
 };

@@ -1,0 +1,61 @@
+// What evaluators leave for the node's loop about the sparks that they make and start. Each writes only its
+// own page, under heap access; the loop reads them all while the evaluators are stopped.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "heap/heap.h"
+#include "sched/grains.h"
+#include "sched/rank.h"
+
+namespace lazuli::sched {
+
+class Notes : private heap::Roots {
+ public:
+  struct Spark {
+    Value thunk;  // Weak.
+    Rank rank;
+  };
+  struct Started {
+    Value thunk;  // Weak.
+    Value copy;   // As it was. It would pin a lazy input, so a major collection drops the note.
+  };
+  struct alignas(heap::kCacheLineBytes) Page {
+    std::vector<Spark> made;     // They are in a queue too.
+    std::vector<Spark> refused;  // Taken from a queue and not started, since their input is on another node.
+    std::optional<Started> started;
+  };
+
+  Notes(heap::Heap& heap, size_t evaluators) : heap_(heap), pages_(evaluators) { heap_.add_roots(this); }
+  Notes(const Notes&) = delete;
+  Notes& operator=(const Notes&) = delete;
+  ~Notes() override { heap_.remove_roots(this); }
+
+  Page& own() { return pages_[heap::this_evaluator()]; }
+  std::vector<Page>& pages() { return pages_; }
+
+ private:
+  void trace_part(heap::Collector& collector, size_t evaluator) override {
+    std::optional<Started>& started = pages_[evaluator].started;
+    if (collector.is_major()) started.reset();
+    if (started) collector.trace(started->copy);
+  }
+  void sweep_part(const heap::Collector& collector, size_t evaluator) override {
+    Page& page = pages_[evaluator];
+    if (page.started && !collector.survives(page.started->thunk)) page.started.reset();
+    for (std::vector<Spark>* sparks : {&page.made, &page.refused}) {
+      for (Spark& spark : *sparks) {
+        if (!collector.survives(spark.thunk)) spark.thunk = {};
+      }
+      std::erase_if(*sparks, [](const Spark& spark) { return spark.thunk.is_evaluated(); });
+    }
+  }
+
+  heap::Heap& heap_;
+  std::vector<Page> pages_;
+};
+
+}  // namespace lazuli::sched

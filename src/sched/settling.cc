@@ -1,0 +1,112 @@
+// What the loop does for the evaluators: all that concerns the global heap, kept work or other nodes.
+#include <utility>
+
+#include "sched/scheduler.h"
+
+namespace lazuli::sched {
+
+void Scheduler::serve(Value value, bool demanded) {
+  tasks_.start(value, Rank::awaited(), demanded ? Urgency::kDemanded : Urgency::kAwaited);
+}
+
+void Scheduler::add_borrowed(const Batch& batch, Time now) {
+  own().next_look = now;
+  auto thunk = batch.thunks.begin();
+  for (const Batch::Run& run : batch.runs) {
+    Rank rank = run.rank;
+    for (size_t i = 0; i < run.count; ++i, ++thunk, ++rank.steps.back()) {
+      if (stays(rank, *thunk)) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
+    }
+  }
+  push_leaving();
+}
+
+void Scheduler::add_returned(Value thunk, Time now) { sparks_.add(Rank::awaited(), thunk, {now, {}}); }
+
+void Scheduler::settle(Time now) {
+  needs_settling_ = false;
+  if (root_end_) listener_.on_root_ended({*std::exchange(root_end_, std::nullopt), root_value_.get()});
+  if (machine_.sparks().size() > 0) {
+    sparks_.add_made(machine_.sparks().all(), Rank::awaited(), sparks_made_, {now, {}});
+    note_sparks(machine_.sparks().all(), Rank::awaited(), sparks_made_);
+    sparks_made_ += machine_.sparks().size();
+    machine_.sparks().clear();
+  }
+  for (Notes::Page& page : notes_.pages()) read_notes(page, now);
+  refused_ = 0;
+  push_leaving();
+  tasks_.drop_abandoned();
+  for (tasks_.wake(/*takes_one=*/false); tasks_.has_news(); tasks_.wake(/*takes_one=*/false))
+    pass_on(tasks_.take_news());
+  if (std::exchange(known_waste_, wasted()) != wasted()) {
+    calm_since_ = now;
+    wasteful_until_ = now + kWasteMemory;
+  }
+  offer_work();
+}
+
+void Scheduler::pass_on(const Tasks::News& news) {
+  for (const uint64_t token : news.tokens) listener_.on_woken(token);
+  for (const machine::TaskId id : news.remote_waits) {
+    const TaskRecord* task = tasks_.find(id);
+    const Value awaited = task == nullptr ? Value{} : machine_.awaited(id).value_or(Value{});
+    if (!awaited.is_evaluated() && awaited.kind() == Kind::Remote)
+      listener_.on_blocked(awaited, Tasks::urgency(*task) == Urgency::kDemanded);
+  }
+}
+
+void Scheduler::read_notes(Notes::Page& page, Time now) {
+  for (const Notes::Spark& spark : page.made) {
+    if (!SparkQueue::is_waiting(spark.thunk)) continue;
+    ballast_.on_spark(spark.thunk.header().low());
+    stays(spark.rank, spark.thunk);
+  }
+  page.made.clear();
+  const auto pass_on_start = [&] {
+    if (const auto started = std::exchange(page.started, std::nullopt))
+      listener_.on_spark_started(started->thunk, started->copy);
+  };
+  pass_on_start();
+  for (Notes::Spark& spark : page.refused) {
+    if (!SparkQueue::is_waiting(spark.thunk) || leave_for_data(spark.rank, spark.thunk)) continue;
+    const Grains::Key key{spark.thunk.header().low(), spark.rank.depth_words};
+    last_spark_time_ = grains_.mean(key).value_or(Duration{});
+    last_start_ = now;
+    tasks_.start(spark.thunk, std::move(spark.rank), Urgency::kSpeculative).grain = key;
+    note_start(spark.thunk, last_spark_time_, page);
+    pass_on_start();
+  }
+  page.refused.clear();
+}
+
+bool Scheduler::stays(const Rank& rank, Value thunk) {
+  if (!SparkQueue::is_waiting(thunk) || listener_.recall(thunk)) return false;
+  pipelines_.note(thunk);
+  return !leave_for_data(rank, thunk);
+}
+
+bool Scheduler::leave_for_data(const Rank& rank, Value thunk) {
+  const std::optional<net::Peer> place = listener_.place_for(thunk);
+  if (!place) return false;
+  ballast_.on_placed(thunk, /*is_arrival=*/false);
+  Batch& batch = leaving_[*place];
+  batch.runs.push_back({rank, 1});
+  batch.thunks.push_back(thunk);
+  return true;
+}
+
+// Lending one spark may take another along.
+void Scheduler::push_leaving() {
+  if (leaving_.empty()) return;
+  for (const auto& [place, all] : std::exchange(leaving_, {})) {
+    Batch batch;
+    for (size_t i = 0; i < all.thunks.size(); ++i) {
+      if (!SparkQueue::is_waiting(all.thunks[i])) continue;
+      batch.runs.push_back(all.runs[i]);
+      batch.thunks.push_back(all.thunks[i]);
+    }
+    if (!batch.thunks.empty()) listener_.push(place, batch);
+  }
+}
+
+}  // namespace lazuli::sched

@@ -1,0 +1,47 @@
+// Looking into a thunk that another evaluator may enter at any moment. Thread-safe under heap access.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <optional>
+
+#include "code/object.h"
+#include "heap/heap.h"
+
+namespace lazuli::sched {
+
+// Whether `test` holds for one of its variables. If it is entered meanwhile, its value may stand in for one.
+template <typename Test>
+bool has_variable(Value thunk, const Test& test) {
+  const Header header = thunk.header();
+  for (size_t i = 0; header.is_thunk() && i < header.pointers(); ++i) {
+    const Value variable{std::atomic_ref(thunk.object()[1 + i]).load(std::memory_order_acquire)};
+    if (thunk.header() != header) break;
+    if (const Value value = follow(variable); !value.is_immediate() && test(value.header())) return true;
+  }
+  return false;
+}
+
+inline bool reads_absent_data(Value thunk) {
+  return has_variable(thunk, [](Header header) { return header.kind() == Kind::Remote; });
+}
+
+// Such data may have come only in part.
+inline bool reads_named_data(Value thunk) {
+  return has_variable(
+      thunk, [](Header header) { return header.kind() == Kind::Remote || header != header.unmarked(); });
+}
+
+// Nothing if it has been entered.
+inline std::optional<Value> copy_of(heap::Heap& heap, Value thunk) {
+  const Header header = thunk.header();
+  if (!header.is_thunk()) return std::nullopt;
+  const Value copy = heap.allocate(header);
+  for (size_t word = 1; word < header.words(); ++word)
+    copy.object()[word] = std::atomic_ref(thunk.object()[word]).load(std::memory_order_acquire);
+  if (thunk.header() == header) return copy;
+  std::ranges::fill(copy.pointers(), Value{});
+  return std::nullopt;
+}
+
+}  // namespace lazuli::sched
