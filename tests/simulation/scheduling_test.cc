@@ -34,7 +34,22 @@ TEST(Scheduling, ASearchScales) {
 TEST(Scheduling, ASearchForTheFirstSolutionScales) {
   const Program program = workload("clique", {"first", "200", "50", "11", "1", "2"});
   const Duration alone = Trial(program, 1).finish();
-  EXPECT_LT(Trial(program, 16).finish(), alone / 8);
+  // The network's delays move one run by a tenth.
+  std::vector<Duration> times;
+  for (uint64_t seed = 1; seed <= 9; ++seed) times.push_back(Trial(program, 16, 200us, {}, seed).finish());
+  std::ranges::sort(times);
+  EXPECT_LT(times[times.size() / 2], alone / 8);
+}
+
+// Every leaf runs for so long that it might be endless. A node that started one after another would hold
+// many at the end, which no other node can take.
+TEST(Scheduling, LongLeavesLeaveNoTail) {
+  constexpr size_t kNodes = 16;
+  const Program program = workload("queens", {"12", "4"});
+  Trial trial(program, kNodes, 40ms);
+  const Duration time = trial.finish();
+  EXPECT_EQ(trial.answer().output, "14200\n");
+  EXPECT_LT(seconds(time), trial.stats().cpu_seconds() / kNodes * 1.05);
 }
 
 // With only the buffer's eight sparks at a time, it would be at most eight times faster.

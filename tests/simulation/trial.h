@@ -16,8 +16,9 @@ inline Program workload(const char* name, std::vector<std::string> arguments) {
 // A job on a cluster of its own.
 class Trial : public Cluster {
  public:
-  Trial(const Program& program, size_t nodes, Duration slice = 200us, const store::JobLimits& limits = {})
-      : Cluster(1, options(nodes, slice), program) {
+  Trial(const Program& program, size_t nodes, Duration slice = 200us, const store::JobLimits& limits = {},
+        uint64_t seed = 1)
+      : Cluster(seed, options(nodes, slice), program) {
     submit(limits);
     start_ = network().now();
   }
