@@ -77,6 +77,7 @@ struct JobOptions {
   std::string user;
   uint64_t memory_bytes = 0;
   double seconds = 0;
+  double cpu_seconds = 0;
 };
 
 // What nodes and replicas take, and what the commands that start them pass on.

@@ -94,9 +94,16 @@ void JobOptions::add_to(CLI::App& parser) {
   program.add_to(parser);
   parser.add_option("--id", key, "The same KEY, program and input name the same job")->type_name("KEY");
   add_size_option(parser, "--memory", memory_bytes, "Fail the job if it needs more memory than this");
-  parser.add_option("--time-limit", seconds, "Fail the job if it runs for longer than this")
+  parser
+      .add_option("--time-limit", seconds,
+                  "Fail the job if it runs for longer than this, not counting the queue")
       ->type_name("SECONDS")
       ->check(CLI::Range(0.001, 1e9).description(""));
+  parser
+      .add_option("--cpu-limit", cpu_seconds,
+                  "Fail the job if it evaluates for longer than this on all nodes")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.001, 1e12).description(""));
   parser.add_option("--user", user, "With the cluster key: whose job it is")->type_name("NAME");
 }
 
@@ -118,6 +125,7 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
   }
   submission.limits.set_memory_bytes(memory_bytes);
   submission.limits.set_seconds(seconds);
+  submission.limits.set_cpu_seconds(cpu_seconds);
   return submission;
 }
 

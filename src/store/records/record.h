@@ -17,7 +17,7 @@ namespace lazuli::store {
 enum class Kind : char {  // Folder          Suffix            Rank            Value
   kJob = 'J',             // job                               0               JobRecord
   kProgram = 'P',         // upload                            0               Program
-  kLease = 'L',           // job                               attempt         Lease
+  kLease = 'L',           // job                               attempt, revision   Lease
   kOutcome = 'O',         // job                               Outcome::Kind   Outcome
   kTrace = 'T',           // job                               attempt         bytes
   kPreview = 'V',         // job                               size in bytes   Manifest, of an unsaved result

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kShunFor = 2s;
 constexpr Duration kAskTimeout = 5s;
-constexpr double kBreadthTolerance = 0.1;
+constexpr double kTolerance = 0.05;
 
 }  // namespace
 
@@ -24,6 +24,7 @@ Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, const Merge
       quorum_(quorum),
       roster_(roster),
       code_(code),
+      queue_(roster.nodes()),
       resting_(rpc.executor()) {
   rpc_.executor().spawn(patrol());
 }
@@ -61,21 +62,42 @@ Dispatcher::JobPointer Dispatcher::track(const Hash& id, const JobRecord& record
   }
   if (jobs_.empty()) resting_.set(true);
   JobPointer job = jobs_[id] = std::make_shared<Job>(Job{id, record});
+  queue_.add(id, record);
   if (lease) adopt(*job, *lease);
   return job;
 }
 
 void Dispatcher::start(const Hash& id, const JobRecord& record) {
   const JobPointer job = track(id, record);
-  if (job && !job->root && !std::exchange(job->tending, true))
+  queue_.plan(now());
+  if (job && !job->root && is_needy(*job) && !std::exchange(job->tending, true))
     rpc_.executor().spawn(tend(job, &Dispatcher::assign));
 }
 
 void Dispatcher::adopt(Job& job, const Lease& lease) {
-  if (job.root && job.root->lease.attempt() >= lease.attempt()) return;
-  const net::Peer node = net::Peer::from_bytes(lease.node());
-  job.root = Root{lease, node, net::Watch(rpc_.transport(), node), now(), now()};
-  job.needy_since.reset();
+  if (job.ended) return;
+  if (job.root && rank_of(job.root->lease) >= rank_of(lease)) return;
+  if (job.root && job.root->lease.attempt() == lease.attempt()) {
+    job.root->lease = lease;
+  } else {
+    const net::Peer node = net::Peer::from_bytes(lease.node());
+    job.root = Root{lease, node, net::Watch(rpc_.transport(), node), now(), now()};
+    job.needy_since.reset();
+    queue_.on_start(job.id, lease, now());
+  }
+  if (lease.is_over()) queue_.on_crowded(job.id, lease.needed_bytes());
+}
+
+// What it loses was not its own doing, and does not count against its limits.
+void Dispatcher::requeue(Job& job, uint64_t room_bytes) {
+  Lease lease = job.root.value().lease;
+  lease.set_is_over(true);
+  lease.clear_earlier_seconds();
+  lease.clear_spent();
+  lease.set_crowdings(lease.crowdings() + 1);
+  lease.set_needed_bytes(2 * std::max(room_bytes, lease.needed_bytes()));
+  adopt(job, lease);
+  store_lease(job, lease);
 }
 
 void Dispatcher::on_stored(const Record& record) {
@@ -84,16 +106,22 @@ void Dispatcher::on_stored(const Record& record) {
   if (kind == Kind::kJob) track(id, decode<JobRecord>(record.value()));
   if (kind == Kind::kLease && jobs_.contains(id)) adopt(*jobs_.at(id), decode<Lease>(record.value()));
   if (kind == Kind::kUser) note_user(id);
-  if (kind == Kind::kOutcome || kind == Kind::kTombstone) end(id);
+  if (kind == Kind::kOutcome && record.rank() == Outcome::SAVED) {
+    end(id, decode<Outcome>(record.value()).stats());
+  } else if (kind == Kind::kOutcome || kind == Kind::kTombstone) {
+    end(id);
+  }
 }
 
-void Dispatcher::end(const Hash& id) {
+void Dispatcher::end(const Hash& id, const std::optional<Stats>& saved) {
   const auto [first, last] = awaiting_end_.equal_range(id);
   for (auto waiter = first; waiter != last; ++waiter) waiter->second.set(true);
   const auto entry = jobs_.extract(id);
   if (entry.empty()) return;
   Job& job = *entry.mapped();
   job.ended = true;
+  queue_.remove(id, saved);
+  if (queue_.has_waiting()) resting_.set(true);
   if (job.root) stop(job.root->node, id, job.root->lease.attempt());
 }
 
@@ -121,6 +149,8 @@ void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
   root->seen_alive = true;
   root->never_began = false;
   root->report = report;
+  queue_.on_report(id, report.stats(), report.progress());
+  if (report.is_crowded()) requeue(*found->second, report.progress().crowded_bytes());
 }
 
 void Dispatcher::note_if_alone() {
@@ -156,48 +186,30 @@ void Dispatcher::describe(const Hash& id, JobStatus& status) const {
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) return;
   const std::optional<Root>& root = found->second->root;
-  if (!root) return;
-  if (root->lost && roster_.nodes().empty()) {
+  if (!root || queue_.is_waiting(id) || (root->lost && roster_.nodes().empty())) {
+    // The lease that the caller read may be newer than this replica's.
+    if (!root && status.state() == RUNNING) return;
     status.set_state(QUEUED);
     status.clear_root();
+    if (queue_.is_waiting(id)) status.mutable_progress()->set_jobs_ahead(queue_.place_of(id));
   } else if (root->report.has_stats() && root->lease.node_name() == status.root()) {
     *status.mutable_stats() = root->report.stats();
     *status.mutable_progress() = root->report.progress();
   }
 }
 
-std::map<std::string_view, double> Dispatcher::breadths() const {
-  std::map<std::string_view, double> breadths;
-  for (const auto& [id, job] : jobs_) {
-    const uint64_t nodes =
-        std::max<uint64_t>(1, job->root ? job->root->report.progress().nodes_working() : 0);
-    double& breadth = breadths[job->record.user()];
-    breadth =
-        std::min(1.0, breadth + static_cast<double>(nodes) / std::max<double>(1, roster_.nodes().size()));
-  }
-  return breadths;
-}
-
-void Dispatcher::tell_breadths() {
-  const auto current = breadths();
+void Dispatcher::tell_load(Job& job, const JobQueue::Load& load) {
+  const auto differs = [](double value, double told) { return std::abs(value - told) >= kTolerance * value; };
+  Root& root = job.root.value();
   // Nobody competes with a user who is alone.
-  if (current.size() < 2) return;
-  for (const auto& [id, job] : jobs_) {
-    const double breadth = current.at(job->record.user());
-    std::optional<Root>& root = job->root;
-    if (!root || !root->report.has_stats() ||
-        std::abs(breadth - root->told_breadth) < kBreadthTolerance * breadth)
-      continue;
-    Request request;
-    request.mutable_update_root()->set_job(bytes_of(id));
-    request.mutable_update_root()->set_user_breadth(root->told_breadth = breadth);
-    request.mutable_update_root()->set_pace(1);
-    rpc_.notify(root->node, request);
-  }
-}
-
-size_t Dispatcher::unfinished_jobs(const std::string& user) const {
-  return std::ranges::count_if(jobs_, [&](const auto& entry) { return entry.second->record.user() == user; });
+  const bool has_new_breadth = queue_.user_count() > 1 && differs(load.breadth, root.told.breadth);
+  if (!root.seen_alive || !(has_new_breadth || differs(load.pace, root.told.pace))) return;
+  root.told = load;
+  Request request;
+  request.mutable_update_root()->set_job(bytes_of(job.id));
+  request.mutable_update_root()->set_user_breadth(load.breadth);
+  request.mutable_update_root()->set_pace(load.pace);
+  rpc_.notify(root.node, request);
 }
 
 }  // namespace lazuli::store

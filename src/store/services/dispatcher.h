@@ -1,4 +1,5 @@
-// Keeps a root running for every unfinished job, and cancels those of revoked users. One thread.
+// Keeps a root running for every job that the queue has admitted, and cancels those of revoked users. One
+// thread.
 //
 // Every replica watches every root. When one needs attention the replicas take turns: first the one that
 // assigned it, then each other that is up, a second apart. So there is no leader to lose. A lease is only for
@@ -23,6 +24,7 @@
 #include <vector>
 
 #include "store/services/code_service.h"
+#include "store/services/job_queue.h"
 #include "store/services/job_records.h"
 #include "store/services/roster.h"
 
@@ -32,6 +34,13 @@ namespace lazuli::store {
 inline constexpr uint64_t kMaxStrikes = 100;
 inline constexpr uint64_t kStrikesForYoungRoot = 10;
 inline constexpr Duration kYoungRoot = 60s;
+// Or once it has had to give way to other jobs' memory this often.
+inline constexpr uint32_t kMaxCrowdings = 20;
+
+inline uint64_t rank_of(const Lease& lease) {
+  constexpr int kRevisionBits = 24;
+  return (2 * lease.attempt() + (lease.is_over() ? 1 : 0)) << kRevisionBits | lease.revision();
+}
 
 class Dispatcher {
  public:
@@ -50,7 +59,7 @@ class Dispatcher {
   // Adds what the root last reported.
   void describe(const Hash& id, JobStatus& status) const;
   [[nodiscard]] size_t unfinished_jobs() const { return jobs_.size(); }
-  [[nodiscard]] size_t unfinished_jobs(const std::string& user) const;
+  [[nodiscard]] size_t unfinished_jobs(const std::string& user) const { return queue_.size(user); }
   [[nodiscard]] uint64_t assignments() const { return assignments_; }
 
  private:
@@ -64,7 +73,7 @@ class Dispatcher {
     bool seen_alive = false;  // By this process. The death of any other is not held against the job.
     bool never_began = false;
     Attempt report;
-    double told_breadth = 0;
+    JobQueue::Load told;
   };
   struct Job {
     Hash id;
@@ -80,13 +89,14 @@ class Dispatcher {
   JobPointer track(const Hash& id, const JobRecord& record);
   void note_user(const Hash& folder);
   void adopt(Job& job, const Lease& lease);
-  void end(const Hash& id);
+  void requeue(Job& job, uint64_t room_bytes);
+  void end(const Hash& id, const std::optional<Stats>& saved = {});
   bool has_ended(const Hash& id);
   void stop(const net::Peer& node, const Hash& id, uint64_t attempt);
 
-  // By user: the part of the nodes on which they have work.
-  [[nodiscard]] std::map<std::string_view, double> breadths() const;
-  void tell_breadths();
+  void tell_load(Job& job, const JobQueue::Load& load);
+  void store_lease(const Job& job, const Lease& lease);
+  void save_spending(Job& job);
 
   void note_if_alone();
   Task<> patrol();
@@ -99,7 +109,6 @@ class Dispatcher {
   Task<> assign(Job& job);
   [[nodiscard]] Lease next_lease(const Job& job) const;
   [[nodiscard]] RootOrder order_for(const Job& job, const Lease& lease, const Bundle& bundle) const;
-  std::optional<net::Peer> choose_node(const Job& job);
   Task<> give_up(Job& job, std::string reason);
   Task<> await_start(JobPointer job, uint64_t attempt, Future<Reply> call);
   [[nodiscard]] Time now() const { return rpc_.executor().now(); }
@@ -113,10 +122,10 @@ class Dispatcher {
   CodeService& code_;
 
   std::map<Hash, JobPointer> jobs_;
+  JobQueue queue_;  // Of the same jobs.
   std::multimap<Hash, Future<bool>> awaiting_end_;
   std::map<net::Peer, Time> shunned_until_;  // Lost roots, which the roster may still list.
   Time alone_at_ = Time::min();              // When both peers were last seen to be down.
-  std::map<std::pair<std::string, net::Peer>, Time> recent_roots_;  // By user and node.
   std::set<std::string> revoked_;
   Future<bool> resting_;
   uint64_t assignments_ = 0;

@@ -1,8 +1,6 @@
 // How the dispatcher gives a job a root, and replaces one that has died.
 #include <spdlog/spdlog.h>
 
-#include <tuple>
-
 #include "store/services/dispatcher.h"
 
 namespace lazuli::store {
@@ -18,12 +16,13 @@ constexpr Duration kProbeTimeout = 300ms;
 // A root that gives up is replaced at once, unless it has only just begun.
 constexpr Duration kLeastRestartInterval = 250ms;
 constexpr Duration kOrderTimeout = 10s;
-// About how long a busy node takes to restore the credit that a user's short job has spent there.
-constexpr Duration kRecentRoot = 10s;
+// What a job has spent is stored once it has grown by this much, so a restart of everything forgets little.
+constexpr double kLeastUnsavedSeconds = 5;
+constexpr double kLeastUnsavedPart = 0.02;
 
-uint64_t affinity(std::string_view program_hash, const net::Peer& node) {
-  constexpr uint64_t kOddConstant = 0x9e3779b97f4a7c15;
-  return (Hash::from_bytes(program_hash).prefix() ^ node.incarnation) * kOddConstant;
+void add_spending(Lease& lease, const Attempt& report) {
+  lease.set_earlier_seconds(std::max(lease.earlier_seconds(), report.stats().run_seconds()));
+  if (report.spent().seconds() >= lease.spent().seconds()) *lease.mutable_spent() = report.spent();
 }
 
 Task<> try_to_write(Quorum& quorum, Record record) { co_await succeeds(quorum.write(std::move(record))); }
@@ -36,8 +35,15 @@ Task<> Dispatcher::patrol() {
     resting_ = Future<bool>(rpc_.executor());
     note_if_alone();
     std::erase_if(shunned_until_, [this](const auto& entry) { return entry.second <= now(); });
-    std::erase_if(recent_roots_, [this](const auto& entry) { return entry.second + kRecentRoot <= now(); });
+    queue_.plan(now());
+    std::map<std::string_view, JobQueue::Load> loads;
     for (const auto& [id, job] : jobs_) {
+      if (!queue_.is_waiting(id)) {
+        const auto [load, is_new] = loads.try_emplace(job->record.user());
+        if (is_new) load->second = queue_.load(job->record.user());
+        tell_load(*job, load->second);
+        save_spending(*job);
+      }
       if (merger_.serving() && revoked_.contains(job->record.user()) && !std::exchange(job->tending, true)) {
         rpc_.executor().spawn(tend(job, &Dispatcher::cancel_if_revoked));
       }
@@ -50,13 +56,31 @@ Task<> Dispatcher::patrol() {
         rpc_.executor().spawn(tend(job, &Dispatcher::rescue));
       }
     }
-    tell_breadths();
     resting_.set_after(jobs_.empty() ? kIdlePatrolInterval : kPatrolInterval, true);
     co_await resting_;
   }
 }
 
+void Dispatcher::store_lease(const Job& job, const Lease& lease) {
+  rpc_.executor().spawn(try_to_write(
+      quorum_, make_record(key_of(Kind::kLease, job.id), rank_of(lease), lease.SerializeAsString())));
+}
+
+void Dispatcher::save_spending(Job& job) {
+  Root& root = job.root.value();
+  const double saved = root.lease.earlier_seconds();
+  if (root.report.stats().run_seconds() < saved + std::max(kLeastUnsavedSeconds, kLeastUnsavedPart * saved) ||
+      wait_for_turn(job) > Duration{}) {
+    return;
+  }
+  add_spending(root.lease, root.report);
+  root.lease.set_revision(root.lease.revision() + 1);
+  store_lease(job, root.lease);
+}
+
 bool Dispatcher::is_needy(const Job& job) const {
+  if (job.ended) return false;
+  if (queue_.is_waiting(job.id)) return queue_.may_start(job.id);
   // A replica that was cut off itself has lost every root, and gives them time to be heard again.
   if (job.root && job.root->seen_alive && job.root->since <= alone_at_ && now() < alone_at_ + kQuietRoot)
     return false;
@@ -119,7 +143,8 @@ Task<> Dispatcher::rescue(Job& job) {
     co_await quorum_.write(make_record(key_of(Kind::kJob, job.id), 0, job.record.SerializeAsString()));
   if (seen.lease) {
     const bool newer = !job.root || seen.lease->attempt() > job.root->lease.attempt();
-    if (newer) co_return adopt(job, *seen.lease);
+    adopt(job, *seen.lease);
+    if (newer) co_return;
   }
   if (is_needy(job) && !co_await root_is_fine(job)) co_await assign(job);
 }
@@ -145,7 +170,12 @@ Task<> Dispatcher::assign(Job& job) {
                          "It may be what kills them: see their logs",
                          job.root->lease.node_name()));
   }
-  const std::optional<net::Peer> node = choose_node(job);
+  if (lease.crowdings() >= kMaxCrowdings) {
+    co_return co_await give_up(
+        job, fmt::format("out of memory: the job ran short {} times beside other jobs", lease.crowdings()));
+  }
+  const std::optional<net::Peer> node =
+      queue_.choose_node(job.id, [this](const net::Peer& peer) { return shunned_until_.contains(peer); });
   if (!node) co_return;
   lease.set_node(node->bytes());
   lease.set_node_name(roster_.nodes().at(*node).name());
@@ -154,14 +184,13 @@ Task<> Dispatcher::assign(Job& job) {
     if (job.root->node != *node) stop(job.root->node, job.id, replaced);
   }
 
+  adopt(job, lease);
   Request request;
   *request.mutable_run_root() = order_for(job, lease, code->bundle);
-  Executor& executor = rpc_.executor();
-  executor.spawn(await_start(jobs_.at(job.id), lease.attempt(), rpc_.call(*node, request, kOrderTimeout)));
-  executor.spawn(try_to_write(
-      quorum_, make_record(key_of(Kind::kLease, job.id), lease.attempt(), lease.SerializeAsString())));
-  adopt(job, lease);
-  recent_roots_[{job.record.user(), *node}] = now();
+  job.root.value().told = {request.run_root().user_breadth(), request.run_root().pace()};
+  rpc_.executor().spawn(
+      await_start(jobs_.at(job.id), lease.attempt(), rpc_.call(*node, request, kOrderTimeout)));
+  store_lease(job, lease);
   ++assignments_;
 }
 
@@ -170,9 +199,11 @@ Lease Dispatcher::next_lease(const Job& job) const {
   if (job.root) {
     const Root& old = *job.root;
     lease = old.lease;
-    lease.set_earlier_seconds(std::max(lease.earlier_seconds(), old.report.stats().run_seconds()));
+    lease.clear_revision();
+    lease.clear_is_over();
     if (old.never_began) lease.set_starts(lease.starts() - 1);
-    if (old.lost && old.seen_alive) {
+    if (!old.lease.is_over()) add_spending(lease, old.report);
+    if (old.lost && old.seen_alive && !old.lease.is_over()) {
       lease.set_strikes(lease.strikes() + (old.heard - old.since < kYoungRoot ? kStrikesForYoungRoot : 1));
     } else if (old.never_began) {
       // An order may kill a node before it can answer.
@@ -198,35 +229,12 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_input_bytes(job.record.input().size_bytes());
   order.set_earlier_starts(lease.starts() - 1);
   order.set_earlier_seconds(lease.earlier_seconds());
-  order.mutable_spent()->set_seconds(lease.earlier_seconds());
-  order.set_pace(1);
+  *order.mutable_spent() = lease.spent();
   order.set_compile_seconds(job.record.compile_seconds());
-  order.set_user_breadth(breadths().at(job.record.user()));
+  const JobQueue::Load load = queue_.load(job.record.user());
+  order.set_user_breadth(load.breadth);
+  order.set_pace(load.pace);
   return order;
-}
-
-// The node with the fewest roots, and among those the same one for the same program, which has its blocks.
-// But each node shares its time by itself, so among other users' jobs a user's roots go round the nodes.
-std::optional<net::Peer> Dispatcher::choose_node(const Job& job) {
-  const std::string& user = job.record.user();
-  absl::flat_hash_map<net::Peer, size_t> roots;
-  bool is_shared = false;
-  for (const auto& [id, other] : jobs_) {
-    if (other->root) ++roots[other->root->node];
-    is_shared = is_shared || other->record.user() != user;
-  }
-  std::optional<std::tuple<Time, size_t, uint64_t, net::Peer>> best;
-  for (const auto& [node, state] : roster_.nodes()) {
-    if (shunned_until_.contains(node)) continue;
-    const auto found = roots.find(node);
-    const auto recent = is_shared ? recent_roots_.find({user, node}) : recent_roots_.end();
-    const std::tuple candidate{recent == recent_roots_.end() ? Time::min() : recent->second,
-                               found == roots.end() ? size_t{0} : found->second,
-                               affinity(job.record.program_hash(), node), node};
-    if (!best || candidate < *best) best = candidate;
-  }
-  if (!best) return std::nullopt;
-  return std::get<net::Peer>(*best);
 }
 
 Task<> Dispatcher::await_start(JobPointer job, uint64_t attempt, Future<Reply> call) {

@@ -59,8 +59,8 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
     status.set_state(RUNNING);
     status.set_root(lease->node_name());
     status.mutable_stats()->set_restarts(lease->starts() - 1);
-    dispatcher_.describe(id, status);
   }
+  if (!outcome) dispatcher_.describe(id, status);
   status.mutable_stats()->set_compile_seconds(job.compile_seconds());
   return status;
 }

@@ -1,6 +1,7 @@
 // A node and a compiler for the store's tests. A toy program's text is a list of words:
-//   "wrong" does not compile; "input" reads its input; "error" fails; "forever" never ends.
-// Its arguments are the size of its output and its running time in milliseconds.
+//   "wrong" does not compile; "input" reads its input; "error" fails; "forever" never ends;
+//   "wide" takes turns with other wide jobs on all nodes; "large" needs over half of a node's memory.
+// Its arguments are the size of its output and its running time in milliseconds, when it runs alone.
 #pragma once
 
 #include <map>
@@ -47,11 +48,15 @@ struct Toy {
   int run_ms = 1;
   std::string input;
   std::string key;
+  double limit_seconds = 0;
+  double limit_cpu_seconds = 0;
 
   [[nodiscard]] std::string output() const { return toy_output(text + ";", input, output_bytes); }
 
   [[nodiscard]] Submission submission() const {
     Submission made{.arguments = {std::to_string(output_bytes), std::to_string(run_ms)}, .key = key};
+    made.limits.set_seconds(limit_seconds);
+    made.limits.set_cpu_seconds(limit_cpu_seconds);
     Source& main = *made.program.add_sources();
     main.set_module("Main");
     main.set_text(text);
@@ -69,6 +74,11 @@ struct ToyLog {
   std::map<Hash, int> starts;
   std::set<std::string> blocks_run;
   std::map<Hash, double> breadths;
+  std::vector<Hash> order;  // Of first starts.
+  size_t threads = 0;
+  size_t running = 0;
+  size_t running_wide = 0;
+  size_t most_running = 0;
 };
 
 class ToyNode : public net::Process, NodeLink::Listener {
@@ -83,8 +93,11 @@ class ToyNode : public net::Process, NodeLink::Listener {
     Time next = kNever;
     for (auto entry = runs_.begin(); entry != runs_.end();) {
       auto& [job, run] = *entry;
-      if (run.ends > now) next = std::min(next, run.ends);
-      entry = run.loaded && run.ends <= now && finish(job, run) ? runs_.erase(entry) : std::next(entry);
+      if (now >= run.ticks) tick(job, run, now);
+      const bool is_done = run.loaded && run.left <= Duration{};
+      if (!is_done && run.left > Duration{}) next = std::min(next, run.ticks);
+      const bool is_gone = is_done ? finish(job, run) : give_way(job, run);
+      entry = is_gone ? runs_.erase(entry) : std::next(entry);
     }
     return std::min(next, link_.step(now));
   }
@@ -93,9 +106,24 @@ class ToyNode : public net::Process, NodeLink::Listener {
   [[nodiscard]] size_t roots() const { return runs_.size(); }
 
  private:
+  static constexpr Duration kTick = 50ms;
+  static constexpr size_t kLargeBytes = kToyNodeBytes / 5 * 3;
+
+  // Counts itself for as long as it lives.
+  static std::shared_ptr<size_t> counted_in(size_t& count) {
+    return {&++count, [](size_t* counted) { --*counted; }};
+  }
+
   struct Run {
     RootOrder order;
-    Time ends;
+    Time started;
+    Time ticked;
+    Time ticks;
+    Duration left;
+    Time reports;
+    Stats stats;
+    std::shared_ptr<size_t> running;
+    std::shared_ptr<size_t> wide;
     std::string block;
     std::string input;
     bool loaded = false;
@@ -113,7 +141,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
   }
   void on_trace_wanted(const Hash& job, Time /*now*/) override { link_.give_trace(job, "{}"); }
   void on_limit(const Hash& job, const std::string& message, Time /*now*/) override {
-    link_.fail(job, Blame::kCluster, message, {});
+    link_.fail(job, Blame::kCluster, message, runs_.at(job).stats);
     runs_.erase(job);
   }
   [[nodiscard]] NodeUse use() const override { return {.memory_limit_bytes = kToyNodeBytes}; }
@@ -121,16 +149,53 @@ class ToyNode : public net::Process, NodeLink::Listener {
   void run_root(const RootOrder& order, Time now) override {
     const Hash job = Hash::from_bytes(order.job());
     LAZULI_CHECK(!runs_.contains(job));
-    runs_[job] = {order, now + std::chrono::milliseconds(std::stoi(order.arguments(1)))};
-    ++log_.starts[job];
+    runs_[job] = {.order = order,
+                  .started = now,
+                  .ticked = now,
+                  .ticks = now,
+                  .left = std::chrono::milliseconds(std::stoi(order.arguments(1))),
+                  .reports = now + kTick,
+                  .running = counted_in(log_.running)};
+    log_.most_running = std::max(log_.most_running, log_.running);
+    if (++log_.starts[job] == 1) log_.order.push_back(job);
     link_.fetch_blocks(job, {Hash::from_bytes(order.executable())}, [this, job, order](auto blocks) {
       Run* run = current(job, order.attempt(), blocks.has_value());
       if (run == nullptr) return;
       run->block = blocks->at(0);
       log_.blocks_run.insert(run->block);
-      if (says(run->block, "forever")) run->ends = kNever;
+      if (says(run->block, "forever")) run->left = Duration::max();
+      if (says(run->block, "wide")) run->wide = counted_in(log_.running_wide);
       read_input(job, *run);
     });
+  }
+
+  void tick(const Hash& job, Run& run, Time now) {
+    const Duration span = std::min(now - std::exchange(run.ticked, now), kTick);
+    const auto narrow = std::ranges::count_if(runs_, [](const auto& entry) { return !entry.second.wide; });
+    const int64_t turns = run.wide ? static_cast<int64_t>(log_.running_wide) : narrow;
+    run.left -= span / turns;
+    run.ticks = now + (run.left < kTick / turns ? (run.left + 1ns) * turns : kTick);
+
+    const double wanted = seconds(span) * static_cast<double>(run.wide ? log_.threads : 1);
+    const double used = wanted / static_cast<double>(turns);
+    run.stats.set_cpu_seconds(run.stats.cpu_seconds() + used);
+    (*run.stats.mutable_more())["waiting_for_turn_seconds"] += wanted - used;
+    (*run.stats.mutable_more())["max_node_live_bytes"] = says(run.block, "large") ? kLargeBytes : 0;
+    run.stats.set_sparks_created(run.wide ? 1000 : 0);
+    if (now < run.reports) return;
+    run.reports = now + 250ms;
+    link_.report(job, run.stats, {});
+  }
+
+  bool give_way(const Hash& job, const Run& run) {
+    const auto crowds = [&](const auto& other) {
+      return other.second.started < run.started && says(other.second.block, "large");
+    };
+    if (!says(run.block, "large") || std::ranges::none_of(runs_, crowds)) return false;
+    Progress progress;
+    progress.set_crowded_bytes(kToyNodeBytes - kLargeBytes);
+    link_.abandon_crowded(job, run.stats, progress);
+    return true;
   }
 
   Run* current(const Hash& job, uint64_t attempt, bool has_data) {
@@ -165,7 +230,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
       if (!link_.result_has_room(job)) return false;
       link_.write_result(job, std::string_view(run.output).substr(run.written, kPieceBytes));
     }
-    link_.save(job, {}, says(run.block, "traced") ? "{}" : "");
+    link_.save(job, run.stats, says(run.block, "traced") ? "{}" : "");
     return true;
   }
 

@@ -22,6 +22,7 @@ class World {
                  net::SimOptions options = {})
       : network(seed, options), store(network, toy_compile, broken) {
     spdlog::set_level(spdlog::level::off);
+    log.threads = node_count;
     for (size_t node = 0; node < node_count; ++node) start_node(node);
     network.run_for(1s);
     operator_ = connect();
@@ -67,7 +68,9 @@ class World {
     return result(job);
   }
   size_t root_of(const Hash& job) {
-    network.run_for(20ms);
+    do {
+      network.run_for(20ms);
+    } while (status(job).state() == QUEUED);
     return std::stoul(status(job).root());
   }
 

@@ -1,0 +1,274 @@
+#include "store/services/job_queue.h"
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+namespace lazuli::store {
+namespace {
+
+// With a little more than the share started, no thread rests between one job and the next.
+constexpr double kOverlap = 1.25;
+// Beyond that, jobs start only while those younger than this take under a part of the share.
+constexpr Duration kFirstOldAge = 2s;
+constexpr double kAgeGrowth = 4;
+constexpr double kMostAgeGrowths = 8;
+constexpr double kYoungPart = 0.25;
+
+// Counters take a few pulses to come from every node.
+constexpr double kSettlingSeconds = 0.3;
+constexpr double kMeasuredSeconds = 0.9;
+// Live data is seen only at major collections.
+constexpr double kMemoryMargin = 1.25;
+constexpr size_t kMaxGuesses = 1 << 16;
+// About how long a busy node takes to restore the credit that a user's short job has spent there.
+constexpr Duration kRecentRoot = 10s;
+
+double counter(const Stats& stats, const char* name) {
+  const auto found = stats.more().find(name);
+  return found == stats.more().end() ? 0 : found->second;
+}
+
+// The time of threads that the job used, or would have used.
+double wanted_seconds(const Stats& stats) {
+  return stats.cpu_seconds() + counter(stats, "communicating_seconds") +
+         counter(stats, "waiting_for_turn_seconds");
+}
+
+uint64_t node_bytes(const Stats& stats) {
+  return static_cast<uint64_t>(kMemoryMargin * counter(stats, "max_node_live_bytes"));
+}
+
+uint64_t affinity(const Hash& program, const net::Peer& node) {
+  constexpr uint64_t kOddConstant = 0x9e3779b97f4a7c15;
+  return (program.prefix() ^ node.incarnation) * kOddConstant;
+}
+
+}  // namespace
+
+void JobQueue::add(const Hash& id, const JobRecord& record) {
+  jobs_[id] = {.user = record.user(),
+               .program = Hash::of(record.program_hash() + record.user()),
+               .submitted_unix_ms = record.submitted_unix_ms(),
+               .asked_bytes = record.limits().memory_bytes()};
+  users_[record.user()].waiting.emplace(record.submitted_unix_ms(), id);
+}
+
+void JobQueue::on_start(const Hash& id, const Lease& lease, Time now) {
+  Job& job = jobs_.at(id);
+  const net::Peer root = net::Peer::from_bytes(lease.node());
+  job.start = Start{.root = root, .at = now};
+  job.needed_bytes = std::max(job.needed_bytes, lease.needed_bytes());
+  User& user = users_.at(job.user);
+  user.waiting.erase({job.submitted_unix_ms, id});
+  user.started.insert(id);
+  recent_roots_[{job.user, root}] = now;
+}
+
+JobQueue::Guess& JobQueue::learn(const Job& job) {
+  if (guesses_.size() >= kMaxGuesses) guesses_.clear();
+  return guesses_[job.program];
+}
+
+void JobQueue::on_report(const Hash& id, const Stats& stats, const Progress& progress) {
+  Job& job = jobs_.at(id);
+  if (!job.start) return;
+  Start& start = *job.start;
+  Guess& guess = learn(job);
+  start.nodes_working = std::max<uint64_t>(1, progress.nodes_working());
+  guess.sparks = start.seen.sparks = static_cast<double>(stats.sparks_created());
+  guess.spreads = start.seen.spreads = stats.nodes_used() > 1;
+  start.seen.node_bytes = node_bytes(stats);
+  guess.node_bytes = std::max(guess.node_bytes, start.seen.node_bytes);
+
+  const double span = stats.run_seconds() - start.run_seconds;
+  if (span < (start.run_seconds == 0 ? kSettlingSeconds : kMeasuredSeconds)) return;
+  if (start.run_seconds > 0)
+    guess.width = start.seen.width = (wanted_seconds(stats) - start.wanted_seconds) / span;
+  start.run_seconds = stats.run_seconds();
+  start.wanted_seconds = wanted_seconds(stats);
+}
+
+void JobQueue::on_crowded(const Hash& id, uint64_t needed_bytes) {
+  Job& job = jobs_.at(id);
+  if (!job.start) return;
+  job.needed_bytes = needed_bytes;
+  job.start.reset();
+  User& user = users_.at(job.user);
+  user.started.erase(id);
+  user.waiting.emplace(job.submitted_unix_ms, id);
+}
+
+void JobQueue::remove(const Hash& id, const std::optional<Stats>& saved) {
+  const Job job = jobs_.extract(id).mapped();
+  if (saved && saved->run_seconds() > 0 && saved->restarts() == 0) {
+    learn(job) = {.width = wanted_seconds(*saved) / saved->run_seconds(),
+                  .sparks = static_cast<double>(saved->sparks_created()),
+                  .node_bytes = node_bytes(*saved),
+                  .spreads = saved->nodes_used() > 1};
+  }
+  User& user = users_.at(job.user);
+  user.started.erase(id);
+  user.waiting.erase({job.submitted_unix_ms, id});
+  if (user.started.empty() && user.waiting.empty()) users_.erase(job.user);
+}
+
+JobQueue::Guess JobQueue::guess_for(const Job& job) const {
+  const auto found = guesses_.find(job.program);
+  Guess guess = found == guesses_.end() ? Guess() : found->second;
+  if (!job.start || job.start->seen.sparks == kUnknown) return guess;
+  const Guess& seen = job.start->seen;
+  return {.width = seen.width == kUnknown ? guess.width : seen.width,
+          .sparks = seen.sparks,
+          .node_bytes = std::max(guess.node_bytes, seen.node_bytes),
+          .spreads = seen.spreads};
+}
+
+double JobQueue::width_of(const Job& job) const {
+  const Guess guess = guess_for(job);
+  return std::clamp(std::min(guess.width, 1 + guess.sparks), 1.0, threads_);
+}
+
+double JobQueue::weight_of(const User& user, Time started_after) const {
+  double weight = 0;
+  for (const Hash& id : user.started) {
+    if (const Job& job = jobs_.at(id); job.start.value().at > started_after) weight += weight_of(job);
+  }
+  return weight;
+}
+
+// A guess never holds back a user's only job.
+uint64_t JobQueue::bytes_of(const Job& job) const {
+  const bool is_guessed = !users_.at(job.user).started.empty();
+  return std::max(job.needed_bytes, is_guessed ? guess_for(job).node_bytes : 0);
+}
+
+// What narrow users leave is divided among the rest.
+double JobQueue::fair_share() const {
+  std::vector<double> demands;
+  demands.reserve(users_.size());
+  for (const auto& [name, user] : users_) {
+    double& demand = demands.emplace_back(user.waiting.empty() ? 0 : threads_);
+    for (const Hash& id : user.started) demand += width_of(jobs_.at(id));
+  }
+  std::ranges::sort(demands);
+  double left = threads_;
+  size_t users = demands.size();
+  for (const double demand : demands) {
+    if (users == 1 || demand * static_cast<double>(users) >= left) break;
+    left -= demand;
+    --users;
+  }
+  return std::max(1.0, left / static_cast<double>(std::max<size_t>(users, 1)));
+}
+
+JobQueue::Tenancy JobQueue::tenancy() const {
+  Tenancy tenancy;
+  for (const auto& [name, user] : users_) {
+    for (const Hash& id : user.started) {
+      const Job& job = jobs_.at(id);
+      Tenancy::Node& node = tenancy.nodes[job.start.value().root];
+      ++node.roots;
+      if (width_of(job) < 2) ++node.narrow_roots;
+      (guess_for(job).spreads ? tenancy.bytes_on_all : node.bytes) += bytes_of(job);
+    }
+  }
+  return tenancy;
+}
+
+bool JobQueue::fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const {
+  const uint64_t limit_bytes = nodes_.at(node).memory_bytes();
+  const uint64_t bytes = std::min(bytes_of(job), uncrowded_bytes(limit_bytes, job.asked_bytes));
+  // A small job makes no difference to the others.
+  if (job.needed_bytes == 0 && bytes <= limit_bytes - uncrowded_bytes(limit_bytes, 0)) return true;
+  const auto found = tenancy.nodes.find(node);
+  return tenancy.bytes_on_all + (found == tenancy.nodes.end() ? 0 : found->second.bytes) + bytes <=
+         limit_bytes;
+}
+
+bool JobQueue::fits(const Job& job, const Tenancy& tenancy) const {
+  if (bytes_of(job) == 0) return true;
+  const auto fits_on = [&](const auto& entry) { return fits(job, entry.first, tenancy); };
+  return guess_for(job).spreads ? std::ranges::all_of(nodes_, fits_on) : std::ranges::any_of(nodes_, fits_on);
+}
+
+void JobQueue::plan(Time now) {
+  ++plans_;
+  std::erase_if(recent_roots_, [now](const auto& entry) { return entry.second + kRecentRoot <= now; });
+  uint64_t threads = 0;
+  for (const auto& [node, state] : nodes_) threads += state.threads();
+  threads_ = std::max(1.0, static_cast<double>(threads));
+  share_ = fair_share();
+  if (nodes_.empty() || !has_waiting()) return;
+  const Tenancy taken = tenancy();
+  for (const auto& [name, user] : users_) admit(user, taken, now);
+}
+
+void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now) {
+  if (user.waiting.empty()) return;
+  const double started = weight_of(user);
+  const double shares = std::min(std::floor(started / (kOverlap * share_)), kMostAgeGrowths);
+  const auto old_age = std::chrono::duration_cast<Duration>(kFirstOldAge * std::pow(kAgeGrowth, shares - 1));
+  double room =
+      shares == 0 ? kOverlap * share_ - started : kYoungPart * share_ - weight_of(user, now - old_age);
+  for (const auto& [submitted, id] : user.waiting) {
+    Job& job = jobs_.at(id);
+    if (room <= 0) return;
+    if (fits(job, tenancy)) {
+      job.admitted_in = plans_;
+      room -= weight_of(job);
+    } else if (job.needed_bytes == 0) {
+      return;
+    }
+  }
+}
+
+bool JobQueue::has_waiting() const {
+  return std::ranges::any_of(users_, [](const auto& entry) { return !entry.second.waiting.empty(); });
+}
+
+size_t JobQueue::place_of(const Hash& id) const {
+  const Job& job = jobs_.at(id);
+  const auto& waiting = users_.at(job.user).waiting;
+  return std::distance(waiting.begin(), waiting.lower_bound({job.submitted_unix_ms, id}));
+}
+
+size_t JobQueue::size(const std::string& user) const {
+  const auto found = users_.find(user);
+  return found == users_.end() ? 0 : found->second.waiting.size() + found->second.started.size();
+}
+
+JobQueue::Load JobQueue::load(const std::string& user) const {
+  uint64_t nodes = 0;
+  for (const Hash& id : users_.at(user).started) nodes += jobs_.at(id).start.value().nodes_working;
+  const double breadth = static_cast<double>(nodes) / std::max(1.0, static_cast<double>(nodes_.size()));
+  return {std::min(1.0, breadth), share_ / std::max(share_, weight_of(users_.at(user)))};
+}
+
+// A node with room and a free thread. Among those, the one with the fewest roots, and then the same one for
+// the same program, which has its blocks. But each node shares its time by itself, so among other users' jobs
+// a user's roots go round the nodes.
+std::optional<net::Peer> JobQueue::choose_node(
+    const Hash& id, const std::function<bool(const net::Peer&)>& is_shunned) const {
+  const Job& job = jobs_.at(id);
+  const Tenancy taken = tenancy();
+  std::optional<std::tuple<bool, size_t, Time, double, uint64_t, net::Peer>> best;
+  for (const auto& [node, state] : nodes_) {
+    if (is_shunned(node)) continue;
+    const auto found = taken.nodes.find(node);
+    const Tenancy::Node use = found == taken.nodes.end() ? Tenancy::Node() : found->second;
+    const size_t threads = std::max<size_t>(1, state.threads());
+    const auto recent = users_.size() > 1 ? recent_roots_.find({job.user, node}) : recent_roots_.end();
+    const std::tuple candidate{!fits(job, node, taken),
+                               use.narrow_roots / threads,
+                               recent == recent_roots_.end() ? Time::min() : recent->second,
+                               static_cast<double>(use.roots + 1) / static_cast<double>(threads),
+                               affinity(job.program, node),
+                               node};
+    if (!best || candidate < *best) best = candidate;
+  }
+  if (!best || (std::get<bool>(*best) && !job.start)) return std::nullopt;
+  return std::get<net::Peer>(*best);
+}
+
+}  // namespace lazuli::store

@@ -1,0 +1,140 @@
+// Decides which unfinished jobs may start, and where. It only keeps accounts: the dispatcher acts. One
+// thread.
+//
+// Every replica has the same jobs in the same order and hears the same reports, so the three agree without a
+// word. Where they briefly do not, a job starts a little early.
+//
+//                  its turn has come, and a node has room
+//     waiting --------------------------------------------> started ------> removed
+//        ^                                                     |
+//        +----------- short of memory that others hold --------+
+//
+// A job's *width* is the number of threads that it would keep busy. Until that has been measured, it is taken
+// from the same user's last job of the same program, and otherwise to be the whole cluster. Its memory is
+// guessed likewise. Each user's jobs start in order:
+//
+//   - until their widths add up to a little more than the user's share of the threads;
+//   - beyond that, whenever those that run are all old, so that long jobs do not hold up short ones. Each
+//     further share's worth needs four times the age, so few long jobs ever run together;
+//   - and only where they fit in memory.
+//
+// Jobs that together are wider than the share take turns. Their *pace* is the part of the time that each
+// gets.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <functional>
+#include <limits>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "store/records.pb.h"
+#include "store/services/roster.h"
+
+namespace lazuli::store {
+
+class JobQueue {
+ public:
+  // What a user's roots are told: see RootOrder.
+  struct Load {
+    double breadth = 0;
+    double pace = 1;
+  };
+
+  explicit JobQueue(const Roster::Nodes& nodes) : nodes_(nodes) {}
+
+  void add(const Hash& id, const JobRecord& record);
+  void on_start(const Hash& id, const Lease& lease, Time now);
+  void on_report(const Hash& id, const Stats& stats, const Progress& progress);
+  // It has shown, by running short, that it needs this much on a node.
+  void on_crowded(const Hash& id, uint64_t needed_bytes);
+  // `saved` has the counters of a job that ran to its end.
+  void remove(const Hash& id, const std::optional<Stats>& saved);
+
+  // Decides again whose turn has come. Its cost does not grow with the number that must wait.
+  void plan(Time now);
+
+  [[nodiscard]] bool is_waiting(const Hash& id) const { return !jobs_.at(id).start; }
+  [[nodiscard]] bool may_start(const Hash& id) const { return jobs_.at(id).admitted_in == plans_; }
+  [[nodiscard]] bool has_waiting() const;
+  // How many of its user's jobs wait before it.
+  [[nodiscard]] size_t place_of(const Hash& id) const;
+  [[nodiscard]] size_t size(const std::string& user) const;
+  [[nodiscard]] size_t user_count() const { return users_.size(); }
+  [[nodiscard]] Load load(const std::string& user) const;
+  // Gives nothing if the job is waiting and fits nowhere.
+  [[nodiscard]] std::optional<net::Peer> choose_node(
+      const Hash& id, const std::function<bool(const net::Peer&)>& is_shunned) const;
+
+ private:
+  static constexpr double kUnknown = std::numeric_limits<double>::infinity();
+
+  struct Guess {
+    double width = kUnknown;
+    double sparks = kUnknown;
+    uint64_t node_bytes = 0;
+    bool spreads = false;
+  };
+  // What is known of one attempt.
+  struct Start {
+    net::Peer root;
+    Time at;
+    Guess seen;
+    uint64_t nodes_working = 1;
+    // The counters when the width was last measured.
+    double run_seconds = 0;
+    double wanted_seconds = 0;
+  };
+  struct Job {
+    std::string user;
+    Hash program;  // With the user.
+    uint64_t submitted_unix_ms = 0;
+    uint64_t asked_bytes = 0;
+    uint64_t needed_bytes = 0;
+    uint64_t admitted_in = 0;  // A plan's number.
+    std::optional<Start> start;
+  };
+  struct User {
+    std::set<std::pair<uint64_t, Hash>> waiting;
+    std::set<Hash> started;
+  };
+  // What the started jobs take of the nodes.
+  struct Tenancy {
+    struct Node {
+      size_t roots = 0;
+      size_t narrow_roots = 0;
+      uint64_t bytes = 0;
+    };
+    absl::flat_hash_map<net::Peer, Node> nodes;
+    uint64_t bytes_on_all = 0;
+  };
+
+  [[nodiscard]] Guess guess_for(const Job& job) const;
+  [[nodiscard]] double width_of(const Job& job) const;
+  // No job counts for more than its user's whole share.
+  [[nodiscard]] double weight_of(const Job& job) const { return std::min(width_of(job), share_); }
+  [[nodiscard]] double weight_of(const User& user, Time started_after = Time::min()) const;
+  [[nodiscard]] uint64_t bytes_of(const Job& job) const;
+  [[nodiscard]] double fair_share() const;
+  [[nodiscard]] Tenancy tenancy() const;
+  [[nodiscard]] bool fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
+  [[nodiscard]] bool fits(const Job& job, const Tenancy& tenancy) const;
+  void admit(const User& user, const Tenancy& tenancy, Time now);
+  Guess& learn(const Job& job);
+
+  const Roster::Nodes& nodes_;
+  absl::flat_hash_map<Hash, Job> jobs_;
+  std::map<std::string, User> users_;  // Those with jobs.
+  absl::flat_hash_map<Hash, Guess> guesses_;
+  std::map<std::pair<std::string, net::Peer>, Time> recent_roots_;  // By user and node.
+  uint64_t plans_ = 1;
+  double threads_ = 1;  // These two are as of the last plan.
+  double share_ = 1;
+};
+
+}  // namespace lazuli::store

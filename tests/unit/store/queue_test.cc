@@ -1,0 +1,139 @@
+// The queue, and the limits on a job's time.
+#include <gmock/gmock.h>
+
+#include "unit/store/world.h"
+
+namespace lazuli::store {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+
+class Queue : public testing::Test {
+ protected:
+  static constexpr size_t kNodes = 4;
+
+  std::vector<Hash> submit(size_t count, const Toy& toy, const std::string& user = {}) {
+    std::vector<Hash> jobs;
+    for (size_t i = 0; i < count; ++i) {
+      Submission submission = toy.submission();
+      submission.user = user;
+      jobs.push_back(world.run(world.admin(), world.admin().session->submit(submission, "")));
+      world.network.run_for(1ms);
+    }
+    return jobs;
+  }
+  std::vector<JobState> ends_of(const std::vector<Hash>& jobs) {
+    std::vector<JobState> states;
+    for (const Hash& job : jobs) states.push_back(world.wait(job).state());
+    return states;
+  }
+  double seconds_since(Time start) { return seconds(world.network.now() - start); }
+
+  World world{1, kNodes};
+};
+
+TEST_F(Queue, WideJobsStartInOrderAFewAtATimeAndKeepToLimitsThatEachMeetsAlone) {
+  const Time start = world.network.now();
+  const std::vector<Hash> jobs = submit(30, {.text = "wide", .run_ms = 4000, .limit_seconds = 5});
+  const JobStatus last = world.status(jobs.back());
+  EXPECT_EQ(last.state(), QUEUED);
+  EXPECT_EQ(last.progress().jobs_ahead(), 27);
+  EXPECT_THAT(ends_of(jobs), Each(SAVED));
+  EXPECT_EQ(world.log.order, jobs);
+  EXPECT_LE(world.log.most_running, 4);
+  EXPECT_LT(seconds_since(start), 30 * 4 / 0.95);
+}
+
+TEST_F(Queue, NarrowJobsFillEveryThread) {
+  const Time start = world.network.now();
+  EXPECT_THAT(ends_of(submit(100, {.run_ms = 1000})), Each(SAVED));
+  EXPECT_LE(world.log.most_running, 2 * kNodes);
+  EXPECT_LT(seconds_since(start), 100.0 / kNodes / 0.9);
+}
+
+TEST_F(Queue, LongJobsDoNotHoldUpTheirOwnersShortOnes) {
+  submit(1, {.text = "wide forever"}, "bob");
+  submit(1, {.text = "wide forever"}, "cat");
+  for (const Duration earlier : {Duration{}, Duration{10s}}) {
+    submit(1, {.text = "wide forever"}, "ann");
+    world.network.run_for(earlier);
+    const Time start = world.network.now();
+    EXPECT_THAT(ends_of(submit(3, {.run_ms = 10}, "ann")), Each(SAVED));
+    EXPECT_LT(seconds_since(start), 0.5);
+  }
+}
+
+TEST_F(Queue, OneUsersSweepHoldsUpNobodyElse) {
+  submit(100, {.text = "wide forever"}, "ann");
+  const Time start = world.network.now();
+  EXPECT_THAT(ends_of(submit(1, {.run_ms = 10}, "bob")), Each(SAVED));
+  EXPECT_LT(seconds_since(start), 0.2);
+}
+
+TEST_F(Queue, JobsThatFitOnlyAloneWaitForEachOther) {
+  EXPECT_THAT(ends_of(submit(20, {.text = "large", .run_ms = 5000})), Each(SAVED));
+  int starts = 0;
+  for (const auto& [job, count] : world.log.starts) starts += count;
+  EXPECT_LE(starts, 20 + 2);
+}
+
+TEST_F(Queue, AJobThatAnotherUsersCrowdsOutIsQueuedAgain) {
+  const std::vector<Hash> first = submit(kNodes, {.text = "large forever"}, "ann");
+  world.network.run_for(5s);
+  const Hash job = submit(1, {.text = "large", .run_ms = 1000, .limit_seconds = 1.5}, "bob").front();
+  world.network.run_for(1min);
+  EXPECT_EQ(world.status(job).state(), QUEUED);
+  EXPECT_EQ(world.log.starts[job], 1);
+  world.run(world.admin(), world.admin().session->cancel(first.front()));
+  EXPECT_EQ(world.wait(job).state(), SAVED);
+}
+
+TEST_F(Queue, ItOutlivesTheReplicaThatTookItsJobs) {
+  const std::vector<Hash> jobs = submit(10, {.text = "wide", .run_ms = 500});
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    if (world.store.replica(replica).counters().assignments > 0) world.store.kill(replica);
+  }
+  EXPECT_THAT(ends_of(jobs), Each(SAVED));
+  EXPECT_EQ(world.log.order, jobs);
+}
+
+TEST_F(Queue, TheLimitOnProcessorTimeIgnoresTheNeighbours) {
+  const auto seconds_to_fail = [&] {
+    const Time start = world.network.now();
+    const JobStatus status = world.wait(submit(1, {.text = "wide forever", .limit_cpu_seconds = 40}).front());
+    EXPECT_THAT(status.error(), HasSubstr("--cpu-limit of 40 s"));
+    EXPECT_NEAR(status.stats().cpu_seconds(), 40, 1.5);
+    return seconds_since(start);
+  };
+  EXPECT_NEAR(seconds_to_fail(), 10, 0.5);
+  submit(1, {.text = "wide forever"}, "bob");
+  EXPECT_NEAR(seconds_to_fail(), 20, 0.5);
+}
+
+TEST_F(Queue, APausedRootIsNotChargedForThePause) {
+  const Hash job = submit(1, {.text = "forever", .limit_seconds = 10}).front();
+  world.network.run_for(1s);
+  for (size_t node = 0; node < kNodes; ++node) world.network.pause(World::node_address(node));
+  world.network.run_for(1min);
+  for (size_t node = 0; node < kNodes; ++node) world.network.resume(World::node_address(node));
+  const Time start = world.network.now();
+  EXPECT_THAT(world.wait(job).error(), HasSubstr("its limit of 10 s"));
+  EXPECT_NEAR(seconds_since(start), 8, 1.5);
+}
+
+TEST_F(Queue, ARestartOfEverythingForgetsLittleOfTheTimeSpent) {
+  const Hash job = submit(1, {.text = "forever", .limit_seconds = 100}).front();
+  world.network.run_for(80s);
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
+  for (size_t node = 0; node < kNodes; ++node) world.network.crash(World::node_address(node));
+  world.network.run_for(1h);
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.start(replica);
+  for (size_t node = 0; node < kNodes; ++node) world.start_node(node);
+  const Time start = world.network.now();
+  EXPECT_THAT(world.wait(job).error(), HasSubstr("its limit of 100 s"));
+  EXPECT_NEAR(seconds_since(start), 23, 3);
+}
+
+}  // namespace
+}  // namespace lazuli::store
