@@ -36,7 +36,7 @@ TEST(Scheduling, ASearchForTheFirstSolutionScales) {
   const Duration alone = Trial(program, 1).finish();
   // The network's delays move one run by a tenth.
   std::vector<Duration> times;
-  for (uint64_t seed = 1; seed <= 9; ++seed) times.push_back(Trial(program, 16, 200us, {}, seed).finish());
+  for (uint64_t seed = 1; seed <= 31; ++seed) times.push_back(Trial(program, 16, 200us, {}, seed).finish());
   std::ranges::sort(times);
   EXPECT_LT(times[times.size() / 2], alone / 8);
 }
