@@ -18,6 +18,7 @@ constexpr size_t kMinSurvivorWords = (size_t{512} << 10) / kWordBytes;
 constexpr int kPlainKinds = 1 << static_cast<int>(Kind::Constructor) | 1 << static_cast<int>(Kind::Function) |
                             1 << static_cast<int>(Kind::Thunk);
 constexpr size_t kPlainWords = 32;
+constexpr size_t kCondemnedYoungBytes = 2 * Spaces::kPartBytes;
 constexpr Header kBusy{0};
 static_assert(kBusy.kind() == Kind::Forwarded);
 
@@ -50,6 +51,12 @@ bool try_mark(const Arena::Tables& tables, const uint64_t* object, size_t words)
   }
 }
 
+Value* odd(Value* slot) {
+  return reinterpret_cast<Value*>(reinterpret_cast<uintptr_t>(slot) +
+                                  1);  // NOLINT(performance-no-int-to-ptr)
+}
+bool is_odd(const Value* slot) { return reinterpret_cast<uintptr_t>(slot) % 2 != 0; }
+
 // A thread takes part in one collection at a time.
 const Region& pending_slots() {
   static thread_local const Region region(size_t{64} << 30, 4096);
@@ -74,7 +81,8 @@ void Collector::join() {
   survivor_top_ = spaces_.survivors(spaces_.side) + evaluator_ * spaces_.stride_words;
   survivor_end_ =
       survivor_top_ + std::max(kMinSurvivorWords, std::min(spaces_.nursery_words, spaces_.stride_words) / 4);
-  floor_ = bottom_ = pending_ = peak_ = reinterpret_cast<Value**>(pending_slots().begin());
+  floor_ = bottom_ = pending_ = peak_ = reinterpret_cast<Value**>(pending_slots().begin()) + 1;
+  floor_[-1] = odd(nullptr);
   fuel_ = kFuel;
   last_bottom_ = nullptr;
 }
@@ -107,7 +115,7 @@ void Collector::trace_condemned(Value& root, bool promote) {
     if (const auto found = spaces_.originals.find(root.bits); found != spaces_.originals.end())
       root = found->second;
   }
-  run(&root, promote, false);
+  root = keep(root, promote);
   drain();
 }
 
@@ -129,8 +137,7 @@ void Collector::push_fields(uint64_t* object, size_t pointers) {
   auto* fields = reinterpret_cast<Value*>(object + 1);
   size_t at = pointers - pointers % kPieceSlots;
   push_condemned(fields + at, pointers % kPieceSlots);
-  while (at > 0)
-    *pending_++ = reinterpret_cast<Value*>(reinterpret_cast<char*>(fields + (at -= kPieceSlots)) + 1);
+  while (at > 0) *pending_++ = odd(fields + (at -= kPieceSlots));
 }
 
 void Collector::push_condemned(Value* first, size_t count) {
@@ -147,13 +154,13 @@ void Collector::drain() {
   for (;;) {
     if (fuel_ == 0) share();
     if (pending_ == bottom_) break;
-    Value* slot = *--pending_;
-    if (reinterpret_cast<uintptr_t>(slot) % 2 != 0) {
-      push_condemned(reinterpret_cast<Value*>(reinterpret_cast<char*>(slot) - 1), kPieceSlots);
+    if (is_odd(pending_[-1])) {
+      push_condemned(reinterpret_cast<Value*>(reinterpret_cast<char*>(*--pending_) - 1), kPieceSlots);
       fuel_ -= std::min(fuel_, kPieceSlots / 8);
+    } else if (collection_.is_shared()) {
+      major_ ? keep_pending<true, true>() : keep_pending<false, true>();
     } else {
-      const bool is_old = !spaces_.young.contains(slot);
-      run(slot, is_old, is_old);
+      major_ ? keep_pending<true, false>() : keep_pending<false, false>();
     }
   }
   bottom_ = pending_ = floor_;
@@ -176,124 +183,125 @@ void Collector::share() {
   const size_t count = std::min<size_t>((pending_ - bottom_) / 2, Crew::kMaxOfferSlots);
   if (!crew.offer(evaluator_, {bottom_, count})) return;
   bottom_ += count;
+  bottom_[-1] = odd(nullptr);
   last_bottom_ = *bottom_;
   has_woken_helper_ = false;
 }
 
-void Collector::run(Value* slot, bool promote, bool is_old_slot) {
-  if (collection_.is_shared()) {
-    major_ ? copy_from<true, true>(slot, promote, is_old_slot)
-           : copy_from<false, true>(slot, promote, is_old_slot);
-  } else {
-    major_ ? copy_from<true, false>(slot, promote, is_old_slot)
-           : copy_from<false, false>(slot, promote, is_old_slot);
-  }
-}
-
-// Goes on until the stack is empty, the fuel is spent or a piece is next. Mispredicted branches would cost
-// more than the copying, so a small object takes one path, whatever its size, its age and its fields.
+// Goes on until the fuel is spent or an odd address is next. Mispredicted branches would cost more than the
+// copying, so a small object takes one path, whatever its size, its age and its fields. The fuel also bounds
+// what is copied, so nothing else checks for room.
 template <bool kMajor, bool kShared>
-void Collector::copy_from(Value* slot, bool promote, bool is_old_slot) {
-  const uint64_t young_from = young_from_;
-  const Arena::Tables tables = tables_;
-  const auto nurseries = reinterpret_cast<uint64_t>(spaces_.nurseries());
-  const auto is_young = [=](uint64_t address) { return (address ^ nurseries) >> abi::kYoungShift == 0; };
-  const auto condemned = [=](uint64_t bits) -> size_t {
-    const auto in_range = static_cast<size_t>(bits - young_from < 2 * Spaces::kPartBytes) |
-                          static_cast<size_t>(kMajor && bits - tables.base < Arena::kBytes);
-    return in_range & static_cast<size_t>(!Value{bits}.is_immediate());
-  };
+void Collector::keep_pending() {
+  if (old_.end - old_.top < ptrdiff_t{kPlainWords}) spaces_.old.refill(old_);
+  size_t fuel = std::min<size_t>(fuel_, (old_.end - old_.top) / kPlainWords);
+  fuel_ -= fuel;
+  const auto young = reinterpret_cast<uint64_t>(spaces_.young.begin());
+  const auto is_young = [=](uint64_t address) { return (address ^ young) >> abi::kYoungShift == 0; };
+  // What stays young has these upper bits.
+  const uint64_t nursery_bits =
+      survivor_top_ < survivor_end_ ? (young + Spaces::kPartBytes) / Spaces::kPartBytes : 0;
+  // All that is condemned is in this range, and little else.
+  const uint64_t low = kMajor ? std::min(young_from_, tables_.base) : young_from_;
+  const uint64_t range =
+      kMajor ? std::max(young_from_ + kCondemnedYoungBytes, tables_.base + Arena::kBytes) - low
+             : kCondemnedYoungBytes;
   Value** pending = pending_;
   uint64_t* old_top = old_.top;
   uint64_t* survivor_top = survivor_top_;
-  size_t fuel = fuel_;
-  const auto save = [&] {
-    pending_ = pending;
-    tally_.promoted_words += old_top - std::exchange(old_.top, old_top);
-    tally_.survivor_words += survivor_top - std::exchange(survivor_top_, survivor_top);
+
+  // Pushes an object's fields, and copies them unless it stays in place.
+  const auto take_fields = [&](const uint64_t* from, uint64_t* to, size_t pointers, size_t words,
+                               bool copies) __attribute__((always_inline)) {
+    Value** next = pending;
+    const auto take = [&](size_t word) __attribute__((always_inline)) {
+      const uint64_t bits = load_relaxed(from[word]);
+      if (copies) to[word] = bits;
+      __builtin_prefetch(Value{bits}.object());
+      *next = reinterpret_cast<Value*>(to + word);
+      next += static_cast<size_t>(word <= pointers) & static_cast<size_t>(bits - low < range);
+    };
+    if (words > kSmallWords) [[unlikely]] {
+#pragma nounroll
+      for (size_t word = words - 1; word >= kSmallWords; --word) take(word);
+    }
+#pragma unroll
+    for (size_t word = kSmallWords - 1; word > 0; --word) take(word);
+    return next;
   };
 
-  for (;;) {
-    const Value before{load(slot->bits)};
-    Value value = before;
-    while (condemned(value.bits) != 0) {
+  Value* unusual = nullptr;
+  for (; fuel > 0 && !is_odd(pending[-1]); --fuel) {
+    Value* const slot = *--pending;
+    Value value{load(slot->bits)};
+  again:
+    if (!value.is_immediate()) {
       uint64_t* const from = value.object();
-      const Fate fate = kMajor && !is_young(value.bits) ? tables.fate(from) : Fate::Copied;
-      if (fate == Fate::None || (fate == Fate::Marked && is_marked(tables, from))) break;
-      const Header header{load(*from)};
-      if (header.kind() == Kind::Forwarded && header != kBusy) {
-        value = Value{header.bits};
-        break;
-      }
-      if (header.is_link()) {
-        value = Value{load(from[1])};
-        continue;
-      }
-      const size_t pointers = header.pointers();
-      const size_t words =
-          std::max<size_t>(1 + pointers + header.raws(), header.kind() == Kind::Thunk ? 2 : 1);
-      const bool stays_young =
-          !promote & (value.bits - nurseries < Spaces::kPartBytes) & (survivor_top < survivor_end_);
-      uint64_t* const to = fate == Fate::Marked ? from : stays_young ? survivor_top : old_top;
-      if ((kPlainKinds >> static_cast<int>(header.kind()) & 1) == 0 || words > kPlainWords ||
-          (fate == Fate::Copied && old_.end - old_top < ptrdiff_t{kPlainWords})) [[unlikely]] {
-        save();
-        value = keep_unusual(value, promote);
-        pending = pending_;
-        old_top = old_.top;
-        survivor_top = survivor_top_;
-        break;
-      }
-
-      Value** next = pending;
-      const auto take_fields = [&](auto copies) {
-        const auto take = [&](size_t word) {
-          const uint64_t bits = load_relaxed(from[word]);
-          if (copies) to[word] = bits;
-          __builtin_prefetch(Value{bits}.object());
-          *next = reinterpret_cast<Value*>(to + word);
-          next += static_cast<size_t>(word <= pointers) & condemned(bits);
-        };
-        if (words > kSmallWords) [[unlikely]] {
-          for (size_t word = words - 1; word >= kSmallWords; --word) take(word);
+      Fate fate = Fate::Copied;
+      if (value.bits - young_from_ >= kCondemnedYoungBytes)
+        fate = kMajor && tables_.contains(from) ? tables_.fate(from) : Fate::None;
+      if (fate == Fate::Copied || (fate == Fate::Marked && !is_marked(tables_, from))) {
+        const Header header{load(*from)};
+        const size_t pointers = header.pointers();
+        const size_t words = 1 + pointers + header.raws();
+        if ((kPlainKinds >> static_cast<int>(header.kind()) & 1) != 0 && words - 2 <= kPlainWords - 2)
+            [[likely]] {
+          if (fate == Fate::Marked) {
+            if (try_mark<kShared>(tables_, from, words)) {
+              tally_.marked_words += words;
+              pending = take_fields(from, from, pointers, words, false);
+            }
+            continue;
+          }
+          const bool stays_young =
+              is_young(reinterpret_cast<uint64_t>(slot)) & (value.bits / Spaces::kPartBytes == nursery_bits);
+          uint64_t* const to = __builtin_unpredictable(stays_young) ? survivor_top : old_top;
+          *to = header.bits;
+          Value** const next = take_fields(from, to, pointers, words, true);
+          const uint64_t copy = reinterpret_cast<uint64_t>(to) | value.tag();
+          if (!replace<kShared>(*from, header.bits, copy)) goto again;
+          const size_t young_words = words & -static_cast<size_t>(stays_young);
+          survivor_top += young_words;
+          old_top += words - young_words;
+          pending = next;
+          store(slot->bits, copy);
+          continue;
         }
-        for (size_t word = kSmallWords - 1; word > 0; --word) take(word);
-      };
-      if (fate == Fate::Marked) {
-        if (!try_mark<kShared>(tables, from, words)) break;
-        tally_.marked_words += words;
-        take_fields(std::false_type{});
-      } else {
-        *to = header.bits;
-        take_fields(std::true_type{});
-        const Value copy{reinterpret_cast<uint64_t>(to) | value.tag()};
-        if (!replace<kShared>(*from, header.bits, copy.bits)) continue;
-        survivor_top += words & -static_cast<size_t>(stays_young);
-        old_top += words & (static_cast<size_t>(stays_young) - 1);
-        value = copy;
+        if (header.is_link()) {
+          value = Value{load(from[1])};
+          store(slot->bits, value.bits);
+          goto again;
+        }
+        if (header.kind() != Kind::Forwarded || header == kBusy) {
+          unusual = slot;
+          break;
+        }
+        value = Value{header.bits};
+        store(slot->bits, value.bits);
       }
-      pending = next;
-      break;
+      if (is_young(value.bits) && !is_young(reinterpret_cast<uint64_t>(slot))) [[unlikely]]
+        remember(slot);
     }
-    if (!kMajor || value != before) store(slot->bits, value.bits);
-    if (is_old_slot & is_young(value.bits)) [[unlikely]]
-      remember(slot);
-    if (--fuel == 0 || pending == bottom_ || reinterpret_cast<uintptr_t>(pending[-1]) % 2 != 0) break;
-    slot = *--pending;
-    promote = is_old_slot = !is_young(reinterpret_cast<uint64_t>(slot));
   }
-  save();
-  fuel_ = fuel;
+  pending_ = pending;
+  tally_.promoted_words += old_top - std::exchange(old_.top, old_top);
+  tally_.survivor_words += survivor_top - std::exchange(survivor_top_, survivor_top);
+  fuel_ += fuel;
+  if (unusual == nullptr) return;
+  --fuel_;
+  const bool is_old = !spaces_.young.contains(unusual);
+  const Value value = keep(Value{load(unusual->bits)}, is_old);
+  store(unusual->bits, value.bits);
+  if (is_old && this->is_young(value)) remember(unusual);
 }
 
 // Not inlined, which leaves the loop above its registers.
 [[gnu::noinline]] void Collector::remember(Value* slot) {
-  if (!Value{load_relaxed(slot->bits)}.is_immediate())
-    spaces_.allocators[evaluator_].remembered[spaces_.side].push_back(slot);
+  spaces_.allocators[evaluator_].remembered[spaces_.side].push_back(slot);
 }
 
 // Keeps any value, pushes its fields, and returns its new self.
-[[gnu::noinline]] Value Collector::keep_unusual(Value value, bool promote) {
+Value Collector::keep(Value value, bool promote) {
   while (is_condemned(value)) {
     const Fate fate = tables_.contains(value.object()) ? tables_.fate(value.object()) : Fate::Copied;
     const Header header{load(*value.object())};

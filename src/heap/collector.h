@@ -67,10 +67,9 @@ class alignas(kCacheLineBytes) Collector {
   }
   [[nodiscard]] bool is_condemned(Value value) const;
   void trace_condemned(Value& root, bool promote);
-  void run(Value* slot, bool promote, bool is_old_slot);
   template <bool kMajor, bool kShared>
-  void copy_from(Value* slot, bool promote, bool is_old_slot);
-  Value keep_unusual(Value value, bool promote);
+  void keep_pending();
+  Value keep(Value value, bool promote);
   Value copy(Value value, Header header, bool promote);
   void mark(Value value, Header header);
   Value evaluate_selector(Value selector, Header header, int depth);
@@ -91,7 +90,8 @@ class alignas(kCacheLineBytes) Collector {
   uintptr_t young_from_ = 0;
   uint64_t* survivor_top_ = nullptr;
   uint64_t* survivor_end_ = nullptr;
-  // A stack of slots that wait to be copied from. An odd address stands for a piece of an array.
+  // A stack of slots that wait to be copied from. An odd address stands for a piece of an array, and
+  // one also lies below the bottom.
   Value** floor_ = nullptr;
   Value** bottom_ = nullptr;
   Value** pending_ = nullptr;

@@ -44,13 +44,18 @@ Words OldSpace::take(size_t words, Words* spare) {
 }
 
 uint64_t* OldSpace::allocate_elsewhere(Buffer& buffer, size_t words) {
+  if (words < kLargeWords) {
+    refill(buffer);
+    return std::exchange(buffer.top, buffer.top + words);
+  }
   const std::scoped_lock lock(mutex_);
-  if (words >= kLargeWords)
-    return runs_.emplace_back(Run{take(words + kSmallWords, nullptr), State::Large}).words.data();
-  uint64_t* chunk = runs_.emplace_back(Run{take(kChunkWords, &buffer.spare), State::Fresh}).words.data();
-  buffer.top = chunk + words;
-  buffer.end = chunk + kChunkWords - kSmallWords;
-  return chunk;
+  return runs_.emplace_back(Run{take(words + kSmallWords, nullptr), State::Large}).words.data();
+}
+
+void OldSpace::refill(Buffer& buffer) {
+  const std::scoped_lock lock(mutex_);
+  buffer.top = runs_.emplace_back(Run{take(kChunkWords, &buffer.spare), State::Fresh}).words.data();
+  buffer.end = buffer.top + kChunkWords - kSmallWords;
 }
 
 void OldSpace::condemn(InPlace in_place) {
@@ -65,9 +70,9 @@ void OldSpace::condemn(InPlace in_place) {
 }
 
 void OldSpace::open_run(Buffer& buffer, size_t words) {
-  open_run_ = take(words + kSmallWords, nullptr);
+  open_run_ = take(words + kChunkWords, nullptr);
   buffer.top = open_run_.data();
-  buffer.end = buffer.top + words;
+  buffer.end = buffer.top + open_run_.size() - kSmallWords;
 }
 
 // Its objects straddle its chunks, so they must all move next time.

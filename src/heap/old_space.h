@@ -40,6 +40,8 @@ class OldSpace {
     if (static_cast<size_t>(buffer.end - buffer.top) < words) return allocate_elsewhere(buffer, words);
     return std::exchange(buffer.top, buffer.top + words);
   }
+  // Gives it a new chunk.
+  void refill(Buffer& buffer);
 
   // Of objects, live or not. The callers of allocate() count theirs.
   [[nodiscard]] size_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
