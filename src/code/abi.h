@@ -122,10 +122,13 @@ enum class Call : uint16_t {
   Claim,
 };
 
+inline constexpr uint16_t kNoThunk = UINT16_MAX;
+
 // What lies above a return address.
 struct Frame {
   uint32_t words = 0;         // Up to the next return address.
   bool only_updates = false;  // Its one root is a blackhole, to be updated with the result, which it returns.
+  uint16_t thunk = kNoThunk;  // The root that it will update, if it is a thunk's frame.
   std::span<const uint16_t> roots;  // Distinct word offsets; 0 is the word above the return address.
 };
 

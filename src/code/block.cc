@@ -66,6 +66,8 @@ CallSite read_call_site(ByteReader& in, const Block& block) {
     require(site.roots.empty() || root > site.roots.back(), "a frame's roots are out of order");
     site.roots.push_back(static_cast<uint16_t>(root));
   }
+  if (const uint32_t place = read_at_most(in, site.roots.size(), "a frame's thunk is not among its roots"))
+    site.thunk = site.roots[place - 1];
   require(!site.only_updates || site.roots.size() == 1, "a frame that only updates needs exactly one root");
   return site;
 }
@@ -97,6 +99,7 @@ std::string Block::serialise() const {
     out.varint(uint64_t{site.frame_words} << 1 | (site.only_updates ? 1 : 0));
     out.varint(site.roots.size());
     for (const uint16_t root : site.roots) out.varint(root);
+    out.varint(site.thunk ? 1 + std::ranges::find(site.roots, *site.thunk) - site.roots.begin() : 0);
   }
   return out.take();
 }

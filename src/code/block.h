@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,7 +15,7 @@
 namespace lazuli::code {
 
 // Covers this format, object.h, abi.h and the numbers of the primitives.
-inline constexpr uint32_t kBlockVersion = 3;
+inline constexpr uint32_t kBlockVersion = 4;
 inline constexpr size_t kMaxBlockBytes = size_t{64} << 20;
 inline constexpr uint32_t kImageAlignment = 32;
 inline constexpr char kTrapInstruction = '\xcc';  // For padding.
@@ -50,6 +51,7 @@ struct CallSite {
   uint32_t frame_words = 0;
   bool only_updates = false;
   std::vector<uint16_t> roots;  // Ascending.
+  std::optional<uint16_t> thunk;
 
   bool operator==(const CallSite&) const = default;
 };

@@ -17,7 +17,7 @@ constexpr size_t kShadowBytes = abi::kBlocksEnd - abi::kBlocksAddress + sizeof(u
 
 constexpr size_t kFramesBytes = kShadowBytes / sizeof(uint32_t) * sizeof(abi::Frame);
 
-using Shape = std::tuple<uint32_t, bool, std::vector<uint16_t>>;
+using Shape = std::tuple<uint32_t, bool, uint16_t, std::vector<uint16_t>>;
 
 uint32_t* shadow = nullptr;    // One more than an index in `frames`, or 0.
 abi::Frame* frames = nullptr;  // It never moves, since collectors read it while blocks are added.
@@ -42,9 +42,11 @@ void* reserve(size_t bytes) {
 void code::add_frame(uint32_t image_address, const CallSite& site) {
   if (frames == nullptr) frames = static_cast<abi::Frame*>(reserve(kFramesBytes));
   if (shadow == nullptr) shadow = static_cast<uint32_t*>(reserve(kShadowBytes));
-  const auto [found, is_new] =
-      numbers().try_emplace(Shape{site.frame_words, site.only_updates, site.roots}, numbers().size() + 1);
-  if (is_new) frames[found->second - 1] = {site.frame_words, site.only_updates, std::get<2>(found->first)};
+  const uint16_t thunk = site.thunk.value_or(abi::kNoThunk);
+  const auto [found, is_new] = numbers().try_emplace(
+      Shape{site.frame_words, site.only_updates, thunk, site.roots}, numbers().size() + 1);
+  if (is_new)
+    frames[found->second - 1] = {site.frame_words, site.only_updates, thunk, std::get<3>(found->first)};
   shadow_of(image_address + site.return_offset) = found->second;
 }
 

@@ -52,6 +52,8 @@ code::CallSite call_site(const StackMap::RecordAccessor& record, uint64_t frame_
                  location.getDwarfRegNum() == kStackPointerRegister);
     site.roots.push_back(location.getOffset() / sizeof(uint64_t));
   }
+  // The third location counts the operands that come before the roots.
+  if (record.getLocation(2).getSmallConstant() > 0) site.thunk = site.roots.front();
   std::ranges::sort(site.roots);
   site.roots.erase(std::ranges::unique(site.roots).begin(), site.roots.end());
   site.only_updates = record.getID() == kOnlyUpdatesId && site.roots.size() == 1;

@@ -89,6 +89,14 @@ class Machine : private heap::Roots {
   [[nodiscard]] bool was_interrupted() const { return self().was_interrupted; }
   // Ends a task from outside, with a Failure.
   void fail(TaskId id, Value failure);
+  // Takes the evaluation of one of its blackholes away from a task that has yielded, and gives it to a new
+  // task, which would update a new blackhole. The old one is left as try_claim() leaves a thunk, and the old
+  // task goes on by entering it. Gives nothing if the task has no frame for it.
+  struct Detached {
+    TaskId task;
+    Value blackhole;
+  };
+  std::optional<Detached> detach(TaskId id, Value blackhole);
   // A major collection removes a weak task that has started if nothing else can reach any of its blackholes.
   void set_weak(TaskId id, bool weak) { tasks_[id].is_weak.store(weak, std::memory_order_relaxed); }
   // The weak tasks removed since the last call. Until it, their ids are not used again, and a run of one only
@@ -101,6 +109,7 @@ class Machine : private heap::Roots {
 
   // How many runs there have been. Any of them may have dropped a reference, without allocating.
   [[nodiscard]] uint64_t runs() const;
+  [[nodiscard]] bool counts_safe_points() const { return options_.safe_points_per_run > 0; }
   // Those of this evaluator's last run, if Options::safe_points_per_run has them counted.
   [[nodiscard]] uint64_t safe_points_passed() const {
     return options_.safe_points_per_run - self().safe_points_left;

@@ -179,6 +179,39 @@ void Stack::merge_updates(heap::Heap& heap) {
   depth_words_ = base() - top;
 }
 
+void Stack::for_each_thunk(size_t frames, absl::FunctionRef<bool(Value, uint32_t)> visit) const {
+  auto barrier = barriers_.rbegin();
+  for (size_t depth = depth_words_; depth > 1 && frames > 0; --frames) {
+    const uint64_t* const at = base() - depth;
+    const bool is_barrier = barrier != barriers_.rend() && barrier->depth_words == depth;
+    const auto address = static_cast<uint32_t>(is_barrier ? barrier++->return_address : *at);
+    const abi::Frame frame = abi::frame_at(address);
+    if (frame.thunk != abi::kNoThunk && !visit(Value{at[1 + frame.thunk]}, address)) return;
+    depth -= 1 + frame.words;
+  }
+}
+
+bool Stack::split(Value thunk, Value substitute, Stack& inner) {
+  remove_barriers();
+  uint64_t* const top = base() - depth_words_;
+  for (uint64_t* at = top; at < base() - 1;) {
+    const abi::Frame frame = abi::frame_at(*at);
+    uint64_t* const end = at + 1 + frame.words;
+    if (frame.thunk != abi::kNoThunk && root_of(at, frame.thunk) == thunk) {
+      for (const uint16_t offset : frame.roots) {
+        if (root_of(at, offset) == thunk) root_of(at, offset) = substitute;
+      }
+      inner.saved_.assign(top, end);
+      inner.saved_.push_back(abi::address(abi::Stub::Finished));
+      inner.depth_words_ = inner.saved_.size();
+      depth_words_ = base() - end;
+      return true;
+    }
+    at = end;
+  }
+  return false;
+}
+
 bool Stack::trace(heap::Collector& collector) {
   if (depth_words_ == 0) return false;
   if (collector.is_major()) remove_barriers();

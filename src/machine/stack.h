@@ -8,6 +8,8 @@
 // hand.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -44,6 +46,12 @@ class Stack {
   // Of a run of frames that only update thunks, keeps the deepest and makes the other thunks aliases of its
   // own. So a loop through thunks runs in flat memory. Not during a collection.
   void merge_updates(heap::Heap& heap);
+  // Calls `visit` with the thunk and the return address of each thunk's frame among the innermost `frames`,
+  // from the inside, until it returns false.
+  void for_each_thunk(size_t frames, absl::FunctionRef<bool(Value, uint32_t)> visit) const;
+  // Moves the frames that evaluate `thunk`, its own included, to the empty `inner`. They will update
+  // `substitute` instead. Returns false if it has no frame here.
+  bool split(Value thunk, Value substitute, Stack& inner);
   // Returns whether any root is still young.
   bool trace(heap::Collector& collector);
 
@@ -54,6 +62,7 @@ class Stack {
   };
 
   uint64_t* base();
+  [[nodiscard]] const uint64_t* base() const { return slot_ ? slot_->end() : saved_.data() + saved_.size(); }
   void release_slot();
   void remove_barriers();
   [[nodiscard]] size_t old_words() const { return barriers_.empty() ? 1 : barriers_.back().depth_words; }
