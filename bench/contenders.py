@@ -111,10 +111,37 @@ class Cluster(Contender):
         return Sample(seconds, json.loads(status.stdout)["stats"])
 
 
+@dataclass(frozen=True)
+class Layout:
+    """So many nodes of so many threads. No nodes stands for what Lazuli chooses by default."""
+
+    nodes: int = 0
+    threads: int = 1
+
+    @staticmethod
+    def parse(text: str) -> "Layout":
+        """`8`, `4x8` or `default`."""
+        return Layout() if text == "default" else Layout(*map(int, text.split("x")))
+
+    @property
+    def cores(self) -> int:
+        return self.nodes * self.threads or len(os.sched_getaffinity(0))
+
+    @property
+    def options(self) -> list[str]:
+        return [f"--nodes={self.nodes}"] * (self.nodes > 0) + [f"--threads={self.threads}"] * (self.threads > 1)
+
+    def __str__(self) -> str:
+        if self.threads > 1:
+            return f"{self.nodes}x{self.threads}"
+        return f"{self.nodes} node{'s' * (self.nodes > 1)}" if self.nodes else "default"
+
+
 @contextmanager
-def local_cluster(lazuli: Path, folder: Path, nodes: int, options: Sequence[str]) -> Iterator[Path]:
+def local_cluster(lazuli: Path, folder: Path, nodes: int | Layout, options: Sequence[str]) -> Iterator[Path]:
+    layout = Layout(nodes) if isinstance(nodes, int) else nodes
     try:
-        call([lazuli, "cluster", "up", folder, f"--nodes={nodes}", *options])
+        call([lazuli, "cluster", "up", folder, *layout.options, *options])
         yield folder
     finally:
         call([lazuli, "cluster", "down", folder])

@@ -2,9 +2,9 @@
 """Times workloads under Lazuli beside GHC, checks every output, and prints a table of medians and ranges.
 
 examples:
-  bench/run.py queens sat                          eval and a node a core, beside GHC
-  bench/run.py search --size large --nodes 32      every search, against threaded GHC at its best
-  bench/run.py dag --nodes 1,8 --no-ghc --show fetch_round_trips -- --link-round-trip=2
+  bench/run.py queens sat                          eval and the default cluster, beside GHC
+  bench/run.py search --size large --threads 32    every search, against threaded GHC at its best
+  bench/run.py dag --nodes 8,2x4 --no-ghc --show fetch_round_trips -- --link-round-trip=2
 
 Options after -- go to `lazuli cluster up`. Contenders take turns, so that drift in the machine affects all alike.
 """
@@ -21,7 +21,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import catalogue
-from contenders import Case, Cluster, Contender, Eval, Failure, Ghc, Sample, local_cluster
+from contenders import Case, Cluster, Contender, Eval, Failure, Ghc, Layout, Sample, local_cluster
 
 # A workload's samples, by contender. One that failed has none.
 Row = dict[str, list[Sample]]
@@ -31,8 +31,10 @@ def parse_options(words: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("workloads", nargs="+", metavar="WORKLOAD", help="a name, or search, stress, sharing or all")
     parser.add_argument("--size", choices=catalogue.SIZES, default="medium")
-    parser.add_argument("--nodes", type=lambda text: [int(count) for count in text.split(",")], metavar="N,...",
-                        help="local clusters of these sizes")
+    parser.add_argument("--nodes", type=lambda text: [Layout.parse(one) for one in text.split(",")], default=[],
+                        metavar="N,...", help="local clusters: 8 nodes, 4x8 for 4 nodes of 8 threads, or default")
+    parser.add_argument("--threads", type=lambda text: [Layout(1, int(one)) for one in text.split(",")], default=[],
+                        metavar="T,...", help="local clusters of one node, with so many threads")
     parser.add_argument("--eval", action="store_true", help="lazuli eval")
     parser.add_argument("--cluster", type=Path, metavar="PATH", help="a cluster that is already running")
     parser.add_argument("--no-ghc", action="store_true")
@@ -48,8 +50,9 @@ def parse_options(words: list[str]) -> argparse.Namespace:
     split = words.index("--") if "--" in words else len(words)
     options = parser.parse_args(words[:split])
     options.cluster_options = words[split + 1:]
+    options.nodes += options.threads
     if not (options.nodes or options.eval or options.cluster):
-        options.eval, options.nodes = True, [len(os.sched_getaffinity(0))]
+        options.eval, options.nodes = True, [Layout()]
     known = catalogue.workloads().values()
     chosen = {}
     for name in options.workloads:
@@ -79,17 +82,17 @@ def line_up(options: argparse.Namespace, stack: ExitStack) -> tuple[list[Contend
     def ghc(cores: int) -> Ghc | None:
         return None if options.no_ghc else Ghc(scratch, cores if cores > 1 else None, not options.no_tune, tuned)
 
-    def cluster(label: str, lazuli: Path, nodes: int) -> Cluster:
-        folder = stack.enter_context(local_cluster(lazuli, scratch / label, nodes, options.cluster_options))
+    def cluster(label: str, lazuli: Path, layout: Layout) -> Cluster:
+        folder = stack.enter_context(local_cluster(lazuli, scratch / label, layout, options.cluster_options))
         return Cluster(label, lazuli, folder)
 
     if options.eval:
         enter(Eval(options.lazuli, scratch), ghc(1))
-    for nodes in options.nodes or []:
-        ours = cluster(f"{nodes} node{'s' * (nodes > 1)}", options.lazuli, nodes)
-        enter(ours, ghc(min(nodes, len(os.sched_getaffinity(0)))))
+    for layout in options.nodes:
+        ours = cluster(str(layout), options.lazuli, layout)
+        enter(ours, ghc(min(layout.cores, len(os.sched_getaffinity(0)))))
         if options.baseline:
-            enter(ours, cluster(f"baseline {nodes}", options.baseline, nodes))
+            enter(ours, cluster(f"baseline {layout}", options.baseline, layout))
     if options.cluster:
         enter(Cluster("cluster", options.lazuli, options.cluster), None)
     return list(contenders.values()), pairs

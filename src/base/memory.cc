@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/control_groups.h"
 #include "base/error.h"
 
 namespace lazuli {
@@ -30,29 +31,13 @@ std::optional<size_t> number_after(const fs::path& path, std::string_view key) {
 SystemMemory::SystemMemory(const fs::path& root)
     : machine_file_(root / "proc/meminfo"),
       limit_bytes_(number_after(machine_file_, "MemTotal:").value_or(kUnknownKibibytes) << 10) {
-  std::ifstream groups(root / "proc/self/cgroup");
-  std::string number;
-  std::string controllers;
-  std::string group;
-  while (std::getline(groups, number, ':') && std::getline(groups, controllers, ':') &&
-         std::getline(groups, group)) {
-    if (controllers.empty()) consider_group(root / "sys/fs/cgroup", group, "memory.max", "anon");
-    if (controllers == "memory")
-      consider_group(root / "sys/fs/cgroup/memory", group, "memory.limit_in_bytes", "total_rss");
-  }
-}
-
-// The limit of every group above this one applies too.
-void SystemMemory::consider_group(const fs::path& mount, fs::path group, const char* limit_file,
-                                  const char* usage_key) {
-  for (;; group = group.parent_path()) {
-    const fs::path folder = mount / group.relative_path();
-    if (size_t bytes = 0; std::ifstream(folder / limit_file) >> bytes && bytes < limit_bytes_) {
+  for (const auto& [folder, version] : control_groups("memory", root)) {
+    std::ifstream limit(folder / (version == 2 ? "memory.max" : "memory.limit_in_bytes"));
+    if (size_t bytes = 0; limit >> bytes && bytes < limit_bytes_) {
       limit_bytes_ = bytes;
       usage_file_ = folder / "memory.stat";
-      usage_key_ = usage_key;
+      usage_key_ = version == 2 ? "anon" : "total_rss";
     }
-    if (!group.has_relative_path()) return;
   }
 }
 

@@ -1,7 +1,7 @@
 // How much memory this process may use. Under Slurm, systemd or a container, a control group can allow far
 // less than the machine has, and the kernel kills a process that goes past it.
 //
-// Thread-safe once made. Groups are looked for where they are usually mounted, in either version.
+// Thread-safe once made.
 #pragma once
 
 #include <cstddef>
@@ -20,9 +20,6 @@ class SystemMemory {
   [[nodiscard]] size_t free_bytes() const;
 
  private:
-  void consider_group(const std::filesystem::path& mount, std::filesystem::path group, const char* limit_file,
-                      const char* usage_key);
-
   std::filesystem::path machine_file_;
   size_t limit_bytes_;
   // Of the group with the least limit, if that is less than the machine has.

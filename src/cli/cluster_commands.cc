@@ -17,7 +17,7 @@ namespace fs = std::filesystem;
 
 struct ClusterOptions {
   std::string folder;
-  size_t nodes = 0;
+  LayoutOptions layout;
   std::string only;
   ServerOptions server;
   std::vector<std::string> replicas;
@@ -37,13 +37,16 @@ void restart_one(const ClusterOptions& options) {
 void up(const ClusterOptions& options) {
   continue_in_new_session();
   if (!options.only.empty()) return restart_one(options);
-  LocalCluster::Shape shape{.options = options.server.arguments()};
-  if (options.nodes > 0) shape.nodes = options.nodes;
-  const LocalCluster cluster = LocalCluster::prepare(options.folder, shape);
+  const LocalCluster cluster =
+      LocalCluster::prepare(options.folder, {options.layout, options.server.arguments()});
   for (const LocalCluster::Member& member : cluster.members()) cluster.start(member);
   cluster.wait_until_ready();
-  fmt::print(stderr, "{} replicas and {} nodes are ready. To use them: export LAZULI_CLUSTER={}\n",
-             store::kReplicas, cluster.members().size() - store::kReplicas,
+  size_t threads = 0;
+  for (const LocalCluster::Member& member : cluster.members())
+    threads += member.role == "node" ? member.plan.threads : 0;
+  const size_t nodes = cluster.members().size() - store::kReplicas;
+  fmt::print(stderr, "{} replicas and {} nodes{} are ready. To use them: export LAZULI_CLUSTER={}\n",
+             store::kReplicas, nodes, threads > nodes ? fmt::format(" with {} threads", threads) : "",
              fs::canonical(options.folder).string());
 }
 
@@ -126,8 +129,7 @@ void add_cluster_commands(CLI::App& app) {
   const auto starting =
       about_folder(group, "up", "Start three replicas and some nodes here, or restart the dead ones",
                    "  lazuli cluster up lab --nodes 8\n  lazuli cluster up lab --only node3", up);
-  add_node_count_option(starting.parser, starting.options->nodes,
-                        "The default is as before, or else a node a core");
+  starting.options->layout.add_to(starting.parser);
   starting.parser.add_option("--only", starting.options->only, "Restart this member, and do not wait for it")
       ->type_name("NAME");
   starting.options->server.add_memory_to(starting.parser);

@@ -91,7 +91,7 @@ LocalCluster LocalCluster::prepare(const fs::path& folder, const Shape& shape) {
   cluster.lock();
   const bool fresh = !exists(cluster.folder_ / kRecordName);
   fresh ? cluster.create() : cluster.load();
-  if (fresh || shape.nodes) cluster.resize(shape.nodes.value_or(usable_cores()));
+  if (fresh || shape.layout.given()) cluster.resize(shape.layout.plan());
   for (const std::string& option : shape.options) {
     set_option(cluster.node_arguments_, option);
     if (!option.starts_with("--node-")) set_option(cluster.replica_arguments_, option);
@@ -128,8 +128,11 @@ void LocalCluster::load() {
       throw Error("{} is from another version of Lazuli", file.string());
     members_.clear();
     for (const auto& member : record.at("members")) {
-      members_.push_back({member.at("name"), member.at("role"),
-                          net::Address::parse(member.at("address").get<std::string>())});
+      members_.push_back({member.at("name"),
+                          member.at("role"),
+                          net::Address::parse(member.at("address").get<std::string>()),
+                          {.threads = member.value("threads", size_t{1})}});
+      if (member.contains("region")) members_.back().plan.region = member.at("region").get<size_t>();
     }
     if (members_.size() < store::kReplicas) throw Error("{} is damaged: replicas are missing", file.string());
     record.at("replica_arguments").get_to(replica_arguments_);
@@ -146,6 +149,8 @@ void LocalCluster::save() const {
   for (const Member& member : members_) {
     record["members"].push_back(
         {{"name", member.name}, {"role", member.role}, {"address", member.address.str()}});
+    if (member.plan.threads > 1) record["members"].back()["threads"] = member.plan.threads;
+    if (member.plan.region) record["members"].back()["region"] = *member.plan.region;
   }
   const std::string text = record.dump(1) + '\n';
   const fs::path file = folder_ / kRecordName;
@@ -161,12 +166,17 @@ void LocalCluster::add_member(std::string name, std::string role) {
   members_.push_back({std::move(name), std::move(role), free_address(address)});
 }
 
-void LocalCluster::resize(size_t nodes) {
-  const size_t wanted = store::kReplicas + nodes;
+void LocalCluster::resize(const std::vector<NodePlan>& plans) {
+  const size_t wanted = store::kReplicas + plans.size();
   while (members_.size() < wanted)
     add_member(fmt::format("node{}", members_.size() - store::kReplicas), "node");
-  stop({members_.begin() + static_cast<ptrdiff_t>(wanted), members_.end()}, kStopGrace);
+  std::vector<Member> unwanted(members_.begin() + static_cast<ptrdiff_t>(wanted), members_.end());
   members_.resize(wanted);
+  for (size_t index = 0; index < plans.size(); ++index) {
+    Member& member = members_[store::kReplicas + index];
+    if (std::exchange(member.plan, plans[index]) != plans[index]) unwanted.push_back(member);
+  }
+  stop(unwanted, kStopGrace);
 }
 
 void LocalCluster::start(const Member& member, int signal_when_orphaned) const {
@@ -185,7 +195,7 @@ void LocalCluster::start(const Member& member, int signal_when_orphaned) const {
                                      "--data=" + data_dir(member).string(),
                                      "--ready-file=" + run_file(member, ".ready").string()};
   const bool node = member.role == "node";
-  if (node) arguments.emplace_back("--single");
+  if (node) std::ranges::move(arguments_of(member.plan), std::back_inserter(arguments));
   for (const std::string& argument : node ? node_arguments_ : replica_arguments_)
     arguments.push_back(argument);
   ProcessId::of(launch({arguments, log_file(member), signal_when_orphaned, /*has_own_session=*/!node}))

@@ -1,7 +1,7 @@
 // Three replicas and some nodes on this machine, each its own process, and the folder that records them:
 //
 //   cluster.toml     the key and the replicas' addresses
-//   local.json       each member's address, and the options that it is started with
+//   local.json       each member's address and threads, and the options that it is started with
 //   data/NAME/       one member's disk
 //   logs/NAME.log
 //   run/NAME.pid     the process last started, and NAME.ready once that is serving
@@ -12,12 +12,12 @@
 
 #include <filesystem>
 #include <functional>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/descriptor.h"
 #include "base/time.h"
+#include "cli/layout.h"
 #include "cli/process.h"
 #include "net/peer.h"
 
@@ -32,17 +32,18 @@ class LocalCluster {
     std::string name;
     std::string role;  // "replica" or "node".
     net::Address address;
+    NodePlan plan;
   };
 
   // What is unset stays as it was.
   struct Shape {
-    std::optional<size_t> nodes;       // A node a core, in a new cluster.
+    LayoutOptions layout;
     std::vector<std::string> options;  // Each is --NAME=VALUE. Replicas do not get those named --node-*.
   };
 
   static LocalCluster inspect(const std::filesystem::path& folder);
   static LocalCluster open(const std::filesystem::path& folder);
-  // Makes the cluster if there is none. Stops any nodes that are no longer wanted.
+  // Makes the cluster if there is none. Stops any nodes that are no longer wanted as they are.
   static LocalCluster prepare(const std::filesystem::path& folder, const Shape& shape);
 
   // Starts the member unless it is running.
@@ -66,7 +67,7 @@ class LocalCluster {
   void load();
   void save() const;
   void add_member(std::string name, std::string role);
-  void resize(size_t nodes);
+  void resize(const std::vector<NodePlan>& plans);
   void stop(const std::vector<Member>& members, Duration grace) const;
   [[nodiscard]] std::filesystem::path run_file(const Member& member, const char* extension) const;
   [[nodiscard]] std::filesystem::path log_file(const Member& member) const;

@@ -1,7 +1,6 @@
 #include "cli/process.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -133,17 +132,6 @@ ProcessId::State ProcessId::state() const {
 
 void ProcessId::signal(int number) const {
   if (state() != State::kGone) kill(pid, number);
-}
-
-size_t usable_cores() {
-  cpu_set_t allowed;
-  size_t cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : CPU_SETSIZE;
-  size_t quota = 0;
-  size_t period = 0;
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period && period > 0) {
-    cores = std::min(cores, (quota + period - 1) / period);
-  }
-  return std::max<size_t>(cores, 1);
 }
 
 }  // namespace lazuli::cli

@@ -45,7 +45,4 @@ struct ProcessId {
   std::string birth;
 };
 
-// The cores that this process may use, given its affinity and its control group's quota.
-size_t usable_cores();
-
 }  // namespace lazuli::cli

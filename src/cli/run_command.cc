@@ -18,7 +18,7 @@ namespace {
 struct RunOptions {
   JobOptions job;
   ClusterOption cluster;
-  size_t nodes = 0;
+  LayoutOptions layout;
   ServerOptions server;
   std::string trace_file;
   bool quiet = false;
@@ -96,15 +96,14 @@ store::JobStatus submit_and_wait(store::Client& client, const store::Submission&
 
 void run(const RunOptions& options, const Arguments& arguments) {
   const store::Submission submission = options.job.submission(arguments);
-  if (options.cluster.given() && options.nodes > 0 && !options.quiet) {
-    fmt::print(stderr, "--nodes is ignored: the job runs on the cluster {}.\n", options.cluster.path);
+  if (options.cluster.given() && options.layout.given() && !options.quiet) {
+    fmt::print(stderr, "{} is ignored: the job runs on the cluster {}.\n",
+               options.layout.nodes > 0 ? "--nodes" : "--threads", options.cluster.path);
   }
   catch_interruptions();
   std::optional<TemporaryCluster> temporary;
   if (!options.cluster.given()) {
-    temporary.emplace(
-        LocalCluster::Shape{options.nodes > 0 ? options.nodes : usable_cores(), options.server.arguments()},
-        throw_if_interrupted);
+    temporary.emplace(LocalCluster::Shape{options.layout, options.server.arguments()}, throw_if_interrupted);
   }
   InterruptibleClient client(temporary ? temporary->config() : options.cluster.load());
   const store::JobStatus status = submit_and_wait(client, submission, temporary.has_value(), options.quiet);
@@ -138,7 +137,7 @@ void add_run_command(CLI::App& app, const Arguments& arguments) {
   parser.add_option("--trace", options->trace_file, "Also write the job's timeline, for Perfetto")
       ->type_name("FILE");
   parser.add_flag("-q,--quiet", options->quiet, "Show neither progress nor the speedup");
-  add_node_count_option(parser, options->nodes, "The temporary cluster's size. The default is a node a core");
+  options->layout.add_to(parser);
   options->server.add_memory_to(parser);
   options->server.add_to(parser);
 }

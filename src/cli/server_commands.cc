@@ -7,6 +7,7 @@
 #include "base/memory.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
+#include "cli/layout.h"
 #include "cli/logging.h"
 #include "cli/metrics_server.h"
 #include "cli/process.h"
@@ -64,7 +65,8 @@ struct MemberOptions {
   std::string ready_file;
   std::string metrics;
   std::string metrics_file;
-  size_t nodes = 0;
+  LayoutOptions layout;
+  std::optional<size_t> region;
   bool single = false;
 };
 
@@ -107,13 +109,16 @@ net::Address first_node_address(const MemberOptions& options, const net::Cluster
 }
 
 void run_one_node(const MemberOptions& options, const net::ClusterConfig& config, net::Address address) {
+  const Processors processors;
+  if (options.region) processors.keep_to(*options.region);
   node::NodeOptions node{.config = config,
                          .name = options.name,
                          .data_dir = options.data_dir,
                          .listen = address,
                          .emulation = options.server.emulation(),
+                         .threads = std::max<size_t>(options.layout.threads, 1),
                          .memory_limit_bytes = options.server.node_memory_bytes,
-                         .usable_cores = usable_cores(),
+                         .usable_cores = processors.usable(),
                          .on_ready = options.announcer()};
   if (!options.metrics_file.empty()) {
     node.on_counters = [&](const auto&... counters) {
@@ -128,15 +133,17 @@ fs::path metrics_file(const MemberOptions& options, const std::string& node) {
 }
 
 std::vector<Supervised> plan_nodes(const MemberOptions& options, net::Address address) {
-  std::vector<Supervised> nodes(options.nodes > 0 ? options.nodes : usable_cores());
+  const std::vector<NodePlan> plans = options.layout.plan();
+  std::vector<Supervised> nodes(plans.size());
   if (address.port + nodes.size() - 1 > UINT16_MAX)
     throw ExitError(kWrongUsage, "--listen leaves too few ports");
   for (size_t index = 0; index < nodes.size(); ++index) {
     const std::string name = fmt::format("{}-{}", options.name, index);
     std::vector<std::string> arguments = options.server.arguments();
     arguments.insert(arguments.begin(),
-                     {"node", "--single", "--name=" + name, "--cluster=" + options.cluster.path,
+                     {"node", "--name=" + name, "--cluster=" + options.cluster.path,
                       "--listen=" + address.str(), "--data=" + (fs::path(options.data_dir) / name).string()});
+    std::ranges::move(arguments_of(plans[index]), std::back_inserter(arguments));
     if (!options.metrics.empty())
       arguments.push_back("--metrics-file=" + metrics_file(options, name).string());
     nodes[index] = {name, std::move(arguments)};
@@ -175,14 +182,14 @@ void add_server_commands(CLI::App& app) {
                                     "  lazuli node --cluster /etc/lazuli --data /var/lib/lazuli/nodes\n"
                                     "  lazuli node --data /tmp/lazuli --nodes 8 --listen 0.0.0.0:7500",
                                     run_nodes);
-  CLI::Option* count =
-      add_node_count_option(node.parser, node.options->nodes, "The default is a node a core");
+  CLI::Option* count = node.options->layout.add_to(node.parser);
   node.options->add_to(node.parser,
                        "The first node's address; the others take the next ports. The default is any");
   node.options->server.add_memory_to(node.parser);
   node.parser.add_flag("--single", node.options->single, "Be one node, in this process")
       ->excludes(count)
       ->excludes("--metrics");
+  node.parser.add_option("--region", node.options->region, "The NUMA region to keep to")->group("");
   node.parser.add_option("--metrics-file", node.options->metrics_file, "Written once a second")->group("");
 }
 

@@ -147,6 +147,8 @@ class Machine : private heap::Roots {
 
   // What the program has printed since the last call.
   std::string take_output();
+  // It needs no Access.
+  [[nodiscard]] bool has_output() const { return has_output_; }
 
  private:
   struct Reply {

@@ -11,6 +11,7 @@
 #include "net/transport.h"
 #include "node/block_exchange.h"
 #include "node/kept_shelf.h"
+#include "node/rota.h"
 #include "sched/clock.h"
 #include "sched/members.h"
 #include "sched/roster.h"
@@ -22,10 +23,11 @@ struct Settings {
   std::string name;
   std::vector<net::Address> replicas;
   std::filesystem::path data_dir;  // Empty for none.
+  size_t evaluators = 1;
   size_t memory_limit_bytes = size_t{1} << 30;
   // What the machine could still give, since other processes share it. Unset if it is not known.
   std::function<size_t()> free_memory_bytes;
-  size_t machine_cores = SIZE_MAX;
+  size_t machine_cores = SIZE_MAX;                 // Divided by the number of evaluators.
   size_t large_job_nodes = sched::Roster::kLarge;  // Above it, common values go along open links.
   // These three are 0 except in tests.
   size_t nursery_bytes = 0;
@@ -41,6 +43,9 @@ struct Context {
   BlockExchange& blocks;
   KeptShelf& kept;
   sched::Clock& clock;
+  Rota& rota;
+  // What other jobs leave a run of the node's memory.
+  std::function<size_t(RunId)> room_bytes;
 };
 
 }  // namespace lazuli::node

@@ -47,9 +47,9 @@ Idleness blame_idleness(const wire::Tally& total, size_t nodes) {
   Idleness idleness;
   for (const wire::Timeline& timeline : total.timelines()) {
     for (int i = 0; i < timeline.places_size(); ++i) {
-      const double own = nodes_at_work(timeline, i);
+      const double own = threads_at_work(timeline, i);
       if (own == 0) continue;
-      const double all = occupancy.nodes[i * timeline.interval_ns() / occupancy.interval_ns];
+      const double all = occupancy.threads[i * timeline.interval_ns() / occupancy.interval_ns];
       const double worked = own * seconds(Duration(timeline.interval_ns()));
       idleness.in_all[timeline.places(i)] += worked * (static_cast<double>(nodes) - all) / std::max(all, 1.0);
       if (all > kMostNodesInAStretch) continue;

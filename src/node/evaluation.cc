@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "code/loader.h"
+#include "node/code_place.h"
 
 namespace lazuli::node {
 namespace {
@@ -47,7 +48,9 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       now_(now),
       code_(code_of(spec)),
       input_(context.store, Hash::from_bytes(spec.job()), spec.input_bytes(), spec.files()),
-      machine_({{context.settings.nursery_bytes, limit_bytes_},
+      machine_({{.nursery_bytes = context.settings.nursery_bytes,
+                 .limit_bytes = limit_bytes_,
+                 .evaluators = context.settings.evaluators},
                 {spec.arguments().begin(), spec.arguments().end()},
                 context.settings.safe_points_per_run,
                 file_names(spec)},
@@ -62,9 +65,12 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       guard_(machine_, scheduler_, global_heap_),
       keeper_(machine_, scheduler_, global_heap_, code_, kept, timeline.start()) {
   if (spec.is_restart()) keeper_.on_loss();
+  machine_.heap().set_recruiter([this] { context_.rota.summon_all(); });
 }
 
 void Evaluation::set_roster(const sched::Roster& roster, const std::optional<net::Peer>& first_victim) {
+  const heap::Heap::Exclusive stop(machine_.heap());
+  next_timer_ = {};
   nodes_ = roster.peers().size();
   guard_.set_roster(roster, context_.transport.self(), context_.settings.machine_cores);
   stealing_.set_roster(roster, first_victim);
@@ -78,24 +84,58 @@ void Evaluation::set_roster(const sched::Roster& roster, const std::optional<net
   global_heap_.set_parent(roster.at(above));
 }
 
-void Evaluation::start_root(Header entry) { scheduler_.tasks().start_root(machine_.heap().allocate(entry)); }
+void Evaluation::start_root(Header entry) {
+  const heap::Heap::Exclusive stop(machine_.heap());
+  scheduler_.tasks().start_root(machine_.heap().allocate(entry));
+}
 
 void Evaluation::hold_root(bool is_held) {
+  const heap::Heap::Exclusive stop(machine_.heap());
   sched::Tasks& tasks = scheduler_.tasks();
   if (tasks.root() != nullptr)
     tasks.set_aside(*tasks.root(), is_held ? sched::Aside::kHeld : sched::Aside::kNo);
+  if (!is_held) on_work();
+}
+
+std::string Evaluation::take_output() {
+  if ((news_ & kOutput) != 0) news_ &= ~kOutput;
+  if (!machine_.has_output()) return {};
+  const heap::Heap::Access access(machine_.heap());
+  return machine_.take_output();
+}
+
+void Evaluation::drain() {
+  stealing_.stop_asking();
+  next_timer_ = {};
+}
+
+bool Evaluation::is_idle() {
+  const heap::Heap::Exclusive stop(machine_.heap());
+  return scheduler_.tasks().size() == 0 && scheduler_.next_work({}) == kNever;
+}
+
+void Evaluation::close() {
+  may_run_ = false;
+  context_.rota.close(run_);
+  pauses_.end(now_);
+}
+
+void Evaluation::end(Ending ending) {
+  ending_ = std::move(ending);
+  may_run_ = false;
 }
 
 template <typename Work>
 void Evaluation::perform(Activity activity, Time& now, const Work& work) {
   if (ending_) return;
+  pauses_.begin(now);
   const Duration collected_before = machine_.heap().statistics().collection_time;
   const Time start = now_ = std::max(now_, now);
   try {
     work();
-    scheduler_.settle(now_);
+    if (!ending_) scheduler_.settle(now_);
   } catch (const heap::OutOfMemory& error) {
-    ending_ = {Ending::Kind::kClusterError, error.what()};
+    end({Ending::Kind::kClusterError, error.what()});
   }
   now = now_ = context_.clock.read(now_);
   const Duration collected =
@@ -129,9 +169,34 @@ void Evaluation::on_peer_lost(const net::Peer& peer, Time now) {
 }
 
 Time Evaluation::serve(Time& now) {
-  if (ending_) return kNever;
-  if (input_.take_arrivals()) scheduler_.tasks().wake_readers_of_input();
-  if (input_.is_gone()) ending_ = {Ending::Kind::kClusterError, "the store no longer has the job's input"};
+  if (!ending_ && (pauses_.is_under_way() || now >= due())) {
+    pauses_.begin(now);
+    room_bytes_ = std::min(context_.room_bytes(run_), limit_bytes_);
+    attend(now);
+  }
+  pauses_.end(now);
+  return ending_ ? kNever : due();
+}
+
+Time Evaluation::due() const {
+  using Haste = Pauses::Haste;
+  const uint8_t news = news_;
+  if ((news & kAttention) != 0 || input_.has_arrivals()) return {};
+  const Time routine = pauses_.earliest(Haste::kRoutine);
+  const Time timer = std::min(next_graph_step_, next_timer_);
+  const Time next = std::min(nodes_ > 1 ? timer : std::max(timer, routine), std::max(next_keeping_, routine));
+  if ((news & kRan) == 0) return next;
+  const bool is_prompt = nodes_ > 1 && (news & kChanged) != 0;
+  const bool is_watched = has_waiters_ || looks_for_spare_;
+  return std::min(next, pauses_.earliest(is_prompt    ? Haste::kPrompt
+                                         : is_watched ? Haste::kSoon
+                                                      : Haste::kRoutine));
+}
+
+void Evaluation::attend(Time& now) {
+  if (const uint8_t news = news_.fetch_and(kOutput) & ~kOutput; news != 0) follow_evaluators(news, now);
+  if (input_.exchange()) scheduler_.tasks().wake_readers_of_input();
+  if (input_.is_gone()) end({Ending::Kind::kClusterError, "the store no longer has the job's input"});
   if (now >= keeper_.due()) {
     perform(Activity::kEvaluating, now, [&] { keeper_.step(nodes_, now_); });
     next_graph_step_ = std::min(next_graph_step_, now + kWriteBackDelay);
@@ -148,27 +213,108 @@ Time Evaluation::serve(Time& now) {
       if (guard_.is_waiting() && !was_waiting) next_graph_step_ = now_;
     });
   }
-  if (ending_) return kNever;
-  crowding_.measure(timeline_.busy(), now);
+  if (ending_) return;
+  crowding_.measure(timeline_.own_totals().busy(), now);
   stealing_.rest_until(crowding_.rests_until());
-  const Time next_steal = stealing_.step(now);
-  return std::min({next_graph_step_, next_steal, keeper_.due(), bundles_.due()});
+  next_timer_ = std::min(stealing_.step(now), bundles_.due());
+  next_keeping_ = keeper_.due();
+  used_bytes_ = guard_.used_bytes();
+  has_waiters_ = stealing_.has_waiters();
+  has_spare_ = looks_for_spare_ && scheduler_.has_spare(now);
+  const bool may_run = !guard_.is_waiting();
+  if (may_run != may_run_) {
+    may_run_ = may_run;
+    if (may_run) context_.rota.summon_all();
+  }
+  note_waiting(now);
 }
 
-void Evaluation::run(size_t room_bytes, Time& now) {
-  room_bytes_ = std::min(room_bytes, limit_bytes_);
+void Evaluation::follow_evaluators(uint8_t news, Time& now) {
+  if (const std::scoped_lock lock(mutex_); trouble_) end({Ending::Kind::kClusterError, *trouble_});
   perform(Activity::kEvaluating, now, [&] {
-    const bool is_awaited = scheduler_.is_urgent();
-    now_ = scheduler_.run(now_);
     scheduler_.settle(now_);
     if (ending_) return;
     keeper_.step(nodes_, now_);
     guard_.step(room_bytes_, now_);
-    const bool can_wait = !is_awaited && scheduler_.next_work(now_) <= now_;
+    const bool can_wait = (news & (kRanUrgently | kChanged)) == 0 && !guard_.is_waiting();
     const Duration delay = scheduler_.is_ordered(now_) ? kOrderedWriteBackDelay : kWriteBackDelay;
     next_graph_step_ = std::min(next_graph_step_, can_wait ? now_ + delay : now_);
   });
-  if (const auto address = ending_ ? std::nullopt : scheduler_.code_address()) timeline_.sample(*address);
+}
+
+void Evaluation::note_waiting(Time now) {
+  const std::optional<uint32_t> stalled_at =
+      next_work(now) > now ? scheduler_.tasks().stalled_at() : std::nullopt;
+  if (!stalled_at && !stalled_at_) return;
+  timeline_.set_waiting(stalled_at.has_value(), now);
+  const Duration waited = timeline_.totals()[Activity::kWaitingForData];
+  if (stalled_at_) waits_[*stalled_at_] += waited - waited_;
+  waited_ = waited;
+  stalled_at_ = stalled_at;
+}
+
+Time Evaluation::next_work(Time now) {
+  if (machine_.heap().wants_help()) return now;
+  return may_run_ ? scheduler_.next_work(now) : kNever;
+}
+
+void Evaluation::run(Time& now) {
+  timeline_.end_wait(now);
+  const Time arrival = now;
+  const Duration paused_at_arrival = pauses_.total();
+  const heap::Heap::Access access(machine_.heap());
+  const Time start = now = context_.clock.read(now);
+  const Duration paused_at_start = pauses_.total();
+  const Duration collected_at_start = machine_.heap().statistics().collection_time;
+  const uint8_t news = may_run_ ? run_tasks(now) : 0;
+
+  const Duration paused = pauses_.total() - paused_at_start;
+  const Duration collected = machine_.heap().statistics().collection_time - collected_at_start;
+  const Time resumed = std::min(arrival + (paused_at_start - paused_at_arrival), start);
+  const Time stopped = std::max(now - collected - paused, start);
+  const Time collecting = std::max(now - collected, start);
+  timeline_.add(Activity::kCommunicating, arrival, resumed);
+  timeline_.add(Activity::kCollecting, resumed, start);
+  timeline_.add(Activity::kEvaluating, start, stopped);
+  timeline_.add(Activity::kCommunicating, stopped, collecting);
+  timeline_.add(Activity::kCollecting, collecting, now);
+  if (const std::optional<uint32_t> address = may_run_ ? scheduler_.code_address() : std::nullopt)
+    timeline_.sample(*address);
+  report(news);
+}
+
+uint8_t Evaluation::run_tasks(Time& now) {
+  const bool was_urgent = scheduler_.is_urgent();
+  try {
+    now = scheduler_.run(now);
+  } catch (const heap::OutOfMemory& error) {
+    const std::scoped_lock lock(mutex_);
+    trouble_ = error.what();
+    may_run_ = false;
+    return kAttention;
+  }
+  const bool has_changed = scheduler_.next_work(now) > now || (was_urgent && !scheduler_.is_urgent());
+  return kRan | (was_urgent ? kRanUrgently : 0) | (has_changed ? kChanged : 0) |
+         (guard_.is_pressed(room_bytes_) ? kAttention : 0) | (machine_.has_output() ? kOutput : 0);
+}
+
+// The loop comes round at each tick in any case.
+void Evaluation::report(uint8_t news) {
+  if ((news & ~news_) == 0) return;
+  const uint8_t fresh = news & ~news_.fetch_or(news);
+  const uint8_t pressing = kAttention | kOutput | (nodes_ > 1 ? kChanged : 0);
+  if ((fresh & pressing) != 0 && heap::this_evaluator() != 0) context_.transport.wake();
+}
+
+void Evaluation::release() {
+  const heap::Heap::Access access(machine_.heap());
+  scheduler_.release();
+}
+
+std::optional<std::string_view> Evaluation::input_chunk(uint64_t index) {
+  const std::optional<std::string_view> chunk = input_.chunk(index);
+  if (input_.has_wishes()) report(kAttention);
+  return chunk;
 }
 
 void Evaluation::send(const net::Peer& to, std::string bytes, net::Priority priority) {
@@ -207,7 +353,7 @@ void Evaluation::on_woken(uint64_t token) {
 }
 
 void Evaluation::on_root_ended(const machine::Outcome& outcome) {
-  ending_.emplace();
+  end({});
   if (outcome.kind == machine::Outcome::Kind::Finished) return;
   ending_->message = machine::message_of(outcome.value);
   switch (machine::reason_of(outcome.value)) {
@@ -233,6 +379,7 @@ std::vector<net::Peer> Evaluation::contacts() const {
 }
 
 void Evaluation::count(wire::Tally& tally) {
+  const heap::Heap::Exclusive stop(machine_.heap());
   const heap::Statistics& heap = machine_.heap().statistics();
   const graph::Counters& graph = global_heap_.counters();
   const sched::Stealing::Counters& stealing = stealing_.counters();
@@ -240,7 +387,10 @@ void Evaluation::count(wire::Tally& tally) {
 
   store::Stats& stats = *tally.mutable_stats();
   stats.set_log(log_.text());
-  stats.set_sparks_created(machine_.sparks().created());
+  uint64_t sparks = 0;
+  for (size_t evaluator = 0; evaluator < machine_.evaluators(); ++evaluator)
+    sparks += machine_.sparks(evaluator).created();
+  stats.set_sparks_created(sparks);
   stats.set_sparks_stolen(stealing.sparks_stolen);
   stats.set_peak_live_bytes(std::max(heap.peak_live_bytes, live_bytes));
   stats.set_fetch_round_trips(graph.fetch_round_trips);
@@ -252,6 +402,8 @@ void Evaluation::count(wire::Tally& tally) {
     (*stats.mutable_more())[name] = static_cast<double>(value);
   };
   more("allocated_bytes", heap.allocated_bytes);
+  more("minor_collections", heap.minor_collections);
+  more("pauses", pauses_.count());
   more("major_collections", heap.major_collections);
   more("max_node_live_bytes", stats.peak_live_bytes());
   more("max_node_contacts", contacts_.size());
@@ -271,6 +423,11 @@ void Evaluation::count(wire::Tally& tally) {
   more("addresses", sizes.addresses);
   more("placeholders", sizes.placeholders);
   more("copies", sizes.copies);
+  (*stats.mutable_more())["max_collection_seconds"] = seconds(heap.collection_time);
+  (*stats.mutable_more())["max_pause_seconds"] = seconds(pauses_.total());
+  tally.clear_waits();
+  for (const auto& [address, time] : waits_)
+    (*tally.mutable_waits())[place_in_code(address)] += seconds(time);
 
   tally.mutable_progress()->set_sparks_waiting(scheduler_.sparks().size());
   tally.mutable_progress()->set_live_bytes(live_bytes);

@@ -1,9 +1,14 @@
-// One run's heap and tasks on one node, whose code is mapped. It joins the evaluator, the global heap and the
-// scheduler to each other and to the network. Protocol logic, on one thread.
+// One run's heap and tasks on one node, whose code is mapped. It joins the machine, the global heap and the
+// scheduler to each other and to the network.
+//
+// Thread safety: the calls of Rota::Work come from every evaluator, and all others from the loop. Protocol
+// logic runs only while the evaluators are stopped (see pauses.h), so it needs no locks.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
@@ -14,6 +19,8 @@
 #include "node/context.h"
 #include "node/input_cache.h"
 #include "node/job_log.h"
+#include "node/pauses.h"
+#include "node/rota.h"
 #include "node/timeline.h"
 #include "sched/crowding.h"
 #include "sched/keeper.h"
@@ -35,7 +42,8 @@ struct Ending {
   std::string message;
 };
 
-class Evaluation : private machine::Host,
+class Evaluation : public Rota::Work,
+                   private machine::Host,
                    private graph::Host,
                    private sched::Scheduler::Listener,
                    private sched::Bundles::Host,
@@ -50,30 +58,48 @@ class Evaluation : private machine::Host,
   void start_root(Header entry);
   // While it is held, the root does not run.
   void hold_root(bool is_held);
-  std::string take_output() { return machine_.take_output(); }
+  std::string take_output();
+  // While it is set, has_spare() is kept up to date.
+  void set_looks_for_spare(bool looks) { looks_for_spare_ = looks; }
+  [[nodiscard]] bool has_spare() const { return has_spare_; }
+  // Takes no more work from other nodes.
+  void drain();
+  bool is_idle();
+  // No evaluator will run it again.
+  void close();
 
   // Both kGraph and kSched. Throws Error on a malformed message.
   void on_message(const net::Message& message, Time now);
   void on_peer_lost(const net::Peer& peer, Time now);
 
-  // Serves other nodes, and runs timers. Advances `now`, and returns when to call it again.
+  // Serves other nodes, and runs timers. Advances `now`, and returns when to call it again. It must follow
+  // the two calls above at once.
   Time serve(Time& now);
-  // When run() next has something to do.
-  Time next_work(Time now) { return guard_.is_waiting() ? kNever : scheduler_.next_work(now); }
-  // Runs a slice. `room_bytes` is what other jobs leave of the node's memory.
-  void run(size_t room_bytes, Time& now);
+
+  Time next_work(Time now) override;
+  void run(Time& now) override;
+  void release() override;
+  void on_passed_over(Time from, Time to) override { timeline_.add(Activity::kWaitingForTurn, from, to); }
 
   [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
+  [[nodiscard]] size_t used_bytes() const { return used_bytes_; }
+  // These two are for tests, in which evaluators take turns.
   sched::Scheduler& scheduler() { return scheduler_; }
-  sched::Stealing& stealing() { return stealing_; }
-  sched::Keeper& keeper() { return keeper_; }
   graph::GlobalHeap& global_heap() { return global_heap_; }
-  [[nodiscard]] size_t used_bytes() const { return guard_.used_bytes(); }
   // Every node that may depend on this one.
   [[nodiscard]] std::vector<net::Peer> contacts() const;
   void count(wire::Tally& tally);
 
  private:
+  // What the evaluators have told the loop since it last attended to them.
+  enum News : uint8_t {
+    kRan = 1,
+    kRanUrgently = 2,  // Another node may be waiting for what was evaluated.
+    kChanged = 4,      // An evaluator has run out of work, or of urgent work.
+    kAttention = 8,
+    kOutput = 16,
+  };
+
   struct Contact {
     net::Watch watch;
     int watches = 0;
@@ -81,7 +107,7 @@ class Evaluation : private machine::Host,
 
   Value constant(Value thunk) override { return global_heap_.constant(thunk); }
   void log(std::string_view text) override { log_.append(text); }
-  std::optional<std::string_view> input_chunk(uint64_t index) override { return input_.chunk(index); }
+  std::optional<std::string_view> input_chunk(uint64_t index) override;
 
   void send(const net::Peer& to, std::string bytes, net::Priority priority) override;
   void watch(const net::Peer& peer) override;
@@ -100,9 +126,20 @@ class Evaluation : private machine::Host,
   void on_spark_started(Value thunk, Value copy) override { keeper_.on_started(thunk, copy, now_); }
   void on_spark_ended(Value result) override { bundles_.on_result(result); }
   void on_root_ended(const machine::Outcome& outcome) override;
+  void on_attention() override { report(kAttention); }
+  void on_work() override { context_.rota.on_work(); }
 
   void send_steal(const net::Peer& to, std::string bytes) override;
 
+  void report(uint8_t news);
+  // Returns the news.
+  uint8_t run_tasks(Time& now);
+  // When the evaluators should next be stopped.
+  [[nodiscard]] Time due() const;
+  void attend(Time& now);
+  void follow_evaluators(uint8_t news, Time& now);
+  void note_waiting(Time now);
+  void end(Ending ending);
   // Ends the run if `work` runs out of memory, and counts the time that it took.
   template <typename Work>
   void perform(Activity activity, Time& now, const Work& work);
@@ -115,7 +152,21 @@ class Evaluation : private machine::Host,
   size_t nodes_ = 1;
   Time now_;
   Time next_graph_step_;
+  Time next_timer_;  // Of stealing and of bundles.
+  Time next_keeping_;
   std::optional<Ending> ending_;
+  size_t used_bytes_ = 0;
+  bool looks_for_spare_ = false;
+  bool has_spare_ = false;
+  bool has_waiters_ = false;
+  // Where the last task to block did so, while evaluators have nothing to do but wait for data.
+  std::optional<uint32_t> stalled_at_;
+  Duration waited_{};
+  std::map<uint32_t, Duration> waits_;
+  std::atomic<bool> may_run_ = true;
+  std::atomic<uint8_t> news_ = 0;
+  std::mutex mutex_;                    // For the next one.
+  std::optional<std::string> trouble_;  // Why an evaluator could not go on.
   std::map<net::Peer, Contact> contacts_;
   sched::CodeNumbers code_;
   InputCache input_;
@@ -128,6 +179,7 @@ class Evaluation : private machine::Host,
   sched::MemoryGuard guard_;
   sched::Keeper keeper_;
   sched::Crowding crowding_{context_.clock};
+  Pauses pauses_{machine_.heap(), context_.clock};
 };
 
 }  // namespace lazuli::node

@@ -36,19 +36,28 @@ std::optional<std::string_view> InputCache::chunk(uint64_t number) {
 }
 
 const std::string* InputCache::find_or_ask(uint64_t index) {
-  const auto found = std::ranges::find(shelf_->chunks, index, &std::pair<uint64_t, std::string>::first);
-  if (found != shelf_->chunks.end()) return &found->second;
-  if (!shelf_->asked.insert(index).second) return nullptr;
-  store_.read_input(job_, index, [weak = std::weak_ptr(shelf_), index](std::optional<std::string> bytes) {
-    const std::shared_ptr<Shelf> shelf = weak.lock();
-    if (!shelf) return;
-    shelf->asked.erase(index);
-    shelf->has_arrivals = true;
-    shelf->is_gone = shelf->is_gone || !bytes;
-    if (bytes) shelf->chunks.emplace_back(index, std::move(*bytes));
-    if (shelf->chunks.size() > kChunksKept) shelf->chunks.pop_front();
-  });
+  const auto found = std::ranges::find(chunks_, index, &std::pair<uint64_t, std::string>::first);
+  if (found != chunks_.end()) return &found->second;
+  if (wanted_.insert(index).second) wishes_.push_back(index);
   return nullptr;
+}
+
+bool InputCache::exchange() {
+  for (const uint64_t index : std::exchange(wishes_, {})) {
+    store_.read_input(job_, index, [weak = std::weak_ptr(shelf_), index](std::optional<std::string> bytes) {
+      const std::shared_ptr<Shelf> shelf = weak.lock();
+      if (!shelf) return;
+      shelf->is_gone = shelf->is_gone || !bytes;
+      if (bytes) shelf->arrivals.emplace_back(index, std::move(*bytes));
+    });
+  }
+  if (shelf_->arrivals.empty()) return false;
+  for (auto& arrival : std::exchange(shelf_->arrivals, {})) {
+    wanted_.erase(arrival.first);
+    chunks_.push_back(std::move(arrival));
+    if (chunks_.size() > kChunksKept) chunks_.pop_front();
+  }
+  return true;
 }
 
 }  // namespace lazuli::node

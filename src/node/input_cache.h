@@ -1,5 +1,7 @@
-// The few chunks of a job's input that one node is reading, fetched from the store ahead of the reader. Not
-// thread-safe.
+// The few chunks of a job's input that one node is reading, fetched from the store ahead of the reader.
+//
+// Thread safety: any evaluator may call chunk(), one at a time. The loop calls exchange() while none does,
+// and the rest at any time.
 #pragma once
 
 #include <cstdint>
@@ -26,17 +28,18 @@ class InputCache {
   // A machine::InputPiece: the part of one chunk that is in its file. Empty from the end on. If the chunk is
   // not here, it is on its way.
   std::optional<std::string_view> chunk(uint64_t number);
-  // Whether any has come since the last call.
-  bool take_arrivals() { return std::exchange(shelf_->has_arrivals, false); }
+  // Whether chunk() has missed a chunk, or will soon. Call exchange() then.
+  [[nodiscard]] bool has_wishes() const { return !wishes_.empty(); }
+  [[nodiscard]] bool has_arrivals() const { return !shelf_->arrivals.empty() || is_gone(); }
+  // Asks for what is wanted, and takes in what has come. Returns whether anything has.
+  bool exchange();
   // The store no longer has the job.
   [[nodiscard]] bool is_gone() const { return shelf_->is_gone; }
 
  private:
   // Answers may come after the job has ended.
   struct Shelf {
-    std::deque<std::pair<uint64_t, std::string>> chunks;
-    std::set<uint64_t> asked;
-    bool has_arrivals = false;
+    std::vector<std::pair<uint64_t, std::string>> arrivals;
     bool is_gone = false;
   };
 
@@ -45,6 +48,9 @@ class InputCache {
   store::NodeLink& store_;
   Hash job_;
   std::vector<uint64_t> ends_;  // Of each file in the input, and then of standard input.
+  std::deque<std::pair<uint64_t, std::string>> chunks_;
+  std::set<uint64_t> wanted_;
+  std::vector<uint64_t> wishes_;  // Those that have not been asked for.
   std::shared_ptr<Shelf> shelf_ = std::make_shared<Shelf>();
 };
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "node/code_place.h"
 #include "node/tally.h"
 
 namespace lazuli::node {
@@ -15,6 +14,10 @@ constexpr size_t kMaxEarlyMessages = 256;
 // For all the timelines of a job together, and for one.
 constexpr size_t kTimelineIntervals = 8192;
 constexpr size_t kMaxTimelineIntervals = 512;
+
+size_t timeline_intervals(size_t threads) {
+  return std::min(kTimelineIntervals / std::min(threads, kMaxTimelines), kMaxTimelineIntervals);
+}
 
 }  // namespace
 
@@ -42,13 +45,17 @@ Job::Job(const Context& context, RunId run, wire::Spec spec, sched::Roster roste
       run_(run),
       spec_(std::move(spec)),
       tree_(context.transport, run, spec_, std::move(roster), start),
-      timeline_(start, std::min(kTimelineIntervals / std::min(tree_.roster().size(), kMaxTimelines),
-                                kMaxTimelineIntervals)),
+      timeline_(start, timeline_intervals(tree_.roster().size() * context.settings.evaluators),
+                context.settings.evaluators),
       kept_(context.kept.open(Hash::of(spec_.job() + spec_.blocks())), tree_, spec_.is_restart(),
             std::bind_front(&Job::send_kept_work, this)),
-      processor_time_at_last_tally_(context.clock.processor_time()) {}
+      processor_time_at_last_tally_(context.clock.process_time()) {
+  context.rota.add(run, spec_.user());
+}
 
 Job::~Job() {
+  if (evaluation_) evaluation_->close();
+  context_.rota.remove(run_);
   evaluation_.reset();
   stopped_.reset();
   context_.blocks.close(run_);
@@ -95,6 +102,7 @@ Time Job::serve(Time& now) {
   if (is_over_) return kNever;
   if (is_loading_) load(now);
   Time next = evaluation_ ? evaluation_->serve(now) : kNever;
+  if (evaluation_) on_served();
   if (evaluation_ && evaluation_->ending()) on_ending(*evaluation_->ending(), now);
   if (is_over_) return kNever;
   if (tree_.state() == JobTree::State::kRunning) next = std::min(next, kept_.step(now));
@@ -118,6 +126,7 @@ void Job::load(Time now) {
                                                kept_.work(), now);
     if (is_draining_) drain();
     on_loaded();
+    context_.rota.open(run_, *evaluation_);
     for (const net::Message& message : std::exchange(early_, {})) evaluation_->on_message(message, now);
   } catch (const Error& error) {
     spdlog::warn("cannot take part in job {}: {}", Hash::from_bytes(spec_.job()).hex(), error.what());
@@ -137,6 +146,7 @@ void Job::stop_evaluation() {
   is_loading_ = false;
   if (!evaluation_) return;
   own_tally();
+  evaluation_->close();
   stopped_ = std::move(evaluation_);
   if (tree_.state() == JobTree::State::kRunning) return;
   has_ended_everywhere_ = true;
@@ -148,26 +158,6 @@ void Job::follow_roster(const std::optional<net::Peer>& first_victim) {
   roster_version_ = roster.version();
   evaluation_->set_roster(roster, first_victim);
 }
-
-Time Job::next_work(Time now) {
-  if (!evaluation_ || evaluation_->ending()) return kNever;
-  const Time next = evaluation_->next_work(now);
-  if (next <= now) {
-    note_waiting(now);
-  } else if (!waiting_) {
-    if (const auto address = evaluation_->scheduler().tasks().stalled_at()) waiting_.emplace(now, *address);
-  }
-  return next;
-}
-
-void Job::note_waiting(Time now) {
-  if (!waiting_) return;
-  const auto [since, address] = *std::exchange(waiting_, std::nullopt);
-  timeline_.add(Activity::kWaitingForData, since, now);
-  (*tally_.mutable_waits())[place_in_code(address)] += seconds(now - since);
-}
-
-void Job::run(size_t room_bytes, Time& now) { evaluation_->run(room_bytes, now); }
 
 void Job::on_ending(const Ending& ending, Time /*now*/) {
   wire::Control control;
@@ -186,12 +176,12 @@ void Job::on_tree_ended(Time /*now*/) {
 
 void Job::drain() {
   is_draining_ = true;
-  if (evaluation_) evaluation_->stealing().stop_asking();
+  if (evaluation_) evaluation_->drain();
 }
 
 bool Job::is_idle() const {
   if (!evaluation_) return !tree_.is_root();
-  return evaluation_->scheduler().tasks().size() == 0 && evaluation_->next_work({}) == kNever;
+  return evaluation_->is_idle();
 }
 
 void Job::leave() {
@@ -214,23 +204,26 @@ const wire::Tally& Job::own_tally() {
   if (!evaluation_) return tally_;
 
   evaluation_->count(tally_);
-  const Duration evaluated = timeline_.total(Activity::kEvaluating) + timeline_.total(Activity::kCollecting);
+  const Timeline::Totals totals = timeline_.totals();
+  const Duration evaluated = totals[Activity::kEvaluating] + totals[Activity::kCollecting];
   const Duration lately = evaluated - std::exchange(evaluated_at_last_tally_, evaluated);
   // On a crowded machine, a slice takes longer than the processor spends on it.
-  const Duration processor_time = context_.clock.processor_time();
+  const Duration processor_time = context_.clock.process_time();
   const Duration at_most = processor_time - std::exchange(processor_time_at_last_tally_, processor_time);
   stats.set_cpu_seconds(stats.cpu_seconds() + seconds(std::min(lately, at_most)));
-  stats.set_nodes_used(timeline_.total(Activity::kEvaluating) > Duration{} ? 1 : 0);
+  stats.set_nodes_used(totals[Activity::kEvaluating] > Duration{} ? 1 : 0);
   auto& more = *stats.mutable_more();
-  more["collecting_seconds"] = seconds(timeline_.total(Activity::kCollecting));
-  more["communicating_seconds"] = seconds(timeline_.total(Activity::kCommunicating));
-  more["waiting_for_data_seconds"] = seconds(timeline_.total(Activity::kWaitingForData));
-  more["waiting_for_turn_seconds"] = seconds(timeline_.total(Activity::kWaitingForTurn));
+  more["threads"] = static_cast<double>(context_.settings.evaluators);
+  more["threads_used"] = static_cast<double>(timeline_.evaluators_used());
+  more["collecting_seconds"] = seconds(totals[Activity::kCollecting]);
+  more["communicating_seconds"] = seconds(totals[Activity::kCommunicating]);
+  more["waiting_for_data_seconds"] = seconds(totals[Activity::kWaitingForData]);
+  more["waiting_for_turn_seconds"] = seconds(totals[Activity::kWaitingForTurn]);
   tally_.mutable_progress()->set_nodes_working(lately > Duration{} ? 1 : 0);
   tally_.mutable_progress()->set_crowded_bytes(crowded_bytes_);
   tally_.clear_timelines();
   if (stats.nodes_used() > 0 && (tree_.wants_timelines() || tree_.state() != JobTree::State::kRunning))
-    *tally_.add_timelines() = timeline_.encode(context_.settings.name);
+    timeline_.encode(context_.settings.name, tally_);
   return tally_;
 }
 

@@ -1,4 +1,5 @@
-// One node's part in one run of a job, from joining it to the last report. Protocol logic, on one thread.
+// One node's part in one run of a job, from joining it to the last report. Protocol logic, on the loop's
+// thread.
 //
 //                        its blocks are mapped             the tree ends, or the evaluation does
 //     (joined) loading -------------------------> running ----------------------------------> ending --> over
@@ -36,11 +37,6 @@ class Job {
 
   // All but evaluation. Advances `now`, and returns when to call it again.
   virtual Time serve(Time& now);
-  // When run() next has something to do.
-  Time next_work(Time now);
-  virtual void run(size_t room_bytes, Time& now);
-  // It had work, but another job ran.
-  void on_passed_over(Time from, Time to) { timeline_.add(Activity::kWaitingForTurn, from, to); }
 
   // Its room on this node if other jobs hold much of the memory, and otherwise 0.
   void set_crowded_bytes(size_t bytes) { crowded_bytes_ = bytes; }
@@ -58,7 +54,9 @@ class Job {
   [[nodiscard]] bool is_root() const { return tree_.is_root(); }
   [[nodiscard]] const wire::Spec& spec() const { return spec_; }
   [[nodiscard]] Time start() const { return tree_.start(); }
-  [[nodiscard]] Duration busy_time() const { return timeline_.busy(); }
+  // Of all evaluators, and of the loop alone.
+  [[nodiscard]] Duration busy_time() const { return timeline_.totals().busy(); }
+  [[nodiscard]] Duration loop_time() const { return timeline_.own_totals().busy(); }
   [[nodiscard]] size_t used_bytes() const { return evaluation_ ? evaluation_->used_bytes() : 0; }
   // Null unless it is running.
   Evaluation* evaluation() { return evaluation_.get(); }
@@ -67,6 +65,8 @@ class Job {
   // It may throw Error.
   virtual void on_loaded();
   virtual void on_cannot_load(Time /*now*/) { leave(); }
+  // Its evaluation has been served, and may have ended.
+  virtual void on_served() {}
   virtual void on_ending(const Ending& ending, Time now);
   virtual void on_tree_ended(Time now);
 
@@ -86,7 +86,6 @@ class Job {
   void load(Time now);
   void forget(const net::Peer& peer, Time now);
   void send_kept_work(const net::Peer& to, std::string_view records);
-  void note_waiting(Time now);
 
   const Context& context_;
   RunId run_;
@@ -102,8 +101,6 @@ class Job {
   wire::Tally tally_;
   Duration evaluated_at_last_tally_{};
   Duration processor_time_at_last_tally_;
-  // Since when it has had nothing to do but wait for data, and where the last task to block did so.
-  std::optional<std::pair<Time, uint32_t>> waiting_;
   size_t crowded_bytes_ = 0;
   bool is_loading_ = true;
   bool is_draining_ = false;

@@ -25,7 +25,10 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock)
       store_(transport, settings_.replicas, settings_.name, *this),
       blocks_(transport, store_, folder(settings_, "blocks")),
       kept_(folder(settings_, "kept")),
-      context_{settings_, transport, store_, members_, blocks_, kept_, clock} {}
+      rota_(settings_.evaluators, [&transport] { transport.wake(); }),
+      context_{settings_, transport, store_,
+               members_,  blocks_,   kept_,
+               clock,     rota_,     [this](RunId run) { return room_for(*jobs_.at(run)); }} {}
 
 void Node::on_message(net::Message message, Time now) {
   if (message.channel == net::Channel::kStore) return store_.on_message(message, now);
@@ -36,9 +39,9 @@ void Node::on_message(net::Message message, Time now) {
   Job& job = *found->second;
   if (message.channel == net::Channel::kJobs)
     return job.on_control(message.from, parse<wire::Control>(message.bytes), now);
-  const Duration before = job.busy_time();
+  const Duration before = job.loop_time();
   job.on_message(std::move(message), now);
-  shares_.charge(run, job.busy_time() - before);
+  rota_.charge(run, job.loop_time() - before);
 }
 
 void Node::on_unknown_run(RunId run, net::Message message, Time now) {
@@ -95,10 +98,7 @@ bool Node::make_way(const std::string& id, uint64_t attempt) {
   return is_latest;
 }
 
-Job& Node::add(RunId run, std::unique_ptr<Job> job) {
-  shares_.add(run, job->spec().user());
-  return *(jobs_[run] = std::move(job));
-}
+Job& Node::add(RunId run, std::unique_ptr<Job> job) { return *(jobs_[run] = std::move(job)); }
 
 void Node::on_peer_lost(const net::Peer& peer, Time now) {
   store_.on_peer_lost(peer, now);
@@ -125,7 +125,7 @@ void Node::run_root(const store::RootOrder& order, Time now) {
         std::make_unique<RootJob>(context_, run, order, code::Executable::parse(order.executable()), now);
     roots_[id] = root.get();
     add(run, std::move(root));
-    shares_.set_breadth(run, order.user_breadth());
+    rota_.set_breadth(run, order.user_breadth());
   } catch (const Error& error) {
     spdlog::warn("cannot start job {}: {}", id.hex(), error.what());
     store_.abandon(id);
@@ -148,7 +148,9 @@ void Node::on_trace_wanted(const Hash& job, Time /*now*/) {
 }
 
 store::NodeUse Node::use() const {
-  store::NodeUse use{.busy = busy_in_ended_jobs_, .memory_limit_bytes = settings_.memory_limit_bytes};
+  store::NodeUse use{.threads = settings_.evaluators,
+                     .busy = busy_in_ended_jobs_,
+                     .memory_limit_bytes = settings_.memory_limit_bytes};
   for (const auto& [run, job] : jobs_) {
     use.busy += job->busy_time();
     use.live_bytes += job->used_bytes();
@@ -158,7 +160,7 @@ store::NodeUse Node::use() const {
 
 void Node::on_user_breadth(const Hash& job, double breadth) {
   if (const auto found = roots_.find(job); found != roots_.end())
-    shares_.set_breadth(found->second->run_id(), breadth);
+    rota_.set_breadth(found->second->run_id(), breadth);
 }
 
 void Node::on_result_room(const Hash& job, Time /*now*/) {
@@ -169,38 +171,25 @@ Time Node::step(Time now) {
   now = context_.clock.read(now);
   store_.step(now);
   serve_jobs(now);
-  run_a_job(now);
-  Time next = serve_jobs(now);
+  rota_.run(now);
+  Time next = rota_.tick(now);
+  next = std::min(next, serve_jobs(now));
   next = std::min(next, store_.step(now));
   remove_finished_jobs();
-  for (const auto& [run, job] : jobs_) next = std::min(next, job->next_work(now));
-  return std::max(next, now);
+  // One that is over waits for its last evaluator to leave.
+  if (std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->is_over(); }))
+    next = std::min(next, now + Rota::kTick);
+  return std::max(std::min(next, rota_.rest_loop(now)), now);
 }
 
 Time Node::serve_jobs(Time& now) {
   Time next = kNever;
   for (const auto& [run, job] : jobs_) {
-    const Duration before = job->busy_time();
+    const Duration before = job->loop_time();
     next = std::min(next, job->serve(now));
-    if (job->busy_time() != before) shares_.charge(run, job->busy_time() - before);
+    rota_.charge(run, job->loop_time() - before);
   }
   return next;
-}
-
-void Node::run_a_job(Time& now) {
-  ready_.clear();
-  for (const auto& [run, job] : jobs_) {
-    if (job->next_work(now) <= now) ready_.push_back(run);
-  }
-  if (ready_.empty()) return;
-  const RunId run = shares_.choose(ready_);
-  Job& job = *jobs_.at(run);
-  const Time start = now;
-  job.run(room_for(job), now);
-  shares_.charge(run, now - start);
-  for (const RunId other : ready_) {
-    if (other != run) jobs_.at(other)->on_passed_over(start, now);
-  }
 }
 
 // A user may use all that the others leave, and an equal part in any case. Of that, a job may use what the
@@ -235,7 +224,7 @@ void Node::remove_finished_jobs() {
     const auto& [run, job] = entry;
     if (!job->is_over()) return false;
     std::erase_if(roots_, [&](const auto& root) { return root.second == entry.second.get(); });
-    shares_.remove(run);
+    if (!rota_.is_vacated(run)) return false;
     busy_in_ended_jobs_ += job->busy_time();
     left_.insert(run);
     if (job->has_ended_everywhere()) ended_.push_back(run);

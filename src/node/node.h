@@ -1,5 +1,6 @@
 // A node: its link to the store, its code, and its part in every run, between which it shares its time and
-// its memory. Protocol logic, on one thread: it runs alike over sockets and in a simulation.
+// its memory. Protocol logic, on the loop's thread, which is also evaluator 0. It runs alike over sockets and
+// in a simulation.
 //
 // A node never joins the same run twice, because its old addresses would name new objects.
 #pragma once
@@ -14,7 +15,7 @@
 #include "node/context.h"
 #include "node/job.h"
 #include "node/root_job.h"
-#include "sched/fair_share.h"
+#include "node/rota.h"
 
 namespace lazuli::node {
 
@@ -32,6 +33,8 @@ class Node : public net::Process, private store::NodeLink::Listener {
   // Gives up whatever is left.
   void stop(Time now);
 
+  // For the other evaluators.
+  Rota& rota() { return rota_; }
   [[nodiscard]] bool has_joined() const { return has_joined_; }
   [[nodiscard]] bool is_saving() const { return store_.saving(); }
   [[nodiscard]] const std::map<RunId, std::unique_ptr<Job>>& jobs() const { return jobs_; }
@@ -53,7 +56,6 @@ class Node : public net::Process, private store::NodeLink::Listener {
   bool make_way(const std::string& job, uint64_t attempt);
   Job& add(RunId run, std::unique_ptr<Job> job);
   Time serve_jobs(Time& now);
-  void run_a_job(Time& now);
   void remove_finished_jobs();
   // Also tells the job whether it is crowded.
   size_t room_for(Job& job) const;
@@ -64,11 +66,10 @@ class Node : public net::Process, private store::NodeLink::Listener {
   sched::Members members_;
   BlockExchange blocks_;
   KeptShelf kept_;
+  Rota rota_;
   Context context_;
-  sched::FairShare shares_;
   std::map<RunId, std::unique_ptr<Job>> jobs_;
   std::map<Hash, RootJob*> roots_;
-  std::vector<RunId> ready_;
   absl::flat_hash_set<RunId> left_;  // Runs that this node will not join again.
   std::deque<RunId> ended_;          // Those of left_ that can be forgotten in time, oldest first.
   std::deque<std::pair<RunId, net::Message>> early_;  // From thieves that heard of a run first.

@@ -62,18 +62,25 @@ void RootJob::on_loaded() {
 void RootJob::on_cannot_load(Time now) { on_ending({Ending::Kind::kLost}, now); }
 
 Time RootJob::serve(Time& now) {
-  if (evaluation() != nullptr && !tree().has_spread() && !evaluation()->ending()) {
-    // A later attempt replaces the earlier one wherever that still runs.
-    const bool has_work = now - tree().start() >= kLeastSpreadAge && evaluation()->scheduler().has_spare(now);
-    if (has_work || spec().is_restart()) {
-      tree().spread(now);
-      follow_roster({});
-    }
+  if (evaluation() != nullptr && !tree().has_spread()) {
+    evaluation()->set_looks_for_spare(now - tree().start() >= kLeastSpreadAge &&
+                                      tree().roster().peers().size() > 1);
   }
   if (evaluation() != nullptr && now >= last_pulse_ + pulse_interval_) pulse(now);
   Time next = Job::serve(now);
+  if (spread(now)) next = now;
   next = std::min(next, await_kept_work(now));
   return evaluation() == nullptr ? next : std::min(next, last_pulse_ + pulse_interval_);
+}
+
+bool RootJob::spread(Time now) {
+  // A later attempt replaces the earlier one wherever that still runs.
+  if (evaluation() == nullptr || tree().has_spread() || !(evaluation()->has_spare() || spec().is_restart()))
+    return false;
+  evaluation()->set_looks_for_spare(false);
+  tree().spread(now);
+  follow_roster({});
+  return true;
 }
 
 void RootJob::pulse(Time now) {
@@ -109,12 +116,7 @@ Time RootJob::await_kept_work(Time now) {
   return now;
 }
 
-void RootJob::run(size_t room_bytes, Time& now) {
-  Job::run(room_bytes, now);
-  write_output();
-}
-
-void RootJob::write_output() {
+void RootJob::on_served() {
   const std::string output = evaluation()->take_output();
   if (output.empty()) return;
   result_bytes_ += output.size();

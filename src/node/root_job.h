@@ -18,7 +18,6 @@ class RootJob : public Job {
           Time now);
 
   Time serve(Time& now) override;
-  void run(size_t room_bytes, Time& now) override;
 
   void on_members(std::span<const net::Peer> members);
   void on_result_room();
@@ -30,12 +29,14 @@ class RootJob : public Job {
  private:
   void on_loaded() override;
   void on_cannot_load(Time now) override;
+  void on_served() override;
   void on_ending(const Ending& ending, Time now) override;
   void on_tree_ended(Time now) override;
   // Returns when to call it again.
   Time await_kept_work(Time now);
+  // Tells the other nodes of the job once it has work for them. Returns whether it has done so now.
+  bool spread(Time now);
   void pulse(Time now);
-  void write_output();
   wire::Tally total(Time now);
 
   Hash job_;

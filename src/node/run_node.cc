@@ -9,12 +9,11 @@
 #include "base/memory.h"
 #include "net/stop_signals.h"
 #include "node/node.h"
+#include "node/workers.h"
 
 namespace lazuli::node {
 namespace {
 
-// Code that allocates nothing is interrupted this often.
-constexpr Duration kTick = 2ms;
 constexpr Duration kDrainTime = 2s;
 constexpr Duration kFarewellTime = 200ms;
 
@@ -49,9 +48,10 @@ Settings make_settings(const NodeOptions& options) {
   return {.name = options.name,
           .replicas = options.config.replicas,
           .data_dir = options.data_dir,
+          .evaluators = options.threads,
           .memory_limit_bytes = options.memory_limit_bytes == 0 ? machine_bytes : options.memory_limit_bytes,
           .free_memory_bytes = FreeMemory{},
-          .machine_cores = options.usable_cores,
+          .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
           .nursery_bytes = bytes_from_environment("LAZULI_NURSERY_BYTES"),
           .packet_bytes = bytes_from_environment("LAZULI_PACKET_BYTES")};
 }
@@ -71,10 +71,11 @@ NodeCounters counters_of(const Node& node) {
 void run_node(const NodeOptions& options) {
   const auto transport = net::SocketTransport::open(
       {.credential = options.config.credential, .listen = options.listen, .emulation = options.emulation});
-  transport->set_interrupt([] { machine::Machine::interrupt(); }, kTick);
+  transport->set_interrupt([] { machine::Machine::interrupt(); }, Rota::kTick);
   const net::StopSignals signals(*transport);
   sched::RealClock clock;
   Node node(*transport, make_settings(options), clock);
+  const Workers workers(node.rota());
 
   transport->run_until(node, [&] { return node.has_joined() || net::StopSignals::is_raised(); }, kNever);
   if (net::StopSignals::is_raised()) return;

@@ -1,4 +1,4 @@
-// The program `lazuli node`: one node over real sockets, with the calling thread as its evaluator.
+// The program `lazuli node`: one node over real sockets, with the calling thread as its loop.
 #pragma once
 
 #include <cstddef>
@@ -25,6 +25,7 @@ struct NodeOptions {
   // Port 0 picks a free port.
   net::Address listen;
   net::LinkEmulation emulation;
+  size_t threads = 1;
   // For all jobs together. 0 means the machine's memory.
   size_t memory_limit_bytes = 0;
   size_t usable_cores = SIZE_MAX;  // For all of this machine's nodes together.

@@ -1,14 +1,17 @@
-// What one node spent its time on during one run, in a bounded number of equal intervals. When they run out,
-// each two become one. Not thread-safe.
+// What each of one node's evaluators spent its time on during one run, in a bounded number of equal
+// intervals. When they run out, each two become one. Thread-safe: a change concerns the calling evaluator.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/spin_lock.h"
 #include "base/time.h"
+#include "heap/signal.h"
 #include "node/node.pb.h"
 
 namespace lazuli::node {
@@ -17,45 +20,66 @@ enum class Activity : uint8_t { kEvaluating, kCollecting, kCommunicating, kWaiti
 
 class Timeline {
  public:
-  Timeline(Time start, size_t max_intervals) : start_(start), max_intervals_(max_intervals) {}
+  struct Totals {
+    Duration operator[](Activity activity) const { return times[static_cast<size_t>(activity)]; }
+    // All but waiting.
+    [[nodiscard]] Duration busy() const;
+
+    std::array<Duration, 5> times{};
+  };
+
+  Timeline(Time start, size_t max_intervals, size_t evaluators)
+      : start_(start), max_intervals_(max_intervals), lanes_(evaluators) {}
 
   void add(Activity activity, Time from, Time to);
   // Code that was running in the last interval.
-  void sample(uint32_t address) {
-    if (!intervals_.empty()) intervals_.back().address = address;
-  }
+  void sample(uint32_t address);
+  // Whether every evaluator waits for data from now on, until it does something else.
+  void set_waiting(bool is_waiting, Time now);
+  void end_wait(Time now);
 
   [[nodiscard]] Time start() const { return start_; }
-  [[nodiscard]] Duration total(Activity activity) const { return totals_[static_cast<size_t>(activity)]; }
-  // All but waiting.
-  [[nodiscard]] Duration busy() const;
-  [[nodiscard]] wire::Timeline encode(const std::string& node) const;
+  [[nodiscard]] Totals totals() const;
+  [[nodiscard]] Totals own_totals() const;
+  // How many evaluators have evaluated anything.
+  [[nodiscard]] size_t evaluators_used() const;
+  // Adds a timeline for each of those.
+  void encode(const std::string& node, wire::Tally& tally) const;
 
  private:
-  using Shares = std::array<Duration, 5>;
   struct Interval {
-    Shares shares{};
+    Totals shares;
     uint32_t address = 0;
   };
 
-  void coarsen();
+  struct alignas(heap::kCacheLineBytes) Lane {
+    void coarsen();
+    [[nodiscard]] wire::Timeline encode(const std::string& name) const;
+
+    mutable SpinLock lock;
+    Duration interval = 1ms;
+    std::vector<Interval> intervals;
+    Totals totals;
+    std::optional<Time> waiting_since;
+  };
+
+  void add(Lane& lane, Activity activity, Time from, Time to) const;
+  void end_wait(Lane& lane, Time now) const;
 
   Time start_;
   size_t max_intervals_;
-  Duration interval_ = 1ms;
-  std::vector<Interval> intervals_;
-  Shares totals_{};
+  std::vector<Lane> lanes_;
 };
 
 // Evaluating, collecting or waiting for a turn to do so, as a mean over one interval.
-double nodes_at_work(const wire::Timeline& timeline, int index);
+double threads_at_work(const wire::Timeline& timeline, int index);
 
 // The same for all of a job's timelines together, in the longest of their intervals.
 struct Occupancy {
   explicit Occupancy(const wire::Tally& total);
 
   uint64_t interval_ns = 1;
-  std::vector<double> nodes;
+  std::vector<double> threads;
 };
 
 }  // namespace lazuli::node

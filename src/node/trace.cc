@@ -66,12 +66,12 @@ void render_track(std::string& out, const wire::Timeline& timeline, int track, L
   }
 }
 
-void render_nodes_at_work(std::string& out, const wire::Tally& total) {
+void render_threads_at_work(std::string& out, const wire::Tally& total) {
   const Occupancy occupancy(total);
-  for (size_t index = 0; index < occupancy.nodes.size(); ++index) {
+  for (size_t index = 0; index < occupancy.threads.size(); ++index) {
     fmt::format_to(std::back_inserter(out),
                    R"(,{{"ph":"C","name":"with work","pid":1,"ts":{},"args":{{"nodes":{:.2f}}}}})",
-                   index * occupancy.interval_ns / 1000, occupancy.nodes[index]);
+                   index * occupancy.interval_ns / 1000, occupancy.threads[index]);
   }
 }
 
@@ -82,7 +82,7 @@ std::string render_trace(const wire::Tally& total, const code::Executable& execu
   Labels labels(executable);
   int track = 0;
   for (const wire::Timeline& timeline : total.timelines()) render_track(out, timeline, ++track, labels);
-  render_nodes_at_work(out, total);
+  render_threads_at_work(out, total);
   return out + "]}\n";
 }
 

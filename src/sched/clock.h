@@ -16,8 +16,10 @@ class Clock {
   virtual Time after_work(Time start, uint64_t safe_points) = 0;
   // The time, which was `known` at the last look.
   [[nodiscard]] virtual Time read(Time known) const = 0;
-  // It advances only while this node has a processor.
+  // It advances only while the calling thread has a processor.
   [[nodiscard]] virtual Duration processor_time() const = 0;
+  // The same, summed over all of this node's threads.
+  [[nodiscard]] virtual Duration process_time() const { return processor_time(); }
 };
 
 class RealClock : public Clock {
@@ -26,6 +28,9 @@ class RealClock : public Clock {
   [[nodiscard]] Time read(Time /*known*/) const override { return now(); }
   [[nodiscard]] Duration processor_time() const override {
     return thread_processor_time() + machine::SideWork::waited();
+  }
+  [[nodiscard]] Duration process_time() const override {
+    return process_processor_time() + machine::SideWork::waited();
   }
 };
 

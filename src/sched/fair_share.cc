@@ -22,26 +22,30 @@ void FairShare::remove(JobKey job) {
   jobs_.erase(found);
 }
 
-FairShare::JobKey FairShare::choose(std::span<const JobKey> ready) {
+std::optional<FairShare::JobKey> FairShare::choose(std::span<const JobKey> ready,
+                                                   std::optional<JobKey> current) {
   ++choices_;
   ready_users_ = 0;
+  std::optional<JobKey> choice;
+  const Job* neediest = nullptr;
+  const Job* incumbent = nullptr;
   for (const JobKey key : ready) {
-    Job& job = jobs_.at(key);
+    const auto found = jobs_.find(key);
+    if (found == jobs_.end()) continue;
+    Job& job = found->second;
     if (std::exchange(job.user->last_ready, choices_) != choices_) ++ready_users_;
     job.user->used = std::max(job.user->used, user_floor_ - kCredit);
     job.used = std::max(job.used, job.user->job_floor - kCredit);
+    if (key == current) incumbent = &job;
+    if (choice && std::pair(job.user->used, job.used) >= std::pair(neediest->user->used, neediest->used))
+      continue;
+    choice = key;
+    neediest = &job;
   }
-  const JobKey neediest = std::ranges::min(ready, {}, [&](JobKey key) {
-    const Job& job = jobs_.at(key);
-    return std::pair(job.user->used, job.used);
-  });
-  const Job& job = jobs_.at(neediest);
-  user_floor_ = std::max(user_floor_, job.user->used);
-  job.user->job_floor = std::max(job.user->job_floor, job.used);
-  if (std::ranges::find(ready, current_) == ready.end() || lead(jobs_.at(*current_), job) >= kLead) {
-    current_ = neediest;
-  }
-  return *current_;
+  if (neediest == nullptr) return std::nullopt;
+  user_floor_ = std::max(user_floor_, neediest->user->used);
+  neediest->user->job_floor = std::max(neediest->user->job_floor, neediest->used);
+  return incumbent != nullptr && lead(*incumbent, *neediest) < kLead ? current : choice;
 }
 
 Duration FairShare::lead(const Job& job, const Job& other) {
@@ -49,7 +53,9 @@ Duration FairShare::lead(const Job& job, const Job& other) {
 }
 
 void FairShare::charge(JobKey key, Duration time) {
-  Job& job = jobs_.at(key);
+  const auto found = jobs_.find(key);
+  if (found == jobs_.end()) return;
+  Job& job = found->second;
   job.used += time;
   const double least_price = 1.0 / std::max(1, ready_users_ - 1);
   const double price = job.user->used < user_floor_ ? 1 : std::max(job.breadth, least_price);

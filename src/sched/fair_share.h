@@ -32,8 +32,9 @@ class FairShare {
   // The part of the cluster's nodes on which the job's user has work. It starts as 1.
   void set_breadth(JobKey job, double breadth) { jobs_.at(job).breadth = breadth; }
 
-  // `ready` is not empty.
-  JobKey choose(std::span<const JobKey> ready);
+  // For an evaluator that last ran `current`. These two pass over jobs that have been removed.
+  std::optional<JobKey> choose(std::span<const JobKey> ready, std::optional<JobKey> current);
+  // Time on the whole node.
   void charge(JobKey job, Duration time);
 
  private:
@@ -54,7 +55,6 @@ class FairShare {
   std::map<std::string, User> users_;
   std::map<JobKey, Job> jobs_;
   Duration user_floor_{};
-  std::optional<JobKey> current_;
   uint64_t choices_ = 0;
   int ready_users_ = 0;
 };

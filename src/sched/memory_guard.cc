@@ -51,16 +51,23 @@ size_t MemoryGuard::used_bytes() const {
   return machine_.heap().statistics().live_bytes + machine_.stack_bytes();
 }
 
+// Speculation must be stopped before it has passed the limit.
+bool MemoryGuard::has_outgrown(size_t limit_bytes) const {
+  const size_t old_bytes = machine_.heap().old_bytes();
+  return old_bytes > full_bytes(limit_bytes) && old_bytes > used_bytes() + limit_bytes / 8;
+}
+
+bool MemoryGuard::is_pressed(size_t limit_bytes) const {
+  return machine_.heap().statistics().major_collections != collections_ || has_outgrown(limit_bytes);
+}
+
 void MemoryGuard::step(size_t limit_bytes, Time now) {
   const heap::Heap& heap = machine_.heap();
   global_heap_.accept_deposits(limit_bytes / 8 * 5);
   if (global_heap_.is_depositing() || (awaits_census_ && global_heap_.is_in_census())) return;
 
   const bool has_collected = heap.statistics().major_collections != collections_;
-  // Speculation must be stopped before it has passed the limit.
-  const bool has_outgrown =
-      heap.old_bytes() > std::max(full_bytes(limit_bytes), used_bytes() + limit_bytes / 8);
-  if (!has_collected && (has_outgrown || may_hold_waste(now))) collect(now);
+  if (!has_collected && (has_outgrown(limit_bytes) || may_hold_waste(now))) collect(now);
 
   if (heap.statistics().major_collections != collections_) {
     worked_at_collection_ = scheduler_.worked();

@@ -1,5 +1,5 @@
 // Keeps one job's heap on one node within its limit, and collects it often enough that useless sparks stop.
-// Not thread-safe.
+// It is the loop's, under Exclusive, but for is_pressed().
 //
 //   live data and stacks          what happens
 //   speculation holds a quarter   the tasks that hold most are parked until they are demanded
@@ -28,7 +28,9 @@ class MemoryGuard {
 
   void set_roster(const Roster& roster, const net::Peer& self, size_t cores);
 
-  // Call it after each slice of work, and settle the scheduler afterwards. It may collect. Throws
+  // Whether step() should come at once. For any evaluator, under Access.
+  [[nodiscard]] bool is_pressed(size_t limit_bytes) const;
+  // Call it after slices of work, and settle the scheduler afterwards. It may collect. Throws
   // heap::OutOfMemory if the job cannot go on.
   void step(size_t limit_bytes, Time now);
 
@@ -38,6 +40,7 @@ class MemoryGuard {
   [[nodiscard]] size_t used_bytes() const;
 
  private:
+  [[nodiscard]] bool has_outgrown(size_t limit_bytes) const;
   [[nodiscard]] bool may_hold_waste(Time now) const;
   void park_hoarders(size_t limit_bytes);
   void relieve(size_t limit_bytes, Time now);

@@ -15,7 +15,8 @@ store::Bundle bundle_of(code::Executable executable) {
 }  // namespace
 
 Cluster::Cluster(uint64_t seed, ClusterOptions options, const Program& program)
-    : options_(std::move(options)),
+    : seed_(seed),
+      options_(std::move(options)),
       program_(program),
       network_(seed, options_.network),
       store_(network_, [&](const store::Program& /*source*/) { return bundle_of(program.executable); }) {
@@ -31,8 +32,9 @@ net::Address Cluster::address(size_t node) const {
 void Cluster::start_node(size_t node) {
   node::Settings settings = options_.settings;
   settings.name = fmt::format("node{}", node);
+  if (node < options_.evaluators.size()) settings.evaluators = options_.evaluators[node];
   settings.replicas = store_.addresses();
-  nodes_[node] = &network_.emplace<SimNode>(address(node), std::move(settings), options_.slice);
+  nodes_[node] = &network_.emplace<SimNode>(address(node), std::move(settings), options_.slice, seed_ + node);
 }
 
 SimNode* Cluster::node(size_t node) { return network_.alive(address(node)) ? nodes_.at(node) : nullptr; }

@@ -15,7 +15,8 @@ struct ClusterOptions {
   size_t nodes_per_machine = 1;
   net::SimOptions network;
   node::Settings settings;
-  std::optional<Duration> slice;  // As for SimNode.
+  std::vector<size_t> evaluators;  // Of the first nodes, in place of that in the settings.
+  std::optional<Duration> slice;   // As for SimNode.
 };
 
 class Cluster {
@@ -52,6 +53,7 @@ class Cluster {
 
   store::Task<> read_trace(store::Session& session, std::optional<std::string>& trace) const;
 
+  uint64_t seed_;
   ClusterOptions options_;
   const Program& program_;
   net::SimNetwork network_;

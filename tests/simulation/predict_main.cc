@@ -17,6 +17,7 @@ struct Options {
   std::string file;
   std::vector<std::string> arguments;
   size_t nodes = 32;
+  size_t threads = 1;
   size_t nodes_per_machine = 32;
   int round_trip_us = 60;
   int slice_us = 0;
@@ -57,14 +58,18 @@ int run(const Options& options) {
   shape.network.min_delay = options.round_trip_us * 400ns;
   shape.network.max_delay = options.round_trip_us * 600ns;
   shape.settings.memory_limit_bytes = size_t{8} << 30;
+  shape.settings.evaluators = options.threads;
   std::jthread ticker;
   if (options.slice_us > 0) {
     shape.slice = options.slice_us * 1us;
     shape.settings.nursery_bytes = 64 << 10;
     shape.settings.safe_points_per_run = 500;
   } else {
-    ticker = std::jthread([](const std::stop_token& stop) {
-      for (; !stop.stop_requested(); std::this_thread::sleep_for(200us)) machine::Machine::interrupt();
+    ticker = std::jthread([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(200us)) {
+        for (size_t evaluator = 0; evaluator < options.threads; ++evaluator)
+          machine::Machine::interrupt(evaluator);
+      }
     });
   }
 
@@ -92,6 +97,7 @@ int main(int argc, char** argv) {
   app.add_option("file", options.file, "The program")->required();
   app.add_option("arguments", options.arguments, "Its arguments, after --");
   app.add_option("--nodes", options.nodes, "Nodes")->check(CLI::PositiveNumber);
+  app.add_option("--threads", options.threads, "Evaluators of each node")->check(CLI::PositiveNumber);
   app.add_option("--nodes-per-machine", options.nodes_per_machine, "Nodes on each machine")
       ->check(CLI::PositiveNumber);
   app.add_option("--round-trip", options.round_trip_us, "Microseconds");

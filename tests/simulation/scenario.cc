@@ -19,14 +19,19 @@ constexpr size_t kMaxChores = 64;
 constexpr size_t kEventsPerChore = 64;
 constexpr size_t kEventsPerInterrupt = 2;
 constexpr size_t kMaxNodes = 12;
+constexpr size_t kMaxEvaluators = 4;
 
 // One that the last scenario left would make this one depend on it.
 void use_up_interrupt() {
   struct : machine::Host {
     std::optional<std::string_view> input_chunk(uint64_t /*index*/) override { return ""; }
   } host;
-  machine::Machine machine({.heap = {.nursery_bytes = 4096, .limit_bytes = size_t{1} << 20}}, host);
-  machine.run(machine.spawn({}));
+  machine::Machine machine(
+      {.heap = {.nursery_bytes = 4096, .limit_bytes = size_t{1} << 20, .evaluators = kMaxEvaluators}}, host);
+  for (size_t evaluator = kMaxEvaluators; evaluator-- > 0;) {
+    heap::set_this_evaluator(evaluator);
+    machine.run(machine.spawn({}));
+  }
 }
 
 class Scenario {
@@ -93,15 +98,20 @@ ClusterOptions Scenario::choose_cluster() {
   options.settings.safe_points_per_run = one_of<uint64_t>({50, 200});
   if (below(3) == 0) options.settings.large_job_nodes = 1;
   options.slice = one_of<Duration>({200us, 2ms, 10ms});
+  if (below(2) == 0) {
+    for (size_t node = 0; node < options.nodes; ++node)
+      options.evaluators.push_back(1 + below(kMaxEvaluators));
+  }
   return options;
 }
 
 Verdict Scenario::run() {
   use_up_interrupt();
   net::SimNetwork& network = cluster_.network();
-  verdict_.story = fmt::format("{} on {} nodes, nursery {}, packets {}, slice {} us:", shape_.name,
-                               options_.nodes, options_.settings.nursery_bytes,
-                               options_.settings.packet_bytes, options_.slice.value_or(0s) / 1us);
+  verdict_.story =
+      fmt::format("{} on {} nodes, evaluators [{}], nursery {}, packets {}, slice {} us:", shape_.name,
+                  options_.nodes, fmt::join(options_.evaluators, " "), options_.settings.nursery_bytes,
+                  options_.settings.packet_bytes, options_.slice.value_or(0s) / 1us);
   if (below(8) == 0) cluster_.node(below(options_.nodes))->spoil_blocks();
   cluster_.submit();
   const Time start = network.now();
@@ -229,7 +239,8 @@ bool Scenario::on_event() {
   }
   if (chores_left_ > 0 && below(kEventsPerChore) == 0)
     do_chore(below(cluster_.size()), below(cluster_.size()));
-  if (is_interrupted_ && below(kEventsPerInterrupt) == 0) machine::Machine::interrupt();
+  if (is_interrupted_ && below(kEventsPerInterrupt) == 0)
+    machine::Machine::interrupt(below(2) * below(kMaxEvaluators));
   return observer_.on_event();
 }
 

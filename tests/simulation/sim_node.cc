@@ -1,6 +1,9 @@
 #include "simulation/sim_node.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <numeric>
 
 namespace lazuli::simulation {
 namespace {
@@ -10,11 +13,18 @@ constexpr Duration kMessageCost = 12us;
 
 }  // namespace
 
-SimNode::SimNode(net::Transport& network, node::Settings settings, std::optional<Duration> slice)
+SimNode::SimNode(net::Transport& network, node::Settings settings, std::optional<Duration> slice,
+                 uint64_t seed)
     : network_(network),
       slice_(slice),
       safe_points_per_slice_(settings.safe_points_per_run),
-      node_(*this, std::move(settings), *this) {}
+      random_(seed),
+      evaluators_(settings.evaluators),
+      order_(settings.evaluators),
+      node_(*this, std::move(settings), *this) {
+  std::iota(order_.begin(), order_.end(), 0);
+  if (evaluators_.size() > 1) node_.rota().set_crew(this);
+}
 
 Time SimNode::step(Time now) {
   const auto send_due = [&] {
@@ -24,45 +34,91 @@ Time SimNode::step(Time now) {
     }
   };
   send_due();
-  if (now >= busy_until_) work(now);
+  // The loop takes its turn whenever the network has had a reason to call.
+  if (evaluators_.size() == 1 || std::ranges::none_of(order_, [&](size_t one) { return due(one) <= now; }))
+    evaluators_[0].next_work = now;
+  std::ranges::shuffle(order_, random_);
+  for (const size_t evaluator : order_) {
+    if (due(evaluator) <= now) take_turn(evaluator, now);
+  }
   send_due();
-  const Time next = inbox_.empty() ? std::max(next_step_, busy_until_) : busy_until_;
-  return outbox_.empty() ? next : std::min(next, outbox_.front().due);
+  Time next = outbox_.empty() ? kNever : outbox_.front().due;
+  for (const size_t evaluator : order_) next = std::min(next, due(evaluator));
+  return next;
 }
 
-void SimNode::work(Time now) {
-  busy_until_ = now;
+Time SimNode::due(size_t evaluator) const {
+  const Evaluator& one = evaluators_[evaluator];
+  return evaluator == 0 && !inbox_.empty() ? one.busy_until : std::max(one.busy_until, one.next_work);
+}
+
+void SimNode::take_turn(size_t evaluator, Time now) {
+  heap::set_this_evaluator(evaluator);
+  const absl::Cleanup leave = [] { heap::set_this_evaluator(0); };
+  Evaluator& self = evaluators_[evaluator];
+  self = {now, kNever};
   if (!slice_) processor_time_at_start_ = sched::RealClock().processor_time();
+  Time next = now;
+  if (evaluator == 0) {
+    next = run_loop(now);
+  } else if (Time time = now; !node_.rota().run(time)) {
+    next = node_.rota().next_work(now);
+  }
+  self = {std::max(read(now), now + 1us), std::min(self.next_work, next)};
+}
+
+Time SimNode::run_loop(Time now) {
   for (; !inbox_.empty(); inbox_.pop_front()) {
     if (auto* message = std::get_if<net::Message>(&inbox_.front())) {
-      busy_until_ += kMessageCost;
+      evaluators_[0].busy_until += kMessageCost;
       node_.on_message(std::move(*message), read(now));
     } else {
       node_.on_peer_lost(std::get<net::Peer>(inbox_.front()), read(now));
     }
   }
-  next_step_ = node_.step(read(now));
-  busy_until_ = std::max(read(now), now + 1us);
+  return node_.step(read(now));
+}
+
+void SimNode::wake() {
+  evaluators_[0].next_work = {};
+  network_.wake();
+}
+
+bool SimNode::summon_one() {
+  const Time now = evaluators_[heap::this_evaluator()].busy_until;
+  const auto is_idle = [&](size_t one) {
+    return one != 0 && one != heap::this_evaluator() && evaluators_[one].next_work > now;
+  };
+  const auto found = std::ranges::find_if(order_, is_idle);
+  if (found == order_.end()) return false;
+  evaluators_[*found].next_work = now;
+  network_.wake();
+  return true;
+}
+
+void SimNode::summon_all() {
+  while (summon_one()) continue;
 }
 
 void SimNode::send(const net::Peer& to, net::Channel channel, std::string bytes, net::Priority priority) {
   if (spoils_blocks_ && channel == net::Channel::kCode && priority == net::Priority::kBulk) {
     bytes[bytes.size() - sizeof(node::RunId) - 1] ^= 1;
   }
-  busy_until_ += kMessageCost;
+  LAZULI_CHECK(heap::this_evaluator() == 0);
+  evaluators_[0].busy_until += kMessageCost;
   outbox_.push_back({read({}), to, channel, std::move(bytes), priority});
 }
 
 Time SimNode::after_work(Time start, uint64_t safe_points) {
   if (slice_)
-    busy_until_ +=
+    evaluators_[heap::this_evaluator()].busy_until +=
         1us + *slice_ * static_cast<int64_t>(safe_points) / static_cast<int64_t>(safe_points_per_slice_);
   return read(start);
 }
 
 Time SimNode::read(Time /*known*/) const {
-  return slice_ ? busy_until_
-                : busy_until_ + (sched::RealClock().processor_time() - processor_time_at_start_);
+  const Time time = evaluators_[heap::this_evaluator()].busy_until;
+  return slice_ ? time : time + (sched::RealClock().processor_time() - processor_time_at_start_);
 }
 
 }  // namespace lazuli::simulation

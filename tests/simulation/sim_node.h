@@ -1,20 +1,25 @@
-// A real node on a processor of its own in a simulated network. Work takes virtual time: messages leave when
-// the node would have reached them, and those that arrive meanwhile wait.
+// A real node in a simulated network, with a processor for each evaluator. Work takes virtual time: messages
+// leave when the loop would have reached them, and those that arrive meanwhile wait.
+//
+// The evaluators take turns on one thread, in an order that the seed picks. A slice has all its effects when
+// it begins, so no race within one is simulated, and a collection keeps only its own evaluator busy.
 #pragma once
 
 #include <deque>
 #include <optional>
+#include <random>
 #include <variant>
+#include <vector>
 
 #include "node/node.h"
 
 namespace lazuli::simulation {
 
-class SimNode : public net::Process, private net::Transport, private sched::Clock {
+class SimNode : public net::Process, private net::Transport, private sched::Clock, private node::Rota::Crew {
  public:
   // A run of Settings::safe_points_per_run takes `slice`. Without one, all work takes the processor time that
   // it really does.
-  SimNode(net::Transport& network, node::Settings settings, std::optional<Duration> slice);
+  SimNode(net::Transport& network, node::Settings settings, std::optional<Duration> slice, uint64_t seed);
 
   void on_message(net::Message message, Time /*now*/) override { inbox_.emplace_back(std::move(message)); }
   void on_peer_lost(const net::Peer& peer, Time /*now*/) override { inbox_.emplace_back(peer); }
@@ -25,6 +30,11 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   void spoil_blocks() { spoils_blocks_ = true; }
 
  private:
+  struct Evaluator {
+    Time busy_until;
+    Time next_work;
+  };
+
   struct Outgoing {
     Time due;
     net::Peer to;
@@ -43,21 +53,28 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   [[nodiscard]] net::LinkEstimate estimate(const net::Peer& peer) const override {
     return network_.estimate(peer);
   }
-  void wake() override { network_.wake(); }
+  void wake() override;
+
+  bool summon_one() override;
+  void summon_all() override;
 
   Time after_work(Time start, uint64_t safe_points) override;
   [[nodiscard]] Time read(Time known) const override;
 
   [[nodiscard]] Duration processor_time() const override { return read({}).time_since_epoch(); }
+  [[nodiscard]] Duration process_time() const override { return processor_time() * evaluators_.size(); }
 
-  void work(Time now);
+  [[nodiscard]] Time due(size_t evaluator) const;
+  void take_turn(size_t evaluator, Time now);
+  Time run_loop(Time now);
 
   net::Transport& network_;
   std::optional<Duration> slice_;
   uint64_t safe_points_per_slice_;
-  Time busy_until_;
+  std::mt19937_64 random_;
+  std::vector<Evaluator> evaluators_;
+  std::vector<size_t> order_;
   Duration processor_time_at_start_{};
-  Time next_step_;
   std::deque<std::variant<net::Message, net::Peer>> inbox_;
   std::deque<Outgoing> outbox_;
   bool spoils_blocks_ = false;

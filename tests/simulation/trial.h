@@ -17,8 +17,8 @@ inline Program workload(const char* name, std::vector<std::string> arguments) {
 class Trial : public Cluster {
  public:
   Trial(const Program& program, size_t nodes, Duration slice = 200us, const store::JobLimits& limits = {},
-        uint64_t seed = 1)
-      : Cluster(seed, options(nodes, slice), program) {
+        uint64_t seed = 1, size_t evaluators = 1)
+      : Cluster(seed, options(nodes, slice, evaluators), program) {
     submit(limits);
     start_ = network().now();
   }
@@ -40,11 +40,12 @@ class Trial : public Cluster {
   }
 
  private:
-  static ClusterOptions options(size_t nodes, Duration slice) {
+  static ClusterOptions options(size_t nodes, Duration slice, size_t evaluators) {
     spdlog::set_level(spdlog::level::off);
     return {.nodes = nodes,
             .nodes_per_machine = 4,
-            .settings = {.memory_limit_bytes = size_t{64} << 20,
+            .settings = {.evaluators = evaluators,
+                         .memory_limit_bytes = size_t{64} << 20,
                          .nursery_bytes = 64 << 10,
                          .safe_points_per_run = 500},
             .slice = slice};

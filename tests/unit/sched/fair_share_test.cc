@@ -10,8 +10,9 @@ namespace {
 // The milliseconds that each job gets.
 std::map<uint64_t, int> run(FairShare& shares, const std::vector<uint64_t>& ready, int milliseconds) {
   std::map<uint64_t, int> got;
+  uint64_t job = ready.front();
   for (int i = 0; i < milliseconds; ++i) {
-    const uint64_t job = shares.choose(ready);
+    job = shares.choose(ready, job).value_or(job);
     shares.charge(job, 1ms);
     ++got[job];
   }
