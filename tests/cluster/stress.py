@@ -1,0 +1,106 @@
+#!/usr/bin/python3
+"""Runs programs on nodes of several threads, with tiny nurseries, and compares each outcome with `eval`'s.
+
+A run's number chooses its program: Races.hs, a workload at its smallest size, or a generated program. For more
+threads than cores, start this under `taskset`. A cluster on which a run went wrong is kept, with its logs.
+"""
+
+import argparse
+import functools
+import os
+import shutil
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+sys.path += [str(HERE.parent / "programs"), str(HERE.parent.parent / "bench")]
+
+from catalogue import workloads  # noqa: E402
+from generator import generate  # noqa: E402
+from harness import Cluster, Lazuli  # noqa: E402
+
+WORKLOADS = list(workloads().values())
+RACE_SEEDS = 600
+
+
+def outcome(done):
+    """A failure's message ends the same way wherever the job ran."""
+    if done.returncode == 0:
+        return 0, done.stdout
+    return done.returncode, done.stderr.strip().rpartition(b": ")[2]
+
+
+@functools.cache
+def evaluated(words):
+    return outcome(Lazuli().call("eval", *words))
+
+
+def case(cluster, number):
+    """The words of a run's command, and the outcome that it must have."""
+    group, place = divmod(number, 16)
+    if place < 3:
+        workload = WORKLOADS[(3 * group + place) % len(WORKLOADS)]
+        small = workload.sizes["small"]
+        return [workload.main, "--", *small.args], (0, small.expected.encode())
+    words = (HERE / "Races.hs", "--", (13 * group + place - 3) % RACE_SEEDS)
+    if place == 3:
+        words = (cluster.folder / f"Generated{number}.hs",)
+        words[0].write_text(generate(number))
+    return words, evaluated(words)
+
+
+def check(cluster, number, seconds=60):
+    """What went wrong in a run, if anything."""
+    words, expected = case(cluster, number)
+    found = outcome(cluster.call("run", f"--time-limit={seconds}", *words))
+    if found != expected:
+        return f"run {number} ({' '.join(map(str, words))}) gave {found!r:.300}, and not {expected!r:.300}"
+    dead = [name for name, member in cluster.members().items() if not member["pid"]]
+    return f"{' and '.join(dead)} died by the end of run {number}" if dead else None
+
+
+def stress(shape, nursery, numbers, options):
+    """Returns how many runs went wrong. It stops at the first few."""
+    nodes, threads = shape.split("x")
+    cluster = Cluster(Path(tempfile.mkdtemp(prefix="lazuli-stress-")), LAZULI_NURSERY_BYTES=nursery)
+    problems = []
+
+    def run(number):
+        if len(problems) < 3 and (problem := check(cluster, number, options.time_limit)):
+            problems.append(problem)
+            print(f"{shape}, nursery {nursery}, in {cluster.folder}: {problem}", flush=True)
+
+    try:
+        cluster.up("--nodes", nodes, "--threads", threads)
+        with ThreadPoolExecutor(options.jobs) as pool:
+            list(pool.map(run, numbers))
+    finally:
+        cluster.down()
+    if not problems:
+        shutil.rmtree(cluster.folder)
+        print(f"{shape}, nursery {nursery}: {len(numbers)} runs agree", flush=True)
+    return len(problems)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--shapes", default="1x32,4x8,32x1", help="each is NODESxTHREADS")
+    parser.add_argument("--nurseries", default="4096,65536,0", help="in bytes; 0 is the default size")
+    parser.add_argument("--runs", type=int, default=400, help="for each shape and nursery")
+    parser.add_argument("--first", type=int, default=0, help="the first run's number")
+    parser.add_argument("--jobs", type=int, default=2, help="how many run at once")
+    parser.add_argument("--time-limit", type=int, default=60, help="a run's, in seconds")
+    options = parser.parse_args()
+    print(f"on {len(os.sched_getaffinity(0))} cores", flush=True)
+    first, failures = options.first, 0
+    for shape in options.shapes.split(","):
+        for nursery in options.nurseries.split(","):
+            failures += stress(shape, nursery, range(first, first + options.runs), options)
+            first += options.runs
+    sys.exit(1 if failures else 0)
+
+
+if __name__ == "__main__":
+    main()
