@@ -60,6 +60,12 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
   enter(self, task);
   if (heap_.needs_collection() || heap_.should_stop()) task.stack.merge_updates(heap_);
   self.stack_bytes += task.stack.bytes() - bytes_before;
+  if (const size_t most_bytes = std::min(heap_.limit_bytes(), Stack::kMaxBytes);
+      task.stack.bytes() > most_bytes) {
+    const std::string message = fmt::format(
+        "out of memory: the job needs more than its limit of {} MiB, for one recursion", most_bytes >> 20);
+    self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Memory, message));
+  }
   if (!self.output.empty()) {
     const std::scoped_lock lock(mutex_);
     output_ += self.output;

@@ -16,11 +16,12 @@ namespace lazuli::machine {
 namespace {
 
 constexpr size_t kWordBytes = sizeof(uint64_t);
-constexpr size_t kSlotBytes = size_t{256} << 30;
+constexpr size_t kSlotBytes = 2 * Stack::kMaxBytes;  // The lowest pages are a guard.
 // The top of a slot has small pages, and stays committed while the slot is pooled.
 constexpr size_t kWarmBytes = size_t{2} << 20;
 constexpr size_t kShallowBytes = size_t{16} << 10;
-constexpr size_t kMaxKeptSlots = 64;  // Beyond them, deep stacks are copied out too.
+// Beyond so many, deep stacks are copied out too. Those beyond the warm part may keep as many again.
+constexpr size_t kMaxKeptSlots = 64;
 constexpr size_t kMaxIdleSlots = 32;
 constexpr size_t kBarrierFrames = 48;
 constexpr size_t kMinMergeWords = 64;
@@ -118,8 +119,15 @@ void Stack::suspend(const abi::Registers& registers) {
 
 void Stack::set_aside() {
   if (!slot_) return;
-  if (bytes() > kShallowBytes && (is_kept_ || slots().kept < kMaxKeptSlots)) {
+  if (bytes() > kShallowBytes &&
+      (is_kept_ || slots().kept < kMaxKeptSlots * (bytes() > kWarmBytes ? 2 : 1))) {
     if (!std::exchange(is_kept_, true)) ++slots().kept;
+    // Only its depth counts against the job's limit.
+    if (const size_t needed_bytes = (2 * bytes() / kWarmBytes + 1) * kWarmBytes;
+        peak_words_ * kWordBytes > 2 * needed_bytes) {
+      slot_->release(0, kSlotBytes - needed_bytes);
+      peak_words_ = needed_bytes / kWordBytes;
+    }
     return;
   }
   saved_.assign(base() - depth_words_, base());

@@ -22,6 +22,9 @@ namespace lazuli::machine {
 
 class Stack {
  public:
+  // A run must end before the stack is twice this.
+  static constexpr size_t kMaxBytes = size_t{128} << 30;
+
   Stack() = default;
   Stack(const Stack&) = delete;
   Stack& operator=(const Stack&) = delete;

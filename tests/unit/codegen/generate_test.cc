@@ -73,6 +73,14 @@ TEST(Generate, RecursesAMillionDeep) {
             "500000500000");
 }
 
+TEST(Generate, FailsARecursionThatAllocatesNothingAtTheLimit) {
+  const code::Executable executable = compile(R"(
+    (def deep (\ (n#) (case (Add n# 1) m# (_ (case (deep m#) r (_ (add r r)))))))
+    (def main (\ (u) (deep 0))))");
+  EXPECT_THAT(execute(executable, {.heap = {.limit_bytes = 4 << 20}, .safe_points_per_run = 1000}).result,
+              HasSubstr("limit of 4 MiB, for one recursion"));
+}
+
 TEST(Generate, BoxesWordsOnBothSidesOfTheImmediateLimit) {
   EXPECT_EQ(run("(add (I 36028797018963967) (I 1))"), "36028797018963968");
   EXPECT_EQ(run("(add (I 36028797018963968) (I -1))"), "36028797018963967");
