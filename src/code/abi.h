@@ -14,9 +14,9 @@
 // Registers. Each evaluator has its own, at the base of its thread's segment %gs.
 //
 // Thunks. A thunk's code reads its free variables, and claims the thunk by changing its header to
-// Registers::blackhole: with a plain store if it lies in the private range, or else with a compare-and-swap
-// from its own header plus Registers::claim_bias. If that fails, it ends with a tail call of Stub::Claim (hp,
-// thunk). It computes its value and then, if the thunk is young and its header is Registers::updatable,
+// Registers::blackhole: with a plain store if it lies in the private range, or else by Stub::TryClaim
+// (thunk), in LLVM's `preserve_most` convention. If that gives 0, it ends with a tail call of Stub::Claim
+// (hp, thunk). It computes its value and then, if the thunk is young and its header is Registers::updatable,
 // stores the value in word 1 and *then* kIndirection as its header. Otherwise it ends with a tail call of
 // Stub::Update (hp, thunk, value). Whoever looks for an Indirection loads the header first. See Note [Sharing
 // thunks] in machine/waits.cc.
@@ -49,6 +49,8 @@ inline constexpr uint32_t kBlocksEnd = 0x7000'0000;
 
 // An object is young if its address and hp agree above this bit.
 inline constexpr int kYoungShift = 34;
+inline constexpr int kNurseryPageShift = 21;
+inline constexpr size_t kNurseryPages = 2048;
 inline constexpr size_t kAllocationSlackBytes = size_t{64} << 10;
 inline constexpr size_t kMaxInlineArrayLength = 256;  // A longer array is made by the runtime.
 inline constexpr size_t kMaxInlineCopyLength = 16;    // The runtime's memcpy is quicker for more.
@@ -65,14 +67,16 @@ struct alignas(128) Registers {
   std::atomic<uint64_t*> sparks;
   uint64_t* written;
 
-  // No other thread can enter a thunk whose address, less private_from, is below private_bytes.
+  // No other thread can claim a thunk whose address, less private_from, is below private_bytes.
   uint64_t private_from;
   uint64_t private_bytes;
-  // 0 and `blackhole`, except while the run is sampled: every claim and update then goes to the runtime.
-  uint64_t claim_bias;
+  // The same as `blackhole`, but 0 while the run is sampled: every claim and update then goes to the runtime.
   uint64_t updatable;
 
   // For the stubs and the runtime alone.
+  uint64_t nurseries;
+  // For each page from there on: one more than the evaluator to which it is private, or 0.
+  const std::atomic<uint16_t>* page_owners;
   uint64_t task_stack;
   uint64_t system_stack;
   uint64_t handler;
@@ -99,6 +103,7 @@ enum class Stub : uint8_t {
   Finished,
   Yield,
   YieldAndReturn,
+  TryClaim,
   Claim,
   Continue
 };

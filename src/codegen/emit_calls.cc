@@ -102,23 +102,20 @@ void Emitter::enter(const Instruction& instruction) {
 
 void Emitter::claim(const Instruction& instruction) {
   const Word thunk = get(instruction.args[0]);
-  const Word blackhole = load_register(offsetof(abi::Registers, blackhole));
   const Word is_shared =
       ir_.CreateICmpUGE(ir_.CreateSub(thunk, load_register(offsetof(abi::Registers, private_from))),
                         load_register(offsetof(abi::Registers, private_bytes)));
-  const auto [shared, alone] = fork(is_shared, kOften);
+  const auto [shared, alone] = fork(is_shared, kSometimes);
   llvm::BasicBlock* claimed = llvm::BasicBlock::Create(ir_.getContext(), "", function_, alone->getNextNode());
   ir_.SetInsertPoint(alone);
-  store(thunk, 0, blackhole);
+  store(thunk, 0, load_register(offsetof(abi::Registers, blackhole)));
   ir_.CreateBr(claimed);
 
   ir_.SetInsertPoint(shared);
-  const Word expected =
-      ir_.CreateAdd(get(instruction.args[1]), load_register(offsetof(abi::Registers, claim_bias)));
-  const Word swap =
-      ir_.CreateAtomicCmpXchg(address(thunk, 0), expected, blackhole, llvm::Align(8),
-                              llvm::AtomicOrdering::AcquireRelease, llvm::AtomicOrdering::Acquire);
-  side_exit(ir_.CreateNot(ir_.CreateExtractValue(swap, 1)), kRarely,
+  llvm::CallInst* has_won =
+      ir_.CreateCall(llvm::cast<llvm::Function>(global(Atom::stub(abi::Stub::TryClaim))), {thunk});
+  has_won->setCallingConv(llvm::CallingConv::PreserveMost);
+  side_exit(ir_.CreateIsNull(has_won), kRarely,
             [&] { tail_call(global(Atom::stub(abi::Stub::Claim)), {thunk}); });
   ir_.CreateBr(claimed);
   ir_.SetInsertPoint(claimed);

@@ -243,6 +243,12 @@ llvm::Constant* Emitter::global(const Atom& symbol) {
   const Symbol::Kind kind = symbol.symbol_kind;
   const std::string name = fmt::format("{}{}", kSymbolLetters.at(static_cast<size_t>(kind)), symbol.value);
   if (llvm::GlobalValue* known = module_.getNamedValue(name)) return known;
+  if (symbol == Atom::stub(abi::Stub::TryClaim)) {
+    llvm::Function* stub =
+        declare(module_, llvm::FunctionType::get(ir_.getInt8Ty(), {ir_.getInt64Ty()}, false), name);
+    stub->setCallingConv(llvm::CallingConv::PreserveMost);
+    return stub;
+  }
   if (kind == Symbol::Kind::Code || kind == Symbol::Kind::Stub) return declare(module_, type_, name);
   auto* variable = llvm::cast<llvm::GlobalVariable>(module_.getOrInsertGlobal(name, ir_.getInt8Ty()));
   variable->setDSOLocal(true);

@@ -75,7 +75,7 @@ enum class Op : uint8_t {
   Constant,      // results[0] = the constant with the slot and header in args
   FindCode,      // results[0] = the code of args[0] if it is a function of arity `number`, or else args[1]
   Call,          // results = args[0](the other args)
-  Blackhole,     // Claims the thunk args[0], whose header was args[1], or else enters it again.
+  Blackhole,     // Claims the thunk args[0], or else enters it again.
   SafePoint,
 
   // One of these ends each node.

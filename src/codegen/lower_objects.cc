@@ -277,8 +277,7 @@ Header ProcedureLowering::unpack(Atom closure, Kind kind, uint32_t extra, const 
     objects.push_back(Atom::local(out_.load(closure, offset_of(1 + i, tag), Rep::Pointer)));
   }
   if (parts.empty()) load_fields(closure, tag, captured);
-  if (kind != Kind::Function)
-    out_.emit({Op::Blackhole, {}, {closure, Atom::symbol(Symbol::Kind::Header, id_)}});
+  if (kind != Kind::Function) out_.emit({Op::Blackhole, {}, {closure}});
   for (size_t i = 0; i < parts.size(); ++i) {
     out_.evaluate(objects[i]);
     load_fields(objects[i], Header::make(Kind::Constructor, kPartIndex).tag(), parts[i]);

@@ -164,6 +164,8 @@ class Heap {
   // For the evaluator, whose code allocates in the nursery directly.
   [[nodiscard]] uint64_t* top() const { return allocator().top; }
   [[nodiscard]] uint64_t* limit() const { return spaces_.limit(allocator()); }
+  [[nodiscard]] uint64_t* nursery() const { return allocator().nursery; }
+  [[nodiscard]] uint64_t* nurseries() const { return spaces_.nurseries(); }  // Where all of them start.
   void set_top(uint64_t* top) { allocator().top = top; }
   void remember(Value* slot) { allocator().remembered[spaces_.side].push_back(slot); }
 

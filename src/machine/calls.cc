@@ -19,9 +19,6 @@ constexpr size_t kOutputBytesPerRun = size_t{256} << 10;
 constexpr Duration kOperationWait = 2ms;
 constexpr Duration kOperationPoll = 50us;
 
-// No header is this much more than a thunk's.
-constexpr uint64_t kSpoilingBias = uint64_t{1} << 63;
-
 constinit thread_local Evaluator* running = nullptr;
 
 void append_utf8(std::string& text, uint64_t code_point) {
@@ -73,6 +70,7 @@ void Machine::enter(Evaluator& self, Task& task) {
   set_registers(self);
   if (!renew_limit(self)) self.request_yield();
   lazuli_enter(stack, heap_.top(), value, abi::address(forces ? abi::Stub::Force : abi::Stub::Return));
+  private_thunks_.end_run();
   if (self.is_sampled) sampler_->end_run();
   self.was_interrupted = regs.is_interrupted && regs.is_interrupted.exchange(false);
   task.stack.suspend(regs);
@@ -87,9 +85,7 @@ void Machine::set_registers(Evaluator& self) {
   regs.constants = constants_.begin();
   regs.spark_signal.store(self.yields_at_spark ? static_cast<void*>(&regs.heap_limit) : &regs.unread,
                           std::memory_order_relaxed);
-  regs.private_from = 0;
-  regs.private_bytes = evaluators_.size() == 1 && !self.is_sampled ? UINT64_MAX : 0;
-  regs.claim_bias = self.is_sampled ? kSpoilingBias : 0;
+  private_thunks_.begin_run(self.is_sampled);
   regs.updatable = self.is_sampled ? 0 : regs.blackhole;
 }
 
@@ -98,6 +94,7 @@ void Machine::set_registers(Evaluator& self) {
 bool Machine::renew_limit(Evaluator& self) {
   self.registers.heap_limit =
       options_.safe_points_per_run > 0 ? 0 : reinterpret_cast<uint64_t>(heap_.limit());
+  private_thunks_.notice();
   poll_requests(self);
   return !must_stop(self);
 }
@@ -149,7 +146,7 @@ Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uin
     case number(abi::Call::Blocked):
       return block_on(self, Value{a});
     case number(abi::Call::Claim):
-      return claim_sampled(self, Value{a});
+      return claim_slowly(self, Value{a});
     case number(abi::Call::Update):
       if (self.is_sampled) sampler_->on_update(Value{a}, Value{b}, heap_.top());
       if (Value{a}.kind() == Kind::Watched) {
@@ -157,6 +154,8 @@ Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uin
         self.request_yield();
       }
       link(Value{a}, Value{b});
+      private_thunks_.notice();
+      poll_requests(self);
       if (heap_.needs_collection() || heap_.should_stop()) return self.stop(Outcome::Kind::Yielded, Value{b});
       return b;
     case number(abi::Call::Finished):
@@ -220,9 +219,10 @@ std::optional<uint64_t> Machine::await_operation(Evaluator& self, Task& task) {
   }
 }
 
-// The thunk's code then starts again, and finds this one thunk private.
-uint64_t Machine::claim_sampled(Evaluator& self, Value thunk) {
-  const std::optional<Header> header = claim(thunk, self.current);
+// If the run is sampled, the thunk's code then starts again, and finds this one thunk private.
+uint64_t Machine::claim_slowly(Evaluator& self, Value thunk) {
+  private_thunks_.share(thunk);
+  const std::optional<Header> header = self.is_sampled ? claim(thunk, self.current) : std::nullopt;
   if (!header) return self.continue_at(abi::address(abi::Stub::Force), thunk);
   sampler_->on_entry(thunk, *header, heap_.top());
   self.registers.private_from = thunk.bits;

@@ -28,6 +28,7 @@
 #include "heap/heap.h"
 #include "machine/evaluator.h"
 #include "machine/failure.h"
+#include "machine/private_thunks.h"
 #include "machine/sampler.h"
 #include "machine/spark_pool.h"
 #include "machine/task.h"
@@ -134,7 +135,7 @@ class Machine : private heap::Roots {
   // Takes a thunk that nobody has entered away from the evaluators, and gives the header that it had. It is
   // then a blackhole of kClaimant, with its variables intact. Call resolve() or unclaim() soon, and before
   // the next safe point: whoever enters it meanwhile spins.
-  static std::optional<Header> try_claim(Value thunk);
+  std::optional<Header> try_claim(Value thunk);
   static void unclaim(Value thunk, Header header) { thunk.set_header(header); }
   // Turns a Remote, a claimed thunk, or a thunk that no evaluator can be entering, into a link to `value`,
   // which must not lead back to it, and wakes its watchers.
@@ -165,7 +166,7 @@ class Machine : private heap::Roots {
   std::optional<uint64_t> serve(Evaluator& self, uint64_t call, uint64_t a, uint64_t b);
   bool renew_limit(Evaluator& self);
   [[nodiscard]] bool must_stop(const Evaluator& self) const;
-  uint64_t claim_sampled(Evaluator& self, Value thunk);
+  uint64_t claim_slowly(Evaluator& self, Value thunk);
   std::optional<uint64_t> read_input(Evaluator& self, uint64_t index);
   std::optional<uint64_t> await_operation(Evaluator& self, Task& task);
   uint64_t constant(uint64_t slot, Header header);
@@ -199,6 +200,7 @@ class Machine : private heap::Roots {
   Sampler* sampler_ = nullptr;
   heap::Heap heap_;
   std::vector<std::unique_ptr<Evaluator>> evaluators_;
+  PrivateThunks private_thunks_{heap_};
   TaskTable tasks_;
   heap::Region constants_;
   uint64_t credited_bytes_ = 0;

@@ -121,10 +121,31 @@ lazuli_stubs:
         mov ebp, CALL_YIELD
         jmp .Lruntime
 
-// Claim (hp, thunk): its code has lost the race for it, or the run is sampled.
+// TryClaim (rdi: what was a thunk) gives 1 in al if it has won it. It changes only rax and r11.
         .balign STUB_BYTES
-        cmp qword ptr gs:[REGISTER_CLAIM_BIAS], 0
-        je .Lforce
+        mov rax, rdi
+        sub rax, qword ptr gs:[REGISTER_NURSERIES]
+        shr rax, NURSERY_PAGE_SHIFT
+        cmp rax, NURSERY_PAGES
+        jae 1f
+        mov r11, qword ptr gs:[REGISTER_PAGE_OWNERS]
+        cmp word ptr [r11 + 2 * rax], 0
+        jne 2f
+1:      mov rax, [rdi]
+        movabs r11, (KIND_SELECTOR + 1) << 56
+        cmp rax, r11
+        jae 2f
+        mov r11, qword ptr gs:[REGISTER_UPDATABLE]
+        test r11, r11
+        jz 2f
+        lock cmpxchg [rdi], r11
+        sete al
+        ret
+2:      xor eax, eax
+        ret
+
+// Claim (hp, what was a thunk): another has won it, or it is private to another, or the run is sampled.
+        .balign STUB_BYTES
         mov r12, rbp
         mov ebp, CALL_CLAIM
         jmp .Lruntime

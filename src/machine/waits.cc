@@ -2,8 +2,9 @@
 //
 // Note [Sharing thunks]
 //
-// One compare-and-swap of the header decides who evaluates a thunk. From then on only the thread that runs
-// its owner writes it, so an update is two plain stores: the value, and then the header.
+// One compare-and-swap of the header decides who evaluates a thunk, unless private_thunks.h rules a race out.
+// From then on only the thread that runs its owner writes it, so an update is two plain stores: the value,
+// and then the header.
 //
 // A waiter therefore cannot mark the blackhole of a running task. It takes the owner's lock, and then:
 //
@@ -146,7 +147,9 @@ Value Machine::make_remote(uint32_t pointers, uint32_t raws, uint8_t subkind) {
 }
 
 std::optional<Header> Machine::try_claim(Value thunk) {
-  return thunk.is_evaluated() ? std::nullopt : claim(thunk, kClaimant);
+  if (thunk.is_evaluated()) return std::nullopt;
+  private_thunks_.share(thunk);
+  return claim(thunk, kClaimant);
 }
 
 void Machine::resolve(Value object, Value value) {

@@ -15,7 +15,11 @@
 #define IS_RUNNING 3
 #define REQUESTS 4 /* A set of threads. */
 #define LIMIT 5    /* 1 if it has been lowered. */
-#define ADDRESSES 6
+/* The thunk is in the nursery of thread 0, as in src/machine/private_thunks.h. */
+#define IS_PRIVATE 6
+#define IS_ASKED 7
+#define CLAIMS_PLAINLY 8
+#define ADDRESSES 9
 
 #define THUNK 0
 #define BLACKHOLE 1
@@ -147,8 +151,33 @@ inline wait() {
   d_step { woken & 1 << me -> woken = woken & ~(1 << me); header = 0; word = 0 }
 }
 
+inline share() {
+  load(IS_PRIVATE, header);
+  if
+  :: header -> exchange(IS_ASKED, 1);
+#ifndef NO_WAITING_TO_BE_NOTICED
+     memory[CLAIMS_PLAINLY] == 0;
+#endif
+     store(IS_PRIVATE, 0)
+  :: else
+  fi
+}
+
 proctype thread(byte me) {
   byte header, word;
+  if
+  :: me == 0 -> exchange(CLAIMS_PLAINLY, 1);
+     load(IS_ASKED, word);
+     if
+     :: word -> store(CLAIMS_PLAINLY, 0)
+     :: else -> load(HEADER, header); load(WORD, word);
+        assert(header == THUNK);
+        store(HEADER, BLACKHOLE);
+        store(CLAIMS_PLAINLY, 0);
+        evaluate()
+     fi
+  :: else
+  fi;
   do
   ::
 #ifdef NO_HEADER_BEFORE_VALUE
@@ -160,9 +189,10 @@ proctype thread(byte me) {
 #endif
      if
      :: header == INDIRECTION -> assert(word == VALUE); break
-     :: header == THUNK ->
+     :: header == THUNK -> share();
 #ifdef NO_COMPARE_AND_SWAP
         store(HEADER, BLACKHOLE);
+        header = THUNK;
 #else
         d_step {
           OWN.size == 0 -> header = memory[HEADER];
@@ -183,6 +213,7 @@ init {
   byte me;
   atomic {
     memory[IS_RUNNING] = 1;
+    memory[IS_PRIVATE] = 1;
     for (me : 0 .. THREADS - 1) { run thread(me) }
     me = 0
   }

@@ -301,7 +301,7 @@ void Packer::put_reference(Entry entry, uint8_t op, bool is_lazy) {
 // The thunk becomes a placeholder, and a copy of it becomes the recipe. Returns false if an evaluator has
 // entered it.
 bool Packer::try_lend(Value thunk, Entry entry, bool is_spark) {
-  const std::optional<Header> claimed = machine::Machine::try_claim(thunk);
+  const std::optional<Header> claimed = tables_.machine.try_claim(thunk);
   if (!claimed) return false;
   const Header header = *claimed;
   const Value recipe = tables_.heap.allocate(header);

@@ -39,7 +39,7 @@ TEST_F(MachineThreads, OnlyOneClaimsAThunk) {
   std::atomic<size_t> claims = 0;
   on_every_thread([&](size_t /*evaluator*/) {
     for (const Value thunk : thunks) {
-      if (Machine::try_claim(thunk) != header) continue;
+      if (machine_.try_claim(thunk) != header) continue;
       ++claims;
       machine_.resolve(thunk, Value::small_word(7));
     }
@@ -51,10 +51,10 @@ TEST_F(MachineThreads, OnlyOneClaimsAThunk) {
 TEST_F(MachineThreads, AnUnclaimedThunkCanBeClaimedAgain) {
   const Header header = Header::make(Kind::Thunk, 1234);
   const Value thunk = machine_.heap().allocate(header);
-  ASSERT_EQ(Machine::try_claim(thunk), header);
-  EXPECT_EQ(Machine::try_claim(thunk), std::nullopt);
+  ASSERT_EQ(machine_.try_claim(thunk), header);
+  EXPECT_EQ(machine_.try_claim(thunk), std::nullopt);
   Machine::unclaim(thunk, header);
-  EXPECT_EQ(Machine::try_claim(thunk), header);
+  EXPECT_EQ(machine_.try_claim(thunk), header);
 }
 
 TEST_F(MachineThreads, EveryTaskThatBlocksOnARemoteIsWokenOnce) {
