@@ -3,6 +3,8 @@
 #   LAZULI_CLUSTER=$HOME/lab/cluster.toml sbatch --nodes 20 --time 8:00:00 nodes.sbatch
 #SBATCH --job-name=lazuli
 #SBATCH --exclusive
+# All of each machine's memory, which --exclusive does not give.
+#SBATCH --mem=0
 #SBATCH --ntasks-per-node=1
 #SBATCH --no-kill
 #SBATCH --signal=TERM@30

@@ -108,9 +108,23 @@ void rekey(const ClusterOptions& options) {
 }
 
 void nodes(const ClusterOptions& options) {
-  const std::vector<std::string> names = store::Client(options.cluster.load()).nodes();
-  if (options.json) return print_json(names);
-  for (const std::string& name : names) print(printable(name) + '\n');
+  const store::NodeList list = store::Client(options.cluster.load()).nodes();
+  Table rows{{"NAME", "THREADS", "LOAD", "LIVE", "MEMORY"}};
+  Json json = Json::array();
+  for (const store::NodeState& node : list.nodes) {
+    rows.push_back({node.name(), std::to_string(node.threads()), fmt::format("{:.2f}", node.busy_threads()),
+                    format_bytes(node.live_bytes()), format_bytes(node.memory_bytes())});
+    json.push_back({{"name", node.name()},
+                    {"threads", node.threads()},
+                    {"load", node.busy_threads()},
+                    {"live_bytes", node.live_bytes()},
+                    {"memory_bytes", node.memory_bytes()}});
+  }
+  options.json ? print_json(json) : print_table(rows);
+  for (const std::string& replica : list.absent_replicas)
+    fmt::print(stderr,
+               "Warning: the replica at {} is away. If another stops or restarts, jobs are refused.\n",
+               replica);
 }
 
 Command<ClusterOptions> about_folder(CLI::App& group, const std::string& name, const std::string& summary,

@@ -9,7 +9,7 @@
 
 #include "net/config.h"
 #include "net/socket_transport.h"
-#include "store/submission.h"
+#include "store/client.h"
 
 namespace lazuli::cli {
 
@@ -19,6 +19,7 @@ using Arguments = std::vector<std::string>;
 void add_eval_command(CLI::App& app, const Arguments& arguments);
 void add_run_command(CLI::App& app, const Arguments& arguments);
 void add_job_commands(CLI::App& app, const Arguments& arguments);
+void add_get_command(CLI::App& app);
 void add_module_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_server_commands(CLI::App& app);
@@ -74,11 +75,15 @@ struct JobOptions {
 
   ProgramOptions program;
   std::string key;
+  std::string label;
   std::string user;
   uint64_t memory_bytes = 0;
   double seconds = 0;
   double cpu_seconds = 0;
 };
+
+// After a submission: says so if its key named an earlier job. If `quiet`, only if that has no result.
+void tell_of_repeat(store::Client& client, const Hash& job, bool quiet);
 
 // What nodes and replicas take, and what the commands that start them pass on.
 struct ServerOptions {

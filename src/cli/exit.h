@@ -10,6 +10,7 @@ namespace lazuli::cli {
 inline constexpr int kFailed = 1;
 inline constexpr int kWrongUsage = 2;
 inline constexpr int kUnavailable = 69;
+inline constexpr int kUnknown = 75;
 
 class ExitError : public Error {
  public:
@@ -20,5 +21,9 @@ class ExitError : public Error {
  private:
   int code_;
 };
+
+// Prints the message, and returns the exit code for it.
+int report(const std::exception& error);
+int report(std::string_view message, int code);
 
 }  // namespace lazuli::cli

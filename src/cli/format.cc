@@ -8,6 +8,7 @@
 
 #include "cli/streams.h"
 #include "store/client.h"
+#include "store/encoding.h"
 
 namespace lazuli::cli {
 namespace {
@@ -56,6 +57,21 @@ std::string command_of(const store::JobStatus& status) {
 
 std::string count_of(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string progress_of(const store::JobStatus& status) {
+  const store::Progress& progress = status.progress();
+  if (status.state() != store::RUNNING) {
+    if (progress.jobs_ahead() == 0) return "queued, until a node has room";
+    return fmt::format("queued, behind {} of yours", count_of(progress.jobs_ahead(), "job"));
+  }
+  std::string text = count_of(progress.nodes_working(), "node") + " at work";
+  if (progress.top_sparks() > 0)
+    text += fmt::format(", {} of main's {} done", progress.top_sparks_done(),
+                        count_of(progress.top_sparks(), "spark"));
+  return text + fmt::format(", sparks {} made {} stolen, heap {}, sent {}", status.stats().sparks_created(),
+                            status.stats().sparks_stolen(), format_bytes(progress.live_bytes()),
+                            format_bytes(status.stats().graph_bytes_sent()));
 }
 
 }  // namespace
@@ -109,6 +125,8 @@ Json status_json(const store::JobStatus& status) {
   const store::Progress& progress = status.progress();
   return {{"id", id_of(status)},
           {"user", status.user()},
+          {"key", text_or_null(status.key())},
+          {"label", text_or_null(status.label())},
           {"state", store::state_name(status.state())},
           {"root", text_or_null(status.root())},
           {"error", text_or_null(status.error())},
@@ -121,6 +139,10 @@ Json status_json(const store::JobStatus& status) {
           {"pinned", pinned},
           {"progress",
            {{"nodes_working", progress.nodes_working()},
+            {"jobs_ahead", progress.jobs_ahead()},
+            {"top_sparks", progress.top_sparks()},
+            {"top_sparks_done", progress.top_sparks_done()},
+            {"output_bytes", progress.result_bytes()},
             {"sparks_waiting", progress.sparks_waiting()},
             {"live_bytes", progress.live_bytes()}}},
           {"stats", stats_json(status.stats())},
@@ -133,6 +155,9 @@ Table status_table(const store::JobStatus& status) {
              {"program", command_of(status)},
              {"submitted", format_date(status.submitted_unix_ms())},
              {"state", std::string(store::state_name(status.state()))}};
+  if (!status.key().empty()) rows.push_back({"key", status.key()});
+  if (!status.label().empty()) rows.push_back({"label", status.label()});
+  if (!store::is_finished(status.state())) rows.push_back({"progress", progress_of(status)});
   if (!status.root().empty()) rows.push_back({"root", status.root()});
   if (!status.error().empty()) rows.push_back({"error", status.error()});
   for (const store::ModuleVersion& module : status.pinned()) {
@@ -152,16 +177,22 @@ Table jobs_table(const std::vector<store::JobStatus>& jobs) {
                     format_seconds(job.stats().run_seconds()),
                     format_bytes(job.input_bytes() + job.result_bytes()), command_of(job)});
   }
+  if (std::ranges::all_of(jobs, [](const store::JobStatus& job) { return job.label().empty(); })) return rows;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    const std::string& label = row == 0 ? "LABEL" : jobs[row - 1].label();
+    rows[row].insert(rows[row].end() - 1, label.empty() ? "-" : label);
+  }
   return rows;
 }
 
 std::string progress_line(const store::JobStatus& status, double elapsed_seconds) {
-  if (status.state() != store::RUNNING) return fmt::format("{:.0f} s  waiting for a node", elapsed_seconds);
-  const store::Progress& progress = status.progress();
-  return fmt::format("{:.0f} s  {} at work, sparks {} made {} stolen, heap {}, sent {}", elapsed_seconds,
-                     count_of(progress.nodes_working(), "node"), status.stats().sparks_created(),
-                     status.stats().sparks_stolen(), format_bytes(progress.live_bytes()),
-                     format_bytes(status.stats().graph_bytes_sent()));
+  return fmt::format("{:.0f} s  {}", elapsed_seconds, progress_of(status));
+}
+
+std::string job_line(const store::JobStatus& status) {
+  return printable(fmt::format("{}  {}  {}  {}  {}", id_of(status).substr(0, kShortIdDigits), status.user(),
+                               store::state_name(status.state()), format_date(status.submitted_unix_ms()),
+                               command_of(status)));
 }
 
 std::string summary(const store::JobStatus& status) {

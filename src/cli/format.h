@@ -27,6 +27,7 @@ std::string printable(std::string_view text);
 Json status_json(const store::JobStatus& status);
 Table status_table(const store::JobStatus& status);
 Table jobs_table(const std::vector<store::JobStatus>& jobs);
+std::string job_line(const store::JobStatus& status);
 // One line, for a job that is under way.
 std::string progress_line(const store::JobStatus& status, double elapsed_seconds);
 // The time and speedup of a saved job, and any reasons why the speedup was poor.

@@ -1,21 +1,19 @@
-// lazuli submit, result, status, jobs, cancel, log, trace, delete, prune
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
-
+// lazuli submit, result, watch, status, jobs, cancel, trace, delete, prune
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
+#include "cli/job_names.h"
+#include "cli/status_line.h"
 #include "cli/streams.h"
 #include "store/client.h"
+#include "store/encoding.h"
 
 namespace lazuli::cli {
 namespace {
-
-constexpr size_t kIdDigits = 2 * sizeof(Hash);
-constexpr size_t kShortestPrefix = 4;
 
 struct SubmitOptions {
   ClusterOption cluster;
@@ -24,43 +22,60 @@ struct SubmitOptions {
 
 struct Query {
   ClusterOption cluster;
-  std::string job;
+  std::vector<std::string> jobs;
   bool wait = false;
   bool json = false;
   std::string output;
-  double days = 0;
 };
 
-// A job is named by its id, or by a start of it that no other job has.
-Hash find_job(store::Client& client, const std::string& name) {
-  const std::string digits = absl::AsciiStrToLower(name);
-  if (digits.size() < kShortestPrefix || digits.size() > kIdDigits ||
-      digits.find_first_not_of("0123456789abcdef") != std::string::npos) {
-    throw Error("there is no job {}", printable(name));
-  }
-  if (digits.size() == kIdDigits) return Hash::from_hex(digits);
-  const store::JobList list = client.list(absl::HexStringToBytes(digits.substr(0, kShortestPrefix)));
-  std::vector<Hash> matches;
-  for (const store::JobStatus& job : list.jobs) {
-    const Hash id = Hash::from_bytes(job.id());
-    if (id.hex().starts_with(digits)) matches.push_back(id);
-  }
-  if (matches.size() > 1)
-    throw ExitError(kWrongUsage, fmt::format("{} jobs start with {}", matches.size(), name));
-  if (matches.size() == 1) return matches[0];
-  if (!list.complete)
-    throw ExitError(kUnavailable, "the list of jobs is incomplete just now: give the whole id");
-  throw Error("there is no job {}", name);
-}
+struct ListOptions {
+  ClusterOption cluster;
+  std::optional<std::string> label;
+  std::vector<std::string> states;
+  std::optional<std::string> user;
+  bool ids = false;
+  bool json = false;
+};
+
+struct PruneOptions {
+  ClusterOption cluster;
+  std::optional<double> days;
+  bool uploads = false;
+};
 
 void submit(const SubmitOptions& options, const Arguments& arguments) {
   store::Client client(options.cluster.load());
-  print(client.submit(options.job.submission(arguments)).hex() + '\n');
+  const Hash job = client.submit(options.job.submission(arguments));
+  print(job.hex() + '\n');
+  tell_of_repeat(client, job, false);
 }
 
 void result(store::Client& client, const Hash& job, const Query& query) {
   if (query.wait) client.wait(job);
   client.result(job, print);
+}
+
+void watch(store::Client& client, const Hash& job, const Query& /*query*/) {
+  StatusLine line(true);
+  bool has_warned = false;
+  const store::JobStatus last = client.watch(
+      job,
+      [&](std::string_view bytes) {
+        line.show("");
+        print(bytes);
+        // The line would overwrite an unfinished one of the job's.
+        line.set_hidden(isatty(STDOUT_FILENO) == 1 && !bytes.ends_with('\n'));
+      },
+      [&](const store::JobStatus& status) {
+        if (!std::exchange(has_warned, true))
+          fmt::print(stderr,
+                     "This is a preview. Only `lazuli result` prints a result whole or not at all.\n");
+        if (!store::is_finished(status.state()))
+          line.show(progress_line(status, status.stats().run_seconds()));
+      });
+  line.show("");
+  fmt::print(stderr, "{}", last.stats().log());
+  store::require_saved(last);
 }
 
 void status(store::Client& client, const Hash& job, const Query& query) {
@@ -71,7 +86,7 @@ void status(store::Client& client, const Hash& job, const Query& query) {
 void cancel(store::Client& client, const Hash& job, const Query& /*query*/) {
   const store::JobState state = client.cancel(job).state();
   if (state != store::CANCELLED)
-    fmt::print(stderr, "The job had finished: it is {}.\n", store::state_name(state));
+    fmt::print(stderr, "Job {} had finished: it is {}.\n", job.hex(), store::state_name(state));
 }
 
 void trace(store::Client& client, const Hash& job, const Query& query) {
@@ -85,33 +100,83 @@ void print_log(store::Client& client, const Hash& job, const Query& /*query*/) {
 
 void remove_job(store::Client& client, const Hash& job, const Query& /*query*/) { client.remove(job); }
 
-void list(const Query& query) {
-  const store::JobList found = store::Client(query.cluster.load()).list();
-  Json jobs = Json::array();
-  for (const store::JobStatus& job : found.jobs) jobs.push_back(status_json(job));
-  query.json ? print_json(jobs) : print_table(jobs_table(found.jobs));
+void list(const ListOptions& query) {
+  store::JobList found = store::Client(query.cluster.load()).list();
+  std::erase_if(found.jobs, [&](const store::JobStatus& job) {
+    return query.label.value_or(job.label()) != job.label() ||
+           query.user.value_or(job.user()) != job.user() ||
+           (!query.states.empty() && std::ranges::count(query.states, store::state_name(job.state())) == 0);
+  });
+  if (query.ids) {
+    for (const store::JobStatus& job : found.jobs) print(Hash::from_bytes(job.id()).hex() + '\n');
+  } else if (query.json) {
+    Json jobs = Json::array();
+    for (const store::JobStatus& job : found.jobs) jobs.push_back(status_json(job));
+    print_json(jobs);
+  } else {
+    print_table(jobs_table(found.jobs));
+  }
   if (!found.complete)
     throw ExitError(kUnavailable, "older jobs are left out until the third replica is back");
 }
 
-void prune(const Query& query) {
-  const auto age = std::chrono::duration_cast<Duration>(query.days * 24h);
-  fmt::print(stderr, "Jobs deleted: {}\n", store::Client(query.cluster.load()).prune(age));
+void prune(const PruneOptions& options) {
+  if (!options.days && !options.uploads)
+    throw ExitError(kWrongUsage, "prune needs --older-than DAYS or --uploads");
+  store::Client client(options.cluster.load());
+  if (options.uploads) client.sweep_uploads({});
+  if (!options.days) return;
+  fmt::print(stderr, "Jobs deleted: {}\n",
+             client.prune(std::chrono::duration_cast<Duration>(*options.days * 24h)));
 }
 
-Command<Query> about_one_job(CLI::App& app, const std::string& name, const std::string& summary,
-                             const std::string& examples,
-                             void (*action)(store::Client&, const Hash&, const Query&)) {
-  Command<Query> command(app, name, summary, examples, [action](const Query& query) {
-    store::Client client(query.cluster.load());
-    action(client, find_job(client, query.job), query);
-  });
-  command.parser.add_option("JOB", command.options->job, "The job's id, or the start of it")->required();
+using Action = void (*)(store::Client&, const Hash&, const Query&);
+
+// It goes on after one fails, unless the store is unavailable. The last comes first, so that cancelling a
+// queue does not start it.
+void act_on_each(const Query& query, Action action) {
+  store::Client client(query.cluster.load());
+  int code = 0;
+  for (auto name = query.jobs.rbegin(); name != query.jobs.rend() && code < kUnavailable; ++name) {
+    try {
+      with_job(client, *name, [&](const Hash& job) { action(client, job, query); });
+    } catch (const Error& error) {
+      code = std::max(code, report(error));
+    }
+  }
+  if (code != 0) throw ExitError(code, "");
+}
+
+enum class Jobs : uint8_t { kOne, kSeveral };
+
+Command<Query> about(Jobs jobs, CLI::App& app, const std::string& name, const std::string& summary,
+                     const std::string& examples, Action action) {
+  Command<Query> command(app, name, summary, examples,
+                         [action](const Query& query) { act_on_each(query, action); });
+  CLI::Option* option = command.parser.add_option("JOB", command.options->jobs, kJobHelp)->required();
+  if (jobs == Jobs::kOne) option->expected(1)->allow_extra_args(false);
   command.options->cluster.add_to(command.parser);
   return command;
 }
 
 }  // namespace
+
+void tell_of_repeat(store::Client& client, const Hash& job, bool quiet) {
+  const store::Receipt receipt = client.receipt();
+  if (!receipt.is_repeat) return;
+  std::string text = fmt::format("--id {} names an earlier job, {}", printable(receipt.key), job.hex());
+  try {
+    const store::JobStatus status = client.status(job);
+    const bool has_no_result = status.state() == store::FAILED || status.state() == store::CANCELLED;
+    if (quiet && !has_no_result) return;
+    text += fmt::format(", which was submitted at {} and is {}", format_date(status.submitted_unix_ms()),
+                        store::state_name(status.state()));
+    if (has_no_result) text += ". It is not run again: for that, give another --id";
+  } catch (const store::StoreError&) {
+    text += ", which is not run again";
+  }
+  fmt::print(stderr, "{}.\n", text);
+}
 
 void add_job_commands(CLI::App& app, const Arguments& arguments) {
   const Command<SubmitOptions> submitting(
@@ -121,38 +186,55 @@ void add_job_commands(CLI::App& app, const Arguments& arguments) {
   submitting.options->job.add_to(submitting.parser);
   submitting.options->cluster.add_to(submitting.parser);
 
-  const auto reading = about_one_job(app, "result", "Print a job's saved result, whole or not at all",
-                                     "  lazuli result --wait $job > answer.txt", result);
+  const auto reading = about(Jobs::kOne, app, "result", "Print a job's saved result, whole or not at all",
+                             "  lazuli result --wait $job > answer.txt", result);
   reading.parser.add_flag("--wait", reading.options->wait, "Wait for the job to finish");
 
-  const auto asking = about_one_job(app, "status", "Show a job's state and counters",
-                                    "  lazuli status $job\n  lazuli status --json $job | jq .stats", status);
+  about(Jobs::kOne, app, "watch", "Preview a job's output so far, and follow it", "  lazuli watch $job",
+        watch);
+
+  const auto asking = about(Jobs::kOne, app, "status", "Show a job's state and counters",
+                            "  lazuli status $job\n  lazuli status --json $job | jq .stats", status);
   asking.parser.add_flag("--json", asking.options->json, "Print JSON");
   asking.parser.add_flag("--wait", asking.options->wait, "Wait for the job to finish");
 
-  const Command<Query> listing(app, "jobs", "List your jobs, oldest first", "  lazuli jobs --json", list);
-  listing.parser.add_flag("--json", listing.options->json, "Print JSON");
+  const Command<ListOptions> listing(app, "jobs", "List your jobs, oldest first",
+                                     "  lazuli jobs --json\n  lazuli jobs --label sweep --state failed",
+                                     list);
+  listing.parser.add_option("--label", listing.options->label, "Only jobs with this label")
+      ->type_name("TEXT");
+  listing.parser.add_option("--state", listing.options->states, "Only jobs in one of these states")
+      ->type_name("STATE,...")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember({"queued", "running", "saved", "failed", "cancelled"}));
+  listing.parser.add_option("--user", listing.options->user, "Only this user's jobs")->type_name("NAME");
+  CLI::Option* ids = listing.parser.add_flag("--ids", listing.options->ids, "Print only ids, one a line");
+  listing.parser.add_flag("--json", listing.options->json, "Print JSON")->excludes(ids);
   listing.options->cluster.add_to(listing.parser);
 
-  about_one_job(app, "log", "Print what a job has traced or written to stderr so far", "  lazuli log $job",
-                print_log);
+  about(Jobs::kOne, app, "log", "Print what a job has traced or written to stderr so far",
+        "  lazuli log $job", print_log);
 
-  about_one_job(app, "cancel", "Stop a job", "  lazuli cancel $job", cancel);
+  about(Jobs::kSeveral, app, "cancel", "Stop jobs",
+        "  lazuli cancel $job\n  lazuli cancel $(lazuli jobs --ids --state queued)", cancel);
 
-  const auto tracing = about_one_job(app, "trace", "Write a finished job's timeline, for Perfetto",
-                                     "  lazuli trace $job > job.json", trace);
+  const auto tracing = about(Jobs::kOne, app, "trace", "Write a job's timeline so far, for Perfetto",
+                             "  lazuli trace $job > job.json", trace);
   tracing.parser.add_option("-o,--output", tracing.options->output, "Write here, not to standard output")
       ->type_name("FILE");
 
-  about_one_job(app, "delete", "Delete a finished job, with its input and result", "  lazuli delete $job",
-                remove_job);
+  about(Jobs::kSeveral, app, "delete", "Delete finished jobs, with their inputs and results",
+        "  lazuli delete $job", remove_job);
 
-  const Command<Query> pruning(app, "prune", "Delete old finished jobs: yours, or all with the cluster key",
-                               "  lazuli prune --older-than 30", prune);
+  const Command<PruneOptions> pruning(app, "prune",
+                                      "Delete old finished jobs: yours, or all with the cluster key",
+                                      "  lazuli prune --older-than 30", prune);
   pruning.parser.add_option("--older-than", pruning.options->days, "The least age of a job to delete")
       ->type_name("DAYS")
-      ->required()
       ->check(CLI::Range(0.0, 36500.0).description(""));
+  pruning.parser.add_flag("--uploads", pruning.options->uploads,
+                          "Delete the inputs of all unfinished submissions");
   pruning.options->cluster.add_to(pruning.parser);
 }
 

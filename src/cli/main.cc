@@ -8,7 +8,6 @@
 #include "cli/exit.h"
 #include "cli/logging.h"
 #include "cli/streams.h"
-#include "store/store_error.h"
 
 namespace lazuli::cli {
 namespace {
@@ -28,6 +27,7 @@ void add_commands(CLI::App& app, const Arguments& arguments) {
   add_eval_command(app, arguments);
   add_run_command(app, arguments);
   add_job_commands(app, arguments);
+  add_get_command(app);
   add_module_commands(app);
   add_cluster_commands(app);
   add_server_commands(app);
@@ -36,13 +36,12 @@ void add_commands(CLI::App& app, const Arguments& arguments) {
   app.footer(kFooter);
 }
 
-// A compiler's message begins with its position, where editors look for it.
-int report(std::string_view message, int code) {
-  const bool positioned = message.substr(0, message.find('\n')).find(": error") != std::string_view::npos;
-  const std::string text =
-      fmt::format("{}{}{}", positioned ? "" : "lazuli: ", message, message.ends_with('\n') ? "" : "\n");
-  std::fwrite(text.data(), 1, text.size(), stderr);
-  return code;
+// An unknown option's value is taken for FILE or JOB, and the parser may then complain of that first.
+std::optional<std::string> unknown_option(const CLI::App& app) {
+  for (const std::string& word : app.remaining(/*recurse=*/true)) {
+    if (word.size() > 1 && word.starts_with('-')) return word.substr(0, word.find('='));
+  }
+  return std::nullopt;
 }
 
 int run(std::vector<std::string> words) {
@@ -63,15 +62,20 @@ int run(std::vector<std::string> words) {
   }
   try {
     app.parse(reversed);
-  } catch (const CLI::ExtrasError& error) {
+  } catch (const CLI::Success& success) {
+    return app.exit(success);
+  } catch (const CLI::ParseError& error) {
     if (app.get_subcommands().empty() && !words[0].starts_with('-')) {
       return report(fmt::format("there is no command '{}'. See --help.", words[0]), kWrongUsage);
     }
-    return report(fmt::format("{}\n{}", error.what(),
-                              takes_arguments ? "The program's own arguments go after --." : "See --help."),
-                  kWrongUsage);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kWrongUsage;
+    const char* hint =
+        takes_arguments ? "See --help. The program's own arguments go after --." : "See --help.";
+    if (const std::optional<std::string> option = unknown_option(app))
+      return report(fmt::format("there is no option {}. {}", *option, hint), kWrongUsage);
+    if (dynamic_cast<const CLI::ExtrasError*>(&error) != nullptr)
+      return report(fmt::format("{}\n{}", error.what(), hint), kWrongUsage);
+    app.exit(error);
+    return kWrongUsage;
   }
   return 0;
 }
@@ -89,11 +93,7 @@ int main(int argc, char** argv) {
   try {
     cli::start_logging("lazuli", "warn", "text");
     return cli::run({argv + 1, argv + argc});
-  } catch (const cli::ExitError& error) {
-    return cli::report(error.what(), error.code());
-  } catch (const lazuli::store::StoreError& error) {
-    return cli::report(error.what(), error.exit_code());
   } catch (const std::exception& error) {
-    return cli::report(error.what(), cli::kFailed);
+    return cli::report(error);
   }
 }

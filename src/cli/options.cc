@@ -93,6 +93,7 @@ store::Versions ProgramOptions::versions() const {
 void JobOptions::add_to(CLI::App& parser) {
   program.add_to(parser);
   parser.add_option("--id", key, "The same KEY, program and input name the same job")->type_name("KEY");
+  parser.add_option("--label", label, "Any text, to find the job by later")->type_name("TEXT");
   add_size_option(parser, "--memory", memory_bytes, "Fail the job if it needs more memory than this");
   parser
       .add_option("--time-limit", seconds,
@@ -113,6 +114,7 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
                                .read_input = read_standard_input,
                                .input_bytes = input_bytes_left(),
                                .key = key,
+                               .label = label,
                                .versions = program.versions(),
                                .user = user};
   for (const auto& [name, stream] : program.open_files()) {

@@ -1,6 +1,4 @@
 // lazuli run
-#include <sys/ioctl.h>
-
 #include <atomic>
 #include <csignal>
 
@@ -8,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
+#include "cli/status_line.h"
 #include "cli/streams.h"
 #include "cli/temporary_cluster.h"
 #include "store/client.h"
@@ -48,26 +47,15 @@ class InterruptibleClient : public store::Client {
   ~InterruptibleClient() { current_client = nullptr; }
 };
 
-// One line on a terminal, written over again and again, and gone afterwards.
-class StatusLine {
- public:
-  explicit StatusLine(bool wanted) : shown_(wanted && isatty(STDERR_FILENO) == 1) {}
-  StatusLine(const StatusLine&) = delete;
-  StatusLine& operator=(const StatusLine&) = delete;
-  ~StatusLine() { show(""); }
-
-  void show(std::string text) const {
-    if (!shown_) return;
-    winsize size{};
-    if (ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 && text.size() >= size.ws_col) {
-      text.resize(size.ws_col - 1);
-    }
-    std::fputs(("\r" + text + "\x1b[K").c_str(), stderr);
-  }
-
- private:
-  bool shown_;
-};
+// Exit 69 would say that the job never runs.
+[[noreturn]] void rethrow_after_submitting(const store::StoreError& error, const Hash& job,
+                                           const std::string& key) {
+  if (error.exit_code() == kFailed) throw ExitError(kFailed, error.what());
+  throw ExitError(
+      kUnknown,
+      fmt::format("{}\nJob {} was submitted, and may still run or be saved: repeat the command with --id {}",
+                  error.what(), job.hex(), key));
+}
 
 // On a temporary cluster there is nothing to cancel: the job goes with the cluster.
 store::JobStatus submit_and_wait(store::Client& client, const store::Submission& submission, bool temporary,
@@ -78,19 +66,25 @@ store::JobStatus submit_and_wait(store::Client& client, const store::Submission&
     throw_if_interrupted();
     if (isatty(STDIN_FILENO) != 1) line.show("compiling");
     job = client.submit(submission);
+    line.show("");
+    tell_of_repeat(client, *job, quiet);
     const Time start = now();
     return client.wait(*job, [&](const store::JobStatus& status) {
       line.show(progress_line(status, seconds(now() - start)));
     });
   } catch (const store::Interrupted& interruption) {
     if (!job) job = interruption.job();
+  } catch (const store::StoreError& error) {
+    if (!job) throw;
+    rethrow_after_submitting(error, *job, client.receipt().key);
   }
   if (!job) throw Error("interrupted before the job was submitted");
   if (temporary) throw Error("the job was cancelled");
   try {
     return client.cancel(*job);
   } catch (const store::StoreError& error) {
-    throw ExitError(error.exit_code(), fmt::format("cannot cancel the job {}: {}", job->hex(), error.what()));
+    throw ExitError(error.exit_code() == kFailed ? kFailed : kUnknown,
+                    fmt::format("cannot cancel the job {}: {}", job->hex(), error.what()));
   }
 }
 
@@ -109,15 +103,19 @@ void run(const RunOptions& options, const Arguments& arguments) {
   const store::JobStatus status = submit_and_wait(client, submission, temporary.has_value(), options.quiet);
   const Hash job = Hash::from_bytes(status.id());
   fmt::print(stderr, "{}", status.stats().log());
-  if (status.state() == store::FAILED && !options.trace_file.empty()) {
-    try {
-      save_file(options.trace_file, client.trace(job));
-    } catch (const Error& error) {
-      fmt::print(stderr, "No timeline was written: {}\n", error.what());
-    }
+  int trace_code = 0;
+  try {
+    if (!options.trace_file.empty()) save_file(options.trace_file, client.trace(job));
+  } catch (const Error& error) {
+    trace_code = report(fmt::format("no timeline was written: {}", error.what()), kFailed);
   }
-  client.result(job, print);
-  if (!options.trace_file.empty()) save_file(options.trace_file, client.trace(job));
+  try {
+    store::require_saved(status);
+    client.result(job, print);
+  } catch (const store::StoreError& error) {
+    rethrow_after_submitting(error, job, status.key());
+  }
+  if (trace_code != 0) throw ExitError(trace_code, "");
   if (options.quiet) return;
   fmt::print(stderr, "{}", summary(status));
   if (!temporary) fmt::print(stderr, "Saved as job {}\n", job.hex());

@@ -1,8 +1,15 @@
 // lazuli replica, node
+#include <ifaddrs.h>
+#include <netinet/in.h>
+#include <spdlog/spdlog.h>
+
 #include <climits>
 #include <csignal>
 #include <mutex>
+#include <set>
+#include <thread>
 
+#include "base/descriptor.h"
 #include "base/file.h"
 #include "base/memory.h"
 #include "cli/commands.h"
@@ -19,6 +26,8 @@ namespace lazuli::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kRoutePause = 200ms;
 
 struct MemberOptions {
   void add_to(CLI::App& parser, const std::string& listen_help) {
@@ -70,10 +79,23 @@ struct MemberOptions {
   bool single = false;
 };
 
+// Secondary addresses too, which no route leaves from.
+std::set<uint32_t> own_ips() {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) throw Error("cannot list this machine's addresses: {}", system_reason());
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, &freeifaddrs);
+  std::set<uint32_t> ips;
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr != nullptr && each->ifa_addr->sa_family == AF_INET)
+      ips.insert(ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr));
+  }
+  return ips;
+}
+
 net::Address own_replica_address(const net::ClusterConfig& config) {
   std::vector<net::Address> here = config.replicas;
-  std::erase_if(here,
-                [](const net::Address& address) { return net::local_ip_towards(address) != address.ip; });
+  std::erase_if(here, [ips = own_ips()](const net::Address& address) { return !ips.contains(address.ip); });
+  if (here.empty()) throw ExitError(kWrongUsage, "this machine has none of the replicas' addresses");
   if (here.size() != 1)
     throw ExitError(kWrongUsage, "say which of the cluster's replicas this is, with --listen");
   return here[0];
@@ -104,7 +126,15 @@ void run_replica(const MemberOptions& options) {
 // Peers learn a node's address from the node, so it must be one that they can dial.
 net::Address first_node_address(const MemberOptions& options, const net::ClusterConfig& config) {
   net::Address address = options.listen.empty() ? net::Address{} : parse_address(options.listen);
-  if (address.ip == 0) address.ip = net::local_ip_towards(config.replicas[0]);
+  // A machine that has just started may have no route yet.
+  for (size_t tries = 0; address.ip == 0; ++tries) {
+    try {
+      address.ip = net::local_ip_towards(config.replicas[tries % config.replicas.size()]);
+    } catch (const Error& error) {
+      if (tries + 1 == config.replicas.size()) spdlog::warn("waiting for the network: {}", error.what());
+      if (tries + 1 >= config.replicas.size()) std::this_thread::sleep_for(kRoutePause);
+    }
+  }
   return address;
 }
 

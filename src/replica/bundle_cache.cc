@@ -9,14 +9,26 @@
 #include "base/bytes.h"
 #include "base/file.h"
 #include "store/encoding.h"
+#include "store/limits.h"
 
 namespace lazuli::replica {
 namespace fs = std::filesystem;
 
 BundleCache::BundleCache(const fs::path& folder, uint64_t max_bytes)
     : folder_(folder), max_bytes_(max_bytes) {
-  fs::create_directories(folder / "programs");
-  fs::create_directories(block_folder());
+  std::error_code full;
+  for (const char* name : {"programs", "blocks"}) fs::create_directories(folder / name, full);
+}
+
+uint64_t BundleCache::allowed_bytes() const {
+  std::error_code error;
+  const uint64_t free_bytes = fs::space(folder_, error).available;
+  if (error || free_bytes < store::kReserveBytes) return 0;
+  return std::min(max_bytes_, (free_bytes - store::kReserveBytes) / 2);
+}
+
+fs::path BundleCache::block_folder() const {
+  return allowed_bytes() < store::kMaxSourceBytes ? fs::path() : folder_ / "blocks";
 }
 
 // A file is a checksum, then the key and the bundle.
@@ -32,8 +44,11 @@ std::optional<store::Bundle> BundleCache::find(const Hash& key) const {
   }
 }
 
-void BundleCache::keep(const Hash& key, const store::Bundle& bundle) const {
+void BundleCache::keep(const Hash& key, const store::Bundle& bundle) {
   const std::string body = store::bytes_of(key) + bundle.SerializeAsString();
+  if (body.size() > allowed_bytes()) return;
+  // The compiler has kept its blocks too.
+  if (estimated_bytes_ != UINT64_MAX) estimated_bytes_ += 2 * body.size();
   try {
     replace_file(file_of(key), store::bytes_of(Hash::of(body)) + body);
   } catch (const Error& error) {
@@ -41,7 +56,7 @@ void BundleCache::keep(const Hash& key, const store::Bundle& bundle) const {
   }
 }
 
-void BundleCache::trim() const {
+void BundleCache::trim() {
   std::vector<std::tuple<fs::file_time_type, uint64_t, fs::path>> files;
   uint64_t total_bytes = 0;
   std::error_code error;
@@ -54,11 +69,14 @@ void BundleCache::trim() const {
     total_bytes += bytes;
   }
   std::ranges::sort(files);
+  // With some to spare, so that the next trim is not due at once.
+  const uint64_t kept_bytes = allowed_bytes() / 8 * 7;
   for (const auto& [written, bytes, path] : files) {
-    if (total_bytes <= max_bytes_) break;
+    if (total_bytes <= kept_bytes) break;
     fs::remove(path, error);
     total_bytes -= bytes;
   }
+  estimated_bytes_ = total_bytes;
 }
 
 }  // namespace lazuli::replica

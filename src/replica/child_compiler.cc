@@ -14,7 +14,7 @@ namespace lazuli::replica {
 namespace {
 
 constexpr uint64_t kMaxCacheBytes = uint64_t{2} << 30;
-constexpr uint64_t kKeepsBetweenTrims = 64;
+constexpr Duration kTrimInterval = 1s;
 constexpr size_t kMaxChildren = 8;
 
 size_t child_count() {
@@ -56,28 +56,35 @@ ChildCompiler::ChildCompiler(const std::filesystem::path& cache_folder, std::fun
       pool_(child_count()) {}
 
 ChildCompiler::~ChildCompiler() {
-  stopping_ = true;
+  for (auto& [key, cancelled] : cancelled_) cancelled = true;
   pool_.stop();
   pool_.join();
 }
 
 void ChildCompiler::compile(const Hash& key, store::Program program, Goal goal,
                             std::function<void(Result)> done) {
-  asio::post(pool_, [this, key, program = std::move(program), goal, done = std::move(done)] {
-    Result result = run(key, program, goal);
+  const std::atomic<bool>& cancelled = cancelled_[key];
+  asio::post(pool_, [this, key, program = std::move(program), goal, &cancelled, done = std::move(done)] {
+    Result result = run(key, program, goal, cancelled);
     const std::scoped_lock lock(mutex_);
-    finished_.emplace_back([done, result = std::move(result)]() mutable { done(std::move(result)); });
+    finished_.emplace_back([this, key, done, result = std::move(result)]() mutable {
+      cancelled_.erase(key);
+      done(std::move(result));
+    });
     wake_();
   });
 }
 
-store::Compiler::Result ChildCompiler::run(const Hash& key, const store::Program& program, Goal goal) {
+void ChildCompiler::cancel(const Hash& key) { cancelled_.at(key) = true; }
+
+store::Compiler::Result ChildCompiler::run(const Hash& key, const store::Program& program, Goal goal,
+                                           const std::atomic<bool>& cancelled) {
   if (std::optional<store::Bundle> kept = cache_.find(key)) return {std::move(*kept)};
   code::CompileRequest request = request_for(program);
   request.check_only = goal == Goal::kCheckModule;
   request.cache_folder = cache_.block_folder();
   const Time start = now();
-  code::CompileResult compiled = code::compile(request, {.cancel = &stopping_});
+  code::CompileResult compiled = code::compile(request, {.cancel = &cancelled});
 
   Result result{.seconds = seconds(now() - start)};
   if (!compiled.ok()) {
@@ -85,21 +92,20 @@ store::Compiler::Result ChildCompiler::run(const Hash& key, const store::Program
     result.bundle.set_transient(compiled.status == code::CompileResult::Status::Unavailable);
   } else if (goal == Goal::kExecutable) {
     result.bundle = bundle_of(std::move(compiled.executable));
-    keep_and_trim(key, result.bundle);
+    cache_.keep(key, result.bundle);
   }
   return result;
 }
 
 void ChildCompiler::keep(const Hash& key, const store::Bundle& bundle) {
-  asio::post(pool_, [this, key, bundle] { keep_and_trim(key, bundle); });
+  asio::post(pool_, [this, key, bundle] { cache_.keep(key, bundle); });
 }
 
-void ChildCompiler::keep_and_trim(const Hash& key, const store::Bundle& bundle) {
-  cache_.keep(key, bundle);
-  if (kept_++ % kKeepsBetweenTrims == 0) asio::post(pool_, [this] { cache_.trim(); });
-}
-
-void ChildCompiler::poll(Time /*now*/) {
+void ChildCompiler::poll(Time now) {
+  if (now >= next_trim_) {
+    next_trim_ = now + kTrimInterval;
+    if (cache_.may_be_too_large()) asio::post(pool_, [this] { cache_.trim(); });
+  }
   std::unique_lock lock(mutex_);
   const auto finished = std::exchange(finished_, {});
   lock.unlock();

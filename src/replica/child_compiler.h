@@ -7,6 +7,7 @@
 #include <atomic>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <set>
 #include <string>
@@ -27,19 +28,19 @@ class ChildCompiler : public store::Compiler {
   [[nodiscard]] Hash version() const override { return version_; }
   [[nodiscard]] bool in_library(std::string_view module) const override { return library_.contains(module); }
   void compile(const Hash& key, store::Program program, Goal goal, std::function<void(Result)> done) override;
+  void cancel(const Hash& key) override;
   void keep(const Hash& key, const store::Bundle& bundle) override;
   void poll(Time now) override;
 
  private:
-  Result run(const Hash& key, const store::Program& program, Goal goal);
-  void keep_and_trim(const Hash& key, const store::Bundle& bundle);
+  Result run(const Hash& key, const store::Program& program, Goal goal, const std::atomic<bool>& cancelled);
 
   const Hash version_;
   const std::set<std::string, std::less<>> library_;
-  const BundleCache cache_;
+  BundleCache cache_;
   const std::function<void()> wake_;
-  std::atomic<bool> stopping_ = false;
-  std::atomic<uint64_t> kept_ = 0;
+  std::map<Hash, std::atomic<bool>> cancelled_;  // For each compilation in hand.
+  Time next_trim_;
 
   std::mutex mutex_;
   std::vector<std::function<void()>> finished_;

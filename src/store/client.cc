@@ -65,6 +65,14 @@ std::string_view state_name(JobState state) {
   return kNames.at(state);
 }
 
+void require_saved(const JobStatus& status) {
+  const std::string id = Hash::from_bytes(status.id()).hex();
+  if (status.state() == FAILED) reject("{}", status.error());
+  if (status.state() == CANCELLED)
+    reject("job {} was cancelled{}{}", id, status.error().empty() ? "" : ": ", status.error());
+  if (status.state() != SAVED) reject("job {} is {}, and has no result yet", id, state_name(status.state()));
+}
+
 class Client::Impl {
  public:
   explicit Impl(const net::ClusterConfig& config)
@@ -136,7 +144,9 @@ Client::Client(const net::ClusterConfig& config) : impl_(std::make_unique<Impl>(
 Client::~Client() = default;
 
 Hash Client::submit(const Submission& submission) {
-  return impl_->run(impl_->session().submit(submission, impl_->user()));
+  const Hash job = impl_->run(impl_->session().submit(submission, impl_->user()));
+  receipt_ = impl_->session().receipt();
+  return job;
 }
 
 JobStatus Client::status(const Hash& job) { return impl_->run(impl_->session().status(job)); }
@@ -151,7 +161,21 @@ void Client::result(const Hash& job, const Sink& sink) {
   spool.replay(sink);
 }
 
-JobList Client::list(const std::string& id_prefix) { return impl_->run(impl_->session().list(id_prefix)); }
+JobStatus Client::watch(const Hash& job, const Sink& sink, const Observer& observer) {
+  return impl_->run(impl_->session().watch(job, sink, observer));
+}
+
+JobRecord Client::job(const Hash& job) {
+  Request request;
+  request.mutable_get_job()->set_job(bytes_of(job));
+  return impl_->ask(request).job();
+}
+
+void Client::input(const Hash& job, const Manifest& manifest, const Sink& sink) {
+  impl_->run(impl_->session().download(job, ChunkWriter::Stream::kInput, manifest, sink));
+}
+
+JobList Client::list(const JobFilter& filter) { return impl_->run(impl_->session().list(filter)); }
 
 JobStatus Client::cancel(const Hash& job) { return impl_->run(impl_->session().cancel(job)); }
 
@@ -169,10 +193,21 @@ size_t Client::prune(Duration age) {
     remove(Hash::from_bytes(job.id()));
     ++removed;
   }
-  Request request;
-  request.mutable_sweep_uploads();
-  impl_->ask(request);
+  sweep_uploads(age);
   return removed;
+}
+
+void Client::sweep_uploads(Duration age) {
+  Request request;
+  request.mutable_sweep_uploads()->set_least_age_ms(age / 1ms);
+  impl_->ask(request);
+}
+
+Source Client::module(const std::string& name, uint64_t version) {
+  Request request;
+  request.mutable_get_module()->set_module(name);
+  request.mutable_get_module()->set_version(version);
+  return impl_->ask(request).pushed_sources(0);
 }
 
 ModuleVersion Client::push(const Source& module, const std::string& user) {
@@ -209,14 +244,13 @@ std::vector<User> Client::users() {
   return {reply.users().begin(), reply.users().end()};
 }
 
-std::vector<std::string> Client::nodes() {
+NodeList Client::nodes() {
   Request request;
   request.mutable_list_nodes();
   const Reply reply = impl_->ask(request);
-  std::vector<std::string> names;
-  for (const NodeState& node : reply.nodes()) names.push_back(node.name());
-  std::ranges::sort(names);
-  return names;
+  NodeList list{{reply.nodes().begin(), reply.nodes().end()}, {reply.data().begin(), reply.data().end()}};
+  std::ranges::sort(list.nodes, {}, [](const NodeState& node) { return node.name(); });
+  return list;
 }
 
 void Client::interrupt() { impl_->interrupt(); }

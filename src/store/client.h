@@ -14,7 +14,7 @@
 #include "base/hash.h"
 #include "base/time.h"
 #include "net/config.h"
-#include "store/job.pb.h"
+#include "store/records.pb.h"
 #include "store/store_error.h"
 #include "store/submission.h"
 
@@ -31,6 +31,22 @@ class Interrupted : public Error {
   std::optional<Hash> job_;
 };
 
+// Of a submission that was acknowledged.
+struct Receipt {
+  std::string key;
+  bool is_repeat = false;  // An earlier submission made the job.
+};
+
+struct JobFilter {
+  std::string id_prefix;  // In bytes.
+  std::string key;
+};
+
+struct NodeList {
+  std::vector<NodeState> nodes;              // By name.
+  std::vector<std::string> absent_replicas;  // Their addresses.
+};
+
 struct JobList {
   std::vector<JobStatus> jobs;  // Oldest first.
   // False while a restarted replica has not heard from both of its peers: jobs may then be missing.
@@ -39,6 +55,9 @@ struct JobList {
 
 // "queued", "running", "saved", "failed" or "cancelled".
 std::string_view state_name(JobState state);
+
+// Throws StoreError (kRejected), with the job's error or its state, unless it is saved.
+void require_saved(const JobStatus& status);
 
 class Client {
  public:
@@ -51,6 +70,8 @@ class Client {
   // Returns the job's id once a majority has stored the job. If the error is kUnknown, its text gives the
   // `--id` to repeat the submission with. After any other error the submission never runs.
   Hash submit(const Submission& submission);
+  // Of the last submission.
+  [[nodiscard]] const Receipt& receipt() const { return receipt_; }
   JobStatus status(const Hash& job);
   // Returns as soon as the job is saved, failed or cancelled, and outlasts any outage of the store. Calls
   // `observer`, if set, about four times a second until then.
@@ -58,25 +79,34 @@ class Client {
   // Calls `sink` only once all of the result has been fetched and checked. Throws kRejected, with the job's
   // error, unless it is saved. After wait(), a short result needs no further request.
   void result(const Hash& job, const Sink& sink);
-  // The user's own jobs; everyone's for a holder of the cluster key. Only those whose ids begin with the
-  // given bytes.
-  JobList list(const std::string& id_prefix = {});
+  // Like wait(), but also gives `sink` the job's output so far, and then as it comes.
+  JobStatus watch(const Hash& job, const Sink& sink, const Observer& observer);
+  // What was submitted, with the whole program.
+  JobRecord job(const Hash& job);
+  // Gives each piece, checked, as it comes.
+  void input(const Hash& job, const Manifest& manifest, const Sink& sink);
+  // The user's own jobs; everyone's for a holder of the cluster key.
+  JobList list(const JobFilter& filter = {});
   // Returns the job's final status, which is not CANCELLED if it finished first.
   JobStatus cancel(const Hash& job);
-  // The timeline of a finished job, as its root wrote it.
+  // The timeline so far, as its root wrote it.
   std::string trace(const Hash& job);
 
   // Deletes a finished job, with its input and result.
   void remove(const Hash& job);
   // Deletes the listed jobs that are finished and were submitted at least `age` ago, and returns how many.
-  // Also deletes inputs whose submissions were abandoned over a day ago.
+  // Also calls sweep_uploads.
   size_t prune(Duration age);
+  // Deletes inputs that no job has, and whose submissions began at least `age` ago, or a day ago.
+  void sweep_uploads(Duration age);
 
   // Checks a module and publishes it. It may import the library and other pushed modules. `user` is as in
   // Submission.
   ModuleVersion push(const Source& module, const std::string& user = {});
   // The program, with the pushed modules that it needs appended.
   Program resolve(const Program& program, const Versions& versions = {});
+  // Version 0 is the newest.
+  Source module(const std::string& name, uint64_t version);
   // Every version of one module, oldest first; or, given no name, the newest version of every module.
   std::vector<ModuleVersion> modules(const std::string& name = {});
 
@@ -85,8 +115,7 @@ class Client {
   net::Identity add_user(const std::string& name);
   void revoke_user(const std::string& name);
   std::vector<User> users();
-  // The names of the nodes that have joined.
-  std::vector<std::string> nodes();
+  NodeList nodes();
 
   // Makes the current call, or else the next, throw Interrupted. Safe in a signal handler.
   void interrupt();
@@ -94,6 +123,7 @@ class Client {
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;
+  Receipt receipt_;
 };
 
 }  // namespace lazuli::store

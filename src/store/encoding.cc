@@ -72,6 +72,7 @@ void check_limits(const Commit& commit) {
   for (const std::string& argument : commit.arguments()) argument_bytes += argument.size() + 1;
   check_size("the arguments have", argument_bytes, kMaxArgumentBytes);
   check_size("the key has", commit.key().size(), kMaxKeyBytes);
+  check_size("the label has", commit.label().size(), kMaxKeyBytes);
   check_shape(commit.input());
 }
 

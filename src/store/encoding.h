@@ -26,6 +26,8 @@ inline std::string bytes_of(const Hash& hash) { return std::string(hash.view());
 
 inline bool is_finished(JobState state) { return state == SAVED || state == FAILED || state == CANCELLED; }
 
+inline std::string no_such_job_message(const std::string& name) { return "there is no job " + name; }
+
 Hash program_hash(const Program& program);
 // A function of the user, the key, the program, the arguments and the input's bytes.
 Hash job_id(std::string_view user, const Commit& commit);

@@ -19,7 +19,7 @@ inline constexpr size_t kMaxTailBytes = size_t{16} << 10;
 inline constexpr size_t kMaxSourceBytes = syntax::kMaxProgramBytes;  // All of a program's modules together.
 using syntax::kMaxModules;
 inline constexpr size_t kMaxArgumentBytes = size_t{1} << 20;  // All arguments together.
-inline constexpr size_t kMaxKeyBytes = 1024;
+inline constexpr size_t kMaxKeyBytes = 1024;                  // And of a label.
 inline constexpr uint64_t kMaxInputBytes = uint64_t{4} << 30;
 inline constexpr uint64_t kMaxResultBytes = uint64_t{4} << 30;
 inline constexpr size_t kMaxErrorBytes = size_t{1} << 20;  // A longer message is cut short.
@@ -36,8 +36,10 @@ inline constexpr uint64_t uncrowded_bytes(uint64_t node_bytes, uint64_t asked_by
   return std::min(node_bytes / 16 * 15, asked_bytes == 0 ? node_bytes : asked_bytes);
 }
 
-// With less free than this, a replica refuses inputs, results and programs, so that jobs can still be
+// With less free than this, a replica takes no inputs, results or programs, so that jobs can still be
 // finished and deleted.
 inline constexpr uint64_t kReserveBytes = uint64_t{64} << 20;
+// With less than this, it takes only what cancelling, deleting and revoking need.
+inline constexpr uint64_t kLastReserveBytes = uint64_t{4} << 20;
 
 }  // namespace lazuli::store

@@ -156,7 +156,7 @@ NodeState NodeLink::Impl::measure() {
   state.set_name(name_);
   state.set_threads(use.threads);
   if (busy > Duration{} && span > Duration{})
-    state.set_busy_threads(static_cast<float>(std::round(kSteps * seconds(busy) / seconds(span)) / kSteps));
+    state.set_busy_threads(std::round(kSteps * seconds(busy) / seconds(span)) / kSteps);
   state.set_memory_bytes(use.memory_limit_bytes);
   state.set_live_bytes(use.live_bytes);
   return state;

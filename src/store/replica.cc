@@ -32,7 +32,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       users_(ledger_, merger_, quorum_, clock_),
       modules_(executor_, random_, ledger_, merger_, quorum_, code_, clock_),
       submissions_(peers_, ledger_, merger_, quorum_, code_, dispatcher_, modules_, shares_, clock_),
-      jobs_(ledger_, merger_, quorum_, dispatcher_, shares_) {}
+      jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_) {}
 
 void Replica::on_message(net::Message message, Time now) {
   executor_.set_now(now);
@@ -53,6 +53,7 @@ void Replica::on_peer_lost(const net::Peer& peer, Time now) {
   peers_.on_peer_lost(peer);
   roster_.remove(peer);
   dispatcher_.on_peer_lost(peer);
+  code_.on_peer_lost(peer);
   rpc_.on_peer_lost(peer);
 }
 
@@ -72,7 +73,7 @@ Task<> Replica::handle(Incoming incoming) {
   try {
     if (!identity.is_member() && in_hand > kMaxRequestsForEachUser) unavailable("too many requests at once");
     if (is_for_users(body)) {
-      reply = co_await answer_user(identity, incoming.request);
+      reply = co_await answer_user(incoming.from, identity, incoming.request);
     } else if (identity.is_member()) {
       reply = co_await answer_member(incoming.from, incoming.request);
     } else {
@@ -89,7 +90,7 @@ Task<> Replica::handle(Incoming incoming) {
   rpc_.reply(incoming, reply);
 }
 
-Task<Reply> Replica::answer_user(const net::Identity& identity, Request& request) {
+Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& identity, Request& request) {
   merger_.require_serving();
   users_.screen(identity);
   if (request.has_prepare() || request.has_commit() || request.has_push() || request.has_discard_upload())
@@ -98,23 +99,25 @@ Task<Reply> Replica::answer_user(const net::Identity& identity, Request& request
   co_await users_.admit(identity);
   switch (request.body_case()) {
     case Request::kPrepare:
-      co_return co_await submissions_.prepare(identity, *request.mutable_prepare());
+      co_return co_await submissions_.prepare({identity.user, from}, *request.mutable_prepare());
     case Request::kResolve:
       co_return co_await submissions_.resolve(*request.mutable_resolve());
     case Request::kPutInput:
       co_await submissions_.put_input(identity, *request.mutable_put_input());
       break;
-    case Request::kCommit:
-      co_await submissions_.commit(identity, request.commit());
+    case Request::kCommit: {
+      Reply reply = co_await submissions_.commit(identity, request.commit());
       ++counters_.submissions;
-      break;
+      co_return reply;
+    }
     case Request::kReadClocks: {
       Reply reply;
       reply.mutable_standing()->set_unix_ms(earliest_clock(co_await quorum_.read({})));
       co_return reply;
     }
     case Request::kSweepUploads:
-      co_await submissions_.sweep_uploads();
+      co_await submissions_.sweep_uploads(identity,
+                                          std::chrono::milliseconds(request.sweep_uploads().least_age_ms()));
       break;
     case Request::kDiscardUpload:
       co_await submissions_.discard_upload(identity, request.discard_upload().name());
@@ -123,6 +126,12 @@ Task<Reply> Replica::answer_user(const net::Identity& identity, Request& request
       co_return co_await jobs_.status(identity, request.get_status());
     case Request::kGetResult:
       co_return co_await jobs_.result_chunk(identity, request.get_result());
+    case Request::kGetOutput:
+      co_return co_await jobs_.output(identity, request.get_output());
+    case Request::kGetJob:
+      co_return co_await jobs_.submitted(identity, Hash::from_bytes(request.get_job().job()));
+    case Request::kGetModule:
+      co_return co_await modules_.get(request.get_module().module(), request.get_module().version());
     case Request::kListJobs:
       co_return co_await jobs_.list(identity, request.list_jobs());
     case Request::kCancel:
@@ -134,7 +143,9 @@ Task<Reply> Replica::answer_user(const net::Identity& identity, Request& request
       break;
     case Request::kPush:
       shares_.require_room(identity.user);
-      co_return co_await modules_.push(acting_user(identity, request.push().user()), request.push().source());
+      (co_await quorum_.read({})).require_room();
+      co_return co_await modules_.push({acting_user(identity, request.push().user()), from},
+                                       request.push().source());
     case Request::kListModules:
       co_return co_await modules_.list(request.list_modules().name());
     default:
@@ -195,6 +206,9 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
       co_return co_await users_.list();
     case Request::kListNodes:
       for (const auto& [node, state] : roster_.nodes()) *reply.add_nodes() = state;
+      for (const size_t peer : peers_.others()) {
+        if (!peers_.up(peer)) reply.add_data(peers_.peer(peer).address.str());
+      }
       break;
     case Request::kGetInput:
       co_return co_await jobs_.input_chunk(request.get_input());

@@ -33,7 +33,7 @@ class Replica : public net::Process {
 
  private:
   Task<> handle(Incoming incoming);
-  Task<Reply> answer_user(const net::Identity& identity, Request& request);
+  Task<Reply> answer_user(const net::Peer& from, const net::Identity& identity, Request& request);
   Task<Reply> answer_member(const net::Peer& from, Request& request);
   Task<Reply> answer_when_serving(Request& request);
 

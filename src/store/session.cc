@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kPatience = 3s;
 // In the middle of a transfer there is more to lose.
 constexpr Duration kTransferPatience = 10s;
+constexpr Duration kWatchInterval = 200ms;
 constexpr size_t kChunksAhead = 8;
 constexpr size_t kFreshNameDigits = 24;
 
@@ -62,6 +63,7 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
   commit.set_key(submission.key.empty() ? fresh_name() : submission.key);
   *commit.mutable_limits() = submission.limits;
   commit.set_user(submission.user);
+  commit.set_label(submission.label);
   check_limits(commit);
 
   Request prepare;
@@ -76,25 +78,33 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
   commit.mutable_input()->set_folder(nonce);
   if (!prepared.uses_input()) submission.read_input = nullptr;
   const bool uploads = submission.read_input || !submission.files.empty();
+  // What was uploaded for nothing would count against the user's share of the disks.
+  bool may_have_chunks = uploads;
   std::exception_ptr refusal;
   try {
     if (uploads) *commit.mutable_input() = co_await upload(submission, nonce);
-    co_return co_await send_commit(std::move(request), user);
+    may_have_chunks = !commit.input().chunks().empty();
+    const Hash job = job_id(user, commit);
+    const std::string key = commit.key();
+    const Reply reply = co_await send_commit(std::move(request), job);
+    receipt_ = {key, reply.is_repeat()};
+    if (may_have_chunks && reply.is_repeat() && !reply.was_unknown())
+      co_await succeeds(discard_upload(nonce));
+    co_return job;
   } catch (const StoreError& error) {
-    if (!uploads || error.kind() != StoreError::Kind::kRefused) throw;
+    if (!may_have_chunks || error.kind() == StoreError::Kind::kUnknown) throw;
     refusal = std::current_exception();
   }
-  // What was uploaded would count against the user's share of the disks.
   co_await succeeds(discard_upload(nonce));
   std::rethrow_exception(refusal);
 }
 
-Task<Hash> Session::send_commit(Request request, std::string user) {
-  const Hash job = job_id(user, request.commit());
+Task<Reply> Session::send_commit(Request request, Hash job) {
   const std::string key = request.commit().key();
   committing_ = job;
+  Reply reply;
   try {
-    co_await ask(std::move(request));
+    reply = co_await ask(std::move(request));
   } catch (const StoreError& error) {
     committing_.reset();
     if (error.kind() != StoreError::Kind::kUnknown) throw;
@@ -103,13 +113,13 @@ Task<Hash> Session::send_commit(Request request, std::string user) {
                                                error.what(), job.hex(), key));
   }
   followed_ = std::exchange(committing_, std::nullopt);
-  co_return job;
+  co_return reply;
 }
 
 Task<> Session::discard_upload(std::string nonce) {
   Request request;
   request.mutable_discard_upload()->set_name(std::move(nonce));
-  co_await ask(std::move(request));
+  co_await caller_.call(std::move(request), Duration{});
 }
 
 Task<> Session::append(ChunkWriter& writer, const Reader& read) {
@@ -168,10 +178,11 @@ Task<JobStatus> Session::wait(Hash job, Client::Observer observer) {
   }
 }
 
-Task<> Session::fetch_chunk(Hash job, uint64_t index, Future<Reply> reply) {
+Task<> Session::fetch_chunk(Hash job, ChunkWriter::Stream stream, uint64_t index, Future<Reply> reply) {
   Request request;
   request.mutable_get_result()->set_job(bytes_of(job));
   request.mutable_get_result()->set_index(index);
+  request.mutable_get_result()->set_of_input(stream == ChunkWriter::Stream::kInput);
   request.mutable_get_result()->set_followed(followed_ == job);
   try {
     reply.set(co_await caller_.call(std::move(request), patience_for(job, kTransferPatience)));
@@ -183,27 +194,48 @@ Task<> Session::fetch_chunk(Hash job, uint64_t index, Future<Reply> reply) {
 Task<> Session::result(Hash job, Client::Sink sink) {
   if (last_saved_.jobs().empty() || last_saved_.jobs(0).id() != job.view()) {
     const JobStatus seen = (co_await get_status(job, false, followed_ == job)).jobs(0);
-    if (seen.state() == FAILED) reject("{}", seen.error());
-    if (seen.state() == CANCELLED)
-      reject("job {} was cancelled{}{}", job.hex(), seen.error().empty() ? "" : ": ", seen.error());
-    if (seen.state() != SAVED)
-      reject("job {} is {}, and has no result yet", job.hex(), state_name(seen.state()));
+    require_saved(seen);
   }
   const Reply saved = std::exchange(last_saved_, {});
-  const Manifest& manifest = saved.result();
+  co_await download(job, ChunkWriter::Stream::kResult, saved.result(), std::move(sink));
+}
+
+Task<> Session::download(Hash job, ChunkWriter::Stream stream, Manifest manifest, Client::Sink sink) {
   std::deque<Future<Reply>> ahead;
   int asked = 0;
   for (const std::string& hash : manifest.chunks()) {
     while (asked < manifest.chunks_size() && ahead.size() < kChunksAhead) {
-      executor_.spawn(fetch_chunk(job, asked++, ahead.emplace_back(executor_)));
+      executor_.spawn(fetch_chunk(job, stream, asked++, ahead.emplace_back(executor_)));
     }
     const Reply reply = co_await ahead.front();
     ahead.pop_front();
     if (failed(reply)) throw error_of(reply);
-    if (Hash::of(reply.data(0)).view() != hash) unavailable("a part of the result arrived damaged");
+    if (Hash::of(reply.data(0)).view() != hash) unavailable("a part of the job's data arrived damaged");
     sink(reply.data(0));
   }
   sink(manifest.tail());
+}
+
+Task<JobStatus> Session::watch(Hash job, Client::Sink sink, Client::Observer observer) {
+  Request request;
+  GetOutput& wanted = *request.mutable_get_output();
+  wanted.set_job(bytes_of(job));
+  while (true) {
+    wanted.set_followed(followed_ == job);
+    const Reply reply = co_await caller_.call(request, patience_for(job, kPatience));
+    followed_ = job;
+    const JobStatus& status = reply.jobs(0);
+    if (observer) observer(status);
+    if (!reply.data().empty()) {
+      sink(reply.data(0));
+      wanted.set_offset(wanted.offset() + reply.data(0).size());
+    } else if (is_finished(status.state()) && !reply.more()) {
+      co_return status;
+    }
+    // A job that prints a little at a time is not asked for each piece.
+    if (reply.data().empty() || (!is_finished(status.state()) && reply.data(0).size() < kMaxTailBytes))
+      co_await executor_.sleep(kWatchInterval);
+  }
 }
 
 Task<std::string> Session::trace(Hash job) {
@@ -212,10 +244,11 @@ Task<std::string> Session::trace(Hash job) {
   co_return (co_await caller_.call(std::move(request), kTransferPatience)).data(0);
 }
 
-Task<JobList> Session::list(std::string id_prefix) {
+Task<JobList> Session::list(JobFilter filter) {
   JobList list;
   Request request;
-  request.mutable_list_jobs()->set_id_prefix(id_prefix);
+  request.mutable_list_jobs()->set_id_prefix(filter.id_prefix);
+  request.mutable_list_jobs()->set_key(filter.key);
   for (bool more = true; more;) {
     const Reply page = co_await ask(request);
     list.jobs.insert(list.jobs.end(), page.jobs().begin(), page.jobs().end());

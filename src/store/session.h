@@ -26,14 +26,18 @@ class Session : public net::Process {
   // Set while a submission may have taken effect and has not been acknowledged.
   [[nodiscard]] const std::optional<Hash>& committing() const { return committing_; }
 
+  [[nodiscard]] const Receipt& receipt() const { return receipt_; }
+
   // `user` is the credential's, and is empty for the cluster key.
   Task<Hash> submit(Submission submission, std::string user);
   Task<JobStatus> status(Hash job);
   Task<JobStatus> wait(Hash job, Client::Observer observer);
   // Gives each piece, checked, as it comes: the caller holds them back until this returns.
   Task<> result(Hash job, Client::Sink sink);
+  Task<> download(Hash job, ChunkWriter::Stream stream, Manifest manifest, Client::Sink sink);
+  Task<JobStatus> watch(Hash job, Client::Sink sink, Client::Observer observer);
   Task<std::string> trace(Hash job);
-  Task<JobList> list(std::string id_prefix = {});
+  Task<JobList> list(JobFilter filter = {});
   Task<JobStatus> cancel(Hash job);
   Task<ModuleVersion> push(Source module, std::string user);
   Task<Program> resolve(Program program, Versions versions);
@@ -45,8 +49,8 @@ class Session : public net::Process {
   Task<> append(ChunkWriter& writer, const Reader& read);
   Task<Manifest> upload(const Submission& submission, std::string nonce);
   Task<> discard_upload(std::string nonce);
-  Task<Hash> send_commit(Request request, std::string user);
-  Task<> fetch_chunk(Hash job, uint64_t index, Future<Reply> reply);
+  Task<Reply> send_commit(Request request, Hash job);
+  Task<> fetch_chunk(Hash job, ChunkWriter::Stream stream, uint64_t index, Future<Reply> reply);
   Task<Reply> get_status(Hash job, bool linger, bool followed);
   [[nodiscard]] Duration patience_for(const Hash& job, Duration otherwise) const;
   std::string fresh_name();
@@ -57,6 +61,7 @@ class Session : public net::Process {
   Hash secret_;
   std::optional<Hash> committing_;
   std::optional<Hash> followed_;
+  Receipt receipt_;
   Reply last_saved_;  // The last status that said SAVED, with its manifest.
 };
 

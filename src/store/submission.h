@@ -28,6 +28,7 @@ struct Submission {
   uint64_t input_bytes = 0;
   // The same key, program, arguments and input name the same job. Empty means a fresh key.
   std::string key;
+  std::string label;
   JobLimits limits;
   // Pushed modules to take at a given version and not at their newest.
   Versions versions;

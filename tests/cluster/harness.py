@@ -80,6 +80,10 @@ class Lazuli:
     def status(self, job):
         return json.loads(self.ok("status", "--json", job))
 
+    def node_names(self):
+        """None while the store is unavailable."""
+        return sorted(node["name"] for node in json.loads(self.call("cluster", "nodes", "--json").stdout or "[]"))
+
     def wait_until_running(self, job):
         wait_for(lambda: self.status(job)["state"] == "running", "the job to run")
 

@@ -50,7 +50,7 @@ def test_up_changes_the_number_of_nodes(make_cluster):
     cluster.up("--nodes=1")
     assert not is_running(dropped)
     cluster.up("--nodes=2")
-    wait_for(lambda: sorted(cluster.ok("cluster", "nodes").split()) == ["node0", "node1"], "the list of nodes")
+    wait_for(lambda: cluster.node_names() == ["node0", "node1"], "the list of nodes")
     assert cluster.ok("run", *SEARCH) == ANSWER
 
 
@@ -163,7 +163,7 @@ def test_a_cluster_started_piece_by_piece(tmp_path):
                                             "--data", tmp_path / "nodes"))
 
         def joined():
-            return sorted(operator.call("cluster", "nodes").stdout.split()) == [b"lab-0", b"lab-1"]
+            return operator.node_names() == ["lab-0", "lab-1"]
 
         wait_for(joined, "the nodes to join")
         first = children_of(nodes.pid)

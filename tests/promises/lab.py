@@ -168,8 +168,8 @@ class Lab:
 
     def is_whole(self):
         """Whether every node has joined, and every replica has merged since it last started."""
-        joined = self.operator.call("cluster", "nodes").stdout.decode().split()
-        return sorted(joined) == sorted(node.name for node in self.nodes) and all(map(has_merged, self.replicas))
+        joined = self.operator.node_names()
+        return joined == sorted(node.name for node in self.nodes) and all(map(has_merged, self.replicas))
 
     def add_user(self, name):
         path = self.folder / f"{name}.toml"

@@ -86,6 +86,16 @@ void merge_into(Table& table, const Record& record) {
 
 }  // namespace
 
+bool move_cursor(Cursor& cursor, const LogPosition& reached) {
+  auto& merged = *cursor.mutable_merged();
+  if (!merged.empty() && merged.rbegin()->life() == reached.life()) {
+    if (merged.rbegin()->position() == reached.position()) return false;
+    merged.RemoveLast();
+  }
+  remember(merged, reached);
+  return true;
+}
+
 template <typename Read>
 auto Ledger::reading(const Read& read) {
   try {
@@ -123,6 +133,14 @@ void Ledger::start_over(std::string_view reason) {
   disk_.wipe();
   mending_ = false;
   begin_life();
+}
+
+// What is being written will take room twice: in the log, and in the database.
+Room Ledger::room() const {
+  const uint64_t free = free_bytes();
+  if (free < kLastReserveBytes + 2 * unsynced_bytes_) return Room::kLast;
+  return free < std::max(kReserveBytes, kReserveBytes / 2 + 2 * unsynced_bytes_) ? Room::kReserve
+                                                                                 : Room::kPlenty;
 }
 
 std::optional<Record> Ledger::get(const std::string& key) {
@@ -189,6 +207,8 @@ Task<> Ledger::store(std::vector<Record> records) {
   std::erase_if(records, [this](const Record& record) { return !lacks(record); });
   if (records.empty()) co_return;
   if (unsynced_bytes_ > kMaxUnsyncedBytes) unavailable("a replica's disk is too far behind");
+  if (room_needed(*std::ranges::max_element(records, {}, room_needed)) > room())
+    unavailable("{}", kFullMessage);
 
   size_t bytes = 0;
   for (const Record& record : records) bytes += record.ByteSizeLong();
@@ -215,7 +235,7 @@ Reply Ledger::log_after(const Cursor& cursor) {
     uint64_t from = shared_prefix(note, cursor, last);
     if (broken_ == Rule::kRewindCursors && !cursor.merged().empty())
       from = cursor.merged().rbegin()->position();
-    shared_position_ = std::max(shared_position_, from);
+    if (!cursor.has_gaps()) shared_position_ = std::max(shared_position_, from);
 
     Reply page;
     for (Record& summary : table.log(from, last, kLogPageRecords)) *page.add_records() = std::move(summary);
@@ -227,12 +247,7 @@ Reply Ledger::log_after(const Cursor& cursor) {
 }
 
 void Ledger::advance(size_t replica, const LogPosition& reached) {
-  auto& merged = *cursors_.at(replica).mutable_merged();
-  if (!merged.empty() && merged.rbegin()->life() == reached.life()) {
-    if (merged.rbegin()->position() == reached.position()) return;
-    merged.RemoveLast();
-  }
-  remember(merged, reached);
+  if (!move_cursor(cursors_.at(replica), reached)) return;
   // If this write is lost, the next start merely merges from further back.
   write(
       [cursors = cursors_](Table& table) {

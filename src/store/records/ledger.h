@@ -27,6 +27,11 @@
 
 namespace lazuli::store {
 
+inline constexpr std::string_view kFullMessage = "the replicas' disks are full: delete old jobs";
+
+// Returns whether that changed it.
+bool move_cursor(Cursor& cursor, const LogPosition& reached);
+
 class Ledger {
  public:
   static constexpr size_t kEveryRecord = size_t{1} << 40;
@@ -41,6 +46,7 @@ class Ledger {
   [[nodiscard]] uint64_t damage_count() const { return damage_count_; }
   [[nodiscard]] uint64_t free_bytes() const { return disk_.free_bytes(); }
   [[nodiscard]] bool nearly_full() const { return free_bytes() < kReserveBytes; }
+  [[nodiscard]] Room room() const;
 
   std::optional<Record> get(const std::string& key);
   template <typename Message>
@@ -59,7 +65,8 @@ class Ledger {
   // Whether storing the record, which may be a summary, would change anything.
   bool lacks(const Record& record);
 
-  // Returns once they are synced, in the life that it was called in. Throws StoreError (kUnavailable).
+  // Returns once they are synced, in the life that it was called in. Throws StoreError (kUnavailable), also
+  // if there is no room for one.
   Task<> store(std::vector<Record> records);
 
   // For a peer: a page of the log after its cursor.

@@ -8,6 +8,8 @@ namespace lazuli::store {
 namespace {
 
 constexpr Duration kMergeInterval = 250ms;
+// What was left out may have been deleted since.
+constexpr Duration kDetourLife = 10s;
 constexpr Duration kCallTimeout = 20s;
 constexpr size_t kCopyBytes = size_t{4} << 20;
 
@@ -18,15 +20,17 @@ Merger::Merger(Rpc& rpc, const Peers& peers, Ledger& ledger, Rule broken)
   for (const size_t replica : peers_.others()) rpc_.executor().spawn(follow(replica));
 }
 
-bool Merger::merged() const {
+bool Merger::is_merged(uint64_t Source::* life) const {
   return std::ranges::all_of(peers_.others(),
-                             [this](size_t peer) { return sources_.at(peer).merged_life == ledger_.life(); });
+                             [&](size_t peer) { return sources_.at(peer).*life == ledger_.life(); });
 }
 
 Standing Merger::standing() const {
   Standing standing;
   standing.set_life(ledger_.life());
-  standing.set_merged(merged() || broken_ == Rule::kDenyOnlyWhenMerged);
+  const bool is_lax = broken_ == Rule::kDenyOnlyWhenMerged;
+  standing.set_merged(is_merged(&Source::merged_life) || is_lax);
+  standing.set_lacks_bulk(!merged() && !is_lax);
   return standing;
 }
 
@@ -68,6 +72,19 @@ Task<bool> Merger::catch_up() {
   co_return best == true && standing().merged();
 }
 
+Task<bool> Merger::catch_up_with_both() {
+  const uint64_t life = ledger_.life();
+  std::vector<Future<Pulled>> pulls;
+  for (const size_t peer : peers_.others()) {
+    sources_.at(peer).waiting.emplace_back(
+        [pull = pulls.emplace_back(rpc_.executor())](Pulled pulled) { pull.set(pulled); });
+  }
+  hurry();
+  bool has_both = true;
+  for (const Future<Pulled>& pull : pulls) has_both = (co_await pull).has_value() && has_both;
+  co_return has_both&& life == ledger_.life();
+}
+
 Task<> Merger::follow(size_t replica) {
   Source& source = sources_.at(replica);
   while (true) {
@@ -79,6 +96,7 @@ Task<> Merger::follow(size_t replica) {
       co_await succeeds(pull(replica, pulled));
       if (life == ledger_.life()) note_pull(replica, pulled.has_value());
     }
+    if (source.detour && !source.detour->lacks_only_bulk) pulled.reset();
     for (const auto& tell : waiting) tell(pulled);
     rest.set_after(kMergeInterval, true);
     co_await rest;
@@ -88,11 +106,14 @@ Task<> Merger::follow(size_t replica) {
 void Merger::note_pull(size_t replica, bool complete) {
   const uint64_t life = ledger_.life();
   const bool was_merged = merged();
-  sources_.at(replica).tried_life = life;
-  if (complete) sources_.at(replica).merged_life = life;
+  Source& source = sources_.at(replica);
+  source.tried_life = life;
+  if (complete) source.read_life = life;
+  if (complete && (!source.detour || source.detour->lacks_only_bulk)) source.merged_life = life;
+  if (complete && !source.detour) source.whole_life = life;
 
   const auto tried = [&](size_t peer) { return sources_.at(peer).tried_life == life; };
-  const auto copied = [&](size_t peer) { return sources_.at(peer).merged_life == life; };
+  const auto copied = [&](size_t peer) { return sources_.at(peer).read_life == life; };
   if (!serving() && std::ranges::all_of(peers_.others(), tried) &&
       std::ranges::any_of(peers_.others(), copied)) {
     serving_life_ = life;
@@ -101,20 +122,44 @@ void Merger::note_pull(size_t replica, bool complete) {
   if (!was_merged && merged()) spdlog::info("merged from both peers");
 }
 
+std::vector<std::string> Merger::choose(size_t replica, const Reply& page) {
+  std::optional<Detour>& detour = sources_.at(replica).detour;
+  const Room room = ledger_.room();
+  std::vector<std::string> wanted;
+  for (const Record& summary : page.records()) {
+    if (!ledger_.lacks(summary)) continue;
+    if (room_needed(summary) <= room) {
+      wanted.push_back(summary.key());
+      continue;
+    }
+    if (!detour) detour = {ledger_.cursor(replica), ledger_.life(), rpc_.executor().now()};
+    detour->cursor.set_has_gaps(true);
+    detour->room = std::min(detour->room, room);
+    detour->lacks_only_bulk = detour->lacks_only_bulk && is_bulky(kind_of(summary.key()));
+  }
+  return wanted;
+}
+
 Task<> Merger::pull(size_t replica, Pulled& pulled) {
   const uint64_t life = ledger_.life();
+  std::optional<Detour>& detour = sources_.at(replica).detour;
+  if (detour && (detour->life != life || ledger_.room() > detour->room ||
+                 rpc_.executor().now() > detour->began + kDetourLife)) {
+    detour.reset();
+  }
   while (true) {
     Request request;
-    *request.mutable_merge() = ledger_.cursor(replica);
+    *request.mutable_merge() = detour ? detour->cursor : ledger_.cursor(replica);
     const Reply page = co_await ask(replica, request);
-    sources_.at(replica).free_bytes = page.standing().free_bytes();
-    std::vector<std::string> wanted;
-    for (const Record& summary : page.records()) {
-      if (ledger_.lacks(summary)) wanted.push_back(summary.key());
-    }
-    co_await copy(replica, std::move(wanted), page.standing());
     if (life != ledger_.life()) co_return;
-    ledger_.advance(replica, page.reached());
+    sources_.at(replica).free_bytes = page.standing().free_bytes();
+    co_await copy(replica, choose(replica, page), page.standing());
+    if (life != ledger_.life()) co_return;
+    if (detour) {
+      move_cursor(detour->cursor, page.reached());
+    } else {
+      ledger_.advance(replica, page.reached());
+    }
     if (page.more()) continue;
     pulled = page.standing().merged();
     co_return;

@@ -10,6 +10,10 @@
 //     starting: answers merges, and stores writes without acknowledging them
 //     serving:  also acknowledges, answers reads and answers clients
 //     merged:   also counts towards "there is no such record" and "this is the newest"
+//
+// A replica that is short of room leaves out what it has no room for, and reads on with a second cursor that
+// it does not store. So it still hears of deletions. It goes back for the rest when it has more room.
+// Meanwhile it may serve, and counts as merged for the kinds of record of which it has left none out.
 #pragma once
 
 #include <array>
@@ -27,7 +31,8 @@ class Merger {
   Merger(Rpc& rpc, const Peers& peers, Ledger& ledger, Rule broken);
 
   [[nodiscard]] bool serving() const { return serving_life_ == ledger_.life(); }
-  [[nodiscard]] bool merged() const;
+  // With nothing left out.
+  [[nodiscard]] bool merged() const { return is_merged(&Source::whole_life); }
   [[nodiscard]] Standing standing() const;
   [[nodiscard]] uint64_t copied_records() const { return copied_records_; }
   // What a majority of the disks has room for, as last heard.
@@ -38,6 +43,9 @@ class Merger {
   // Brings the ledger up to what a majority holds now. Returns whether that is certain to include every
   // acknowledged write. Throws StoreError (kUnavailable).
   Task<bool> catch_up();
+  // Likewise up to what all three hold, which includes writes that were never acknowledged. Returns whether
+  // it could.
+  Task<bool> catch_up_with_both();
   // Merges from the peers now, and not at the next turn.
   void hurry();
 
@@ -48,14 +56,27 @@ class Merger {
   // Whether the peer was merged itself, or nothing if the pull failed.
   using Pulled = std::optional<bool>;
 
+  struct Detour {
+    Cursor cursor;
+    uint64_t life = 0;
+    Time began;
+    Room room = Room::kPlenty;  // The least that there was for a record that was left out.
+    bool lacks_only_bulk = true;
+  };
   struct Source {
-    uint64_t merged_life = 0;
+    // The last lives in which a pull was tried; reached the log's end; left out only bulk; left out nothing.
     uint64_t tried_life = 0;
+    uint64_t read_life = 0;
+    uint64_t merged_life = 0;
+    uint64_t whole_life = 0;
+    std::optional<Detour> detour;
     uint64_t free_bytes = 0;
     std::optional<Future<bool>> resting;
     std::vector<std::function<void(Pulled)>> waiting;  // At most one for each request in hand.
   };
 
+  [[nodiscard]] bool is_merged(uint64_t Source::* life) const;
+  std::vector<std::string> choose(size_t replica, const Reply& page);
   Task<> follow(size_t replica);
   Task<> pull(size_t replica, Pulled& pulled);
   Task<> copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in);

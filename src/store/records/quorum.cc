@@ -12,14 +12,6 @@ constexpr Duration kThirdAnswerWait = 200ms;
 // A peer this far behind is skipped, and merges the records later.
 constexpr size_t kMaxBacklogBytes = size_t{64} << 20;
 
-constexpr std::string_view kFullMessage = "the replicas' disks are full: delete old jobs";
-
-bool is_bulky(const Record& record) {
-  const Kind kind = kind_of(record.key());
-  return kind == Kind::kChunk || kind == Kind::kProgram || kind == Kind::kTrace || kind == Kind::kPreview ||
-         kind == Kind::kModule;
-}
-
 }  // namespace
 
 const Record* View::find(Kind kind, const Hash& folder) const {
@@ -188,13 +180,14 @@ Task<std::optional<Record>> Quorum::fetch(std::string key) {
   if (std::optional<Record> record = ledger_.get(key)) co_return record;
   View view = co_await read({key});
   if (view.records.contains(key)) co_return std::move(view.records.at(key));
+  if (is_bulky(kind_of(key)))
+    std::erase_if(view.answers, [](const Standing& answer) { return answer.lacks_bulk(); });
   view.require_certain();
   co_return std::nullopt;
 }
 
 Task<Reply> Quorum::answer_write(Records& records) {
   auto& batch = *records.mutable_records();
-  if (std::ranges::any_of(batch, is_bulky) && ledger_.nearly_full()) unavailable("{}", kFullMessage);
   Reply reply;
   *reply.mutable_standing() = merger_.standing();
   co_await ledger_.store({std::make_move_iterator(batch.begin()), std::make_move_iterator(batch.end())});

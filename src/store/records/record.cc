@@ -23,6 +23,14 @@ bool is_key(std::string_view key) {
   return key.size() == 1 + sizeof(Hash) || key.size() == 1 + 2 * sizeof(Hash);
 }
 
+Room room_needed(const Record& record) {
+  const Kind kind = kind_of(record.key());
+  if (is_bulky(kind)) return Room::kPlenty;
+  const bool frees = kind == Kind::kTombstone || kind == Kind::kUser || kind == Kind::kUpload ||
+                     (kind == Kind::kOutcome && record.rank() == Outcome::CANCELLED);
+  return frees ? Room::kLast : Room::kReserve;
+}
+
 Record make_record(std::string key, uint64_t rank, std::string value) {
   Record record;
   record.set_key(std::move(key));

@@ -15,7 +15,7 @@ namespace lazuli::store {
 
 // clang-format off
 enum class Kind : char {  // Folder          Suffix            Rank            Value
-  kJob = 'J',             // job                               0               JobRecord
+  kJob = 'J',             // job                               its time        JobRecord
   kProgram = 'P',         // upload                            0               Program
   kLease = 'L',           // job                               attempt, revision   Lease
   kOutcome = 'O',         // job                               Outcome::Kind   Outcome
@@ -40,6 +40,15 @@ std::string key_of(Kind kind, const Hash& folder, std::string_view suffix = {});
 bool is_key(std::string_view key);
 inline Kind kind_of(std::string_view key) { return static_cast<Kind>(key.front()); }
 inline Hash folder_of(std::string_view key) { return Hash::from_bytes(key.substr(1, sizeof(Hash))); }
+
+// How much of a disk is free: see kReserveBytes.
+enum class Room : uint8_t { kLast, kReserve, kPlenty };
+
+// The least room in which a replica takes the record, which may be a summary.
+Room room_needed(const Record& record);
+inline bool is_bulky(Kind kind) {
+  return kind == Kind::kChunk || kind == Kind::kProgram || kind == Kind::kTrace || kind == Kind::kPreview;
+}
 
 Record make_record(std::string key, uint64_t rank, std::string value);
 inline Record tombstone(const Hash& folder) { return make_record(key_of(Kind::kTombstone, folder), 0, {}); }

@@ -3,8 +3,12 @@
 // Thread safety: reads use one connection on the process's thread. A writer thread uses another, and commits
 // all the changes that are waiting in one transaction, so they share one fsync. When none is waiting, it
 // gives the space of erased records back to the file system.
+//
+// Something else may fill the disk. So a part of the reserve is held in a file, the ballast, which is deleted
+// when a commit or a start has no other room.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <memory>
@@ -41,6 +45,10 @@ class SqliteDisk : public Disk {
   void close();
   void write_until_closed();
   bool shrink();
+  void tidy(bool has_shrunk);
+  [[nodiscard]] uint64_t available_bytes() const;
+  void take_ballast();
+  void drop_ballast();
   Result commit(const std::vector<Write>& group);
 
   const std::filesystem::path folder_;
@@ -48,6 +56,7 @@ class SqliteDisk : public Disk {
   std::unique_ptr<SqliteTable> writer_;
   std::unique_ptr<SqliteTable> reader_;
   std::thread thread_;
+  std::atomic<uint64_t> ballast_bytes_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;

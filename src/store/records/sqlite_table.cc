@@ -110,6 +110,9 @@ SqliteTable::SqliteTable(const std::filesystem::path& file) : file_(file) {
   database_.reset(opened);
   check(code);
   sqlite3_busy_timeout(opened, kBusyTimeoutMs);
+  // The files beside the database stay after a clean stop, so that starting needs no room.
+  int persists = 1;
+  sqlite3_file_control(opened, nullptr, SQLITE_FCNTL_PERSIST_WAL, &persists);
   query("PRAGMA synchronous = FULL").run();
   query("PRAGMA cell_size_check = ON").run();
   query("PRAGMA secure_delete = OFF").run();
@@ -128,7 +131,12 @@ SqliteTable::SqliteTable(const std::filesystem::path& file) : file_(file) {
     throw Error("{}: SQLite will not sync every commit", file.string());
   // A killed process can leave a commit that was written but never synced. This syncs it before it is relied
   // on. It may fail on a full disk, but only after that.
-  sqlite3_wal_checkpoint_v2(opened, nullptr, SQLITE_CHECKPOINT_PASSIVE, nullptr, nullptr);
+  checkpoint(false);
+}
+
+void SqliteTable::checkpoint(bool cut) {
+  sqlite3_wal_checkpoint_v2(database_.get(), nullptr,
+                            cut ? SQLITE_CHECKPOINT_TRUNCATE : SQLITE_CHECKPOINT_PASSIVE, nullptr, nullptr);
 }
 
 void SqliteTable::create_schema() {

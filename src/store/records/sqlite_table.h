@@ -34,6 +34,9 @@ class SqliteTable : public Table {
   // Gives up to 1 MiB of free pages back to the file system, and returns whether there were any. Small steps
   // delay no commit for long, and need no room that a nearly full disk lacks.
   bool shrink();
+  // Moves the write-ahead log into the database, so that the next commits need no more room. It may fail
+  // silently. `cut` also gives the log's own room back.
+  void checkpoint(bool cut);
 
  private:
   class Query;

@@ -55,6 +55,7 @@ Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* 
     if (sent) {
       use(peer.address);
       reply = co_await rpc_.call(peer, request, timeout_for(request));
+      reply.set_was_unknown(may_have_committed);
       if (!failed(reply)) co_return reply;
     }
 

@@ -1,6 +1,9 @@
 #include "store/services/code_service.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
+#include "store/services/job_records.h"
 
 namespace lazuli::store {
 namespace {
@@ -64,22 +67,25 @@ void CodeService::finish(const Hash& key, Compiler::Result result) {
     for (const size_t peer : peers_.others()) rpc_.call(peers_.peer(peer), request, kShareTimeout);
   }
   const Code code = remember(key, std::move(result));
-  const auto waiting = compiling_.extract(key);
-  for (const Future<Code>& waiter : waiting.mapped()) waiter.set(code);
+  compiling_.erase(key);
+  for (const Wait& wait : waits_) {
+    if (wait.key == key) wait.code.set(code);
+  }
 }
 
-Task<CodeService::Code> CodeService::compile_once(const Program& program, Compiler::Goal goal, Hash key) {
-  if (Code known = find(key)) co_return known;
-  if (!compiling_.contains(key)) {
-    compiler_.compile(key, program, goal,
-                      [this, key](Compiler::Result result) { finish(key, std::move(result)); });
+void CodeService::on_peer_lost(const net::Peer& peer) {
+  for (const Wait& wait : waits_) {
+    if (wait.peer != peer) continue;
+    wait.code.set(nullptr);
+    const auto still_waits = [&](const Wait& other) { return other.key == wait.key && !other.code.ready(); };
+    if (compiling_.contains(wait.key) && std::ranges::none_of(waits_, still_waits))
+      compiler_.cancel(wait.key);
   }
-  const Future<Code> compiled = compiling_[key].emplace_back(rpc_.executor());
-  co_return co_await compiled;
 }
 
 Task<CodeService::Code> CodeService::compile(const Program& program, Compiler::Goal goal,
-                                             const std::string& user) {
+                                             const Asker& asker) {
+  const std::string& user = asker.user;
   const Hash key = key_for(program_hash(program), goal);
   if (Code known = find(key)) co_return known;
   Turnstile& turns =
@@ -88,9 +94,20 @@ Task<CodeService::Code> CodeService::compile(const Program& program, Compiler::G
   const bool needs_turn = !compiling_.contains(key);
   if (needs_turn && turns.waiting() >= kMaxCompilations)
     unavailable("too many programs are waiting to be compiled");
+  const auto wait =
+      waits_.insert(waits_.end(), Wait{key, asker.peer,
+                                       asker.peer ? net::Watch(rpc_.transport(), *asker.peer) : net::Watch(),
+                                       Future<Code>(rpc_.executor())});
   if (needs_turn) co_await turns.enter();
-  Code code = co_await compile_once(program, goal, key);
+  if (Code known = find(key)) wait->code.set(known);
+  if (!wait->code.ready() && compiling_.insert(key).second) {
+    compiler_.compile(key, program, goal,
+                      [this, key](Compiler::Result result) { finish(key, std::move(result)); });
+  }
+  Code code = co_await wait->code;
+  waits_.erase(wait);
   if (needs_turn) turns.leave();
+  if (!code) unavailable("contact was lost while compiling");
   if (code->bundle.transient()) unavailable("{}", code->bundle.error());
   if (!code->bundle.error().empty()) reject("{}", code->bundle.error());
   co_return code;
@@ -100,13 +117,7 @@ Task<CodeService::Code> CodeService::code_of(const JobRecord& record) {
   if (Code known = find(key_for(Hash::from_bytes(record.program_hash()), Compiler::Goal::kExecutable))) {
     co_return known;
   }
-  std::string program = record.program();
-  if (program.empty()) {
-    const Hash folder = Hash::from_bytes(record.input().folder());
-    std::optional<Record> stored = co_await quorum_.fetch(key_of(Kind::kProgram, folder));
-    if (!stored) reject("the job's program is no longer in the store");
-    program = std::move(*stored->mutable_value());
-  }
+  const std::string program = co_await read_program(quorum_, record);
   co_return co_await compile(decode<Program>(program), Compiler::Goal::kExecutable);
 }
 

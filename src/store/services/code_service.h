@@ -9,7 +9,7 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <vector>
+#include <set>
 
 #include "store/records/quorum.h"
 #include "store/rpc/turnstile.h"
@@ -23,6 +23,12 @@ struct Compiled {
   double seconds = 0;
 };
 
+// Whom a compilation is for. The cluster key has an empty name, and the replica itself no peer.
+struct Asker {
+  std::string user;
+  std::optional<net::Peer> peer;
+};
+
 class CodeService {
  public:
   using Code = std::shared_ptr<const Compiled>;
@@ -31,13 +37,14 @@ class CodeService {
       : rpc_(rpc), peers_(peers), quorum_(quorum), compiler_(compiler) {}
 
   // These throw StoreError: kRejected, with the compiler's message, if the program is wrong.
-  // A user's compilations take turns, so that slow ones hold up nobody else. The cluster key has an empty
-  // name.
-  Task<Code> compile(const Program& program, Compiler::Goal goal, const std::string& user = {});
+  // A user's compilations take turns, so that slow ones hold up nobody else. One ends when all who wait for
+  // it have gone.
+  Task<Code> compile(const Program& program, Compiler::Goal goal, const Asker& asker = {});
   Task<Code> code_of(const JobRecord& record);
   Task<Reply> answer_blocks(const GetBlocks& request);
 
   [[nodiscard]] bool is_cached(const Program& program) const;
+  void on_peer_lost(const net::Peer& peer);
   void accept(SharedBundle shared);
 
   [[nodiscard]] const Compiler& compiler() const { return compiler_; }
@@ -49,8 +56,14 @@ class CodeService {
     std::list<Hash>::iterator use;
   };
 
+  struct Wait {
+    Hash key;
+    std::optional<net::Peer> peer;
+    net::Watch watch;
+    Future<Code> code;  // Null once its peer has gone.
+  };
+
   [[nodiscard]] Hash key_for(const Hash& program, Compiler::Goal goal) const;
-  Task<Code> compile_once(const Program& program, Compiler::Goal goal, Hash key);
   Code find(const Hash& key);
   Code remember(const Hash& key, Compiler::Result result);
   void finish(const Hash& key, Compiler::Result result);
@@ -59,7 +72,8 @@ class CodeService {
   const Peers& peers_;
   Quorum& quorum_;
   Compiler& compiler_;
-  std::map<Hash, std::vector<Future<Code>>> compiling_;
+  std::set<Hash> compiling_;
+  std::list<Wait> waits_;
   std::map<std::string, Turnstile> turns_;  // By user.
   absl::flat_hash_map<Hash, Entry> cache_;
   std::list<Hash> uses_;  // The least recent first.

@@ -27,6 +27,8 @@ class Compiler {
 
   // `key` names the version, the goal and the program. poll() calls `done`.
   virtual void compile(const Hash& key, Program program, Goal goal, std::function<void(Result)> done) = 0;
+  // For a compilation in hand, which then ends soon, perhaps with a transient error.
+  virtual void cancel(const Hash& key) = 0;
   // Offers what a peer compiled, to be given back by a later compile, even after a restart.
   virtual void keep(const Hash& key, const Bundle& bundle) = 0;
   virtual void poll(Time now) = 0;

@@ -139,8 +139,7 @@ Task<> Dispatcher::rescue(Job& job) {
   co_await quorum_.write_back(seen.view);
   if (seen.deleted || seen.outcome) co_return end(job.id);
   // The record of a submission that was cut short may be here alone, and a root must find it at any replica.
-  if (!seen.job)
-    co_await quorum_.write(make_record(key_of(Kind::kJob, job.id), 0, job.record.SerializeAsString()));
+  if (!seen.job) co_await quorum_.write(job_record(job.id, job.record));
   if (seen.lease) {
     const bool newer = !job.root || seen.lease->attempt() > job.root->lease.attempt();
     adopt(job, *seen.lease);

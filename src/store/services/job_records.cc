@@ -8,6 +8,14 @@ Record chunk_record(const Hash& folder, std::string data) {
   return make_record(std::move(key), 0, std::move(data));
 }
 
+Task<std::string> read_program(Quorum& quorum, const JobRecord& job) {
+  if (!job.program().empty()) co_return job.program();
+  std::optional<Record> stored =
+      co_await quorum.fetch(key_of(Kind::kProgram, Hash::from_bytes(job.input().folder())));
+  if (!stored) reject("the job's program is no longer in the store");
+  co_return std::move(*stored->mutable_value());
+}
+
 Task<JobView> read_job(Quorum& quorum, Hash job) {
   JobView seen{co_await quorum.read({key_of(Kind::kTombstone, job), key_of(Kind::kJob, job),
                                      key_of(Kind::kLease, job), key_of(Kind::kOutcome, job)})};

@@ -16,7 +16,14 @@ struct JobView {
   std::optional<Outcome> outcome;
 };
 
+// Two submissions of one job have an upload each. The later stays, since the earlier may have been swept.
+inline Record job_record(const Hash& id, const JobRecord& job) {
+  return make_record(key_of(Kind::kJob, id), job.aged_from_unix_ms(), job.SerializeAsString());
+}
 Record chunk_record(const Hash& folder, std::string data);
+
+// A serialised Program.
+Task<std::string> read_program(Quorum& quorum, const JobRecord& job);
 
 // Does not write back.
 Task<JobView> read_job(Quorum& quorum, Hash job);

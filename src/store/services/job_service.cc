@@ -11,7 +11,7 @@ bool may_see(const net::Identity& identity, const JobRecord& job) {
   return identity.is_member() || identity.user == job.user();
 }
 
-[[noreturn]] void no_such_job(const Hash& id) { reject("there is no job {}", id.hex()); }
+[[noreturn]] void no_such_job(const Hash& id) { reject("{}", no_such_job_message(id.hex())); }
 
 [[noreturn]] void deleted_job(const Hash& id) { reject("job {} has been deleted", id.hex()); }
 
@@ -44,6 +44,8 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   status.set_user(job.user());
   status.set_submitted_unix_ms(job.submitted_unix_ms());
   status.set_aged_from_unix_ms(std::max(job.submitted_unix_ms(), job.aged_from_unix_ms()));
+  status.set_key(job.key());
+  status.set_label(job.label());
   status.set_main_file(job.main_file());
   *status.mutable_arguments() = job.arguments();
   status.set_input_bytes(job.input().size_bytes());
@@ -65,8 +67,7 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   return status;
 }
 
-Task<Reply> JobService::report(const net::Identity& identity, Hash id, bool followed, bool waiting) {
-  const JobView seen = co_await look_up(identity, id, followed);
+Reply JobService::report(const Hash& id, const JobView& seen, bool waiting) const {
   const JobRecord& job = seen.job.value();
   // Either answer denies that there is a saved result, except to a client that will ask again anyway.
   if (seen.outcome ? seen.outcome->kind() < Outcome::PROGRAM_FAILURE : !waiting) {
@@ -75,21 +76,27 @@ Task<Reply> JobService::report(const net::Identity& identity, Hash id, bool foll
   Reply reply;
   *reply.add_jobs() = status_of(id, job, seen.lease, seen.outcome);
   if (seen.outcome) *reply.mutable_result() = seen.outcome->result();
-  co_return reply;
+  return reply;
 }
 
 Task<Reply> JobService::status(const net::Identity& identity, const GetStatus& request) {
   const Hash id = Hash::from_bytes(request.job());
   if (request.linger()) co_await dispatcher_.await_end(id, kLinger);
-  co_return co_await report(identity, id, request.followed(), request.linger());
+  co_return report(id, co_await look_up(identity, id, request.followed()), request.linger());
 }
 
 Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
   Reply reply;
   reply.set_incomplete(!co_await merger_.catch_up());
-  const std::vector<Record> summaries =
-      ledger_.scan(prefix_of(Kind::kJob) + page.id_prefix(), page.after(), kListPageJobs);
-  reply.set_more(summaries.size() == kListPageJobs);
+  std::vector<Record> summaries;
+  if (page.key().empty()) {
+    summaries = ledger_.scan(prefix_of(Kind::kJob) + page.id_prefix(), page.after(), kListPageJobs);
+    reply.set_more(summaries.size() == kListPageJobs);
+  } else {
+    summaries = co_await keys_.find(page.key());
+    std::erase_if(summaries, [&](const Record& summary) { return summary.key() <= page.after(); });
+    std::ranges::sort(summaries, {}, [](const Record& summary) { return summary.key(); });
+  }
   std::vector<Record> unshared;
   size_t bytes = 0;
   for (const Record& summary : summaries) {
@@ -135,18 +142,21 @@ Task<JobRecord> JobService::fetch_job(const net::Identity& identity, Hash id) {
   co_return job;
 }
 
-Task<Reply> JobService::chunk_of(const Manifest& manifest, uint64_t index) {
+Task<std::optional<std::string>> JobService::find_chunk(const Manifest& manifest, uint64_t index) {
   const auto chunks = static_cast<uint64_t>(manifest.chunks_size());
-  Reply reply;
-  if (index >= chunks) {
-    reply.add_data(index == chunks ? manifest.tail() : std::string());
-    co_return reply;
-  }
+  if (index >= chunks) co_return index == chunks ? manifest.tail() : std::string();
   const Hash folder = Hash::from_bytes(manifest.folder());
   std::optional<Record> chunk =
       co_await quorum_.fetch(key_of(Kind::kChunk, folder, manifest.chunks(static_cast<int>(index))));
+  if (!chunk) co_return std::nullopt;
+  co_return std::move(*chunk->mutable_value());
+}
+
+Task<Reply> JobService::chunk_of(const Manifest& manifest, uint64_t index) {
+  std::optional<std::string> chunk = co_await find_chunk(manifest, index);
   if (!chunk) reject("the job's data is no longer in the store");
-  reply.add_data(std::move(*chunk->mutable_value()));
+  Reply reply;
+  reply.add_data(std::move(*chunk));
   co_return reply;
 }
 
@@ -189,6 +199,7 @@ Task<Reply> JobService::result_chunk(const net::Identity& identity, const GetChu
   const View view = co_await quorum_.read({key_of(Kind::kTombstone, id)});
   if (view.find(Kind::kTombstone, id) != nullptr) deleted_job(id);
   if (!request.followed() && !may_show(view, job)) throw_uncertain();
+  if (request.of_input()) co_return co_await chunk_of(job.input(), request.index());
   std::optional<Outcome> outcome = ledger_.get_as<Outcome>(key_of(Kind::kOutcome, id));
   if (!outcome || outcome->kind() != Outcome::SAVED)
     outcome = (co_await look_up(identity, id, request.followed())).outcome;
@@ -196,10 +207,58 @@ Task<Reply> JobService::result_chunk(const net::Identity& identity, const GetChu
   co_return co_await chunk_of(outcome->result(), request.index());
 }
 
+// A root answers for its job until it has stored what remains of it, so it is asked first.
+Task<Reply> JobService::unsaved_output(const JobView& seen, const GetOutput& request) {
+  const std::string key = key_of(Kind::kPreview, Hash::from_bytes(request.job()));
+  if (seen.lease && !ledger_.summary(key)) {
+    Request peek;
+    *peek.mutable_peek_output() = request;
+    Reply reply = co_await dispatcher_.ask_root(*seen.lease, peek);
+    if (reply.running()) co_return reply;
+  }
+  Reply reply;
+  if (!seen.outcome) co_return reply;
+  if (const std::optional<Record> preview = co_await quorum_.fetch(key))
+    *reply.mutable_result() = decode<Manifest>(preview->value());
+  co_return reply;
+}
+
+Task<Reply> JobService::output(const net::Identity& identity, const GetOutput& request) {
+  const Hash id = Hash::from_bytes(request.job());
+  const JobView seen = co_await look_up(identity, id, request.followed());
+  Reply reply = report(id, seen, true);
+  Reply source;
+  if (reply.jobs(0).state() == SAVED) {
+    source.mutable_result()->Swap(reply.mutable_result());
+  } else {
+    source = co_await unsaved_output(seen, request);
+  }
+  const Manifest& manifest = source.result();
+  const uint64_t offset = request.offset();
+  const uint64_t chunked_bytes = manifest.size_bytes() - manifest.tail().size();
+  if (offset >= manifest.size_bytes()) co_return reply;
+  if (offset >= chunked_bytes) {
+    reply.add_data(manifest.tail().substr(offset - chunked_bytes));
+  } else if (const std::optional<std::string> chunk = co_await find_chunk(manifest, offset / kChunkBytes)) {
+    reply.add_data(chunk->substr(offset % kChunkBytes));
+  } else if (reply.jobs(0).state() == SAVED) {
+    reject("the job's data is no longer in the store");
+  } else {
+    reply.set_more(source.running());
+  }
+  co_return reply;
+}
+
+Task<Reply> JobService::submitted(const net::Identity& identity, Hash id) {
+  Reply reply;
+  *reply.mutable_job() = (co_await look_up(identity, id)).job.value();
+  reply.mutable_job()->set_program(co_await read_program(quorum_, reply.job()));
+  co_return reply;
+}
+
 Task<Reply> JobService::trace(const net::Identity& identity, Hash id) {
   const JobView seen = co_await look_up(identity, id);
   const std::string key = key_of(Kind::kTrace, id);
-  // A root answers for its job until it has stored the timeline, so it is asked first.
   if (seen.lease && !ledger_.summary(key)) {
     Request request;
     request.mutable_peek_trace()->set_job(bytes_of(id));
@@ -220,7 +279,7 @@ Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
   outcome.set_kind(Outcome::CANCELLED);
   *outcome.mutable_stats() = status_of(id, seen.job.value(), seen.lease, std::nullopt).stats();
   co_await settle(quorum_, id, std::move(outcome));
-  co_return co_await report(identity, id, false, false);
+  co_return report(id, co_await look_up(identity, id), false);
 }
 
 Task<> JobService::remove(const net::Identity& identity, Hash id) {

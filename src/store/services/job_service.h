@@ -7,17 +7,27 @@
 
 #include "store/services/disk_shares.h"
 #include "store/services/dispatcher.h"
+#include "store/services/key_index.h"
 
 namespace lazuli::store {
 
 class JobService {
  public:
-  JobService(Ledger& ledger, Merger& merger, Quorum& quorum, Dispatcher& dispatcher, DiskShares& shares)
-      : ledger_(ledger), merger_(merger), quorum_(quorum), dispatcher_(dispatcher), shares_(shares) {}
+  JobService(Executor& executor, Ledger& ledger, Merger& merger, Quorum& quorum, Dispatcher& dispatcher,
+             DiskShares& shares)
+      : ledger_(ledger),
+        merger_(merger),
+        quorum_(quorum),
+        dispatcher_(dispatcher),
+        shares_(shares),
+        keys_(executor, ledger) {}
 
   Task<Reply> status(const net::Identity& identity, const GetStatus& request);
   Task<Reply> list(const net::Identity& identity, const Page& page);
   Task<Reply> result_chunk(const net::Identity& identity, const GetChunk& request);
+  // The job's status, and some of what it has printed after the offset. `more` means that some is on its way.
+  Task<Reply> output(const net::Identity& identity, const GetOutput& request);
+  Task<Reply> submitted(const net::Identity& identity, Hash id);
   Task<Reply> trace(const net::Identity& identity, Hash id);
   Task<Reply> cancel(const net::Identity& identity, Hash id);
   Task<> remove(const net::Identity& identity, Hash id);
@@ -30,10 +40,12 @@ class JobService {
  private:
   // The job exists and is the asker's, and what is returned is at a majority.
   Task<JobView> look_up(const net::Identity& identity, Hash id, bool followed = false);
-  Task<Reply> report(const net::Identity& identity, Hash id, bool followed, bool waiting);
+  [[nodiscard]] Reply report(const Hash& id, const JobView& seen, bool waiting) const;
   [[nodiscard]] bool may_show(const View& view, const JobRecord& job) const;
+  Task<Reply> unsaved_output(const JobView& seen, const GetOutput& request);
   Task<> drop_uncertain(Reply& page);
   Task<JobRecord> fetch_job(const net::Identity& identity, Hash id);
+  Task<std::optional<std::string>> find_chunk(const Manifest& manifest, uint64_t index);
   Task<Reply> chunk_of(const Manifest& manifest, uint64_t index);
   [[nodiscard]] JobStatus status_of(const Hash& id, const JobRecord& job, const std::optional<Lease>& lease,
                                     const std::optional<Outcome>& outcome) const;
@@ -43,6 +55,7 @@ class JobService {
   Quorum& quorum_;
   Dispatcher& dispatcher_;
   DiskShares& shares_;
+  KeyIndex keys_;
 };
 
 }  // namespace lazuli::store

@@ -136,7 +136,8 @@ Task<uint64_t> ModuleService::claim_number(const std::string& name, uint64_t fir
   }
 }
 
-Task<Reply> ModuleService::push(const std::string& user, const Source& source) {
+Task<Reply> ModuleService::push(Asker asker, const Source& source) {
+  const std::string& user = asker.user;
   const std::string& name = source.module();
   if (name.empty() || name == "Main") reject("a pushed module needs a header, and a name other than Main");
   if (name.find('=') != std::string::npos) reject("{} is not a module's name", name);
@@ -145,7 +146,7 @@ Task<Reply> ModuleService::push(const std::string& user, const Source& source) {
   *program.add_sources() = source;
   check_limits(program);
   co_await resolve(program, {});
-  co_await code_.compile(program, Compiler::Goal::kCheckModule, user);
+  co_await code_.compile(program, Compiler::Goal::kCheckModule, asker);
 
   const std::string owner = co_await decide(quorum_, executor_, random_, Hash::of(name), user);
   if (owner != user) reject("module {} belongs to {}", name, owner);
@@ -178,6 +179,15 @@ Task<Reply> ModuleService::push(const std::string& user, const Source& source) {
                                      module.version().version(), module.SerializeAsString()));
   Reply reply;
   *reply.add_modules() = module.version();
+  co_return reply;
+}
+
+Task<Reply> ModuleService::get(const std::string& name, uint64_t version) {
+  co_await catch_up();
+  const std::vector<Record> versions = versions_of(name);
+  if (versions.empty()) reject("there is no job or pushed module {}", name);
+  Reply reply;
+  *reply.add_pushed_sources() = (version == 0 ? load(versions.back()) : load(name, version)).source();
   co_return reply;
 }
 

@@ -35,7 +35,9 @@ class ModuleService {
   // Appends the pushed modules that the program needs. One that is nowhere is left for the compiler to
   // report.
   Task<> resolve(Program& program, const Pins& pins);
-  Task<Reply> push(const std::string& user, const Source& source);
+  Task<Reply> push(Asker asker, const Source& source);
+  // Version 0 is the newest.
+  Task<Reply> get(const std::string& name, uint64_t version);
   Task<Reply> list(const std::string& name);
 
  private:

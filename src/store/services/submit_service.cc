@@ -3,9 +3,9 @@
 namespace lazuli::store {
 namespace {
 
-constexpr Duration kAbandonedUploadAge = 24h;
+constexpr std::chrono::milliseconds kAbandonedUploadAge = 24h;
 constexpr uint64_t kCondemned = 1;
-constexpr std::string_view kSweptMessage = "the upload took over a day, and was pruned";
+constexpr std::string_view kSweptMessage = "the upload was pruned before it had ended";
 
 // Users choose their nonces, so the folder includes the user: nobody can name another's input.
 Hash upload_folder(const net::Identity& identity, std::string_view nonce) {
@@ -34,13 +34,13 @@ Task<Reply> SubmitService::resolve(Prepare& request) {
   co_return reply;
 }
 
-Task<Reply> SubmitService::prepare(const net::Identity& identity, Prepare& request) {
+Task<Reply> SubmitService::prepare(Asker asker, Prepare& request) {
   Reply reply = co_await resolve(request);
   const Program& program = request.program();
   const bool cached = code_.is_cached(program);
   // A refusal should not wait for a compilation.
-  if (!cached) co_await quorum_.read({});
-  const CodeService::Code code = co_await code_.compile(program, Compiler::Goal::kExecutable, identity.user);
+  if (!cached) (co_await quorum_.read({})).require_room();
+  const CodeService::Code code = co_await code_.compile(program, Compiler::Goal::kExecutable, asker);
   reply.set_uses_input(code->bundle.uses_input());
   reply.set_compile_seconds(cached ? 0 : code->seconds);
   co_return reply;
@@ -89,12 +89,14 @@ JobRecord SubmitService::describe(const net::Identity& identity, const Commit& r
     pinned.set_version(source.version());
     pinned.set_hash(bytes_of(Hash::of(source.text())));
   }
+  job.set_key(request.key());
+  job.set_label(request.label());
   job.set_coordinator(peers_.self());
   for (const Standing& answer : seen.view.answers) job.add_witnesses(answer.life());
   return job;
 }
 
-Task<> SubmitService::commit(const net::Identity& identity, const Commit& request) {
+Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& request) {
   check_limits(request);
   const std::string user = acting_user(identity, request.user());
   const Hash id = job_id(user, request);
@@ -102,7 +104,13 @@ Task<> SubmitService::commit(const net::Identity& identity, const Commit& reques
   if (seen.deleted) refuse("job {} has been deleted: submit it with another --id", id.hex());
   // A key that was used before may name a job that was deleted, and is older than the lives that answered.
   if (!request.first_use_of_key()) seen.view.require_certain(seen.job.value_or(JobRecord()).witnesses());
-  if (seen.job) co_return co_await quorum_.write(*seen.view.find(Kind::kJob, id));
+  if (seen.job) {
+    co_await quorum_.write(*seen.view.find(Kind::kJob, id));
+    Reply reply;
+    reply.set_is_repeat(seen.job->input().folder() !=
+                        upload_folder(identity, request.input().folder()).view());
+    co_return reply;
+  }
 
   seen.view.require_room();
   shares_.require_room(user);
@@ -119,13 +127,14 @@ Task<> SubmitService::commit(const net::Identity& identity, const Commit& reques
   }
   if (co_await is_swept(quorum_, job)) refuse("{}", kSweptMessage);
   try {
-    co_await quorum_.write(make_record(key_of(Kind::kJob, id), 0, job.SerializeAsString()));
+    co_await quorum_.write(job_record(id, job));
     if (co_await is_swept(quorum_, job)) unavailable("{}", kSweptMessage);
   } catch (const StoreError& error) {
     if (quorum_.broken() == Rule::kRefuseOnlyUnwritten) refuse("{}", error.what());
     throw StoreError(StoreError::Kind::kUnknown, error.what());
   }
   dispatcher_.start(id, job);
+  co_return Reply();
 }
 
 Task<> SubmitService::discard_upload(const net::Identity& identity, std::string_view nonce) {
@@ -143,13 +152,17 @@ Task<> SubmitService::keep_committed(std::map<Hash, Record>& uploads) {
 
 // A sweep condemns, and then looks for the job. A commit writes the job, and then looks whether its upload is
 // condemned. So one sees the other, and no job is acknowledged without its input.
-Task<> SubmitService::sweep_uploads() {
+Task<> SubmitService::sweep_uploads(const net::Identity& identity, std::chrono::milliseconds least_age) {
   if (!co_await merger_.catch_up()) throw_uncertain();
+  // The record of a job whose submission was cut short may be on the replica that is away.
+  if (least_age > kAbandonedUploadAge || !co_await merger_.catch_up_with_both())
+    least_age = kAbandonedUploadAge;
   const uint64_t now_ms = earliest_clock(co_await quorum_.read({}));
   std::map<Hash, Record> abandoned;
   for (const Record& summary : ledger_.scan(prefix_of(Kind::kUpload))) {
     const auto upload = ledger_.get_as<Upload>(summary.key());
-    if (upload && upload->begun_unix_ms() + kAbandonedUploadAge / 1ms < now_ms)
+    if (!upload || !(identity.is_member() || upload->user() == identity.user)) continue;
+    if (upload->begun_unix_ms() + least_age.count() <= now_ms)
       abandoned[folder_of(summary.key())] =
           make_record(summary.key(), kCondemned, upload->SerializeAsString());
   }

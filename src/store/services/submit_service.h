@@ -34,13 +34,13 @@ class SubmitService {
 
   // Appends the pushed modules that the program needs, and returns them.
   Task<Reply> resolve(Prepare& request);
-  Task<Reply> prepare(const net::Identity& identity, Prepare& request);
+  Task<Reply> prepare(Asker asker, Prepare& request);
   Task<> put_input(const net::Identity& identity, PutChunk& request);
-  Task<> commit(const net::Identity& identity, const Commit& request);
+  Task<Reply> commit(const net::Identity& identity, const Commit& request);
   // For a submission that will not be committed.
   Task<> discard_upload(const net::Identity& identity, std::string_view nonce);
-  // Deletes the inputs of submissions that were begun over a day ago and never committed.
-  Task<> sweep_uploads();
+  // Deletes the asker's uploads that no job has, and that were begun at least that long ago, or a day ago.
+  Task<> sweep_uploads(const net::Identity& identity, std::chrono::milliseconds least_age);
 
  private:
   // Stores a part of an upload, which nothing reads until a job's record names it.

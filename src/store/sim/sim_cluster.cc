@@ -24,6 +24,7 @@ class SimCluster::SimCompiler : public Compiler {
                std::function<void(Result)> done) override {
     running_.push_back({network_.now() + kCompileTime, compile_(program), std::move(done)});
   }
+  void cancel(const Hash& /*key*/) override {}
   void keep(const Hash& /*key*/, const Bundle& /*bundle*/) override {}
   void poll(Time now) override {
     for (; next_poll() <= now; running_.pop_front()) {

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "store/limits.h"
+
 namespace lazuli::store {
 
 Record MemoryTable::summary_at(uint64_t position) const {
@@ -95,6 +97,11 @@ void SimDisk::poll(Time now) {
 Time SimDisk::next_poll() const {
   if (!syncing_.empty()) return synced_at_;
   return waiting_.empty() ? kNever : now_;
+}
+
+uint64_t SimDisk::free_bytes() {
+  if (room == Room::kPlenty) return plenty_bytes;
+  return room == Room::kNearlyFull ? kReserveBytes / 2 : 0;
 }
 
 void SimDisk::wipe() {

@@ -37,7 +37,7 @@ class MemoryTable : public Table {
 
 class SimDisk : public Disk {
  public:
-  enum class Room : uint8_t { kPlenty, kNearlyFull, kFull };
+  enum class Room : uint8_t { kPlenty, kNearlyFull, kLast, kFull };
 
   explicit SimDisk(uint64_t seed) : random_(seed) {}
 
@@ -45,7 +45,7 @@ class SimDisk : public Disk {
   void write(Change change, std::function<void(Result)> done) override;
   void poll(Time now) override;
   [[nodiscard]] Time next_poll() const override;
-  uint64_t free_bytes() override { return room == Room::kPlenty ? plenty_bytes : 0; }
+  uint64_t free_bytes() override;
   void wipe() override;
 
   // Call this when its replica dies. Of the writes that were not yet synced, it may keep the first few.

@@ -15,7 +15,7 @@ class WrongClock : public testing::TestWithParam<std::tuple<size_t, Duration>> {
   Reply ask(const Request& request) { return world.run(world.admin(), world.admin().session->ask(request)); }
   void sweep() {
     Request request;
-    request.mutable_sweep_uploads();
+    request.mutable_sweep_uploads()->set_least_age_ms(30 * 24h / 1ms);
     ask(request);
     world.network.run_for(1s);
   }
@@ -75,7 +75,7 @@ TEST(Clocks, AJobWhoseUploadWasSweptIsRefused) {
   ASSERT_EQ(ask(put), "0");
   for (size_t replica = 0; replica < kReplicas; ++replica) world.store.set_clock(replica, 25h);
   Request sweep;
-  sweep.mutable_sweep_uploads();
+  sweep.mutable_sweep_uploads()->set_least_age_ms(30 * 24h / 1ms);
   ASSERT_EQ(ask(sweep), "0");
 
   Request request;
@@ -85,7 +85,7 @@ TEST(Clocks, AJobWhoseUploadWasSweptIsRefused) {
   commit.mutable_input()->set_folder("nonce");
   commit.mutable_input()->set_size_bytes(kChunkBytes);
   commit.mutable_input()->add_chunks(bytes_of(Hash::of(put.put_input().data())));
-  EXPECT_EQ(ask(request), "69: the upload took over a day, and was pruned");
+  EXPECT_EQ(ask(request), "69: the upload was pruned before it had ended");
 }
 
 }  // namespace

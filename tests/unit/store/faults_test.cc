@@ -202,6 +202,90 @@ TEST(Replicas, OneFullDiskIsHarmlessAndTwoRefuseJobsButAllowDeleting) {
   EXPECT_EQ(exit_of([&] { world.run(world.admin(), world.admin().session->remove(job)); }), "0");
 }
 
+size_t count_of(World& world, size_t replica, Kind kind) {
+  return world.store.disk(replica).table().scan(prefix_of(kind), "", Ledger::kEveryRecord).size();
+}
+
+TEST(Replicas, MergingKeepsTheReserveHearsOfDeletionsAndGoesBackForTheRest) {
+  World world;
+  const Hash old = world.submit({.output_bytes = kChunkBytes});
+  world.wait(old);
+  world.network.run_for(1s);
+  const size_t old_chunks = count_of(world, 0, Kind::kChunk);
+  world.store.disk(0).room = SimDisk::Room::kNearlyFull;
+  world.wait(world.submit({.output_bytes = 3 * kChunkBytes}));
+  world.store.kill(0);
+  world.run(world.admin(), world.admin().session->remove(old));
+  EXPECT_EQ(count_of(world, 0, Kind::kChunk), old_chunks);
+  world.store.start(0);
+  world.network.run_for(1s);
+  EXPECT_EQ(count_of(world, 0, Kind::kChunk), 0);
+  EXPECT_TRUE(world.store.replica(0).serving());
+  EXPECT_FALSE(world.store.replica(0).merged());
+
+  world.store.disk(0).room = SimDisk::Room::kPlenty;
+  world.network.run_for(1s);
+  EXPECT_EQ(count_of(world, 0, Kind::kChunk), 3);
+  EXPECT_TRUE(world.store.replica(0).merged());
+}
+
+TEST(Replicas, DisksThatEachLackWhatTheOthersHaveStillReadAndDeleteAfterARestart) {
+  World world;
+  const Toy toy{.output_bytes = kChunkBytes};
+  const std::array jobs{world.submit(toy), world.submit(toy)};
+  for (const Hash& job : jobs) world.wait(job);
+  world.network.run_for(1s);
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
+  for (size_t replica = 0; replica < jobs.size(); ++replica) {
+    MemoryTable& table = world.store.disk(replica).table();
+    table.erase(key_of(Kind::kChunk, jobs.at(replica)));
+    table.set_note("");
+  }
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    world.store.disk(replica).room = replica == 0 ? SimDisk::Room::kLast : SimDisk::Room::kNearlyFull;
+    world.store.start(replica);
+  }
+  for (const Hash& job : jobs) {
+    EXPECT_TRUE(world.result(job) == toy.output());
+    world.run(world.admin(), world.admin().session->remove(job));
+  }
+  world.network.run_for(1s);
+  for (size_t replica = 0; replica < kReplicas; ++replica)
+    EXPECT_EQ(count_of(world, replica, Kind::kChunk), 0);
+}
+
+TEST(Replicas, ARepeatedSubmissionLeavesNoSecondInput) {
+  World world;
+  const Toy toy{.text = "input", .input = toy_bytes("in", kChunkBytes), .key = "k"};
+  const Hash job = world.submit(toy);
+  EXPECT_FALSE(world.admin().session->receipt().is_repeat);
+  EXPECT_EQ(world.submit(toy), job);
+  EXPECT_TRUE(world.admin().session->receipt().is_repeat);
+  EXPECT_EQ(world.finish(job), toy.output());
+  world.run(world.admin(), world.admin().session->remove(job));
+  world.network.run_for(1s);
+  EXPECT_EQ(count_of(world, 0, Kind::kChunk), 0);
+}
+
+TEST(Replicas, AYoungUploadIsSweptOnlyWithAllThreeReplicas) {
+  World world;
+  Request put;
+  put.mutable_put_input()->set_data("never committed");
+  world.run(world.admin(), world.admin().session->ask(put));
+  const auto chunks_after_sweep = [&] {
+    Request sweep;
+    sweep.mutable_sweep_uploads();
+    world.network.run_for(1s);
+    world.run(world.admin(), world.admin().session->ask(sweep));
+    world.network.run_for(1s);
+    return count_of(world, 0, Kind::kChunk);
+  };
+  world.store.kill(2);
+  EXPECT_EQ(chunks_after_sweep(), 1);
+  world.store.start(2);
+  EXPECT_EQ(chunks_after_sweep(), 0);
+}
+
 TEST(Replicas, MergingAfterARestartCostsTheSameWhateverTheHistory) {
   const auto bytes_to_merge = [](int history) {
     World world;

@@ -95,7 +95,8 @@ Duration Nemesis::strike() {
       backups_.at(replica).push_back(store.disk(replica).table());
       break;
     case 6:
-      store.disk(replica).room = below(2) == 0 ? SimDisk::Room::kFull : SimDisk::Room::kNearlyFull;
+      store.disk(replica).room =
+          std::array{SimDisk::Room::kFull, SimDisk::Room::kLast, SimDisk::Room::kNearlyFull}.at(below(3));
       break;
     case 7:
     case 8:

@@ -227,7 +227,7 @@ TEST_F(Sharing, AnAbandonedUploadIsSweptAfterADay) {
   world.wait(world.submit(kept, ann));
   const auto chunks_after_sweep = [&] {
     Request sweep;
-    sweep.mutable_sweep_uploads();
+    sweep.mutable_sweep_uploads()->set_least_age_ms(30 * 24h / 1ms);
     EXPECT_EQ(ask(world.admin(), sweep), "0");
     world.network.run_for(1s);
     return world.store.disk(0).table().scan(prefix_of(Kind::kChunk), "", 10).size();

@@ -1,0 +1,189 @@
+// lazuli get
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <deque>
+#include <fstream>
+#include <set>
+
+#include "base/descriptor.h"
+#include "cli/commands.h"
+#include "cli/exit.h"
+#include "cli/format.h"
+#include "cli/job_names.h"
+#include "store/encoding.h"
+
+namespace lazuli::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct GetOptions {
+  ClusterOption cluster;
+  std::string name;
+  std::string folder;
+};
+
+// Names come from whoever submitted the job.
+bool stays_inside(const fs::path& path) {
+  return path.is_relative() && path.has_filename() && path.native().find('\0') == std::string::npos &&
+         std::ranges::none_of(path, [](const fs::path& part) { return part == ".." || part == "."; });
+}
+
+bool have_same_bytes(const fs::path& one, const fs::path& other) {
+  std::ifstream first(one, std::ios::binary);
+  std::ifstream second(other, std::ios::binary);
+  return first && second &&
+         std::equal(std::istreambuf_iterator(first), {}, std::istreambuf_iterator(second), {});
+}
+
+// Files that are written aside, and then moved into a folder unless one would replace different contents.
+class Delivery {
+ public:
+  explicit Delivery(const fs::path& folder)
+      : folder_(folder), aside_(folder / fmt::format(".lazuli-{}", getpid())) {
+    fs::create_directories(aside_);
+  }
+  Delivery(const Delivery&) = delete;
+  Delivery& operator=(const Delivery&) = delete;
+  ~Delivery() {
+    std::error_code ignored;
+    fs::remove_all(aside_, ignored);
+  }
+
+  // Begins a file, and returns its name: the one wanted, if that is safe and free.
+  fs::path add(fs::path name) {
+    if (!stays_inside(name)) name = stays_inside(name.filename()) ? name.filename() : "file";
+    while (!names_.insert(name).second) name.replace_filename("_" + name.filename().string());
+    fs::create_directories((aside_ / name).parent_path());
+    append(name, {});
+    return name;
+  }
+  fs::path add(const fs::path& wanted, std::string_view bytes) {
+    fs::path name = add(wanted);
+    append(name, bytes);
+    return name;
+  }
+  void append(const fs::path& name, std::string_view bytes) const {
+    std::ofstream file(aside_ / name, std::ios::binary | std::ios::app);
+    if (!(file << bytes << std::flush))
+      throw Error("cannot write {}: {}", (folder_ / name).string(), system_reason());
+  }
+
+  void finish() const {
+    for (const fs::path& name : names_) {
+      if (fs::exists(folder_ / name) && !have_same_bytes(folder_ / name, aside_ / name))
+        throw Error("{} exists, with other contents: choose another folder",
+                    printable((folder_ / name).string()));
+    }
+    for (const fs::path& name : names_) {
+      fs::create_directories((folder_ / name).parent_path());
+      fs::rename(aside_ / name, folder_ / name);
+    }
+  }
+
+ private:
+  fs::path folder_;
+  fs::path aside_;
+  std::set<fs::path> names_;
+};
+
+fs::path path_of(const store::Source& source) {
+  return absl::StrReplaceAll(source.module(), {{".", "/"}}) +
+         (source.file_name().ends_with(".lhs") ? ".lhs" : ".hs");
+}
+
+std::string shell_word(std::string_view text) {
+  const auto is_plain = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("_-+=./,:").find(c) != std::string_view::npos;
+  };
+  if (!text.empty() && std::ranges::all_of(text, is_plain)) return std::string(text);
+  return "'" + absl::StrReplaceAll(std::string(text), {{"'", R"('\'')"}}) + "'";
+}
+
+std::string options_of(const store::JobRecord& job) {
+  std::string options;
+  const store::JobLimits& limits = job.limits();
+  if (limits.memory_bytes() > 0) options += fmt::format(" --memory {}", limits.memory_bytes());
+  if (limits.seconds() > 0) options += fmt::format(" --time-limit {}", limits.seconds());
+  if (limits.cpu_seconds() > 0) options += fmt::format(" --cpu-limit {}", limits.cpu_seconds());
+  if (!job.label().empty()) options += " " + shell_word("--label=" + job.label());
+  return options;
+}
+
+void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
+  const store::JobRecord job = client.job(id);
+  const auto program = store::decode<store::Program>(job.program());
+  Delivery delivery(folder);
+  for (int i = 1; i < program.sources_size(); ++i)
+    delivery.add(path_of(program.sources(i)), program.sources(i).text());
+
+  std::string command = "lazuli run" + options_of(job);
+  std::deque<std::pair<fs::path, uint64_t>> parts;  // Of the input, with the bytes that each still lacks.
+  for (const store::AttachedFile& file : job.input().files()) {
+    const fs::path& name = parts.emplace_back(delivery.add(file.name()), file.size_bytes()).first;
+    command += " " + shell_word("--file=" + name.string());
+    if (name == file.name()) continue;
+    fmt::print(stderr, "The program reads {}, which was written to {}.\n", printable(file.name()),
+               printable(name.string()));
+  }
+  const fs::path main = delivery.add(fs::path(job.main_file()).filename(), program.sources(0).text());
+  command += R"( "$@" )" + shell_word(main.string().starts_with('-') ? "./" + main.string() : main.string());
+  if (!job.arguments().empty()) command += " --";
+  for (const std::string& argument : job.arguments()) command += " " + shell_word(argument);
+  command += " < " + shell_word(parts.emplace_back(delivery.add("input"), UINT64_MAX).first.string());
+
+  client.input(id, job.input(), [&](std::string_view bytes) {
+    while (!bytes.empty()) {
+      auto& [name, lacking] = parts.front();
+      const std::string_view piece = bytes.substr(0, lacking);
+      delivery.append(name, piece);
+      bytes.remove_prefix(piece.size());
+      lacking -= piece.size();
+      if (lacking == 0) parts.pop_front();
+    }
+  });
+  const fs::path script = delivery.add(
+      "run.sh", fmt::format("#!/bin/sh\n# Job {}\ncd \"$(dirname \"$0\")\" && exec {}\n", id.hex(), command));
+  delivery.finish();
+  fs::permissions(folder / script, fs::perms::owner_exec, fs::perm_options::add);
+  fmt::print(stderr, "{} runs the job again.\n", (folder / script).string());
+}
+
+bool could_name_module(std::string_view name) { return !name.empty() && absl::ascii_isupper(name[0]); }
+
+void get(const GetOptions& options) {
+  store::Client client(options.cluster.load());
+  if (!could_name_module(options.name))
+    return with_job(client, options.name, [&](const Hash& job) { get_job(client, job, options.folder); });
+  if (const std::optional<Hash> job = find_job(client, options.name))
+    return get_job(client, *job, options.folder);
+
+  const size_t equals = options.name.find('=');
+  uint64_t version = 0;
+  if (equals != std::string::npos &&
+      (!absl::SimpleAtoi(options.name.substr(equals + 1), &version) || version == 0))
+    throw ExitError(kWrongUsage,
+                    fmt::format("'{}' is neither a job nor MODULE=VERSION", printable(options.name)));
+  const store::Source source = client.module(options.name.substr(0, equals), version);
+  Delivery delivery(options.folder);
+  const fs::path file = delivery.add(path_of(source), source.text());
+  delivery.finish();
+  fmt::print(stderr, "Wrote {}={} to {}.\n", source.module(), source.version(),
+             (options.folder / file).string());
+}
+
+}  // namespace
+
+void add_get_command(CLI::App& app) {
+  const auto [parser, options] = Command<GetOptions>(
+      app, "get", "Write a job's sources, input and command line, or a pushed module's text, to a folder",
+      "  lazuli get tuesday again && again/run.sh\n  lazuli get Graphs=3 .", get);
+  parser.add_option("JOB", options->name, "A job, or else MODULE or MODULE=VERSION")->required();
+  parser.add_option("DIR", options->folder, "The folder to write to")->required();
+  options->cluster.add_to(parser);
+}
+
+}  // namespace lazuli::cli

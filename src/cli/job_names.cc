@@ -1,0 +1,70 @@
+#include "cli/job_names.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "cli/exit.h"
+#include "cli/format.h"
+#include "store/encoding.h"
+
+namespace lazuli::cli {
+namespace {
+
+constexpr size_t kIdDigits = 2 * sizeof(Hash);
+constexpr size_t kShortestPrefix = 4;
+constexpr size_t kMostListed = 10;
+
+bool is_start_of_id(const std::string& name) {
+  return name.size() >= kShortestPrefix && name.size() <= kIdDigits &&
+         std::ranges::all_of(name, absl::ascii_isxdigit);
+}
+
+std::optional<Hash> only_one(const std::vector<store::JobStatus>& jobs, std::string_view in_common) {
+  if (jobs.empty()) return std::nullopt;
+  if (jobs.size() == 1) return Hash::from_bytes(jobs[0].id());
+  std::string message = fmt::format("{} jobs {}. Name one by its id:", jobs.size(), printable(in_common));
+  for (size_t i = jobs.size() - std::min(jobs.size(), kMostListed); i < jobs.size(); ++i)
+    message += "\n  " + job_line(jobs[i]);
+  throw ExitError(kWrongUsage, message);
+}
+
+}  // namespace
+
+std::optional<Hash> find_job(store::Client& client, const std::string& name) {
+  store::JobList list = name.empty() ? store::JobList() : client.list({.key = name});
+  // The cluster key sees everyone's keys, and means its own first.
+  const auto is_of_a_user = [](const store::JobStatus& job) { return job.user() != store::kOperator; };
+  if (!std::ranges::all_of(list.jobs, is_of_a_user)) std::erase_if(list.jobs, is_of_a_user);
+  std::optional<Hash> job = only_one(list.jobs, "have the key " + name);
+  if (!job && is_start_of_id(name)) {
+    const std::string digits = absl::AsciiStrToLower(name);
+    list = client.list({.id_prefix = absl::HexStringToBytes(digits.substr(0, digits.size() / 2 * 2))});
+    std::erase_if(list.jobs, [&](const store::JobStatus& each) {
+      return !Hash::from_bytes(each.id()).hex().starts_with(digits);
+    });
+    job = only_one(list.jobs, "start with " + name);
+  }
+  if (!job && !list.complete)
+    throw ExitError(kUnavailable, "older jobs cannot be looked up until the third replica is back");
+  return job;
+}
+
+void with_job(store::Client& client, const std::string& name,
+              const std::function<void(const Hash&)>& action) {
+  if (name.size() == kIdDigits && is_start_of_id(name)) {
+    const Hash id = Hash::from_hex(absl::AsciiStrToLower(name));
+    try {
+      return action(id);
+    } catch (const store::StoreError& error) {
+      // A key may look like an id.
+      if (error.what() != store::no_such_job_message(id.hex())) throw;
+    }
+  }
+  const std::optional<Hash> job = find_job(client, name);
+  if (!job) throw Error("{}", store::no_such_job_message(printable(name)));
+  action(*job);
+}
+
+}  // namespace lazuli::cli

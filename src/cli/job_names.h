@@ -1,0 +1,20 @@
+// How a command line names a job: by its id, by its --id key, or by a start of its id that no other job has.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "store/client.h"
+
+namespace lazuli::cli {
+
+inline constexpr const char* kJobHelp = "The job's id, the start of it, or its --id key";
+
+// Throws ExitError if the name fits several jobs, or if the store cannot tell.
+std::optional<Hash> find_job(store::Client& client, const std::string& name);
+
+// Throws Error if there is no such job. A whole id costs no look-up.
+void with_job(store::Client& client, const std::string& name, const std::function<void(const Hash&)>& action);
+
+}  // namespace lazuli::cli

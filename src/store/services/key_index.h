@@ -1,0 +1,31 @@
+// Finds jobs by their --id keys. It follows this replica's log, but only when it is asked. One thread.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "store/records/ledger.h"
+
+namespace lazuli::store {
+
+class KeyIndex {
+ public:
+  KeyIndex(Executor& executor, Ledger& ledger) : executor_(executor), ledger_(ledger) {}
+
+  // Summaries of the records of every user's jobs with the key. Throws StoreError.
+  Task<std::vector<Record>> find(std::string key);
+
+ private:
+  // Returns whether more may follow.
+  bool read_page();
+
+  Executor& executor_;
+  Ledger& ledger_;
+  uint64_t life_ = 0;
+  uint64_t position_ = 0;
+  absl::flat_hash_map<std::string, std::vector<Hash>> jobs_;  // Some have been deleted.
+};
+
+}  // namespace lazuli::store

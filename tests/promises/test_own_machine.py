@@ -1,0 +1,101 @@
+"""Disks that really fill, and addresses that come late, in namespaces of the test's own."""
+
+import os
+import subprocess
+
+import pytest
+from harness import REPOSITORY, TIMEOUT_SECONDS
+from lab import ISOLATE
+from programs import LAZULI
+
+PRELUDE = """set -eux
+ip link set lo up
+until_true() { until "$@"; do sleep 0.05; done; }
+disks() { for r in 0 1 2; do mkdir -p lab/data/replica$r; mount -t tmpfs -o "size=$1" none lab/data/replica$r; shift; done; }
+free_mb() { df -m --output=avail "lab/data/replica$1" | tail -1; }
+has_free() { [ "$(free_mb "$1")" -ge "$2" ]; }
+export LAZULI_CLUSTER=$PWD/lab
+echo 'main = getContents >>= print . length' > Length.hs
+"""
+PRINT = REPOSITORY / "bench/streams/Print.hs"
+
+
+@pytest.fixture
+def script(tmp_path):
+    """Every process ends with the script, which is the first in its namespace."""
+    probe = subprocess.run([*ISOLATE, "true"], capture_output=True, text=True)
+    if probe.returncode != 0:
+        pytest.skip(f"this machine does not allow namespaces: {probe.stderr}")
+
+    def run(text):
+        done = subprocess.run([*ISOLATE, "bash", "-c", PRELUDE + text], cwd=tmp_path, stdin=subprocess.DEVNULL,
+                              env=os.environ | {"PATH": f"{LAZULI.parent}:{os.environ['PATH']}"},
+                              capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+        assert done.returncode == 0, done.stderr[-3000:]
+
+    return run
+
+
+def test_a_small_disk_keeps_its_reserve_and_gets_everything_back(script):
+    script(f"""
+disks 120m 500m 500m
+lazuli cluster up lab --nodes 1
+lazuli run -q {PRINT} -- 130000000 > /dev/null
+sleep 1
+has_free 0 16
+lazuli cluster down lab && lazuli cluster up lab
+lazuli prune --older-than 0
+until_true has_free 0 95
+until_true has_free 1 475
+""")
+
+
+def test_replicas_start_read_and_delete_on_disks_that_something_else_has_filled(script):
+    script(f"""
+disks 150m 150m 150m
+lazuli cluster up lab --nodes 1
+for key in first second; do lazuli run -q --id $key {PRINT} -- 20000000 > expected; done
+fill() {{ for r in 0 1 2; do cat /dev/zero >> lab/data/replica$r/filler || true; done; }}
+lazuli cluster down lab
+fill
+lazuli cluster up lab
+lazuli result first | cmp - expected
+lazuli submit Length.hs || [ $? = 69 ]
+lazuli delete first
+until_true has_free 0 30
+fill
+lazuli result second | cmp - expected
+lazuli delete second
+until_true has_free 0 15
+""")
+
+
+def test_a_user_deletes_the_input_of_a_client_that_was_killed(script):
+    script("""
+disks 200m 200m 200m
+lazuli cluster up lab --nodes 1
+lazuli user add ada --output ada.toml
+mkfifo pipe
+lazuli submit --cluster ada.toml Length.hs < pipe &
+{ seq 6000000; kill -KILL $!; } > pipe
+if has_free 0 160; then exit 1; fi
+lazuli prune --cluster ada.toml --uploads
+until_true has_free 0 175
+""")
+
+
+def test_a_replica_knows_a_secondary_address_and_a_node_waits_for_a_route(script):
+    script("""
+lazuli cluster init lab --replicas 10.1.0.2:7400,10.2.0.1:7400,10.3.0.1:7400
+lazuli node --data node --nodes 1 2> node.log &
+until_true grep -q 'waiting for the network' node.log
+ip link add first type veth peer name second
+ip link set first up
+ip link set second up
+for host in 1 2; do ip address add 10.1.0.$host/24 dev first; done
+lazuli replica --data replica0 2> replica.log &
+until_true grep -q 'listens at 10.1.0.2:7400' replica.log
+ip address add 10.2.0.1/24 dev first
+lazuli replica --data replica1 --listen 10.2.0.1:7400 &
+[ "$(until_true lazuli run -q Length.hs)" = 0 ]
+""")
