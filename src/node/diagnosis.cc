@@ -16,8 +16,8 @@ constexpr double kShortestExplainedSeconds = 0.2;
 constexpr double kGoodEfficiency = 0.7;
 // A cause is named if it took this much of the time.
 constexpr double kNotable = 0.1;
-constexpr size_t kEnoughSparksPerNode = 4;
-constexpr double kMostNodesInAStretch = 1.25;
+constexpr size_t kEnoughSparksPerThread = 4;
+constexpr double kMostThreadsInAStretch = 1.25;
 
 // Seconds, by place_in_code.
 using Profile = std::map<uint64_t, double>;
@@ -37,12 +37,12 @@ std::string chief_function(std::string_view lead, const Seconds& profile,
 }
 
 struct Idleness {
-  double stretch_seconds = 0;  // In which one node worked alone.
+  double stretch_seconds = 0;  // In which one thread worked alone.
   Profile in_stretches;
   Profile in_all;
 };
 
-Idleness blame_idleness(const wire::Tally& total, size_t nodes) {
+Idleness blame_idleness(const wire::Tally& total, size_t threads) {
   const Occupancy occupancy(total);
   Idleness idleness;
   for (const wire::Timeline& timeline : total.timelines()) {
@@ -51,8 +51,9 @@ Idleness blame_idleness(const wire::Tally& total, size_t nodes) {
       if (own == 0) continue;
       const double all = occupancy.threads[i * timeline.interval_ns() / occupancy.interval_ns];
       const double worked = own * seconds(Duration(timeline.interval_ns()));
-      idleness.in_all[timeline.places(i)] += worked * (static_cast<double>(nodes) - all) / std::max(all, 1.0);
-      if (all > kMostNodesInAStretch) continue;
+      idleness.in_all[timeline.places(i)] +=
+          worked * (static_cast<double>(threads) - all) / std::max(all, 1.0);
+      if (all > kMostThreadsInAStretch) continue;
       idleness.in_stretches[timeline.places(i)] += worked;
       idleness.stretch_seconds += worked / std::max(all, 1.0);
     }
@@ -65,56 +66,76 @@ double counter(const store::Stats& stats, const char* name) {
   return found == stats.more().end() ? 0 : found->second;
 }
 
-std::string explain_idleness(const store::Stats& root, double run_seconds, const std::string& where) {
-  if (const double moving = counter(root, "communicating_seconds") / run_seconds; moving > 3 * kNotable) {
+// The evaluators that the job could have used, and what its user would call one.
+struct Capacity {
+  size_t threads = 1;
+  std::string_view noun;
+  double seconds = 0;
+};
+
+// Nodes that the job never reached are taken to be like its root.
+Capacity capacity_of(const store::Stats& total, const store::Stats& root, size_t nodes) {
+  const double unheard = std::max(static_cast<double>(nodes) - counter(total, "nodes_with_code"), 0.0);
+  const auto threads = static_cast<size_t>(counter(total, "threads") + unheard * counter(root, "threads"));
+  const size_t count = std::max(threads, nodes);
+  return {count, count == nodes ? "node" : "thread", total.run_seconds() * static_cast<double>(count)};
+}
+
+std::string explain_idleness(const store::Stats& root, double run_seconds, std::string_view noun,
+                             const std::string& where) {
+  if (const double moving = counter(root, "communicating_seconds") / counter(root, "threads") / run_seconds;
+      moving > 3 * kNotable) {
     return fmt::format(
         "the others waited for the node that runs `main`, which spent {:.0f}% of the run moving data: give "
         "sparks more work, or smaller inputs and results",
         100 * moving);
   }
-  return fmt::format("nodes were often without work{}: the sparks are too few, too small or too uneven",
+  return fmt::format("{}s were often without work{}: the sparks are too few, too small or too uneven", noun,
                      where);
 }
 
-// `idle` is the part of the nodes' time in which they had nothing of the job to evaluate.
-std::vector<std::string> explain_idle_part(const wire::Tally& total, const store::Stats& root, size_t nodes,
-                                           double idle, const code::Executable& executable) {
+// `idle` is the part of the capacity in which there was nothing of the job to evaluate.
+std::vector<std::string> explain_idle_part(const wire::Tally& total, const store::Stats& root,
+                                           const Capacity& capacity, double idle,
+                                           const code::Executable& executable) {
   const store::Stats& stats = total.stats();
-  const double capacity = stats.run_seconds() * static_cast<double>(nodes);
-  const Idleness idleness = blame_idleness(total, nodes);
+  const std::string_view noun = capacity.noun;
+  const Idleness idleness = blame_idleness(total, capacity.threads);
   if (stats.sparks_created() == 0) {
     return {
-        fmt::format("the program ran on one node{}. It made no sparks, or only of values already evaluated, "
+        fmt::format("the program ran on one {}{}. It made no sparks, or only of values already evaluated, "
                     "as `rseq` does on a list",
-                    chief_function(", most of all in", idleness.in_all, executable))};
+                    noun, chief_function(", most of all in", idleness.in_all, executable))};
   }
-  const std::string meanwhile = chief_function(", while the busy nodes ran", idleness.in_all, executable);
-  if (stats.sparks_created() < kEnoughSparksPerNode * nodes) {
-    return {fmt::format("too few sparks: {} for {} nodes. The rest stood idle{}", stats.sparks_created(),
-                        nodes, meanwhile)};
+  const std::string meanwhile =
+      chief_function(fmt::format(", while the busy {}s ran", noun), idleness.in_all, executable);
+  if (stats.sparks_created() < kEnoughSparksPerThread * capacity.threads) {
+    return {fmt::format("too few sparks: {} for {} {}s. The rest stood idle{}", stats.sparks_created(),
+                        capacity.threads, noun, meanwhile)};
   }
 
   std::vector<std::string> notes;
-  // Parts of the capacity. Nodes that wait for a shared thunk count twice, if one node evaluates it.
+  // Parts of the capacity. Threads that wait for a shared thunk count twice, if one thread evaluates it.
   double unexplained = idle;
   const auto is_notable = [&](double share) {
     if (share > kNotable) unexplained -= share;
     return share > kNotable;
   };
-  if (is_notable(idleness.stretch_seconds * static_cast<double>(nodes - 1) / capacity)) {
-    notes.push_back(fmt::format("a sequential stretch: one node worked alone for {:.2f} s{}",
+  if (is_notable(idleness.stretch_seconds * static_cast<double>(capacity.threads - 1) / capacity.seconds)) {
+    notes.push_back(fmt::format("a sequential stretch: one {} worked alone for {:.2f} s{}", noun,
                                 idleness.stretch_seconds,
                                 chief_function(", most of all in", idleness.in_stretches, executable)));
   }
-  if (const double share = counter(stats, "waiting_for_data_seconds") / capacity; is_notable(share)) {
-    notes.push_back(fmt::format("waiting on fetches and shared thunks took {:.0f}% of the nodes' time{}",
-                                100 * share, chief_function(", most of all in", total.waits(), executable)));
+  if (const double share = counter(stats, "waiting_for_data_seconds") / capacity.seconds; is_notable(share)) {
+    notes.push_back(fmt::format("waiting on fetches and shared thunks took {:.0f}% of the {}s' time{}",
+                                100 * share, noun,
+                                chief_function(", most of all in", total.waits(), executable)));
   }
-  if (const double share = counter(stats, "communicating_seconds") / capacity; is_notable(share)) {
-    notes.push_back(fmt::format("moving sparks and data took {:.0f}% of the nodes' time", 100 * share));
+  if (const double share = counter(stats, "communicating_seconds") / capacity.seconds; is_notable(share)) {
+    notes.push_back(fmt::format("moving sparks and data took {:.0f}% of the {}s' time", 100 * share, noun));
   }
   if (unexplained > 2 * kNotable || notes.empty())
-    notes.push_back(explain_idleness(root, stats.run_seconds(), meanwhile));
+    notes.push_back(explain_idleness(root, stats.run_seconds(), noun, meanwhile));
   return notes;
 }
 
@@ -123,14 +144,20 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
 std::vector<std::string> explain_speedup(const wire::Tally& total, const store::Stats& root, size_t nodes,
                                          const code::Executable& executable) {
   const store::Stats& stats = total.stats();
-  const double capacity = stats.run_seconds() * static_cast<double>(nodes);
-  const double efficiency = stats.cpu_seconds() / capacity;
-  if (stats.run_seconds() < kShortestExplainedSeconds || efficiency >= kGoodEfficiency) return {};
+  const Capacity capacity = capacity_of(stats, root, nodes);
+  const double work_seconds = counter(stats, "work_seconds");
+  if (stats.run_seconds() < kShortestExplainedSeconds || work_seconds / capacity.seconds >= kGoodEfficiency)
+    return {};
   const double passed_over = counter(stats, "waiting_for_turn_seconds");
-  const double used = efficiency + passed_over / capacity;
+  const double used = (stats.cpu_seconds() + passed_over) / capacity.seconds;
   std::vector<std::string> notes;
-  if (nodes > 1 && used < kGoodEfficiency)
-    notes = explain_idle_part(total, root, nodes, 1 - used, executable);
+  if (capacity.threads > 1 && used < kGoodEfficiency)
+    notes = explain_idle_part(total, root, capacity, 1 - used, executable);
+  if (const double share = (stats.cpu_seconds() - work_seconds) / capacity.seconds; share > 2 * kNotable) {
+    notes.push_back(fmt::format(
+        "collecting garbage took {:.0f}% of the threads' time: much of what the program makes stays live",
+        100 * share));
+  }
   if (const double share = passed_over / (passed_over + stats.cpu_seconds()); share > kNotable) {
     notes.push_back(fmt::format(
         "the cluster was shared: the job's work waited for other jobs {:.0f}% of the time", 100 * share));

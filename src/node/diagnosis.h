@@ -1,5 +1,5 @@
-// Explains to its user why a finished job's speedup was poor. The time that nodes stood idle is blamed on the
-// functions that the others were running meanwhile.
+// Explains to its user why a finished job's speedup was poor. The time that threads stood idle is blamed on
+// the functions that the others were running meanwhile.
 #pragma once
 
 #include <string>
@@ -10,7 +10,7 @@
 
 namespace lazuli::node {
 
-// Empty if the nodes were well used.
+// Empty if the threads were well used.
 std::vector<std::string> explain_speedup(const wire::Tally& total, const store::Stats& root, size_t nodes,
                                          const code::Executable& executable);
 

@@ -213,9 +213,14 @@ const wire::Tally& Job::own_tally() {
   stats.set_cpu_seconds(stats.cpu_seconds() + seconds(std::min(lately, at_most)));
   stats.set_nodes_used(totals[Activity::kEvaluating] > Duration{} ? 1 : 0);
   auto& more = *stats.mutable_more();
+  // Threads spend much of a collection waiting for each other, so the speedup counts it once.
+  const double collecting_seconds = seconds(totals[Activity::kCollecting]);
+  const double waste_seconds = std::max(collecting_seconds - more["max_collection_seconds"], 0.0);
+  more["work_seconds"] =
+      evaluated == Duration{} ? 0 : stats.cpu_seconds() * (1 - waste_seconds / seconds(evaluated));
   more["threads"] = static_cast<double>(context_.settings.evaluators);
   more["threads_used"] = static_cast<double>(timeline_.evaluators_used());
-  more["collecting_seconds"] = seconds(totals[Activity::kCollecting]);
+  more["collecting_seconds"] = collecting_seconds;
   more["communicating_seconds"] = seconds(totals[Activity::kCommunicating]);
   more["waiting_for_data_seconds"] = seconds(totals[Activity::kWaitingForData]);
   more["waiting_for_turn_seconds"] = seconds(totals[Activity::kWaitingForTurn]);

@@ -70,7 +70,7 @@ void render_threads_at_work(std::string& out, const wire::Tally& total) {
   const Occupancy occupancy(total);
   for (size_t index = 0; index < occupancy.threads.size(); ++index) {
     fmt::format_to(std::back_inserter(out),
-                   R"(,{{"ph":"C","name":"with work","pid":1,"ts":{},"args":{{"nodes":{:.2f}}}}})",
+                   R"(,{{"ph":"C","name":"with work","pid":1,"ts":{},"args":{{"threads":{:.2f}}}}})",
                    index * occupancy.interval_ns / 1000, occupancy.threads[index]);
   }
 }

@@ -1,5 +1,6 @@
 // Files and memory, as the kernel presents them.
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
@@ -9,6 +10,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "base/memory.h"
+#include "base/processors.h"
 
 namespace lazuli {
 namespace {
@@ -54,6 +56,37 @@ TEST_F(InAFolder, AContainerSeesItsFirstVersionGroupAtTheMount) {
   put("sys/fs/cgroup/memory/memory.stat", "rss 1\ntotal_rss 8000\n");
   EXPECT_EQ(SystemMemory(root).limit_bytes(), 7000);
   EXPECT_EQ(SystemMemory(root).free_bytes(), 0);
+}
+
+using Plans = std::vector<NodePlan>;
+
+TEST_F(InAFolder, TheLeastQuotaAboveAGroupApplies) {
+  put("proc/self/cgroup", "0::/job/step\n");
+  put("sys/fs/cgroup/job/step/cpu.max", "max 100000\n");
+  put("sys/fs/cgroup/job/cpu.max", "250000 100000\n");
+  EXPECT_EQ(Processors({0, 1, 2, 3, 4, 5}, root).usable(), 3);
+  EXPECT_EQ(Processors({4, 5}, root).usable(), 2);
+}
+
+TEST_F(InAFolder, AFirstVersionQuotaApplies) {
+  put("proc/self/cgroup", "5:cpuset:/other\n4:cpu,cpuacct:/job\n");
+  put("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "-1\n");
+  put("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n");
+  put("sys/fs/cgroup/cpu/job/cpu.cfs_quota_us", "200000\n");
+  put("sys/fs/cgroup/cpu/job/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(Processors({0, 1, 2, 3}, root).plan(0, 0, 256), Plans{{2}});
+}
+
+TEST_F(InAFolder, EachRegionWithAllowedCoresGetsANode) {
+  for (int core = 0; core < 12; ++core)
+    put(fmt::format("sys/devices/system/node/node{}/cpu{}", core / 4, core).c_str(), "");
+  const Processors processors({2, 3, 8, 9, 10}, root);
+  EXPECT_EQ(processors.plan(0, 0, 256), (Plans{{3, 2}, {2, 0}}));
+  EXPECT_EQ(processors.plan(0, 2, 256), (Plans{{2, 2}, {2, 0}}));
+  EXPECT_EQ(processors.plan(0, 5, 256), Plans{{5}});
+  EXPECT_EQ(processors.plan(3, 0, 256), Plans(3));
+  EXPECT_EQ(processors.plan(2, 4, 256), (Plans{{4}, {4}}));
+  EXPECT_EQ(Processors({4, 5}, root).plan(0, 0, 256), Plans{{2}});
 }
 
 TEST_F(InAFolder, ASecretStaysPrivateThroughALink) {
