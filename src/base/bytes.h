@@ -33,6 +33,7 @@ class ByteWriter {
 
   [[nodiscard]] size_t size() const { return out_.size(); }
   [[nodiscard]] std::string_view view() const { return out_; }
+  void clear() { out_.clear(); }
   std::string take() { return std::exchange(out_, {}); }
 
  private:

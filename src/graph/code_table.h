@@ -38,6 +38,7 @@ class CodeTable {
     uint32_t number = 0;
     bool is_sparked = false;  // Its thunks have been lent as sparks, so they are left to the scheduler.
     bool is_shared = false;   // One was lent with a spark, and turned out to be needed elsewhere meanwhile.
+    bool is_wanted = false;   // A reader has asked for one of its thunks, or for what lay just above.
     bool is_chained = false;  // See Note [Chains of thunks].
     // A bit for each free variable that was new when such a spark was last lent. The others may be shared.
     uint64_t new_variables = 0;
@@ -80,6 +81,9 @@ class CodeTable {
     LAZULI_CHECK(found != numbers_.end());
     return codes_[found->second];
   }
+  [[nodiscard]] const Code& of(Header header) const { return const_cast<CodeTable*>(this)->of(header); }
+  void note_wanted(Code& code) { code.is_wanted = has_wanted_ = true; }
+  [[nodiscard]] bool has_wanted() const { return has_wanted_; }
   // Finds out whether the thunk is chained, and returns its code.
   Code& note_chain(Value thunk);
   // Throws Error.
@@ -90,6 +94,7 @@ class CodeTable {
 
  private:
   std::vector<Code> codes_;
+  bool has_wanted_ = false;
   absl::flat_hash_map<uint32_t, uint32_t> numbers_;
 };
 

@@ -17,6 +17,7 @@
 #include "graph/placement.h"
 #include "graph/repair/cycles.h"
 #include "graph/tables.h"
+#include "graph/thunks/overruns.h"
 
 namespace lazuli::graph {
 namespace {
@@ -49,6 +50,7 @@ struct GlobalHeap::Parts {
   Fetcher fetcher{tables, unpacker};
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
+  Overruns overruns{tables};
   Census census{tables};
   Collection collection{tables, census};
   Deposits deposits{tables, packer, unpacker, collection};
@@ -61,6 +63,7 @@ void GlobalHeap::Parts::read_message(PeerId from, std::string_view bytes) {
   ByteReader in(bytes);
   check_version(in);
   tables.links.hear(from);
+  tables.sampler.start();
   while (!in.done()) read_item(in, from);
 }
 
@@ -90,6 +93,8 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
     case Item::Release:
       collection.note_release();
       return tables.holds.release(from, tables.links.read_address(in, from));
+    case Item::Value:
+      return tables.thunks.on_value(in, from);
     case Item::Deposit:
       return deposits.on_item(in, from);
     case Item::Census:
@@ -138,6 +143,7 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
   Tables& tables = parts_->tables;
   const PeerId to = tables.links.id_of(borrower);
   tables.links.hear(to);
+  tables.sampler.start();
   tables.links.flush(to);
   ByteWriter out;
   out.byte(kWireVersion);
@@ -165,11 +171,14 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
 std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view bytes) {
   const PeerId from = parts_->tables.links.id_of(lender);
   parts_->tables.links.hear(from);
+  parts_->tables.sampler.start();
   ByteReader in(bytes);
   check_version(in);
   std::vector<Value> thunks;
   for (const Value thunk : parts_->unpacker.unpack_sparks(in, from)) {
     thunks.push_back(follow(thunk));
+    const Header header = thunks.back().is_evaluated() ? Header{} : thunks.back().header();
+    if (header.is_thunk()) parts_->tables.costs.note_spark(parts_->tables.code.of(header).number);
     if (const Id request = in.varint(); request != 0) parts_->demands.add_spark(from, request, thunk);
   }
   return thunks;
@@ -224,6 +233,7 @@ Time GlobalHeap::step(Time now) {
   }
   parts.fetcher.fetch_results();
   Time next = parts.demands.step(now);
+  next = std::min({next, parts.overruns.step(now), parts.tables.thunks.step(now)});
   next = std::min(next, parts.cycles.step(now));
   const uint64_t collections = parts.tables.heap.statistics().major_collections;
   parts.deposits.step();

@@ -53,6 +53,9 @@ struct Counters {
   uint64_t bytes_sent = 0;
   uint64_t repairs = 0;
   uint64_t duplicate_evaluations = 0;
+  uint64_t thunks_copied = 0;
+  uint64_t abandoned_copies = 0;  // See Note [Overruns].
+  uint64_t resumed_copies = 0;    // Those that had to go on after all.
   uint64_t loans_made = 0;
   uint64_t loans_cancelled = 0;
   uint64_t censuses = 0;  // That this node began.

@@ -32,7 +32,8 @@ enum class Item : uint8_t {
   Deposit,
   Hold,
   Release,
-  Acknowledge
+  Acknowledge,
+  Value,
 };
 
 class Links {

@@ -23,7 +23,7 @@ void Fetch::write(Links& links, PeerId to) const {
   ByteWriter& out = links.add(to, Item::Fetch);
   out.varint(request);
   write_flags(out, {is_demanded, is_constant, is_ahead, is_repair, goes_on, is_element, is_first, is_settled,
-                    was_dropped, is_direct, is_relayed});
+                    was_dropped, is_direct, is_relayed, is_overrun});
   links.write_address(out, address, to);
   out.varint(path.size());
   for (const Run& run : path) {
@@ -48,7 +48,7 @@ Fetch Fetch::read(ByteReader& in, Links& links, PeerId from) {
   Fetch fetch{.request = in.varint()};
   read_flags(in, {&fetch.is_demanded, &fetch.is_constant, &fetch.is_ahead, &fetch.is_repair, &fetch.goes_on,
                   &fetch.is_element, &fetch.is_first, &fetch.is_settled, &fetch.was_dropped, &fetch.is_direct,
-                  &fetch.is_relayed});
+                  &fetch.is_relayed, &fetch.is_overrun});
   fetch.address = links.read_address(in, from);
   fetch.path.resize(in.count());
   for (Run& run : fetch.path) {

@@ -29,6 +29,7 @@ struct Fetch {
   bool is_first = false;     // The asker heard of it in a loan.
   bool is_settled = false;   // The asker is well into a structure from this node, and wants no relay.
   bool is_relayed = false;   // This node is its relay.
+  bool is_overrun = false;   // The asker has stopped a copy of it, and wants no other.
   bool is_direct = false;    // It must not be redirected.
 
   void write(Links& links, PeerId to) const;

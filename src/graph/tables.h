@@ -12,6 +12,9 @@
 #include "graph/tables/directory.h"
 #include "graph/tables/holds.h"
 #include "graph/tables/placeholders.h"
+#include "graph/thunks/costs.h"
+#include "graph/thunks/sampler.h"
+#include "graph/thunks/thunk_copies.h"
 #include "machine/machine.h"
 
 namespace lazuli::graph {
@@ -20,6 +23,11 @@ struct Tables {
   Tables(Options given, machine::Machine& evaluator, Host& owner)
       : options(std::move(given)), machine(evaluator), host(owner) {}
 
+  void note_spark(Header thunk) {
+    CodeTable::Code& sparked = code.of(thunk);
+    if (!std::exchange(sparked.is_sparked, true)) costs.note_spark(sparked.number);
+  }
+
   const Options options;
   machine::Machine& machine;
   Host& host;
@@ -27,12 +35,15 @@ struct Tables {
   Counters counters;
   PeerId parent = kNoPeer;  // In the job's tree, if the job is large. See Note [Common values].
   CodeTable code{options.code};
+  Costs costs{options.code.size()};
+  Sampler sampler{machine, code, costs};
   Links links{options.self, host, counters};
   Directory directory{heap};
   Holds holds{directory};
   Routes routes{heap};
   Placeholders placeholders{machine, links, counters};
   Copies copies{heap, placeholders};
+  ThunkCopies thunks{*this};
   Images images{heap.limit_bytes() / 32};
 };
 

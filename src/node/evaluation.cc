@@ -413,6 +413,9 @@ void Evaluation::count(wire::Tally& tally) {
   more("sparks_wasted", scheduler_.wasted());
   more("results_kept", keeper_.results_kept());
   more("results_recalled", keeper_.results_recalled());
+  more("thunks_copied", graph.thunks_copied);
+  more("abandoned_copies", graph.abandoned_copies);
+  more("resumed_copies", graph.resumed_copies);
   more("loans_cancelled", graph.loans_cancelled);
   more("censuses", graph.censuses);
   more("census_collections", graph.census_collections);

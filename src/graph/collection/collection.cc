@@ -42,7 +42,8 @@ Time Collection::step(Time now) {
   heap::Heap& heap = tables_.heap;
   if (may_pin_stream()) heap.collect(true);
   has_changed_ = has_changed_ || has_releases_ || tables_.machine.runs() != runs_at_collection_;
-  if (!is_hurried_ && (!has_changed_ || tables_.placeholders.size() + tables_.copies.size() == 0))
+  if (!is_hurried_ &&
+      (!has_changed_ || tables_.placeholders.size() + tables_.copies.size() + tables_.thunks.size() == 0))
     return kNever;
   const Duration cost = kFixedCost + (heap.old_bytes() + tables_.machine.stack_bytes()) * kCostPerByte +
                         tables_.directory.page_count() * kCostPerPage;
@@ -116,6 +117,7 @@ bool Collection::trace_dependents(heap::Collector& collector) {
       tables_.directory.sweep(collector);
       tables_.placeholders.let_go_of_unreached(collector);
       tables_.copies.sweep(collector);
+      tables_.thunks.sweep(collector);
       tables_.routes.begin_collection(collector);
       phase_ = Phase::Recipes;
       return true;

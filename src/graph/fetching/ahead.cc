@@ -15,6 +15,7 @@ constexpr int64_t kFreeWaits = 16;
 constexpr int64_t kMaxWaitCredit = 128;
 constexpr int64_t kWaitsPerOverrun = 32;
 constexpr int kMaxYields = 16;
+constexpr uint64_t kJudgingRuns = 32;
 // Reading the clock costs more than a trivial thunk, so of those only some are timed.
 constexpr uint32_t kTimedOneIn = 32;
 
@@ -90,11 +91,8 @@ bool Ahead::begin_attempt(Value thunk) {
   if (!is_at_root_ && (nesting_ > kMaxNesting || is_full)) time_left_ = 0ns;
   CodeTable::Code& code = tables_.code.of(thunk.header());
   if (code.runs < kTimedOneIn) tables_.code.note_chain(thunk);
-  if (time_left_ <= 0ns ||
-      !code.should_try(plan_.lends && !is_at_root_ && code.is_lendable() ? CodeTable::kTrivial
-                                                                         : CodeTable::kCheap)) {
-    return false;
-  }
+  if (!should_try(thunk, code)) return false;
+  if (!plan_.is_result) tables_.code.note_wanted(code);
   attempt_ = {thunk, &code, tables_.machine.sparks().created(), tables_.heap.top()};
   has_evaluated_ = true;
   ++code.runs;
@@ -102,6 +100,26 @@ bool Ahead::begin_attempt(Value thunk) {
     attempt_.since = tables_.host.now();
   }
   return true;
+}
+
+bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
+  const Costs::Verdict& verdict = tables_.costs.verdict(code.number);
+  const bool is_tree = verdict.growth == Costs::Growth::Tree;
+  if (plan_.is_result && (!code.is_wanted || is_tree)) return false;
+  const bool may_be_lent = plan_.lends && !is_at_root_ && code.is_lendable();
+  if (!verdict.is_judged && !code.is_sparked && code.runs < kJudgingRuns && code.cost < Costs::kCheap &&
+      !may_be_lent) {
+    if (!tables_.sampler.insist() && task_) tables_.machine.request_yield();
+    return true;
+  }
+  const bool may_be_copied =
+      !plan_.is_result && (!is_at_root_ || plan_.copies_root || plan_.budget_bytes > 0);
+  if (may_be_copied && (is_tree || verdict.elapsed >= CodeTable::kTrivial) &&
+      tables_.thunks.suits(thunk, code.header, plan_.reader))
+    return false;
+  // Only a scan shows that the reader wants more of a tree than one way down.
+  if (is_tree && !is_at_root_ && !plan_.goes_on) return false;
+  return time_left_ > 0ns && code.should_try(may_be_lent ? CodeTable::kTrivial : CodeTable::kCheap);
 }
 
 void Ahead::stop_clock() {

@@ -47,6 +47,7 @@ class Ahead : private heap::Roots, private machine::Goals {
 
   std::optional<Value> next_goal() override;
   bool begin_attempt(Value thunk);
+  bool should_try(Value thunk, CodeTable::Code& code);
   void stop_clock();
   void end_attempt(bool has_overrun);
   std::optional<Value> take();

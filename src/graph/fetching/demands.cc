@@ -139,7 +139,7 @@ Time Demands::step(Time now) {
     ready_.pop_front();
     const Demand* demand = demands_.find(id);
     if (demand == nullptr) continue;
-    const bool may_run_tasks = !demand->is_spark;
+    const bool may_run_tasks = !demand->is_spark || tables_.code.has_wanted();
     has_run_tasks = has_run_tasks || may_run_tasks;
     if (!advance(id)) {
       ready_.push_back(id);
@@ -174,9 +174,16 @@ bool Demands::advance(Id id) {
       reply(id, value, Plan::Roots::Loans);
       return true;
     }
-    if (value.header().is_thunk() && !demand.is_spark && !std::exchange(demand.was_tried, true)) {
-      demand.ahead = std::make_unique<Ahead>(tables_, Plan{.reader = demand.peer}, value);
+    if (value.header().is_thunk() && !demand.is_spark && !demand.fetch.is_overrun &&
+        !std::exchange(demand.was_tried, true)) {
+      demand.ahead = std::make_unique<Ahead>(
+          tables_, Plan{.reader = demand.peer, .copies_root = !demand.fetch.is_repair}, value);
       continue;
+    }
+    if (should_copy(demand, value)) {
+      demand.plan.copies_root = true;
+      reply(id, value, Plan::Roots::Values);
+      return true;
     }
     const Placeholder* record = tables_.placeholders.of(value);
     if (demand.fetch.is_constant && (record == nullptr || record->role != Placeholder::Role::Constant)) {
@@ -193,8 +200,18 @@ bool Demands::advance(Id id) {
 
 bool Demands::answer(Id id, Value value) {
   Demand& demand = demands_[id];
+  if (!demand.ahead && demand.is_spark && !is_leaf(value) && tables_.code.has_wanted()) {
+    demand.ahead = std::make_unique<Ahead>(tables_,
+                                           Plan{.reader = demand.peer,
+                                                .budget_bytes = kWholeResultBytes / 2,
+                                                .order = Order::DepthFirst,
+                                                .is_result = true},
+                                           value);
+    if (!demand.ahead->run()) return false;
+  }
   if (!demand.ahead && !demand.is_spark && demand.plan.budget_bytes > 0 &&
-      (lazy_packets_ > 0 || demand.was_tried)) {
+      (lazy_packets_ > 0 || demand.was_tried ||
+       (!value.is_immediate() && tables_.thunks.is_lazy_array(value, demand.peer)))) {
     demand.ahead = std::make_unique<Ahead>(tables_, demand.plan, value, std::move(demand.fetch.extras));
     if (!demand.ahead->run()) return false;
   }
@@ -218,9 +235,19 @@ Value Demands::walk_path(Demand& demand) {
   return value;
 }
 
+bool Demands::should_copy(const Demand& demand, Value value) const {
+  const Entry entry = tables_.directory.find(value);
+  return !demand.is_spark && !demand.fetch.is_repair && !demand.fetch.is_overrun &&
+         (entry == kNoEntry || !tables_.directory.has(entry, Flag::Settled)) &&
+         tables_.thunks.suits(value, value.header(), demand.peer);
+}
+
 // The root could not repair a thunk's free variables if this node died, and has no lender to fall back on.
 bool Demands::should_lend(const Demand& demand, Value thunk) const {
   if (tables_.links.peer(demand.peer) == tables_.options.root) return false;
+  // If it may be a copy here too, it is to overrun here, and so lead to its home.
+  if (demand.fetch.is_overrun && tables_.costs.is_repeated(tables_.code.of(thunk.header()).number))
+    return false;
   const Entry entry = tables_.directory.find(thunk);
   return !demand.is_spark && !demand.fetch.is_repair && !demand.fetch.is_ahead &&
          (entry == kNoEntry || !tables_.directory.has(entry, Flag::Settled));

@@ -3,7 +3,7 @@
 //
 //   what the request finds     what happens
 //   a value or a failure       its neighbourhood is evaluated ahead, and it is sent
-//   a cheap thunk              it is evaluated at once
+//   a cheap thunk              it is copied to the asker, or else evaluated at once
 //   another thunk              it is lent to the asker, who has nothing better to do, unless it must stay
 //   a constant's thunk         it is lent, once any constant has turned out to be slow
 //   a blackhole                the request waits, and the host is told
@@ -84,6 +84,7 @@ class Demands {
   bool answer(Id id, Value value);
 
   Value walk_path(Demand& demand);
+  [[nodiscard]] bool should_copy(const Demand& demand, Value value) const;
   [[nodiscard]] bool should_lend(const Demand& demand, Value thunk) const;
   void wait(Id id, Value value);
   void reply(Id id, Value value, Plan::Roots roots);

@@ -65,6 +65,7 @@ void Fetcher::fetch_ahead(Placeholder* record, bool grows) {
 }
 
 void Fetcher::ask(Placeholder& record) {
+  if (record.role == Role::Overrun) return ask_for_overrun(record);
   if (record.failures == 0) {
     if (record.takes_shortcut() && tables_.links.is_suspected(record.source)) turn_to_holder(record);
     if (record.source != kNoPeer && !tables_.links.is_suspected(record.source)) {
@@ -92,6 +93,20 @@ void Fetcher::ask(Placeholder& record) {
   }
   record.source = origin;
   send(record, origin, {.address = record.address});
+}
+
+// Its route has the evaluation that was set aside, and then the name of the copy.
+void Fetcher::ask_for_overrun(Placeholder& record) {
+  std::optional<Anchor> name = tables_.routes.anchor(record.route(), 1);
+  if (name && record.failures == 0 && !tables_.links.is_suspected(name->peer)) {
+    send(record, name->peer, {.address = name->address, .path = std::move(name->path), .is_overrun = true});
+    return repairs_.push_back(Placeholders::id(record));
+  }
+  const std::optional<Value> own = tables_.routes.anchor(record.route(), 0).value_or(Anchor{}).value;
+  if (!own) return give_up(record);
+  if (!own->is_evaluated()) tables_.directory.set(tables_.directory.name(*own), Flag::Settled);
+  ++tables_.counters.resumed_copies;
+  tables_.placeholders.resolve(record, *own);
 }
 
 // An anchor in this heap is asked like any other, by a message that does not leave the node.
@@ -128,7 +143,8 @@ void Fetcher::send(Placeholder& record, PeerId to, Fetch fetch) {
   fetch.was_dropped = record.was_dropped;
 
   fetch.is_relayed = record.is_relayed;
-  fetch.is_direct = record.is_relayed || record.redirects >= kMaxRedirects || record.is_lent();
+  fetch.is_direct =
+      record.is_relayed || record.redirects >= kMaxRedirects || record.is_lent() || fetch.is_overrun;
   size_fetch(tables_.placeholders, record, fetch);
   whole_results_.widen(record, fetch);
 

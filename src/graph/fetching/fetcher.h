@@ -73,6 +73,7 @@ class Fetcher {
   Reply read_reply(ByteReader& in, PeerId from, const Placeholder& asked, Value route);
   void keep(const Placeholder& asked, Value route, const Reply& reply);
   void ask(Placeholder& record);
+  void ask_for_overrun(Placeholder& record);
   bool ask_anchor(Placeholder& record, Anchor anchor);
   void send(Placeholder& record, PeerId to, Fetch fetch);
   void change_source(Placeholder& record, PeerId source);

@@ -144,7 +144,8 @@ Copier::Stop Copier::run_stretch(Rules rules) {
           was_sent && ((from.note & kSentBefore) == 0 || listing.size() < rules.wary_until);
       const bool is_aside = rules.order == Order::Spine && !from.is_last();
       const size_t limit_bytes = note == kPrivate ? rules.private_limit_bytes : rules.limit_bytes;
-      if (has_mark(header, Mark::Named) || is_entry_point || is_aside ||
+      const bool may_be_lazy = header.kind() == Kind::Array && count >= kLeastLazyArrayLength;
+      if (has_mark(header, Mark::Named) || may_be_lazy || is_entry_point || is_aside ||
           pen.at - start + count >= limit_bytes) {
         return stop(Stop::kDecision);
       }

@@ -63,6 +63,20 @@ Value Mentions::adopt(Entry entry, Value object) {
   return object;
 }
 
+Value Mentions::take_copy(Address address, Value thunk, PeerId sender) {
+  Directory& directory = tables_.directory;
+  Entry entry = directory.find(address);
+  const Placeholder* record = entry == kNoEntry ? nullptr : tables_.placeholders.of(directory.value(entry));
+  // A spark or an overrun waits for the one evaluation that counts.
+  const bool is_refused =
+      record != nullptr && !record->is_let_go &&
+      (record->role == Placeholder::Role::Spark || record->role == Placeholder::Role::Overrun);
+  if (entry == kNoEntry) entry = directory.bind(address, thunk);
+  const Value value = is_refused ? directory.value(entry) : adopt(entry, thunk);
+  tables_.thunks.on_received(entry, thunk, value == thunk, sender);
+  return value;
+}
+
 void Mentions::route_below(Entry entry, Value object, Place place, uint32_t position) {
   const Value old = tables_.directory.value(entry);
   const Placeholder* record = tables_.placeholders.of(old);

@@ -38,6 +38,8 @@ class Mentions {
   void route_below(Entry entry, Value object, Place place, uint32_t position);
   // See Note [Sightings].
   void note_sighting(Value object, Place place);
+  // For a copy of a thunk, whose variables have no route. Gives what this node uses for it.
+  Value take_copy(Address address, Value thunk, PeerId sender);
 
  private:
   void merge(Placeholder& record, const Reference& reference, Place place);

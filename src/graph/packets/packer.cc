@@ -176,6 +176,7 @@ void Packer::put_extras(std::span<const Address> extras) {
 
   const bool resends = plan_.resends;
   plan_.roots = Plan::Roots::Values;
+  plan_.copies_root = true;
   for (size_t number = 0; number < extras.size(); ++number) {
     const Address address = extras[number];
     const size_t end = plan_.end_of_extra(number);
@@ -184,7 +185,9 @@ void Packer::put_extras(std::span<const Address> extras) {
     plan_.resends = resends;
     if (plan_.skips(directory, entry)) continue;
     const Value value = look(tables_.machine, directory.value(entry));
-    if (!value.is_evaluated()) continue;
+    if (value.is_evaluated() ? !value.is_immediate() && tables_.thunks.is_lazy_array(value, plan_.reader)
+                             : !tables_.thunks.suits(value, value.header(), plan_.reader))
+      continue;
     plan_.resends =
         resends || (directory.is_reader(entry, plan_.reader) && !directory.has(entry, Flag::Visited));
     limit_ = private_limit_ = plan_.goes_on ? end : std::min(end, writer_.size() + each_bytes);
@@ -230,14 +233,10 @@ void Packer::put_evaluated(Value value, Place place) {
                                      directory.address(entry).origin == plan_.reader));
   const bool is_left_whole =
       place.is_variable && !is_known && !is_whole_ && tangles_.starts_at(value, plan_.reader);
-  const bool fits = !place.is_aside && !is_left_whole && has_room(header.pointer_count(), is_private);
+  const bool fits = !place.is_aside && !is_left_whole && has_room(header.pointer_count(), is_private) &&
+                    !tables_.thunks.is_lazy_array(value, plan_.reader);
   if (fits && (!is_known || plan_.resends)) return put_copy(value, entry, note);
-  if (is_known) {
-    known_.push_back(value);
-    names_bulk_ = names_bulk_ || tables_.holds.is_coming_in_bulk(plan_.reader, entry);
-    writer_.put_address(directory.address(entry));
-    return writer_.put_reference(op::kKnown);
-  }
+  if (is_known) return put_known(value, entry);
   directory.assign(entry, Flag::Private, is_private && plan_.lends);
   if (!place.is_element) ++cuts_;
   put_reference(entry, op::kHere, false);
@@ -267,6 +266,8 @@ void Packer::put_unevaluated(Value value, Place place) {
                           !place.is_element && !directory.has(entry, Flag::Shared) &&
                           !directory.has(entry, Flag::Settled) &&
                           (place.is_feed || tables_.code.note_chain(value).is_lendable());
+  // What a spark reads directly is probably its own to build on. What lies in data may be anybody's.
+  if (is_thunk && !(is_private && place.is_variable) && try_copy(value, header, entry, place)) return;
   // A loan's own thunks go even if its data is cut short.
   result_.has_feeds = result_.has_feeds || (is_private && place.is_feed);
   if (is_private && !place.is_aside && (has_room(0, true) || has_room(0, false)) &&
@@ -288,6 +289,33 @@ void Packer::put_unevaluated(Value value, Place place) {
   const bool forwards = source != kNoPeer && !relays && !tables_.links.is_suspected(source);
   put_reference(entry, forwards ? op::kThere : op::kHere, record == nullptr || !record->is_ready());
   if (forwards) writer_.put_peer(source);
+}
+
+// See Note [Copies of thunks].
+bool Packer::try_copy(Value thunk, Header header, Entry entry, Place place) {
+  Directory& directory = tables_.directory;
+  if (directory.has(entry, Flag::Settled) || (place.is_root && !plan_.copies_root) ||
+      !tables_.thunks.suits(thunk, header, plan_.reader))
+    return false;
+  if (!place.is_root && !plan_.resends && directory.has(entry, Flag::Repeated) &&
+      directory.is_reader(entry, plan_.reader)) {
+    put_known(thunk, entry);
+    return true;
+  }
+  if (!place.is_root && (place.is_aside || !has_room(0, place.is_private))) return false;
+  const std::optional<Value> copy = tables_.thunks.send(entry, thunk, header, plan_.reader);
+  if (!copy) return false;
+  bring(entry);
+  writer_.put_named(directory.address(entry), *copy, op::kCopy);
+  walk_.push(*copy, 0, header.pointer_count(), 0);
+  return true;
+}
+
+void Packer::put_known(Value value, Entry entry) {
+  known_.push_back(value);
+  names_bulk_ = names_bulk_ || tables_.holds.is_coming_in_bulk(plan_.reader, entry);
+  writer_.put_address(tables_.directory.address(entry));
+  writer_.put_reference(op::kKnown);
 }
 
 void Packer::put_reference(Entry entry, uint8_t op, bool is_lazy) {
@@ -315,7 +343,7 @@ bool Packer::try_lend(Value thunk, Entry entry, bool is_spark) {
   record.code = tables_.code.of(header).number;
   if (is_spark) {
     tables_.placeholders.open_request(record, plan_.reader);
-    tables_.code.of(header).is_sparked = true;
+    tables_.note_spark(header);
     result_.sparks.back() = Placeholders::id(record);
   } else {
     tables_.placeholders.set_hold(record, plan_.reader, address);

@@ -43,8 +43,10 @@ struct Plan {
   Order order = Order::BreadthFirst;
   Roots roots = Roots::Values;
   bool lends = false;
-  bool goes_on = false;  // The extras continue a scan, and each may take all the room.
-  bool resends = false;  // The reader has dropped what it was sent.
+  bool copies_root = false;  // If it is a cheap thunk.
+  bool is_result = false;    // Of a spark, which nobody has asked to see more of.
+  bool goes_on = false;      // The extras continue a scan, and each may take all the room.
+  bool resends = false;      // The reader has dropped what it was sent.
   // Nothing is on its way to the reader, so it has dropped any extra that it was sent.
   bool is_in_step = false;
   bool is_relay = false;  // The reader is to get the rest from this node too.
@@ -108,6 +110,8 @@ class Packer {
   void put_evaluated(Value value, Place place);
   void put_copy(Value value, Entry entry, uint64_t note);
   void put_unevaluated(Value value, Place place);
+  bool try_copy(Value thunk, Header header, Entry entry, Place place);
+  void put_known(Value value, Entry entry);
   void put_reference(Entry entry, uint8_t op, bool is_lazy);
   bool try_lend(Value thunk, Entry entry, bool is_spark);
   uint64_t private_variables(Value spark);

@@ -19,6 +19,9 @@ inline constexpr size_t kFirstPacketBytes = 2048;
 inline constexpr size_t kLargePacketBytes = size_t{32} << 10;
 inline constexpr size_t kMaxPacketBytes = size_t{1} << 20;
 
+// A shorter array of thunks goes like any other object. See ThunkCopies::is_lazy_array.
+inline constexpr size_t kLeastLazyArrayLength = 256;
+
 // A reader that is sure of so many extras seems to want all that there is.
 inline constexpr size_t kEagerExtras = 16;
 
@@ -54,6 +57,7 @@ enum : uint8_t {
   kChain,  // varint shape, count: cells without numbers, each with its leaves. The last one's tail follows
   kNamed,  // Before an object that takes the next address
   kBack,   // varint: the numbered object that came so many before the last
+  kCopy,   // Like kNamed, before a thunk that its sender keeps too
 
   kLazy = 20,  // Before a reference to something that is not evaluated
 

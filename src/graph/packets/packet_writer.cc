@@ -90,9 +90,9 @@ void PacketWriter::put_leaf(Value value) {
   close(pen);
 }
 
-void PacketWriter::put_named(Address address, Value object) {
+void PacketWriter::put_named(Address address, Value object, uint8_t op) {
   put_address(address);
-  put_op(op::kNamed);
+  put_op(op);
   put_contents(object);
 }
 

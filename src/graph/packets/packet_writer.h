@@ -105,7 +105,7 @@ class PacketWriter {
   // Comes before a reference.
   void put_address(Address address);
   // All but the object's pointers.
-  void put_named(Address address, Value object);
+  void put_named(Address address, Value object, uint8_t op = op::kNamed);
   void put_back(size_t distance);
   void put_seen(Address address);
   void put_reference(uint8_t op) { put_op(op); }

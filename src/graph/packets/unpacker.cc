@@ -182,6 +182,8 @@ Value Unpacker::read(Place place) {
       return read_reference(op, place);
     case op::kNamed:
       return add_named(reader_.read_contents(*in_, reader_.read_op(*in_)), place);
+    case op::kCopy:
+      return add_copy(reader_.read_contents(*in_, reader_.read_op(*in_)), place);
     case op::kFailure: {
       const auto reason = static_cast<machine::Reason>(in_->byte());
       if (reason > machine::Reason::Exit) malformed("an unknown failure");
@@ -275,8 +277,15 @@ Value Unpacker::add_named(Value object, Place place) {
   return value;
 }
 
+Value Unpacker::add_copy(Value thunk, Place place) {
+  if (thunk.is_evaluated()) malformed("a copy that is no thunk");
+  positions_.set_route(push_pointers(thunk, place), {});
+  return mentions_.take_copy(reader_.take_address(), thunk, sender_);
+}
+
 // The lender holds a thunk that it will have to ask for.
 void Unpacker::keep_borrowed(Entry entry, bool is_root) {
+  if (tables_.directory.has(entry, Flag::Repeated)) tables_.directory.set(entry, Flag::Settled);
   if (is_root && has_sparks_) return tables_.directory.set(entry, Flag::Shared);
   if (is_root) tables_.directory.set(entry, Flag::Settled);
   tables_.holds.add(sender_, entry);

@@ -53,6 +53,7 @@ class Unpacker {
   uint32_t push_pointers(Value object, Place place);
   Value add_anonymous(Value object, Place place);
   Value add_named(Value object, Place place);
+  Value add_copy(Value thunk, Place place);
   void keep_borrowed(Entry entry, bool is_root);
 
   Tables& tables_;

@@ -62,7 +62,7 @@ void Cycles::pass_on(Placeholder& record, Probe probe) {
   probe.request = Placeholders::id(record);
   // Once a repair is known to be ahead, only a repair is worth marking.
   const bool is_due = ++probe.hops >= probe.next_mark;
-  if (is_due && (record.failures > 0 || !probe.passed_repair || probe.hops >= 2 * probe.next_mark)) {
+  if (is_due && (record.is_detour() || !probe.passed_repair || probe.hops >= 2 * probe.next_mark)) {
     probe = {.request = probe.request,
              .marked_request = probe.request,
              .marked_try = record.requests,
@@ -70,7 +70,7 @@ void Cycles::pass_on(Placeholder& record, Probe probe) {
              .next_mark = 2 * probe.hops,
              .ends_shortcut = probe.ends_shortcut};
   }
-  probe.passed_repair = probe.passed_repair || record.failures > 0;
+  probe.passed_repair = probe.passed_repair || record.is_detour();
   probe.passed_shortcut = probe.passed_shortcut || record.takes_shortcut();
   probe.write(tables_.links, record.asked);
 }
@@ -85,7 +85,7 @@ void Cycles::end_cycle(Placeholder& record, const Probe& probe) {
   Probe onward = probe;
   if (std::exchange(onward.passed_shortcut, false)) {
     onward.ends_shortcut = true;
-  } else if (record.failures > 0 || !probe.passed_repair) {
+  } else if (record.is_detour() || !probe.passed_repair) {
     record.gave_way = true;
     return fetcher_.fail_over(record);
   } else {

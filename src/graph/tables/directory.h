@@ -28,15 +28,16 @@ inline constexpr Entry kNoEntry = 0;
 
 enum class Flag : uint8_t {
   Bound,
-  Copy,     // Bound to an evaluated object, whose own address this is. A thunk's address is not its value's.
-  Pinned,   // Another node holds it.
-  Cached,   // Loans have used it lately.
-  Stale,    // Cached, but not used in this period.
-  Shared,   // This node has sent its contents, or mentioned it unevaluated.
-  Settled,  // A thunk that is to be evaluated here.
-  Partial,  // A result that was written back in part.
-  Private,  // Mentioned once, in what is probably one reader's alone.
-  Visited,  // In the packet being made.
+  Copy,      // Bound to an evaluated object, whose own address this is. A thunk's address is not its value's.
+  Pinned,    // Another node holds it.
+  Cached,    // Loans have used it lately.
+  Stale,     // Cached, but not used in this period.
+  Shared,    // This node has sent its contents, or mentioned it unevaluated.
+  Settled,   // A thunk that is to be evaluated here.
+  Repeated,  // A thunk that other nodes have too. See Note [Copies of thunks].
+  Partial,   // A result that was written back in part.
+  Private,   // Mentioned once, in what is probably one reader's alone.
+  Visited,   // In the packet being made.
   Count,
 };
 
@@ -118,6 +119,12 @@ class Directory {
   // An entry is pinned while any peer holds it. Returns false if this one did already.
   bool hold(Entry entry, PeerId peer);
   [[nodiscard]] bool is_held_by(Entry entry, PeerId peer) const;
+  template <typename Visit>
+  void for_each_holder(Entry entry, const Visit& visit) const {
+    for (const Reader& reader : page(entry).readers) {
+      if ((reader.held & bit(entry)) != 0) visit(reader.peer);
+    }
+  }
   void release(Entry entry, PeerId peer);
   [[nodiscard]] std::vector<std::pair<PeerId, Entry>> holds() const;
   void cache(Entry entry);

@@ -58,6 +58,7 @@ struct Placeholder {
     Loan,      // For a thunk that went to `source` inside a packet.
     Spark,     // Likewise, and the borrower writes it back unasked.
     Constant,  // The address's slot is the number of its code.
+    Overrun,   // For a copy that was stopped. It has no address. See Note [Overruns].
   };
 
   Value remote;  // Weak.
@@ -95,6 +96,8 @@ struct Placeholder {
   // Whether its source is known to have it evaluated.
   [[nodiscard]] bool is_ready() const { return role == Role::Value && !is_lazy; }
   [[nodiscard]] bool is_lent() const { return role == Role::Loan || role == Role::Spark; }
+  // Whether a cycle of waits through it may be its own fault, and not the program's.
+  [[nodiscard]] bool is_detour() const { return failures > 0 || role == Role::Overrun; }
   // Whether it goes past its holder, to a node that need not have kept the value. See Note [Shortcuts].
   [[nodiscard]] bool takes_shortcut() const {
     return failures == 0 && holder != kNoPeer && holder != source && held == address;

@@ -1,0 +1,150 @@
+#include "graph/thunks/overruns.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace lazuli::graph {
+namespace {
+
+constexpr Duration kPatience = 4ms;
+// For one look, since the process may have been set aside.
+constexpr Duration kMostBlame = 1ms;
+constexpr size_t kMostFrames = 256;
+// A search visits an object for so much blame, which takes about a tenth as long.
+constexpr Duration kBlamePerObject = 400ns;
+
+// Gives the header that it had, if it is still being evaluated.
+std::optional<Header> blackhole_header(Value thunk) {
+  const Header header = thunk.is_evaluated() ? Header{} : thunk.header();
+  return header.is_blackhole() ? std::optional(header) : std::nullopt;
+}
+
+}  // namespace
+
+Overruns::Overruns(Tables& tables) : tables_(tables) {
+  for (const Header header : tables.options.code) {
+    if (header.is_thunk()) starts_.emplace_back(header.low(), tables.code.of(header).number);
+  }
+  std::ranges::sort(starts_);
+  tables_.sampler.set_onlooker(std::bind_front(&Overruns::look, this));
+  tables_.heap.add_roots(this);
+}
+
+Overruns::~Overruns() { tables_.heap.remove_roots(this); }
+
+bool Overruns::is_repeated(uint32_t return_address) const {
+  const auto after = std::ranges::upper_bound(starts_, std::pair(return_address, CodeNumber{0}));
+  return after != starts_.begin() && tables_.costs.is_repeated(after[-1].second);
+}
+
+void Overruns::look(machine::TaskId task, Duration worked) {
+  const machine::Task& state = tables_.machine.task(task);
+  // One that is about to enter something has been waiting, not working.
+  if (!tables_.costs.has_repeated() || !state.value.is_evaluated()) return;
+  state.stack.for_each_thunk(kMostFrames, [&](Value thunk, uint32_t return_address) {
+    if (!is_repeated(return_address)) return true;
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(suspects_, [](const Suspect& suspect) { return !blackhole_header(suspect.thunk); });
+    auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
+    if (found == suspects_.end()) found = suspects_.insert(found, {.thunk = thunk, .due = kPatience});
+    found->blame += std::min(worked, kMostBlame);
+    return false;
+  });
+}
+
+Time Overruns::step(Time now) {
+  const uint64_t runs = tables_.machine.runs();
+  if (!tables_.costs.has_repeated() || std::exchange(runs_at_step_, runs) == runs) return kNever;
+  const heap::Heap::Exclusive exclusive(tables_.heap);
+  for (Suspect& suspect : suspects_) {
+    if (suspect.blame >= suspect.due && blackhole_header(suspect.thunk)) try_to_stop(suspect);
+  }
+  return now + kPatience / 2;
+}
+
+void Overruns::try_to_stop(Suspect& suspect) {
+  machine::Machine& machine = tables_.machine;
+  const Value thunk = suspect.thunk;
+  const machine::TaskId task = thunk.header().task();
+  if (machine.task(task).state != machine::Task::State::Yielded || machine.task(task).operation) return;
+
+  // What has an address and is no copy is the one that others ask for.
+  const Entry entry = tables_.directory.find(thunk);
+  const bool is_named = entry != kNoEntry && tables_.directory.address(entry).origin != kSelf;
+  const bool is_settled = entry != kNoEntry && tables_.directory.has(entry, Flag::Settled);
+  suspect.due = Duration::max();
+  std::optional<Name> name;
+  if (is_settled) return;
+  if (const std::optional<ThunkCopies::Copy> copy =
+          entry != kNoEntry ? tables_.thunks.take(thunk) : std::nullopt) {
+    name = {*copy};
+  } else if (!is_named) {
+    name = search(suspect);
+  }
+  if (!name) return;
+  const PeerId holder = name->copy.holder;
+  const std::optional<machine::Machine::Detached> detached = machine.detach(task, thunk);
+  LAZULI_CHECK(detached);
+  machine.set_weak(detached->task, true);
+  tables_.host.park(detached->task);
+
+  Routes& routes = tables_.routes;
+  Value route = routes.through_peer(holder, name->copy.address, {});
+  for (const Run& run : name->path | std::views::reverse) route = routes.extend(route, run);
+  Placeholder& record =
+      tables_.placeholders.make({.source = holder, .role = Placeholder::Role::Overrun},
+                                routes.either(routes.from_recipe(detached->blackhole), route));
+  if (name->path.empty()) tables_.placeholders.set_hold(record, holder, name->copy.address);
+  machine.resolve(thunk, record.remote);
+  if (entry != kNoEntry) tables_.directory.bind(tables_.directory.address(entry), record.remote);
+  ++tables_.counters.abandoned_copies;
+}
+
+// Breadth-first, from all the copies that have grown.
+std::optional<Overruns::Name> Overruns::search(Suspect& suspect) {
+  struct Visit {
+    Value object;
+    uint32_t parent;  // Itself, for a copy.
+    uint32_t field;
+  };
+  std::vector<Visit> visits;
+  std::vector<const ThunkCopies::Copy*> copies;
+  absl::flat_hash_set<uint64_t> seen;
+  int64_t budget = suspect.blame / kBlamePerObject;
+  const auto is_new_structure = [&](Value value) {
+    return value.is_evaluated() && !value.is_immediate() && value.header().pointer_count() > 0 &&
+           seen.insert(value.bits).second;
+  };
+  tables_.thunks.for_each([&](const ThunkCopies::Copy& copy) {
+    if (std::ssize(copies) > budget || !is_new_structure(follow(copy.value))) return;
+    visits.push_back({follow(copy.value), static_cast<uint32_t>(copies.size()), 0});
+    copies.push_back(&copy);
+  });
+  for (uint32_t next = 0; next < visits.size(); ++next) {
+    const std::span<Value> fields = visits[next].object.pointers();
+    if ((budget -= 1 + std::ssize(fields) / 4) < 0) {
+      suspect.due = 2 * suspect.blame;
+      break;
+    }
+    for (uint32_t field = 0; field < fields.size(); ++field) {
+      const Value value = follow(fields[field]);
+      if (is_new_structure(value)) visits.push_back({value, next, field});
+      if (value != suspect.thunk) continue;
+      Path path{{field, 1}};
+      for (; visits[next].parent != next; next = visits[next].parent) {
+        if (visits[next].field != path.back().field) path.push_back({visits[next].field, 0});
+        ++path.back().count;
+      }
+      return Name{*copies[next], std::move(path)};
+    }
+  }
+  return std::nullopt;
+}
+
+void Overruns::sweep(heap::Collector& collector) {
+  std::erase_if(suspects_, [&](Suspect& suspect) { return !collector.survives(suspect.thunk); });
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,58 @@
+// Stops a thunk that was taken for cheap and is not, so that only one node finishes it. The sampler has
+// evaluators look at their tasks; the rest is the loop's.
+//
+// Note [Overruns]
+// Now and then an evaluator blames its time on the innermost thunk under way whose code other nodes may be
+// repeating. One that has been blamed for a few round trips *overruns*. If it is a copy, its address names
+// it. If it grew from a copy, that address and a path of fields do, since every node grows the same
+// structure.
+//
+// Its evaluation is then set aside, and it becomes a placeholder that asks the copy's sender. The home
+// answers as for any expensive thunk: it lends it to the first who asks, and has the rest wait. If the answer
+// is "lost", or the wait is part of a cycle, the evaluation that was set aside goes on.
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+class Overruns : private heap::Roots {
+ public:
+  explicit Overruns(Tables& tables);
+  ~Overruns() override;
+
+  // Returns when to call it again.
+  Time step(Time now);
+
+ private:
+  struct Suspect {
+    Value thunk;  // Weak.
+    Duration blame{};
+    Duration due{};  // The blame at which to look for its name, or to look again.
+  };
+  struct Name {
+    ThunkCopies::Copy copy;
+    Path path;
+  };
+
+  void look(machine::TaskId task, Duration worked);
+  [[nodiscard]] bool is_repeated(uint32_t return_address) const;
+  // Both put off the suspect's `due` if they do not stop it.
+  void try_to_stop(Suspect& suspect);
+  std::optional<Name> search(Suspect& suspect);
+  void sweep(heap::Collector& collector) override;
+
+  Tables& tables_;
+  std::vector<std::pair<uint32_t, CodeNumber>> starts_;  // Of the thunks' procedures, in order.
+  uint64_t runs_at_step_ = 0;
+  std::mutex mutex_;
+  std::vector<Suspect> suspects_;
+};
+
+}  // namespace lazuli::graph

@@ -1,0 +1,178 @@
+#include "graph/thunks/sampler.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "machine/registers.h"
+
+namespace lazuli::graph {
+namespace {
+
+constexpr uint32_t kEnded = UINT32_MAX;
+
+constexpr Duration kEventCost = 80ns;
+constexpr Duration kUnseenEventCost = 25ns;  // The part that falls between two readings of the clock.
+constexpr uint32_t kEventsPerRun = 16 << 10;
+constexpr Duration kFullCredit = 2 * kEventsPerRun * kEventCost;
+constexpr int kWorkPerCredit = 128;
+constexpr Duration kLookInterval = 250us;
+// A machine that counts safe points is simulated, and must not depend on the clock.
+constexpr Duration kCountedSafePoint = 1us;
+constexpr Duration kCountedRun = 200us;
+
+}  // namespace
+
+Sampler::Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs)
+    : machine_(machine), code_(code), costs_(costs), watches_(machine.evaluators()) {}
+
+Sampler::~Sampler() { machine_.set_sampler(nullptr); }
+
+void Sampler::start() {
+  if (!std::exchange(is_started_, true)) machine_.set_sampler(this);
+}
+
+bool Sampler::insist() { return own().is_watching || std::exchange(own().is_insisted, true); }
+
+void Sampler::renew_credit() {
+  for (Watch& watch : watches_) watch.has_new_credit = true;
+}
+
+Time Sampler::clock() const {
+  return machine_.counts_safe_points() ? Time{machine_.safe_points_passed() * kCountedSafePoint} : now();
+}
+
+bool Sampler::begin_run(machine::TaskId task, const uint64_t* hp) {
+  Watch& watch = own();
+  const Time time = clock();
+  const Duration since =
+      machine_.counts_safe_points() ? kCountedRun : time - std::exchange(watch.last_run, time);
+  if ((watch.since_look += since) >= kLookInterval) onlooker_(task, std::exchange(watch.since_look, {}));
+  watch.credit = std::min(watch.credit + since / kWorkPerCredit, kFullCredit);
+  if (watch.has_new_credit.load(std::memory_order_relaxed) && watch.has_new_credit.exchange(false))
+    watch.credit = kFullCredit;
+  watch.is_watching = std::exchange(watch.is_insisted, false) || watch.credit > Duration{};
+  if (!watch.is_watching) return false;
+
+  watch.events = 0;
+  watch.sparks = nullptr;
+  watch.makers.assign(1, {});
+  watch.frames.assign(1, {});
+  watch.stretches.assign(1, {hp, 0});
+  watch.last_event = clock();
+  return true;
+}
+
+void Sampler::begin_event(Watch& watch) {
+  const Duration time = std::max(clock() - watch.last_event - kUnseenEventCost, 1ns);
+  watch.worked += time;
+  Frame& frame = watch.frames.back();
+  frame.cost += time;
+  const uint64_t* const sparks = machine::registers(heap::this_evaluator()).sparks;
+  frame.has_sparked = std::exchange(watch.sparks, sparks) != sparks || frame.has_sparked;
+}
+
+void Sampler::end_event(Watch& watch, const uint64_t* hp) {
+  if (watch.stretches.back().first_object == hp) watch.stretches.pop_back();
+  watch.stretches.push_back({hp, watch.frames.back().maker});
+  if (++watch.events == kEventsPerRun) machine_.request_yield();
+  watch.last_event = clock();
+}
+
+// The nearest that is still under way.
+uint32_t Sampler::maker_of(Watch& watch, Value object, const uint64_t* hp) {
+  const uint64_t* const address = object.object();
+  if (address < watch.stretches.front().first_object || address >= hp) return 0;
+  const uint32_t first =
+      std::ranges::upper_bound(watch.stretches, address, {}, &Stretch::first_object)[-1].maker;
+  uint32_t maker = first;
+  while (watch.makers[maker].frame == kEnded) maker = watch.makers[maker].maker;
+  if (maker != first) watch.makers[first].maker = maker;
+  return maker;
+}
+
+void Sampler::on_entry(Value thunk, Header header, const uint64_t* hp) {
+  Watch& watch = own();
+  begin_event(watch);
+  watch.makers.push_back({maker_of(watch, thunk, hp), static_cast<uint32_t>(watch.frames.size())});
+  watch.frames.push_back({.thunk = thunk,
+                          .samples = &watch.samples[code_.of(header).number],
+                          .maker = static_cast<uint32_t>(watch.makers.size() - 1),
+                          .first_object = hp,
+                          .began = watch.worked});
+  end_event(watch, hp);
+}
+
+void Sampler::on_update(Value thunk, Value result, const uint64_t* hp) {
+  constexpr uint32_t kRunsLookedInto = 32;
+  Watch& watch = own();
+  begin_event(watch);
+  if (watch.frames.back().thunk == thunk) {
+    const uint32_t runs = watch.frames.back().samples->runs++;
+    if (runs < kRunsLookedInto || runs % kRunsLookedInto == 0) note_leaves(watch, result, hp);
+    end_frame(watch);
+  }
+  end_event(watch, hp);
+}
+
+void Sampler::end_frame(Watch& watch) {
+  const Frame frame = watch.frames.back();
+  watch.frames.pop_back();
+  Maker& maker = watch.makers[frame.maker];
+  maker.frame = kEnded;
+  Frame& payer = watch.frames[watch.makers[maker.maker].frame];
+  payer.cost += frame.cost;
+  payer.has_sparked = payer.has_sparked || frame.has_sparked;
+  frame.samples->add_time(frame.cost, watch.worked - frame.began);
+  frame.samples->has_sparked = frame.samples->has_sparked || frame.has_sparked;
+}
+
+// Looks at the first few objects of the result, breadth-first.
+void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
+  constexpr size_t kMaxObjects = 64;
+  constexpr size_t kMaxSiblings = 8;
+  struct Seen {
+    Value value;
+    bool is_variable;  // Of another thunk, so it is no branch of its own.
+  };
+  const Frame& frame = watch.frames.back();
+  absl::InlinedVector<Seen, kMaxObjects> seen;
+  absl::InlinedVector<CodeNumber, kMaxSiblings> siblings;
+  const auto see = [&](Value value, bool is_variable) {
+    if (value.is_immediate() || seen.size() == kMaxObjects) return;
+    // A large array is not made in the nursery.
+    const bool is_new = value.object() >= frame.first_object && value.object() < hp;
+    if ((is_new || (value.is_evaluated() && value.kind() == Kind::Array)) &&
+        std::ranges::find(seen, value, &Seen::value) == seen.end())
+      seen.push_back({value, is_variable});
+  };
+  see(result, false);
+  for (size_t next = 0; next < seen.size(); ++next) {
+    const auto [value, is_variable] = seen[next];
+    const Header header = value.header();
+    if (!value.is_evaluated() && !header.is_thunk() && !header.is_link()) continue;
+    if (header.is_thunk() && maker_of(watch, value, hp) != frame.maker) continue;
+    if (header.kind() == Kind::Thunk) {
+      const CodeNumber code = code_.of(header).number;
+      frame.samples->leaves.insert(code);
+      if (!is_variable && siblings.size() < kMaxSiblings) {
+        for (const CodeNumber other : siblings) frame.samples->siblings.emplace(other, code);
+        siblings.push_back(code);
+      }
+    }
+    for (size_t i = 0; i < std::min(header.pointer_count(), kMaxObjects); ++i)
+      see(value.pointer(i), is_variable || header.kind() == Kind::Thunk);
+  }
+}
+
+void Sampler::end_run() {
+  Watch& watch = own();
+  begin_event(watch);
+  while (watch.frames.size() > 1) end_frame(watch);
+  for (const auto& [code, samples] : watch.samples) costs_.add(code, samples);
+  watch.credit -= (watch.events + 8 * watch.samples.size()) * kEventCost;
+  watch.samples.clear();
+  watch.is_watching = false;
+}
+
+}  // namespace lazuli::graph

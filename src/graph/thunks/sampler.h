@@ -1,0 +1,100 @@
+// Measures what thunks cost and leave, by watching some runs: see Note [Cheap thunks]. Each evaluator has its
+// own state, and they all report to one Costs.
+//
+// Nothing moves during a run, and the nursery fills in order, so a thunk's address says which evaluation made
+// it. An evaluation's time is charged to the nearest of its makers that is still under way.
+//
+// Watching costs about 100 ns a thunk. An evaluator may spend a small share of its time on that, and a little
+// more whenever a code has yet to be judged.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "graph/code_table.h"
+#include "graph/thunks/costs.h"
+#include "machine/machine.h"
+
+namespace lazuli::graph {
+
+class Sampler : private machine::Sampler {
+ public:
+  // Told now and then, before a task's run, how long the evaluator has worked since the last time.
+  using Onlooker = std::function<void(machine::TaskId, Duration)>;
+
+  Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs);
+  ~Sampler() override;
+
+  // Until this is called, no run pays anything. Not while any task runs.
+  void start();
+  void set_onlooker(Onlooker onlooker) { onlooker_ = std::move(onlooker); }
+  // Has the calling evaluator's next run watched. Returns whether the one under way is.
+  bool insist();
+  // Has the next few runs of every evaluator watched.
+  void renew_credit();
+
+ private:
+  // One evaluation in this run. The first stands for all that came before it.
+  struct Maker {
+    uint32_t maker = 0;  // Its nearest that was under way when it began.
+    uint32_t frame = 0;  // kEnded once it has.
+  };
+  struct Frame {
+    Value thunk;
+    Samples* samples = nullptr;
+    uint32_t maker = 0;
+    const uint64_t* first_object = nullptr;
+    Duration began{};
+    Duration cost{};
+    bool has_sparked = false;
+  };
+  // The objects from `first_object` up to the next stretch were made by `maker`.
+  struct Stretch {
+    const uint64_t* first_object;
+    uint32_t maker;
+  };
+  struct alignas(128) Watch {
+    std::atomic<bool> has_new_credit = true;
+    bool is_insisted = false;
+    bool is_watching = false;
+    Duration credit{};
+    Time last_run{};
+    Duration since_look{};
+
+    Time last_event{};
+    Duration worked{};
+    uint32_t events = 0;
+    const uint64_t* sparks = nullptr;
+    std::vector<Maker> makers;
+    std::vector<Frame> frames;
+    std::vector<Stretch> stretches;
+    absl::node_hash_map<CodeNumber, Samples> samples;
+  };
+
+  bool begin_run(machine::TaskId task, const uint64_t* hp) override;
+  void on_entry(Value thunk, Header header, const uint64_t* hp) override;
+  void on_update(Value thunk, Value result, const uint64_t* hp) override;
+  void end_run() override;
+
+  Watch& own() { return watches_[heap::this_evaluator()]; }
+  [[nodiscard]] Time clock() const;
+  void begin_event(Watch& watch);
+  void end_event(Watch& watch, const uint64_t* hp);
+  static uint32_t maker_of(Watch& watch, Value object, const uint64_t* hp);
+  static void end_frame(Watch& watch);
+  void note_leaves(Watch& watch, Value result, const uint64_t* hp);
+
+  machine::Machine& machine_;
+  const CodeTable& code_;
+  Costs& costs_;
+  Onlooker onlooker_;
+  std::vector<Watch> watches_;
+  bool is_started_ = false;
+};
+
+}  // namespace lazuli::graph

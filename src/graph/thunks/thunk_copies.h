@@ -1,0 +1,91 @@
+// The thunks that are on several nodes at once: which may be, and those that are. Not thread-safe.
+//
+// Note [Copies of thunks]
+// A cheap thunk that is no step of a stream travels as data, under its own address, and stays where it was
+// too. The reader holds the sender's, so that it can ask for that after all: see Note [Overruns]. Holds form
+// a tree, and a small value spreads along it from whichever node finds it first.
+//
+//   open --evaluated or told, to a small value--> passed on, and the hold is released
+//     |  '--evaluated to anything else--> grown --collected--> the hold is released
+//     '--overruns--> its placeholder takes over the hold
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "graph/code_table.h"
+#include "graph/links.h"
+#include "graph/tables/directory.h"
+#include "graph/tables/placeholders.h"
+#include "graph/thunks/costs.h"
+#include "graph/thunks/sampler.h"
+
+namespace lazuli::graph {
+
+struct Tables;
+
+class ThunkCopies {
+ public:
+  struct Copy {
+    Value value;  // Weak.
+    Address address;
+    PeerId holder = kNoPeer;  // The sender. None at the thunk's home.
+    CodeNumber code = 0;
+  };
+
+  explicit ThunkCopies(Tables& tables) : tables_(tables) {}
+
+  // Whether the reader should get a copy of the object. `header` is what it has, or had just now.
+  bool suits(Value object, Header header, PeerId reader);
+  // A large array whose elements would be left behind one by one, unless it is a packet's root.
+  bool is_lazy_array(Value object, PeerId reader);
+
+  // Gives a thunk to pack, which no evaluator can enter; or nothing if one has entered this.
+  std::optional<Value> send(Entry entry, Value thunk, Header header, PeerId reader);
+  // `is_new` unless this node had something under the address already.
+  void on_received(Entry entry, Value thunk, bool is_new, PeerId sender);
+  // Throws Error on malformed input.
+  void on_value(ByteReader& in, PeerId from);
+  // Passes on the values that have been found. Returns when to call it again.
+  Time step(Time now);
+
+  // Forgets an open copy that this node was sent, and leaves its hold to the caller.
+  std::optional<Copy> take(Value blackhole);
+  // Calls `visit` with each that this node was sent.
+  template <typename Visit>
+  void for_each(const Visit& visit) const {
+    for (const std::vector<Copy>* list : {&young_, &grown_, &open_}) {
+      for (const Copy& copy : *list) {
+        if (copy.holder != kNoPeer) visit(copy);
+      }
+    }
+  }
+  [[nodiscard]] size_t size() const { return young_.size() + open_.size() + grown_.size(); }
+
+  // A step of a collection, before recipes are traced.
+  void sweep(const heap::Collector& collector);
+
+ private:
+  Duration cheap_for(PeerId reader);
+  [[nodiscard]] bool is_closed(Value thunk, Header header, PeerId reader) const;
+  // Returns whether the copy is done with.
+  bool settle(const Copy& copy, Value value);
+  void tell(PeerId to, Address address, std::string_view value);
+  void tell_readers(Entry entry, std::string_view value, PeerId except);
+  void release(const Copy& copy);
+
+  Tables& tables_;
+  std::vector<Copy> young_;  // Open or grown.
+  std::vector<Copy> open_;
+  std::vector<Copy> grown_;
+  std::vector<PeerId> told_;
+  ByteWriter scratch_;
+  PeerId last_reader_ = kNoPeer;
+  Duration last_cheap_{};
+  Time scan_at_{};
+  uint64_t runs_at_scan_ = 0;
+};
+
+}  // namespace lazuli::graph
