@@ -47,14 +47,15 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
   }
 }
 
-size_t MemoryGuard::used_bytes() const {
-  return machine_.heap().statistics().live_bytes + machine_.stack_bytes();
-}
+size_t MemoryGuard::held_bytes() const { return machine_.stack_bytes(); }
+
+size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
 
 // Speculation must be stopped before it has passed the limit.
 bool MemoryGuard::has_outgrown(size_t limit_bytes) const {
   const size_t old_bytes = machine_.heap().old_bytes();
-  return old_bytes > full_bytes(limit_bytes) && old_bytes > used_bytes() + limit_bytes / 8;
+  return old_bytes > full_bytes(limit_bytes) &&
+         old_bytes > machine_.heap().statistics().live_bytes + held_bytes_ + limit_bytes / 8;
 }
 
 bool MemoryGuard::is_pressed(size_t limit_bytes) const {
@@ -71,9 +72,8 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
 
   if (heap.statistics().major_collections != collections_) {
     worked_at_collection_ = scheduler_.worked();
-  } else if (!is_waiting() &&
-             std::max(machine_.stack_bytes(), stack_bytes_) - std::min(machine_.stack_bytes(), stack_bytes_) <
-                 std::min(limit_bytes, kMaxHoardBytes) / 16) {
+  } else if (!is_waiting() && std::max(held_bytes(), held_bytes_) - std::min(held_bytes(), held_bytes_) <
+                                  std::min(limit_bytes, kMaxHoardBytes) / 16) {
     return;
   }
   scheduler_.settle(now);
@@ -81,7 +81,7 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   relieve(limit_bytes, now);
   scheduler_.set_full(used_bytes() > full_bytes(limit_bytes));
   collections_ = heap.statistics().major_collections;
-  stack_bytes_ = machine_.stack_bytes();
+  held_bytes_ = held_bytes();
 }
 
 bool MemoryGuard::may_hold_waste(Time now) const {

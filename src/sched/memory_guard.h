@@ -40,6 +40,8 @@ class MemoryGuard {
   [[nodiscard]] size_t used_bytes() const;
 
  private:
+  // Outside the heap.
+  [[nodiscard]] size_t held_bytes() const;
   [[nodiscard]] bool has_outgrown(size_t limit_bytes) const;
   [[nodiscard]] bool may_hold_waste(Time now) const;
   void park_hoarders(size_t limit_bytes);
@@ -58,7 +60,7 @@ class MemoryGuard {
   bool awaits_census_ = false;
   size_t stuck_at_bytes_ = 0;  // What was used after the last one, if it did not help.
   uint64_t collections_ = 0;
-  size_t stack_bytes_ = 0;  // At the last check.
+  size_t held_bytes_ = 0;  // At the last check.
   Duration worked_at_collection_{};
 };
 
