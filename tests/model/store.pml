@@ -1,12 +1,14 @@
 /* One record in the store of docs/store.md: a write, a later read, merges, and any number of restarts and lost
  * disks. With one record, an old disk and an empty one are the same. Any message may be late or lost.
+ * The record may be a job, a revocation or a tombstone: to admit a user, or to show a job, is to deny one of
+ * those two. A replica whose disk is full may read a peer's log and leave the record out, and then serve: so
+ * here a replica acknowledges and answers from its start.
  * By symmetry, the two acknowledgements that count come from replicas 0 and 1.
  * Defining a NO_... macro breaks one rule, and the search must then find a violation. */
 
 #define NOBODY 3
 #define BIT(r) (1 << (r))
 #define MERGED(r) (merged_from[r] == 7 - BIT(r))
-#define SERVING(r) (merged_from[r] != 0)
 
 #ifdef NO_MAJORITY
 #define QUORUM 1
@@ -15,9 +17,15 @@
 #endif
 
 #ifdef NO_DENY_ONLY_WHEN_MERGED
-#define MAY_DENY(r) SERVING(r)
+#define MAY_DENY(r) true
 #else
 #define MAY_DENY(r) MERGED(r)
+#endif
+
+#ifdef NO_ADMIT_FROM_MAJORITY
+#define ENOUGH_DENIALS(r) true
+#else
+#define ENOUGH_DENIALS(r) (denials != 0 && denials != BIT(r))
 #endif
 
 /* Each byte below is a set of replicas. */
@@ -59,6 +67,14 @@ inline merge(r, peer) {
   fi
 }
 
+inline leave_out(r, peer) {
+  replying[r] = replying[r] & ~BIT(peer);
+#ifdef NO_MERGED_ONLY_WHEN_WHOLE
+  merged_from[r] = merged_from[r] | BIT(peer);
+#endif
+  carrying[r] = carrying[r] & ~BIT(peer)
+}
+
 inline acknowledge() {
   acknowledged = 1;
   synced = 0;
@@ -70,6 +86,8 @@ active [3] proctype replica() {
   do
   :: d_step { merge(_pid, (_pid + 1) % 3) }
   :: d_step { merge(_pid, (_pid + 2) % 3) }
+  :: d_step { carrying[_pid] & BIT((_pid + 1) % 3) -> leave_out(_pid, (_pid + 1) % 3) }
+  :: d_step { carrying[_pid] & BIT((_pid + 2) % 3) -> leave_out(_pid, (_pid + 2) % 3) }
   :: d_step { restart(_pid) }
   :: d_step {
        amnesiac == NOBODY || amnesiac == _pid ->
@@ -82,7 +100,7 @@ active [3] proctype replica() {
        undelivered & BIT(_pid) ->
        undelivered = undelivered & ~BIT(_pid);
        stored[_pid] = 1;
-       synced = synced | (SERVING(_pid) && !acknowledged -> BIT(_pid) & QUORUM : 0)
+       synced = synced | (!acknowledged -> BIT(_pid) & QUORUM : 0)
      }
 #ifdef NO_CONFIRM
   :: d_step { synced == QUORUM -> acknowledge() }
@@ -92,7 +110,7 @@ active [3] proctype replica() {
 #endif
   :: d_step {
        acknowledged && !stored[_pid] && MAY_DENY(_pid) ->
-       assert(denials == 0 || denials == BIT(_pid));
+       assert(!ENOUGH_DENIALS(_pid));
        denials = BIT(_pid)
      }
   od

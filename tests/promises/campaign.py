@@ -45,11 +45,12 @@ def run(options, history):
 
     with ThreadPoolExecutor(len(recorders) + 1) as pool:
         loads = [pool.submit(recorder.work, options.clients, options.seed) for recorder in recorders]
-        loads.append(pool.submit(Trespasser(lab.operator, recorders[0]).work))
+        trespasser = Trespasser(lab.operator, recorders[0])
+        loads.append(pool.submit(trespasser.work))
         try:
             wait_for(lambda: all(recorder.known for recorder in recorders), "the first submissions")
             time.sleep(options.calm)
-            Nemesis(lab, chance, recorders[0].submit_one, rest).run(options.decks, options.faults)
+            Nemesis(lab, chance, recorders[0].submit_one, rest, trespasser.take_back).run(options.decks, options.faults)
             wait_for(lab.is_whole, "the cluster to heal")
         finally:
             healed.set()

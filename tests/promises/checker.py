@@ -179,7 +179,7 @@ def one_key_names_one_job(record):
 
 def refused_job_never_runs(record):
     """Every unknown outcome has been repeated by the end, so a job that nobody was told of is a refused one."""
-    told = {job for story in record.stories for job in story.ids}
+    told = {job for story in record.stories for job in story.ids} | {event.job for event in record.of("errand")}
     seen = {job: event for event in record.listings for job in event.listed}
     seen |= {event.job: event for event in record.of("started")}
     for job in sorted(seen.keys() - told):

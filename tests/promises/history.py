@@ -20,7 +20,8 @@ def digest(data):
 class Event:
     """`kind` is a command of `lazuli`, or one of these:
 
-    trespass `user` asked for another's result, or used a credential after its revocation was acknowledged
+    trespass `user` asked for another's result, or for a credential or a job that had been taken back
+    errand   the trespasser submitted `job`, to delete it, and was not refused
     fault    the fault named in `message` was upon the `member`s, and had been undone by the end
     away     the replica `member` was dead, paused or wholly cut off throughout
     cut      some links were cut throughout

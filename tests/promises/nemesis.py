@@ -33,9 +33,10 @@ def flip_bit(path, chance, first_byte=0):
 
 
 class Nemesis:
-    def __init__(self, lab, chance, submit_one, rest):
+    def __init__(self, lab, chance, submit_one, rest, take_back):
         """`submit_one` records one submission, so that at least that one meets each loss of the majority. `rest`
-        returns once all that the clients have begun has ended."""
+        returns once all that the clients have begun has ended. `take_back` is Trespasser.take_back."""
+        self.take_back = take_back
         self.lab, self.chance, self.submit_one, self.rest = lab, chance, submit_one, rest
         self.loser = None  # The last replica to lose data.
         self.merges_before_loss = 0
@@ -178,6 +179,31 @@ class Nemesis:
     def empty_disk(self):
         yield from self.lose_a_disk(old=False)
 
+    def forget_a_revocation(self):
+        """One replica misses it, one that has it goes back to an old disk, and the third is down."""
+        loser = self.stop_a_replica_that_may_lose_data()
+        loser.start()
+        behind, absent = self.chance.sample([other for other in self.lab.replicas if other is not loser], 2)
+        with self.take_back() as revoke:
+            self.back_up(loser)
+            behind.kill()
+            revoke()
+            absent.kill()
+            loser.kill()
+            self.merges_before_loss = loser.log().count(MERGED)
+            self.replace_disk(loser, old=True)
+            loser.start()
+            behind.start()
+        yield self.lab.replicas
+
+    def revoke_beside_a_full_disk(self):
+        victim = self.chance.choice(self.lab.replicas)
+        with self.take_back() as revoke:
+            victim.fill_disk()
+            revoke()
+        yield [victim]
+        victim.resize_disk()
+
     def flip_bits_in_a_replica(self):
         """The first 100 bytes are spared: they hold the format's version, and another version must not start."""
         loser = self.stop_a_replica_that_may_lose_data()
@@ -204,7 +230,7 @@ class Nemesis:
                   self.pause_a_node, self.pause_some, self.lose_the_majority, self.partition, self.cut_one_way,
                   self.cut_between_nodes, self.reset_connections, self.fill_disks, self.old_disk, self.empty_disk,
                   self.flip_bits_in_a_replica, self.damage_a_nodes_disk, self.lose_a_replica,
-                  self.cut_off_the_majority]
+                  self.cut_off_the_majority, self.forget_a_revocation, self.revoke_beside_a_full_disk]
         return self.chance.sample(faults, len(faults))
 
     def strike(self, faults):

@@ -17,6 +17,7 @@ enum class Rule : uint8_t {
   kWriteBack,            // What a read reports is first written to a majority.
   kRefuseOnlyUnwritten,  // Once a job's record may be written, a failure is "unknown" and not "refused".
   kCheckBallots,         // A proposer gives up when it sees a higher ballot.
+  kAdmitFromMajority,    // One replica's own ledger admits nobody.
   kAdmitWhenCertain,     // A credential is good only if its revocation is certainly absent.
   kShowWhenCertain,      // A job is shown only if its tombstone is certainly absent.
 };

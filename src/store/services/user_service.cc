@@ -35,7 +35,7 @@ void UserService::screen(const net::Identity& identity) {
 }
 
 Task<> UserService::admit(const net::Identity& identity) {
-  if (identity.is_member()) co_return;
+  if (identity.is_member() || quorum_.broken() == Rule::kAdmitFromMajority) co_return;
   const Hash folder = Hash::of(identity.user);
   const View view = co_await quorum_.read({key_of(Kind::kUser, folder)});
   check_serial(identity, view.get<User>(Kind::kUser, folder));

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kFaultsFor = 10s;
 constexpr size_t kUsers = 4;
+// One is revoked after another while the faults last.
+constexpr size_t kGuests = 32;
 
 net::SimOptions network_for(uint64_t seed) {
   return {.stall_probability = seed % 2 == 0 ? 0.02 : 0, .stall = 100ms};
@@ -40,6 +42,8 @@ class Chaos {
     bool saved = false;
     bool cancelling = false;
     bool cancelled = false;
+    bool deleting = false;
+    bool deleted = false;
   };
   struct Module {
     std::string owner;
@@ -53,6 +57,7 @@ class Chaos {
   }
 
   void suffer() {
+    invite_guests();
     for (size_t user = 0; user < kUsers; ++user) {
       const World::User connected = world_.connect();
       ++working_;
@@ -67,13 +72,60 @@ class Chaos {
     stopping_ = true;
   }
 
+  void invite_guests() {
+    std::vector<World::User> guests;
+    for (size_t guest = 0; guest < kGuests; ++guest) {
+      Request request;
+      request.mutable_add_user()->set_name(fmt::format("guest{}", guest));
+      const User user = world_.run(world_.admin(), world_.admin().session->ask(request)).users(0);
+      guests.push_back(world_.connect({user.name(), user.serial()}));
+    }
+    const World::User host = world_.connect();
+    ++working_;
+    world_.spawn(host, revoke(*host.session, guests));
+  }
+
+  Task<> revoke(Session& session, std::vector<World::User> guests) {
+    for (; !guests.empty() && !stopping_; guests.pop_back()) {
+      co_await session.executor().sleep(Duration(below(Duration(kFaultsFor / kGuests * 2).count())));
+      Request request;
+      (below(2) == 0 ? request.mutable_revoke_user() : request.mutable_add_user())
+          ->set_name(guests.back().name);
+      try {
+        co_await session.ask(request);
+        ++working_;
+        world_.spawn(guests.back(), trespass(*guests.back().session));
+      } catch (const StoreError& error) {
+        require(error.worth_retrying(), fmt::format("a user was denied: {}", error.what()));
+      }
+    }
+    --working_;
+  }
+
+  Task<> trespass(Session& session) {
+    Request request;
+    request.mutable_read_clocks();
+    for (int tries = 0; tries < 8; ++tries) {
+      try {
+        co_await session.ask(request);
+        require(false, "a revoked credential was admitted");
+      } catch (const StoreError& error) {
+        require(error.exit_code() == 69, fmt::format("a revoked credential was answered: {}", error.what()));
+      }
+      co_await session.executor().sleep(Duration(below(Duration(200ms).count())));
+    }
+    --working_;
+  }
+
   void settle() {
     net::SimNetwork& network = world_.network;
     require(network.run_until([this] { return working_ == 0; }, network.now() + 2min), "a request hangs");
     network.run_for(5s);
     for (Job& job : jobs_) {
       if (job.refused) require(!world_.log.starts.contains(job.id), "a refused job ran");
-      if (job.exists) check_end(job);
+      if (job.deleted)
+        require(says(exit_of([&] { world_.status(job.id); }), "deleted"), "a deletion was lost");
+      if (job.exists && !job.deleting) check_end(job);
     }
     // Starting again makes each replica scrub its disk.
     for (size_t replica = 0; replica < kReplicas; ++replica) {
@@ -114,6 +166,8 @@ class Chaos {
       }
       return copies >= kMajority || (copies == 1 && nemesis_.has_amnesiac());
     };
+    if (job.deleted) require(at_majority(Kind::kTombstone, 0), "a deletion is not at a majority");
+    if (job.deleting) return;
     if (job.exists) require(at_majority(Kind::kJob, 0), "an acknowledged job is not at a majority");
     if (job.saved)
       require(at_majority(Kind::kOutcome, Outcome::SAVED), "a saved result is not at a majority");
@@ -121,14 +175,19 @@ class Chaos {
 
   Task<> work(Session& session, std::string user) {
     while (!stopping_) {
-      const size_t choice = below(10);
+      const size_t choice = below(12);
       if (choice < 3 || jobs_.empty()) {
         co_await submit(session);
       } else if (choice < 9) {
         const size_t age = below(2) == 0 ? below(jobs_.size()) : below(std::min<size_t>(jobs_.size(), 3));
         co_await inspect(session, *std::next(jobs_.rbegin(), static_cast<int>(age)), choice == 8);
-      } else {
+      } else if (choice == 9) {
         co_await succeeds(push(session, user));
+      } else if (choice == 10 || deleted_.empty()) {
+        co_await succeeds(remove(session, *std::next(jobs_.begin(), static_cast<int>(below(jobs_.size())))));
+      } else {
+        co_await succeeds(look_for(
+            session, *deleted_.rbegin()[static_cast<int>(below(std::min<size_t>(deleted_.size(), 3)))]));
       }
       co_await session.executor().sleep(Duration(below(Duration(60ms).count())));
     }
@@ -155,6 +214,33 @@ class Chaos {
     }
   }
 
+  Task<> remove(Session& session, Job& job) {
+    if (!job.saved || job.deleting) co_return;
+    job.deleting = true;
+    co_await session.remove(job.id);
+    job.deleted = true;
+    deleted_.push_back(&job);
+    check_copies(job);
+  }
+
+  // Each way must throw, or leave the job out.
+  Task<> look_for(Session& session, const Job& job) {
+    const size_t way = below(4);
+    bool is_shown = true;
+    if (way == 0) {
+      is_shown = !(co_await session.list({.key = job.toy.key})).jobs.empty();
+    } else if (way == 1) {
+      co_await session.submit(job.toy.submission(), "");
+    } else if (way == 2) {
+      co_await session.status(job.id);
+    } else {
+      Request request;
+      request.mutable_get_result()->set_job(bytes_of(job.id));
+      co_await session.ask(request);
+    }
+    require(!is_shown, "a deleted job came back");
+  }
+
   static Hash id_of(const Toy& toy) {
     const Submission submission = toy.submission();
     Commit commit;
@@ -175,6 +261,7 @@ class Chaos {
     try {
       const JobState state = (co_await (cancel ? session.cancel(job.id) : session.status(job.id))).state();
       require(!before.refused, "a refused job exists");
+      require(!before.deleted, "a deleted job came back");
       require(!before.saved || state == SAVED, "a saved result was denied");
       require(!(before.cancelled || cancel) || is_finished(state), "a cancelled job is unfinished");
       job.exists = true;
@@ -186,8 +273,9 @@ class Chaos {
       co_await session.result(job.id, [&](std::string_view piece) { bytes += piece; });
       require(bytes == job.toy.output(), "a wrong result");
     } catch (const StoreError& error) {
-      require(error.worth_retrying() || (!before.exists && says(error.what(), "there is no job")),
-              fmt::format("an acknowledged job was denied: {}", error.what()));
+      require(
+          error.worth_retrying() || job.deleting || (!before.exists && says(error.what(), "there is no job")),
+          fmt::format("an acknowledged job was denied: {}", error.what()));
     }
   }
 
@@ -212,6 +300,7 @@ class Chaos {
 
   ChaosReport report_;
   std::list<Job> jobs_;
+  std::vector<const Job*> deleted_;
   std::map<std::string, Module> modules_;
   size_t working_ = 0;
   bool stopping_ = false;

@@ -62,7 +62,10 @@ INSTANTIATE_TEST_SUITE_P(Chaos, BrokenRule,
                                          NamedRule{Rule::kVerifyChecksums, "VerifyChecksums"},
                                          NamedRule{Rule::kWriteBack, "WriteBack"},
                                          NamedRule{Rule::kRefuseOnlyUnwritten, "RefuseOnlyUnwritten"},
-                                         NamedRule{Rule::kCheckBallots, "CheckBallots"}),
+                                         NamedRule{Rule::kCheckBallots, "CheckBallots"},
+                                         NamedRule{Rule::kAdmitWhenCertain, "AdmitWhenCertain"},
+                                         NamedRule{Rule::kAdmitFromMajority, "AdmitFromMajority"},
+                                         NamedRule{Rule::kShowWhenCertain, "ShowWhenCertain"}),
                          [](const auto& test) { return test.param.name; });
 
 }  // namespace
