@@ -1,5 +1,6 @@
 #include "node/job.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -58,6 +59,8 @@ Job::~Job() {
   context_.rota.remove(run_);
   evaluation_.reset();
   stopped_.reset();
+  // Or else the C library would keep what the job's tables have freed.
+  malloc_trim(0);
   context_.blocks.close(run_);
 }
 

@@ -47,15 +47,15 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
   }
 }
 
-size_t MemoryGuard::held_bytes() const { return machine_.stack_bytes(); }
+size_t MemoryGuard::held_bytes() const { return machine_.stack_bytes() + scheduler_.sparks().bytes(); }
 
 size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
 
 // Speculation must be stopped before it has passed the limit.
 bool MemoryGuard::has_outgrown(size_t limit_bytes) const {
   const size_t old_bytes = machine_.heap().old_bytes();
-  return old_bytes > full_bytes(limit_bytes) &&
-         old_bytes > machine_.heap().statistics().live_bytes + held_bytes_ + limit_bytes / 8;
+  return old_bytes + held_bytes_ > full_bytes(limit_bytes) &&
+         old_bytes > machine_.heap().statistics().live_bytes + limit_bytes / 8;
 }
 
 bool MemoryGuard::is_pressed(size_t limit_bytes) const {

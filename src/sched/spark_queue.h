@@ -107,6 +107,11 @@ class SparkQueue {
   void sweep(const heap::Collector& collector);
 
   [[nodiscard]] size_t size() const { return size_; }  // Includes some that have been entered.
+  // About how much memory it takes. A spark that is alone in its group takes more than its thunk.
+  [[nodiscard]] size_t bytes() const {
+    constexpr size_t kLinksAndRankBytes = 320;
+    return by_rank_.size() * (sizeof(Group) + kLinksAndRankBytes) + size_ * sizeof(Spark);
+  }
   // How many sparks have become garbage without being entered.
   [[nodiscard]] uint64_t wasted() const { return wasted_; }
 

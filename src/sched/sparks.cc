@@ -162,6 +162,12 @@ size_t Sparks::size() const {
   return size;
 }
 
+size_t Sparks::bytes() const {
+  size_t bytes = 0;
+  for (const Store& store : stores_) bytes += store.queue.bytes();
+  return bytes;
+}
+
 uint64_t Sparks::wasted() const {
   uint64_t wasted = 0;
   for (const Store& store : stores_) wasted += store.queue.wasted();

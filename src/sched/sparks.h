@@ -82,6 +82,7 @@ class Sparks : private heap::Roots {
   // node.
   [[nodiscard]] bool is_too_new(const Group& group, Time now) const;
   [[nodiscard]] uint64_t wasted() const;
+  [[nodiscard]] size_t bytes() const;
 
  private:
   struct alignas(heap::kCacheLineBytes) Store {

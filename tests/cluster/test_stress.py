@@ -1,6 +1,10 @@
-"""A quick set of the runs of stress.py."""
+"""A quick set of the runs of stress.py, and a search that takes all the memory that it can."""
+
+import re
+from pathlib import Path
 
 import pytest
+from harness import wait_for
 from stress import check
 
 
@@ -9,3 +13,26 @@ from stress import check
 def test_threads_give_evals_outcome(make_cluster, first, nodes, threads, nursery):
     cluster = make_cluster(nodes, "--threads", threads, LAZULI_NURSERY_BYTES=nursery)
     assert [check(cluster, number) for number in range(first, first + 32)] == [None] * 32
+
+
+FORK = """
+import Control.Parallel.Strategies
+go :: Int -> Int
+go n = sum (parMap rseq go [2 * n, 2 * n + 1])
+main = print (go 1)
+"""
+
+
+@pytest.mark.parametrize("threads", [1, 8])
+def test_a_search_without_a_base_case_fails_alone_and_its_memory_goes_back(make_cluster, program, threads):
+    cluster = make_cluster(1, "--threads", threads, "--node-memory", "512M")
+    status = Path(f"/proc/{cluster.members()['node0']['pid']}/status")
+
+    def mebibytes(name):
+        return int(re.search(rf"{name}:\s*(\d+)", status.read_text())[1]) // 1024
+
+    assert "out of memory" in cluster.fails(1, "run", program(FORK))
+    # The limit is on what is live, and a collection needs room to copy.
+    assert mebibytes("VmHWM") < 2 * 512
+    wait_for(lambda: mebibytes("VmRSS") < 64, "the memory to go back")
+    assert cluster.ok("run", program("main = print 1")) == "1\n"
