@@ -9,7 +9,7 @@ module Numeric
   , fromRat, Floating (..)
   ) where
 
-import Data.Char (digitToInt, intToDigit, isDigit, isHexDigit, isOctDigit)
+import Data.Char (digitToInt, intToDigit, isDigit, isHexDigit, isOctDigit, isSpace)
 import Data.List (foldl')
 import Lazuli.Lex (Numeral (..), scanNumeral)
 import Lazuli.ShowFloat (exactDigits)
@@ -118,7 +118,7 @@ readOct = readInt 8 isOctDigit digitToInt
 readHex = readInt 16 isHexDigit digitToInt
 
 readFloat :: RealFrac a => ReadS a
-readFloat text = [(value numeral, rest) | any isDigit (take 1 text), (numeral, rest) <- scanNumeral text]
+readFloat text = [(value numeral, rest) | (numeral, rest) <- scanNumeral (dropWhile isSpace text)]
   where
     value (Whole n) = fromInteger n
     value (Scaled n power) = fromRational (fromInteger n * 10 ^^ power)

@@ -6,9 +6,10 @@ module Control.DeepSeq (NFData (..), deepseq, force, ($!!), (<$!!>), rwhnf) wher
 import Control.Applicative (Const (..), ZipList (..))
 import Data.Monoid
 import Data.Ord (Down (..))
-import Lazuli.Array
+import Lazuli.Array (Array, shaped)
 import Lazuli.Prim (Word64)
 import Lazuli.Real (Ratio (..))
+import Lazuli.Storage (Shaped (..))
 
 infixr 0 $!!
 infixl 4 <$!!>
@@ -85,7 +86,7 @@ instance NFData a => NFData (Ratio a) where
   rnf (n :% d) = n `deepseq` rnf d
 
 instance (NFData i, NFData e) => NFData (Array i e) where
-  rnf a = bounds a `deepseq` foldr deepseq () a
+  rnf a = case shaped a of Shaped low high _ _ _ _ _ _ -> (low, high) `deepseq` foldr deepseq () a
 
 instance NFData a => NFData (Const a b) where
   rnf (Const x) = rnf x

@@ -171,7 +171,7 @@ instance Bits Integer where
   testBit (Big bytes) n
     | n >= 0 && indexByte bytes 7 == 0 =
         let at = 8 + shiftRight n 3 in at < bytesLength bytes && odd (shiftRight (indexByte bytes at) (andInt n 7))
-  testBit x n = n >= 0 && odd (fromInteger (shiftR x n) :: Int)
+  testBit x n = if n < 0 then x < 0 else odd (fromInteger (shiftR x n) :: Int)
   bitSizeMaybe _ = Nothing
   isSigned _ = True
   popCount (Small x) | x >= 0 = countOnes x

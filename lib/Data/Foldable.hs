@@ -23,12 +23,12 @@ class Foldable t where
   foldMap, foldMap' :: Monoid m => (a -> m) -> t a -> m
   foldr, foldr' :: (a -> b -> b) -> b -> t a -> b
   foldl, foldl' :: (b -> a -> b) -> b -> t a -> b
-  foldr1, foldl1 :: (a -> a -> a) -> t a -> a
+  foldr1, foldl1 :: Located => (a -> a -> a) -> t a -> a
   toList :: t a -> [a]
   null :: t a -> Bool
   length :: t a -> Int
   elem :: Eq a => a -> t a -> Bool
-  maximum, minimum :: Ord a => t a -> a
+  maximum, minimum :: (Located, Ord a) => t a -> a
   sum, product :: Num a => t a -> a
 
   {-# INLINE foldMap #-}
@@ -172,7 +172,7 @@ any test xs = List.any test (toList xs)
 all test xs = List.all test (toList xs)
 
 -- | Of equal elements, 'maximumBy' gives the last and 'minimumBy' the first.
-maximumBy, minimumBy :: Foldable t => (a -> a -> Ordering) -> t a -> a
+maximumBy, minimumBy :: (Located, Foldable t) => (a -> a -> Ordering) -> t a -> a
 {-# INLINE maximumBy #-}
 {-# INLINE minimumBy #-}
 maximumBy order xs = List.reduce "maximumBy" (\a b -> case order a b of GT -> a; _ -> b) (toList xs)

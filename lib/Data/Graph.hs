@@ -2,7 +2,7 @@
 
 -- | Directed graphs and searches in depth.
 module Data.Graph
-  ( Graph, Bounds, Edge, Vertex, Table, Tree (..), Forest
+  ( Graph, Bounds, Edge, Vertex, Table, Tree (Node), Forest
     -- * Building and looking
   , graphFromEdges, graphFromEdges', buildG, transposeG, vertices, edges, outdegree, indegree
     -- * Searches

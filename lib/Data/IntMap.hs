@@ -33,13 +33,14 @@ module Data.IntMap
 import qualified Data.Foldable as Foldable
 import Data.Maybe (fromMaybe)
 import Data.Traversable (mapAccumL, mapAccumR)
-import Lazuli.Base (build)
+import Lazuli.Base (Located (..), build)
 import Lazuli.Entry
 import Lazuli.IntSet (IntSet, Key)
 import qualified Lazuli.IntSet as IntSet
 import qualified Lazuli.List as List
-import Lazuli.Prim (Box (..))
+import Lazuli.Prim (Box (..), Bytes)
 import Lazuli.Radix (IntMap (Tip))
+import Lazuli.Text (failAt)
 import Lazuli.Trie
   ( delete, deleteMax, deleteMin, difference, disjoint, elems, greatest, insert, intersection
   , isSubmapOfBy, least, singleton, size, toAscList, union
@@ -123,9 +124,9 @@ alterF f key m = fmap (\result -> alter (const result) key m) (f (lookup key m))
 
 -- Querying
 
-missingKey :: a
+missingKey :: Bytes -> Key -> a
 {-# NOINLINE missingKey #-}
-missingKey = error "IntMap: the key is not in the map"
+missingKey place key = failAt place ("IntMap: the key is not in the map: " ++ show key)
 
 lookup :: Key -> IntMap a -> Maybe a
 {-# INLINE lookup #-}
@@ -135,9 +136,9 @@ lookup key m = Core.search key m Nothing Just
 {-# INLINE (!?) #-}
 m !? key = lookup key m
 
-(!) :: IntMap a -> Key -> a
+(!) :: Located => IntMap a -> Key -> a
 {-# INLINE (!) #-}
-(!) m key = findWithDefault missingKey key m
+(!) m key = findWithDefault (missingKey site key) key m
 
 findWithDefault :: a -> Key -> IntMap a -> a
 {-# INLINE findWithDefault #-}
@@ -331,6 +332,7 @@ split :: Key -> IntMap a -> (IntMap a, IntMap a)
 split key m = case splitLookup key m of (lower, _, higher) -> (lower, higher)
 
 splitLookup :: Key -> IntMap a -> (IntMap a, Maybe a, IntMap a)
+splitLookup _ Tip = (Tip, Nothing, Tip)
 splitLookup key m = case Core.spanKeys (< key) m of
   (lower, rest) -> case lookup key rest of
     Nothing -> (lower, Nothing, rest)
@@ -344,7 +346,7 @@ lookupMin, lookupMax :: IntMap a -> Maybe (Key, a)
 lookupMin m = least m Nothing (curry Just)
 lookupMax m = greatest m Nothing (curry Just)
 
-findMin, findMax :: IntMap a -> (Key, a)
+findMin, findMax :: Located => IntMap a -> (Key, a)
 {-# INLINE findMin #-}
 {-# INLINE findMax #-}
 findMin m = least m Core.noEntry (,)

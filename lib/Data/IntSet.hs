@@ -23,7 +23,7 @@ module Data.IntSet
 
 import qualified Data.Foldable as Foldable
 import Data.Maybe (fromMaybe)
-import Lazuli.Base (build)
+import Lazuli.Base (Located, build)
 import Lazuli.Bitmap (filterBits)
 import Lazuli.IntSet
 import qualified Lazuli.List as List
@@ -84,6 +84,7 @@ split :: Key -> IntSet -> (IntSet, IntSet)
 split key set = let !lower = keysBelow key set; !higher = keysAbove key set in (lower, higher)
 
 splitMember :: Key -> IntSet -> (IntSet, Bool, IntSet)
+splitMember _ Empty = (Empty, False, Empty)
 splitMember key set = case split key set of (lower, higher) -> (lower, member key set, higher)
 
 map, mapMonotonic :: (Key -> Key) -> IntSet -> IntSet
@@ -105,11 +106,11 @@ foldl, foldl' :: (a -> Key -> a) -> a -> IntSet -> a
 foldl f start set = foldDescending (flip f) start set
 foldl' f start set = List.foldl' f start (toAscList set)
 
-noElement :: a
+noElement :: Located => a
 {-# NOINLINE noElement #-}
 noElement = error "IntSet: an empty set has no least or greatest element"
 
-findMin, findMax :: IntSet -> Key
+findMin, findMax :: Located => IntSet -> Key
 findMin set = fromMaybe noElement (lookupMin set)
 findMax set = fromMaybe noElement (lookupMax set)
 

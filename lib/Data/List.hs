@@ -32,7 +32,7 @@ module Data.List
 import Data.Foldable (find, foldl', maximumBy, minimumBy)
 import Data.Traversable (mapAccumL, mapAccumR)
 import Lazuli.Base (build, oneShot)
-import Lazuli.List (foldl1', indexTooLarge, negativeIndex, scanl')
+import Lazuli.List (foldl1', scanl')
 import Lazuli.Sort
 import Lazuli.Zip
 
@@ -231,9 +231,9 @@ genericSplitAt n xs
 
 genericIndex :: Integral n => [a] -> n -> a
 genericIndex xs n
-  | n < 0 = negativeIndex
+  | n < 0 = error "List.genericIndex: negative index"
   | x : _ <- genericDrop n xs = x
-  | otherwise = indexTooLarge
+  | otherwise = error "List.genericIndex: index too large"
 
 genericReplicate :: Integral n => n -> a -> [a]
 genericReplicate n x = genericTake n (repeat x)

@@ -37,7 +37,7 @@ import qualified Data.Foldable as Foldable
 import Data.Maybe (fromMaybe)
 import Data.Traversable (mapAccumL, mapAccumR)
 import Lazuli.Balance
-import Lazuli.Base (build)
+import Lazuli.Base (Located, build)
 import Lazuli.Entry
 import qualified Lazuli.List as List
 import Lazuli.Prim (Box (..))
@@ -137,7 +137,7 @@ alterF f key m = fmap (\result -> alter (const result) key m) (f (lookup key m))
 
 -- Querying
 
-missingKey :: a
+missingKey :: Located => a
 {-# NOINLINE missingKey #-}
 missingKey = error "Map: the key is not in the map"
 
@@ -149,7 +149,7 @@ lookup key m = Core.search key m Nothing Just
 {-# INLINE (!?) #-}
 m !? key = lookup key m
 
-(!) :: Ord k => Map k a -> k -> a
+(!) :: (Located, Ord k) => Map k a -> k -> a
 {-# INLINE (!) #-}
 (!) m key = findWithDefault missingKey key m
 
@@ -357,7 +357,7 @@ spanAntitone test m = splitAt (countWhile test m) m
 lookupIndex :: Ord k => k -> Map k a -> Maybe Int
 lookupIndex key m = if member key m then Just $! countWhile (< key) m else Nothing
 
-findIndex :: Ord k => k -> Map k a -> Int
+findIndex :: (Located, Ord k) => k -> Map k a -> Int
 findIndex key m = fromMaybe missingKey (lookupIndex key m)
 
 elemAt :: Int -> Map k a -> (k, a)
@@ -394,13 +394,13 @@ lookupMin, lookupMax :: Map k a -> Maybe (k, a)
 lookupMin m = least m Nothing (curry Just)
 lookupMax m = greatest m Nothing (curry Just)
 
-findMin, findMax :: Map k a -> (k, a)
+findMin, findMax :: Located => Map k a -> (k, a)
 {-# INLINE findMin #-}
 {-# INLINE findMax #-}
 findMin m = least m Core.noEntry (,)
 findMax m = greatest m Core.noEntry (,)
 
-deleteFindMin, deleteFindMax :: Map k a -> ((k, a), Map k a)
+deleteFindMin, deleteFindMax :: Located => Map k a -> ((k, a), Map k a)
 {-# INLINE deleteFindMin #-}
 {-# INLINE deleteFindMax #-}
 deleteFindMin m = fromMaybe (Core.noEntry, Tip) (minViewWithKey m)

@@ -3,19 +3,15 @@ module Data.Maybe
   ( Maybe (..), maybe, isJust, isNothing, fromJust, fromMaybe, listToMaybe, maybeToList, catMaybes, mapMaybe
   ) where
 
-import Lazuli.Base (build)
+import Lazuli.Base (Located, build)
 
 isJust, isNothing :: Maybe a -> Bool
 isJust m = maybe False (const True) m
 isNothing m = not (isJust m)
 
-fromJust :: Maybe a -> a
+fromJust :: Located => Maybe a -> a
 {-# INLINE fromJust #-}
-fromJust m = fromMaybe unexpectedNothing m
-
-unexpectedNothing :: a
-{-# NOINLINE unexpectedNothing #-}
-unexpectedNothing = error "Maybe.fromJust: Nothing"
+fromJust m = fromMaybe (error "Maybe.fromJust: Nothing") m
 
 fromMaybe :: a -> Maybe a -> a
 {-# INLINE fromMaybe #-}

@@ -1,6 +1,6 @@
 -- | Wrappers that choose a semigroup.
 module Data.Semigroup
-  ( Semigroup (..), sconcat, stimes, mtimesDefault, NonEmpty (..)
+  ( Semigroup (..), sconcat, stimes, mtimesDefault
   , Min (..), Max (..), First (..), Last (..), Arg (..), ArgMin, ArgMax
   , Dual (..), Endo (..), All (..), Any (..), Sum (..), Product (..)
   ) where

@@ -27,6 +27,7 @@ import Data.Map (Map)
 import qualified Data.Map as Map
 import Data.Maybe (fromMaybe)
 import Lazuli.Balance (append)
+import Lazuli.Base (Located)
 import qualified Lazuli.List as List
 import Lazuli.Set
 import Lazuli.Tree (fromEntries, hasKeysIn, noEntry)
@@ -195,7 +196,7 @@ lookupMin, lookupMax :: Set a -> Maybe a
 lookupMin (Set tree) = keyOf (Map.lookupMin tree)
 lookupMax (Set tree) = keyOf (Map.lookupMax tree)
 
-findMin, findMax :: Set a -> a
+findMin, findMax :: Located => Set a -> a
 findMin set = fromMaybe noEntry (lookupMin set)
 findMax set = fromMaybe noEntry (lookupMax set)
 
@@ -203,7 +204,7 @@ deleteMin, deleteMax :: Set a -> Set a
 deleteMin (Set tree) = Set (Map.deleteMin tree)
 deleteMax (Set tree) = Set (Map.deleteMax tree)
 
-deleteFindMin, deleteFindMax :: Set a -> (a, Set a)
+deleteFindMin, deleteFindMax :: Located => Set a -> (a, Set a)
 {-# INLINE deleteFindMin #-}
 {-# INLINE deleteFindMax #-}
 deleteFindMin set = fromMaybe (noEntry, empty) (minView set)

@@ -1,148 +1,170 @@
 {-# LANGUAGE BangPatterns #-}
 
--- | Immutable lazy arrays. The items under construction are always a function's last argument, so that no
--- partial application can capture them.
+-- | Immutable arrays, lazy or unboxed.
 module Lazuli.Array
-  ( Array, array, listArray, accumArray, (!), bounds, indices, elems, assocs, (//), accum, ixmap
+  ( Array, UArray, IArray (..), shaped, unshaped, checkedGrid, items
+  , array, listArray, accumArray, (!), unsafeAt, indices, elems, assocs, (//), accum, amap, ixmap
   ) where
 
 import Data.Foldable (Foldable (..))
-import Lazuli.Base (build, oneShot)
+import Lazuli.Base (Located, build, oneShot)
 import Lazuli.Ix
 import Lazuli.Prim
+import Lazuli.Storage
 
 infixl 9 !, //
 
--- | The bounds, the fields of their 'Grid', and the items.
-data Array i e = Array !i !i !Int !Int !Int !Int !Int !(Items e)
+-- | A program cannot name the superclass, so it has no instances but these two, and each is a 'Shaped'.
+class Storage e a => IArray a e where
+  bounds :: Ix i => a i e -> (i, i)
+  numElements :: Ix i => a i e -> Int
 
--- | Makes an array by writing into items that all start with one value.
-create :: Ix i => (i, i) -> e -> (Grid -> Items e -> Items e) -> Array i e
-{-# INLINE create #-}
-create (!low, !high) initial fill = case gridOf (low, high) of
-  grid@(Grid size top rows left columns)
-    | size < 0 -> negativeSize
-    | otherwise ->
-        let !blank = newItems size initial
-            !items = fill grid blank
-         in Array low high size top rows left columns items
+  {-# INLINE bounds #-}
+  bounds a = case shaped a of Shaped low high _ _ _ _ _ _ -> (low, high)
+  numElements a = sizeOf a
 
-negativeSize, undefinedElement :: a
+instance IArray Array e
+
+instance Unboxed e => IArray UArray e
+
+shaped :: a i e -> Shaped a i e
+{-# INLINE shaped #-}
+shaped = coerce
+
+unshaped :: Shaped a i e -> a i e
+{-# INLINE unshaped #-}
+unshaped = coerce
+
+checkedGrid :: Ix i => (i, i) -> Grid
+{-# INLINE checkedGrid #-}
+checkedGrid (!low, !high) = case gridOf (low, high) of
+  grid@(Grid size _ _ _ _) -> if size < 0 then negativeSize else grid
+
+negativeSize :: a
 {-# NOINLINE negativeSize #-}
-{-# NOINLINE undefinedElement #-}
 negativeSize = error "Negative range size"
-undefinedElement = error "(Array.!): undefined array element"
 
-gridOfArray :: Array i e -> Grid
+-- | Makes an array by writing into a new store.
+create :: Ix i => (i, i) -> (Int -> Store a e) -> (Grid -> Store a e -> Store a e) -> a i e
+{-# INLINE create #-}
+create limits@(low, high) new fill = case checkedGrid limits of
+  grid@(Grid size top rows left columns) ->
+    let !start = new size
+        !store = fill grid start
+     in unshaped (Shaped low high size top rows left columns store)
+
+gridOfArray :: a i e -> Grid
 {-# INLINE gridOfArray #-}
-gridOfArray (Array _ _ size top rows left columns _) = Grid size top rows left columns
+gridOfArray a = case shaped a of Shaped _ _ size top rows left columns _ -> Grid size top rows left columns
 
-sizeOf :: Array i e -> Int
-sizeOf (Array _ _ size _ _ _ _ _) = size
+sizeOf :: a i e -> Int
+sizeOf a = case shaped a of Shaped _ _ size _ _ _ _ _ -> size
 
-itemsOf :: Array i e -> Items e
-itemsOf (Array _ _ _ _ _ _ _ items) = items
+storeOf :: a i e -> Store a e
+storeOf a = case shaped a of Shaped _ _ _ _ _ _ _ store -> store
 
-itemAt :: Array i e -> Int -> e
+itemAt :: Storage e a => a i e -> Int -> e
 {-# INLINE itemAt #-}
-itemAt a at = case indexItem (itemsOf a) at of Box x -> x
+itemAt a at = case get (storeOf a) at of Box x -> x
 
-withItems :: Array i e -> Items f -> Array i f
-{-# INLINE withItems #-}
-withItems (Array low high size top rows left columns _) = Array low high size top rows left columns
-
--- | Writes the first elements of a list, and does not look at the list beyond them.
-writeList :: Int -> [e] -> Items e -> Items e
-{-# INLINE writeList #-}
-writeList size xs !blank = if size == 0 then blank else foldr step (\ !_ -> oneShot (\ !items -> items)) xs 0 blank
-  where
-    {-# INLINE step #-}
-    step x next = oneShot $ \ !at -> oneShot $ \ !items ->
-      let !written = writeItem items at x in if at + 1 == size then written else next (at + 1) written
+withStore :: a i e -> Store a f -> a i f
+{-# INLINE withStore #-}
+withStore a store = case shaped a of
+  Shaped low high size top rows left columns _ -> unshaped (Shaped low high size top rows left columns store)
 
 -- | Applies each pair's value at its index.
-writePairs :: Ix i => (Items e -> Int -> a -> Items e) -> (i, i) -> [(i, a)] -> Grid -> Items e -> Items e
+writePairs :: (Located, Ix i) => (s -> Int -> x -> s) -> (i, i) -> [(i, x)] -> Grid -> s -> s
 {-# INLINE writePairs #-}
-writePairs write limits pairs grid !start = foldr step (\ !items -> items) pairs start
+writePairs write limits pairs grid !start = foldr step (\ !store -> store) pairs start
   where
     {-# INLINE step #-}
-    step pair next = oneShot $ \ !items -> case pair of
-      (i, x) -> let !at = offset grid limits i; !written = write items at x in next written
+    step pair next = oneShot $ \ !store -> case pair of
+      (i, x) -> let !at = offset grid limits i; !written = write store at x in next written
 
-combineItem :: (e -> a -> e) -> Items e -> Int -> a -> Items e
+combineItem :: Storage e a => (e -> x -> e) -> Store a e -> Int -> x -> Store a e
 {-# INLINE combineItem #-}
-combineItem f items at x = case readItem items at of Box old -> let !new = f old x in writeItem items at new
+combineItem f store at x = case getNow store at of Box old -> let !new = f old x in put store at new
 
-array :: Ix i => (i, i) -> [(i, e)] -> Array i e
+array :: (Located, IArray a e, Ix i) => (i, i) -> [(i, e)] -> a i e
 {-# INLINE array #-}
-array limits pairs = create limits undefinedElement (writePairs writeItem limits pairs)
+array limits pairs = create limits blank (writePairs put limits pairs)
 
-listArray :: Ix i => (i, i) -> [e] -> Array i e
+listArray :: (IArray a e, Ix i) => (i, i) -> [e] -> a i e
 {-# INLINE listArray #-}
-listArray limits xs = create limits undefinedElement (\(Grid size _ _ _ _) blank -> writeList size xs blank)
+listArray limits xs = create limits blank (\(Grid size _ _ _ _) start -> writeList size xs start)
 
-accumArray :: Ix i => (e -> a -> e) -> e -> (i, i) -> [(i, a)] -> Array i e
+accumArray :: (Located, IArray a e, Ix i) => (e -> x -> e) -> e -> (i, i) -> [(i, x)] -> a i e
 {-# INLINE accumArray #-}
-accumArray f initial limits pairs = create limits initial (writePairs (combineItem f) limits pairs)
+accumArray f initial limits pairs =
+  create limits (\size -> filled size initial) (writePairs (combineItem f) limits pairs)
 
-revise :: Ix i => (Items e -> Int -> a -> Items e) -> Array i e -> [(i, a)] -> Array i e
+revise :: (Located, IArray a e, Ix i) => (Store a e -> Int -> x -> Store a e) -> a i e -> [(i, x)] -> a i e
 {-# INLINE revise #-}
 revise write !a pairs =
-  let !copy = copyItems (itemsOf a)
-      !items = writePairs write (bounds a) pairs (gridOfArray a) copy
-   in withItems a items
+  let !copy = copyStore (storeOf a)
+      !store = writePairs write (bounds a) pairs (gridOfArray a) copy
+   in withStore a store
 
-(//) :: Ix i => Array i e -> [(i, e)] -> Array i e
+(//) :: (Located, IArray a e, Ix i) => a i e -> [(i, e)] -> a i e
 {-# INLINE (//) #-}
-a // pairs = revise writeItem a pairs
+a // pairs = revise put a pairs
 
-accum :: Ix i => (e -> a -> e) -> Array i e -> [(i, a)] -> Array i e
+accum :: (Located, IArray a e, Ix i) => (e -> x -> e) -> a i e -> [(i, x)] -> a i e
 {-# INLINE accum #-}
 accum f a pairs = revise (combineItem f) a pairs
 
-(!) :: Ix i => Array i e -> i -> e
+(!) :: (Located, IArray a e, Ix i) => a i e -> i -> e
 {-# INLINE (!) #-}
-Array low high size top rows left columns items ! i =
-  case indexItem items (offset (Grid size top rows left columns) (low, high) i) of Box x -> x
+a ! i = case shaped a of
+  Shaped low high size top rows left columns store ->
+    case get store (offset (Grid size top rows left columns) (low, high) i) of Box x -> x
 
-bounds :: Array i e -> (i, i)
-{-# INLINE bounds #-}
-bounds (Array low high _ _ _ _ _ _) = (low, high)
+unsafeAt :: (Located, IArray a e, Ix i) => a i e -> Int -> e
+{-# INLINE unsafeAt #-}
+unsafeAt !a at = itemAt a (along 0 (sizeOf a) at)
 
-indices :: Ix i => Array i e -> [i]
+indices :: (IArray a e, Ix i) => a i e -> [i]
 {-# INLINE indices #-}
 indices a = range (bounds a)
 
-elems :: Array i e -> [e]
+elems :: (IArray a e, Ix i) => a i e -> [e]
 {-# INLINE elems #-}
-elems a = build (\cons nil -> foldItems cons nil a)
+elems a = items a
 
-foldItems :: (e -> r -> r) -> r -> Array i e -> r
+items :: Storage e a => a i e -> [e]
+{-# INLINE items #-}
+items a = build (\cons nil -> foldItems cons nil a)
+
+foldItems :: Storage e a => (e -> r -> r) -> r -> a i e -> r
 {-# INLINE foldItems #-}
-foldItems f end (Array _ _ size _ _ _ _ items) = go 0
-  where
-    go !at = if at == size then end else case indexItem items at of Box x -> f x (go (at + 1))
+foldItems f end a = case shaped a of
+  Shaped _ _ size _ _ _ _ store ->
+    let go !at = if at == size then end else case get store at of Box x -> f x (go (at + 1)) in go 0
 
-assocs :: Ix i => Array i e -> [(i, e)]
+assocs :: (IArray a e, Ix i) => a i e -> [(i, e)]
 {-# INLINE assocs #-}
 assocs !a = map pair (indices a)
   where
-    pair i = case indexItem (itemsOf a) (offset (gridOfArray a) (bounds a) i) of Box x -> (i, x)
+    pair i = case get (storeOf a) (offset (gridOfArray a) (bounds a) i) of Box x -> (i, x)
 
-ixmap :: (Ix i, Ix j) => (i, i) -> (i -> j) -> Array j e -> Array i e
+ixmap :: (Located, IArray a e, Ix i, Ix j) => (i, i) -> (i -> j) -> a j e -> a i e
 ixmap limits f a = array limits [(i, a ! f i) | i <- range limits]
 
+amap :: (IArray a x, IArray a e, Ix i) => (x -> e) -> a i x -> a i e
+{-# INLINE amap #-}
+amap f a = refill a (map f (items a))
+
 -- | An array with the same bounds.
-refill :: Array i e -> [f] -> Array i f
+refill :: Storage f a => a i e -> [f] -> a i f
 {-# INLINE refill #-}
 refill a xs =
-  let !blank = newItems (sizeOf a) undefinedElement
-      !items = writeList (sizeOf a) xs blank
-   in withItems a items
+  let !start = blank (sizeOf a)
+      !store = writeList (sizeOf a) xs start
+   in withStore a store
 
 instance Functor (Array i) where
   {-# INLINE fmap #-}
-  fmap f a = refill a (map f (elems a))
+  fmap f a = refill a (map f (items a))
 
 instance Foldable (Array i) where
   {-# INLINE foldr #-}
@@ -150,28 +172,48 @@ instance Foldable (Array i) where
   foldr f end a = foldItems f end a
   foldl f start a = go (sizeOf a - 1)
     where
-      go at = if at < 0 then start else case indexItem (itemsOf a) at of Box x -> f (go (at - 1)) x
-  toList a = elems a
+      go at = if at < 0 then start else case get (storeOf a) at of Box x -> f (go (at - 1)) x
+  toList a = items a
   length = sizeOf
   null a = sizeOf a == 0
 
 instance Ix i => Traversable (Array i) where
-  traverse f a = fmap (refill a) (traverse f (elems a))
+  traverse f a = fmap (refill a) (traverse f (items a))
 
-instance (Ix i, Eq e) => Eq (Array i e) where
-  a == b
-    | null a = null b
+instance (IArray a e, Ix i, Eq e) => Eq (Shaped a i e) where
+  x == y
+    | sizeOf a == 0 = sizeOf b == 0
     | otherwise = bounds a == bounds b && and [itemAt a i == itemAt b i | i <- [0 .. sizeOf a - 1]]
+    where
+      a = unshaped x
+      b = unshaped y
 
-instance (Ix i, Ord e) => Ord (Array i e) where
-  compare a b
-    | null a || null b || bounds a /= bounds b = compare (assocs a) (assocs b)
+instance (IArray a e, Ix i, Ord e) => Ord (Shaped a i e) where
+  compare x y
+    | sizeOf a == 0 || sizeOf b == 0 || bounds a /= bounds b = compare (assocs a) (assocs b)
     | otherwise = foldr (\i rest -> compare (itemAt a i) (itemAt b i) <> rest) EQ [0 .. sizeOf a - 1]
+    where
+      a = unshaped x
+      b = unshaped y
 
-instance (Ix i, Show i, Show e) => Show (Array i e) where
-  showsPrec precedence a =
+instance (IArray a e, Ix i, Show i, Show e) => Show (Shaped a i e) where
+  showsPrec precedence x =
     showParen (precedence > 9) (showString "array " . showsPrec 11 (bounds a) . showChar ' ' . shows (assocs a))
+    where
+      a = unshaped x
 
-instance (Ix i, Read i, Read e) => Read (Array i e) where
+instance (IArray a e, Ix i, Read i, Read e) => Read (Shaped a i e) where
   readsPrec precedence = readParen (precedence > 10) $ \text ->
-    [(array ends pairs, rest) | ("array", a) <- lex text, (ends, b) <- readsPrec 11 a, (pairs, rest) <- readsPrec 11 b]
+    [ (shaped (array ends pairs), rest)
+    | ("array", a) <- lex text, (ends, b) <- readsPrec 11 a, (pairs, rest) <- readsPrec 11 b
+    ]
+
+deriving newtype instance (Ix i, Eq e) => Eq (Array i e)
+deriving newtype instance (Ix i, Ord e) => Ord (Array i e)
+deriving newtype instance (Ix i, Show i, Show e) => Show (Array i e)
+deriving newtype instance (Ix i, Read i, Read e) => Read (Array i e)
+
+deriving newtype instance (IArray UArray e, Ix i, Eq e) => Eq (UArray i e)
+deriving newtype instance (IArray UArray e, Ix i, Ord e) => Ord (UArray i e)
+deriving newtype instance (IArray UArray e, Ix i, Show i, Show e) => Show (UArray i e)
+deriving newtype instance (IArray UArray e, Ix i, Read i, Read e) => Read (UArray i e)

@@ -57,7 +57,7 @@ instance Fractional Double where
 
 instance Fractional Float where
   {-# INLINE fromRational #-}
-  a / b = viaDouble divDouble a b
+  (/) = divFloat
   fromRational (Small n :% Small d) | fitsBits 24 n && fitsBits 24 d = intToFloat n / intToFloat d
   fromRational ratio = narrow (nearest 24 (negate 149) ratio)
   fromDouble = narrow

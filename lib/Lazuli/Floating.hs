@@ -80,7 +80,7 @@ instance Floating Float where
   exp = single exp
   log = single log
   sqrt = single sqrt
-  (**) = viaDouble (**)
+  x ** y = narrow (widen x ** widen y)
   sin = single sin
   cos = single cos
   tan = single tan

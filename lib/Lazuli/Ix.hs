@@ -1,10 +1,11 @@
 {-# LANGUAGE NoImplicitPrelude #-}
 
 -- | The class Ix, with hidden methods that let an array check and locate an index in a few instructions.
-module Lazuli.Ix (Ix (..), Grid (..), badIndex) where
+module Lazuli.Ix (Ix (..), Grid (..), along, indexBy, within) where
 
 import Lazuli.Base
 import Lazuli.Enum
+import Lazuli.List (decimal, (++))
 import Lazuli.Num
 import Lazuli.Ord
 import Lazuli.Prim
@@ -15,7 +16,7 @@ import Lazuli.Tuple ()
 -- Only the size has a meaning unless the index is an ordinal or a pair of them.
 data Grid = Grid !Int !Int !Int !Int !Int
 
--- | The last four methods are hidden from programs.
+-- | The last five methods are hidden from programs.
 class Ord a => Ix a where
   range :: (a, a) -> [a]
   index :: (a, a) -> a -> Int
@@ -28,23 +29,41 @@ class Ord a => Ix a where
 
   gridOf :: (a, a) -> Grid
 
-  -- | 'index', given the grid of the same bounds. The result is always below the size.
-  offset :: Grid -> (a, a) -> a -> Int
+  -- | 'index', for a message that says where.
+  position :: Located => (a, a) -> a -> Int
 
+  -- | 'position', given the grid of the same bounds. The result is always below the size.
+  offset :: Located => Grid -> (a, a) -> a -> Int
+
+  {-# INLINE position #-}
   {-# INLINE offset #-}
   rangeSize bounds@(_, high) = if inRange bounds high then index bounds high + 1 else 0
   isOrdinal _ = False
   ordinal _ = 0
   gridOf bounds@(low, _) = let size = rangeSize bounds in Grid size (ordinal low) size 0 1
-  offset (Grid size top _ _ _) bounds i = below size (if isOrdinal i then ordinal i - top else index bounds i)
+  position bounds@(low, high) i
+    | inRange bounds i = if isOrdinal i then ordinal i - ordinal low else index bounds i
+    | isOrdinal i = outOfBounds site (ordinal i) (ordinal low) (ordinal high)
+    | otherwise = badIndex
+  offset (Grid size top _ _ _) bounds i =
+    if isOrdinal i then along top size (ordinal i) else along 0 size (position bounds i)
 
-badIndex :: a
+badIndex :: Located => a
 {-# NOINLINE badIndex #-}
 badIndex = error "Ix.index: index out of range"
 
-below :: Int -> Int -> Int
-{-# INLINE below #-}
-below limit n = if ltUnsigned n limit then n else badIndex
+outOfBounds :: Bytes -> Int -> Int -> Int -> a
+{-# NOINLINE outOfBounds #-}
+outOfBounds place n low high =
+  failAt place ("Ix.index: index out of range: " ++ decimal n ++ " is not in " ++ limits)
+  where
+    limits = "(" ++ decimal low ++ "," ++ decimal high ++ ")"
+
+-- | How far a number is along a dimension that has this first number and this length.
+along :: Located => Int -> Int -> Int -> Int
+{-# INLINE along #-}
+along first count n =
+  let at = n - first in if ltUnsigned at count then at else outOfBounds site n first (first + count - 1)
 
 within :: Ord a => (a, a) -> a -> Bool
 {-# INLINE within #-}
@@ -107,17 +126,19 @@ instance Ix () where
   inRange ((), ()) () = True
 
 -- | Refines an index by one more dimension.
-refine :: Ix a => Int -> a -> a -> a -> Int
+refine :: (Located, Ix a) => Int -> a -> a -> a -> Int
 {-# INLINE refine #-}
-refine outer low high i = outer * rangeSize (low, high) + index (low, high) i
+refine outer low high i = outer * rangeSize (low, high) + position (low, high) i
 
 instance (Ix a, Ix b) => Ix (a, b) where
   {-# INLINE range #-}
   {-# INLINE index #-}
+  {-# INLINE position #-}
   {-# INLINE inRange #-}
   {-# INLINE offset #-}
   range ((a, b), (a', b')) = [(i, j) | i <- range (a, a'), j <- range (b, b')]
-  index ((a, b), (a', b')) (i, j) = refine (index (a, a') i) b b' j
+  index bounds i = position bounds i
+  position ((a, b), (a', b')) (i, j) = refine (position (a, a') i) b b' j
   inRange ((a, b), (a', b')) (i, j) = inRange (a, a') i && inRange (b, b') j
   gridOf ((a, b), (a', b'))
     | mulOverflows rows columns = error "Ix.rangeSize: the bounds are too large"
@@ -126,27 +147,32 @@ instance (Ix a, Ix b) => Ix (a, b) where
       rows = rangeSize (a, a')
       columns = rangeSize (b, b')
   offset (Grid size top rows left columns) bounds (i, j)
-    | isOrdinal i && isOrdinal j = below rows (ordinal i - top) * columns + below columns (ordinal j - left)
-    | otherwise = below size (index bounds (i, j))
+    | isOrdinal i && isOrdinal j = along top rows (ordinal i) * columns + along left columns (ordinal j)
+    | otherwise = along 0 size (position bounds (i, j))
 
 instance (Ix a, Ix b, Ix c) => Ix (a, b, c) where
   {-# INLINE range #-}
-  {-# INLINE index #-}
+  {-# INLINE position #-}
+  {-# INLINE inRange #-}
   range ((a, b, c), (a', b', c')) = [(i, j, k) | i <- range (a, a'), j <- range (b, b'), k <- range (c, c')]
-  index ((a, b, c), (a', b', c')) (i, j, k) = refine (index ((a, b), (a', b')) (i, j)) c c' k
+  index bounds i = position bounds i
+  position ((a, b, c), (a', b', c')) (i, j, k) = refine (position ((a, b), (a', b')) (i, j)) c c' k
   inRange ((a, b, c), (a', b', c')) (i, j, k) = inRange ((a, b), (a', b')) (i, j) && inRange (c, c') k
 
 instance (Ix a, Ix b, Ix c, Ix d) => Ix (a, b, c, d) where
   range ((a, b, c, d), (a', b', c', d')) =
     [(i, j, k, l) | (i, j, k) <- range ((a, b, c), (a', b', c')), l <- range (d, d')]
-  index ((a, b, c, d), (a', b', c', d')) (i, j, k, l) = refine (index ((a, b, c), (a', b', c')) (i, j, k)) d d' l
+  index bounds i = position bounds i
+  position ((a, b, c, d), (a', b', c', d')) (i, j, k, l) =
+    refine (position ((a, b, c), (a', b', c')) (i, j, k)) d d' l
   inRange ((a, b, c, d), (a', b', c', d')) (i, j, k, l) =
     inRange ((a, b, c), (a', b', c')) (i, j, k) && inRange (d, d') l
 
 instance (Ix a, Ix b, Ix c, Ix d, Ix e) => Ix (a, b, c, d, e) where
   range ((a, b, c, d, e), (a', b', c', d', e')) =
     [(i, j, k, l, m) | (i, j, k, l) <- range ((a, b, c, d), (a', b', c', d')), m <- range (e, e')]
-  index ((a, b, c, d, e), (a', b', c', d', e')) (i, j, k, l, m) =
-    refine (index ((a, b, c, d), (a', b', c', d')) (i, j, k, l)) e e' m
+  index bounds i = position bounds i
+  position ((a, b, c, d, e), (a', b', c', d', e')) (i, j, k, l, m) =
+    refine (position ((a, b, c, d), (a', b', c', d')) (i, j, k, l)) e e' m
   inRange ((a, b, c, d, e), (a', b', c', d', e')) (i, j, k, l, m) =
     inRange ((a, b, c, d), (a', b', c', d')) (i, j, k, l) && inRange (e, e') m

@@ -125,6 +125,7 @@ scanString ('"' : body) = go [] body
 scanString _ = []
 
 lexLitChar :: ReadS String
+lexLitChar (c : rest) | c /= '\\' = [([c], skipEmpty rest)]
 lexLitChar text = [(withoutEmpty spelt, rest) | (spelt, rest) <- spelling readLitChar text]
   where
     withoutEmpty (c : others) = c : if null (skipEmpty others) then [] else withoutEmpty others

@@ -16,30 +16,35 @@ import Lazuli.Text
 infixl 9 !!
 infixr 5 ++
 
-emptyList :: String -> a
-{-# NOINLINE emptyList #-}
-emptyList function = error ("Prelude." ++ function ++ ": empty list")
+emptyList :: Located => String -> a
+{-# INLINE emptyList #-}
+emptyList function = emptyListAt site function
+
+emptyListAt :: Bytes -> String -> a
+{-# NOINLINE emptyListAt #-}
+emptyListAt place function = failAt place ("Prelude." ++ function ++ ": empty list")
 
 -- Taking apart
 
-head :: [a] -> a
+head :: Located => [a] -> a
 {-# INLINE head #-}
 head xs = foldr const (emptyList "head") xs
 
-tail :: [a] -> [a]
+tail :: Located => [a] -> [a]
 tail (_ : xs) = xs
 tail [] = emptyList "tail"
 
-last :: [a] -> a
+last :: Located => [a] -> a
 {-# INLINE last #-}
 last xs = foldl (\_ x -> x) (emptyList "last") xs
 
-init :: [a] -> [a]
+init :: Located => [a] -> [a]
 init [] = emptyList "init"
-init (first : others) = go first others
-  where
-    go _ [] = []
-    go x (y : ys) = x : go y ys
+init (first : others) = allButLast first others
+
+allButLast :: a -> [a] -> [a]
+allButLast _ [] = []
+allButLast x (y : ys) = x : allButLast y ys
 
 null :: [a] -> Bool
 {-# INLINE null #-}
@@ -49,17 +54,25 @@ length :: [a] -> Int
 {-# INLINE length #-}
 length xs = foldl' (\n _ -> n + 1) 0 xs
 
-(!!) :: [a] -> Int -> a
+(!!) :: Located => [a] -> Int -> a
 {-# INLINE (!!) #-}
 xs !! n
-  | n < 0 = negativeIndex
-  | otherwise = foldr (\x next -> oneShot (\ !i -> if i == 0 then x else next (i - 1))) (\ !_ -> indexTooLarge) xs n
+  | n < 0 = badListIndex site n
+  | otherwise =
+      foldr (\x next -> oneShot (\ !i -> if i == 0 then x else next (i - 1))) (\ !left -> pastEnd site n left) xs n
 
-negativeIndex, indexTooLarge :: a
-{-# NOINLINE negativeIndex #-}
-{-# NOINLINE indexTooLarge #-}
-negativeIndex = error "Prelude.!!: negative index"
-indexTooLarge = error "Prelude.!!: index too large"
+badListIndex :: Bytes -> Int -> a
+{-# NOINLINE badListIndex #-}
+badListIndex place n = failAt place ("Prelude.!!: negative index " ++ decimal n)
+
+pastEnd :: Bytes -> Int -> Int -> a
+{-# NOINLINE pastEnd #-}
+pastEnd place n left =
+  failAt place ("Prelude.!!: index too large: " ++ decimal n ++ ", in a list of " ++ decimal (n - left))
+
+-- | For messages.
+decimal :: Int -> String
+decimal n = unpackString (integerShow (Small n))
 
 -- Transforming
 
@@ -97,17 +110,17 @@ foldl' :: (b -> a -> b) -> b -> [a] -> b
 {-# INLINE foldl' #-}
 foldl' f !start xs = foldr (\x next -> oneShot (\ !acc -> let !new = f acc x in next new)) (\ !acc -> acc) xs start
 
-foldl1 :: (a -> a -> a) -> [a] -> a
+foldl1 :: Located => (a -> a -> a) -> [a] -> a
 {-# INLINE foldl1 #-}
 foldl1 f (x : xs) = foldl f x xs
 foldl1 _ [] = emptyList "foldl1"
 
-foldl1' :: (a -> a -> a) -> [a] -> a
+foldl1' :: Located => (a -> a -> a) -> [a] -> a
 {-# INLINE foldl1' #-}
 foldl1' f xs = reduce "foldl1'" f xs
 
 -- | 'foldl1'' for a function of the given name.
-reduce :: String -> (a -> a -> a) -> [a] -> a
+reduce :: Located => String -> (a -> a -> a) -> [a] -> a
 {-# INLINE reduce #-}
 reduce function combine xs = foldr step (\ !_ -> oneShot (\acc -> acc)) xs False (emptyList function)
   where
@@ -115,7 +128,7 @@ reduce function combine xs = foldr step (\ !_ -> oneShot (\acc -> acc)) xs False
     step x next = oneShot $ \started -> oneShot $ \acc ->
       let !new = if started then combine acc x else x in next True new
 
-foldr1 :: (a -> a -> a) -> [a] -> a
+foldr1 :: Located => (a -> a -> a) -> [a] -> a
 {-# INLINE foldr1 #-}
 foldr1 f xs = foldr step (\ !_ -> oneShot (\previous -> previous)) xs False (emptyList "foldr1")
   where
@@ -135,7 +148,7 @@ sum, product :: Num a => [a] -> a
 sum xs = total (+) 0 xs
 product xs = total (*) 1 xs
 
-maximum, minimum :: Ord a => [a] -> a
+maximum, minimum :: (Located, Ord a) => [a] -> a
 {-# INLINE maximum #-}
 {-# INLINE minimum #-}
 maximum xs = reduce "maximum" max xs
@@ -194,7 +207,7 @@ replicate :: Int -> a -> [a]
 {-# INLINE replicate #-}
 replicate n x = build (\cons nil -> let go !i = if i <= 0 then nil else cons x (go (i - 1)) in go n)
 
-cycle :: [a] -> [a]
+cycle :: Located => [a] -> [a]
 cycle [] = emptyList "cycle"
 cycle xs = let ring = xs ++ ring in ring
 

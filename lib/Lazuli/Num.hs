@@ -158,18 +158,13 @@ instance Num Double where
   fromWord w = convertUnsigned w
   settle = seq
 
--- | For the four operations and the square root, rounding twice gives what rounding once would.
-viaDouble :: (Double -> Double -> Double) -> Float -> Float -> Float
-{-# INLINE viaDouble #-}
-viaDouble op a b = narrow (op (widen a) (widen b))
-
 instance Num Float where
-  a + b = viaDouble addDouble a b
-  a - b = viaDouble subDouble a b
-  a * b = viaDouble mulDouble a b
-  negate = coerce negateDouble
-  abs = coerce absDouble
-  signum x = coerce (signum (widen x))
+  (+) = addFloat
+  (-) = subFloat
+  (*) = mulFloat
+  negate x = bitsToFloat (xorInt (floatToBits x) 0x80000000)
+  abs x = bitsToFloat (andInt (floatToBits x) 0x7fffffff)
+  signum x = narrow (signum (widen x))
   fromInteger n = narrow (integerToDouble n)
   fromInt = intToFloat
   fromWord w = convertUnsigned w

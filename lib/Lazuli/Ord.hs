@@ -127,13 +127,13 @@ instance Ord Double where
   a >= b = b <= a
 
 instance Eq Float where
-  (==) = coerce eqDouble
+  (==) = eqFloat
 
 instance Ord Float where
   {-# INLINE compare #-}
   compare a b = compareByTests a b
-  (<) = coerce ltDouble
-  (<=) = coerce leDouble
+  (<) = ltFloat
+  (<=) = leFloat
   a > b = b < a
   a >= b = b <= a
 

@@ -9,7 +9,7 @@ data Word
 data Word64
 data Char
 
--- A Float is held as the Double of equal value.
+-- A Float is held in the low half of a Double.
 data Double
 data Float
 
@@ -70,7 +70,16 @@ foreign import prim "DoubleNegate" negateDouble :: Double -> Double
 foreign import prim "DoubleAbs" absDouble :: Double -> Double
 foreign import prim "DoubleSqrt" sqrtDouble :: Double -> Double
 foreign import prim "DoubleToFloat" narrow :: Double -> Float
-foreign import prim "Coerce" widen :: Float -> Double
+foreign import prim "FloatToDouble" widen :: Float -> Double
+foreign import prim "FloatAdd" addFloat :: Float -> Float -> Float
+foreign import prim "FloatSub" subFloat :: Float -> Float -> Float
+foreign import prim "FloatMul" mulFloat :: Float -> Float -> Float
+foreign import prim "FloatDiv" divFloat :: Float -> Float -> Float
+foreign import prim "FloatEq" eqFloat :: Float -> Float -> Bool
+foreign import prim "FloatLt" ltFloat :: Float -> Float -> Bool
+foreign import prim "FloatLe" leFloat :: Float -> Float -> Bool
+foreign import prim "BitsToDouble" bitsToFloat :: Int -> Float
+foreign import prim "DoubleToBits" floatToBits :: Float -> Int
 foreign import prim "DoubleEq" eqDouble :: Double -> Double -> Bool
 foreign import prim "DoubleLt" ltDouble :: Double -> Double -> Bool
 foreign import prim "DoubleLe" leDouble :: Double -> Double -> Bool
@@ -91,6 +100,13 @@ foreign import prim "BytesLength" bytesLength :: Bytes -> Int
 foreign import prim "BytesNew" newBytes :: Int -> Bytes
 foreign import prim "BytesWrite" writeByte :: Bytes -> Int -> Int -> Bytes
 foreign import prim "BytesIndex" indexByte :: Bytes -> Int -> Int
+foreign import prim "BytesCopy" copyBytes :: Bytes -> Bytes
+foreign import prim "BytesIndex16" index16 :: Bytes -> Int -> Int
+foreign import prim "BytesIndex32" index32 :: Bytes -> Int -> Int
+foreign import prim "BytesIndex64" index64 :: Bytes -> Int -> Int
+foreign import prim "BytesWrite16" write16 :: Bytes -> Int -> Int -> Bytes
+foreign import prim "BytesWrite32" write32 :: Bytes -> Int -> Int -> Bytes
+foreign import prim "BytesWrite64" write64 :: Bytes -> Int -> Int -> Bytes
 
 foreign import prim "IntegerAdd" integerAdd :: Integer -> Integer -> Integer
 foreign import prim "IntegerSub" integerSub :: Integer -> Integer -> Integer

@@ -23,8 +23,12 @@ class Read a where
 reads :: Read a => ReadS a
 reads = readsPrec 0
 
-read :: Read a => String -> a
-read text = either (\problem -> error ("Prelude.read: " ++ problem)) id (parseWhole text)
+read :: (Located, Read a) => String -> a
+read text = either (\problem -> unreadable site problem text) id (parseWhole text)
+
+unreadable :: Bytes -> String -> String -> a
+{-# NOINLINE unreadable #-}
+unreadable place problem text = failAt place ("Prelude.read: " ++ problem ++ " of \"" ++ take 60 text ++ "\"")
 
 parseWhole :: Read a => String -> Either String a
 parseWhole text = onlyParse (reads text)

@@ -3,7 +3,7 @@
 
 -- | Conversion between strings and UTF-8, and failure with a message.
 module Lazuli.Text
-  ( unpackString, equalStrings, decodeChunks, decodeFrom, packString, error, errorWithoutStackTrace, undefined
+  ( unpackString, equalStrings, decodeChunks, decodeFrom, packString, failAt, error, errorWithoutStackTrace, undefined
   ) where
 
 import Lazuli.Base
@@ -87,13 +87,18 @@ encode code rest
   where
     trailing shift = 0x80 + andInt (shiftRight code shift) 0x3f
 
-error :: String -> a
-{-# NOINLINE error #-}
-error message = raise (packString message)
+-- | Fails with a message that starts with a 'site'.
+failAt :: Bytes -> String -> a
+{-# NOINLINE failAt #-}
+failAt place message = raise (packString (foldr (:) message (unpackString place)))
+
+error :: Located => String -> a
+{-# INLINE error #-}
+error message = failAt site message
 
 errorWithoutStackTrace :: String -> a
 errorWithoutStackTrace message = error message
 
-undefined :: a
+undefined :: Located => a
 {-# NOINLINE undefined #-}
 undefined = error "Prelude.undefined"

@@ -9,7 +9,7 @@ module Lazuli.Tree where
 import Control.DeepSeq (NFData (..), deepseq)
 import Data.Foldable (Foldable (..))
 import Lazuli.Balance
-import Lazuli.Base (build)
+import Lazuli.Base (Located, build)
 import qualified Lazuli.List as List
 import Lazuli.Monad (liftA2)
 import Lazuli.Ord (steer, turn)
@@ -63,7 +63,7 @@ changeAt revise !i (Node n key x left right) = case compare i (size left) of
   EQ -> linkMaybe key (revise key x) left right
 changeAt _ _ Tip = badPosition
 
-badPosition, noEntry :: a
+badPosition, noEntry :: Located => a
 {-# NOINLINE badPosition #-}
 {-# NOINLINE noEntry #-}
 badPosition = error "Map or Set: index out of range"

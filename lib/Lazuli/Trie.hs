@@ -6,7 +6,7 @@ module Lazuli.Trie where
 
 import Control.DeepSeq (NFData (..), deepseq)
 import Data.Foldable (Foldable (..))
-import Lazuli.Base (build)
+import Lazuli.Base (Located, build)
 import qualified Lazuli.List as List
 import Lazuli.Prim
 import Lazuli.Radix
@@ -51,7 +51,7 @@ change !key fresh revise trie = go trie
 delete :: Int -> IntMap a -> IntMap a
 delete key trie = search key trie trie (\_ -> change key Nothing (\_ _ -> Nothing) trie)
 
-noEntry :: a
+noEntry :: Located => a
 {-# NOINLINE noEntry #-}
 noEntry = error "IntMap: an empty map has no least or greatest element"
 

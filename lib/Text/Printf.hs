@@ -3,6 +3,7 @@ module Text.Printf (printf, hPrintf, PrintfType, HPrintfType, PrintfArg, IsChar 
 
 import Data.Bits (bit)
 import Data.Char (intToDigit, isDigit, isUpper, ord, toLower, toUpper)
+import Data.Int
 import Data.Maybe (fromMaybe, isNothing)
 import Data.Word
 import Numeric
@@ -68,6 +69,27 @@ instance PrintfArg Int where
 
 instance PrintfArg Word where
   argument = sized 64
+
+instance PrintfArg Int8 where
+  argument = sized 8
+
+instance PrintfArg Int16 where
+  argument = sized 16
+
+instance PrintfArg Int32 where
+  argument = sized 32
+
+instance PrintfArg Int64 where
+  argument = sized 64
+
+instance PrintfArg Word8 where
+  argument = sized 8
+
+instance PrintfArg Word16 where
+  argument = sized 16
+
+instance PrintfArg Word32 where
+  argument = sized 32
 
 instance PrintfArg Word64 where
   argument = sized 64

@@ -35,4 +35,13 @@ constexpr const PrimitiveInfo& info(Primitive primitive) {
   return kPrimitives[static_cast<size_t>(primitive)];
 }
 
+// Of a primitive that reads or writes an item of Bytes. Otherwise 0.
+constexpr unsigned item_bytes(Primitive primitive) {
+  using enum Primitive;
+  if (primitive == BytesIndex || primitive == BytesWrite) return 1;
+  if (primitive == BytesIndex16 || primitive == BytesWrite16) return 2;
+  if (primitive == BytesIndex32 || primitive == BytesWrite32) return 4;
+  return primitive == BytesIndex64 || primitive == BytesWrite64 ? 8 : 0;
+}
+
 }  // namespace lazuli

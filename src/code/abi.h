@@ -54,6 +54,7 @@ inline constexpr size_t kNurseryPages = 2048;
 inline constexpr size_t kAllocationSlackBytes = size_t{64} << 10;
 inline constexpr size_t kMaxInlineArrayLength = 256;  // A longer array is made by the runtime.
 inline constexpr size_t kMaxInlineCopyLength = 16;    // The runtime's memcpy is quicker for more.
+inline constexpr size_t kMaxInlineBytesLength = 256;  // For new bytes and for a copy.
 inline constexpr size_t kArgumentRegisters = 9;
 inline constexpr size_t kResultRegisters = 2;
 inline constexpr size_t kMaxConstants = size_t{1} << 22;
@@ -112,6 +113,7 @@ inline constexpr uint32_t kStubBytes = 128;
 constexpr uint32_t address(Stub stub) { return kStubsAddress + static_cast<uint32_t>(stub) * kStubBytes; }
 
 inline constexpr Header kIndirection = Header::make(Kind::Indirection, address(Stub::Indirection), 1);
+inline constexpr Header kCell = Header::make(Kind::Cell, address(Stub::Blocked), 2);
 inline constexpr Header kAlias = Header::make(Kind::Alias, address(Stub::Alias), 1);
 
 // Stub::Runtime takes (hp, call, a, b, c), returns one word, and may collect or switch tasks. A call below

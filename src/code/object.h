@@ -26,6 +26,7 @@
 //   Watched       stub          the task that evaluates it       kind    word 1 names its watchers
 //   Remote        stub          raws    pointers  free           kind    the last word names its watchers
 //   Failure       stub          0       1         reason         kind    points to a message in Bytes
+//   Cell          stub          0       2                        kind    mutable: see machine/cells.h
 //
 // Marks are the global heap's (graph/tables/marks.h), and no part of the value.
 //
@@ -61,6 +62,7 @@ enum class Kind : uint8_t {
   Watched,
   Remote,
   Failure,
+  Cell,
 };
 
 inline constexpr uint32_t kMaxFields = 255;  // Of each group.

@@ -20,7 +20,9 @@ constexpr int64_t kFirstElement = offset_of(1, kSequenceTag);
 void Emitter::primitive(const Instruction& instruction) {
   const PrimitiveInfo& facts = info(instruction.primitive);
   Word result = nullptr;
-  if (facts.arguments.find_first_of("pl") != std::string_view::npos) {
+  if (instruction.primitive == Primitive::BytesNew) {
+    result = new_sequence(Kind::Bytes, get(instruction.args[0]), [&](Word) { return number(0); });
+  } else if (facts.arguments.find_first_of("pl") != std::string_view::npos) {
     result = object_primitive(instruction);
   } else if (facts.arguments[0] == 'd' || facts.result == 'd') {
     result = double_primitive(instruction);
@@ -74,7 +76,15 @@ Emitter::Word Emitter::double_primitive(const Instruction& instruction) {
   const Word a = get_double(instruction.args[0]);
   const Word b = get_double(instruction.args.back());
   const Word word = get(instruction.args[0]);
-  const auto widen = [&](Word single) { return ir_.CreateFPExt(single, ir_.getDoubleTy()); };
+  // In a vector, so that a single stays in its register. A result takes its high half from the first operand.
+  llvm::Type* const singles = llvm::FixedVectorType::get(ir_.getFloatTy(), 2);
+  const auto low = [&](Word held) {
+    return ir_.CreateExtractElement(ir_.CreateBitCast(held, singles), uint64_t{0});
+  };
+  const auto hold = [&](Word single, Word high) {
+    return ir_.CreateBitCast(ir_.CreateInsertElement(ir_.CreateBitCast(high, singles), single, uint64_t{0}),
+                             a->getType());
+  };
   // clang-format off
   switch (instruction.primitive) {
     case Primitive::DoubleAdd: return ir_.CreateFAdd(a, b);
@@ -86,12 +96,20 @@ Emitter::Word Emitter::double_primitive(const Instruction& instruction) {
     case Primitive::DoubleNegate: return ir_.CreateFNeg(a);
     case Primitive::DoubleAbs: return ir_.CreateUnaryIntrinsic(llvm::Intrinsic::fabs, a);
     case Primitive::DoubleSqrt: return ir_.CreateUnaryIntrinsic(llvm::Intrinsic::sqrt, a);
-    case Primitive::DoubleToFloat: return widen(ir_.CreateFPTrunc(a, ir_.getFloatTy()));
+    case Primitive::DoubleToFloat: return hold(ir_.CreateFPTrunc(a, ir_.getFloatTy()), number(0));
+    case Primitive::FloatToDouble: return ir_.CreateFPExt(low(a), ir_.getDoubleTy());
+    case Primitive::FloatAdd: return hold(ir_.CreateFAdd(low(a), low(b)), a);
+    case Primitive::FloatSub: return hold(ir_.CreateFSub(low(a), low(b)), a);
+    case Primitive::FloatMul: return hold(ir_.CreateFMul(low(a), low(b)), a);
+    case Primitive::FloatDiv: return hold(ir_.CreateFDiv(low(a), low(b)), a);
+    case Primitive::FloatEq: return ir_.CreateFCmpOEQ(low(a), low(b));
+    case Primitive::FloatLt: return ir_.CreateFCmpOLT(low(a), low(b));
+    case Primitive::FloatLe: return ir_.CreateFCmpOLE(low(a), low(b));
     case Primitive::DoubleEq: return ir_.CreateFCmpOEQ(a, b);
     case Primitive::DoubleLt: return ir_.CreateFCmpOLT(a, b);
     case Primitive::DoubleLe: return ir_.CreateFCmpOLE(a, b);
     case Primitive::IntToDouble: return ir_.CreateSIToFP(word, ir_.getDoubleTy());
-    case Primitive::IntToFloat: return widen(ir_.CreateSIToFP(word, ir_.getFloatTy()));
+    case Primitive::IntToFloat: return hold(ir_.CreateSIToFP(word, ir_.getFloatTy()), number(0));
     case Primitive::BitsToDouble: return a;
     case Primitive::DoubleToBits: return word;
     case Primitive::DoubleToInt:
@@ -105,18 +123,16 @@ Emitter::Word Emitter::object_primitive(const Instruction& instruction) {
   const Words args = get_all(instruction.args);
   switch (instruction.primitive) {
     case Primitive::ArrayNew:
-      return new_array(args[0], [&](Word) { return args[1]; });
+      return new_sequence(Kind::Array, args[0], [&](Word) { return args[1]; });
     case Primitive::ArrayCopy:
-      return new_array(load(args[0], offset_of(0, kSequenceTag), 32), [&](Word word) {
-        return load(element_of(args[0], word), offset_of(0, kSequenceTag));
-      });
+    case Primitive::BytesCopy:
+      return new_sequence(instruction.primitive == Primitive::ArrayCopy ? Kind::Array : Kind::Bytes,
+                          load(args[0], offset_of(0, kSequenceTag), 32), [&](Word word) {
+                            return load(element_of(args[0], word), offset_of(0, kSequenceTag));
+                          });
     case Primitive::ArrayWrite:
-      store(element_of(args[0], args[1]), kFirstElement, args[2]);
-      side_path(ir_.CreateAnd(is_young(args[2]), ir_.CreateNot(is_young(args[0]))), kSometimes, instruction,
-                [&] {
-                  push_log(offsetof(abi::Registers, written),
-                           {ir_.CreateAdd(element_of(args[0], args[1]), number(kFirstElement))});
-                });
+      write_pointer(instruction, args[0], ir_.CreateAdd(element_of(args[0], args[1]), number(kFirstElement)),
+                    args[2]);
       return args[0];
     case Primitive::ArrayRead:
     case Primitive::ArrayIndex:
@@ -124,11 +140,6 @@ Emitter::Word Emitter::object_primitive(const Instruction& instruction) {
     case Primitive::ArrayLength:
     case Primitive::BytesLength:
       return load(args[0], offset_of(0, kSequenceTag), 32);
-    case Primitive::BytesWrite:
-      store(ir_.CreateAdd(args[0], args[1]), kFirstElement, ir_.CreateTrunc(args[2], ir_.getInt8Ty()));
-      return args[0];
-    case Primitive::BytesIndex:
-      return load(ir_.CreateAdd(args[0], args[1]), kFirstElement, 8);
     case Primitive::Spark:
       side_path(has_no_bits(args[0], Value::kTagMask), kMostly, instruction, [&] {
         push_log(offsetof(abi::Registers, sparks),
@@ -149,13 +160,63 @@ Emitter::Word Emitter::object_primitive(const Instruction& instruction) {
     case Primitive::ConstructorIndex:
       return constructor_index(instruction);
     default:
+      return item_bytes(instruction.primitive) > 0 ? bytes_primitive(instruction, args)
+                                                   : cell_primitive(instruction, args);
+  }
+}
+
+Emitter::Word Emitter::bytes_primitive(const Instruction& instruction, const Words& args) {
+  const unsigned bytes = item_bytes(instruction.primitive);
+  const Word item = ir_.CreateAdd(args[0], ir_.CreateMul(args[1], number(bytes)));
+  if (args.size() == 2) return load(item, kFirstElement, 8 * bytes);
+  store(item, kFirstElement, ir_.CreateTrunc(args[2], ir_.getIntNTy(8 * bytes)));
+  return args[0];
+}
+
+Emitter::Word Emitter::cell_primitive(const Instruction& instruction, const Words& args) {
+  constexpr int64_t kContents = offset_of(1, 0);
+  switch (instruction.primitive) {
+    case Primitive::CellNew: {
+      const Word cell = take_heap(number(abi::kCell.words() * sizeof(uint64_t)));
+      store(cell, 0, number(abi::kCell.bits));
+      store(cell, kContents, args[0]);
+      store(cell, offset_of(2, 0), args[1]);
+      return cell;
+    }
+    case Primitive::IsCell: {
+      const Local result = instruction.results[0];
+      set(result, number(0));
+      side_path(has_no_bits(args[0], Value::kTagMask), kAlways, instruction, [&] {
+        const Word kind = load(args[0], sizeof(uint64_t) - 1, 8);
+        set(result, ir_.CreateZExt(ir_.CreateICmpEQ(kind, number(static_cast<uint8_t>(Kind::Cell))),
+                                   ir_.getInt64Ty()));
+      });
+      return values_[result];
+    }
+    case Primitive::CellRead:
+    case Primitive::CellOpen:
+      return load(args[0], kContents);
+    case Primitive::CellWrite:
+      write_pointer(instruction, args[0], ir_.CreateAdd(args[0], number(kContents)), args[1]);
+      return args[2];
+    case Primitive::Touch:
+      return args[0];
+    default:
       throw Error("the primitive {} has no code", info(instruction.primitive).name);
   }
 }
 
+void Emitter::write_pointer(const Instruction& instruction, Word object, Word slot, Word value) {
+  store(slot, 0, value);
+  side_path(ir_.CreateAnd(is_young(value), ir_.CreateNot(is_young(object))), kSometimes, instruction,
+            [&] { push_log(offsetof(abi::Registers, written), {slot}); });
+}
+
 // Fills from the last word down, and ends on the header's, so that an empty array needs no test.
-Emitter::Word Emitter::new_array(Word length, llvm::function_ref<Word(Word word_index)> element) {
-  const Word array = take_heap(element_of(number(sizeof(uint64_t)), length));
+Emitter::Word Emitter::new_sequence(Kind kind, Word length,
+                                    llvm::function_ref<Word(Word word_index)> element) {
+  const Word words = kind == Kind::Array ? length : ir_.CreateLShr(ir_.CreateAdd(length, number(7)), 3);
+  const Word array = take_heap(element_of(number(sizeof(uint64_t)), words));
   llvm::BasicBlock* before = ir_.GetInsertBlock();
   llvm::BasicBlock* loop = llvm::BasicBlock::Create(ir_.getContext(), "", function_);
   llvm::BasicBlock* after = llvm::BasicBlock::Create(ir_.getContext(), "", function_);
@@ -163,11 +224,11 @@ Emitter::Word Emitter::new_array(Word length, llvm::function_ref<Word(Word word_
   ir_.SetInsertPoint(loop);
   llvm::PHINode* word = ir_.CreatePHI(ir_.getInt64Ty(), 2);
   store(element_of(array, word), 0, element(word));
-  word->addIncoming(length, before);
+  word->addIncoming(words, before);
   word->addIncoming(ir_.CreateSub(word, number(1)), loop);
   ir_.CreateCondBr(ir_.CreateIsNull(word), after, loop);
   ir_.SetInsertPoint(after);
-  store(array, 0, ir_.CreateOr(length, Header::make(Kind::Array, 0).bits));
+  store(array, 0, ir_.CreateOr(length, Header::make(kind, 0).bits));
   return ir_.CreateAdd(array, number(kSequenceTag));
 }
 

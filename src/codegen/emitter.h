@@ -24,7 +24,13 @@ class Emitter {
   using Words = llvm::SmallVector<Word, 10>;
 
   // How often a side path is taken, against 1,000 times that it is not.
-  enum Odds : uint16_t { kRarely = 1, kSometimes = 100, kOften = 1000, kMostly = 10000 };
+  enum Odds : uint16_t {
+    kRarely = 1,
+    kSometimes = 100,
+    kOften = 1000,
+    kMostly = 10000,
+    kAlways = UINT16_MAX
+  };
 
   struct NodeStart {
     llvm::BasicBlock* block = nullptr;
@@ -88,7 +94,10 @@ class Emitter {
   Word double_primitive(const Instruction& instruction);
   Word object_primitive(const Instruction& instruction);
   Word element_of(Word array, Word index) { return ir_.CreateAdd(array, ir_.CreateShl(index, 3)); }
-  Word new_array(Word length, llvm::function_ref<Word(Word word_index)> element);
+  Word bytes_primitive(const Instruction& instruction, const Words& args);
+  Word cell_primitive(const Instruction& instruction, const Words& args);
+  Word new_sequence(Kind kind, Word length, llvm::function_ref<Word(Word word_index)> element);
+  void write_pointer(const Instruction& instruction, Word object, Word slot, Word value);
   Word constructor_index(const Instruction& instruction);
   void push_log(size_t register_offset, const Words& items);
 

@@ -20,6 +20,19 @@ Rep result_rep(const PrimitiveInfo& primitive) {
   return primitive.result == 'd' ? Rep::Double : Rep::Pointer;
 }
 
+// Of a primitive that makes an array or bytes. The runtime makes a longer one.
+size_t most_inline_length(Primitive primitive) {
+  if (primitive == Primitive::ArrayNew) return abi::kMaxInlineArrayLength;
+  if (primitive == Primitive::ArrayCopy) return abi::kMaxInlineCopyLength;
+  return primitive == Primitive::BytesNew || primitive == Primitive::BytesCopy ? abi::kMaxInlineBytesLength
+                                                                               : 0;
+}
+
+bool uses_cell(Primitive primitive) {
+  return primitive == Primitive::CellRead || primitive == Primitive::CellOpen ||
+         primitive == Primitive::CellWrite;
+}
+
 Atoms runtime_operands(Primitive primitive, const Atoms& args) {
   Atoms operands{Atom::stub(abi::Stub::Runtime), Atom::number(static_cast<uint64_t>(primitive))};
   operands.insert(operands.end(), args.begin(), args.end());
@@ -167,10 +180,9 @@ void ProcedureLowering::lower_primitive(const Expr* expr, const Destination& to)
   if (expr->primitive == Primitive::IsEvaluated && args[0].is_local()) {
     out_.emit({Op::Shorten, {args[0].as_local()}, args});
   }
-  if (expr->primitive == Primitive::ArrayNew) return lower_new_array(expr->primitive, args, args[0], to);
-  if (expr->primitive == Primitive::ArrayCopy) {
-    return lower_new_array(expr->primitive, args, out_.primitive(Primitive::ArrayLength, args), to);
-  }
+  if (most_inline_length(expr->primitive) > 0) return lower_new_array(expr->primitive, args, to);
+  if (expr->primitive == Primitive::CellNew) out_.evaluate(args[1]);
+  if (uses_cell(expr->primitive)) args[0] = find_cell(args[0]);
   if (primitive.result == 'n') return call(runtime_operands(expr->primitive, args), {.is_unreachable = true});
   const Rep rep = result_rep(primitive);
   const bool is_inline = primitive.where == PrimitiveInfo::Where::Inline;
@@ -184,10 +196,29 @@ Atom ProcedureLowering::call_runtime(Primitive primitive, const Atoms& args, Rep
   return Atom::local(result);
 }
 
-void ProcedureLowering::lower_new_array(Primitive primitive, const Atoms& args, Atom length,
-                                        const Destination& to) {
-  const size_t most =
-      primitive == Primitive::ArrayCopy ? abi::kMaxInlineCopyLength : abi::kMaxInlineArrayLength;
+// What has been to another node and back is a key, or leads to one. See Note [Cells].
+Atom ProcedureLowering::find_cell(Atom reference) {
+  const Local cell = out_.new_local(Rep::Pointer);
+  const Label away = out_.new_node();
+  const Label found = out_.new_node();
+  out_.move({cell}, {reference});
+  out_.branch(out_.primitive(Primitive::IsCell, {reference}), {{0, away}}, found);
+  out_.start(away);
+  out_.mark_cold();
+  out_.evaluate(Atom::local(cell));
+  out_.emit({.op = Op::Call,
+             .results = {cell},
+             .args = runtime_operands(Primitive::CellFind, {Atom::local(cell)}),
+             .gives_tuple = true});
+  out_.jump(found);
+  out_.start(found);
+  return Atom::local(cell);
+}
+
+void ProcedureLowering::lower_new_array(Primitive primitive, const Atoms& args, const Destination& to) {
+  const size_t most = most_inline_length(primitive);
+  const Atom length =
+      info(primitive).arguments == "p" ? out_.primitive(Primitive::ArrayLength, args) : args[0];
   const Label small = out_.new_node();
   const Label large = out_.new_node();
   out_.branch(out_.primitive(Primitive::LeUnsigned, {length, Atom::number(most)}), {{0, large}}, small);

@@ -93,7 +93,8 @@ class ProcedureLowering {
   void call(Atoms operands, const Destination& to);
   void lower_primitive(const core::Expr* expr, const Destination& to);
   Atom call_runtime(Primitive primitive, const Atoms& args, Rep rep);
-  void lower_new_array(Primitive primitive, const Atoms& args, Atom length, const Destination& to);
+  Atom find_cell(Atom reference);
+  void lower_new_array(Primitive primitive, const Atoms& args, const Destination& to);
   void lower_case(const core::Expr* expr, const Destination& to);
   void branch(Atom value, const std::vector<core::Alt>& alts, const std::vector<Label>& labels);
   void bind_fields(Atom value, const core::Alt& alt);

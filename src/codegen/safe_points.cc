@@ -37,8 +37,13 @@ size_t most_bytes_allocated(const Instruction& instruction) {
       return (1 + abi::kMaxInlineArrayLength) * kWordBytes;
     case Primitive::ArrayCopy:
       return (1 + abi::kMaxInlineCopyLength) * kWordBytes;
+    case Primitive::BytesNew:
+    case Primitive::BytesCopy:
+      return kWordBytes + abi::kMaxInlineBytesLength;
+    case Primitive::CellWrite:
     case Primitive::ArrayWrite:
       return 2 * kWordBytes;
+    case Primitive::CellNew:
     case Primitive::Spark:
       return 3 * kWordBytes;
     default:

@@ -45,6 +45,7 @@ struct Arguments {
   bool check_only = false;
   bool check_core = false;
   bool check_library = false;
+  bool list_library = false;
   bool times = false;
   bool run = false;
   bool child = false;
@@ -160,6 +161,8 @@ void describe(CLI::App& app, Arguments& arguments) {
   app.add_flag("--check", arguments.check_only, "Only check the module")->excludes("--run", "--output");
   app.add_flag("--check-core", arguments.check_core, "Check Core's invariants after each step");
   app.add_flag("--check-library", arguments.check_library, "Check every definition of the library");
+  app.add_flag("--list-library", arguments.list_library,
+               "Print the fixity and type of each name in the library");
   app.add_option("--dump", arguments.dump, "Print the program in one form, and stop")
       ->check(CLI::IsMember({"core", "flat", "llvm", "asm"}));
   app.add_option("--only", arguments.only, "Dump only the functions whose names contain this");
@@ -178,13 +181,14 @@ int run_command(int argc, char** argv) {
   describe(app, arguments);
   try {
     app.parse(argc, argv);
-    if (arguments.file.empty() && !arguments.child && !arguments.check_library)
+    if (arguments.file.empty() && !arguments.child && !arguments.check_library && !arguments.list_library)
       throw CLI::RequiredError("FILE");
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
   }
   if (arguments.child) serve_parent();
   if (arguments.check_library) check_library();
+  if (arguments.list_library) fmt::print("{}", describe_library());
   if (!arguments.file.empty()) compile_file(arguments);
   return 0;
 }

@@ -65,6 +65,8 @@ std::string precompile(const code::CompileRequest& request) {
   return records;
 }
 
+std::string describe_library() { return desugar::describe_library(front_end_request({})); }
+
 void check_library() {
   run_on_deep_stack([] { desugar::check_library(front_end_request({})); });
 }

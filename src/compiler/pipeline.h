@@ -33,5 +33,6 @@ std::string precompile(const code::CompileRequest& request);
 
 // Checks every definition of the library, used or not.
 void check_library();
+std::string describe_library();  // See desugar/front_end.h.
 
 }  // namespace lazuli::compiler

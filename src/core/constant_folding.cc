@@ -91,8 +91,12 @@ Folded fold_words(Primitive primitive, uint64_t a, uint64_t b) {
   }
 }
 
+float low_half(uint64_t bits) { return std::bit_cast<float>(static_cast<uint32_t>(bits)); }
+
 std::optional<double> fold_doubles(Primitive primitive, const Operands& operands) {
   const auto [a, b, c] = std::bit_cast<std::array<double, 3>>(operands);
+  const float x = low_half(operands[0]);
+  const float y = low_half(operands[1]);
   switch (primitive) {
     case DoubleAdd:
       return a + b;
@@ -111,7 +115,19 @@ std::optional<double> fold_doubles(Primitive primitive, const Operands& operands
     case DoubleFma:
       return std::fma(a, b, c);
     case DoubleToFloat:
-      return static_cast<float>(a);
+      return single(static_cast<float>(a));
+    case IntToFloat:
+      return single(static_cast<float>(static_cast<int64_t>(operands[0])));
+    case FloatAdd:
+      return single(x + y);
+    case FloatSub:
+      return single(x - y);
+    case FloatMul:
+      return single(x * y);
+    case FloatDiv:
+      return single(x / y);
+    case FloatToDouble:
+      return x;
     case IntToDouble:
       return static_cast<double>(static_cast<int64_t>(operands[0]));
     case BitsToDouble:
@@ -131,6 +147,12 @@ Folded fold_doubles_to_word(Primitive primitive, const Operands& operands) {
       return a < b;
     case DoubleLe:
       return a <= b;
+    case FloatEq:
+      return low_half(operands[0]) == low_half(operands[1]);
+    case FloatLt:
+      return low_half(operands[0]) < low_half(operands[1]);
+    case FloatLe:
+      return low_half(operands[0]) <= low_half(operands[1]);
     case DoubleToBits:
       return operands[0];
     case DoubleToInt:
@@ -188,6 +210,8 @@ std::optional<uint64_t> compute(Primitive primitive, const Operands& operands) {
   if (info(primitive).arguments[0] == 'd') return fold_doubles_to_word(primitive, operands);
   return fold_words(primitive, operands[0], operands[1]);
 }
+
+double single(float value) { return std::bit_cast<double>(uint64_t{std::bit_cast<uint32_t>(value)}); }
 
 uint64_t literal_bits(const Expr* literal) {
   return literal->kind == Kind::Word ? literal->word : std::bit_cast<uint64_t>(literal->real);

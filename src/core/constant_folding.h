@@ -14,6 +14,9 @@ using Operands = std::array<uint64_t, 3>;
 // better left to run time.
 std::optional<uint64_t> compute(Primitive primitive, const Operands& operands);
 
+// How a Float is held.
+double single(float value);
+
 uint64_t literal_bits(const Expr* literal);
 
 // An atom or a cheaper primitive that equals `primitive`, whose arguments are atoms. Null if there is none.

@@ -141,7 +141,7 @@ class Program {
   Var* entry = nullptr;  // A function of one ignored Pointer. Calling it runs `main`.
 
   const Constructor* word_box = nullptr;    // Int, Word, Word64 and Char.
-  const Constructor* double_box = nullptr;  // Double, and Float held as the Double of equal value.
+  const Constructor* double_box = nullptr;  // Double, and Float in the low half of one.
 
   DataType* new_type(std::string name);
   const Constructor* add_constructor(DataType* type, std::string name, std::vector<Field> fields);

@@ -1,5 +1,7 @@
 #include "core/eager_copy.h"
 
+#include <bit>
+
 #include "core/speculation.h"
 
 namespace lazuli::core {
@@ -13,9 +15,13 @@ bool is_division(Primitive primitive) {
          primitive == Primitive::QuotUnsigned || primitive == Primitive::RemUnsigned;
 }
 
+bool is_indexing(const Expr* expr) {
+  return expr->primitive == Primitive::ArrayIndex || (item_bytes(expr->primitive) > 0 && is_droppable(expr));
+}
+
 // Whether a primitive is safe, or a test of its arguments can make it so.
 bool can_guard(const Expr* expr) {
-  return is_total(expr) || is_division(expr->primitive) || expr->primitive == Primitive::ArrayIndex ||
+  return is_total(expr) || is_division(expr->primitive) || is_indexing(expr) ||
          expr->primitive == Primitive::ConstructorIndex;
 }
 
@@ -105,10 +111,14 @@ Expr* EagerCopier::rewrite_case(Expr* expr, const Exits& exits) {
   if (is_division(expr->body->primitive)) {
     return branch(Primitive::Lt, {program_.word(0), args[1]}, expr, give_up(exits));
   }
-  if (expr->body->primitive == Primitive::ArrayIndex) {
+  if (is_indexing(expr->body)) {
     Var* length = program_.new_var("length", Rep::Word);
-    expr = force(program_, program_.prim(Primitive::ArrayLength, {args[0]}), length,
-                 branch(Primitive::LtUnsigned, {args[1], program_.ref(length)}, expr, give_up(exits)));
+    Var* items = program_.new_var("items", Rep::Word);
+    Expr* shift = program_.word(std::countr_zero(std::max(item_bytes(expr->body->primitive), 1U)));
+    expr = branch(Primitive::LtUnsigned, {args[1], program_.ref(items)}, expr, give_up(exits));
+    expr = force(program_, program_.prim(Primitive::ShiftRightUnsigned, {program_.ref(length), shift}), items,
+                 expr);
+    expr = force(program_, program_.prim(Primitive::ArrayLength, {args[0]}), length, expr);
   }
   return if_evaluated(args[0], expr, exits);
 }

@@ -28,7 +28,9 @@ size_t own_size(const Expr* expr) {
     case Kind::LetRec: {
       size_t size = 0;
       for (const auto& [var, value] : expr->bindings) {
-        size += var->usage.is_join ? 1 : value->kind == Kind::Con ? 0 : kClosureSize;
+        size += var->usage.is_join                                       ? 1
+                : value->kind == Kind::Con || value->kind == Kind::Bytes ? 0
+                                                                         : kClosureSize;
       }
       return size;
     }

@@ -78,4 +78,24 @@ void check_library(const Request& request) {
   });
 }
 
+std::string describe_library(const Request& request) {
+  std::string lines;
+  run_on_deep_stack([&] {
+    syntax::ModuleSet modules = module_set(request);
+    for (const auto& [name, text] : request.library) modules.load_library(name);
+    Checker checker(modules, Checker::Extent::UserModules);
+    for (const auto& [name, text] : request.library) {
+      if (name.starts_with("Lazuli.")) continue;
+      for (const syntax::Entity* entity : modules.load_library(name)->exports.entities()) {
+        if (entity->space() != syntax::Namespace::Value) continue;
+        const syntax::Fixity fixity = entity->fixity.value_or(syntax::Fixity{});
+        lines += fmt::format("{}\t{}\t{}{}\t{}\n", name, entity->name,
+                             "LRN"[static_cast<int>(fixity.associativity)], fixity.precedence,
+                             checker.describe_type(*entity));
+      }
+    }
+  });
+  return lines;
+}
+
 }  // namespace lazuli::desugar

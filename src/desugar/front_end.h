@@ -38,4 +38,8 @@ void check(const Request& request);
 // Checks every definition of the library, which the other two do only for those that a program uses.
 void check_library(const Request& request);
 
+// A line for each value that the library's public modules export: its module, name, fixity and type, between
+// tabs.
+std::string describe_library(const Request& request);
+
 }  // namespace lazuli::desugar

@@ -76,7 +76,8 @@ Expr* Matcher::function_body(const std::vector<Var*>& subjects, const std::vecto
     rows.push_back({.patterns = {clause.patterns.rbegin(), clause.patterns.rend()},
                     .body = [this, &clause](Exit& exit) { return clause_body(clause, exit); }});
   }
-  return or_fail(cause, [&](Exit& exit) { return match({subjects.rbegin(), subjects.rend()}, rows, exit); });
+  return or_fail(clauses[0].position, cause,
+                 [&](Exit& exit) { return match({subjects.rbegin(), subjects.rend()}, rows, exit); });
 }
 
 Expr* Matcher::case_of(const std::vector<Expr*>& scrutinees, const std::vector<syntax::Clause>& clauses,
@@ -94,7 +95,7 @@ Expr* Matcher::strict_binding(const Pattern& pattern, Expr* value, Translator::B
 }
 
 Expr* Matcher::matching(const Pattern& pattern, Var* subject, Translator::Body body) {
-  return or_fail("the pattern of a binding does not match", [&](Exit& exit) {
+  return or_fail(pattern.position, "the pattern of a binding does not match", [&](Exit& exit) {
     return match_one(pattern, subject, exit, [&](Exit&) { return body(); });
   });
 }
@@ -133,10 +134,10 @@ Expr* Matcher::with_exit(const Exit& exit, Expr* target, Expr* body) {
   return program_.let(exit.var, program_.lam({ignored}, target), body);
 }
 
-Expr* Matcher::or_fail(std::string_view cause, Attempt attempt) {
+Expr* Matcher::or_fail(syntax::Position position, std::string_view cause, Attempt attempt) {
   Exit exit;
   Expr* body = attempt(exit);
-  return exit.var == nullptr ? body : with_exit(exit, translator_.failure(cause), body);
+  return exit.var == nullptr ? body : with_exit(exit, translator_.failure(position, cause), body);
 }
 
 Expr* Matcher::first_of(size_t count, Exit& exit, absl::FunctionRef<Expr*(size_t, Exit&)> attempt) {

@@ -56,7 +56,7 @@ class Matcher {
 
   core::Expr* jump(Exit& exit);
   core::Expr* with_exit(const Exit& exit, core::Expr* target, core::Expr* body);
-  core::Expr* or_fail(std::string_view cause, Attempt attempt);
+  core::Expr* or_fail(syntax::Position position, std::string_view cause, Attempt attempt);
   core::Expr* first_of(size_t count, Exit& exit, absl::FunctionRef<core::Expr*(size_t, Exit&)> attempt);
   core::Expr* bind_subject(core::Var* subject, core::Expr* value, core::Expr* body);
 

@@ -1,5 +1,6 @@
 // Expressions and literals.
 #include "base/error.h"
+#include "core/constant_folding.h"
 #include "desugar/match.h"
 #include "desugar/number.h"
 #include "desugar/translator.h"
@@ -16,13 +17,6 @@ namespace {
 constexpr size_t kMaxTerms = 2000000;
 
 }  // namespace
-
-// Without the file's folder, so that the code does not depend on where it was compiled.
-std::string place_of(syntax::Position position) {
-  if (position.file->is_library()) return "";
-  const std::string_view path = position.file->name();
-  return fmt::format("{}:{}: ", path.substr(path.rfind('/') + 1), position.file->line_of(position.offset));
-}
 
 void Translator::count_term(syntax::Position position) {
   syntax::check_depth(position);
@@ -78,7 +72,7 @@ Expr* Translator::monomorphic(const syntax::Expr& expr) {
       return list(expressions(expr.items));
     default:
       LAZULI_CHECK(expr.kind == Kind::Failure);
-      return failure(expr.name.name.text());
+      return failure(expr.position, expr.name.name.text());
   }
 }
 
@@ -89,9 +83,9 @@ std::vector<Expr*> Translator::expressions(std::span<syntax::Expr* const> items)
   return result;
 }
 
-// It names the definition and not the line, so that moving a function does not change its code.
-Expr* Translator::failure(std::string_view cause) {
-  return call_with_bytes("patternFail", fmt::format("{}: {}", qualified_name(*current_global_), cause));
+Expr* Translator::failure(syntax::Position position, std::string_view cause) {
+  return call_with_bytes(
+      "patternFail", fmt::format("{}{}: {}", place_of(position), qualified_name(*current_global_), cause));
 }
 
 Expr* Translator::application(const syntax::Expr& expr) {
@@ -128,8 +122,8 @@ Expr* Translator::number(const syntax::Expr& expr) {
     return representation_.box(Rep::Word, program_.word(wrapped_value(text)));
   if (representation_.rep_of(type) == Rep::Double) {
     const bool is_float = type == modules_.builtin_type("Float");
-    return representation_.box(Rep::Double,
-                               program_.real(is_float ? nearest_float(text) : nearest_double(text)));
+    return representation_.box(
+        Rep::Double, program_.real(is_float ? core::single(nearest_float(text)) : nearest_double(text)));
   }
   if (type == modules_.builtin_type("Integer")) return integer(text);
   const bool is_fraction = expr.kind == Kind::Fraction;

@@ -29,9 +29,6 @@
 
 namespace lazuli::desugar {
 
-// How a message starts: "Main.hs:12: ". Empty for the library.
-std::string place_of(syntax::Position position);
-
 class Translator {
  public:
   using Body = absl::FunctionRef<core::Expr*()>;
@@ -44,7 +41,7 @@ class Translator {
   // The rest is for the Matcher.
   core::Expr* expression(const syntax::Expr& expr);
   core::Expr* with_declarations(const syntax::Declarations* declarations, Body body);  // They may be null.
-  core::Expr* failure(std::string_view cause);
+  core::Expr* failure(syntax::Position position, std::string_view cause);
   void bind(const syntax::Entity& variable, core::Var* value) { values_[&variable] = value; }
   core::Var* value_of(const syntax::Entity& variable) { return values_.at(&variable); }
   const syntax::Entity* type_of_number(const syntax::Expr& number);  // Null if it is not known.

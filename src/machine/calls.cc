@@ -174,6 +174,8 @@ Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uin
     case number(Primitive::SparkHere):
       self.sparks.set_scout(Value{a});
       return 0;
+    case number(Primitive::CellFind):
+      return cells_.find(Value{a}).bits;
     case number(Primitive::Raise):
       return self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Error, Value{a}.bytes()));
     case number(Primitive::ArgumentCount):

@@ -168,6 +168,7 @@ void Machine::credit_promotions() {
 
 void Machine::trace(heap::Collector& collector) {
   credit_promotions();
+  cells_.trace(collector);
   if (std::exchange(has_young_constants_, false) || collector.is_major()) {
     for (const uint32_t slot : constant_slots_) {
       Value& constant = reinterpret_cast<Value*>(constants_.begin())[slot];

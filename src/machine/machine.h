@@ -26,6 +26,7 @@
 #include "code/abi.h"
 #include "code/object.h"
 #include "heap/heap.h"
+#include "machine/cells.h"
 #include "machine/evaluator.h"
 #include "machine/failure.h"
 #include "machine/private_thunks.h"
@@ -126,8 +127,8 @@ class Machine : private heap::Roots {
 
   // Objects.
 
-  // Follows indirections, and gives the Failure for a failed task's blackhole. What remains was evaluated, or
-  // was a thunk, a live task's blackhole (header().task()), a Remote or a Failure.
+  // Follows indirections, and gives the Failure for a failed task's blackhole, and the key for a Cell. What
+  // remains was evaluated, or was a thunk, a live task's blackhole (header().task()), a Remote or a Failure.
   [[nodiscard]] Value inspect(Value value) const;
   // An object that blocks whoever enters it. The caller fills pointer(i) and raw(i); header().extra() is
   // `subkind`.
@@ -203,6 +204,7 @@ class Machine : private heap::Roots {
   PrivateThunks private_thunks_{heap_};
   TaskTable tasks_;
   heap::Region constants_;
+  mutable Cells cells_;
   uint64_t credited_bytes_ = 0;
   std::vector<TaskId> promoters_;  // The tasks that ran just before the last collection.
   std::atomic<bool> has_output_ = false;

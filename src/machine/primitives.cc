@@ -52,10 +52,12 @@ uint64_t run_primitive(heap::Heap& heap, Primitive primitive, uint64_t a, uint64
       std::fill_n(bytes.data(), a, 0);
       return bytes.bits;
     }
+    case Primitive::BytesCopy:
+      return heap.make_bytes(Value{a}.bytes()).bits;
     case Primitive::DoubleDigits:
       return shortest_digits(heap, std::bit_cast<double>(a));
     case Primitive::FloatDigits:
-      return shortest_digits(heap, static_cast<float>(std::bit_cast<double>(a)));
+      return shortest_digits(heap, std::bit_cast<float>(static_cast<uint32_t>(a)));
     case Primitive::CharCategory:
       return general_category(code_point);
     case Primitive::CharToUpper:

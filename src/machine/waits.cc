@@ -42,6 +42,7 @@ Value Machine::inspect(Value value) const {
       value = value.pointer(0);
       continue;
     }
+    if (header.kind() == Kind::Cell) return cells_.key_of(value);
     if (!header.is_blackhole()) break;
     const Task& owner = tasks_[header.task()];
     if (owner.state != Task::State::Failed) break;

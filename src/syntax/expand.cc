@@ -129,7 +129,8 @@ Expr* Expander::do_block(const std::vector<Statement>& statements) {
     } else if (statement.pattern == nullptr) {
       rest = call(">>", {statement.value, rest});
     } else {
-      Expr* failure = call("fail", {text(Kind::String, "Pattern match failure in do expression")});
+      Expr* failure =
+          call("fail", {text(Kind::String, place_of(position_) + "Pattern match failure in do expression")});
       rest = call(">>=", {statement.value, lambda({clause({statement.pattern}, rest),
                                                    fallback({node(Kind::Wildcard)}, failure)})});
     }

@@ -52,6 +52,10 @@ inline uint32_t column_after(char byte, uint32_t column) {
 
 std::string to_text(Position position);  // "file:line:column"
 
+// How a message at run time starts: "Main.hs:12: ", or nothing in the library. It leaves out the folder, so
+// that code does not depend on where it was compiled.
+std::string place_of(Position position);
+
 [[noreturn]] void throw_compile_error(Position position, std::string_view cause);
 
 // Refuses the program.

@@ -6,6 +6,7 @@
 #include "syntax/parser.h"
 #include "syntax/resolve.h"
 #include "types/derive.h"
+#include "types/printer.h"
 
 namespace lazuli::types {
 
@@ -197,6 +198,13 @@ Scheme Checker::method_scheme(const Instance& instance, const Entity& method) {
   }
   scheme.type = store.substitute(general.type, replacements, instance.position);
   return scheme;
+}
+
+std::string Checker::describe_type(const Entity& value) {
+  const Scheme& scheme = environment_.scheme_of(value);
+  std::string text;
+  for (const Predicate& predicate : scheme.context) text += Printer().show(predicate) + " => ";
+  return text + Printer().show(scheme.type);
 }
 
 std::vector<const Entity*> Checker::field_representations(const Entity& constructor) {

@@ -48,6 +48,8 @@ class Checker {
   // parameter.
   std::vector<const Entity*> field_representations(const Entity& constructor);
 
+  std::string describe_type(const Entity& value);  // Such as "Eq a => Show b => a -> b".
+
  private:
   void check_module(syntax::Module& module, bool is_whole);
   void check_declaration(const Entity& entity);

@@ -258,13 +258,14 @@ Scheme Environment::generic_type(const Entity& data_type) {
   return scheme;
 }
 
-Type* Environment::representation(Type* type) {
+Type* Environment::representation(Type* type, const syntax::Scope* scope) {
   constexpr int kMaxNewtypes = 16;  // A newtype can be recursive.
   for (int i = 0; i < kMaxNewtypes; ++i) {
     const Spine spine = spine_of(type);
     const Entity* head = spine.head->constructor;
     if (head == nullptr || head->kind != Entity::Kind::Newtype ||
-        spine.arguments.size() != head->declaration->parameters.size()) {
+        spine.arguments.size() != head->declaration->parameters.size() ||
+        (scope != nullptr && !scope->has_under_any_name(head->members[0]))) {
       break;
     }
     type = store_.substitute(field_types(*head->members[0])[0], spine.arguments, head->position);

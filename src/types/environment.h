@@ -44,7 +44,8 @@ class Environment {
   // A data type applied to its parameters.
   Scheme generic_type(const Entity& data_type);
 
-  Type* representation(Type* type);  // Without the newtypes at its head.
+  // Without the newtypes at its head: with a scope, only those whose constructors are in it.
+  Type* representation(Type* type, const syntax::Scope* scope = nullptr);
 
   std::vector<Type*> field_types(const Entity& constructor);             // In terms of Bound parameters.
   const std::vector<Predicate>& superclasses(const Entity& type_class);  // Likewise.

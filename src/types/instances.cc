@@ -179,6 +179,22 @@ void Instances::borrow(Instance& instance, const syntax::TypeExpr* via) {
     arguments.push_back(store_.rigid({}, 0));
   Type* wrapped = store_.substitute(environment_.field_types(*instance.type->members[0])[0], arguments,
                                     instance.position);
+  instance.source = Source::Borrowed;
+  if (via != nullptr) {
+    const Scheme other = environment_.convert(*via, *instance.module, instance.head.variables);
+    if (other.variables.size() > instance.head.variables.size()) {
+      refuse_derivation(instance, "the type after `via` has a variable of its own");
+    }
+    const syntax::Scope* scope = &instance.module->scope;
+    Type* whole = store_.apply(other.type, std::span(arguments).subspan(kept));
+    if (!instance.module->file->is_library() &&
+        !store_.equal(environment_.representation(whole, scope), environment_.representation(wrapped, scope),
+                      via->position)) {
+      refuse_derivation(instance, "the type after `via` is not represented in the same way");
+    }
+    instance.borrowed = {instance.type_class, store_.apply(instance.head.type->function, other.type)};
+    return;
+  }
   for (size_t i = arguments.size(); i-- > kept; wrapped = wrapped->function) {
     if (wrapped->argument != arguments[i])
       refuse_derivation(instance, "its field does not end in its last parameter");
@@ -188,16 +204,6 @@ void Instances::borrow(Instance& instance, const syntax::TypeExpr* via) {
       refuse_derivation(instance, "its field has its last parameter twice");
   };
   store_.for_each_variable(wrapped, refuse_rigid, instance.position);
-  if (via != nullptr) {
-    const Scheme other = environment_.convert(*via, *instance.module, instance.head.variables);
-    if (other.variables.size() > instance.head.variables.size() ||
-        !store_.equal(environment_.representation(other.type), environment_.representation(wrapped),
-                      via->position)) {
-      refuse_derivation(instance, "the type after `via` is not represented in the same way");
-    }
-    wrapped = other.type;
-  }
-  instance.source = Source::Borrowed;
   instance.borrowed = {instance.type_class, store_.apply(instance.head.type->function, wrapped)};
 }
 

@@ -14,7 +14,8 @@ INTRODUCTION = """\
 # The library
 
 Each name has the type, the meaning and the laziness that it has in GHC 9.0. A type or class is followed by its
-constructors or methods. `tests/programs/library_manual.py` writes this page from the source in `lib/`.
+constructors or methods.
+`tests/programs/library_manual.py` writes this page from the source in `lib/`.
 
 Results differ from GHC's in these places:
 
@@ -24,6 +25,11 @@ Results differ from GHC's in these places:
 | `exp`, `**`, `asinh`, `acosh`, and `cosh` of a `Float` | The last bit, for at most 1 argument in 1,000 |
 | `compare` on `IntSet` | The order of the ascending lists. GHC 9.0 errs for some keys outside 0 to 63 |
 | A strict fold, `elem` or a test for a submap, over undefined values | The tree's shape can decide which fails |
+| `.&.` and `.\\|.` on `Integer`, `toIntegralSized` | Always evaluate their arguments |
+| `span` and `break` on `ByteString`, `seq` on an `Eval` | Likewise |
+| `unstableSortBy`, `unstableSortOn` | Stable |
+| `floatToDigits` | Base 10 only |
+| `unsafeAt`, `unsafeRead`, `unsafeWrite`; `unsafeFreeze`, `unsafeThaw` | Check the index; copy |
 | `stimes 0` | Fails for every type. `mtimesDefault` does not |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |
@@ -56,7 +62,7 @@ def constructor_of(choice: str) -> str:
 def parts_of(name: str) -> list[str]:
     """The methods of a class, or the constructors and fields of a type."""
     everything = "\n".join(path.read_text() for path in sorted(LIBRARY.rglob("*.hs")))
-    if found := re.search(rf"^class (?:.* => )?{name} \w+ where\n((?:  .*\n)*)", everything, re.MULTILINE):
+    if found := re.search(rf"^class (?:.* => )?{name} [^=\n]*where\n((?:  .*\n)*)", everything, re.MULTILINE):
         return [method for line in re.findall(r"^  (.*?) ::", found[1], re.MULTILINE) for method in line.split(", ")]
     found = re.search(rf"^(?:data|newtype) {name}\b[^=]*=(.*(?:\n  \|.*)*)", everything, re.MULTILINE)
     assert found, f"{name} is not declared in lib/"

@@ -67,5 +67,5 @@ def find_programs(folder: Path = PROGRAMS) -> Iterator[Program]:
             yield Program(path, path.with_suffix(""))
         elif (path / "Main.hs").exists():
             yield Program(path / "Main.hs", path)
-        elif path.is_dir():
+        elif path.is_dir() and path.name != "conformance":
             yield from find_programs(path)

@@ -128,6 +128,7 @@ parBuffer n strategy xs = Done (sparkAhead n (map (`using` strategy) xs))
 -- | A long buffer is sparked in stages, each an eighth of it. Its length was chosen for a few cores, so it may leave
 -- a cluster idle. Then the scheduler runs a scout, which is speculative and goes up to 16 buffers further.
 sparkAhead :: Int -> [a] -> [a]
+sparkAhead _ [] = []
 sparkAhead n list
   | n < 8 = buffered par n list
   | otherwise = next 8 (iterate (sparkSome stage) list) list

@@ -31,6 +31,9 @@ import Prelude hiding
   , takeWhile, unlines, unwords, words, zip, zipWith
   )
 
+infixr 5 `cons`
+infixl 5 `snoc`
+
 instance Eq ByteString where
   a == b = length a == length b && compare a b == EQ
 

@@ -111,9 +111,10 @@ TEST(FrontEnd, TheSameTextGivesTheSameCore) {
   EXPECT_EQ(core_text(text), core_text(text));
 }
 
-TEST(FrontEnd, MovingAFunctionDownTheFileDoesNotChangeItsCore) {
+TEST(FrontEnd, MovingAFunctionDownTheFileChangesOnlyTheLineInItsMessages) {
   const std::string text = "f (Just x) = x\nmain = print (f (Just 'a'))\n";
-  EXPECT_EQ(core_text(text), core_text("\n\n-- A comment.\n" + text));
+  EXPECT_EQ(absl::StrReplaceAll(core_text(text), {{"Test.hs:1:", "Test.hs:4:"}}),
+            core_text("\n\n-- A comment.\n" + text));
 }
 
 TEST(FrontEnd, TakesLongListsFunctionsAndBlocks) {

@@ -1,0 +1,45 @@
+#include "machine/cells.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace lazuli::machine {
+namespace {
+
+bool has_ended(Value region) { return __atomic_load_n(region.data(), __ATOMIC_RELAXED) != 0; }
+
+}  // namespace
+
+Value Cells::key_of(Value cell) {
+  const std::scoped_lock lock(mutex_);
+  Value& owner = cell.pointer(1);
+  if (owner.is_immediate()) return owner;
+  if (has_ended(owner)) return Value::small_word(0);
+  entries_.push_back({++last_key_, cell, owner});
+  return owner = Value::small_word(last_key_);
+}
+
+Value Cells::find(Value key) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::ranges::lower_bound(entries_, key.payload(), {}, &Entry::key);
+  LAZULI_CHECK(key.is_immediate() && found != entries_.end() && found->key == key.payload());
+  return found->cell;
+}
+
+void Cells::trace(heap::Collector& collector) {
+  if (collector.is_major()) {
+    first_young_ = 0;
+    for (Entry& entry : entries_) collector.trace(entry.region, true);
+    std::erase_if(entries_, [](const Entry& entry) { return has_ended(entry.region); });
+  }
+  for (size_t i = first_young_; i < entries_.size(); ++i) {
+    Entry& entry = entries_[i];
+    collector.trace(entry.cell, true);
+    if (!collector.is_major()) collector.trace(entry.region, true);
+    if (i == first_young_ && !collector.is_young(entry.cell) && !collector.is_young(entry.region))
+      ++first_young_;
+  }
+}
+
+}  // namespace lazuli::machine
