@@ -144,3 +144,9 @@ foreign import prim "FileNumber" fileNumber :: Bytes -> Int
 foreign import prim "FileChunk" fileChunk :: Int -> Bytes
 foreign import prim "WriteLog" emitLog :: Bytes -> Int -> Int
 foreign import prim "Exit" exit :: Int -> Int
+
+foreign import prim "BoardOpen" boardOpen :: a -> Int
+foreign import prim "BoardClose" boardClose :: Int -> a -> Int
+foreign import prim "BoardOffer" boardOffer :: Int -> Bytes -> Bytes
+foreign import prim "BoardTurn" boardTurn :: Int -> Int -> Int
+foreign import prim "Attempt" attemptFor :: a -> Int -> Int

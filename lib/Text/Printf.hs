@@ -1,3 +1,6 @@
+{-# LANGUAGE FlexibleContexts #-}
+{-# LANGUAGE UndecidableInstances #-}
+
 -- | Formatting as in C, to a string or to the output.
 module Text.Printf (printf, hPrintf, PrintfType, HPrintfType, PrintfArg, IsChar (..)) where
 
@@ -6,6 +9,8 @@ import Data.Char (intToDigit, isDigit, isUpper, ord, toLower, toUpper)
 import Data.Int
 import Data.Maybe (fromMaybe, isNothing)
 import Data.Word
+import Lazuli.Base (Same)
+import Lazuli.Prim (coerce)
 import Numeric
 import Numeric.Natural (Natural)
 import System.IO (Handle, hPutStr)
@@ -40,14 +45,14 @@ instance IsChar Char where
 instance IsChar c => PrintfType [c] where
   printWith format arguments = map fromChar (render format (reverse arguments))
 
-instance PrintfType (IO a) where
-  printWith format arguments = undefined <$ putStr (printWith format arguments)
+instance Same a () => PrintfType (IO a) where
+  printWith format arguments = coerce <$> putStr (printWith format arguments)
 
 instance (PrintfArg a, PrintfType r) => PrintfType (a -> r) where
   printWith format arguments x = printWith format (argument x : arguments)
 
-instance HPrintfType (IO a) where
-  hPrintWith handle format arguments = undefined <$ hPutStr handle (printWith format arguments)
+instance Same a () => HPrintfType (IO a) where
+  hPrintWith handle format arguments = coerce <$> hPutStr handle (printWith format arguments)
 
 instance (PrintfArg a, HPrintfType r) => HPrintfType (a -> r) where
   hPrintWith handle format arguments x = hPrintWith handle format (argument x : arguments)

@@ -191,6 +191,18 @@ Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uin
       return b;
     case number(Primitive::Exit):
       return self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Exit, {}));
+    case number(Primitive::BoardOpen):
+      return board_.open();
+    case number(Primitive::BoardClose):
+      board_.close(a);
+      return 0;
+    case number(Primitive::BoardOffer):
+      return heap_.make_bytes(board_.offer(a, Value{b}.bytes())).bits;
+    case number(Primitive::BoardTurn):
+      return board_.share_turn(a, b >> 48, std::chrono::microseconds(b << 16 >> 16)) / 1us;
+    case number(Primitive::Attempt):
+      self.task->patience = std::chrono::microseconds(b);
+      return self.stop(Outcome::Kind::Attempting, Value{a});
     case number(Primitive::InputChunk):
     case number(Primitive::FileChunk):
       return read_input(self, a);

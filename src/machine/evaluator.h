@@ -32,6 +32,7 @@ struct Outcome {
     Failed,      // `value` is a Failure.
     Blocked,     // `value` was a Remote, or another task's blackhole.
     NeedsInput,  // `value.payload()` is the chunk.
+    Attempting,  // `value` is the goal: see Note [Attempts].
   };
   Kind kind = Kind::Yielded;
   Value value;

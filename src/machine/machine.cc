@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "machine/attempt.h"
 #include "machine/registers.h"
 
 namespace lazuli::machine {
@@ -78,7 +79,7 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
 
 void Machine::end_run(Evaluator& self, Task& task) {
   const Outcome::Kind kind = self.outcome.kind;
-  task.value = self.outcome.value;
+  task.value = kind == Outcome::Kind::Attempting ? kAttemptOverdue : self.outcome.value;
   if (kind != Outcome::Kind::Finished && kind != Outcome::Kind::Failed) task.stack.set_aside();
   if (kind == Outcome::Kind::Blocked) task.state.store(Task::State::Blocked, std::memory_order_release);
   if (kind == Outcome::Kind::NeedsInput) task.state.store(Task::State::NeedsInput, std::memory_order_release);

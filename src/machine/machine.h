@@ -26,6 +26,7 @@
 #include "code/abi.h"
 #include "code/object.h"
 #include "heap/heap.h"
+#include "machine/board.h"
 #include "machine/cells.h"
 #include "machine/evaluator.h"
 #include "machine/failure.h"
@@ -57,6 +58,7 @@ struct Options {
   // If not 0, a run ends after this many safe points, which makes it repeatable, and slow.
   uint64_t safe_points_per_run = 0;
   std::vector<std::string> files;  // Each one's attached_name.
+  Board::Options board;
 };
 
 class Machine : private heap::Roots {
@@ -65,6 +67,7 @@ class Machine : private heap::Roots {
   ~Machine() override;
 
   heap::Heap& heap() { return heap_; }
+  Board& board() { return board_; }
   [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
   SparkPool& sparks() { return self().sparks; }
   SparkPool& sparks(size_t evaluator) { return evaluators_[evaluator]->sparks; }
@@ -89,6 +92,8 @@ class Machine : private heap::Roots {
   void set_yields_at_spark(bool yields) { self().yields_at_spark = yields; }
   // Whether interrupt() came during this evaluator's last run, or before it.
   [[nodiscard]] bool was_interrupted() const { return self().was_interrupted; }
+  // For a task that is Attempting.
+  void give_verdict(TaskId id, Value verdict) { tasks_[id].value = verdict; }
   // Ends a task from outside, with a Failure.
   void fail(TaskId id, Value failure);
   // Takes the evaluation of one of its blackholes away from a task that has yielded, and gives it to a new
@@ -198,6 +203,7 @@ class Machine : private heap::Roots {
 
   Options options_;
   Host& host_;
+  Board board_{options_.board};
   Sampler* sampler_ = nullptr;
   heap::Heap heap_;
   std::vector<std::unique_ptr<Evaluator>> evaluators_;

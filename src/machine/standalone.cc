@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/memory.h"
 #include "machine/input.h"
+#include "machine/sequence.h"
 
 namespace lazuli::machine {
 namespace {
@@ -73,9 +74,9 @@ heap::Statistics evaluate(Header entry, Options options, const Streams& streams)
   StreamedInput host(streams);
   Machine machine(std::move(options), host);
   const std::jthread timer(interrupt_regularly);
-  const TaskId root = machine.spawn(machine.heap().allocate(entry));
+  Sequence sequence(machine, machine.heap().allocate(entry));
   for (;;) {
-    const Outcome outcome = machine.run(root);
+    const Outcome outcome = sequence.run();
     write_output(machine.take_output(), streams.output);
     if (outcome.kind == Outcome::Kind::Finished) return machine.heap().statistics();
     if (outcome.kind == Outcome::Kind::NeedsInput) host.read(outcome.value.payload());
@@ -85,7 +86,6 @@ heap::Statistics evaluate(Header entry, Options options, const Streams& streams)
         throw heap::OutOfMemory("{}", message_of(outcome.value));
       throw Error("{}", message_of(outcome.value));
     }
-    LAZULI_CHECK(outcome.kind != Outcome::Kind::Blocked);
     if (machine.heap().statistics().live_bytes + machine.stack_bytes() > limit_bytes) {
       throw heap::OutOfMemory("out of memory: the program holds more than {} MiB", limit_bytes >> 20);
     }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/spin_lock.h"
+#include "base/time.h"
 #include "code/abi.h"
 #include "code/object.h"
 #include "machine/primitives.h"
@@ -63,6 +64,7 @@ struct alignas(64) Task {
   Value value;
   Watches watches;  // On its blackholes.
   Stack stack;
+  Duration patience{};  // For its last attempt.
   // The long operation whose result a yielded task waits for.
   std::unique_ptr<SideWork> operation;
   LongOperation::Finish finish_operation = nullptr;

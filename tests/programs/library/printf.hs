@@ -16,7 +16,7 @@ main = do
   printf "%*d|%-*d|%*d|%.*f\n" (5 :: Int) (1 :: Int) (4 :: Int) (2 :: Int) (-3 :: Int) (7 :: Int) (1 :: Int) (pi :: Float)
   hPrintf stdout "%d %x %d %c\n" (2 ^ 70 :: Integer) (255 :: Word) (3 :: Natural) (65 :: Int)
   mapM_ (printf "%d,") [1, 2 :: Int]
-  printf "\n"
+  printf "\n" >>= print
   print (toChar (fromChar 'a' :: Char))
   where
     doubles = [0, 0.05, 2.5, -1234.5678, 1e7, 1 / 0] :: [Double]

@@ -1,0 +1,65 @@
+// What one node has heard of each search (Control.Parallel.Search) of one job: its best solution, and when
+// its turn ends. Any of it may be late or lost, which costs only time. Thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/spin_lock.h"
+#include "base/time.h"
+
+namespace lazuli::machine {
+
+class Board {
+ public:
+  struct Options {
+    // It must differ between the nodes and the runs of a job. The default is random.
+    std::optional<uint64_t> seed;
+    std::function<Time()> clock = &now;
+    std::function<void()> on_news;  // From any evaluator: take_news() has something.
+  };
+
+  explicit Board(Options options);
+
+  uint64_t open();
+  void close(uint64_t id);
+  // Gives the least key so far. An empty one is none.
+  std::string offer(uint64_t id, std::string_view key);
+  // Notes that a turn ends within `left`, and gives what is left of it.
+  Duration share_turn(uint64_t id, uint64_t turn, Duration left);
+
+  // What has changed in the searches that have reached other nodes.
+  [[nodiscard]] bool has_news() const { return has_news_; }
+  std::string take_news();
+  // Throws Error on malformed bytes.
+  void hear(std::string_view news);
+
+ private:
+  struct Search {
+    std::string best;
+    uint64_t turn = 0;  // The earlier ones are over.
+    Time turn_ends = kNever;
+    uint64_t last_use = 0;
+    bool is_shared = true;
+    bool is_news = false;
+  };
+
+  Search& find(uint64_t id);
+  static bool improve(Search& search, std::string_view key);
+  void announce(Search& search);
+
+  const Options options_;
+  std::atomic<bool> has_news_ = false;
+  SpinLock lock_;
+  uint64_t next_id_;
+  uint64_t uses_ = 0;
+  absl::flat_hash_map<uint64_t, Search> searches_;
+};
+
+}  // namespace lazuli::machine
