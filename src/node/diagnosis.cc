@@ -17,6 +17,8 @@ constexpr double kGoodEfficiency = 0.7;
 // A cause is named if it took this much of the time.
 constexpr double kNotable = 0.1;
 constexpr size_t kEnoughSparksPerThread = 4;
+constexpr double kNarrowSpeedup = 1.5;
+constexpr double kLargeResultBytes = 32 << 10;
 constexpr double kMostThreadsInAStretch = 1.25;
 
 // Seconds, by place_in_code.
@@ -66,6 +68,26 @@ double counter(const store::Stats& stats, const char* name) {
   return found == stats.more().end() ? 0 : found->second;
 }
 
+bool most_results_were(const store::Stats& stats, const char* kind) {
+  return 2 * counter(stats, kind) > counter(stats, "results_sampled");
+}
+
+// The part of the run that the node of `main` spent moving data.
+double moving_part(const store::Stats& total, const store::Stats& root) {
+  return counter(root, "communicating_seconds") / counter(root, "threads") / total.run_seconds();
+}
+
+// They were seen to be large, and not only to point to large data that was there before. Or they came as
+// streams, which are never seen whole.
+bool has_large_results(const store::Stats& total, const store::Stats& root) {
+  const auto held_bytes = static_cast<double>(std::max(total.peak_live_bytes(), total.graph_bytes_sent()));
+  if (most_results_were(total, "results_sampled_large"))
+    return held_bytes > kLargeResultBytes * counter(total, "results_sampled");
+  const auto returned_bytes = static_cast<double>(total.graph_bytes_sent() - root.graph_bytes_sent());
+  return moving_part(total, root) > 2 * kNotable &&
+         returned_bytes > kLargeResultBytes * static_cast<double>(total.sparks_created());
+}
+
 // The evaluators that the job could have used, and what its user would call one.
 struct Capacity {
   size_t threads = 1;
@@ -81,10 +103,8 @@ Capacity capacity_of(const store::Stats& total, const store::Stats& root, size_t
   return {count, count == nodes ? "node" : "thread", total.run_seconds() * static_cast<double>(count)};
 }
 
-std::string explain_idleness(const store::Stats& root, double run_seconds, std::string_view noun,
-                             const std::string& where) {
-  if (const double moving = counter(root, "communicating_seconds") / counter(root, "threads") / run_seconds;
-      moving > 3 * kNotable) {
+std::string explain_idleness(double moving, std::string_view noun, const std::string& where) {
+  if (moving > 3 * kNotable) {
     return fmt::format(
         "the others waited for the node that runs `main`, which spent {:.0f}% of the run moving data: give "
         "sparks more work, or smaller inputs and results",
@@ -104,8 +124,17 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
   if (stats.sparks_created() == 0) {
     return {
         fmt::format("the program ran on one {}{}. It made no sparks, or only of values already evaluated, "
-                    "as `rseq` does on a list",
+                    "as `rseq` does on a list or a pair: `rdeepseq` evaluates what is inside",
                     noun, chief_function(", most of all in", idleness.in_all, executable))};
+  }
+  const std::string in_stretches = chief_function(", most of all in", idleness.in_stretches, executable);
+  const bool was_narrow = stats.cpu_seconds() < kNarrowSpeedup * stats.run_seconds() ||
+                          idleness.stretch_seconds > 3 * kNotable * stats.run_seconds();
+  if (was_narrow && !has_large_results(stats, root) && most_results_were(stats, "results_sampled_lazy")) {
+    return {fmt::format(
+        "the sparks left their results unevaluated, so one {} did the work afterwards{}. `rseq` and "
+        "`par` stop at the first constructor: use `rdeepseq`",
+        noun, in_stretches)};
   }
   const std::string meanwhile =
       chief_function(fmt::format(", while the busy {}s ran", noun), idleness.in_all, executable);
@@ -123,8 +152,7 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
   };
   if (is_notable(idleness.stretch_seconds * static_cast<double>(capacity.threads - 1) / capacity.seconds)) {
     notes.push_back(fmt::format("a sequential stretch: one {} worked alone for {:.2f} s{}", noun,
-                                idleness.stretch_seconds,
-                                chief_function(", most of all in", idleness.in_stretches, executable)));
+                                idleness.stretch_seconds, in_stretches));
   }
   if (const double share = counter(stats, "waiting_for_data_seconds") / capacity.seconds; is_notable(share)) {
     notes.push_back(fmt::format("waiting on fetches and shared thunks took {:.0f}% of the {}s' time{}",
@@ -134,8 +162,8 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
   if (const double share = counter(stats, "communicating_seconds") / capacity.seconds; is_notable(share)) {
     notes.push_back(fmt::format("moving sparks and data took {:.0f}% of the {}s' time", 100 * share, noun));
   }
-  if (unexplained > 2 * kNotable || notes.empty())
-    notes.push_back(explain_idleness(root, stats.run_seconds(), noun, meanwhile));
+  if ((unexplained > 2 * kNotable || notes.empty()) && !has_large_results(stats, root))
+    notes.push_back(explain_idleness(moving_part(stats, root), noun, meanwhile));
   return notes;
 }
 
@@ -157,6 +185,13 @@ std::vector<std::string> explain_speedup(const wire::Tally& total, const store::
     notes.push_back(fmt::format(
         "collecting garbage took {:.0f}% of the threads' time: much of what the program makes stays live",
         100 * share));
+  }
+  // The notes so far are then its symptoms.
+  if (capacity.threads > 1 && stats.sparks_created() >= kEnoughSparksPerThread * capacity.threads &&
+      has_large_results(stats, root) && (used < kGoodEfficiency || !notes.empty())) {
+    notes.insert(notes.begin(),
+                 "the sparks' results are too large: moving, keeping and combining them costs more than "
+                 "making them. Reduce each inside its spark, such as to a count or the best few");
   }
   if (const double share = passed_over / (passed_over + stats.cpu_seconds()); share > kNotable) {
     notes.push_back(fmt::format(
