@@ -27,6 +27,8 @@ set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/precompiled.S PROPERTIES
 
 add_executable(lazuli-compile main.cc ${CMAKE_CURRENT_BINARY_DIR}/precompiled.S)
 target_link_libraries(lazuli-compile PRIVATE lazuli_compiler lazuli_machine CLI11::CLI11)
+# Replicas tell one compiler from another by it.
+target_link_options(lazuli-compile PRIVATE LINKER:--build-id=sha1)
 if(TARGET compiler_test)
   target_link_libraries(compiler_test PRIVATE lazuli_machine)
   add_dependencies(compiler_test lazuli-compile)

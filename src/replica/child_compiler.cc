@@ -17,6 +17,13 @@ constexpr uint64_t kMaxCacheBytes = uint64_t{2} << 30;
 constexpr Duration kTrimInterval = 1s;
 constexpr size_t kMaxChildren = 8;
 
+// The linker puts a hash of the whole program in its first page. Hashing it all again would take most of a
+// replica's start.
+Hash compiler_version() {
+  constexpr size_t kPageBytes = 4096;
+  return Hash::of(read_file(code::compiler_path(), kPageBytes));
+}
+
 size_t child_count() {
   return std::clamp<size_t>(std::thread::hardware_concurrency() / 2, store::kCompilationsForEachUser + 1,
                             kMaxChildren);
@@ -49,7 +56,7 @@ store::Bundle bundle_of(code::Executable executable) {
 }  // namespace
 
 ChildCompiler::ChildCompiler(const std::filesystem::path& cache_folder, std::function<void()> wake)
-    : version_(Hash::of(read_file(code::compiler_path()))),
+    : version_(compiler_version()),
       library_(library_modules()),
       cache_(cache_folder, kMaxCacheBytes),
       wake_(std::move(wake)),
