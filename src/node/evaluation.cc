@@ -53,7 +53,12 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
                  .evaluators = context.settings.evaluators},
                 {spec.arguments().begin(), spec.arguments().end()},
                 context.settings.safe_points_per_run,
-                file_names(spec)},
+                file_names(spec),
+                {.seed = Hash::of(fmt::format("{} {} {}", context.transport.self().bytes(), run,
+                                              now.time_since_epoch().count()))
+                             .prefix(),
+                 .clock = [this] { return context_.clock.read({}); },
+                 .on_news = [this] { on_attention(); }}},
                *this),
       scheduler_(machine_, context.clock, *this, now),
       global_heap_({.self = context.transport.self(),

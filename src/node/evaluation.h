@@ -84,6 +84,7 @@ class Evaluation : public Rota::Work,
   [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
   [[nodiscard]] size_t used_bytes() const { return used_bytes_; }
   // These two are for tests, in which evaluators take turns.
+  machine::Board& board() { return machine_.board(); }
   sched::Scheduler& scheduler() { return scheduler_; }
   graph::GlobalHeap& global_heap() { return global_heap_; }
   // Every node that may depend on this one.

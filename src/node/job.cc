@@ -12,6 +12,7 @@ namespace lazuli::node {
 namespace {
 
 constexpr size_t kMaxEarlyMessages = 256;
+constexpr Duration kBoardNewsInterval = 2ms;
 // For all the timelines of a job together, and for one.
 constexpr size_t kTimelineIntervals = 8192;
 constexpr size_t kMaxTimelineIntervals = 512;
@@ -74,6 +75,9 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
       return tree_.on_report(from, std::move(*control.mutable_report()), now);
     case wire::Control::kKeptWork:
       return kept_.on_records(control.kept_work(), now);
+    case wire::Control::kBoardNews:
+      if (evaluation_) evaluation_->board().hear(control.board_news());
+      return;
     case wire::Control::kGone:
       return forget(from, now);
     case wire::Control::kAbort:
@@ -108,11 +112,23 @@ Time Job::serve(Time& now) {
   if (evaluation_) on_served();
   if (evaluation_ && evaluation_->ending()) on_ending(*evaluation_->ending(), now);
   if (is_over_) return kNever;
-  if (tree_.state() == JobTree::State::kRunning) next = std::min(next, kept_.step(now));
+  if (tree_.state() == JobTree::State::kRunning)
+    next = std::min({next, kept_.step(now), spread_board_news(now)});
   if (tree_.take_silence(now)) tree_.report(own_tally());
   next = std::min(next, tree_.step(now));
   if (tree_.state() == JobTree::State::kEnded) on_tree_ended(now);
   return next;
+}
+
+// Each node passes on what is new to it, so news floods the job's tree.
+Time Job::spread_board_news(Time now) {
+  if (!evaluation_ || !evaluation_->board().has_news()) return kNever;
+  if (now < next_board_news_) return next_board_news_;
+  next_board_news_ = now + kBoardNewsInterval;
+  wire::Control control;
+  control.set_board_news(evaluation_->board().take_news());
+  for (const net::Peer& peer : tree_.relatives()) send(peer, control);
+  return kNever;
 }
 
 void Job::load(Time now) {

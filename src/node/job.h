@@ -84,6 +84,7 @@ class Job {
 
  private:
   void load(Time now);
+  Time spread_board_news(Time now);
   void forget(const net::Peer& peer, Time now);
   void send_kept_work(const net::Peer& to, std::string_view records);
 
@@ -97,6 +98,7 @@ class Job {
   std::unique_ptr<Evaluation> stopped_;
   std::vector<net::Message> early_;  // What came while it was loading.
   std::optional<net::Peer> first_parent_;
+  Time next_board_news_;
   uint64_t roster_version_ = 0;
   wire::Tally tally_;
   Duration evaluated_at_last_tally_{};
