@@ -16,6 +16,8 @@
 #include "graph/packets/unpacker.h"
 #include "graph/placement.h"
 #include "graph/repair/cycles.h"
+#include "graph/segments/intakes.h"
+#include "graph/segments/outlets.h"
 #include "graph/tables.h"
 #include "graph/thunks/overruns.h"
 
@@ -41,13 +43,17 @@ struct GlobalHeap::Parts {
 
   void read_message(PeerId from, std::string_view bytes);
   void read_item(ByteReader& in, PeerId from);
+  void read_segment_step(ByteReader& in, PeerId from);
   void on_fetch(PeerId from, Fetch fetch);
   Value constant(const CodeTable::Code& code);
 
   Tables tables;
   Packer packer{tables};
   Unpacker unpacker{tables};
-  Fetcher fetcher{tables, unpacker};
+  Segments segments{tables};
+  Outlets outlets{tables, segments};
+  Intakes intakes{tables, segments, outlets};
+  Fetcher fetcher{tables, unpacker, intakes};
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
   Overruns overruns{tables};
@@ -85,7 +91,8 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
     case Item::Decline:
       return fetcher.on_decline(in, from);
     case Item::Hold:
-      if (const Entry entry = tables.directory.find(tables.links.read_address(in, from)); entry != kNoEntry)
+      if (const Entry entry = tables.directory.look_up(tables.links.read_address(in, from));
+          entry != kNoEntry)
         tables.holds.add(from, entry);
       return;
     case Item::Acknowledge:
@@ -97,6 +104,8 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return tables.thunks.on_value(in, from);
     case Item::Deposit:
       return deposits.on_item(in, from);
+    case Item::Segment:
+      return read_segment_step(in, from);
     case Item::Census:
       return census.on_item(in, from);
     case Item::Probe:
@@ -105,11 +114,31 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
   throw Error("malformed graph message: an unknown item");
 }
 
+void GlobalHeap::Parts::read_segment_step(ByteReader& in, PeerId from) {
+  switch (static_cast<Step>(in.byte())) {
+    case Step::Ask:
+      return outlets.on_ask(in, from);
+    case Step::Offer:
+      return intakes.on_offer(in, from);
+    case Step::Join:
+      return outlets.on_join(in, from);
+    case Step::Chunk:
+      return intakes.on_chunk(in, from);
+    case Step::End:
+      return intakes.on_end(in, from);
+    case Step::Done:
+      return outlets.on_done(in, from);
+    case Step::Forget:
+      return outlets.on_forget(in, from);
+  }
+  throw Error("malformed graph message: an unknown step of a segment");
+}
+
 void GlobalHeap::Parts::on_fetch(PeerId from, Fetch fetch) {
   std::optional<Value> subject;
   if (fetch.is_constant) {
     subject = constant(tables.code.at(fetch.address.slot));
-  } else if (const Entry entry = tables.directory.find(fetch.address); entry != kNoEntry) {
+  } else if (const Entry entry = tables.directory.look_up(fetch.address); entry != kNoEntry) {
     subject = tables.directory.value(entry);
   }
   demands.on_fetch(from, std::move(fetch), subject);
@@ -175,7 +204,9 @@ std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view 
   ByteReader in(bytes);
   check_version(in);
   std::vector<Value> thunks;
-  for (const Value thunk : parts_->unpacker.unpack_sparks(in, from)) {
+  const std::span<const Value> sparks = parts_->unpacker.unpack_sparks(in, from);
+  parts_->intakes.add_frontier(std::move(parts_->unpacker.last_yield().frontier));
+  for (const Value thunk : sparks) {
     thunks.push_back(follow(thunk));
     const Header header = thunks.back().is_evaluated() ? Header{} : thunks.back().header();
     if (header.is_thunk()) parts_->tables.costs.note_spark(parts_->tables.code.of(header).number);
@@ -215,6 +246,8 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   tables.links.suspect(id);
   tables.holds.release_all(id);
   parts_->demands.on_peer_lost(id);
+  parts_->outlets.on_peer_lost(id);
+  parts_->intakes.on_peer_lost(id);
   parts_->fetcher.on_peer_lost(id);
   tables.copies.on_peer_lost(id);
   parts_->deposits.on_peer_lost(id);
@@ -231,14 +264,18 @@ Time GlobalHeap::step(Time now) {
     parts.tables.directory.forget_copies();
     parts.forget_at = now + kForgetInterval;
   }
-  parts.fetcher.fetch_results();
   Time next = parts.demands.step(now);
   next = std::min({next, parts.overruns.step(now), parts.tables.thunks.step(now)});
+  links.flush_all(now);
+  // A portion must not take in an unfinished object.
+  if (parts.deposits.has_offer()) parts.intakes.shed();
+  if (parts.intakes.step()) next = now;
+  next = std::min(next, parts.outlets.step(now));
+  parts.fetcher.fetch_deferred();
   next = std::min(next, parts.cycles.step(now));
   const uint64_t collections = parts.tables.heap.statistics().major_collections;
   parts.deposits.step();
   next = std::min(next, parts.census.step(now));
-  next = std::min(next, parts.tables.images.step(now));
   next = std::min(next, links.flush_all(now));
   next = std::min(next, parts.collection.step(now));
   return links.has_own() || parts.tables.heap.statistics().major_collections != collections ? now : next;
@@ -247,8 +284,8 @@ Time GlobalHeap::step(Time now) {
 void GlobalHeap::set_nodes_per_core(int64_t count) { parts_->collection.set_nodes_per_core(count); }
 
 void GlobalHeap::shed() {
-  parts_->fetcher.shed();
-  parts_->tables.images.clear();
+  parts_->intakes.shed();
+  parts_->outlets.shed();
   parts_->tables.directory.drop_cache();
   parts_->tables.routes.yield_large();
   // A fetch could overtake the portion that it asks for.

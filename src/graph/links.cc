@@ -58,6 +58,29 @@ Address Links::read_address(ByteReader& in, PeerId other) {
   return address;
 }
 
+// Each is a step from the last. A step of 0 is followed by a whole address.
+void Links::write_addresses(ByteWriter& out, std::span<const Address> addresses, PeerId other) const {
+  out.varint(addresses.size());
+  Address last;
+  for (const Address address : addresses) {
+    const bool is_near = address.origin == last.origin && address.slot != last.slot;
+    out.signed_varint(is_near ? static_cast<int64_t>(address.slot - last.slot) : 0);
+    if (!is_near) write_address(out, address, other);
+    last = address;
+  }
+}
+
+std::vector<Address> Links::read_addresses(ByteReader& in, PeerId other) {
+  std::vector<Address> addresses(in.count());
+  Address last;
+  for (Address& address : addresses) {
+    const int64_t step = in.signed_varint();
+    last = address = step == 0 ? read_address(in, other) : Address{last.origin, last.slot + step};
+    if (!address.is_valid()) throw Error("malformed graph message: a bad slot");
+  }
+  return addresses;
+}
+
 ByteWriter& Links::add(PeerId to, Item item) {
   Link& link = links_[to];
   if (link.outbox.size() == 0) {

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,7 @@ enum class Item : uint8_t {
   Probe,
   Census,
   Deposit,
+  Segment,
   Hold,
   Release,
   Acknowledge,
@@ -51,6 +53,8 @@ class Links {
   PeerId read_peer(ByteReader& in, PeerId other);
   void write_address(ByteWriter& out, Address address, PeerId other) const;
   Address read_address(ByteReader& in, PeerId other);
+  void write_addresses(ByteWriter& out, std::span<const Address> addresses, PeerId other) const;
+  std::vector<Address> read_addresses(ByteReader& in, PeerId other);
 
   // Starts an item, whose body the caller writes. Items leave in order. Those for kSelf come from take_own().
   ByteWriter& add(PeerId to, Item item);

@@ -22,7 +22,7 @@ void read_flags(ByteReader& in, std::initializer_list<bool*> flags) {
 void Fetch::write(Links& links, PeerId to) const {
   ByteWriter& out = links.add(to, Item::Fetch);
   out.varint(request);
-  write_flags(out, {is_demanded, is_constant, is_ahead, is_repair, goes_on, is_element, is_first, is_settled,
+  write_flags(out, {is_demanded, is_constant, is_ahead, is_repair, goes_on, is_first, is_settled,
                     was_dropped, is_direct, is_relayed, is_overrun});
   links.write_address(out, address, to);
   out.varint(path.size());
@@ -33,21 +33,13 @@ void Fetch::write(Links& links, PeerId to) const {
   out.varint(budget_bytes);
   out.byte(static_cast<uint8_t>(order));
   out.varint(sure_extras);
-  out.varint(extras.size());
-  Address last = address;
-  for (const Address& extra : extras) {
-    // A step of 0 is followed by a whole address.
-    const bool is_near = extra.origin == last.origin && extra.slot != last.slot;
-    out.signed_varint(is_near ? static_cast<int64_t>(extra.slot - last.slot) : 0);
-    if (!is_near) links.write_address(out, extra, to);
-    last = extra;
-  }
+  links.write_addresses(out, extras, to);
 }
 
 Fetch Fetch::read(ByteReader& in, Links& links, PeerId from) {
   Fetch fetch{.request = in.varint()};
   read_flags(in, {&fetch.is_demanded, &fetch.is_constant, &fetch.is_ahead, &fetch.is_repair, &fetch.goes_on,
-                  &fetch.is_element, &fetch.is_first, &fetch.is_settled, &fetch.was_dropped, &fetch.is_direct,
+                  &fetch.is_first, &fetch.is_settled, &fetch.was_dropped, &fetch.is_direct,
                   &fetch.is_relayed, &fetch.is_overrun});
   fetch.address = links.read_address(in, from);
   fetch.path.resize(in.count());
@@ -58,13 +50,7 @@ Fetch Fetch::read(ByteReader& in, Links& links, PeerId from) {
   fetch.budget_bytes = in.varint();
   fetch.order = read_order(in);
   fetch.sure_extras = in.varint();
-  fetch.extras.resize(in.count());
-  Address last = fetch.address;
-  for (Address& extra : fetch.extras) {
-    const int64_t step = in.signed_varint();
-    last = extra = step == 0 ? links.read_address(in, from) : Address{last.origin, last.slot + step};
-    if (!extra.is_valid()) throw Error("malformed graph message: a bad slot");
-  }
+  fetch.extras = links.read_addresses(in, from);
   return fetch;
 }
 

@@ -25,7 +25,6 @@ struct Fetch {
   bool is_repair = false;    // Only an evaluated answer will do.
   bool goes_on = false;      // The extras continue a scan.
   bool was_dropped = false;  // The asker no longer has what it was sent.
-  bool is_element = false;   // It is likely to be read whole.
   bool is_first = false;     // The asker heard of it in a loan.
   bool is_settled = false;   // The asker is well into a structure from this node, and wants no relay.
   bool is_relayed = false;   // This node is its relay.

@@ -7,7 +7,6 @@
 #include "graph/collection/copies.h"
 #include "graph/host.h"
 #include "graph/links.h"
-#include "graph/packets/images.h"
 #include "graph/repair/routes.h"
 #include "graph/tables/directory.h"
 #include "graph/tables/holds.h"
@@ -38,13 +37,13 @@ struct Tables {
   Costs costs{options.code.size()};
   Sampler sampler{machine, code, costs};
   Links links{options.self, host, counters};
-  Directory directory{heap};
+  Ranges ranges;
+  Directory directory{heap, ranges};
   Holds holds{directory};
   Routes routes{heap};
   Placeholders placeholders{machine, links, counters};
   Copies copies{heap, placeholders};
   ThunkCopies thunks{*this};
-  Images images{heap.limit_bytes() / 32};
 };
 
 inline Value make_lost(heap::Heap& heap) {

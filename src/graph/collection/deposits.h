@@ -32,6 +32,8 @@ class Deposits {
   // Moves up to `bytes` to the first of the candidates that has room. Does nothing unless it is idle.
   void start(size_t bytes, std::vector<PeerId> candidates);
   [[nodiscard]] bool is_idle() const { return peer_ == kNoPeer; }
+  // The next step chooses portions.
+  [[nodiscard]] bool has_offer() const { return offered_bytes_ > 0; }
   // This node takes from others until its heap is so large.
   void set_ceiling(size_t bytes) { ceiling_bytes_ = bytes; }
 

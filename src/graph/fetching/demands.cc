@@ -55,7 +55,7 @@ void Demands::on_fetch(PeerId from, Fetch fetch, std::optional<Value> subject) {
   const Entry entry = fetch.is_constant ? kNoEntry : tables_.directory.find(fetch.address);
   if (!fetch.is_constant) tables_.holds.confirm(fetch.address);
   for (const Address extra : fetch.extras) tables_.holds.confirm(extra);
-  if (redirects_.redirect(from, fetch)) return packer_.note_redirect(entry, from);
+  if (redirects_.redirect(from, fetch)) return;
   if (subject && is_dead_end(from, fetch, entry)) subject.reset();
   const Plan plan = planner_.plan(from, fetch, entry);
   const Id id = add(from, std::move(fetch), subject ? *subject : make_lost(tables_.heap));

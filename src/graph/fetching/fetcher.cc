@@ -23,6 +23,7 @@ constexpr uint8_t kMaxRounds = 8;
 void Fetcher::want(Value remote, bool demanded) {
   if (Tripwire::is(remote)) {
     const Value next = Tripwire::next(remote);
+    intakes_.on_use(Tripwire::sample(remote));
     tables_.machine.resolve(remote, Tripwire::value(remote));
     return fetch_ahead(tables_.placeholders.of(next), true);
   }
@@ -38,21 +39,25 @@ void Fetcher::want(Value remote, bool demanded) {
     if (record->asked != kNoPeer) tables_.links.add(record->asked, Item::Demand).varint(demanded_.back());
   }
   if (!is_new && record->asked != kNoPeer) return;
-  note_miss(tables_.placeholders, *record, probe_credit_, tables_.host.now());
+  note_miss(tables_.placeholders, *record);
   const std::vector<Placeholder*> followers = scattered_followers(tables_.placeholders, *record);
   for (Placeholder* follower : followers) fetch_ahead(follower, false);
-  if (record->asked == kNoPeer) ask(*record);
+  const bool is_scan = (record->wish.goes_on && record->wish.budget_bytes >= kLargePacketBytes) ||
+                       record->wish.order == Order::Spine;
+  if (record->asked == kNoPeer && (is_scan || !intakes_.defers(*record, is_new))) ask(*record);
+}
+
+void Fetcher::fetch_deferred() {
+  for (const Id id : intakes_.take_awaited()) {
+    Placeholder* record = tables_.placeholders.find(id);
+    if (record != nullptr && record->is_wanted && record->asked == kNoPeer) ask(*record);
+  }
 }
 
 void Fetcher::enter(Value remote, bool demanded) {
   Placeholder* record = tables_.placeholders.of(remote);
   if (record != nullptr) record->is_entered = true;
-  if (record != nullptr && !record->is_wanted) whole_results_.on_miss(*record);
   want(remote, demanded);
-}
-
-void Fetcher::fetch_results() {
-  for (Placeholder* record : whole_results_.take_due()) fetch_ahead(record, false);
 }
 
 void Fetcher::fetch_ahead(Placeholder* record, bool grows) {
@@ -60,7 +65,7 @@ void Fetcher::fetch_ahead(Placeholder* record, bool grows) {
       tables_.links.is_suspected(record->source)) {
     return;
   }
-  if (grows) note_miss(tables_.placeholders, *record, probe_credit_, tables_.host.now());
+  if (grows) note_miss(tables_.placeholders, *record);
   send(*record, record->source, {.address = record->address, .is_ahead = true});
 }
 
@@ -146,7 +151,6 @@ void Fetcher::send(Placeholder& record, PeerId to, Fetch fetch) {
   fetch.is_direct =
       record.is_relayed || record.redirects >= kMaxRedirects || record.is_lent() || fetch.is_overrun;
   size_fetch(tables_.placeholders, record, fetch);
-  whole_results_.widen(record, fetch);
 
   fetch.write(tables_.links, to);
 }
@@ -232,7 +236,7 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
   if (reply.value.is_evaluated()) {
     // Nothing has seen the link yet, so it can still be led through a tripwire.
     *asked.remote.object() = abi::kAlias.bits;
-    tables_.heap.write(asked.remote.pointer(0), Tripwire::make(tables_.machine, reply.value, reply.next));
+    tables_.heap.write(asked.remote.pointer(0), Tripwire::make(tables_.machine, reply.value, reply.next, {}));
   }
 }
 
@@ -242,8 +246,6 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
   Frontier& frontier = unpacker_.last_yield().frontier;
   if (asked.frontier) asked.frontier->extras += unpacker_.last_yield().extras;
 
-  frontier.probes = asked.wish.probes;
-  if (asked.wish.is_eager) frontier.eagerness = 2 * unpacker_.last_yield().extras;
   if (asked.wish.goes_on) frontier.bytes = reply.bytes;
   if (asked.role == Role::Spark || !reply.value.is_evaluated()) frontier.bytes = 0;
   const bool is_scan = asked.wish.goes_on || asked.wish.order == Order::Spine;
@@ -257,12 +259,16 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
     Placeholder* record = tables_.placeholders.find(member);
     if (record != nullptr && record->source == from) record->is_relayed = true;
   }
-  whole_results_.on_packet(asked, frontier, reply.bytes);
   // Like an input, a constant is read by many nodes, each starting from the same small packet.
   frontier.is_input = asked.role == Role::Constant;
   frontier.is_common = asked.is_common();
   if (frontier.is_common) note_common(tables_, asked, from, reply.value, frontier);
-  tables_.placeholders.add_frontier(std::move(frontier));
+  if (asked.role == Role::Spark) frontier.family = asked.code;
+  if (asked.frontier) {
+    frontier.family = asked.frontier->family;
+    frontier.lineage = asked.frontier->lineage;
+  }
+  intakes_.add_frontier(std::move(frontier));
   return reply;
 }
 
@@ -325,7 +331,6 @@ void Fetcher::on_moved(ByteReader& in, PeerId from) {
     return;
   }
   change_source(*record, source);
-  note_move(*record);
 }
 
 void Fetcher::on_decline(ByteReader& in, PeerId from) {

@@ -26,23 +26,22 @@
 
 #include "base/bytes.h"
 #include "graph/fetching/read_ahead.h"
-#include "graph/fetching/whole_results.h"
 #include "graph/messages.h"
 #include "graph/packets/unpacker.h"
+#include "graph/segments/intakes.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
 
 class Fetcher {
  public:
-  Fetcher(Tables& tables, Unpacker& unpacker) : tables_(tables), unpacker_(unpacker) {}
+  Fetcher(Tables& tables, Unpacker& unpacker, Intakes& intakes)
+      : tables_(tables), unpacker_(unpacker), intakes_(intakes) {}
 
   // Something waits for a Remote. It may be resolved within the call.
   void want(Value remote, bool demanded);
   // Likewise, and it is a task of this node.
   void enter(Value remote, bool demanded);
-  // Memory is short.
-  void shed() { whole_results_.forget(); }
   // Gives up on the open request, and tries the next way.
   void fail_over(Placeholder& record);
 
@@ -52,8 +51,8 @@ class Fetcher {
   void on_decline(ByteReader& in, PeerId from);
   void on_peer_lost(PeerId peer);
 
-  // Fetches the results that are likely to be read whole.
-  void fetch_results();
+  // Fetches what has waited for a segment in vain.
+  void fetch_deferred();
 
   // The requests that have become demanded since the last call.
   std::vector<Id> take_demanded() { return std::exchange(demanded_, {}); }
@@ -85,8 +84,7 @@ class Fetcher {
 
   Tables& tables_;
   Unpacker& unpacker_;
-  WholeResults whole_results_{tables_.placeholders};
-  ProbeCredit probe_credit_;
+  Intakes& intakes_;
   std::vector<Id> demanded_;
   std::vector<Id> repairs_;
   bool has_loss_ = false;

@@ -8,10 +8,8 @@ namespace {
 // For the neighbours of a thunk in a spark's input.
 constexpr size_t kInputSpareBytes = size_t{16} << 10;
 constexpr size_t kMinWindowBytes = size_t{128} << 10;
-constexpr size_t kMaxTangleBytes = size_t{256} << 20;
 // A packet's objects take many times its size, and must be a small part of the memory limit.
 constexpr size_t kLimitPerPacket = 256;
-constexpr size_t kLimitPerTangle = 64;
 
 }  // namespace
 
@@ -21,6 +19,8 @@ Plan Planner::plan(PeerId asker, const Fetch& fetch, Entry entry) {
             .is_in_step = !tables_.holds.has_packets_in_flight(asker),
             .is_relay = fetch.is_relayed};
   if (asker == kSelf) return plan;
+  if (const RangePointer range = tables_.ranges.range_of(fetch.address); range && fetch.was_dropped)
+    range->readers.erase(asker);
   if (entry != kNoEntry && fetch.path.empty()) {
     Directory& directory = tables_.directory;
     if (directory.has(entry, Flag::Copy) && directory.is_reader(entry, asker)) {
@@ -52,16 +52,17 @@ void Planner::set_budgets(Plan& plan, const Fetch& fetch, Entry entry) {
       std::clamp(tables_.links.window_bytes(plan.reader), kMinWindowBytes, kMaxPacketBytes), most_bytes);
   const bool is_depth_first = fetch.order == Order::DepthFirst;
   // A spark reads most of an input that is its alone.
-  const size_t least_bytes = (plan.lends && is_depth_first) || fetch.is_element ? kLargePacketBytes : 0;
-  if (fetch.is_element) plan.order = Order::DepthFirst;
+  const size_t least_bytes = plan.lends && is_depth_first ? kLargePacketBytes : 0;
   plan.budget_bytes = std::min(std::max(fetch.budget_bytes, least_bytes), window_bytes);
   plan.total_bytes = fetch.goes_on ? plan.budget_bytes : window_bytes;
-  plan.tangle_bytes = std::min(kMaxTangleBytes, tables_.heap.limit_bytes() / kLimitPerTangle);
 
-  if (entry == kNoEntry || !fetch.is_first || fetch.budget_bytes < kFirstPacketBytes) return;
+  if (entry == kNoEntry || fetch.goes_on || fetch.order == Order::Spine) return;
+  // What costs less than another round trip goes whole. The measure leaves out addresses.
+  const size_t whole_bytes = std::min(kLargePacketBytes, window_bytes / 2);
   const Value subject = tables_.directory.value(entry);
-  if (measure_.fits({&subject, 1}, plan.reader, Measure::Scope::All, window_bytes / 2)) {
-    plan.budget_bytes = window_bytes;
+  if (measure_.fits({&subject, 1}, plan.resends ? kNoPeer : plan.reader, Measure::Scope::All, whole_bytes)) {
+    plan.budget_bytes =
+        std::max(plan.budget_bytes, subject.is_evaluated() || fetch.is_first ? 2 * whole_bytes : 0);
     plan.order = Order::DepthFirst;
   }
 }

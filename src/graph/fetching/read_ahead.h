@@ -29,28 +29,11 @@
 
 namespace lazuli::graph {
 
-// A node that keeps waiting for probes is going to read most of what it probes. So it may make only some
-// hundreds at once, and then about sixty a second. Any other miss gets twice as much as the last, and more
-// neighbours.
-class ProbeCredit {
- public:
-  [[nodiscard]] bool has_any(Time now) const { return paid_until_ < now + kMostAhead; }
-  void spend(Time now) { paid_until_ = std::max(paid_until_, now) + kCost; }
-
- private:
-  static constexpr Duration kCost = 16ms;
-  static constexpr Duration kMostAhead = 256 * kCost;
-
-  Time paid_until_{};
-};
-
 // Chooses `record.wish`, once, when the placeholder is first fetched.
-void note_miss(Placeholders& placeholders, Placeholder& record, ProbeCredit& credit, Time now);
+void note_miss(Placeholders& placeholders, Placeholder& record);
 
 // Fills in the fetch's budget, order and extras.
 void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fetch);
-// An extra has turned out to be on another node, which is worth knowing and cheap to learn.
-void note_move(const Placeholder& record);
 // The placeholders after `record` that a scan will soon want from other nodes.
 std::vector<Placeholder*> scattered_followers(Placeholders& placeholders, const Placeholder& record);
 

@@ -76,6 +76,8 @@ PeerId Redirects::relay_for(Entry entry, PeerId asker, const Fetch& fetch) {
   if (fetch.is_settled || entry == kNoEntry || directory.is_reader(entry, asker) ||
       directory.value(entry).is_immediate())
     return kNoPeer;
+  // What is probed spreads in segments, which have a tree of their own.
+  if (fetch.order == Order::BreadthFirst && directory.value(entry).is_evaluated()) return kNoPeer;
   const Placeholder* record = tables_.placeholders.of(directory.value(entry));
   if (record != nullptr && record->source == asker) return kNoPeer;
   std::vector<PeerId> readers = directory.readers(entry);

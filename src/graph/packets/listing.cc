@@ -14,9 +14,9 @@ void Listing::add_up_weights() {
 uint32_t Listing::number_of(Value object, size_t size) {
   while (indexed_ < size) {
     ++indexed_;
-    numbers_[listed_[indexed_].object.bits] = indexed_;
+    if (const Value listed = listed_[indexed_].object; !listed.is_immediate()) numbers_.set(listed, indexed_);
   }
-  return numbers_.at(object.bits);
+  return numbers_.find(object);
 }
 
 void Listing::abandon() {
@@ -29,7 +29,9 @@ void Listing::abandon() {
 void Listing::clear() {
   listed_.clear();
   listed_.push() = {};
-  numbers_.clear();
+  // What is left in it is overwritten before it is read.
+  constexpr size_t kKeptBytes = size_t{2} << 20;
+  if (numbers_.bytes() > kKeptBytes) numbers_.clear();
   indexed_ = repeats_ = 0;
 }
 

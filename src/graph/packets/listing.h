@@ -19,8 +19,6 @@
 // thunk below it has an address.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
@@ -28,6 +26,7 @@
 #include "code/object.h"
 #include "graph/packets/scratch.h"
 #include "graph/tables/marks.h"
+#include "graph/tables/object_index.h"
 
 namespace lazuli::graph {
 
@@ -124,7 +123,7 @@ class Listing {
 
   Scratch<Listed> listed_;
   // Of the first so many. A tree has no second pointers, so this is filled only when one is met.
-  absl::flat_hash_map<uint64_t, uint32_t> numbers_;
+  ObjectIndex numbers_;
   size_t indexed_ = 0;
   size_t repeats_ = 0;
 };

@@ -9,7 +9,9 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
     walk_.push(object, 0, object.header().pointer_count());
   };
   const auto is_left_out = [&](Value object) {
-    const Entry entry = is_leaf(object) ? kNoEntry : directory_.find(object);
+    if (is_leaf(object)) return false;
+    if (directory_.find_sealed(object, reader)) return true;
+    const Entry entry = directory_.find(object);
     if (entry == kNoEntry) return false;
     const bool is_for_loan = !roots.front().is_evaluated();
     return directory_.is_reader(entry, reader) || (is_for_loan && directory_.is_widespread(entry)) ||

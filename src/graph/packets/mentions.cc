@@ -6,7 +6,7 @@ Mentions::Taken Mentions::take_reference(const Reference& reference, Place place
   Directory& directory = tables_.directory;
   const auto [address, sender, source, is_held, is_known, is_lazy] = reference;
   tables_.holds.confirm(address);
-  const Entry entry = directory.find(address);
+  const Entry entry = directory.look_up(address);
   const Value old = entry == kNoEntry ? Value{} : look(tables_.machine, directory.value(entry));
   Placeholder* record = tables_.placeholders.of(old);
   if (entry != kNoEntry) note_sighting(directory.value(entry), place);

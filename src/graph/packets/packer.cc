@@ -24,10 +24,9 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
   plan_ = plan;
   last_variables_ = {};
   cuts_ = 0;
-  if (plan.tangle_bytes > 0 && replay_image(look(tables_.machine, roots.front())))
-    return std::exchange(result_, {});
   set_limits(roots);
-  writer_.start(is_tangle_ ? kNoPeer : plan_.reader, plan_.order, roots.size());
+  writer_.start(plan_.reader);
+  writer_.put_head(plan_.order, roots.size());
   walk_.start(plan_.order);
   const absl::Cleanup restore_headers = [this] { listing_.abandon(); };
   for (const Value root : roots) {
@@ -35,7 +34,7 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
     put(root, {.is_root = true, .is_private = plan.lends || plan.whole_bytes > 0});
   }
   walk();
-  if (!is_tangle_) put_extras(extras);
+  put_extras(extras);
   finish(plan.roots == Plan::Roots::Sparks ? roots.size() : 0);
   return std::exchange(result_, {});
 }
@@ -52,48 +51,15 @@ bool Packer::put_names() {
     directory.set(entry, Flag::Shared);
     bring(entry);
     writer_.put_name(number);
-    if (is_tangle_) addresses_.push_back(directory.address(entry));
   });
   return directory.next_slot() != first_slot;
 }
 
 void Packer::finish(size_t sparks) {
   const bool has_names = put_names();
-  const bool is_image = is_tangle_ && result_.references == 0 && known_.empty() && !result_.has_loans &&
-                        writer_.size() >= kLargePacketBytes;
-  result_.bytes = writer_.finish(is_image);
-  number_packet(tables_.directory.end_visits() > sparks || has_names);
+  result_.bytes = writer_.finish();
+  number_packet(tables_.directory.end_visits() > sparks || has_names || !known_.empty());
   tables_.placeholders.add_frontier({.members = std::exchange(loans_, {})});
-  std::vector<Address> addresses = std::exchange(addresses_, {});
-  if (is_image) tables_.images.add({std::move(addresses), std::string(result_.bytes), tables_.host.now()});
-}
-
-const Images::Image* Packer::image_of(Entry entry) {
-  return entry == kNoEntry ? nullptr
-                           : tables_.images.use(tables_.directory.address(entry), tables_.host.now());
-}
-
-void Packer::note_redirect(Entry entry, PeerId reader) {
-  Directory& directory = tables_.directory;
-  const Images::Image* image = image_of(entry);
-  for (const Address address : image == nullptr ? std::span<const Address>() : image->addresses) {
-    if (const Entry named = directory.find(address); named != kNoEntry) directory.add_reader(named, reader);
-  }
-}
-
-bool Packer::replay_image(Value root) {
-  Directory& directory = tables_.directory;
-  const Images::Image* image = image_of(directory.find(root));
-  if (image == nullptr) return false;
-  for (const Address address : image->addresses) {
-    const Entry named = directory.find(address);
-    if (named == kNoEntry) continue;
-    directory.set(named, Flag::Shared);
-    bring(named);
-  }
-  result_.bytes = image->bytes;
-  number_packet(true);
-  return true;
 }
 
 inline void Packer::bring(Entry entry) {
@@ -115,21 +81,13 @@ void Packer::number_packet(bool has_addresses) {
 void Packer::set_limits(std::span<const Value> roots) {
   const size_t fixed_bytes = tables_.options.packet_bytes;
   limit_ = private_limit_ = fixed_bytes != 0 ? fixed_bytes : plan_.budget_bytes;
-  is_tangle_ = plan_.tangle_bytes > 0 && tangles_.starts_at(look(tables_.machine, roots.front()),
-                                                            plan_.resends ? kNoPeer : plan_.reader);
-  if (is_tangle_) {
-    limit_ = private_limit_ = plan_.tangle_bytes;
-    plan_.order = Order::DepthFirst;
-  }
-  is_whole_ = false;
   if (plan_.whole_bytes == 0 || fixed_bytes != 0) return;
   // The measure leaves out addresses.
   const size_t whole_limit = 4 * plan_.whole_bytes;
   const auto fits = [&](Measure::Scope scope) {
     return measure_.fits(roots, plan_.reader, scope, plan_.whole_bytes);
   };
-  is_whole_ = fits(Measure::Scope::All);
-  if (is_whole_) {
+  if (fits(Measure::Scope::All)) {
     limit_ = private_limit_ = whole_limit;
     plan_.order = Order::DepthFirst;
   } else if (fits(Measure::Scope::Private)) {
@@ -156,7 +114,7 @@ void Packer::walk() {
     copier_.run({.order = plan_.order,
                  .limit_bytes = limit_,
                  .private_limit_bytes = private_limit_,
-                 .wary_until = is_tangle_ ? 0 : known_.size() * kObjectsPerKnown});
+                 .wary_until = known_.size() * kObjectsPerKnown});
     if (walk_.empty()) return;
     const Walk::Frame from = walk_.top();
     walk_.advance();
@@ -205,19 +163,32 @@ inline void Packer::put(Value value, Place place) {
   value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);
 }
 
+// Mentions the object if the reader has it from a segment.
+bool Packer::put_sealed(Value value) {
+  const Ranges::Found found = tables_.directory.find_sealed(value, plan_.reader);
+  if (!found) return false;
+  found.range->last_packets[plan_.reader] = tables_.holds.last_packet(plan_.reader) + 1;
+  known_.push_back(value);
+  writer_.put_address(found.address());
+  writer_.put_reference(op::kKnown);
+  return true;
+}
+
 void Packer::put_evaluated(Value value, Place place) {
   Directory& directory = tables_.directory;
   const Header header = value.header();
   if (Listing::has(value)) return writer_.put_back(Listing::Stretch(listing_, 0).repeat(value));
+  if (!place.is_root && put_sealed(value)) return;
   Entry entry = directory.find(value);
   const bool is_new = entry == kNoEntry;
-  if (is_new) entry = directory.add(value);
+  if (is_new) entry = directory.add_unnamed(value);
   if (directory.visit(entry)) return writer_.put_seen(directory.address(entry));
 
   const bool was_sent =
       is_new ? header.has_marks() && has_mark(header, Mark::Sent) : directory.has(entry, Flag::Shared);
   const bool is_private = place.is_private && (place.is_root || !was_sent);
-  const uint64_t note = (is_private ? Copier::kPrivate : 0) | (was_sent ? Copier::kSentBefore : 0);
+  const uint64_t note = (is_private ? Copier::kPrivate : 0) | (was_sent ? Copier::kSentBefore : 0) |
+                        Copier::sealed_note(header);
   const bool is_widespread = !is_new && plan_.roots == Plan::Roots::Sparks && directory.is_widespread(entry);
   directory.set(entry, Flag::Shared);
   if (place.is_root && header.kind() == Kind::Array && plan_.whole_bytes == 0 &&
@@ -231,9 +202,7 @@ void Packer::put_evaluated(Value value, Place place) {
   const bool is_known = plan_.reader == kSelf || is_widespread ||
                         (!is_new && (directory.is_reader(entry, plan_.reader) ||
                                      directory.address(entry).origin == plan_.reader));
-  const bool is_left_whole =
-      place.is_variable && !is_known && !is_whole_ && tangles_.starts_at(value, plan_.reader);
-  const bool fits = !place.is_aside && !is_left_whole && has_room(header.pointer_count(), is_private) &&
+  const bool fits = !place.is_aside && has_room(header.pointer_count(), is_private) &&
                     !tables_.thunks.is_lazy_array(value, plan_.reader);
   if (fits && (!is_known || plan_.resends)) return put_copy(value, entry, note);
   if (is_known) return put_known(value, entry);
@@ -245,7 +214,6 @@ void Packer::put_evaluated(Value value, Place place) {
 void Packer::put_copy(Value value, Entry entry, uint64_t note) {
   bring(entry);
   writer_.put_named(tables_.directory.address(entry), value);
-  if (is_tangle_) addresses_.push_back(tables_.directory.address(entry));
   copier_.push_named(value, note, plan_.order);
 }
 

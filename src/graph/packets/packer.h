@@ -18,7 +18,6 @@
 #include "graph/packets/measure.h"
 #include "graph/packets/packet.h"
 #include "graph/packets/packet_writer.h"
-#include "graph/packets/tangles.h"
 #include "graph/packets/walk.h"
 #include "graph/tables.h"
 
@@ -35,8 +34,7 @@ struct Plan {
   size_t budget_bytes = 0;  // For the roots.
   size_t total_bytes = 0;   // With the extras.
   size_t sure_extras = 0;
-  size_t spare_bytes = 0;   // The other extras must fit in this.
-  size_t tangle_bytes = 0;  // The budget if the root turns out to be a tangle.
+  size_t spare_bytes = 0;  // The other extras must fit in this.
   // If not 0: all that the roots reach goes if it fits in this, or else their private objects if those do, or
   // else little.
   size_t whole_bytes = 0;
@@ -82,8 +80,6 @@ class Packer {
 
   // Those of `extras` that are evaluated are added while the budget lasts.
   Result pack(const Plan& plan, std::span<const Value> roots, std::span<const Address> extras = {});
-  // A reader has been sent elsewhere for the entry. If that is a tangle, it is about to have all of it.
-  void note_redirect(Entry entry, PeerId reader);
 
  private:
   struct Place {
@@ -98,8 +94,6 @@ class Packer {
   void set_limits(std::span<const Value> roots);
   bool put_names();
   void finish(size_t sparks);
-  const Images::Image* image_of(Entry entry);
-  bool replay_image(Value root);
   void bring(Entry entry);
   void number_packet(bool has_addresses);
 
@@ -107,6 +101,7 @@ class Packer {
   void walk();
   void put_extras(std::span<const Address> extras);
   void put(Value value, Place place);
+  bool put_sealed(Value value);
   void put_evaluated(Value value, Place place);
   void put_copy(Value value, Entry entry, uint64_t note);
   void put_unevaluated(Value value, Place place);
@@ -122,21 +117,17 @@ class Packer {
   Tables& tables_;
   PacketWriter writer_;
   Measure measure_{tables_.directory};
-  Tangles tangles_{tables_.directory};
   Plan plan_;
   Result result_;
   size_t limit_ = 0;
   size_t private_limit_ = 0;
 
-  bool is_tangle_ = false;
-  bool is_whole_ = false;  // All that the roots reach has room.
   Walk walk_;  // The note of a thunk's frame has a bit for each private pointer. For others, see Copier.
   Listing listing_;
   Copier copier_{writer_, walk_, listing_};
   std::vector<Id> loans_;
   std::vector<Value> known_;
-  std::vector<Address> addresses_;  // Of a tangle's objects.
-  size_t cuts_ = 0;                 // Evaluated objects that found no room, outside large arrays.
+  size_t cuts_ = 0;  // Evaluated objects that found no room, outside large arrays.
   std::array<Value, 16> last_variables_;
   std::vector<Entry> brought_;
   bool names_bulk_ = false;  // It calls something known that is still on its way.

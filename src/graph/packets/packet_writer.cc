@@ -7,13 +7,16 @@
 
 namespace lazuli::graph {
 
-void PacketWriter::start(PeerId reader, Order order, size_t roots) {
+void PacketWriter::start(PeerId reader) {
   bytes_.clear();
   reader_ = reader;
   next_ = {};
   if (!shapes_.empty()) recent_shapes_ = {};
   shapes_.clear();
   peers_.clear();
+}
+
+void PacketWriter::put_head(Order order, size_t roots) {
   put_op(static_cast<uint8_t>(order));
   put_varint(roots);
 }
@@ -33,10 +36,20 @@ void PacketWriter::start_names(uint64_t first_slot) {
 
 void PacketWriter::put_name(uint32_t number) { put_varint(number - std::exchange(last_named_, number)); }
 
-std::string_view PacketWriter::finish(bool is_image) {
+std::string_view PacketWriter::finish() {
   put_op(0);
-  put_op(is_image ? 1 : 0);
   return {reinterpret_cast<const char*>(bytes_.begin()), size()};
+}
+
+std::string PacketWriter::take_chunk() {
+  std::string chunk(reinterpret_cast<const char*>(bytes_.begin()), size());
+  bytes_.clear();
+  return chunk;
+}
+
+void PacketWriter::put_bytes_head(size_t size) {
+  put_op(op::kBytes);
+  put_varint(size);
 }
 
 void PacketWriter::put_varint(uint64_t value) {
@@ -99,8 +112,7 @@ void PacketWriter::put_named(Address address, Value object, uint8_t op) {
 void PacketWriter::put_contents(Value object) {
   const Header header = object.header().unmarked();
   if (header.kind() == Kind::Bytes) {
-    put_op(op::kBytes);
-    put_varint(header.low());
+    put_bytes_head(header.low());
     return put_raw(object.bytes());
   }
   const uint32_t shape = header.kind() == Kind::Array ? kNoShape : put_shape(header);

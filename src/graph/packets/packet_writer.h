@@ -81,13 +81,16 @@ class PacketWriter {
   PacketWriter(Links& links, CodeTable& code) : links_(links), code_(code) {}
 
   // With kNoPeer, every peer is spelt out.
-  void start(PeerId reader, Order order, size_t roots);
+  void start(PeerId reader);
+  void put_head(Order order, size_t roots);
   void start_extra(Address address);
   // Ends the extras. The objects that get an address follow, and take this node's slots from `first_slot` on.
   void start_names(uint64_t first_slot);
   void put_name(uint32_t number);
   // Returns the packet, which lasts until the next start().
-  std::string_view finish(bool is_image);
+  std::string_view finish();
+  // Takes the bytes so far. Shapes, peers and the next address carry on.
+  std::string take_chunk();
   [[nodiscard]] size_t size() const { return bytes_.size(); }
 
   // A pen with room for so many bytes. Nothing else may be put until it is closed.
@@ -106,6 +109,10 @@ class PacketWriter {
   void put_address(Address address);
   // All but the object's pointers.
   void put_named(Address address, Value object, uint8_t op = op::kNamed);
+  void put_contents(Value object);
+  // For bytes whose contents are put in pieces.
+  void put_bytes_head(size_t size);
+  void put_raw(std::string_view bytes);
   void put_back(size_t distance);
   void put_seen(Address address);
   void put_reference(uint8_t op) { put_op(op); }
@@ -124,8 +131,6 @@ class PacketWriter {
 
   void put_op(uint8_t op) { bytes_.push() = op; }
   void put_varint(uint64_t value);
-  void put_raw(std::string_view bytes);
-  void put_contents(Value object);
   void put_relative(Address address, uint8_t near_op, uint8_t far_op);
 
   Links& links_;

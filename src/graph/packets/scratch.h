@@ -7,6 +7,7 @@
 #include <memory>
 #include <new>
 #include <type_traits>
+#include <utility>
 
 namespace lazuli::graph {
 
@@ -15,6 +16,16 @@ class Scratch {
   static_assert(std::is_trivially_copyable_v<T>);
 
  public:
+  Scratch() = default;
+  Scratch(Scratch&& other) noexcept { *this = std::move(other); }
+  Scratch& operator=(Scratch&& other) noexcept {
+    std::swap(begin_, other.begin_);
+    std::swap(end_, other.end_);
+    std::swap(limit_, other.limit_);
+    return *this;
+  }
+  ~Scratch() = default;
+
   [[nodiscard]] T* begin() const { return begin_.get(); }
   [[nodiscard]] T* end() const { return end_; }
   [[nodiscard]] size_t size() const { return end_ - begin(); }

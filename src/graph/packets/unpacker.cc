@@ -29,15 +29,12 @@ std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   unpack(in, sender, {});
   yield_.frontier.bytes = 0;
   yield_.frontier.is_input = yield_.frontier.is_common = true;
-  tables_.placeholders.add_frontier(std::move(yield_.frontier));
   return roots_;
 }
 
 void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   const uint64_t number = in.varint();
-  const std::string_view bytes = in.rest();
-  const size_t size = bytes.size();
-  addresses_.clear();
+  const size_t size = in.rest().size();
   in_ = &in;
   sender_ = sender;
   numbered_.clear();
@@ -51,10 +48,6 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   yield_.frontier.bytes = size - in.rest().size();
   while (in.byte() != 0) read_extra();
   read_names();
-  if (in.byte() != 0 && !addresses_.empty()) {
-    tables_.images.add(
-        {std::move(addresses_), std::string(bytes.substr(0, size - in.rest().size())), tables_.host.now()});
-  }
   if (number != 0) tables_.links.add(sender, Item::Acknowledge).varint(number);
 }
 
@@ -160,7 +153,6 @@ void Unpacker::read_names() {
     if (entry != kNoEntry) mentions_.adopt(entry, numbered_[number - 1]);
     if (entry == kNoEntry) entry = directory.bind(address, numbered_[number - 1]);
     directory.add_reader(entry, sender_);
-    addresses_.push_back(address);
   }
   numbered_.clear();
 }
@@ -255,7 +247,7 @@ Value Unpacker::add_named(Value object, Place place) {
   Directory& directory = tables_.directory;
   const uint32_t position = push_pointers(object, place);
   const Address address = reader_.take_address();
-  Entry entry = directory.find(address);
+  Entry entry = directory.look_up(address);
   // A path cannot lead through a thunk. The lender has its free variables in the recipe.
   if (!object.is_evaluated()) positions_.set_route(position, {});
   Value value = object;
@@ -267,7 +259,6 @@ Value Unpacker::add_named(Value object, Place place) {
   }
   if (object.is_evaluated()) {
     numbered_.push() = value;
-    addresses_.push_back(address);
     directory.add_reader(entry, sender_);
     // The first spark's free variables are likely to be those of later loans.
     if (has_sparks_ && place.parent == 0) directory.cache(entry);
@@ -297,8 +288,13 @@ Value Unpacker::read_reference(uint8_t op, Place place) {
   if (op != op::kHere && op != op::kKnown && op != op::kThere) malformed("a lazy value that is no reference");
   const bool is_known = op == op::kKnown;
   const PeerId source = op == op::kThere ? reader_.read_peer(*in_) : sender_;
-  const auto [entry, made] = mentions_.take_reference(
-      {reader_.take_address(), sender_, source, !is_known, is_known, is_lazy}, place);
+  const Address address = reader_.take_address();
+  if (const Ranges::Found found = tables_.ranges.find(address); found && is_known && !has_sparks_) {
+    mentions_.note_sighting(found.value(), place);
+    return found.value();
+  }
+  const auto [entry, made] =
+      mentions_.take_reference({address, sender_, source, !is_known, is_known, is_lazy}, place);
   if (made != 0) {
     Frontier& frontier = yield_.frontier;
     if (place.is_spine && !frontier.members.empty()) frontier.spine = made;

@@ -63,7 +63,6 @@ class Unpacker {
   PacketReader reader_{tables_.links, tables_.code, tables_.heap};
   Walk walk_;  // A frame's note is twice its object's position, plus 1 on the spine.
   Scratch<Value> numbered_;
-  std::vector<Address> addresses_;  // Of the copies.
   Positions positions_;
   Mentions mentions_{tables_, positions_};
   std::vector<Value> roots_;

@@ -18,6 +18,7 @@ class Positions {
 
   // For the roots that follow.
   void start(Value root_route);
+  void set_root_route(Value route) { known_.front() = route; }
   [[nodiscard]] Value root_route() const { return known_.front(); }
 
   uint32_t add(uint32_t parent, uint32_t field, uint32_t count = 1) {

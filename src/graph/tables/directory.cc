@@ -8,7 +8,34 @@
 
 namespace lazuli::graph {
 
-Directory::Directory(heap::Heap& heap) : heap_(heap), pages_(1) {}
+Directory::Directory(heap::Heap& heap, Ranges& ranges) : heap_(heap), ranges_(ranges), pages_(1) {}
+
+Entry Directory::look_up(Address address) {
+  const Entry entry = find(address);
+  if (entry != kNoEntry) return entry;
+  const Ranges::Found found = ranges_.find(address);
+  return found ? bind(address, found.value()) : kNoEntry;
+}
+
+Entry Directory::add_unnamed(Value object) {
+  const bool is_sealed =
+      !object.is_immediate() && can_mark(object) && has_mark(object.header(), Mark::Sealed);
+  const Ranges::Found found = is_sealed ? ranges_.find(object) : Ranges::Found{};
+  return found && find(found.address()) == kNoEntry ? bind(found.address(), object) : add(object);
+}
+
+std::vector<Entry> Directory::entries(Address first, size_t count) const {
+  std::vector<Entry> found;
+  for (Address address = first; address.slot - first.slot < count;) {
+    if (page_number(address) == 0) {
+      address.slot += kPageEntries - address.slot % kPageEntries;
+      continue;
+    }
+    if (const Entry entry = find(address); entry != kNoEntry) found.push_back(entry);
+    ++address.slot;
+  }
+  return found;
+}
 
 template <typename Visit>
 void Directory::for_each(Flag flag, const Visit& visit) const {

@@ -18,6 +18,7 @@
 #include "graph/address.h"
 #include "graph/tables/marks.h"
 #include "graph/tables/object_index.h"
+#include "graph/tables/ranges.h"
 #include "heap/heap.h"
 #include "machine/failure.h"
 
@@ -43,7 +44,7 @@ enum class Flag : uint8_t {
 
 class Directory {
  public:
-  explicit Directory(heap::Heap& heap);
+  Directory(heap::Heap& heap, Ranges& ranges);
 
   // Never finds a failure: one object stands for all the different values that failed for want of the same
   // one.
@@ -58,14 +59,25 @@ class Directory {
     const Entry entry = page_number(address) * kPageEntries + address.slot % kPageEntries;
     return is_bound(entry) ? entry : kNoEntry;
   }
+  // Like find(), and makes an entry for an object of a segment.
+  Entry look_up(Address address);
   // Gives a new address to an object that has none.
   Entry add(Value object) { return bind({kSelf, next_slot_++}, object); }
   [[nodiscard]] uint64_t next_slot() const { return next_slot_; }
   // The object's entry, with a new address if it has none.
   Entry name(Value object) {
     const Entry entry = find(object);
-    return entry != kNoEntry ? entry : add(object);
+    return entry != kNoEntry ? entry : add_unnamed(object);
   }
+  // For an object without an entry: gives it the address that it has in a segment, or else a new one.
+  Entry add_unnamed(Value object);
+  // Where `peer` has the object from a segment, if it is thought to.
+  [[nodiscard]] Ranges::Found find_sealed(Value object, PeerId peer) const {
+    if (!object.header().has_marks() || !has_mark(object.header(), Mark::Sealed)) return {};
+    return ranges_.find_at(ranges_.find_last(object), peer);
+  }
+  // The entries of `count` addresses from `first` on.
+  [[nodiscard]] std::vector<Entry> entries(Address first, size_t count) const;
   // Flags stay if the address was bound already.
   Entry bind(Address address, Value object) {
     uint32_t number = page_number(address);
@@ -203,6 +215,7 @@ class Directory {
   void free_empty_pages();
 
   heap::Heap& heap_;
+  Ranges& ranges_;
   std::vector<std::unique_ptr<Page>> pages_;  // Page 0 is never used.
   std::vector<uint32_t> free_numbers_;
   absl::flat_hash_map<uint64_t, uint32_t> numbers_;

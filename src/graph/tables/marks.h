@@ -15,6 +15,7 @@ enum class Mark : uint64_t {
   Sent = uint64_t{1} << 49,      // This node has copied it anonymously.
   Listed = uint64_t{1} << 50,    // See Listing. Only while a packet is being made.
   Surveyed = uint64_t{1} << 51,  // Thunks below it have had their chance to be evaluated ahead.
+  Sealed = uint64_t{1} << 52,    // It has been in a segment. See Ranges.
 };
 
 // Not for immediates. The constant data of blocks is read-only.

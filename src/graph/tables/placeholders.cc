@@ -19,15 +19,16 @@ Placeholder* Placeholders::of(Value value) {
   return records_.find(value.raw(0));
 }
 
-void Placeholders::add_frontier(Frontier frontier) {
-  if (frontier.members.empty()) return;
-  const auto shared = std::make_shared<Frontier>(std::move(frontier));
+std::shared_ptr<Frontier> Placeholders::add_frontier(Frontier frontier) {
+  if (frontier.members.empty()) return nullptr;
+  auto shared = std::make_shared<Frontier>(std::move(frontier));
   for (size_t index = 0; index < shared->members.size(); ++index) {
     if (Placeholder* record = records_.find(shared->members[index])) {
       record->frontier = shared;
       record->index = index;
     }
   }
+  return shared;
 }
 
 void Placeholders::set_hold(Placeholder& record, PeerId holder, Address held) {

@@ -6,9 +6,8 @@
 #pragma once
 
 #include <cstdint>
-
+#include <cstring>
 #include <memory>
-
 #include <vector>
 
 #include "graph/address.h"
@@ -19,27 +18,25 @@
 
 namespace lazuli::graph {
 
-struct Reading;
-
 // The placeholders that one packet left, and how they have been read. See Note [Read-ahead].
 struct Frontier {
+  static constexpr uint32_t kInputs = UINT32_MAX;
+
   std::vector<Id> members;  // In the packet's order.
   Id spine = 0;             // The one that last pointers lead to, unless it is the first.
   size_t bytes = 0;         // What a reader has used to come here. 0 for a loan or a write-back.
   Order order = Order::BreadthFirst;
-  bool is_input = false;             // Of a loan, or of a constant.
-  bool is_common = false;            // An input, or reached from one.
-  std::shared_ptr<Reading> reading;  // If it is part of a spark's result. See Note [Whole results].
+  bool is_input = false;   // Of a loan, or of a constant.
+  bool is_common = false;  // An input, or reached from one.
+  // See Note [Waits buy bytes]. Both are passed on to what a member's fetch leaves.
+  uint32_t family = kInputs;  // Or else the code of the spark whose result it is.
+  uint64_t lineage = 0;       // Counts loans and write-backs.
 
-  size_t eagerness = 0;  // Extras to begin with, since the fetch that brought it had use for many.
-
-  size_t probes = 0;  // Of the fetch that brought it.
   size_t cursor = 0;  // After the last one entered.
   size_t misses = 0;
   size_t scan_length = 0;
   size_t extras = 0;  // That have arrived.
   Id request = 0;     // The last fetch that listed extras.
-  size_t moves = 0;   // Recent ones.
 };
 
 // What a placeholder's fetch asks for.
@@ -47,9 +44,7 @@ struct Wish {
   size_t budget_bytes = 0;
   size_t extras = 0;
   Order order = Order::DepthFirst;
-  size_t probes = 0;  // In a row, each in what the last one brought.
   bool goes_on = false;
-  bool is_eager = false;  // The reader seems to want all that there is.
 };
 
 struct Placeholder {
@@ -110,22 +105,33 @@ struct Placeholder {
   [[nodiscard]] Value route() const { return remote.pointer(0); }
 };
 
-// A Remote that already has its value. Entering it shows that a reader has come to a packet that was fetched
-// ahead, so it is time to fetch the one after.
+// A Remote that already has its value, which was fetched before it was needed. Entering it shows that a
+// reader has come there, so it is time to fetch more.
 struct Tripwire {
   static constexpr uint8_t kSubkind = 1;
+
+  // What it tells of a segment. See Note [Waits buy bytes].
+  struct Sample {
+    PeerId source = kNoPeer;
+    uint32_t family = 0;
+    uint64_t lineage = 0;
+    uint64_t bytes = 0;  // That it stands for.
+  };
 
   static bool is(Value value) {
     return !value.is_evaluated() && value.kind() == Kind::Remote && value.header().extra() == kSubkind;
   }
-  static Value make(machine::Machine& machine, Value value, Value next) {
-    const Value remote = machine.make_remote(2, 0, kSubkind);
+  // `next` is the placeholder where a scan goes on, or an immediate.
+  static Value make(machine::Machine& machine, Value value, Value next, const Sample& sample) {
+    const Value remote = machine.make_remote(2, sizeof sample / sizeof(uint64_t), kSubkind);
     remote.pointer(0) = value;
     remote.pointer(1) = next;
+    std::memcpy(&remote.raw(0), &sample, sizeof sample);
     return remote;
   }
   static Value value(Value tripwire) { return follow(tripwire.pointer(0)); }
   static Value next(Value tripwire) { return follow(tripwire.pointer(1)); }
+  static Sample sample(Value tripwire) { return *reinterpret_cast<const Sample*>(&tripwire.raw(0)); }
 };
 
 // Machine::inspect, which also sees through a tripwire.
@@ -149,7 +155,8 @@ class Placeholders {
   [[nodiscard]] std::vector<Id> ids() const { return records_.ids(); }
   [[nodiscard]] size_t size() const { return records_.size(); }
 
-  void add_frontier(Frontier frontier);
+  // Gives null if it has no members.
+  std::shared_ptr<Frontier> add_frontier(Frontier frontier);
 
   void set_route(Placeholder& record, Value route) { machine_.heap().write(record.remote.pointer(0), route); }
   // Releases the hold that it had.

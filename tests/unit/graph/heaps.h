@@ -58,6 +58,7 @@ class Heaps {
     }
 
     void send(const net::Peer& to, std::string bytes, net::Priority priority) override {
+      largest_message_bytes = std::max(largest_message_bytes, bytes.size());
       const bool is_stuck = heaps_.is_bulk_stuck_ && priority == net::Priority::kBulk;
       (is_stuck ? heaps_.stuck_ : heaps_.queue_).push_back({index_, to.incarnation - 1, std::move(bytes)});
     }
@@ -79,6 +80,7 @@ class Heaps {
     GlobalHeap graph;
     std::vector<heap::Handle> wanted;
     std::vector<heap::Handle> resparked;
+    size_t largest_message_bytes = 0;
     bool is_dead = false;
     Duration busy{};  // The real time that its messages and steps have taken.
   };
@@ -138,6 +140,12 @@ class Heaps {
   void resume_bulk() {
     is_bulk_stuck_ = false;
     queue_ = std::exchange(stuck_, {});
+    settle();
+  }
+  // Lets the first of them through.
+  void pass_bulk() {
+    queue_.push_back(std::move(stuck_.front()));
+    stuck_.pop_front();
     settle();
   }
   void kill(size_t index) {

@@ -97,17 +97,17 @@ TEST(Landmarks, ANewVersionOfATreeCostsLittle) {
   }
 }
 
-TEST(Tangles, AGraphCrossesInOnePacketWithFewAddresses) {
+TEST(Graphs, AGraphCrossesAfterAFewWaitsWithFewAddresses) {
   Heaps heaps(2);
   const heap::Handle graph = ring(heaps[0]);
   const auto shared = heaps.share(0, 1, graph.get());
   EXPECT_EQ(wander(heaps[1], shared.value.get()), wander(heaps[0], graph.get()));
-  EXPECT_EQ(heaps[1].graph.counters().fetch_round_trips, 1);
-  EXPECT_LT(addresses(heaps[1]), kCells / 20);
+  EXPECT_LT(heaps[1].graph.counters().fetch_round_trips, 20);
+  EXPECT_LT(addresses(heaps[1]), kCells / 4);
 }
 
-// Some readers get the first reader's packet again, and some get it from a relay.
-TEST(Tangles, ManyWaysIntoAGraphDoNotCopyItManyTimes) {
+// Some readers get the first reader's segment, and some get it from a relay.
+TEST(Graphs, ManyWaysIntoAGraphDoNotCopyItManyTimes) {
   constexpr size_t kReaders = 8;
   constexpr int kWays = 10;
   Heaps heaps(1 + kReaders);

@@ -182,5 +182,14 @@ TEST(Packets, DamageIsAnErrorAndNeverACrash) {
   EXPECT_GT(rejected, 0);
 }
 
+TEST(Selectors, TheRestOfTheRecordStaysAtHome) {
+  Heaps heaps(2);
+  const Value record = heaps[0].pair(heaps[0].list(3), heaps[0].list(1000));
+  const Value front = heaps[0].make(Header::make(Kind::Selector, kSpark.low(), 1, 0, 0), {record});
+  const auto shared = heaps.share(0, 1, front);
+  EXPECT_EQ(read_list(heaps[1], shared.value.get()), 3);
+  EXPECT_LT(heaps[0].graph.counters().bytes_sent, 128);
+}
+
 }  // namespace
 }  // namespace lazuli::graph

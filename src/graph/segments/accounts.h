@@ -1,0 +1,65 @@
+// Decides when a reader stops probing, and asks for a segment. Not thread-safe.
+//
+// Note [Waits buy bytes]
+// Nobody knows how much of a structure will be read. But each wait for evaluated data costs about as much as
+// moving some number of bytes, and earns a credit of so many. The credit buys what the same source has of the
+// same family: the results of one code, or the inputs of loans. So waits cost a bounded share of what the
+// data does, and data that is never read costs a bounded multiple of the waits.
+//
+// The first waits earn little, so that a look-up or two stay cheap.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+class Accounts {
+ public:
+  struct Key {
+    PeerId source = kNoPeer;
+    uint32_t family = 0;
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  explicit Accounts(Tables& tables) : tables_(tables) {}
+
+  // Gives a key without a source if no segment can bring the placeholder.
+  [[nodiscard]] Key key_of(const Placeholder& record) const;
+  // Its members may be bought from now on.
+  void add(const std::shared_ptr<Frontier>& frontier);
+
+  void earn(Key key);
+  // A reader has come to a sample of what was bought.
+  void earn_by_use(Key key, size_t bytes);
+  void pay(Key key, size_t bytes);
+  // What a wait earns at most.
+  [[nodiscard]] size_t wait_bytes(PeerId source) const;
+  // A request has brought nothing.
+  void start_again(Key key);
+  // 0 until it is worth a request.
+  size_t allowance_bytes(Key key);
+  // What to ask for: the placeholders that are waited for, and then those that came nearest to the first.
+  std::vector<Address> choose_roots(Key key, const std::vector<Id>& awaited, uint64_t lineage);
+
+ private:
+  struct Account {
+    int64_t credit_bytes = 0;
+    size_t waits = 0;
+    std::multimap<uint64_t, std::weak_ptr<Frontier>> frontiers;  // By lineage, and then by age.
+    size_t prune_at = 0;
+  };
+
+  void add_credit(Key key, size_t bytes);
+
+  Tables& tables_;
+  std::map<Key, Account> accounts_;
+};
+
+}  // namespace lazuli::graph

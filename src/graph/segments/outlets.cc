@@ -1,0 +1,284 @@
+#include "graph/segments/outlets.h"
+
+#include <absl/container/node_hash_map.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::graph {
+namespace {
+
+// Each node sends a large segment to so many readers.
+constexpr size_t kFanOut = 2;
+// A small one costs less to send again than a relay's round trip does, up to this in all.
+constexpr size_t kDirectBytes = size_t{128} << 10;
+// A segment is worth taking for one part in so many of it.
+constexpr size_t kUsedShare = 4;
+constexpr size_t kChunksPerStep = 4;
+
+}  // namespace
+
+Ranges::Found Outlets::sealed_at(Address address, PeerId peer) {
+  const Entry entry = tables_.directory.find(address);
+  if (entry == kNoEntry) return tables_.ranges.find(address);
+  const Value value = tables_.directory.value(entry);
+  const bool may_be_sealed =
+      value.is_evaluated() && !is_leaf(value) && (!can_mark(value) || has_mark(value.header(), Mark::Sealed));
+  return may_be_sealed ? tables_.ranges.find(value, peer) : Ranges::Found{};
+}
+
+void Outlets::on_ask(ByteReader& in, PeerId from) {
+  Request request{from, in.varint(), in.varint(), in.byte() != 0, in.byte() != 0};
+  request.roots = tables_.links.read_addresses(in, from);
+  for (const Address root : request.roots) {
+    tables_.holds.confirm(root);
+    const Ranges::Found found = sealed_at(root, from);
+    if (found && (found.address() == root || (request.was_dropped && root == request.roots.front())))
+      found.range->readers.erase(from);
+  }
+  make_offers(request);
+  if (!is_settled(request)) requests_.push_back(std::move(request));
+}
+
+// A segment is offered if the roots reach a good share of it, and then those roots are struck off.
+void Outlets::make_offers(Request& request) {
+  struct Match {
+    Segment* segment = nullptr;
+    size_t objects = 0;
+    bool is_offered = false;
+
+    [[nodiscard]] bool is_good() const {
+      return segment != nullptr && objects * kUsedShare >= segment->range->objects.size();
+    }
+  };
+  absl::node_hash_map<const Range*, Match> matches;
+  std::vector<Match*> match_of_root;
+  std::vector<Match*> order;
+  for (const Address root : request.roots) {
+    const Ranges::Found found = sealed_at(root, request.peer);
+    if (!found || found.range->is_at(request.peer)) {
+      match_of_root.push_back(nullptr);
+      continue;
+    }
+    const auto [place, is_new] = matches.try_emplace(found.range);
+    Match& match = *match_of_root.emplace_back(&place->second);
+    if (is_new) order.emplace_back(&match)->segment = segments_.find(found.range->first);
+    if (match.segment != nullptr && !match.is_good()) match.objects += tables_.ranges.extent(found);
+  }
+  const auto is_coming = [&](const Range& base) {
+    return matches.contains(&base) && matches.at(&base).is_good();
+  };
+  request.declined.clear();
+  for (Match* match : order) {
+    if (match->segment == nullptr) continue;
+    if (!match->is_good() || !match->segment->suits(request.peer, is_coming)) {
+      request.declined.push_back(match->segment->name());
+      continue;
+    }
+    match->is_offered = true;
+    if (request.allowance_bytes > 0 && request.offers + 1 < kIdsPerRequest) offer(request, *match->segment);
+  }
+  size_t index = 0;
+  std::erase_if(request.roots, [&](Address) {
+    const Match* match = match_of_root[index++];
+    return match != nullptr && match->is_offered;
+  });
+}
+
+void Outlets::offer(Request& request, Segment& segment) {
+  const uint64_t id = request.id - ++request.offers;
+  // A reader's credit is not known to cover what is still being sealed.
+  request.allowance_bytes -=
+      &segment == written_ ? request.allowance_bytes : std::min(request.allowance_bytes, segment.cost());
+  std::vector<PeerId>& takers = segment.takers;
+  const size_t place = takers.size();
+  const bool is_again = std::ranges::find(takers, request.peer) != takers.end();
+  const bool is_small = segment.state == Segment::State::Complete &&
+                        (place + 1) * segment.bytes <= kDirectBytes && tables_.options.packet_bytes == 0;
+  PeerId sender =
+      place < kFanOut || is_again || is_small || !segment.is_common ? kSelf : takers[place / kFanOut - 1];
+  if (tables_.links.is_suspected(sender)) sender = kSelf;
+  if (!is_again) takers.push_back(request.peer);
+  segment.used_at = tables_.host.now();
+  ByteWriter& out = write_step(tables_.links, request.peer, Step::Offer);
+  out.varint(request.id);
+  out.varint(request.offers);
+  tables_.links.write_address(out, segment.name(), request.peer);
+  tables_.links.write_peer(out, sender, request.peer);
+  if (sender == kSelf) subscribe(segment, request.peer, id);
+}
+
+// Ends the request if it needs no new segment.
+bool Outlets::is_settled(const Request& request) {
+  if (request.allowance_bytes > 0 && !request.roots.empty()) return false;
+  send_end(request.peer, request.id, 0);
+  return true;
+}
+
+void Outlets::on_join(ByteReader& in, PeerId from) {
+  const uint64_t request = in.varint();
+  Segment* segment = segments_.find(tables_.links.read_address(in, from));
+  segment == nullptr ? send_end(from, request, 0) : subscribe(*segment, from, request);
+}
+
+void Outlets::subscribe(Segment& segment, PeerId peer, uint64_t request) {
+  tables_.links.watch(peer);
+  segment.subscribers.push_back({peer, request});
+  send(segment);
+}
+
+void Outlets::send(Segment& segment) {
+  for (Segment::Subscriber& subscriber : segment.subscribers) {
+    if (segment.state == Segment::State::Broken) {
+      send_end(subscriber.peer, subscriber.request, 0);
+      tables_.links.unwatch(subscriber.peer);
+      continue;
+    }
+    for (; subscriber.sent < segment.chunks.size(); ++subscriber.sent) {
+      const std::string& chunk = segment.chunks[subscriber.sent];
+      ByteWriter head;
+      head.byte(static_cast<uint8_t>(Step::Chunk));
+      head.varint(subscriber.request);
+      tables_.links.write_address(head, segment.name(), subscriber.peer);
+      head.varint(subscriber.sent);
+      head.varint(chunk.size());
+      tables_.links.send_bulk(subscriber.peer, Item::Segment, head.view(), chunk);
+    }
+    if (segment.state == Segment::State::Complete && subscriber.sent == segment.chunks.size())
+      send_end(subscriber.peer, subscriber.request, subscriber.sent++);
+  }
+  if (segment.state == Segment::State::Broken) segment.subscribers.clear();
+}
+
+void Outlets::send_end(PeerId to, uint64_t request, size_t chunks) {
+  ByteWriter head;
+  head.byte(static_cast<uint8_t>(Step::End));
+  head.varint(request);
+  head.varint(chunks);
+  tables_.links.send_bulk(to, Item::Segment, head.view());
+}
+
+void Outlets::on_done(ByteReader& in, PeerId from) {
+  const uint64_t request = in.varint();
+  if (in.byte() != 0) {
+    if (const RangePointer range = tables_.ranges.range_of(tables_.links.read_address(in, from)))
+      range->readers.insert(from);
+  }
+  std::erase_if(requests_,
+                [&](const Request& waiting) { return waiting.peer == from && waiting.id == request; });
+  for (Segment& segment : segments_) {
+    std::erase_if(segment.subscribers, [&](const Segment::Subscriber& subscriber) {
+      if (subscriber.peer != from || subscriber.request != request) return false;
+      tables_.links.unwatch(from);
+      segment.used_at = tables_.host.now();
+      return true;
+    });
+  }
+}
+
+void Outlets::on_forget(ByteReader& in, PeerId from) {
+  if (const RangePointer range = tables_.ranges.range_of(tables_.links.read_address(in, from)))
+    range->readers.erase(from);
+}
+
+void Outlets::on_peer_lost(PeerId peer) {
+  std::erase_if(requests_, [&](const Request& request) { return request.peer == peer; });
+  for (Segment& segment : segments_) {
+    for (size_t count =
+             std::erase_if(segment.subscribers,
+                           [&](const Segment::Subscriber& subscriber) { return subscriber.peer == peer; });
+         count > 0; --count)
+      tables_.links.unwatch(peer);
+  }
+}
+
+void Outlets::begin(Request request) {
+  written_ = &segments_.add(tables_.ranges.open(), request.is_common);
+  next_look_chunks_ = 0;
+  written_->takers.push_back(request.peer);
+  subscribe(*written_, request.peer, request.id);
+  // What lies below a small object is smaller.
+  const auto is_left_out = [this, declined = std::move(request.declined),
+                            small = std::pair(0U, 0U)](Ranges::Found found) mutable {
+    if (found.id() - small.first < small.second || segments_.find(found.range->first) == nullptr ||
+        std::ranges::find(declined, found.range->first) != declined.end()) {
+      return false;
+    }
+    const size_t extent = tables_.ranges.extent(found);
+    if (extent >= 2 * exit_bytes(tables_.options)) return true;
+    small = {found.id(), extent};
+    return false;
+  };
+  writer_.emplace(tables_, *written_,
+                  SegmentWriter::Plan{request.peer, std::move(request.roots), request.allowance_bytes,
+                                      request.was_dropped, is_left_out});
+}
+
+void Outlets::write() {
+  if (written_->subscribers.empty()) return end(Segment::State::Broken);
+  if (std::string chunk = writer_->write_chunk(); !chunk.empty()) written_->add_chunk(std::move(chunk));
+  if (!writer_->is_done()) return send(*written_);
+  end(written_->chunks.empty() ? Segment::State::Broken : Segment::State::Complete);
+}
+
+void Outlets::end(Segment::State state) {
+  Segment& segment = *std::exchange(written_, nullptr);
+  writer_.reset();
+  // A segment is known by its first address, so it uses one up even if it has only leaves.
+  if (segment.range->objects.size() == 0) segment.range->objects.push() = {};
+  tables_.ranges.close();
+  segment.state = state;
+  segment.used_at = tables_.host.now();
+  tables_.counters.segments += state == Segment::State::Complete ? 1 : 0;
+  spdlog::trace("segment at {:.6f} from {}: {} bytes, {} objects, {} roots, a cost of {}",
+                seconds(segment.used_at.time_since_epoch()), tables_.options.self.address.str(),
+                segment.bytes, segment.range->objects.size(), segment.roots.size(), segment.cost());
+  send(segment);
+}
+
+Time Outlets::step(Time now) {
+  for (size_t chunks = 0; chunks < kChunksPerStep && (writer_ || !requests_.empty());) {
+    if (writer_) {
+      write();
+      ++chunks;
+      continue;
+    }
+    Request request = std::move(requests_.front());
+    requests_.pop_front();
+    make_offers(request);
+    if (!is_settled(request)) begin(std::move(request));
+  }
+  // Whoever wants the same data should start to read it soon. A look costs less each time it doubles.
+  if (writer_ && written_->chunks.size() >= next_look_chunks_) {
+    next_look_chunks_ = 2 * written_->chunks.size();
+    for (Request& request : requests_) make_offers(request);
+    std::erase_if(requests_, [&](const Request& request) { return is_settled(request); });
+  }
+  const Time next = segments_.step(now);
+  if (const uint64_t count = tables_.heap.statistics().major_collections;
+      std::exchange(collections_, count) != count)
+    drop_ranges(false);
+  return writer_ || !requests_.empty() ? now : next;
+}
+
+// A packet that mentions an object may bring a request for a hold on it, until it is acknowledged.
+void Outlets::drop_ranges(bool drops_all) {
+  const auto should_drop = [&](const Range& range) {
+    return (drops_all || range.is_sparse) && std::ranges::none_of(range.last_packets, [&](const auto& last) {
+             return tables_.holds.has_packets_in_flight(last.first, last.second);
+           });
+  };
+  for (const Address first : tables_.ranges.drop_if(should_drop)) {
+    if (first.origin == kSelf || tables_.links.is_suspected(first.origin)) continue;
+    tables_.links.write_address(write_step(tables_.links, first.origin, Step::Forget), first, first.origin);
+  }
+}
+
+void Outlets::shed() {
+  if (writer_) end(Segment::State::Broken);
+  segments_.drop_idle();
+  drop_ranges(true);
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,69 @@
+// The sending side of Note [Segments]: answers requests, seals segments and sends their chunks. Not
+// thread-safe.
+//
+// One segment is sealed at a time, so a second reader of the same data finds its roots in the first one's
+// segment, and takes that. Readers form a tree in the order in which they ask. A segment that may have more
+// of them is kept for a while after the last.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "graph/segments/segment.h"
+#include "graph/segments/segment_writer.h"
+
+namespace lazuli::graph {
+
+class Outlets {
+ public:
+  Outlets(Tables& tables, Segments& segments) : tables_(tables), segments_(segments) {}
+
+  // Each throws Error on malformed input.
+  void on_ask(ByteReader& in, PeerId from);
+  void on_join(ByteReader& in, PeerId from);
+  void on_done(ByteReader& in, PeerId from);
+  void on_forget(ByteReader& in, PeerId from);
+  void on_peer_lost(PeerId peer);
+
+  // Sends what its subscribers lack of a segment.
+  void send(Segment& segment);
+  // Returns when to call it again.
+  Time step(Time now);
+  // Breaks off the segment that is being sealed, and drops all that nobody is reading.
+  void shed();
+
+ private:
+  struct Request {
+    PeerId peer = kNoPeer;
+    uint64_t id = 0;
+    size_t allowance_bytes = 0;
+    bool is_common = false;
+    bool was_dropped = false;  // The first root.
+    std::vector<Address> roots;
+    size_t offers = 0;
+    std::vector<Address> declined;  // Segments that hold too little of what it wants.
+  };
+
+  Ranges::Found sealed_at(Address address, PeerId peer);
+  void make_offers(Request& request);
+  void offer(Request& request, Segment& segment);
+  bool is_settled(const Request& request);
+  void subscribe(Segment& segment, PeerId peer, uint64_t request);
+  void send_end(PeerId to, uint64_t request, size_t chunks);
+  void begin(Request request);
+  void write();
+  void end(Segment::State state);
+  void drop_ranges(bool drops_all);
+
+  Tables& tables_;
+  Segments& segments_;
+  std::deque<Request> requests_;  // They wait for the writer.
+  std::optional<SegmentWriter> writer_;
+  Segment* written_ = nullptr;
+  size_t next_look_chunks_ = 0;
+  uint64_t collections_ = 0;
+};
+
+}  // namespace lazuli::graph

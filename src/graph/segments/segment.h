@@ -1,0 +1,128 @@
+// The segments that this node is sealing or receiving, or can still pass on. Not thread-safe.
+//
+// Note [Segments]
+// A packet is made for one reader, in one go, and so is small. A segment is what some roots reach of
+// evaluated data, packed once for whoever reads it. It is made, sent and unpacked a chunk at a time, while
+// tasks run, and its readers pass the chunks on before they unpack them.
+//
+// Its objects are numbered in the order of a depth-first walk, and the number gives the address (see Ranges).
+// So a second pointer to an object, from this segment, a later one or a packet, costs a few bytes. What it
+// points to and does not hold is in an earlier segment, a base, or is an exit: a thunk, a placeholder, or
+// whatever lay beyond the cut. Nothing of it is used before all has arrived, so one that breaks off is
+// dropped.
+//
+//     reader                 source                    an earlier reader
+//       |---- ask: roots ----->|
+//       |<--- chunks, end -----|   it seals a segment, or has one that holds a root
+//       |<--- relay -----------|   or, if that has readers enough:
+//       |---- join ------------------------------------->|
+//       |<--- chunks, end -------------------------------|
+//       |---- holds, done ------------------------------>|   and "done" to the source
+//
+// The bytes mean the same to every reader, so they carry no holds. Whoever sends them keeps the exits until
+// the reader has asked for its own, and sends "end" only once it has those itself.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <string>
+#include <vector>
+
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+// Follows Item::Segment.
+enum class Step : uint8_t { Ask, Offer, Join, Chunk, End, Done, Forget };
+
+inline ByteWriter& write_step(Links& links, PeerId to, Step step) {
+  ByteWriter& out = links.add(to, Item::Segment);
+  out.byte(static_cast<uint8_t>(step));
+  return out;
+}
+
+// A request has so many ids. The greatest is for a new segment, and the others are for those on offer.
+inline constexpr uint64_t kIdsPerRequest = 64;
+
+// A placeholder and its hold cost both nodes as much as so many bytes of copies.
+inline size_t exit_bytes(const Options& options) {
+  constexpr size_t kExitBytes = 128;
+  return options.packet_bytes == 0 ? kExitBytes : 1;
+}
+
+class Segment {
+ public:
+  enum class State : uint8_t { Growing, Complete, Broken };
+
+  struct Subscriber {
+    PeerId peer = kNoPeer;  // It is watched.
+    uint64_t request = 0;
+    size_t sent = 0;  // Chunks, and then the end.
+  };
+  struct Base {
+    RangePointer range;
+    size_t mentions = 0;
+  };
+
+  Segment(Tables& tables, RangePointer objects, bool common)
+      : range(std::move(objects)), is_common(common), tables_(tables) {}
+  Segment(const Segment&) = delete;
+  Segment& operator=(const Segment&) = delete;
+  ~Segment();
+
+  [[nodiscard]] Address name() const { return range->first; }
+  void add_chunk(std::string chunk);
+  void add_exit(Entry entry);
+  void add_base(Range& base);
+  // Both are in bytes.
+  [[nodiscard]] size_t exit_cost() const { return exits_.size() * exit_bytes(tables_.options); }
+  [[nodiscard]] size_t cost() const { return bytes + exit_cost(); }
+  // Whether `peer` has enough of the bases to be better off with this than with a segment of its own.
+  [[nodiscard]] bool suits(PeerId peer, const std::function<bool(const Range&)>& is_coming) const;
+
+  RangePointer range;
+  State state = State::Growing;
+  bool is_common;  // It may have more readers than one.
+  std::vector<std::string> chunks;
+  size_t bytes = 0;
+  std::vector<heap::Handle> roots;
+  std::vector<Subscriber> subscribers;  // Until they are done.
+  std::vector<PeerId> takers;           // All who have asked here, in order.
+  Time used_at;
+
+ private:
+  Tables& tables_;
+  std::vector<Address> exits_;  // This node holds each.
+  absl::flat_hash_map<const Range*, Base> bases_;
+  Base* last_base_ = nullptr;
+};
+
+class Segments {
+ public:
+  explicit Segments(Tables& tables) : tables_(tables) {}
+
+  // Whoever fills it keeps the reference until it has stopped growing.
+  Segment& add(RangePointer range, bool is_common);
+  // Gives null if there is none that can be sent.
+  Segment* find(Address name);
+  // Drops those that nobody is reading or likely to. Returns when to call it again.
+  Time step(Time now);
+  void drop_idle() { drop_idle(kNever); }
+  [[nodiscard]] size_t bytes() const;
+
+  auto begin() { return all_.begin(); }
+  auto end() { return all_.end(); }
+
+ private:
+  void drop_idle(Time now);
+
+  Tables& tables_;
+  std::list<Segment> all_;  // The newest is first.
+  absl::flat_hash_map<std::pair<PeerId, uint64_t>, Segment*> by_name_;
+  Time drop_at_{};
+};
+
+}  // namespace lazuli::graph

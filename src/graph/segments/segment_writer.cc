@@ -1,0 +1,224 @@
+#include "graph/segments/segment_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::graph {
+namespace {
+
+constexpr size_t kChunkBytes = size_t{64} << 10;
+// Room is reserved for this much at a time. Every object takes a byte at least.
+constexpr size_t kStretchBytes = 1024;
+constexpr size_t kMaxSegmentBytes = size_t{1} << 30;
+// A segment's objects take many times its size, and must be a small part of the memory limit.
+constexpr size_t kLimitPerSegment = 64;
+constexpr size_t kKnownShare = 32;
+
+constexpr uint64_t kSealedMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Sent);
+constexpr uint64_t kNotableMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Named);
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(Tables& tables, Segment& segment, Plan plan)
+    : tables_(tables),
+      segment_(segment),
+      plan_(std::move(plan)),
+      chunk_bytes_(tables.options.packet_bytes == 0 ? kChunkBytes : tables.options.packet_bytes),
+      most_bytes_(std::min(kMaxSegmentBytes, tables.heap.limit_bytes() / kLimitPerSegment)) {
+  writer_.start(kNoPeer);
+}
+
+bool SegmentWriter::should_cut() const {
+  const size_t spent = spent_bytes();
+  if (spent >= most_bytes_) return true;
+  const size_t most_exits = spent / exit_bytes(tables_.options);
+  if (spent < plan_.allowance_bytes || frames_.size() > most_exits) return false;
+  size_t exits = 0;
+  for (const Frame& frame : frames_) exits += frame.end - frame.next;
+  return exits <= most_exits;
+}
+
+std::string SegmentWriter::write_chunk() {
+  // Exits take longer than their bytes.
+  const size_t end = spent_bytes() + chunk_bytes_;
+  for (size_t next_look = 0; spent_bytes() < end && !is_done();) {
+    if (!is_cut_ && spent_bytes() >= next_look) {
+      is_cut_ = should_cut();
+      next_look = spent_bytes() + kStretchBytes;
+    } else if (unwritten_bytes_ > 0) {
+      put_piece(end - spent_bytes());
+    } else if (frames_.size() == 0) {
+      put_root();
+    } else if (is_cut_ || !put_stretch(std::min(kStretchBytes, end - spent_bytes()))) {
+      put_next();
+    }
+  }
+  return writer_.take_chunk();
+}
+
+void SegmentWriter::put_root() {
+  const Address address = plan_.roots[next_root_++];
+  const Entry entry = tables_.directory.look_up(address);
+  if (entry == kNoEntry) return;
+  const Value value = look(tables_.machine, tables_.directory.value(entry));
+  if (!value.is_evaluated()) return;
+  const bool is_sealed = !is_leaf(value) && (!can_mark(value) || has_mark(value.header(), Mark::Sealed));
+  const Ranges::Found found = is_sealed ? tables_.ranges.find_open(value) : Ranges::Found{};
+  writer_.put_address(address);
+  writer_.put_reference(op::kNamed);
+  if (is_leaf(value)) return writer_.put_leaf(value);
+  if (found) return writer_.put_back(range_.objects.size() - 1 - found.number);
+  segment_.roots.emplace_back(tables_.heap, value);
+  range_.starts.push_back(range_.objects.size());
+  put_object(value);
+}
+
+// The inner loop, for constructors that are new. Returns false if the next pointer is for put_next().
+bool SegmentWriter::put_stretch(size_t bytes) {
+  const heap::Heap& heap = tables_.heap;
+  Pen pen = writer_.open(bytes + Pen::kMaxObjectBytes);
+  const char8_t* const end = pen.at + bytes;
+  Frame* top = frames_.reserve(bytes);
+  const Frame* const bottom = frames_.begin();
+  Value* last = range_.objects.reserve(bytes);
+  const Value* const objects = range_.objects.begin();
+  Frame frame = *--top;
+  Value parent = objects[frame.number];
+  while (pen.at < end) {
+    const Value value = follow(parent.pointer(frame.next));
+    if (value.is_immediate()) {
+      pen.immediate(value);
+    } else {
+      const Header header = value.header();
+      if (!value.is_evaluated() || header.kind() != Kind::Constructor) break;
+      const bool is_numbered = has_identity(header);
+      if (is_numbered && ((header.bits & kNotableMarks) != 0 || value.bits < abi::kBlocksEnd)) break;
+      const uint32_t shape = writer_.recent_shape(header.unmarked());
+      if (shape == PacketWriter::kNoShape) break;
+      pen.shaped(shape, raws_of(value, header));
+      if (is_numbered) {
+        const auto number = static_cast<uint32_t>(last - objects);
+        change_marks(value, kSealedMarks, 0);
+        *last++ = value;
+        if (heap.is_young(value)) range_.young.push_back(number);
+        if (header.pointers() > 0) {
+          __builtin_prefetch(value.pointer(header.pointers() - 1).object());
+          *top = {frame.number, frame.next + 1, frame.end};
+          top += frame.next + 1 < frame.end ? 1 : 0;
+          frame = {number, 0, header.pointers()};
+          parent = value;
+          continue;
+        }
+      }
+    }
+    if (++frame.next < frame.end) continue;
+    if (top == bottom) break;
+    frame = *--top;
+    parent = objects[frame.number];
+  }
+  const bool is_over = frame.next == frame.end;
+  if (!is_over) *top++ = frame;
+  frames_.set_end(top);
+  range_.objects.set_end(last);
+  writer_.close(pen);
+  return is_over || pen.at >= end;
+}
+
+void SegmentWriter::put_next() {
+  Frame& frame = frames_.end()[-1];
+  const Value value =
+      look(tables_.machine, follow_selectors(range_.objects[frame.number].pointer(frame.next)));
+  if (++frame.next == frame.end) frames_.set_end(&frame);
+  if (is_leaf(value)) return writer_.put_leaf(value);
+  if (!value.is_evaluated()) return put_exit(value);
+  if (put_mention(value)) return;
+  // Bytes always go with what points to them, since the primitives that read them cannot wait.
+  const bool is_bytes = value.kind() == Kind::Bytes;
+  if (!is_bytes && (is_cut_ || value.header().pointer_count() > most_bytes_)) return put_exit(value);
+
+  const Directory& directory = tables_.directory;
+  if (const Entry entry = directory.find(value); entry != kNoEntry && !is_bytes) {
+    const Address address = directory.address(entry);
+    // Other readers may lack what the first has from packets, and would pay for an exit.
+    const bool can_lack = !segment_.is_common || kKnownShare * segment_.exit_cost() <= spent_bytes();
+    if (!plan_.resends &&
+        (address.origin == plan_.reader || (can_lack && directory.is_reader(entry, plan_.reader))))
+      return put_reference(entry, op::kHere, false);
+    if (directory.has(entry, Flag::Pinned)) {
+      writer_.put_address(address);
+      writer_.put_reference(op::kNamed);
+    }
+  }
+  put_object(value);
+}
+
+// Returns false unless the object is in this segment, or in one that the reader has or can get.
+bool SegmentWriter::put_mention(Value object) {
+  const bool has_marks = can_mark(object);
+  if (has_marks && !has_mark(object.header(), Mark::Sealed)) return false;
+  const Ranges::Found earlier = has_marks ? tables_.ranges.find_last(object) : Ranges::Found{};
+  if (const Ranges::Found known = tables_.ranges.find_at(earlier, plan_.reader)) {
+    segment_.add_base(*known.range);
+    writer_.put_address(known.address());
+    writer_.put_reference(op::kKnown);
+  } else if (const Ranges::Found found = tables_.ranges.find_open(object)) {
+    writer_.put_back(range_.objects.size() - 1 - found.number);
+  } else if (earlier && plan_.is_left_out(earlier)) {
+    put_exit(object);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void SegmentWriter::put_object(Value object) {
+  const auto number = static_cast<uint32_t>(range_.objects.size());
+  range_.objects.push() = object;
+  if (tables_.heap.is_young(object)) range_.young.push_back(number);
+  if (can_mark(object)) {
+    const Ranges::Found earlier =
+        has_mark(object.header(), Mark::Sealed) ? tables_.ranges.find_last(object) : Ranges::Found{};
+    if (earlier) {
+      range_.earlier_ids.resize(number);
+      range_.earlier_ids.push_back(earlier.id());
+    }
+    change_marks(object, kSealedMarks, 0);
+  }
+  if (object.kind() == Kind::Bytes) {
+    unwritten_bytes_ = object.bytes().size();
+    return writer_.put_bytes_head(unwritten_bytes_);
+  }
+  writer_.put_contents(object);
+  if (const auto count = static_cast<uint32_t>(object.header().pointer_count()))
+    frames_.push() = {number, 0, count};
+}
+
+void SegmentWriter::put_piece(size_t bytes) {
+  const std::string_view all = range_.objects.end()[-1].bytes();
+  const std::string_view piece = all.substr(all.size() - unwritten_bytes_, bytes);
+  writer_.put_raw(piece);
+  unwritten_bytes_ -= piece.size();
+}
+
+void SegmentWriter::put_exit(Value value) {
+  Directory& directory = tables_.directory;
+  const Entry entry = directory.name(value);
+  directory.set(entry, Flag::Shared);
+  directory.clear(entry, Flag::Private);
+  const Placeholder* record = tables_.placeholders.of(value);
+  const bool is_lazy = !value.is_evaluated() && (record == nullptr || !record->is_ready());
+  const PeerId source =
+      record != nullptr && record->address == directory.address(entry) ? record->public_source() : kNoPeer;
+  const bool forwards = source != kNoPeer && !tables_.links.is_suspected(source);
+  put_reference(entry, forwards ? op::kThere : op::kHere, is_lazy);
+  if (forwards) writer_.put_peer(source);
+}
+
+void SegmentWriter::put_reference(Entry entry, uint8_t op, bool is_lazy) {
+  segment_.add_exit(entry);
+  writer_.put_address(tables_.directory.address(entry));
+  if (is_lazy) writer_.put_reference(op::kLazy);
+  writer_.put_reference(op);
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,169 @@
+#include "unit/graph/heaps.h"
+
+namespace lazuli::graph {
+namespace {
+
+constexpr int kDepth = 18;
+constexpr int64_t kLeaves = 1 << kDepth;
+constexpr uint64_t kTreeBytes = 2 * kLeaves;
+
+Value tree(Heaps::Node& node, int depth) {
+  return depth == 0 ? Value::small_word(1) : node.pair(tree(node, depth - 1), tree(node, depth - 1));
+}
+
+// From right to left, which is not the order of any packet.
+int64_t sum(Heaps::Node& node, Value value) {
+  const heap::Handle whole = node.keep(node.force(value));
+  if (whole.get().is_immediate()) return whole.get().payload();
+  const int64_t right = sum(node, whole.get().pointer(1));
+  return right + sum(node, whole.get().pointer(0));
+}
+
+uint64_t key_of(int probe) { return static_cast<uint64_t>(Heaps::element(probe)); }
+
+// Gives the leaf, or the placeholder at which it is stuck.
+Value probe(Heaps::Node& node, Value value, int number) {
+  value = node.force(value);
+  for (int level = 0; value.is_evaluated() && !value.is_immediate(); ++level)
+    value = node.force(value.pointer(key_of(number) >> (63 - level) & 1));
+  return value;
+}
+
+void probe_often(Heaps::Node& node, const heap::Handle& root) {
+  for (int number = 0; number < 20'000; ++number)
+    ASSERT_EQ(probe(node, root.get(), number), Value::small_word(1));
+}
+
+// Returns a placeholder that waits for a segment.
+heap::Handle start_segment(Heaps& heaps, const heap::Handle& root) {
+  heaps.stop_bulk();
+  for (int number = 0;; ++number) {
+    const Value value = probe(heaps[1], root.get(), number);
+    if (!value.is_evaluated()) return heaps[1].keep(value);
+  }
+}
+
+// Node 1 evaluates a spark of node 0.
+heap::Handle result(Heaps& heaps, int depth) {
+  heap::Handle home = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle borrowed = heaps.lend(0, 1, home.get());
+  heaps[1].machine.resolve(borrowed.get(), tree(heaps[1], depth));
+  heaps.settle();
+  return home;
+}
+
+const Counters& counters(Heaps::Node& node) { return node.graph.counters(); }
+
+TEST(Segments, ALookUpOrTwoBringLittleOfALargeTree) {
+  Heaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
+  for (int number = 0; number < 3; ++number)
+    EXPECT_EQ(probe(heaps[1], shared.value.get(), number), Value::small_word(1));
+  EXPECT_LT(counters(heaps[0]).bytes_sent, kTreeBytes / 8);
+}
+
+TEST(Segments, ManyProbesCostFewWaitsFewAddressesAndBoundedMessages) {
+  Heaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth + 2));
+  probe_often(heaps[1], shared.value);
+  EXPECT_LT(counters(heaps[1]).fetch_round_trips, 100);
+  EXPECT_LT(heaps[1].graph.sizes().addresses, kLeaves / 10);
+  EXPECT_LT(counters(heaps[0]).bytes_sent, 5 * kTreeBytes);
+  EXPECT_LT(heaps[0].largest_message_bytes, 70'000);
+}
+
+TEST(Segments, LaterReadersTakeWhatWasSealedForTheFirstAndMostlyFromEachOther) {
+  constexpr size_t kReaders = 8;
+  Heaps heaps(1 + kReaders);
+  const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth + 2));
+  std::vector<Heaps::Shared> kept;
+  for (size_t i = 1; i <= kReaders; ++i)
+    probe_often(heaps[i], kept.emplace_back(heaps.share(0, i, original.get())).value);
+  uint64_t relayed_bytes = 0;
+  for (size_t i = 1; i <= kReaders; ++i) relayed_bytes += counters(heaps[i]).bytes_sent;
+  EXPECT_GT(relayed_bytes, kReaders * 4 * kTreeBytes / 4);
+}
+
+TEST(Segments, ANewVersionCostsItsChangesAlsoAfterCollections) {
+  Heaps heaps(2);
+  const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
+  const auto shared = heaps.share(0, 1, original.get());
+  ASSERT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
+  heaps.collect_everywhere();
+  const auto update = [&](const auto& self, Value value, uint64_t key) -> Value {
+    if (value.is_immediate()) return Value::small_word(value.payload() + 1);
+    const Value child = self(self, follow(value.pointer(key >> 63)), key << 1);
+    return key >> 63 == 0 ? heaps[0].pair(child, value.pointer(1)) : heaps[0].pair(value.pointer(0), child);
+  };
+  constexpr int kChanges = 500;
+  Value version = original.get();
+  for (int change = 0; change < kChanges; ++change) version = update(update, version, key_of(change));
+  const uint64_t before = counters(heaps[0]).bytes_sent;
+  const auto changed = heaps.share(0, 1, version);
+  EXPECT_EQ(sum(heaps[1], changed.value.get()), kLeaves + kChanges);
+  EXPECT_LT(counters(heaps[0]).bytes_sent - before, kChanges * kDepth * 8);
+}
+
+TEST(Segments, AReaderThatHasDroppedOneGetsItAgain) {
+  Heaps heaps(2);
+  const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(sum(heaps[1], heaps.share(0, 1, original.get()).value.get()), kLeaves);
+    heaps[1].graph.shed();
+    heaps.collect_everywhere();
+  }
+  EXPECT_EQ(counters(heaps[1]).repairs, 0);
+}
+
+TEST(Segments, CollectionsMayComeBetweenChunks) {
+  Heaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
+  start_segment(heaps, shared.value);
+  for (bool is_major = false; heaps.has_stuck_bulk(); is_major = !is_major) {
+    heaps.pass_bulk();
+    heaps[1].machine.heap().collect(is_major);
+  }
+  heaps.resume_bulk();
+  EXPECT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
+}
+
+TEST(Segments, NothingOfOneThatBreaksOffIsUsed) {
+  Heaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
+  const heap::Handle awaited = start_segment(heaps, shared.value);
+  heaps.pass_bulk();
+  heaps.kill(0);
+  EXPECT_TRUE(machine::is_failure(heaps[1].force(awaited.get())));
+}
+
+TEST(Segments, AFetchFromAnotherFamilyDoesNotWaitForOne) {
+  Heaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
+  const heap::Handle home = heaps[1].keep(heaps[1].spark({}));
+  const heap::Handle borrowed = heaps.lend(1, 0, home.get());
+  start_segment(heaps, shared.value);
+  heaps[0].machine.resolve(borrowed.get(), heaps[0].list(500));
+  EXPECT_EQ(read_list(heaps[1], home.get()), 500);
+}
+
+TEST(Segments, ResultsThatAreReadWholeComeBeforeTheyAreNeeded) {
+  constexpr int kResults = 200;
+  Heaps heaps(2);
+  std::vector<heap::Handle> results;
+  for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 12));
+  for (const heap::Handle& one : results) ASSERT_EQ(sum(heaps[0], one.get()), 1 << 12);
+  EXPECT_LT(counters(heaps[0]).fetch_round_trips, kResults / 4);
+}
+
+TEST(Segments, ResultsThatAreNotReadStayWhereTheyWereMade) {
+  constexpr int kResults = 200;
+  Heaps heaps(2);
+  std::vector<heap::Handle> results;
+  for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 14));
+  ASSERT_EQ(sum(heaps[0], results.front().get()), 1 << 14);
+  heaps.pass(1s);
+  EXPECT_LT(counters(heaps[1]).bytes_sent, kResults * (2 << 14) / 10);
+}
+
+}  // namespace
+}  // namespace lazuli::graph
