@@ -58,12 +58,15 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   } else if (machine_.task(task.id).state == machine::Task::State::Abandoned) {
     tasks_.lose();
     call_loop();
+  } else if (outcome.kind == Outcome::Kind::Attempting) {
+    tasks_.begin_attempt(outcome, took, made_sparks);
   } else {
     if (outcome.kind == Outcome::Kind::Blocked && outcome.value.kind() != Kind::Remote && task.grain &&
         !task.has_blocked)
       allowance_.charge(now);
     if (outcome.kind == Outcome::Kind::NeedsInput) call_loop();
-    tasks_.account(outcome, took, made_sparks);
+    task.attempter == nullptr ? tasks_.account(outcome, took, made_sparks)
+                              : tasks_.account_attempt(outcome, took, made_sparks, now);
     if (tasks_.held() == nullptr) self.next_look = now;
   }
   const bool was_free = tasks_.held() == nullptr;
@@ -101,6 +104,7 @@ void Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& pa
 }
 
 void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took) {
+  if (task.attempter != nullptr) return tasks_.end_attempt(outcome, took);
   Evaluator& self = own();
   notes_.own().started.reset();
   if (task.grain) {

@@ -129,7 +129,8 @@ Time Scheduler::next_work(Time now) {
   // Whoever makes work after this sees that somebody wants it.
   if (!own().is_idle.load(std::memory_order_relaxed)) become_idle(now);
   if (tasks_.waiting() > 0) return now;
-  return sparks_.empty() || tasks_.blocked() >= kMaxBlocked ? kNever : std::max(now, admission_time());
+  const Time start = sparks_.empty() || tasks_.blocked() >= kMaxBlocked ? kNever : admission_time();
+  return std::max(now, std::min(start, tasks_.next_overdue()));
 }
 
 void Scheduler::become_idle(Time now) {
@@ -156,6 +157,7 @@ Time Scheduler::run(Time now) {
   if (is_loop && idle_since_) on_waited(now - *idle_since_, now);
   do {
     machine_.safe_point();
+    tasks_.give_up_overdue(now);
     TaskRecord* task = choose(now);
     if (task == nullptr) break;
     if (self.is_idle.load(std::memory_order_relaxed)) {

@@ -6,6 +6,8 @@
 #include <tuple>
 #include <utility>
 
+#include "machine/attempt.h"
+
 namespace lazuli::sched {
 namespace {
 
@@ -197,6 +199,8 @@ void Tasks::drop_abandoned() {
 }
 
 void Tasks::remove(TaskRecord& task) {
+  if (task.attempt != nullptr) give_up(*task.attempt);
+  if (task.attempter != nullptr) enqueue(conclude(task, machine::kAttemptOverdue), /*is_fresh=*/true);
   detach(task);
   task.state = State::kEnded;
   ++task.epoch;
@@ -256,8 +260,7 @@ void Tasks::requeue(TaskRecord& task) {
   enqueue(task, /*is_fresh=*/true);
 }
 
-void Tasks::account(const Outcome& outcome, Duration took, bool made_sparks) {
-  TaskRecord& task = *held();
+void Tasks::add_time(TaskRecord& task, Duration took, bool made_sparks) {
   const bool is_first_run = task.ran.load(std::memory_order_relaxed) == Duration{};
   task.ran.store(task.ran.load(std::memory_order_relaxed) + took, std::memory_order_relaxed);
   task.ran_this_turn += took;
@@ -270,6 +273,11 @@ void Tasks::account(const Outcome& outcome, Duration took, bool made_sparks) {
     task.promoted_before_bytes = machine_.task(task.id).promoted_bytes;
     task.live_before_bytes = machine_.heap().statistics().live_bytes;
   }
+}
+
+void Tasks::account(const Outcome& outcome, Duration took, bool made_sparks) {
+  TaskRecord& task = *held();
+  add_time(task, took, made_sparks);
   // Whatever roused a task that was set aside may be over.
   const bool may_rest = task.aside != Aside::kNo && urgency(task) != Urgency::kDemanded;
   if (outcome.kind == Outcome::Kind::Yielded) return may_rest ? release() : void();
@@ -405,7 +413,9 @@ uint64_t Tasks::hoard_bytes(const TaskRecord& task) const {
 
 std::vector<TaskRecord*> Tasks::hoarders() const {
   std::vector<TaskRecord*> found = all();
-  std::erase_if(found, [](const TaskRecord* task) { return urgency(*task) == Urgency::kDemanded; });
+  std::erase_if(found, [](const TaskRecord* task) {
+    return urgency(*task) == Urgency::kDemanded || task->attempter != nullptr;
+  });
   std::ranges::sort(found, std::greater{},
                     [&](const TaskRecord* task) { return std::pair(hoard_bytes(*task), task->id); });
   return found;

@@ -21,6 +21,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -47,6 +48,8 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   bool is_root = false;
   bool has_blocked = false;
   uint64_t sparks_made = 0;
+  TaskRecord* attempter = nullptr;  // The task that waits for its verdict, and for how long.
+  Duration patience{};
   std::atomic<Duration> ran{};
   Duration ran_this_turn{};
   // Since it started or last made a spark, and the memory at that time.
@@ -73,6 +76,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   Aside aside = Aside::kNo;
   Wait wait = Wait::kTask;
   TaskRecord* blocker = nullptr;
+  TaskRecord* attempt = nullptr;
   uint32_t waiters = 0;       // Those whose blocker this is. It belongs to the id.
   Band band = Band::kRanked;  // These two while it is ready.
   int64_t turn = 0;
@@ -116,6 +120,14 @@ class Tasks {
   void end();
   // It has been found to be garbage, and waits for drop_abandoned().
   void lose();
+  // See Note [Attempts]. The held task waits for a new one, which the evaluator holds instead.
+  void begin_attempt(const machine::Outcome& outcome, Duration took, bool made_sparks);
+  // These two take the place of end() and account() for a task that has an attempter.
+  void end_attempt(const machine::Outcome& outcome, Duration took);
+  void account_attempt(const machine::Outcome& outcome, Duration took, bool made_sparks, Time now);
+  // Gives up the attempts that have been blocked for too long. next_overdue() needs no heap access.
+  void give_up_overdue(Time now);
+  [[nodiscard]] Time next_overdue() const { return next_overdue_; }
   // After anything that may have updated a watched object. With `takes_one`, an evaluator that holds no task
   // gets one of those that wake.
   void wake(bool takes_one);
@@ -200,7 +212,12 @@ class Tasks {
   TaskRecord& add(machine::TaskId id, Rank rank, Urgency urgency);
   TaskRecord& spawn(Value goal, Rank rank, Urgency urgency);
 
+  void add_time(TaskRecord& task, Duration took, bool made_sparks);
+
   // These are called under the lock.
+  // Gives the task's attempter its verdict, and returns it detached.
+  TaskRecord& conclude(TaskRecord& task, Value verdict);
+  void give_up(TaskRecord& task);
   void remove(TaskRecord& task);
   // Takes it out of wherever it is counted.
   void detach(TaskRecord& task);
@@ -225,6 +242,8 @@ class Tasks {
   std::atomic<uint32_t> blocked_ = 0;
   int64_t turns_ = 0;
   News news_;
+  std::multimap<Time, Stamp> overdue_at_;  // Attempts that have blocked.
+  std::atomic<Time> next_overdue_ = kNever;
   std::vector<std::vector<TaskRecord>> storage_;
   std::atomic<uint32_t> stall_address_ = 0;
   std::atomic<uint64_t> stalls_ = 0;

@@ -1,0 +1,87 @@
+// The part of Tasks that serves attempts: see Note [Attempts]. An attempt has its attempter's rank and
+// urgency, and its time counts as the attempter's. It is overdue once it has run, or has been blocked, for as
+// long as its patience; waiting for its turn does not count.
+#include <mutex>
+
+#include "machine/attempt.h"
+#include "sched/tasks.h"
+
+namespace lazuli::sched {
+
+using machine::Outcome;
+
+void Tasks::begin_attempt(const Outcome& outcome, Duration took, bool made_sparks) {
+  TaskRecord& attempter = *held();
+  add_time(attempter, took, made_sparks);
+  TaskRecord& task = spawn(outcome.value, attempter.turn_rank(), urgency(attempter));
+  task.attempter = &attempter;
+  task.patience = machine_.task(attempter.id).patience;
+  const std::scoped_lock guard(lock_);
+  attempter.attempt = &task;
+  attempter.state = State::kBlocked;
+  attempter.wait = Wait::kTask;
+  ++blocked_;
+  task.state = State::kHeld;
+  seat().held = &task;
+}
+
+TaskRecord& Tasks::conclude(TaskRecord& task, Value verdict) {
+  TaskRecord& attempter = *std::exchange(task.attempter, nullptr);
+  attempter.attempt = nullptr;
+  attempter.ran = attempter.ran.load() + task.ran.load();
+  machine_.give_verdict(attempter.id, verdict);
+  detach(attempter);
+  return attempter;
+}
+
+void Tasks::end_attempt(const Outcome& outcome, Duration took) {
+  TaskRecord& task = *held();
+  task.ran = task.ran.load() + took;
+  const std::scoped_lock guard(lock_);
+  TaskRecord& attempter = conclude(task, machine::verdict(outcome, task.ran));
+  end();
+  if (attempter.aside != Aside::kNo) return enqueue(attempter, /*is_fresh=*/true);
+  attempter.state = State::kHeld;
+  seat().held = &attempter;
+}
+
+void Tasks::give_up(TaskRecord& task) {
+  enqueue(conclude(task, machine::kAttemptOverdue), /*is_fresh=*/true);
+  task.own_urgency = Urgency::kSpeculative;
+  // A speculative task that already waits for it would not rouse it.
+  if (machine_.task(task.id).watches.empty()) task.aside = Aside::kDormant;
+  if (task.state == State::kBlocked) return;
+  detach(task);
+  enqueue(task, /*is_fresh=*/false);
+}
+
+void Tasks::account_attempt(const Outcome& outcome, Duration took, bool made_sparks, Time now) {
+  TaskRecord& task = *held();
+  const Duration left = task.patience - task.ran.load() - took;
+  if (outcome.kind == Outcome::Kind::Yielded && left <= Duration{}) {
+    add_time(task, took, made_sparks);
+    const std::scoped_lock guard(lock_);
+    return give_up(task);
+  }
+  const Stamp blocked = stamp(task);
+  account(outcome, took, made_sparks);
+  if (outcome.kind == Outcome::Kind::Yielded) return;
+  const std::scoped_lock guard(lock_);
+  overdue_at_.emplace(now + left, blocked);
+  next_overdue_ = overdue_at_.begin()->first;
+}
+
+void Tasks::give_up_overdue(Time now) {
+  if (now < next_overdue()) return;
+  const std::scoped_lock guard(lock_);
+  while (!overdue_at_.empty() && overdue_at_.begin()->first <= now) {
+    const Stamp blocked = overdue_at_.extract(overdue_at_.begin()).mapped();
+    TaskRecord* task = find(blocked.task);
+    if (task != nullptr && task->state == State::kBlocked && task->serial == blocked.serial &&
+        task->attempter != nullptr)
+      give_up(*task);
+  }
+  next_overdue_ = overdue_at_.empty() ? kNever : overdue_at_.begin()->first;
+}
+
+}  // namespace lazuli::sched
