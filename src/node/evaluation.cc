@@ -416,6 +416,10 @@ void Evaluation::count(wire::Tally& tally) {
   more("steals", stealing.grants);
   more("steals_of_earlier_work", stealing.earlier_grants);
   more("sparks_wasted", scheduler_.wasted());
+  const sched::ResultSamples::Counts samples = scheduler_.result_samples();
+  more("results_sampled", samples.sampled);
+  more("results_sampled_lazy", samples.lazy);
+  more("results_sampled_large", samples.large);
   more("results_kept", keeper_.results_kept());
   more("results_recalled", keeper_.results_recalled());
   more("thunks_copied", graph.thunks_copied);

@@ -120,6 +120,7 @@ void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took
   }
   if (task.grain && outcome.kind == Outcome::Kind::Finished) {
     self.search_kind.on_result(outcome.value);
+    self.result_samples.on_result(outcome.value);
     if (has_peers_ && heap::this_evaluator() == 0) listener_.on_spark_ended(outcome.value);
   }
   if (task.is_root) {
@@ -162,6 +163,12 @@ void Scheduler::report() {
 Scheduler::Timing Scheduler::take_timing() {
   const std::scoped_lock guard(timing_lock_);
   return std::exchange(timing_, {});
+}
+
+ResultSamples::Counts Scheduler::result_samples() const {
+  ResultSamples::Counts counts;
+  for (const Evaluator& evaluator : evaluators_) evaluator.result_samples.add_to(counts);
+  return counts;
 }
 
 Duration Scheduler::worked() const {

@@ -23,6 +23,7 @@
 #include "sched/lending_cost.h"
 #include "sched/notes.h"
 #include "sched/pipelines.h"
+#include "sched/result_samples.h"
 #include "sched/search_kind.h"
 #include "sched/sparks.h"
 #include "sched/tasks.h"
@@ -155,6 +156,7 @@ class Scheduler {
   // How long its busiest evaluator has run tasks. Upkeep is paced by this, since other jobs may take most of
   // the node's time.
   [[nodiscard]] Duration worked() const;
+  [[nodiscard]] ResultSamples::Counts result_samples() const;
   // The shallowest kind that has ended since the last call.
   Timing take_timing();
   // Whether it runs anything that may be garbage.
@@ -187,6 +189,7 @@ class Scheduler {
     std::optional<Duration> expected;
     std::vector<Timing> timings;  // That grains_ has not heard of.
     SearchKind search_kind;
+    ResultSamples result_samples;
   };
 
   // The long tasks that would have to wait if an evaluator started a spark.

@@ -29,6 +29,19 @@ def test_the_reason_names_a_function(cluster, program, main, reason, function):
     assert done.returncode == 0 and len(notes) == 1 and f"`Main.{function}`" in notes[0], done.stderr.decode()
 
 
+@pytest.mark.parametrize("layout", [["--nodes=4"], ["--nodes=1", "--threads=4"]])
+@pytest.mark.parametrize("main, reason", [
+    ("print (sum (concat (parMap rseq (\\n -> [slow (24 + (k + n) `mod` 3) | k <- [1 .. 30]]) [1 .. 100])))",
+     "the sparks left their results unevaluated"),
+    ("print (M.size (M.unionsWith (+) (parMap rdeepseq table [1 .. 100])))\n"
+     "table n = M.fromDistinctAscList [(k * 100 + n, k) | k <- [1 .. 20000 :: Int]]",
+     "the sparks' results are too large"),
+])
+def test_the_commonest_mistakes_come_first(lazuli, program, layout, main, reason):
+    done = lazuli.call("run", *layout, program(f"import qualified Data.Map as M\n{HEAD}main = {main}\n"))
+    assert done.returncode == 0 and done.stderr.decode().splitlines()[1].startswith(reason), done.stderr.decode()
+
+
 def test_other_jobs_are_not_taken_for_a_sequential_stretch(make_cluster, program):
     cluster = make_cluster(2)
     for user in ("a", "b", "c"):
