@@ -21,7 +21,7 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   plan_ = plan;
   roots_ = roots;
   leader_ = this_evaluator();
-  is_shared_ = plan.has_helpers && plan.in_place != OldSpace::InPlace::Nothing;
+  is_shared_ = plan.has_helpers && !is_compacting();
   chances_ = 0;
   ++number_;
   spaces_.side ^= 1;
@@ -32,14 +32,9 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   for (Roots* one : roots) one->trace(leader);
   run_parts(Step::Trace);
   do {
-    crew_.finish(leader_);
-    for (size_t i = 0; plan.is_major && i < collectors_.size(); ++i) {
-      if (i == leader_) continue;
-      std::vector<uint32_t>& reached = collectors_[i].reached_tasks_;
-      leader.reached_tasks_.insert(leader.reached_tasks_.end(), reached.begin(), reached.end());
-      reached.clear();
-    }
+    finish_tracing();
   } while (std::ranges::any_of(roots, [&](Roots* one) { return one->trace_dependents(leader); }));
+  finish_tracing();
   leader.reached_tasks_.clear();
   run_parts(Step::Sweep);
   for (Roots* one : roots) one->sweep(leader);
@@ -49,7 +44,7 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   survivor_words_ = result.tally.survivor_words;
   const size_t kept_bytes = (result.tally.promoted_words + result.tally.marked_words) * kWordBytes;
   if (plan.is_major) {
-    if (plan.in_place == OldSpace::InPlace::Nothing) result.run = spaces_.old.close_run(leader.old_);
+    if (is_compacting()) result.run = spaces_.old.close_run(leader.old_);
     spaces_.old.condemned_chunks() < kChunksWorthSharing ? spaces_.old.measure(0, 1)
                                                          : run_parts(Step::Measure);
     result.hole_bytes = spaces_.old.sweep(kept_bytes);
@@ -67,8 +62,20 @@ void Collection::condemn() {
     allocator.old.top = allocator.old.end = nullptr;
   }
   spaces_.old.condemn(plan_.in_place);
-  if (plan_.in_place == OldSpace::InPlace::Nothing)
+  if (is_compacting())
     spaces_.old.open_run(spaces_.allocators[leader_].old, most_words);
+}
+
+void Collection::finish_tracing() {
+  Collector& leader = collectors_[leader_];
+  leader.drain();
+  crew_.finish(leader_);
+  if (!plan_.is_major) return;
+  for (Collector& other : collectors_) {
+    if (&other == &leader || other.reached_tasks_.empty()) continue;
+    leader.reached_tasks_.insert(leader.reached_tasks_.end(), other.reached_tasks_.begin(), other.reached_tasks_.end());
+    other.reached_tasks_.clear();
+  }
 }
 
 void Collection::run_parts(Step step) {
@@ -85,7 +92,7 @@ void Collection::do_part(size_t self, size_t part) {
       collector.tally_.allocated_words += spaces_.empty_nursery(part);
       collector.trace_allocations(spaces_.allocators[part]);
       for (Roots* one : roots_) one->trace_part(collector, part);
-      return;
+      return collector.drain();
     case Step::Sweep:
       for (Roots* one : roots_) one->sweep_part(collector, part);
       return;
@@ -100,7 +107,7 @@ void Collection::take_slots(size_t self, std::span<Value* const> slots) {
 }
 
 bool Collection::may_share() {
-  if (collectors_.size() == 1 || plan_.in_place == OldSpace::InPlace::Nothing) return false;
+  if (collectors_.size() == 1 || is_compacting()) return false;
   if (this_evaluator() == leader_ && ++chances_ == kChancesBeforeRecruiting) {
     if (!is_shared_) is_shared_ = true;
     wants_help_ = true;
@@ -110,7 +117,7 @@ bool Collection::may_share() {
 }
 
 Tally Collection::settle() {
-  crew_.finish(leader_);
+  finish_tracing();
   Tally total;
   for (const Collector& collector : collectors_) total += collector.tally_;
   return total -= before_;

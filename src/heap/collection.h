@@ -44,6 +44,7 @@ class Collection : private Crew::Work {
 
   [[nodiscard]] uint64_t number() const { return number_; }
   [[nodiscard]] bool is_major() const { return plan_.is_major; }
+  [[nodiscard]] bool is_compacting() const { return plan_.in_place == OldSpace::InPlace::Nothing; }
   [[nodiscard]] bool is_shared() const { return is_shared_; }
   // Asked at intervals by a collector that has work to spare.
   bool may_share();
@@ -54,6 +55,7 @@ class Collection : private Crew::Work {
   enum class Step : uint8_t { Trace, Sweep, Measure };
 
   void condemn();
+  void finish_tracing();
   void run_parts(Step step);
   void do_part(size_t self, size_t part) override;
   void take_slots(size_t self, std::span<Value* const> slots) override;

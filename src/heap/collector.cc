@@ -12,7 +12,9 @@ namespace {
 
 constexpr int kMaxSelectorDepth = 16;
 constexpr size_t kPieceSlots = 128;
+constexpr size_t kPrefetchedWords = 128;
 constexpr size_t kFuel = 256;
+constexpr ptrdiff_t kMaxDeferredSlots = 1024;
 constexpr size_t kMinSurvivorWords = (size_t{512} << 10) / kWordBytes;
 // Objects that take the quick path are of these kinds, and no larger than this.
 constexpr int kPlainKinds = 1 << static_cast<int>(Kind::Constructor) | 1 << static_cast<int>(Kind::Function) |
@@ -32,6 +34,16 @@ bool replace(uint64_t& word, uint64_t expected, uint64_t bits) {
   if (kShared) return __sync_bool_compare_and_swap(&word, expected, bits);
   word = bits;
   return true;
+}
+
+// A compare-and-swap waits until it owns its line, and for all earlier stores.
+template <bool kToWrite>
+void prefetch(uint64_t address) {
+  if (kToWrite) {
+    asm("prefetchw (%0)" : : "r"(address));
+  } else {
+    asm("prefetcht0 (%0)" : : "r"(address));
+  }
 }
 
 bool is_marked(const Arena::Tables& tables, const uint64_t* object) {
@@ -116,7 +128,8 @@ void Collector::trace_condemned(Value& root, bool promote) {
       root = found->second;
   }
   root = keep(root, promote);
-  drain();
+  // What several roots lead to can be shared, even if each is a list.
+  if (pending_ - bottom_ >= kMaxDeferredSlots || collection_.is_compacting()) drain();
 }
 
 void Collector::trace_allocations(Allocator& allocator) {
@@ -217,9 +230,10 @@ void Collector::keep_pending() {
     const auto take = [&](size_t word) __attribute__((always_inline)) {
       const uint64_t bits = load_relaxed(from[word]);
       if (copies) to[word] = bits;
-      __builtin_prefetch(Value{bits}.object());
+      const bool is_wanted = (word <= pointers) & (bits - low < range);
+      prefetch<kShared && !kMajor>(__builtin_unpredictable(is_wanted) ? bits : reinterpret_cast<uint64_t>(next));
       *next = reinterpret_cast<Value*>(to + word);
-      next += static_cast<size_t>(word <= pointers) & static_cast<size_t>(bits - low < range);
+      next += static_cast<size_t>(is_wanted);
     };
     if (words > kSmallWords) [[unlikely]] {
 #pragma nounroll
@@ -256,6 +270,7 @@ void Collector::keep_pending() {
           const bool stays_young =
               is_young(reinterpret_cast<uint64_t>(slot)) & (value.bits / Spaces::kPartBytes == nursery_bits);
           uint64_t* const to = __builtin_unpredictable(stays_young) ? survivor_top : old_top;
+          if (kShared) prefetch<true>(reinterpret_cast<uint64_t>(to + kPrefetchedWords));
           *to = header.bits;
           Value** const next = take_fields(from, to, pointers, words, true);
           const uint64_t copy = reinterpret_cast<uint64_t>(to) | value.tag();

@@ -72,7 +72,7 @@ class Crew {
   alignas(kCacheLineBytes) std::atomic<uint64_t> round_ = 0;
   std::atomic<uint64_t> offered_ = 0;  // A bit for each open offer.
   alignas(kCacheLineBytes) std::atomic<size_t> unfinished_ = 0;
-  Signal done_;
+  Signal done_{Signal::Waiter::Leader};
 };
 
 }  // namespace lazuli::heap

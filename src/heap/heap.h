@@ -189,7 +189,7 @@ class Heap {
 
   Options options_;
   Spaces spaces_;
-  Signal parked_;
+  Signal parked_{Signal::Waiter::Helper};
   Collection collection_;
   World world_;
   alignas(kCacheLineBytes) std::atomic<uint8_t> request_ = 0;

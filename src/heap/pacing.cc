@@ -112,7 +112,7 @@ void Pacing::update_major_credit(size_t garbage_bytes) {
 // time to die, which pays for the misses only while much survives.
 void Pacing::resize_nursery(bool has_helpers) {
   const size_t least = has_helpers && busy_ > 1.25 ? kSharedNurseryBytes : kMinNurseryBytes;
-  const size_t room = std::max({kMaxNurseryBytes, times(busy_, kSharedNurseryBytes), live_bytes_ / 2});
+  const size_t room = std::max({kMaxNurseryBytes, times(busy_ + 1, kSharedNurseryBytes), live_bytes_ / 2});
   const size_t most = std::min(kMaxNurseryBytes, times(1 / busy_, std::min(room, limit_bytes_ / 16)));
   const double survival = minor_copied_bytes_ / busy_ / static_cast<double>(nursery_bytes_);
   if ((survival > 0.25 || nursery_bytes_ < least) && 2 * nursery_bytes_ <= most) {

@@ -1,11 +1,12 @@
-// Where threads wait for a condition: they spin briefly, and then sleep, so that they leave their cores to
-// whoever they wait for. Thread-safe.
+// Where threads wait for a condition. Waking 31 sleepers takes ten times as long as a small collection, so
+// they spin first. Thread-safe.
 #pragma once
 
 #include <immintrin.h>
 
 #include <atomic>
 #include <cstdint>
+#include <thread>
 
 #include "base/time.h"
 
@@ -15,15 +16,30 @@ inline constexpr size_t kCacheLineBytes = 128;  // Processors fetch lines in pai
 
 class alignas(kCacheLineBytes) Signal {
  public:
+  enum class Waiter : uint8_t {
+    // Others wait for it in turn. It soon sleeps, since it would get its core back late if it yielded it.
+    Leader,
+    // Nobody waits for it. It spins for long, but yields its core to any thread that wants it. Where cores are
+    // short, threads so lose theirs here, and seldom while they hold up a stop.
+    Helper,
+  };
+
+  explicit Signal(Waiter waiter) : waiter_(waiter) {}
+
   // The condition reads only sequentially consistent atomics.
   template <typename Condition>
   void await(Condition holds) {
-    constexpr int kSpinsPerReading = 16;
     if (holds()) return;
-    for (const Time until = now() + kSpin; now() < until;) {
+    const Time start = now();
+    const Time end = start + (waiter_ == Waiter::Leader ? kLeaderSpin : kHelperSpin);
+    for (Time time = start, yielded = start; time < end; time = now()) {
       for (int spin = 0; spin < kSpinsPerReading; ++spin) {
         _mm_pause();
         if (holds()) return;
+      }
+      if (waiter_ == Waiter::Helper && time - yielded > kYieldInterval) {
+        std::this_thread::yield();
+        yielded = time;
       }
     }
     ++sleepers_;
@@ -37,11 +53,15 @@ class alignas(kCacheLineBytes) Signal {
   }
 
  private:
-  static constexpr Duration kSpin = 100us;
+  static constexpr Duration kLeaderSpin = 200us;
+  static constexpr Duration kHelperSpin = 5ms;
+  static constexpr Duration kYieldInterval = 10us;
+  static constexpr int kSpinsPerReading = 16;
 
   void sleep(uint32_t seen);
   void wake(int most);
 
+  Waiter waiter_;
   std::atomic<uint32_t> count_ = 0;
   std::atomic<uint32_t> sleepers_ = 0;
 };

@@ -64,7 +64,7 @@ class World {
   Signal& resumption_;
   std::function<void(size_t)> interrupter_;
   alignas(kCacheLineBytes) std::atomic<bool> is_stopped_ = false;
-  Signal arrival_;
+  Signal arrival_{Signal::Waiter::Leader};
 };
 
 }  // namespace lazuli::heap
