@@ -102,6 +102,8 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return tables.holds.release(from, tables.links.read_address(in, from));
     case Item::Value:
       return tables.thunks.on_value(in, from);
+    case Item::Elements:
+      return tables.arrays.on_elements(in, from);
     case Item::Deposit:
       return deposits.on_item(in, from);
     case Item::Segment:
@@ -265,7 +267,8 @@ Time GlobalHeap::step(Time now) {
     parts.forget_at = now + kForgetInterval;
   }
   Time next = parts.demands.step(now);
-  next = std::min({next, parts.overruns.step(now), parts.tables.thunks.step(now)});
+  parts.overruns.step();
+  next = std::min({next, parts.tables.thunks.step(now), parts.tables.arrays.step(now)});
   links.flush_all(now);
   // A portion must not take in an unfinished object.
   if (parts.deposits.has_offer()) parts.intakes.shed();

@@ -36,6 +36,7 @@ enum class Item : uint8_t {
   Release,
   Acknowledge,
   Value,
+  Elements,
 };
 
 class Links {

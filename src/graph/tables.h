@@ -12,6 +12,7 @@
 #include "graph/tables/holds.h"
 #include "graph/tables/placeholders.h"
 #include "graph/thunks/costs.h"
+#include "graph/thunks/lazy_arrays.h"
 #include "graph/thunks/sampler.h"
 #include "graph/thunks/thunk_copies.h"
 #include "machine/machine.h"
@@ -44,6 +45,7 @@ struct Tables {
   Placeholders placeholders{machine, links, counters};
   Copies copies{heap, placeholders};
   ThunkCopies thunks{*this};
+  LazyArrays arrays{*this};
 };
 
 inline Value make_lost(heap::Heap& heap) {

@@ -51,7 +51,8 @@ bool Ahead::run() {
     const auto [outcome, awaited] = tables_.machine.run(*task_, this);
     stop_clock();
     const bool has_yielded = outcome == Outcome::Yielded;
-    const bool has_overrun = has_yielded && (attempt_.spent > kThunkTime || ++attempt_.yields > kMaxYields);
+    const bool has_overrun =
+        has_yielded && (attempt_.spent > attempt_.limit || ++attempt_.yields > kMaxYields);
     if (!has_yielded || has_overrun) {
       if (outcome != Outcome::Finished && outcome != Outcome::Failed) park();
       task_.reset();
@@ -94,6 +95,7 @@ bool Ahead::begin_attempt(Value thunk) {
   if (!should_try(thunk, code)) return false;
   if (!plan_.is_result) tables_.code.note_wanted(code);
   attempt_ = {thunk, &code, tables_.machine.sparks().created(), tables_.heap.top()};
+  attempt_.limit = tables_.costs.verdict(code.number).is_judged ? kThunkTime : 2 * Costs::kCheapIfTold;
   has_evaluated_ = true;
   ++code.runs;
   if (code.runs % kTimedOneIn == 0 || code.runs < kTimedOneIn || code.cost >= CodeTable::kTrivial / 2) {
@@ -107,8 +109,8 @@ bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
   const bool is_tree = verdict.growth == Costs::Growth::Tree;
   if (plan_.is_result && (!code.is_wanted || is_tree)) return false;
   const bool may_be_lent = plan_.lends && !is_at_root_ && code.is_lendable();
-  if (!verdict.is_judged && !code.is_sparked && code.runs < kJudgingRuns && code.cost < Costs::kCheap &&
-      !may_be_lent) {
+  if (!verdict.is_judged && !code.is_sparked && code.runs < kJudgingRuns &&
+      code.cost < Costs::kLongestSample && !may_be_lent) {
     if (!tables_.sampler.insist() && task_) tables_.machine.request_yield();
     return true;
   }

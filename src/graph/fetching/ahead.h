@@ -42,6 +42,7 @@ class Ahead : private heap::Roots, private machine::Goals {
     const uint64_t* top = nullptr;  // Of the nursery, at the start.
     std::optional<Time> since;      // While it is being timed.
     Duration spent{};
+    Duration limit{};
     int yields = 0;
   };
 

@@ -210,8 +210,7 @@ bool Demands::answer(Id id, Value value) {
     if (!demand.ahead->run()) return false;
   }
   if (!demand.ahead && !demand.is_spark && demand.plan.budget_bytes > 0 &&
-      (lazy_packets_ > 0 || demand.was_tried ||
-       (!value.is_immediate() && tables_.thunks.is_lazy_array(value, demand.peer)))) {
+      (lazy_packets_ > 0 || demand.was_tried || tables_.arrays.is_lazy(value, demand.peer))) {
     demand.ahead = std::make_unique<Ahead>(tables_, demand.plan, value, std::move(demand.fetch.extras));
     if (!demand.ahead->run()) return false;
   }

@@ -143,7 +143,7 @@ void Packer::put_extras(std::span<const Address> extras) {
     plan_.resends = resends;
     if (plan_.skips(directory, entry)) continue;
     const Value value = look(tables_.machine, directory.value(entry));
-    if (value.is_evaluated() ? !value.is_immediate() && tables_.thunks.is_lazy_array(value, plan_.reader)
+    if (value.is_evaluated() ? tables_.arrays.is_lazy(value, plan_.reader)
                              : !tables_.thunks.suits(value, value.header(), plan_.reader))
       continue;
     plan_.resends =
@@ -191,6 +191,7 @@ void Packer::put_evaluated(Value value, Place place) {
                         Copier::sealed_note(header);
   const bool is_widespread = !is_new && plan_.roots == Plan::Roots::Sparks && directory.is_widespread(entry);
   directory.set(entry, Flag::Shared);
+  if (place.is_root && header.kind() == Kind::Array && try_lazy_array(value, entry)) return;
   if (place.is_root && header.kind() == Kind::Array && plan_.whole_bytes == 0 &&
       tables_.options.packet_bytes == 0) {
     limit_ = private_limit_ =
@@ -203,7 +204,7 @@ void Packer::put_evaluated(Value value, Place place) {
                         (!is_new && (directory.is_reader(entry, plan_.reader) ||
                                      directory.address(entry).origin == plan_.reader));
   const bool fits = !place.is_aside && has_room(header.pointer_count(), is_private) &&
-                    !tables_.thunks.is_lazy_array(value, plan_.reader);
+                    !tables_.arrays.is_lazy(value, plan_.reader);
   if (fits && (!is_known || plan_.resends)) return put_copy(value, entry, note);
   if (is_known) return put_known(value, entry);
   directory.assign(entry, Flag::Private, is_private && plan_.lends);
@@ -276,6 +277,25 @@ bool Packer::try_copy(Value thunk, Header header, Entry entry, Place place) {
   bring(entry);
   writer_.put_named(directory.address(entry), *copy, op::kCopy);
   walk_.push(*copy, 0, header.pointer_count(), 0);
+  return true;
+}
+
+bool Packer::try_lazy_array(Value array, Entry entry) {
+  const std::optional<LazyArrays::Image> image = tables_.arrays.send(entry, plan_.reader);
+  if (!image) return false;
+  bring(entry);
+  writer_.put_named(tables_.directory.address(entry), array, op::kLazyArray);
+  ByteWriter head;
+  image->write(head);
+  writer_.put_raw(head.view());
+  writer_.put_raw(image->bytes);
+  size_t pointers = image->variables.header().pointer_count();
+  walk_.push(image->variables, 0, pointers, 0);
+  for (const auto& [begin, end] : image->gaps) {
+    walk_.push(array, begin, end, 0);
+    pointers += end - begin;
+  }
+  limit_ += writer_.size() + (tables_.options.packet_bytes == 0 ? pointers * kElementBytes : 0);
   return true;
 }
 

@@ -106,6 +106,7 @@ class Packer {
   void put_copy(Value value, Entry entry, uint64_t note);
   void put_unevaluated(Value value, Place place);
   bool try_copy(Value thunk, Header header, Entry entry, Place place);
+  bool try_lazy_array(Value array, Entry entry);
   void put_known(Value value, Entry entry);
   void put_reference(Entry entry, uint8_t op, bool is_lazy);
   bool try_lend(Value thunk, Entry entry, bool is_spark);

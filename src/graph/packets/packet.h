@@ -19,7 +19,7 @@ inline constexpr size_t kFirstPacketBytes = 2048;
 inline constexpr size_t kLargePacketBytes = size_t{32} << 10;
 inline constexpr size_t kMaxPacketBytes = size_t{1} << 20;
 
-// A shorter array of thunks goes like any other object. See ThunkCopies::is_lazy_array.
+// A shorter array of thunks goes like any other object. See Note [Lazy arrays].
 inline constexpr size_t kLeastLazyArrayLength = 256;
 
 // A reader that is sure of so many extras seems to want all that there is.
@@ -58,6 +58,7 @@ enum : uint8_t {
   kNamed,  // Before an object that takes the next address
   kBack,   // varint: the numbered object that came so many before the last
   kCopy,   // Like kNamed, before a thunk that its sender keeps too
+  kLazyArray,  // Likewise before an array. A LazyArrays::Image follows that, and later its variables and gaps
 
   kLazy = 20,  // Before a reference to something that is not evaluated
 

@@ -38,6 +38,7 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   in_ = &in;
   sender_ = sender;
   numbered_.clear();
+  lazy_arrays_.clear();
   yield_ = {.frontier = {.order = read_order(in)}};
   // What comes in bulk would be promoted anyway, since an old placeholder leads to it.
   reader_.start(sender, size >= kLargePacketBytes);
@@ -48,6 +49,8 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   yield_.frontier.bytes = size - in.rest().size();
   while (in.byte() != 0) read_extra();
   read_names();
+  for (const auto& [array, address, image] : lazy_arrays_)
+    tables_.arrays.receive(array, address, image, sender);
   if (number != 0) tables_.links.add(sender, Item::Acknowledge).varint(number);
 }
 
@@ -176,6 +179,8 @@ Value Unpacker::read(Place place) {
       return add_named(reader_.read_contents(*in_, reader_.read_op(*in_)), place);
     case op::kCopy:
       return add_copy(reader_.read_contents(*in_, reader_.read_op(*in_)), place);
+    case op::kLazyArray:
+      return add_lazy_array(place);
     case op::kFailure: {
       const auto reason = static_cast<machine::Reason>(in_->byte());
       if (reason > machine::Reason::Exit) malformed("an unknown failure");
@@ -247,16 +252,10 @@ Value Unpacker::add_named(Value object, Place place) {
   Directory& directory = tables_.directory;
   const uint32_t position = push_pointers(object, place);
   const Address address = reader_.take_address();
-  Entry entry = directory.look_up(address);
   // A path cannot lead through a thunk. The lender has its free variables in the recipe.
   if (!object.is_evaluated()) positions_.set_route(position, {});
-  Value value = object;
-  if (entry == kNoEntry) {
-    entry = directory.bind(address, object);
-  } else {
-    mentions_.route_below(entry, object, place, position);
-    value = mentions_.adopt(entry, object);
-  }
+  const Entry entry = adopt_named(address, object, place, position);
+  const Value value = directory.value(entry);
   if (object.is_evaluated()) {
     numbered_.push() = value;
     directory.add_reader(entry, sender_);
@@ -268,10 +267,36 @@ Value Unpacker::add_named(Value object, Place place) {
   return value;
 }
 
+Entry Unpacker::adopt_named(Address address, Value object, Place place, uint32_t position) {
+  const Entry entry = tables_.directory.look_up(address);
+  if (entry == kNoEntry) return tables_.directory.bind(address, object);
+  mentions_.route_below(entry, object, place, position);
+  mentions_.adopt(entry, object);
+  return entry;
+}
+
 Value Unpacker::add_copy(Value thunk, Place place) {
   if (thunk.is_evaluated()) malformed("a copy that is no thunk");
   positions_.set_route(push_pointers(thunk, place), {});
   return mentions_.take_copy(reader_.take_address(), thunk, sender_);
+}
+
+// Until its variables have been read, its elements are lost.
+Value Unpacker::add_lazy_array(Place place) {
+  const bool is_array = in_->byte() == op::kArray;
+  const Value array = reader_.make_array(is_array ? in_->count() : 0);
+  if (array.header().low() < kLeastLazyArrayLength) malformed("a short lazy array");
+  std::ranges::fill(array.pointers(), make_lost(tables_.heap));
+  LazyArrays::Image image = LazyArrays::Image::read(*in_, tables_.heap, array.header().low());
+  const uint32_t variables = push_pointers(image.variables, place);
+  positions_.set_route(variables, {});
+  const uint32_t position = positions_.add(place.parent, place.field);
+  for (const auto& [begin, end] : image.gaps) walk_.push(array, begin, end, 2 * uint64_t{position});
+  const Address address = reader_.take_address();
+  lazy_arrays_.push_back({array, address, std::move(image)});
+  const Entry entry = adopt_named(address, array, place, position);
+  tables_.directory.add_reader(entry, sender_);
+  return tables_.directory.value(entry);
 }
 
 // The lender holds a thunk that it will have to ask for.

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "base/bytes.h"
@@ -53,6 +54,8 @@ class Unpacker {
   uint32_t push_pointers(Value object, Place place);
   Value add_anonymous(Value object, Place place);
   Value add_named(Value object, Place place);
+  Entry adopt_named(Address address, Value object, Place place, uint32_t position);
+  Value add_lazy_array(Place place);
   Value add_copy(Value thunk, Place place);
   void keep_borrowed(Entry entry, bool is_root);
 
@@ -66,6 +69,7 @@ class Unpacker {
   Positions positions_;
   Mentions mentions_{tables_, positions_};
   std::vector<Value> roots_;
+  std::vector<std::tuple<Value, Address, LazyArrays::Image>> lazy_arrays_;
   Yield yield_;
 };
 

@@ -61,7 +61,7 @@ void SegmentWriter::put_root() {
   const Entry entry = tables_.directory.look_up(address);
   if (entry == kNoEntry) return;
   const Value value = look(tables_.machine, tables_.directory.value(entry));
-  if (!value.is_evaluated()) return;
+  if (!value.is_evaluated() || tables_.arrays.is_lazy(value, plan_.reader)) return;
   const bool is_sealed = !is_leaf(value) && (!can_mark(value) || has_mark(value.header(), Mark::Sealed));
   const Ranges::Found found = is_sealed ? tables_.ranges.find_open(value) : Ranges::Found{};
   writer_.put_address(address);
@@ -130,7 +130,7 @@ void SegmentWriter::put_next() {
       look(tables_.machine, follow_selectors(range_.objects[frame.number].pointer(frame.next)));
   if (++frame.next == frame.end) frames_.set_end(&frame);
   if (is_leaf(value)) return writer_.put_leaf(value);
-  if (!value.is_evaluated()) return put_exit(value);
+  if (!value.is_evaluated() || tables_.arrays.is_lazy(value, plan_.reader)) return put_exit(value);
   if (put_mention(value)) return;
   // Bytes always go with what points to them, since the primitives that read them cannot wait.
   const bool is_bytes = value.kind() == Kind::Bytes;

@@ -11,7 +11,7 @@ constexpr uint32_t kRememberedRuns = 1024;
 
 bool is_enough(const Samples& samples) {
   return samples.runs >= kLeastRuns || samples.has_sparked ||
-         samples.cost - samples.worst >= kLeastRuns * Costs::kCheap;
+         samples.cost - samples.worst >= kLeastRuns * Costs::kCheapIfTold;
 }
 
 Duration mean_cost(const Samples& samples) {
@@ -34,11 +34,15 @@ void Costs::add(CodeNumber code, const Samples& samples) {
   if (known.runs > kRememberedRuns) {
     const uint32_t factor = 2 * known.runs / kRememberedRuns;
     known.runs /= factor;
+    known.looked_into /= factor;
+    known.small_results /= factor;
     known.cost /= factor;
     known.worst /= factor;
     known.elapsed /= factor;
   }
   known.runs += samples.runs;
+  known.looked_into += samples.looked_into;
+  known.small_results += samples.small_results;
   known.cost += samples.cost;
   known.worst = std::max(known.worst, samples.worst);
   known.elapsed += samples.elapsed;
@@ -105,6 +109,7 @@ void Costs::judge(CodeNumber number) {
   code.verdict = {.growth = growth_of(number),
                   .is_judged = code.is_vouched || is_enough(code.samples),
                   .is_family_judged = true,
+                  .is_told = 8 * code.samples.small_results >= 7 * code.samples.looked_into,
                   .dearest = {},
                   .elapsed = code.samples.runs > 0 ? code.samples.elapsed / code.samples.runs : kCheap};
   // Until this node knows better, it takes the word of the one that sent a copy.

@@ -33,6 +33,8 @@ struct Samples {
   Duration worst{};    // The largest part of `cost`.
   Duration elapsed{};  // With every thunk that they forced.
   bool has_sparked = false;
+  uint32_t looked_into = 0;  // Of the runs.
+  uint32_t small_results = 0;
   absl::btree_set<CodeNumber> leaves;
   absl::btree_set<std::pair<CodeNumber, CodeNumber>> siblings;  // Left side by side in one result.
 
@@ -45,14 +47,16 @@ class Costs {
 
   struct Verdict {
     Growth growth = Growth::None;
-    bool is_judged = false;              // The code itself needs no more samples.
-    bool is_family_judged = false;       // Nor does any in its family.
+    bool is_judged = false;         // The code itself needs no more samples.
+    bool is_family_judged = false;  // Nor does any in its family.
+    bool is_told = false;           // Its values are small, so they are passed on, and few are found twice.
     Duration dearest = Duration::max();  // The highest mean cost in its family, if that is known.
     Duration elapsed{};                  // Its own mean.
   };
 
   // Repeating a thunk that costs this much is as bad as waiting for it on the fastest of links.
   static constexpr Duration kCheap = 300us;
+  static constexpr Duration kCheapIfTold = 1ms;
   // No sample counts for more, since the process may have been set aside.
   static constexpr Duration kLongestSample = 4ms;
 

@@ -50,18 +50,17 @@ void Overruns::look(machine::TaskId task, Duration worked) {
     auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
     if (found == suspects_.end()) found = suspects_.insert(found, {.thunk = thunk, .due = kPatience});
     found->blame += std::min(worked, kMostBlame);
+    if (found->blame >= found->due) is_due_ = true;
     return false;
   });
 }
 
-Time Overruns::step(Time now) {
-  const uint64_t runs = tables_.machine.runs();
-  if (!tables_.costs.has_repeated() || std::exchange(runs_at_step_, runs) == runs) return kNever;
+void Overruns::step() {
+  if (!is_due_.exchange(false)) return;
   const heap::Heap::Exclusive exclusive(tables_.heap);
   for (Suspect& suspect : suspects_) {
     if (suspect.blame >= suspect.due && blackhole_header(suspect.thunk)) try_to_stop(suspect);
   }
-  return now + kPatience / 2;
 }
 
 void Overruns::try_to_stop(Suspect& suspect) {
@@ -124,7 +123,7 @@ std::optional<Overruns::Name> Overruns::search(Suspect& suspect) {
   });
   for (uint32_t next = 0; next < visits.size(); ++next) {
     const std::span<Value> fields = visits[next].object.pointers();
-    if ((budget -= 1 + std::ssize(fields) / 4) < 0) {
+    if ((budget -= 1 + std::ssize(fields) / 16) < 0) {
       suspect.due = 2 * suspect.blame;
       break;
     }

@@ -12,6 +12,7 @@
 // is "lost", or the wait is part of a cycle, the evaluation that was set aside goes on.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <optional>
@@ -27,8 +28,7 @@ class Overruns : private heap::Roots {
   explicit Overruns(Tables& tables);
   ~Overruns() override;
 
-  // Returns when to call it again.
-  Time step(Time now);
+  void step();
 
  private:
   struct Suspect {
@@ -50,7 +50,7 @@ class Overruns : private heap::Roots {
 
   Tables& tables_;
   std::vector<std::pair<uint32_t, CodeNumber>> starts_;  // Of the thunks' procedures, in order.
-  uint64_t runs_at_step_ = 0;
+  std::atomic<bool> is_due_ = false;
   std::mutex mutex_;
   std::vector<Suspect> suspects_;
 };

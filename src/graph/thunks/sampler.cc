@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "graph/thunks/small_value.h"
 #include "machine/registers.h"
 
 namespace lazuli::graph {
@@ -146,6 +147,11 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
         std::ranges::find(seen, value, &Seen::value) == seen.end())
       seen.push_back({value, is_variable});
   };
+  ++frame.samples->looked_into;
+  if (is_small_value(result)) {
+    ++frame.samples->small_results;
+    return;
+  }
   see(result, false);
   for (size_t next = 0; next < seen.size(); ++next) {
     const auto [value, is_variable] = seen[next];

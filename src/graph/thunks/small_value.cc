@@ -10,32 +10,32 @@ namespace {
 constexpr int64_t kMaxWords = 32;
 
 enum class Form : uint8_t { Word, Nullary, Constructor, Bytes };
+static_assert(static_cast<uint8_t>(Form::Bytes) < kFirstFreeForm);
 
-bool write(ByteWriter& out, Value value, int64_t& words_left) {
+bool is_small(Value value, int64_t& words_left) {
   value = follow(value);
-  if (!value.is_evaluated()) return false;
+  if (value.is_immediate()) return true;
+  if (!value.is_evaluated() || (value.kind() != Kind::Constructor && value.kind() != Kind::Bytes))
+    return false;
+  words_left -= static_cast<int64_t>(value.header().words());
+  return words_left >= 0 &&
+         std::ranges::all_of(value.pointers(), [&](Value field) { return is_small(field, words_left); });
+}
+
+void write(ByteWriter& out, Value value) {
+  value = follow(value);
   if (value.is_immediate()) {
     out.byte(static_cast<uint8_t>(value == Value::small_word(value.payload()) ? Form::Word : Form::Nullary));
-    out.signed_varint(value.payload());
-    return true;
+    return out.signed_varint(value.payload());
   }
   const Header header = value.header();
-  if ((words_left -= static_cast<int64_t>(header.words())) < 0) return false;
-  if (header.kind() == Kind::Bytes) {
-    out.byte(static_cast<uint8_t>(Form::Bytes));
-    out.sized(value.bytes());
-    return true;
-  }
-  if (header.kind() != Kind::Constructor) return false;
-  out.byte(static_cast<uint8_t>(Form::Constructor));
+  out.byte(static_cast<uint8_t>(header.kind() == Kind::Bytes ? Form::Bytes : Form::Constructor));
+  if (header.kind() == Kind::Bytes) return out.sized(value.bytes());
   out.varint(header.low());
   out.byte(header.pointers());
   out.byte(header.raws());
-  for (const Value field : value.pointers()) {
-    if (!write(out, field, words_left)) return false;
-  }
+  for (const Value field : value.pointers()) write(out, field);
   for (size_t i = 0; i < header.raws(); ++i) out.word(value.raw(i));
-  return true;
 }
 
 Value read(ByteReader& in, heap::Heap& heap, int64_t& words_left) {
@@ -65,9 +65,15 @@ Value read(ByteReader& in, heap::Heap& heap, int64_t& words_left) {
 
 }  // namespace
 
-bool write_small_value(ByteWriter& out, Value value) {
+bool is_small_value(Value value) {
   int64_t words_left = kMaxWords;
-  return write(out, value, words_left);
+  return is_small(value, words_left);
+}
+
+bool write_small_value(ByteWriter& out, Value value) {
+  if (!is_small_value(value)) return false;
+  write(out, value);
+  return true;
 }
 
 Value read_small_value(ByteReader& in, heap::Heap& heap) {

@@ -6,7 +6,11 @@
 
 namespace lazuli::graph {
 
-// Returns false, having written part of it, if the value is not small.
+// No small value begins with this byte, or a higher one.
+inline constexpr uint8_t kFirstFreeForm = 4;
+
+bool is_small_value(Value value);
+// Returns false, having written nothing, if the value is not small.
 bool write_small_value(ByteWriter& out, Value value);
 // Throws Error on malformed input.
 Value read_small_value(ByteReader& in, heap::Heap& heap);

@@ -9,18 +9,16 @@
 namespace lazuli::graph {
 namespace {
 
-// Guessing these keeps a simulation repeatable.
-constexpr Duration kScanCost = 4ns;
-constexpr Duration kTellCost = 250ns;  // At both ends, with the release that follows.
-constexpr int kRestPerScan = 16;
-constexpr Duration kLeastRest = 1ms;
+// At both ends, with the release that follows. A guess keeps a simulation repeatable.
+constexpr Duration kTellCost = 250ns;
 
 }  // namespace
 
+// How long a thunk may take, if repeating it is to be better than waiting for it.
 Duration ThunkCopies::cheap_for(PeerId reader) {
   if (std::exchange(last_reader_, reader) != reader) {
     const Duration round_trip = tables_.host.estimate(tables_.links.peer(reader)).round_trip;
-    last_cheap_ = std::clamp(round_trip, Costs::kCheap, Costs::kLongestSample / 4);
+    last_cheap_ = std::clamp(round_trip, Costs::kCheap, Costs::kCheapIfTold);
   }
   return last_cheap_;
 }
@@ -28,7 +26,8 @@ Duration ThunkCopies::cheap_for(PeerId reader) {
 bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
   if (header.kind() != Kind::Thunk || reader == kSelf) return false;
   const Costs::Verdict& verdict = tables_.costs.verdict(tables_.code.of(header).number);
-  return verdict.growth != Costs::Growth::Stream && verdict.dearest < cheap_for(reader) &&
+  return verdict.growth != Costs::Growth::Stream &&
+         verdict.dearest < (verdict.is_told ? Costs::kCheapIfTold : cheap_for(reader)) &&
          (tables_.links.peer(reader) != tables_.options.root || is_closed(object, header, reader));
 }
 
@@ -40,20 +39,6 @@ bool ThunkCopies::is_closed(Value thunk, Header header, PeerId reader) const {
     const Entry entry = is_leaf(value) ? kNoEntry : directory.find(value);
     return is_leaf(value) || (entry != kNoEntry && directory.address(entry).origin == reader);
   });
-}
-
-bool ThunkCopies::is_lazy_array(Value object, PeerId reader) {
-  constexpr size_t kProbes = 8;
-  const Header header = object.header();
-  if (header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength) return false;
-  for (size_t probe = 1; probe <= kProbes; ++probe) {
-    const Value element = follow(object.pointer(probe * (header.low() - 1) / kProbes));
-    const Header code = element.is_evaluated() ? Header{} : element.header();
-    if (code.kind() != Kind::Thunk) continue;
-    if (!tables_.costs.verdict(tables_.code.of(code).number).is_family_judged || suits(element, code, reader))
-      return true;
-  }
-  return false;
 }
 
 std::optional<Value> ThunkCopies::send(Entry entry, Value thunk, Header header, PeerId reader) {
@@ -77,11 +62,19 @@ void ThunkCopies::on_received(Entry entry, Value thunk, bool is_new, PeerId send
   Directory& directory = tables_.directory;
   const Copy copy{thunk, directory.address(entry), sender, tables_.code.of(thunk.header()).number};
   if (!is_new) return release(copy);
-  if (tables_.costs.vouch(copy.code)) tables_.sampler.renew_credit();
+  vouch(copy.code);
   directory.set(entry, Flag::Repeated);
   directory.set(entry, Flag::Shared);
   directory.add_reader(entry, sender);
   (tables_.heap.is_young(thunk) ? young_ : open_).push_back(copy);
+}
+
+void ThunkCopies::vouch(CodeNumber code) {
+  if (tables_.costs.vouch(code)) tables_.sampler.renew_credit();
+}
+
+void ThunkCopies::keep_grown(const Copy& copy, bool is_new) {
+  is_new ? (tables_.heap.is_young(copy.value) ? young_ : grown_).push_back(copy) : release(copy);
 }
 
 void ThunkCopies::release(const Copy& copy) {
@@ -115,22 +108,25 @@ void ThunkCopies::tell_readers(Entry entry, std::string_view value, PeerId excep
   });
 }
 
+void ThunkCopies::give(Value object, Value value) {
+  if (object.is_evaluated()) return;
+  if (Placeholder* record = tables_.placeholders.of(object)) {
+    if (record->role != Placeholder::Role::Spark) tables_.placeholders.resolve(*record, value);
+  } else if (object.header().is_thunk() && tables_.machine.try_claim(object)) {
+    tables_.machine.resolve(object, value);
+  }
+}
+
 void ThunkCopies::on_value(ByteReader& in, PeerId from) {
   Directory& directory = tables_.directory;
   const Entry entry = directory.find(tables_.links.read_address(in, from));
   const std::string_view rest = in.rest();
   const Value value = read_small_value(in, tables_.heap);
   if (entry == kNoEntry) return;
-  const Value old = directory.value(entry);
-  if (Placeholder* record = tables_.placeholders.of(old)) {
-    if (record->role != Placeholder::Role::Spark) tables_.placeholders.resolve(*record, value);
-  } else if (tables_.machine.try_claim(old)) {
-    tables_.machine.resolve(old, value);
-  }
+  give(directory.value(entry), value);
   // What comes from below goes up with the next scan, and what comes from above has no need to.
   if (!directory.has(entry, Flag::Repeated) || directory.is_held_by(entry, from)) {
-    runs_at_scan_ = 0;
-    return;
+    return pace_.on_change();
   }
   directory.clear(entry, Flag::Repeated);
   tell_readers(entry, rest.substr(0, rest.size() - in.rest().size()), from);
@@ -153,25 +149,27 @@ bool ThunkCopies::settle(const Copy& copy, Value value) {
   return true;
 }
 
+bool ThunkCopies::scan() {
+  const size_t before = young_.size() + open_.size();
+  for (std::vector<Copy>* list : {&young_, &open_}) {
+    std::erase_if(*list, [&](const Copy& copy) {
+      const Value value = follow(copy.value);
+      if (!value.is_evaluated()) return false;
+      if (settle(copy, value)) return true;
+      if (list == &open_) grown_.push_back(copy);
+      return list == &open_;
+    });
+  }
+  return young_.size() + open_.size() < before;
+}
+
 Time ThunkCopies::step(Time now) {
   last_reader_ = kNoPeer;
-  const bool has_news = !(young_.empty() && open_.empty()) && tables_.machine.runs() + 1 != runs_at_scan_;
-  if (has_news && now >= scan_at_) {
-    runs_at_scan_ = tables_.machine.runs() + 1;
-    scan_at_ =
-        now + std::max<Duration>(kLeastRest, kRestPerScan * (young_.size() + open_.size()) * kScanCost);
-    for (std::vector<Copy>* list : {&young_, &open_}) {
-      std::erase_if(*list, [&](const Copy& copy) {
-        const Value value = follow(copy.value);
-        if (!value.is_evaluated()) return false;
-        if (settle(copy, value)) return true;
-        if (list == &open_) grown_.push_back(copy);
-        return list == &open_;
-      });
-    }
-  }
+  const uint64_t runs = tables_.machine.runs();
+  const Time due = young_.empty() && open_.empty() ? kNever : pace_.due(runs);
+  if (due <= now) pace_.on_scan(now, runs, young_.size() + open_.size(), scan());
   for (const PeerId peer : std::exchange(told_, {})) tables_.links.flush(peer);
-  return has_news ? scan_at_ : kNever;
+  return due == kNever ? kNever : pace_.due(runs + 1);
 }
 
 void ThunkCopies::sweep(const heap::Collector& collector) {

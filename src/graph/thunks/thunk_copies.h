@@ -20,7 +20,7 @@
 #include "graph/tables/directory.h"
 #include "graph/tables/placeholders.h"
 #include "graph/thunks/costs.h"
-#include "graph/thunks/sampler.h"
+#include "graph/thunks/scan_pace.h"
 
 namespace lazuli::graph {
 
@@ -39,13 +39,16 @@ class ThunkCopies {
 
   // Whether the reader should get a copy of the object. `header` is what it has, or had just now.
   bool suits(Value object, Header header, PeerId reader);
-  // A large array whose elements would be left behind one by one, unless it is a packet's root.
-  bool is_lazy_array(Value object, PeerId reader);
 
   // Gives a thunk to pack, which no evaluator can enter; or nothing if one has entered this.
   std::optional<Value> send(Entry entry, Value thunk, Header header, PeerId reader);
   // `is_new` unless this node had something under the address already.
   void on_received(Entry entry, Value thunk, bool is_new, PeerId sender);
+  // For copies that have no address of their own: notes their code, and holds what they are part of.
+  void vouch(CodeNumber code);
+  void keep_grown(const Copy& copy, bool is_new);
+  // Gives an object the value that another node has found for it, unless it is being evaluated.
+  void give(Value object, Value value);
   // Throws Error on malformed input.
   void on_value(ByteReader& in, PeerId from);
   // Passes on the values that have been found. Returns when to call it again.
@@ -70,6 +73,8 @@ class ThunkCopies {
  private:
   Duration cheap_for(PeerId reader);
   [[nodiscard]] bool is_closed(Value thunk, Header header, PeerId reader) const;
+  // Returns whether it found any value.
+  bool scan();
   // Returns whether the copy is done with.
   bool settle(const Copy& copy, Value value);
   void tell(PeerId to, Address address, std::string_view value);
@@ -84,8 +89,7 @@ class ThunkCopies {
   ByteWriter scratch_;
   PeerId last_reader_ = kNoPeer;
   Duration last_cheap_{};
-  Time scan_at_{};
-  uint64_t runs_at_scan_ = 0;
+  ScanPace pace_;
 };
 
 }  // namespace lazuli::graph
