@@ -15,6 +15,7 @@ from catalogue import Workload
 
 Command = Sequence[str | Path]
 
+GHC_MODULES = Path(__file__).resolve().parent.parent / "ghc"
 GHC_SEQUENTIAL_SETTINGS = ["-A1m", "-A16m", "-A64m"]
 GHC_THREADED_SETTINGS = ["-A64m -n2m", "-A256m -n4m", "-A64m", "-A16m", "-A4m", "-A1m"]
 EAGER = "-feager-blackholing "
@@ -172,7 +173,7 @@ class Ghc(Contender):
         program = self.scratch / "ghc" / "".join([main.parent.name, *flags])
         if not program.exists():
             program.parent.mkdir(exist_ok=True)
-            call(["ghc", "-O2", "-rtsopts", *flags, f"-i{main.parent}", "-outputdir", f"{program}.d", "-o", program,
+            call(["ghc", "-O2", "-rtsopts", *flags, f"-i{main.parent}:{GHC_MODULES}", "-outputdir", f"{program}.d", "-o", program,
                   main])
         return [program, *case.args, "+RTS", *options]
 

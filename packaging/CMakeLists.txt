@@ -16,6 +16,7 @@ install(DIRECTORY ../docs ../examples DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME lazuli)
 install(FILES systemd/lazuli-node.service systemd/lazuli-replica.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME lazuli.conf)
+install(DIRECTORY ../ghc DESTINATION share/lazuli)
 install(FILES nodes.sbatch DESTINATION share/lazuli)
 
 set(CPACK_PACKAGE_CONTACT "The Lazuli project")

@@ -1,8 +1,10 @@
 {-# LANGUAGE BangPatterns #-}
+{-# LANGUAGE PatternSynonyms #-}
+{-# LANGUAGE ViewPatterns #-}
 
 -- | Finite sequences, with quick access to both ends. The items are lazy, and the structure is built at once.
 module Data.Sequence
-  ( Seq
+  ( Seq (Empty, (:<|), (:|>))
     -- * Building
   , empty, singleton, (<|), (|>), (><), fromList, fromFunction, replicate, replicateA, replicateM, cycleTaking
   , iterateN, unfoldr, unfoldl
@@ -39,8 +41,21 @@ import Prelude hiding
   , zip3, zipWith, zipWith3
   )
 
-infixr 5 <|, ><, :<
-infixl 5 |>, :>
+infixr 5 <|, ><, :<, :<|
+infixl 5 |>, :>, :|>
+
+pattern Empty :: Seq a
+pattern Empty = Nil
+
+pattern (:<|) :: a -> Seq a -> Seq a
+pattern x :<| xs <- (viewl -> x :< xs)
+  where
+    x :<| xs = x <| xs
+
+pattern (:|>) :: Seq a -> a -> Seq a
+pattern xs :|> x <- (viewr -> xs :> x)
+  where
+    xs :|> x = xs |> x
 
 data ViewL a = EmptyL | a :< Seq a
   deriving (Eq, Ord, Show)

@@ -9,7 +9,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from programs import Program, find_programs
+from programs import REPOSITORY, Program, find_programs
 
 
 def regenerate(program: Program) -> bool:
@@ -18,7 +18,7 @@ def regenerate(program: Program) -> bool:
     with tempfile.TemporaryDirectory() as folder:
         binary = str(Path(folder) / "program")
         build = ["ghc", "-v0", "-w", "-outputdir", folder, "-o", binary]
-        build += [f"-i{program.source.parent}", str(program.source)]
+        build += [f"-i{program.source.parent}:{REPOSITORY / 'ghc'}", str(program.source)]
         if subprocess.run(build, env=environment).returncode != 0:
             return False
         command = [binary, *program.arguments]

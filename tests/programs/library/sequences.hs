@@ -1,6 +1,6 @@
 import Control.DeepSeq (force)
 import Data.Foldable (foldl', toList)
-import Data.Sequence (Seq, ViewL (..), ViewR (..), (!?), (<|), (><), (|>))
+import Data.Sequence (Seq (..), ViewL (..), ViewR (..), (!?), (<|), (><), (|>))
 import qualified Data.Sequence as S
 
 -- | Edits that reach every shape of the tree.
@@ -44,3 +44,4 @@ main = do
   print (S.traverseWithIndex (\i x -> Just (i + x)) xs, traverse Just xs, S.intersperse 0 xs, xs >>= S.replicate 2, (,) <$> xs <*> pure 'a')
   print (S.scanl (+) 0 xs, S.scanl1 (-) xs, S.scanr (+) 0 xs, S.scanr1 (-) xs, foldl (-) 0 xs, maximum xs, toList (xs <> mempty))
   print (S.unzip (S.zip xs (S.drop 5 xs)), S.zipWith (+) xs xs, S.zip3 xs xs (S.take 1 xs), S.zipWith3 (,,) xs xs (S.take 0 xs), S.unzipWith (`divMod` 2) xs)
+  print [case ys of Empty -> Empty; a :<| (rest :|> b) -> b :<| (rest :|> a); _ -> ys | ys <- toList (S.inits (S.take 3 xs))]

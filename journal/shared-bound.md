@@ -1,0 +1,31 @@
+# A shared bound
+
+**Problem.** Pure sparks cannot share a best-so-far. On 8 cores a tour of 19 cities took 27 s with a fixed bound, 9.2 s in waves,
+and 4.1 s when told the optimum. `minimise` must share the bound, yet give one answer, also when nodes fail or never end, and also
+under `eval`, which has one task.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Sparks return `()`, and solutions travel only as gossip | A node can die after its `()` has arrived and before its solution has. That is a wrong answer |
+| Sparks return the best node itself | A repair evaluates the spark again, and may find another node. A route into the first value would then lead into the second |
+| Best first, as the definition reads | Always ends, but keeps every open node. It is the module for GHC |
+| Depth first alone | Never ends on a tree whose left branch has no bottom |
+| Passes under a rising ceiling alone | Repeats work, and a ceiling that overshoots can still meet an endless branch |
+| A central queue of budgeted subtrees, as in mts | Needs a wait for any of many results, and one coordinator for 1,000 cores |
+| **Flat reports; two searches in doubling rounds** | Every wait is an ordinary one that ends, because every spark ends with its round |
+
+Only the last was built. The others fail a requirement, so there was no speed to compare.
+
+Failures are caught by running each dive as a task. Catching on the same stack would have to tell the dive's blackholes from its
+callers', and a task already has an identity for that. An overdue task is kept dormant, since it may hold a shared thunk.
+
+The dive reads the bound once, at its start, and stops at each solution. So it is pure, and has no call of the runtime for each node.
+
+## Wrong guesses
+
+- The board's names first counted from 0 on every node. Two searches then shared a board, and one took the other's path. The default
+  seed is now random, and nodes derive theirs from their incarnation and the run.
+- Patience was first to be wall time. On a node that 40 jobs share, every dive would have been overdue. It counts running and
+  blocked time only.

@@ -1,0 +1,79 @@
+{-# LANGUAGE BangPatterns #-}
+
+-- | Branch and bound on every thread and node, with one answer whatever the timing.
+--
+-- Two searches take turns, in rounds that double in length, and share the best solution so far. The deep one goes
+-- depth first through the whole tree, and is the quicker on most. The wide one makes passes under a rising ceiling
+-- on cost, so it ends even if the tree, or a node's evaluation, does not. Whichever ends first has proved the answer.
+module Control.Parallel.Search (minimise) where
+
+import Control.Parallel (pseq)
+import Data.Maybe (isNothing)
+import Lazuli.Search.Board
+import Lazuli.Search.Dive
+import Lazuli.Search.Pass
+
+-- | From a lower bound, a test for a solution, a node's children and the root: the leftmost solution of least cost,
+-- where a node's cost is the largest bound on its path.
+minimise :: (node -> Int) -> (node -> Bool) -> (node -> [node]) -> node -> Maybe node
+{-# INLINE minimise #-}
+minimise bound isSolution children root =
+  solve (Problem bound isSolution children (dive bound isSolution children) root)
+
+solve :: Problem node -> Maybe node
+{-# NOINLINE solve #-}
+solve problem = case openBoard problem of
+  !board -> case rounds problem board of
+    !winner -> closeBoard board winner `pseq` (winner >>= replay problem)
+
+-- | Finds the winner again from its path. If it won by failing, this fails as it did.
+replay :: Problem node -> Key -> Maybe node
+replay problem (Key _ path) = boundOf problem node `pseq` if isSolutionOf problem node then Just node else failure
+  where
+    node = foldl (\parent index -> childrenOf problem parent !! index) (rootOf problem) (drop 1 path)
+    failure = length (childrenOf problem node) `pseq` error "minimise: a node failed, and then did not"
+
+-- | The wide search. Its ceiling is 'stride' above 'lowest', which no solution costs less than.
+data Wide = Wide
+  { lowest :: !Int
+  , stride :: !Int
+  , lastEffort :: !Int -- ^ Of the last pass that ended.
+  , soFar :: !Report -- ^ Of the pass under way.
+  }
+
+rounds :: Problem node -> Board -> Maybe Key
+rounds problem board = deep 0 (Wide minBound 0 0 unbegun) unbegun
+  where
+    deep !number !wide !before
+      | null (open after) = best after
+      | otherwise = widen (turn (2 * number + 1) share) wide {soFar = (soFar wide) {best = best after}}
+      where
+        micros = 32000 * 2 ^ min 30 number
+        turn tag time = Turn board tag time (4096 * 2 ^ min 30 number)
+        after = pass problem (turn (2 * number) micros) maxBound before {isTroubled = False}
+        share = if isNothing (best after) || isTroubled after then micros else micros `div` 16
+
+        widen this !current
+          | null (open report) && all (\(Key cost _) -> cost > uncut report) (best report) && uncut report < maxBound =
+              continue (raised current report)
+          | null (open report) = best report
+          | stride current > 0 && (isTroubled report || effort report > 16 * lastEffort current + 100000) =
+              continue current {stride = stride current `div` 4, soFar = unbegun {best = best report}}
+          | otherwise = deep (number + 1) current {soFar = report} after {best = best report}
+          where
+            report = pass problem this (ceilingOf current) (soFar current)
+            continue next
+              | isOver this report = deep (number + 1) next after {best = best report}
+              | otherwise = widen this next
+
+ceilingOf :: Wide -> Int
+ceilingOf wide = fromInteger (min (toInteger (maxBound :: Int)) (toInteger (lowest wide) + toInteger (stride wide)))
+
+-- | Aims for passes that each take a few times as long as the last.
+raised :: Wide -> Report -> Wide
+raised wide report = Wide (uncut report + 1) next (effort report) unbegun {best = best report}
+  where
+    next
+      | effort report < 2 * lastEffort wide = min (maxBound `div` 4) (2 * stride wide + 1)
+      | effort report > 8 * lastEffort wide = stride wide `div` 2
+      | otherwise = stride wide

@@ -1,0 +1,75 @@
+{-# LANGUAGE BangPatterns #-}
+
+-- | What a search asks of the runtime. All of it depends on timing, and none of it may decide the answer.
+module Lazuli.Search.Board
+  ( Board, Key (..), Verdict (..), openBoard, closeBoard, shareBest, shareTime, attempt, packWords, unpackWords
+  , keyWords, wordsKey
+  ) where
+
+import Lazuli.Prim
+
+-- | Names one evaluation of one search, on every node.
+newtype Board = Board Int
+
+-- | A solution's cost and its path, which begins with the root's 0. The least wins.
+data Key = Key !Int [Int]
+  deriving (Eq, Ord)
+
+-- | The argument is the whole problem, so the optimiser can share a board only between equal searches.
+openBoard :: problem -> Board
+{-# NOINLINE openBoard #-}
+openBoard problem = Board (boardOpen problem)
+
+-- | The second argument keeps it after the search.
+closeBoard :: Board -> a -> Int
+{-# NOINLINE closeBoard #-}
+closeBoard (Board board) !after = boardClose board after
+
+-- | Gives the better of this and the best that the node has heard of.
+shareBest :: Board -> Maybe Key -> Maybe Key
+{-# INLINE shareBest #-}
+shareBest (Board board) known = wordsKey (unpackWords (boardOffer board (packWords (keyWords known))))
+
+-- | Says that a numbered turn ends within so many microseconds, and gives how many the node believes are left.
+shareTime :: Board -> Int -> Int -> Int
+{-# INLINE shareTime #-}
+shareTime (Board board) turn micros = boardTurn board (shiftLeft turn 48 + micros)
+
+-- | What became of an attempt. 'Ended' has its running time, in microseconds.
+data Verdict a = Ended !Int !a | Failed | Overdue
+
+-- | Evaluates in a task of its own, which is given up after so many microseconds.
+attempt :: Int -> a -> Verdict a
+{-# NOINLINE attempt #-}
+attempt micros x = case attemptFor x micros of
+  -1 -> Failed
+  -2 -> Overdue
+  took -> Ended took (lazy x)
+
+keyWords :: Maybe Key -> [Int]
+keyWords = maybe [] (\(Key cost path) -> cost : path)
+
+wordsKey :: [Int] -> Maybe Key
+wordsKey [] = Nothing
+wordsKey (cost : path) = Just (Key cost path)
+
+-- | The bytes compare as the lists do.
+packWords :: [Int] -> Bytes
+{-# NOINLINE packWords #-}
+packWords numbers = let !empty = newBytes (8 * length numbers) in fill 0 numbers empty
+  where
+    fill !_ [] !bytes = bytes
+    fill at (n : rest) bytes = put 0 bytes
+      where
+        put 8 !target = fill (at + 8) rest target
+        put i target =
+          let !written = writeByte target (at + i) (andInt (shiftRight (xorInt n minBound) (56 - 8 * i)) 0xff)
+           in put (i + 1) written
+
+unpackWords :: Bytes -> [Int]
+{-# NOINLINE unpackWords #-}
+unpackWords !bytes = go (bytesLength bytes - 8) []
+  where
+    go !at !done = if at < 0 then done else let !n = word at 0 0 in go (at - 8) (n : done)
+    word !_ 8 !n = xorInt n minBound
+    word at i n = word at (i + 1) (shiftLeft n 8 + indexByte bytes (at + i))

@@ -1,0 +1,154 @@
+{-# LANGUAGE BangPatterns #-}
+
+-- | One turn of a parallel depth-first search: dives of about two milliseconds, with a spark for each level that a
+-- dive leaves open. Every spark ends soon after the turn does, and reports what it has left.
+--
+-- A report depends on timing, but any report is true: its best is a solution, and whatever could beat that is open
+-- or was cut off by the ceiling. A spark's report is one flat object, so that no reader can get a part of one
+-- evaluation and, after a repair, a part of another.
+module Lazuli.Search.Pass (Turn (..), Report (..), unbegun, pass, isOver) where
+
+import Control.Parallel (par, pseq)
+import Lazuli.Prim (Bytes)
+import Lazuli.Search.Board
+import Lazuli.Search.Dive
+
+-- | Its number, its length in microseconds, and the depth at which it stops.
+data Turn = Turn !Board !Int !Int !Int
+
+data Report = Report
+  { best :: !(Maybe Key)
+  , effort :: !Int -- ^ Nodes visited.
+  , uncut :: !Int -- ^ Every node that the ceiling cut off costs more than this.
+  , isTroubled :: !Bool -- ^ A node was overdue, or too deep.
+  , open :: ![Todo ()]
+  }
+
+unbegun :: Report
+unbegun = Report Nothing 0 maxBound False [Fresh 0 1 []]
+
+closed :: Maybe Key -> Report
+closed known = unbegun {best = known, open = []}
+
+better :: Maybe Key -> Maybe Key -> Maybe Key
+better (Just a) (Just b) = Just $! min a b
+better a b = maybe b Just a
+
+instance Semigroup Report where
+  Report a b c d e <> Report v w x y z = Report (better a v) (b + w) (min c x) (d || y) (e ++ z)
+
+-- | The report keeps the optimiser from asking only once.
+isOver :: Turn -> Report -> Bool
+{-# NOINLINE isOver #-}
+isOver (Turn board number micros _) !report = shareTime board number (micros + min 0 (effort report)) == 0
+
+-- | Goes on with what a report has left open, under a ceiling.
+pass :: Problem node -> Turn -> Int -> Report -> Report
+pass problem turn@(Turn _ _ micros _) top before = before {open = []} <> explore (Pass problem turn top) start todos
+  where
+    start = Scene minBound 0 [] (best before) 64 micros
+    todos = attach (childrenOf problem) [rootOf problem] (open before)
+
+-- | Only repeats calls that have been seen to end well.
+attach :: (node -> [node]) -> [node] -> [Todo ()] -> [Todo node]
+attach children nodes = map one
+  where
+    one (Fresh index count _) = Fresh index count (take count (drop index nodes))
+    one (Below index cost todos) = Below index cost (attach children (children (nodes !! index)) todos)
+
+data Pass node = Pass !(Problem node) !Turn !Int
+
+-- | A parent, and what was known when its children were reached.
+data Scene = Scene
+  { parentCost :: !Int
+  , depth :: !Int
+  , trail :: ![Int] -- ^ The parent's path, last first.
+  , known :: !(Maybe Key)
+  , fuel :: !Int
+  , microsLeft :: !Int
+  }
+
+-- | The later parts are sparked first, so thieves take the shallowest.
+explore :: Pass node -> Scene -> [Todo node] -> Report
+explore _ scene [] = closed (known scene)
+explore !this !scene [Fresh index count nodes] = visit this scene index count nodes
+explore this scene [Below index cost todos] = report {open = below index cost (open report)}
+  where
+    report = explore this scene {parentCost = cost, depth = depth scene + 1, trail = index : trail scene} todos
+explore this scene (todo : others) = later `par` report `pseq` report <> unflatten later
+  where
+    report = explore this scene [todo]
+    later = flatten (known scene) (explore this scene others)
+
+diveMicros, patienceMicros :: Int
+diveMicros = 2000
+patienceMicros = 25 * diveMicros
+
+visit :: Pass node -> Scene -> Int -> Int -> [node] -> Report
+visit this@(Pass problem (Turn board number turnMicros maxDepth) top) before index count nodes
+  | isBeaten = closed current
+  | depth scene > maxDepth = shareTime board number 0 `pseq` left {isTroubled = True}
+  | microsLeft scene == 0 = left
+  | otherwise = case attempt patience (diveOf problem (Limits limit top) (fuel scene) (parentCost scene) index nodes) of
+      Ended _ (Closed spare cut) -> (closed current) {effort = fuel scene - spare, uncut = cut}
+      Ended took (Stopped spare cut found todos) ->
+        let used = fuel scene - spare
+            paced = max 1 (min (4 * fuel scene) (used * diveMicros `quot` max 1 took))
+            next = if spare > 0 && took < diveMicros then fuel scene else paced
+         in (closed Nothing) {effort = used, uncut = cut} <> continue found next (halved todos)
+      _ | fuel scene > 1 -> visit this scene {fuel = 1} index count nodes
+      Overdue -> stuck
+      Failed -> case attempt patience (boundOf problem (head nodes)) of
+        Ended _ own -> continue (Just (Key (max (parentCost scene) own) [index])) 1 siblings
+        Failed -> continue (Just (Key (parentCost scene) [index])) 1 siblings
+        Overdue -> stuck
+  where
+    !current = shareBest board (known before)
+    !scene = before {known = current, microsLeft = shareTime board number (microsLeft before)}
+    left = (closed current) {open = [Fresh index count []]}
+    siblings = fresh (index + 1) (drop 1 nodes)
+    stuck = (closed current) {isTroubled = True, open = [Fresh index 1 []]} <> continue Nothing 1 siblings
+    patience = if fuel scene > 1 then patienceMicros else max patienceMicros turnMicros
+
+    -- A tie with the best solution can win only on its left, or above it.
+    isRightOf path = reverse (index : trail scene) > path
+    isBeaten = any (\(Key cost path) -> parentCost scene > cost || (parentCost scene == cost && isRightOf path)) current
+    limit = maybe maxBound (\(Key cost path) -> if isRightOf path then cost - 1 else cost) current
+
+    continue found next todos = case shareBest board (better current (fmap whole found)) of
+      !news -> explore this scene {known = news, fuel = next} todos
+    whole (Key cost path) = Key cost (reverse (trail scene) ++ path)
+
+-- | So that a long list of siblings spreads in a few steps.
+halved :: [Todo node] -> [Todo node]
+halved = concatMap $ \todo -> case todo of
+  Fresh index count nodes
+    | count > 1, let half = count `quot` 2, (front, back) <- splitAt half nodes ->
+        length front `seq` [Fresh index half front, Fresh (index + half) (count - half) back]
+  _ -> [todo]
+
+-- | Leaves out the best solution if the reader knows it.
+flatten :: Maybe Key -> Report -> Bytes
+flatten given (Report found visited cut troubled todos) =
+  packWords (visited : cut : fromEnum troubled : length key : key ++ list todos [])
+  where
+    key = if found == given then [] else keyWords found
+    list items rest = length items : foldr one rest items
+    one (Fresh index count _) rest = 0 : index : count : rest
+    one (Below index cost inner) rest = 1 : index : cost : list inner rest
+
+unflatten :: Bytes -> Report
+unflatten bytes = case unpackWords bytes of
+  visited : cut : troubled : size : rest -> case splitAt size rest of
+    (key, todos) -> Report (wordsKey key) visited cut (troubled == 1) (fst (list todos))
+  _ -> malformed
+  where
+    list (count : rest) = items count [] rest
+    list [] = malformed
+    items :: Int -> [Todo ()] -> [Int] -> ([Todo ()], [Int])
+    items 0 done rest = (reverse done, rest)
+    items n done (0 : index : count : rest) = items (n - 1) (Fresh index count [] : done) rest
+    items n done (_ : index : cost : rest) = case list rest of
+      (inner, after) -> items (n - 1) (Below index cost inner : done) after
+    items _ _ _ = malformed
+    malformed = error "minimise: a malformed report"

@@ -1,0 +1,85 @@
+// Control.Parallel.Search on a cluster that fails. Checked in virtual time.
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+
+#include "simulation/trial.h"
+
+namespace lazuli::simulation {
+namespace {
+
+constexpr size_t kNodes = 6;
+
+uint64_t seeds() {
+  const char* given = std::getenv("LAZULI_SEARCH_SEEDS");
+  return given == nullptr ? 24 : std::stoull(given);
+}
+
+// Any node may be hit, the root too.
+void harm(Trial& trial) {
+  net::SimNetwork& network = trial.network();
+  const size_t victim = network.random()() % kNodes;
+  const net::Address address = trial.address(victim);
+  const Duration outage = 1ms * (network.random()() % 3000);
+  switch (network.random()() % 4) {
+    case 0:
+      network.crash(address);
+      return trial.start_node(victim);
+    case 1:
+      network.power_off(address);
+      network.run_for(outage);
+      return trial.start_node(victim);
+    case 2:
+      network.pause(address);
+      network.run_for(outage);
+      return network.resume(address);
+    default:
+      network.isolate(address);
+      network.run_for(outage);
+      return network.heal();
+  }
+}
+
+Answer answer_under_faults(const Program& program, uint64_t seed) {
+  Trial trial(program, kNodes, 1ms, {}, seed, 1 + seed % 3);
+  for (uint64_t faults = seed % 4; faults > 0; --faults) {
+    trial.network().run_for(1ms * (trial.network().random()() % 200));
+    harm(trial);
+  }
+  trial.finish();
+  return trial.answer();
+}
+
+// The program compares each answer with the plain definition's, on trees with ties, wrong bounds, and nodes
+// that fail or never end.
+TEST(Search, MeetsItsDefinitionUnderFaults) {
+  for (uint64_t seed = 0; seed < seeds(); ++seed) {
+    const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/programs/library/search.hs",
+                                             {std::to_string(100 + 3 * seed), "3", "13", "1"});
+    const Answer expected = program.evaluate();
+    ASSERT_THAT(expected.output, testing::Not(testing::HasSubstr("WRONG"))) << "seed " << seed;
+    ASSERT_EQ(answer_under_faults(program, seed).output, expected.output) << "seed " << seed;
+  }
+}
+
+TEST(Search, FindsTheSameTourUnderFaults) {
+  const Program program = workload("tsp", {"11", "1"});
+  const Answer expected = program.evaluate();
+  for (uint64_t seed = 0; seed < seeds(); ++seed)
+    ASSERT_EQ(answer_under_faults(program, seed).output, expected.output) << "seed " << seed;
+}
+
+TEST(Search, ANodeThatFailsAndWinsFailsTheJobWithItsMessage) {
+  const Program program =
+      Program::compile(LAZULI_SOURCE_DIR "/tests/programs/library/failing/search_winner.hs", {});
+  EXPECT_THAT(answer_under_faults(program, 4).error, testing::HasSubstr("the bound of bb"));
+}
+
+TEST(Search, NodesShareTheBound) {
+  const Program program = workload("tsp", {"12", "1"});
+  const Duration alone = Trial(program, 1, 1ms).finish();
+  EXPECT_LT(Trial(program, kNodes, 1ms).finish(), alone / 4);
+}
+
+}  // namespace
+}  // namespace lazuli::simulation
