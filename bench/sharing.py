@@ -156,6 +156,7 @@ def crowd(options: argparse.Namespace, cluster: Path, users: list[User], steps: 
     print(f"{len(busy)} busy users got {min(used):.1f} to {max(used):.1f} core-seconds each: "
           f"{max(used) / min(used) - 1:.0%} apart", flush=True)
 
+    report_times("Their owners' short jobs", short_jobs(busy, steps, options.rate, options.seconds / 2))
     report_narrow_user(others[-1])
 
     members = json.loads(call([options.lazuli, "cluster", "ps", cluster, "--json"]).stdout)

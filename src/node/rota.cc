@@ -16,7 +16,7 @@ constexpr Duration kBillingInterval = 4ms;
 }  // namespace
 
 Rota::Rota(size_t evaluators, std::function<void()> wake_loop)
-    : seats_(evaluators), wake_loop_(std::move(wake_loop)) {}
+    : seats_(evaluators), wake_loop_(std::move(wake_loop)), shares_(evaluators) {}
 
 Rota::Post* Rota::find(const Posts& posts, Key job) {
   const auto found = std::ranges::find(posts, job, &Post::key);

@@ -1,7 +1,8 @@
 // Shares one node's time equally between users, and a user's time equally between that user's jobs. Whoever
 // has had least goes next. Not thread-safe.
 //
-// Time not used is kept as credit up to a small bound, so a short job runs at once, but nobody can save up.
+// Time not used is kept as credit up to a small bound, so a short job runs at once, but nobody can save up. A
+// user whose other jobs have spent that may borrow a little for a new job, and those jobs pay it back.
 //
 // A user who has work on few nodes would get far less of the cluster than one who has work on all. So beyond
 // the credit, their time here costs only that part, until they get as much of this node as all the others
@@ -24,12 +25,19 @@ class FairShare {
 
   // A job that outlasts it slows to an equal share, so it is well above the time of a job that feels instant.
   static constexpr Duration kCredit = 400ms;
+  // Of one evaluator's time, for a job's first second at its root. Other nodes, which may be many, lend a
+  // part.
+  static constexpr Duration kLoan = 300ms;
+  static constexpr int kLoanParts = 6;
+  static constexpr Duration kYouth = 1s;
   // A job keeps the node until it is this far ahead of another, so that its nursery stays in the cache.
   static constexpr Duration kLead = 8ms;
 
+  explicit FairShare(size_t evaluators = 1) : loan_(kLoan / evaluators) {}
+
   void add(JobKey job, const std::string& user);
   void remove(JobKey job);
-  // The part of the cluster's nodes on which the job's user has work. It starts as 1.
+  // For a job whose root is here: the part of the cluster's nodes on which the job's user has work.
   void set_breadth(JobKey job, double breadth) { jobs_.at(job).breadth = breadth; }
 
   // For an evaluator that last ran `current`. These two pass over jobs that have been removed.
@@ -42,19 +50,25 @@ class FairShare {
     Duration used{};
     Duration job_floor{};  // What the job that last ran had had.
     size_t jobs = 0;
+    Duration arrived{};       // When they last came to have a job here, as a value of charged_.
     uint64_t last_ready = 0;  // The number of a choice.
   };
   struct Job {
     User* user = nullptr;
     Duration used{};
-    double breadth = 1;
+    Duration added{};  // A value of charged_.
+    std::optional<double> breadth;
   };
 
-  static Duration lead(const Job& job, const Job& other);
+  // What its user has had, less any loan.
+  [[nodiscard]] Duration standing(const Job& job) const;
+  [[nodiscard]] Duration lead(const Job& job, const Job& other) const;
 
+  const Duration loan_;
   std::map<std::string, User> users_;
   std::map<JobKey, Job> jobs_;
   Duration user_floor_{};
+  Duration charged_{};
   uint64_t choices_ = 0;
   int ready_users_ = 0;
 };

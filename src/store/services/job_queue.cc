@@ -4,6 +4,8 @@
 #include <cmath>
 #include <tuple>
 
+#include "base/bytes.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -14,6 +16,12 @@ constexpr Duration kFirstOldAge = 2s;
 constexpr double kAgeGrowth = 4;
 constexpr double kMostAgeGrowths = 8;
 constexpr double kYoungPart = 0.25;
+// Short jobs pass while under this part of the share, or two jobs, are running, and so many shares in all.
+constexpr double kShortPart = 0.5;
+constexpr size_t kLeastShortJobs = 2;
+constexpr double kMostSharesToPass = 8;
+constexpr double kLongSeconds = 1;
+constexpr Duration kLongestGapInBurst = 1s;
 
 // Counters take a few pulses to come from every node.
 constexpr double kSettlingSeconds = 0.3;
@@ -35,6 +43,19 @@ double wanted_seconds(const Stats& stats) {
          counter(stats, "waiting_for_turn_seconds");
 }
 
+// Waiting for a turn makes no job long.
+bool is_long(const Stats& stats) {
+  return stats.run_seconds() > kLongSeconds && stats.cpu_seconds() > kLongSeconds / 2;
+}
+
+Hash command_of(const JobRecord& record) {
+  ByteWriter out;
+  out.sized(record.program_hash() + record.user());
+  out.varint(record.input().size_bytes());
+  for (const std::string& argument : record.arguments()) out.sized(argument);
+  return Hash::of(out.view());
+}
+
 uint64_t node_bytes(const Stats& stats) {
   return static_cast<uint64_t>(kMemoryMargin * counter(stats, "max_node_live_bytes"));
 }
@@ -47,11 +68,18 @@ uint64_t affinity(const Hash& program, const net::Peer& node) {
 }  // namespace
 
 void JobQueue::add(const Hash& id, const JobRecord& record) {
+  User& user = users_[record.user()];
+  if (record.submitted_unix_ms() > user.last_submitted_unix_ms + kLongestGapInBurst / 1ms)
+    user.burst_began_unix_ms = record.submitted_unix_ms();
+  user.last_submitted_unix_ms = std::max(user.last_submitted_unix_ms, record.submitted_unix_ms());
   jobs_[id] = {.user = record.user(),
                .program = Hash::of(record.program_hash() + record.user()),
+               .command = command_of(record),
+               .burst = Hash::of(
+                   fmt::format("{}{}/{}", record.program_hash(), record.user(), user.burst_began_unix_ms)),
                .submitted_unix_ms = record.submitted_unix_ms(),
                .asked_bytes = record.limits().memory_bytes()};
-  users_[record.user()].waiting.emplace(record.submitted_unix_ms(), id);
+  user.waiting.emplace(record.submitted_unix_ms(), id);
 }
 
 void JobQueue::on_start(const Hash& id, const Lease& lease, Time now) {
@@ -70,10 +98,24 @@ JobQueue::Guess& JobQueue::learn(const Job& job) {
   return guesses_[job.program];
 }
 
+void JobQueue::learn_length(const Job& job, bool is_long) {
+  if (was_long_.size() >= kMaxGuesses) was_long_.clear();
+  was_long_[job.burst] = is_long;
+  was_long_[job.command] = is_long;
+}
+
+bool JobQueue::looks_short(const Job& job) const {
+  if (job.start && job.start->is_long) return false;
+  auto found = was_long_.find(job.command);
+  if (found == was_long_.end()) found = was_long_.find(job.burst);
+  return found == was_long_.end() || !found->second;
+}
+
 void JobQueue::on_report(const Hash& id, const Stats& stats, const Progress& progress) {
   Job& job = jobs_.at(id);
   if (!job.start) return;
   Start& start = *job.start;
+  if (is_long(stats) && !std::exchange(start.is_long, true)) learn_length(job, true);
   Guess& guess = learn(job);
   start.nodes_working = std::max<uint64_t>(1, progress.nodes_working());
   guess.sparks = start.seen.sparks = static_cast<double>(stats.sparks_created());
@@ -102,6 +144,7 @@ void JobQueue::on_crowded(const Hash& id, uint64_t needed_bytes) {
 void JobQueue::remove(const Hash& id, const std::optional<Stats>& saved) {
   const Job job = jobs_.extract(id).mapped();
   if (saved && saved->run_seconds() > 0 && saved->restarts() == 0) {
+    if (!is_long(*saved)) learn_length(job, false);
     learn(job) = {.width = wanted_seconds(*saved) / saved->run_seconds(),
                   .sparks = static_cast<double>(saved->sparks_created()),
                   .node_bytes = node_bytes(*saved),
@@ -201,11 +244,14 @@ void JobQueue::plan(Time now) {
   share_ = fair_share();
   if (nodes_.empty() || !has_waiting()) return;
   const Tenancy taken = tenancy();
-  for (const auto& [name, user] : users_) admit(user, taken, now);
+  for (const auto& [name, user] : users_) {
+    if (user.waiting.empty()) continue;
+    admit(user, taken, now);
+    admit_short(user, taken);
+  }
 }
 
 void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now) {
-  if (user.waiting.empty()) return;
   const double started = weight_of(user);
   const double shares = std::min(std::floor(started / (kOverlap * share_)), kMostAgeGrowths);
   const auto old_age = std::chrono::duration_cast<Duration>(kFirstOldAge * std::pow(kAgeGrowth, shares - 1));
@@ -220,6 +266,26 @@ void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now) {
     } else if (job.needed_bytes == 0) {
       return;
     }
+  }
+}
+
+void JobQueue::admit_short(const User& user, const Tenancy& tenancy) {
+  if (weight_of(user) >= kMostSharesToPass * share_) return;
+  size_t count = 0;
+  double weight = 0;
+  const auto add = [&](const Job& job) {
+    ++count;
+    weight += weight_of(job);
+  };
+  for (const Hash& id : user.started) {
+    if (const Job& job = jobs_.at(id); looks_short(job)) add(job);
+  }
+  for (const auto& [submitted, id] : user.waiting) {
+    if (count >= kLeastShortJobs && weight >= kShortPart * share_) return;
+    Job& job = jobs_.at(id);
+    if (!looks_short(job) || !fits(job, tenancy)) continue;
+    job.admitted_in = plans_;
+    add(job);
   }
 }
 

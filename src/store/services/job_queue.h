@@ -18,6 +18,9 @@
 //     further share's worth needs four times the age, so few long jobs ever run together;
 //   - and only where they fit in memory.
 //
+// A job that looks short may pass those, a few at a time. It does unless the last job of its program and
+// arguments, or failing that of its program in the same burst of submissions, turned out to be long.
+//
 // Jobs that together are wider than the share take turns. Their *pace* is the part of the time that each
 // gets.
 #pragma once
@@ -86,6 +89,7 @@ class JobQueue {
     Time at;
     Guess seen;
     uint64_t nodes_working = 1;
+    bool is_long = false;
     // The counters when the width was last measured.
     double run_seconds = 0;
     double wanted_seconds = 0;
@@ -93,6 +97,8 @@ class JobQueue {
   struct Job {
     std::string user;
     Hash program;  // With the user.
+    Hash command;  // With the arguments too.
+    Hash burst;    // With the time at which the user last began to submit.
     uint64_t submitted_unix_ms = 0;
     uint64_t asked_bytes = 0;
     uint64_t needed_bytes = 0;
@@ -102,6 +108,8 @@ class JobQueue {
   struct User {
     std::set<std::pair<uint64_t, Hash>> waiting;
     std::set<Hash> started;
+    uint64_t burst_began_unix_ms = 0;
+    uint64_t last_submitted_unix_ms = 0;
   };
   // What the started jobs take of the nodes.
   struct Tenancy {
@@ -125,12 +133,16 @@ class JobQueue {
   [[nodiscard]] bool fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
   [[nodiscard]] bool fits(const Job& job, const Tenancy& tenancy) const;
   void admit(const User& user, const Tenancy& tenancy, Time now);
+  void admit_short(const User& user, const Tenancy& tenancy);
+  [[nodiscard]] bool looks_short(const Job& job) const;
+  void learn_length(const Job& job, bool is_long);
   Guess& learn(const Job& job);
 
   const Roster::Nodes& nodes_;
   absl::flat_hash_map<Hash, Job> jobs_;
-  std::map<std::string, User> users_;  // Those with jobs.
-  absl::flat_hash_map<Hash, Guess> guesses_;
+  std::map<std::string, User> users_;                               // Those with jobs.
+  absl::flat_hash_map<Hash, Guess> guesses_;                        // By program.
+  absl::flat_hash_map<Hash, bool> was_long_;                        // By burst, and by command.
   std::map<std::pair<std::string, net::Peer>, Time> recent_roots_;  // By user and node.
   uint64_t plans_ = 1;
   double threads_ = 1;  // These two are as of the last plan.

@@ -37,6 +37,18 @@ TEST(FairShare, AShortJobRunsAtOnceBesideLongOnes) {
   EXPECT_GE(run(shares, {1, 2, 3}, 100)[3], 97);
 }
 
+TEST(FairShare, AShortJobRunsAtOnceBesideItsOwnersLongOneWhichPaysForIt) {
+  FairShare shares;
+  shares.add(1, "owner");
+  shares.add(2, "other");
+  run(shares, {1, 2}, 10'000);
+  shares.add(3, "owner");
+  shares.set_breadth(3, 1);
+  EXPECT_GE(run(shares, {1, 2, 3}, 100)[3], 97);
+  shares.remove(3);
+  EXPECT_NEAR(run(shares, {1, 2}, 1100)[1], 500, 10);
+}
+
 TEST(FairShare, IdleTimeCannotBeSavedUp) {
   FairShare shares;
   shares.add(1, "busy");

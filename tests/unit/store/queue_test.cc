@@ -64,6 +64,21 @@ TEST_F(Queue, LongJobsDoNotHoldUpTheirOwnersShortOnes) {
   }
 }
 
+TEST_F(Queue, AJobThatLooksShortPassesItsOwnersSweep) {
+  const Toy trial{.text = "wide", .run_ms = 10};
+  EXPECT_THAT(ends_of(submit(1, trial)), Each(SAVED));
+  const std::vector<Hash> sweep = submit(20, {.text = "wide", .run_ms = 20'000});
+  world.network.run_for(5s);
+  const Time start = world.network.now();
+  EXPECT_THAT(ends_of(submit(3, trial)), Each(SAVED));
+  EXPECT_THAT(ends_of(submit(3, {.text = "never seen", .run_ms = 10})), Each(SAVED));
+  EXPECT_THAT(ends_of(submit(3, {.text = "wide", .run_ms = 5})), Each(SAVED));
+  EXPECT_LT(seconds_since(start), 0.7);
+  EXPECT_THAT(ends_of(sweep), Each(SAVED));
+  std::erase_if(world.log.order, [&](const Hash& job) { return std::ranges::count(sweep, job) == 0; });
+  EXPECT_EQ(world.log.order, sweep);
+}
+
 TEST_F(Queue, OneUsersSweepHoldsUpNobodyElse) {
   submit(100, {.text = "wide forever"}, "ann");
   const Time start = world.network.now();
