@@ -24,7 +24,7 @@ from pathlib import Path
 from typing import Any
 
 import catalogue
-from contenders import Case, Cluster, Failure, Sample, call, local_cluster
+from contenders import Case, Cluster, Failure, Layout, Sample, call, local_cluster
 
 FAULTS = {
     "kill": "One node killed",
@@ -119,13 +119,15 @@ def main() -> None:
     known = catalogue.workloads()
     parser.add_argument("workloads", nargs="+", choices=known, metavar="WORKLOAD")
     parser.add_argument("--size", choices=catalogue.SIZES, default="huge")
-    parser.add_argument("--nodes", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--nodes", type=Layout.parse, default=Layout(len(os.sched_getaffinity(0))),
+                        metavar="N", help="8, or 4x8 for 4 nodes of 8 threads")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--timeout", type=float, default=900, metavar="SECONDS", help="for each run")
     parser.add_argument("--lazuli", type=Path, default=Path(__file__).resolve().parents[1] / "build/bin/lazuli")
     options = parser.parse_args()
-    if options.nodes < 2 or any(options.size not in known[name].sizes for name in options.workloads):
+    needs_others = options.faults != ["everything"]
+    if (needs_others and options.nodes.nodes < 2) or any(options.size not in known[name].sizes for name in options.workloads):
         parser.error(f"it takes two nodes or more, and workloads that have the size {options.size}")
     print("| Workload | Fault | Clean, s (range) | Added, s | Added, median | Added, worst | Most `restarts` |")
     print("| --- " * 7 + "|")

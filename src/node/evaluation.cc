@@ -58,7 +58,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
                                               now.time_since_epoch().count()))
                              .prefix(),
                  .clock = [this] { return context_.clock.read({}); },
-                 .on_news = [this] { on_attention(); }}},
+                 .on_news = [this] { context_.transport.wake(); }}},
                *this),
       scheduler_(machine_, context.clock, *this, now),
       global_heap_({.self = context.transport.self(),

@@ -127,6 +127,9 @@ class Evaluation : public Rota::Work,
   void on_spark_started(Value thunk, Value copy) override { keeper_.on_started(thunk, copy, now_); }
   void on_spark_ended(Value result) override { bundles_.on_result(result); }
   void on_root_ended(const machine::Outcome& outcome) override;
+  void on_root_sparked(std::span<const machine::Spark> made, const sched::Rank& root) override {
+    if (keeper_.note_top_sparks(made, root)) on_attention();
+  }
   void on_attention() override { report(kAttention); }
   void on_work() override { context_.rota.on_work(); }
 

@@ -16,7 +16,7 @@ constexpr size_t kWordsPerRecall = kRememberedWords / 2;
 constexpr size_t kMaxRemembered = size_t{1} << 14;
 
 // An object's description is its header, its raw words, and for each pointer one of these and its payload.
-enum Field : uint64_t { kImmediate, kObject, kEnclosing };
+enum Field : uint64_t { kImmediate, kObject, kEnclosing, kBox };
 
 }  // namespace
 
@@ -35,7 +35,7 @@ Namer::Result Namer::name(Value thunk, size_t most_words) {
   Result result;
   visit(thunk, false, result);
   while (!frames_.empty()) {
-    if (result.words_read > most_words) return {Result::Kind::kTooLarge, {}, {}, result.words_read};
+    if (result.cost() > most_words) return {Result::Kind::kTooLarge, {}, {}, result.words_read, result.objects_read};
     Frame& frame = frames_.back();
     if (frame.next == frame.object.header().pointer_count()) {
       finish(result);
@@ -60,7 +60,13 @@ void Namer::visit(Value value, bool is_in_data, Result& result) {
     if (header.kind() != Kind::Failure && result.open.size() < kMaxOpenReported) result.open.push_back(value);
     return;
   }
-  for (const auto* names : {&old_, &seen_}) {
+  if (header.kind() == Kind::Constructor && header.pointers() == 0 && header.raws() == 1) {
+    words_.insert(words_.end(), {kBox, header.unmarked().bits, value.raw(0)});
+    frames_.back().words += header.words();
+    ++result.words_read;
+    return;
+  }
+  for (const auto* names : {machine_.heap().is_young(value) ? &young_ : &old_, &seen_}) {
     if (const auto known = names->find(value.bits); known != names->end()) {
       words_.insert(words_.end(), {kObject, known->second.low, known->second.high});
       frames_.back().words += kWordsPerRecall;
@@ -81,6 +87,7 @@ void Namer::visit(Value value, bool is_in_data, Result& result) {
                             : header.unmarked().bits);
   const size_t raws = header.kind() == Kind::Bytes ? header.words() - 1 : header.raws();
   result.words_read += raws;
+  ++result.objects_read;
   if (raws > 0 && raws <= kMaxWords) words_.insert(words_.end(), &value.raw(0), &value.raw(0) + raws);
 }
 
@@ -104,12 +111,13 @@ void Namer::finish(Result& result) {
     return;
   }
   parent.words += kWordsPerRecall;
-  const bool is_lasting = frame.is_data && !frame.is_open && !machine_.heap().is_young(frame.object) &&
-                          old_.size() < kMaxRemembered;
-  (is_lasting ? old_ : seen_).emplace(frame.object.bits, result.name);
+  auto& lasting = machine_.heap().is_young(frame.object) ? young_ : old_;
+  const bool is_lasting = frame.is_data && !frame.is_open && lasting.size() < kMaxRemembered;
+  (is_lasting ? lasting : seen_).emplace(frame.object.bits, result.name);
 }
 
 void Namer::sweep(heap::Collector& collector) {
+  if (!young_.empty()) young_.clear();
   if (!collector.is_major()) return;
   for (const auto& [bits, name] : std::exchange(old_, {})) {
     Value object{bits};

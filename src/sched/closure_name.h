@@ -32,7 +32,7 @@ struct Name {
 
 class Namer : private heap::Roots {
  public:
-  static constexpr size_t kMaxWords = size_t{1} << 18;
+  static constexpr size_t kMaxWords = size_t{1} << 21;
 
   struct Result {
     enum class Kind : uint8_t { kNamed, kOpen, kTooLarge };
@@ -40,6 +40,10 @@ class Namer : private heap::Roots {
     Name name;
     std::vector<Value> open;  // Some of the thunks, blackholes and Remotes that stand in the way.
     size_t words_read = 0;
+    size_t objects_read = 0;  // Boxed numbers apart.
+
+    // In words.
+    [[nodiscard]] size_t cost() const { return words_read + 6 * objects_read; }
   };
 
   Namer(machine::Machine& machine, const CodeNumbers& code);
@@ -47,7 +51,7 @@ class Namer : private heap::Roots {
   Namer& operator=(const Namer&) = delete;
   ~Namer() override;
 
-  // Large old data that it has named before costs nothing.
+  // Large data that it has named before costs nothing.
   Result name(Value thunk, size_t most_words = kMaxWords);
 
  private:
@@ -71,7 +75,9 @@ class Namer : private heap::Roots {
   std::vector<uint64_t> words_;
   absl::flat_hash_map<uint64_t, size_t> open_frames_;
   absl::flat_hash_map<uint64_t, Name> seen_;  // In this call.
-  absl::flat_hash_map<uint64_t, Name> old_;   // Weak. Large, evaluated and old.
+  // These two are weak, and for large, evaluated data.
+  absl::flat_hash_map<uint64_t, Name> young_;
+  absl::flat_hash_map<uint64_t, Name> old_;
 };
 
 }  // namespace lazuli::sched

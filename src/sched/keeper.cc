@@ -5,6 +5,7 @@
 
 #include "sched/flat_value.h"
 #include "sched/roster.h"
+#include "sched/thunks.h"
 
 namespace lazuli::sched {
 namespace {
@@ -18,11 +19,13 @@ constexpr size_t kMaxWatched = 8192;
 constexpr Duration kShortestKept = 100us;
 constexpr size_t kBytesPerDoubling = KeptWork::kMaxBytes / 32;
 
-// Naming takes about 20 ns a word. These prices hold it to a hundredth of the time, or a tenth after a loss.
-constexpr Duration kPricePerWord = 2us;
-constexpr Duration kPricePerWordAfterLoss = 200ns;
-constexpr size_t kWordsPerName = 16;
-constexpr size_t kWordsOnTrust = 512;
+// Naming takes about 4 ns a word, and flattening 2 ns a byte. These prices hold them to a hundredth of the
+// time, or a tenth after a loss. A look-up that succeeds is free.
+constexpr Duration kPricePerWord = 400ns;
+constexpr Duration kPricePerWordAfterLoss = 40ns;
+constexpr Duration kPricePerByte = 200ns;
+constexpr size_t kWordsPerName = 80;
+constexpr size_t kWordsOnTrust = 2560;
 constexpr Duration kCredit = 1s;
 
 // A free variable is often under evaluation just after a spark is made. The spark's input is held meanwhile.
@@ -34,6 +37,15 @@ constexpr int kMaxTrust = 32;
 constexpr int kTrustLost = 8;
 // In a larger heap no copy outlasts the start of its spark.
 constexpr size_t kRoomForCopiesBytes = size_t{8} << 20;
+
+constexpr size_t kMaxFresh = 256;
+constexpr Duration kShortestTop = 1ms;
+// A spark must take this many times the shortest that is kept for each kMaxFlatBytes of a larger result.
+constexpr int64_t kLargeResultPrice = 4;
+constexpr size_t kMaxResultBytes = size_t{1} << 20;
+// Results are kept for their records only while the heap is under this part of its limit.
+constexpr size_t kRoomForResultsParts = 16;
+constexpr size_t kRoomForResultsBytes = size_t{64} << 20;
 
 constexpr int kMaxTooLarge = 2;
 // A younger job is not worth the fetches.
@@ -61,7 +73,8 @@ Keeper::Keeper(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHea
       obstacles_(machine.heap()),
       job_start_(job_start),
       next_step_(job_start + kShortestStep),
-      busy_until_(job_start) {
+      busy_until_(job_start),
+      shortest_top_(kShortestTop) {
   machine_.heap().add_roots(this);
 }
 
@@ -74,7 +87,7 @@ void Keeper::on_loss() {
   if (!std::exchange(is_recovering_, true)) busy_until_ -= kCredit;
 }
 
-Namer::Result Keeper::name(Value thunk, Time now) {
+Namer::Result Keeper::name(Value thunk, Size size, Time now) {
   using Result = Namer::Result;
   Troubles& troubles = troubles_[thunk.header().low()];
   if (troubles.too_large >= kMaxTooLarge) return {Result::Kind::kTooLarge};
@@ -89,13 +102,13 @@ Namer::Result Keeper::name(Value thunk, Time now) {
   if (most_words < troubles.words_needed) return {Result::Kind::kOpen};
 
   Result result = namer_.name(thunk, most_words);
-  busy_until_ += price * static_cast<int64_t>(kWordsPerName + result.words_read);
+  busy_until_ += price * static_cast<int64_t>(kWordsPerName + result.cost());
   troubles.words_needed = 0;
   if (result.kind == Result::Kind::kNamed) {
     troubles.pause = {};
     troubles.trust = std::min(troubles.trust + 1, kMaxTrust);
   }
-  if (result.kind == Result::Kind::kOpen) evaluate_input(thunk, result.open, now);
+  if (result.kind == Result::Kind::kOpen && may_wait(size)) evaluate_input(thunk, result.open, now);
   if (result.kind != Result::Kind::kTooLarge) return result;
   if (most_words == Namer::kMaxWords) ++troubles.too_large;
   troubles.words_needed = std::min(4 * most_words, Namer::kMaxWords);
@@ -129,11 +142,16 @@ bool Keeper::recall(Value thunk, Time now) {
 void Keeper::on_started(Value thunk, Value copy, Time now) { consider(thunk, copy, Size::kNew, now); }
 
 Keeper::Outcome Keeper::consider(Value thunk, Value unentered, Size size, Time now) {
-  const Namer::Result named = name(unentered, now);
-  obstacles_.count(named.open, ++considered_);
+  const Time busy_before = busy_until_;
+  const Namer::Result named = name(unentered, size, now);
+  if (may_wait(size)) obstacles_.count(named.open, ++considered_);
   const Watched spark{thunk, size, code_.number_of(unentered.header().low()), named.name};
-  if (named.kind == Namer::Result::Kind::kNamed) return watch(spark) ? Outcome::kRecalled : Outcome::kTaken;
-  if (named.kind == Namer::Result::Kind::kTooLarge || unnamed_.size() >= kMaxUnnamed)
+  if (named.kind == Namer::Result::Kind::kNamed) {
+    if (!watch(spark)) return Outcome::kTaken;
+    busy_until_ = std::min(busy_until_, busy_before);
+    return Outcome::kRecalled;
+  }
+  if (named.kind == Namer::Result::Kind::kTooLarge || !may_wait(size) || unnamed_.size() >= kMaxUnnamed)
     return Outcome::kRefused;
   const Value copy = machine_.heap().allocate(unentered.header());
   std::copy_n(unentered.object(), unentered.header().words(), copy.object());
@@ -148,11 +166,21 @@ bool Keeper::watch(const Watched& spark) {
   return false;
 }
 
+// An idle evaluator enters a spark long before it can be named.
+bool Keeper::take_from_task(Value thunk) {
+  if (!thunk.header().is_blackhole()) return false;
+  const std::optional<machine::Machine::Detached> rest = machine_.detach(thunk.header().task(), thunk);
+  if (!rest) return false;
+  machine_.set_weak(rest->task, true);
+  scheduler_.tasks().adopt_dormant(rest->task);
+  return true;
+}
+
 bool Keeper::resolve(const Watched& spark) {
   const Value thunk = follow(spark.thunk);
-  if (!is_recovering_ || !can_resolve(thunk)) return false;
+  if (!is_recovering_ || thunk.is_evaluated()) return false;
   const std::optional<std::string_view> result = kept_.find(spark.name);
-  if (!result) return false;
+  if (!result || !(can_resolve(thunk) || take_from_task(thunk))) return false;
   const Value value = unflatten(machine_.heap(), code_, *result);
   thunk.kind() == Kind::Remote ? global_heap_.supply(thunk, value) : machine_.resolve(thunk, value);
   ++results_recalled_;
@@ -161,7 +189,43 @@ bool Keeper::resolve(const Watched& spark) {
 
 Time Keeper::due() const { return std::min(next_try_, watched_.empty() || !has_news_ ? kNever : next_step_); }
 
+bool Keeper::note_top_sparks(std::span<const machine::Spark> made, const Rank& root) {
+  uint32_t code = 0;
+  bool is_wanted = false;
+  const size_t before = fresh_.size();
+  for (const machine::Spark& spark : made) {
+    if (fresh_.size() >= kMaxFresh) break;
+    if (std::exchange(code, spark.code) != spark.code) {
+      const Grains::Key key{code, root.depth_words + spark.depth_words};
+      const auto troubles = troubles_.find(code);
+      is_wanted = scheduler_.grains().mean(key).value_or(Duration::max()) >= shortest_top_ &&
+                  (troubles == troubles_.end() || troubles->second.next_top_name <= last_step_);
+    }
+    const std::optional<Value> copy = is_wanted ? deep_copy_of(machine_.heap(), spark.thunk) : std::nullopt;
+    if (copy) fresh_.push_back({spark.thunk, *copy});
+  }
+  return is_recovering_ && fresh_.size() > before;
+}
+
+// A kind of spark that gets no name is tried ever more seldom.
+void Keeper::name_top_sparks(Time now) {
+  for (const auto& [thunk, copy] : std::exchange(fresh_, {})) {
+    const uint32_t code = copy.header().low();
+    if (now < troubles_[code].next_top_name || watched_.size() >= kMaxWatched / 2) continue;
+    const bool is_refused = consider(thunk, copy, Size::kTop, now) == Outcome::kRefused;
+    Troubles& troubles = troubles_[code];
+    troubles.top_pause = is_refused ? troubles.top_pause * 5 / 4 + kLeastPause : Duration{};
+    troubles.next_top_name = now + troubles.top_pause;
+  }
+}
+
+Duration Keeper::shortest_kept() const {
+  return kShortestKept * (int64_t{1} << kept_.records().size() / kBytesPerDoubling);
+}
+
 void Keeper::step(size_t nodes, Time now) {
+  last_step_ = now;
+  name_top_sparks(now);
   std::erase_if(unnamed_, [&](const Unnamed& unnamed) { return !may_keep(unnamed); });
   if (now >= next_try_) retry_unnamed(now);
   has_news_ = true;
@@ -172,10 +236,11 @@ void Keeper::step(size_t nodes, Time now) {
       std::clamp((now - job_start_) / kStepsPerAge, kShortestStep, kLongestStep) * coarseness;
   next_step_ = now + interval;
   has_news_ = false;
+  shortest_top_ = std::max({kShortestTop, shortest_kept(), interval / 1024});
 
   size_t kept = 0;
   for (Watched& spark : watched_) {
-    if (!look_at(spark)) watched_[kept++] = spark;
+    if (!look_at(spark, now)) watched_[kept++] = spark;
   }
   watched_.resize(kept);
   old_watched_ = 0;
@@ -186,17 +251,38 @@ void Keeper::step(size_t nodes, Time now) {
   if (!kept_.is_full()) name_waiting_sparks(interval, now);
 }
 
-bool Keeper::look_at(Watched& spark) {
+bool Keeper::look_at(Watched& spark, Time now) {
   const Value value = follow(spark.thunk);
   if (!value.is_evaluated()) {
-    spark.size = Size::kLarge;
+    spark.size = std::max(spark.size, Size::kLarge);
     return resolve(spark);
   }
-  if (spark.size != Size::kLarge) return true;
-  if (const std::optional<std::string> result = flatten(machine_, code_, value)) {
-    if (kept_.add(spark.code, spark.name, *result)) ++results_kept_;
-  }
+  if (spark.size >= Size::kLarge && !kept_.find(spark.name)) keep(spark, value, now);
   return true;
+}
+
+// A large result must be fully evaluated, and worth its room.
+void Keeper::keep(const Watched& spark, Value result, Time now) {
+  std::optional<std::string> flat = flatten(machine_, code_, result);
+  if (!flat) {
+    const Duration each =
+        scheduler_.grains().mean_at_any_depth(code_.header(spark.code).low()).value_or(Duration{});
+    busy_until_ = std::max(busy_until_, now - kCredit);
+    const int64_t worth_bytes = std::min(each / (kLargeResultPrice * shortest_kept()) * int64_t{kMaxFlatBytes}, int64_t{kMaxResultBytes});
+    const int64_t most_bytes = std::min(worth_bytes, (now - busy_until_) / kPricePerByte / 2);
+    if (most_bytes <= int64_t{kMaxFlatBytes}) return;
+    ByteWriter out;
+    const bool has_fitted = write_closed(out, machine_, code_, result, most_bytes);
+    busy_until_ += kPricePerByte * static_cast<int64_t>(out.size());
+    if (!has_fitted) return;
+    flat = out.take();
+  }
+  if (kept_.add(spark.code, spark.name, *flat)) ++results_kept_;
+}
+
+bool Keeper::has_room() const {
+  const heap::Heap& heap = machine_.heap();
+  return heap.statistics().live_bytes < std::min(heap.limit_bytes() / kRoomForResultsParts, kRoomForResultsBytes);
 }
 
 bool Keeper::may_keep(const Unnamed& unnamed) {
@@ -216,7 +302,7 @@ bool Keeper::retry(Unnamed& unnamed, Time now) {
   using Naming = Namer::Result::Kind;
   if (!SparkQueue::is_waiting(unnamed.copy)) return true;
   if (now < unnamed.next_try) return false;
-  const Namer::Result named = name(unnamed.copy, now);
+  const Namer::Result named = name(unnamed.copy, unnamed.spark.size, now);
   obstacles_.count(named.open, unnamed.serial);
   if (named.kind == Naming::kNamed) {
     unnamed.spark.name = named.name;
@@ -241,7 +327,7 @@ void Keeper::retry_unnamed(Time now) {
 }
 
 void Keeper::name_waiting_sparks(Duration interval, Time now) {
-  const Duration shortest = kShortestKept * (int64_t{1} << kept_.records().size() / kBytesPerDoubling);
+  const Duration shortest = shortest_kept();
   scheduler_.sparks().visit_new([&](const SparkQueue::Group& group, Value thunk) {
     if (now - group.made_at() < interval / 2 || watched_.size() >= kMaxWatched || busy_until_ > now)
       return false;
@@ -253,9 +339,12 @@ void Keeper::name_waiting_sparks(Duration interval, Time now) {
 
 // A result must outlive the collection even if its reader has finished with it.
 void Keeper::trace(heap::Collector& collector) {
+  const bool keeps_top = !collector.is_major() || has_room();
   const auto keep_result = [&](Watched& spark) {
-    if (spark.size == Size::kLarge && follow(spark.thunk).is_evaluated()) collector.trace(spark.thunk);
+    const bool is_wanted = spark.size == Size::kLarge || (spark.size == Size::kTop && keeps_top);
+    if (is_wanted && follow(spark.thunk).is_evaluated()) collector.trace(spark.thunk);
   };
+  for (Fresh& fresh : fresh_) collector.trace(fresh.copy);
   for (size_t i = collector.is_major() ? 0 : old_watched_; i < watched_.size(); ++i) keep_result(watched_[i]);
   for (Unnamed& unnamed : unnamed_) {
     keep_result(unnamed.spark);
@@ -264,6 +353,10 @@ void Keeper::trace(heap::Collector& collector) {
 }
 
 void Keeper::sweep(heap::Collector& collector) {
+  for (Fresh& fresh : fresh_) {
+    if (!collector.survives(fresh.thunk)) fresh.copy = {};
+  }
+  std::erase_if(fresh_, [](const Fresh& fresh) { return fresh.copy.is_immediate(); });
   std::vector<Unnamed> unnamed = std::exchange(unnamed_, {});
   for (Unnamed& one : unnamed) {
     if (collector.survives(one.spark.thunk)) unnamed_.push_back(one);

@@ -1,10 +1,11 @@
 // Keeps the results of one node's large sparks, and after a loss looks sparks up before they are evaluated
-// again. A miss costs only time. Not thread-safe.
+// again. A miss costs only time. It is the loop's, with the evaluators stopped, but for note_top_sparks().
 //
 // A spark must be named before it is entered, and so before anyone knows whether it is large. One that has
 // waited in the queue for a step, a small part of the job's age, has large siblings. Such sparks are named,
 // shallowest first, and watched, so the result is kept whoever evaluates them. So is a spark that starts a
-// task, if it turns out to outlast a step.
+// task, if it turns out to outlast a step. The root's own sparks have no ancestor whose record could stand for
+// theirs, so they are named if time is to spare, however soon they end. Naming and flattening share one budget.
 //
 //   waiting --named--> watched --evaluated, to a small value--> kept
 //      |                ^   |---found among the kept, after a loss--> recalled
@@ -42,6 +43,8 @@ class Keeper : private heap::Roots {
   bool recall(Value thunk, Time now);
   // Watches a spark that has started, and may run long. `copy` is as it was before, and is never entered.
   void on_started(Value thunk, Value copy, Time now);
+  // For the evaluator that runs the root, under Access. Returns whether step() should come at once.
+  bool note_top_sparks(std::span<const machine::Spark> made, const Rank& root);
   // Call it after slices of work, and at due(). `nodes` is the size of the roster.
   void step(size_t nodes, Time now);
   [[nodiscard]] Time due() const;
@@ -55,6 +58,7 @@ class Keeper : private heap::Roots {
     kUnstarted,  // It is only looked up.
     kNew,
     kLarge,
+    kTop,  // The root made it.
   };
 
   struct Watched {
@@ -62,6 +66,11 @@ class Keeper : private heap::Roots {
     Size size = Size::kNew;
     uint32_t code = 0;
     Name name;
+  };
+
+  struct Fresh {
+    Value thunk;  // Weak.
+    Value copy;   // As it was.
   };
 
   struct Unnamed {
@@ -80,18 +89,27 @@ class Keeper : private heap::Roots {
     size_t words_needed = 0;
     Duration pause{};
     Time next_evaluation;
+    Duration top_pause{};
+    Time next_top_name;
 
     void distrust();
   };
 
   enum class Outcome : uint8_t { kRecalled, kTaken, kRefused };
 
-  Namer::Result name(Value thunk, Time now);
+  Namer::Result name(Value thunk, Size size, Time now);
   void evaluate_input(Value thunk, std::vector<Value> open, Time now);
   Outcome consider(Value thunk, Value unentered, Size size, Time now);
   // These two return whether they have resolved the thunk.
   bool watch(const Watched& spark);
   bool resolve(const Watched& spark);
+  // Returns whether a thunk under evaluation may now be resolved.
+  bool take_from_task(Value thunk);
+  [[nodiscard]] Duration shortest_kept() const;
+  // Whether it is worth any trouble to get a name later.
+  [[nodiscard]] bool may_wait(Size size) const { return size != Size::kTop || is_recovering_; }
+  [[nodiscard]] bool has_room() const;
+  void name_top_sparks(Time now);
   void name_waiting_sparks(Duration interval, Time now);
   // Returns whether it is still of use, and harmless.
   bool may_keep(const Unnamed& unnamed);
@@ -99,7 +117,8 @@ class Keeper : private heap::Roots {
   // Returns whether it is done with it.
   bool retry(Unnamed& unnamed, Time now);
   // Returns whether it is done with the spark.
-  bool look_at(Watched& spark);
+  bool look_at(Watched& spark, Time now);
+  void keep(const Watched& spark, Value result, Time now);
 
   void trace(heap::Collector& collector) override;
   void sweep(heap::Collector& collector) override;
@@ -112,9 +131,12 @@ class Keeper : private heap::Roots {
   Namer namer_;
   Obstacles obstacles_;
   Time job_start_;
+  Time last_step_;
   Time next_step_;
   Time next_try_ = kNever;  // The earliest of unnamed_.
   Time busy_until_;         // Naming has used its share of the time up to here.
+  Duration shortest_top_;  // Of the root's sparks that are worth a name.
+  std::vector<Fresh> fresh_;
   std::vector<Unnamed> unnamed_;
   std::vector<Watched> watched_;
   size_t old_watched_ = 0;  // This many of watched_ hold nothing young.

@@ -82,6 +82,7 @@ void Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   creator.ran += took;
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
   if (has_peers_ || is_recovering_) note_sparks(made, task.rank, task.sparks_made);
+  if (task.is_root) listener_.on_root_sparked(made, task.rank);
   task.sparks_made += made.size();
   machine_.sparks().clear();
   if (idle_ > 0) listener_.on_work();

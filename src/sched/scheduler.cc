@@ -271,7 +271,7 @@ TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
 // The result of a spark that may run long is worth keeping, and its name must be taken from it as it is now.
 void Scheduler::note_start(Value thunk, Duration expected, Notes::Page& page) {
   const bool is_short = expected > Duration{} && expected < kShortSpark / 8;
-  const std::optional<Value> copy = is_short ? std::nullopt : copy_of(machine_.heap(), thunk);
+  const std::optional<Value> copy = is_short ? std::nullopt : deep_copy_of(machine_.heap(), thunk);
   page.started = copy ? std::optional(Notes::Started{thunk, *copy}) : std::nullopt;
 }
 

@@ -66,6 +66,8 @@ class Scheduler {
     virtual void on_attention() {}
     // One more evaluator would find work.
     virtual void on_work() {}
+    // From the evaluator that runs the root, whose rank is given.
+    virtual void on_root_sparked(std::span<const machine::Spark> /*made*/, const Rank& /*root*/) {}
     // Only for the sparks that evaluator 0 runs, and while the others may be running.
     virtual void on_spark_ended(Value result) = 0;
 

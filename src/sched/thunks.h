@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <optional>
 
@@ -42,6 +43,23 @@ inline std::optional<Value> copy_of(heap::Heap& heap, Value thunk) {
   if (thunk.header() == header) return copy;
   std::ranges::fill(copy.pointers(), Value{});
   return std::nullopt;
+}
+
+// The same, with copies of the first few thunks that it reaches through thunks alone. A strategy's spark
+// enters such a thunk at once.
+inline std::optional<Value> deep_copy_of(heap::Heap& heap, Value thunk) {
+  std::array<Value, 8> copies;
+  const std::optional<Value> copy = copy_of(heap, thunk);
+  if (!copy) return std::nullopt;
+  copies[0] = *copy;
+  for (size_t done = 0, count = 1; done < count; ++done) {
+    for (Value& slot : copies[done].pointers()) {
+      const Value variable = follow(slot);
+      if (variable.is_evaluated() || count == copies.size()) continue;
+      if (const std::optional<Value> inner = copy_of(heap, variable)) slot = copies[count++] = *inner;
+    }
+  }
+  return copy;
 }
 
 }  // namespace lazuli::sched

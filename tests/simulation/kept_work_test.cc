@@ -6,27 +6,39 @@
 namespace lazuli::simulation {
 namespace {
 
-class KeptWorkTest : public testing::TestWithParam<std::pair<const char*, std::vector<std::string>>> {};
+struct Case {
+  const char* workload;
+  std::vector<std::string> arguments;
+  size_t nodes = 8;
+  size_t evaluators = 1;
+};
+
+class KeptWorkTest : public testing::TestWithParam<Case> {};
 
 TEST_P(KeptWorkTest, TheRootsDeathCostsLittle) {
-  const Program program = workload(GetParam().first, GetParam().second);
-  const Duration clean = Trial(program, 8, 10ms).finish();
-  Trial trial(program, 8, 10ms);
+  const auto& [name, arguments, nodes, evaluators] = GetParam();
+  const Program program = workload(name, arguments);
+  const Duration clean = Trial(program, nodes, 10ms, {}, 1, evaluators).finish();
+  Trial trial(program, nodes, 10ms, {}, 1, evaluators);
   trial.network().run_for(clean * 7 / 10);
   trial.network().crash(trial.address(trial.root().value_or(0)));
   const Duration faulty = trial.finish();
-  fmt::print("{}: {:.2f} s, and {:.0f}% more\n", GetParam().first, seconds(clean),
+  fmt::print("{}: {:.2f} s, and {:.0f}% more\n", name, seconds(clean),
              100 * seconds(faulty - clean) / seconds(clean));
   EXPECT_LT(seconds(faulty), 1.3 * seconds(clean));
   EXPECT_EQ(trial.answer(), program.evaluate());
   EXPECT_EQ(trial.stats().restarts(), 1);
 }
 
-using Case = KeptWorkTest::ParamType;
 INSTANTIATE_TEST_SUITE_P(Searches, KeptWorkTest,
                          testing::Values(Case{"queens", {"11", "4"}}, Case{"semigroups", {"24", "50"}},
                                          Case{"prover", {"6000", "3", "1"}},
                                          Case{"clique", {"count", "170", "50", "7", "1", "2"}}));
+
+INSTANTIATE_TEST_SUITE_P(Threads, KeptWorkTest,
+                         testing::Values(Case{"queens", {"11", "4"}, 8, 4}, Case{"semigroups", {"24", "50"}, 8, 4},
+                                         Case{"prover", {"6000", "3", "1"}, 8, 4},
+                                         Case{"clique", {"count", "170", "50", "7", "1", "2"}, 8, 4}));
 
 // Known misses. Single steps take so long that what is under way at a restart counts.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Misses, KeptWorkTest,
