@@ -42,7 +42,7 @@ configure:
 	@test -f $(BUILD)/build.ninja || $(CONFIGURE) -B $(BUILD)
 
 demo: all
-	@echo "Counting the ways to place 15 queens, on a cluster with a node for each core:"
+	@echo "Counting the ways to place 15 queens, on a cluster with a thread for each core:"
 	@env -u LAZULI_CLUSTER $(BUILD)/bin/lazuli run bench/workloads/queens/Main.hs -- 15 4
 
 test: configure

@@ -9,16 +9,17 @@ namespace lazuli::cli {
 
 CLI::Option* LayoutOptions::add_to(CLI::App& parser) {
   CLI::Option* count =
-      add_node_count_option(parser, nodes, "Nodes on this machine. The default is a node a core");
-  parser.add_option("--threads", threads, "Evaluator threads of each node. The default is 1")
+      add_node_count_option(parser, nodes, "Nodes on this machine. The default is one for each NUMA region");
+  parser
+      .add_option("--threads", threads,
+                  "Evaluator threads of each node. The default is one a core, or 1 with --nodes")
       ->type_name("T")
       ->check(CLI::Range(1, int{heap::kMaxEvaluators}).description(""));
   return count;
 }
 
 std::vector<NodePlan> LayoutOptions::plan() const {
-  const Processors processors;
-  return processors.plan(given() ? nodes : processors.usable(), threads, heap::kMaxEvaluators);
+  return Processors().plan(nodes, threads, heap::kMaxEvaluators);
 }
 
 std::vector<std::string> arguments_of(const NodePlan& plan) {

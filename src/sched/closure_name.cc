@@ -35,7 +35,8 @@ Namer::Result Namer::name(Value thunk, size_t most_words) {
   Result result;
   visit(thunk, false, result);
   while (!frames_.empty()) {
-    if (result.cost() > most_words) return {Result::Kind::kTooLarge, {}, {}, result.words_read, result.objects_read};
+    if (result.cost() > most_words)
+      return {Result::Kind::kTooLarge, {}, {}, result.words_read, result.objects_read};
     Frame& frame = frames_.back();
     if (frame.next == frame.object.header().pointer_count()) {
       finish(result);

@@ -62,7 +62,8 @@ bool write_value(ByteWriter& out, const machine::Machine& machine, const CodeNum
     if (next.is_immediate()) {
       out.byte(static_cast<uint8_t>(Kind::Forwarded));
       out.signed_varint(static_cast<int64_t>(next.bits));
-    } else if ((next.is_evaluated() || thunks == Thunks::kCopied) && next.header().words() <= limit_bytes && write_object(out, code, next)) {
+    } else if ((next.is_evaluated() || thunks == Thunks::kCopied) && next.header().words() <= limit_bytes &&
+               write_object(out, code, next)) {
       rest.insert(rest.end(), next.pointers().rbegin(), next.pointers().rend());
     } else {
       return false;

@@ -268,7 +268,8 @@ void Keeper::keep(const Watched& spark, Value result, Time now) {
     const Duration each =
         scheduler_.grains().mean_at_any_depth(code_.header(spark.code).low()).value_or(Duration{});
     busy_until_ = std::max(busy_until_, now - kCredit);
-    const int64_t worth_bytes = std::min(each / (kLargeResultPrice * shortest_kept()) * int64_t{kMaxFlatBytes}, int64_t{kMaxResultBytes});
+    const int64_t worth_bytes = std::min(
+        each / (kLargeResultPrice * shortest_kept()) * int64_t{kMaxFlatBytes}, int64_t{kMaxResultBytes});
     const int64_t most_bytes = std::min(worth_bytes, (now - busy_until_) / kPricePerByte / 2);
     if (most_bytes <= int64_t{kMaxFlatBytes}) return;
     ByteWriter out;
@@ -282,7 +283,8 @@ void Keeper::keep(const Watched& spark, Value result, Time now) {
 
 bool Keeper::has_room() const {
   const heap::Heap& heap = machine_.heap();
-  return heap.statistics().live_bytes < std::min(heap.limit_bytes() / kRoomForResultsParts, kRoomForResultsBytes);
+  return heap.statistics().live_bytes <
+         std::min(heap.limit_bytes() / kRoomForResultsParts, kRoomForResultsBytes);
 }
 
 bool Keeper::may_keep(const Unnamed& unnamed) {

@@ -4,8 +4,9 @@
 // A spark must be named before it is entered, and so before anyone knows whether it is large. One that has
 // waited in the queue for a step, a small part of the job's age, has large siblings. Such sparks are named,
 // shallowest first, and watched, so the result is kept whoever evaluates them. So is a spark that starts a
-// task, if it turns out to outlast a step. The root's own sparks have no ancestor whose record could stand for
-// theirs, so they are named if time is to spare, however soon they end. Naming and flattening share one budget.
+// task, if it turns out to outlast a step. The root's own sparks have no ancestor whose record could stand
+// for theirs, so they are named if time is to spare, however soon they end. Naming and flattening share one
+// budget.
 //
 //   waiting --named--> watched --evaluated, to a small value--> kept
 //      |                ^   |---found among the kept, after a loss--> recalled
@@ -135,7 +136,7 @@ class Keeper : private heap::Roots {
   Time next_step_;
   Time next_try_ = kNever;  // The earliest of unnamed_.
   Time busy_until_;         // Naming has used its share of the time up to here.
-  Duration shortest_top_;  // Of the root's sparks that are worth a name.
+  Duration shortest_top_;   // Of the root's sparks that are worth a name.
   std::vector<Fresh> fresh_;
   std::vector<Unnamed> unnamed_;
   std::vector<Watched> watched_;

@@ -36,7 +36,8 @@ INSTANTIATE_TEST_SUITE_P(Searches, KeptWorkTest,
                                          Case{"clique", {"count", "170", "50", "7", "1", "2"}}));
 
 INSTANTIATE_TEST_SUITE_P(Threads, KeptWorkTest,
-                         testing::Values(Case{"queens", {"11", "4"}, 8, 4}, Case{"semigroups", {"24", "50"}, 8, 4},
+                         testing::Values(Case{"queens", {"11", "4"}, 8, 4},
+                                         Case{"semigroups", {"24", "50"}, 8, 4},
                                          Case{"prover", {"6000", "3", "1"}, 8, 4},
                                          Case{"clique", {"count", "170", "50", "7", "1", "2"}, 8, 4}));
 
