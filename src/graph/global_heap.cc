@@ -269,11 +269,12 @@ Time GlobalHeap::step(Time now) {
   Time next = parts.demands.step(now);
   parts.overruns.step();
   next = std::min({next, parts.tables.thunks.step(now), parts.tables.arrays.step(now)});
-  links.flush_all(now);
   // A portion must not take in an unfinished object.
   if (parts.deposits.has_offer()) parts.intakes.shed();
-  if (parts.intakes.step()) next = now;
+  for (int chunks = 0; chunks < 4 && is_streaming(); ++chunks) stream();
+  parts.intakes.step();
   next = std::min(next, parts.outlets.step(now));
+  if (is_streaming()) next = now;
   parts.fetcher.fetch_deferred();
   next = std::min(next, parts.cycles.step(now));
   const uint64_t collections = parts.tables.heap.statistics().major_collections;
@@ -282,6 +283,13 @@ Time GlobalHeap::step(Time now) {
   next = std::min(next, links.flush_all(now));
   next = std::min(next, parts.collection.step(now));
   return links.has_own() || parts.tables.heap.statistics().major_collections != collections ? now : next;
+}
+
+bool GlobalHeap::is_streaming() const { return parts_->outlets.can_write() || parts_->intakes.has_chunks(); }
+
+bool GlobalHeap::stream() {
+  const bool has_written = parts_->outlets.write_chunk();
+  return parts_->intakes.unpack_chunk() || has_written;
 }
 
 void GlobalHeap::set_nodes_per_core(int64_t count) { parts_->collection.set_nodes_per_core(count); }

@@ -59,6 +59,11 @@ class GlobalHeap {
   // may have been woken afterwards. Returns when to call it again, which is `now` if there is more work.
   Time step(Time now);
 
+  // Whether a segment waits to be packed or unpacked. Its readers wait too, so that comes before any slice.
+  [[nodiscard]] bool is_streaming() const;
+  // Does a chunk of each. It needs only Access, and passes safe points. Returns whether step() is due.
+  bool stream();
+
   // Collections that only look for garbage take a share of the processor, not of the clock.
   void set_nodes_per_core(int64_t count);
   // Near the memory limit: turns copies back into placeholders, and gives up large recipes.

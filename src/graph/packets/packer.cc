@@ -209,6 +209,7 @@ void Packer::put_evaluated(Value value, Place place) {
   if (is_known) return put_known(value, entry);
   directory.assign(entry, Flag::Private, is_private && plan_.lends);
   if (!place.is_element) ++cuts_;
+  if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   put_reference(entry, op::kHere, false);
 }
 
@@ -302,6 +303,7 @@ bool Packer::try_lazy_array(Value array, Entry entry) {
 void Packer::put_known(Value value, Entry entry) {
   known_.push_back(value);
   names_bulk_ = names_bulk_ || tables_.holds.is_coming_in_bulk(plan_.reader, entry);
+  if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   writer_.put_address(tables_.directory.address(entry));
   writer_.put_reference(op::kKnown);
 }

@@ -19,6 +19,9 @@ inline constexpr size_t kFirstPacketBytes = 2048;
 inline constexpr size_t kLargePacketBytes = size_t{32} << 10;
 inline constexpr size_t kMaxPacketBytes = size_t{1} << 20;
 
+// A longer array goes in a segment.
+inline constexpr size_t kMaxPacketArrayLength = 8192;
+
 // A shorter array of thunks goes like any other object. See Note [Lazy arrays].
 inline constexpr size_t kLeastLazyArrayLength = 256;
 
@@ -61,6 +64,7 @@ enum : uint8_t {
   kLazyArray,  // Likewise before an array. A LazyArrays::Image follows that, and later its variables and gaps
 
   kLazy = 20,  // Before a reference to something that is not evaluated
+  kLong,       // varint: before a reference to an array that is too long for a packet
 
   kFirstNullary = 24,
   kFirstSmallWord = 32,
@@ -80,6 +84,11 @@ inline bool has_identity(Header header) {
   if (header.kind() <= Kind::Function) return header.pointers() > 0 || header.raws() > kMaxLeafWords;
   if (header.kind() == Kind::Bytes) return header.low() > kMaxLeafWords * sizeof(uint64_t);
   return header.kind() != Kind::Array || header.low() > 0;
+}
+
+inline bool is_long_array(Value value) {
+  return value.is_evaluated() && !value.is_immediate() && value.kind() == Kind::Array &&
+         value.header().low() > kMaxPacketArrayLength;
 }
 
 inline bool is_leaf(Value value) {

@@ -29,6 +29,17 @@ uint8_t PacketReader::read_op(ByteReader& in) {
   }
 }
 
+PacketReader::Reference PacketReader::read_reference(ByteReader& in, uint8_t op) {
+  Reference reference{.source = sender_, .is_lazy = op == op::kLazy};
+  if (op == op::kLong) reference.length = static_cast<uint32_t>(in.varint());
+  if (op == op::kLazy || op == op::kLong) op = read_op(in);
+  if (op != op::kHere && op != op::kKnown && op != op::kThere) malformed("a reference to nothing");
+  if (op == op::kThere) reference.source = read_peer(in);
+  reference.is_known = op == op::kKnown;
+  reference.address = take_address();
+  return reference;
+}
+
 PeerId PacketReader::read_peer(ByteReader& in) {
   const uint64_t number = in.varint();
   if (number == peers_.size()) peers_.push_back(links_.read_peer(in, sender_));

@@ -29,6 +29,14 @@ inline Value read_immediate(ByteReader& in, uint8_t op) {
 
 class PacketReader {
  public:
+  struct Reference {
+    Address address;
+    PeerId source = kNoPeer;
+    bool is_known = false;
+    bool is_lazy = false;
+    uint32_t length = 0;  // Of a long array.
+  };
+
   PacketReader(Links& links, CodeTable& code, heap::Heap& heap) : links_(links), code_(code), heap_(heap) {}
 
   // `is_lasting` says that the objects will outlive the nursery.
@@ -36,6 +44,7 @@ class PacketReader {
 
   // The next op, after any that only set the next address or define a shape.
   uint8_t read_op(ByteReader& in);
+  Reference read_reference(ByteReader& in, uint8_t op);
   PeerId read_peer(ByteReader& in);
   Address read_address(ByteReader& in);
   Address read_near_address(ByteReader& in) const { return {next_.origin, next_.slot + in.signed_varint()}; }

@@ -47,6 +47,12 @@ std::string PacketWriter::take_chunk() {
   return chunk;
 }
 
+void PacketWriter::put_length(Value value) {
+  if (!is_long_array(value)) return;
+  put_op(op::kLong);
+  put_varint(value.header().low());
+}
+
 void PacketWriter::put_bytes_head(size_t size) {
   put_op(op::kBytes);
   put_varint(size);

@@ -115,6 +115,8 @@ class PacketWriter {
   void put_raw(std::string_view bytes);
   void put_back(size_t distance);
   void put_seen(Address address);
+  // May come before the address of a reference.
+  void put_length(Value value);
   void put_reference(uint8_t op) { put_op(op); }
   void put_peer(PeerId peer);
   void put_failure(Value failure);

@@ -174,6 +174,7 @@ Value Unpacker::read(Place place) {
     case op::kKnown:
     case op::kThere:
     case op::kLazy:
+    case op::kLong:
       return read_reference(op, place);
     case op::kNamed:
       return add_named(reader_.read_contents(*in_, reader_.read_op(*in_)), place);
@@ -308,18 +309,13 @@ void Unpacker::keep_borrowed(Entry entry, bool is_root) {
 }
 
 Value Unpacker::read_reference(uint8_t op, Place place) {
-  const bool is_lazy = op == op::kLazy;
-  if (is_lazy) op = in_->byte();
-  if (op != op::kHere && op != op::kKnown && op != op::kThere) malformed("a lazy value that is no reference");
-  const bool is_known = op == op::kKnown;
-  const PeerId source = op == op::kThere ? reader_.read_peer(*in_) : sender_;
-  const Address address = reader_.take_address();
+  const auto [address, source, is_known, is_lazy, length] = reader_.read_reference(*in_, op);
   if (const Ranges::Found found = tables_.ranges.find(address); found && is_known && !has_sparks_) {
     mentions_.note_sighting(found.value(), place);
     return found.value();
   }
   const auto [entry, made] =
-      mentions_.take_reference({address, sender_, source, !is_known, is_known, is_lazy}, place);
+      mentions_.take_reference({address, sender_, source, !is_known, is_known, is_lazy, length}, place);
   if (made != 0) {
     Frontier& frontier = yield_.frontier;
     if (place.is_spine && !frontier.members.empty()) frontier.spine = made;

@@ -53,19 +53,22 @@ size_t Accounts::wait_bytes(PeerId source) const {
                              std::min(link.bytes_per_second, kMostBytesPerSecond));
 }
 
-void Accounts::earn(Key key) {
+void Accounts::earn(Key key, size_t length) {
+  constexpr size_t kElementBytes = 32;
   constexpr size_t kMaxDoublings = 20;
   Account& account = accounts_[key];
   const size_t most_bytes = wait_bytes(key.source);
   add_credit(key, std::min(kFirstWaitBytes << std::min(account.waits++ / 2, kMaxDoublings), most_bytes));
+  if (length > 0)
+    account.credit_bytes = std::max(account.credit_bytes, static_cast<int64_t>(length * kElementBytes));
 }
 
 void Accounts::earn_by_use(Key key, size_t bytes) { add_credit(key, kGrowth * bytes); }
 
 void Accounts::add_credit(Key key, size_t bytes) {
   int64_t& credit_bytes = accounts_[key].credit_bytes;
-  credit_bytes = std::min(credit_bytes + static_cast<int64_t>(bytes),
-                          static_cast<int64_t>(kMostSavedWaits * wait_bytes(key.source)));
+  const auto most_bytes = static_cast<int64_t>(kMostSavedWaits * wait_bytes(key.source));
+  credit_bytes = std::max(credit_bytes, std::min(credit_bytes + static_cast<int64_t>(bytes), most_bytes));
 }
 
 // A reader cannot choose the size of what it is offered, so it owes no more than it could have saved.

@@ -35,7 +35,8 @@ class Accounts {
   // Its members may be bought from now on.
   void add(const std::shared_ptr<Frontier>& frontier);
 
-  void earn(Key key);
+  // For a wait. An array cannot be cut, so one of this length brings its own credit.
+  void earn(Key key, size_t length);
   // A reader has come to a sample of what was bought.
   void earn_by_use(Key key, size_t bytes);
   void pay(Key key, size_t bytes);

@@ -7,7 +7,6 @@
 namespace lazuli::graph {
 namespace {
 
-constexpr size_t kChunksPerStep = 4;
 // To enter a root shows that at most so many waits have been saved, however large it is.
 constexpr size_t kWaitsPerRoot = 4;
 
@@ -23,15 +22,19 @@ void Intakes::add_frontier(Frontier frontier) {
 bool Intakes::defers(const Placeholder& record, bool is_new) {
   const Accounts::Key key = accounts_.key_of(record);
   if (key.source == kNoPeer || tables_.links.is_suspected(key.source)) return false;
-  if (is_new) accounts_.earn(key);
+  if (is_new) accounts_.earn(key, record.length);
   const Id id = Placeholders::id(record);
   if (const auto found = requests_.find(key); found != requests_.end()) {
     if (is_new) found->second.awaited.push_back(id);
     return is_new || std::ranges::count(found->second.awaited, id) > 0;
   }
   Request& request = requests_[key] = {.awaited = {id}};
-  is_new&& ask(key, request) ? request.awaited.clear() : static_cast<void>(requests_.erase(key));
-  return false;
+  if (!is_new || !ask(key, request)) {
+    requests_.erase(key);
+    return false;
+  }
+  if (record.length == 0) request.awaited.clear();
+  return record.length > 0;
 }
 
 void Intakes::on_use(const Tripwire::Sample& sample) {
@@ -114,7 +117,9 @@ void Intakes::on_chunk(ByteReader& in, PeerId from) {
 void Intakes::on_end(ByteReader& in, PeerId from) {
   Intake* intake = find(in.varint(), from);
   const uint64_t chunks = in.varint();
+  const uint32_t evaluation_cost = in.varint();
   if (intake == nullptr) return;
+  accounts_.pay(intake->key, evaluation_cost);
   intake->has_end = intake->segment != nullptr && intake->segment->chunks.size() == chunks;
   if (!intake->has_end) close(*intake, false);
 }
@@ -126,26 +131,42 @@ void Intakes::on_peer_lost(PeerId peer) {
   }
 }
 
-bool Intakes::step() {
-  bool has_more = false;
+bool Intakes::has_chunks() const {
+  return std::ranges::any_of(intakes_, [](const auto& entry) { return entry.second.has_chunks(); });
+}
+
+// The oldest segment comes first, since it may be a base of the others.
+bool Intakes::unpack_chunk() {
+  const auto found =
+      std::ranges::find_if(intakes_, [](const auto& entry) { return entry.second.has_chunks(); });
+  if (found == intakes_.end()) return false;
+  Intake& intake = found->second;
+  try {
+    intake.reader->read_chunk(intake.segment->chunks[intake.unpacked++]);
+  } catch (const Error& error) {
+    refuse(intake, error);
+    return true;
+  }
+  return intake.has_end && !intake.has_chunks();
+}
+
+void Intakes::step() {
   for (auto place = intakes_.begin(); place != intakes_.end();) {
     Intake& intake = place++->second;
-    if (intake.segment == nullptr) continue;
-    const std::vector<std::string>& chunks = intake.segment->chunks;
     try {
-      for (size_t count = 0; count < kChunksPerStep && intake.unpacked < chunks.size(); ++count)
-        intake.reader->read_chunk(chunks[intake.unpacked++]);
-      has_more = has_more || intake.unpacked < chunks.size();
-      if (intake.unpacked == chunks.size() && intake.has_end) finish(intake);
+      if (intake.has_end && !intake.has_chunks()) finish(intake);
     } catch (const Error& error) {
-      spdlog::warn("a segment from {} was dropped: {}", tables_.links.peer(intake.sender).address.str(),
-                   error.what());
-      intake.relayed = {};
-      close(intake, false);
+      refuse(intake, error);
     }
   }
   end_requests();
-  return has_more;
+}
+
+void Intakes::refuse(Intake& intake, const Error& error) {
+  spdlog::warn("a segment from {} was dropped: {}", tables_.links.peer(intake.sender).address.str(),
+               error.what());
+  intake.relayed = {};
+  close(intake, false);
 }
 
 void Intakes::finish(Intake& intake) {

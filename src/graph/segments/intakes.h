@@ -43,8 +43,11 @@ class Intakes {
   void on_end(ByteReader& in, PeerId from);
   void on_peer_lost(PeerId peer);
 
-  // Returns whether it has more to do.
-  bool step();
+  [[nodiscard]] bool has_chunks() const;
+  // It needs only Access. Returns whether step() has something new to do.
+  bool unpack_chunk();
+  // Finishes the segments that have been unpacked, and asks for more.
+  void step();
   // Gives up every request, so that no unfinished object is left.
   void shed();
 
@@ -65,6 +68,8 @@ class Intakes {
     std::unique_ptr<SegmentReader> reader;
     size_t unpacked = 0;  // Chunks.
     bool has_end = false;
+
+    [[nodiscard]] bool has_chunks() const { return segment != nullptr && unpacked < segment->chunks.size(); }
   };
 
   bool ask(Accounts::Key key, Request& request);
@@ -72,6 +77,7 @@ class Intakes {
   void join(uint64_t id, Accounts::Key key, PeerId sender, Address segment);
   Intake* find(uint64_t id, PeerId sender);
   void finish(Intake& intake);
+  void refuse(Intake& intake, const Error& error);
   void send_done(PeerId to, uint64_t id, const Segment* received);
   void close(Intake& intake, bool has_segment);
   void end_requests();

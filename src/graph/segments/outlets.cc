@@ -15,7 +15,6 @@ constexpr size_t kFanOut = 2;
 constexpr size_t kDirectBytes = size_t{128} << 10;
 // A segment is worth taking for one part in so many of it.
 constexpr size_t kUsedShare = 4;
-constexpr size_t kChunksPerStep = 4;
 
 }  // namespace
 
@@ -146,16 +145,17 @@ void Outlets::send(Segment& segment) {
       tables_.links.send_bulk(subscriber.peer, Item::Segment, head.view(), chunk);
     }
     if (segment.state == Segment::State::Complete && subscriber.sent == segment.chunks.size())
-      send_end(subscriber.peer, subscriber.request, subscriber.sent++);
+      send_end(subscriber.peer, subscriber.request, subscriber.sent++, segment.evaluation_cost);
   }
   if (segment.state == Segment::State::Broken) segment.subscribers.clear();
 }
 
-void Outlets::send_end(PeerId to, uint64_t request, size_t chunks) {
+void Outlets::send_end(PeerId to, uint64_t request, size_t chunks, size_t evaluation_cost) {
   ByteWriter head;
   head.byte(static_cast<uint8_t>(Step::End));
   head.varint(request);
   head.varint(chunks);
+  head.varint(evaluation_cost);
   tables_.links.send_bulk(to, Item::Segment, head.view());
 }
 
@@ -215,11 +215,15 @@ void Outlets::begin(Request request) {
                                       request.was_dropped, is_left_out});
 }
 
-void Outlets::write() {
-  if (written_->subscribers.empty()) return end(Segment::State::Broken);
+bool Outlets::write_chunk() {
+  if (!can_write()) return false;
   if (std::string chunk = writer_->write_chunk(); !chunk.empty()) written_->add_chunk(std::move(chunk));
-  if (!writer_->is_done()) return send(*written_);
-  end(written_->chunks.empty() ? Segment::State::Broken : Segment::State::Complete);
+  if (writer_->is_done()) {
+    end(written_->chunks.empty() ? Segment::State::Broken : Segment::State::Complete);
+    return true;
+  }
+  send(*written_);
+  return writer_->must_evaluate() || (!requests_.empty() && written_->chunks.size() >= next_look_chunks_);
 }
 
 void Outlets::end(Segment::State state) {
@@ -238,12 +242,9 @@ void Outlets::end(Segment::State state) {
 }
 
 Time Outlets::step(Time now) {
-  for (size_t chunks = 0; chunks < kChunksPerStep && (writer_ || !requests_.empty());) {
-    if (writer_) {
-      write();
-      ++chunks;
-      continue;
-    }
+  if (writer_ && written_->subscribers.empty()) end(Segment::State::Broken);
+  const bool is_interrupted = writer_ && writer_->must_evaluate() && !writer_->evaluate();
+  while (!writer_ && !requests_.empty()) {
     Request request = std::move(requests_.front());
     requests_.pop_front();
     make_offers(request);
@@ -251,7 +252,7 @@ Time Outlets::step(Time now) {
   }
   // Whoever wants the same data should start to read it soon. A look costs less each time it doubles.
   if (writer_ && written_->chunks.size() >= next_look_chunks_) {
-    next_look_chunks_ = 2 * written_->chunks.size();
+    next_look_chunks_ = 2 * written_->chunks.size() + 1;
     for (Request& request : requests_) make_offers(request);
     std::erase_if(requests_, [&](const Request& request) { return is_settled(request); });
   }
@@ -259,7 +260,7 @@ Time Outlets::step(Time now) {
   if (const uint64_t count = tables_.heap.statistics().major_collections;
       std::exchange(collections_, count) != count)
     drop_ranges(false);
-  return writer_ || !requests_.empty() ? now : next;
+  return is_interrupted ? now : next;
 }
 
 // A packet that mentions an object may bring a request for a hold on it, until it is acknowledged.

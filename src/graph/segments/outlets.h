@@ -29,7 +29,10 @@ class Outlets {
 
   // Sends what its subscribers lack of a segment.
   void send(Segment& segment);
-  // Returns when to call it again.
+  [[nodiscard]] bool can_write() const { return writer_ && !writer_->must_evaluate(); }
+  // It needs only Access. Returns whether step() has something new to do.
+  bool write_chunk();
+  // Begins segments, and evaluates ahead of them. Returns when to call it again.
   Time step(Time now);
   // Breaks off the segment that is being sealed, and drops all that nobody is reading.
   void shed();
@@ -51,9 +54,8 @@ class Outlets {
   void offer(Request& request, Segment& segment);
   bool is_settled(const Request& request);
   void subscribe(Segment& segment, PeerId peer, uint64_t request);
-  void send_end(PeerId to, uint64_t request, size_t chunks);
+  void send_end(PeerId to, uint64_t request, size_t chunks, size_t evaluation_cost = 0);
   void begin(Request request);
-  void write();
   void end(Segment::State state);
   void drop_ranges(bool drops_all);
 

@@ -27,12 +27,20 @@ void Segment::add_exit(Entry entry) {
   exits_.push_back(tables_.directory.address(entry));
 }
 
+void Segment::add_copy(Address address, Value copy) {
+  exits_.push_back(address);
+  has_copies_ = true;
+  if (!copy.is_evaluated() && copy.header().pointers() > 0) copies_.emplace_back(tables_.heap, copy);
+}
+
 void Segment::add_base(Range& base) {
   if (last_base_ == nullptr || last_base_->range.get() != &base) last_base_ = &bases_[&base];
   if (last_base_->mentions++ == 0) last_base_->range = base.shared_from_this();
 }
 
 bool Segment::suits(PeerId peer, const std::function<bool(const Range&)>& is_coming) const {
+  // The variables of a copy have no route.
+  if (has_copies_ && tables_.links.peer(peer) == tables_.options.root) return false;
   size_t missing = 0;
   for (const auto& [key, base] : bases_)
     missing += base.range->is_at(peer) || is_coming(*base.range) ? 0 : base.mentions;

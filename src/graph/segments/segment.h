@@ -76,10 +76,12 @@ class Segment {
   [[nodiscard]] Address name() const { return range->first; }
   void add_chunk(std::string chunk);
   void add_exit(Entry entry);
+  // For a thunk that this node holds already. The copy is kept, since only it may lead to its variables.
+  void add_copy(Address address, Value copy);
   void add_base(Range& base);
   // Both are in bytes.
   [[nodiscard]] size_t exit_cost() const { return exits_.size() * exit_bytes(tables_.options); }
-  [[nodiscard]] size_t cost() const { return bytes + exit_cost(); }
+  [[nodiscard]] size_t cost() const { return bytes + exit_cost() + evaluation_cost; }
   // Whether `peer` has enough of the bases to be better off with this than with a segment of its own.
   [[nodiscard]] bool suits(PeerId peer, const std::function<bool(const Range&)>& is_coming) const;
 
@@ -88,6 +90,7 @@ class Segment {
   bool is_common;  // It may have more readers than one.
   std::vector<std::string> chunks;
   size_t bytes = 0;
+  size_t evaluation_cost = 0;  // In bytes that take as long.
   std::vector<heap::Handle> roots;
   std::vector<Subscriber> subscribers;  // Until they are done.
   std::vector<PeerId> takers;           // All who have asked here, in order.
@@ -95,8 +98,10 @@ class Segment {
 
  private:
   Tables& tables_;
+  std::vector<heap::Handle> copies_;
   std::vector<Address> exits_;  // This node holds each.
   absl::flat_hash_map<const Range*, Base> bases_;
+  bool has_copies_ = false;
   Base* last_base_ = nullptr;
 };
 

@@ -16,7 +16,7 @@ constexpr size_t kTripwires = 8;
 constexpr uint64_t kSealedMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Sent);
 
 bool is_reference(uint8_t op) {
-  return op == op::kHere || op == op::kKnown || op == op::kThere || op == op::kLazy;
+  return op == op::kHere || op == op::kKnown || op == op::kThere || op == op::kLazy || op == op::kLong;
 }
 
 }  // namespace
@@ -28,8 +28,7 @@ SegmentReader::SegmentReader(Tables& tables, Segment& segment, PeerId sender)
 }
 
 void SegmentReader::read_chunk(std::string_view chunk) {
-  const size_t old_bytes = tables_.heap.old_bytes();
-  for (ByteReader in(chunk); !in.done(); pop_finished()) {
+  for (ByteReader in(chunk); !in.done(); tables_.heap.safe_point()) {
     if (unread_bytes_ > 0) {
       read_piece(in);
     } else if (frames_.size() == 0) {
@@ -37,8 +36,8 @@ void SegmentReader::read_chunk(std::string_view chunk) {
     } else if (!read_stretch(in)) {
       read_next(in);
     }
+    pop_finished();
   }
-  tables_.heap.note_lasting(tables_.heap.old_bytes() - old_bytes);
   if (range_.objects.size() > UINT32_MAX / 2) malformed("too many objects");
 }
 
@@ -59,6 +58,7 @@ void SegmentReader::pop_finished() {
   const Value* const objects = range_.objects.begin();
   Value parent = objects[top->number];
   bool is_stuck = false;
+  size_t words = 0;
   while (!in.done() && last < end) {
     const uint8_t op = in.rest().front();
     is_stuck = op < op::kFirstNullary && op != op::kBack && !is_immediate(op);
@@ -70,6 +70,7 @@ void SegmentReader::pop_finished() {
       const Value object = reader_.read_shaped(in, op - op::kFirstShape);
       if (!object.is_evaluated()) malformed("a thunk without an address");
       heap.write(parent.pointer(field), object);
+      words += 1 + header.pointers() + header.raws();
       if (has_identity(header)) {
         if (header.has_marks()) *object.object() = header.bits | kSealedMarks;
         const Frame child{static_cast<uint32_t>(last - objects), 0, header.pointers(), field, 1, kNone};
@@ -95,6 +96,7 @@ void SegmentReader::pop_finished() {
   }
   frames_.set_end(top + 1);
   range_.objects.set_end(last);
+  heap.note_lasting(words * sizeof(Value));
   input = in;
   return !is_stuck;
 }
@@ -116,7 +118,10 @@ void SegmentReader::read_next(ByteReader& in) {
   if (address) op = reader_.read_op(in);
   const auto number = static_cast<uint32_t>(range_.objects.size());
   const size_t depth = frames_.size();
-  const Value value = is_reference(op) ? read_reference(in, op, parent) : read_value(in, op, parent.next);
+  if (address && op == op::kCopy) malformed("a second address");
+  const Value value = op == op::kCopy    ? read_copy(in, parent)
+                      : is_reference(op) ? read_reference(in, op, parent)
+                                         : read_value(in, op, parent.next);
   tables_.heap.write(range_.objects[parent.number].pointer(parent.next), value);
   if (!address) return;
   if (range_.objects.size() == number) malformed("a second address");
@@ -147,24 +152,51 @@ Value SegmentReader::read_value(ByteReader& in, uint8_t op, uint32_t field) {
     if (op == op::kBytes) std::ranges::copy(in.raw(object.bytes().size()), object.data());
     return object;
   }
+  if (op == op::kBytes) unread_bytes_ = object.bytes().size();
+  return add_object(object, field);
+}
+
+Value SegmentReader::add_object(Value object, uint32_t field) {
   const auto number = static_cast<uint32_t>(range_.objects.size());
   range_.objects.push() = object;
   if (tables_.heap.is_young(object)) range_.young.push_back(number);
   if (can_mark(object)) change_marks(object, kSealedMarks, 0);
-  if (op == op::kBytes) unread_bytes_ = object.bytes().size();
   if (const auto count = static_cast<uint32_t>(object.header().pointer_count()))
     frames_.push() = {number, 0, count, field, 1, kNone};
   return object;
 }
 
+// A path cannot lead through a thunk.
+Value SegmentReader::read_copy(ByteReader& in, const Frame& parent) {
+  const Address address = reader_.take_address();
+  const Value thunk = reader_.read_contents(in, reader_.read_op(in));
+  if (thunk.kind() != Kind::Thunk) malformed("a copy that is no thunk");
+  copies_.push_back({address, static_cast<uint32_t>(range_.objects.size()), parent.number, parent.next});
+  add_object(thunk, parent.next);
+  if (thunk.header().pointers() > 0)
+    positions_.set_route(frames_.end()[-1].position = positions_.add(Positions::kRoot, 0), {});
+  return thunk;
+}
+
+// The hold comes first, since a copy that is not needed releases it.
+void SegmentReader::take_copies() {
+  for (const Copy& copy : copies_) {
+    tables_.links.write_address(tables_.links.add(sender_, Item::Hold), copy.address, sender_);
+    tables_.holds.confirm(copy.address);
+    const Value thunk = range_.objects[copy.number];
+    const Value value = mentions_.take_copy(copy.address, thunk, sender_);
+    if (value != thunk) tables_.heap.write(range_.objects[copy.parent].pointer(copy.field), value);
+    tables_.holds.add(kSelf, tables_.directory.find(copy.address));
+    segment_.add_copy(copy.address, {});
+  }
+  for (const Copy& copy : copies_) range_.objects[copy.number] = {};
+}
+
 // Gives an immediate for an exit.
 Value SegmentReader::read_reference(ByteReader& in, uint8_t op, const Frame& parent) {
-  const bool is_lazy = op == op::kLazy;
-  if (is_lazy) op = in.byte();
-  if (!is_reference(op) || op == op::kLazy) malformed("a lazy value that is no reference");
-  const PeerId source = op == op::kThere ? reader_.read_peer(in) : segment_.name().origin;
-  const Address address = reader_.take_address();
-  bool is_known = op == op::kKnown;
+  const PacketReader::Reference reference = reader_.read_reference(in, op);
+  const Address address = reference.address;
+  bool is_known = reference.is_known;
   if (is_known && Ranges::covers(address)) {
     if (const Ranges::Found found = tables_.ranges.find(address); found && found.value().is_evaluated()) {
       segment_.add_base(*found.range);
@@ -172,9 +204,10 @@ Value SegmentReader::read_reference(ByteReader& in, uint8_t op, const Frame& par
     }
     is_known = tables_.ranges.range_of(address) != nullptr;
   }
-  exits_.push_back({{address, sender_, source, false, is_known, is_lazy},
-                    parent.number,
-                    {position_of_top(), parent.next}});
+  exits_.push_back(
+      {{address, sender_, reference.source, false, is_known, reference.is_lazy, reference.length},
+       parent.number,
+       {position_of_top(), parent.next}});
   return {};
 }
 
@@ -206,6 +239,7 @@ Value SegmentReader::value_of(const Name& name) const {
 std::vector<Id> SegmentReader::finish(Tripwire::Sample sample, size_t most_bytes_each) {
   if (frames_.size() > 0 || unread_bytes_ > 0) malformed("a segment ends early");
   set_routes();
+  // An evaluator may enter a copy as soon as it resolves a placeholder, so the exits are filled in first.
   std::vector<Id> made;
   for (const Exit& exit : exits_) {
     const Mentions::Taken taken = mentions_.take_reference(exit.reference, exit.place);
@@ -214,6 +248,7 @@ std::vector<Id> SegmentReader::finish(Tripwire::Sample sample, size_t most_bytes
     segment_.add_exit(taken.entry);
     if (taken.made != 0) made.push_back(taken.made);
   }
+  take_copies();
   match_names();
   match_range();
   resolve(sample, most_bytes_each);

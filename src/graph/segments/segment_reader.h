@@ -1,6 +1,6 @@
-// Unpacks one segment, a chunk at a time. Collections may come between chunks. Until finish(), its objects
-// are unfinished, and nothing but the segment leads to them. Malformed input throws Error, after which the
-// segment must be dropped. It is safe beside running evaluators, and otherwise not thread-safe.
+// Unpacks one segment, a chunk at a time. Until finish(), its objects are unfinished, and nothing but the
+// segment leads to them. Malformed input throws Error, after which the segment must be dropped. Not
+// thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -18,6 +18,7 @@ class SegmentReader {
   // `sender` keeps the exits until it is asked for holds.
   SegmentReader(Tables& tables, Segment& segment, PeerId sender);
 
+  // It needs only Access, and passes safe points.
   void read_chunk(std::string_view chunk);
   // Makes the exits, and resolves every placeholder for which the segment has a value. Some that nothing
   // waits for become tripwires, which share the sample's bytes.
@@ -49,11 +50,21 @@ class SegmentReader {
     Mentions::Place place;
   };
 
+  struct Copy {
+    Address address;
+    uint32_t number = 0;
+    uint32_t parent = 0;
+    uint32_t field = 0;
+  };
+
   bool read_stretch(ByteReader& in);
   void read_root(ByteReader& in);
   void read_next(ByteReader& in);
   Value read_value(ByteReader& in, uint8_t op, uint32_t field);
   Value read_reference(ByteReader& in, uint8_t op, const Frame& parent);
+  Value read_copy(ByteReader& in, const Frame& parent);
+  Value add_object(Value object, uint32_t field);
+  void take_copies();
   void read_piece(ByteReader& in);
   void pop_finished();
   uint32_t position_of_top();
@@ -78,6 +89,7 @@ class SegmentReader {
   size_t unread_bytes_ = 0;  // Of the last object.
   std::vector<Name> names_;
   std::vector<Exit> exits_;
+  std::vector<Copy> copies_;
   std::vector<std::pair<Entry, Value>> matches_;  // Placeholders, and their values.
 };
 

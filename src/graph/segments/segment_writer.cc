@@ -12,7 +12,12 @@ constexpr size_t kStretchBytes = 1024;
 constexpr size_t kMaxSegmentBytes = size_t{1} << 30;
 // A segment's objects take many times its size, and must be a small part of the memory limit.
 constexpr size_t kLimitPerSegment = 64;
+// Exits that could be avoided may take one part in so many of what is spent.
+constexpr size_t kCutShare = 4;
 constexpr size_t kKnownShare = 32;
+constexpr size_t kAheadPointers = 1024;
+// Evaluating ahead spends the allowance too.
+constexpr Duration kTimePerByte = 20ns;
 
 constexpr uint64_t kSealedMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Sent);
 constexpr uint64_t kNotableMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Named);
@@ -31,7 +36,7 @@ SegmentWriter::SegmentWriter(Tables& tables, Segment& segment, Plan plan)
 bool SegmentWriter::should_cut() const {
   const size_t spent = spent_bytes();
   if (spent >= most_bytes_) return true;
-  const size_t most_exits = spent / exit_bytes(tables_.options);
+  const size_t most_exits = spent / (kCutShare * exit_bytes(tables_.options));
   if (spent < plan_.allowance_bytes || frames_.size() > most_exits) return false;
   size_t exits = 0;
   for (const Frame& frame : frames_) exits += frame.end - frame.next;
@@ -40,20 +45,70 @@ bool SegmentWriter::should_cut() const {
 
 std::string SegmentWriter::write_chunk() {
   // Exits take longer than their bytes.
-  const size_t end = spent_bytes() + chunk_bytes_;
-  for (size_t next_look = 0; spent_bytes() < end && !is_done();) {
+  if (writer_.size() == 0) chunk_end_ = spent_bytes() + chunk_bytes_;
+  for (size_t next_look = 0; spent_bytes() < chunk_end_ && !is_done(); tables_.heap.safe_point()) {
+    if (must_evaluate()) return {};
     if (!is_cut_ && spent_bytes() >= next_look) {
       is_cut_ = should_cut();
       next_look = spent_bytes() + kStretchBytes;
     } else if (unwritten_bytes_ > 0) {
-      put_piece(end - spent_bytes());
+      put_piece(chunk_end_ - spent_bytes());
     } else if (frames_.size() == 0) {
       put_root();
-    } else if (is_cut_ || !put_stretch(std::min(kStretchBytes, end - spent_bytes()))) {
+    } else if (is_cut_ || !put_stretch(std::min(kStretchBytes, chunk_end_ - spent_bytes()))) {
       put_next();
     }
   }
   return writer_.take_chunk();
+}
+
+bool SegmentWriter::should_evaluate() {
+  const auto [root, depth, rest] = branch_;
+  const Frame& top = frames_.end()[-1];
+  // The frame of the thunk itself has not moved on.
+  const uint32_t own = frames_.size() == depth ? 1 : 0;
+  const bool is_same_branch = root == next_root_ && frames_.size() >= depth &&
+                              (depth == 0 || (frames_[depth - 1].number == rest.number &&
+                                              frames_[depth - 1].next + own == rest.next));
+  if (is_cut_ || is_same_branch) return false;
+  if (skips_ > 0) {
+    --skips_;
+    return false;
+  }
+  if (top.next + 1 < top.end) {
+    branch_ = {next_root_, frames_.size(), {top.number, top.next + 1, top.end}};
+  } else {
+    branch_ = {next_root_, frames_.size() - 1, frames_.size() == 1 ? Frame{} : frames_.end()[-2]};
+  }
+  return true;
+}
+
+// It covers the pointers that the walk comes to next.
+void SegmentWriter::begin_evaluating() {
+  std::vector<Value> pending;
+  for (const Frame* frame = frames_.end(); frame != frames_.begin() && pending.size() < kAheadPointers;) {
+    --frame;
+    for (uint32_t field = frame->next; field < frame->end && pending.size() < kAheadPointers; ++field)
+      pending.push_back(range_.objects[frame->number].pointer(field));
+  }
+  const Value array = tables_.heap.allocate(Header::make(Kind::Array, pending.size()));
+  std::ranges::copy(pending, array.pointers().begin());
+  ahead_ = std::make_unique<Ahead>(
+      tables_,
+      graph::Plan{.reader = plan_.reader, .budget_bytes = chunk_bytes_ / 2 + 1, .order = Order::DepthFirst},
+      array);
+}
+
+bool SegmentWriter::evaluate() {
+  const Time start = tables_.host.now();
+  const bool has_ended = ahead_->run();
+  if (tables_.options.packet_bytes == 0)
+    segment_.evaluation_cost += (tables_.host.now() - start) / kTimePerByte;
+  if (!has_ended) return false;
+  skips_ = ahead_->has_evaluated() ? 0 : next_skips_;
+  next_skips_ = std::min(2 * skips_ + 1, kAheadPointers);
+  ahead_.reset();
+  return true;
 }
 
 void SegmentWriter::put_root() {
@@ -128,7 +183,10 @@ void SegmentWriter::put_next() {
   Frame& frame = frames_.end()[-1];
   const Value value =
       look(tables_.machine, follow_selectors(range_.objects[frame.number].pointer(frame.next)));
+  const bool is_thunk = !value.is_evaluated() && value.header().is_thunk();
+  if (is_thunk && should_evaluate()) return begin_evaluating();
   if (++frame.next == frame.end) frames_.set_end(&frame);
+  if (is_thunk && !is_cut_ && put_copy(value)) return;
   if (is_leaf(value)) return writer_.put_leaf(value);
   if (!value.is_evaluated() || tables_.arrays.is_lazy(value, plan_.reader)) return put_exit(value);
   if (put_mention(value)) return;
@@ -200,6 +258,23 @@ void SegmentWriter::put_piece(size_t bytes) {
   unwritten_bytes_ -= piece.size();
 }
 
+// See Note [Copies of thunks]. A second pointer to it is an exit, which finds the copy.
+bool SegmentWriter::put_copy(Value thunk) {
+  const Header header = thunk.header();
+  if (!tables_.thunks.suits(thunk, header, plan_.reader)) return false;
+  Directory& directory = tables_.directory;
+  const Entry entry = directory.name(thunk);
+  if (directory.has(entry, Flag::Settled) || copied_.contains(entry)) return false;
+  const std::optional<Value> copy = tables_.thunks.send(entry, thunk, header, kSelf);
+  if (!copy) return false;
+  copied_.insert(entry);
+  segment_.add_copy(directory.address(entry), *copy);
+  writer_.put_address(directory.address(entry));
+  writer_.put_reference(op::kCopy);
+  put_object(*copy);
+  return true;
+}
+
 void SegmentWriter::put_exit(Value value) {
   Directory& directory = tables_.directory;
   const Entry entry = directory.name(value);
@@ -210,6 +285,7 @@ void SegmentWriter::put_exit(Value value) {
   const PeerId source =
       record != nullptr && record->address == directory.address(entry) ? record->public_source() : kNoPeer;
   const bool forwards = source != kNoPeer && !tables_.links.is_suspected(source);
+  if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   put_reference(entry, forwards ? op::kThere : op::kHere, is_lazy);
   if (forwards) writer_.put_peer(source);
 }

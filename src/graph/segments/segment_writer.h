@@ -1,5 +1,4 @@
-// Seals one segment, a chunk at a time. Collections may come between chunks, but no eviction. It is safe
-// beside running evaluators, and otherwise not thread-safe.
+// Seals one segment, a chunk at a time. Collections may come at any call, but no eviction. Not thread-safe.
 //
 // Each root is written as kNamed with its address, and then as a value in the ops of a packet. So is any
 // object that another node holds, since a placeholder may stand for it. A chunk ends between ops, or within
@@ -8,13 +7,20 @@
 // Once the allowance is spent, the segment is cut at the first place where that costs less than what has been
 // written. For a list or a tree that is anywhere. A dense graph leaves an exit for each object, so it goes
 // whole.
+//
+// A cheap thunk is evaluated, or goes as a copy, just as for a packet. That is tried once for each branch,
+// since a stream would take all the room.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "graph/fetching/ahead.h"
 #include "graph/packets/packet_writer.h"
 #include "graph/segments/segment.h"
 
@@ -34,8 +40,11 @@ class SegmentWriter {
   // The segment's range is the open one.
   SegmentWriter(Tables& tables, Segment& segment, Plan plan);
 
-  // May give no bytes.
+  // It needs only Access, and passes safe points. Gives no bytes if it must first evaluate ahead.
   std::string write_chunk();
+  [[nodiscard]] bool must_evaluate() const { return ahead_ != nullptr; }
+  // Runs tasks. Returns false if it was interrupted, like Ahead::run.
+  bool evaluate();
   [[nodiscard]] bool is_done() const {
     return is_between_roots() && (is_cut_ || next_root_ == plan_.roots.size());
   }
@@ -57,6 +66,9 @@ class SegmentWriter {
   bool put_mention(Value object);
   void put_object(Value object);
   void put_piece(size_t bytes);
+  bool should_evaluate();
+  void begin_evaluating();
+  bool put_copy(Value thunk);
   void put_exit(Value value);
   void put_reference(Entry entry, uint8_t op, bool is_lazy);
 
@@ -70,7 +82,19 @@ class SegmentWriter {
   Scratch<Frame> frames_;
   size_t unwritten_bytes_ = 0;  // Of the last object.
   size_t next_root_ = 0;
+  size_t chunk_end_ = 0;  // In spent bytes.
   bool is_cut_ = false;
+
+  std::unique_ptr<Ahead> ahead_;
+  // Where the walk was to go on, after the thunk at which it last evaluated ahead.
+  struct Branch {
+    size_t root = 0;
+    size_t depth = 0;
+    Frame rest{};
+  } branch_;
+  size_t skips_ = 0;       // So many more thunks are left alone,
+  size_t next_skips_ = 1;  // and then so many if evaluating ahead fails again.
+  absl::flat_hash_set<Entry> copied_;
 };
 
 }  // namespace lazuli::graph

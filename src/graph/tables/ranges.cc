@@ -173,13 +173,14 @@ size_t Ranges::extent(Found found) {
   constexpr size_t kMaxFields = 8;
   const Range& range = *found.range;
   uint32_t last = found.number;
-  for (int steps = 0; steps < kMaxSteps; ++steps) {
+  const int most_steps = std::ranges::binary_search(range.starts, last) ? 0 : kMaxSteps;
+  for (int steps = 0; steps < most_steps; ++steps) {
     const Value object = range.objects[last];
     const uint32_t before = last;
     const std::span<Value> fields =
         object.is_evaluated() && !object.is_immediate() ? object.pointers() : std::span<Value>();
-    for (const Value field : fields.last(std::min(fields.size(), kMaxFields))) {
-      const Value child = follow(field);
+    for (size_t index = 0; index < fields.size(); index += fields.size() / kMaxFields + 1) {
+      const Value child = follow(fields[fields.size() - 1 - index]);
       if (!child.is_evaluated() || child.is_immediate()) continue;
       const Found other = &range == open_.get() ? find_open(child) : find_last(child);
       if (other.range == &range) last = std::max(last, other.number);

@@ -119,7 +119,8 @@ class Heaps {
         const std::vector<uint64_t> woken = node->machine.take_woken();
         for (const uint64_t token : woken) node->graph.on_woken(token);
         const Time start = lazuli::now();
-        const bool has_more = node->graph.step(now_) <= now_;
+        const bool has_more =
+            node->graph.step(now_) <= now_ || node->graph.stream() || node->graph.is_streaming();
         node->busy += lazuli::now() - start;
         is_busy = is_busy || has_more || !woken.empty() || !queue_.empty();
       }
