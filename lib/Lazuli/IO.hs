@@ -82,7 +82,11 @@ userError :: String -> IOError
 userError = UserError
 
 ioError :: IOError -> IO a
-ioError problem = action (\_ _ -> error (show problem))
+ioError problem = action (\_ _ -> failWith problem)
+
+failWith :: IOError -> a
+{-# NOINLINE failWith #-}
+failWith problem = error (show problem)
 
 -- Output
 

@@ -78,6 +78,8 @@ struct Var {
   bool is_action = false;      // A parameter of an IO action, which is probably run at most once.
   bool is_evaluated = false;  // Data, or a parameter whose argument has been evaluated as a strict field has.
   bool is_overgrown = false;  // A global into which the optimiser has inlined as much as it may.
+  bool hides_invariant = false;  // A function that is inlined early, so that work in it can leave a loop.
+  Rep result = Rep::Pointer;     // Of a worker that gives one number.
   Role role = Role::None;
   const Var* origin = nullptr;  // For profiles: the program's own global whose text binds this local.
   Usage usage;

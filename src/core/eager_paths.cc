@@ -56,6 +56,7 @@ class EagerPaths {
  private:
   // Adds the paths to every thunk in `expr`.
   void visit(Expr* expr, Expr* fuel) {
+    if (expr->kind == Kind::Case && expr->alts.empty()) return;
     if (expr->kind == Kind::LetRec && !expr->bindings[0].var->usage.is_join) add_twins(expr->bindings);
     if (!is_let(expr)) fresh_thunk_ = nullptr;
     Expr* body = expr->body;

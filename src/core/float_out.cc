@@ -5,11 +5,12 @@
 // A scrutinee or an alternative floats in the same way, and so do the cheap bindings that e needs. A list
 // from the library stays if it is used once, and is cheap or will fuse. This runs before inlining, and only
 // on the program's own code, which has no effects to move.
-
-#include <array>
-#include <string_view>
+//
+// It runs once more when results have been unboxed. Then only a call of one of the program's own functions
+// floats, if it gives a number, which cannot leak.
 
 #include "core/dependencies.h"
+#include "core/long_work.h"
 #include "core/passes.h"
 #include "core/terms.h"
 #include "core/traverse.h"
@@ -23,17 +24,6 @@ constexpr size_t kAliasSize = 12;  // A function this small is inlined without b
 // Grows with each enclosing lambda that may run twice.
 using Level = uint32_t;
 
-// Our library fuses more than GHC's. With these few, a program can count on an invariant list being made
-// once.
-bool is_fused_by_ghc(const Var* global) {
-  static constexpr std::array<std::string_view, 7> kExceptions = {
-      "Lazuli.List.!!",  "Lazuli.List.lookup",  "Lazuli.Sort.",   "Data.List.permutations",
-      "Data.List.group", "Data.List.intersect", "Data.List.inits"};
-  return is_library(global) && std::ranges::none_of(kExceptions, [&](std::string_view name) {
-           return global->name.starts_with(name);
-         });
-}
-
 // Such an expression stays where it is, or a long `do` block would take quadratic time.
 bool is_huge(const Expr* expr) {
   constexpr size_t kMostSize = 2000;
@@ -46,16 +36,15 @@ bool repeats(const Expr* lambda, const Var* name) {
 
 class Floater {
  public:
-  explicit Floater(Program& program) : program_(program) {}
+  enum class Stage : uint8_t { Early, Late };
+
+  Floater(Program& program, Stage stage) : program_(program), work_(program), stage_(stage) {}
 
   void run() {
     for (const BindingGroup& group : dependency_groups(program_.globals)) {
       for (const auto& [var, value] : group.bindings) {
         known_[var].folds_list = folds_list(var, value);
-        known_[var].fails = fails(value);
-        known_[var].may_loop = !known_[var].fails && (group.is_recursive || may_loop(value));
-        known_[var].makes_list = var->role == Role::Build || var->role == Role::Augment ||
-                                 (is_fused_by_ghc(var) && makes_list(value));
+        known_[var].function = value->kind == Kind::Lam ? value : nullptr;
       }
     }
     for (size_t i = program_.globals.size(); i-- > 0;) {
@@ -83,33 +72,10 @@ class Floater {
     Level level = 0;   // Where it is bound.
     Level lowest = 0;  // Where it could be.
     const Expr* let = nullptr;
+    const Expr* function = nullptr;
     bool floats = false;
-    bool may_loop = true;
-    bool fails = false;
-    bool makes_list = false;
     bool folds_list = false;
   };
-
-  bool fails(const Expr* expr) {
-    if (is_let(expr) || expr->kind == Kind::Lam || expr->kind == Kind::App) return fails(expr->body);
-    if (expr->alts.size() == 1) return fails(expr->alts[0].body);
-    if (expr->kind == Kind::Var) return known_[expr->var].fails;
-    return expr->kind == Kind::Prim && expr->primitive == Primitive::Raise;
-  }
-
-  // What it takes to report an error does not count. Arithmetic on large Integers does.
-  bool may_loop(const Expr* expr) { return !fails(expr) && has_long_step(expr); }
-
-  bool has_long_step(const Expr* expr) {
-    if (expr->kind == Kind::Var) return expr->var->is_global && known_[expr->var].may_loop;
-    bool found = expr->kind == Kind::LetRec ||
-                 (expr->kind == Kind::Prim && info(expr->primitive).where == PrimitiveInfo::Where::Runtime);
-    for_each_child(*expr, [&](const Expr* child) {
-      const bool is_continuation = child == expr->body || expr->alts.size() == 1;
-      found = found || (is_continuation ? has_long_step(child) : may_loop(child));
-    });
-    return found;
-  }
 
   // Whether GHC too would fuse this global with a list that it is given. If not, GHC floats the list.
   bool folds_list(const Var* var, const Expr* value) {
@@ -128,33 +94,62 @@ class Floater {
     });
   }
 
-  bool is_expensive(const Expr* expr) {
-    bool calls_local = false;
-    for_each_node(expr, [&](const Expr* node) {
-      calls_local |= node->kind == Kind::App && head_of(node) != nullptr && !head_of(node)->is_global;
-    });
-    return !is_value(expr) && !is_atom(expr) && (calls_local || may_loop(expr));
-  }
-
-  bool makes_list(const Expr* expr) {
-    if (expr->kind == Kind::Var) return known_[expr->var].makes_list;
-    if (is_let(expr) || expr->kind == Kind::Lam || expr->kind == Kind::App) return makes_list(expr->body);
-    return std::ranges::any_of(expr->alts, [&](const Alt& alt) { return makes_list(alt.body); });
-  }
-
   // A list that is used once is not kept if it will fuse, or if making an item costs no more than reading
   // one.
   bool is_better_remade(const Var* var, const Expr* value) {
-    if (var->usage.count != 1 || var->usage.is_repeated || !makes_list(value)) return false;
+    if (var->usage.count != 1 || var->usage.is_repeated || !work_.makes_list(value)) return false;
     bool has_costly_items = false;
     for_each_node(value, [&](const Expr* node) {
       if (node->kind != Kind::Var) return;
       const Known& known = known_[node->var];
-      has_costly_items |= node->var->is_global
-                              ? known.may_loop && !known.makes_list && node->var->role == Role::None
-                              : known.let != nullptr && known.let->bindings[0].value->kind == Kind::Lam;
+      has_costly_items |=
+          node->var->is_global
+              ? work_.may_loop(node->var) && !work_.makes_list(node) && node->var->role == Role::None
+              : known.let != nullptr && known.let->bindings[0].value->kind == Kind::Lam;
     });
     return is_folded_[var] || !has_costly_items;
+  }
+
+  bool is_worth_floating(const Var* var, const Expr* value) {
+    if (stage_ == Stage::Late) return is_number_[var];
+    return work_.is_expensive(value) && !is_better_remade(var, value) && !only_makes_function(value);
+  }
+
+  // A recursive call that only makes a closure. Sharing it would keep the function from taking more
+  // arguments.
+  bool only_makes_function(const Expr* expr) {
+    const auto is_quick = [&](const Expr* part) {
+      for (; part->kind == Kind::Let; part = part->body) {
+        const Expr* value = part->bindings[0].value;
+        if (!is_value(value) && work_.may_loop(value)) return static_cast<const Expr*>(nullptr);
+      }
+      return part;
+    };
+    while (is_let(expr)) expr = expr->body;
+    const Var* head = expr->kind == Kind::App ? head_of(expr) : nullptr;
+    const Expr* callee = head != nullptr && head->usage.is_loop_breaker ? known_[head].function : nullptr;
+    const Expr* result =
+        callee != nullptr && expr->args.size() == callee->params.size() ? is_quick(callee->body) : nullptr;
+    if (result == nullptr || result->kind == Kind::Lam) return result != nullptr;
+    const Expr* last = head_of(result) != nullptr ? known_[head_of(result)].function : nullptr;
+    return last != nullptr && result->args.size() < last->params.size();
+  }
+
+  // Boxes the result of a call that could float, in a thunk that then does.
+  void name_number(Expr*& call, Level level) {
+    const Var* function = call->kind == Kind::App ? head_of(call) : nullptr;
+    if (function == nullptr || function->result == Rep::Pointer || function->usage.is_join) return;
+    const bool is_own = function->is_global ? !is_library(function) && work_.may_loop(function)
+                                            : function->origin != nullptr && function->usage.is_loop_breaker;
+    if (!is_own || level == floor_ || lowest_level(call) == level) return;
+    const Constructor* box = function->result == Rep::Word ? program_.word_box : program_.double_box;
+    Var* name = program_.new_var("t");
+    Var* computed = program_.new_var("r", function->result);
+    Var* read = program_.new_var("r", function->result);
+    is_number_[name] = true;
+    call = program_.let(
+        name, force(program_, call, computed, program_.con(box, {program_.ref(computed)})),
+        force(program_, program_.ref(name), program_.new_var("_"), program_.ref(read), box, {read}));
   }
 
   Level lowest_level(const Expr* expr) {
@@ -179,7 +174,9 @@ class Floater {
       return;
     }
     for_each_binder(*expr, [&](const Var* var) { known_[var] = {level, level}; });
-    if (expr->kind == Kind::Case && level > floor_) {
+    if (stage_ == Stage::Late) {
+      for_each_child(*expr, [&](Expr*& child) { name_number(child, level); });
+    } else if (expr->kind == Kind::Case && level > floor_) {
       if (expr->var->rep == Rep::Pointer) name_invariant(expr->body, level);
       for (Alt& alt : expr->alts) {
         if (!is_plain_library_call(alt.body)) name_invariant(alt.body, level);
@@ -200,7 +197,7 @@ class Floater {
     const Expr* call = expr;
     while (is_let(call)) call = call->body;
     if (call->kind != Kind::App || head_of(call) == nullptr || head_of(call)->usage.is_join) return;
-    if (makes_list(call) || is_huge(expr) || lowest_level(expr) == level) return;
+    if (work_.makes_list(call) || is_huge(expr) || lowest_level(expr) == level) return;
     Var* name = program_.new_var("t");
     expr = program_.let(name, expr, program_.ref(name));
   }
@@ -211,11 +208,15 @@ class Floater {
       const bool is_pinned = (var->usage.is_join && value->kind == Kind::Lam) || is_huge(value);
       lowest = std::max(lowest, is_pinned || level == floor_ ? level : lowest_level(value));
     }
-    for (const Binding& binding : expr->bindings) known_[binding.var] = {level, lowest, expr};
+    for (const Binding& binding : expr->bindings)
+      known_[binding.var] = {level, lowest, expr, binding.value->kind == Kind::Lam ? binding.value : nullptr};
     for (const auto& [var, value] : expr->bindings) {
-      if (lowest < level && is_expensive(value) && !is_better_remade(var, value)) float_binding(var);
+      if (lowest < level && is_worth_floating(var, value)) float_binding(var);
     }
-    for (const auto& [var, value] : expr->bindings) plan(value, level, var);
+    for (const auto& [var, value] : expr->bindings) {
+      if (!is_number_[var]) plan(value, level, var);
+    }
+    if (stage_ == Stage::Late) name_number(expr->body, level);
     plan(expr->body, level);
   }
 
@@ -264,7 +265,10 @@ class Floater {
   }
 
   Program& program_;
+  LongWork work_;
+  Stage stage_;
   VarTable<Known> known_;
+  VarTable<bool> is_number_;
   VarTable<bool> is_folded_;
   Level floor_ = 0;  // Level 0 is the top. Nothing leaves a constant for it, to live as long as the job.
   std::vector<std::vector<Binding>> floated_;  // By the level that they go to.
@@ -272,6 +276,7 @@ class Floater {
 
 }  // namespace
 
-void float_out(Program& program) { Floater(program).run(); }
+void float_out(Program& program) { Floater(program, Floater::Stage::Early).run(); }
+void float_numbers(Program& program) { Floater(program, Floater::Stage::Late).run(); }
 
 }  // namespace lazuli::core

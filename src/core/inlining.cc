@@ -102,6 +102,9 @@ Guidance study(const Expr* lambda) {
 bool should_inline(const Var* function, const Guidance& guidance, const CallSite& site) {
   if (guidance.size > kLargestSize) return false;
   if (function->inlining == Inlining::Always && site.phase != Phase::Own) return true;
+  if (site.phase == Phase::Own &&
+      (function->hides_invariant || (function->is_global && is_library(function))))
+    return true;
   const Usage& usage = function->usage;
   if (usage.count == 1 && !usage.is_copied && !is_loop_exit(function) && guidance.size <= kOnlyCallSize)
     return true;

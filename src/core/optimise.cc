@@ -33,6 +33,7 @@ class Pipeline {
     run("float-in", float_in);
     run("float-out", float_out);
     // Inlining the program's own functions into its loops shows more invariants.
+    run("invariants", find_hidden_invariants);
     simplify_once(Phase::Own);
     run("float-in", float_in);
     run("float-out", float_out);
@@ -64,6 +65,7 @@ class Pipeline {
 
   void conclude() {
     simplify_once(Phase::Last);
+    run("float-numbers", float_numbers);
     run("float-in", float_in);
     spell_out_strings(program_, kMostStaticCharacters);
     run("eager-paths", add_eager_paths);

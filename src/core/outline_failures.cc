@@ -27,7 +27,8 @@ class Outliner {
  private:
   static bool is_worth_moving(const Expr* expr) {
     const Expr* end = expr;
-    while (is_let(end)) end = end->body;
+    while (is_let(end) || (end->alts.size() == 1 && is_droppable(end->body)))
+      end = is_let(end) ? end->body : end->alts[0].body;
     return end->kind == Kind::Case && end->alts.empty() && (end != expr || head_of(end->body) == nullptr);
   }
 

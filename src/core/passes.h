@@ -11,7 +11,7 @@ namespace lazuli::core {
 
 // What the simplifier may do.
 enum class Phase : uint8_t {
-  Own,     // Leave the library alone, so that none of its effects are exposed.
+  Own,     // Leave the library alone but for combinators, so that none of its effects are exposed.
   Fusion,  // Fuse foldr with build, and inline neither.
   Main,    // Inline them.
   Last,    // Also use an existing constructor value instead of an equal one.
@@ -23,6 +23,8 @@ void split_definitions(Program& program);     // Likewise.
 bool precompute_constants(Program& program);  // Says whether anything changed.
 void normalise(Program& program);
 void float_out(Program& program);                                  // *
+void float_numbers(Program& program);                              // *
+void find_hidden_invariants(Program& program);                     // *
 void float_in(Program& program);                                   // *
 void simplify(Program& program, Phase phase);                      // *
 bool expand_arities(Program& program);                             // * Says whether anything changed.

@@ -5,6 +5,9 @@
 //
 // A list is cheap if each step does a little arithmetic and gives an item. It must also use all of whatever
 // it takes apart: its inputs now live as long as it did, and a field that it skips could hold anything.
+//
+// A list that is also kept is remade only if it is a range. A fold over it may be there to evaluate it, in a
+// spark.
 #include "core/passes.h"
 #include "core/terms.h"
 #include "core/traverse.h"
@@ -14,6 +17,7 @@ namespace {
 
 constexpr size_t kMostSize = 70;
 constexpr size_t kMostCopies = 12;
+constexpr size_t kMostRangeSteps = 3;  // Two tests and an increment.
 
 bool is_fold(const Expr* expr) {
   const Var* head = expr->kind == Kind::App ? head_of(expr) : nullptr;
@@ -84,12 +88,19 @@ bool is_cheap_list(const Binding& binding) {
 
 class Remaker {
  public:
-  explicit Remaker(Program& program) : program_(program) {}
+  explicit Remaker(Program& program) : program_(program) {
+    for (const Binding& global : program.globals) {
+      for_each_node(global.value, [&](const Expr* node) {
+        if (is_fold(node) && head_of(node->args[2]) != nullptr) ++folds_[head_of(node->args[2])];
+      });
+    }
+  }
 
   void visit(Expr*& expr) {
     if (expr->kind == Kind::Let) {
       Binding& binding = expr->bindings[0];
-      const bool is_cheap = is_cheap_list(binding);
+      const bool is_cheap =
+          is_cheap_list(binding) && (is_range(binding.value) || only_folds_use(binding.var));
       visit(binding.value);
       if (is_cheap && code_size(binding.value, kMostSize) <= kMostSize) lists_[binding.var] = binding.value;
       return visit(expr->body);
@@ -103,7 +114,16 @@ class Remaker {
   }
 
  private:
+  bool only_folds_use(const Var* list) { return folds_[list] == list->usage.count; }
+
+  static bool is_range(const Expr* list) {
+    size_t steps = 0;
+    for_each_node(list, [&](const Expr* node) { steps += node->kind == Kind::Prim ? 1 : 0; });
+    return steps <= kMostRangeSteps;
+  }
+
   Program& program_;
+  VarTable<uint32_t> folds_;
   VarTable<const Expr*> lists_;
 };
 

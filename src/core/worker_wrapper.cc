@@ -193,6 +193,9 @@ class Splitter {
     worker->is_global = binding.var->is_global;
     worker->inlining = binding.var->inlining == Inlining::Never ? Inlining::Never : Inlining::Auto;
     worker->is_overgrown = binding.var->is_overgrown;
+    worker->origin = binding.var->origin;
+    worker->result = result.product != nullptr && is_box(result.product) ? result.product->fields[0].rep
+                                                                         : binding.var->result;
     binding.var->inlining = Inlining::Always;
 
     const Expr* original = binding.value;

@@ -194,6 +194,34 @@ TEST(Optimise, FloatsAnInvariantThatInliningShows) {
   EXPECT_EQ(loops_that_call(subject.code(), "Main.slow"), 0U) << subject.text();
 }
 
+TEST(Optimise, FloatsAnInvariantThatAFunctionOfTwoArgumentsHides) {
+  const Subject subject(
+      std::string(kSlow) +
+      "g x t = if x < 0 then x `div` 3 + x `mod` 7 else (x * slow t + x `mod` 17 + x `div` 5) `mod` 9\n"
+      "f :: Int -> Int\nf n = sum (map (flip g n) [1 .. n]) + g 4 (n + 1)");
+  EXPECT_GT(count_calls(subject.code(), "Main.slow"), 0) << subject.text();
+  EXPECT_EQ(loops_that_call(subject.code(), "Main.slow"), 0) << subject.text();
+}
+
+TEST(Optimise, FloatsAConstantThatUnboxingShows) {
+  const Subject subject(std::string(kSlow) +
+                        "f :: Int -> Int\nf n = slow (if n < 0 then 2000000 else 1000000)");
+  EXPECT_EQ(count_calls(subject.code(), "Main.slow"), 0) << subject.text();
+}
+
+TEST(Optimise, DoesNotRemakeAListThatASparkEvaluates) {
+  const Subject subject("f :: Int -> [Int]\nf n = [n * k `mod` 1001 | k <- [1 .. n]] `using` rdeepseq");
+  const auto computes_and_keeps_nothing = [](const Expr* loop) {
+    const auto is_remainder = [](const Expr* node) {
+      return node->kind == Kind::Prim && node->primitive == Primitive::Rem;
+    };
+    const auto is_cell = [](const Expr* node) { return node->kind == Kind::Con && node->args.size() == 2; };
+    return loop->kind == Kind::LetRec && count_nodes(loop->bindings[0].value, is_remainder) > 0 &&
+           count_nodes(loop->bindings[0].value, is_cell) == 0;
+  };
+  EXPECT_EQ(count_nodes(subject.code(), computes_and_keeps_nothing), 0) << subject.text();
+}
+
 TEST(Optimise, DoesNotMoveWorkIntoAnActionThatIsRepeated) {
   const auto program = compile("import Control.Monad\n" + std::string(kSlow) +
                                "main = readLn >>= \\n -> let k = slow n in replicateM_ n (print k)");
