@@ -32,6 +32,7 @@ static_assert(REGISTER_BARRIER == offsetof(Registers, barrier));
 static_assert(REGISTER_NURSERIES == offsetof(Registers, nurseries));
 static_assert(REGISTER_PAGE_OWNERS == offsetof(Registers, page_owners));
 static_assert(NURSERY_PAGE_SHIFT == abi::kNurseryPageShift && NURSERY_PAGES == abi::kNurseryPages);
+static_assert(YOUNG_SHIFT == abi::kYoungShift);
 static_assert(KIND_SELECTOR == static_cast<int>(Kind::Selector));
 static_assert(REGISTER_UPDATABLE == offsetof(Registers, updatable));
 static_assert(REGISTER_NEXT_CODE == offsetof(Registers, next_code));

@@ -43,12 +43,19 @@ lazuli_stubs:
         mov [rbp + 8], r12
         movabs rax, HEADER_INDIRECTION
         mov [rbp], rax
+        mov rax, r12
+        xor rax, r13
+        shr rax, YOUNG_SHIFT
+        jnz 2f
         add rbp, 8
         mov rax, qword ptr gs:[REGISTER_WRITTEN]
         mov [r13], rax
         mov [r13 + 8], rbp
         mov qword ptr gs:[REGISTER_WRITTEN], r13
         lea rax, [r13 + 16]
+        mov rdx, r12
+        ret
+2:      mov rax, r13
         mov rdx, r12
         ret
 1:      mov rbx, r12
