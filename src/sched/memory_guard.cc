@@ -102,7 +102,9 @@ void MemoryGuard::park_hoarders(size_t limit_bytes) {
   });
   size_t total_bytes = 0;
   for (const TaskRecord* task : hoarders) total_bytes += tasks.hoard_bytes(*task);
-  if (total_bytes <= budget_bytes) return;
+  // Each evaluator has a budget, as if it were a node.
+  if (total_bytes <= std::min(limit_bytes / 4, machine_.evaluators() * budget_bytes))
+    std::erase_if(hoarders, [&](const TaskRecord* task) { return tasks.hoard_bytes(*task) <= budget_bytes; });
   for (TaskRecord* task : hoarders) tasks.set_aside(*task, Aside::kParked);
 }
 
