@@ -139,7 +139,4 @@ struct Frame {
   std::span<const uint16_t> roots;  // Distinct word offsets; 0 is the word above the return address.
 };
 
-// Defined by the loader, for every return address in a mapped block. The collector calls it for each frame.
-Frame frame_at(uint32_t return_address);
-
 }  // namespace lazuli::abi

@@ -59,7 +59,7 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
   mark_dirty(self, id);
   const size_t bytes_before = task.stack.bytes();
   enter(self, task);
-  if (heap_.needs_collection() || heap_.should_stop()) task.stack.merge_updates(heap_);
+  task.stack.merge_updates(heap_);
   self.stack_bytes += task.stack.bytes() - bytes_before;
   if (const size_t most_bytes = std::min(heap_.limit_bytes(), Stack::kMaxBytes);
       task.stack.bytes() > most_bytes) {

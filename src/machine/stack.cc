@@ -10,21 +10,22 @@
 #include <ranges>
 
 #include "code/abi.h"
+#include "code/frame_table.h"
 #include "machine/registers.h"
 
 namespace lazuli::machine {
 namespace {
 
 constexpr size_t kWordBytes = sizeof(uint64_t);
-constexpr size_t kSlotBytes = 2 * Stack::kMaxBytes;  // The lowest pages are a guard.
-// The top of a slot has small pages, and stays committed while the slot is pooled.
-constexpr size_t kWarmBytes = size_t{2} << 20;
+constexpr size_t kSlotBytes = 2 * Stack::kMaxBytes;        // The lowest pages are a guard.
+constexpr size_t kSmallPagesBytes = heap::kHugePageBytes;  // At the top of a slot.
+constexpr size_t kWarmBytes = size_t{8} << 20;             // They stay committed while the slot is pooled.
 constexpr size_t kShallowBytes = size_t{16} << 10;
-// Beyond so many, deep stacks are copied out too. Those beyond the warm part may keep as many again.
+// Beyond so many, deep stacks are copied out too. Those beyond the small pages may keep as many again.
 constexpr size_t kMaxKeptSlots = 64;
 constexpr size_t kMaxIdleSlots = 32;
 constexpr size_t kBarrierFrames = 48;
-constexpr size_t kMinMergeWords = 64;
+constexpr size_t kMinMergeFrames = 16;
 
 using Slot = std::unique_ptr<heap::Region>;
 
@@ -37,8 +38,8 @@ class SlotPool {
       idle_.pop_back();
       return slot;
     }
-    Slot slot = std::make_unique<heap::Region>(kSlotBytes, kWarmBytes);
-    slot->use_huge_pages(0, kSlotBytes - kWarmBytes);
+    Slot slot = std::make_unique<heap::Region>(kSlotBytes, heap::kHugePageBytes);
+    slot->use_huge_pages(0, kSlotBytes - kSmallPagesBytes);
     LAZULI_CHECK(mprotect(slot->begin(), kWarmBytes, PROT_NONE) == 0);
     return slot;
   }
@@ -120,7 +121,7 @@ void Stack::suspend(const abi::Registers& registers) {
 void Stack::set_aside() {
   if (!slot_) return;
   if (bytes() > kShallowBytes &&
-      (is_kept_ || slots().kept < kMaxKeptSlots * (bytes() > kWarmBytes ? 2 : 1))) {
+      (is_kept_ || slots().kept < kMaxKeptSlots * (bytes() > kSmallPagesBytes ? 2 : 1))) {
     if (!std::exchange(is_kept_, true)) ++slots().kept;
     // Only its depth counts against the job's limit.
     if (const size_t needed_bytes = (2 * bytes() / kWarmBytes + 1) * kWarmBytes;
@@ -139,6 +140,7 @@ void Stack::clear() {
   release_slot();
   if (saved_.capacity() > kReusedWords) saved_ = std::vector<uint64_t>();
   barriers_ = std::vector<Barrier>();
+  has_update_runs_ = false;
   depth_words_ = 0;
 }
 
@@ -156,24 +158,28 @@ void Stack::remove_barriers() {
 }
 
 void Stack::merge_updates(heap::Heap& heap) {
-  if (depth_words_ < old_words() + kMinMergeWords) return;
+  // Another evaluator may collect at any time, and no frame is merged once it is old.
+  const bool is_due =
+      heap.needs_collection() || heap.should_stop() || depth_words_ - old_words() > 2 * merged_words_;
+  if (!has_update_runs_ || !is_due) return;
   uint64_t* const floor = base() - old_words();
   std::vector<uint64_t*> frames;
   bool has_run = false;
   bool after_update = false;
   for (uint64_t* at = base() - depth_words_; at < floor;) {
-    const abi::Frame frame = abi::frame_at(*at);
+    const abi::Frame& frame = code::frame_at(*at);
     has_run = has_run || (after_update && frame.only_updates);
     after_update = frame.only_updates;
     frames.push_back(at);
     at += 1 + frame.words;
   }
+  merged_words_ = depth_words_ - old_words();
   if (!has_run) return;
 
   uint64_t* top = floor;
   Value kept;  // The thunk that the frame below updates, if it does only that.
   for (uint64_t* at : std::ranges::reverse_view(frames)) {
-    const abi::Frame frame = abi::frame_at(*at);
+    const abi::Frame& frame = code::frame_at(*at);
     const Value thunk = frame.only_updates && frame.roots.size() == 1 ? root_of(at, frame.roots[0]) : Value{};
     if (!kept.is_immediate() && !thunk.is_immediate() && thunk.kind() == Kind::Blackhole) {
       heap.write(thunk.pointer(0), kept);
@@ -185,6 +191,7 @@ void Stack::merge_updates(heap::Heap& heap) {
     std::memmove(top, at, (1 + frame.words) * kWordBytes);
   }
   depth_words_ = base() - top;
+  merged_words_ = depth_words_ - old_words();
 }
 
 void Stack::for_each_thunk(size_t frames, absl::FunctionRef<bool(Value, uint32_t)> visit) const {
@@ -193,7 +200,7 @@ void Stack::for_each_thunk(size_t frames, absl::FunctionRef<bool(Value, uint32_t
     const uint64_t* const at = base() - depth;
     const bool is_barrier = barrier != barriers_.rend() && barrier->depth_words == depth;
     const auto address = static_cast<uint32_t>(is_barrier ? barrier++->return_address : *at);
-    const abi::Frame frame = abi::frame_at(address);
+    const abi::Frame& frame = code::frame_at(address);
     if (frame.thunk != abi::kNoThunk && !visit(Value{at[1 + frame.thunk]}, address)) return;
     depth -= 1 + frame.words;
   }
@@ -203,7 +210,7 @@ bool Stack::split(Value thunk, Value substitute, Stack& inner) {
   remove_barriers();
   uint64_t* const top = base() - depth_words_;
   for (uint64_t* at = top; at < base() - 1;) {
-    const abi::Frame frame = abi::frame_at(*at);
+    const abi::Frame& frame = code::frame_at(*at);
     uint64_t* const end = at + 1 + frame.words;
     if (frame.thunk != abi::kNoThunk && root_of(at, frame.thunk) == thunk) {
       for (const uint16_t offset : frame.roots) {
@@ -228,8 +235,12 @@ bool Stack::trace(heap::Collector& collector) {
   const auto old_barriers = static_cast<ptrdiff_t>(barriers_.size());
   bool any_young = false;
   size_t count = 0;
+  size_t followers = 0;  // Frames that only update, as does the one above them.
+  bool after_update = false;
   for (uint64_t* at = base() - depth_words_; at < floor; ++count) {
-    const abi::Frame frame = abi::frame_at(*at);
+    const abi::Frame& frame = code::frame_at(*at);
+    followers += static_cast<size_t>(after_update & frame.only_updates);
+    after_update = frame.only_updates;
     const bool is_deep = count >= kBarrierFrames;
     if (is_deep && count % kBarrierFrames == 0)
       barriers_.push_back({*at, static_cast<uint64_t>(base() - at)});
@@ -243,6 +254,8 @@ bool Stack::trace(heap::Collector& collector) {
     }
     at += 1 + frame.words;
   }
+  merged_words_ = 0;
+  has_update_runs_ = has_update_runs_ || followers >= kMinMergeFrames;
   std::reverse(barriers_.begin() + old_barriers, barriers_.end());
   for (const Barrier& barrier : barriers_ | std::views::drop(old_barriers)) {
     *(base() - barrier.depth_words) = abi::address(abi::Stub::Barrier);

@@ -47,7 +47,8 @@ class Stack {
   void clear();
 
   // Of a run of frames that only update thunks, keeps the deepest and makes the other thunks aliases of its
-  // own. So a loop through thunks runs in flat memory. Not during a collection.
+  // own. So a loop through thunks runs in flat memory. It starts once trace() has seen such runs. Not during
+  // a collection.
   void merge_updates(heap::Heap& heap);
   // Calls `visit` with the thunk and the return address of each thunk's frame among the innermost `frames`,
   // from the inside, until it returns false.
@@ -73,8 +74,10 @@ class Stack {
   std::unique_ptr<heap::Region> slot_;
   std::vector<uint64_t> saved_;
   std::vector<Barrier> barriers_;  // Deepest first.
-  bool is_kept_ = false;           // It has been set aside with its slot.
+  bool has_update_runs_ = false;
+  bool is_kept_ = false;  // It has been set aside with its slot.
   size_t depth_words_ = 0;
+  size_t merged_words_ = 0;  // What the last merge left of the frames that are not old.
   size_t peak_words_ = 0;
 };
 

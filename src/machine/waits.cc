@@ -77,6 +77,7 @@ Value Machine::spin_on(Evaluator& self, Value object) {
   if (!header.is_blackhole() || header.task() == self.current) return object;
   const Task& owner = tasks_[header.task()];
   for (const uint64_t end = __rdtsc() + kSpinTicks; is_owned(object, header.task()); cpu_relax()) {
+    private_thunks_.notice();
     if ((owner.runner == nullptr && header.task() != kClaimant) || __rdtsc() > end) return object;
   }
   return inspect(object);

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "code/abi.h"
+#include "code/frame_table.h"
 
 namespace lazuli::code {
 namespace {
@@ -154,9 +155,9 @@ TEST_F(LoaderTest, FindsTheFrameOfEachCall) {
   block.image.resize(16);
   block.call_sites = {{5, 3, false, {0, 2}}, {9, 1, true, {0}}};
   const uint32_t address = address_of(add(block));
-  EXPECT_EQ(abi::frame_at(address + 5).words, 3);
-  EXPECT_THAT(abi::frame_at(address + 5).roots, ElementsAre(0, 2));
-  EXPECT_TRUE(abi::frame_at(address + 9).only_updates);
+  EXPECT_EQ(code::frame_at(address + 5).words, 3);
+  EXPECT_THAT(code::frame_at(address + 5).roots, ElementsAre(0, 2));
+  EXPECT_TRUE(code::frame_at(address + 9).only_updates);
 }
 
 TEST_F(LoaderTest, PacksSmallBlocksIntoPagesThatAreNotWritable) {
