@@ -6,6 +6,9 @@
 //  - A loop passes a safe point on each round. Its jumps back share one.
 //  - So does a recursion: before an unknown call, and before a call of this or an earlier procedure of the
 //    group, since every cycle has one of those. A thunk needs none, since allocating it led to one.
+//  - So does the way back from a linear recursion, which may be millions of calls deep: other threads would
+//  wait
+//    for all of it. A path with two recursive calls is left alone, since trees are shallow.
 //  - A return of one Pointer, an update and an unknown call check for themselves, with no frame to describe.
 #include <absl/container/flat_hash_map.h>
 
@@ -76,7 +79,9 @@ class Placer {
  private:
   struct State {
     size_t debt_bytes = 0;
-    bool has_checked = true;  // On every path from the start of the procedure, or of the last loop.
+    bool has_checked = true;    // On every path from the start of the procedure, or of the last loop.
+    size_t recursions = 0;      // The most calls that may recurse, on any path to here.
+    bool is_unwinding = false;  // One has returned since the last check.
   };
 
   void place(Label label) {
@@ -90,9 +95,13 @@ class Placer {
       } else if (needs_check(instruction, label, state)) {
         instruction.checks_heap = can_check(instruction);
         if (!instruction.checks_heap) placed.push_back({Op::SafePoint});
-        state = {};
+        state = {.recursions = state.recursions};
       }
-      if (instruction.op == Op::SafePoint) state = {};
+      if (instruction.op == Op::SafePoint) state = {.recursions = state.recursions};
+      if (instruction.op == Op::Call && may_recurse(instruction.args[0])) {
+        ++state.recursions;
+        state.is_unwinding = true;
+      }
       state.debt_bytes += most_bytes_allocated(instruction);
       placed.push_back(std::move(instruction));
     }
@@ -100,6 +109,8 @@ class Placer {
       if (target >= starts_.size()) continue;
       starts_[target].debt_bytes = std::max(starts_[target].debt_bytes, state.debt_bytes);
       starts_[target].has_checked = starts_[target].has_checked && state.has_checked;
+      starts_[target].recursions = std::max(starts_[target].recursions, state.recursions);
+      starts_[target].is_unwinding = starts_[target].is_unwinding || state.is_unwinding;
     }
     procedure_.nodes[label].instructions = std::move(placed);
   }
@@ -119,10 +130,11 @@ class Placer {
     switch (instruction.op) {
       case Op::Evaluate:
       case Op::EvaluateWord:
-      case Op::Return:
       case Op::Enter:
       case Op::Update:
         return has_debt;
+      case Op::Return:
+        return has_debt || (state.is_unwinding && state.recursions == 1);
       case Op::FindCode:
         return has_debt || !state.has_checked;
       case Op::Call:

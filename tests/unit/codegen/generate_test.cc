@@ -81,6 +81,13 @@ TEST(Generate, FailsARecursionThatAllocatesNothingAtTheLimit) {
               HasSubstr("limit of 4 MiB, for one recursion"));
 }
 
+TEST(Generate, PassesSafePointsOnTheWayBackFromARecursion) {
+  const code::Executable executable = compile(R"(
+    (def deep (\ (n#) (case n# z# (0 E1) (_ (case (Sub n# 1) m# (_ (case (deep m#) r ((E1) E2) (_ E1))))))))
+    (def main (\ (u) (case (deep 100000) r (_ (I 7))))))");
+  EXPECT_GE(execute(executable, {.safe_points_per_run = 1000}).yields, 200);
+}
+
 TEST(Generate, BoxesWordsOnBothSidesOfTheImmediateLimit) {
   EXPECT_EQ(run("(add (I 36028797018963967) (I 1))"), "36028797018963968");
   EXPECT_EQ(run("(add (I 36028797018963968) (I -1))"), "36028797018963967");
