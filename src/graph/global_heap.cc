@@ -271,10 +271,8 @@ Time GlobalHeap::step(Time now) {
   next = std::min({next, parts.tables.thunks.step(now), parts.tables.arrays.step(now)});
   // A portion must not take in an unfinished object.
   if (parts.deposits.has_offer()) parts.intakes.shed();
-  for (int chunks = 0; chunks < 4 && is_streaming(); ++chunks) stream();
   parts.intakes.step();
   next = std::min(next, parts.outlets.step(now));
-  if (is_streaming()) next = now;
   parts.fetcher.fetch_deferred();
   next = std::min(next, parts.cycles.step(now));
   const uint64_t collections = parts.tables.heap.statistics().major_collections;

@@ -180,7 +180,25 @@ Time Evaluation::serve(Time& now) {
     attend(now);
   }
   pauses_.end(now);
-  return ending_ ? kNever : due();
+  if (ending_) return kNever;
+  return global_heap_.is_streaming() && stream(now) ? now : due();
+}
+
+// The other evaluators run meanwhile. Returns whether there is more.
+bool Evaluation::stream(Time& now) {
+  constexpr int kChunksPerTurn = 4;
+  const Time start = now;
+  try {
+    const heap::Heap::Access access(machine_.heap());
+    for (int chunks = 0; chunks < kChunksPerTurn && global_heap_.is_streaming(); ++chunks) {
+      if (global_heap_.stream()) next_graph_step_ = {};
+    }
+  } catch (const heap::OutOfMemory& error) {
+    end({Ending::Kind::kClusterError, error.what()});
+  }
+  now = context_.clock.read(now);
+  timeline_.add(Activity::kCommunicating, start, now);
+  return global_heap_.is_streaming();
 }
 
 Time Evaluation::due() const {
@@ -426,6 +444,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("abandoned_copies", graph.abandoned_copies);
   more("resumed_copies", graph.resumed_copies);
   more("loans_cancelled", graph.loans_cancelled);
+  more("segments", graph.segments);
   more("censuses", graph.censuses);
   more("census_collections", graph.census_collections);
   more("deposited_bytes", graph.deposited_bytes);

@@ -140,6 +140,7 @@ class Evaluation : public Rota::Work,
   uint8_t run_tasks(Time& now);
   // When the evaluators should next be stopped.
   [[nodiscard]] Time due() const;
+  bool stream(Time& now);
   void attend(Time& now);
   void follow_evaluators(uint8_t news, Time& now);
   void note_waiting(Time now);

@@ -51,7 +51,8 @@ Job::Job(const Context& context, RunId run, wire::Spec spec, sched::Roster roste
                 context.settings.evaluators),
       kept_(context.kept.open(Hash::of(spec_.job() + spec_.blocks())), tree_, spec_.is_restart(),
             std::bind_front(&Job::send_kept_work, this)),
-      processor_time_at_last_tally_(context.clock.process_time()) {
+      processor_time_at_last_tally_(context.clock.process_time()),
+      node_busy_at_last_tally_(context.rota.busy()) {
   context.rota.add(run, spec_.user());
 }
 
@@ -228,8 +229,11 @@ const wire::Tally& Job::own_tally() {
   const Duration lately = evaluated - std::exchange(evaluated_at_last_tally_, evaluated);
   // On a crowded machine, a slice takes longer than the processor spends on it.
   const Duration processor_time = context_.clock.process_time();
-  const Duration at_most = processor_time - std::exchange(processor_time_at_last_tally_, processor_time);
-  stats.set_cpu_seconds(stats.cpu_seconds() + seconds(std::min(lately, at_most)));
+  const Duration had = processor_time - std::exchange(processor_time_at_last_tally_, processor_time);
+  const Duration busy = context_.rota.busy();
+  const Duration wanted = std::max(busy - std::exchange(node_busy_at_last_tally_, busy), lately);
+  stats.set_cpu_seconds(stats.cpu_seconds() +
+                        seconds(lately) * (had < wanted ? seconds(had) / seconds(wanted) : 1));
   stats.set_nodes_used(totals[Activity::kEvaluating] > Duration{} ? 1 : 0);
   auto& more = *stats.mutable_more();
   // Threads spend much of a collection waiting for each other, so the speedup counts it once.

@@ -103,6 +103,7 @@ class Job {
   wire::Tally tally_;
   Duration evaluated_at_last_tally_{};
   Duration processor_time_at_last_tally_;
+  Duration node_busy_at_last_tally_;
   size_t crowded_bytes_ = 0;
   bool is_loading_ = true;
   bool is_draining_ = false;

@@ -60,8 +60,15 @@ void Rota::set_breadth(Key job, double breadth) {
 
 void Rota::charge(Key job, Duration time) {
   if (time == Duration{}) return;
+  seats_[0].busy = seats_[0].busy.load() + time;
   const std::scoped_lock lock(lock_);
   shares_.charge(job, time / seats_.size());
+}
+
+Duration Rota::busy() const {
+  Duration sum{};
+  for (const Seat& seat : seats_) sum += seat.busy;
+  return sum;
 }
 
 Time Rota::tick(Time now) {
@@ -146,6 +153,7 @@ bool Rota::run(Time& now) {
   visit(seat, find(seat.posts, job), [&](Work& work) { work.run(now); });
   seat.is_running.store(false, std::memory_order_release);
   seat.unbilled += now - start;
+  seat.busy.store(seat.busy.load() + (now - start), std::memory_order_relaxed);
   for (const Key other : seat.ready) {
     if (other != job)
       visit(seat, find(seat.posts, other), [&](Work& work) { work.on_passed_over(start, now); });

@@ -72,6 +72,8 @@ class Rota {
   void set_breadth(Key job, double breadth);
   // Time that the loop has spent on a job outside run().
   void charge(Key job, Duration time);
+  // For how long the evaluators have been at work on any job, summed.
+  [[nodiscard]] Duration busy() const;
   // Interrupts the other evaluators now and then. Returns when to call it again.
   Time tick(Time now);
   // The same as next_work(). Until its next run(), the loop is woken for work that nobody else is free to do.
@@ -94,6 +96,7 @@ class Rota {
   struct alignas(heap::kCacheLineBytes) Seat {
     std::atomic<const Post*> visiting = nullptr;
     std::atomic<bool> is_running = false;
+    std::atomic<Duration> busy{};
     // The rest is the evaluator's own.
     Posts posts;
     uint64_t version = 0;

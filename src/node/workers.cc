@@ -12,8 +12,11 @@
 namespace lazuli::node {
 namespace {
 
-// About twice what it takes to fall asleep and be woken.
-constexpr Duration kSearchTime = 100us;
+// Waking every thread takes a quarter of a millisecond, which rounds of a few milliseconds would pay each
+// time.
+constexpr Duration kSearchTime = 1ms;
+// Whoever has the work may be waiting for this core.
+constexpr Duration kYieldInterval = 10us;
 constexpr int kPausesPerLook = 8;
 
 }  // namespace
@@ -65,9 +68,13 @@ void Workers::work(Worker& self, size_t evaluator) {
 
 bool Workers::search() {
   Time time = now();
+  Time next_yield = time + kYieldInterval;
   for (const Time end = time + kSearchTime; time < end; time = now()) {
     if (rota_.next_work(time) <= time) return true;
     for (int pause = 0; pause < kPausesPerLook; ++pause) cpu_relax();
+    if (time < next_yield) continue;
+    std::this_thread::yield();
+    next_yield = time + kYieldInterval;
   }
   return false;
 }
