@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from contenders import Failure, call, local_cluster
+from contenders import Failure, Layout, call, local_cluster
 
 RUNS_ALONE = 3
 
@@ -51,6 +51,7 @@ def sweep(options: argparse.Namespace, cluster: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--nodes", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--threads", type=int, default=1, help="of each node")
     parser.add_argument("--jobs", type=int, default=30)
     parser.add_argument("--time-limit", type=float, default=60)
     parser.add_argument("--node-memory", default="2G")
@@ -58,7 +59,7 @@ def main() -> None:
     parser.add_argument("program", nargs="+", help="the main module and its arguments")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        with local_cluster(options.lazuli, Path(scratch) / "lab", options.nodes,
+        with local_cluster(options.lazuli, Path(scratch) / "lab", Layout(options.nodes, options.threads),
                            [f"--node-memory={options.node_memory}"]) as cluster:
             sweep(options, cluster)
 

@@ -28,6 +28,8 @@ constexpr double kSettlingSeconds = 0.3;
 constexpr double kMeasuredSeconds = 0.9;
 // Live data is seen only at major collections.
 constexpr double kMemoryMargin = 1.25;
+// After this, a job counts for the memory that it holds, and not for what it may come to or once held.
+constexpr double kGrownSeconds = 60;
 constexpr size_t kMaxGuesses = 1 << 16;
 // About how long a busy node takes to restore the credit that a user's short job has spent there.
 constexpr Duration kRecentRoot = 10s;
@@ -122,6 +124,10 @@ void JobQueue::on_report(const Hash& id, const Stats& stats, const Progress& pro
   guess.spreads = start.seen.spreads = stats.nodes_used() > 1;
   start.seen.node_bytes = node_bytes(stats);
   guess.node_bytes = std::max(guess.node_bytes, start.seen.node_bytes);
+  if (stats.run_seconds() > kGrownSeconds) {
+    const auto live_bytes = static_cast<uint64_t>(kMemoryMargin * static_cast<double>(progress.live_bytes()));
+    start.held_bytes = std::min(start.seen.node_bytes, live_bytes);
+  }
 
   const double span = stats.run_seconds() - start.run_seconds;
   if (span < (start.run_seconds == 0 ? kSettlingSeconds : kMeasuredSeconds)) return;
@@ -182,6 +188,7 @@ double JobQueue::weight_of(const User& user, Time started_after) const {
 
 // A guess never holds back a user's only job.
 uint64_t JobQueue::bytes_of(const Job& job) const {
+  if (job.start && job.start->held_bytes) return *job.start->held_bytes;
   const bool is_guessed = !users_.at(job.user).started.empty();
   return std::max(job.needed_bytes, is_guessed ? guess_for(job).node_bytes : 0);
 }

@@ -90,6 +90,7 @@ class JobQueue {
     Guess seen;
     uint64_t nodes_working = 1;
     bool is_long = false;
+    std::optional<uint64_t> held_bytes;
     // The counters when the width was last measured.
     double run_seconds = 0;
     double wanted_seconds = 0;

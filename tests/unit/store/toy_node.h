@@ -184,7 +184,9 @@ class ToyNode : public net::Process, NodeLink::Listener {
     run.stats.set_sparks_created(run.wide ? 1000 : 0);
     if (now < run.reports) return;
     run.reports = now + 250ms;
-    link_.report(job, run.stats, {});
+    Progress progress;
+    progress.set_live_bytes(says(run.block, "large") ? kLargeBytes : 0);
+    link_.report(job, run.stats, progress);
   }
 
   bool give_way(const Hash& job, const Run& run) {
