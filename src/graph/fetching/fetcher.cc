@@ -219,7 +219,17 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
   const Placeholder asked = *record;
   const Value route = record->route();
   record->holder = kNoPeer;
-  const Reply reply = read_reply(in, from, asked, route);
+  Reply reply;
+  try {
+    reply = read_reply(in, from, asked, route);
+  } catch (const Error&) {
+    // The link is about to break, and then only open requests are repaired.
+    if (Placeholder* unread = tables_.placeholders.find(request)) {
+      tables_.placeholders.set_hold(*unread, asked.holder, asked.held);
+      tables_.placeholders.open_request(*unread, from);
+    }
+    throw;
+  }
 
   record = tables_.placeholders.find(request);
   if (record != nullptr) {

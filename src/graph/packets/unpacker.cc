@@ -228,7 +228,7 @@ Value Unpacker::read(Place place) {
 }
 
 Value Unpacker::seen(Address address) {
-  const Entry entry = address.is_valid() ? tables_.directory.find(address) : kNoEntry;
+  const Entry entry = address.is_valid() ? tables_.directory.look_up(address) : kNoEntry;
   if (entry == kNoEntry) malformed("a reference to nothing");
   return tables_.directory.value(entry);
 }

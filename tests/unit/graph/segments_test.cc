@@ -104,6 +104,22 @@ TEST(Segments, ANewVersionCostsItsChangesAlsoAfterCollections) {
   EXPECT_LT(counters(heaps[0]).bytes_sent - before, kChanges * kDepth * 8);
 }
 
+// Node 2 knows it by its address in a segment, for which its origin has no entry.
+TEST(Segments, APacketMayMentionOneOfItsObjectsTwice) {
+  Heaps heaps(3);
+  const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
+  const auto shared = heaps.share(0, 1, original.get());
+  ASSERT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
+  Value inner = original.get();
+  for (int level = 0; level < kDepth - 2; ++level) inner = inner.pointer(level % 2);
+  const auto passed = heaps.share(0, 2, inner);
+  heaps.collect_everywhere();
+  const heap::Handle result = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle borrowed = heaps.lend(0, 2, result.get());
+  heaps[2].machine.resolve(borrowed.get(), heaps[2].pair(passed.value.get(), passed.value.get()));
+  EXPECT_EQ(sum(heaps[0], result.get()), 8);
+}
+
 TEST(Segments, AReaderThatHasDroppedOneGetsItAgain) {
   Heaps heaps(2);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
