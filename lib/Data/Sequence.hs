@@ -21,7 +21,7 @@ module Data.Sequence
   , sort, sortBy, sortOn, unstableSort, unstableSortBy, unstableSortOn
     -- * Folds and maps
   , foldMapWithIndex, foldlWithIndex, foldrWithIndex, mapWithIndex, traverseWithIndex, reverse, intersperse
-  , scanl, scanl1, scanr, scanr1, zip, zipWith, zip3, zipWith3, unzip, unzipWith
+  , scanl, scanl1, scanr, scanr1, zip, zipWith, zip3, zipWith3, zip4, zipWith4, unzip, unzipWith
   ) where
 
 import Control.Applicative (Alternative ((<|>)))
@@ -321,6 +321,12 @@ zip3 = zipWith3 (,,)
 
 zipWith3 :: (a -> b -> c -> d) -> Seq a -> Seq b -> Seq c -> Seq d
 zipWith3 f xs ys = viaList (List.zipWith3 f (toList xs) (toList ys))
+
+zip4 :: Seq a -> Seq b -> Seq c -> Seq d -> Seq (a, b, c, d)
+zip4 = zipWith4 (,,,)
+
+zipWith4 :: (a -> b -> c -> d -> e) -> Seq a -> Seq b -> Seq c -> Seq d -> Seq e
+zipWith4 f xs ys zs = viaList (List.zipWith4 f (toList xs) (toList ys) (toList zs))
 
 unzip :: Seq (a, b) -> (Seq a, Seq b)
 unzip pairs = (fst <$> pairs, snd <$> pairs)

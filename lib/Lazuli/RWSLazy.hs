@@ -1,5 +1,7 @@
 -- | The lazy reader, writer and state transformer.
-module Lazuli.RWSLazy (RWST (..), RWS, rws, runRWS, evalRWS, execRWS, evalRWST, execRWST) where
+module Lazuli.RWSLazy
+  ( RWST (..), RWS, rws, runRWS, evalRWS, execRWS, mapRWS, withRWS, evalRWST, execRWST, mapRWST, withRWST
+  ) where
 
 import Lazuli.Effects
 import Lazuli.Threefold
@@ -28,3 +30,15 @@ evalRWST m r s = runRWST m r s >>= untriple @Lazily (\x _ w -> return (x, w))
 
 execRWST :: Monad m => RWST r w s m a -> r -> s -> m (s, w)
 execRWST m r s = runRWST m r s >>= untriple @Lazily (\_ end w -> return (end, w))
+
+mapRWS :: ((a, s, w) -> (b, s, w')) -> RWS r w s a -> RWS r w' s b
+mapRWS f = mapRWST (fmap f)
+
+mapRWST :: (m (a, s, w) -> n (b, s, w')) -> RWST r w s m a -> RWST r w' s n b
+mapRWST f m = RWST (\r s -> f (runRWST m r s))
+
+withRWS :: (r' -> s -> (r, s)) -> RWS r w s a -> RWS r' w s a
+withRWS = withRWST
+
+withRWST :: (r' -> s -> (r, s)) -> RWST r w s m a -> RWST r' w s m a
+withRWST f m = RWST (\r s -> uncurry (runRWST m) (f r s))

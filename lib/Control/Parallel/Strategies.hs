@@ -5,12 +5,12 @@
 -- A spark lives only while something else refers to its thunk, so every strategy here returns the very thunks
 -- that it sparked.
 module Control.Parallel.Strategies
-  ( Strategy, Eval, runEval, parEval, using, withStrategy, dot
+  ( Strategy, Eval, runEval, parEval, using, withStrategy, dot, runEvalIO, usingIO, withStrategyIO
   , r0, rseq, rdeepseq, rpar, rparWith
   , evalTraversable, parTraversable
   , evalList, parList, parListChunk, parMap, evalBuffer, parBuffer
   , evalListN, parListN, evalListNth, parListNth, evalListSplitAt, parListSplitAt
-  , evalTuple2, evalTuple3, evalTuple4, parTuple2, parTuple3, parTuple4
+  , evalTuple2, evalTuple3, evalTuple4, evalTuple5, parTuple2, parTuple3, parTuple4, parTuple5
   , ($|), ($||), (.|), (.||), (-|), (-||), NFData
     -- * Older names
   , Done, demanding, sparking, (>|), (>||), rwhnf, unEval
@@ -18,11 +18,12 @@ module Control.Parallel.Strategies
   ) where
 
 import Control.DeepSeq (NFData, deepseq)
+import Control.Exception (evaluate)
 import Control.Parallel
 import Lazuli.Prim (lazy, spark, sparkHere)
 
 infixr 9 `dot`
-infixl 0 `using`
+infixl 0 `using`, `usingIO`
 
 -- | Evaluating one of these takes its steps, and leaves its result unevaluated.
 data Eval a = Done a
@@ -57,6 +58,15 @@ using x strategy = runEval (strategy x)
 withStrategy :: Strategy a -> a -> a
 {-# INLINE withStrategy #-}
 withStrategy strategy x = x `using` strategy
+
+runEvalIO :: Eval a -> IO a
+runEvalIO steps = evaluate steps >>= \(Done x) -> pure x
+
+usingIO :: a -> Strategy a -> IO a
+usingIO x strategy = runEvalIO (strategy x)
+
+withStrategyIO :: Strategy a -> a -> IO a
+withStrategyIO = flip usingIO
 
 dot :: Strategy a -> Strategy a -> Strategy a
 dot second first x = second (x `using` first)
@@ -185,6 +195,11 @@ parTuple3 sa sb sc = evalTuple3 (rparWith sa) (rparWith sb) (rparWith sc)
 evalTuple4, parTuple4 :: Strategy a -> Strategy b -> Strategy c -> Strategy d -> Strategy (a, b, c, d)
 evalTuple4 sa sb sc sd (a, b, c, d) = (,,,) <$> sa a <*> sb b <*> sc c <*> sd d
 parTuple4 sa sb sc sd = evalTuple4 (rparWith sa) (rparWith sb) (rparWith sc) (rparWith sd)
+
+evalTuple5, parTuple5 ::
+  Strategy a -> Strategy b -> Strategy c -> Strategy d -> Strategy e -> Strategy (a, b, c, d, e)
+evalTuple5 sa sb sc sd se (a, b, c, d, e) = (,,,,) <$> sa a <*> sb b <*> sc c <*> sd d <*> se e
+parTuple5 sa sb sc sd se = evalTuple5 (rparWith sa) (rparWith sb) (rparWith sc) (rparWith sd) (rparWith se)
 
 ($|), ($||) :: (a -> b) -> Strategy a -> a -> b
 (f $| strategy) x = runEval (f <$> strategy x)

@@ -1,7 +1,8 @@
 -- | The strict reader, writer and state monad.
 module Control.Monad.RWS.Strict
-  ( RWST (..), RWS, rws, runRWS, evalRWS, execRWS, evalRWST, execRWST, module Control.Monad.RWS.Class
-  , module Control.Monad, module Control.Monad.Fix, module Control.Monad.Trans, module Data.Monoid
+  ( RWST (..), RWS, rws, runRWS, evalRWS, execRWS, mapRWS, withRWS, evalRWST, execRWST, mapRWST, withRWST
+  , module Control.Monad.RWS.Class, module Control.Monad, module Control.Monad.Fix, module Control.Monad.Trans
+  , module Data.Monoid
   ) where
 
 import Control.Monad
@@ -9,4 +10,4 @@ import Control.Monad.Fix
 import Control.Monad.RWS.Class
 import Control.Monad.Trans
 import Data.Monoid
-import Lazuli.RWSStrict (RWST (..), RWS, rws, runRWS, evalRWS, execRWS, evalRWST, execRWST)
+import Lazuli.RWSStrict
