@@ -10,6 +10,7 @@
 
 #include "code/abi.h"
 #include "code/object.h"
+#include "machine/backoff.h"
 #include "machine/spark_pool.h"
 #include "machine/task.h"
 
@@ -85,6 +86,7 @@ struct alignas(128) Evaluator {
   Outcome outcome;
   std::string output;
 
+  Backoff backoff;
   std::vector<uint64_t> woken;
   std::vector<TaskId> spare_ids;
   std::vector<TaskId> dirty;   // Tasks that may hold young objects.

@@ -58,7 +58,10 @@ std::optional<Value> Machine::awaited(TaskId id) const {
 }
 
 std::optional<uint64_t> Machine::block_on(Evaluator& self, Value object) {
+  const uint64_t began = __rdtsc();
+  const bool is_cell = object.kind() == Kind::Cell;
   object = spin_on(self, inspect(object));
+  if (object.is_evaluated() && !is_cell) self.backoff.after_collision(began, self.registers);
   if (object.is_evaluated()) return object.bits;
   const Header header = object.header();
   if (header.kind() == Kind::Failure) return self.stop(Outcome::Kind::Failed, object);
