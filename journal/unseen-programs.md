@@ -69,3 +69,33 @@ Thirty-seven more, mostly numbers, text and containers, began at 2.18, with two 
 With that work and the collector's, the 22 programs stand at 2.48, and the worst at 1.52. The idioms were not kept.
 
 What came of these, and of the workloads that were added meanwhile, is in [the optimiser's entry](optimiser.md#later-passes).
+
+## By someone who had not read the manual
+
+Once `ST`, `mtl` and the everyday extensions were in, a separate model session was told only to write eight searches with
+`base`, `containers`, `array`, `mtl`, `deepseq` and `parallel`. They are the set `blind`. **Seven of the eight ran at the first
+try**, each with GHC's output. Alphametic imported `Data.Containers.ListUtils`, which did not exist.
+
+| GHC / Lazuli | First try, at `2e0607c` | After the changes below |
+| --- | --- | --- |
+| Alphametic | Refused | 2.83 |
+| Synth | 2.05 | 2.66 |
+| Cover | 2.44 | 2.58 |
+| Jugs | 1.31 | 2.49 |
+| Routes | 1.78 | 1.97 |
+| Salesman | 2.17 | 1.63 |
+| Boggle | 1.38 | 1.34 |
+| Skolem | 1.01 | 1.02 |
+| Geometric mean | 1.67 | 1.95 |
+
+The second column is `bench/ordinary/run.py blind --jobs 4`, on a machine with a load of 31. Only Jugs changed for a reason: comparing two
+`Seq`s made lists of both, and its allocation fell from 4,170 to 314 MB. The rest is noise, which is large here: an earlier run
+of the same code under a load of 58 gave a mean of 1.45, with Salesman at 1.04 and Jugs, before its fix, at 0.76. Skolem allocates nearly
+nothing under either compiler, and its Core has nothing to spare.
+
+Compiling took 0.5 to 1.2 s, as long as the runs. In Skolem, `printf` and `read` were four fifths of the optimised Core, since fusion and eager
+paths treated them as inner loops. They are now *cold*: only tiny functions are inlined into them. Skolem's Core fell from 7,210 lines to
+3,256, and two million `read`s with 200,000 `printf`s went from 1.20 to 1.27 s, against GHC's 4.3 s.
+
+Eleven more, the set `third`, were written by the author of the compiler's new parts, so they say less. Ten ran at the first try (one needed
+`Data.Sequence`'s patterns), at 1.16 to 4.25 times GHC's speed.

@@ -64,10 +64,10 @@ data ViewR a = EmptyR | Seq a :> a
   deriving (Eq, Ord, Show)
 
 instance Eq a => Eq (Seq a) where
-  a == b = size a == size b && toList a == toList b
+  a == b = size a == size b && compareItems (\x y -> if x == y then EQ else LT) a b == EQ
 
 instance Ord a => Ord (Seq a) where
-  compare a b = compare (toList a) (toList b)
+  compare a b = compareItems compare a b
 
 instance Show a => Show (Seq a) where
   showsPrec precedence xs = showParen (precedence > 10) (showString "fromList " . shows (toList xs))

@@ -6,7 +6,7 @@
 -- polymorphic recursion would pass dictionaries. All but the items is strict.
 module Lazuli.Fingers
   ( Seq (..), Node (..), View (..), size, pushFront, pushBack, popFront, popBack, append, splitAround
-  , itemAt, alterAt, mapItems, mirror, foldrItems, foldlItems
+  , itemAt, compareItems, alterAt, mapItems, mirror, foldrItems, foldlItems
   ) where
 
 import Data.List (foldl')
@@ -149,15 +149,34 @@ splitAround _ Nil = error "Data.Sequence: split of nothing"
 
 -- | The position is in range.
 itemAt :: Int -> Seq a -> Box a
-itemAt !i (Deep _ front middle back)
+{-# INLINE itemAt #-}
+itemAt !i (Deep n front middle back)
+  | i < width front = itemOf (pick i front)
+  | i >= n - width back = itemOf (pick (i - n + width back) back)
+  | otherwise = inTree (i - width front) middle
+  where
+    -- The outermost nodes are items, so they need not be weighed.
+    width = foldDigit (\_ count -> count + 1) 0
+    itemOf (Item x) = Box x
+    itemOf node = inNode 0 node
+itemAt i short = inTree i short
+
+pick :: Int -> Digit a -> Node a
+pick !_ (One a) = a
+pick i (Two a b) = if i == 0 then a else b
+pick i (Three a b c) = if i == 0 then a else if i == 1 then b else c
+pick i (Four a b c d) = if i < 2 then (if i == 0 then a else b) else if i == 2 then c else d
+
+inTree :: Int -> Seq a -> Box a
+inTree !i (Deep _ front middle back)
   | i < inFront = inDigit i front
-  | j < 0 = itemAt (i - inFront) middle
+  | j < 0 = inTree (i - inFront) middle
   | otherwise = inDigit j back
   where
     inFront = digitWeight front
     j = i - inFront - size middle
-itemAt i (Single a) = inNode i a
-itemAt _ Nil = error "Data.Sequence: item of nothing"
+inTree i (Single a) = inNode i a
+inTree _ Nil = error "Data.Sequence: item of nothing"
 
 inDigit :: Int -> Digit a -> Box a
 inDigit !i digit = case digit of
@@ -178,6 +197,19 @@ inTwo i a b = if i < weight a then inNode i a else inNode (i - weight a) b
 inThree :: Int -> Node a -> Node a -> Node a -> Box a
 {-# INLINE inThree #-}
 inThree i a b c = if i < weight a then inNode i a else inTwo (i - weight a) b c
+
+-- | In dictionary order. Most comparisons end early, so the first items are found without making lists.
+compareItems :: (a -> a -> Ordering) -> Seq a -> Seq a -> Ordering
+{-# INLINE compareItems #-}
+compareItems order a b = first 0
+  where
+    !common = min (size a) (size b)
+    first i
+      | i == common = compare (size a) (size b)
+      | i == 32 = later (drop i (foldrItems (:) [] a)) (drop i (foldrItems (:) [] b))
+      | Box x <- itemAt i a, Box y <- itemAt i b = order x y <> first (i + 1)
+    later (x : xs) (y : ys) = order x y <> later xs ys
+    later _ _ = compare (size a) (size b)
 
 -- | The position is in range.
 alterAt :: (a -> Box a) -> Int -> Seq a -> Seq a

@@ -49,7 +49,7 @@ class EagerPaths {
   void run() {
     add_twins(program_.globals);
     for (const auto& [var, value] : program_.globals) {
-      if (!is_twin_[var]) visit(value, full_fuel_);
+      if (!is_twin_[var] && !is_cold(var)) visit(value, full_fuel_);
     }
   }
 
@@ -120,7 +120,7 @@ class EagerPaths {
         continue;
       if (code_size(value, kMostStreamSize) > kMostStreamSize || suspended_calls(value->body, var) != 1)
         continue;
-      if (has_costly_path(value->body, var)) continue;
+      if (has_costly_path(value->body, var) || (var->is_global && is_cold(var))) continue;
       Var* twin = program_.new_var(var->name + "!");
       twin->is_global = var->is_global;
       is_twin_[twin] = true;

@@ -9,6 +9,7 @@ namespace {
 
 // In the units of code_size.
 constexpr size_t kOnlyCallSize = 300;  // A function this small moves to its only call.
+constexpr size_t kColdSize = 14;
 constexpr size_t kLargestSize = 1000;
 constexpr size_t kLiteralGain = 12;
 constexpr size_t kLiteralListGain = 30;  // Unrolls a loop.
@@ -101,6 +102,7 @@ Guidance study(const Expr* lambda) {
 
 bool should_inline(const Var* function, const Guidance& guidance, const CallSite& site) {
   if (guidance.size > kLargestSize) return false;
+  if (site.is_cold && (guidance.size > kColdSize || guidance.folds || guidance.result.list)) return false;
   if (function->inlining == Inlining::Always && site.phase != Phase::Own) return true;
   if (site.phase == Phase::Own &&
       (function->hides_invariant || (function->is_global && is_library(function))))

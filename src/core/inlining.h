@@ -29,6 +29,7 @@ struct CallSite {
   std::vector<Interest> args;
   Interest result;
   Phase phase = Phase::Main;
+  bool is_cold = false;  // The call or the function is in a cold global.
 };
 
 // A join point that a loop jumps out to. It stays outside, where it runs once.

@@ -152,6 +152,7 @@ class Simplifier {
   std::deque<Guidance> guidance_;
   Expr** hole_ = nullptr;   // Where the rest of the current block goes.
   Var* global_ = nullptr;   // The one being simplified.
+  bool is_cold_ = false;    // Whether it is cold.
   size_t fuel_ = 0;         // How much more code may be copied into the current global.
   size_t moved_nodes_ = 0;  // Of the globals that have moved into others.
 };

@@ -84,7 +84,7 @@ void Simplifier::global(const Binding& binding, std::vector<Binding>& output) {
   }
   const Usage& usage = var->usage;
   const bool is_plain = phase_ != Phase::Own && !usage.is_loop_breaker && !usage.is_repeated &&
-                        var != program_.entry && !fuses(var);
+                        var != program_.entry && !fuses(var) && !is_cold(var);
   if (is_plain && !is_atom(value) && moves_to_its_occurrence(var, value) &&
       (value->kind != Kind::Lam || usage.fewest_args >= value->params.size())) {
     facts_[var] = {.pending = value};
@@ -93,6 +93,7 @@ void Simplifier::global(const Binding& binding, std::vector<Binding>& output) {
     return;
   }
   global_ = var;
+  is_cold_ = is_cold(var);
 
   fuel_ = var->is_overgrown ? usage.nodes / 8
                             : kBaseFuel + std::min(kFuelPerNode * (usage.nodes + moved_nodes_), kMostFuel);

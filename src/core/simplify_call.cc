@@ -110,7 +110,7 @@ Expr* Simplifier::unfold(Var* function, const Frame* frame) {
   if (!facts_[function].can_inline) return nullptr;
   const Guidance& advice = guidance(function);
   if (global_->is_overgrown && function->inlining != Inlining::Always) return nullptr;
-  CallSite site{.phase = phase_};
+  CallSite site{.phase = phase_, .is_cold = is_cold_ || (function->is_global && is_cold(function))};
   for (size_t i = 0; i < advice.params.size(); ++i) site.args.push_back(interest(frame->args[i]));
   site.result.function = frame->args.size() > advice.params.size();
   site.result.constructor = !site.result.function && is(frame->next, Frame::Kind::Select) &&

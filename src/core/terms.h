@@ -77,6 +77,9 @@ size_t code_size(const Expr* expr, size_t limit);
 // The global is defined by the language's library, not by the program.
 bool is_library(const Var* global);
 
+// It is library code for text, which is large and seldom takes much of a run. It is compiled for size.
+bool is_cold(const Var* global);
+
 // One that the optimiser may evaluate early.
 bool is_thunk(const Binding& binding);
 

@@ -222,6 +222,14 @@ TEST(Optimise, DoesNotRemakeAListThatASparkEvaluates) {
   EXPECT_EQ(count_nodes(subject.code(), computes_and_keeps_nothing), 0) << subject.text();
 }
 
+TEST(Optimise, KeepsPrintfAndReadSmall) {
+  const auto program = compile("import Text.Printf\nmain = readLn >>= \\n -> printf \"%5d\" (n :: Int)");
+  size_t nodes = 0;
+  for (const Binding& global : program->globals)
+    nodes += count_nodes(global.value, [](const Expr*) { return true; });
+  EXPECT_LT(nodes, 9000) << "optimised for speed, they have twice as many";
+}
+
 TEST(Optimise, DoesNotMoveWorkIntoAnActionThatIsRepeated) {
   const auto program = compile("import Control.Monad\n" + std::string(kSlow) +
                                "main = readLn >>= \\n -> let k = slow n in replicateM_ n (print k)");
