@@ -41,6 +41,8 @@ void check_version(ByteReader& in) {
 struct GlobalHeap::Parts {
   Parts(Options options, machine::Machine& machine, Host& host) : tables(std::move(options), machine, host) {}
 
+  // For a loan, either way.
+  void meet(PeerId peer);
   void read_message(PeerId from, std::string_view bytes);
   void read_item(ByteReader& in, PeerId from);
   void read_segment_step(ByteReader& in, PeerId from);
@@ -64,6 +66,12 @@ struct GlobalHeap::Parts {
   absl::flat_hash_map<uint32_t, heap::Handle> constants;
   Time forget_at{};
 };
+
+void GlobalHeap::Parts::meet(PeerId peer) {
+  tables.links.hear(peer);
+  tables.sampler.start();
+  tables.costs.set_round_trip(tables.host.estimate(tables.links.peer(peer)).round_trip);
+}
 
 void GlobalHeap::Parts::read_message(PeerId from, std::string_view bytes) {
   ByteReader in(bytes);
@@ -173,8 +181,9 @@ GlobalHeap::~GlobalHeap() = default;
 std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& borrower) {
   Tables& tables = parts_->tables;
   const PeerId to = tables.links.id_of(borrower);
-  tables.links.hear(to);
-  tables.sampler.start();
+  parts_->meet(to);
+  tables.arrays.wake(to);
+  tables.thunks.look_for_values();
   tables.links.flush(to);
   ByteWriter out;
   out.byte(kWireVersion);
@@ -201,8 +210,7 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
 
 std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view bytes) {
   const PeerId from = parts_->tables.links.id_of(lender);
-  parts_->tables.links.hear(from);
-  parts_->tables.sampler.start();
+  parts_->meet(from);
   ByteReader in(bytes);
   check_version(in);
   std::vector<Value> thunks;
@@ -268,7 +276,7 @@ Time GlobalHeap::step(Time now) {
   }
   Time next = parts.demands.step(now);
   parts.overruns.step();
-  next = std::min({next, parts.tables.thunks.step(now), parts.tables.arrays.step(now)});
+  next = std::min(next, parts.tables.thunks.step(now));
   // A portion must not take in an unfinished object.
   if (parts.deposits.has_offer()) parts.intakes.shed();
   parts.intakes.step();

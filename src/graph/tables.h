@@ -36,7 +36,8 @@ struct Tables {
   PeerId parent = kNoPeer;  // In the job's tree, if the job is large. See Note [Common values].
   CodeTable code{options.code};
   Costs costs{options.code.size()};
-  Sampler sampler{machine, code, costs};
+  Updates updates;
+  Sampler sampler{machine, code, costs, updates};
   Links links{options.self, host, counters};
   Ranges ranges;
   Directory directory{heap, ranges};

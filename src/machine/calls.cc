@@ -107,13 +107,17 @@ void Machine::drain_logs(Evaluator& self, uintptr_t stack_base) {
   abi::Registers& regs = self.registers;
   self.sparks.add_log(regs.sparks.load(std::memory_order_relaxed), self.current, stack_base);
   regs.sparks.store(nullptr, std::memory_order_relaxed);
+  const bool reports = sampler_ != nullptr && sampler_->wants_old_updates();
   // NOLINTBEGIN(performance-no-int-to-ptr)
   for (uint64_t* cell = std::exchange(regs.written, nullptr); cell != nullptr;
        cell = reinterpret_cast<uint64_t*>(cell[0])) {
     auto* slot = reinterpret_cast<Value*>(cell[1]);
     if (heap_.is_young(*slot)) heap_.remember(slot);
+    if (reports) self.old_updates.push_back({cell[1] - sizeof(Header)});
   }
   // NOLINTEND(performance-no-int-to-ptr)
+  if (reports && !self.old_updates.empty()) sampler_->on_old_updates(self.old_updates);
+  self.old_updates.clear();
 }
 
 Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b,
@@ -154,6 +158,7 @@ Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uin
         self.request_yield();
       }
       link(Value{a}, Value{b});
+      if (!heap_.is_young(Value{a})) self.old_updates.push_back({a});
       private_thunks_.notice();
       poll_requests(self);
       if (heap_.needs_collection() || heap_.should_stop()) return self.stop(Outcome::Kind::Yielded, Value{b});

@@ -85,6 +85,7 @@ struct alignas(128) Evaluator {
   uint64_t safe_points_left = 0;
   Outcome outcome;
   std::string output;
+  std::vector<Value> old_updates;  // For the sampler.
 
   Backoff backoff;
   std::vector<uint64_t> woken;

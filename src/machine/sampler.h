@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "code/object.h"
 #include "machine/task.h"
@@ -20,6 +21,10 @@ class Sampler {
   // The thunk may have been entered in an earlier run.
   virtual void on_update(Value thunk, Value result, const uint64_t* hp) = 0;
   virtual void end_run() = 0;
+
+  // For every run, sampled or not: the old thunks that it updated, among other addresses.
+  [[nodiscard]] virtual bool wants_old_updates() const { return false; }
+  virtual void on_old_updates(std::span<const Value> /*thunks*/) {}
 };
 
 }  // namespace lazuli::machine

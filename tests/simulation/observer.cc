@@ -1,6 +1,8 @@
 #include "simulation/observer.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
@@ -8,7 +10,7 @@ namespace lazuli::simulation {
 namespace {
 
 constexpr int kDepth = 3;
-constexpr size_t kFields = 4;
+constexpr size_t kFields = 24;
 constexpr int64_t kObjectsPerEvent = 40;
 
 // All the nodes of a simulation map code at the same addresses, so headers can be compared.
@@ -20,6 +22,14 @@ uint64_t head_of(Value value) {
 }
 
 }  // namespace
+
+std::optional<std::string> repeated_entry(std::string_view log) {
+  absl::flat_hash_set<std::string> seen;
+  for (const std::string& line : std::vector<std::string>(absl::StrSplit(std::string(log), '\n'))) {
+    if (line.starts_with("once ") && !seen.insert(line).second) return line;
+  }
+  return std::nullopt;
+}
 
 bool Observer::on_event() {
   credit_ += kObjectsPerEvent;
@@ -49,7 +59,9 @@ bool Observer::see(uint64_t place, Value value, int depth) {
   const uint64_t head = head_of(value);
   if (heads_.try_emplace(place, head).first->second != head) return false;
   if (value.is_immediate() || depth == 0) return true;
-  for (size_t field = 0; field < std::min(value.header().pointer_count(), kFields); ++field) {
+  // The elements of an array may be copies, which have no addresses of their own.
+  const size_t count = value.header().pointer_count();
+  for (size_t field = 0; field < count; field += 1 + count / kFields) {
     if (!see(absl::HashOf(place, field), value.pointer(field), depth - 1)) return false;
   }
   return true;

@@ -12,6 +12,9 @@
 
 namespace lazuli::simulation {
 
+// A program marks a thunk that must be evaluated once with a line of the log that begins "once ".
+std::optional<std::string> repeated_entry(std::string_view log);
+
 class Observer {
  public:
   explicit Observer(Cluster& cluster) : cluster_(cluster) {}

@@ -32,13 +32,15 @@ Answer Program::evaluate() const {
   char* buffer = nullptr;
   size_t size = 0;
   std::FILE* output = open_memstream(&buffer, &size);
+  std::FILE* log = std::fopen("/dev/null", "w");
   Answer answer;
   try {
-    machine::evaluate(code::Loader::instance().load(executable), {.arguments = arguments}, {stdin, output});
+    machine::evaluate(code::Loader::instance().load(executable), {.arguments = arguments},
+                      {stdin, output, log});
   } catch (const Error& error) {
     answer.error = error.what();
   }
-  LAZULI_CHECK(std::fclose(output) == 0);
+  LAZULI_CHECK(std::fclose(output) == 0 && std::fclose(log) == 0);
   if (answer.error.empty()) answer.output.assign(buffer, size);
   std::free(buffer);  // NOLINT(cppcoreguidelines-no-malloc)
   return answer;

@@ -281,8 +281,10 @@ bool Scenario::jobs_are_gone() {
 std::string Scenario::check_counters() const {
   const store::Stats& stats = verdict_.stats;
   if (stats.max_block_sends() > node::BlockExchange::kMaxCopies) return "a block was sent too often";
-  if (verdict_.faults > 0 || stats.repairs() + stats.restarts() + stats.duplicate_evaluations() == 0)
-    return "";
+  if (verdict_.faults > 0) return "";
+  if (const std::optional<std::string> line = repeated_entry(stats.log()))
+    return fmt::format("without a fault, '{}' was logged twice", *line);
+  if (stats.repairs() + stats.restarts() + stats.duplicate_evaluations() == 0) return "";
   return fmt::format("without a fault: {} repairs, {} restarts, {} duplicate evaluations", stats.repairs(),
                      stats.restarts(), stats.duplicate_evaluations());
 }

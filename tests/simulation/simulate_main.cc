@@ -37,6 +37,7 @@ struct Options {
 // In memory that the workers share.
 struct Progress {
   std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, recalled, kills, restarting_kills;
+  std::atomic<uint64_t> copied, abandoned, resumed;
   std::array<std::atomic<uint64_t>, kMaxWorkers> current_seeds;
 };
 
@@ -54,9 +55,13 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.kills += verdict.must_be_repaired ? 1 : 0;
     progress.restarting_kills += verdict.must_be_repaired && stats.restarts() > 0 ? 1 : 0;
     progress.stolen += stats.sparks_stolen();
-    if (const auto recalled = stats.more().find("results_recalled"); recalled != stats.more().end()) {
-      progress.recalled += static_cast<uint64_t>(recalled->second);
-    }
+    const auto count = [&](const char* name) {
+      return stats.more().contains(name) ? static_cast<uint64_t>(stats.more().at(name)) : 0;
+    };
+    progress.recalled += count("results_recalled");
+    progress.copied += count("thunks_copied");
+    progress.abandoned += count("abandoned_copies");
+    progress.resumed += count("resumed_copies");
     if (verdict.problem.empty() && !options.is_verbose) continue;
     fmt::print("seed {}: {} after {:.3f} s, {} stolen, {} repairs, {} restarts. {}\n", seed,
                verdict.problem.empty() ? "right" : verdict.problem, seconds(verdict.time),
@@ -95,6 +100,8 @@ int run(const Options& options) {
       "{} seeds, {} failed: {} faults, {} sparks stolen, {} repairs, {} restarts, {} results recalled\n",
       options.seeds, progress.failures.load(), progress.faults.load(), progress.stolen.load(),
       progress.repairs.load(), progress.restarts.load(), progress.recalled.load());
+  fmt::print("{} thunks copied, {} copies abandoned, {} of those resumed\n", progress.copied.load(),
+             progress.abandoned.load(), progress.resumed.load());
   const bool has_few_restarts =
       progress.restarting_kills <= kSpareRestarts + progress.kills / kKillsPerRestart;
   fmt::print("{} of {} single kills restarted the job{}\n", progress.restarting_kills.load(),

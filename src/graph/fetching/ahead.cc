@@ -15,7 +15,7 @@ constexpr int64_t kFreeWaits = 16;
 constexpr int64_t kMaxWaitCredit = 128;
 constexpr int64_t kWaitsPerOverrun = 32;
 constexpr int kMaxYields = 16;
-constexpr uint64_t kJudgingRuns = 32;
+constexpr uint64_t kJudgingRuns = 64;
 // Reading the clock costs more than a trivial thunk, so of those only some are timed.
 constexpr uint32_t kTimedOneIn = 32;
 
@@ -51,8 +51,8 @@ bool Ahead::run() {
     const auto [outcome, awaited] = tables_.machine.run(*task_, this);
     stop_clock();
     const bool has_yielded = outcome == Outcome::Yielded;
-    const bool has_overrun =
-        has_yielded && (attempt_.spent > attempt_.limit || ++attempt_.yields > kMaxYields);
+    const bool has_overrun = has_yielded && (attempt_.spent > attempt_.limit ||
+                                             ++attempt_.yields > kMaxYields * (attempt_.limit / kThunkTime));
     if (!has_yielded || has_overrun) {
       if (outcome != Outcome::Finished && outcome != Outcome::Failed) park();
       task_.reset();
@@ -95,7 +95,7 @@ bool Ahead::begin_attempt(Value thunk) {
   if (!should_try(thunk, code)) return false;
   if (!plan_.is_result) tables_.code.note_wanted(code);
   attempt_ = {thunk, &code, tables_.machine.sparks().created(), tables_.heap.top()};
-  attempt_.limit = tables_.costs.verdict(code.number).is_judged ? kThunkTime : 2 * Costs::kCheapIfTold;
+  attempt_.limit = tables_.costs.verdict(code.number).is_judged ? kThunkTime : 2 * tables_.costs.cheap();
   has_evaluated_ = true;
   ++code.runs;
   if (code.runs % kTimedOneIn == 0 || code.runs < kTimedOneIn || code.cost >= CodeTable::kTrivial / 2) {
@@ -109,8 +109,8 @@ bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
   const bool is_tree = verdict.growth == Costs::Growth::Tree;
   if (plan_.is_result && (!code.is_wanted || is_tree)) return false;
   const bool may_be_lent = plan_.lends && !is_at_root_ && code.is_lendable();
-  if (!verdict.is_judged && !code.is_sparked && code.runs < kJudgingRuns &&
-      code.cost < Costs::kLongestSample && !may_be_lent) {
+  if (!verdict.is_judged && !code.is_sparked && code.runs < kJudgingRuns && code.cost < CodeTable::kLong &&
+      !may_be_lent) {
     if (!tables_.sampler.insist() && task_) tables_.machine.request_yield();
     return true;
   }

@@ -174,10 +174,12 @@ bool Demands::advance(Id id) {
       reply(id, value, Plan::Roots::Loans);
       return true;
     }
-    if (value.header().is_thunk() && !demand.is_spark && !demand.fetch.is_overrun &&
-        !std::exchange(demand.was_tried, true)) {
+    if (value.header().is_thunk() && !demand.is_spark &&
+        !(demand.fetch.is_overrun && demand.fetch.path.empty()) && !std::exchange(demand.was_tried, true)) {
       demand.ahead = std::make_unique<Ahead>(
-          tables_, Plan{.reader = demand.peer, .copies_root = !demand.fetch.is_repair}, value);
+          tables_,
+          Plan{.reader = demand.peer, .copies_root = !demand.fetch.is_repair && !demand.fetch.is_overrun},
+          value);
       continue;
     }
     if (should_copy(demand, value)) {
@@ -244,6 +246,7 @@ bool Demands::should_copy(const Demand& demand, Value value) const {
 // The root could not repair a thunk's free variables if this node died, and has no lender to fall back on.
 bool Demands::should_lend(const Demand& demand, Value thunk) const {
   if (tables_.links.peer(demand.peer) == tables_.options.root) return false;
+  if (!demand.fetch.path.empty()) return false;
   // If it may be a copy here too, it is to overrun here, and so lead to its home.
   if (demand.fetch.is_overrun && tables_.costs.is_repeated(tables_.code.of(thunk.header()).number))
     return false;
@@ -276,6 +279,7 @@ void Demands::wait(Id id, Value value) {
 void Demands::reply(Id id, Value value, Plan::Roots roots) {
   const Demand& demand = demands_[id];
   const PeerId to = demand.peer;
+  if (demand.is_spark) tables_.thunks.look_for_values();
   Plan plan = roots == Plan::Roots::Loans
                   ? Plan{.reader = to, .budget_bytes = kFirstPacketBytes, .roots = roots, .lends = true}
                   : demand.plan;

@@ -9,43 +9,34 @@ constexpr uint32_t kLeastRuns = 8;
 // Older samples fade, since a code's cost may change as the job goes on.
 constexpr uint32_t kRememberedRuns = 1024;
 
-bool is_enough(const Samples& samples) {
-  return samples.runs >= kLeastRuns || samples.has_sparked ||
-         samples.cost - samples.worst >= kLeastRuns * Costs::kCheapIfTold;
+// A few long runs are let pass: the process may have been set aside, and a very long one is stopped anyway.
+bool are_few(uint32_t count, uint32_t all) { return count <= all / 8; }
+
+bool is_cheap(const Samples& samples, bool may_be_told) {
+  const bool is_told = may_be_told && are_few(samples.results - samples.told_results, samples.results);
+  return !samples.has_sparked && samples.runs >= kLeastRuns &&
+         are_few(is_told ? samples.over_twice_cheap : samples.over_cheap, samples.runs);
 }
 
-Duration mean_cost(const Samples& samples) {
-  if (samples.has_sparked || samples.runs < kLeastRuns) return Duration::max();
-  return (samples.cost - samples.worst) / (samples.runs - 1);
+// What is sent as if it were dear cannot be taken back, so that takes more evidence.
+bool is_enough(const Samples& samples) {
+  return samples.has_sparked || is_cheap(samples, true) || samples.over_cheap >= kLeastRuns;
 }
 
 }  // namespace
 
-void Samples::add_time(Duration own, Duration all) {
-  own = std::min(own, Costs::kLongestSample);
-  cost += own;
-  worst = std::max(worst, own);
-  elapsed += std::min(all, Costs::kLongestSample);
+void Costs::set_round_trip(Duration round_trip) {
+  cheap_.store(std::clamp(round_trip + round_trip / 2, kLeastCheap, kMostCheap), std::memory_order_relaxed);
 }
 
 void Costs::add(CodeNumber code, const Samples& samples) {
   const std::scoped_lock lock(mutex_);
   Samples& known = codes_[code].samples;
-  if (known.runs > kRememberedRuns) {
-    const uint32_t factor = 2 * known.runs / kRememberedRuns;
-    known.runs /= factor;
-    known.looked_into /= factor;
-    known.small_results /= factor;
-    known.cost /= factor;
-    known.worst /= factor;
-    known.elapsed /= factor;
-  }
-  known.runs += samples.runs;
-  known.looked_into += samples.looked_into;
-  known.small_results += samples.small_results;
-  known.cost += samples.cost;
-  known.worst = std::max(known.worst, samples.worst);
-  known.elapsed += samples.elapsed;
+  const uint32_t fading = 1 + known.runs / kRememberedRuns;
+  for (uint32_t Samples::* count : {&Samples::runs, &Samples::over_cheap, &Samples::over_twice_cheap,
+                                    &Samples::results, &Samples::told_results})
+    known.*count = known.*count / fading + samples.*count;
+  known.elapsed = known.elapsed / fading + samples.elapsed;
   known.has_sparked = known.has_sparked || samples.has_sparked;
   known.siblings.insert(samples.siblings.begin(), samples.siblings.end());
   for (const CodeNumber leaf : samples.leaves) {
@@ -106,20 +97,20 @@ void Costs::judge(CodeNumber number) {
   const std::scoped_lock lock(mutex_);
   Code& code = codes_[number];
   code.epoch = epoch_;
-  code.verdict = {.growth = growth_of(number),
-                  .is_judged = code.is_vouched || is_enough(code.samples),
-                  .is_family_judged = true,
-                  .is_told = 8 * code.samples.small_results >= 7 * code.samples.looked_into,
-                  .dearest = {},
-                  .elapsed = code.samples.runs > 0 ? code.samples.elapsed / code.samples.runs : kCheap};
-  // Until this node knows better, it takes the word of the one that sent a copy.
-  const auto include = [&](const Code& member) {
+  const Samples& own = code.samples;
+  Verdict& verdict = code.verdict = {.growth = growth_of(number),
+                                     .is_judged = code.is_repeated || is_enough(own),
+                                     .is_family_judged = true,
+                                     .is_cheap = true,
+                                     .elapsed = own.runs > 0 ? own.elapsed / own.runs : cheap()};
+  const auto include = [&](const Code& member, bool may_be_told) {
+    // Until this node knows better, it takes the word of the one that sent a copy.
     if (!is_enough(member.samples) && member.is_repeated) return;
-    code.verdict.is_family_judged = code.verdict.is_family_judged && is_enough(member.samples);
-    code.verdict.dearest = std::max(code.verdict.dearest, mean_cost(member.samples));
+    verdict.is_family_judged = verdict.is_family_judged && is_enough(member.samples);
+    verdict.is_cheap = verdict.is_cheap && is_cheap(member.samples, may_be_told);
   };
-  include(code);
-  for (const CodeNumber member : descendants(number)) include(codes_[member]);
+  include(code, true);
+  for (const CodeNumber member : descendants(number)) include(codes_[member], false);
 }
 
 }  // namespace lazuli::graph

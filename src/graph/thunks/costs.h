@@ -1,4 +1,5 @@
-// What the samples say of each thunk code. Evaluators call add() and is_repeated(); the rest is the loop's.
+// What the samples say of each thunk code. Evaluators call cheap(), add() and is_repeated(); the rest is the
+// loop's.
 //
 // Note [Cheap thunks]
 // An evaluation *costs* its own time and that of the thunks which it makes and forces itself. It *leaves* the
@@ -28,17 +29,15 @@ namespace lazuli::graph {
 using CodeNumber = uint32_t;
 
 struct Samples {
-  uint32_t runs = 0;  // That were seen to end. The times include those that were not.
-  Duration cost{};
-  Duration worst{};    // The largest part of `cost`.
-  Duration elapsed{};  // With every thunk that they forced.
+  uint32_t runs = 0;
+  uint32_t over_cheap = 0;
+  uint32_t over_twice_cheap = 0;
+  Duration elapsed{};         // With every thunk that they forced.
+  uint32_t results = 0;       // That were looked into.
+  uint32_t told_results = 0;  // That are worth passing on.
   bool has_sparked = false;
-  uint32_t looked_into = 0;  // Of the runs.
-  uint32_t small_results = 0;
   absl::btree_set<CodeNumber> leaves;
   absl::btree_set<std::pair<CodeNumber, CodeNumber>> siblings;  // Left side by side in one result.
-
-  void add_time(Duration own, Duration all);
 };
 
 class Costs {
@@ -49,18 +48,18 @@ class Costs {
     Growth growth = Growth::None;
     bool is_judged = false;         // The code itself needs no more samples.
     bool is_family_judged = false;  // Nor does any in its family.
-    bool is_told = false;           // Its values are small, so they are passed on, and few are found twice.
-    Duration dearest = Duration::max();  // The highest mean cost in its family, if that is known.
-    Duration elapsed{};                  // Its own mean.
+    bool is_cheap = false;
+    Duration elapsed{};  // Its mean.
+
+    [[nodiscard]] bool is_copyable() const { return is_cheap && growth != Growth::Stream; }
   };
 
-  // Repeating a thunk that costs this much is as bad as waiting for it on the fastest of links.
-  static constexpr Duration kCheap = 300us;
-  static constexpr Duration kCheapIfTold = 1ms;
-  // No sample counts for more, since the process may have been set aside.
-  static constexpr Duration kLongestSample = 4ms;
-
   explicit Costs(size_t codes) : codes_(codes) {}
+
+  // Repeating a thunk that costs this much is about as bad as waiting for it. One whose value is passed on
+  // may cost twice as much, since few are then repeated.
+  [[nodiscard]] Duration cheap() const { return cheap_.load(std::memory_order_relaxed); }
+  void set_round_trip(Duration round_trip);
 
   void add(CodeNumber code, const Samples& samples);
   void note_spark(CodeNumber code);
@@ -76,6 +75,10 @@ class Costs {
   [[nodiscard]] bool has_repeated() const { return has_repeated_; }
 
  private:
+  // A wait costs its two nodes messages and slices, however near they are.
+  static constexpr Duration kLeastCheap = 750us;
+  static constexpr Duration kMostCheap = 6ms;
+
   struct Code {
     Samples samples;
     std::atomic<bool> is_repeated = false;
@@ -96,6 +99,7 @@ class Costs {
 
   std::mutex mutex_;
   std::deque<Code> codes_;
+  std::atomic<Duration> cheap_ = kLeastCheap;
   std::atomic<bool> has_repeated_ = false;
   std::atomic<uint64_t> epoch_ = 1;  // Rises with every sample.
   uint64_t family_epoch_ = 1;        // Rises with every new leaf.

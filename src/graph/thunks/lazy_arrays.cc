@@ -14,6 +14,10 @@ namespace lazuli::graph {
 namespace {
 
 constexpr size_t kWordBits = 64;
+// A larger value goes in the packet, where it keeps its sharing.
+constexpr int64_t kInlineWords = 16;
+constexpr Duration kAwake = 50ms;
+constexpr size_t kLimitPerBacklog = 256;
 
 // An element is a small value, or one of the first two of these. A thunk's pointers follow, each a small
 // value or one of the last two, and then its raw words, as differences from the last thunk's.
@@ -25,6 +29,14 @@ enum Form : uint8_t {
 };
 
 using Words = std::array<uint64_t, 2 * kMaxFields>;
+
+uint64_t bit_of(size_t index) { return uint64_t{1} << index % kWordBits; }
+
+// Returns whether it was set.
+bool clear_bit(std::vector<uint64_t>& bits, size_t index) {
+  uint64_t& word = bits[index / kWordBits];
+  return (std::exchange(word, word & ~bit_of(index)) & bit_of(index)) != 0;
+}
 
 [[noreturn]] void malformed() { throw Error("malformed graph message: a bad lazy array"); }
 
@@ -58,7 +70,7 @@ class ThunkWriter {
 
  private:
   void write_variable(Value value) {
-    if (write_small_value(out_, value)) return;
+    if (write_small_value(out_, value, kInlineWords)) return;
     const auto [found, is_new] = places_.try_emplace(value.bits, variables.size());
     if (is_new) variables.push_back(value);
     out_.byte(kVariable);
@@ -78,6 +90,8 @@ class ThunkReader {
  public:
   ThunkReader(Tables& tables, ByteReader& in, Value variables)
       : tables_(tables), in_(in), variables_(variables) {}
+
+  [[nodiscard]] Header code() const { return header_; }
 
   Value read_element() {
     const uint8_t form = ByteReader(in_).byte();
@@ -148,33 +162,37 @@ LazyArrays::Image LazyArrays::Image::read(ByteReader& in, heap::Heap& heap, size
 }
 
 template <typename Test>
-bool LazyArrays::has_thunk(Value object, const Test& test) {
+std::optional<Header> LazyArrays::find_thunk(Value object, const Test& test) {
   constexpr size_t kProbes = 16;
   const Header header = object.is_immediate() ? Header{} : object.header();
-  if (header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength) return false;
+  if (header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength) return std::nullopt;
   for (size_t probe = 0; probe <= kProbes; ++probe) {
     const Value element = follow(object.pointer(probe * (header.low() - 1) / kProbes));
     const Header code = element.is_evaluated() ? Header{} : element.header();
-    if (code.kind() == Kind::Thunk && test(element, code)) return true;
+    if (code.kind() == Kind::Thunk && test(element, code)) return code;
   }
-  return false;
+  return std::nullopt;
 }
 
 bool LazyArrays::is_lazy(Value object, PeerId reader) {
-  return has_thunk(object, [&](Value thunk, Header header) {
-    return !tables_.costs.verdict(tables_.code.of(header).number).is_family_judged ||
-           tables_.thunks.suits(thunk, header, reader);
-  });
+  return find_thunk(object,
+                    [&](Value thunk, Header header) {
+                      return !tables_.costs.verdict(tables_.code.of(header).number).is_family_judged ||
+                             tables_.thunks.suits(thunk, header, reader);
+                    })
+      .has_value();
 }
 
 std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
   const Value array = tables_.directory.value(entry);
-  if (!has_thunk(array,
-                 [&](Value thunk, Header header) { return tables_.thunks.suits(thunk, header, reader); }) ||
-      tables_.links.peer(reader) == tables_.options.root)
-    return std::nullopt;
-  share(array, tables_.directory.address(entry), kNoPeer);
+  const std::optional<Header> code = find_thunk(
+      array, [&](Value thunk, Header header) { return tables_.thunks.suits(thunk, header, reader); });
+  if (!code || tables_.links.peer(reader) == tables_.options.root) return std::nullopt;
+  const auto known = shared_.find(entry);
+  if (known == shared_.end() || known->second.address != tables_.directory.address(entry))
+    share(entry, kNoPeer, *code);
   tables_.holds.add(reader, entry);
+  wake(reader);
 
   Image image;
   scratch_.clear();
@@ -183,7 +201,7 @@ std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
   for (uint32_t index = 0; index < elements.size(); ++index) {
     const Value element = follow(elements[index]);
     const bool is_written =
-        element.is_evaluated() ? write_small_value(scratch_, element) : writer.write(element);
+        element.is_evaluated() ? write_small_value(scratch_, element, kInlineWords) : writer.write(element);
     if (is_written && !element.is_evaluated()) ++tables_.counters.thunks_copied;
     if (is_written) continue;
     if (image.gaps.empty() || image.gaps.back().second != index) image.gaps.emplace_back(index, index);
@@ -197,7 +215,7 @@ std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
 
 void LazyArrays::receive(Value array, Address address, const Image& image, PeerId sender) {
   const bool is_new = array_at(address) == array;
-  tables_.thunks.keep_grown({array, address, sender}, is_new);
+  tables_.thunks.keep_grown({.value = array, .address = address, .holder = sender, .is_open = false}, is_new);
   if (!is_new) return;
   ByteReader in(image.bytes);
   ThunkReader reader(tables_, in, image.variables);
@@ -211,20 +229,20 @@ void LazyArrays::receive(Value array, Address address, const Image& image, PeerI
     index = end;
   }
   read_until(elements.size());
-  std::erase_if(shared_, [&](const Shared& shared) { return shared.address == address; });
-  share(array, address, sender);
+  if (reader.code().is_thunk()) share(tables_.directory.find(address), sender, reader.code());
 }
 
-void LazyArrays::share(Value array, Address address, PeerId holder) {
-  if (std::ranges::find(shared_, address, &Shared::address) != shared_.end()) return;
-  const std::span<Value> elements = array.pointers();
-  Shared& shared = shared_.emplace_back(address, holder);
-  shared.open.resize((elements.size() + kWordBits - 1) / kWordBits);
-  for (size_t index = 0; index < elements.size(); ++index) {
-    if (follow(elements[index]).is_evaluated()) continue;
-    shared.open[index / kWordBits] |= uint64_t{1} << index % kWordBits;
-    ++shared.open_count;
-  }
+void LazyArrays::share(Entry entry, PeerId holder, Header code) {
+  const std::span<Value> elements = tables_.directory.value(entry).pointers();
+  Bits open((elements.size() + kWordBits - 1) / kWordBits);
+  for (size_t index = 0; index < elements.size(); ++index)
+    open[index / kWordBits] |= elements[index].is_evaluated() ? 0 : bit_of(index);
+  make_pending(entry, shared_[entry] = {tables_.directory.address(entry), holder,
+                                        tables_.code.of(code).number, open, open});
+}
+
+void LazyArrays::make_pending(Entry entry, Shared& shared) {
+  if (!std::exchange(shared.is_pending, true)) pending_.push_back(entry);
 }
 
 std::optional<Value> LazyArrays::array_at(Address address) const {
@@ -233,90 +251,132 @@ std::optional<Value> LazyArrays::array_at(Address address) const {
   return !value.is_immediate() && value.kind() == Kind::Array ? std::optional(value) : std::nullopt;
 }
 
-bool LazyArrays::Shared::close(size_t index) {
-  uint64_t& word = open[index / kWordBits];
-  const uint64_t bit = uint64_t{1} << index % kWordBits;
-  if ((word & bit) == 0) return false;
-  word &= ~bit;
-  --open_count;
-  return true;
-}
-
 void LazyArrays::News::add(size_t index, std::string_view value) {
-  out.varint(index - std::exchange(last, index));
+  out.signed_varint(static_cast<int64_t>(index - std::exchange(last, index)));
   out.raw(value);
 }
 
 void LazyArrays::on_elements(ByteReader& in, PeerId from) {
   const Address address = tables_.links.read_address(in, from);
   ByteReader values(in.sized());
-  const auto shared = std::ranges::find(shared_, address, &Shared::address);
+  const auto shared = shared_.find(tables_.directory.find(address));
   const std::optional<Value> array = array_at(address);
-  if (shared == shared_.end() || !array) return;
+  if (shared == shared_.end() || shared->second.address != address || !array) return;
   News news;
   for (uint64_t index = 0; !values.done();) {
-    index += values.varint();
+    index += values.signed_varint();
     const std::string_view rest = values.rest();
     const Value value = read_small_value(values, tables_.heap);
     if (index >= array->header().low()) malformed();
-    if (!shared->close(index)) continue;
+    if (!clear_bit(shared->second.open, index)) continue;
     tables_.thunks.give(follow(array->pointer(index)), value);
     news.add(index, rest.substr(0, rest.size() - values.rest().size()));
   }
-  flood(*shared, news, from);
+  wake(from);
+  flood(shared->second, std::move(news), from);
 }
 
-bool LazyArrays::scan(Shared& shared, Value array) {
-  News news;
-  for (size_t word = 0; word < shared.open.size(); ++word) {
-    for (uint64_t bits = shared.open[word]; bits != 0; bits &= bits - 1) {
+bool LazyArrays::look_at(Shared& shared, Value array, size_t index) {
+  const Value value = follow(array.pointer(index));
+  if (!value.is_evaluated()) return false;
+  scratch_.clear();
+  if (clear_bit(shared.open, index) &&
+      write_small_value(scratch_, value, words_worth(tables_.costs.verdict(shared.code).elapsed)))
+    shared.news.add(index, scratch_.view());
+  return true;
+}
+
+void LazyArrays::on_update(Value thunk, const Updates::Stretch& stretch) {
+  const auto found = shared_.find(stretch.list);
+  const std::optional<Value> array = found == shared_.end() ? std::nullopt : array_at(found->second.address);
+  if (!array || stretch.end > array->header().low()) return;
+  for (size_t index = stretch.begin; index < stretch.end; ++index) {
+    if (array->pointer(index) == thunk && look_at(found->second, *array, index))
+      make_pending(found->first, found->second);
+  }
+}
+
+void LazyArrays::expect_open(Entry entry, Shared& shared, Value array) {
+  bool has_young = false;
+  for (size_t word = 0; word < shared.unexpected.size(); ++word) {
+    for (uint64_t bits = std::exchange(shared.unexpected[word], 0) & shared.open[word]; bits != 0;
+         bits &= bits - 1) {
       const size_t index = word * kWordBits + std::countr_zero(bits);
-      const Value value = follow(array.pointer(index));
-      if (!value.is_evaluated()) continue;
-      shared.close(index);
-      scratch_.clear();
-      if (write_small_value(scratch_, value)) news.add(index, scratch_.view());
+      if (look_at(shared, array, index)) continue;
+      if (tables_.heap.is_young(array.pointer(index))) {
+        shared.unexpected[word] |= bit_of(index);
+        has_young = true;
+      } else {
+        tables_.updates.expect(array.pointer(index), entry, index);
+      }
     }
   }
-  flood(shared, news, kNoPeer);
-  return news.out.size() > 0;
+  if (!has_young) shared.unexpected = {};
 }
 
-void LazyArrays::flood(const Shared& shared, const News& news, PeerId except) {
+void LazyArrays::flood(const Shared& shared, News news, PeerId except) {
   if (news.out.size() == 0) return;
-  Links& links = tables_.links;
-  const auto send_to = [&](PeerId peer) {
-    if (peer == except || peer == kSelf || links.is_suspected(peer)) return;
-    ByteWriter head;
-    links.write_address(head, shared.address, peer);
-    head.varint(news.out.size());
-    if (news.out.size() >= kLargePacketBytes)
-      return links.send_bulk(peer, Item::Elements, head.view(), news.out.view());
-    ByteWriter& out = links.add(peer, Item::Elements);
-    out.raw(head.view());
-    out.raw(news.out.view());
-    links.flush(peer);
-  };
-  if (shared.holder != kNoPeer) send_to(shared.holder);
+  const Batch batch{shared.address, std::make_shared<std::string>(news.out.take())};
+  if (shared.holder != kNoPeer && shared.holder != except) send_batch(shared.holder, batch);
   const Entry entry = tables_.directory.find(shared.address);
+  const Time now = tables_.host.now();
   tables_.directory.for_each_holder(entry, [&](PeerId peer) {
-    if (peer != shared.holder && tables_.directory.is_reader(entry, peer)) send_to(peer);
+    if (peer == shared.holder || peer == except || peer == kSelf || !tables_.directory.is_reader(entry, peer))
+      return;
+    Reader& reader = readers_[peer];
+    if (now < reader.awake_until) return send_batch(peer, batch);
+    reader.backlog_bytes += sizeof batch + batch.values->size();
+    if (reader.backlog_bytes < tables_.heap.limit_bytes() / kLimitPerBacklog) reader.backlog.push_back(batch);
   });
 }
 
-Time LazyArrays::step(Time now) {
-  const uint64_t runs = tables_.machine.runs();
-  Time next = kNever;
-  std::erase_if(shared_, [&](Shared& shared) {
+void LazyArrays::wake(PeerId peer) {
+  if (shared_.empty() && readers_.empty()) return;
+  const Reader before = std::exchange(readers_[peer], {.awake_until = tables_.host.now() + kAwake});
+  for (const Batch& batch : before.backlog) send_batch(peer, batch);
+}
+
+void LazyArrays::send_batch(PeerId to, const Batch& batch) {
+  Links& links = tables_.links;
+  if (links.is_suspected(to)) return;
+  ByteWriter head;
+  links.write_address(head, batch.address, to);
+  head.varint(batch.values->size());
+  if (batch.values->size() >= kLargePacketBytes)
+    return links.send_bulk(to, Item::Elements, head.view(), *batch.values);
+  ByteWriter& out = tables_.thunks.start_news(to, Item::Elements);
+  out.raw(head.view());
+  out.raw(*batch.values);
+}
+
+void LazyArrays::pass_on_values() {
+  for (const Entry entry : std::exchange(pending_, {})) {
+    const auto found = shared_.find(entry);
+    if (found == shared_.end()) continue;
+    Shared& shared = found->second;
     const std::optional<Value> array = array_at(shared.address);
-    if (!array || shared.open_count == 0) return true;
-    const Time due = shared.pace.due(runs);
-    if (due <= now)
-      shared.pace.on_scan(now, runs, shared.open_count + shared.open.size(), scan(shared, *array));
-    if (due != kNever) next = std::min(next, shared.pace.due(runs + 1));
-    return false;
+    if (array) {
+      expect_open(entry, shared, *array);
+      flood(shared, std::exchange(shared.news, {}), kNoPeer);
+    }
+    shared.is_pending = false;
+    if (!array) {
+      shared_.erase(found);
+    } else if (!shared.unexpected.empty()) {
+      make_pending(entry, shared);
+    }
+  }
+}
+
+void LazyArrays::on_major_collection() {
+  absl::erase_if(shared_, [](const auto& each) {
+    return each.second.news.out.size() == 0 &&
+           std::ranges::count(each.second.open, 0) == std::ssize(each.second.open);
   });
-  return next;
+  for (auto& [entry, shared] : shared_) {
+    shared.unexpected = shared.open;
+    make_pending(entry, shared);
+  }
 }
 
 }  // namespace lazuli::graph

@@ -5,11 +5,14 @@
 // the array's address and an index name each. Neighbours mostly have the same code and variables, and only
 // the difference is written. What else the array reaches is left to the packet.
 //
-// Every node with a copy looks now and then for elements that have small values, and floods those along the
-// holds on the array. See Note [Copies of thunks].
+// Every node with a copy floods the small values that it finds for elements along the
+// holds on the array. See Note [Copies of thunks]. A reader that has no work is sent nothing until it has.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -18,7 +21,8 @@
 
 #include "graph/links.h"
 #include "graph/tables/directory.h"
-#include "graph/thunks/scan_pace.h"
+#include "graph/thunks/costs.h"
+#include "graph/thunks/updates.h"
 
 namespace lazuli::graph {
 
@@ -50,20 +54,17 @@ class LazyArrays {
 
   // Throws Error on malformed input.
   void on_elements(ByteReader& in, PeerId from);
-  // Passes on the values that have been found. Returns when to call it again.
-  Time step(Time now);
+  // A stretch's list is its array's entry.
+  void on_update(Value thunk, const Updates::Stretch& stretch);
+  void pass_on_values();
+  // The peer is at work, so it gets what has been held back, and what follows for a while.
+  void wake(PeerId peer);
+  void on_major_collection();
+  [[nodiscard]] bool has_open() const { return !shared_.empty(); }
 
  private:
-  struct Shared {
-    Address address;
-    PeerId holder = kNoPeer;     // The sender. None at the array's home.
-    std::vector<uint64_t> open;  // A bit for each element whose value has not been seen.
-    size_t open_count = 0;
-    ScanPace pace;
+  using Bits = std::vector<uint64_t>;
 
-    // Returns whether it was open.
-    bool close(size_t index);
-  };
   // A message in the making.
   struct News {
     ByteWriter out;
@@ -71,18 +72,42 @@ class LazyArrays {
 
     void add(size_t index, std::string_view value);
   };
+  struct Shared {
+    Address address;
+    PeerId holder = kNoPeer;  // The sender. None at the array's home.
+    CodeNumber code = 0;
+    Bits open;        // The elements whose values have not been seen.
+    Bits unexpected;  // Those that Updates does not know of. Empty if there are none.
+    News news;
+    bool is_pending = false;
+  };
+  struct Batch {
+    Address address;
+    std::shared_ptr<const std::string> values;
+  };
+  struct Reader {
+    Time awake_until{};
+    std::vector<Batch> backlog;
+    size_t backlog_bytes = 0;
+  };
 
+  // Probes some elements of a large array, and gives the code of a thunk that passes the test.
   template <typename Test>
-  static bool has_thunk(Value object, const Test& test);
-  void share(Value array, Address address, PeerId holder);
+  static std::optional<Header> find_thunk(Value object, const Test& test);
+  void share(Entry entry, PeerId holder, Header code);
+  void make_pending(Entry entry, Shared& shared);
   // Gives nothing once it has gone.
   [[nodiscard]] std::optional<Value> array_at(Address address) const;
-  // Returns whether it found any value.
-  bool scan(Shared& shared, Value array);
-  void flood(const Shared& shared, const News& news, PeerId except);
+  // Returns whether the element is evaluated.
+  bool look_at(Shared& shared, Value array, size_t index);
+  void expect_open(Entry entry, Shared& shared, Value array);
+  void flood(const Shared& shared, News news, PeerId except);
+  void send_batch(PeerId to, const Batch& batch);
 
   Tables& tables_;
-  std::vector<Shared> shared_;
+  absl::btree_map<Entry, Shared> shared_;
+  std::vector<Entry> pending_;  // They have news, or unexpected elements.
+  absl::btree_map<PeerId, Reader> readers_;
   ByteWriter scratch_;
 };
 

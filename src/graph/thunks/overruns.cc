@@ -1,6 +1,7 @@
 #include "graph/thunks/overruns.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
@@ -8,7 +9,7 @@
 namespace lazuli::graph {
 namespace {
 
-constexpr Duration kPatience = 4ms;
+constexpr int kCheapTimesPerOverrun = 5;
 // For one look, since the process may have been set aside.
 constexpr Duration kMostBlame = 1ms;
 constexpr size_t kMostFrames = 256;
@@ -48,7 +49,8 @@ void Overruns::look(machine::TaskId task, Duration worked) {
     const std::scoped_lock lock(mutex_);
     std::erase_if(suspects_, [](const Suspect& suspect) { return !blackhole_header(suspect.thunk); });
     auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
-    if (found == suspects_.end()) found = suspects_.insert(found, {.thunk = thunk, .due = kPatience});
+    if (found == suspects_.end())
+      found = suspects_.insert(found, {.thunk = thunk, .due = kCheapTimesPerOverrun * tables_.costs.cheap()});
     found->blame += std::min(worked, kMostBlame);
     if (found->blame >= found->due) is_due_ = true;
     return false;
@@ -82,6 +84,8 @@ void Overruns::try_to_stop(Suspect& suspect) {
   } else if (!is_named) {
     name = search(suspect);
   }
+  spdlog::debug("{}: a thunk has overrun for {} us, and {}", tables_.options.self.address.str(),
+                suspect.blame / 1us, name ? "is stopped" : "has no known home");
   if (!name) return;
   const PeerId holder = name->copy.holder;
   const std::optional<machine::Machine::Detached> detached = machine.detach(task, thunk);

@@ -24,8 +24,8 @@ constexpr Duration kCountedRun = 200us;
 
 }  // namespace
 
-Sampler::Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs)
-    : machine_(machine), code_(code), costs_(costs), watches_(machine.evaluators()) {}
+Sampler::Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, Updates& updates)
+    : machine_(machine), code_(code), costs_(costs), updates_(updates), watches_(machine.evaluators()) {}
 
 Sampler::~Sampler() { machine_.set_sampler(nullptr); }
 
@@ -109,14 +109,14 @@ void Sampler::on_update(Value thunk, Value result, const uint64_t* hp) {
   Watch& watch = own();
   begin_event(watch);
   if (watch.frames.back().thunk == thunk) {
-    const uint32_t runs = watch.frames.back().samples->runs++;
+    const uint32_t runs = watch.frames.back().samples->runs;
     if (runs < kRunsLookedInto || runs % kRunsLookedInto == 0) note_leaves(watch, result, hp);
-    end_frame(watch);
+    end_frame(watch, true);
   }
   end_event(watch, hp);
 }
 
-void Sampler::end_frame(Watch& watch) {
+void Sampler::end_frame(Watch& watch, bool has_ended) {
   const Frame frame = watch.frames.back();
   watch.frames.pop_back();
   Maker& maker = watch.makers[frame.maker];
@@ -124,8 +124,15 @@ void Sampler::end_frame(Watch& watch) {
   Frame& payer = watch.frames[watch.makers[maker.maker].frame];
   payer.cost += frame.cost;
   payer.has_sparked = payer.has_sparked || frame.has_sparked;
-  frame.samples->add_time(frame.cost, watch.worked - frame.began);
-  frame.samples->has_sparked = frame.samples->has_sparked || frame.has_sparked;
+  Samples& samples = *frame.samples;
+  samples.has_sparked = samples.has_sparked || frame.has_sparked;
+  const Duration cheap = costs_.cheap();
+  // One that is cut short says nothing, unless it has come a good way.
+  if (!has_ended && frame.cost < cheap / 4) return;
+  ++samples.runs;
+  samples.over_cheap += frame.cost > cheap || !has_ended ? 1 : 0;
+  samples.over_twice_cheap += frame.cost > (has_ended ? 2 * cheap : cheap) ? 1 : 0;
+  samples.elapsed += std::min(watch.worked - frame.began, cheap);
 }
 
 // Looks at the first few objects of the result, breadth-first.
@@ -147,9 +154,9 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
         std::ranges::find(seen, value, &Seen::value) == seen.end())
       seen.push_back({value, is_variable});
   };
-  ++frame.samples->looked_into;
-  if (is_small_value(result)) {
-    ++frame.samples->small_results;
+  ++frame.samples->results;
+  if (is_small_value(result, words_worth(watch.worked - frame.began))) {
+    ++frame.samples->told_results;
     return;
   }
   see(result, false);
@@ -174,7 +181,7 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
 void Sampler::end_run() {
   Watch& watch = own();
   begin_event(watch);
-  while (watch.frames.size() > 1) end_frame(watch);
+  while (watch.frames.size() > 1) end_frame(watch, false);
   for (const auto& [code, samples] : watch.samples) costs_.add(code, samples);
   watch.credit -= (watch.events + 8 * watch.samples.size()) * kEventCost;
   watch.samples.clear();

@@ -18,6 +18,7 @@
 
 #include "graph/code_table.h"
 #include "graph/thunks/costs.h"
+#include "graph/thunks/updates.h"
 #include "machine/machine.h"
 
 namespace lazuli::graph {
@@ -27,7 +28,7 @@ class Sampler : private machine::Sampler {
   // Told now and then, before a task's run, how long the evaluator has worked since the last time.
   using Onlooker = std::function<void(machine::TaskId, Duration)>;
 
-  Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs);
+  Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, Updates& updates);
   ~Sampler() override;
 
   // Until this is called, no run pays anything. Not while any task runs.
@@ -80,18 +81,21 @@ class Sampler : private machine::Sampler {
   void on_entry(Value thunk, Header header, const uint64_t* hp) override;
   void on_update(Value thunk, Value result, const uint64_t* hp) override;
   void end_run() override;
+  [[nodiscard]] bool wants_old_updates() const override { return updates_.expects_any(); }
+  void on_old_updates(std::span<const Value> thunks) override { updates_.note(thunks); }
 
   Watch& own() { return watches_[heap::this_evaluator()]; }
   [[nodiscard]] Time clock() const;
   void begin_event(Watch& watch);
   void end_event(Watch& watch, const uint64_t* hp);
   static uint32_t maker_of(Watch& watch, Value object, const uint64_t* hp);
-  static void end_frame(Watch& watch);
+  void end_frame(Watch& watch, bool has_ended);
   void note_leaves(Watch& watch, Value result, const uint64_t* hp);
 
   machine::Machine& machine_;
   const CodeTable& code_;
   Costs& costs_;
+  Updates& updates_;
   Onlooker onlooker_;
   std::vector<Watch> watches_;
   bool is_started_ = false;

@@ -7,8 +7,6 @@
 namespace lazuli::graph {
 namespace {
 
-constexpr int64_t kMaxWords = 32;
-
 enum class Form : uint8_t { Word, Nullary, Constructor, Bytes };
 static_assert(static_cast<uint8_t>(Form::Bytes) < kFirstFreeForm);
 
@@ -52,7 +50,7 @@ Value read(ByteReader& in, heap::Heap& heap, int64_t& words_left) {
       const Header header = Header::make(Kind::Constructor, index, pointers, in.byte());
       if ((words_left -= static_cast<int64_t>(header.words())) < 0) break;
       // Nothing is allocated until it can be filled.
-      absl::InlinedVector<uint64_t, kMaxWords> words;
+      absl::InlinedVector<uint64_t, 8> words;
       while (words.size() < pointers) words.push_back(read(in, heap, words_left).bits);
       while (words.size() + 1 < header.words()) words.push_back(in.word());
       const Value object = heap.allocate(header);
@@ -65,19 +63,18 @@ Value read(ByteReader& in, heap::Heap& heap, int64_t& words_left) {
 
 }  // namespace
 
-bool is_small_value(Value value) {
-  int64_t words_left = kMaxWords;
-  return is_small(value, words_left);
+bool is_small_value(Value value, int64_t most_words) {
+  return most_words >= 0 && is_small(value, most_words);
 }
 
-bool write_small_value(ByteWriter& out, Value value) {
-  if (!is_small_value(value)) return false;
+bool write_small_value(ByteWriter& out, Value value, int64_t most_words) {
+  if (!is_small_value(value, most_words)) return false;
   write(out, value);
   return true;
 }
 
 Value read_small_value(ByteReader& in, heap::Heap& heap) {
-  int64_t words_left = kMaxWords;
+  int64_t words_left = kMostSmallWords;
   return read(in, heap, words_left);
 }
 

@@ -1,7 +1,11 @@
 // A small value that is evaluated throughout, as a string of bytes that needs no packet around it.
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
+
 #include "base/bytes.h"
+#include "base/time.h"
 #include "heap/heap.h"
 
 namespace lazuli::graph {
@@ -9,9 +13,18 @@ namespace lazuli::graph {
 // No small value begins with this byte, or a higher one.
 inline constexpr uint8_t kFirstFreeForm = 4;
 
-bool is_small_value(Value value);
+inline constexpr int64_t kMostSmallWords = 2048;
+
+// How large a value may be, if passing it on is to cost less than finding it again in this time.
+inline int64_t words_worth(Duration time) {
+  constexpr Duration kValueCost = 200ns;
+  constexpr Duration kWordCost = 100ns;
+  return time < kValueCost ? -1 : std::min((time - kValueCost) / kWordCost, kMostSmallWords);
+}
+
+bool is_small_value(Value value, int64_t most_words);
 // Returns false, having written nothing, if the value is not small.
-bool write_small_value(ByteWriter& out, Value value);
+bool write_small_value(ByteWriter& out, Value value, int64_t most_words);
 // Throws Error on malformed input.
 Value read_small_value(ByteReader& in, heap::Heap& heap);
 

@@ -9,25 +9,18 @@
 namespace lazuli::graph {
 namespace {
 
-// At both ends, with the release that follows. A guess keeps a simulation repeatable.
-constexpr Duration kTellCost = 250ns;
+// Values gather for this long, and for longer while there are none.
+constexpr Duration kBusyRest = 2ms;
+constexpr Duration kIdleRest = 8ms;
+constexpr Duration kRestPerYoungCopy = 100ns;
+
+constexpr ThunkCopies::Copy kDone{.is_open = false};
 
 }  // namespace
 
-// How long a thunk may take, if repeating it is to be better than waiting for it.
-Duration ThunkCopies::cheap_for(PeerId reader) {
-  if (std::exchange(last_reader_, reader) != reader) {
-    const Duration round_trip = tables_.host.estimate(tables_.links.peer(reader)).round_trip;
-    last_cheap_ = std::clamp(round_trip, Costs::kCheap, Costs::kCheapIfTold);
-  }
-  return last_cheap_;
-}
-
 bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
   if (header.kind() != Kind::Thunk || reader == kSelf) return false;
-  const Costs::Verdict& verdict = tables_.costs.verdict(tables_.code.of(header).number);
-  return verdict.growth != Costs::Growth::Stream &&
-         verdict.dearest < (verdict.is_told ? Costs::kCheapIfTold : cheap_for(reader)) &&
+  return tables_.costs.verdict(tables_.code.of(header).number).is_copyable() &&
          (tables_.links.peer(reader) != tables_.options.root || is_closed(object, header, reader));
 }
 
@@ -53,8 +46,7 @@ std::optional<Value> ThunkCopies::send(Entry entry, Value thunk, Header header, 
   if (directory.has(entry, Flag::Repeated)) return copy;
   directory.set(entry, Flag::Repeated);
   directory.set(entry, Flag::Shared);
-  (tables_.heap.is_young(thunk) ? young_ : open_)
-      .push_back({thunk, directory.address(entry), kNoPeer, tables_.code.of(header).number});
+  add({thunk, directory.address(entry), kNoPeer, tables_.code.of(header).number});
   return copy;
 }
 
@@ -66,39 +58,42 @@ void ThunkCopies::on_received(Entry entry, Value thunk, bool is_new, PeerId send
   directory.set(entry, Flag::Repeated);
   directory.set(entry, Flag::Shared);
   directory.add_reader(entry, sender);
-  (tables_.heap.is_young(thunk) ? young_ : open_).push_back(copy);
+  add(copy);
+}
+
+void ThunkCopies::add(const Copy& copy) {
+  (tables_.heap.is_young(copy.value) ? young_ : old_).push_back(copy);
 }
 
 void ThunkCopies::vouch(CodeNumber code) {
   if (tables_.costs.vouch(code)) tables_.sampler.renew_credit();
 }
 
-void ThunkCopies::keep_grown(const Copy& copy, bool is_new) {
-  is_new ? (tables_.heap.is_young(copy.value) ? young_ : grown_).push_back(copy) : release(copy);
-}
+void ThunkCopies::keep_grown(const Copy& copy, bool is_new) { is_new ? add(copy) : release(copy); }
 
 void ThunkCopies::release(const Copy& copy) {
   if (copy.holder != kNoPeer) tables_.placeholders.release(copy.holder, copy.address);
 }
 
 std::optional<ThunkCopies::Copy> ThunkCopies::take(Value blackhole) {
-  for (std::vector<Copy>* list : {&young_, &open_}) {
+  for (std::vector<Copy>* list : {&young_, &old_}) {
     const auto found = std::ranges::find_if(
         *list, [&](const Copy& copy) { return copy.value == blackhole && copy.holder != kNoPeer; });
-    if (found == list->end()) continue;
-    const Copy copy = std::exchange(*found, list->back());
-    list->pop_back();
-    return copy;
+    if (found != list->end()) return std::exchange(*found, kDone);
   }
   return std::nullopt;
 }
 
 void ThunkCopies::tell(PeerId to, Address address, std::string_view value) {
   if (tables_.links.is_suspected(to)) return;
-  ByteWriter& out = tables_.links.add(to, Item::Value);
+  ByteWriter& out = start_news(to, Item::Value);
   tables_.links.write_address(out, address, to);
   out.raw(value);
+}
+
+ByteWriter& ThunkCopies::start_news(PeerId to, Item item) {
   if (std::ranges::find(told_, to) == told_.end()) told_.push_back(to);
+  return tables_.links.add(to, item);
 }
 
 void ThunkCopies::tell_readers(Entry entry, std::string_view value, PeerId except) {
@@ -123,73 +118,77 @@ void ThunkCopies::on_value(ByteReader& in, PeerId from) {
   const std::string_view rest = in.rest();
   const Value value = read_small_value(in, tables_.heap);
   if (entry == kNoEntry) return;
-  give(directory.value(entry), value);
-  // What comes from below goes up with the next scan, and what comes from above has no need to.
+  const Value old = directory.value(entry);
+  give(old, value);
+  // What comes from below goes up with the next look, and what comes from above has no need to.
   if (!directory.has(entry, Flag::Repeated) || directory.is_held_by(entry, from)) {
-    return pace_.on_change();
+    tables_.updates.note({&old, 1});
+    return runs_at_look_.reset();
   }
   directory.clear(entry, Flag::Repeated);
   tell_readers(entry, rest.substr(0, rest.size() - in.rest().size()), from);
 }
 
-bool ThunkCopies::settle(const Copy& copy, Value value) {
-  scratch_.clear();
-  if (!write_small_value(scratch_, value)) return copy.holder == kNoPeer;
+void ThunkCopies::look_at(Copy& copy) {
+  const Value value = copy.is_open ? follow(copy.value) : Value{};
+  if (!copy.is_open || !value.is_evaluated()) return;
+  copy.is_open = false;
   Directory& directory = tables_.directory;
   const Entry entry = directory.find(copy.address);
-  const Duration saved = tables_.costs.verdict(copy.code).elapsed;
-  if (entry == kNoEntry || directory.has(entry, Flag::Repeated)) {
-    if (copy.holder != kNoPeer && saved > 2 * kTellCost) tell(copy.holder, copy.address, scratch_.view());
-    int64_t readers = 0;
-    if (entry != kNoEntry) directory.for_each_holder(entry, [&](PeerId /*peer*/) { ++readers; });
-    if (readers > 0 && saved > readers * kTellCost) tell_readers(entry, scratch_.view(), copy.holder);
-    if (entry != kNoEntry) directory.clear(entry, Flag::Repeated);
-  }
-  release(copy);
-  return true;
+  scratch_.clear();
+  const bool is_news = entry == kNoEntry || directory.has(entry, Flag::Repeated);
+  const bool is_told =
+      is_news && write_small_value(scratch_, value, words_worth(tables_.costs.verdict(copy.code).elapsed));
+  if (is_told && copy.holder != kNoPeer) tell(copy.holder, copy.address, scratch_.view());
+  if (is_told && entry != kNoEntry) tell_readers(entry, scratch_.view(), copy.holder);
+  if (entry != kNoEntry) directory.clear(entry, Flag::Repeated);
+  // Only what may yet grow can have a thunk that overruns.
+  if (is_told || !is_news || is_leaf(value) || copy.holder == kNoPeer) release(std::exchange(copy, kDone));
 }
 
-bool ThunkCopies::scan() {
-  const size_t before = young_.size() + open_.size();
-  for (std::vector<Copy>* list : {&young_, &open_}) {
-    std::erase_if(*list, [&](const Copy& copy) {
-      const Value value = follow(copy.value);
-      if (!value.is_evaluated()) return false;
-      if (settle(copy, value)) return true;
-      if (list == &open_) grown_.push_back(copy);
-      return list == &open_;
-    });
+void ThunkCopies::look_for_values() {
+  tables_.updates.take([&](Value thunk, const Updates::Stretch& stretch) {
+    if (stretch.list != kNoEntry) return tables_.arrays.on_update(thunk, stretch);
+    for (Copy& copy : std::span(old_).first(stretch.end).subspan(stretch.begin)) {
+      if (copy.value == thunk) look_at(copy);
+    }
+  });
+  for (; expected_ < old_.size(); ++expected_) {
+    Copy& copy = old_[expected_];
+    look_at(copy);
+    if (copy.is_open) tables_.updates.expect(copy.value, kNoEntry, expected_);
   }
-  return young_.size() + open_.size() < before;
+  tables_.arrays.pass_on_values();
 }
 
 Time ThunkCopies::step(Time now) {
-  last_reader_ = kNoPeer;
   const uint64_t runs = tables_.machine.runs();
-  const Time due = young_.empty() && open_.empty() ? kNever : pace_.due(runs);
-  if (due <= now) pace_.on_scan(now, runs, young_.size() + open_.size(), scan());
+  if (told_.empty() && ((size() == 0 && !tables_.arrays.has_open()) || runs_at_look_ == runs)) return kNever;
+  if (now < look_at_) return look_at_;
+  runs_at_look_ = runs;
+  for (Copy& copy : young_) look_at(copy);
+  look_for_values();
+  look_at_ = now + (told_.empty() ? kIdleRest : kBusyRest) + young_.size() * kRestPerYoungCopy;
   for (const PeerId peer : std::exchange(told_, {})) tables_.links.flush(peer);
-  return due == kNever ? kNever : pace_.due(runs + 1);
+  return look_at_;
 }
 
 void ThunkCopies::sweep(const heap::Collector& collector) {
-  const auto is_dead = [&](Copy& copy) {
-    if (collector.survives(copy.value)) return false;
-    release(copy);
-    return true;
-  };
-  const std::vector<Copy> young = std::exchange(young_, {});
-  for (std::vector<Copy>* list : {&open_, &grown_}) {
-    if (!collector.is_major()) break;
-    size_t kept = 0;
-    for (Copy& copy : *list) {
-      if (is_dead(copy)) continue;
-      collector.is_young(copy.value) ? young_.push_back(copy) : static_cast<void>((*list)[kept++] = copy);
-    }
-    list->resize(kept);
+  std::vector<Copy> copies = std::exchange(young_, {});
+  if (collector.is_major()) {
+    copies.insert(copies.begin(), old_.begin(), old_.end());
+    old_.clear();
+    expected_ = 0;
+    tables_.updates.reset();
+    tables_.arrays.on_major_collection();
   }
-  for (Copy copy : young) {
-    if (!is_dead(copy)) (collector.is_young(copy.value) ? young_ : open_).push_back(copy);
+  for (Copy& copy : copies) {
+    if (!copy.address) continue;
+    if (collector.survives(copy.value)) {
+      (collector.is_young(copy.value) ? young_ : old_).push_back(copy);
+    } else {
+      release(copy);
+    }
   }
 }
 

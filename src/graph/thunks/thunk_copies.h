@@ -20,7 +20,6 @@
 #include "graph/tables/directory.h"
 #include "graph/tables/placeholders.h"
 #include "graph/thunks/costs.h"
-#include "graph/thunks/scan_pace.h"
 
 namespace lazuli::graph {
 
@@ -33,6 +32,7 @@ class ThunkCopies {
     Address address;
     PeerId holder = kNoPeer;  // The sender. None at the thunk's home.
     CodeNumber code = 0;
+    bool is_open = true;
   };
 
   explicit ThunkCopies(Tables& tables) : tables_(tables) {}
@@ -51,45 +51,46 @@ class ThunkCopies {
   void give(Value object, Value value);
   // Throws Error on malformed input.
   void on_value(ByteReader& in, PeerId from);
-  // Passes on the values that have been found. Returns when to call it again.
+  // Passes on the values that have been found, those of lazy arrays too. Returns when to call it again.
   Time step(Time now);
+  // Adds those of old thunks to the messages that wait, so that they go ahead of a loan or a write-back.
+  void look_for_values();
+  // Starts an item that leaves with the next values.
+  ByteWriter& start_news(PeerId to, Item item);
 
   // Forgets an open copy that this node was sent, and leaves its hold to the caller.
   std::optional<Copy> take(Value blackhole);
   // Calls `visit` with each that this node was sent.
   template <typename Visit>
   void for_each(const Visit& visit) const {
-    for (const std::vector<Copy>* list : {&young_, &grown_, &open_}) {
+    for (const std::vector<Copy>* list : {&young_, &old_}) {
       for (const Copy& copy : *list) {
         if (copy.holder != kNoPeer) visit(copy);
       }
     }
   }
-  [[nodiscard]] size_t size() const { return young_.size() + open_.size() + grown_.size(); }
+  [[nodiscard]] size_t size() const { return young_.size() + old_.size(); }
 
   // A step of a collection, before recipes are traced.
   void sweep(const heap::Collector& collector);
 
  private:
-  Duration cheap_for(PeerId reader);
   [[nodiscard]] bool is_closed(Value thunk, Header header, PeerId reader) const;
-  // Returns whether it found any value.
-  bool scan();
-  // Returns whether the copy is done with.
-  bool settle(const Copy& copy, Value value);
+  void add(const Copy& copy);
+  void look_at(Copy& copy);
   void tell(PeerId to, Address address, std::string_view value);
   void tell_readers(Entry entry, std::string_view value, PeerId except);
   void release(const Copy& copy);
 
   Tables& tables_;
-  std::vector<Copy> young_;  // Open or grown.
-  std::vector<Copy> open_;
-  std::vector<Copy> grown_;
+  // One that is done with stays until it is swept, without a value or a holder.
+  std::vector<Copy> young_;
+  std::vector<Copy> old_;
+  size_t expected_ = 0;  // Updates knows of the open ones among so many of old_.
   std::vector<PeerId> told_;
   ByteWriter scratch_;
-  PeerId last_reader_ = kNoPeer;
-  Duration last_cheap_{};
-  ScanPace pace_;
+  Time look_at_{};
+  std::optional<uint64_t> runs_at_look_;  // None if something else may have made values.
 };
 
 }  // namespace lazuli::graph

@@ -3,8 +3,10 @@ module Main (main) where
 
 import Control.Parallel (par, pseq)
 import Control.Parallel.Strategies (parBuffer, parMap, rseq, using)
+import Data.Array
 import Data.List (foldl', transpose)
 import qualified Data.Map as Map
+import Debug.Trace (trace)
 import System.Environment (getArgs)
 
 -- | Takes about n steps.
@@ -17,7 +19,7 @@ table :: Int -> Map.Map Int Integer
 table seed = Map.fromList [(k, toInteger (work 20 (k + seed)) ^ (5 :: Int)) | k <- [1 .. 60]]
 
 topTable :: Map.Map Int Integer
-topTable = table 7
+topTable = once "top" (table 7)
 {-# NOINLINE topTable #-}
 
 -- | Many sparks read one table.
@@ -43,7 +45,7 @@ matrix :: Int -> Int
 matrix n = digest (foldr pseq (parMap rseq digest (transpose rows)) rows)
   where
     rows = parMap rseq row [1 .. n]
-    row i = work 400 i `pseq` [work 30 (i * n + j) | j <- [1 .. n]]
+    row i = once (show i) (work 400 i) `pseq` [work 30 (i * n + j) | j <- [1 .. n]]
     digest = foldl' (\total x -> work 20 (total + x)) 0
 
 -- | In each group, sparks return parts of other sparks' results, which the group then also reaches the long way.
@@ -108,6 +110,53 @@ crumbs n period = sum [sum xs | (i, xs) <- zip [1 ..] (parMap rseq item [1 .. n]
 scouted :: Int -> Int
 scouted n = sum (take n (map (work 600) ([1 .. n + 20] ++ error "too far") `using` parBuffer 8 rseq))
 
+data Trie = Trie Int Trie Trie
+
+-- | Sparks fill an endless trie. Its values are cheap, but for one deep down that all but the first need.
+trie :: (Trie -> Int -> Int) -> Int
+trie deep = sum (parMap rseq ask [1 .. 10])
+  where
+    grow n = Trie (if n == 1000 then deep root n else work 3 n) (grow (2 * n)) (grow (2 * n + 1))
+    root = grow 1
+    ask q = work (if q == 1 then 30000 else 3000) (sum [recall root (1 + work q k `mod` 200) | k <- [1 .. 12]]) `pseq` recall root (recall root (if q == 1 then q else 1000 + q `div` 99) `mod` 200 + 1)
+
+recall :: Trie -> Int -> Int
+recall root n = case find n of Trie value _ _ -> value
+  where
+    find 1 = root
+    find k = case find (k `div` 2) of Trie _ left right -> if even k then left else right
+
+-- | Sparks fill a lazy table whose cells read earlier ones. The last cell may be costly, and all need it.
+cells :: String -> Int -> Bool -> Int
+cells kind n isHot = sum (parMap rseq reader [1 .. 12])
+  where
+    array' = listArray (0, n) (map cell [0 .. n])
+    map' = Map.fromDistinctAscList [(i, cell i) | i <- [0 .. n]]
+    at i = if kind == "map" then map' Map.! i else array' ! i
+    cell :: Int -> (Int, Integer)
+    cell 0 = (1, 1)
+    cell i = let (a, b) = at (i `div` 2); x = (if i == n && isHot then costly else work 8) (a + fst (at (i * 7 `div` 8)))
+                 y = b * toInteger x + 1
+              in x `pseq` y `pseq` (x, y)
+    reader q = work 3000 (sum [fst (at k) | k <- [q, q + 13 .. n - 1]]) `pseq` fromInteger (snd (at (max q n)) `mod` 1009) + fst (at (n - q))
+
+-- | One code is cheap many times, and then expensive and needed by every spark.
+late :: Int
+late = sum [share 2 steps | steps <- [1 .. 30]] + share 12 6000
+
+share :: Int -> Int -> Int
+share n steps = let x = (if steps < 6000 then work steps else costly) n in sum (parMap rseq (\i -> work steps i `pseq` i + x) [1 .. n])
+{-# NOINLINE share #-}
+
+-- | Takes far longer than a copy may, so only one node may come to the end of it.
+costly :: Int -> Int
+costly x = let y = work 100000 x in y `pseq` once "costly" y
+{-# NOINLINE costly #-}
+
+-- | Without a fault, the simulator requires that a job logs each of these at most once.
+once :: String -> a -> a
+once name = trace ("once " ++ name)
+
 leak :: Int -> Int
 leak n = let numbers = iterate (work 1) n in length (takeWhile (>= 0) numbers) `pseq` sum numbers
 
@@ -115,7 +164,7 @@ main :: IO ()
 main = do
   args <- getArgs
   case args of
-    ["hot"] -> print (crowd (table (length args)))
+    ["hot"] -> print (crowd (once "hot" (table (length args))))
     ["top"] -> print (crowd topTable)
     ["closures"] -> print closures
     ["knot"] -> print knot
@@ -125,8 +174,15 @@ main = do
     ["stream", n] -> print (stream (read n))
     ["crumbs", n, period] -> print (crumbs (read n) (read period))
     ["scouted", n] -> print (scouted (read n))
+    ["trie"] -> print (trie (\_ n -> n))
+    ["trie", "hot"] -> print (trie (\root n -> costly (recall root (n - 1))))
+    ["trie", "error"] -> print (trie (\root n -> if costly (recall root (n - 1)) >= 0 then error "deep" else 0))
+    ["trie", "loop"] -> print (trie (\root n -> costly (recall root (n - 1)) `pseq` recall root n + 1))
+    ["cells", kind, n] -> print (cells kind (read n) False)
+    ["cells", kind, n, "hot"] -> print (cells kind (read n) True)
+    ["late"] -> print late
     ["error"] -> print failing
     ["loop"] -> print (loop (length args + 5))
     ["garbage"] -> print (garbage (length args))
     ["leak"] -> print (leak (length args))
-    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|error|loop|garbage|leak"
+    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [hot|error|loop]|cells array|map N [hot]|late|error|loop|garbage|leak"
