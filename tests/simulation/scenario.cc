@@ -81,6 +81,7 @@ class Scenario {
   Observer observer_{cluster_};
   std::set<size_t> paused_;
   std::set<size_t> draining_;
+  bool has_shed_ = false;
   size_t leaks_left_ = 0;
   size_t chores_left_ = below(2) * below(kMaxChores);
   bool is_interrupted_ = below(2) == 0;  // As a real node is by its timer, also while it evaluates ahead.
@@ -219,6 +220,7 @@ void Scenario::collect_early(size_t victim, uint32_t one_in) {
 }
 
 void Scenario::shed(size_t victim) {
+  has_shed_ = true;
   for (graph::GlobalHeap* heap : cluster_.heaps(victim)) heap->shed();
   cluster_.network().transport(cluster_.address(victim)).wake();
 }
@@ -282,7 +284,7 @@ std::string Scenario::check_counters() const {
   const store::Stats& stats = verdict_.stats;
   if (stats.max_block_sends() > node::BlockExchange::kMaxCopies) return "a block was sent too often";
   if (verdict_.faults > 0) return "";
-  if (const std::optional<std::string> line = repeated_entry(stats.log()))
+  if (const std::optional<std::string> line = repeated_entry(stats.log(), has_shed_))
     return fmt::format("without a fault, '{}' was logged twice", *line);
   if (stats.repairs() + stats.restarts() + stats.duplicate_evaluations() == 0) return "";
   return fmt::format("without a fault: {} repairs, {} restarts, {} duplicate evaluations", stats.repairs(),
