@@ -80,9 +80,10 @@ struct alignas(128) Registers {
   const std::atomic<uint16_t>* page_owners;
   uint64_t task_stack;
   uint64_t system_stack;
-  uint64_t handler;
+  const void* handlers;
   uint64_t barrier;
   uint64_t next_code;
+  const uint64_t* nursery_limit;
   std::atomic<bool> is_interrupted;
 
   // Spark stores 0 here: in heap_limit, to yield at the next safe point, or else in `unread`.
@@ -116,7 +117,7 @@ inline constexpr Header kIndirection = Header::make(Kind::Indirection, address(S
 inline constexpr Header kCell = Header::make(Kind::Cell, address(Stub::Blocked), 2);
 inline constexpr Header kAlias = Header::make(Kind::Alias, address(Stub::Alias), 1);
 
-// Stub::Runtime takes (hp, call, a, b, c), returns one word, and may collect or switch tasks. A call below
+// Stub::Runtime takes (hp, call, a, b), returns one word, and may collect or switch tasks. A call below
 // Constant is the Primitive of that number, whose 'p' arguments are tagged and whose Doubles pass as their
 // bits.
 enum class Call : uint16_t {
@@ -127,6 +128,7 @@ enum class Call : uint16_t {
   Update,
   Finished,
   Claim,
+  Count,
 };
 
 inline constexpr uint16_t kNoThunk = UINT16_MAX;

@@ -80,7 +80,8 @@ void Machine::enter(Evaluator& self, Task& task) {
 void Machine::set_registers(Evaluator& self) {
   abi::Registers& regs = self.registers;
   install(regs);
-  regs.handler = reinterpret_cast<uint64_t>(&handle_call);
+  regs.handlers = handlers();
+  regs.nursery_limit = heap_.limit();
   regs.blackhole = blackhole_of(self.current).bits;
   regs.constants = constants_.begin();
   regs.spark_signal.store(self.yields_at_spark ? static_cast<void*>(&regs.heap_limit) : &regs.unread,
@@ -120,8 +121,7 @@ void Machine::drain_logs(Evaluator& self, uintptr_t stack_base) {
   self.old_updates.clear();
 }
 
-Machine::Reply Machine::handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b,
-                                    uint64_t /*c*/) noexcept {
+Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept {
   Evaluator& self = *running;
   Machine& machine = self.machine;
   machine.heap_.set_top(hp);

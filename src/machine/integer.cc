@@ -1,4 +1,4 @@
-// The Integer primitives. GMP does what few_limbs.h does not, and a long one throws LongOperation.
+// The Integer primitives, by GMP, for what few_limbs.cc leaves. A long one throws LongOperation.
 #include <gmp.h>
 
 #include <algorithm>
@@ -7,11 +7,42 @@
 #include <cstring>
 #include <string>
 
-#include "machine/few_limbs.h"
+#include "machine/big.h"
 #include "machine/primitives.h"
 
 namespace lazuli::machine {
 namespace {
+
+// A read-only view of an Integer.
+class Operand {
+ public:
+  explicit Operand(uint64_t bits) {
+    const Value value{bits};
+    if (value.tag() == kBig.tag()) {
+      uint64_t* words = words_of(value);
+      view_ = {0, static_cast<int>(words[0]), words + 1};
+    } else {
+      const int64_t small = value.is_immediate() ? value.payload() : static_cast<int64_t>(value.raw(0));
+      limb_ = small < 0 ? 0 - static_cast<uint64_t>(small) : small;
+      view_ = {0, static_cast<int>(small > 0) - static_cast<int>(small < 0), &limb_};
+    }
+  }
+  Operand(const Operand&) = delete;
+  Operand& operator=(const Operand&) = delete;
+
+  [[nodiscard]] mpz_srcptr get() const { return &view_; }
+  [[nodiscard]] int64_t bits() const { return static_cast<int64_t>(mpz_sizeinbase(get(), 2)); }
+  [[nodiscard]] size_t limbs() const { return mpz_size(get()); }
+  // Of the magnitude, and 0 past its end.
+  [[nodiscard]] mp_limb_t limb(size_t index) const {
+    return mpz_getlimbn(get(), static_cast<mp_size_t>(index));
+  }
+  [[nodiscard]] bool is_negative() const { return mpz_sgn(get()) < 0; }
+
+ private:
+  mp_limb_t limb_ = 0;
+  __mpz_struct view_;
+};
 
 // Where results are computed, so that most operations allocate nothing outside the heap.
 mpz_ptr scratch() {
@@ -102,20 +133,10 @@ bool is_long(const heap::Heap& heap, uint64_t nanoseconds) {
                       finish};
 }
 
-[[gnu::always_inline]] inline uint64_t binary(heap::Heap& heap, Primitive primitive,
-                                              void (*operation)(mpz_ptr, mpz_srcptr, mpz_srcptr), uint64_t a,
-                                              uint64_t b) {
+uint64_t binary(heap::Heap& heap, Primitive primitive, void (*operation)(mpz_ptr, mpz_srcptr, mpz_srcptr),
+                uint64_t a, uint64_t b) {
   const Operand left(a);
   const Operand right(b);
-  if (Draft::has_room(heap) && std::max(left.limbs(), right.limbs()) <= kFewLimbs) {
-    if (left.is_wide() && right.is_wide()) {
-      if (const auto result = wide_arithmetic(primitive, left.wide(), right.wide()))
-        return finish_wide(Draft(heap), *result);
-    }
-    if (!left.is_negative() && !right.is_negative()) {
-      if (const auto result = natural_arithmetic(Draft(heap), primitive, left, right)) return *result;
-    }
-  }
   check_size(heap, (left.limbs() + right.limbs()) * GMP_LIMB_BITS);
   if (const uint64_t cost = cost_of(primitive, left.limbs(), right.limbs()); is_long(heap, cost)) {
     auto compute = [operation, x = to_bytes(left.get()), y = to_bytes(right.get())] {
@@ -131,14 +152,6 @@ bool is_long(const heap::Heap& heap, uint64_t nanoseconds) {
 }
 
 uint64_t shift(heap::Heap& heap, const Operand& number, int64_t count) {
-  if (const size_t whole = static_cast<uint64_t>(count) / GMP_LIMB_BITS;
-      number.limbs() == 1 && whole < kFewLimbs && Draft::has_room(heap)) {
-    Draft draft(heap);
-    const auto shifted = static_cast<unsigned __int128>(number.limb(0)) << count % GMP_LIMB_BITS;
-    std::fill_n(draft.limbs(), kFewLimbs, 0);
-    std::memcpy(draft.limbs() + whole, &shifted, sizeof shifted);
-    return draft.finish(whole + 2, number.is_negative());
-  }
   if (count < 0) {
     mpz_fdiv_q_2exp(scratch(), number.get(), 0 - static_cast<uint64_t>(count));
   } else {
@@ -233,7 +246,7 @@ uint64_t run_integer_primitive(heap::Heap& heap, Primitive primitive, uint64_t a
     case Primitive::IntegerXor:
       return binary(heap, primitive, mpz_xor, a, b);
     case Primitive::IntegerCompare:
-      return int64_t{compare(Operand(a), Operand(b))};
+      return std::clamp<int64_t>(mpz_cmp(Operand(a).get(), Operand(b).get()), -1, 1);
     case Primitive::IntegerShift:
       return shift(heap, Operand(a), static_cast<int64_t>(b));
     case Primitive::IntegerToWord:

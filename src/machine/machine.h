@@ -30,6 +30,7 @@
 #include "machine/cells.h"
 #include "machine/evaluator.h"
 #include "machine/failure.h"
+#include "machine/handlers.h"
 #include "machine/private_thunks.h"
 #include "machine/sampler.h"
 #include "machine/spark_pool.h"
@@ -158,17 +159,13 @@ class Machine : private heap::Roots {
   [[nodiscard]] bool has_output() const { return has_output_; }
 
  private:
-  struct Reply {
-    uint64_t* hp;  // Null ends the run.
-    uint64_t result;
-  };
+  friend Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept;
 
   [[nodiscard]] Evaluator& self() const { return *evaluators_[heap::this_evaluator()]; }
 
   // calls.cc
   void enter(Evaluator& self, Task& task);
   void set_registers(Evaluator& self);
-  static Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b, uint64_t c) noexcept;
   std::optional<uint64_t> serve(Evaluator& self, uint64_t call, uint64_t a, uint64_t b);
   bool renew_limit(Evaluator& self);
   [[nodiscard]] bool must_stop(const Evaluator& self) const;

@@ -10,7 +10,7 @@
         .globl lazuli_stubs, lazuli_stubs_end
 lazuli_stubs:
 
-// Runtime (hp, call, a, b, c). The handler runs on the system stack; a null hp from it ends the run.
+// Runtime (hp, call, a, b). The call's handler runs on the system stack; a null hp from it ends the run.
 .Lruntime:
         mov qword ptr gs:[REGISTER_TASK_STACK], rsp
         mov rsp, qword ptr gs:[REGISTER_SYSTEM_STACK]
@@ -18,8 +18,9 @@ lazuli_stubs:
         mov rsi, rbp
         mov rdx, r12
         mov rcx, rbx
-        mov r8, r14
-        call qword ptr gs:[REGISTER_HANDLER]
+        mov r8, qword ptr gs:[REGISTER_NURSERY_LIMIT]
+        mov rax, qword ptr gs:[REGISTER_HANDLERS]
+        call [rax + 8 * rbp]
         test rax, rax
         jz 1f
         mov rsp, qword ptr gs:[REGISTER_TASK_STACK]
