@@ -82,6 +82,31 @@ a time, and added 369% to 520%. The work redone fell only from 129 s to 107 s, s
 
 What would help both is a name for the unsparked half, which needs a hook in generated code.
 
+## Jobs of rounds
+
+`Share rounds` kept nothing, and took 93% longer after a restart. Its sparks end too soon to be named while they wait, and each
+reads the last round's results. Time added by a loss at 70%:
+
+| Change, each on top of the last | Case | Added |
+| --- | --- | --- |
+| The root's sparks are copied as they are made. Results of up to 1 MiB are kept, and an entered spark can be recalled | One node of 8 threads, everything killed; one noisy run | 2% |
+| The same, across nodes. Results stay with their borrowers, so the root's names are open | Virtual time, 8 nodes of one thread; of four | 62%; 72% |
+| The root gathers those results, as a first patch also had to no gain | One thread | 65% |
+| Siblings get one copy of a thunk that they share, and sparks that follow their data are gathered too | One thread; four | 36%; 41% |
+| Results may be held while the heap is under a quarter of its limit, not a sixteenth | One thread; four | 17%; 12% |
+
+The wrong guess was that only the fetching was missing. The round's array is a thunk, which the first spark evaluates while the
+rest are being made, so a name depended on who was quicker, and a restart made other names. A trace of every look-up showed it.
+
+Naming a result after its spark would need no hashing. It was not built: one missed name would change all later ones, where names by
+content heal, and the result has to be fetched for its record anyway.
+
+Naming was priced at 4 ns a word, and takes up to 100 ns for what another core wrote, with every thread stopped. It is now timed.
+
+Two programs still gain little. `Visited` adds 51% in virtual time on 8 nodes of four threads: its results are large, and grow.
+`memo` keeps nothing, since its table is lazy and so no spark has a name. The disabled cases add 46% (`sat`) and 29% (`prover`), which is
+too close to the limit to trust.
+
 ## The cost of being ready
 
 `docs/faults.md` has the figures. The searches pay 0% to 4%, within the noise. `bigheap` paid 14% and 21% in two series, against a

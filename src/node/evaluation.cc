@@ -68,7 +68,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
                    machine_, *this),
       stealing_(scheduler_, global_heap_, bundles_, *this, context.transport.self(), code_, now),
       guard_(machine_, scheduler_, global_heap_),
-      keeper_(machine_, scheduler_, global_heap_, code_, kept, timeline.start()) {
+      keeper_(machine_, scheduler_, global_heap_, code_, kept, context.clock, timeline.start()) {
   if (spec.is_restart()) keeper_.on_loss();
   machine_.heap().set_recruiter([this] { context_.rota.summon_all(); });
 }

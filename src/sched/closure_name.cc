@@ -9,6 +9,8 @@ namespace lazuli::sched {
 namespace {
 
 constexpr size_t kMaxOpenReported = 1024;
+// With more in the way, as in a lazy table, it is not worth reading on.
+constexpr size_t kMaxOpen = 4096;
 // Naming less than this again is cheaper than remembering it.
 constexpr size_t kRememberedWords = 32;
 // What a remembered object counts for in its parent. So forks are remembered, and a few cells of a list.
@@ -31,11 +33,12 @@ Namer::Result Namer::name(Value thunk, size_t most_words) {
   words_.clear();
   open_frames_.clear();
   seen_.clear();
+  open_count_ = 0;
 
   Result result;
   visit(thunk, false, result);
   while (!frames_.empty()) {
-    if (result.cost() > most_words)
+    if (result.cost() > most_words || open_count_ > kMaxOpen)
       return {Result::Kind::kTooLarge, {}, {}, result.words_read, result.objects_read};
     Frame& frame = frames_.back();
     if (frame.next == frame.object.header().pointer_count()) {
@@ -58,6 +61,7 @@ void Namer::visit(Value value, bool is_in_data, Result& result) {
   if (!value.is_evaluated() && (is_in_data || !header.is_thunk())) {
     result.kind = Result::Kind::kOpen;
     frames_.back().is_open = true;
+    ++open_count_;
     if (header.kind() != Kind::Failure && result.open.size() < kMaxOpenReported) result.open.push_back(value);
     return;
   }

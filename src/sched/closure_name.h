@@ -75,6 +75,7 @@ class Namer : private heap::Roots {
   std::vector<uint64_t> words_;
   absl::flat_hash_map<uint64_t, size_t> open_frames_;
   absl::flat_hash_map<uint64_t, Name> seen_;  // In this call.
+  size_t open_count_ = 0;                     // Likewise.
   // These two are weak, and for large, evaluated data.
   absl::flat_hash_map<uint64_t, Name> young_;
   absl::flat_hash_map<uint64_t, Name> old_;

@@ -19,10 +19,14 @@ constexpr size_t kMaxWatched = 8192;
 constexpr Duration kShortestKept = 100us;
 constexpr size_t kBytesPerDoubling = KeptWork::kMaxBytes / 32;
 
-// Naming takes about 4 ns a word, and flattening 2 ns a byte. These prices hold them to a hundredth of the
-// time, or a tenth after a loss. A look-up that succeeds is free.
-constexpr Duration kPricePerWord = 400ns;
-constexpr Duration kPricePerWordAfterLoss = 40ns;
+// Naming and flattening stop every evaluator, and are held to a hundredth of the time, or a tenth after a
+// loss. A look-up that succeeds is free. A word takes from 4 ns to 100 ns, if another core wrote it, so it is
+// timed.
+constexpr int kTimeParts = 100;
+constexpr int kTimePartsAfterLoss = 10;
+constexpr Duration kLeastWordTime = 4ns;
+constexpr Duration kFirstWordTime = 40ns;
+constexpr size_t kWordsWorthTiming = 1024;
 constexpr Duration kPricePerByte = 200ns;
 constexpr size_t kWordsPerName = 80;
 constexpr size_t kWordsOnTrust = 2560;
@@ -44,8 +48,15 @@ constexpr Duration kShortestTop = 1ms;
 constexpr int64_t kLargeResultPrice = 4;
 constexpr size_t kMaxResultBytes = size_t{1} << 20;
 // Results are kept for their records only while the heap is under this part of its limit.
-constexpr size_t kRoomForResultsParts = 16;
+constexpr size_t kRoomForResultsParts = 4;
 constexpr size_t kRoomForResultsBytes = size_t{64} << 20;
+
+// Gathering is for jobs that are old enough to miss their work, and results that come in a few fetches.
+constexpr Duration kAgeBeforeGathering = 250ms;
+constexpr Duration kGatheringTime = 2ms;  // It doubles with each try.
+constexpr int kMaxGatherings = 8;
+constexpr size_t kMaxGathered = 256;
+constexpr Duration kPricePerFetch = 100us;
 
 constexpr int kMaxTooLarge = 2;
 // A younger job is not worth the fetches.
@@ -63,17 +74,19 @@ bool can_resolve(Value thunk) {
 }  // namespace
 
 Keeper::Keeper(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap,
-               const CodeNumbers& code, KeptWork& kept, Time job_start)
+               const CodeNumbers& code, KeptWork& kept, const Clock& clock, Time job_start)
     : machine_(machine),
       scheduler_(scheduler),
       global_heap_(global_heap),
       code_(code),
       kept_(kept),
+      clock_(clock),
       namer_(machine, code),
       obstacles_(machine.heap()),
       job_start_(job_start),
       next_step_(job_start + kShortestStep),
       busy_until_(job_start),
+      word_time_(kFirstWordTime),
       shortest_top_(kShortestTop) {
   machine_.heap().add_roots(this);
 }
@@ -87,6 +100,25 @@ void Keeper::on_loss() {
   if (!std::exchange(is_recovering_, true)) busy_until_ -= kCredit;
 }
 
+void Keeper::charge(Time start, Duration least) {
+  busy_until_ +=
+      std::max(least, (clock_.read(start) - start) * (is_recovering_ ? kTimePartsAfterLoss : kTimeParts));
+}
+
+Duration Keeper::price_of_word() const {
+  return word_time_ * (is_recovering_ ? kTimePartsAfterLoss : kTimeParts);
+}
+
+Namer::Result Keeper::hash(Value value, size_t most_words, Time now) {
+  const Time start = clock_.read(now);
+  Namer::Result result = namer_.name(value, most_words);
+  const auto words = static_cast<int64_t>(kWordsPerName + result.cost());
+  if (result.cost() >= kWordsWorthTiming)
+    word_time_ = std::max(kLeastWordTime, (clock_.read(start) - start) / words);
+  charge(start, kLeastWordTime * (is_recovering_ ? kTimePartsAfterLoss : kTimeParts) * words);
+  return result;
+}
+
 Namer::Result Keeper::name(Value thunk, Size size, Time now) {
   using Result = Namer::Result;
   Troubles& troubles = troubles_[thunk.header().low()];
@@ -96,23 +128,41 @@ Namer::Result Keeper::name(Value thunk, Size size, Time now) {
     return !value.is_evaluated() && value.header().is_blackhole();
   };
   busy_until_ = std::max(busy_until_, now - kCredit);
+  if (size == Size::kTop && now < troubles.gathers_until) return {Result::Kind::kOpen};
   if (busy_until_ > now || std::ranges::any_of(thunk.pointers(), is_under_way)) return {Result::Kind::kOpen};
-  const Duration price = is_recovering_ ? kPricePerWordAfterLoss : kPricePerWord;
-  const size_t most_words = std::min(kWordsOnTrust + (now - busy_until_) / price, Namer::kMaxWords);
+  const size_t most_words = std::min(kWordsOnTrust + (now - busy_until_) / price_of_word(), Namer::kMaxWords);
   if (most_words < troubles.words_needed) return {Result::Kind::kOpen};
 
-  Result result = namer_.name(thunk, most_words);
-  busy_until_ += price * static_cast<int64_t>(kWordsPerName + result.cost());
+  Result result = hash(thunk, most_words, now);
   troubles.words_needed = 0;
   if (result.kind == Result::Kind::kNamed) {
     troubles.pause = {};
+    troubles.gatherings = 0;
     troubles.trust = std::min(troubles.trust + 1, kMaxTrust);
   }
-  if (result.kind == Result::Kind::kOpen && may_wait(size)) evaluate_input(thunk, result.open, now);
+  if (result.kind == Result::Kind::kOpen && size == Size::kTop && troubles.gatherings < kMaxGatherings &&
+      gather(thunk.header().low(), result.open, now)) {
+    troubles.gathers_until = now + kGatheringTime * (1 << troubles.gatherings++);
+  } else if (result.kind == Result::Kind::kOpen && may_wait(size)) {
+    evaluate_input(thunk, result.open, now);
+  }
   if (result.kind != Result::Kind::kTooLarge) return result;
   if (most_words == Namer::kMaxWords) ++troubles.too_large;
   troubles.words_needed = std::min(4 * most_words, Namer::kMaxWords);
   return {Result::Kind::kOpen};
+}
+
+bool Keeper::gather(uint32_t address, std::span<const Value> open, Time now) {
+  const auto is_absent = [](Value value) { return value.kind() == Kind::Remote; };
+  if (open.empty() || open.size() > kMaxGathered || !std::ranges::all_of(open, is_absent) || !has_room() ||
+      machine_.heap().old_bytes() > 2 * kRoomForResultsBytes ||
+      (!is_recovering_ && now - job_start_ < kAgeBeforeGathering) ||
+      worth_bytes(address) <= int64_t{kMaxFlatBytes}) {
+    return false;
+  }
+  busy_until_ += kPricePerFetch * static_cast<int64_t>(open.size());
+  for (const Value value : open) scheduler_.tasks().start(value, Rank::awaited(), Urgency::kAwaited);
+  return true;
 }
 
 void Keeper::evaluate_input(Value thunk, std::vector<Value> open, Time now) {
@@ -151,7 +201,9 @@ Keeper::Outcome Keeper::consider(Value thunk, Value unentered, Size size, Time n
     busy_until_ = std::min(busy_until_, busy_before);
     return Outcome::kRecalled;
   }
-  if (named.kind == Namer::Result::Kind::kTooLarge || !may_wait(size) || unnamed_.size() >= kMaxUnnamed)
+  const bool is_gathering = now < troubles_[unentered.header().low()].gathers_until;
+  if (named.kind == Namer::Result::Kind::kTooLarge || !(may_wait(size) || is_gathering) ||
+      unnamed_.size() >= kMaxUnnamed)
     return Outcome::kRefused;
   const Value copy = machine_.heap().allocate(unentered.header());
   std::copy_n(unentered.object(), unentered.header().words(), copy.object());
@@ -201,10 +253,26 @@ bool Keeper::note_top_sparks(std::span<const machine::Spark> made, const Rank& r
       is_wanted = scheduler_.grains().mean(key).value_or(Duration::max()) >= shortest_top_ &&
                   (troubles == troubles_.end() || troubles->second.next_top_name <= last_step_);
     }
-    const std::optional<Value> copy = is_wanted ? deep_copy_of(machine_.heap(), spark.thunk) : std::nullopt;
+    const std::optional<Value> copy = is_wanted ? copy_top_spark(spark.thunk) : std::nullopt;
     if (copy) fresh_.push_back({spark.thunk, *copy});
   }
   return is_recovering_ && fresh_.size() > before;
+}
+
+// Siblings often share a thunk, which the first of them evaluates while the rest are being made. All get the
+// same copy of it, or their names would depend on who was quicker.
+std::optional<Value> Keeper::copy_top_spark(Value thunk) {
+  const std::vector<Fresh> before = std::exchange(last_inputs_, {});
+  return deep_copy_of(machine_.heap(), thunk, [&](Value variable) -> std::pair<std::optional<Value>, bool> {
+    if (variable.is_immediate()) return {};
+    const auto shared =
+        std::ranges::find(before, variable, [](const Fresh& input) { return follow(input.thunk); });
+    const bool is_shared = shared != before.end();
+    if (!is_shared && variable.is_evaluated()) return {};
+    const std::optional<Value> copy = is_shared ? shared->copy : copy_of(machine_.heap(), variable);
+    if (copy) last_inputs_.push_back({variable, *copy});
+    return {copy, copy && !is_shared};
+  });
 }
 
 // A kind of spark that gets no name is tried ever more seldom.
@@ -257,28 +325,40 @@ bool Keeper::look_at(Watched& spark, Time now) {
     spark.size = std::max(spark.size, Size::kLarge);
     return resolve(spark);
   }
-  if (spark.size >= Size::kLarge && !kept_.find(spark.name)) keep(spark, value, now);
-  return true;
+  return spark.size < Size::kLarge || kept_.find(spark.name) || keep(spark, value, now);
+}
+
+int64_t Keeper::worth_bytes(uint32_t address) const {
+  const Duration each = scheduler_.grains().mean_at_any_depth(address).value_or(Duration{});
+  return std::min(each / (kLargeResultPrice * shortest_kept()) * int64_t{kMaxFlatBytes},
+                  int64_t{kMaxResultBytes});
 }
 
 // A large result must be fully evaluated, and worth its room.
-void Keeper::keep(const Watched& spark, Value result, Time now) {
+bool Keeper::keep(Watched& spark, Value result, Time now) {
   std::optional<std::string> flat = flatten(machine_, code_, result);
   if (!flat) {
-    const Duration each =
-        scheduler_.grains().mean_at_any_depth(code_.header(spark.code).low()).value_or(Duration{});
+    const uint32_t address = code_.header(spark.code).low();
     busy_until_ = std::max(busy_until_, now - kCredit);
-    const int64_t worth_bytes = std::min(
-        each / (kLargeResultPrice * shortest_kept()) * int64_t{kMaxFlatBytes}, int64_t{kMaxResultBytes});
-    const int64_t most_bytes = std::min(worth_bytes, (now - busy_until_) / kPricePerByte / 2);
-    if (most_bytes <= int64_t{kMaxFlatBytes}) return;
+    const int64_t most_bytes = std::min(worth_bytes(address), (now - busy_until_) / kPricePerByte / 2);
+    if (most_bytes <= int64_t{kMaxFlatBytes}) return true;
     ByteWriter out;
+    const Time start = clock_.read(now);
     const bool has_fitted = write_closed(out, machine_, code_, result, most_bytes);
-    busy_until_ += kPricePerByte * static_cast<int64_t>(out.size());
-    if (!has_fitted) return;
+    charge(start, kPricePerByte * static_cast<int64_t>(out.size()));
+    if (!has_fitted) {
+      Troubles& troubles = troubles_[address];
+      if (spark.size != Size::kTop || troubles.has_large_results || ++spark.gatherings > kMaxGatherings)
+        return true;
+      const Namer::Result parts = hash(result, worth_bytes(address) / sizeof(Value), now);
+      troubles.has_large_results =
+          parts.kind == Namer::Result::Kind::kTooLarge || spark.gatherings == kMaxGatherings;
+      return !gather(address, parts.open, now);
+    }
     flat = out.take();
   }
   if (kept_.add(spark.code, spark.name, *flat)) ++results_kept_;
+  return true;
 }
 
 bool Keeper::has_room() const {
@@ -293,6 +373,8 @@ bool Keeper::may_keep(const Unnamed& unnamed) {
   if (SparkQueue::is_waiting(thunk)) return true;
   if (unnamed.spark.size == Size::kNew && thunk.is_evaluated()) return false;
   Troubles& troubles = troubles_[unnamed.address];
+  if (unnamed.spark.size == Size::kTop && troubles.gathers_until > unnamed.since)
+    return troubles.gatherings < kMaxGatherings && has_room();
   if (troubles.trust <= 0) return false;
   const heap::Heap& heap = machine_.heap();
   if (heap.statistics().live_bytes < std::min(kRoomForCopiesBytes, heap.limit_bytes() / 4)) return true;
@@ -346,7 +428,10 @@ void Keeper::trace(heap::Collector& collector) {
     const bool is_wanted = spark.size == Size::kLarge || (spark.size == Size::kTop && keeps_top);
     if (is_wanted && follow(spark.thunk).is_evaluated()) collector.trace(spark.thunk);
   };
-  for (Fresh& fresh : fresh_) collector.trace(fresh.copy);
+  if (!keeps_top) last_inputs_.clear();
+  for (auto* copies : {&fresh_, &last_inputs_}) {
+    for (Fresh& fresh : *copies) collector.trace(fresh.copy);
+  }
   for (size_t i = collector.is_major() ? 0 : old_watched_; i < watched_.size(); ++i) keep_result(watched_[i]);
   for (Unnamed& unnamed : unnamed_) {
     keep_result(unnamed.spark);
@@ -355,10 +440,12 @@ void Keeper::trace(heap::Collector& collector) {
 }
 
 void Keeper::sweep(heap::Collector& collector) {
-  for (Fresh& fresh : fresh_) {
-    if (!collector.survives(fresh.thunk)) fresh.copy = {};
+  for (auto* copies : {&fresh_, &last_inputs_}) {
+    for (Fresh& fresh : *copies) {
+      if (!collector.survives(fresh.thunk)) fresh.copy = {};
+    }
+    std::erase_if(*copies, [](const Fresh& fresh) { return fresh.copy.is_immediate(); });
   }
-  std::erase_if(fresh_, [](const Fresh& fresh) { return fresh.copy.is_immediate(); });
   std::vector<Unnamed> unnamed = std::exchange(unnamed_, {});
   for (Unnamed& one : unnamed) {
     if (collector.survives(one.spark.thunk)) unnamed_.push_back(one);

@@ -15,6 +15,9 @@
 // A spark is unnamed while its input is not all there. A copy of it is tried again, and shared data that
 // stands in the way is evaluated or fetched, within bounds. A copy would pin all of a lazy input that its
 // spark unfolds, so it is dropped when the spark starts, unless such sparks have mostly got their names.
+//
+// In a job of rounds, the root's sparks read the last round's results, parts of which have stayed with their
+// borrowers. The root gathers those, within the same budget, both to keep them and to name their readers.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -33,7 +36,7 @@ namespace lazuli::sched {
 class Keeper : private heap::Roots {
  public:
   Keeper(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap,
-         const CodeNumbers& code, KeptWork& kept, Time job_start);
+         const CodeNumbers& code, KeptWork& kept, const Clock& clock, Time job_start);
   Keeper(const Keeper&) = delete;
   Keeper& operator=(const Keeper&) = delete;
   ~Keeper() override;
@@ -67,6 +70,7 @@ class Keeper : private heap::Roots {
     Size size = Size::kNew;
     uint32_t code = 0;
     Name name;
+    int gatherings = 0;  // Of its result.
   };
 
   struct Fresh {
@@ -92,12 +96,19 @@ class Keeper : private heap::Roots {
     Time next_evaluation;
     Duration top_pause{};
     Time next_top_name;
+    int gatherings = 0;  // Of its input, since one last got a name.
+    Time gathers_until;
+    bool has_large_results = false;
 
     void distrust();
   };
 
   enum class Outcome : uint8_t { kRecalled, kTaken, kRefused };
 
+  // Charges the budget for work that began at `start`, by the clock, and at least `least`.
+  void charge(Time start, Duration least);
+  [[nodiscard]] Duration price_of_word() const;
+  Namer::Result hash(Value value, size_t most_words, Time now);
   Namer::Result name(Value thunk, Size size, Time now);
   void evaluate_input(Value thunk, std::vector<Value> open, Time now);
   Outcome consider(Value thunk, Value unentered, Size size, Time now);
@@ -109,7 +120,12 @@ class Keeper : private heap::Roots {
   [[nodiscard]] Duration shortest_kept() const;
   // Whether it is worth any trouble to get a name later.
   [[nodiscard]] bool may_wait(Size size) const { return size != Size::kTop || is_recovering_; }
+  // Fetches what stands in the way of a top spark of this code, if all of it is on other nodes and it is
+  // worth the trouble. Returns whether it does.
+  bool gather(uint32_t address, std::span<const Value> open, Time now);
+  [[nodiscard]] int64_t worth_bytes(uint32_t address) const;
   [[nodiscard]] bool has_room() const;
+  std::optional<Value> copy_top_spark(Value thunk);
   void name_top_sparks(Time now);
   void name_waiting_sparks(Duration interval, Time now);
   // Returns whether it is still of use, and harmless.
@@ -119,7 +135,8 @@ class Keeper : private heap::Roots {
   bool retry(Unnamed& unnamed, Time now);
   // Returns whether it is done with the spark.
   bool look_at(Watched& spark, Time now);
-  void keep(const Watched& spark, Value result, Time now);
+  // Returns false if it should be tried again.
+  bool keep(Watched& spark, Value result, Time now);
 
   void trace(heap::Collector& collector) override;
   void sweep(heap::Collector& collector) override;
@@ -129,6 +146,7 @@ class Keeper : private heap::Roots {
   graph::GlobalHeap& global_heap_;
   const CodeNumbers& code_;
   KeptWork& kept_;
+  const Clock& clock_;
   Namer namer_;
   Obstacles obstacles_;
   Time job_start_;
@@ -136,8 +154,10 @@ class Keeper : private heap::Roots {
   Time next_step_;
   Time next_try_ = kNever;  // The earliest of unnamed_.
   Time busy_until_;         // Naming has used its share of the time up to here.
+  Duration word_time_;      // That naming has lately taken.
   Duration shortest_top_;   // Of the root's sparks that are worth a name.
   std::vector<Fresh> fresh_;
+  std::vector<Fresh> last_inputs_;  // The thunks that the root's last spark reached.
   std::vector<Unnamed> unnamed_;
   std::vector<Watched> watched_;
   size_t old_watched_ = 0;  // This many of watched_ hold nothing young.

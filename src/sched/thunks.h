@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <optional>
+#include <utility>
 
 #include "code/object.h"
 #include "heap/heap.h"
@@ -47,19 +48,29 @@ inline std::optional<Value> copy_of(heap::Heap& heap, Value thunk) {
 
 // The same, with copies of the first few thunks that it reaches through thunks alone. A strategy's spark
 // enters such a thunk at once.
-inline std::optional<Value> deep_copy_of(heap::Heap& heap, Value thunk) {
+// `copy_inner` gives what stands for a variable, if anything, and whether that is a new copy.
+template <typename Copy>
+std::optional<Value> deep_copy_of(heap::Heap& heap, Value thunk, const Copy& copy_inner) {
   std::array<Value, 8> copies;
   const std::optional<Value> copy = copy_of(heap, thunk);
   if (!copy) return std::nullopt;
   copies[0] = *copy;
   for (size_t done = 0, count = 1; done < count; ++done) {
     for (Value& slot : copies[done].pointers()) {
-      const Value variable = follow(slot);
-      if (variable.is_evaluated() || count == copies.size()) continue;
-      if (const std::optional<Value> inner = copy_of(heap, variable)) slot = copies[count++] = *inner;
+      if (count == copies.size()) break;
+      const auto [inner, is_new] = copy_inner(follow(slot));
+      if (inner) slot = *inner;
+      if (is_new) copies[count++] = slot;
     }
   }
   return copy;
+}
+
+inline std::optional<Value> deep_copy_of(heap::Heap& heap, Value thunk) {
+  return deep_copy_of(heap, thunk, [&](Value variable) {
+    const std::optional<Value> inner = variable.is_evaluated() ? std::nullopt : copy_of(heap, variable);
+    return std::pair(inner, inner.has_value());
+  });
 }
 
 }  // namespace lazuli::sched

@@ -41,6 +41,10 @@ INSTANTIATE_TEST_SUITE_P(Threads, KeptWorkTest,
                                          Case{"prover", {"6000", "3", "1"}, 8, 4},
                                          Case{"clique", {"count", "170", "50", "7", "1", "2"}, 8, 4}));
 
+// Each round's results stay with their borrowers, and are the next round's input.
+INSTANTIATE_TEST_SUITE_P(Rounds, KeptWorkTest,
+                         testing::Values(Case{"share", {"rounds", "1", "20", "30"}, 8, 4}));
+
 // Known misses. Single steps take so long that what is under way at a restart counts.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Misses, KeptWorkTest,
                          testing::Values(Case{"sat", {"130", "554", "2", "12"}},
