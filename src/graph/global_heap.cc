@@ -225,6 +225,8 @@ std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view 
   return thunks;
 }
 
+void GlobalHeap::take_back() { parts_->fetcher.take_back(); }
+
 std::optional<net::Peer> GlobalHeap::place_for(Value thunk) {
   const PeerId place = parts_->placement.place(thunk);
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));

@@ -59,7 +59,8 @@ struct Counters {
   uint64_t resumed_copies = 0;    // Those that had to go on after all.
   uint64_t loans_made = 0;
   uint64_t loans_cancelled = 0;
-  uint64_t censuses = 0;  // That this node began.
+  uint64_t loans_taken_back = 0;  // They are among the repairs.
+  uint64_t censuses = 0;          // That this node began.
   uint64_t census_collections = 0;
   uint64_t holds_dropped = 0;
   uint64_t deposited_bytes = 0;  // As they were in the heap.

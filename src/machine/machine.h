@@ -93,6 +93,8 @@ class Machine : private heap::Roots {
   void set_yields_at_spark(bool yields) { self().yields_at_spark = yields; }
   // Whether interrupt() came during this evaluator's last run, or before it.
   [[nodiscard]] bool was_interrupted() const { return self().was_interrupted; }
+  // About how long its runs have waited for other tasks' thunks since the last call. Zero if runs repeat.
+  Duration take_waited();
   // For a task that is Attempting.
   void give_verdict(TaskId id, Value verdict) { tasks_[id].value = verdict; }
   // Ends a task from outside, with a Failure.

@@ -15,6 +15,7 @@
 // The owner serves requests at its next safe point, and under the same lock as it stops running: it marks
 // what is still its blackhole, and wakes the waiters of what is not. The update of a Watched blackhole goes
 // to the runtime. tests/model/thunk.pml checks this, with the store buffers of x86.
+#include <absl/cleanup/cleanup.h>
 #include <x86intrin.h>
 
 #include <mutex>
@@ -57,8 +58,15 @@ std::optional<Value> Machine::awaited(TaskId id) const {
   return object.is_immediate() ? std::nullopt : std::optional(inspect(object));
 }
 
+Duration Machine::take_waited() {
+  constexpr uint64_t kTicksPerNanosecond = 3;
+  const uint64_t ticks = std::exchange(self().waited_ticks, 0);
+  return Duration(options_.safe_points_per_run > 0 ? 0 : ticks / kTicksPerNanosecond);
+}
+
 std::optional<uint64_t> Machine::block_on(Evaluator& self, Value object) {
   const uint64_t began = __rdtsc();
+  const absl::Cleanup count = [&] { self.waited_ticks += __rdtsc() - began; };
   const bool is_cell = object.kind() == Kind::Cell;
   object = spin_on(self, inspect(object));
   if (object.is_evaluated() && !is_cell) self.backoff.after_collision(began, self.registers);

@@ -197,6 +197,7 @@ bool Evaluation::stream(Time& now) {
     end({Ending::Kind::kClusterError, error.what()});
   }
   now = context_.clock.read(now);
+  scheduler_.on_streamed(now - start);
   timeline_.add(Activity::kCommunicating, start, now);
   return global_heap_.is_streaming();
 }
@@ -243,7 +244,7 @@ void Evaluation::attend(Time& now) {
   next_keeping_ = keeper_.due();
   used_bytes_ = guard_.used_bytes();
   has_waiters_ = stealing_.has_waiters();
-  has_spare_ = looks_for_spare_ && scheduler_.has_spare(now);
+  has_spare_ = looks_for_spare_ && stealing_.has_spare(now);
   const bool may_run = !guard_.is_waiting();
   if (may_run != may_run_) {
     may_run_ = may_run;
@@ -443,6 +444,8 @@ void Evaluation::count(wire::Tally& tally) {
   more("thunks_copied", graph.thunks_copied);
   more("abandoned_copies", graph.abandoned_copies);
   more("resumed_copies", graph.resumed_copies);
+  more("loans_taken_back", graph.loans_taken_back);
+  more("rests", stealing_.rests());
   more("loans_cancelled", graph.loans_cancelled);
   more("segments", graph.segments);
   more("censuses", graph.censuses);

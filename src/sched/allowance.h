@@ -1,45 +1,55 @@
 // Bounds what a node's evaluators spend on parallelism that does not pay. Thread-safe.
 //
 // Note [Allowance]
-// Two things slow down the evaluator that is doing the useful work: ending its run early so that others see
-// its sparks, and waking a spark that was started only to block. Each is charged here, and the time that
-// sparks run pays for them. So sparks that are worth their cost are never held up, and a program that has
-// none loses a few per cent at most, since the clock alone pays slowly.
+// Three things slow down the evaluator that does the useful work: ending its run early so that others see its
+// sparks, waking a spark that was started only to block, and sharing sparks that are shorter than a cache
+// miss or two. Each is charged here. The charges are paid by the time that the evaluators gain, which is
+// their work less the time that passed. So sparks that run side by side are never held up. A chain, or a
+// program whose sparks fizzle, loses a few per cent, since the clock alone pays slowly.
 #pragma once
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 
+#include "base/spin_lock.h"
 #include "base/time.h"
 
 namespace lazuli::sched {
 
 class Allowance {
  public:
-  void charge(Time now) {
-    Time clear_at = clear_at_.load(std::memory_order_relaxed);
-    while (!clear_at_.compare_exchange_weak(clear_at, std::max(clear_at, now) + kCharge,
-                                            std::memory_order_relaxed)) {
-    }
+  void charge(Duration cost, Time now) {
+    const std::scoped_lock guard(lock_);
+    clear_at_.store(std::max(clear_at(), now) + kParts * cost, std::memory_order_relaxed);
   }
-  // Sparks have run for `work`. Without a debt this writes nothing.
+  // An evaluator has run for `work`. With little debt this writes nothing.
   void repay(Duration work, Time now) {
-    Time clear_at = clear_at_.load(std::memory_order_relaxed);
-    while (clear_at > now && !clear_at_.compare_exchange_weak(clear_at, clear_at - kWorkCounts * work,
-                                                              std::memory_order_relaxed)) {
-    }
+    if (clear_at() < now + kCredit / 16) return;
+    const std::scoped_lock guard(lock_);
+    worked_until_ = std::max(worked_until_, now - work - kSlack) + work;
+    if (worked_until_ <= now) return;
+    clear_at_.store(clear_at() - kParts * (worked_until_ - now), std::memory_order_relaxed);
+    worked_until_ = now;
   }
 
   // Showing sparks stops first, so that those which have been shown can still start.
-  [[nodiscard]] bool may_show_sparks(Time now) const { return next_start() + kCredit * 3 / 4 <= now; }
-  [[nodiscard]] Time next_start() const { return clear_at_.load(std::memory_order_relaxed) - kCredit; }
+  [[nodiscard]] bool may_show_sparks(Time now) const { return clear_at() <= now + kCredit / 2; }
+  [[nodiscard]] Time next_start() const { return clear_at() - kCredit; }
 
  private:
-  static constexpr Duration kCharge = 40us;
-  static constexpr int kWorkCounts = 8;  // Times as much as waiting does.
-  static constexpr Duration kCredit = 1024 * kCharge;
+  // The clock pays for one part in so many of its time.
+  static constexpr int kParts = 128;
+  // A wavefront must block a row of sparks before it finds any that run side by side.
+  static constexpr Duration kCredit = kParts * 4ms;
+  // Work is reported this late.
+  static constexpr Duration kSlack = 500us;
 
-  std::atomic<Time> clear_at_{};
+  [[nodiscard]] Time clear_at() const { return clear_at_.load(std::memory_order_relaxed); }
+
+  std::atomic<Time> clear_at_{};  // When the clock alone will have paid.
+  SpinLock lock_;
+  Time worked_until_;  // How far one evaluator would have got with the work so far.
 };
 
 }  // namespace lazuli::sched

@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <mutex>
 #include <optional>
@@ -22,6 +24,28 @@ class Grains {
 
     bool operator==(const Key&) const = default;
   };
+
+  // Some sparks of one kind.
+  struct Timing {
+    Key key;
+    Duration total{};
+    uint64_t count = 0;
+  };
+
+  // They ended on this node.
+  void record_own(const Timing& timing) {
+    record(timing.key, timing.total / static_cast<int64_t>(timing.count), timing.count);
+    const std::scoped_lock guard(lock_);
+    if (news_.count == 0 || timing.key.depth_words < news_.key.depth_words) news_ = {timing.key};
+    if (news_.key != timing.key) return;
+    news_.total += timing.total;
+    news_.count += timing.count;
+  }
+  // The shallowest kind that has ended on this node since the last call.
+  Timing take_news() {
+    const std::scoped_lock guard(lock_);
+    return std::exchange(news_, {});
+  }
 
   // `count` sparks took `mean` each.
   void record(Key key, Duration mean, uint64_t count = 1) {
@@ -54,6 +78,48 @@ class Grains {
 
   mutable SpinLock lock_;
   absl::flat_hash_map<std::pair<uint32_t, uint64_t>, Duration> means_;
+  Timing news_;
+};
+
+// One evaluator's window on the Grains, so that a short spark takes no lock. Not thread-safe.
+class OwnTimings {
+ public:
+  std::optional<Duration> expect(Grains::Key key, const Grains& grains) {
+    Kind& kind = kind_of(key);
+    if (!std::exchange(kind.is_fresh, true)) kind.mean = grains.mean(key);
+    if (kind.mean || kind.ended.count == 0) return kind.mean;
+    return kind.ended.total / static_cast<int64_t>(kind.ended.count);
+  }
+  void record(Grains::Key key, Duration time) {
+    Grains::Timing& ended = kind_of(key).ended;
+    ended.total += time;
+    ++ended.count;
+  }
+  // Call it now and then.
+  void report(Grains& grains) {
+    for (Kind& kind : kinds_) {
+      if (kind.ended.count > 0) grains.record_own(kind.ended);
+      kind = {};
+    }
+  }
+
+ private:
+  struct Kind {
+    Grains::Timing ended;  // Since the last report.
+    std::optional<Duration> mean;
+    bool is_fresh = false;
+  };
+
+  // A kind that displaces another loses that one's timings.
+  Kind& kind_of(Grains::Key key) {
+    Kind& kind = kinds_[(key.code + key.depth_words) * 0x9e3779b97f4a7c15 >> (64 - kKindBits)];
+    if (kind.ended.key != key) kind = {{key}};
+    return kind;
+  }
+
+  static constexpr int kKindBits = 4;
+
+  std::array<Kind, 1 << kKindBits> kinds_;
 };
 
 }  // namespace lazuli::sched

@@ -1,6 +1,5 @@
 // One run of a task on the calling evaluator, and what follows from it.
 #include <algorithm>
-#include <mutex>
 #include <utility>
 
 #include "sched/scheduler.h"
@@ -15,65 +14,96 @@ using machine::Outcome;
 constexpr Duration kPromptLookCost = 250us;
 constexpr Duration kPromptLookCredit = 500us;
 constexpr Duration kLongCredit = 20ms;
-// What starting a spark costs.
-constexpr Duration kStartTime = 500ns;
+// What these cost the evaluators that have useful work. See Note [Allowance].
+constexpr Duration kStartCost = 400ns;
+constexpr Duration kShowCost = 1us;
+constexpr Duration kBlockCost = 5us;
+// The rest of a list of sparks is shown at once, this long after its first.
+constexpr Duration kShowDelay = 3us;
 constexpr Duration kLeastRepayment = 50us;
 // After a spark that has taken this long, a look at the ready tasks costs little.
 constexpr Duration kShortestLooking = 20us;
-constexpr size_t kMaxTimings = 32;
 
 }  // namespace
 
 bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   Evaluator& self = own();
-  // Code that allocates nothing would hide new sparks until the next tick.
-  const bool shows_evaluators =
-      idle_.load(std::memory_order_relaxed) > sparks_.size_of(heap::this_evaluator()) &&
-      allowance_.may_show_sparks(now);
+  const Value goal =
+      task.ran.load(std::memory_order_relaxed) == Duration{} ? machine_.task(task.id).value : Value{};
   const bool shows_nodes = has_sleepers_ && now >= next_prompt_look_.load();
-  const bool shows = shows_evaluators || shows_nodes || ballast_.expects_placement();
-  if (self.hides_sparks.load(std::memory_order_relaxed) == shows)
-    self.hides_sparks.store(!shows, std::memory_order_relaxed);
-  machine_.set_yields_at_spark(shows);
+  machine_.set_yields_at_spark(shows_sparks(now) || shows_nodes || ballast_.expects_placement());
+  // Choosing it was no work.
+  if (!std::exchange(self.is_in_batch, false)) now = clock_.read(now);
   const Outcome outcome = machine_.run_slice(task.id);
   machine_.set_yields_at_spark(false);
   const Time start = std::exchange(now, clock_.after_work(now, machine_.safe_points_passed()));
   const Duration took = now - start;
 
   self.worked.store(self.worked.load(std::memory_order_relaxed) + took, std::memory_order_relaxed);
-  if (!task.is_root) self.unpaid_work += std::max(took - kStartTime, Duration{});
-  if (self.unpaid_work >= kLeastRepayment) allowance_.repay(std::exchange(self.unpaid_work, {}), now);
   share_with_long(Tasks::band(task), took);
-
   const bool made_sparks = machine_.sparks().size() > 0;
   if (made_sparks) publish_sparks(task, took, now);
   if (made_sparks && shows_nodes)
     next_prompt_look_ = std::max(next_prompt_look_.load(), now - kPromptLookCredit) + kPromptLookCost;
-  if (outcome.kind == Outcome::Kind::Yielded && evaluators_.size() > 1 && !self.hides_sparks &&
-      !machine_.was_interrupted() && !machine_.heap().should_stop())
-    allowance_.charge(now);
+  if (evaluators_.size() > 1) pay(task, outcome, took, now);
 
   if (outcome.kind == Outcome::Kind::Finished || outcome.kind == Outcome::Kind::Failed) {
-    on_ended(task, outcome, took);
+    on_ended(task, outcome, took, now);
   } else if (machine_.task(task.id).state == machine::Task::State::Abandoned) {
     tasks_.lose();
     call_loop();
   } else if (outcome.kind == Outcome::Kind::Attempting) {
     tasks_.begin_attempt(outcome, took, made_sparks);
   } else {
-    if (outcome.kind == Outcome::Kind::Blocked && outcome.value.kind() != Kind::Remote && task.grain &&
-        !task.has_blocked)
-      allowance_.charge(now);
+    // Another task has entered its spark first, so it has no work of its own to time or to waste.
+    if (outcome.kind == Outcome::Kind::Blocked && outcome.value == goal) task.grain.reset();
     if (outcome.kind == Outcome::Kind::NeedsInput) call_loop();
     task.attempter == nullptr ? tasks_.account(outcome, took, made_sparks)
                               : tasks_.account_attempt(outcome, took, made_sparks, now);
     if (tasks_.held() == nullptr) self.next_look = now;
   }
   const bool was_free = tasks_.held() == nullptr;
-  tasks_.wake(/*takes_one=*/true);
-  if (was_free && tasks_.held() != nullptr) self.next_look = now;
+  const bool has_woken = tasks_.wake(/*takes_one=*/true);
+  self.has_woken = has_woken && !was_free;
+  // On one evaluator the order is exact. Several would meet at the lock, and keep each other busy anyway.
+  if (has_woken && evaluators_.size() == 1) self.next_look = now;
   if (tasks_.has_news()) call_loop();
   return !machine_.was_interrupted() && !machine_.heap().needs_collection();
+}
+
+// Sparks stay in a private log until the run ends, which costs almost nothing. So that they do not hide there
+// from idle evaluators, a run then ends at its first spark, or soon after one of those has asked.
+bool Scheduler::shows_sparks(Time now) {
+  Evaluator& self = own();
+  const bool shows = !std::exchange(self.has_shown, false) &&
+                     idle_.load(std::memory_order_relaxed) > sparks_.size_of(heap::this_evaluator()) &&
+                     allowance_.may_show_sparks(now);
+  if (self.hides_sparks.load(std::memory_order_relaxed) == shows)
+    self.hides_sparks.store(!shows, std::memory_order_relaxed);
+  return shows;
+}
+
+void Scheduler::pay(const TaskRecord& task, const Outcome& outcome, Duration took, Time& now) {
+  Evaluator& self = own();
+  const bool has_blocked = outcome.kind == Outcome::Kind::Blocked && outcome.value.kind() != Kind::Remote;
+  // Tasks that only hand work to and fro must not keep every spark from starting.
+  if (has_blocked && ((task.grain && !task.has_blocked) || allowance_.next_start() + 32ms < now))
+    allowance_.charge(kBlockCost, now);
+  // Just after a task has changed hands, its time goes on cache misses.
+  const Duration work = std::max(took - machine_.take_waited(), Duration{});
+  self.unpaid_work +=
+      has_blocked || task.has_blocked ? std::max(work - kBlockCost, Duration{}) : work - kStartCost;
+  if (self.unpaid_work >= kLeastRepayment) allowance_.repay(std::exchange(self.unpaid_work, {}), now);
+  if (self.unpaid_work <= -kLeastRepayment / 4) allowance_.charge(-std::exchange(self.unpaid_work, {}), now);
+
+  if (outcome.kind != Outcome::Kind::Yielded || self.hides_sparks || machine_.was_interrupted() ||
+      machine_.heap().should_stop())
+    return;
+  // Waking a thread takes far longer than the rest.
+  const Time start = std::exchange(now, clock_.read(now));
+  allowance_.charge(kShowCost + std::min(now - start, 20 * kShowCost), now);
+  self.has_shown = true;
+  if (ask_at_.load() == kNever) ask_at_ = now + kShowDelay;
 }
 
 void Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
@@ -85,7 +115,7 @@ void Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   if (task.is_root) listener_.on_root_sparked(made, task.rank);
   task.sparks_made += made.size();
   machine_.sparks().clear();
-  if (idle_ > 0) listener_.on_work();
+  offer_work(now);
   if (has_sleepers_) call_loop();
 }
 
@@ -104,24 +134,21 @@ void Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& pa
   if (is_pressing) call_loop();
 }
 
-void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took) {
+void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took, Time now) {
   if (task.attempter != nullptr) return tasks_.end_attempt(outcome, took);
   Evaluator& self = own();
   notes_.own().started.reset();
   if (task.grain) {
-    const Duration total = task.ran.load(std::memory_order_relaxed) + took;
+    // Other evaluators may have done most of its work, in the sparks that it made.
+    const bool was_helped = task.sparks_made > 0 && task.has_blocked;
+    const Duration total = was_helped ? now - task.began_at : task.ran.load(std::memory_order_relaxed) + took;
     if (total > kShortestLooking) self.next_look = {};
-    if (self.key == *task.grain) self.expected = (3 * self.expected.value_or(total) + total) / 4;
-    if (!self.timings.empty() && self.timings.back().key == *task.grain) {
-      self.timings.back().total += total;
-      ++self.timings.back().count;
-    } else if (self.timings.size() < kMaxTimings) {
-      self.timings.push_back({*task.grain, total, 1});
-    }
+    self.timings.record(*task.grain, total);
   }
   if (task.grain && outcome.kind == Outcome::Kind::Finished) {
     self.search_kind.on_result(outcome.value);
     self.result_samples.on_result(outcome.value);
+    self.has_results = true;
     if (has_peers_ && heap::this_evaluator() == 0) listener_.on_spark_ended(outcome.value);
   }
   if (task.is_root) {
@@ -143,47 +170,14 @@ void Scheduler::share_with_long(Band band, Duration took) {
   }
 }
 
-// Shares what the evaluator has learnt of its sparks.
-void Scheduler::report() {
-  Evaluator& self = own();
-  if (self.timings.empty()) return;
-  const std::scoped_lock guard(timing_lock_);
-  for (const Timing& timing : self.timings) {
-    grains_.record(timing.key, timing.total / static_cast<int64_t>(timing.count), timing.count);
-    if (timing_.count == 0 || timing.key.depth_words < timing_.key.depth_words) timing_ = {timing.key};
-    if (timing_.key != timing.key) continue;
-    timing_.total += timing.total;
-    timing_.count += timing.count;
-  }
-  self.timings.clear();
-  self.expected = grains_.mean(self.key);
-  if (may_stop_early_ != self.search_kind.may_stop_early())
-    may_stop_early_ = self.search_kind.may_stop_early();
-}
-
-Scheduler::Timing Scheduler::take_timing() {
-  const std::scoped_lock guard(timing_lock_);
-  return std::exchange(timing_, {});
-}
-
-ResultSamples::Counts Scheduler::result_samples() const {
-  ResultSamples::Counts counts;
-  for (const Evaluator& evaluator : evaluators_) evaluator.result_samples.add_to(counts);
-  return counts;
-}
-
-Duration Scheduler::worked() const {
-  Duration most{};
-  for (const Evaluator& evaluator : evaluators_) most = std::max(most, evaluator.worked.load());
-  return most;
-}
-
 void Scheduler::call_loop() {
   if (!needs_settling_ && !needs_settling_.exchange(true)) listener_.on_attention();
 }
 
-void Scheduler::offer_work() {
-  if (idle_ > 0 && (tasks_.waiting() > 0 || !sparks_.empty())) listener_.on_work();
+void Scheduler::offer_work(Time now) {
+  if (idle_ > 0 &&
+      (tasks_.waiting() > 0 || (sparks_.empty() ? ask_at_.load() != kNever : admission_time() <= now)))
+    listener_.on_work();
 }
 
 }  // namespace lazuli::sched

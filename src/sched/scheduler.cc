@@ -28,11 +28,11 @@ constexpr Duration kLoopBurst = 100us;
 constexpr Duration kBurst = 1ms;
 constexpr Duration kUrgentTurn = 1ms;
 constexpr Duration kLongTurn = 20ms;
-// Between looks at the ready tasks, and at the queues of other evaluators.
+// Between looks at the ready tasks.
 constexpr Duration kLookInterval = 200us;
-constexpr Duration kProbeInterval = 1ms;
-// A spark is ripe after this part of reorder_time().
-constexpr int kRipeParts = 12;
+// A spark is ripe after this part of reorder_time(). A busy evaluator looks for ripe ones half as often.
+constexpr int kRipeParts = 3;
+constexpr int kOrderedRipeParts = 24;
 // What a thief takes of a list of short sparks.
 constexpr Duration kStolenTime = 200us;
 constexpr size_t kMaxStolenSparks = 1024;
@@ -49,7 +49,6 @@ constexpr size_t kMaxStallDoublings = 7;
 // For the whole node. They cost only memory: a chain of them is the stack that one processor would have.
 constexpr size_t kMaxBlocked = size_t{1} << 16;
 
-constexpr size_t kLoansBeforeScouting = 32;
 // A long buffer of large elements must not grow.
 constexpr size_t kMaxScoutingBytes = size_t{32} << 20;
 
@@ -96,14 +95,16 @@ bool Scheduler::are_sparks_short() const {
 
 Time Scheduler::admission_time() const {
   if (is_full_ || refused_ >= evaluators_.size()) return kNever;
+  if (!has_peers_) return allowance_.next_start();
   const size_t stalled = tasks_.stalled() / evaluators_.size();
   const size_t allowed = are_sparks_short() ? kMaxStalledShortSparks : 1;
   Time time = allowance_.next_start();
-  if (has_peers_ && stalled >= allowed) {
+  if (stalled >= allowed) {
     // A spark of a kind that has never ended is probably large, and waits for an input that the next would
     // need too.
     const Duration least = last_spark_time_.load() == Duration{} ? kFirstInputDelay : Duration{};
-    time = std::max(time, last_start_.load() + std::max(least, stall_delay(stalled - allowed)));
+    time = std::max(
+        time, last_start_.load() + std::max(least, stall_delay(stalled - allowed)) / std::ssize(evaluators_));
   }
   return time;
 }
@@ -127,16 +128,21 @@ bool Scheduler::may_start(const Group& group, const Backlog& backlog) const {
 Time Scheduler::next_work(Time now) {
   if (tasks_.held() != nullptr) return now;
   // Whoever makes work after this sees that somebody wants it.
-  if (!own().is_idle.load(std::memory_order_relaxed)) become_idle(now);
+  const bool was_busy = !own().is_idle.load(std::memory_order_relaxed) && !own().is_idle.exchange(true);
+  if (was_busy) {
+    ++idle_;
+  }
   if (tasks_.waiting() > 0) return now;
-  const Time start = sparks_.empty() || tasks_.blocked() >= kMaxBlocked ? kNever : admission_time();
-  return std::max(now, std::min(start, tasks_.next_overdue()));
+  const Time overdue = std::max(now, tasks_.next_overdue());
+  if (!sparks_.empty())
+    return tasks_.blocked() >= kMaxBlocked ? overdue : std::clamp(admission_time(), now, overdue);
+  if ((ask_at_.load() <= now && ask_at_.exchange(kNever) != kNever) || (was_busy && ask_at_.load() == kNever))
+    ask_for_sparks(now);
+  return std::min(std::max(ask_at_.load(), now + 1ns), overdue);
 }
 
-void Scheduler::become_idle(Time now) {
-  own().is_idle = true;
-  ++idle_;
-  if (!sparks_.empty() || !allowance_.may_show_sparks(now)) return;
+void Scheduler::ask_for_sparks(Time now) {
+  if (!allowance_.may_show_sparks(now)) return;
   for (size_t other = 0; other < evaluators_.size(); ++other) {
     std::atomic<bool>& hides_sparks = evaluators_[other].hides_sparks;
     if (hides_sparks.load(std::memory_order_relaxed) && hides_sparks.exchange(false))
@@ -147,16 +153,18 @@ void Scheduler::become_idle(Time now) {
 void Scheduler::release() {
   tasks_.release();
   if (!own().is_idle.exchange(true)) ++idle_;
-  offer_work();
+  if (tasks_.waiting() > 0) listener_.on_work();
 }
 
 Time Scheduler::run(Time now) {
   Evaluator& self = own();
   const bool is_loop = heap::this_evaluator() == 0;
   const Time end = now + (is_loop ? kLoopBurst : kBurst);
-  if (is_loop && idle_since_) on_waited(now - *idle_since_, now);
   do {
-    machine_.safe_point();
+    if (machine_.heap().needs_collection() || machine_.heap().should_stop()) {
+      machine_.safe_point();
+      now = clock_.read(now);
+    }
     tasks_.give_up_overdue(now);
     TaskRecord* task = choose(now);
     if (task == nullptr) break;
@@ -164,27 +172,40 @@ Time Scheduler::run(Time now) {
       self.is_idle = false;
       --idle_;
     }
-    offer_work();
+    offer_work(now);
     if (!run_slice(*task, now)) break;
   } while (now < end && !(is_loop && needs_settling_));
   self.hides_sparks.store(false, std::memory_order_relaxed);
-  report();
+  share_batch(now);
+  self.timings.report(grains_);
+  if (may_stop_early_ != self.search_kind.may_stop_early() && std::exchange(self.has_results, false))
+    may_stop_early_ = self.search_kind.may_stop_early();
   if (tasks_.held() == nullptr && sparks_.empty() && tasks_.waiting() == 0) start_scout(now);
-  const bool is_idle = next_work(now) > now;
-  if (is_loop) idle_since_ = is_idle && idle_ == evaluators_.size() ? std::optional(now) : std::nullopt;
+  next_work(now);
   return now;
 }
 
 TaskRecord* Scheduler::choose(Time now) {
   TaskRecord* task = tasks_.held();
   const bool is_urgent = task != nullptr && Tasks::band(*task) == Band::kUrgent;
-  if (tasks_.waiting(Band::kUrgent) > 0 &&
+  // An idle evaluator gets the first chance. If the task that has woken it gave way, a consumer that has
+  // caught up with its producer would take turns with it for every element.
+  const bool defers = std::exchange(own().has_woken, false) && task != nullptr && idle_ > 0;
+  if (tasks_.waiting(Band::kUrgent) > 0 && !defers &&
       (!is_urgent || task->ran_this_turn >= kUrgentTurn || (tasks_.has_fresh_urgent() && idle_ == 0))) {
     if (TaskRecord* urgent = tasks_.take(Band::kUrgent)) return urgent;
   }
   if (is_urgent) return task;
+  if (task == nullptr && now < own().batch_ends) {
+    std::optional<Sparks::Taken> spark = sparks_.take_batched();
+    own().is_in_batch = spark.has_value();
+    if (spark) return start(std::move(*spark), now);
+  }
+  share_batch(now);
+  if (task != nullptr && now < own().next_look) return task;
+  if (task == nullptr && sparks_.empty() && tasks_.waiting(Band::kLong) == 0)
+    return tasks_.waiting(Band::kRanked) > 0 ? tasks_.take(Band::kRanked) : nullptr;
   if (now < own().next_look && tasks_.waiting() <= own().ranked_seen) {
-    if (task != nullptr) return task;
     std::optional<Sparks::Taken> spark = admission_time() <= now ? sparks_.take_own() : std::nullopt;
     if (spark) return start(std::move(*spark), now);
   }
@@ -226,27 +247,29 @@ TaskRecord* Scheduler::look_around(Time now) {
 
 std::optional<Sparks::Taken> Scheduler::find_spark(const Rank* before, const Backlog& backlog, Time now) {
   Evaluator& self = own();
-  std::optional<Time> ripe_before;
+  self.batch_ends = now + 2 * kStolenTime;
+  std::optional<Duration> ripe_after;
   if (now >= self.next_probe || (before == nullptr && sparks_.size_of(heap::this_evaluator()) == 0)) {
-    self.next_probe = now + kProbeInterval;
-    ripe_before = now - reorder_time(now) / kRipeParts;
+    ripe_after = reorder_time(now) / (is_ordered(now) ? kOrderedRipeParts : kRipeParts);
+    self.next_probe = now + *ripe_after * 2;
   }
   const auto batch = [&](const Group& group) -> size_t {
-    const std::optional<Duration> each = expect(group.key());
-    return each ? std::min<size_t>(kStolenTime / std::max(*each, 1ns), kMaxStolenSparks) : 1;
+    const std::optional<Duration> each = self.timings.expect(group.key(), grains_);
+    const size_t share = group.size() / std::max<size_t>(idle_.load(std::memory_order_relaxed) + 1, 2);
+    return each ? std::min({static_cast<size_t>(kStolenTime / std::max(*each, 1ns)), share, kMaxStolenSparks})
+                : 1;
   };
   const auto is_consumer = [&](const Group& group) {
     return !pipelines_.is_producer(group) && may_start(group, backlog);
   };
-  std::optional<Sparks::Taken> spark = sparks_.take({before, is_consumer, batch, ripe_before});
+  std::optional<Sparks::Taken> spark = sparks_.take({before, is_consumer, batch, now, ripe_after});
   if (spark || before != nullptr || !pipelines_.has_producers()) return spark;
-  return sparks_.take({before, [&](const Group& group) { return may_start(group, backlog); }, batch, {}});
+  return sparks_.take(
+      {before, [&](const Group& group) { return may_start(group, backlog); }, batch, now, {}});
 }
 
-std::optional<Duration> Scheduler::expect(Grains::Key key) {
-  Evaluator& self = own();
-  if (std::exchange(self.key, key) != key) self.expected = grains_.mean(key);
-  return self.expected;
+void Scheduler::share_batch(Time now) {
+  if (sparks_.share_batch()) offer_work(now);
 }
 
 TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
@@ -258,13 +281,14 @@ TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
     call_loop();
     return tasks_.held();
   }
-  const Duration expected = expect(spark.key).value_or(Duration{});
+  const Duration expected = own().timings.expect(spark.key, grains_).value_or(Duration{});
   const Duration known = last_spark_time_.load(std::memory_order_relaxed);
   if (has_peers_ && (expected > known * 5 / 4 || expected < known * 3 / 4)) last_spark_time_ = expected;
-  if (tasks_.stalled() + 1 >= evaluators_.size() && has_peers_) last_start_ = now;
+  if (has_peers_ && tasks_.stalled() + 1 >= evaluators_.size()) last_start_ = now;
   note_start(spark.thunk, expected, notes);
   TaskRecord& task = tasks_.begin(spark.thunk, std::move(spark.rank));
   task.grain = spark.key;
+  task.began_at = now;
   return &task;
 }
 
@@ -277,9 +301,7 @@ void Scheduler::note_start(Value thunk, Duration expected, Notes::Page& page) {
 
 // The node has nothing to run or to give, and could make more sparks.
 void Scheduler::start_scout(Time now) {
-  const bool is_wanted = has_sleepers_
-                             ? smooth_loans_ >= kLoansBeforeScouting
-                             : evaluators_.size() > 1 && !has_peers_ && allowance_.may_show_sparks(now);
+  const bool is_wanted = has_sleepers_ || (evaluators_.size() > 1 && allowance_.may_show_sparks(now));
   if (!is_wanted || is_full_ || machine_.heap().statistics().live_bytes >= kMaxScoutingBytes) return;
   if (const std::optional<Value> scout = machine_.sparks().scout()) tasks_.begin(*scout, Rank::last());
 }

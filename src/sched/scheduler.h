@@ -1,5 +1,5 @@
-// One job's evaluation on one node: runs tasks on its evaluators, turns sparks into tasks, and says what work
-// it would like from other nodes and what it can spare. docs/scheduling.md has the rules and their reasons.
+// One job's evaluation on one node: runs tasks on its evaluators, and turns sparks into tasks.
+// docs/scheduling.md has the rules and their reasons.
 //
 // The calls marked for evaluators may come from all of them at once. The rest are the loop's, with the other
 // evaluators stopped. Evaluators pass safe points only between tasks' runs, so the loop never sees one
@@ -20,7 +20,6 @@
 #include "sched/ballast.h"
 #include "sched/clock.h"
 #include "sched/grains.h"
-#include "sched/lending_cost.h"
 #include "sched/notes.h"
 #include "sched/pipelines.h"
 #include "sched/result_samples.h"
@@ -29,21 +28,6 @@
 #include "sched/tasks.h"
 
 namespace lazuli::sched {
-
-// What a node would take from another.
-struct Appetite {
-  enum class Kind : uint8_t {
-    kNone,
-    kIdle,     // Anything.
-    kStalled,  // It is idle, but has long tasks that wait for data, and will soon be busy with them.
-    kSoon,     // Its work will run out in about a round trip.
-    kShort,    // It has only long tasks: sparks known to take less than `longest`.
-    kEarlier,  // Sparks before `before`, if they are worth moving.
-  };
-  Kind kind = Kind::kNone;
-  Duration longest{};
-  Rank before;
-};
 
 // Sparks that move together. Each run is of siblings, and has the rank of its first.
 struct Batch {
@@ -84,11 +68,21 @@ class Scheduler {
     virtual void on_root_ended(const machine::Outcome& outcome) = 0;
   };
 
-  // The sparks of one kind that have ended here lately.
-  struct Timing {
-    Grains::Key key;
-    Duration total{};
-    uint64_t count = 0;
+  using Group = SparkQueue::Group;
+
+  // The long tasks that would have to wait if an evaluator started a spark.
+  struct Backlog {
+    size_t count = 0;
+    Duration least_run = Duration::max();
+  };
+  // The tasks that can run.
+  struct Load {
+    size_t ready = 0;
+    size_t urgent = 0;
+    Backlog backlog;
+    bool is_long_due = false;  // It is the backlog's turn.
+    bool has_demanded = false;
+    Duration ran{};  // By those that evaluators hold.
   };
 
   Scheduler(machine::Machine& machine, Clock& clock, Listener& listener, Time now);
@@ -112,6 +106,7 @@ class Scheduler {
 
   Tasks& tasks() { return tasks_; }
   Ballast& ballast() { return ballast_; }
+  [[nodiscard]] const Pipelines& pipelines() const { return pipelines_; }
   Grains& grains() { return grains_; }
   Sparks& sparks() { return sparks_; }
   // Of each of the group's sparks.
@@ -129,38 +124,39 @@ class Scheduler {
   // From now on every new spark is offered to Listener::recall.
   void set_recovering() { is_recovering_ = true; }
 
-  Appetite appetite(Duration round_trip, Time now);
-  // When an appetite that is kNone may change by itself.
-  [[nodiscard]] Time next_appetite(Time now) const {
-    return admission_time() > now ? admission_time() : kNever;
-  }
-  // How long a batch of earlier work should take.
-  [[nodiscard]] Duration reorder_time(Time now) const;
   // The job has other nodes.
   void set_has_peers() { has_peers_ = true; }
   // Whether other nodes are asleep until this one has sparks to spare.
-  void set_has_sleepers(bool has_sleepers, Time now);
-  // Whether spare() would give an idle node anything.
-  bool has_spare(Time now);
-  // Takes sparks out of the queues for a thief. Call settle() once they are lent.
-  // `nodes` is the size of the roster, and `thieves` how many are waiting.
-  Batch spare(const Appetite& appetite, size_t nodes, size_t thieves, Time now);
+  void set_has_sleepers(bool has_sleepers) { has_sleepers_ = has_sleepers; }
+  // While it is not, no spark leaves the node.
+  void set_lending(bool is_lending) { is_lending_ = is_lending; }
+  [[nodiscard]] bool is_lending() const { return is_lending_; }
+  // Returns whether the spark belongs on another node. It then leaves at the next settle().
+  bool leave_for_data(const Rank& rank, Value thunk);
+  // The node has spent this long on messages: with the other evaluators stopped, or while they ran.
+  void on_served(Duration time) { served_ += time; }
+  void on_streamed(Duration time) { served_ += time / std::ssize(evaluators_); }
+  [[nodiscard]] Duration served() const { return served_; }
+
+  [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
+  [[nodiscard]] Load load() const;
+  // When the next spark may start. See Note [Started work] for these three.
+  [[nodiscard]] Time admission_time() const;
+  [[nodiscard]] Duration longest_beside(const Backlog& backlog) const;
+  [[nodiscard]] bool may_start(const Group& group, const Backlog& backlog) const;
+  // What is expected of the sparks that are starting. Zero if that is unknown.
+  [[nodiscard]] Duration spark_time() const { return last_spark_time_; }
+  [[nodiscard]] bool are_sparks_short() const;
+  // A lower bound on the work in the sparks that wait.
+  Duration pending_time();
   // Whether the order of sparks matters, since the search may end before it has needed them all.
   [[nodiscard]] bool is_ordered(Time now) const { return may_stop_early_ || is_wasteful(now); }
-  // The rank of the first sparks that a node with later work would get.
-  std::optional<Rank> earliest_spare(Time now);
-
-  // The node has spent this long on messages.
-  void on_served(Duration time) { lending_cost_.add(time); }
-  // A thief has had to wait for the data of its sparks, which may be other sparks of the same list.
-  void on_thief_stalled() { smooth_loans_ = 0; }
-
+  // How long a batch of earlier work should take.
+  [[nodiscard]] Duration reorder_time(Time now) const;
   // How long its busiest evaluator has run tasks. Upkeep is paced by this, since other jobs may take most of
   // the node's time.
   [[nodiscard]] Duration worked() const;
   [[nodiscard]] ResultSamples::Counts result_samples() const;
-  // The shallowest kind that has ended since the last call.
-  Timing take_timing();
   // Whether it runs anything that may be garbage.
   [[nodiscard]] bool is_speculating() const {
     return tasks_.ready() > 0 && tasks_.size() > (tasks_.root() == nullptr ? 0 : 1);
@@ -171,8 +167,6 @@ class Scheduler {
   [[nodiscard]] bool is_wasteful(Time now) const { return now < wasteful_until_.load(); }
 
  private:
-  using Group = SparkQueue::Group;
-
   static constexpr Duration kWasteMemory = 2s;
 
   // What one evaluator keeps between runs.
@@ -181,72 +175,51 @@ class Scheduler {
     std::atomic<bool> hides_sparks = false;  // Its run would not end at a spark.
 
     alignas(heap::kCacheLineBytes) std::atomic<Duration> worked{};
+    bool has_shown = false;  // Its last run ended for its sparks.
+    bool is_in_batch = false;
+    bool has_woken = false;  // Its last run woke a task.
     Time next_look;
     size_t ranked_seen = 0;  // Ready tasks, at its last look.
     Time next_probe;
     Duration owed_to_long{};
-    Duration unpaid_work{};  // Of sparks, that the allowance has not heard of.
-    // The kind of spark that it last started, and how long those take.
-    Grains::Key key;
-    std::optional<Duration> expected;
-    std::vector<Timing> timings;  // That grains_ has not heard of.
+    Duration unpaid_work{};  // That the allowance has not heard of.
+    Time batch_ends;         // Its batch has been mistaken for short if it lasts longer.
+    OwnTimings timings;
+    bool has_results = false;  // That may_stop_early_ does not show.
     SearchKind search_kind;
     ResultSamples result_samples;
   };
 
-  // The long tasks that would have to wait if an evaluator started a spark.
-  struct Backlog {
-    size_t count = 0;
-    Duration least_run = Duration::max();
-  };
-
   // scheduler.cc: choosing a task.
   Evaluator& own() { return evaluators_[heap::this_evaluator()]; }
-  [[nodiscard]] bool are_sparks_short() const;
-  [[nodiscard]] Time admission_time() const;
   [[nodiscard]] Backlog backlog(const Tasks::Outlook& outlook, const TaskRecord* held) const;
-  [[nodiscard]] Duration longest_beside(const Backlog& backlog) const;
-  [[nodiscard]] bool may_start(const Group& group, const Backlog& backlog) const;
-  void become_idle(Time now);
+  void ask_for_sparks(Time now);
   TaskRecord* choose(Time now);
   TaskRecord* look_around(Time now);
   std::optional<Sparks::Taken> find_spark(const Rank* before, const Backlog& backlog, Time now);
   // Null if it is left to the loop.
   TaskRecord* start(Sparks::Taken spark, Time now);
-  std::optional<Duration> expect(Grains::Key key);
+  void share_batch(Time now);
   void note_start(Value thunk, Duration expected, Notes::Page& page);
   void start_scout(Time now);
 
   // outcomes.cc: running it, and taking its outcome. Returns whether the evaluator may run another at once.
   bool run_slice(TaskRecord& task, Time& now);
+  bool shows_sparks(Time now);
+  void pay(const TaskRecord& task, const machine::Outcome& outcome, Duration took, Time& now);
   void publish_sparks(TaskRecord& task, Duration took, Time now);
   void note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial);
-  void on_ended(TaskRecord& task, const machine::Outcome& outcome, Duration took);
+  void on_ended(TaskRecord& task, const machine::Outcome& outcome, Duration took, Time now);
   void share_with_long(Band band, Duration took);
-  void report();
   void call_loop();
-  void offer_work();
+  void offer_work(Time now);
 
   // settling.cc: what the loop does for the evaluators.
   void read_notes(Notes::Page& page, Time now);
   void pass_on(const Tasks::News& news);
   // Returns whether a new spark is still waiting here, and has not been recalled or sent to its data.
   bool stays(const Rank& rank, Value thunk);
-  // Returns whether the spark belongs on another node, and is among those leaving.
-  bool leave_for_data(const Rank& rank, Value thunk);
   void push_leaving();
-
-  // sparing.cc.
-  void on_waited(Duration time, Time now);
-  [[nodiscard]] bool is_worth_reordering(const Group& group, Time now) const;
-  [[nodiscard]] bool is_worth_lending(const Group& group, Duration each, size_t count) const;
-  [[nodiscard]] bool suits(const Group& group, const Appetite& appetite, Time now) const;
-  const Group* find_spare(const Appetite& appetite, Time now);
-  [[nodiscard]] Duration cost_of_loan(const Group& group) const;
-  size_t batch_size(const Group& group, bool is_scattered, const Appetite& appetite, size_t nodes,
-                    size_t thieves, Time now);
-  std::optional<Rank> rank_after(Duration time);
-  void move_to(Batch& batch, const Group& group, size_t count);
 
   machine::Machine& machine_;
   Clock& clock_;
@@ -263,7 +236,6 @@ class Scheduler {
   std::atomic<bool> is_recovering_ = false;
   std::atomic<bool> has_peers_ = false;
   std::atomic<bool> has_sleepers_ = false;
-  std::atomic<size_t> smooth_loans_ = 0;  // In a row, that were worth their cost and did not stall.
   Ballast ballast_{machine_.heap(), clock_};
   Pipelines pipelines_;
 
@@ -275,25 +247,19 @@ class Scheduler {
   std::atomic<Time> last_start_{};   // While any spark has stalled.
   std::atomic<size_t> refused_ = 0;  // In the notes.
   alignas(heap::kCacheLineBytes) std::atomic<size_t> idle_;
+  std::atomic<Time> ask_at_ = kNever;  // When an idle evaluator should next ask the others for their sparks.
   alignas(heap::kCacheLineBytes) Allowance allowance_;
   std::atomic<Time> next_prompt_look_{};
   alignas(heap::kCacheLineBytes) Grains grains_;
-  SpinLock timing_lock_;
-  Timing timing_;
   std::optional<machine::Outcome::Kind> root_end_;
   heap::Handle root_value_;
 
   // The loop's alone.
-  LendingCost lending_cost_;
-  Time sleepers_woke_at_;
+  Duration served_{};
+  bool is_lending_ = true;
   uint64_t sparks_made_ = 0;  // By no task of its own.
   uint64_t known_waste_ = 0;
-  Time next_tiny_loan_;
-  bool is_on_trial_ = false;  // The last loan was a tiny one.
-  std::optional<uint64_t> last_lent_group_;
-  std::optional<Time> idle_since_;
   std::map<net::Peer, Batch> leaving_;  // For the nodes that have their data.
-  std::vector<SparkQueue::Spark> taken_;
 };
 
 }  // namespace lazuli::sched

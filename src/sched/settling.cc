@@ -42,7 +42,8 @@ void Scheduler::settle(Time now) {
     calm_since_ = now;
     wasteful_until_ = now + kWasteMemory;
   }
-  offer_work();
+  if (tasks_.waiting() != own().ranked_seen) own().next_look = now;
+  offer_work(now);
 }
 
 void Scheduler::pass_on(const Tasks::News& news) {
@@ -72,7 +73,9 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
     const Grains::Key key{spark.thunk.header().low(), spark.rank.depth_words};
     last_spark_time_ = grains_.mean(key).value_or(Duration{});
     last_start_ = now;
-    tasks_.start(spark.thunk, std::move(spark.rank), Urgency::kSpeculative).grain = key;
+    TaskRecord& task = tasks_.start(spark.thunk, std::move(spark.rank), Urgency::kSpeculative);
+    task.grain = key;
+    task.began_at = now;
     note_start(spark.thunk, last_spark_time_, page);
     pass_on_start();
   }
@@ -86,7 +89,7 @@ bool Scheduler::stays(const Rank& rank, Value thunk) {
 }
 
 bool Scheduler::leave_for_data(const Rank& rank, Value thunk) {
-  const std::optional<net::Peer> place = listener_.place_for(thunk);
+  const std::optional<net::Peer> place = is_lending_ ? listener_.place_for(thunk) : std::nullopt;
   if (!place) return false;
   ballast_.on_placed(thunk, /*is_arrival=*/false);
   Batch& batch = leaving_[*place];

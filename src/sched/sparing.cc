@@ -1,32 +1,27 @@
-// What a Scheduler wants from other nodes, and what it gives them.
-//
-// A thief gets the shallowest sparks that suit its appetite. An idle one takes any, so a search that visits
-// everything is split near its top. A busy one takes only sparks that come before its own work, so the nodes
-// drift towards the work that a search for the first solution needs next.
+#include "sched/sparing.h"
+
 #include <algorithm>
 #include <utility>
 
 #include "sched/roster.h"
-#include "sched/scheduler.h"
 
 namespace lazuli::sched {
 namespace {
 
 using Wish = Appetite::Kind;
 
-// A batch should run this long, to pay for its messages.
-constexpr Duration kBatchTime = 4ms;
-// And up to this long, if the list has this many such batches for every node.
-constexpr Duration kLongBatchTime = 20ms;
+// What a message costs its two ends, beside the link's delay: waking, packing and unpacking.
+constexpr Duration kHandling = 400us;
+// What any spark costs its lender.
+constexpr Duration kCostOfSpark = 1us;
+// A batch lasts at least so long, and up to five times that if the list has several such for every node.
+constexpr Duration kLeastBatchTime = 4ms;
+constexpr int kBatchRoundTrips = 6;
+constexpr int kLongBatches = 5;
 constexpr size_t kPartsPerNode = 8;
+constexpr size_t kMaxBatchSparks = 4096;
 // For this long after sleepers are woken, many thieves are expected, so each gets less of a short list.
 constexpr Duration kCrowdTime = 2ms;
-
-// When a search ends, each node has wasted about a batch. So a batch of earlier work is this part of the
-// search's age.
-constexpr int kReorderParts = 48;
-constexpr Duration kLeastReorderTime = 3ms;
-
 // Keeping to the order of smaller sparks costs more than it saves.
 constexpr Duration kLeastReorderedSpark = 250us;
 // The first sparks of a list are often far larger than the mean, and the end of the search may wait for them.
@@ -34,99 +29,81 @@ constexpr Duration kLeastReorderedSpark = 250us;
 constexpr size_t kGonePerSpark = 8;
 // In a large roster, a thief takes this part of a list, to pass on.
 constexpr size_t kLargeRosterParts = 8;
-constexpr size_t kMaxBatchSparks = 4096;
-// Beside the cost of its sparks: mostly the time that its lender may have to wait for it.
-constexpr Duration kCostOfLoan = 600us;
-// Of each further loan from the same list, whose waits overlap.
-constexpr Duration kCostOfNextLoan = 200us;
-// Sparks that seem too small to move still go this often, in case they have grown.
-constexpr Duration kTinyLoanInterval = 10ms;
-constexpr Duration kLongestTinyLoanInterval = 200ms;
-constexpr Duration kLongestPause = 5s;  // After one that the lender had to wait for.
-constexpr int kTinyLoanParts = 20;      // Of the lender's time, they take one part in so many.
-constexpr size_t kTinyLoanSparks = 16;
-
 // A node that is truly idle would have come by then.
 constexpr Duration kWaitForIdleThief = 20ms;
-
 // With more sparks than this, a batch may span groups.
 constexpr size_t kManySparks = 256;
 
+Duration times(Duration time, size_t count) { return time * static_cast<int64_t>(count); }
+
 }  // namespace
 
-Appetite Scheduler::appetite(Duration round_trip, Time now) {
-  const Tasks::Outlook outlook = tasks_.outlook();
-  Backlog long_ones{outlook.long_ones, outlook.least_long_run};
-  size_t urgent = tasks_.waiting(Band::kUrgent);
-  Duration ran{};
-  for (size_t evaluator = 0; evaluator < evaluators_.size(); ++evaluator) {
-    const TaskRecord* task = tasks_.held_by(evaluator);
-    if (task == nullptr) continue;
-    ran += task->ran;
-    if (Tasks::band(*task) == Band::kUrgent) ++urgent;
-    if (Tasks::band(*task) == Band::kLong)
-      long_ones = {long_ones.count + 1, std::min(long_ones.least_run, task->ran_alone)};
+Duration Sparing::batch_time() const { return std::max(kLeastBatchTime, kBatchRoundTrips * round_trip_); }
+
+Appetite Sparing::appetite(Time now) {
+  const Scheduler::Load load = scheduler_.load();
+  const size_t width = scheduler_.evaluators();
+  const auto wish = [&](Wish kind, Duration longest = {}, Rank before = {}) {
+    return Appetite{kind, longest, std::move(before), width, width - std::min(load.ready, width - 1)};
+  };
+  if (scheduler_.admission_time() > now || load.urgent >= width) return {};
+  if (load.ready < width && sparks_.earliest() == nullptr) {
+    const bool is_stalled =
+        scheduler_.tasks().stalled() >= width - load.ready && !scheduler_.are_sparks_short();
+    return wish(is_stalled ? Wish::kStalled : Wish::kIdle);
   }
-  if (admission_time() > now || urgent >= evaluators_.size()) return {};
-  const size_t ready = tasks_.ready();
-  const auto width = static_cast<int64_t>(evaluators_.size());
-  if (ready < evaluators_.size() && sparks_.earliest() == nullptr)
-    return {tasks_.stalled() >= evaluators_.size() - ready && !are_sparks_short() ? Wish::kStalled
-                                                                                  : Wish::kIdle};
-  if (long_ones.count > 0 && long_ones.count + urgent == ready && ready >= evaluators_.size()) {
-    const bool has_short =
-        sparks_.shallowest([&](const Group& group) { return may_start(group, long_ones); }) != nullptr;
-    return has_short || own().owed_to_long > Duration{} ? Appetite{}
-                                                        : Appetite{Wish::kShort, longest_beside(long_ones)};
+  if (load.backlog.count > 0 && load.backlog.count + load.urgent == load.ready && load.ready >= width) {
+    const auto may_start = [&](const Group& group) { return scheduler_.may_start(group, load.backlog); };
+    if (load.is_long_due || sparks_.shallowest(may_start) != nullptr) return {};
+    return wish(Wish::kShort, scheduler_.longest_beside(load.backlog));
   }
 
-  const Duration time_to_steal = 2 * round_trip + kBatchTime / 8;
-  if (const Duration each = last_spark_time_; each > Duration{} && ready <= evaluators_.size()) {
-    const Duration left = each * static_cast<int64_t>(sparks_.size() + ready) - ran;
-    if (left < time_to_steal * width && ran < 4 * kBatchTime * width) return {Wish::kSoon};
+  const Duration to_cover = times(2 * round_trip_ + kHandling, width);
+  if (const Duration each = scheduler_.spark_time(); each > Duration{} && load.ready <= width) {
+    const Duration left = times(each, sparks_.size() + load.ready) - load.ran;
+    if (left < to_cover && load.ran < times(4 * batch_time(), width)) return wish(Wish::kSoon);
   }
-  const std::optional<Rank> rank = is_ordered(now) ? rank_after(time_to_steal * width) : std::nullopt;
-  return rank ? Appetite{Wish::kEarlier, {}, *rank} : Appetite{};
+  const std::optional<Rank> rank =
+      scheduler_.is_ordered(now) ? rank_after(2 * round_trip_ + kHandling) : std::nullopt;
+  return rank ? wish(Wish::kEarlier, {}, *rank) : Appetite{};
 }
 
-// Where this node will be in the order once it has worked for so long.
-std::optional<Rank> Scheduler::rank_after(Duration time) {
-  const Group* last = nullptr;
-  sparks_.earliest([&](const Group& group) {
-    last = &group;
-    const std::optional<Duration> each = expected_time(group);
-    return !each || (time -= *each * static_cast<int64_t>(group.size())) < Duration{};
+// Where this node will be in the order once its evaluators have worked for so long.
+std::optional<Rank> Sparing::rank_after(Duration time) {
+  Duration left = time;
+  size_t evaluator = 0;
+  std::optional<Rank> last;
+  const Group* reached = sparks_.earliest([&](const Group& group) {
+    if (std::exchange(evaluator, group.evaluator()) != group.evaluator()) left = time;
+    last = group.rank();
+    const std::optional<Duration> each = scheduler_.expected_time(group);
+    return !each || (left -= times(*each, group.size())) < Duration{};
   });
-  return last == nullptr ? std::nullopt : std::optional(last->rank());
+  return reached != nullptr ? reached->rank() : last;
 }
 
-std::optional<Rank> Scheduler::earliest_spare(Time now) {
+std::optional<Rank> Sparing::earliest_spare(Time now) {
   const Group* group = find_spare({Wish::kEarlier, {}, Rank::last()}, now);
   return group == nullptr ? std::nullopt : std::optional(group->rank());
 }
 
-Duration Scheduler::reorder_time(Time now) const {
-  return std::clamp((now - calm_since_.load()) / kReorderParts, kLeastReorderTime, kLongBatchTime);
-}
-
-bool Scheduler::is_worth_reordering(const Group& group, Time now) const {
-  const std::optional<Duration> each = expected_time(group);
+bool Sparing::is_worth_reordering(const Group& group, Time now) const {
+  const std::optional<Duration> each = scheduler_.expected_time(group);
   return !each ||
-         (*each * static_cast<int64_t>(group.size()) >= reorder_time(now) && *each > kLeastReorderedSpark);
+         (times(*each, group.size()) >= scheduler_.reorder_time(now) && *each > kLeastReorderedSpark);
 }
 
-Duration Scheduler::cost_of_loan(const Group& group) const {
-  return !group.is_borrowed() && group.number() == last_lent_group_ ? kCostOfNextLoan : kCostOfLoan;
+// The waits for further loans from one list overlap with the first.
+bool Sparing::is_worth_lending(const Group& group, Duration each) const {
+  const bool is_further = !group.is_borrowed() && group.number() == last_lent_group_;
+  const Duration price = (round_trip_ + kHandling) / (is_further ? 2 : 1);
+  const size_t turns = (group.size() - 1) / (2 * scheduler_.evaluators()) + 1;
+  return times(each - kCostOfSpark, turns) > price;
 }
 
-bool Scheduler::is_worth_lending(const Group& group, Duration each, size_t count) const {
-  return (each - lending_cost_.each(group.key())) * static_cast<int64_t>(count) > cost_of_loan(group);
-}
-
-bool Scheduler::suits(const Group& group, const Appetite& appetite, Time now) const {
-  const std::optional<Duration> each = expected_time(group);
-  if (sparks_.is_too_new(group, now)) return false;
-  const auto half = static_cast<int64_t>((group.size() + 1) / 2);
+bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) const {
+  if (sparks_.is_too_new(group, now) || scheduler_.ballast().holds(group, now)) return false;
+  const std::optional<Duration> each = scheduler_.expected_time(group);
   switch (appetite.kind) {
     case Wish::kNone:
       return false;
@@ -135,7 +112,9 @@ bool Scheduler::suits(const Group& group, const Appetite& appetite, Time now) co
     case Wish::kEarlier:
       return group.rank().is_before(appetite.before) && is_worth_reordering(group, now);
     case Wish::kSoon:
-      if (group.is_borrowed() && each && *each * half < kBatchTime) return false;
+      if (group.is_borrowed() && each &&
+          times(*each, (group.size() + 1) / 2) < times(batch_time(), scheduler_.evaluators()))
+        return false;
       break;
     case Wish::kStalled:
       if (sparks_.size() < kManySparks && now - group.made_at() < kWaitForIdleThief) return false;
@@ -143,23 +122,22 @@ bool Scheduler::suits(const Group& group, const Appetite& appetite, Time now) co
     case Wish::kIdle:
       break;
   }
-  return !each || is_worth_lending(group, *each, half) || (!group.is_borrowed() && now >= next_tiny_loan_);
+  return !each || is_worth_lending(group, *each);
 }
 
-const SparkQueue::Group* Scheduler::find_spare(const Appetite& appetite, Time now) {
-  // This node would be idle itself.
+const SparkQueue::Group* Sparing::find_spare(const Appetite& appetite, Time now) {
+  // Or this node would be idle itself.
+  const size_t width = scheduler_.evaluators();
   const size_t kept =
-      evaluators_.size() - (appetite.kind == Wish::kSoon ? 0 : std::min(tasks_.ready(), evaluators_.size()));
-  if (sparks_.size() <= kept) return nullptr;
-  const auto is_suitable = [&](const Group& group) {
-    return suits(group, appetite, now) && !ballast_.holds(group, now);
-  };
-  if (pipelines_.has_producers()) {
+      width - (appetite.kind == Wish::kSoon ? 0 : std::min(scheduler_.tasks().ready(), width));
+  if (!scheduler_.is_lending() || sparks_.size() <= kept) return nullptr;
+  const auto is_suitable = [&](const Group& group) { return suits(group, appetite, now); };
+  if (const Pipelines& pipelines = scheduler_.pipelines(); pipelines.has_producers()) {
     const Group* consumer = sparks_.shallowest(
-        [&](const Group& group) { return !pipelines_.is_producer(group) && is_suitable(group); });
+        [&](const Group& group) { return !pipelines.is_producer(group) && is_suitable(group); });
     if (consumer != nullptr || appetite.kind != Wish::kIdle) return consumer;
   }
-  if (is_wasteful(now)) {
+  if (scheduler_.is_wasteful(now)) {
     const Group* earliest = sparks_.earliest(
         [&](const Group& group) { return is_suitable(group) && is_worth_reordering(group, now); });
     if (earliest != nullptr) return earliest;
@@ -167,75 +145,56 @@ const SparkQueue::Group* Scheduler::find_spare(const Appetite& appetite, Time no
   return sparks_.shallowest(is_suitable);
 }
 
-void Scheduler::on_waited(Duration time, Time now) {
-  if (is_on_trial_)
-    next_tiny_loan_ = std::min(std::max(next_tiny_loan_, now) + kTinyLoanParts * time, now + kLongestPause);
-}
-
-void Scheduler::set_has_sleepers(bool has_sleepers, Time now) {
-  if (has_sleepers_ != has_sleepers && has_sleepers_.exchange(has_sleepers) && !has_sleepers)
-    sleepers_woke_at_ = now;
-}
-
-bool Scheduler::has_spare(Time now) { return find_spare({Wish::kIdle}, now) != nullptr; }
-
-size_t Scheduler::batch_size(const Group& group, bool is_scattered, const Appetite& appetite, size_t nodes,
-                             size_t thieves, Time now) {
+size_t Sparing::batch_size(const Group& group, bool is_scattered, const Appetite& appetite, size_t thieves,
+                           Time now) const {
   const bool is_hungry = appetite.kind != Wish::kEarlier && appetite.kind != Wish::kShort;
   const size_t available = is_scattered ? sparks_.size() : group.size();
-  const size_t least =
-      is_hungry && nodes > Roster::kLarge ? std::max<size_t>(available / kLargeRosterParts, 1) : 1;
-  std::optional<Duration> each = expected_time(group);
-  if (!each && is_scattered) each = grains_.mean_at_any_depth(group.code());
-  if (!each) return least;
+  if (now < sleepers_woke_at_ + kCrowdTime + 2 * round_trip_) thieves = std::max(thieves, nodes_ / 2);
+  const size_t share = (available + thieves - 1) / thieves;
+  size_t least = std::min(appetite.idle, share);
+  if (is_hungry && nodes_ > Roster::kLarge) least = std::max(least, available / kLargeRosterParts);
+  const size_t most = std::min((available + 1) / 2, kMaxBatchSparks);
+  std::optional<Duration> each = scheduler_.expected_time(group);
+  if (!each && is_scattered) each = scheduler_.grains().mean_at_any_depth(group.code());
+  if (!each) return std::min(least, most);
 
-  const auto sparks_in = [&](Duration time) -> size_t { return time / std::max(*each, Duration{1}); };
-  const bool keeps_order = !is_hungry || is_wasteful(now);
-  const size_t wanted = keeps_order ? sparks_in(reorder_time(now))
-                                    : std::clamp(available / (kPartsPerNode * nodes), sparks_in(kBatchTime),
-                                                 sparks_in(kLongBatchTime));
-  if (now < sleepers_woke_at_ + kCrowdTime) thieves = std::max(thieves, nodes / 2);
-  const size_t fair = std::max((available + thieves - 1) / thieves, sparks_in(kCostOfNextLoan) + 1);
-  const size_t safe = is_ordered(now) && !group.is_borrowed() ? 2 + group.gone() / kGonePerSpark : wanted;
-  const size_t count = std::clamp(std::min({wanted, fair, safe}), least, (available + 1) / 2);
-  is_on_trial_ = !is_worth_lending(group, *each, (available + 1) / 2);
-  if (!is_on_trial_) return count;
-  const Duration cost = lending_cost_.each(group.key());
-  const size_t trial =
-      std::clamp<size_t>(kTinyLoanInterval / kTinyLoanParts / cost, 1, std::min(count, kTinyLoanSparks));
-  next_tiny_loan_ = now + std::clamp(kTinyLoanParts * cost, kTinyLoanInterval, kLongestTinyLoanInterval);
-  return trial;
+  const auto sparks_in = [&](Duration time) -> size_t {
+    return times(time, appetite.evaluators) / std::max(*each, 1ns);
+  };
+  const size_t wanted = !is_hungry || scheduler_.is_wasteful(now)
+                            ? sparks_in(std::max(scheduler_.reorder_time(now), 2 * round_trip_))
+                            : std::clamp(available / (kPartsPerNode * nodes_), sparks_in(batch_time()),
+                                         sparks_in(kLongBatches * batch_time()));
+  const size_t fair = std::max(share, sparks_in(kHandling / 2) + 1);
+  const bool is_risky = scheduler_.is_ordered(now) && !group.is_borrowed();
+  const size_t safe = is_risky ? 2 * appetite.evaluators + group.gone() / kGonePerSpark : wanted;
+  return std::min(std::max(std::min({wanted, fair, safe}), least), most);
 }
 
-Batch Scheduler::spare(const Appetite& appetite, size_t nodes, size_t thieves, Time now) {
+Batch Sparing::spare(const Appetite& appetite, size_t thieves, Time now) {
   Batch batch;
   const Group* group = find_spare(appetite, now);
   if (group == nullptr) return batch;
   const bool is_scattered =
       group->size() == 1 && sparks_.size() > kManySparks && appetite.kind != Wish::kEarlier;
-  const size_t count =
-      std::min(batch_size(*group, is_scattered, appetite, nodes, thieves, now), kMaxBatchSparks);
-  const Grains::Key key = group->key();
+  const size_t count = batch_size(*group, is_scattered, appetite, thieves, now);
+  const uint32_t code = group->code();
   batch.is_own = !group->is_borrowed();
   last_lent_group_ = group->number();
   do {
     move_to(batch, *group, count - batch.thunks.size());
     if (!is_scattered) break;
-    group = sparks_.shallowest([&](const Group& candidate) { return candidate.code() == key.code; });
+    group = sparks_.shallowest([&](const Group& candidate) { return candidate.code() == code; });
   } while (group != nullptr && batch.thunks.size() < count);
-  if (batch.thunks.empty()) return batch;
-  const Duration each = grains_.mean(key).value_or(Duration{});
-  lending_cost_.on_lent(key, batch.thunks.size());
-  smooth_loans_ = each == Duration{} || each > 2 * lending_cost_.each(key) ? smooth_loans_ + 1 : 0;
   return batch;
 }
 
-void Scheduler::move_to(Batch& batch, const Group& group, size_t count) {
+void Sparing::move_to(Batch& batch, const Group& group, size_t count) {
   Batch::Run run{group.rank()};
   taken_.clear();
   sparks_.take(group, count, taken_);
   for (const SparkQueue::Spark& spark : taken_) {
-    if (leave_for_data(run.rank, spark.thunk)) continue;
+    if (scheduler_.leave_for_data(run.rank, spark.thunk)) continue;
     batch.thunks.push_back(spark.thunk);
     ++run.count;
   }

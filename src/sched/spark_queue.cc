@@ -27,7 +27,7 @@ void SparkQueue::add(const Rank& rank, std::span<const Spark> siblings, const Or
     last_->position_ = std::prev(young_.end());
     last_->rank_ = rank;
     last_->rank_.steps.back() = siblings.front().step;
-    last_->number_ = last_number_ += kMaxEvaluators;
+    last_->number_ = last_number_ += heap::kMaxEvaluators;
     last_->origin_ = origin;
     by_rank_.insert(last_);
     by_depth_.insert(last_);

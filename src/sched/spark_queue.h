@@ -41,7 +41,7 @@ class SparkQueue {
    public:
     // No other group of this node has had it.
     [[nodiscard]] uint64_t number() const { return number_; }
-    [[nodiscard]] size_t evaluator() const { return number_ % kMaxEvaluators; }
+    [[nodiscard]] size_t evaluator() const { return number_ % heap::kMaxEvaluators; }
     // These four are of the first spark.
     [[nodiscard]] Value thunk() const { return sparks_[head_].thunk; }
     [[nodiscard]] const Rank& rank() const { return rank_; }
@@ -124,7 +124,6 @@ class SparkQueue {
   };
 
   static constexpr int kMaxGroupsSearched = 64;
-  static constexpr uint64_t kMaxEvaluators = 1 << 16;
 
   template <typename Order, typename Accept>
   const Group* search(const Order& groups, const Accept& accept);

@@ -7,6 +7,7 @@
 namespace lazuli::sched {
 namespace {
 
+constexpr size_t kProbes = 8;
 constexpr Duration kLeastSettling = 500us;
 constexpr Duration kLongestSettling = 20ms;
 
@@ -82,7 +83,7 @@ std::optional<Sparks::Taken> Sparks::take(const Wish& wish) {
     return group != nullptr && (wish.before == nullptr || group->rank().is_before(*wish.before)) ? group
                                                                                                  : nullptr;
   };
-  if (wish.ripe_before && stores_.size() > 1) {
+  if (wish.ripe_after && stores_.size() > 1) {
     std::optional<Rank> before = wish.before == nullptr ? std::nullopt : std::optional(*wish.before);
     if (const Latched queue(*this, own(), std::try_to_lock); queue) {
       if (const Group* group = find_own(queue)) before = group->rank();
@@ -100,14 +101,15 @@ std::optional<Sparks::Taken> Sparks::take(const Wish& wish) {
 std::optional<Sparks::Taken> Sparks::steal_earlier(const Wish& wish, std::optional<Rank> before) {
   Store& thief = own();
   const auto find = [&](const Latched& queue) {
-    return queue->earliest(
-        [&](const Group& group) { return group.made_at() <= *wish.ripe_before && wish.accept(group); });
+    return queue->earliest([&](const Group& group) {
+      return group.made_at() <= wish.now - *wish.ripe_after && wish.accept(group);
+    });
   };
   std::optional<size_t> best;
   const size_t front = front_.load(std::memory_order_relaxed);
-  const std::array<size_t, 4> victims{front, thief.last_victim, thief.random() % stores_.size(),
-                                      thief.random() % stores_.size()};
-  for (const auto* victim = victims.begin(); victim != victims.end(); ++victim) {
+  std::array<size_t, kProbes> victims{front, thief.last_victim};
+  for (size_t& victim : std::span(victims).subspan(2)) victim = thief.random() % stores_.size();
+  for (auto* victim = victims.begin(); victim != victims.end(); ++victim) {
     if (&stores_[*victim] == &thief || std::find(victims.begin(), victim, *victim) != victim) continue;
     const Latched queue(*this, stores_[*victim], std::try_to_lock);
     const Group* group = queue ? find(queue) : nullptr;
@@ -139,21 +141,37 @@ std::optional<Sparks::Taken> Sparks::steal_any(const Wish& wish) {
 std::optional<Sparks::Taken> Sparks::steal(size_t victim, const Wish& wish,
                                            absl::FunctionRef<const Group*(const Latched&)> find) {
   Store& thief = own();
-  std::optional<Taken> taken;
-  SparkQueue::Origin origin;
   {
     const Latched queue(*this, stores_[victim], std::try_to_lock);
     const Group* group = queue ? find(queue) : nullptr;
     if (group == nullptr) return std::nullopt;
-    taken = {group->thunk(), group->rank(), group->key()};
-    origin = {group->made_at(), {}, group->is_borrowed()};
-    thief.scratch.clear();
-    queue->cut(*group, std::clamp<size_t>(wish.batch(*group), 1, (group->size() + 1) / 2), thief.scratch);
+    thief.batch_rank = group->rank();
+    thief.batch_origin = {wish.now, {}, group->is_borrowed()};
+    queue->cut(*group, std::max<size_t>(wish.batch(*group), 1), thief.batch);
   }
   thief.last_victim = victim;
-  if (thief.scratch.size() > 1)
-    Latched(*this, thief)->add(taken->rank, std::span(thief.scratch).subspan(1), origin);
-  return taken;
+  std::ranges::reverse(thief.batch);
+  return take_batched();
+}
+
+std::optional<Sparks::Taken> Sparks::take_batched() {
+  Store& store = own();
+  while (!store.batch.empty()) {
+    const SparkQueue::Spark spark = store.batch.back();
+    store.batch.pop_back();
+    if (!SparkQueue::is_waiting(spark.thunk)) continue;
+    store.batch_rank.steps.back() = spark.step;
+    return Taken{spark.thunk, store.batch_rank, {spark.code, store.batch_rank.depth_words}};
+  }
+  return std::nullopt;
+}
+
+bool Sparks::share_batch(Store& store) {
+  if (store.batch.empty()) return false;
+  std::ranges::reverse(store.batch);
+  Latched(*this, store)->add(store.batch_rank, store.batch, store.batch_origin);
+  store.batch.clear();
+  return true;
 }
 
 size_t Sparks::size() const {
@@ -201,6 +219,7 @@ void Sparks::take(const Group& group, size_t count, std::vector<SparkQueue::Spar
 }
 
 void Sparks::sweep_part(const heap::Collector& collector, size_t evaluator) {
+  share_batch(stores_[evaluator]);
   if (size_of(evaluator) > 0) Latched(*this, stores_[evaluator])->sweep(collector);
 }
 

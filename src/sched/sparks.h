@@ -8,8 +8,8 @@
 // A thief takes the earliest spark that is ripe (see Note [Ranks]), so the evaluators work together where one
 // processor would be, and little is wasted if the search stops early. A spark is ripe once it has waited for
 // a while: its creator has spent that long on its siblings, so it is probably worth a steal. If none is ripe,
-// an idle thief takes the shallowest, which is probably the largest. Short sparks go in batches, which can be
-// stolen again.
+// an idle thief takes the shallowest, which is probably the largest. Short sparks go in batches. A batch is
+// its thief's alone, until one of its sparks turns out not to be short.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -44,10 +44,11 @@ class Sparks : private heap::Roots {
   struct Wish {
     const Rank* before = nullptr;  // That of the work that it has, if any.
     Filter accept;
-    // How many of a group's sparks to steal at once.
+    // How many of a group's sparks to take at once.
     absl::FunctionRef<size_t(const Group&)> batch;
-    // If set, it also looks at other queues for earlier sparks, made before then.
-    std::optional<Time> ripe_before;
+    Time now;
+    // If set, it also looks at other queues for earlier sparks that have waited so long.
+    std::optional<Duration> ripe_after;
   };
 
   Sparks(heap::Heap& heap, size_t evaluators);
@@ -59,7 +60,11 @@ class Sparks : private heap::Roots {
   void add_made(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
                 const SparkQueue::Origin& origin);
   void add(const Rank& rank, Value thunk, const SparkQueue::Origin& origin);
-  // The earliest of the calling evaluator's own.
+  // The next of the calling evaluator's batch.
+  std::optional<Taken> take_batched();
+  // Puts the rest of that batch in its queue. Returns whether there was any.
+  bool share_batch() { return share_batch(own()); }
+  // The earliest in its queue.
   std::optional<Taken> take_own();
   std::optional<Taken> take(const Wish& wish);
 
@@ -99,6 +104,9 @@ class Sparks : private heap::Roots {
     // The rest is its evaluator's alone.
     alignas(heap::kCacheLineBytes) std::minstd_rand random;
     size_t last_victim = 0;
+    std::vector<SparkQueue::Spark> batch;  // The next is last.
+    Rank batch_rank;
+    SparkQueue::Origin batch_origin;
     std::vector<SparkQueue::Spark> scratch;
   };
 
@@ -123,6 +131,7 @@ class Sparks : private heap::Roots {
   };
 
   Store& own() { return stores_[heap::this_evaluator()]; }
+  bool share_batch(Store& store);
   Taken take_first(const Latched& queue, const Group& group);
   std::optional<Taken> steal_earlier(const Wish& wish, std::optional<Rank> before);
   std::optional<Taken> steal_any(const Wish& wish);

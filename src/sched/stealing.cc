@@ -61,7 +61,10 @@ Stealing::Stealing(Scheduler& scheduler, graph::GlobalHeap& heap, Bundles& bundl
       host_(host),
       self_(self),
       code_(code),
-      random_(self.incarnation + now.time_since_epoch().count()) {}
+      random_(self.incarnation + now.time_since_epoch().count()),
+      audit_(
+          scheduler, heap, [this](const net::Peer& to, const wire::Steal& message) { send(to, message); },
+          now) {}
 
 void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& first_victim) {
   const size_t place = roster.place_of(self_).value_or(0);
@@ -69,7 +72,9 @@ void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& 
   far_ = roster.neighbours(place, false, kFarNeighbours);
   lifelines_ = roster.lifelines(place);
   nodes_ = roster.peers().size();
+  sparing_.set_nodes(nodes_);
   if (nodes_ > 1) scheduler_.set_has_peers();
+  audit_.set_roster(roster, place);
   if (first_victim) hint_ = first_victim;
 }
 
@@ -110,6 +115,10 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
       return bundles_.on_claim(from, message.claim());
     case wire::Steal::kWithdrawal:
       return forget_waiter(from);
+    case wire::Steal::kReport:
+      return audit_.on_report(message.report());
+    case wire::Steal::kRest:
+      return audit_.on_rest(message.rest(), now);
     case wire::Steal::BODY_NOT_SET:
       throw Error("empty message about stealing");
   }
@@ -118,6 +127,7 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
 void Stealing::on_peer_lost(const net::Peer& peer) {
   if (question_ && question_->victim == peer) question_->deadline = {};
   forget_waiter(peer);
+  audit_.on_peer_lost();
   bundles_.on_peer_lost(peer);
   leads_.forget(peer);
   for (std::optional<net::Peer>* victim : {&hint_, &last_victim_, &stands_at_}) {
@@ -126,25 +136,37 @@ void Stealing::on_peer_lost(const net::Peer& peer) {
 }
 
 void Stealing::on_data_received(size_t bytes) {
+  audit_.on_traffic();
   delay_reordering(kReorderDelayPerByte * static_cast<int64_t>(bytes));
 }
 
 Time Stealing::step(Time now) {
-  if (!sleepers_.empty() && scheduler_.has_spare(now)) wake_sleepers(self_);
-  scheduler_.set_has_sleepers(!sleepers_.empty() || has_waiters(), now);
+  const Time next_audit = audit_.step(now);
+  scheduler_.set_lending(!audit_.is_root() || now >= audit_.rests_until());
+  return std::min(next_audit, steal(now));
+}
+
+Time Stealing::steal(Time now) {
+  const Time rests_until = audit_.is_root() ? rests_until_ : std::max(rests_until_, audit_.rests_until());
+  if (!sleepers_.empty() && sparing_.has_spare(now)) {
+    wake_sleepers(self_);
+    sparing_.on_sleepers_woken(now);
+  }
+  scheduler_.set_has_sleepers((!sleepers_.empty() || has_waiters()) && now >= audit_.rests_until());
 
   if (question_ && now >= question_->deadline) on_no_work();
   if (question_) return question_->deadline;
-  if (is_stopped_ || now < rests_until_) withdraw();
-  if (now < rests_until_) return rests_until_;
+  if (is_stopped_ || now < rests_until) withdraw();
+  if (now < rests_until) return rests_until;
   return is_stopped_ || (near_.empty() && far_.empty()) ? kNever : seek(now);
 }
 
 Time Stealing::seek(Time now) {
-  const Appetite appetite = scheduler_.appetite(round_trip_, now);
+  const Appetite appetite = sparing_.appetite(now);
   if (is_hungry(appetite.kind)) hungry_at_ = now;
   if (now >= hungry_at_ + kWithdrawalDelay) withdraw();
-  if (appetite.kind == Wish::kNone) return scheduler_.next_appetite(now);
+  if (appetite.kind == Wish::kNone)
+    return scheduler_.admission_time() > now ? scheduler_.admission_time() : kNever;
   const bool is_idle = appetite.kind == Wish::kIdle || appetite.kind == Wish::kStalled;
   return is_idle ? seek_while_idle(appetite, now) : seek_while_busy(appetite, now);
 }
@@ -220,15 +242,15 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
   wire::Steal message;
   wire::Request& request = *message.mutable_request();
   request.set_appetite(static_cast<uint32_t>(appetite.kind));
+  request.set_evaluators(appetite.evaluators);
+  request.set_idle(appetite.idle);
   request.set_longest_ns(appetite.longest.count());
   if (appetite.kind == Wish::kEarlier) write_rank(*request.mutable_before(), appetite.before);
-  if (const Scheduler::Timing timing = scheduler_.take_timing(); timing.count > 0) {
+  if (const Grains::Timing timing = scheduler_.grains().take_news(); timing.count > 0) {
     write_timing(*request.mutable_timing(), timing.key, timing.total / static_cast<int64_t>(timing.count),
                  timing.count);
   }
   request.set_takes_bundles(bundles_.are_welcome());
-  const uint64_t stalls = scheduler_.tasks().stalls();
-  request.set_has_stalled(std::exchange(stalls_told_, stalls) != stalls);
   if (is_hungry(appetite.kind) && !stands_at_ && victim == last_victim_) {
     request.set_stands(true);
     stands_at_ = victim;
@@ -236,9 +258,9 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
   write_earliest_spare(message, now);
   send(victim, message);
   leads_.forget(victim);
-  round_trip_ = host_.estimate(victim).round_trip;
+  sparing_.set_round_trip(host_.estimate(victim).round_trip);
   question_ = {victim, appetite.kind,
-               now + (appetite.kind == Wish::kSoon ? kNotice : kPatience) + 2 * round_trip_};
+               now + (appetite.kind == Wish::kSoon ? kNotice : kPatience) + 2 * sparing_.round_trip()};
   ++counters_.requests;
 }
 
@@ -290,16 +312,18 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
 void Stealing::on_request(const net::Peer& from, const wire::Request& request, Time now) {
   if (request.appetite() > static_cast<uint32_t>(Wish::kEarlier)) throw Error("malformed request for sparks");
   read_timing(request.timing());
-  if (request.has_stalled()) scheduler_.on_thief_stalled();
+  const size_t evaluators = std::clamp<size_t>(request.evaluators(), 1, heap::kMaxEvaluators);
   const Appetite appetite{static_cast<Wish>(request.appetite()), Duration(request.longest_ns()),
-                          read_rank(request.before())};
-  const Batch batch = scheduler_.spare(appetite, nodes_, 1, now);
+                          read_rank(request.before()), evaluators,
+                          std::clamp<size_t>(request.idle(), 1, evaluators)};
+  sparing_.set_round_trip(host_.estimate(from).round_trip);
+  const Batch batch = sparing_.spare(appetite, 1, now);
   const Occasion occasion = request.takes_bundles() ? Occasion::kRequestForBundles : Occasion::kRequest;
   if (!batch.thunks.empty()) return grant(from, batch, occasion, now);
   if (request.stands()) {
     forget_waiter(from);
     const bool is_idle = appetite.kind == Wish::kIdle;
-    waiters_.push_back({from, occasion, is_idle ? now : now + kNotice});
+    waiters_.push_back({from, occasion, evaluators, is_idle ? now : now + kNotice});
     if (!is_idle) return;
   }
 
@@ -312,9 +336,9 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
 
 void Stealing::serve_waiters(Time now) {
   while (has_waiters()) {
-    const auto [thief, occasion, idle_at] = waiters_.front();
-    const Batch batch =
-        scheduler_.spare({now < idle_at ? Wish::kSoon : Wish::kIdle}, nodes_, waiters_.size(), now);
+    const auto [thief, occasion, evaluators, idle_at] = waiters_.front();
+    const Batch batch = sparing_.spare(
+        {now < idle_at ? Wish::kSoon : Wish::kIdle, {}, {}, evaluators, evaluators}, waiters_.size(), now);
     if (batch.thunks.empty()) return;
     grant(thief, batch, occasion, now);
   }
@@ -339,7 +363,7 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   if (!is_unasked) forget_waiter(to);
   grant.set_is_own(batch.is_own);
   grant.set_is_unasked(is_unasked);
-  grant.set_has_more(scheduler_.has_spare(now));
+  grant.set_has_more(sparing_.has_spare(now));
   write_earliest_spare(message, now);
   const bool is_fine = occasion == Occasion::kRequestForBundles && batch.thunks.size() >= kLeastBundle &&
                        mean && *mean < kLongestBundledSpark;
@@ -365,7 +389,7 @@ void Stealing::wake_sleepers(const net::Peer& victim) {
 
 void Stealing::write_earliest_spare(wire::Steal& out, Time now) {
   if (!scheduler_.is_ordered(now)) return;
-  if (const std::optional<Rank> rank = scheduler_.earliest_spare(now))
+  if (const std::optional<Rank> rank = sparing_.earliest_spare(now))
     write_rank(*out.mutable_earliest_spare(), *rank);
 }
 

@@ -29,11 +29,13 @@
 
 #include "graph/global_heap.h"
 #include "net/transport.h"
+#include "sched/audit.h"
 #include "sched/bundles.h"
 #include "sched/code_numbers.h"
 #include "sched/leads.h"
 #include "sched/roster.h"
 #include "sched/scheduler.h"
+#include "sched/sparing.h"
 #include "sched/steal.pb.h"
 
 namespace lazuli::sched {
@@ -71,12 +73,14 @@ class Stealing {
   void push(const net::Peer& to, const Batch& batch, Time now) {
     grant(to, batch, Occasion::kPlacement, now);
   }
+  bool has_spare(Time now) { return sparing_.has_spare(now); }
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
   // Grants what it can of the requests that stand here.
   void serve_waiters(Time now);
   // Call it after the scheduler has run. Returns when to call it again if nothing else happens.
   Time step(Time now);
 
+  [[nodiscard]] uint64_t rests() const { return audit_.rests(); }
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:
@@ -92,10 +96,12 @@ class Stealing {
   struct Waiter {
     net::Peer thief;
     Occasion occasion;
+    size_t evaluators;
     Time idle_at;  // One that has asked ahead will have run out by then.
   };
 
   // The thief.
+  Time steal(Time now);
   Time seek(Time now);
   Time seek_while_idle(const Appetite& appetite, Time now);
   void ask(const net::Peer& victim, const Appetite& appetite, Time now);
@@ -144,13 +150,13 @@ class Stealing {
   std::optional<net::Peer> stands_at_;
   Time hungry_at_;  // When it last was.
   Leads leads_;
-  Duration round_trip_ = 200us;
-  uint64_t stalls_told_ = 0;
   int refusals_ = 0;  // Since it last had work.
   bool has_asked_ahead_ = false;
   Time last_attempt_;
   Duration next_reorder_{};  // By Scheduler::worked.
 
+  Sparing sparing_{scheduler_};
+  Audit audit_;
   Counters counters_;
 };
 

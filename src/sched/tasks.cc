@@ -30,16 +30,22 @@ size_t index(Band band) { return static_cast<size_t>(band); }
 
 }  // namespace
 
-bool Tasks::Sooner::operator()(const TaskRecord* a, const TaskRecord* b) const {
-  if (a->band == Band::kRanked && a->turn_rank().steps != b->turn_rank().steps)
-    return a->turn_rank().is_before(b->turn_rank());
-  return std::tie(a->turn, a->id) < std::tie(b->turn, b->id);
+Tasks::Ticket::Ticket(TaskRecord& task) : task(&task) {
+  const auto& steps = task.turn_rank().steps;
+  const uint64_t turn = static_cast<uint64_t>(task.turn) ^ uint64_t { 1 } << 63;
+  key = task.band != Band::kRanked ? turn : (steps.empty() ? 0 : steps.front());
+}
+
+bool Tasks::Ticket::operator<(const Ticket& other) const {
+  if (key != other.key || task == other.task) return key < other.key;
+  if (task->band == Band::kRanked && task->turn_rank().steps != other.task->turn_rank().steps)
+    return task->turn_rank().is_before(other.task->turn_rank());
+  return std::tie(task->turn, task->id) < std::tie(other.task->turn, other.task->id);
 }
 
 Urgency Tasks::urgency(const TaskRecord& task) {
   for (const Urgency level : {Urgency::kDemanded, Urgency::kAwaited}) {
-    if (task.own_urgency == level || task.claims[index(level)].load(std::memory_order_relaxed) > 0)
-      return level;
+    if (task.own_urgency == level || task.claims[index(level)] > 0) return level;
   }
   return Urgency::kSpeculative;
 }
@@ -151,7 +157,7 @@ void Tasks::adopt_dormant(machine::TaskId id) {
 TaskRecord* Tasks::take(Band band) {
   const std::scoped_lock guard(lock_);
   if (ready_[index(band)].empty()) return nullptr;
-  TaskRecord* task = *ready_[index(band)].begin();
+  TaskRecord* task = ready_[index(band)].begin()->task;
   detach(*task);
   if (TaskRecord* last = seat().held.exchange(task)) enqueue(*last, /*is_fresh=*/false);
   task->state = State::kHeld;
@@ -170,8 +176,8 @@ Tasks::Outlook Tasks::outlook() const {
   const auto& ranked = ready_[index(Band::kRanked)];
   const auto& long_ones = ready_[index(Band::kLong)];
   Outlook outlook{.ranked = ranked.size(), .long_ones = long_ones.size()};
-  if (!ranked.empty()) outlook.earliest = (*ranked.begin())->turn_rank();
-  if (!long_ones.empty()) outlook.least_long_run = (*long_ones.begin())->ran_alone;
+  if (!ranked.empty()) outlook.earliest = ranked.begin()->task->turn_rank();
+  if (!long_ones.empty()) outlook.least_long_run = long_ones.begin()->task->ran_alone;
   return outlook;
 }
 
@@ -218,7 +224,7 @@ void Tasks::detach(TaskRecord& task) {
       }
       return;
     case State::kReady:
-      ready_[index(task.band)].erase(&task);
+      ready_[index(task.band)].erase(Ticket(task));
       --counts_.ready[index(task.band)];
       if (task.turn < 0) --counts_.fresh;
       return;
@@ -249,7 +255,7 @@ void Tasks::enqueue(TaskRecord& task, bool is_fresh) {
     task.turn = -task.turn;
     ++counts_.fresh;
   }
-  ready_[index(task.band)].insert(&task);
+  ready_[index(task.band)].emplace(task);
   ++counts_.ready[index(task.band)];
 }
 
@@ -281,8 +287,7 @@ void Tasks::account(const Outcome& outcome, Duration took, bool made_sparks) {
   // Whatever roused a task that was set aside may be over.
   const bool may_rest = task.aside != Aside::kNo && urgency(task) != Urgency::kDemanded;
   if (outcome.kind == Outcome::Kind::Yielded) return may_rest ? release() : void();
-  const std::scoped_lock guard(lock_);
-  seat().held = nullptr;
+  seat().held.store(nullptr, std::memory_order_relaxed);
   block(task, outcome);
 }
 
@@ -300,42 +305,49 @@ void Tasks::lose() {
   enqueue(task, /*is_fresh=*/false);
 }
 
+// It says that it is blocked and then reads its urgency, and whoever lends it urgency does the reverse. So
+// one of them passes that on.
 void Tasks::block(TaskRecord& task, const Outcome& outcome) {
-  task.state = State::kBlocked;
+  const bool is_watched = outcome.kind == Outcome::Kind::Blocked;
+  const Header header = is_watched ? outcome.value.header() : Header{};
+  TaskRecord* owner = header.is_blackhole() ? find(header.task()) : nullptr;
   task.has_blocked = true;
   task.lent_rank.reset();
-  task.wait = Wait::kTask;
+  classify_wait(task, owner, header.kind() == Kind::Remote);
   ++blocked_;
-  if (outcome.kind != Outcome::Kind::Blocked) return;
-  const Value object = outcome.value;
-  machine_.watch(object, make_token(task.id, Urgency::kSpeculative, task.epoch));
-  if (object.kind() == Kind::Remote) {
-    task.wait = Wait::kInput;
+  task.state = State::kBlocked;
+  if (!is_watched) return;
+  if (owner != nullptr) hurry(outcome.value, *owner, task);
+  if (header.kind() == Kind::Remote) {
+    const std::scoped_lock guard(lock_);
     note_remote_wait(task);
-  } else {
-    hurry(object, task);
   }
-  if (task.wait != Wait::kInput || !task.grain || task.sparks_made > 0) return;
-  task.wait = Wait::kInputAsLeaf;
-  ++counts_.stalled;
-  ++stalls_;
-  stall_address_ = machine_.task(task.id).stack.code_address();
+  // From here on another evaluator may have it.
+  machine_.watch(outcome.value, make_token(task.id, Urgency::kSpeculative, task.epoch));
 }
 
-void Tasks::hurry(Value blackhole, TaskRecord& waiter) {
-  const Header header = blackhole.header();
-  TaskRecord* owner = header.is_blackhole() ? find(header.task()) : nullptr;
-  if (owner == nullptr) return;
-  const State state = owner->state;
-  waiter.blocker = owner;
-  if (++owner->waiters > kFewWaiters || (state == State::kBlocked && owner->wait != Wait::kTask))
-    waiter.wait = Wait::kInput;
-  if (state == State::kReady && waiter.rank.is_before(owner->turn_rank()) && owner->band == Band::kRanked) {
-    detach(*owner);
-    owner->lent_rank = waiter.rank;
-    enqueue(*owner, /*is_fresh=*/true);
+void Tasks::classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote) {
+  task.blocker = owner;
+  const bool is_input =
+      is_remote || (owner != nullptr && (++owner->waiters > kFewWaiters ||
+                                         (owner->state == State::kBlocked && owner->wait != Wait::kTask)));
+  const bool is_leaf = task.grain && task.sparks_made == 0;
+  task.wait = is_input ? (is_leaf ? Wait::kInputAsLeaf : Wait::kInput) : Wait::kTask;
+  if (!is_input || !is_leaf) return;
+  ++counts_.stalled;
+  stall_address_.store(machine_.task(task.id).stack.code_address(), std::memory_order_relaxed);
+}
+
+void Tasks::hurry(Value blackhole, TaskRecord& owner, const TaskRecord& waiter) {
+  if (urgency(waiter) == Urgency::kSpeculative && owner.state == State::kHeld) return;
+  const std::scoped_lock guard(lock_);
+  const State state = owner.state;
+  if (state == State::kReady && owner.band == Band::kRanked && waiter.rank.is_before(owner.turn_rank())) {
+    detach(owner);
+    owner.lent_rank = waiter.rank;
+    enqueue(owner, /*is_fresh=*/true);
   }
-  const bool is_dormant = state != State::kHeld && owner->aside == Aside::kDormant;
+  const bool is_dormant = state != State::kHeld && state != State::kEnded && owner.aside == Aside::kDormant;
   lend_urgency(blackhole, std::max(urgency(waiter), is_dormant ? Urgency::kAwaited : Urgency::kSpeculative));
 }
 
@@ -344,9 +356,8 @@ void Tasks::lend_urgency(Value blackhole, Urgency level) {
     const Header header = blackhole.header();
     TaskRecord* owner = header.is_blackhole() ? find(header.task()) : nullptr;
     if (owner == nullptr) return;
-    const bool is_blocked = owner->state == State::kBlocked;
-    const bool rises = is_blocked && urgency(*owner) < level;
-    ++owner->claims[index(level)];
+    const bool is_first = owner->claims[index(level)]++ == 0;
+    const bool rises = is_first && owner->state == State::kBlocked && owner->own_urgency < level;
     machine_.watch(blackhole, make_token(header.task(), level, owner->epoch));
     requeue(*owner);
     blackhole = rises ? machine_.awaited(header.task()).value_or(Value{}) : Value{};
@@ -376,11 +387,14 @@ void Tasks::wake_readers_of_input() {
   }
 }
 
-void Tasks::wake(bool takes_one) {
+bool Tasks::wake(bool takes_one) {
+  bool is_any = false;
   for (std::vector<uint64_t> tokens; !(tokens = machine_.take_woken()).empty();) {
     const std::scoped_lock guard(lock_);
     for (const uint64_t token : tokens) on_token(token, takes_one);
+    is_any = true;
   }
+  return is_any;
 }
 
 void Tasks::on_token(uint64_t token, bool takes_one) {

@@ -1,7 +1,8 @@
 // One job's tasks on one node: which wait for what, and which of the rest comes first.
 //
 // Thread-safe under heap access, but for the calls marked as the loop's. An evaluator holds one task at most,
-// and starts, runs and ends it without a lock. The lock is for tasks that block, wake or change hands.
+// and starts, runs and ends it without a lock. The lock is for tasks that wake or change hands: one that is
+// seen under it to be blocked stays so.
 //
 // Note [Urgency]
 // The root is demanded. A task that evaluates something for another node is awaited, or demanded if the asker
@@ -18,13 +19,14 @@
 //   start --> ready <---woken-----'               parked     it hoards memory; until it is demanded
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "base/spin_lock.h"
@@ -45,6 +47,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   Rank rank;
   std::optional<Rank> lent_rank;     // An earlier one, from a task that waits for it.
   std::optional<Grains::Key> grain;  // Of a task that runs a spark.
+  Time began_at;                     // Likewise.
   bool is_root = false;
   bool has_blocked = false;
   uint64_t sparks_made = 0;
@@ -74,11 +77,11 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   uint64_t epoch = 0;
   Urgency own_urgency = Urgency::kSpeculative;
   Aside aside = Aside::kNo;
-  Wait wait = Wait::kTask;
+  std::atomic<Wait> wait = Wait::kTask;
   TaskRecord* blocker = nullptr;
   TaskRecord* attempt = nullptr;
-  uint32_t waiters = 0;       // Those whose blocker this is. It belongs to the id.
-  Band band = Band::kRanked;  // These two while it is ready.
+  std::atomic<uint32_t> waiters = 0;  // Those whose blocker this is. It belongs to the id.
+  Band band = Band::kRanked;          // These two while it is ready.
   int64_t turn = 0;
 };
 
@@ -129,8 +132,8 @@ class Tasks {
   void give_up_overdue(Time now);
   [[nodiscard]] Time next_overdue() const { return next_overdue_; }
   // After anything that may have updated a watched object. With `takes_one`, an evaluator that holds no task
-  // gets one of those that wake.
-  void wake(bool takes_one);
+  // gets one of those that wake. Returns whether any watch has ended.
+  bool wake(bool takes_one);
   [[nodiscard]] Outlook outlook() const;
 
   // These need no heap access.
@@ -152,8 +155,6 @@ class Tasks {
   [[nodiscard]] std::optional<uint32_t> stalled_at() const {
     return stalled() > 0 ? std::optional(stall_address_.load()) : std::nullopt;
   }
-  // How often any has.
-  [[nodiscard]] uint64_t stalls() const { return stalls_; }
   // How many that had run were found to be garbage.
   [[nodiscard]] uint64_t wasted() const { return wasted_; }
   [[nodiscard]] TaskRecord* root() const { return root_; }
@@ -193,12 +194,18 @@ class Tasks {
   struct alignas(heap::kCacheLineBytes) Counts {
     std::array<std::atomic<uint32_t>, 3> ready{};
     std::atomic<uint32_t> fresh = 0;
-    std::atomic<uint32_t> stalled = 0;
+
     std::atomic<uint32_t> aside = 0;
     std::atomic<bool> has_news = false;
+    alignas(heap::kCacheLineBytes) std::atomic<uint32_t> stalled = 0;
   };
-  struct Sooner {
-    bool operator()(const TaskRecord* a, const TaskRecord* b) const;
+  // A ready task, with enough of its place in its band that most comparisons need not touch it.
+  struct Ticket {
+    explicit Ticket(TaskRecord& task);
+    bool operator<(const Ticket& other) const;
+
+    uint64_t key = 0;
+    TaskRecord* task;
   };
 
   // Shelf n has room for 2^n times as many records as the first, so no record ever moves.
@@ -214,6 +221,10 @@ class Tasks {
 
   void add_time(TaskRecord& task, Duration took, bool made_sparks);
 
+  void block(TaskRecord& task, const machine::Outcome& outcome);
+  void classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote);
+  void hurry(Value blackhole, TaskRecord& owner, const TaskRecord& waiter);
+
   // These are called under the lock.
   // Gives the task's attempter its verdict, and returns it detached.
   TaskRecord& conclude(TaskRecord& task, Value verdict);
@@ -225,8 +236,6 @@ class Tasks {
   void enqueue(TaskRecord& task, bool is_fresh);
   // After its urgency or its rank has changed.
   void requeue(TaskRecord& task);
-  void block(TaskRecord& task, const machine::Outcome& outcome);
-  void hurry(Value blackhole, TaskRecord& waiter);
   void lend_urgency(Value blackhole, Urgency urgency);
   void on_token(uint64_t token, bool takes_one);
   void note_remote_wait(const TaskRecord& task);
@@ -236,17 +245,16 @@ class Tasks {
   std::array<std::atomic<TaskRecord*>, kShelves> shelves_{};
   std::atomic<TaskRecord*> root_ = nullptr;
   Counts counts_;
+  alignas(heap::kCacheLineBytes) std::atomic<uint32_t> blocked_ = 0;
 
   alignas(heap::kCacheLineBytes) mutable SpinLock lock_;
-  std::array<std::set<TaskRecord*, Sooner>, 3> ready_;  // By band.
-  std::atomic<uint32_t> blocked_ = 0;
+  std::array<absl::btree_set<Ticket>, 3> ready_;  // By band.
   int64_t turns_ = 0;
   News news_;
   std::multimap<Time, Stamp> overdue_at_;  // Attempts that have blocked.
   std::atomic<Time> next_overdue_ = kNever;
   std::vector<std::vector<TaskRecord>> storage_;
   std::atomic<uint32_t> stall_address_ = 0;
-  std::atomic<uint64_t> stalls_ = 0;
   uint64_t wasted_ = 0;
 };
 

@@ -20,6 +20,7 @@ struct Options {
   size_t threads = 1;
   size_t nodes_per_machine = 32;
   int round_trip_us = 60;
+  double rate_mb = 1000;
   int slice_us = 0;
   uint64_t seed = 1;
   double kill_at_seconds = 0;
@@ -57,6 +58,7 @@ int run(const Options& options) {
   ClusterOptions shape{.nodes = options.nodes, .nodes_per_machine = options.nodes_per_machine};
   shape.network.min_delay = options.round_trip_us * 400ns;
   shape.network.max_delay = options.round_trip_us * 600ns;
+  shape.network.bytes_per_second = options.rate_mb * 1e6;
   shape.settings.memory_limit_bytes = size_t{8} << 30;
   shape.settings.evaluators = options.threads;
   std::jthread ticker;
@@ -101,6 +103,7 @@ int main(int argc, char** argv) {
   app.add_option("--nodes-per-machine", options.nodes_per_machine, "Nodes on each machine")
       ->check(CLI::PositiveNumber);
   app.add_option("--round-trip", options.round_trip_us, "Microseconds");
+  app.add_option("--link-rate", options.rate_mb, "MB/s")->check(CLI::PositiveNumber);
   app.add_option("--slice", options.slice_us, "Repeatable time: 500 safe points take this many microseconds");
   app.add_option("--seed", options.seed, "For the network's delays and the nodes' choices");
   app.add_option("--kill-at", options.kill_at_seconds, "Kill the root after this many seconds");

@@ -169,6 +169,19 @@ void Fetcher::recall(Placeholder& record) {
   if (is_idle_spark) tables_.host.respark(recipe);
 }
 
+void Fetcher::take_back() {
+  for (const Id id : tables_.placeholders.ids()) {
+    Placeholder* record = tables_.placeholders.find(id);
+    if (record == nullptr || record->is_let_go || record->failures > 0) continue;
+    // A thunk that was lent to a reader is known to be expensive.
+    if (record->role != Role::Spark && (record->role != Role::Loan || record->carrier == 0)) continue;
+    const std::optional<Anchor> anchor = tables_.routes.anchor(record->route(), 0);
+    if (!anchor || !anchor->value || *anchor->value == record->remote) continue;
+    recall(*record);
+    ++tables_.counters.loans_taken_back;
+  }
+}
+
 void Fetcher::turn_to_holder(Placeholder& record) {
   record.source = record.holder;
   record.redirected_by = kNoPeer;

@@ -49,6 +49,8 @@ class Fetcher {
   void on_redirect(ByteReader& in, PeerId from);
   void on_moved(ByteReader& in, PeerId from);
   void on_decline(ByteReader& in, PeerId from);
+  // As in GlobalHeap.
+  void take_back();
   void on_peer_lost(PeerId peer);
 
   // Fetches what has waited for a segment in vain.

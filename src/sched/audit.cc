@@ -1,0 +1,124 @@
+#include "sched/audit.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::sched {
+namespace {
+
+// Reports are late by well under the ledger's budget.
+constexpr int kReportsPerAge = 128;
+constexpr Duration kLeastInterval = 2ms;
+constexpr Duration kLongestInterval = 250ms;
+constexpr uint64_t kLongestNs = uint64_t{1} << 50;  // Of any time in a message.
+
+}  // namespace
+
+Audit::Audit(Scheduler& scheduler, graph::GlobalHeap& heap, Send send, Time now)
+    : scheduler_(scheduler),
+      heap_(heap),
+      send_(std::move(send)),
+      start_(now),
+      last_step_(now),
+      ledger_(now, static_cast<int64_t>(scheduler.evaluators())) {}
+
+void Audit::set_roster(const Roster& roster, size_t place) {
+  is_root_ = place == 0;
+  children_.clear();
+  for (const size_t child : roster.children(place)) {
+    if (roster.is_present(child)) children_.push_back(roster.at(child));
+  }
+  if (is_root_) return;
+  do {
+    place = roster.parent(place);
+  } while (place != 0 && !roster.is_present(place));
+  parent_ = roster.at(place);
+}
+
+Duration Audit::report_interval(Time now) const {
+  return std::clamp((now - start_) / kReportsPerAge, kLeastInterval, kLongestInterval);
+}
+
+// Work on copies of thunks may be work that has been done here too.
+void Audit::on_report(const wire::Report& report) {
+  unreported_ += Duration(std::min(report.work_ns(), kLongestNs));
+  has_traffic_ = has_traffic_ || report.has_fetched() || heap_.counters().thunks_copied > 0;
+}
+
+void Audit::on_rest(const wire::Rest& rest, Time now) {
+  if (!is_root_) announce(now + Duration(std::min(rest.time_ns(), kLongestNs)), now);
+}
+
+void Audit::announce(Time rests_until, Time now) {
+  rests_until_ = rests_until;
+  wire::Steal message;
+  message.mutable_rest()->set_time_ns(std::max(rests_until - now, Duration{}).count());
+  for (const net::Peer& child : children_) send_(child, message);
+}
+
+// An evaluator that has work counts as working, even if another job or program has its core: that would be so
+// on the root's node too.
+Time Audit::step(Time now) {
+  const Duration passed = std::max(now - std::exchange(last_step_, now), Duration{});
+  const Duration served = std::min(scheduler_.served() - std::exchange(served_, scheduler_.served()), passed);
+  const Duration work = (passed - served) * busy_;
+  const Duration wanted = passed * wanted_;
+  const auto width = static_cast<int64_t>(scheduler_.evaluators());
+  const Scheduler::Load load = scheduler_.load();
+  const size_t startable = scheduler_.admission_time() <= now ? scheduler_.sparks().size() : 0;
+  busy_ = std::min(static_cast<int64_t>(load.ready + startable), width);
+  // It lends only when all its evaluators are busy, so alone they would have stayed so.
+  wanted_ = scheduler_.tasks().blocked() > 0 && !load.has_demanded ? width : busy_;
+  if (children_.empty() && !parent_) return kNever;
+  if (!is_root_) return report(work, now);
+  book(std::max(wanted - work, Duration{}), served * width, now);
+  return decide(now);
+}
+
+Time Audit::report(Duration work, Time now) {
+  unreported_ += work;
+  if (unreported_ == Duration{} && !has_traffic_) return busy_ > 0 ? now + report_interval(now) : kNever;
+  if (now < next_report_) return next_report_;
+  wire::Steal message;
+  message.mutable_report()->set_work_ns(std::exchange(unreported_, {}).count());
+  message.mutable_report()->set_has_fetched(std::exchange(has_traffic_, false));
+  send_(*parent_, message);
+  next_report_ = now + report_interval(now);
+  return busy_ > 0 ? next_report_ : kNever;
+}
+
+// While no data moves, the root waits for evaluation, or for a node that has failed. Such a wait is set
+// against the work that is reported, but is no loss by itself.
+void Audit::book(Duration loss, Duration served, Time now) {
+  const Duration interval = report_interval(now);
+  const bool was_quiet = now > quiet_from_ + interval;
+  if (std::exchange(has_traffic_, false)) quiet_from_ = now + 2 * interval;
+  const Duration cost = was_quiet ? std::min(served, loss) : loss;
+  ledger_.lose(cost);
+  quiet_wait_ += loss - cost;
+  const Duration gain = std::exchange(unreported_, {});
+  ledger_.gain(std::max(gain - quiet_wait_, Duration{}));
+  quiet_wait_ = now < quiet_from_ ? Duration{} : std::clamp(quiet_wait_ - gain, Duration{}, 2 * interval);
+}
+
+Time Audit::decide(Time now) {
+  using State = Ledger::State;
+  const State before = ledger_.state();
+  const State state = ledger_.step(ledger_.is_short() ? scheduler_.pending_time() : Duration{}, now);
+  if (state != before)
+    spdlog::debug("the ledger is in state {} at {:.3f} s", static_cast<int>(state), seconds(now - start_));
+  if (state == State::kTakenBack && before != state) heap_.take_back();
+
+  const Time next_look = now < quiet_from_ ? now + report_interval(now) : kNever;
+  if (state == State::kSpreading) {
+    if (rests_until_ > now) announce(now, now);
+    return next_look;
+  }
+  // A rest may grow with every message, but the other nodes hear of that only when theirs is over.
+  if (rests_until_ <= now) announce(ledger_.rests_until(), now);
+  return std::min(next_look, rests_until_);
+}
+
+}  // namespace lazuli::sched

@@ -1,0 +1,74 @@
+#include "sched/ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::sched {
+namespace {
+
+// The loss may be one part in so many of the time alone.
+constexpr int kParts = 16;
+// What any job may lose: about what it takes to start the other nodes.
+constexpr Duration kFirstBudget = 15ms;
+// Gains beyond this part of the job's age are not saved up for a later phase.
+constexpr int kSavedParts = 4;
+constexpr int kFirstRestParts = 8;
+
+}  // namespace
+
+Ledger::Ledger(Time start, int64_t width) : start_(start), width_(width), balance_(kFirstBudget * width) {}
+
+void Ledger::gain(Duration work) {
+  balance_ += work;
+  gained_ += work;
+  all_gained_ += work;
+}
+
+void Ledger::lose(Duration time) {
+  balance_ -= time;
+  lost_ += time;
+  all_lost_ += time;
+}
+
+void Ledger::forgive() {
+  spread();
+  balance_ = std::max(balance_, horizon_ / kSavedParts);
+}
+
+Ledger::State Ledger::step(Duration pending, Time now) {
+  const Duration age = (now - start_) * width_;
+  if (age + pending > horizon_) balance_ += (age + pending - std::exchange(horizon_, age + pending)) / kParts;
+  const Duration budget = kFirstBudget * width_ + horizon_ / kParts;
+  balance_ = std::min(balance_, budget + age / kSavedParts);
+
+  if (state_ == State::kSpreading) {
+    if (gained_ > lost_ + budget) failures_ = 0;
+    if (is_short()) rest(now);
+    return state_;
+  }
+  const Duration debt = lost_ - gained_;
+  if (failures_ > 1) rests_until_ = std::max(rests_until_, rest_began_ + debt / width_ * kParts);
+  if (now >= rests_until_ || debt < debt_at_rest_ - budget / 4) {
+    spread();
+    balance_ = std::max(balance_, budget / 2);
+  } else if (debt > debt_at_rest_ + budget / 2 && all_gained_ < all_lost_ * 3 / 4) {
+    state_ = State::kTakenBack;
+  }
+  return state_;
+}
+
+void Ledger::rest(Time now) {
+  state_ = State::kResting;
+  ++failures_;
+  ++rests_;
+  debt_at_rest_ = lost_ - gained_;
+  rest_began_ = now;
+  rests_until_ = now + (now - start_) / kFirstRestParts;
+}
+
+void Ledger::spread() {
+  state_ = State::kSpreading;
+  gained_ = lost_ = {};
+}
+
+}  // namespace lazuli::sched

@@ -1,0 +1,67 @@
+// Decides, at a job's root, whether the other nodes are worth having. Pure logic; not thread-safe.
+//
+// Note [Ledger]
+// Alone, the root's node would do all the work. With others it gains the time for which they evaluate, and
+// loses the time that it spends on their messages or waits for them. The job is slower than on one node just
+// if the loss is the larger. So the net loss is held to a small part of what the job would take alone, which
+// is at least its age and the sparks that wait.
+//
+//                 the loss passes its budget             it has doubled, and the
+//     spreading ------------------------------> resting  others have done little   taken back
+//         ^                                       |  '-----------------------------> |
+//         '--- the loans that are out pay after all, or the rest is over ------------'
+//
+// A trial that fails is followed by a rest many times as long as it cost, so all of them together cost a
+// small part too. The first rest is short: what was sent is there now, and the second trial may be far
+// cheaper.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace lazuli::sched {
+
+class Ledger {
+ public:
+  enum class State : uint8_t { kSpreading, kResting, kTakenBack };
+
+  // Times are summed over evaluators, of which the root's node has `width`.
+  Ledger(Time start, int64_t width);
+
+  void gain(Duration work);
+  void lose(Duration time);
+  // The job has had a failure, whose cost says nothing of the program.
+  void forgive();
+  // Whether step() would have a use for `pending`.
+  [[nodiscard]] bool is_short() const { return balance_ < Duration{}; }
+  // `pending` is the work that is known to wait.
+  State step(Duration pending, Time now);
+
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] Time rests_until() const { return rests_until_; }
+  [[nodiscard]] uint64_t rests() const { return rests_; }
+
+ private:
+  void rest(Time now);
+  void spread();
+
+  Time start_;
+  int64_t width_;
+  State state_ = State::kSpreading;
+  Duration balance_;
+  Duration horizon_{};  // The work that has been given its part of the budget.
+  // Since this trial began.
+  Duration gained_{};
+  Duration lost_{};
+  Duration debt_at_rest_{};
+  // Since the job began.
+  Duration all_gained_{};
+  Duration all_lost_{};
+  Time rest_began_;
+  Time rests_until_;
+  int failures_ = 0;  // In a row.
+  uint64_t rests_ = 0;
+};
+
+}  // namespace lazuli::sched

@@ -1,0 +1,81 @@
+// What a node wants from other nodes, and what it gives them. The loop's; not thread-safe.
+//
+// A thief gets the shallowest sparks that suit its appetite. An idle one takes any, so a search that visits
+// everything is split near its top. A busy one takes only sparks that come before its own work, so the nodes
+// drift towards the work that a search for the first solution needs next.
+//
+// Note [Prices]
+// Everything is reckoned in the link's measured round trip and the sparks' measured times. Sparks are lent
+// only if their lender would not have finished them before a loan could be back. A batch keeps each of the
+// thief's evaluators busy for several round trips, and the thief asks again two round trips before it runs
+// out.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "sched/scheduler.h"
+
+namespace lazuli::sched {
+
+// What a node would take from another.
+struct Appetite {
+  enum class Kind : uint8_t {
+    kNone,
+    kIdle,     // Anything.
+    kStalled,  // It is idle, but has long tasks that wait for data, and will soon be busy with them.
+    kSoon,     // Its work will run out in about a round trip.
+    kShort,    // It has only long tasks: sparks known to take less than `longest`.
+    kEarlier,  // Sparks before `before`, if they are worth moving.
+  };
+  Kind kind = Kind::kNone;
+  Duration longest{};
+  Rank before;
+  size_t evaluators = 1;
+  size_t idle = 1;  // Of those.
+};
+
+class Sparing {
+ public:
+  explicit Sparing(Scheduler& scheduler) : scheduler_(scheduler), sparks_(scheduler.sparks()) {}
+
+  // The size of the roster.
+  void set_nodes(size_t nodes) { nodes_ = nodes; }
+  // Of the link to the node that it last dealt with.
+  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  void on_sleepers_woken(Time now) { sleepers_woke_at_ = now; }
+
+  Appetite appetite(Time now);
+  // Whether spare() would give an idle node anything.
+  bool has_spare(Time now) { return find_spare({Appetite::Kind::kIdle}, now) != nullptr; }
+  // Takes sparks out of the queues, for one of so many thieves. Settle the scheduler once they are lent.
+  Batch spare(const Appetite& appetite, size_t thieves, Time now);
+  // The rank of the first sparks that a node with later work would get.
+  std::optional<Rank> earliest_spare(Time now);
+
+ private:
+  using Group = SparkQueue::Group;
+
+  [[nodiscard]] Duration batch_time() const;
+  std::optional<Rank> rank_after(Duration time);
+  [[nodiscard]] bool is_worth_reordering(const Group& group, Time now) const;
+  [[nodiscard]] bool is_worth_lending(const Group& group, Duration each) const;
+  [[nodiscard]] bool suits(const Group& group, const Appetite& appetite, Time now) const;
+  const Group* find_spare(const Appetite& appetite, Time now);
+  [[nodiscard]] size_t batch_size(const Group& group, bool is_scattered, const Appetite& appetite,
+                                  size_t thieves, Time now) const;
+  void move_to(Batch& batch, const Group& group, size_t count);
+
+  Scheduler& scheduler_;
+  Sparks& sparks_;
+  size_t nodes_ = 1;
+  Duration round_trip_ = 200us;
+  Time sleepers_woke_at_;
+  std::optional<uint64_t> last_lent_group_;
+  std::vector<SparkQueue::Spark> taken_;
+};
+
+}  // namespace lazuli::sched

@@ -1,0 +1,65 @@
+#include "sched/ledger.h"
+
+#include <gtest/gtest.h>
+
+namespace lazuli::sched {
+namespace {
+
+// A job whose root, while it spreads, loses all of its time and gains `speed` times as much.
+class LedgerTest : public testing::Test {
+ protected:
+  void run(Duration time, double speed, Duration pending = {}) {
+    for (const Time end = now_ + time; now_ < end; now_ += kStep) {
+      if (ledger_.state() == Ledger::State::kSpreading) {
+        ledger_.lose(kStep);
+        ledger_.gain(std::chrono::duration_cast<Duration>(kStep * speed));
+        spread_ += kStep;
+      }
+      ledger_.step(pending, now_);
+    }
+  }
+
+  static constexpr Duration kStep = 1ms;
+
+  Time now_{1h};
+  Ledger ledger_{now_, 1};
+  Duration spread_{};
+};
+
+TEST_F(LedgerTest, AJobThatGainsNeverRests) {
+  run(10s, 1.5);
+  EXPECT_EQ(ledger_.rests(), 0);
+}
+
+TEST_F(LedgerTest, AJobThatGainsNothingLosesUnderATenth) {
+  run(10s, 0);
+  EXPECT_LT(spread_, 1s);
+}
+
+TEST_F(LedgerTest, AJobThatStartsToGainIsNoticed) {
+  run(1s, 0);
+  const Duration before = spread_;
+  run(10s, 4);
+  EXPECT_GT(spread_ - before, 8s);
+}
+
+TEST_F(LedgerTest, WorkThatWaitsPaysForASlowStart) {
+  run(500ms, 0, 20s);
+  EXPECT_EQ(ledger_.rests(), 0);
+}
+
+TEST_F(LedgerTest, LoansAreTakenBackOnlyIfLittleIsLostByIt) {
+  for (const bool has_gained : {false, true}) {
+    Ledger ledger(now_, 1);
+    if (has_gained) ledger.gain(1h);
+    ledger.step({}, now_ + 10s);
+    for (int i = 0; i < 50; ++i) {
+      ledger.lose(200ms);
+      ledger.step({}, now_ + 10s);
+    }
+    EXPECT_EQ(ledger.state(), has_gained ? Ledger::State::kResting : Ledger::State::kTakenBack);
+  }
+}
+
+}  // namespace
+}  // namespace lazuli::sched
