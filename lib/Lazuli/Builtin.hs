@@ -6,7 +6,7 @@ module Lazuli.Builtin
   , Eq (..), Ord (..), Show (..), Read (..), Enum (..), Bounded (..), Ix (..)
   , Num (..), Fractional (..), Monad (..), MonadFail (..)
   , build, augment, foldr, oneShot, map, error, otherwise, not, (&&), (.), seq
-  , showParen, showString, readParen, lex
+  , showParen, showString, readParen, readsField, afterLexemes
   , Maybe (..), Functor (fmap), Applicative (pure, (<*>)), Located, fromString
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger
   ) where
@@ -16,7 +16,6 @@ import Lazuli.Enum
 import Lazuli.Floating ()
 import Lazuli.IO
 import Lazuli.Ix
-import Lazuli.Lex
 import Lazuli.List
 import Lazuli.Monad
 import Lazuli.Num

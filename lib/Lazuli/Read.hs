@@ -1,7 +1,7 @@
 {-# LANGUAGE NoImplicitPrelude #-}
 
 -- | The class Read and its instances.
-module Lazuli.Read (Read (..), reads, read, readParen, parseWhole, readsApplied) where
+module Lazuli.Read (Read (..), reads, read, readParen, parseWhole, readsApplied, readsField, afterLexemes) where
 
 import Lazuli.Base
 import Lazuli.Char
@@ -61,6 +61,17 @@ punctuation mark text = case dropWhile isSpace text of
 
 keyword :: String -> String -> [String]
 keyword word text = [rest | (found, rest) <- lex text, found == word]
+
+-- | The steps of a derived instance, from the parses so far to the next ones.
+afterLexemes :: [String] -> [(a, String)] -> [(a, String)]
+{-# NOINLINE afterLexemes #-}
+afterLexemes [] parses = parses
+afterLexemes (word : others) parses = afterLexemes others [(x, rest) | (x, text) <- parses, rest <- keyword word text]
+
+readsField :: Read a => [String] -> Int -> [(a -> b, String)] -> [(b, String)]
+{-# NOINLINE readsField #-}
+readsField before precedence parses =
+  [(f x, rest) | (f, text) <- afterLexemes before parses, (x, rest) <- readsPrec precedence text]
 
 bracketed :: ReadS a -> ReadS [a]
 {-# NOINLINE bracketed #-}

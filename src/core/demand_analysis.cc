@@ -16,6 +16,9 @@ namespace lazuli::core {
 
 namespace {
 
+// Each step copies a product's demand, so a huge record is only ever needed whole.
+constexpr size_t kMostFields = 32;
+
 const Demand kStored{Strictness::Lazy, Use::Whole};
 const Demand kEvaluated{Strictness::Strict, Use::Whole};
 const Demand kReturned{Strictness::Strict, Use::Returned};
@@ -169,7 +172,8 @@ class DemandAnalyser {
       Demand matched{Strictness::Strict, Use::Fields};
       for (const Var* var : alt.vars) matched.fields.push_back(branch.remove(var));
       const Demand of_binder = branch.remove(expr->var);
-      if (alt.kind == Alt::Kind::Con && is_product(alt.constructor)) matched.product = alt.constructor;
+      if (alt.kind == Alt::Kind::Con && is_product(alt.constructor) && alt.vars.size() <= kMostFields)
+        matched.product = alt.constructor;
       if (expr->alts.size() == 1 && (matched.product != nullptr || alt.kind == Alt::Kind::Default)) {
         wanted = both(matched, of_binder);
       }

@@ -80,7 +80,8 @@ class Localiser {
     if (group.bindings[0].var == program_.entry) return false;
     const bool is_free = may_move(group);
     return std::ranges::any_of(group.bindings, [&](const Binding& binding) {
-      return could_leak_[binding.var] || (is_free && !is_value(binding.value)) ||
+      const bool may_grow = !is_value(binding.value) && unpacked_literal(binding.value) == nullptr;
+      return could_leak_[binding.var] || (is_free && may_grow) ||
              std::ranges::any_of(globals_used(binding.value),
                                  [&](const Var* used) { return is_moved_[used]; });
     });

@@ -203,30 +203,30 @@ std::string derive_show(const Entity& type) {
   return text;
 }
 
-// Qualifiers that take the lexemes of `text` from the string s.
-std::string expect_lexemes(std::string_view text) {
+// A list of strings.
+std::string lexemes_of(std::string_view text) {
   constexpr std::string_view kSpecial = " (),{}`";
-  std::string qualifiers;
+  std::string list;
   while (!text.empty()) {
     const std::string lexeme(text.substr(0, std::max<size_t>(text.find_first_of(kSpecial), 1)));
-    if (lexeme != " ") qualifiers += format(", ({}, s) <- lex s", quoted(lexeme));
+    if (lexeme != " ") list += quoted(lexeme) + " : ";
     text.remove_prefix(lexeme.size());
   }
-  return qualifiers;
+  return format("({}[])", list);
 }
 
 std::string derive_read(const Entity& type) {
   std::string parsers;
   for (const Entity* constructor : type.members) {
     const Notation notation = notation_of(*constructor);
-    std::string steps;
+    std::string parses = format("[({}, s)]", derived_constructor_name(*constructor));
     for (size_t i = 0; i < arity(*constructor); ++i) {
-      steps += format("{}, (a{}, s) <- readsPrec {} s", expect_lexemes(notation.texts[i]), i,
-                      notation.field_precedence);
+      parses =
+          format("(readsField {} {} {})", lexemes_of(notation.texts[i]), notation.field_precedence, parses);
     }
     const int precedence = constructor->fields.empty() ? notation.precedence : kApplicationPrecedence + 1;
-    parsers += format("readParen (d > {}) (\\s -> [({}, s) | True{}{}]) : ", precedence,
-                      applied(*constructor, 'a'), steps, expect_lexemes(notation.texts.back()));
+    parsers += format("readParen (d > {}) (\\s -> afterLexemes {} {}) : ", precedence,
+                      lexemes_of(notation.texts.back()), parses);
   }
   return format("readsPrec d s = [result | parser <- {}[], result <- parser s]\n", parsers);
 }

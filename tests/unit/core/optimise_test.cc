@@ -252,6 +252,12 @@ bool is_top_level(const std::string& name, const std::string& text) {
                              [&](const Binding& global) { return global.var->name == name; });
 }
 
+TEST(Optimise, LeavesThePiecesOfAHugeFunctionOutOfMain) {
+  std::string text = "main = interact f\n";
+  for (int i = 0; i < 300; ++i) text += fmt::format("f \"key{0}\" = \"{0}\"\n", i);
+  EXPECT_TRUE(is_top_level("Main.f.piece", text));
+}
+
 class MovesAStreamIntoMain : public testing::TestWithParam<const char*> {};
 
 TEST_P(MovesAStreamIntoMain, IfItMayBeReadAfterItsLoops) {
