@@ -37,10 +37,6 @@ class Host {
   // A weak task that evaluated ahead of a reader has used up its budget. From now on it is the host's, which
   // runs it only when something waits for one of its blackholes.
   virtual void park(machine::TaskId task) = 0;
-
-  // Between these two the other evaluators run, but no object moves. For long work on evaluated data.
-  virtual void relax() {}
-  virtual void tighten() {}
 };
 
 struct Options {

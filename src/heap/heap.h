@@ -72,11 +72,6 @@ class Heap {
     }
     ~Exclusive() { access_.world_.resume(access_.self_); }
 
-    // Lets the others run, while objects still stay where they are: one that needs a collection waits. It
-    // lasts until tighten(), a nested Exclusive or a collection, each of which first stops them again.
-    void relax() const { access_.world_.relax(); }
-    void tighten() const { access_.world_.tighten(access_.self_); }
-
    private:
     Access access_;
   };
@@ -123,8 +118,6 @@ class Heap {
   }
   // Whether the caller should come to a safe point soon.
   [[nodiscard]] bool should_stop() const { return request_ != 0 || world_.is_awaited(this_evaluator()); }
-  // Whether another evaluator is at work under a relaxed Exclusive.
-  [[nodiscard]] bool is_relaxed() const { return world_.is_relaxed(this_evaluator()); }
   // Lets another evaluator's stop pass, and any collection that has been requested.
   void safe_point() {
     if (should_stop()) stop_here();

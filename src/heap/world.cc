@@ -32,38 +32,16 @@ void World::park(size_t self) {
 }
 
 bool World::try_stop(size_t self) {
-  if (seats_[self].stops > 0) {
-    tighten(self);
-  } else if (is_relaxed_ || is_stopped_.exchange(true)) {
-    resumption_.await([&] { return !is_relaxed_ || is_stopped_; });
-    return false;
-  } else {
-    await_others(self);
+  if (seats_[self].stops == 0) {
+    if (is_stopped_.exchange(true)) return false;
+    const auto runs = [&](size_t other) { return other != self && seats_[other].state == State::Running; };
+    for (size_t other = 0; interrupter_ && other < seats_.size(); ++other) {
+      if (runs(other)) interrupter_(other);
+    }
+    for (size_t other = 0; other < seats_.size(); ++other) arrival_.await([&] { return !runs(other); });
   }
   ++seats_[self].stops;
   return true;
-}
-
-void World::await_others(size_t self) {
-  const auto runs = [&](size_t other) { return other != self && seats_[other].state == State::Running; };
-  for (size_t other = 0; interrupter_ && other < seats_.size(); ++other) {
-    if (runs(other)) interrupter_(other);
-  }
-  for (size_t other = 0; other < seats_.size(); ++other) arrival_.await([&] { return !runs(other); });
-}
-
-void World::relax() {
-  if (is_relaxed_.exchange(true)) return;
-  is_stopped_ = false;
-  resumption_.notify();
-}
-
-void World::tighten(size_t self) {
-  if (!is_relaxed_) return;
-  is_stopped_ = true;
-  resumption_.notify();
-  await_others(self);
-  is_relaxed_ = false;
 }
 
 bool World::has_parked() const {
@@ -72,7 +50,6 @@ bool World::has_parked() const {
 
 void World::resume(size_t self) {
   if (--seats_[self].stops > 0) return;
-  is_relaxed_ = false;
   is_stopped_ = false;
   resumption_.notify();
 }

@@ -49,12 +49,6 @@ class World {
   bool try_stop(size_t self);
   void resume(size_t self);
   [[nodiscard]] bool has_parked() const;
-  // Within its own stop: lets the others run, but none of them can begin a stop. This lasts until tighten(),
-  // a nested stop or the end of the stop.
-  void relax();
-  void tighten(size_t self);
-  // Whether another evaluator has relaxed its stop, and has not yet begun to tighten it.
-  [[nodiscard]] bool is_relaxed(size_t self) const { return is_relaxed_ && !is_stopped_ && seats_[self].stops == 0; }
 
  private:
   enum class State : uint8_t { Away, Running, Parked };
@@ -65,14 +59,11 @@ class World {
     uint32_t stops = 0;
   };
 
-  void await_others(size_t self);
-
   std::vector<Seat> seats_;
   Crew& crew_;
   Signal& resumption_;
   std::function<void(size_t)> interrupter_;
   alignas(kCacheLineBytes) std::atomic<bool> is_stopped_ = false;
-  std::atomic<bool> is_relaxed_ = false;
   Signal arrival_{Signal::Waiter::Leader};
 };
 

@@ -5,7 +5,6 @@
 #include <array>
 #include <atomic>
 #include <mutex>
-#include <thread>
 
 #include "base/primitive.h"
 #include "machine/input.h"
@@ -259,8 +258,6 @@ std::optional<uint64_t> Machine::read_input(Evaluator& self, uint64_t index) {
 
 uint64_t Machine::constant(uint64_t slot, Header header) {
   LAZULI_CHECK(slot < abi::kMaxConstants);
-  // The host's tables may be in use.
-  for (; heap_.is_relaxed(); std::this_thread::yield()) private_thunks_.notice();
   const std::scoped_lock lock(mutex_);
   uint64_t& entry = constants_.begin()[slot];
   if (entry == 0) {

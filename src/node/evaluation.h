@@ -118,8 +118,6 @@ class Evaluation : public Rota::Work,
   void evaluate(Value value, bool demanded) override { scheduler_.serve(value, demanded); }
   void respark(Value thunk) override { scheduler_.add_returned(thunk, now_); }
   void park(machine::TaskId task) override { scheduler_.tasks().adopt_dormant(task); }
-  void relax() override { pauses_.relax(now_); }
-  void tighten() override { pauses_.tighten(now_); }
 
   void on_blocked(Value remote, bool demanded) override;
   void on_woken(uint64_t token) override;

@@ -26,26 +26,11 @@ void Pauses::begin(Time& now) {
 }
 
 void Pauses::end(Time now) {
-  if (std::exchange(is_relaxed_, false)) {
-    ended_at_ = clock_.read(now);
-  } else if (stop_ && heap_.evaluators() > 1) {
+  if (stop_ && heap_.evaluators() > 1) {
     ended_at_ = clock_.read(now);
     total_.store(total() + length(ended_at_), std::memory_order_relaxed);
   }
   stop_.reset();
-}
-
-void Pauses::relax(Time now) {
-  if (heap_.evaluators() == 1 || getenv("LAZULI_TIGHT") != nullptr) return;
-  if (!std::exchange(is_relaxed_, true)) total_.store(total() + length(clock_.read(now)), std::memory_order_relaxed);
-  stop_->relax();
-}
-
-void Pauses::tighten(Time now) {
-  if (!std::exchange(is_relaxed_, false)) return;
-  began_at_ = clock_.read(now);
-  collected_before_ = heap_.statistics().collection_time;
-  stop_->tighten();
 }
 
 Duration Pauses::length(Time now) const {

@@ -25,10 +25,6 @@ class Pauses {
   void begin(Time& now);
   void end(Time now);
 
-  // Within a pause. See heap::Heap::Exclusive.
-  void relax(Time now);
-  void tighten(Time now);
-
   [[nodiscard]] bool is_under_way() const { return stop_.has_value(); }
   [[nodiscard]] Time earliest(Haste haste) const { return ended_at_ + cost_ * static_cast<int64_t>(haste); }
   [[nodiscard]] uint64_t count() const { return count_; }
@@ -44,7 +40,6 @@ class Pauses {
   std::optional<heap::Heap::Exclusive> stop_;
   Time began_at_;
   Duration collected_before_{};
-  bool is_relaxed_ = false;
   Time ended_at_;
   Duration cost_{};
   uint64_t count_ = 0;

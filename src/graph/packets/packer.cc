@@ -13,7 +13,6 @@ constexpr size_t kElementBytes = 32;
 constexpr size_t kHeadBytesPerRoot = 192;
 // A smaller array is probably a node of a map.
 constexpr size_t kMaxNodeElements = 64;
-constexpr size_t kLeastRelaxedBytes = 8192;
 constexpr size_t kManyCuts = 256;
 constexpr size_t kGraphCuts = 8;
 
@@ -25,8 +24,6 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
   plan_ = plan;
   last_variables_ = {};
   cuts_ = 0;
-  if (std::max(plan.budget_bytes, plan.whole_bytes) >= kLeastRelaxedBytes) tables_.host.relax();
-  const absl::Cleanup tighten = [this] { tables_.host.tighten(); };
   set_limits(roots);
   writer_.start(plan_.reader);
   writer_.put_head(plan_.order, roots.size());
@@ -132,7 +129,6 @@ void Packer::walk() {
 }
 
 void Packer::put_extras(std::span<const Address> extras) {
-  if (!extras.empty()) tables_.host.tighten();
   Directory& directory = tables_.directory;
   const size_t each_bytes = plan_.extra_bytes(writer_.size());
 
@@ -162,7 +158,6 @@ void Packer::put_extras(std::span<const Address> extras) {
 }
 
 inline void Packer::put(Value value, Place place) {
-  if (!follow(value).is_evaluated()) tables_.host.tighten();
   value = look(tables_.machine, place.is_root ? value : follow_selectors(value));
   if (is_leaf(value)) return writer_.put_leaf(value);
   value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <algorithm>
-#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -101,15 +100,12 @@ inline bool is_leaf(Value value) {
 inline Value follow_selectors(Value value) {
   constexpr int kMaxSelectors = 16;  // They may form a cycle.
   value = follow(value);
-  for (int i = 0; i < kMaxSelectors && !value.is_evaluated(); ++i) {
-    const Header header = value.header();
-    if (header.kind() != Kind::Selector) break;
-    const Value record = follow({std::atomic_ref(value.object()[1]).load(std::memory_order_acquire)});
-    // Once it has been entered, its value may stand in for the record.
-    if (value.header() != header || record.is_immediate() || record.kind() != Kind::Constructor ||
-        header.extra() >= record.header().pointers())
+  for (int i = 0; i < kMaxSelectors && !value.is_evaluated() && value.kind() == Kind::Selector; ++i) {
+    const Value record = follow(value.pointer(0));
+    if (record.is_immediate() || record.kind() != Kind::Constructor ||
+        value.header().extra() >= record.header().pointers())
       break;
-    value = follow(record.pointer(header.extra()));
+    value = follow(record.pointer(value.header().extra()));
   }
   return value;
 }

@@ -1,7 +1,5 @@
 #include "graph/packets/unpacker.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -10,7 +8,6 @@ namespace {
 
 // Room is reserved for so many objects at a time.
 constexpr size_t kStretchObjects = 512;
-constexpr size_t kLeastRelaxedBytes = 1024;
 
 Value read_back(ByteReader& in, const Scratch<Value>& numbered) {
   const uint64_t distance = in.varint();
@@ -46,21 +43,12 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   // What comes in bulk would be promoted anyway, since an old placeholder leads to it.
   reader_.start(sender, size >= kLargePacketBytes);
 
-  if (size >= kLeastRelaxedBytes) {
-    tables_.placeholders.withhold();
-    tables_.host.relax();
-  }
-  const absl::Cleanup publish = [this] {
-    tables_.host.tighten();
-    tables_.placeholders.publish();
-  };
   positions_.start(route);
   roots_.assign(in.count(), {});
   read_roots(roots_);
   yield_.frontier.bytes = size - in.rest().size();
   while (in.byte() != 0) read_extra();
   read_names();
-  tables_.host.tighten();
   for (const auto& [array, address, image] : lazy_arrays_)
     tables_.arrays.receive(array, address, image, sender);
   if (number != 0) tables_.links.add(sender, Item::Acknowledge).varint(number);

@@ -67,12 +67,7 @@ void Placeholders::resolve(Placeholder& record, Value value) {
   const Value remote = record.remote;
   let_go(record);
   records_.erase(id(record));
-  unpublished_ ? static_cast<void>(unpublished_->emplace_back(remote, value)) : machine_.resolve(remote, value);
-}
-
-void Placeholders::publish() {
-  for (const auto& [remote, value] : std::exchange(unpublished_, std::nullopt).value_or(Resolutions{}))
-    machine_.resolve(remote, value);
+  machine_.resolve(remote, value);
 }
 
 void Placeholders::let_go(Placeholder& record) {

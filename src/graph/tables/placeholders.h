@@ -170,9 +170,6 @@ class Placeholders {
   void cancel_request(Placeholder& record);
   // Ends the record.
   void resolve(Placeholder& record, Value value);
-  // Until publish(), which must come before any collection, tasks see none of the values.
-  void withhold() { unpublished_.emplace(); }
-  void publish();
 
   // The steps of a collection: before recipes are traced, and after.
   void let_go_of_unreached(const heap::Collector& collector);
@@ -181,10 +178,7 @@ class Placeholders {
  private:
   void let_go(Placeholder& record);
 
-  using Resolutions = std::vector<std::pair<Value, Value>>;
-
   machine::Machine& machine_;
-  std::optional<Resolutions> unpublished_;
   Links& links_;
   Counters& counters_;
   Slab<Placeholder> records_;
