@@ -24,7 +24,6 @@ struct Settings {
   std::vector<net::Address> replicas;
   std::filesystem::path data_dir;  // Empty for none.
   size_t evaluators = 1;
-  bool does_loop_evaluate = true;  // It is one of the evaluators either way.
   size_t memory_limit_bytes = size_t{1} << 30;
   // What the machine could still give, since other processes share it. Unset if it is not known.
   std::function<size_t()> free_memory_bytes;

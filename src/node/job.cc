@@ -147,7 +147,6 @@ void Job::load(Time now) {
     if (is_draining_) drain();
     on_loaded();
     context_.rota.open(run_, *evaluation_);
-    if (!context_.settings.does_loop_evaluate) context_.rota.on_work();
     for (const net::Message& message : std::exchange(early_, {})) evaluation_->on_message(message, now);
   } catch (const Error& error) {
     spdlog::warn("cannot take part in job {}: {}", Hash::from_bytes(spec_.job()).hex(), error.what());

@@ -171,7 +171,7 @@ Time Node::step(Time now) {
   now = context_.clock.read(now);
   store_.step(now);
   serve_jobs(now);
-  if (settings_.does_loop_evaluate) rota_.run(now);
+  rota_.run(now);
   Time next = rota_.tick(now);
   next = std::min(next, serve_jobs(now));
   next = std::min(next, store_.step(now));
@@ -179,8 +179,7 @@ Time Node::step(Time now) {
   // One that is over waits for its last evaluator to leave.
   if (std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->is_over(); }))
     next = std::min(next, now + Rota::kTick);
-  if (settings_.does_loop_evaluate) next = std::min(next, rota_.rest_loop(now));
-  return std::max(next, now);
+  return std::max(std::min(next, rota_.rest_loop(now)), now);
 }
 
 Time Node::serve_jobs(Time& now) {

@@ -44,13 +44,11 @@ class FreeMemory {
 };
 
 Settings make_settings(const NodeOptions& options) {
-  const bool has_own_loop = options.threads > 1 && std::getenv("LAZULI_OWN_LOOP") != nullptr;
   const size_t machine_bytes = SystemMemory().limit_bytes();
   return {.name = options.name,
           .replicas = options.config.replicas,
           .data_dir = options.data_dir,
-          .evaluators = options.threads + (has_own_loop ? 1 : 0),
-          .does_loop_evaluate = !has_own_loop,
+          .evaluators = options.threads,
           .memory_limit_bytes = options.memory_limit_bytes == 0 ? machine_bytes : options.memory_limit_bytes,
           .free_memory_bytes = FreeMemory{},
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
