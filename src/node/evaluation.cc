@@ -190,6 +190,7 @@ bool Evaluation::stream(Time& now) {
   const Time start = now;
   try {
     const heap::Heap::Access access(machine_.heap());
+    if (machine_.evaluators() > 1) scheduler_.release();
     for (int chunks = 0; chunks < kChunksPerTurn && global_heap_.is_streaming(); ++chunks) {
       if (global_heap_.stream()) next_graph_step_ = {};
     }
