@@ -42,7 +42,7 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   Result result{settle()};
   before_ += result.tally;
   survivor_words_ = result.tally.survivor_words;
-  const size_t kept_bytes = (result.tally.promoted_words + result.tally.marked_words) * kWordBytes;
+  const size_t kept_bytes = result.tally.old_words() * kWordBytes;
   if (plan.is_major) {
     if (is_compacting()) result.run = spaces_.old.close_run(leader.old_);
     spaces_.old.condemned_chunks() < kChunksWorthSharing ? spaces_.old.measure(0, 1)
@@ -89,16 +89,23 @@ void Collection::do_part(size_t self, size_t part) {
   collector.join();
   switch (step_) {
     case Step::Trace:
-      collector.tally_.allocated_words += spaces_.empty_nursery(part);
-      collector.trace_allocations(spaces_.allocators[part]);
-      for (Roots* one : roots_) one->trace_part(collector, part);
-      return collector.drain();
+      return trace_part(collector, part);
     case Step::Sweep:
       for (Roots* one : roots_) one->sweep_part(collector, part);
       return;
     case Step::Measure:
       return spaces_.old.measure(part, collectors_.size());
   }
+}
+
+void Collection::trace_part(Collector& collector, size_t part) {
+  Allocator& allocator = spaces_.allocators[part];
+  const uint64_t copied_before = collector.tally_.copied_words();
+  collector.tally_.allocated_words += spaces_.empty_nursery(part);
+  collector.trace_allocations(allocator);
+  for (Roots* one : roots_) one->trace_part(collector, part);
+  collector.drain();
+  allocator.copied_words = collector.tally_.copied_words() - copied_before;
 }
 
 void Collection::take_slots(size_t self, std::span<Value* const> slots) {

@@ -58,6 +58,7 @@ class Collection : private Crew::Work {
   void finish_tracing();
   void run_parts(Step step);
   void do_part(size_t self, size_t part) override;
+  void trace_part(Collector& collector, size_t part);
   void take_slots(size_t self, std::span<Value* const> slots) override;
   void do_slots(size_t self) override { collectors_[self].drain(); }
 

@@ -13,9 +13,12 @@ namespace {
 constexpr int kMaxSelectorDepth = 16;
 constexpr size_t kPieceSlots = 128;
 constexpr size_t kPrefetchedWords = 128;
+constexpr size_t kMaxBatch = 32;
+const size_t kBatch = getenv("B") ? atoi(getenv("B")) : 16;
+const bool PM = !getenv("NOPM");
+const int U = getenv("U") ? atoi(getenv("U")) : 0;
 constexpr size_t kFuel = 256;
 constexpr ptrdiff_t kMaxDeferredSlots = 1024;
-constexpr size_t kMinSurvivorWords = (size_t{512} << 10) / kWordBytes;
 // Objects that take the quick path are of these kinds, and no larger than this.
 constexpr int kPlainKinds = 1 << static_cast<int>(Kind::Constructor) | 1 << static_cast<int>(Kind::Function) |
                             1 << static_cast<int>(Kind::Thunk);
@@ -89,10 +92,9 @@ void Collector::join() {
   major_ = collection_.is_major();
   young_from_ =
       reinterpret_cast<uintptr_t>(std::min(spaces_.nurseries(), spaces_.survivors(spaces_.side ^ 1)));
-  // What does not fit is promoted: when so much survives, most of it would be copied twice.
-  survivor_top_ = spaces_.survivors(spaces_.side) + evaluator_ * spaces_.stride_words;
-  survivor_end_ =
-      survivor_top_ + std::max(kMinSurvivorWords, std::min(spaces_.nursery_words, spaces_.stride_words) / 4);
+  const Words survivors = spaces_.survivor_slice(evaluator_, tally_.survivor_words);
+  survivor_top_ = survivors.data();
+  survivor_end_ = survivor_top_ + survivors.size();
   floor_ = bottom_ = pending_ = peak_ = reinterpret_cast<Value**>(pending_slots().begin()) + 1;
   floor_[-1] = odd(nullptr);
   fuel_ = kFuel;
@@ -101,7 +103,7 @@ void Collector::join() {
 
 size_t Collector::kept_bytes() {
   const Tally total = collection_.settle();
-  return (total.promoted_words + total.marked_words) * kWordBytes;
+  return total.old_words() * kWordBytes;
 }
 
 bool Collector::is_condemned(Value value) const {
@@ -170,7 +172,7 @@ void Collector::drain() {
     if (is_odd(pending_[-1])) {
       push_condemned(reinterpret_cast<Value*>(reinterpret_cast<char*>(*--pending_) - 1), kPieceSlots);
       fuel_ -= std::min(fuel_, kPieceSlots / 8);
-    } else if (collection_.is_shared()) {
+    } else if (collection_.is_shared() || U==2 || (U==1 && major_)) {
       major_ ? keep_pending<true, true>() : keep_pending<false, true>();
     } else {
       major_ ? keep_pending<true, false>() : keep_pending<false, false>();
@@ -182,12 +184,14 @@ void Collector::drain() {
 }
 
 // The oldest slots lead to the most work. But the rest of a list is worth giving away only if its elements
-// are large, so they are offered only once the bottom of the stack has waited since the last call.
+// are large, so they are seldom offered unless the bottom of the stack has waited since the last call.
 void Collector::share() {
+  constexpr size_t kChancesPerRashOffer = 8;
   fuel_ = kFuel;
   peak_ = std::max(peak_, pending_);
-  Value* const bottom = pending_ - bottom_ >= 2 ? *bottom_ : nullptr;
-  if (std::exchange(last_bottom_, bottom) != bottom || bottom == nullptr || !collection_.may_share()) return;
+  if (pending_ - bottom_ < 2) return;
+  const bool has_waited = std::exchange(last_bottom_, *bottom_) == *bottom_;
+  if ((!has_waited && ++chances_ % kChancesPerRashOffer != 0) || !collection_.may_share()) return;
   Crew& crew = collection_.crew();
   if (crew.has_open_offer(evaluator_)) {
     if (!std::exchange(has_woken_helper_, true)) crew.wake_a_helper();
@@ -231,7 +235,10 @@ void Collector::keep_pending() {
       const uint64_t bits = load_relaxed(from[word]);
       if (copies) to[word] = bits;
       const bool is_wanted = (word <= pointers) & (bits - low < range);
-      prefetch<kShared && !kMajor>(__builtin_unpredictable(is_wanted) ? bits : reinterpret_cast<uint64_t>(next));
+      const uint64_t wanted = __builtin_unpredictable(is_wanted) ? bits : reinterpret_cast<uint64_t>(next);
+      prefetch<kShared && !kMajor>(wanted);
+      if (kShared) prefetch<false>(wanted + (kSmallWords - 1) * kWordBytes);
+      if (kMajor && PM) prefetch<kShared>(reinterpret_cast<uint64_t>(tables_.marks) + (wanted - tables_.base) % Arena::kBytes / Arena::kMarksPerWord);
       *next = reinterpret_cast<Value*>(to + word);
       next += static_cast<size_t>(is_wanted);
     };
@@ -245,8 +252,19 @@ void Collector::keep_pending() {
   };
 
   Value* unusual = nullptr;
-  for (; fuel > 0 && !is_odd(pending[-1]); --fuel) {
-    Value* const slot = *--pending;
+  std::array<Value*, kMaxBatch> batch;
+  size_t count = 0;
+  size_t taken = 0;
+  for (; fuel > 0; --fuel) {
+    if (kShared && taken == count) {
+      count = std::min<size_t>(kBatch, pending - bottom_);
+      taken = 0;
+      if (count == 0) break;
+      pending -= count;
+      std::memcpy(batch.data(), pending, sizeof(batch));
+    }
+    if (is_odd(kShared ? batch[taken] : pending[-1])) break;
+    Value* const slot = kShared ? batch[taken++] : *--pending;
     Value value{load(slot->bits)};
   again:
     if (!value.is_immediate()) {
@@ -285,7 +303,10 @@ void Collector::keep_pending() {
         if (header.is_link()) {
           value = Value{load(from[1])};
           store(slot->bits, value.bits);
-          goto again;
+          if (!kShared) goto again;
+          prefetch<!kMajor>(value.bits);
+          *pending++ = slot;
+          continue;
         }
         if (header.kind() != Kind::Forwarded || header == kBusy) {
           unusual = slot;
@@ -298,6 +319,7 @@ void Collector::keep_pending() {
         remember(slot);
     }
   }
+  while (count > taken) *pending++ = batch[--count];
   pending_ = pending;
   tally_.promoted_words += old_top - std::exchange(old_.top, old_top);
   tally_.survivor_words += survivor_top - std::exchange(survivor_top_, survivor_top);

@@ -98,6 +98,7 @@ class alignas(kCacheLineBytes) Collector {
   Value** peak_ = nullptr;
   size_t fuel_ = 0;  // Slots until the next chance to share.
   Value* last_bottom_ = nullptr;
+  size_t chances_ = 0;
   bool has_woken_helper_ = false;
   std::vector<uint32_t> reached_tasks_;
   alignas(kCacheLineBytes) Tally tally_;  // Of all collections.

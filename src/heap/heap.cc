@@ -59,9 +59,10 @@ void Heap::stop_here() {
   const Access access(*this);
   const size_t self = this_evaluator();
   do {
+    const Time start = now();
     if (request_ != 0 && world_.try_stop(self)) {
       if (const uint8_t request = request_.exchange(0))
-        run_collection(pacing_.plan((request & kMajorRequest) != 0, old_bytes(), world_.has_parked()));
+        run_collection(pacing_.plan((request & kMajorRequest) != 0, old_bytes(), world_.has_parked()), start);
       return world_.resume(self);
     }
     world_.park(self);
@@ -70,19 +71,18 @@ void Heap::stop_here() {
 
 Words Heap::compact() {
   request_ = 0;
-  return run_collection({.is_major = true, .in_place = OldSpace::InPlace::Nothing});
+  return run_collection({.is_major = true, .in_place = OldSpace::InPlace::Nothing}, now());
 }
 
-Words Heap::run_collection(const Collection::Plan& plan) {
-  const Time start = now();
+Words Heap::run_collection(const Collection::Plan& plan, Time start) {
   const size_t old_before = old_bytes();
   const Collection::Result result = collection_.run(plan, roots_);
-  pacing_.note(plan, result, old_before);
+  pacing_.note(plan, result, old_before, {start - resumed_at_, now() - start});
   spaces_.nursery_words = pacing_.nursery_bytes() / kWordBytes;
 
   const Tally& tally = result.tally;
   statistics_.allocated_bytes += tally.allocated_words * kWordBytes + born_old_bytes_.exchange(0);
-  statistics_.copied_bytes += (tally.survivor_words + tally.promoted_words) * kWordBytes;
+  statistics_.copied_bytes += tally.copied_words() * kWordBytes;
   if (plan.is_major) {
     ++statistics_.major_collections;
     statistics_.live_bytes = old_bytes() + tally.survivor_words * kWordBytes;
@@ -92,7 +92,8 @@ Words Heap::run_collection(const Collection::Plan& plan) {
     ++statistics_.minor_collections;
     statistics_.promoted_bytes += tally.promoted_words * kWordBytes;
   }
-  statistics_.collection_time += now() - start;
+  resumed_at_ = now();
+  statistics_.collection_time += resumed_at_ - start;
   return result.run;
 }
 

@@ -158,6 +158,8 @@ class Heap {
 
   [[nodiscard]] size_t evaluators() const { return options_.evaluators; }
   [[nodiscard]] size_t old_bytes() const { return spaces_.old.bytes(); }  // Live or not.
+  // What the last collection copied from that evaluator's roots, but for the work that others took over.
+  [[nodiscard]] size_t copied_words(size_t evaluator) const { return spaces_.allocators[evaluator].copied_words; }
   [[nodiscard]] size_t limit_bytes() const { return options_.limit_bytes; }
   [[nodiscard]] const Statistics& statistics() const { return statistics_; }
 
@@ -185,7 +187,7 @@ class Heap {
   }
   void count_old();
   void stop_here();
-  Words run_collection(const Collection::Plan& plan);
+  Words run_collection(const Collection::Plan& plan, Time start);
 
   Options options_;
   Spaces spaces_;
@@ -195,6 +197,7 @@ class Heap {
   alignas(kCacheLineBytes) std::atomic<uint8_t> request_ = 0;
   alignas(kCacheLineBytes) std::atomic<size_t> born_old_bytes_ = 0;
   Pacing pacing_;
+  Time resumed_at_ = now();
   Handles handles_;
   std::mutex roots_mutex_;
   std::vector<Roots*> roots_;

@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kMiB = size_t{1} << 20;
 constexpr size_t kMinNurseryBytes = kMiB / 2;
-constexpr size_t kSharedNurseryBytes = 4 * kMiB;  // Stopping other threads takes time, so it must be rarer.
+constexpr size_t kFirstSharedNurseryBytes = 2 * kMiB;
 constexpr size_t kMaxNurseryBytes = 16 * kMiB;
 // The old space may grow by this many nurseries, at least, between major collections.
 constexpr size_t kMinGrowthNurseries = 16;
@@ -25,7 +25,9 @@ size_t times(double factor, size_t bytes) { return static_cast<size_t>(factor * 
 Pacing::Pacing(size_t nursery_bytes, size_t limit_bytes)
     : is_nursery_fixed_(nursery_bytes != 0),
       limit_bytes_(limit_bytes),
-      nursery_bytes_(is_nursery_fixed_ ? std::min(nursery_bytes, kMaxNurseryBytes) : kMinNurseryBytes),
+      nursery_bytes_(is_nursery_fixed_ ? std::min(nursery_bytes, 2 * kMaxNurseryBytes) : kMinNurseryBytes),
+      lone_bytes_(kMinNurseryBytes),
+      shared_bytes_(kFirstSharedNurseryBytes),
       threshold_bytes_(kMinGrowthNurseries * std::min(nursery_bytes_, kMinNurseryBytes)) {}
 
 Collection::Plan Pacing::plan(bool must_be_major, size_t old_bytes, bool has_helpers) const {
@@ -50,7 +52,7 @@ bool Pacing::is_worth_tidying(size_t old_bytes) const {
          static_cast<double>(kAllocatedPerCopiedByte * (old_bytes + root_bytes_ + kMinCostBytes));
 }
 
-void Pacing::note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes) {
+void Pacing::note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes, const Timing& timing) {
   const Tally& tally = result.tally;
   const auto allocated_bytes = static_cast<double>(tally.allocated_words * kWordBytes);
   const double busy = std::max(1.0, allocated_bytes / static_cast<double>(nursery_bytes_));
@@ -59,13 +61,15 @@ void Pacing::note(const Collection::Plan& plan, const Collection::Result& result
     allocated_since_bytes_ = 0;
     lasting_bytes_ = 0;
     plan_next_major(result, old_before_bytes);
-    update_major_credit(less(old_before_bytes, (tally.promoted_words + tally.marked_words) * kWordBytes));
+    update_major_credit(less(old_before_bytes, tally.old_words() * kWordBytes));
   } else {
     allocated_since_bytes_ += allocated_bytes / busy_;
-    const auto copied_bytes = static_cast<double>((tally.survivor_words + tally.promoted_words) * kWordBytes);
+    const auto copied_bytes = static_cast<double>(tally.copied_words() * kWordBytes);
     minor_copied_bytes_ += kSmoothing * (copied_bytes - minor_copied_bytes_);
   }
-  if (!is_nursery_fixed_) resize_nursery(plan.has_helpers);
+  if (is_nursery_fixed_) return;
+  plan.has_helpers ? resize_shared_nursery(timing) : resize_lone_nursery();
+  nursery_bytes_ = plan.has_helpers ? shared_bytes_ : lone_bytes_;
 }
 
 // The old space may grow to about two and a half times the live data, holes included, but less as it nears
@@ -110,16 +114,32 @@ void Pacing::update_major_credit(size_t garbage_bytes) {
 
 // A nursery that fits the cache is fastest, for the program and for the collector. A larger one gives objects
 // time to die, which pays for the misses only while much survives.
-void Pacing::resize_nursery(bool has_helpers) {
-  const size_t least = has_helpers && busy_ > 1.25 ? kSharedNurseryBytes : kMinNurseryBytes;
-  const size_t room = std::max({kMaxNurseryBytes, times(busy_ + 1, kSharedNurseryBytes), live_bytes_ / 2});
-  const size_t most = std::min(kMaxNurseryBytes, times(1 / busy_, std::min(room, limit_bytes_ / 16)));
+void Pacing::resize_lone_nursery() {
   const double survival = minor_copied_bytes_ / busy_ / static_cast<double>(nursery_bytes_);
-  if ((survival > 0.25 || nursery_bytes_ < least) && 2 * nursery_bytes_ <= most) {
-    nursery_bytes_ *= 2;
-  } else if (((survival < 0.06 && nursery_bytes_ > least) || nursery_bytes_ > 3 * most / 2) &&
-             nursery_bytes_ > kMinNurseryBytes) {
-    nursery_bytes_ /= 2;
+  if (survival > 0.25 && 2 * lone_bytes_ <= std::min(kMaxNurseryBytes, limit_bytes_ / 16)) {
+    lone_bytes_ *= 2;
+  } else if (survival < 0.06 && lone_bytes_ > kMinNurseryBytes) {
+    lone_bytes_ /= 2;
+  }
+}
+
+// Among threads, a collection also costs the stop, and what one thread copies while the rest wait. No count of
+// bytes shows those, so the share of the time decides.
+void Pacing::resize_shared_nursery(const Timing& timing) {
+  constexpr int kCollectionsPerStep = 4;
+  static const double kMostShare = getenv("SH") ? atof(getenv("SH")) : 0.08;
+  static const size_t kMax = (getenv("MX") ? atoi(getenv("MX")) : 16) * kMiB;
+  recent_.running += timing.running;
+  recent_.stopped += timing.stopped;
+  if (++recent_count_ < kCollectionsPerStep) return;
+  const double share = seconds(recent_.stopped) / seconds(recent_.stopped + recent_.running);
+  recent_ = {};
+  recent_count_ = 0;
+  const size_t most_bytes = std::min(kMax, times(1 / busy_, limit_bytes_ / 16));
+  if (share > kMostShare && 2 * shared_bytes_ <= most_bytes) {
+    shared_bytes_ *= 2;
+  } else if ((share < kMostShare / 4 || shared_bytes_ > most_bytes) && shared_bytes_ > kMinNurseryBytes) {
+    shared_bytes_ /= 2;
   }
 }
 

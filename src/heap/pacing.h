@@ -1,6 +1,7 @@
-// When to collect, and what: the size of the nurseries, and when a collection is a major one. It looks at no
-// clock, so a simulation is repeatable. journal/collector.md has the measurements. Not thread-safe, but for
-// note_lasting() and the accessors.
+// When to collect, and what: the size of the nurseries, and when a collection is a major one. Times count only
+// while several threads run, so a simulation is repeatable. journal/collector.md has the measurements.
+//
+// Not thread-safe, but for note_lasting() and the accessors.
 #pragma once
 
 #include <algorithm>
@@ -8,12 +9,18 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/time.h"
 #include "heap/collection.h"
 
 namespace lazuli::heap {
 
 class Pacing {
  public:
+  struct Timing {
+    Duration running{};  // Since the last collection.
+    Duration stopped{};
+  };
+
   // `nursery_bytes` is 0 unless it is fixed.
   Pacing(size_t nursery_bytes, size_t limit_bytes);
 
@@ -28,17 +35,20 @@ class Pacing {
   [[nodiscard]] size_t spare_bytes() const { return spare_bytes_; }
 
   [[nodiscard]] Collection::Plan plan(bool must_be_major, size_t old_bytes, bool has_helpers) const;
-  void note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes);
+  void note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes, const Timing& timing);
 
  private:
   [[nodiscard]] bool is_worth_tidying(size_t old_bytes) const;
   void plan_next_major(const Collection::Result& result, size_t old_before_bytes);
   void update_major_credit(size_t garbage_bytes);
-  void resize_nursery(bool has_helpers);
+  void resize_lone_nursery();
+  void resize_shared_nursery(const Timing& timing);
 
   const bool is_nursery_fixed_;
   const size_t limit_bytes_;
   size_t nursery_bytes_;
+  size_t lone_bytes_;    // What it is while one thread runs.
+  size_t shared_bytes_;  // And while several do.
   size_t threshold_bytes_;
   std::atomic<size_t> lasting_bytes_ = 0;
   size_t spare_bytes_ = 0;
@@ -48,6 +58,8 @@ class Pacing {
   size_t root_bytes_ = 0;
   bool did_fresh_survive_ = false;
   double allocated_since_bytes_ = 0;  // By the average busy evaluator.
+  Timing recent_;
+  int recent_count_ = 0;
   // Recent means.
   double minor_copied_bytes_ = 0;
   double busy_ = 1;  // How many nurseries' worth is allocated between collections.

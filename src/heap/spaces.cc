@@ -13,9 +13,10 @@ static_assert(3 * Spaces::kPartBytes <= kYoungBytes);
 constexpr size_t kMaxStrideWords = (size_t{64} << 20) / kWordBytes;
 constexpr size_t kSlackWords = 4 * abi::kAllocationSlackBytes / kWordBytes;
 
-// A nursery starts cold, in small pages, so that a small job stays small. Once it is busy it moves to huge
+// A slice starts cold, in small pages, so that a small job stays small. Once it is busy it moves to huge
 // ones, which save misses of the TLB, and of a cache that is indexed by physical address.
 constexpr size_t kColdWords = kHugePageWords;
+constexpr size_t kColdSurvivorWords = kColdWords / 2;
 constexpr uint64_t kBusyWords = (uint64_t{64} << 20) / kWordBytes;
 
 }  // namespace
@@ -29,17 +30,29 @@ Spaces::Spaces(size_t evaluators, size_t limit_bytes)
     allocators[i].top = allocators[i].nursery = nurseries() + i * kColdWords;
     allocators[i].room_words = kColdWords - kSlackWords;
   }
-  young.use_huge_pages(kPartBytes + evaluators * kColdWords * kWordBytes, 2 * kPartBytes);
+  for (size_t part = 0; part < 3; ++part)
+    young.use_huge_pages(part * kPartBytes + evaluators * kColdWords * kWordBytes, (part + 1) * kPartBytes);
+}
+
+uint64_t* Spaces::warm(uint64_t* part, size_t evaluator) const {
+  return part + allocators.size() * kColdWords + evaluator * stride_words;
+}
+
+// What does not fit is promoted: when so much survives, most of it would be copied twice.
+Words Spaces::survivor_slice(size_t evaluator, uint64_t copied_words) const {
+  const size_t words = std::min(nursery_words, stride_words) / 4;
+  if (words <= kColdSurvivorWords || copied_words < 4 * kColdSurvivorWords)
+    return {survivors(side) + evaluator * kColdWords, kColdSurvivorWords};
+  return {warm(survivors(side), evaluator), std::max(words, kHugePageWords) - kSlackWords / 2};
 }
 
 size_t Spaces::empty_nursery(size_t evaluator) {
   Allocator& allocator = allocators[evaluator];
   const size_t words = allocator.top - allocator.nursery;
   allocator.allocated_words += words;
-  uint64_t* warm = nurseries() + allocators.size() * kColdWords + evaluator * stride_words;
   const bool is_cramped = words >= allocator.room_words / 2;
-  if (allocator.nursery != warm && (is_cramped || allocator.allocated_words > kBusyWords)) {
-    allocator.nursery = warm;
+  if (is_cramped || allocator.allocated_words > kBusyWords) {
+    allocator.nursery = warm(nurseries(), evaluator);
     allocator.room_words = stride_words - kSlackWords;
   }
   allocator.top = allocator.nursery;

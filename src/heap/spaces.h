@@ -23,6 +23,7 @@ struct alignas(kCacheLineBytes) Allocator {
   uint64_t* nursery = nullptr;
   size_t room_words = 0;  // C++ code may fill the nursery past its limit, up to here.
   uint64_t allocated_words = 0;
+  size_t copied_words = 0;  // For its part of the last collection.
   // Slots of old objects that may point to young ones. A collection fills one list, and empties the other.
   std::array<std::vector<Value*>, 2> remembered;
   std::vector<Value> born_old;  // Allocated in the old space since the last collection.
@@ -41,8 +42,13 @@ struct Spaces {
   [[nodiscard]] uint64_t* limit(const Allocator& allocator) const {
     return allocator.nursery + std::min(nursery_words, allocator.room_words / 2);
   }
+  // For an evaluator that has copied so much there before. It has some room beyond.
+  [[nodiscard]] Words survivor_slice(size_t evaluator, uint64_t copied_words) const;
   // Returns the words that it held.
   size_t empty_nursery(size_t evaluator);
+
+  // The warm slice of any of the three parts.
+  [[nodiscard]] uint64_t* warm(uint64_t* part, size_t evaluator) const;
 
   Region young;
   size_t stride_words;

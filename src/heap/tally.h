@@ -12,6 +12,9 @@ struct Tally {
   uint64_t marked_words = 0;
   uint64_t root_words = 0;
 
+  [[nodiscard]] uint64_t copied_words() const { return survivor_words + promoted_words; }
+  [[nodiscard]] uint64_t old_words() const { return promoted_words + marked_words; }
+
   Tally& operator+=(const Tally& other) { return add(other, 1); }
   Tally& operator-=(const Tally& other) { return add(other, -1); }
 
