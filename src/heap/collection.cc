@@ -7,7 +7,8 @@
 namespace lazuli::heap {
 namespace {
 
-constexpr size_t kChancesBeforeRecruiting = 100;  // About 0.2 ms of copying, which waking threads would cost.
+constexpr size_t kChancesBeforeRecruiting = 50;  // About 0.2 ms of copying, which waking threads would cost.
+constexpr size_t kCacheBytes = size_t{2} << 20;
 constexpr size_t kChunksWorthSharing = 64;
 
 }  // namespace
@@ -22,6 +23,10 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   roots_ = roots;
   leader_ = this_evaluator();
   is_shared_ = plan.has_helpers && !is_compacting();
+  const size_t condemned_bytes =
+      spaces_.nursery_words * kWordBytes + (plan.is_major ? spaces_.old.bytes() : 0);
+  has_lanes_ = condemned_bytes > kCacheBytes && !is_compacting();
+  stocks_pages_ = is_shared_ && spaces_.old.is_running_out();
   chances_ = 0;
   ++number_;
   spaces_.side ^= 1;
@@ -42,6 +47,7 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   Result result{settle()};
   before_ += result.tally;
   survivor_words_ = result.tally.survivor_words;
+  spaces_.note_survivors(survivor_words_);
   const size_t kept_bytes = result.tally.old_words() * kWordBytes;
   if (plan.is_major) {
     if (is_compacting()) result.run = spaces_.old.close_run(leader.old_);
@@ -61,9 +67,9 @@ void Collection::condemn() {
     most_words += allocator.top - allocator.nursery + std::exchange(allocator.uncounted_words, 0);
     allocator.old.top = allocator.old.end = nullptr;
   }
+  for (Collector& collector : collectors_) collector.lanes_ = {};
   spaces_.old.condemn(plan_.in_place);
-  if (is_compacting())
-    spaces_.old.open_run(spaces_.allocators[leader_].old, most_words);
+  if (is_compacting()) spaces_.old.open_run(spaces_.allocators[leader_].old, most_words);
 }
 
 void Collection::finish_tracing() {
@@ -73,7 +79,8 @@ void Collection::finish_tracing() {
   if (!plan_.is_major) return;
   for (Collector& other : collectors_) {
     if (&other == &leader || other.reached_tasks_.empty()) continue;
-    leader.reached_tasks_.insert(leader.reached_tasks_.end(), other.reached_tasks_.begin(), other.reached_tasks_.end());
+    leader.reached_tasks_.insert(leader.reached_tasks_.end(), other.reached_tasks_.begin(),
+                                 other.reached_tasks_.end());
     other.reached_tasks_.clear();
   }
 }
@@ -101,6 +108,7 @@ void Collection::do_part(size_t self, size_t part) {
 void Collection::trace_part(Collector& collector, size_t part) {
   Allocator& allocator = spaces_.allocators[part];
   const uint64_t copied_before = collector.tally_.copied_words();
+  if (stocks_pages_ && part == collector.evaluator_) spaces_.old.stock_page();
   collector.tally_.allocated_words += spaces_.empty_nursery(part);
   collector.trace_allocations(allocator);
   for (Roots* one : roots_) one->trace_part(collector, part);

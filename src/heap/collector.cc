@@ -6,71 +6,16 @@
 
 #include "code/abi.h"
 #include "heap/collection.h"
+#include "heap/tracing.h"
 
 namespace lazuli::heap {
 namespace {
 
 constexpr int kMaxSelectorDepth = 16;
 constexpr size_t kPieceSlots = 128;
-constexpr size_t kPrefetchedWords = 128;
-constexpr size_t kMaxBatch = 32;
-const size_t kBatch = getenv("B") ? atoi(getenv("B")) : 16;
-const bool PM = !getenv("NOPM");
-const int U = getenv("U") ? atoi(getenv("U")) : 0;
-constexpr size_t kFuel = 256;
+constexpr size_t kFuel = 512;
+constexpr size_t kLaneSlots = kFuel * kPlainWords + 40;  // The rest spreads their floors over the cache.
 constexpr ptrdiff_t kMaxDeferredSlots = 1024;
-// Objects that take the quick path are of these kinds, and no larger than this.
-constexpr int kPlainKinds = 1 << static_cast<int>(Kind::Constructor) | 1 << static_cast<int>(Kind::Function) |
-                            1 << static_cast<int>(Kind::Thunk);
-constexpr size_t kPlainWords = 32;
-constexpr size_t kCondemnedYoungBytes = 2 * Spaces::kPartBytes;
-constexpr Header kBusy{0};
-static_assert(kBusy.kind() == Kind::Forwarded);
-
-// Other threads may be using the same word. On this processor these are plain moves.
-uint64_t load(const uint64_t& word) { return __atomic_load_n(&word, __ATOMIC_SEQ_CST); }
-void store(uint64_t& word, uint64_t bits) { __atomic_store_n(&word, bits, __ATOMIC_RELEASE); }
-uint64_t load_relaxed(const uint64_t& word) { return __atomic_load_n(&word, __ATOMIC_RELAXED); }
-
-template <bool kShared>
-bool replace(uint64_t& word, uint64_t expected, uint64_t bits) {
-  if (kShared) return __sync_bool_compare_and_swap(&word, expected, bits);
-  word = bits;
-  return true;
-}
-
-// A compare-and-swap waits until it owns its line, and for all earlier stores.
-template <bool kToWrite>
-void prefetch(uint64_t address) {
-  if (kToWrite) {
-    asm("prefetchw (%0)" : : "r"(address));
-  } else {
-    asm("prefetcht0 (%0)" : : "r"(address));
-  }
-}
-
-bool is_marked(const Arena::Tables& tables, const uint64_t* object) {
-  return (load_relaxed(tables.mark_word(object)) >> Arena::Tables::mark_index(object) & 1) != 0;
-}
-
-// Marks those of an object's words that share a word of marks with its first. Fails if another thread has.
-template <bool kShared>
-bool try_mark(const Arena::Tables& tables, const uint64_t* object, size_t words) {
-  uint64_t& word = tables.mark_word(object);
-  const size_t index = Arena::Tables::mark_index(object);
-  const uint64_t bits = ~uint64_t{0} >> (Arena::kMarksPerWord - words) << index;
-  for (;;) {
-    const uint64_t before = load_relaxed(word);
-    if (kShared && (before & bits) != 0) return false;
-    if (replace<kShared>(word, before, before | bits)) return true;
-  }
-}
-
-Value* odd(Value* slot) {
-  return reinterpret_cast<Value*>(reinterpret_cast<uintptr_t>(slot) +
-                                  1);  // NOLINT(performance-no-int-to-ptr)
-}
-bool is_odd(const Value* slot) { return reinterpret_cast<uintptr_t>(slot) % 2 != 0; }
 
 // A thread takes part in one collection at a time.
 const Region& pending_slots() {
@@ -92,10 +37,12 @@ void Collector::join() {
   major_ = collection_.is_major();
   young_from_ =
       reinterpret_cast<uintptr_t>(std::min(spaces_.nurseries(), spaces_.survivors(spaces_.side ^ 1)));
-  const Words survivors = spaces_.survivor_slice(evaluator_, tally_.survivor_words);
+  const Words survivors = spaces_.survivor_slice(evaluator_);
   survivor_top_ = survivors.data();
   survivor_end_ = survivor_top_ + survivors.size();
-  floor_ = bottom_ = pending_ = peak_ = reinterpret_cast<Value**>(pending_slots().begin()) + 1;
+  auto** stack = reinterpret_cast<Value**>(pending_slots().begin());
+  for (Lane& lane : lanes_) lane.floor = std::exchange(stack, stack + kLaneSlots);
+  floor_ = bottom_ = pending_ = peak_ = stack + 1;
   floor_[-1] = odd(nullptr);
   fuel_ = kFuel;
   last_bottom_ = nullptr;
@@ -172,15 +119,16 @@ void Collector::drain() {
     if (is_odd(pending_[-1])) {
       push_condemned(reinterpret_cast<Value*>(reinterpret_cast<char*>(*--pending_) - 1), kPieceSlots);
       fuel_ -= std::min(fuel_, kPieceSlots / 8);
-    } else if (collection_.is_shared() || U==2 || (U==1 && major_)) {
-      major_ ? keep_pending<true, true>() : keep_pending<false, true>();
     } else {
-      major_ ? keep_pending<true, false>() : keep_pending<false, false>();
+      keep_pending();
     }
   }
   bottom_ = pending_ = floor_;
-  if (peak_ - floor_ > kKeptSlots)
-    pending_slots().release(kKeptSlots * kWordBytes, (std::exchange(peak_, floor_) - floor_) * kWordBytes);
+  if (peak_ - floor_ > kKeptSlots) {
+    const size_t peak_words =
+        reinterpret_cast<uint64_t*>(std::exchange(peak_, floor_)) - pending_slots().begin();
+    pending_slots().release(2 * kKeptSlots * kWordBytes, peak_words * kWordBytes);
+  }
 }
 
 // The oldest slots lead to the most work. But the rest of a list is worth giving away only if its elements
@@ -203,138 +151,6 @@ void Collector::share() {
   bottom_[-1] = odd(nullptr);
   last_bottom_ = *bottom_;
   has_woken_helper_ = false;
-}
-
-// Goes on until the fuel is spent or an odd address is next. Mispredicted branches would cost more than the
-// copying, so a small object takes one path, whatever its size, its age and its fields. The fuel also bounds
-// what is copied, so nothing else checks for room.
-template <bool kMajor, bool kShared>
-void Collector::keep_pending() {
-  if (old_.end - old_.top < ptrdiff_t{kPlainWords}) spaces_.old.refill(old_);
-  size_t fuel = std::min<size_t>(fuel_, (old_.end - old_.top) / kPlainWords);
-  fuel_ -= fuel;
-  const auto young = reinterpret_cast<uint64_t>(spaces_.young.begin());
-  const auto is_young = [=](uint64_t address) { return (address ^ young) >> abi::kYoungShift == 0; };
-  // What stays young has these upper bits.
-  const uint64_t nursery_bits =
-      survivor_top_ < survivor_end_ ? (young + Spaces::kPartBytes) / Spaces::kPartBytes : 0;
-  // All that is condemned is in this range, and little else.
-  const uint64_t low = kMajor ? std::min(young_from_, tables_.base) : young_from_;
-  const uint64_t range =
-      kMajor ? std::max(young_from_ + kCondemnedYoungBytes, tables_.base + Arena::kBytes) - low
-             : kCondemnedYoungBytes;
-  Value** pending = pending_;
-  uint64_t* old_top = old_.top;
-  uint64_t* survivor_top = survivor_top_;
-
-  // Pushes an object's fields, and copies them unless it stays in place.
-  const auto take_fields = [&](const uint64_t* from, uint64_t* to, size_t pointers, size_t words,
-                               bool copies) __attribute__((always_inline)) {
-    Value** next = pending;
-    const auto take = [&](size_t word) __attribute__((always_inline)) {
-      const uint64_t bits = load_relaxed(from[word]);
-      if (copies) to[word] = bits;
-      const bool is_wanted = (word <= pointers) & (bits - low < range);
-      const uint64_t wanted = __builtin_unpredictable(is_wanted) ? bits : reinterpret_cast<uint64_t>(next);
-      prefetch<kShared && !kMajor>(wanted);
-      if (kShared) prefetch<false>(wanted + (kSmallWords - 1) * kWordBytes);
-      if (kMajor && PM) prefetch<kShared>(reinterpret_cast<uint64_t>(tables_.marks) + (wanted - tables_.base) % Arena::kBytes / Arena::kMarksPerWord);
-      *next = reinterpret_cast<Value*>(to + word);
-      next += static_cast<size_t>(is_wanted);
-    };
-    if (words > kSmallWords) [[unlikely]] {
-#pragma nounroll
-      for (size_t word = words - 1; word >= kSmallWords; --word) take(word);
-    }
-#pragma unroll
-    for (size_t word = kSmallWords - 1; word > 0; --word) take(word);
-    return next;
-  };
-
-  Value* unusual = nullptr;
-  std::array<Value*, kMaxBatch> batch;
-  size_t count = 0;
-  size_t taken = 0;
-  for (; fuel > 0; --fuel) {
-    if (kShared && taken == count) {
-      count = std::min<size_t>(kBatch, pending - bottom_);
-      taken = 0;
-      if (count == 0) break;
-      pending -= count;
-      std::memcpy(batch.data(), pending, sizeof(batch));
-    }
-    if (is_odd(kShared ? batch[taken] : pending[-1])) break;
-    Value* const slot = kShared ? batch[taken++] : *--pending;
-    Value value{load(slot->bits)};
-  again:
-    if (!value.is_immediate()) {
-      uint64_t* const from = value.object();
-      Fate fate = Fate::Copied;
-      if (value.bits - young_from_ >= kCondemnedYoungBytes)
-        fate = kMajor && tables_.contains(from) ? tables_.fate(from) : Fate::None;
-      if (fate == Fate::Copied || (fate == Fate::Marked && !is_marked(tables_, from))) {
-        const Header header{load(*from)};
-        const size_t pointers = header.pointers();
-        const size_t words = 1 + pointers + header.raws();
-        if ((kPlainKinds >> static_cast<int>(header.kind()) & 1) != 0 && words - 2 <= kPlainWords - 2)
-            [[likely]] {
-          if (fate == Fate::Marked) {
-            if (try_mark<kShared>(tables_, from, words)) {
-              tally_.marked_words += words;
-              pending = take_fields(from, from, pointers, words, false);
-            }
-            continue;
-          }
-          const bool stays_young =
-              is_young(reinterpret_cast<uint64_t>(slot)) & (value.bits / Spaces::kPartBytes == nursery_bits);
-          uint64_t* const to = __builtin_unpredictable(stays_young) ? survivor_top : old_top;
-          if (kShared) prefetch<true>(reinterpret_cast<uint64_t>(to + kPrefetchedWords));
-          *to = header.bits;
-          Value** const next = take_fields(from, to, pointers, words, true);
-          const uint64_t copy = reinterpret_cast<uint64_t>(to) | value.tag();
-          if (!replace<kShared>(*from, header.bits, copy)) goto again;
-          const size_t young_words = words & -static_cast<size_t>(stays_young);
-          survivor_top += young_words;
-          old_top += words - young_words;
-          pending = next;
-          store(slot->bits, copy);
-          continue;
-        }
-        if (header.is_link()) {
-          value = Value{load(from[1])};
-          store(slot->bits, value.bits);
-          if (!kShared) goto again;
-          prefetch<!kMajor>(value.bits);
-          *pending++ = slot;
-          continue;
-        }
-        if (header.kind() != Kind::Forwarded || header == kBusy) {
-          unusual = slot;
-          break;
-        }
-        value = Value{header.bits};
-        store(slot->bits, value.bits);
-      }
-      if (is_young(value.bits) && !is_young(reinterpret_cast<uint64_t>(slot))) [[unlikely]]
-        remember(slot);
-    }
-  }
-  while (count > taken) *pending++ = batch[--count];
-  pending_ = pending;
-  tally_.promoted_words += old_top - std::exchange(old_.top, old_top);
-  tally_.survivor_words += survivor_top - std::exchange(survivor_top_, survivor_top);
-  fuel_ += fuel;
-  if (unusual == nullptr) return;
-  --fuel_;
-  const bool is_old = !spaces_.young.contains(unusual);
-  const Value value = keep(Value{load(unusual->bits)}, is_old);
-  store(unusual->bits, value.bits);
-  if (is_old && this->is_young(value)) remember(unusual);
-}
-
-// Not inlined, which leaves the loop above its registers.
-[[gnu::noinline]] void Collector::remember(Value* slot) {
-  spaces_.allocators[evaluator_].remembered[spaces_.side].push_back(slot);
 }
 
 // Keeps any value, pushes its fields, and returns its new self.

@@ -8,6 +8,7 @@
 // its header picks the winner. For a selector or a big object, the header is first swapped for kBusy.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -50,6 +51,18 @@ class alignas(kCacheLineBytes) Collector {
  private:
   friend class Collection;
 
+  static constexpr size_t kLanes = 8;
+
+  template <bool kMajor, bool kShared, bool kHasLanes>
+  class Loop;
+
+  // See Note [Lanes].
+  struct Lane {
+    Value** floor = nullptr;
+    Value** pending = nullptr;
+    uint64_t* top = nullptr;
+    uint64_t* end = nullptr;
+  };
   struct Seen {
     Value value;
     Header header;
@@ -67,8 +80,10 @@ class alignas(kCacheLineBytes) Collector {
   }
   [[nodiscard]] bool is_condemned(Value value) const;
   void trace_condemned(Value& root, bool promote);
-  template <bool kMajor, bool kShared>
+  // Goes on until the fuel is spent or an odd address is next.
   void keep_pending();
+  template <bool kMajor, bool kShared, bool kHasLanes>
+  void run_loop();
   Value keep(Value value, bool promote);
   Value copy(Value value, Header header, bool promote);
   void mark(Value value, Header header);
@@ -96,6 +111,7 @@ class alignas(kCacheLineBytes) Collector {
   Value** bottom_ = nullptr;
   Value** pending_ = nullptr;
   Value** peak_ = nullptr;
+  std::array<Lane, kLanes> lanes_;
   size_t fuel_ = 0;  // Slots until the next chance to share.
   Value* last_bottom_ = nullptr;
   size_t chances_ = 0;

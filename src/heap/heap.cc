@@ -11,7 +11,7 @@ Heap::Heap(const Options& options)
       spaces_(options.evaluators, options.limit_bytes),
       collection_(spaces_, parked_),
       world_(options.evaluators, collection_.crew(), parked_),
-      pacing_(options.nursery_bytes, options.limit_bytes),
+      pacing_(options.nursery_bytes, options.limit_bytes, options.evaluators),
       roots_{&handles_} {
   LAZULI_CHECK(options.evaluators <= kMaxEvaluators);
   spaces_.nursery_words = pacing_.nursery_bytes() / kWordBytes;

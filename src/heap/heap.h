@@ -159,7 +159,9 @@ class Heap {
   [[nodiscard]] size_t evaluators() const { return options_.evaluators; }
   [[nodiscard]] size_t old_bytes() const { return spaces_.old.bytes(); }  // Live or not.
   // What the last collection copied from that evaluator's roots, but for the work that others took over.
-  [[nodiscard]] size_t copied_words(size_t evaluator) const { return spaces_.allocators[evaluator].copied_words; }
+  [[nodiscard]] size_t copied_words(size_t evaluator) const {
+    return spaces_.allocators[evaluator].copied_words;
+  }
   [[nodiscard]] size_t limit_bytes() const { return options_.limit_bytes; }
   [[nodiscard]] const Statistics& statistics() const { return statistics_; }
 

@@ -14,7 +14,9 @@ constexpr size_t kDenseWords = kChunkWords / 10 * 7;
 
 // A small job should not pay for clearing huge pages.
 OldSpace::OldSpace(size_t evaluators, size_t most_bytes)
-    : small_pages_words_((2 + evaluators / 4) * kHugePageWords), most_bytes_(most_bytes) {}
+    : evaluators_(evaluators),
+      small_pages_words_((2 + evaluators / 4) * kHugePageWords),
+      most_bytes_(most_bytes) {}
 
 OldSpace::~OldSpace() {
   for (const auto [begin, end] : owned_.all()) arena_.give_back({begin, end});
@@ -56,6 +58,18 @@ void OldSpace::refill(Buffer& buffer) {
   const std::scoped_lock lock(mutex_);
   buffer.top = runs_.emplace_back(Run{take(kChunkWords, &buffer.spare), State::Fresh}).words.data();
   buffer.end = buffer.top + kChunkWords - kSmallWords;
+}
+
+bool OldSpace::is_running_out() const {
+  return owned_.words() >= small_pages_words_ && free_.words() < evaluators_ * kChunkWords / 2;
+}
+
+void OldSpace::stock_page() {
+  const Words page = arena_.take(kHugePageWords, Arena::Pages::Huge);
+  page[0] = 0;
+  const std::scoped_lock lock(mutex_);
+  owned_.add(page);
+  free_.add(page);
 }
 
 void OldSpace::condemn(InPlace in_place) {

@@ -43,6 +43,11 @@ class OldSpace {
   // Gives it a new chunk.
   void refill(Buffer& buffer);
 
+  // A thread that touches a new page holds up the whole collection while the kernel clears it. So when free
+  // chunks are few, all the threads touch one at the same time.
+  [[nodiscard]] bool is_running_out() const;
+  void stock_page();
+
   // Of objects, live or not. The callers of allocate() count theirs.
   [[nodiscard]] size_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
   void count(size_t bytes) { bytes_.fetch_add(bytes, std::memory_order_relaxed); }
@@ -84,6 +89,7 @@ class OldSpace {
 
   Arena& arena_ = Arena::instance();
   const Arena::Tables tables_ = arena_.tables();
+  const size_t evaluators_;
   const size_t small_pages_words_;
   const size_t most_bytes_;
   std::mutex mutex_;

@@ -1,6 +1,7 @@
 #include "heap/pacing.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace lazuli::heap {
@@ -8,7 +9,7 @@ namespace {
 
 constexpr size_t kMiB = size_t{1} << 20;
 constexpr size_t kMinNurseryBytes = kMiB / 2;
-constexpr size_t kFirstSharedNurseryBytes = 2 * kMiB;
+constexpr size_t kSharedNurseryBytes = 4 * kMiB;
 constexpr size_t kMaxNurseryBytes = 16 * kMiB;
 // The old space may grow by this many nurseries, at least, between major collections.
 constexpr size_t kMinGrowthNurseries = 16;
@@ -22,12 +23,13 @@ size_t times(double factor, size_t bytes) { return static_cast<size_t>(factor * 
 
 }  // namespace
 
-Pacing::Pacing(size_t nursery_bytes, size_t limit_bytes)
+Pacing::Pacing(size_t nursery_bytes, size_t limit_bytes, size_t evaluators)
     : is_nursery_fixed_(nursery_bytes != 0),
       limit_bytes_(limit_bytes),
       nursery_bytes_(is_nursery_fixed_ ? std::min(nursery_bytes, 2 * kMaxNurseryBytes) : kMinNurseryBytes),
       lone_bytes_(kMinNurseryBytes),
-      shared_bytes_(kFirstSharedNurseryBytes),
+      shared_bytes_(
+          std::clamp(std::bit_floor(limit_bytes / 16 / evaluators), kMinNurseryBytes, kSharedNurseryBytes)),
       threshold_bytes_(kMinGrowthNurseries * std::min(nursery_bytes_, kMinNurseryBytes)) {}
 
 Collection::Plan Pacing::plan(bool must_be_major, size_t old_bytes, bool has_helpers) const {
@@ -52,7 +54,8 @@ bool Pacing::is_worth_tidying(size_t old_bytes) const {
          static_cast<double>(kAllocatedPerCopiedByte * (old_bytes + root_bytes_ + kMinCostBytes));
 }
 
-void Pacing::note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes, const Timing& timing) {
+void Pacing::note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes,
+                  const Timing& timing) {
   const Tally& tally = result.tally;
   const auto allocated_bytes = static_cast<double>(tally.allocated_words * kWordBytes);
   const double busy = std::max(1.0, allocated_bytes / static_cast<double>(nursery_bytes_));
@@ -123,24 +126,27 @@ void Pacing::resize_lone_nursery() {
   }
 }
 
-// Among threads, a collection also costs the stop, and what one thread copies while the rest wait. No count of
-// bytes shows those, so the share of the time decides.
+// Among threads, a collection also costs the stop, and what one thread copies while the rest wait. No count
+// of bytes shows those, so the clock decides. Large nurseries cost a little for every byte allocated, so they
+// pay only if the stops cost more. The shortest of a few leaves out page faults and the like.
 void Pacing::resize_shared_nursery(const Timing& timing) {
   constexpr int kCollectionsPerStep = 4;
-  static const double kMostShare = getenv("SH") ? atof(getenv("SH")) : 0.08;
-  static const size_t kMax = (getenv("MX") ? atoi(getenv("MX")) : 16) * kMiB;
+  constexpr size_t kBytesPerNanosecond = 10;
+  constexpr int kRunningPerStopped = 16;
   recent_.running += timing.running;
-  recent_.stopped += timing.stopped;
+  recent_.stopped = recent_count_ == 0 ? timing.stopped : std::min(recent_.stopped, timing.stopped);
   if (++recent_count_ < kCollectionsPerStep) return;
-  const double share = seconds(recent_.stopped) / seconds(recent_.stopped + recent_.running);
-  recent_ = {};
-  recent_count_ = 0;
-  const size_t most_bytes = std::min(kMax, times(1 / busy_, limit_bytes_ / 16));
-  if (share > kMostShare && 2 * shared_bytes_ <= most_bytes) {
+  const Duration bearable = std::max(recent_.running / kCollectionsPerStep / kRunningPerStopped,
+                                     Duration(shared_bytes_ / kBytesPerNanosecond));
+  const size_t most_bytes = std::min(kMaxNurseryBytes, times(1 / busy_, limit_bytes_ / 16));
+  if (recent_.stopped > bearable && 2 * shared_bytes_ <= most_bytes) {
     shared_bytes_ *= 2;
-  } else if ((share < kMostShare / 4 || shared_bytes_ > most_bytes) && shared_bytes_ > kMinNurseryBytes) {
+  } else if ((recent_.stopped < bearable / 4 && shared_bytes_ > kSharedNurseryBytes) ||
+             shared_bytes_ > std::max(most_bytes, kMinNurseryBytes)) {
     shared_bytes_ /= 2;
   }
+  recent_ = {};
+  recent_count_ = 0;
 }
 
 }  // namespace lazuli::heap

@@ -1,5 +1,5 @@
-// When to collect, and what: the size of the nurseries, and when a collection is a major one. Times count only
-// while several threads run, so a simulation is repeatable. journal/collector.md has the measurements.
+// When to collect, and what: the size of the nurseries, and when a collection is a major one. Times count
+// only while several threads run, so a simulation is repeatable. journal/collector.md has the measurements.
 //
 // Not thread-safe, but for note_lasting() and the accessors.
 #pragma once
@@ -22,7 +22,7 @@ class Pacing {
   };
 
   // `nursery_bytes` is 0 unless it is fixed.
-  Pacing(size_t nursery_bytes, size_t limit_bytes);
+  Pacing(size_t nursery_bytes, size_t limit_bytes, size_t evaluators);
 
   [[nodiscard]] size_t nursery_bytes() const { return nursery_bytes_; }
   // Of the old space, beyond which a major collection cannot wait.
@@ -35,7 +35,8 @@ class Pacing {
   [[nodiscard]] size_t spare_bytes() const { return spare_bytes_; }
 
   [[nodiscard]] Collection::Plan plan(bool must_be_major, size_t old_bytes, bool has_helpers) const;
-  void note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes, const Timing& timing);
+  void note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes,
+            const Timing& timing);
 
  private:
   [[nodiscard]] bool is_worth_tidying(size_t old_bytes) const;

@@ -19,7 +19,8 @@ class alignas(kCacheLineBytes) Signal {
   enum class Waiter : uint8_t {
     // Others wait for it in turn. It soon sleeps, since it would get its core back late if it yielded it.
     Leader,
-    // Nobody waits for it. It spins for long, but yields its core to any thread that wants it. Where cores are
+    // Nobody waits for it. It spins for long, but yields its core to any thread that wants it. Where cores
+    // are
     // short, threads so lose theirs here, and seldom while they hold up a stop.
     Helper,
   };

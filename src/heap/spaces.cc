@@ -39,11 +39,15 @@ uint64_t* Spaces::warm(uint64_t* part, size_t evaluator) const {
 }
 
 // What does not fit is promoted: when so much survives, most of it would be copied twice.
-Words Spaces::survivor_slice(size_t evaluator, uint64_t copied_words) const {
+Words Spaces::survivor_slice(size_t evaluator) const {
   const size_t words = std::min(nursery_words, stride_words) / 4;
-  if (words <= kColdSurvivorWords || copied_words < 4 * kColdSurvivorWords)
+  if (words <= kColdSurvivorWords || !are_survivors_warm)
     return {survivors(side) + evaluator * kColdWords, kColdSurvivorWords};
   return {warm(survivors(side), evaluator), std::max(words, kHugePageWords) - kSlackWords / 2};
+}
+
+void Spaces::note_survivors(size_t words) {
+  if (words > std::max<size_t>(allocators.size() / 2, 1) * kColdSurvivorWords / 2) are_survivors_warm = true;
 }
 
 size_t Spaces::empty_nursery(size_t evaluator) {

@@ -42,8 +42,9 @@ struct Spaces {
   [[nodiscard]] uint64_t* limit(const Allocator& allocator) const {
     return allocator.nursery + std::min(nursery_words, allocator.room_words / 2);
   }
-  // For an evaluator that has copied so much there before. It has some room beyond.
-  [[nodiscard]] Words survivor_slice(size_t evaluator, uint64_t copied_words) const;
+  // It has some room beyond.
+  [[nodiscard]] Words survivor_slice(size_t evaluator) const;
+  void note_survivors(size_t words);
   // Returns the words that it held.
   size_t empty_nursery(size_t evaluator);
 
@@ -53,6 +54,7 @@ struct Spaces {
   Region young;
   size_t stride_words;
   size_t nursery_words = 0;
+  bool are_survivors_warm = false;
   size_t side = 0;  // The survivor space and the remembered lists that are being filled.
   std::vector<Allocator> allocators;
   std::unordered_map<uint64_t, Value> originals;  // During Heap::substitute: what roots get for each object.

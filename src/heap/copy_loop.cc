@@ -1,0 +1,232 @@
+// The collector's inner loop. Mispredicted branches would cost more than the copying, so a small object takes
+// one path, whatever its size, its age and its fields.
+//
+// Note [Lanes]
+// A depth-first walk waits for memory at nearly every object. So a heap that does not fit the cache is walked
+// in several lanes, which take a step in turn: what one has prefetched arrives while the others work. Each
+// has its own stack and its own piece of the old space, so structures are not interleaved there.
+#include <algorithm>
+
+#include "code/abi.h"
+#include "heap/collection.h"
+#include "heap/collector.h"
+#include "heap/tracing.h"
+
+namespace lazuli::heap {
+namespace {
+
+constexpr int kPlainKinds = 1 << static_cast<int>(Kind::Constructor) | 1 << static_cast<int>(Kind::Function) |
+                            1 << static_cast<int>(Kind::Thunk);
+constexpr size_t kCondemnedYoungBytes = 2 * Spaces::kPartBytes;
+constexpr size_t kLanePieceWords = 1023;  // A chunk holds 32.
+constexpr size_t kPrefetchedWords = 32;
+
+// A compare-and-swap waits until it owns its line, and for all earlier stores.
+template <bool kToWrite>
+void prefetch(uint64_t address) {
+  if (kToWrite) {
+    asm("prefetchw (%0)" : : "r"(address));
+  } else {
+    asm("prefetcht0 (%0)" : : "r"(address));
+  }
+}
+
+}  // namespace
+
+template <bool kMajor, bool kShared, bool kHasLanes>
+class Collector::Loop {
+ public:
+  explicit Loop(Collector& collector)
+      : self_(collector),
+        young_(reinterpret_cast<uint64_t>(collector.spaces_.young.begin())),
+        nursery_part_(collector.survivor_top_ < collector.survivor_end_ ? young_ / Spaces::kPartBytes + 1
+                                                                        : 0),
+        low_(kMajor ? std::min(collector.young_from_, collector.tables_.base) : collector.young_from_),
+        range_(kMajor ? std::max(collector.young_from_ + kCondemnedYoungBytes,
+                                 collector.tables_.base + Arena::kBytes) -
+                            low_
+                      : kCondemnedYoungBytes),
+        survivor_top_(collector.survivor_top_) {}
+
+  [[gnu::always_inline]] void run() {
+    kHasLanes ? run_lanes() : run_alone();
+    const size_t survivor_words = survivor_top_ - std::exchange(self_.survivor_top_, survivor_top_);
+    self_.tally_.survivor_words += survivor_words;
+    self_.tally_.promoted_words += copied_words_ - survivor_words;
+  }
+
+ private:
+  [[gnu::always_inline]] void run_alone() {
+    Value** pending = self_.pending_;
+    size_t fuel = self_.fuel_;
+    for (; fuel > 0 && !is_odd(pending[-1]); --fuel) step(pending, self_.old_.top, self_.old_.end);
+    self_.pending_ = pending;
+    self_.fuel_ = fuel;
+  }
+
+  [[gnu::always_inline]] void run_lanes() {
+    Lane* const first = self_.lanes_.data();
+    Lane* last = first;
+    for (; last < first + kLanes && !is_odd(self_.pending_[-1]); ++last) feed(*last);
+    size_t fuel = self_.fuel_;
+    for (Lane* lane = first; fuel > 0;) {
+      if (Value** pending = lane->pending; pending != lane->floor) [[likely]] {
+        step(pending, lane->top, lane->end);
+        lane->pending = pending;
+        --fuel;
+      } else if (!is_odd(self_.pending_[-1])) {
+        feed(*lane);
+      } else if (std::swap(*lane, *--last); last == first) {
+        break;
+      }
+      if (++lane >= last) lane = first;
+    }
+    self_.fuel_ = fuel;
+    while (last-- > first) self_.push({last->floor, last->pending});
+  }
+
+  [[gnu::always_inline]] void feed(Lane& lane) {
+    Value* const slot = *--self_.pending_;
+    *lane.floor = slot;
+    lane.pending = lane.floor + 1;
+    prefetch_object(load_relaxed(slot->bits));
+  }
+
+  [[gnu::always_inline]] void step(Value**& pending, uint64_t*& old_top, uint64_t*& old_end) {
+    Value* const slot = *--pending;
+    for (Value value{load(slot->bits)}; !value.is_immediate();) {
+      uint64_t* const from = value.object();
+      Fate fate = Fate::Copied;
+      if (value.bits - self_.young_from_ >= kCondemnedYoungBytes)
+        fate = kMajor && self_.tables_.contains(from) ? self_.tables_.fate(from) : Fate::None;
+      if (fate == Fate::None || (fate == Fate::Marked && is_marked(self_.tables_, from)))
+        return check_age(slot, value);
+
+      const Header header{load(*from)};
+      const size_t words = 1 + header.pointers() + header.raws();
+      if ((kPlainKinds >> static_cast<int>(header.kind()) & 1) != 0 && words - 2 <= kPlainWords - 2)
+          [[likely]] {
+        if (fate == Fate::Marked) {
+          if (!try_mark<kShared>(self_.tables_, from, words)) return;
+          self_.tally_.marked_words += words;
+          pending = take_fields<false>(pending, from, from, header);
+          return;
+        }
+        if (old_end - old_top < static_cast<ptrdiff_t>(words + kSmallWords)) [[unlikely]]
+          refill(self_, old_top, old_end);
+        const bool stays_young =
+            is_young(reinterpret_cast<uint64_t>(slot)) & (value.bits / Spaces::kPartBytes == nursery_part_);
+        uint64_t* const to = __builtin_unpredictable(stays_young) ? survivor_top_ : old_top;
+        if (kHasLanes) prefetch<true>(reinterpret_cast<uint64_t>(to + kPrefetchedWords));
+        *to = header.bits;
+        Value** const next = take_fields<true>(pending, from, to, header);
+        const uint64_t copy = reinterpret_cast<uint64_t>(to) | value.tag();
+        if (!replace<kShared>(*from, header.bits, copy)) continue;
+        const size_t young_words = words & -static_cast<size_t>(stays_young);
+        survivor_top_ += young_words;
+        old_top += words - young_words;
+        copied_words_ += words;
+        pending = next;
+        return store(slot->bits, copy);
+      }
+      if (header.is_link()) {
+        value = Value{load(from[1])};
+        store(slot->bits, value.bits);
+        if (!kHasLanes || value.is_immediate()) continue;
+        prefetch_object(value.bits);
+        ++pending;
+        return;
+      }
+      value = header.kind() == Kind::Forwarded && header != kBusy ? Value{header.bits}
+                                                                  : keep_unusual(pending, slot, value);
+      store(slot->bits, value.bits);
+      return check_age(slot, value);
+    }
+  }
+
+  // Pushes an object's fields, and returns the new top of the stack.
+  template <bool kCopies>
+  [[gnu::always_inline]] Value** take_fields(Value** next, const uint64_t* from, uint64_t* to,
+                                             Header header) {
+    const auto take = [&](size_t word) __attribute__((always_inline)) {
+      const uint64_t bits = load_relaxed(from[word]);
+      if (kCopies) to[word] = bits;
+      const bool is_wanted = (word <= header.pointers()) & (bits - low_ < range_);
+      // A prefetch of an address that is not mapped would walk the page tables.
+      if (kHasLanes)
+        prefetch_object(__builtin_unpredictable(is_wanted) ? bits : reinterpret_cast<uint64_t>(next));
+      if (!kHasLanes) prefetch<false>(bits);
+      *next = reinterpret_cast<Value*>(to + word);
+      next += static_cast<size_t>(is_wanted);
+    };
+    if (const size_t last = header.pointers() + header.raws(); last >= kSmallWords) [[unlikely]] {
+#pragma nounroll
+      for (size_t word = last; word >= kSmallWords; --word) take(word);
+    }
+#pragma unroll
+    for (size_t word = kSmallWords - 1; word > 0; --word) take(word);
+    return next;
+  }
+
+  [[gnu::always_inline]] void prefetch_object(uint64_t bits) const {
+    // Threads would fight over an old object that many point to, if they asked to write it.
+    if (kMajor) prefetch<false>(bits);
+    prefetch<kShared>(!kMajor || __builtin_unpredictable(is_young(bits))
+                          ? bits
+                          : reinterpret_cast<uint64_t>(survivor_top_));
+    prefetch<false>(bits + (kSmallWords - 1) * kWordBytes);
+  }
+
+  // With lanes, its fields go to the collector's own stack.
+  [[gnu::always_inline]] Value keep_unusual(Value**& pending, const Value* slot, Value value) {
+    if (!kHasLanes) self_.pending_ = pending;
+    uint64_t* const survivor_top = std::exchange(self_.survivor_top_, survivor_top_);
+    const Value kept = self_.keep(value, !is_young(reinterpret_cast<uint64_t>(slot)));
+    // It has counted its own words.
+    const size_t words = self_.survivor_top_ - survivor_top_;
+    survivor_top_ += words;
+    self_.survivor_top_ = survivor_top + words;
+    if (!kHasLanes) pending = self_.pending_;
+    return kept;
+  }
+
+  [[gnu::noinline]] static void refill(Collector& self, uint64_t*& top, uint64_t*& end) {
+    if (!kHasLanes) return self.spaces_.old.refill(self.old_);
+    top = self.spaces_.old.allocate(self.old_, kLanePieceWords);
+    end = top + kLanePieceWords;
+  }
+
+  [[gnu::always_inline]] void check_age(Value* slot, Value value) const {
+    if (is_young(value.bits) && !is_young(reinterpret_cast<uint64_t>(slot)) && !value.is_immediate())
+        [[unlikely]]
+      self_.remember(slot);
+  }
+
+  [[nodiscard]] bool is_young(uint64_t address) const { return (address ^ young_) >> abi::kYoungShift == 0; }
+
+  Collector& self_;
+  const uint64_t young_;
+  const uint64_t nursery_part_;  // The upper bits of what may stay young.
+  // All that is condemned is in this range, and little else.
+  const uint64_t low_;
+  const uint64_t range_;
+  uint64_t* survivor_top_;
+  size_t copied_words_ = 0;
+};
+
+template <bool kMajor, bool kShared, bool kHasLanes>
+[[gnu::noinline]] void Collector::run_loop() {
+  Loop<kMajor, kShared, kHasLanes>(*this).run();
+}
+
+void Collector::keep_pending() {
+  if (collection_.is_shared()) return major_ ? run_loop<true, true, true>() : run_loop<false, true, true>();
+  if (collection_.has_lanes()) return major_ ? run_loop<true, false, true>() : run_loop<false, false, true>();
+  major_ ? run_loop<true, false, false>() : run_loop<false, false, false>();
+}
+
+[[gnu::noinline]] void Collector::remember(Value* slot) {
+  spaces_.allocators[evaluator_].remembered[spaces_.side].push_back(slot);
+}
+
+}  // namespace lazuli::heap
