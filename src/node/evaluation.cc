@@ -464,6 +464,9 @@ void Evaluation::count(wire::Tally& tally) {
   for (const auto& [address, time] : waits_)
     (*tally.mutable_waits())[place_in_code(address)] += seconds(time);
 
+  const sched::TopSparks::Counts top = keeper_.count_top_sparks();
+  tally.mutable_progress()->set_top_sparks(top.made);
+  tally.mutable_progress()->set_top_sparks_done(top.done);
   tally.mutable_progress()->set_sparks_waiting(scheduler_.sparks().size());
   tally.mutable_progress()->set_live_bytes(live_bytes);
 }

@@ -83,6 +83,7 @@ Keeper::Keeper(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHea
       clock_(clock),
       namer_(machine, code),
       obstacles_(machine.heap()),
+      top_sparks_(machine.heap()),
       job_start_(job_start),
       next_step_(job_start + kShortestStep),
       busy_until_(job_start),
@@ -242,6 +243,7 @@ bool Keeper::resolve(const Watched& spark) {
 Time Keeper::due() const { return std::min(next_try_, watched_.empty() || !has_news_ ? kNever : next_step_); }
 
 bool Keeper::note_top_sparks(std::span<const machine::Spark> made, const Rank& root) {
+  top_sparks_.add(made);
   uint32_t code = 0;
   bool is_wanted = false;
   const size_t before = fresh_.size();

@@ -30,6 +30,7 @@
 #include "sched/kept_work.h"
 #include "sched/obstacles.h"
 #include "sched/scheduler.h"
+#include "sched/top_sparks.h"
 
 namespace lazuli::sched {
 
@@ -53,6 +54,7 @@ class Keeper : private heap::Roots {
   void step(size_t nodes, Time now);
   [[nodiscard]] Time due() const;
 
+  TopSparks::Counts count_top_sparks() { return top_sparks_.count(); }
   [[nodiscard]] uint64_t results_kept() const { return results_kept_; }
   [[nodiscard]] uint64_t results_recalled() const { return results_recalled_; }
 
@@ -149,6 +151,7 @@ class Keeper : private heap::Roots {
   const Clock& clock_;
   Namer namer_;
   Obstacles obstacles_;
+  TopSparks top_sparks_;
   Time job_start_;
   Time last_step_;
   Time next_step_;

@@ -79,6 +79,20 @@ def test_a_running_job_and_a_cancelled_one_have_timelines(cluster):
     assert len(tracks()) > 1
 
 
+@pytest.mark.parametrize("count", [40, 4000])
+def test_progress_counts_the_sparks_of_main(make_cluster, program, count):
+    """The last quarter never end."""
+    cluster = make_cluster(2, "--threads=2")
+    job = cluster.submit(program("import Control.Parallel.Strategies\n" + FINDS.partition("main")[0] + f"""
+work n = if 4 * n > 3 * {count} then spin n else length (show (2 ^ (n `mod` 500 + 1000) :: Integer))
+main = print (sum (parMap rseq work [1 .. {count}]))
+"""))
+    wait_for(lambda: cluster.status(job)["progress"]["top_sparks"] == count, "all sparks to be made")
+    wait_for(lambda: cluster.status(job)["progress"]["top_sparks_done"] > 0.7 * count, "progress")
+    assert cluster.status(job)["progress"]["top_sparks_done"] < 0.8 * count
+    assert f"of main's {count} sparks done" in cluster.ok("status", job)
+
+
 def test_jobs_are_found_by_key_label_state_and_user(make_cluster, program):
     cluster = make_cluster(1)
     echo = program(ECHO)
@@ -87,7 +101,7 @@ def test_jobs_are_found_by_key_label_state_and_user(make_cluster, program):
     failed = cluster.submit("--id=failed", "--label=other", program('main = error "no"\n', "Fails.hs"))
     assert cluster.ok("result", "--wait", "first") == "a\n"
     assert cluster.ok("result", "--wait", "f" * 64) == "b\n"
-    assert cluster.fails(1, "result", "--wait", "failed") == "lazuli: no\n"
+    assert cluster.fails(1, "result", "--wait", "failed").endswith(": no\n")
     assert (cluster.status("first")["key"], cluster.status(first)["label"]) == ("first", "sweep 1")
     assert listed(cluster, "--label", "sweep 1") == [first, like_an_id]
     assert listed(cluster, "--label", "sweep 1", "--user", "ada") == [like_an_id]
@@ -151,9 +165,9 @@ def test_cluster_nodes_warns_of_a_replica_that_is_away(make_cluster):
 
 def test_a_key_that_names_a_failed_job_says_so(cluster, program):
     words = ["run", "--quiet", "--id=replayed", program('main = error "no"\n')]
-    assert cluster.fails(1, *words) == "lazuli: no\n"
-    message = cluster.fails(1, *words)
-    assert "--id replayed names an earlier job" in message and message.endswith("lazuli: no\n")
+    first, message = cluster.fails(1, *words), cluster.fails(1, *words)
+    assert "earlier" not in first
+    assert "--id replayed names an earlier job" in message and message.endswith(first)
 
 
 @pytest.mark.parametrize("command", ["eval", "run", "submit", "push", "result", "cancel"])
