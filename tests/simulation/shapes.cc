@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kAmpleKib = 16 << 10;
 
 struct Line {
-  std::string_view folder;  // Of a workload, or else "shapes" or "tangle".
+  std::string_view folder;  // Of a workload, or else "shapes", "state" or "tangle".
   std::string_view arguments;
   int length = 1;
   size_t memory_kib = kAmpleKib;
@@ -78,6 +78,8 @@ constexpr std::array kLines{
     Line{"memotrie", "120 10", 2},
     Line{"levels", "6 20", 2},
     Line{"share", "ring 1 300 10", 4},
+    Line{"state", "1 4 12 20 3000", 2},
+    Line{"state", "4 3 6 3000 3000", 4},
     Line{"shapes", "error"},
     Line{"shapes", "loop"},
 };
@@ -85,7 +87,8 @@ constexpr std::array kLines{
 std::filesystem::path main_file(std::string_view folder) {
   const std::filesystem::path source(LAZULI_SOURCE_DIR);
   if (folder == "tangle") return source / "tests/promises/Tangle.hs";
-  return source / (folder == "shapes" ? "tests/simulation" : "bench/workloads") / folder / "Main.hs";
+  return source / (folder == "shapes" || folder == "state" ? "tests/simulation" : "bench/workloads") /
+         folder / "Main.hs";
 }
 
 }  // namespace
