@@ -110,9 +110,9 @@ TEST(Segments, APacketMayMentionOneOfItsObjectsTwice) {
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
   const auto shared = heaps.share(0, 1, original.get());
   ASSERT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
-  Value inner = original.get();
-  for (int level = 0; level < kDepth - 2; ++level) inner = inner.pointer(level % 2);
-  const auto passed = heaps.share(0, 2, inner);
+  Value inner = shared.value.get();
+  for (int level = 0; level < kDepth - 2; ++level) inner = heaps[1].force(inner.pointer(level % 2));
+  const auto passed = heaps.share(1, 2, inner);
   heaps.collect_everywhere();
   const heap::Handle result = heaps[0].keep(heaps[0].spark({}));
   const heap::Handle borrowed = heaps.lend(0, 2, result.get());
