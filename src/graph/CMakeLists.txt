@@ -1,1 +1,2 @@
-lazuli_component(graph lazuli_machine lazuli_net absl::flat_hash_map absl::inlined_vector spdlog::spdlog)
+find_library(ZSTD_LIBRARY zstd REQUIRED)
+lazuli_component(graph lazuli_machine lazuli_net absl::flat_hash_map absl::inlined_vector spdlog::spdlog ${ZSTD_LIBRARY})

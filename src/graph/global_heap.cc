@@ -12,6 +12,7 @@
 #include "graph/collection/deposits.h"
 #include "graph/fetching/demands.h"
 #include "graph/fetching/fetcher.h"
+#include "graph/packets/compression.h"
 #include "graph/packets/packer.h"
 #include "graph/packets/unpacker.h"
 #include "graph/placement.h"
@@ -78,6 +79,9 @@ void GlobalHeap::Parts::read_message(PeerId from, std::string_view bytes) {
   check_version(in);
   tables.links.hear(from);
   tables.sampler.start();
+  std::string buffer;
+  if (in.rest().starts_with(static_cast<char>(Item::Compressed)))
+    in = ByteReader(expand(in.rest().substr(1), buffer));
   while (!in.done()) read_item(in, from);
 }
 
@@ -116,6 +120,8 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return deposits.on_item(in, from);
     case Item::Segment:
       return read_segment_step(in, from);
+    case Item::Compressed:
+      break;
     case Item::Census:
       return census.on_item(in, from);
     case Item::Probe:

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "graph/packets/compression.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -101,6 +103,13 @@ void Links::send_bulk(PeerId to, Item item, std::string_view head, std::string_v
 }
 
 void Links::send(PeerId to, std::string bytes, net::Priority priority) {
+  constexpr size_t kLeastCompressedBytes = 4096;
+  // A segment's chunks are compressed already.
+  if (bytes.size() >= kLeastCompressedBytes && static_cast<Item>(bytes[1]) != Item::Segment &&
+      is_worth_compressing(host_.estimate(peer(to)))) {
+    bytes = std::string{static_cast<char>(kWireVersion), static_cast<char>(Item::Compressed)} +
+            compress(std::string_view(bytes).substr(1), true);
+  }
   counters_.bytes_sent += bytes.size();
   host_.send(peer(to), std::move(bytes), priority);
 }

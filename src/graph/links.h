@@ -32,6 +32,7 @@ enum class Item : uint8_t {
   Census,
   Deposit,
   Segment,
+  Compressed,  // The rest of the message.
   Hold,
   Release,
   Acknowledge,

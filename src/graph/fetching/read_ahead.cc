@@ -37,7 +37,7 @@ void note_miss(Placeholders& placeholders, Placeholder& record) {
   const size_t bytes = std::max(2 * frontier.bytes, kFirstPacketBytes);
   const size_t extras = frontier.scan_length > 1 ? 2 * (frontier.misses + frontier.extras) : frontier.misses;
 
-  if (is_first && Placeholders::id(record) == frontier.spine) {
+  if (!is_in_order && Placeholders::id(record) == frontier.spine) {
     record.wish = {.budget_bytes = 2 * bytes, .order = Order::Spine};
   } else if (is_first && is_in_order && frontier.order == Order::DepthFirst) {
     record.wish = {.budget_bytes = (bytes < kSlowGrowthBytes ? 1 : 2) * bytes,
@@ -70,7 +70,8 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
   fetch.sure_extras = wish.extras;
   size_t wanted = frontier.is_input && frontier.misses == 1 ? kInputExtras : kExtras;
   if (wish.goes_on) wanted = kMaxScanExtras;
-  if (wish.order == Order::Spine || (record.is_ready() && wish.extras == 0)) wanted = 0;
+  if (wish.order == Order::Spine || (record.is_ready() && !wish.goes_on && frontier.scan_length < 2))
+    wanted = 0;
 
   const std::vector<Id>& members = frontier.members;
   for (size_t i = 1; i < members.size() && i <= kSearchedPerExtra * wanted && fetch.extras.size() < wanted;

@@ -10,6 +10,19 @@ constexpr size_t kMaxReaders = 6;
 // An input that many loans have mentioned is likely to be read to its end.
 constexpr size_t kMaxReadersOfInput = 3;
 
+// What is not scanned spreads in segments, which have a tree of their own, so only its first packets need
+// relays.
+constexpr size_t kMaxProbers = 7;
+
+bool has_long_spine(Value value) {
+  constexpr int kLongSpine = 64;
+  for (int cells = 0; cells < kLongSpine && value.is_evaluated(); ++cells) {
+    if (value.is_immediate() || value.header().pointer_count() == 0) return false;
+    value = follow(value.pointers().back());
+  }
+  return true;
+}
+
 }  // namespace
 
 void note_common(Tables& tables, const Placeholder& asked, PeerId sender, Value value,
@@ -76,12 +89,11 @@ PeerId Redirects::relay_for(Entry entry, PeerId asker, const Fetch& fetch) {
   if (fetch.is_settled || entry == kNoEntry || directory.is_reader(entry, asker) ||
       directory.value(entry).is_immediate())
     return kNoPeer;
-  // What is probed spreads in segments, which have a tree of their own.
-  if (fetch.order == Order::BreadthFirst && directory.value(entry).is_evaluated()) return kNoPeer;
   const Placeholder* record = tables_.placeholders.of(directory.value(entry));
   if (record != nullptr && record->source == asker) return kNoPeer;
   std::vector<PeerId> readers = directory.readers(entry);
   if (readers.size() < (fetch.is_first ? kMaxReadersOfInput : kMaxReaders)) return kNoPeer;
+  if (readers.size() < kMaxProbers && !has_long_spine(directory.value(entry))) return kNoPeer;
   std::erase_if(readers, [&](PeerId peer) {
     return peer == kSelf || peer == fetch.address.origin || tables_.links.is_suspected(peer);
   });

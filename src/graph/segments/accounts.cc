@@ -4,15 +4,13 @@
 
 #include <algorithm>
 
+#include "graph/segments/segment.h"
+
 namespace lazuli::graph {
 namespace {
 
-// A wait takes a round trip, a turn at each end and a packet. It earns the bytes of so many round trips.
-constexpr double kRoundTripsPerWait = 4;
+// What is used earns so many times its size, so a reader that uses all soon gets all.
 constexpr size_t kGrowth = 2;
-constexpr Duration kLeastRoundTrip = 300us;
-// No link is faster than packing and unpacking are.
-constexpr double kMostBytesPerSecond = 100e6;
 // The first wait earns this, and every second one after it twice as much as the last.
 constexpr size_t kFirstWaitBytes = 1024;
 constexpr size_t kLeastRequestBytes = size_t{32} << 10;
@@ -34,30 +32,24 @@ Accounts::Key Accounts::key_of(const Placeholder& record) const {
 
 void Accounts::add(const std::shared_ptr<Frontier>& frontier) {
   absl::flat_hash_set<PeerId> sources;
+  ++added_;
   for (const Id member : frontier->members) {
     const Placeholder* record = tables_.placeholders.find(member);
     const Key key = record == nullptr ? Key{} : key_of(*record);
     if (key.source == kNoPeer || !sources.insert(key.source).second) continue;
     Account& account = accounts_[key];
-    account.frontiers.emplace(frontier->lineage, frontier);
+    account.frontiers.emplace(std::pair(frontier->lineage, UINT64_MAX - added_), frontier);
     if (account.frontiers.size() < account.prune_at) continue;
     std::erase_if(account.frontiers, [](const auto& other) { return other.second.expired(); });
     account.prune_at = 2 * account.frontiers.size();
   }
 }
 
-size_t Accounts::wait_bytes(PeerId source) const {
-  if (tables_.options.packet_bytes != 0) return 4 * tables_.options.packet_bytes + 32;
-  const net::LinkEstimate link = tables_.host.estimate(tables_.links.peer(source));
-  return static_cast<size_t>(kRoundTripsPerWait * seconds(std::max(link.round_trip, kLeastRoundTrip)) *
-                             std::min(link.bytes_per_second, kMostBytesPerSecond));
-}
-
 void Accounts::earn(Key key, size_t length) {
   constexpr size_t kElementBytes = 32;
   constexpr size_t kMaxDoublings = 20;
   Account& account = accounts_[key];
-  const size_t most_bytes = wait_bytes(key.source);
+  const size_t most_bytes = wait_bytes(tables_, key.source);
   add_credit(key, std::min(kFirstWaitBytes << std::min(account.waits++ / 2, kMaxDoublings), most_bytes));
   if (length > 0)
     account.credit_bytes = std::max(account.credit_bytes, static_cast<int64_t>(length * kElementBytes));
@@ -67,15 +59,15 @@ void Accounts::earn_by_use(Key key, size_t bytes) { add_credit(key, kGrowth * by
 
 void Accounts::add_credit(Key key, size_t bytes) {
   int64_t& credit_bytes = accounts_[key].credit_bytes;
-  const auto most_bytes = static_cast<int64_t>(kMostSavedWaits * wait_bytes(key.source));
+  const auto most_bytes = static_cast<int64_t>(kMostSavedWaits * wait_bytes(tables_, key.source));
   credit_bytes = std::max(credit_bytes, std::min(credit_bytes + static_cast<int64_t>(bytes), most_bytes));
 }
 
 // A reader cannot choose the size of what it is offered, so it owes no more than it could have saved.
 void Accounts::pay(Key key, size_t bytes) {
   int64_t& credit_bytes = accounts_[key].credit_bytes;
-  credit_bytes =
-      std::max(credit_bytes - static_cast<int64_t>(bytes), -static_cast<int64_t>(wait_bytes(key.source)));
+  credit_bytes = std::max(credit_bytes - static_cast<int64_t>(bytes),
+                          -static_cast<int64_t>(wait_bytes(tables_, key.source)));
 }
 
 void Accounts::start_again(Key key) {
@@ -87,7 +79,7 @@ void Accounts::start_again(Key key) {
 size_t Accounts::allowance_bytes(Key key) {
   const int64_t credit_bytes = accounts_[key].credit_bytes;
   const size_t least_bytes =
-      tables_.options.packet_bytes == 0 ? kLeastRequestBytes : 3 * wait_bytes(key.source);
+      tables_.options.packet_bytes == 0 ? kLeastRequestBytes : 3 * wait_bytes(tables_, key.source);
   return credit_bytes < static_cast<int64_t>(least_bytes) ? 0 : credit_bytes;
 }
 
@@ -119,25 +111,13 @@ std::vector<Address> Accounts::choose_roots(Key key, const std::vector<Id>& awai
   };
   const Frontier* own = first == nullptr ? nullptr : first->frontier.get();
   if (own != nullptr) list(*own, first->index);
-  // Returns the next place in `frontiers`.
-  const auto visit = [&](auto place) {
-    const std::shared_ptr<Frontier> frontier = place->second.lock();
-    return frontier && (frontier.get() == own || list(*frontier, 0)) ? std::next(place)
-                                                                     : account.frontiers.erase(place);
-  };
-  // Its own lineage from the newest back, then the later ones, and then the earlier.
+  // Its own lineage, and then the later ones. The earlier are likely to be garbage.
   auto& frontiers = account.frontiers;
-  const auto go_back = [&](auto place, uint64_t least) {
-    while (has_room() && place != frontiers.begin() && std::prev(place)->first >= least) {
-      const size_t size = frontiers.size();
-      visit(std::prev(place));
-      if (frontiers.size() == size) --place;
-    }
-  };
-  go_back(frontiers.upper_bound(lineage), lineage);
-  for (auto place = frontiers.upper_bound(lineage); has_room() && place != frontiers.end();)
-    place = visit(place);
-  go_back(frontiers.lower_bound(lineage), 0);
+  for (auto place = frontiers.lower_bound({lineage, 0}); has_room() && place != frontiers.end();) {
+    const std::shared_ptr<Frontier> frontier = place->second.lock();
+    place =
+        frontier && (frontier.get() == own || list(*frontier, 0)) ? std::next(place) : frontiers.erase(place);
+  }
   if (tables_.options.packet_bytes == 0) pay(key, roots.size() * kRootBytes);
   return roots;
 }

@@ -40,8 +40,6 @@ class Accounts {
   // A reader has come to a sample of what was bought.
   void earn_by_use(Key key, size_t bytes);
   void pay(Key key, size_t bytes);
-  // What a wait earns at most.
-  [[nodiscard]] size_t wait_bytes(PeerId source) const;
   // A request has brought nothing.
   void start_again(Key key);
   // 0 until it is worth a request.
@@ -53,7 +51,8 @@ class Accounts {
   struct Account {
     int64_t credit_bytes = 0;
     size_t waits = 0;
-    std::multimap<uint64_t, std::weak_ptr<Frontier>> frontiers;  // By lineage, and then by age.
+    // By lineage, and then the newest first: that is the order of a depth-first reader.
+    std::map<std::pair<uint64_t, uint64_t>, std::weak_ptr<Frontier>> frontiers;
     size_t prune_at = 0;
   };
 
@@ -61,6 +60,7 @@ class Accounts {
 
   Tables& tables_;
   std::map<Key, Account> accounts_;
+  uint64_t added_ = 0;
 };
 
 }  // namespace lazuli::graph

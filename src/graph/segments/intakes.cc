@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "graph/packets/compression.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -76,11 +78,21 @@ Intakes::Intake* Intakes::find(uint64_t id, PeerId sender) {
   return found != intakes_.end() && found->second.sender == sender ? &found->second : nullptr;
 }
 
+// The segment is there from now on, so that those who are sent here for it can wait for its chunks.
+void Intakes::begin(Intake& intake, Address name) {
+  intake.segment = &segments_.add(tables_.ranges.make(name), intake.key.family == Frontier::kInputs);
+  intake.segment->source = intake.key.source;
+  intake.reader = std::make_unique<SegmentReader>(tables_, *intake.segment, intake.sender);
+}
+
 void Intakes::join(uint64_t id, Accounts::Key key, PeerId sender, Address segment) {
-  open(id, key, sender).relayed = sender == key.source ? Address{} : segment;
+  Intake& intake = open(id, key, sender);
+  intake.is_relayed = sender != key.source;
+  begin(intake, segment);
   ByteWriter& out = write_step(tables_.links, sender, Step::Join);
   out.varint(id);
   tables_.links.write_address(out, segment, sender);
+  tables_.links.write_peer(out, key.source, sender);
 }
 
 void Intakes::on_offer(ByteReader& in, PeerId from) {
@@ -91,8 +103,18 @@ void Intakes::on_offer(ByteReader& in, PeerId from) {
   if (request - id >= kIdsPerRequest || request % kIdsPerRequest != 0 || intakes_.contains(id))
     throw Error("malformed graph message: a bad offer of a segment");
   const Intake* asked = find(request, from);
-  if (asked == nullptr) return send_done(from, id, nullptr);
-  if (sender == from) return static_cast<void>(open(id, asked->key, from));
+  // Another source may have offered it too.
+  const RangePointer range = tables_.ranges.range_of(segment);
+  const Segment* other = segments_.find(segment);
+  const bool has_it =
+      (range && range->is_intact) || (other != nullptr && other->state == Segment::State::Growing);
+  if (has_it && asked != nullptr) {
+    requests_.at(asked->key).has_gained = true;
+    accounts_.pay(asked->key, wait_bytes(tables_, from) / 8);
+  }
+  if (has_it || asked == nullptr || segment.origin == kSelf || !Ranges::covers(segment))
+    return send_done(from, id, has_it ? segment : Address{});
+  if (sender == from) return begin(open(id, asked->key, from), segment);
   join(id, asked->key, sender == kSelf || tables_.links.is_suspected(sender) ? from : sender, segment);
 }
 
@@ -102,10 +124,7 @@ void Intakes::on_chunk(ByteReader& in, PeerId from) {
   const uint64_t number = in.varint();
   const std::string_view chunk = in.sized();
   if (intake == nullptr) return;
-  if (intake->segment == nullptr && name.origin != kSelf && Ranges::covers(name)) {
-    intake->segment = &segments_.add(tables_.ranges.make(name), intake->key.family == Frontier::kInputs);
-    intake->reader = std::make_unique<SegmentReader>(tables_, *intake->segment, from);
-  }
+  if (intake->segment == nullptr && name.origin != kSelf && Ranges::covers(name)) begin(*intake, name);
   // A link that broke has lost some.
   Segment* segment = intake->segment;
   if (segment == nullptr || segment->name() != name || number != segment->chunks.size() || intake->has_end)
@@ -120,7 +139,7 @@ void Intakes::on_end(ByteReader& in, PeerId from) {
   const uint32_t evaluation_cost = in.varint();
   if (intake == nullptr) return;
   accounts_.pay(intake->key, evaluation_cost);
-  intake->has_end = intake->segment != nullptr && intake->segment->chunks.size() == chunks;
+  intake->has_end = chunks > 0 && intake->segment != nullptr && intake->segment->chunks.size() == chunks;
   if (!intake->has_end) close(*intake, false);
 }
 
@@ -142,7 +161,9 @@ bool Intakes::unpack_chunk() {
   if (found == intakes_.end()) return false;
   Intake& intake = found->second;
   try {
-    intake.reader->read_chunk(intake.segment->chunks[intake.unpacked++]);
+    const std::string_view chunk = expand(intake.segment->chunks[intake.unpacked++], buffer_);
+    intake.segment->plain_bytes += chunk.size();
+    intake.reader->read_chunk(chunk);
   } catch (const Error& error) {
     refuse(intake, error);
     return true;
@@ -165,7 +186,7 @@ void Intakes::step() {
 void Intakes::refuse(Intake& intake, const Error& error) {
   spdlog::warn("a segment from {} was dropped: {}", tables_.links.peer(intake.sender).address.str(),
                error.what());
-  intake.relayed = {};
+  intake.is_relayed = false;
   close(intake, false);
 }
 
@@ -174,7 +195,7 @@ void Intakes::finish(Intake& intake) {
   const Accounts::Key key = intake.key;
   const uint64_t lineage = requests_.at(key).lineage;
   std::vector<Id> exits = intake.reader->finish({key.source, key.family, lineage, segment.cost()},
-                                                kWaitsPerRoot * accounts_.wait_bytes(key.source));
+                                                kWaitsPerRoot * wait_bytes(tables_, key.source));
   add_frontier({.members = std::move(exits),
                 .bytes = std::min(segment.bytes, kFirstPacketBytes),
                 .order = Order::DepthFirst,
@@ -191,19 +212,19 @@ void Intakes::finish(Intake& intake) {
 }
 
 // The holds on the exits go before it.
-void Intakes::send_done(PeerId to, uint64_t id, const Segment* received) {
+void Intakes::send_done(PeerId to, uint64_t id, Address received) {
   if (tables_.links.is_suspected(to)) return;
   ByteWriter& out = write_step(tables_.links, to, Step::Done);
   out.varint(id);
-  out.byte(received != nullptr ? 1 : 0);
-  if (received != nullptr) tables_.links.write_address(out, received->name(), to);
+  out.byte(received ? 1 : 0);
+  if (received) tables_.links.write_address(out, received, to);
 }
 
 void Intakes::close(Intake& ended, bool has_segment) {
   const Intake intake = std::move(intakes_.extract(ended.id).mapped());
   const PeerId source = intake.key.source;
-  send_done(intake.sender, intake.id, has_segment ? intake.segment : nullptr);
-  if (has_segment && source != intake.sender) send_done(source, intake.id, intake.segment);
+  send_done(intake.sender, intake.id, has_segment ? intake.segment->name() : Address{});
+  if (has_segment && source != intake.sender) send_done(source, intake.id, intake.segment->name());
   tables_.links.unwatch(intake.sender);
   if (Segment* segment = intake.segment) {
     segment->state = has_segment ? Segment::State::Complete : Segment::State::Broken;
@@ -214,8 +235,8 @@ void Intakes::close(Intake& ended, bool has_segment) {
   Request& request = requests_.at(intake.key);
   --request.intakes;
   request.has_gained = request.has_gained || has_segment;
-  if (!has_segment && intake.relayed && !tables_.links.is_suspected(source))
-    join(intake.id, intake.key, source, intake.relayed);
+  if (!has_segment && intake.is_relayed && !tables_.links.is_suspected(source))
+    join(intake.id, intake.key, source, intake.segment->name());
 }
 
 void Intakes::end_requests() {
@@ -233,7 +254,7 @@ void Intakes::end_requests() {
 
 void Intakes::shed() {
   while (!intakes_.empty()) {
-    intakes_.begin()->second.relayed = {};
+    intakes_.begin()->second.is_relayed = false;
     close(intakes_.begin()->second, false);
   }
   for (auto& [key, request] : requests_) request.has_gained = false;

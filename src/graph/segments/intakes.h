@@ -63,7 +63,7 @@ class Intakes {
     uint64_t id = 0;
     Accounts::Key key;
     PeerId sender = kNoPeer;  // It is watched.
-    Address relayed;          // The segment, while the sender is a relay.
+    bool is_relayed = false;  // The source will send it if the sender does not.
     Segment* segment = nullptr;
     std::unique_ptr<SegmentReader> reader;
     size_t unpacked = 0;  // Chunks.
@@ -74,11 +74,12 @@ class Intakes {
 
   bool ask(Accounts::Key key, Request& request);
   Intake& open(uint64_t id, Accounts::Key key, PeerId sender);
+  void begin(Intake& intake, Address name);
   void join(uint64_t id, Accounts::Key key, PeerId sender, Address segment);
   Intake* find(uint64_t id, PeerId sender);
   void finish(Intake& intake);
   void refuse(Intake& intake, const Error& error);
-  void send_done(PeerId to, uint64_t id, const Segment* received);
+  void send_done(PeerId to, uint64_t id, Address received);
   void close(Intake& intake, bool has_segment);
   void end_requests();
 
@@ -89,6 +90,7 @@ class Intakes {
   std::map<Accounts::Key, Request> requests_;
   std::map<uint64_t, Intake> intakes_;
   std::vector<Id> awaited_;
+  std::string buffer_;
   uint64_t last_id_ = 0;
   uint64_t lineages_ = 0;
 };

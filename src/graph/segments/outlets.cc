@@ -6,13 +6,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "graph/packets/compression.h"
+
 namespace lazuli::graph {
 namespace {
 
 // Each node sends a large segment to so many readers.
 constexpr size_t kFanOut = 2;
-// A small one costs less to send again than a relay's round trip does, up to this in all.
-constexpr size_t kDirectBytes = size_t{128} << 10;
+constexpr size_t kMaxChain = 8;
 // A segment is worth taking for one part in so many of it.
 constexpr size_t kUsedShare = 4;
 
@@ -85,18 +86,29 @@ void Outlets::make_offers(Request& request) {
   });
 }
 
+// In a chain each link carries the segment once, but each hop adds a round trip. So the first readers form
+// one if that is shorter than the segment's time on a link, and the others a tree.
+PeerId Outlets::sender_for(const Segment& segment, PeerId reader) const {
+  const size_t place = segment.takers.size();
+  const size_t bytes =
+      &segment == written_ ? std::max(2 * segment.bytes, written_allowance_bytes_) : segment.bytes;
+  const size_t hop_bytes = wait_bytes(tables_, reader) + 1;
+  if ((place + 1) * bytes <= hop_bytes) return kSelf;
+  const size_t chain = std::min(bytes / hop_bytes, kMaxChain);
+  if (place < chain) return place == 0 ? kSelf : segment.takers[place - 1];
+  if (place < 2 * chain) return segment.takers[place - chain];
+  if (chain == 0) return place < kFanOut ? kSelf : segment.takers[place / kFanOut - 1];
+  return segment.takers[chain + (place - 2 * chain) / kFanOut];
+}
+
 void Outlets::offer(Request& request, Segment& segment) {
   const uint64_t id = request.id - ++request.offers;
   // A reader's credit is not known to cover what is still being sealed.
   request.allowance_bytes -=
       &segment == written_ ? request.allowance_bytes : std::min(request.allowance_bytes, segment.cost());
   std::vector<PeerId>& takers = segment.takers;
-  const size_t place = takers.size();
   const bool is_again = std::ranges::find(takers, request.peer) != takers.end();
-  const bool is_small = segment.state == Segment::State::Complete &&
-                        (place + 1) * segment.bytes <= kDirectBytes && tables_.options.packet_bytes == 0;
-  PeerId sender =
-      place < kFanOut || is_again || is_small || !segment.is_common ? kSelf : takers[place / kFanOut - 1];
+  PeerId sender = is_again || !segment.is_common ? kSelf : sender_for(segment, request.peer);
   if (tables_.links.is_suspected(sender)) sender = kSelf;
   if (!is_again) takers.push_back(request.peer);
   segment.used_at = tables_.host.now();
@@ -118,6 +130,9 @@ bool Outlets::is_settled(const Request& request) {
 void Outlets::on_join(ByteReader& in, PeerId from) {
   const uint64_t request = in.varint();
   Segment* segment = segments_.find(tables_.links.read_address(in, from));
+  const PeerId source = tables_.links.read_peer(in, from);
+  // Readers in one tree wait only for earlier ones, but those in two could wait for each other.
+  if (segment != nullptr && segment->chunks.empty() && segment->source != source) segment = nullptr;
   segment == nullptr ? send_end(from, request, 0) : subscribe(*segment, from, request);
 }
 
@@ -195,7 +210,9 @@ void Outlets::on_peer_lost(PeerId peer) {
 
 void Outlets::begin(Request request) {
   written_ = &segments_.add(tables_.ranges.open(), request.is_common);
+  compresses_ = is_worth_compressing(tables_.host.estimate(tables_.links.peer(request.peer)));
   next_look_chunks_ = 0;
+  written_allowance_bytes_ = request.allowance_bytes;
   written_->takers.push_back(request.peer);
   subscribe(*written_, request.peer, request.id);
   // What lies below a small object is smaller.
@@ -217,7 +234,10 @@ void Outlets::begin(Request request) {
 
 bool Outlets::write_chunk() {
   if (!can_write()) return false;
-  if (std::string chunk = writer_->write_chunk(); !chunk.empty()) written_->add_chunk(std::move(chunk));
+  if (const std::string chunk = writer_->write_chunk(); !chunk.empty()) {
+    written_->plain_bytes += chunk.size();
+    written_->add_chunk(compress(chunk, compresses_));
+  }
   if (writer_->is_done()) {
     end(written_->chunks.empty() ? Segment::State::Broken : Segment::State::Complete);
     return true;

@@ -51,6 +51,7 @@ class Outlets {
 
   Ranges::Found sealed_at(Address address, PeerId peer);
   void make_offers(Request& request);
+  [[nodiscard]] PeerId sender_for(const Segment& segment, PeerId reader) const;
   void offer(Request& request, Segment& segment);
   bool is_settled(const Request& request);
   void subscribe(Segment& segment, PeerId peer, uint64_t request);
@@ -64,6 +65,8 @@ class Outlets {
   std::deque<Request> requests_;  // They wait for the writer.
   std::optional<SegmentWriter> writer_;
   Segment* written_ = nullptr;
+  size_t written_allowance_bytes_ = 0;
+  bool compresses_ = false;
   size_t next_look_chunks_ = 0;
   uint64_t collections_ = 0;
 };

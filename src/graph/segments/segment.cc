@@ -13,6 +13,17 @@ constexpr size_t kLeastKeptExits = 64;
 
 }  // namespace
 
+size_t wait_bytes(const Tables& tables, PeerId peer) {
+  // Besides the round trip: a turn at each end, and the packet.
+  constexpr Duration kOverhead = 1ms;
+  // No link is faster than packing and unpacking are.
+  constexpr double kMostBytesPerSecond = 100e6;
+  if (tables.options.packet_bytes != 0) return 4 * tables.options.packet_bytes + 32;
+  const net::LinkEstimate link = tables.host.estimate(tables.links.peer(peer));
+  return static_cast<size_t>(seconds(link.round_trip + kOverhead) *
+                             std::min(link.bytes_per_second, kMostBytesPerSecond));
+}
+
 Segment::~Segment() {
   for (const Address address : exits_) tables_.holds.release(kSelf, address);
 }
@@ -44,7 +55,7 @@ bool Segment::suits(PeerId peer, const std::function<bool(const Range&)>& is_com
   size_t missing = 0;
   for (const auto& [key, base] : bases_)
     missing += base.range->is_at(peer) || is_coming(*base.range) ? 0 : base.mentions;
-  return missing * exit_bytes(tables_.options) <= bytes;
+  return missing * exit_bytes(tables_.options) <= plain_bytes;
 }
 
 Segment& Segments::add(RangePointer range, bool is_common) {

@@ -53,6 +53,9 @@ inline size_t exit_bytes(const Options& options) {
   return options.packet_bytes == 0 ? kExitBytes : 1;
 }
 
+// A wait for this peer costs as much as moving so many bytes.
+size_t wait_bytes(const Tables& tables, PeerId peer);
+
 class Segment {
  public:
   enum class State : uint8_t { Growing, Complete, Broken };
@@ -81,15 +84,17 @@ class Segment {
   void add_base(Range& base);
   // Both are in bytes.
   [[nodiscard]] size_t exit_cost() const { return exits_.size() * exit_bytes(tables_.options); }
-  [[nodiscard]] size_t cost() const { return bytes + exit_cost() + evaluation_cost; }
+  [[nodiscard]] size_t cost() const { return plain_bytes + exit_cost() + evaluation_cost; }
   // Whether `peer` has enough of the bases to be better off with this than with a segment of its own.
   [[nodiscard]] bool suits(PeerId peer, const std::function<bool(const Range&)>& is_coming) const;
 
   RangePointer range;
+  PeerId source = kSelf;  // Whose tree this node is in.
   State state = State::Growing;
   bool is_common;  // It may have more readers than one.
   std::vector<std::string> chunks;
   size_t bytes = 0;
+  size_t plain_bytes = 0;      // Of the chunks that have been written or read here, before compression.
   size_t evaluation_cost = 0;  // In bytes that take as long.
   std::vector<heap::Handle> roots;
   std::vector<Subscriber> subscribers;  // Until they are done.

@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "graph/fetching/ahead.h"
+#include "graph/packets/measure.h"
 #include "graph/packets/packet_writer.h"
 #include "graph/segments/segment.h"
 
@@ -60,6 +61,7 @@ class SegmentWriter {
   [[nodiscard]] bool is_between_roots() const { return frames_.size() == 0 && unwritten_bytes_ == 0; }
   [[nodiscard]] size_t spent_bytes() const { return segment_.cost() + writer_.size(); }
   [[nodiscard]] bool should_cut() const;
+  bool is_list_of_large_things(Value value);
   void put_root();
   bool put_stretch(size_t bytes);
   void put_next();
@@ -79,6 +81,7 @@ class SegmentWriter {
   size_t chunk_bytes_;
   size_t most_bytes_;
   PacketWriter writer_{tables_.links, tables_.code};
+  Measure measure_{tables_.directory};
   Scratch<Frame> frames_;
   size_t unwritten_bytes_ = 0;  // Of the last object.
   size_t next_root_ = 0;

@@ -17,10 +17,13 @@ void sweep_all(Range& range, const heap::Collector& collector) {
     if (object.is_immediate()) continue;
     const Value before = object;
     if (!collector.survives(object)) {
+      range.is_intact = false;
       object = {};
       continue;
     }
     ++survivors;
+    // An eviction leaves a placeholder.
+    range.is_intact = range.is_intact && object.is_evaluated();
     has_moved = has_moved || object != before;
     if (collector.is_young(object)) range.young.push_back(&object - range.objects.begin());
   }
@@ -33,7 +36,10 @@ void sweep_young(Range& range, const heap::Collector& collector, ObjectIndex& in
                  size_t indexed) {
   std::erase_if(range.young, [&](uint32_t number) {
     Value& object = range.objects[number];
-    if (!collector.survives(object)) object = {};
+    if (!collector.survives(object)) {
+      range.is_intact = false;
+      object = {};
+    }
     if (number < indexed && !object.is_immediate()) index.set(object, first_id + number);
     return !collector.is_young(object);
   });
@@ -76,6 +82,7 @@ RangePointer Ranges::publish(RangePointer range) {
     found->second->objects = std::move(range->objects);
     found->second->young = std::move(range->young);
     found->second->is_sparse = false;
+    found->second->is_intact = true;
     range = found->second->shared_from_this();
   }
   is_indexed_ = range->is_indexed = false;

@@ -33,6 +33,7 @@ struct Range : std::enable_shared_from_this<Range> {
   std::vector<uint32_t> earlier_ids;
   uint32_t first_id = 0;  // Ids number the objects of all closed ranges.
   bool is_indexed = false;
+  bool is_intact = true;   // None of its objects has been seen to die.
   bool is_sparse = false;  // Most of its objects had died by the last major collection.
 
   [[nodiscard]] bool is_at(PeerId peer) const { return readers.contains(peer); }
