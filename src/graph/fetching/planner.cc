@@ -56,13 +56,14 @@ void Planner::set_budgets(Plan& plan, const Fetch& fetch, Entry entry) {
   plan.budget_bytes = std::min(std::max(fetch.budget_bytes, least_bytes), window_bytes);
   plan.total_bytes = fetch.goes_on ? plan.budget_bytes : window_bytes;
 
-  if (entry == kNoEntry || fetch.goes_on || fetch.order == Order::Spine) return;
+  if (entry == kNoEntry || fetch.budget_bytes >= kLargePacketBytes || fetch.order == Order::Spine) return;
   // What costs less than another round trip goes whole. The measure leaves out addresses.
   const size_t whole_bytes = std::min(kLargePacketBytes, window_bytes / 2);
   const Value subject = tables_.directory.value(entry);
   if (measure_.fits({&subject, 1}, plan.resends ? kNoPeer : plan.reader, Measure::Scope::All, whole_bytes)) {
     plan.budget_bytes =
         std::max(plan.budget_bytes, subject.is_evaluated() || fetch.is_first ? 2 * whole_bytes : 0);
+    plan.total_bytes = std::max(plan.total_bytes, plan.budget_bytes);
     plan.order = Order::DepthFirst;
   }
 }

@@ -15,6 +15,7 @@ constexpr size_t kGrowth = 2;
 constexpr size_t kFirstWaitBytes = 1024;
 constexpr size_t kLeastRequestBytes = size_t{32} << 10;
 constexpr size_t kMostSavedWaits = 64;
+constexpr size_t kMostOwedWaits = 8;
 constexpr size_t kMaxRoots = 2048;
 constexpr size_t kSearchedPerRoot = 8;
 // What it costs to list a root, even in vain.
@@ -46,7 +47,7 @@ void Accounts::add(const std::shared_ptr<Frontier>& frontier) {
 }
 
 void Accounts::earn(Key key, size_t length) {
-  constexpr size_t kElementBytes = 32;
+  constexpr size_t kElementBytes = 64;
   constexpr size_t kMaxDoublings = 20;
   Account& account = accounts_[key];
   const size_t most_bytes = wait_bytes(tables_, key.source);
@@ -63,11 +64,11 @@ void Accounts::add_credit(Key key, size_t bytes) {
   credit_bytes = std::max(credit_bytes, std::min(credit_bytes + static_cast<int64_t>(bytes), most_bytes));
 }
 
-// A reader cannot choose the size of what it is offered, so it owes no more than it could have saved.
+// A dense graph cannot be cut to size, so a debt is no more than could have been saved.
 void Accounts::pay(Key key, size_t bytes) {
   int64_t& credit_bytes = accounts_[key].credit_bytes;
   credit_bytes = std::max(credit_bytes - static_cast<int64_t>(bytes),
-                          -static_cast<int64_t>(wait_bytes(tables_, key.source)));
+                          -static_cast<int64_t>(kMostOwedWaits * wait_bytes(tables_, key.source)));
 }
 
 void Accounts::start_again(Key key) {

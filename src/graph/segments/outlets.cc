@@ -14,6 +14,8 @@ namespace {
 // Each node sends a large segment to so many readers.
 constexpr size_t kFanOut = 2;
 constexpr size_t kMaxChain = 8;
+// A segment goes to all its readers directly while that takes less than one part in so many of a wait.
+constexpr size_t kDirectShare = 4;
 // A segment is worth taking for one part in so many of it.
 constexpr size_t kUsedShare = 4;
 
@@ -93,7 +95,7 @@ PeerId Outlets::sender_for(const Segment& segment, PeerId reader) const {
   const size_t bytes =
       &segment == written_ ? std::max(2 * segment.bytes, written_allowance_bytes_) : segment.bytes;
   const size_t hop_bytes = wait_bytes(tables_, reader) + 1;
-  if ((place + 1) * bytes <= hop_bytes) return kSelf;
+  if ((place + 1) * bytes <= hop_bytes / kDirectShare) return kSelf;
   const size_t chain = std::min(bytes / hop_bytes, kMaxChain);
   if (place < chain) return place == 0 ? kSelf : segment.takers[place - 1];
   if (place < 2 * chain) return segment.takers[place - chain];

@@ -17,7 +17,7 @@ size_t wait_bytes(const Tables& tables, PeerId peer) {
   // Besides the round trip: a turn at each end, and the packet.
   constexpr Duration kOverhead = 1ms;
   // No link is faster than packing and unpacking are.
-  constexpr double kMostBytesPerSecond = 100e6;
+  constexpr double kMostBytesPerSecond = 120e6;
   if (tables.options.packet_bytes != 0) return 4 * tables.options.packet_bytes + 32;
   const net::LinkEstimate link = tables.host.estimate(tables.links.peer(peer));
   return static_cast<size_t>(seconds(link.round_trip + kOverhead) *

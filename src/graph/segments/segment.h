@@ -53,6 +53,12 @@ inline size_t exit_bytes(const Options& options) {
   return options.packet_bytes == 0 ? kExitBytes : 1;
 }
 
+// And each object, whatever its size, as so many.
+inline size_t object_bytes(const Options& options) {
+  constexpr size_t kObjectBytes = 8;
+  return options.packet_bytes == 0 ? kObjectBytes : 0;
+}
+
 // A wait for this peer costs as much as moving so many bytes.
 size_t wait_bytes(const Tables& tables, PeerId peer);
 
@@ -84,7 +90,10 @@ class Segment {
   void add_base(Range& base);
   // Both are in bytes.
   [[nodiscard]] size_t exit_cost() const { return exits_.size() * exit_bytes(tables_.options); }
-  [[nodiscard]] size_t cost() const { return plain_bytes + exit_cost() + evaluation_cost; }
+  [[nodiscard]] size_t cost() const {
+    return plain_bytes + range->objects.size() * object_bytes(tables_.options) + exit_cost() +
+           evaluation_cost;
+  }
   // Whether `peer` has enough of the bases to be better off with this than with a segment of its own.
   [[nodiscard]] bool suits(PeerId peer, const std::function<bool(const Range&)>& is_coming) const;
 

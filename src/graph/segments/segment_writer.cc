@@ -35,7 +35,7 @@ SegmentWriter::SegmentWriter(Tables& tables, Segment& segment, Plan plan)
 
 bool SegmentWriter::should_cut() const {
   const size_t spent = spent_bytes();
-  if (spent >= most_bytes_) return true;
+  if (segment_.plain_bytes + segment_.exit_cost() >= most_bytes_) return true;
   const size_t most_exits = spent / (kCutShare * exit_bytes(tables_.options));
   if (spent < plan_.allowance_bytes || frames_.size() > most_exits) return false;
   size_t exits = 0;
