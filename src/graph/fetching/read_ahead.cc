@@ -43,8 +43,8 @@ void note_miss(Placeholders& placeholders, Placeholder& record) {
     record.wish = {.budget_bytes = (bytes < kSlowGrowthBytes ? 1 : 2) * bytes,
                    .extras = frontier.members.size(),
                    .goes_on = true};
-  } else if (record.is_ready() && !is_in_order) {
-    record.wish = {.budget_bytes = kProbeBytes, .order = Order::BreadthFirst};
+  } else if (record.is_ready()) {
+    record.wish = is_in_order ? Wish{kFirstPacketBytes, extras} : Wish{kProbeBytes, 0, Order::BreadthFirst};
   } else {
     const bool is_probe =
         !is_in_order && frontier.bytes > 0 && bytes < kSlowGrowthBytes && frontier.order != Order::Spine;
