@@ -12,7 +12,7 @@ constexpr Duration kReleaseDelay = 50ms;
 constexpr Duration kWatchLinger = 500ms;
 constexpr Duration kSuspicion = 30s;
 
-enum class Who : uint8_t { Sender, Receiver, Other };
+enum class Who : uint8_t { Sender, Receiver, Other, Remembered, Again };
 
 }  // namespace
 
@@ -32,9 +32,12 @@ size_t Links::window_bytes(PeerId id) const {
 }
 
 void Links::write_peer(ByteWriter& out, PeerId id, PeerId other) const {
-  const Who who = id == kSelf && other != kNoPeer ? Who::Sender : (id == other ? Who::Receiver : Who::Other);
+  Who who = id == kSelf && other != kNoPeer ? Who::Sender : (id == other ? Who::Receiver : Who::Other);
+  // A message of holds or releases names the same origin again and again.
+  if (who == Who::Other && other != kNoPeer && &out == &links_[other].outbox)
+    who = std::exchange(links_[other].last_written, id) == id ? Who::Again : Who::Remembered;
   out.byte(static_cast<uint8_t>(who));
-  if (who == Who::Other) peer(id).write(out);
+  if (who == Who::Other || who == Who::Remembered) peer(id).write(out);
 }
 
 PeerId Links::read_peer(ByteReader& in, PeerId other) {
@@ -45,6 +48,10 @@ PeerId Links::read_peer(ByteReader& in, PeerId other) {
       return kSelf;
     case Who::Other:
       return id_of(net::Peer::read(in));
+    case Who::Remembered:
+      return last_read_ = id_of(net::Peer::read(in));
+    case Who::Again:
+      return last_read_;
   }
   throw Error("malformed graph message: a bad peer");
 }
@@ -87,6 +94,7 @@ ByteWriter& Links::add(PeerId to, Item item) {
   Link& link = links_[to];
   if (link.outbox.size() == 0) {
     link.outbox.byte(kWireVersion);
+    link.last_written = kNoPeer;
     if (item >= Item::Hold) filled_.push_back(to);
   }
   if (item < Item::Hold && !std::exchange(link.is_urgent, true)) urgent_.push_back(to);

@@ -83,6 +83,7 @@ class Links {
     net::Peer peer;
     ByteWriter outbox;
     Time suspected_until{};
+    mutable PeerId last_written = kNoPeer;  // Of the other peers that the outbox names.
     uint32_t uses = 0;
     bool is_urgent = false;
     bool is_watched = false;
@@ -99,6 +100,7 @@ class Links {
   std::vector<PeerId> urgent_;
   std::vector<PeerId> filled_;
   std::vector<PeerId> watched_;
+  PeerId last_read_ = kSelf;  // Likewise, in the message being read.
   Time flush_at_ = kNever;
   Time unwatch_at_ = kNever;
 };
