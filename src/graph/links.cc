@@ -58,11 +58,12 @@ PeerId Links::read_peer(ByteReader& in, PeerId other) {
 
 void Links::write_address(ByteWriter& out, Address address, PeerId other) const {
   write_peer(out, address.origin, other);
-  out.varint(address.slot);
+  out.varint(address.wire_slot());
 }
 
 Address Links::read_address(ByteReader& in, PeerId other) {
-  const Address address{read_peer(in, other), in.varint()};
+  const PeerId origin = read_peer(in, other);
+  const Address address = Address::from_wire(origin, in.varint());
   if (!address.is_valid()) throw Error("malformed graph message: a bad slot");
   return address;
 }
@@ -72,7 +73,7 @@ void Links::write_addresses(ByteWriter& out, std::span<const Address> addresses,
   out.varint(addresses.size());
   Address last;
   for (const Address address : addresses) {
-    const bool is_near = address.origin == last.origin && address.slot != last.slot;
+    const bool is_near = address.is_near(last) && address != last;
     out.signed_varint(is_near ? static_cast<int64_t>(address.slot - last.slot) : 0);
     if (!is_near) write_address(out, address, other);
     last = address;

@@ -48,7 +48,8 @@ PeerId PacketReader::read_peer(ByteReader& in) {
 }
 
 Address PacketReader::read_address(ByteReader& in) {
-  const Address address{read_peer(in), in.varint()};
+  const PeerId origin = read_peer(in);
+  const Address address = Address::from_wire(origin, in.varint());
   if (!address.is_valid()) malformed("a bad address");
   return address;
 }

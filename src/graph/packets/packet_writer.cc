@@ -24,13 +24,13 @@ void PacketWriter::put_head(Order order, size_t roots) {
 void PacketWriter::start_extra(Address address) {
   put_op(1);
   put_peer(address.origin);
-  put_varint(address.slot);
+  put_varint(address.wire_slot());
 }
 
 void PacketWriter::start_names(uint64_t first_slot) {
   put_op(0);
   put_peer(kSelf);
-  put_varint(first_slot);
+  put_varint(Address{kSelf, first_slot}.wire_slot());
   last_named_ = 0;
 }
 
@@ -78,10 +78,10 @@ void PacketWriter::put_peer(PeerId peer) {
 }
 
 void PacketWriter::put_relative(Address address, uint8_t near_op, uint8_t far_op) {
-  if (address.origin != next_.origin) {
+  if (!address.is_near(next_)) {
     put_op(far_op);
     put_peer(address.origin);
-    return put_varint(address.slot);
+    return put_varint(address.wire_slot());
   }
   Pen pen = open(1 + Pen::kMaxVarintBytes);
   pen.byte(near_op);
