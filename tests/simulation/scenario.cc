@@ -284,6 +284,9 @@ std::string Scenario::check_counters() const {
   const store::Stats& stats = verdict_.stats;
   if (stats.max_block_sends() > node::BlockExchange::kMaxCopies) return "a block was sent too often";
   if (verdict_.faults > 0) return "";
+  // What is taken back from a borrower is evaluated again, as after a fault.
+  const auto taken_back = stats.more().find("loans_taken_back");
+  if (taken_back != stats.more().end() && taken_back->second > 0 && stats.restarts() == 0) return "";
   if (const std::optional<std::string> line = repeated_entry(stats.log(), has_shed_))
     return fmt::format("without a fault, '{}' was logged twice", *line);
   if (stats.repairs() + stats.restarts() + stats.duplicate_evaluations() == 0) return "";
