@@ -30,7 +30,7 @@ USERS = ("first", "second")
 
 def run(options, history):
     chance = random.Random(options.seed)
-    lab = Lab(options.folder, options.nodes, options.node_memory, history)
+    lab = Lab(options.folder, options.nodes, options.threads.split(","), options.node_memory, history)
     for member in lab.members:
         member.start()
     tasks = choose_tasks(lab.operator, chance, options)
@@ -64,6 +64,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
     parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--threads", default="3,1", metavar="T,...", help="of the nodes, in turn")
     parser.add_argument("--node-memory", default="2G")
     parser.add_argument("--calm", type=float, default=3, help="seconds of load before the first fault")
     parser.add_argument("--decks", type=int, default=1, help="how many times each kind of fault happens")

@@ -4,6 +4,7 @@ It must be made inside ISOLATE, whose namespaces hold every link, mount and proc
 caller's namespace has the bridge, and is where the clients are.
 """
 
+import itertools
 import os
 import signal
 import subprocess
@@ -136,7 +137,7 @@ class Member:
 
 
 class Lab:
-    def __init__(self, folder: Path, nodes, node_memory, history):
+    def __init__(self, folder: Path, nodes, threads, node_memory, history):
         self.folder, self.history = folder, history
         self.operator = Lazuli(LAZULI_CLUSTER=folder)
         self.cut_since = None
@@ -145,8 +146,9 @@ class Lab:
         system("ip", "link", "set", "switch", "up")
         system("nft", FILTER)
         self.replicas = [Member(self, f"replica{index}", f"10.0.0.{10 + index}", ["replica"]) for index in range(3)]
-        node_words = ["node", "--single", "--node-memory", node_memory]
-        self.nodes = [Member(self, f"node{index}", f"10.0.0.{20 + index}", node_words) for index in range(nodes)]
+        node_words = ["node", "--single", "--node-memory", node_memory, "--threads"]
+        self.nodes = [Member(self, f"node{index}", f"10.0.0.{20 + index}", [*node_words, count])
+                      for index, count in zip(range(nodes), itertools.cycle(threads))]
         self.members = self.replicas + self.nodes
         self.entrances = {member.host: member.enter for member in self.members} | {CLIENT_HOST: []}
         self.operator.ok("cluster", "init", folder, "--replicas",
