@@ -89,7 +89,8 @@ void RootJob::pulse(Time now) {
   tree().pulse(now);
   const wire::Tally tally = total(now);
   context().store.report(job_, tally.stats(), tally.progress());
-  if (pulses_until_trace_ == 0 || --pulses_until_trace_ > 0) return;
+  if (pulses_until_trace_ == 0) return;
+  if (--pulses_until_trace_ > 0) return;
   tree().set_wants_timelines(false);
   context().store.give_trace(job_, render_trace(tally, executable_));
 }

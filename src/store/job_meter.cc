@@ -40,7 +40,9 @@ std::optional<std::string> JobMeter::excess() const {
 
 Duration JobMeter::time_left(Duration at_most) const {
   const double left = limits_.seconds() - spent_.seconds();
-  if (left <= 0 || left >= seconds(at_most)) return at_most;
+  // A client may send any number, or NaN.
+  const bool is_near = left > 0 && left < seconds(at_most);
+  if (!is_near) return at_most;
   return kLeastTimeLeft + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(left));
 }
 

@@ -72,8 +72,8 @@ def test_a_running_job_and_a_cancelled_one_have_timelines(cluster):
     try:
         wait_for(lambda: cluster.status(job)["stats"]["nodes_used"] == 8, "the job to spread")
         assert len(tracks()) == 8
-        assert all(node["threads"] == 1 and node["memory_bytes"] > 0 for node in wait_for(
-            lambda: [node for node in json.loads(cluster.ok("cluster", "nodes", "--json")) if node["load"] > 0], "load"))
+        wait_for(lambda: all(node["threads"] == 1 and node["load"] > 0 and node["memory_bytes"] > 0
+                             for node in json.loads(cluster.ok("cluster", "nodes", "--json"))), "every node's load")
     finally:
         cluster.ok("cancel", job)
     assert len(tracks()) > 1

@@ -11,7 +11,7 @@ from programs import LAZULI
 PRELUDE = """set -eux
 ip link set lo up
 until_true() { until "$@"; do sleep 0.05; done; }
-disks() { for r in 0 1 2; do mkdir -p lab/data/replica$r; mount -t tmpfs -o "size=$1" none lab/data/replica$r; shift; done; }
+disks() { for at in lab/data/replica{0,1,2}; do mkdir -p $at; mount -t tmpfs -o "size=$1" none $at; shift; done; }
 free_mb() { df -m --output=avail "lab/data/replica$1" | tail -1; }
 has_free() { [ "$(free_mb "$1")" -ge "$2" ]; }
 export LAZULI_CLUSTER=$PWD/lab

@@ -18,7 +18,7 @@ std::string acting_user(const net::Identity& identity, const std::string& named)
 class UserService {
  public:
   UserService(Ledger& ledger, Merger& merger, Quorum& quorum, WallClock clock)
-      : ledger_(ledger), merger_(merger), quorum_(quorum), clock_(clock) {}
+      : ledger_(ledger), merger_(merger), quorum_(quorum), clock_(std::move(clock)) {}
 
   // Refuses a credential that this replica knows to be revoked. That is quick, and grants nothing.
   void screen(const net::Identity& identity);
