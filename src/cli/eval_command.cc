@@ -2,6 +2,7 @@
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/streams.h"
+#include "code/code_place.h"
 #include "code/compile.h"
 #include "code/loader.h"
 #include "machine/standalone.h"
@@ -49,7 +50,8 @@ code::Executable build(const EvalOptions& options) {
 
 void evaluate(const EvalOptions& options, const Arguments& arguments) {
   const Time start = now();
-  const Header entry = code::Loader::instance().load(build(options));
+  const code::Executable executable = build(options);
+  const Header entry = code::Loader::instance().load(executable);
   const Time compiled = now();
   machine::Options settings{.arguments = arguments};
   settings.heap.nursery_bytes = options.nursery_bytes;
@@ -60,7 +62,12 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
     settings.files.push_back(name);
     streams.files.push_back(stream.get());
   }
-  const heap::Statistics heap = machine::evaluate(entry, std::move(settings), streams);
+  heap::Statistics heap;
+  try {
+    heap = machine::evaluate(entry, std::move(settings), streams);
+  } catch (const heap::OutOfMemory& error) {
+    throw heap::OutOfMemory("{}", code::name_places(error.what(), executable));
+  }
   if (!options.stats) return;
   fmt::print(stderr,
              "compile_seconds {:.4f}\nrun_seconds {:.4f}\ncollection_seconds {:.4f}\nallocated_bytes {}\n"

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "code/code_place.h"
 #include "machine/attempt.h"
 #include "machine/registers.h"
 
@@ -63,8 +64,9 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
   self.stack_bytes += task.stack.bytes() - bytes_before;
   if (const size_t most_bytes = std::min(heap_.limit_bytes(), Stack::kMaxBytes);
       task.stack.bytes() > most_bytes) {
-    const std::string message = fmt::format(
-        "out of memory: the job needs more than its limit of {} MiB, for one recursion", most_bytes >> 20);
+    const std::string message =
+        fmt::format("out of memory: the job needs more than its limit of {} MiB, for one recursion in {}",
+                    most_bytes >> 20, code::place_marker(task.stack.code_address()));
     self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Memory, message));
   }
   if (!self.output.empty()) {

@@ -14,6 +14,8 @@ class Sequence {
 
   // One run of the task that is next. Only the root's end is Finished or Failed.
   Outcome run();
+  // Where the root task has got to.
+  [[nodiscard]] uint32_t code_address() const { return machine_.task(root_).stack.code_address(); }
 
  private:
   struct Attempt {

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/memory.h"
+#include "machine/heap_summary.h"
 #include "machine/input.h"
 #include "machine/sequence.h"
 
@@ -87,7 +88,8 @@ heap::Statistics evaluate(Header entry, Options options, const Streams& streams)
       throw Error("{}", message_of(outcome.value));
     }
     if (machine.heap().statistics().live_bytes + machine.stack_bytes() > limit_bytes) {
-      throw heap::OutOfMemory("out of memory: the program holds more than {} MiB", limit_bytes >> 20);
+      throw heap::OutOfMemory("out of memory: the program holds more than {} MiB{}", limit_bytes >> 20,
+                              summarise_heap(machine, sequence.code_address()));
     }
   }
 }

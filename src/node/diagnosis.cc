@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "node/code_place.h"
+#include "code/code_place.h"
 #include "node/timeline.h"
 
 namespace lazuli::node {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "code/code_place.h"
 #include "code/loader.h"
-#include "node/code_place.h"
 
 namespace lazuli::node {
 namespace {
@@ -462,7 +462,7 @@ void Evaluation::count(wire::Tally& tally) {
   (*stats.mutable_more())["max_pause_seconds"] = seconds(pauses_.total());
   tally.clear_waits();
   for (const auto& [address, time] : waits_)
-    (*tally.mutable_waits())[place_in_code(address)] += seconds(time);
+    (*tally.mutable_waits())[code::place_in_code(address)] += seconds(time);
 
   const sched::TopSparks::Counts top = keeper_.count_top_sparks();
   tally.mutable_progress()->set_top_sparks(top.made);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "code/code_place.h"
 #include "code/loader.h"
 #include "node/diagnosis.h"
 #include "node/tally.h"
@@ -168,7 +169,7 @@ void RootJob::on_tree_ended(Time now) {
         return store.abandon_crowded(job_, stats, tally.progress());
       // A repair can need more memory than the program does, as when it makes a stream again.
       if (stats.repairs() > 0 && !is_past_limit_) return store.abandon(job_);
-      return store.fail(job_, store::Blame::kCluster, ending_->message, stats,
+      return store.fail(job_, store::Blame::kCluster, code::name_places(ending_->message, executable_), stats,
                         render_trace(tally, executable_));
     case Ending::Kind::kLost:
       return store.abandon(job_);

@@ -6,8 +6,8 @@
 #include <mutex>
 #include <utility>
 
+#include "code/code_place.h"
 #include "heap/world.h"
-#include "node/code_place.h"
 
 namespace lazuli::node {
 
@@ -119,7 +119,7 @@ wire::Timeline Timeline::Lane::encode(const std::string& name) const {
     out.add_communicating(thousandths(Activity::kCommunicating));
     out.add_waiting_for_data(thousandths(Activity::kWaitingForData));
     out.add_waiting_for_turn(thousandths(Activity::kWaitingForTurn));
-    out.add_places(one.address == 0 ? 0 : place_in_code(one.address));
+    out.add_places(one.address == 0 ? 0 : code::place_in_code(one.address));
   }
   return out;
 }

@@ -9,7 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "node/code_place.h"
+#include "code/code_place.h"
 #include "node/timeline.h"
 
 namespace lazuli::node {

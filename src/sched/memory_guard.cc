@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "machine/heap_summary.h"
+
 namespace lazuli::sched {
 namespace {
 
@@ -135,11 +137,16 @@ void MemoryGuard::deposit(size_t limit_bytes) {
 
 void MemoryGuard::make_room(size_t limit_bytes, Time now) {
   constexpr double kBytesPerMiB = 1 << 20;
-  const std::string message =
-      fmt::format("out of memory: the job needs more than its limit of {:.0f} MiB on one node",
-                  static_cast<double>(limit_bytes) / kBytesPerMiB);
   collect(now);
+  if (used_bytes() <= limit_bytes) return;
   Tasks& tasks = scheduler_.tasks();
+  const std::vector<TaskRecord*> suspects = tasks.hoarders();
+  const uint32_t running = suspects.empty() ? scheduler_.code_address().value_or(0)
+                                            : machine_.task(suspects.front()->id).stack.code_address();
+  const std::string message = fmt::format(
+      "out of memory: the job needs more than its limit of {:.0f} MiB on one node{}",
+      static_cast<double>(limit_bytes) / kBytesPerMiB, machine::summarise_heap(machine_, running));
+  scheduler_.settle(now);  // The summary has collected.
   while (used_bytes() > limit_bytes) {
     const std::vector<TaskRecord*> hoarders = tasks.hoarders();
     if (hoarders.empty() || tasks.hoard_bytes(*hoarders.front()) < limit_bytes / 32) {

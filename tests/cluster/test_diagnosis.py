@@ -71,3 +71,13 @@ def test_a_job_that_runs_out_of_time_still_leaves_its_trace(cluster, program, tm
     source = program(f"{HEAD}main = print (slow 99)\n")
     assert "out of time" in cluster.fails(1, "run", "--time-limit=1", "--trace", tmp_path / "trace", source)
     assert "Main.slow" in (tmp_path / "trace").read_text()
+
+
+@pytest.mark.parametrize("command", [["eval"], ["run", "--threads=2"]])
+def test_out_of_memory_says_what_filled_it(lazuli, program, command):
+    source = program("import qualified Data.Map as M\nimport Data.List\n"
+                     "{-# NOINLINE tally #-}\ntally :: [Int] -> M.Map Int Int\n"
+                     "tally xs = foldl' (\\m x -> M.insertWith (\\a b -> gcd a b + 1) (x `mod` 9) x m) M.empty xs\n"
+                     "main = readLn >>= \\n -> print (sum (tally [1 .. n]))\n")
+    message = lazuli.fails(1, *command, "--memory=50M", source, input=b"100000000")
+    assert "%  unevaluated expressions from `Main.tally`" in message, message

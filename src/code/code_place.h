@@ -3,15 +3,20 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "code/executable.h"
 
-namespace lazuli::node {
+namespace lazuli::code {
 
 // The start of the block's hash, and an offset. 0 for an address outside the mapped blocks.
 uint64_t place_in_code(uint32_t address);
 
 // The top-level function there, such as "Main.search", or an empty name.
-std::string function_at(uint64_t place, const code::Executable& executable);
+std::string function_at(uint64_t place, const Executable& executable);
 
-}  // namespace lazuli::node
+// Stands for the function at an address, in a message from a node that may not have the names.
+std::string place_marker(uint32_t address);
+std::string name_places(std::string_view message, const Executable& executable);
+
+}  // namespace lazuli::code
