@@ -67,15 +67,21 @@ def stress(shape, nursery, numbers, options):
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="lazuli-stress-")), LAZULI_NURSERY_BYTES=nursery)
     problems = []
 
+    def report(problem):
+        problems.append(problem)
+        print(f"{shape}, nursery {nursery}, in {cluster.folder}: {problem}", flush=True)
+
     def run(number):
         if len(problems) < 3 and (problem := check(cluster, number, options.time_limit)):
-            problems.append(problem)
-            print(f"{shape}, nursery {nursery}, in {cluster.folder}: {problem}", flush=True)
+            report(problem)
 
     try:
         cluster.up("--nodes", nodes, "--threads", threads)
         with ThreadPoolExecutor(options.jobs) as pool:
             list(pool.map(run, numbers))
+        # A repair would hide this.
+        for name in [name for name in cluster.members() if "malformed" in cluster.log(name)]:
+            report(f"{name} was sent something malformed")
     finally:
         cluster.down()
     if not problems:
