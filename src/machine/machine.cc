@@ -155,17 +155,26 @@ void Machine::mark_dirty(Evaluator& self, TaskId id) {
   if (!std::exchange(tasks_[id].is_dirty, true)) self.dirty.push_back(id);
 }
 
-// What the last collection promoted is known only now.
+// What the last collection promoted is known only now. It is shared out by what each evaluator's roots led
+// to.
 void Machine::credit_promotions() {
   const uint64_t total_bytes = heap_.statistics().promoted_bytes;
-  const uint64_t bytes = total_bytes - std::exchange(credited_bytes_, total_bytes);
-  for (const TaskId id : promoters_) {
-    if (std::exchange(tasks_[id].is_promoter, false)) tasks_[id].promoted_bytes += bytes / promoters_.size();
+  const auto bytes = static_cast<double>(total_bytes - std::exchange(credited_bytes_, total_bytes));
+  const auto weight = [&](const Promoter& promoter) {
+    return 1.0 + static_cast<double>(heap_.copied_words(promoter.evaluator));
+  };
+  double weights = 0;
+  for (const Promoter& promoter : promoters_) weights += weight(promoter);
+  for (const Promoter& promoter : promoters_) {
+    Task& task = tasks_[promoter.id];
+    if (std::exchange(task.is_promoter, false))
+      task.promoted_bytes += static_cast<uint64_t>(bytes * weight(promoter) / weights);
   }
   promoters_.clear();
-  for (const auto& evaluator : evaluators_) {
-    Task* const task = std::exchange(evaluator->task, nullptr);
-    if (task != nullptr && !std::exchange(task->is_promoter, true)) promoters_.push_back(evaluator->current);
+  for (size_t index = 0; index < evaluators_.size(); ++index) {
+    Task* const task = std::exchange(evaluators_[index]->task, nullptr);
+    if (task != nullptr && !std::exchange(task->is_promoter, true))
+      promoters_.push_back({evaluators_[index]->current, index});
   }
 }
 

@@ -161,6 +161,12 @@ class Machine : private heap::Roots {
   [[nodiscard]] bool has_output() const { return has_output_; }
 
  private:
+  // A task that ran just before the last collection.
+  struct Promoter {
+    TaskId id;
+    size_t evaluator;
+  };
+
   friend Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept;
 
   [[nodiscard]] Evaluator& self() const { return *evaluators_[heap::this_evaluator()]; }
@@ -211,7 +217,7 @@ class Machine : private heap::Roots {
   heap::Region constants_;
   mutable Cells cells_;
   uint64_t credited_bytes_ = 0;
-  std::vector<TaskId> promoters_;  // The tasks that ran just before the last collection.
+  std::vector<Promoter> promoters_;
   std::atomic<bool> has_output_ = false;
 
   alignas(64) SpinLock remotes_lock_;
