@@ -17,3 +17,18 @@ A fork copies page tables, and every page that the node writes afterwards faults
 0.1 s or more go aside, by a rough rule on the operands' sizes. The test is made only on the path that already calls GMP.
 
 What is left: the kernel shares the core between the node and the side process, so such a job can get more than its share.
+
+## With several threads
+
+A tenth of a second without a safe point now stops every thread of the job, at the next collection. So from 2 ms an operation goes
+to a thread, on copies of its operands (0c3c239). It cannot be stopped, but it ends within 0.1 s. Longer ones are still forked, and get copies
+too, since a fork no longer sees the heaps: otherwise every thread would fault on every page that it wrote afterwards.
+
+Short operations had the opposite trouble: the way into the runtime cost more than the work. Each now has its own handler (4ecfc29). For 20
+million steps on one busy core:
+
+| Loop | GHC | Before | After |
+| --- | --- | --- | --- |
+| Squaring modulo 2^61 - 1 | 1.50 s | 2.12 s | 0.88 s |
+| Setting and testing 200 bits | 1.21 s | 1.34 s | 0.78 s |
+| Sums up to 2^200 | 0.64 s | 1.08 s | 0.56 s |
