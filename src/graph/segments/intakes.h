@@ -56,7 +56,8 @@ class Intakes {
     uint64_t lineage = 0;
     std::vector<Id> awaited;
     size_t intakes = 0;  // That are open.
-    bool has_gained = false;
+    Time asked_at;
+    size_t gained_bytes = 0;
   };
   // Of one segment.
   struct Intake {

@@ -1,6 +1,7 @@
 #include "graph/segments/segment_writer.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace lazuli::graph {
@@ -50,6 +51,7 @@ std::string SegmentWriter::write_chunk() {
     if (must_evaluate()) return {};
     if (!is_cut_ && spent_bytes() >= next_look) {
       is_cut_ = should_cut();
+      if (is_scattered()) scout();
       next_look = spent_bytes() + kStretchBytes;
     } else if (unwritten_bytes_ > 0) {
       put_piece(chunk_end_ - spent_bytes());
@@ -60,6 +62,49 @@ std::string SegmentWriter::write_chunk() {
     }
   }
   return writer_.take_chunk();
+}
+
+// Whether the last objects lay far apart. A major collection leaves a dense chunk in the order of its making.
+bool SegmentWriter::is_scattered() const {
+  constexpr size_t kLooked = 32;
+  constexpr uint64_t kNearBytes = 512;
+  if (range_.objects.size() <= kLooked) return false;
+  size_t far = 0;
+  for (const Value* object = range_.objects.end() - kLooked; object != range_.objects.end(); ++object)
+    far += object->bits - object[-1].bits + kNearBytes > 2 * kNearBytes ? 1 : 0;
+  return 4 * far > kLooked;
+}
+
+// A depth-first walk waits for one cache miss at a time. This goes breadth-first over what comes next, with
+// many.
+void SegmentWriter::scout() {
+  constexpr size_t kObjects = 768;
+  constexpr size_t kInFlight = 12;
+  constexpr size_t kMaxFields = 32;
+  std::array<Value, kObjects + kMaxFields + 1> queue;
+  size_t head = 0;
+  size_t tail = 0;
+  const auto push = [&](Value value) {
+    queue[tail] = value;
+    __builtin_prefetch(value.object());
+    tail += value.is_immediate() ? 0 : 1;
+  };
+  const Frame* frame = frames_.end();
+  Frame seeds{};
+  for (size_t looks = 0; tail < kObjects && looks < 2 * kObjects; ++looks) {
+    if (seeds.next == seeds.end && frame != frames_.begin()) seeds = *--frame;
+    if (tail - head < kInFlight && seeds.next < seeds.end) {
+      push(range_.objects[seeds.number].pointer(seeds.next++));
+      continue;
+    }
+    if (head == tail) return;
+    const Value value = queue[head++];
+    const Header header = value.header();
+    const bool leads_on =
+        value.is_evaluated() ? !header.has_marks() || !has_mark(header, Mark::Sealed) : header.is_link();
+    const size_t count = leads_on ? std::min(header.pointer_count(), kMaxFields) : 0;
+    for (size_t field = 0; field < count; ++field) push(value.pointer(field));
+  }
 }
 
 bool SegmentWriter::should_evaluate() {

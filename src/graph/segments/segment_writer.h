@@ -62,6 +62,8 @@ class SegmentWriter {
   [[nodiscard]] size_t spent_bytes() const { return segment_.cost() + writer_.size(); }
   [[nodiscard]] bool should_cut() const;
   bool is_list_of_large_things(Value value);
+  [[nodiscard]] bool is_scattered() const;
+  void scout();
   void put_root();
   bool put_stretch(size_t bytes);
   void put_next();
