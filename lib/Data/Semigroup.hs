@@ -24,7 +24,7 @@ mtimesDefault n x = if n == 0 then mempty else stimes n x
 
 -- | Compared by its first field alone.
 data Arg a b = Arg a b
-  deriving (Show, Read)
+  deriving (Show, Read, Functor, Foldable, Traversable)
 
 type ArgMin a b = Min (Arg a b)
 
@@ -38,14 +38,12 @@ instance Ord a => Ord (Arg a b) where
   min x@(Arg a _) y@(Arg b _) = if a <= b then x else y
   max x@(Arg a _) y@(Arg b _) = if a >= b then x else y
 
-instance Functor (Arg a) where
-  fmap f (Arg a b) = Arg a (f b)
-
 instance (NFData a, NFData b) => NFData (Arg a b) where
   rnf (Arg a b) = rnf a `seq` rnf b
 
 newtype Min a = Min {getMin :: a}
-  deriving (Eq, Ord, Show, Read, Bounded)
+  deriving (Eq, Ord, Show, Read, Bounded, Functor, Foldable, Traversable)
+  deriving newtype (Enum, Num)
 
 instance Ord a => Semigroup (Min a) where
   Min a <> Min b = Min (min a b)
@@ -53,14 +51,12 @@ instance Ord a => Semigroup (Min a) where
 instance (Ord a, Bounded a) => Monoid (Min a) where
   mempty = maxBound
 
-instance Functor Min where
-  fmap f (Min a) = Min (f a)
-
 instance NFData a => NFData (Min a) where
   rnf (Min a) = rnf a
 
 newtype Max a = Max {getMax :: a}
-  deriving (Eq, Ord, Show, Read, Bounded)
+  deriving (Eq, Ord, Show, Read, Bounded, Functor, Foldable, Traversable)
+  deriving newtype (Enum, Num)
 
 instance Ord a => Semigroup (Max a) where
   Max a <> Max b = Max (max a b)
@@ -68,32 +64,25 @@ instance Ord a => Semigroup (Max a) where
 instance (Ord a, Bounded a) => Monoid (Max a) where
   mempty = minBound
 
-instance Functor Max where
-  fmap f (Max a) = Max (f a)
-
 instance NFData a => NFData (Max a) where
   rnf (Max a) = rnf a
 
 newtype First a = First {getFirst :: a}
-  deriving (Eq, Ord, Show, Read, Bounded)
+  deriving (Eq, Ord, Show, Read, Bounded, Functor, Foldable, Traversable)
+  deriving newtype (Enum)
 
 instance Semigroup (First a) where
   a <> _ = a
-
-instance Functor First where
-  fmap f (First a) = First (f a)
 
 instance NFData a => NFData (First a) where
   rnf (First a) = rnf a
 
 newtype Last a = Last {getLast :: a}
-  deriving (Eq, Ord, Show, Read, Bounded)
+  deriving (Eq, Ord, Show, Read, Bounded, Functor, Foldable, Traversable)
+  deriving newtype (Enum)
 
 instance Semigroup (Last a) where
   _ <> b = b
-
-instance Functor Last where
-  fmap f (Last a) = Last (f a)
 
 instance NFData a => NFData (Last a) where
   rnf (Last a) = rnf a

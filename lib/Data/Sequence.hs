@@ -58,10 +58,10 @@ pattern xs :|> x <- (viewr -> xs :> x)
     xs :|> x = xs |> x
 
 data ViewL a = EmptyL | a :< Seq a
-  deriving (Eq, Ord, Show)
+  deriving (Eq, Ord, Show, Functor, Foldable, Traversable)
 
 data ViewR a = EmptyR | Seq a :> a
-  deriving (Eq, Ord, Show)
+  deriving (Eq, Ord, Show, Functor, Foldable, Traversable)
 
 instance Eq a => Eq (Seq a) where
   a == b = size a == size b && compareItems (\x y -> if x == y then EQ else LT) a b == EQ

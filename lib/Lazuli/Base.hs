@@ -144,3 +144,8 @@ instance Same a Char => IsString [a] where
 class Same a b | a -> b, b -> a
 
 instance Same a a
+
+-- | The solver decides which types it holds for, and gives them all this instance.
+class Coercible a b
+
+instance Coercible a b

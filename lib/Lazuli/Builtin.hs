@@ -7,7 +7,7 @@ module Lazuli.Builtin
   , Num (..), Fractional (..), Monad (..), MonadFail (..)
   , build, augment, foldr, oneShot, map, error, otherwise, not, (&&), (.), seq
   , showParen, showString, readParen, readsField, afterLexemes
-  , Maybe (..), Functor (fmap), Applicative (pure, (<*>)), Located, fromString
+  , Maybe (..), Functor (fmap), Applicative (pure, (<*>)), Located, Coercible, fromString
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger
   ) where
 

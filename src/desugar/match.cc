@@ -283,13 +283,18 @@ Alt Matcher::match_fields(Subjects rest, Rows rows, Exit& exit) {
     boxed[i] = fields[i]->rep == Rep::Pointer ? fields[i] : program_.new_var(fields[i]->name);
   }
   rest.insert(rest.end(), boxed.rbegin(), boxed.rend());
-  for (Row& row : rows)
+  std::vector<const Pattern*> patterns;
+  for (Row& row : rows) {
+    patterns.push_back(row.first);
     row.patterns.insert(row.patterns.end(), row.first->items.rbegin(), row.first->items.rend());
+  }
+  const std::vector<Var*> dictionaries = translator_.unpack_dictionaries(patterns);
   Expr* body = match(std::move(rest), rows, exit);
   for (size_t i = 0; i < fields.size(); ++i) {
     if (boxed[i] == fields[i]) continue;
     body = program_.let(boxed[i], representation_.box(fields[i]->rep, program_.ref(fields[i])), body);
   }
+  fields.insert(fields.end(), dictionaries.begin(), dictionaries.end());
   return constructor_alt(constructor, fields, body);
 }
 

@@ -39,7 +39,7 @@ const core::Constructor* Representation::constructor(const Entity& entity) {
   for (const Entity* member : entity.parent->members) {
     const std::vector<const Entity*> types = checker_.field_representations(*member);
     std::vector<core::Field> fields(types.size());
-    for (size_t i = 0; i < fields.size(); ++i) {
+    for (size_t i = 0; i < member->constructor->fields.size(); ++i) {
       if (member->constructor->fields[i].is_strict) fields[i] = {rep_of(types[i]), true};
     }
     constructors_[member] =
@@ -67,14 +67,17 @@ const core::Constructor* Representation::dictionary(const Entity& type_class) {
                                           std::vector<core::Field>(size));
 }
 
-Expr* Representation::construct(const Entity& entity, std::vector<Expr*> arguments) {
+Expr* Representation::construct(const Entity& entity, std::vector<Expr*> arguments,
+                                const std::vector<Expr*>& dictionaries) {
   const size_t arity = entity.constructor->fields.size();
   if (arguments.size() < arity) {
     std::vector<Var*> parameters(arity);
     std::vector<Expr*> fields(arity);
     for (size_t i = 0; i < arity; ++i) fields[i] = program_.ref(parameters[i] = program_.new_var("field"));
-    return program_.app(program_.lam(parameters, construct(entity, fields)), std::move(arguments));
+    return program_.app(program_.lam(parameters, construct(entity, fields, dictionaries)),
+                        std::move(arguments));
   }
+  arguments.insert(arguments.end(), dictionaries.begin(), dictionaries.end());
   return entity.parent->kind == Entity::Kind::Newtype ? arguments[0]
                                                       : saturated(constructor(entity), std::move(arguments));
 }

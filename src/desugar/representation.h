@@ -30,7 +30,9 @@ class Representation {
   const core::Constructor* dictionary(const syntax::Entity& type_class);  // Superclasses, then methods.
 
   // A constructor applied to any number of arguments. It evaluates and unpacks strict fields.
-  core::Expr* construct(const syntax::Entity& entity, std::vector<core::Expr*> arguments);
+  // The dictionaries of its context are its last fields.
+  core::Expr* construct(const syntax::Entity& entity, std::vector<core::Expr*> arguments,
+                        const std::vector<core::Expr*>& dictionaries = {});
 
   core::Expr* box(core::Rep rep, core::Expr* atom);
   core::Expr* primitive_function(const syntax::Entity& entity);

@@ -42,7 +42,7 @@ Expr* Translator::monomorphic(const syntax::Expr& expr) {
     case Kind::Var:
       return use(*expr.entity, dictionaries_for(expr));
     case Kind::Con:
-      return representation_.construct(*expr.entity, {});
+      return construct(expr, {});
     case Kind::Integer:
     case Kind::Fraction:
       return number(expr);
@@ -91,8 +91,15 @@ Expr* Translator::failure(syntax::Position position, std::string_view cause) {
 Expr* Translator::application(const syntax::Expr& expr) {
   const syntax::Expr& function = *expr.items[0];
   std::vector<Expr*> arguments = expressions(std::span(expr.items).subspan(1));
-  if (function.kind == Kind::Con) return representation_.construct(*function.entity, std::move(arguments));
+  if (function.kind == Kind::Con) return construct(function, std::move(arguments));
   return program_.app(expression(function), std::move(arguments));
+}
+
+Expr* Translator::construct(const syntax::Expr& constructor, std::vector<Expr*> arguments) {
+  std::vector<Expr*> dictionaries;
+  for (const Dictionary* dictionary : dictionaries_for(constructor))
+    dictionaries.push_back(materialise(*dictionary));
+  return representation_.construct(*constructor.entity, std::move(arguments), dictionaries);
 }
 
 Expr* Translator::lambda(const std::vector<syntax::Clause>& clauses, std::string_view cause) {

@@ -97,6 +97,14 @@ std::vector<Var*> Translator::dictionary_parameters(const types::EvidenceList& p
   return variables;
 }
 
+std::vector<Var*> Translator::unpack_dictionaries(const std::vector<const syntax::Pattern*>& patterns) {
+  DictionaryList dictionaries;
+  std::vector<Var*> fields = dictionary_parameters(checker_.parameters(*patterns[0]), dictionaries);
+  for (const syntax::Pattern* pattern : patterns)
+    substitute(checker_.parameters(*pattern), dictionaries, substitution_);
+  return fields;
+}
+
 Expr* Translator::pass(Expr* function, std::span<const Dictionary* const> dictionaries) {
   std::vector<Expr*> arguments;
   for (const Dictionary* dictionary : dictionaries) arguments.push_back(materialise(*dictionary));

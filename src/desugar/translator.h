@@ -43,6 +43,8 @@ class Translator {
   core::Expr* with_declarations(const syntax::Declarations* declarations, Body body);  // They may be null.
   core::Expr* failure(syntax::Position position, std::string_view cause);
   void bind(const syntax::Entity& variable, core::Var* value) { values_[&variable] = value; }
+  // The fields for the context of a constructor, which all the patterns match.
+  std::vector<core::Var*> unpack_dictionaries(const std::vector<const syntax::Pattern*>& patterns);
   core::Var* value_of(const syntax::Entity& variable) { return values_.at(&variable); }
   const syntax::Entity* type_of_number(const syntax::Expr& number);  // Null if it is not known.
 
@@ -96,6 +98,7 @@ class Translator {
   void count_term(syntax::Position position);
   core::Expr* monomorphic(const syntax::Expr& expr);
   core::Expr* application(const syntax::Expr& expr);
+  core::Expr* construct(const syntax::Expr& constructor, std::vector<core::Expr*> arguments);
   core::Expr* lambda(const std::vector<syntax::Clause>& clauses, std::string_view cause);
   std::vector<core::Expr*> expressions(std::span<syntax::Expr* const> items);
   core::Expr* list(const std::vector<core::Expr*>& items);

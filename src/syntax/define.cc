@@ -119,6 +119,14 @@ class Definer {
     return parent.members.emplace_back(entity);
   }
 
+  static bool mentions(const TypeExpr& type, const std::vector<Name>& variables) {
+    const auto in_part = [&](const TypeExpr* part) { return mentions(*part, variables); };
+    if (type.kind == TypeExpr::Kind::Var) return std::ranges::count(variables, type.name.name) > 0;
+    return type.qualified != nullptr ? in_part(type.qualified->type)
+                                     : std::ranges::any_of(type.items, in_part);
+  }
+
+  // A field of an existential type gets a selector without clauses, which nothing may call.
   void constructor(Entity& type, const ConstructorDecl& decl) {
     Entity* entity = member(type, Kind::Constructor, decl.name, decl.position);
     entity->constructor = &decl;
@@ -130,6 +138,8 @@ class Definer {
              field_decl.name);
       }
       entity->fields.push_back(selector);
+      if (mentions(*field_decl.type, decl.hidden.variables)) continue;
+      if (selector->binding->clauses.empty()) module_->values.bindings.push_back(selector->binding);
       selector->binding->clauses.push_back(selector_clause(entity, selector, field_decl.position));
     }
   }
@@ -138,7 +148,6 @@ class Definer {
     const auto found = by_name_.find(std::pair(Namespace::Value, decl.name));
     if (found != by_name_.end() && found->second->parent == &type) return found->second;
     Binding* binding = arena_.add(Binding{.position = decl.position, .name = decl.name});
-    module_->values.bindings.push_back(binding);
     Entity* entity = variable(*binding, decl.name, decl.position, Kind::Field);
     entity->parent = &type;
     return type.fields.emplace_back(entity);

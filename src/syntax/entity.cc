@@ -20,6 +20,8 @@ bool is_misspelling(std::string_view a, std::string_view b) {
 
 }  // namespace
 
+bool Entity::is_hidden_field() const { return kind == Kind::Field && binding->clauses.empty(); }
+
 std::string qualified_name(const Entity& entity) {
   return to_text(QualifiedName{entity.module->name, entity.name});
 }

@@ -48,6 +48,7 @@ struct Entity {
 
   [[nodiscard]] Namespace space() const { return kind >= Kind::Data ? Namespace::Type : Namespace::Value; }
   [[nodiscard]] bool has_declared_type() const { return signature != nullptr || kind != Kind::Variable; }
+  [[nodiscard]] bool is_hidden_field() const;  // Its type is existential, so it has no selector.
 };
 
 std::string qualified_name(const Entity& entity);  // Of a top-level entity: "Data.List.sort".

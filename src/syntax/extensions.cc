@@ -71,9 +71,29 @@ constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
                                                                  "DeriveGeneric",
                                                                  "PostfixOperators",
                                                                  "NondecreasingIndentation"});
-constexpr auto kRefusedAtUse =
-    std::to_array<std::string_view>({"GADTs", "TypeFamilies", "MonoLocalBinds", "TypeOperators", "DataKinds",
-                                     "DeriveDataTypeable", "DefaultSignatures", "ParallelListComp"});
+constexpr auto kRefusedAtUse = std::to_array<std::string_view>({"GADTs",
+                                                                "TypeFamilies",
+                                                                "MonoLocalBinds",
+                                                                "TypeOperators",
+                                                                "DataKinds",
+                                                                "DeriveDataTypeable",
+                                                                "DefaultSignatures",
+                                                                "ParallelListComp",
+                                                                "GADTSyntax",
+                                                                "UnicodeSyntax",
+                                                                "PartialTypeSignatures",
+                                                                "NamedWildCards",
+                                                                "DuplicateRecordFields",
+                                                                "DisambiguateRecordFields",
+                                                                "EmptyDataDeriving",
+                                                                "ExplicitNamespaces",
+                                                                "PolyKinds",
+                                                                "NoStarIsType",
+                                                                "DeriveLift",
+                                                                "QuantifiedConstraints",
+                                                                "LiberalTypeSynonyms",
+                                                                "StandaloneKindSignatures",
+                                                                "RoleAnnotations"});
 
 }  // namespace
 

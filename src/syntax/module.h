@@ -50,6 +50,9 @@ struct ConstructorDecl {
   Name name;
   bool is_infix = false;
   std::vector<FieldDecl> fields;
+  QualifiedType hidden;  // Its existential variables and its context. The type is null.
+
+  [[nodiscard]] bool is_existential() const { return !hidden.variables.empty() || !hidden.context.empty(); }
 };
 
 // How an instance is derived.

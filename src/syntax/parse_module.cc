@@ -157,7 +157,16 @@ TypeDecl* Parser::data_declaration(Entity::Kind kind) {
   TypeDecl* decl = type_head(kind, head);
   if (in_.peek().is("where")) unsupported(in_.position(), "GADTs");
   for (bool more = in_.accept("="); more; more = in_.accept("|")) {
-    const ConstructorDecl& added = decl->constructors.emplace_back(constructor());
+    QualifiedType hidden = in_.peek().is_word("forall") ? forall() : QualifiedType{};
+    if (at_context()) {
+      hidden.context = {applied_type()};
+      in_.expect("=>");
+    }
+    ConstructorDecl& added = decl->constructors.emplace_back(constructor());
+    added.hidden = std::move(hidden);
+    if (added.is_existential() && kind == Entity::Kind::Newtype) {
+      fail(added.position, "the constructor of a newtype cannot have a `forall` or a context");
+    }
     if (added.fields.size() > kMaxConstructorFields) {
       fail(added.position,
            "the constructor `{}` has {} fields, and the limit is 255 pointers and 255 unboxed fields",
@@ -178,7 +187,6 @@ TypeDecl* Parser::data_declaration(Entity::Kind kind) {
 
 ConstructorDecl Parser::constructor() {
   ConstructorDecl decl{.position = in_.position()};
-  if (in_.peek().is_word("forall")) unsupported(decl.position, "existential types");
   const bool is_prefix = (in_.peek().kind == Kind::ConId && !in_.peek().qualifier) ||
                          (in_.peek().is("(") && in_.peek_without_layout(1).kind == Kind::ConSym);
   if (is_prefix) decl.name = binder(Kind::ConId, Kind::ConSym, "a constructor");
@@ -189,7 +197,6 @@ ConstructorDecl Parser::constructor() {
   while (at_atomic_type() || in_.peek().is("!") || in_.peek().is("~")) {
     decl.fields.push_back(positional_field());
   }
-  if (in_.peek().is("=>")) unsupported(decl.position, "existential types");
   if (is_prefix && !at_operator()) return decl;
   if (!at_operator() || (!is_prefix && decl.fields.empty()))
     fail(decl.position, "parse error: expected a constructor");

@@ -24,20 +24,38 @@ const TypeExpr* Parser::qualify(QualifiedType qualified, Position position) {
                              .qualified = arena_.add(std::move(qualified))});
 }
 
+QualifiedType Parser::forall() {
+  in_.extensions().require(Extension::ExplicitForAll, in_.position());
+  in_.take();
+  QualifiedType qualified{.has_forall = true};
+  while (!in_.accept_word(".")) {
+    if (!at_atomic_type()) in_.fail_expecting("a type variable or `.`");
+    const TypeExpr* variable = atomic_type();
+    if (variable->kind != TypeExpr::Kind::Var) fail(variable->position, "expected a type variable");
+    qualified.variables.push_back(variable->name.name);
+  }
+  return qualified;
+}
+
+// Whether a context comes next, and not a constructor.
+bool Parser::at_context() const {
+  for (size_t ahead = 0, depth = 0;; ++ahead) {
+    const Token& token = in_.peek_without_layout(ahead);
+    if (token.is("(") || token.is("[")) {
+      ++depth;
+    } else if (depth > 0 && (token.is(")") || token.is("]"))) {
+      --depth;
+    } else if (token.kind != Kind::ConId && token.kind != Kind::VarId &&
+               (depth == 0 || token.kind == Kind::End)) {
+      return token.is("=>");
+    }
+  }
+}
+
 const TypeExpr* Parser::type() {
   const Nesting nesting(*this);
   const Position position = in_.position();
-  if (in_.accept_word("forall")) {
-    in_.extensions().require(Extension::ExplicitForAll, position);
-    QualifiedType qualified{.has_forall = true};
-    while (!in_.accept_word(".")) {
-      if (!at_atomic_type()) in_.fail_expecting("a type variable or `.`");
-      const TypeExpr* variable = atomic_type();
-      if (variable->kind != TypeExpr::Kind::Var) fail(variable->position, "expected a type variable");
-      qualified.variables.push_back(variable->name.name);
-    }
-    return qualify(std::move(qualified), position);
-  }
+  if (in_.peek().is_word("forall")) return qualify(forall(), position);
   const TypeExpr* left = applied_type();
   if (in_.peek().is_word("~")) unsupported(in_.position(), "equality constraints");
   if (in_.accept("=>")) return qualify({.context = {left}}, position);

@@ -83,6 +83,8 @@ class Parser {
 
   // Types.
   const QualifiedType* qualified_type();
+  QualifiedType forall();
+  [[nodiscard]] bool at_context() const;
   const TypeExpr* qualify(QualifiedType qualified, Position position);
   void skip_kind();
   const TypeExpr* type();

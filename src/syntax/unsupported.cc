@@ -21,7 +21,7 @@ constexpr auto kFeatures = std::to_array<Feature>({
      " unsafeInterleaveST fixST "},
     {"catching exceptions", " System.IO.Error ",
      " catch catches handle try bracket finally onException SomeException Exception "},
-    {"threads", " Control.Concurrent Control.Monad.STM GHC.Conc ", " forkIO MVar newMVar "},
+    {"threads", " Control.Concurrent Control.Monad.STM ", " forkIO MVar newMVar "},
     {"clocks", " Data.Time System.CPUTime System.Timeout GHC.Clock ", " getCPUTime getCurrentTime "},
     {"random devices", " System.Random ", " randomIO randomRIO "},
     {"files other than attached ones", " System.Directory System.Process ",

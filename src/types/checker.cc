@@ -60,7 +60,7 @@ void Checker::check_declaration(const Entity& entity) {
   if (entity.kind == Entity::Kind::Class) {
     environment_.superclasses(entity);
   } else if (entity.kind != Entity::Kind::Data && entity.kind != Entity::Kind::Newtype &&
-             entity.has_declared_type()) {
+             entity.has_declared_type() && !entity.is_hidden_field()) {
     environment_.scheme_of(entity);
   }
 }
@@ -212,6 +212,7 @@ std::vector<const Entity*> Checker::field_representations(const Entity& construc
   for (Type* type : environment_.field_types(constructor)) {
     representations.push_back(spine_of(environment_.representation(type)).head->constructor);
   }
+  representations.resize(representations.size() + environment_.scheme_of(constructor).context.size());
   return representations;
 }
 

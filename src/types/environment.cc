@@ -166,6 +166,19 @@ class Environment::Converter {
   bool quantifies_ = false;
 };
 
+namespace {
+
+// The type's parameters, and then the existential variables, which hide parameters of the same name.
+std::vector<Name> variables_of(const Entity& constructor) {
+  const std::vector<Name>& hidden = constructor.constructor->hidden.variables;
+  std::vector<Name> variables = constructor.parent->declaration->parameters;
+  for (const Name name : hidden) std::ranges::replace(variables, name, Name{});
+  variables.insert(variables.end(), hidden.begin(), hidden.end());
+  return variables;
+}
+
+}  // namespace
+
 Environment::Environment(syntax::ModuleSet& modules)
     : modules_(modules), store_(modules.builtin_type("->")), kinds_(modules, store_) {
   for (const syntax::Module* module : modules.modules()) kinds_.infer(*module);
@@ -182,7 +195,9 @@ Scheme Environment::declared_scheme(const Entity& entity) {
   if (entity.kind == Entity::Kind::Method) return method_scheme(entity);
   if (entity.kind == Entity::Kind::Field) return selector_scheme(entity);
   if (entity.kind == Entity::Kind::Constructor) {
-    Scheme scheme = generic_type(*entity.parent);
+    Converter converter(*this, *entity.module, variables_of(entity));
+    converter.add_context(entity.constructor->hidden.context);
+    Scheme scheme = converter.finish(generic_type(*entity.parent).type);
     const std::vector<Type*> fields = field_types(entity);
     for (size_t i = fields.size(); i-- > 0;) scheme.type = store_.function(fields[i], scheme.type);
     return scheme;
@@ -274,7 +289,7 @@ Type* Environment::representation(Type* type, const syntax::Scope* scope) {
 }
 
 std::vector<Type*> Environment::field_types(const Entity& constructor) {
-  Converter converter(*this, *constructor.module, constructor.parent->declaration->parameters);
+  Converter converter(*this, *constructor.module, variables_of(constructor));
   std::vector<Type*> types;
   for (const syntax::FieldDecl& field : constructor.constructor->fields)
     types.push_back(converter.type(*field.type));

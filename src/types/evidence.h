@@ -34,6 +34,7 @@ struct Overloading {
   // Of a Var, a number, or a Typed expression with a context.
   absl::node_hash_map<const syntax::Expr*, EvidenceList> arguments;
   absl::node_hash_map<const syntax::Binding*, EvidenceList> binding_parameters;
+  // Of a Typed expression, or of a pattern whose constructor has a context.
   absl::node_hash_map<const syntax::Expr*, EvidenceList> annotation_parameters;
   // Of an expression that stands where a polytype with a context is expected. It takes them at run time.
   absl::node_hash_map<const syntax::Expr*, EvidenceList> polytype_parameters;

@@ -184,7 +184,7 @@ void Inference::open_variable(const Entity& variable) {
 
 void Inference::check_binding(const Binding& binding, Type* expected) {
   const size_t outer_variables = type_variables_.size();
-  if (binding.pattern != nullptr) check_pattern(*binding.pattern, expected);
+  if (binding.pattern != nullptr) check_lazy_pattern(*binding.pattern, expected);
   check_function(binding.clauses, expected, binding.position);
   type_variables_.resize(outer_variables);
 }

@@ -69,6 +69,10 @@ Type* Inference::infer(const Expr& expr) {
     check(expr, type);
     return type;
   }
+  if (expr.entity->is_hidden_field()) {
+    fail(expr.position, "the field `{}` has an existential type, so only a pattern can select it",
+         expr.entity->name);
+  }
   if (const auto open = open_.find(expr.entity); open != open_.end()) open->second.uses.push_back(&expr);
   return instantiate(environment_.scheme_of(*expr.entity), expr);
 }
@@ -174,14 +178,18 @@ void Inference::check_clauses(const std::vector<syntax::Clause>& clauses, std::s
                               Type* result) {
   for (const syntax::Clause& clause : clauses) {
     const size_t outer_variables = type_variables_.size();
+    const size_t outer_openings = openings_.size();
     for (size_t i = 0; i < arguments.size(); ++i) check_pattern(*clause.patterns[i], arguments[i]);
     if (clause.where != nullptr) local_bindings(*clause.where);
     for (const syntax::GuardedBody& guarded : clause.bodies) {
       const size_t clause_variables = type_variables_.size();
+      const size_t clause_openings = openings_.size();
       for (const syntax::Statement& guard : guarded.guards) check_guard(guard);
       check(*guarded.body, result);
+      close_existentials(clause_openings);
       type_variables_.resize(clause_variables);
     }
+    close_existentials(outer_openings);
     type_variables_.resize(outer_variables);
   }
 }
@@ -215,7 +223,8 @@ void Inference::check_pattern(const syntax::Pattern& pattern, Type* expected) {
       }
       break;
     case Kind::Con: {
-      Type* result = infer(pattern);
+      Type* result =
+          pattern.entity->constructor->is_existential() ? open_existential(pattern) : infer(pattern);
       std::vector<Type*> fields(pattern.items.size());
       for (Type*& field : fields) store_.split_function(result, field, result, pattern.position);
       unify(expected, result, pattern.position);
@@ -235,6 +244,9 @@ void Inference::check_pattern(const syntax::Pattern& pattern, Type* expected) {
       check_pattern(*pattern.items[1], result);
       break;
     }
+    case Kind::Lazy:
+      check_lazy_pattern(*pattern.items[0], expected);
+      break;
     case Kind::Typed:
       if (pattern.type->has_forall || !pattern.type->context.empty()) {
         syntax::unsupported(pattern.position, "a polymorphic type in a pattern");
@@ -243,6 +255,39 @@ void Inference::check_pattern(const syntax::Pattern& pattern, Type* expected) {
       [[fallthrough]];
     default:
       for (const syntax::Pattern* part : pattern.items) check_pattern(*part, expected);
+  }
+}
+
+void Inference::check_lazy_pattern(const syntax::Pattern& pattern, Type* expected) {
+  const size_t outer_openings = openings_.size();
+  check_pattern(pattern, expected);
+  if (openings_.size() == outer_openings) return;
+  fail(pattern.position, "a binding or a lazy pattern cannot match an existential constructor: use `case`");
+}
+
+// Gives the constructor's type, and assumes its context until it is closed.
+Type* Inference::open_existential(const syntax::Pattern& pattern) {
+  const Scheme& scheme = environment_.scheme_of(*pattern.entity);
+  const size_t parameters = pattern.entity->parent->declaration->parameters.size();
+  std::vector<Type*> variables;
+  for (const Name name : scheme.variables) {
+    variables.push_back(variables.size() < parameters ? fresh() : store_.rigid(name, level_ + 1));
+  }
+  ++level_;
+  std::vector<Predicate> context = scheme.context;
+  for (Predicate& predicate : context) predicate = store_.substitute(predicate, variables, pattern.position);
+  const std::vector<Given> own =
+      solver_.assume(context, out_.annotation_parameters[&pattern], pattern.position);
+  givens_.insert(givens_.begin(), own.begin(), own.end());
+  openings_.push_back({std::exchange(wanted_, {}), own.size()});
+  return store_.substitute(scheme.type, variables, pattern.position);
+}
+
+void Inference::close_existentials(size_t left_open) {
+  for (; openings_.size() > left_open; openings_.pop_back(), --level_) {
+    Opening& last = openings_.back();
+    defer(solver_.solve(std::exchange(wanted_, std::move(last.outer_wanted)), givens_, level_, module_));
+    givens_.erase(givens_.begin(), givens_.begin() + static_cast<ptrdiff_t>(last.givens));
   }
 }
 

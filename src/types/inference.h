@@ -3,7 +3,8 @@
 // An expression is checked against the type that its context expects, so that a mismatch is reported at the
 // smallest term that has it. A binding is checked one level deeper than its surroundings, and what is still
 // at that level afterwards is generalised. A binding with a signature is checked with the signature's
-// variables rigid, and so is an expression where a polytype is expected. The methods are defined in
+// variables rigid, and so is an expression where a polytype is expected. What follows the match of an
+// existential constructor is one level deeper too, with its variables rigid. The methods are defined in
 // infer_binding.cc and infer_expression.cc.
 #pragma once
 
@@ -38,6 +39,12 @@ class Inference {
     std::vector<const syntax::Expr*> uses;
   };
 
+  // The scope of a matched existential constructor.
+  struct Opening {
+    std::vector<Wanted> outer_wanted;
+    size_t givens = 0;
+  };
+
   void local_bindings(const syntax::Declarations& declarations);
   void inferred_group(const std::vector<syntax::Binding*>& group);
   void open_variable(const Entity& variable);
@@ -60,6 +67,9 @@ class Inference {
   void check_guard(const syntax::Statement& guard);
   void check_annotation(const syntax::Expr& expr, Type* expected);
   void check_pattern(const syntax::Pattern& pattern, Type* expected);
+  void check_lazy_pattern(const syntax::Pattern& pattern, Type* expected);
+  Type* open_existential(const syntax::Pattern& pattern);
+  void close_existentials(size_t left_open);
   Type* pattern_signature(const syntax::QualifiedType& signature, bool binds = true);
   Type* type_argument(const syntax::QualifiedType& written);
   Type* instantiate(const Scheme& scheme, const syntax::Expr& use);
@@ -79,6 +89,7 @@ class Inference {
   uint32_t level_ = 0;
   std::vector<Wanted> wanted_;  // By the innermost binding.
   std::vector<Given> givens_;   // By all the enclosing ones.
+  std::vector<Opening> openings_;
   TypeVariables type_variables_;
   absl::flat_hash_map<const Entity*, OpenVariable> open_;
 };

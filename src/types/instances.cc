@@ -168,6 +168,10 @@ void Instances::choose_source(Instance& instance, const syntax::Derivation& deri
   if (strategy == Newtype || strategy == Via) return borrow(instance, derivation.via);
   if (strategy == AnyClass && !has_generic_default(instance)) return;
   if (strategy == Stock) check_derivable(instance);
+  for (const Entity* constructor : instance.type->members) {
+    if (constructor->constructor->is_existential())
+      refuse_derivation(instance, "it has an existential constructor");
+  }
   instance.source = Source::Generated;
 }
 

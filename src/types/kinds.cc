@@ -32,7 +32,10 @@ void Kinds::check_declaration(const syntax::TypeDecl& decl, const syntax::Module
     store_.split_function(result, context.variables[parameter], result, decl.position);
   }
   for (const syntax::ConstructorDecl& constructor : decl.constructors) {
-    for (const syntax::FieldDecl& field : constructor.fields) check(*field.type, star_, context);
+    Context own = context;
+    for (const Name name : constructor.hidden.variables) own.variables[name] = nullptr;
+    for (const TypeExpr* constraint : constructor.hidden.context) check_constraint(*constraint, own);
+    for (const syntax::FieldDecl& field : constructor.fields) check(*field.type, star_, own);
   }
   for (const TypeExpr* superclass : decl.superclasses) check_constraint(*superclass, context);
   for (const auto& signature : decl.methods.signatures) {

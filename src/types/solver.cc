@@ -97,6 +97,7 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
     *evidence = *given->evidence;
     return;
   }
+  if (predicate.type_class == coercible_) return reduce_coercion(wanted, givens, care, depth, out);
   const auto may_be_it = [&](const Given& given) {
     return store_.match(given.predicate.type, predicate.type, {}, position) != TypeStore::Match::No;
   };
@@ -113,6 +114,40 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
     const Wanted part = want(store_.substitute(needed, complete(choice.variables), position), position);
     evidence->parts.push_back(part.evidence);
     reduce(part, givens, care, depth + 1, out);
+  }
+}
+
+// Two types are coercible if they differ only in newtypes whose constructors are in scope.
+void Solver::reduce_coercion(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
+                             std::vector<Wanted>& out) {
+  const Position position = wanted.position;
+  const std::vector<syntax::Module*>& modules = environment_.modules().modules();
+  const syntax::Scope& scope = (*std::ranges::find(modules, position.file, &syntax::Module::file))->scope;
+  const std::vector<Type*> sides = spine_of(wanted.predicate.type).arguments;
+  Type* from = environment_.representation(sides[0], &scope);
+  Type* to = environment_.representation(sides[1], &scope);
+  const Spine left = spine_of(from);
+  const Spine right = spine_of(to);
+  const bool is_open = left.head->kind == Type::Kind::Unknown || right.head->kind == Type::Kind::Unknown;
+  if (is_open && care == Care::WaitForGivens) return out.push_back(wanted);
+
+  const auto between = [&](Type* a, Type* b) {
+    return Predicate{coercible_, store_.apply(store_.predicate(coercible_, a).type, b)};
+  };
+  *wanted.evidence = {.kind = Evidence::Kind::Instance,
+                      .type_class = coercible_,
+                      .instance = instances_.candidates(wanted.predicate)[0]};
+  if (store_.equal(from, to, position) || find(givens, between(from, to), position) != nullptr ||
+      find(givens, between(to, from), position) != nullptr)
+    return;
+  if (!is_open && left.head->constructor != nullptr && left.head->constructor == right.head->constructor) {
+    for (size_t i = 0; i < left.arguments.size(); ++i) {
+      reduce(want(between(left.arguments[i], right.arguments[i]), position), givens, care, depth + 1, out);
+    }
+  } else if (store_.unify(from, to, position) != TypeStore::Outcome::Unified) {
+    Printer printer;
+    const std::string source = printer.show(from);
+    fail(position, "`{}` cannot be coerced to `{}`", source, printer.show(to));
   }
 }
 

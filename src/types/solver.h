@@ -54,6 +54,8 @@ class Solver {
   std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, Care care);
   void reduce(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
               std::vector<Wanted>& out);
+  void reduce_coercion(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
+                       std::vector<Wanted>& out);
   void refuse_if_hopeless(const Wanted& wanted);
   std::vector<Type*>& complete(std::vector<Type*>& variables);
   void improve(const Wanted& wanted, const std::vector<Given>& givens);
@@ -69,6 +71,7 @@ class Solver {
   TypeStore& store_;
   Instances& instances_;
   const Entity* located_ = environment_.modules().builtin_type("Located");
+  const Entity* coercible_ = environment_.modules().builtin_type("Coercible");
   std::deque<Evidence> evidence_;
   size_t improvements_ = 0;  // By functional dependencies.
 };

@@ -31,6 +31,7 @@ Results differ from GHC's in these places:
 | `floatToDigits` | Base 10 only |
 | `unsafeAt`, `unsafeRead`, `unsafeWrite`; `unsafeFreeze`, `unsafeThaw` | Check the index; copy |
 | `stimes 0` | Fails for every type. `mtimesDefault` does not |
+| `numCapabilities` | Always 64 |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |
 """

@@ -1,0 +1,5 @@
+import Data.Coerce
+f :: [Int] -> [Double]
+f = coerce
+main :: IO ()
+main = return ()

@@ -1,0 +1,4 @@
+{-# LANGUAGE ExistentialQuantification #-}
+data T = forall a. Show a => T a deriving Show
+main :: IO ()
+main = return ()

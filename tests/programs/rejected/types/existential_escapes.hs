@@ -1,0 +1,5 @@
+{-# LANGUAGE ExistentialQuantification #-}
+data T = forall a. Num a => T {field :: a}
+open (T x) = x
+main :: IO ()
+main = return ()

@@ -1,3 +1,0 @@
-data T = forall a. Show a => T a
-main :: IO ()
-main = return ()
