@@ -314,6 +314,7 @@ void GlobalHeap::shed() {
   parts_->tables.directory.drop_cache();
   parts_->tables.routes.yield_large();
   // A fetch could overtake the portion that it asks for.
+  parts_->tables.directory.spend_thunks();
   if (!is_depositing()) parts_->tables.copies.evict(parts_->tables.holds.known_in_flight());
   parts_->census.on_eviction();
 }

@@ -31,6 +31,8 @@ struct Fetch {
   bool is_overrun = false;   // The asker has stopped a copy of it, and wants no other.
   bool is_direct = false;    // It must not be redirected.
 
+  // What was dropped may have been a value.
+  [[nodiscard]] bool takes_thunk() const { return !is_repair && !was_dropped; }
   void write(Links& links, PeerId to) const;
   static Fetch read(ByteReader& in, Links& links, PeerId from);
 };

@@ -75,6 +75,7 @@ void Machine::enter(Evaluator& self, Task& task) {
   self.was_interrupted = regs.is_interrupted && regs.is_interrupted.exchange(false);
   task.stack.suspend(regs);
   drain_logs(self, regs.task_stack + task.stack.bytes());
+  if (sampler_ != nullptr) sampler_->after_run(self.current, self.outcome.kind == Outcome::Kind::Yielded);
 }
 
 void Machine::set_registers(Evaluator& self) {

@@ -82,6 +82,7 @@ inline std::optional<Value> Ahead::take() {
   Walk::Frame& frame = walk_.top();
   for (; frame.slot().is_immediate() && !frame.is_last(); ++frame.next) ++bytes_;
   const Value value = frame.slot();
+  is_in_array_ = frame.end >= kLeastLazyArrayLength;
   nesting_ = frame.note + (frame.is_last() || value.is_evaluated() ? 0 : 1);
   walk_.advance();
   return value;
@@ -109,8 +110,8 @@ bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
   const bool is_tree = verdict.growth == Costs::Growth::Tree;
   if (plan_.is_result && (!code.is_wanted || is_tree)) return false;
   const bool may_be_lent = plan_.lends && !is_at_root_ && code.is_lendable();
-  if (!verdict.is_judged && !code.is_sparked && code.runs < kJudgingRuns && code.cost < CodeTable::kLong &&
-      !may_be_lent) {
+  if (!verdict.is_judged && (!code.is_sparked || is_in_array_) && code.runs < kJudgingRuns &&
+      code.cost < CodeTable::kLong && !may_be_lent) {
     if (!tables_.sampler.insist() && task_) tables_.machine.request_yield();
     return true;
   }
@@ -120,7 +121,7 @@ bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
       tables_.thunks.suits(thunk, code.header, plan_.reader))
     return false;
   // Only a scan shows that the reader wants more of a tree than one way down.
-  if (is_tree && !is_at_root_ && !plan_.goes_on) return false;
+  if (is_tree && !is_scan_ && !(is_at_root_ && extras_taken_ == 0)) return false;
   return time_left_ > 0ns && code.should_try(may_be_lent ? CodeTable::kTrivial : CodeTable::kCheap);
 }
 
@@ -190,6 +191,7 @@ inline void Ahead::visit(Value value) {
   const bool is_cell = count == 2 && is_leaf(follow(value.pointer(0)));
   bytes_ += least_bytes(value) + (is_cell ? 0 : 1);
   if (count == 0) return;
+  if (is_root && extras_taken_ == 0) is_scan_ = plan_.goes_on;
   const bool is_markable = can_mark(value);
   if (!is_root && ((is_markable && has_mark(value.header(), Mark::Surveyed)) || is_known(value))) return;
   const size_t first = plan_.order == Order::Spine ? count - 1 : 0;

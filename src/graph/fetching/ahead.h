@@ -69,7 +69,9 @@ class Ahead : private heap::Roots, private machine::Goals {
   Walk walk_;
   std::optional<Value> root_;  // Until it is taken.
   bool is_at_root_ = true;
-  uint64_t nesting_ = 0;  // How many thunks off the spine were evaluated on the way to the value in hand.
+  bool is_in_array_ = false;  // A large one.
+  uint64_t nesting_ = 0;      // How many thunks off the spine were evaluated on the way to the value in hand.
+  bool is_scan_ = false;
   bool has_evaluated_ = false;
   size_t bytes_ = 0;
   size_t limit_bytes_ = plan_.budget_bytes;

@@ -178,7 +178,7 @@ bool Demands::advance(Id id) {
         !(demand.fetch.is_overrun && demand.fetch.path.empty()) && !std::exchange(demand.was_tried, true)) {
       demand.ahead = std::make_unique<Ahead>(
           tables_,
-          Plan{.reader = demand.peer, .copies_root = !demand.fetch.is_repair && !demand.fetch.is_overrun},
+          Plan{.reader = demand.peer, .copies_root = demand.fetch.takes_thunk() && !demand.fetch.is_overrun},
           value);
       continue;
     }
@@ -238,7 +238,7 @@ Value Demands::walk_path(Demand& demand) {
 
 bool Demands::should_copy(const Demand& demand, Value value) const {
   const Entry entry = tables_.directory.find(value);
-  return !demand.is_spark && !demand.fetch.is_repair && !demand.fetch.is_overrun &&
+  return !demand.is_spark && demand.fetch.takes_thunk() && !demand.fetch.is_overrun &&
          (entry == kNoEntry || !tables_.directory.has(entry, Flag::Settled)) &&
          tables_.thunks.suits(value, value.header(), demand.peer);
 }
@@ -251,7 +251,7 @@ bool Demands::should_lend(const Demand& demand, Value thunk) const {
   if (demand.fetch.is_overrun && tables_.costs.is_repeated(tables_.code.of(thunk.header()).number))
     return false;
   const Entry entry = tables_.directory.find(thunk);
-  return !demand.is_spark && !demand.fetch.is_repair && !demand.fetch.is_ahead &&
+  return !demand.is_spark && demand.fetch.takes_thunk() && !demand.fetch.is_ahead &&
          (entry == kNoEntry || !tables_.directory.has(entry, Flag::Settled));
 }
 

@@ -56,6 +56,7 @@ Value Mentions::adopt(Entry entry, Value object) {
   tables_.holds.confirm(tables_.directory.address(entry));
   const Value old = tables_.machine.inspect(tables_.directory.value(entry));
   if (Placeholder* record = tables_.placeholders.of(old)) {
+    if (!object.is_evaluated() && tables_.directory.has(entry, Flag::Spent)) return old;
     tables_.placeholders.resolve(*record, object);
   } else if (!is_lost(old)) {
     return tables_.directory.value(entry);

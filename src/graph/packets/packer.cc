@@ -296,7 +296,9 @@ bool Packer::try_lazy_array(Value array, Entry entry) {
     walk_.push(array, begin, end, 0);
     pointers += end - begin;
   }
-  limit_ += writer_.size() + (tables_.options.packet_bytes == 0 ? pointers * kElementBytes : 0);
+  limit_ +=
+      writer_.size() +
+      (tables_.options.packet_bytes == 0 ? (pointers + ThunkCopies::kClosedObjects) * kElementBytes : 0);
   return true;
 }
 
@@ -305,6 +307,7 @@ void Packer::put_known(Value value, Entry entry) {
   names_bulk_ = names_bulk_ || tables_.holds.is_coming_in_bulk(plan_.reader, entry);
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   writer_.put_address(tables_.directory.address(entry));
+  if (!value.is_evaluated()) writer_.put_reference(op::kLazy);
   writer_.put_reference(op::kKnown);
 }
 
@@ -341,6 +344,7 @@ bool Packer::try_lend(Value thunk, Entry entry, bool is_spark) {
     loans_.push_back(Placeholders::id(record));
   }
   tables_.machine.resolve(thunk, record.remote);
+  if (is_spark && tables_.updates.expects_any()) tables_.updates.note({&thunk, 1});
   tables_.directory.bind(address, record.remote);
   result_.has_loans = true;
   writer_.put_named(address, recipe);

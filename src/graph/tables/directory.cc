@@ -142,6 +142,12 @@ void Directory::drop_cache() {
   age_cache();
 }
 
+void Directory::spend_thunks() {
+  for_each(Flag::Bound, [&](Entry entry) {
+    if (!has(entry, Flag::Copy) && value(entry).is_evaluated()) set(entry, Flag::Spent);
+  });
+}
+
 void Directory::forget_copies() {
   for (const std::unique_ptr<Page>& page : pages_) {
     if (page && page->first.origin != kSelf)
@@ -161,7 +167,7 @@ bool Directory::update(Entry entry, const heap::Collector& collector) {
   Value& value = page(entry).values[entry % kPageEntries];
   if (!collector.survives(value)) return false;
   if (value.is_immediate()) return has(entry, Flag::Pinned);
-  if (!value.is_evaluated() || has(entry, Flag::Copy)) index_.set(value, entry);
+  if ((!value.is_evaluated() && !has(entry, Flag::Spent)) || has(entry, Flag::Copy)) index_.set(value, entry);
   if (collector.is_young(value)) young_.push_back(entry);
   return true;
 }

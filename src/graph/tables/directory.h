@@ -36,6 +36,7 @@ enum class Flag : uint8_t {
   Shared,    // This node has sent its contents, or mentioned it unevaluated.
   Settled,   // A thunk that is to be evaluated here.
   Repeated,  // A thunk that other nodes have too. See Note [Copies of thunks].
+  Spent,     // A thunk whose value has been here. See spend_thunks().
   Partial,   // A result that was written back in part.
   Private,   // Mentioned once, in what is probably one reader's alone.
   Visited,   // In the packet being made.
@@ -145,6 +146,9 @@ class Directory {
   void drop_cache();
   // Whether something that was cached has been cached again since the last call.
   bool take_cache_hit() { return std::exchange(has_cache_hit_, false); }
+  // Before values are evicted. A thunk's value may also lie where the thunk reads it. So the placeholder that
+  // takes its place there must never go by the thunk's address, or a copy of the thunk would need itself.
+  void spend_thunks();
   // Unbinds the copies that nobody holds, so that later packets bring their own.
   void forget_copies();
   [[nodiscard]] std::vector<Entry> entries() const;

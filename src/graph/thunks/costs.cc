@@ -12,15 +12,20 @@ constexpr uint32_t kRememberedRuns = 1024;
 // A few long runs are let pass: the process may have been set aside, and a very long one is stopped anyway.
 bool are_few(uint32_t count, uint32_t all) { return count <= all / 8; }
 
-bool is_cheap(const Samples& samples, bool may_be_told) {
-  const bool is_told = may_be_told && are_few(samples.results - samples.told_results, samples.results);
-  return !samples.has_sparked && samples.runs >= kLeastRuns &&
-         are_few(is_told ? samples.over_twice_cheap : samples.over_cheap, samples.runs);
+enum class Part : uint8_t { Copy, Growth };
+
+bool is_cheap(const Samples& samples, Part part) {
+  const bool is_told = are_few(samples.results - samples.told_results, samples.results);
+  const uint32_t over = part == Part::Growth ? samples.over_cheap
+                        : is_told            ? samples.over_twice_cheap
+                                             : samples.over_slight;
+  return !samples.has_sparked && samples.runs >= kLeastRuns && are_few(over, samples.runs);
 }
 
 // What is sent as if it were dear cannot be taken back, so that takes more evidence.
 bool is_enough(const Samples& samples) {
-  return samples.has_sparked || is_cheap(samples, true) || samples.over_cheap >= kLeastRuns;
+  return samples.has_sparked || is_cheap(samples, Part::Copy) || samples.runs >= 2 * kLeastRuns ||
+         samples.over_twice_cheap >= kLeastRuns / 2;
 }
 
 }  // namespace
@@ -33,8 +38,8 @@ void Costs::add(CodeNumber code, const Samples& samples) {
   const std::scoped_lock lock(mutex_);
   Samples& known = codes_[code].samples;
   const uint32_t fading = 1 + known.runs / kRememberedRuns;
-  for (uint32_t Samples::* count : {&Samples::runs, &Samples::over_cheap, &Samples::over_twice_cheap,
-                                    &Samples::results, &Samples::told_results})
+  for (uint32_t Samples::* count : {&Samples::runs, &Samples::over_slight, &Samples::over_cheap,
+                                    &Samples::over_twice_cheap, &Samples::results, &Samples::told_results})
     known.*count = known.*count / fading + samples.*count;
   known.elapsed = known.elapsed / fading + samples.elapsed;
   known.has_sparked = known.has_sparked || samples.has_sparked;
@@ -48,7 +53,7 @@ void Costs::add(CodeNumber code, const Samples& samples) {
 }
 
 void Costs::note_spark(CodeNumber code) {
-  if (!std::exchange(codes_[code].is_spark, true)) add(code, {.has_sparked = true});
+  if (!std::exchange(codes_[code].is_spark, true)) ++epoch_;
 }
 
 bool Costs::vouch(CodeNumber code) {
@@ -102,15 +107,19 @@ void Costs::judge(CodeNumber number) {
                                      .is_judged = code.is_repeated || is_enough(own),
                                      .is_family_judged = true,
                                      .is_cheap = true,
+                                     .is_spark = code.is_spark,
                                      .elapsed = own.runs > 0 ? own.elapsed / own.runs : cheap()};
-  const auto include = [&](const Code& member, bool may_be_told) {
+  const auto include = [&](const Code& member, Part part) {
     // Until this node knows better, it takes the word of the one that sent a copy.
     if (!is_enough(member.samples) && member.is_repeated) return;
     verdict.is_family_judged = verdict.is_family_judged && is_enough(member.samples);
-    verdict.is_cheap = verdict.is_cheap && is_cheap(member.samples, may_be_told);
+    verdict.is_cheap = verdict.is_cheap && is_cheap(member.samples, part);
   };
-  include(code, true);
-  for (const CodeNumber member : descendants(number)) include(codes_[member], false);
+  include(code, verdict.growth == Growth::Tree ? Part::Growth : Part::Copy);
+  for (const CodeNumber member : descendants(number)) {
+    include(codes_[member], Part::Growth);
+    verdict.is_cheap = verdict.is_cheap && !codes_[member].is_spark;
+  }
 }
 
 }  // namespace lazuli::graph

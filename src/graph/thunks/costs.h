@@ -30,6 +30,7 @@ using CodeNumber = uint32_t;
 
 struct Samples {
   uint32_t runs = 0;
+  uint32_t over_slight = 0;  // Costs::kSlight
   uint32_t over_cheap = 0;
   uint32_t over_twice_cheap = 0;
   Duration elapsed{};         // With every thunk that they forced.
@@ -49,14 +50,19 @@ class Costs {
     bool is_judged = false;         // The code itself needs no more samples.
     bool is_family_judged = false;  // Nor does any in its family.
     bool is_cheap = false;
-    Duration elapsed{};  // Its mean.
+    bool is_spark = false;  // The scheduler places such thunks, so only a lazy array has copies of them.
+    Duration elapsed{};     // Its mean.
 
-    [[nodiscard]] bool is_copyable() const { return is_cheap && growth != Growth::Stream; }
+    [[nodiscard]] bool is_repeatable() const { return is_cheap && growth != Growth::Stream; }
+    [[nodiscard]] bool is_copyable() const { return is_repeatable() && !is_spark; }
   };
 
   explicit Costs(size_t codes) : codes_(codes) {}
 
-  // Repeating a thunk that costs this much is about as bad as waiting for it. One whose value is passed on
+  // A thunk whose value is not passed on is repeated by every reader, with all that it needs. That pays only
+  // if it costs less than the messages of a fetch.
+  static constexpr Duration kSlight = 25us;
+  // What grows from a copy may cost as much as a wait, since it spares many. A thunk whose value is passed on
   // may cost twice as much, since few are then repeated.
   [[nodiscard]] Duration cheap() const { return cheap_.load(std::memory_order_relaxed); }
   void set_round_trip(Duration round_trip);

@@ -38,17 +38,22 @@ bool clear_bit(std::vector<uint64_t>& bits, size_t index) {
   return (std::exchange(word, word & ~bit_of(index)) & bit_of(index)) != 0;
 }
 
+const Costs::Verdict& verdict_on(Tables& tables, Header code) {
+  return tables.costs.verdict(tables.code.of(code).number);
+}
+
 [[noreturn]] void malformed() { throw Error("malformed graph message: a bad lazy array"); }
 
 // Writes thunks, each by how it differs from the one before.
 class ThunkWriter {
  public:
-  ThunkWriter(Tables& tables, ByteWriter& out, PeerId reader) : tables_(tables), out_(out), reader_(reader) {}
+  ThunkWriter(Tables& tables, ByteWriter& out) : tables_(tables), out_(out) {}
 
   // Returns false if it is no thunk that may be copied.
   bool write(Value thunk) {
     const Header header = thunk.header();
-    if (header != header_ && !tables_.thunks.suits(thunk, header, reader_)) return false;
+    if (header != header_ && (header.kind() != Kind::Thunk || !verdict_on(tables_, header).is_repeatable()))
+      return false;
     const size_t count = header.pointers() + header.raws();
     std::copy_n(thunk.object() + 1, count, words_.begin());
     std::atomic_thread_fence(std::memory_order_acquire);
@@ -79,7 +84,6 @@ class ThunkWriter {
 
   Tables& tables_;
   ByteWriter& out_;
-  PeerId reader_;
   Header header_;
   Words words_{};
   Words last_{};
@@ -169,34 +173,27 @@ std::optional<Header> LazyArrays::find_thunk(Value object, const Test& test) {
   for (size_t probe = 0; probe <= kProbes; ++probe) {
     const Value element = follow(object.pointer(probe * (header.low() - 1) / kProbes));
     const Header code = element.is_evaluated() ? Header{} : element.header();
-    if (code.kind() == Kind::Thunk && test(element, code)) return code;
+    if (code.kind() == Kind::Thunk && test(code)) return code;
   }
   return std::nullopt;
 }
 
 bool LazyArrays::is_lazy(Value object, PeerId reader) {
-  return find_thunk(object,
-                    [&](Value thunk, Header header) {
-                      return !tables_.costs.verdict(tables_.code.of(header).number).is_family_judged ||
-                             tables_.thunks.suits(thunk, header, reader);
-                    })
-      .has_value();
+  return reader != kSelf && find_thunk(object, [&](Header header) {
+           const Costs::Verdict& verdict = verdict_on(tables_, header);
+           return !verdict.is_family_judged || verdict.is_repeatable();
+         });
 }
 
 std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
   const Value array = tables_.directory.value(entry);
-  const std::optional<Header> code = find_thunk(
-      array, [&](Value thunk, Header header) { return tables_.thunks.suits(thunk, header, reader); });
-  if (!code || tables_.links.peer(reader) == tables_.options.root) return std::nullopt;
-  const auto known = shared_.find(entry);
-  if (known == shared_.end() || known->second.address != tables_.directory.address(entry))
-    share(entry, kNoPeer, *code);
-  tables_.holds.add(reader, entry);
-  wake(reader);
+  const std::optional<Header> code =
+      find_thunk(array, [&](Header header) { return verdict_on(tables_, header).is_repeatable(); });
+  if (!code || reader == kSelf) return std::nullopt;
 
   Image image;
   scratch_.clear();
-  ThunkWriter writer(tables_, scratch_, reader);
+  ThunkWriter writer(tables_, scratch_);
   const std::span<Value> elements = array.pointers();
   for (uint32_t index = 0; index < elements.size(); ++index) {
     const Value element = follow(elements[index]);
@@ -207,6 +204,14 @@ std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
     if (image.gaps.empty() || image.gaps.back().second != index) image.gaps.emplace_back(index, index);
     ++image.gaps.back().second;
   }
+  if (tables_.links.peer(reader) == tables_.options.root &&
+      !tables_.thunks.is_closed(writer.variables, reader))
+    return std::nullopt;
+  const auto known = shared_.find(entry);
+  if (known == shared_.end() || known->second.address != tables_.directory.address(entry))
+    share(entry, kNoPeer, *code);
+  tables_.holds.add(reader, entry);
+  wake(reader);
   image.bytes = scratch_.view();
   image.variables = tables_.heap.allocate(Header::make(Kind::Array, writer.variables.size()));
   std::ranges::copy(writer.variables, image.variables.pointers().begin());
@@ -291,27 +296,34 @@ void LazyArrays::on_update(Value thunk, const Updates::Stretch& stretch) {
   const std::optional<Value> array = found == shared_.end() ? std::nullopt : array_at(found->second.address);
   if (!array || stretch.end > array->header().low()) return;
   for (size_t index = stretch.begin; index < stretch.end; ++index) {
-    if (array->pointer(index) == thunk && look_at(found->second, *array, index))
-      make_pending(found->first, found->second);
+    if (array->pointer(index) != thunk) continue;
+    Shared& shared = found->second;
+    make_pending(found->first, shared);
+    if (look_at(shared, *array, index)) continue;
+    shared.unexpected.resize(shared.open.size());
+    shared.unexpected[index / kWordBits] |= bit_of(index);
   }
 }
 
 void LazyArrays::expect_open(Entry entry, Shared& shared, Value array) {
-  bool has_young = false;
+  bool has_any = false;
   for (size_t word = 0; word < shared.unexpected.size(); ++word) {
     for (uint64_t bits = std::exchange(shared.unexpected[word], 0) & shared.open[word]; bits != 0;
          bits &= bits - 1) {
       const size_t index = word * kWordBits + std::countr_zero(bits);
       if (look_at(shared, array, index)) continue;
-      if (tables_.heap.is_young(array.pointer(index))) {
+      // No evaluator updates what is lent.
+      const Placeholder* record = tables_.placeholders.of(follow(array.pointer(index)));
+      if (tables_.heap.is_young(array.pointer(index)) ||
+          (record != nullptr && record->role == Placeholder::Role::Spark)) {
         shared.unexpected[word] |= bit_of(index);
-        has_young = true;
+        has_any = true;
       } else {
         tables_.updates.expect(array.pointer(index), entry, index);
       }
     }
   }
-  if (!has_young) shared.unexpected = {};
+  if (!has_any) shared.unexpected = {};
 }
 
 void LazyArrays::flood(const Shared& shared, News news, PeerId except) {

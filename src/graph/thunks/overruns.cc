@@ -9,7 +9,7 @@
 namespace lazuli::graph {
 namespace {
 
-constexpr int kCheapTimesPerOverrun = 5;
+constexpr int kCheapTimesPerOverrun = 4;
 // For one look, since the process may have been set aside.
 constexpr Duration kMostBlame = 1ms;
 constexpr size_t kMostFrames = 256;
@@ -41,16 +41,16 @@ bool Overruns::is_repeated(uint32_t return_address) const {
 }
 
 void Overruns::look(machine::TaskId task, Duration worked) {
-  const machine::Task& state = tables_.machine.task(task);
-  // One that is about to enter something has been waiting, not working.
-  if (!tables_.costs.has_repeated() || !state.value.is_evaluated()) return;
-  state.stack.for_each_thunk(kMostFrames, [&](Value thunk, uint32_t return_address) {
+  if (!tables_.costs.has_repeated()) return;
+  tables_.machine.task(task).stack.for_each_thunk(kMostFrames, [&](Value thunk, uint32_t return_address) {
     if (!is_repeated(return_address)) return true;
     const std::scoped_lock lock(mutex_);
     std::erase_if(suspects_, [](const Suspect& suspect) { return !blackhole_header(suspect.thunk); });
     auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
-    if (found == suspects_.end())
-      found = suspects_.insert(found, {.thunk = thunk, .due = kCheapTimesPerOverrun * tables_.costs.cheap()});
+    if (found == suspects_.end()) {
+      suspects_.push_back({.thunk = thunk, .due = kCheapTimesPerOverrun * tables_.costs.cheap()});
+      return false;
+    }
     found->blame += std::min(worked, kMostBlame);
     if (found->blame >= found->due) is_due_ = true;
     return false;

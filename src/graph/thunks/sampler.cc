@@ -16,21 +16,26 @@ constexpr Duration kEventCost = 80ns;
 constexpr Duration kUnseenEventCost = 25ns;  // The part that falls between two readings of the clock.
 constexpr uint32_t kEventsPerRun = 16 << 10;
 constexpr Duration kFullCredit = 2 * kEventsPerRun * kEventCost;
+constexpr int kMostRunsMissed = 8;
 constexpr int kWorkPerCredit = 128;
 constexpr Duration kLookInterval = 250us;
 // A machine that counts safe points is simulated, and must not depend on the clock.
 constexpr Duration kCountedSafePoint = 1us;
-constexpr Duration kCountedRun = 200us;
 
 }  // namespace
 
 Sampler::Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, Updates& updates)
     : machine_(machine), code_(code), costs_(costs), updates_(updates), watches_(machine.evaluators()) {}
 
-Sampler::~Sampler() { machine_.set_sampler(nullptr); }
+Sampler::~Sampler() {
+  machine_.set_sampler(nullptr);
+  if (is_started_) machine_.heap().remove_roots(this);
+}
 
 void Sampler::start() {
-  if (!std::exchange(is_started_, true)) machine_.set_sampler(this);
+  if (std::exchange(is_started_, true)) return;
+  machine_.set_sampler(this);
+  machine_.heap().add_roots(this);
 }
 
 bool Sampler::insist() { return own().is_watching || std::exchange(own().is_insisted, true); }
@@ -45,23 +50,38 @@ Time Sampler::clock() const {
 
 bool Sampler::begin_run(machine::TaskId task, const uint64_t* hp) {
   Watch& watch = own();
-  const Time time = clock();
-  const Duration since =
-      machine_.counts_safe_points() ? kCountedRun : time - std::exchange(watch.last_run, time);
-  if ((watch.since_look += since) >= kLookInterval) onlooker_(task, std::exchange(watch.since_look, {}));
-  watch.credit = std::min(watch.credit + since / kWorkPerCredit, kFullCredit);
+  watch.run_began = clock();
   if (watch.has_new_credit.load(std::memory_order_relaxed) && watch.has_new_credit.exchange(false))
     watch.credit = kFullCredit;
-  watch.is_watching = std::exchange(watch.is_insisted, false) || watch.credit > Duration{};
+  const Header header = watch.unfinished && !watch.unfinished->thunk.is_evaluated()
+                            ? watch.unfinished->thunk.header()
+                            : Header{};
+  if (!header.is_blackhole()) watch.unfinished.reset();
+  const bool goes_on = watch.unfinished && header.task() == task;
+  watch.is_watching = std::exchange(watch.is_insisted, false) || goes_on || watch.credit > Duration{};
   if (!watch.is_watching) return false;
 
   watch.events = 0;
   watch.sparks = nullptr;
-  watch.makers.assign(1, {});
-  watch.frames.assign(1, {});
-  watch.stretches.assign(1, {hp, 0});
-  watch.last_event = clock();
+  watch.makers.assign({{0, 0}, {0, 1}});
+  watch.frames.assign({{}, goes_on ? *watch.unfinished : Frame{}});
+  // One whose task is set aside does not keep others from being followed.
+  if (goes_on || (watch.unfinished && ++watch.unfinished->runs_missed > kMostRunsMissed))
+    watch.unfinished.reset();
+  watch.frames.back().maker = 1;
+  watch.frames.back().first_object = hp;
+  if (goes_on) watch.frames.back().began = watch.worked - watch.frames.back().began;
+  watch.stretches.assign(1, {hp, 1});
+  watch.last_event = watch.run_began;
   return true;
+}
+
+void Sampler::after_run(machine::TaskId task, bool has_yielded) {
+  Watch& watch = own();
+  const Duration took = clock() - watch.run_began;
+  watch.credit = std::min(watch.credit + took / kWorkPerCredit, kFullCredit);
+  watch.since_look = has_yielded ? watch.since_look + took : Duration{};
+  if (watch.since_look >= kLookInterval) onlooker_(task, std::exchange(watch.since_look, {}));
 }
 
 void Sampler::begin_event(Watch& watch) {
@@ -97,7 +117,7 @@ void Sampler::on_entry(Value thunk, Header header, const uint64_t* hp) {
   begin_event(watch);
   watch.makers.push_back({maker_of(watch, thunk, hp), static_cast<uint32_t>(watch.frames.size())});
   watch.frames.push_back({.thunk = thunk,
-                          .samples = &watch.samples[code_.of(header).number],
+                          .code = code_.of(header).number,
                           .maker = static_cast<uint32_t>(watch.makers.size() - 1),
                           .first_object = hp,
                           .began = watch.worked});
@@ -109,7 +129,7 @@ void Sampler::on_update(Value thunk, Value result, const uint64_t* hp) {
   Watch& watch = own();
   begin_event(watch);
   if (watch.frames.back().thunk == thunk) {
-    const uint32_t runs = watch.frames.back().samples->runs;
+    const uint32_t runs = watch.samples[watch.frames.back().code].runs;
     if (runs < kRunsLookedInto || runs % kRunsLookedInto == 0) note_leaves(watch, result, hp);
     end_frame(watch, true);
   }
@@ -124,14 +144,22 @@ void Sampler::end_frame(Watch& watch, bool has_ended) {
   Frame& payer = watch.frames[watch.makers[maker.maker].frame];
   payer.cost += frame.cost;
   payer.has_sparked = payer.has_sparked || frame.has_sparked;
-  Samples& samples = *frame.samples;
+  if (frame.thunk.is_immediate()) return;
+  Samples& samples = watch.samples[frame.code];
   samples.has_sparked = samples.has_sparked || frame.has_sparked;
   const Duration cheap = costs_.cheap();
-  // One that is cut short says nothing, unless it has come a good way.
-  if (!has_ended && frame.cost < cheap / 4) return;
+  if (!has_ended && frame.cost <= 2 * cheap) {
+    // The costliest that no other pays for is followed, or else long ones would never be seen to end.
+    if (&payer == &watch.frames.front() && (!watch.unfinished || frame.cost > watch.unfinished->cost)) {
+      watch.unfinished = frame;
+      watch.unfinished->began = watch.worked - frame.began;
+    }
+    return;
+  }
   ++samples.runs;
-  samples.over_cheap += frame.cost > cheap || !has_ended ? 1 : 0;
-  samples.over_twice_cheap += frame.cost > (has_ended ? 2 * cheap : cheap) ? 1 : 0;
+  samples.over_slight += frame.cost > Costs::kSlight ? 1 : 0;
+  samples.over_cheap += frame.cost > cheap ? 1 : 0;
+  samples.over_twice_cheap += frame.cost > 2 * cheap ? 1 : 0;
   samples.elapsed += std::min(watch.worked - frame.began, cheap);
 }
 
@@ -144,6 +172,7 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
     bool is_variable;  // Of another thunk, so it is no branch of its own.
   };
   const Frame& frame = watch.frames.back();
+  Samples& samples = watch.samples[frame.code];
   absl::InlinedVector<Seen, kMaxObjects> seen;
   absl::InlinedVector<CodeNumber, kMaxSiblings> siblings;
   const auto see = [&](Value value, bool is_variable) {
@@ -154,9 +183,9 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
         std::ranges::find(seen, value, &Seen::value) == seen.end())
       seen.push_back({value, is_variable});
   };
-  ++frame.samples->results;
+  ++samples.results;
   if (is_small_value(result, words_worth(watch.worked - frame.began))) {
-    ++frame.samples->told_results;
+    ++samples.told_results;
     return;
   }
   see(result, false);
@@ -167,14 +196,20 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
     if (header.is_thunk() && maker_of(watch, value, hp) != frame.maker) continue;
     if (header.kind() == Kind::Thunk) {
       const CodeNumber code = code_.of(header).number;
-      frame.samples->leaves.insert(code);
+      samples.leaves.insert(code);
       if (!is_variable && siblings.size() < kMaxSiblings) {
-        for (const CodeNumber other : siblings) frame.samples->siblings.emplace(other, code);
+        for (const CodeNumber other : siblings) samples.siblings.emplace(other, code);
         siblings.push_back(code);
       }
     }
     for (size_t i = 0; i < std::min(header.pointer_count(), kMaxObjects); ++i)
       see(value.pointer(i), is_variable || header.kind() == Kind::Thunk);
+  }
+}
+
+void Sampler::sweep(heap::Collector& collector) {
+  for (Watch& watch : watches_) {
+    if (watch.unfinished && !collector.survives(watch.unfinished->thunk)) watch.unfinished.reset();
   }
 }
 

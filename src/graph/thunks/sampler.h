@@ -13,6 +13,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -23,9 +24,9 @@
 
 namespace lazuli::graph {
 
-class Sampler : private machine::Sampler {
+class Sampler : private machine::Sampler, private heap::Roots {
  public:
-  // Told now and then, before a task's run, how long the evaluator has worked since the last time.
+  // Told now and then, after a task has yielded, how long the evaluator has run tasks since the last time.
   using Onlooker = std::function<void(machine::TaskId, Duration)>;
 
   Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, Updates& updates);
@@ -40,19 +41,20 @@ class Sampler : private machine::Sampler {
   void renew_credit();
 
  private:
-  // One evaluation in this run. The first stands for all that came before it.
+  // One evaluation in this run. The first stands for earlier runs, and the second for what was under way.
   struct Maker {
     uint32_t maker = 0;  // Its nearest that was under way when it began.
     uint32_t frame = 0;  // kEnded once it has.
   };
   struct Frame {
     Value thunk;
-    Samples* samples = nullptr;
+    CodeNumber code = 0;
     uint32_t maker = 0;
     const uint64_t* first_object = nullptr;
-    Duration began{};
+    Duration began{};  // On the clock of Watch::worked. Between runs, how long ago.
     Duration cost{};
     bool has_sparked = false;
+    int runs_missed = 0;
   };
   // The objects from `first_object` up to the next stretch were made by `maker`.
   struct Stretch {
@@ -64,13 +66,14 @@ class Sampler : private machine::Sampler {
     bool is_insisted = false;
     bool is_watching = false;
     Duration credit{};
-    Time last_run{};
+    Time run_began{};
     Duration since_look{};
 
     Time last_event{};
     Duration worked{};
     uint32_t events = 0;
     const uint64_t* sparks = nullptr;
+    std::optional<Frame> unfinished;  // Its thunk is weak. The next runs of its task are watched too.
     std::vector<Maker> makers;
     std::vector<Frame> frames;
     std::vector<Stretch> stretches;
@@ -81,8 +84,11 @@ class Sampler : private machine::Sampler {
   void on_entry(Value thunk, Header header, const uint64_t* hp) override;
   void on_update(Value thunk, Value result, const uint64_t* hp) override;
   void end_run() override;
+  void after_run(machine::TaskId task, bool has_yielded) override;
   [[nodiscard]] bool wants_old_updates() const override { return updates_.expects_any(); }
   void on_old_updates(std::span<const Value> thunks) override { updates_.note(thunks); }
+
+  void sweep(heap::Collector& collector) override;
 
   Watch& own() { return watches_[heap::this_evaluator()]; }
   [[nodiscard]] Time clock() const;

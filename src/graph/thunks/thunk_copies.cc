@@ -1,5 +1,7 @@
 #include "graph/thunks/thunk_copies.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -21,17 +23,34 @@ constexpr ThunkCopies::Copy kDone{.is_open = false};
 bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
   if (header.kind() != Kind::Thunk || reader == kSelf) return false;
   return tables_.costs.verdict(tables_.code.of(header).number).is_copyable() &&
-         (tables_.links.peer(reader) != tables_.options.root || is_closed(object, header, reader));
+         (tables_.links.peer(reader) != tables_.options.root ||
+          is_closed({&object.pointer(0), header.pointers()}, reader));
 }
 
 // A thunk's variables have no route, and the root has no lender to fall back on if one is lost.
-bool ThunkCopies::is_closed(Value thunk, Header header, PeerId reader) const {
+bool ThunkCopies::is_closed(std::span<const Value> variables, PeerId reader) {
   const Directory& directory = tables_.directory;
-  return std::ranges::all_of(std::span(&thunk.pointer(0), header.pointers()), [&](Value variable) {
-    const Value value = follow(variable);
-    const Entry entry = is_leaf(value) ? kNoEntry : directory.find(value);
-    return is_leaf(value) || (entry != kNoEntry && directory.address(entry).origin == reader);
-  });
+  const size_t most_objects = kClosedObjects + variables.size();
+  absl::InlinedVector<Value, kClosedObjects> seen;
+  const auto see = [&](Value value) {
+    value = follow(value);
+    if (is_leaf(value)) return;
+    const Entry entry = directory.find(value);
+    if (entry == kNoEntry ||
+        (directory.address(entry).origin != reader && !directory.is_reader(entry, reader)))
+      seen.push_back(value);
+  };
+  std::ranges::for_each(variables, see);
+  for (size_t next = 0; next < seen.size(); ++next) {
+    const Value object = seen[next];
+    const Header header = object.header();
+    const bool goes_along =
+        object.is_evaluated() ||
+        (header.kind() == Kind::Thunk && tables_.costs.verdict(tables_.code.of(header).number).is_copyable());
+    if (!goes_along || seen.size() + header.pointer_count() / 8 > most_objects) return false;
+    std::ranges::for_each(std::span(&object.pointer(0), header.pointer_count()), see);
+  }
+  return true;
 }
 
 std::optional<Value> ThunkCopies::send(Entry entry, Value thunk, Header header, PeerId reader) {

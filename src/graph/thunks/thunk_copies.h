@@ -35,11 +35,15 @@ class ThunkCopies {
     bool is_open = true;
   };
 
+  static constexpr size_t kClosedObjects = 64;
+
   explicit ThunkCopies(Tables& tables) : tables_(tables) {}
 
   // Whether the reader should get a copy of the object. `header` is what it has, or had just now.
   bool suits(Value object, Header header, PeerId reader);
 
+  // Whether the reader has all that they reach, but for a few objects that would go along.
+  bool is_closed(std::span<const Value> variables, PeerId reader);
   // Gives a thunk to pack, which no evaluator can enter; or nothing if one has entered this.
   std::optional<Value> send(Entry entry, Value thunk, Header header, PeerId reader);
   // `is_new` unless this node had something under the address already.
@@ -75,7 +79,6 @@ class ThunkCopies {
   void sweep(const heap::Collector& collector);
 
  private:
-  [[nodiscard]] bool is_closed(Value thunk, Header header, PeerId reader) const;
   void add(const Copy& copy);
   void look_at(Copy& copy);
   void tell(PeerId to, Address address, std::string_view value);

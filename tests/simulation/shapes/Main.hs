@@ -140,6 +140,15 @@ cells kind n isHot = sum (parMap rseq reader [1 .. 12])
               in x `pseq` y `pseq` (x, y)
     reader q = work 3000 (sum [fst (at k) | k <- [q, q + 13 .. n - 1]]) `pseq` fromInteger (snd (at (max q n)) `mod` 1009) + fst (at (n - q))
 
+-- | Sparks return cheap thunks over data that stays with them, and main evaluates those long after.
+distant :: Int
+distant = foldr pseq (work 6000 (length rows) `pseq` sum (map sum rows)) rows
+  where
+    rows = parMap rseq row [1 .. 8]
+    row i = let known = Map.fromList [(k, work 2 (i + k)) | k <- [1 .. 600]]
+                picks = [known Map.! (14 * k) + 1 | k <- [1 .. 40]]
+             in sum known `pseq` sum (take 12 picks) `pseq` length picks `pseq` picks
+
 -- | One code is cheap many times, and then expensive and needed by every spark.
 late :: Int
 late = sum [share 2 steps | steps <- [1 .. 30]] + share 12 6000
@@ -180,9 +189,10 @@ main = do
     ["trie", "loop"] -> print (trie (\root n -> costly (recall root (n - 1)) `pseq` recall root n + 1))
     ["cells", kind, n] -> print (cells kind (read n) False)
     ["cells", kind, n, "hot"] -> print (cells kind (read n) True)
+    ["distant"] -> print distant
     ["late"] -> print late
     ["error"] -> print failing
     ["loop"] -> print (loop (length args + 5))
     ["garbage"] -> print (garbage (length args))
     ["leak"] -> print (leak (length args))
-    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [hot|error|loop]|cells array|map N [hot]|late|error|loop|garbage|leak"
+    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [hot|error|loop]|cells array|map N [hot]|distant|late|error|loop|garbage|leak"
