@@ -81,7 +81,7 @@ void Machine::enter(Evaluator& self, Task& task) {
 void Machine::set_registers(Evaluator& self) {
   abi::Registers& regs = self.registers;
   install(regs);
-  regs.handlers = handlers();
+  regs.handlers = static_cast<const void*>(handlers());
   regs.nursery_limit = heap_.limit();
   regs.blackhole = blackhole_of(self.current).bits;
   regs.constants = constants_.begin();
