@@ -233,8 +233,8 @@ std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view 
 
 void GlobalHeap::take_back() { parts_->fetcher.take_back(); }
 
-std::optional<net::Peer> GlobalHeap::place_for(Value thunk) {
-  const PeerId place = parts_->placement.place(thunk);
+std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling) {
+  const PeerId place = parts_->placement.place(thunk, sibling);
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
 

@@ -38,8 +38,9 @@ class GlobalHeap {
   std::vector<Value> borrow(const net::Peer& lender, std::string_view bytes);
   // Cancels the loans that still have their recipes, which this node then evaluates as it would after a loss.
   void take_back();
-  // The node that this spark should be lent to, because its input lives there.
-  std::optional<net::Peer> place_for(Value thunk);
+  // The node that this spark should be lent to, because its input lives there. An input that it
+  // has in common with `sibling`, another spark, does not count.
+  std::optional<net::Peer> place_for(Value thunk, Value sibling = {});
 
   // A task has blocked on a Remote, which will be resolved, if only to a Failure. That may happen within the
   // call, so watch it first. Call again when the task becomes demanded.

@@ -1,12 +1,19 @@
 #include "graph/placement.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace lazuli::graph {
 
-PeerId Placement::place(Value spark) {
+PeerId Placement::place(Value spark, Value sibling) {
   if (tables_.placeholders.size() == 0) return kNoPeer;
+  const Entry own = tables_.directory.find(spark);
+  const bool is_borrowed = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
+  const bool has_sibling = !sibling.is_evaluated() && sibling.header().is_thunk();
   PeerId place = kNoPeer;
   for (const Value variable : spark.pointers()) {
-    const Input input = absent(variable, spark);
+    if (has_sibling && std::ranges::count(sibling.pointers(), follow(variable), follow) > 0) continue;
+    const Input input = first_absent(variable, is_borrowed);
     if (input.entry == kNoEntry || !draws(input.entry, spark)) continue;
     if (place != kNoPeer && place != input.place) return kNoPeer;
     place = input.place;
@@ -14,11 +21,27 @@ PeerId Placement::place(Value spark) {
   return place == kSelf || place == kNoPeer || tables_.links.is_suspected(place) ? kNoPeer : place;
 }
 
+// Depth first, so a large value that is all here uses up the search, and keeps the spark here too.
+Placement::Input Placement::first_absent(Value variable, bool is_borrowed) {
+  const size_t kMostObjects = 24;
+  pending_.assign(1, variable);
+  for (size_t objects = 0; objects < (is_borrowed ? 1 : kMostObjects) && !pending_.empty();) {
+    const Value value = follow(pending_.back());
+    pending_.pop_back();
+    if (value.is_immediate()) continue;
+    ++objects;
+    if (const Input input = absent(value, is_borrowed); input.entry != kNoEntry) return input;
+    if (!value.is_evaluated() && !value.header().is_thunk()) continue;
+    for (const Value field : value.pointers() | std::views::take(kMostObjects) | std::views::reverse)
+      pending_.push_back(field);
+  }
+  return {};
+}
+
 // A spark that was borrowed goes on only after a loan, or it would go straight back to its lender.
-Placement::Input Placement::absent(Value variable, Value spark) {
+Placement::Input Placement::absent(Value value, bool is_borrowed) const {
   const Directory& directory = tables_.directory;
-  const Value value = follow(variable);
-  if (value.is_immediate() || (!value.is_evaluated() && value.kind() != Kind::Remote)) return {};
+  if (!value.is_evaluated() && value.kind() != Kind::Remote) return {};
   const Entry entry = directory.find(value);
   if (entry == kNoEntry) return {};
   if (value.is_evaluated()) {
@@ -26,8 +49,6 @@ Placement::Input Placement::absent(Value variable, Value spark) {
   }
   const Placeholder* record = tables_.placeholders.of(value);
   if (record == nullptr || record->failures > 0) return {};
-  const Entry own = directory.find(spark);
-  const bool is_borrowed = own != kNoEntry && directory.has(own, Flag::Shared);
   const bool is_absent = record->is_lent() || (!is_borrowed && record->asked == kNoPeer);
   return is_absent ? Input{entry, record->source} : Input{};
 }
@@ -36,12 +57,12 @@ bool Placement::draws(Entry input, Value spark) {
   Directory& directory = tables_.directory;
   if (uses_.size() >= prune_at_) {
     absl::erase_if(uses_, [&](const auto& use) {
-      return directory.find(Address{use.first.first, use.first.second}) == kNoEntry;
+      return directory.find(Address{std::get<0>(use.first), std::get<1>(use.first)}) == kNoEntry;
     });
     prune_at_ = 2 * uses_.size() + 1024;
   }
   const Address address = directory.address(input);
-  Use& use = uses_[{address.origin, address.slot}];
+  Use& use = uses_[{address.origin, address.slot, spark.header().low()}];
   const Entry last = use.spark ? directory.find(use.spark) : kNoEntry;
   use.is_shared = use.is_shared || (last != kNoEntry && !directory.value(last).is_evaluated() &&
                                     directory.value(last) != spark);

@@ -1,14 +1,16 @@
 // Finds the sparks that should go to their data. Not thread-safe.
 //
-// A spark goes to another node if that is where all of its absent inputs are: the thunks that were lent, and
-// the values that have come only in part. An input that two unfinished sparks use is shared, and draws no
-// more, since it is better copied once than made the place of all the work.
+// A spark goes to another node if that is where its absent inputs are: the thunks that were lent, and the
+// values that have come only in part. They are looked for a short way down each of its variables, so a spark
+// finds a shard through the pair that holds it. An input that two unfinished sparks of one code use is
+// shared, and draws no more, since it is better copied once than made the place of all the work.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <utility>
+#include <tuple>
+#include <vector>
 
 #include "graph/tables.h"
 
@@ -18,8 +20,9 @@ class Placement {
  public:
   explicit Placement(Tables& tables) : tables_(tables) {}
 
-  // Gives kNoPeer if the spark may as well run anywhere.
-  PeerId place(Value spark);
+  // Gives kNoPeer if the spark may as well run anywhere. `sibling` is another spark of its list, or an
+  // immediate.
+  PeerId place(Value spark, Value sibling);
 
  private:
   struct Input {
@@ -31,12 +34,15 @@ class Placement {
     bool is_shared = false;
   };
 
-  Input absent(Value variable, Value spark);
+  Input first_absent(Value variable, bool is_borrowed);
+  [[nodiscard]] Input absent(Value value, bool is_borrowed) const;
   bool draws(Entry input, Value spark);
 
   Tables& tables_;
-  absl::flat_hash_map<std::pair<PeerId, uint64_t>, Use> uses_;  // By the input's address.
+  absl::flat_hash_map<std::tuple<PeerId, uint64_t, uint32_t>, Use>
+      uses_;  // By the input's address and the spark's code.
   size_t prune_at_ = 0;
+  std::vector<Value> pending_;
 };
 
 }  // namespace lazuli::graph

@@ -121,7 +121,9 @@ class Evaluation : public Rota::Work,
 
   void on_blocked(Value remote, bool demanded) override;
   void on_woken(uint64_t token) override;
-  std::optional<net::Peer> place_for(Value thunk) override { return global_heap_.place_for(thunk); }
+  std::optional<net::Peer> place_for(Value thunk, Value sibling) override {
+    return global_heap_.place_for(thunk, sibling);
+  }
   void push(const net::Peer& to, const sched::Batch& batch) override { stealing_.push(to, batch, now_); }
   bool recall(Value thunk) override { return keeper_.recall(thunk, now_); }
   void on_spark_started(Value thunk, Value copy) override { keeper_.on_started(thunk, copy, now_); }

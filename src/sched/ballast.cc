@@ -20,7 +20,13 @@ void Ballast::on_placed(Value thunk, bool is_arrival) {
   if (!SparkQueue::is_waiting(thunk)) return;
   has_new_arrival_ = has_new_arrival_ || (is_arrival && !follows_data(thunk.header().low()));
   placements_[thunk.header().low()] += is_arrival ? kPlacementsToJudge : 1;
+  unplaced_.erase(thunk.header().low());
   sparks_to_watch_ = kSparksWatched;
+}
+
+bool Ballast::seldom_leaves(uint32_t code) const {
+  const auto unplaced = unplaced_.find(code);
+  return unplaced != unplaced_.end() && unplaced->second > kSparksWatched;
 }
 
 // The spark that begins a walk often has code of its own. Those that it makes must not wait to be learnt, or

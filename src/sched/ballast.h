@@ -24,6 +24,9 @@ class Ballast {
 
   // A spark has gone to its data, from this node or to it.
   void on_placed(Value thunk, bool is_arrival);
+  void on_unplaced(uint32_t code) { ++unplaced_[code]; }
+  // Whether so many in a row have stayed that evaluators need not ask.
+  [[nodiscard]] bool seldom_leaves(uint32_t code) const;
   // Whether sparks with this code have been going to their data.
   [[nodiscard]] bool follows_data(uint32_t code) const;
   // Whether the next spark should be looked at before its creator can enter it, and so fetch its input.
@@ -45,6 +48,7 @@ class Ballast {
   Clock& clock_;
   absl::flat_hash_map<uint32_t, size_t> placements_;   // By code.
   absl::flat_hash_map<uint64_t, Weighing> weighings_;  // By the group's number.
+  absl::flat_hash_map<uint32_t, size_t> unplaced_;     // By code, in a row.
   size_t sparks_to_watch_ = 0;
   bool has_new_arrival_ = false;  // Of a new kind, and no spark has been made since.
   std::vector<Value> pending_;

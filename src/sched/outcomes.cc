@@ -42,7 +42,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   self.worked.store(self.worked.load(std::memory_order_relaxed) + took, std::memory_order_relaxed);
   share_with_long(Tasks::band(task), took);
   const bool made_sparks = machine_.sparks().size() > 0;
-  if (made_sparks) publish_sparks(task, took, now);
+  const bool awaits_loop = made_sparks && publish_sparks(task, took, now);
   if (made_sparks && shows_nodes)
     next_prompt_look_ = std::max(next_prompt_look_.load(), now - kPromptLookCredit) + kPromptLookCost;
   if (evaluators_.size() > 1) pay(task, outcome, took, now);
@@ -60,6 +60,10 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
     if (outcome.kind == Outcome::Kind::NeedsInput) call_loop();
     task.attempter == nullptr ? tasks_.account(outcome, took, made_sparks)
                               : tasks_.account_attempt(outcome, took, made_sparks, now);
+    if (awaits_loop && tasks_.held() == &task) {
+      tasks_.pause();
+      call_loop();
+    }
     if (tasks_.held() == nullptr) self.next_look = now;
   }
   const bool was_free = tasks_.held() == nullptr;
@@ -106,32 +110,39 @@ void Scheduler::pay(const TaskRecord& task, const Outcome& outcome, Duration too
   if (ask_at_.load() == kNever) ask_at_ = now + kShowDelay;
 }
 
-void Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
+bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   const std::span<const machine::Spark> made = machine_.sparks().all();
   Stamp creator = Tasks::stamp(task);
   creator.ran += took;
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
-  if (has_peers_ || is_recovering_) note_sparks(made, task.rank, task.sparks_made);
+  const bool awaits_loop = (has_peers_ || is_recovering_) && note_sparks(made, task.rank, task.sparks_made);
   if (task.is_root) listener_.on_root_sparked(made, task.rank);
   task.sparks_made += made.size();
   machine_.sparks().clear();
   offer_work(now);
   if (has_sleepers_) call_loop();
+  return awaits_loop;
 }
 
 // The loop sees one spark of each kind, and all those that it may recall or send to their data.
-void Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial) {
+bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial) {
   constexpr size_t kMaxSamples = 64;
   std::vector<Notes::Spark>& notes = notes_.own().made;
-  const bool notes_all = is_recovering_ || ballast_.expects_placement();
   bool is_pressing = false;
+  bool follows_data = false;
+  bool matters = false;
   for (size_t i = 0; i < made.size(); ++i) {
-    const bool matters = notes_all || reads_named_data(made[i].thunk);
-    const bool is_sample = (i == 0 || made[i].code != made[i - 1].code) && notes.size() < kMaxSamples;
-    if (matters || is_sample) notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i)});
-    is_pressing = is_pressing || matters;
+    const bool is_first = i == 0 || made[i].depth_words != made[i - 1].depth_words;
+    if (is_first || i < kMaxSamples) matters = may_leave(made[i].thunk, made[i].code);
+    follows_data = follows_data || (matters && ballast_.follows_data(made[i].code));
+    const bool is_wanted = matters || is_recovering_ || ballast_.expects_placement();
+    const bool is_sample = (is_first || made[i].code != made[i - 1].code) && notes.size() < kMaxSamples;
+    if (is_wanted || is_sample)
+      notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i)});
+    is_pressing = is_pressing || is_wanted;
   }
   if (is_pressing) call_loop();
+  return follows_data && evaluators_.size() > 1;
 }
 
 void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took, Time now) {

@@ -274,7 +274,7 @@ void Scheduler::share_batch(Time now) {
 
 TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
   Notes::Page& notes = notes_.own();
-  if (has_peers_ && reads_absent_data(spark.thunk)) {
+  if (has_peers_ && may_leave(spark.thunk, spark.key.code)) {
     notes.refused.push_back({spark.thunk, std::move(spark.rank)});
     ++refused_;
     own().next_look = now;
@@ -290,6 +290,10 @@ TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
   task.grain = spark.key;
   task.began_at = now;
   return &task;
+}
+
+bool Scheduler::may_leave(Value thunk, uint32_t code) const {
+  return is_lending_ && !ballast_.seldom_leaves(code) && reaches_absent_data(thunk);
 }
 
 // The result of a spark that may run long is worth keeping, and its name must be taken from it as it is now.

@@ -63,7 +63,7 @@ class Scheduler {
     virtual bool recall(Value thunk) = 0;
     virtual void on_spark_started(Value thunk, Value copy) = 0;
     // The node that has a new spark's input, if the spark should go there; and sending sparks there.
-    virtual std::optional<net::Peer> place_for(Value thunk) = 0;
+    virtual std::optional<net::Peer> place_for(Value thunk, Value sibling) = 0;
     virtual void push(const net::Peer& to, const Batch& batch) = 0;
     virtual void on_root_ended(const machine::Outcome& outcome) = 0;
   };
@@ -132,7 +132,7 @@ class Scheduler {
   void set_lending(bool is_lending) { is_lending_ = is_lending; }
   [[nodiscard]] bool is_lending() const { return is_lending_; }
   // Returns whether the spark belongs on another node. It then leaves at the next settle().
-  bool leave_for_data(const Rank& rank, Value thunk);
+  bool leave_for_data(const Rank& rank, Value thunk, Value sibling);
   // The node has spent this long on messages: with the other evaluators stopped, or while they ran.
   void on_served(Duration time) { served_ += time; }
   void on_streamed(Duration time) { served_ += time / std::ssize(evaluators_); }
@@ -200,6 +200,7 @@ class Scheduler {
   // Null if it is left to the loop.
   TaskRecord* start(Sparks::Taken spark, Time now);
   void share_batch(Time now);
+  [[nodiscard]] bool may_leave(Value thunk, uint32_t code) const;
   void note_start(Value thunk, Duration expected, Notes::Page& page);
   void start_scout(Time now);
 
@@ -207,8 +208,9 @@ class Scheduler {
   bool run_slice(TaskRecord& task, Time& now);
   bool shows_sparks(Time now);
   void pay(const TaskRecord& task, const machine::Outcome& outcome, Duration took, Time& now);
-  void publish_sparks(TaskRecord& task, Duration took, Time now);
-  void note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial);
+  // These two return whether the task should wait until the loop has seen its sparks.
+  bool publish_sparks(TaskRecord& task, Duration took, Time now);
+  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial);
   void on_ended(TaskRecord& task, const machine::Outcome& outcome, Duration took, Time now);
   void share_with_long(Band band, Duration took);
   void call_loop();
@@ -218,7 +220,7 @@ class Scheduler {
   void read_notes(Notes::Page& page, Time now);
   void pass_on(const Tasks::News& news);
   // Returns whether a new spark is still waiting here, and has not been recalled or sent to its data.
-  bool stays(const Rank& rank, Value thunk);
+  bool stays(const Rank& rank, Value thunk, Value sibling);
   void push_leaving();
 
   machine::Machine& machine_;
@@ -235,6 +237,7 @@ class Scheduler {
   std::atomic<bool> is_full_ = false;
   std::atomic<bool> is_recovering_ = false;
   std::atomic<bool> has_peers_ = false;
+  std::atomic<bool> is_lending_ = true;
   std::atomic<bool> has_sleepers_ = false;
   Ballast ballast_{machine_.heap(), clock_};
   Pipelines pipelines_;
@@ -256,7 +259,6 @@ class Scheduler {
 
   // The loop's alone.
   Duration served_{};
-  bool is_lending_ = true;
   uint64_t sparks_made_ = 0;  // By no task of its own.
   uint64_t known_waste_ = 0;
   std::map<net::Peer, Batch> leaving_;  // For the nodes that have their data.

@@ -15,7 +15,7 @@ void Scheduler::add_borrowed(const Batch& batch, Time now) {
   for (const Batch::Run& run : batch.runs) {
     Rank rank = run.rank;
     for (size_t i = 0; i < run.count; ++i, ++thunk, ++rank.steps.back()) {
-      if (stays(rank, *thunk)) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
+      if (stays(rank, *thunk, {})) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
     }
   }
   push_leaving();
@@ -35,6 +35,7 @@ void Scheduler::settle(Time now) {
   for (Notes::Page& page : notes_.pages()) read_notes(page, now);
   refused_ = 0;
   push_leaving();
+  tasks_.resume_paused();
   tasks_.drop_abandoned();
   for (tasks_.wake(/*takes_one=*/false); tasks_.has_news(); tasks_.wake(/*takes_one=*/false))
     pass_on(tasks_.take_news());
@@ -60,7 +61,9 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
   for (const Notes::Spark& spark : page.made) {
     if (!SparkQueue::is_waiting(spark.thunk)) continue;
     ballast_.on_spark(spark.thunk.header().low());
-    stays(spark.rank, spark.thunk);
+    // It has not been lent yet, even if it is to leave.
+    const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
+    stays(spark.rank, spark.thunk, sibling);
   }
   page.made.clear();
   const auto pass_on_start = [&] {
@@ -69,7 +72,7 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
   };
   pass_on_start();
   for (Notes::Spark& spark : page.refused) {
-    if (!SparkQueue::is_waiting(spark.thunk) || leave_for_data(spark.rank, spark.thunk)) continue;
+    if (!SparkQueue::is_waiting(spark.thunk) || leave_for_data(spark.rank, spark.thunk, {})) continue;
     const Grains::Key key{spark.thunk.header().low(), spark.rank.depth_words};
     last_spark_time_ = grains_.mean(key).value_or(Duration{});
     last_start_ = now;
@@ -82,15 +85,20 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
   page.refused.clear();
 }
 
-bool Scheduler::stays(const Rank& rank, Value thunk) {
+bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling) {
   if (!SparkQueue::is_waiting(thunk) || listener_.recall(thunk)) return false;
   pipelines_.note(thunk);
-  return !leave_for_data(rank, thunk);
+  return !leave_for_data(rank, thunk, sibling);
 }
 
-bool Scheduler::leave_for_data(const Rank& rank, Value thunk) {
-  const std::optional<net::Peer> place = is_lending_ ? listener_.place_for(thunk) : std::nullopt;
-  if (!place) return false;
+bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling) {
+  if (!SparkQueue::is_waiting(thunk)) return false;
+  const std::optional<net::Peer> place =
+      is_lending_ ? listener_.place_for(thunk, sibling == thunk ? Value{} : sibling) : std::nullopt;
+  if (!place) {
+    ballast_.on_unplaced(thunk.header().low());
+    return false;
+  }
   ballast_.on_placed(thunk, /*is_arrival=*/false);
   Batch& batch = leaving_[*place];
   batch.runs.push_back({rank, 1});

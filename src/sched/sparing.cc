@@ -194,7 +194,8 @@ void Sparing::move_to(Batch& batch, const Group& group, size_t count) {
   taken_.clear();
   sparks_.take(group, count, taken_);
   for (const SparkQueue::Spark& spark : taken_) {
-    if (scheduler_.leave_for_data(run.rank, spark.thunk)) continue;
+    const Value sibling = (&spark == &taken_.front() ? taken_.back() : taken_.front()).thunk;
+    if (scheduler_.leave_for_data(run.rank, spark.thunk, sibling)) continue;
     batch.thunks.push_back(spark.thunk);
     ++run.count;
   }

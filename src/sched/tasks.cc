@@ -241,7 +241,8 @@ void Tasks::detach(TaskRecord& task) {
 
 void Tasks::enqueue(TaskRecord& task, bool is_fresh) {
   const Urgency level = urgency(task);
-  if (task.aside == Aside::kHeld || (task.aside == Aside::kDormant && level == Urgency::kSpeculative) ||
+  if (task.aside == Aside::kHeld || task.aside == Aside::kPaused ||
+      (task.aside == Aside::kDormant && level == Urgency::kSpeculative) ||
       (task.aside == Aside::kParked && level != Urgency::kDemanded)) {
     task.state = State::kAside;
     ++counts_.aside;
@@ -303,6 +304,20 @@ void Tasks::lose() {
   TaskRecord& task = *seat().held.exchange(nullptr);
   task.aside = Aside::kHeld;
   enqueue(task, /*is_fresh=*/false);
+}
+
+void Tasks::pause() {
+  if (held()->aside != Aside::kNo) return;
+  const std::scoped_lock guard(lock_);
+  TaskRecord& task = *paused_.emplace_back(seat().held.exchange(nullptr));
+  task.aside = Aside::kPaused;
+  enqueue(task, /*is_fresh=*/false);
+}
+
+void Tasks::resume_paused() {
+  for (TaskRecord* task : std::exchange(paused_, {})) {
+    if (task->state != State::kEnded && task->aside == Aside::kPaused) set_aside(*task, Aside::kNo);
+  }
 }
 
 // It says that it is blocked and then reads its urgency, and whoever lends it urgency does the reverse. So

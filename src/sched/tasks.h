@@ -17,6 +17,7 @@
 //             | ^ '--> ended      |               held back  the root, while its output has no room
 //             v |                 |               dormant    until something waits for it
 //   start --> ready <---woken-----'               parked     it hoards memory; until it is demanded
+//                                                 paused     until the loop has placed its new sparks
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -39,7 +40,7 @@ namespace lazuli::sched {
 
 enum class Urgency : uint8_t { kSpeculative, kAwaited, kDemanded };
 enum class Band : uint8_t { kUrgent, kRanked, kLong };
-enum class Aside : uint8_t { kNo, kHeld, kDormant, kParked };
+enum class Aside : uint8_t { kNo, kHeld, kPaused, kDormant, kParked };
 
 // The public fields are its holder's.
 struct alignas(heap::kCacheLineBytes) TaskRecord {
@@ -123,6 +124,8 @@ class Tasks {
   void end();
   // It has been found to be garbage, and waits for drop_abandoned().
   void lose();
+  // Sets the held task aside, until the loop calls resume_paused().
+  void pause();
   // See Note [Attempts]. The held task waits for a new one, which the evaluator holds instead.
   void begin_attempt(const machine::Outcome& outcome, Duration took, bool made_sparks);
   // These two take the place of end() and account() for a task that has an attempter.
@@ -173,6 +176,7 @@ class Tasks {
   // After a major collection.
   void drop_abandoned();
   void wake_readers_of_input();
+  void resume_paused();
   News take_news();
   // Null if it has ended.
   [[nodiscard]] TaskRecord* find(machine::TaskId id) const;
@@ -251,6 +255,7 @@ class Tasks {
   std::array<absl::btree_set<Ticket>, 3> ready_;  // By band.
   int64_t turns_ = 0;
   News news_;
+  std::vector<TaskRecord*> paused_;
   std::multimap<Time, Stamp> overdue_at_;  // Attempts that have blocked.
   std::atomic<Time> next_overdue_ = kNever;
   std::vector<std::vector<TaskRecord>> storage_;

@@ -284,10 +284,11 @@ std::string Scenario::check_counters() const {
   const store::Stats& stats = verdict_.stats;
   if (stats.max_block_sends() > node::BlockExchange::kMaxCopies) return "a block was sent too often";
   if (verdict_.faults > 0) return "";
-  // What is taken back from a borrower is evaluated again, as after a fault.
+  // A spark that is taken back from its borrower begins again.
   const auto taken_back = stats.more().find("loans_taken_back");
-  if (taken_back != stats.more().end() && taken_back->second > 0 && stats.restarts() == 0) return "";
-  if (const std::optional<std::string> line = repeated_entry(stats.log(), has_shed_))
+  const bool may_repeat = taken_back != stats.more().end() && taken_back->second > 0;
+  if (const std::optional<std::string> line =
+          may_repeat ? std::nullopt : repeated_entry(stats.log(), has_shed_))
     return fmt::format("without a fault, '{}' was logged twice", *line);
   if (stats.repairs() + stats.restarts() + stats.duplicate_evaluations() == 0) return "";
   return fmt::format("without a fault: {} repairs, {} restarts, {} duplicate evaluations", stats.repairs(),

@@ -173,8 +173,9 @@ void Fetcher::take_back() {
   for (const Id id : tables_.placeholders.ids()) {
     Placeholder* record = tables_.placeholders.find(id);
     if (record == nullptr || record->is_let_go || record->failures > 0) continue;
-    // A thunk that was lent to a reader is known to be expensive.
-    if (record->role != Role::Spark && (record->role != Role::Loan || record->carrier == 0)) continue;
+    // A thunk that others have come to read is shared, and is evaluated once.
+    const bool is_private = record->role == Role::Loan && record->carrier != 0 && !record->is_wanted;
+    if (record->role != Role::Spark && !is_private) continue;
     const std::optional<Anchor> anchor = tables_.routes.anchor(record->route(), 0);
     if (!anchor || !anchor->value || *anchor->value == record->remote) continue;
     recall(*record);
