@@ -1,7 +1,6 @@
 #include "graph/placement.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace lazuli::graph {
 
@@ -13,7 +12,7 @@ PeerId Placement::place(Value spark, Value sibling) {
   PeerId place = kNoPeer;
   for (const Value variable : spark.pointers()) {
     if (has_sibling && std::ranges::count(sibling.pointers(), follow(variable), follow) > 0) continue;
-    const Input input = first_absent(variable, is_borrowed);
+    const Input input = absent(follow(variable), is_borrowed);
     if (input.entry == kNoEntry || !draws(input.entry, spark)) continue;
     if (place != kNoPeer && place != input.place) return kNoPeer;
     place = input.place;
@@ -21,27 +20,10 @@ PeerId Placement::place(Value spark, Value sibling) {
   return place == kSelf || place == kNoPeer || tables_.links.is_suspected(place) ? kNoPeer : place;
 }
 
-// Depth first, so a large value that is all here uses up the search, and keeps the spark here too.
-Placement::Input Placement::first_absent(Value variable, bool is_borrowed) {
-  const size_t kMostObjects = 24;
-  pending_.assign(1, variable);
-  for (size_t objects = 0; objects < (is_borrowed ? 1 : kMostObjects) && !pending_.empty();) {
-    const Value value = follow(pending_.back());
-    pending_.pop_back();
-    if (value.is_immediate()) continue;
-    ++objects;
-    if (const Input input = absent(value, is_borrowed); input.entry != kNoEntry) return input;
-    if (!value.is_evaluated() && !value.header().is_thunk()) continue;
-    for (const Value field : value.pointers() | std::views::take(kMostObjects) | std::views::reverse)
-      pending_.push_back(field);
-  }
-  return {};
-}
-
 // A spark that was borrowed goes on only after a loan, or it would go straight back to its lender.
 Placement::Input Placement::absent(Value value, bool is_borrowed) const {
   const Directory& directory = tables_.directory;
-  if (!value.is_evaluated() && value.kind() != Kind::Remote) return {};
+  if (value.is_immediate() || (!value.is_evaluated() && value.kind() != Kind::Remote)) return {};
   const Entry entry = directory.find(value);
   if (entry == kNoEntry) return {};
   if (value.is_evaluated()) {

@@ -1,8 +1,7 @@
 // Finds the sparks that should go to their data. Not thread-safe.
 //
 // A spark goes to another node if that is where its absent inputs are: the thunks that were lent, and the
-// values that have come only in part. They are looked for a short way down each of its variables, so a spark
-// finds a shard through the pair that holds it. An input that two unfinished sparks of one code use is
+// values that have come only in part. An input that two unfinished sparks of one code use is
 // shared, and draws no more, since it is better copied once than made the place of all the work.
 #pragma once
 
@@ -10,7 +9,6 @@
 
 #include <cstdint>
 #include <tuple>
-#include <vector>
 
 #include "graph/tables.h"
 
@@ -34,7 +32,6 @@ class Placement {
     bool is_shared = false;
   };
 
-  Input first_absent(Value variable, bool is_borrowed);
   [[nodiscard]] Input absent(Value value, bool is_borrowed) const;
   bool draws(Entry input, Value spark);
 
@@ -42,7 +39,6 @@ class Placement {
   absl::flat_hash_map<std::tuple<PeerId, uint64_t, uint32_t>, Use>
       uses_;  // By the input's address and the spark's code.
   size_t prune_at_ = 0;
-  std::vector<Value> pending_;
 };
 
 }  // namespace lazuli::graph

@@ -1,5 +1,6 @@
 #include "sched/ballast.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace lazuli::sched {
@@ -46,7 +47,7 @@ bool Ballast::holds(const SparkQueue::Group& group, Time now) {
   if (weighings_.size() >= kMaxWeighings) weighings_.clear();
   const auto [entry, is_new] = weighings_.try_emplace(group.number());
   Weighing& weighing = entry->second;
-  if (is_new) weighing = {clock_.processor_time(), is_heavy(group.thunk()) ? now : kNever};
+  if (is_new) weighing = {clock_.processor_time(), is_heavy(group.thunk(), group.sibling()) ? now : kNever};
   if (now >= weighing.next) {
     const Duration worked = clock_.processor_time() - weighing.first_processor_time;
     const Duration left = kCostOfByte * static_cast<int64_t>(heap_.old_bytes()) - worked;
@@ -55,7 +56,7 @@ bool Ballast::holds(const SparkQueue::Group& group, Time now) {
   return weighing.next != kNever;
 }
 
-bool Ballast::is_heavy(Value thunk) {
+bool Ballast::is_heavy(Value thunk, Value sibling) {
   pending_.assign(1, thunk);
   for (size_t count = 0; !pending_.empty();) {
     const Value object = pending_.back();
@@ -63,6 +64,9 @@ bool Ballast::is_heavy(Value thunk) {
     for (const Value field : object.pointers()) {
       const Value value = follow(field);
       if (value.is_immediate()) continue;
+      if (object == thunk && SparkQueue::is_waiting(sibling) &&
+          std::ranges::count(sibling.pointers(), value, follow) > 0)
+        continue;
       // Its part has been lost, and will be made again here.
       if (object == thunk && !value.is_evaluated() && value.kind() == Kind::Remote) return true;
       if (!value.is_evaluated()) continue;

@@ -41,8 +41,8 @@ class Ballast {
     Time next;  // kNever once the sparks may go.
   };
 
-  // It counts a shared object each time that it meets it.
-  bool is_heavy(Value thunk);
+  // It counts a shared object each time that it meets it, but not a variable that the sibling has too.
+  bool is_heavy(Value thunk, Value sibling);
 
   const heap::Heap& heap_;
   Clock& clock_;

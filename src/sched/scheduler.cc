@@ -274,7 +274,8 @@ void Scheduler::share_batch(Time now) {
 
 TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
   Notes::Page& notes = notes_.own();
-  if (has_peers_ && may_leave(spark.thunk, spark.key.code)) {
+  if (has_peers_ && may_leave(spark.thunk, spark.key.code) &&
+      (ballast_.follows_data(spark.key.code) || reads_absent_data(spark.thunk))) {
     notes.refused.push_back({spark.thunk, std::move(spark.rank)});
     ++refused_;
     own().next_look = now;
@@ -293,7 +294,7 @@ TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
 }
 
 bool Scheduler::may_leave(Value thunk, uint32_t code) const {
-  return is_lending_ && !ballast_.seldom_leaves(code) && reaches_absent_data(thunk);
+  return is_lending_ && !ballast_.seldom_leaves(code) && reads_named_data(thunk);
 }
 
 // The result of a spark that may run long is worth keeping, and its name must be taken from it as it is now.

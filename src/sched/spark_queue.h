@@ -47,6 +47,8 @@ class SparkQueue {
     [[nodiscard]] const Rank& rank() const { return rank_; }
     [[nodiscard]] Grains::Key key() const { return {code(), rank_.depth_words}; }
     [[nodiscard]] uint32_t code() const { return sparks_[head_].code; }
+    // Another of its sparks, or an immediate. It may have been entered.
+    [[nodiscard]] Value sibling() const { return size() > 1 ? sparks_.back().thunk : Value{}; }
     // Includes some that have been entered.
     [[nodiscard]] size_t size() const { return sparks_.size() - head_; }
     [[nodiscard]] bool is_borrowed() const { return origin_.is_borrowed; }

@@ -1,8 +1,6 @@
 // Looking into a thunk that another evaluator may enter at any moment. Thread-safe under heap access.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <array>
 #include <atomic>
@@ -14,29 +12,26 @@
 
 namespace lazuli::sched {
 
-// Whether a short way down one of its variables there is a placeholder.
-inline bool reaches_absent_data(Value thunk) {
-  constexpr size_t kMostObjects = 48;
-  absl::InlinedVector<Value, 2 * kMostObjects> pending{thunk};
-  size_t variables = 0;  // At the bottom of `pending`.
-  for (size_t objects = 0; objects < kMostObjects && !pending.empty(); ++objects) {
-    const Value value = follow(pending.back());
-    pending.pop_back();
-    if (value.is_immediate()) continue;
-    const Header header = value.header();
-    if (header.kind() == Kind::Remote) return true;
-    if (!value.is_evaluated() && !header.is_thunk()) continue;
-    const size_t before = pending.size();
-    for (size_t i = std::min<size_t>(header.pointer_count(), 8); i > 0; --i) {
-      const Value field{std::atomic_ref(value.object()[i]).load(std::memory_order_acquire)};
-      if (!field.is_immediate()) pending.push_back(field);
-    }
-    if (value.header().unmarked() != header.unmarked()) pending.resize(before);
-    // Each of the spark's own variables gets a look.
-    if (objects > 0 && objects % (kMostObjects / 3) == 0) pending.resize(std::min(pending.size(), variables));
-    variables = objects == 0 ? pending.size() : std::min(variables, before);
+// Whether `test` holds for the header of one of its variables.
+template <typename Test>
+bool has_variable(Value thunk, const Test& test) {
+  const Header header = thunk.header();
+  for (size_t i = 0; header.is_thunk() && i < header.pointers(); ++i) {
+    const Value variable{std::atomic_ref(thunk.object()[1 + i]).load(std::memory_order_acquire)};
+    if (thunk.header() != header) break;
+    if (const Value value = follow(variable); !value.is_immediate() && test(value.header())) return true;
   }
   return false;
+}
+
+inline bool reads_absent_data(Value thunk) {
+  return has_variable(thunk, [](Header header) { return header.kind() == Kind::Remote; });
+}
+
+// Such data may have come only in part.
+inline bool reads_named_data(Value thunk) {
+  return has_variable(
+      thunk, [](Header header) { return header.kind() == Kind::Remote || header != header.unmarked(); });
 }
 
 // Nothing if it has been entered.
