@@ -36,7 +36,7 @@ from pathlib import Path
 from typing import Any
 
 import catalogue
-from contenders import Failure, call, local_cluster
+from contenders import Failure, Layout, call, local_cluster
 from large_programs import NewModule, known_answer
 
 IDLE_SECONDS = 5
@@ -70,7 +70,7 @@ class Lab:
         return [member["pid"] for member in self.members() if member["pid"] and member["role"] in roles]
 
     def run(self, label: str, main: Path, args: list[str], expected: str | None) -> None:
-        nodes = len(self.ask("cluster", "nodes", "--json"))
+        threads = sum(node["threads"] for node in self.ask("cluster", "nodes", "--json"))
         start = time.perf_counter()
         done = call([self.options.lazuli, "run", f"--cluster={self.cluster}", f"--time-limit={self.options.timeout}",
                      main, "--", *args], self.options.timeout + 30)
@@ -79,10 +79,10 @@ class Lab:
             raise Failure(f"WRONG ANSWER: {done.stdout[:200]!r}")
         job = done.stderr.split()[-1]
         stats = self.ask("status", "--json", job)["stats"]
-        figures = {"nodes": nodes, "seconds": seconds, "run_seconds": stats["run_seconds"],
+        figures = {"threads": threads, "seconds": seconds, "run_seconds": stats["run_seconds"],
                    "compile_seconds": stats["compile_seconds"],
-                   "busy": stats["cpu_seconds"] / seconds / nodes,
-                   "seconds_to_90_percent": self.seconds_until_working(job, nodes * 9 // 10),
+                   "busy": stats["cpu_seconds"] / seconds / threads,
+                   "seconds_to_90_percent": self.seconds_until_working(job, threads * 9 // 10),
                    **{name: stats.get(name, 0) for name in COUNTERS}}
         print(f"{label}: right,", ", ".join(f"{name} {value:.4g}" for name, value in figures.items()), flush=True)
         if self.options.json:
@@ -97,10 +97,11 @@ class Lab:
         checker = Path(self.options.lazuli).with_name("bigheap_check")
         return subprocess.run([checker, *args], input=output, text=True, stdout=subprocess.DEVNULL).returncode == 0
 
-    def seconds_until_working(self, job: str, nodes: int) -> float:
-        """From the root's start to the end of the timeline's first interval with that many nodes busy throughout."""
+    def seconds_until_working(self, job: str, threads: int) -> float:
+        """From the root's start to the end of the timeline's first interval with that many threads busy throughout."""
         samples = [event for event in self.ask("trace", job)["traceEvents"] if event["name"] == "with work"]
-        ends = (after["ts"] / 1e6 for sample, after in zip(samples, samples[1:]) if sample["args"]["nodes"] >= nodes)
+        ends = (after["ts"] / 1e6 for sample, after in zip(samples, samples[1:])
+                if sample["args"]["threads"] >= threads)
         return float(next(ends, "inf"))
 
     def plan_crashes(self, after_seconds: float) -> None:
@@ -229,7 +230,7 @@ def main() -> int:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         start = time.perf_counter()
         cluster = options.cluster or stack.enter_context(
-            local_cluster(options.lazuli, scratch / "lab", options.nodes, []))
+            local_cluster(options.lazuli, scratch / "lab", Layout(options.nodes, 1), []))
         if options.nodes:
             print(f"cluster up: {time.perf_counter() - start:.1f} s", flush=True)
             # The replicas gather changes before they list them.
