@@ -173,8 +173,8 @@ class Ghc(Contender):
         program = self.scratch / "ghc" / "".join([main.parent.name, *flags])
         if not program.exists():
             program.parent.mkdir(exist_ok=True)
-            call(["ghc", "-O2", "-rtsopts", *flags, f"-i{main.parent}:{GHC_MODULES}", "-outputdir", f"{program}.d", "-o", program,
-                  main])
+            call(["ghc", "-O2", "-rtsopts", *flags, f"-i{main.parent}:{GHC_MODULES}", "-outputdir", f"{program}.d",
+                  "-o", program, main])
         return [program, *case.args, "+RTS", *options]
 
     def build(self, cases: list[Case]) -> None:

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Compares a node a core with the machine's limit: what the same cores reach on independent copies of the program.
+"""Compares a local cluster with the machine's limit: what the same cores reach on independent copies of the program.
 
 The limit is the mean time of N simultaneous runs of `lazuli eval`, divided by N.
 
@@ -8,7 +8,6 @@ example:
 """
 
 import argparse
-import os
 import statistics
 import sys
 import tempfile
@@ -16,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import catalogue
-from contenders import Case, Cluster, Eval, Failure, local_cluster
+from contenders import Case, Cluster, Eval, Failure, Layout, local_cluster
 
 TIMEOUT_S = 900
 
@@ -33,19 +32,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("workloads", nargs="+", choices=known, metavar="WORKLOAD")
     parser.add_argument("--size", choices=catalogue.SIZES, default="medium")
-    parser.add_argument("--nodes", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--nodes", type=Layout.parse, default=Layout(), metavar="N", help="8, 4x8 or default")
     parser.add_argument("--runs", type=int, default=3, help="on the cluster")
     parser.add_argument("--lazuli", type=Path, default=Path(__file__).resolve().parents[1] / "build/bin/lazuli")
     options = parser.parse_args()
     if missing := [name for name in options.workloads if options.size not in known[name].sizes]:
         parser.error(f"no size {options.size} for {', '.join(missing)}")
-    print(f"| {options.size} | Limit, s | {options.nodes} nodes, s | Share of the limit |\n| --- | --- | --- | --- |")
+    print(f"| {options.size} | Limit, s | {options.nodes}, s | Share of the limit |\n| --- | --- | --- | --- |")
     with tempfile.TemporaryDirectory(prefix="lazuli-bench-") as scratch:
         with local_cluster(options.lazuli, Path(scratch) / "cluster", options.nodes, []) as folder:
             cluster = Cluster("cluster", options.lazuli, folder)
             for name in options.workloads:
                 case = Case(known[name], options.size, TIMEOUT_S)
-                limit = limit_seconds(Eval(options.lazuli, Path(scratch)), case, options.nodes)
+                limit = limit_seconds(Eval(options.lazuli, Path(scratch)), case, options.nodes.cores)
                 cluster.prepare(case)
                 times = sorted(cluster.measure(case).seconds for _ in range(options.runs))
                 median = statistics.median(times)

@@ -127,7 +127,8 @@ def main() -> None:
     parser.add_argument("--lazuli", type=Path, default=Path(__file__).resolve().parents[1] / "build/bin/lazuli")
     options = parser.parse_args()
     needs_others = options.faults != ["everything"]
-    if (needs_others and options.nodes.nodes < 2) or any(options.size not in known[name].sizes for name in options.workloads):
+    lacks_size = any(options.size not in known[name].sizes for name in options.workloads)
+    if (needs_others and options.nodes.nodes < 2) or lacks_size:
         parser.error(f"it takes two nodes or more, and workloads that have the size {options.size}")
     print("| Workload | Fault | Clean, s (range) | Added, s | Added, median | Added, worst | Most `restarts` |")
     print("| --- " * 7 + "|")

@@ -14,7 +14,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from contenders import Failure, call, local_cluster
+from contenders import Failure, Layout, call, local_cluster
 
 MAIN = (Path(__file__).parent / "sharing/Main.hs").read_text()
 MODULUS = 2147483647
@@ -81,8 +81,8 @@ def steps_in_a_piece(user: User) -> int:
     return round(trial * PIECE_SECONDS / min(user.run(1, trial) for _ in range(3)))
 
 
-def throughput(users: list[User], nodes: int, steps: int) -> None:
-    pieces = round(0.3 * nodes / PIECE_SECONDS)
+def throughput(users: list[User], cores: int, steps: int) -> None:
+    pieces = round(0.3 * cores / PIECE_SECONDS)
     one_by_one = sum(user.run(pieces, steps) for user in users)
     start = time.perf_counter()
     with ThreadPoolExecutor(len(users)) as pool:
@@ -131,7 +131,8 @@ def report_narrow_user(user: User) -> None:
 def time_cancelling(jobs: list[tuple[User, str]], nodes: list[int]) -> None:
     """Cancels the last job alone, when it has the whole cluster, and waits for the nodes to rest."""
     def busy_nanoseconds() -> int:
-        return sum(int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) for pid in nodes)
+        files = [file for pid in nodes for file in Path(f"/proc/{pid}/task").glob("*/schedstat")]
+        return sum(int(file.read_text().split()[0]) for file in files)
 
     for user, job in jobs[:-1]:
         user.command("cancel", job)
@@ -160,17 +161,19 @@ def crowd(options: argparse.Namespace, cluster: Path, users: list[User], steps: 
     report_narrow_user(others[-1])
 
     members = json.loads(call([options.lazuli, "cluster", "ps", cluster, "--json"]).stdout)
-    with ThreadPoolExecutor(1) as pool:
-        times = pool.submit(short_jobs, others, steps, options.rate, options.seconds / 2)
-        time.sleep(options.seconds / 4)
-        os.kill(members[-1]["pid"], signal.SIGKILL)
-        report_times("While a node dies", times.result())
-    time_cancelling(jobs, [member["pid"] for member in members[:-1] if member["role"] == "node"])
+    nodes = [member["pid"] for member in members if member["role"] == "node"]
+    if len(nodes) > 1:
+        with ThreadPoolExecutor(1) as pool:
+            times = pool.submit(short_jobs, others, steps, options.rate, options.seconds / 2)
+            time.sleep(options.seconds / 4)
+            os.kill(nodes.pop(), signal.SIGKILL)
+            report_times("While a node dies", times.result())
+    time_cancelling(jobs, nodes)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--nodes", type=Layout.parse, default=Layout(), metavar="N", help="8, 4x8 or default")
     parser.add_argument("--rate", type=float, default=10, help="short jobs a second")
     parser.add_argument("--seconds", type=float, default=20, help="for which short jobs arrive")
     parser.add_argument("--only-crowd", action="store_true", help="skip the measure of throughput")
@@ -183,7 +186,7 @@ def main() -> None:
                 list(pool.map(partial(User.run, pieces=1, steps=1), users))
             steps = steps_in_a_piece(users[0])
             if not options.only_crowd:
-                throughput(users, options.nodes, steps)
+                throughput(users, options.nodes.cores, steps)
             crowd(options, cluster, users, steps)
 
 

@@ -3,12 +3,11 @@
 
 import argparse
 import json
-import os
 import statistics
 import tempfile
 from pathlib import Path
 
-from contenders import call, local_cluster
+from contenders import Layout, call, local_cluster
 
 PROGRAM = Path(__file__).resolve().parent / "useless/Main.hs"
 STEPS = 150_000_000  # About half a second.
@@ -26,7 +25,7 @@ def lag_ms(lazuli: Path, cluster: Path, live: int) -> float:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--nodes", type=Layout.parse, default=Layout(), metavar="N", help="8, 4x8 or default")
     parser.add_argument("--live", type=lambda text: [int(count) for count in text.split(",")],
                         default=[0, 10_000, 100_000, 1_000_000], metavar="CELLS,...", help="on every node")
     parser.add_argument("--runs", type=int, default=5)

@@ -12,7 +12,7 @@ endforeach()
 
 add_test(NAME simulation COMMAND simulate --seeds 600)
 
-foreach(subject kept_work scheduling memory delivery search)
+foreach(subject kept_work scheduling memory delivery search lone_node)
   add_executable(${subject}_test ${subject}_test.cc)
   target_link_libraries(${subject}_test PRIVATE simulation GTest::gmock GTest::gtest_main)
   add_dependencies(${subject}_test lazuli-compile)

@@ -1,0 +1,31 @@
+// One node of several evaluators, which is the default on a machine. The seeded scenarios always have peers.
+#include <gtest/gtest.h>
+
+#include "simulation/shapes.h"
+#include "simulation/trial.h"
+
+namespace lazuli::simulation {
+namespace {
+
+TEST(LoneNode, GivesTheAnswerOfEvalForEveryShape) {
+  for (const Shape& shape : compile_shapes("")) {
+    for (const size_t evaluators : {2, 7}) {
+      Trial trial(shape.program, 1, 200us, {}, evaluators, evaluators);
+      trial.finish();
+      EXPECT_EQ(trial.answer(), shape.answer) << shape.name << " on " << evaluators;
+    }
+  }
+}
+
+TEST(LoneNode, KeepsItsEvaluatorsBusyAndSeldomStopsThem) {
+  const Program program = workload("queens", {"10", "3"});
+  const Duration alone = Trial(program, 1, 20us).finish();
+  Trial trial(program, 1, 20us, {}, 1, 8);
+  const Duration together = trial.finish();
+  EXPECT_LT(4 * together, alone);
+  EXPECT_EQ(trial.stats().more().at("threads_used"), 8);
+  EXPECT_LT(trial.stats().more().at("pauses"), 20 + together / 1ms);
+}
+
+}  // namespace
+}  // namespace lazuli::simulation
