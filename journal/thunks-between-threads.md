@@ -45,7 +45,8 @@ of work. Now a reader that collides again soon pauses, twice as long each time (
 | --- | --- | --- | --- | --- |
 | `predictor`, 16 threads | 1.25 s | 0.55 s | 0.47 s | 0.42 s |
 
-Six other programs stayed within the noise, and 200,000 was chosen. What is left: while readers pause they could start other sparks. With
+Six other programs stayed within the noise, and 200,000 was chosen. Pausing also before a task blocks gained nothing
+on seven programs (1.00 to 1.04 of the time). What is left: while readers pause they could start other sparks. With
 800 sparks over a stream of primes, 62% of the samples are in the pause.
 
 ## Deep stacks
