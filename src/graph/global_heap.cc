@@ -347,6 +347,8 @@ void GlobalHeap::observe(const std::function<void(const net::Peer&, uint64_t, Va
   }
 }
 
+Duration GlobalHeap::repeated_work() const { return parts_->overruns.blamed(); }
+
 const Counters& GlobalHeap::counters() const { return parts_->tables.counters; }
 
 Sizes GlobalHeap::sizes() const {

@@ -86,6 +86,8 @@ class GlobalHeap {
   // For tests: shows what each address stands for here.
   void observe(const std::function<void(const net::Peer& origin, uint64_t slot, Value value)>& see) const;
 
+  // For how long this node has evaluated copies of thunks, which other nodes may evaluate too.
+  [[nodiscard]] Duration repeated_work() const;
   [[nodiscard]] const Counters& counters() const;
   [[nodiscard]] Sizes sizes() const;
 

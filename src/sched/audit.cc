@@ -26,6 +26,7 @@ Audit::Audit(Scheduler& scheduler, graph::GlobalHeap& heap, Send send, Time now)
 
 void Audit::set_roster(const Roster& roster, size_t place) {
   is_root_ = place == 0;
+  nodes_ = static_cast<int64_t>(roster.size());
   children_.clear();
   for (const size_t child : roster.children(place)) {
     if (roster.is_present(child)) children_.push_back(roster.at(child));
@@ -43,6 +44,7 @@ Duration Audit::report_interval(Time now) const {
 
 // Work on copies of thunks may be work that has been done here too.
 void Audit::on_report(const wire::Report& report) {
+  has_news_ = true;
   unreported_ += Duration(std::min(report.work_ns(), kLongestNs));
   has_traffic_ = has_traffic_ || report.has_fetched() || heap_.counters().thunks_copied > 0;
 }
@@ -72,17 +74,24 @@ Time Audit::step(Time now) {
   // It lends only when all its evaluators are busy, so alone they would have stayed so.
   wanted_ = scheduler_.tasks().blocked() > 0 && !load.has_demanded ? width : busy_;
   if (children_.empty() && !parent_) return kNever;
-  if (!is_root_) return report(work, now);
+  if (!is_root_) {
+    // At worst every node does the same, and then half of one node's work is counted.
+    const Duration repeated = heap_.repeated_work() - std::exchange(repeated_, heap_.repeated_work());
+    return report(work - repeated + repeated / (2 * nodes_), now);
+  }
   book(std::max(wanted - work, Duration{}), served * width, now);
   return decide(now);
 }
 
 Time Audit::report(Duration work, Time now) {
-  unreported_ += work;
-  if (unreported_ == Duration{} && !has_traffic_) return busy_ > 0 ? now + report_interval(now) : kNever;
+  const Duration before = std::exchange(unreported_, unreported_ + work);
+  has_news_ = has_news_ || has_traffic_ || unreported_ != before;
+  if (!has_news_) return busy_ > 0 ? now + report_interval(now) : kNever;
   if (now < next_report_) return next_report_;
   wire::Steal message;
-  message.mutable_report()->set_work_ns(std::exchange(unreported_, {}).count());
+  message.mutable_report()->set_work_ns(
+      std::max(std::exchange(unreported_, std::min(unreported_, 0ns)), 0ns).count());
+  has_news_ = false;
   message.mutable_report()->set_has_fetched(std::exchange(has_traffic_, false));
   send_(*parent_, message);
   next_report_ = now + report_interval(now);

@@ -47,6 +47,7 @@ class Audit {
   Send send_;
   Time start_;
   bool is_root_ = false;
+  int64_t nodes_ = 1;
   std::optional<net::Peer> parent_;
   std::vector<net::Peer> children_;
   Time rests_until_;
@@ -54,10 +55,12 @@ class Audit {
   // As they were at the last step.
   Time last_step_;
   Duration served_{};
+  Duration repeated_{};
   int64_t busy_ = 0;
   int64_t wanted_ = 0;  // How many evaluators would have been busy, had the job stayed here.
   bool has_traffic_ = false;
 
+  bool has_news_ = false;
   Duration unreported_{};
   Time next_report_;
 

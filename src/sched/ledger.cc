@@ -47,12 +47,12 @@ Ledger::State Ledger::step(Duration pending, Time now) {
     return state_;
   }
   const Duration debt = lost_ - gained_;
-  if (failures_ > 1) rests_until_ = std::max(rests_until_, rest_began_ + debt / width_ * kParts);
+  const bool grows = debt > debt_at_rest_ + budget / 2;
+  if (grows && all_gained_ < all_lost_ * 3 / 4) state_ = State::kTakenBack;
+  if (failures_ > 1 || grows) rests_until_ = std::max(rests_until_, rest_began_ + debt / width_ * kParts);
   if (now >= rests_until_ || debt < debt_at_rest_ - budget / 4) {
     spread();
     balance_ = std::max(balance_, budget / 2);
-  } else if (debt > debt_at_rest_ + budget / 2 && all_gained_ < all_lost_ * 3 / 4) {
-    state_ = State::kTakenBack;
   }
   return state_;
 }
@@ -63,7 +63,7 @@ void Ledger::rest(Time now) {
   ++rests_;
   debt_at_rest_ = lost_ - gained_;
   rest_began_ = now;
-  rests_until_ = now + (now - start_) / kFirstRestParts;
+  rests_until_ = now + std::max((now - start_) / kFirstRestParts, 2 * kFirstBudget);
 }
 
 void Ledger::spread() {

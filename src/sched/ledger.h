@@ -12,8 +12,8 @@
 //         '--- the loans that are out pay after all, or the rest is over ------------'
 //
 // A trial that fails is followed by a rest many times as long as it cost, so all of them together cost a
-// small part too. The first rest is short: what was sent is there now, and the second trial may be far
-// cheaper.
+// small part too. But the first rest is short if the loss stops at once: what was sent is there now, and the
+// second trial may be far cheaper.
 #pragma once
 
 #include <cstdint>

@@ -45,6 +45,7 @@ void Overruns::look(machine::TaskId task, Duration worked) {
   tables_.machine.task(task).stack.for_each_thunk(kMostFrames, [&](Value thunk, uint32_t return_address) {
     if (!is_repeated(return_address)) return true;
     const std::scoped_lock lock(mutex_);
+    blamed_ += worked;
     std::erase_if(suspects_, [](const Suspect& suspect) { return !blackhole_header(suspect.thunk); });
     auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
     if (found == suspects_.end()) {

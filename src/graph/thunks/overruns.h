@@ -29,6 +29,8 @@ class Overruns : private heap::Roots {
   ~Overruns() override;
 
   void step();
+  // The time that has gone on thunks which other nodes may be repeating.
+  [[nodiscard]] Duration blamed() const { return blamed_; }
 
  private:
   struct Suspect {
@@ -52,6 +54,7 @@ class Overruns : private heap::Roots {
   std::vector<std::pair<uint32_t, CodeNumber>> starts_;  // Of the thunks' procedures, in order.
   std::atomic<bool> is_due_ = false;
   std::mutex mutex_;
+  Duration blamed_{};
   std::vector<Suspect> suspects_;
 };
 
