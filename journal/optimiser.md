@@ -218,3 +218,13 @@ register allocator, and marking the one huge procedure `optnone` did not change 
 
 For ordinary programs the profile was cache misses on Core's nodes, which a `deque` had allocated two at a time. Taking them
 from one arena, and skipping a round of the simplifier when no constant has changed, cut a cached compilation of `prover` from 0.28 s to 0.22 s.
+
+## Call arity after all
+
+The weaker rule fails for `State`: its lambdas are not marked, and marking them all would repeat the work of an action that is run twice, as
+every action over lists is. So `forM_ xs (\x -> when (costly x) ...)` built a closure and a thunk for each item. `call_arity.cc` proves a lambda
+one-shot from its callers, using the count of uses that copying thunks already had in place of Breitner's graph. A recursive search of that
+shape went from 575 ms and 2,190 MB to 126 ms and 288 MB, where GHC takes 350 ms. It changed only three of the other hundred programs.
+
+Shifts without branches were tried too, since each variable count makes three paths. `Connect` ran twice as fast in one noisy comparison, but
+Salesman 48% slower and Tour 18%, and allocation did not change. They were dropped.

@@ -46,10 +46,12 @@ class Pipeline {
     run("remake-lists", remake_lists);
     run("copy-thunks", copy_thunks);
     run_if_useful("static-arguments", transform_static_arguments);
+    run_if_useful("call-arity", mark_one_shot_lambdas);
     settle(Phase::Fusion, 4);
   }
 
   void make_loops() {
+    run_if_useful("call-arity", mark_one_shot_lambdas);
     settle(Phase::Main, 4);
     if (run_if_useful("static-arguments", transform_static_arguments)) settle(Phase::Main, 3);
     if (run_if_useful("precompute", precompute_constants)) simplify_once(Phase::Main);

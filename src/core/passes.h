@@ -28,6 +28,7 @@ void find_hidden_invariants(Program& program);                     // *
 void float_in(Program& program);                                   // *
 void simplify(Program& program, Phase phase);                      // *
 bool expand_arities(Program& program);                             // * Says whether anything changed.
+bool mark_one_shot_lambdas(Program& program);                      // * Says whether anything changed.
 bool transform_static_arguments(Program& program);                 // * Says whether anything changed.
 void copy_thunks(Program& program);                                // *
 void remake_lists(Program& program);                               // *

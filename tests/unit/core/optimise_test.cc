@@ -230,6 +230,31 @@ TEST(Optimise, KeepsPrintfAndReadSmall) {
   EXPECT_LT(nodes, 9000) << "optimised for speed, they have twice as many";
 }
 
+constexpr const char* kStateLoop = R"(
+newtype S a = S {run :: Int -> (a, Int)}
+instance Functor S where fmap = liftM
+instance Applicative S where { pure x = S (\s -> (x, s)); (<*>) = ap; a *> b = a >>= const b }
+instance Monad S where m >>= k = S (\s -> case run m s of (x, t) -> run (k x) t)
+loop :: Int -> S ()
+{-# INLINE loop #-}
+loop n = forM_ [1 .. n] (\x -> when (slow x > 9) (S (\s -> s `seq` ((), s + x))))
+)";
+
+TEST(Optimise, MakesALoopOfAStateActionThatRunsOnce) {
+  const Subject subject(std::string(kSlow) + kStateLoop + "f :: Int -> Int\nf n = snd (run (loop n) 0)");
+  EXPECT_EQ(subject.allocations(), 0U) << subject.text();
+}
+
+TEST(Optimise, SharesTheWorkOfAStateActionThatRunsTwice) {
+  const Subject subject(std::string(kSlow) + kStateLoop +
+                        "f n = let act = loop n in map (snd . run act) [1 .. n]");
+  const auto takes_state_and_works = [](const Expr* node) {
+    return node->kind == Kind::Lam && node->params.size() > 1 && count_calls(node, "Main.slow") > 0;
+  };
+  EXPECT_GT(subject.calls_of("Main.slow"), 0U);
+  EXPECT_EQ(count_nodes(subject.code(), takes_state_and_works), 0U) << subject.text();
+}
+
 TEST(Optimise, DoesNotMoveWorkIntoAnActionThatIsRepeated) {
   const auto program = compile("import Control.Monad\n" + std::string(kSlow) +
                                "main = readLn >>= \\n -> let k = slow n in replicateM_ n (print k)");
