@@ -228,3 +228,7 @@ shape went from 575 ms and 2,190 MB to 126 ms and 288 MB, where GHC takes 350 ms
 
 Shifts without branches were tried too, since each variable count makes three paths. `Connect` ran twice as fast in one noisy comparison, but
 Salesman 48% slower and Tour 18%, and allocation did not change. They were dropped.
+
+Fifty one-line idioms in `mtl`, `ST` and unboxed arrays then left one more under 0.9: `mapM (readArray table)` over three neighbours made its list, and
+took 7.7 GB. A list of up to four items is now unrolled with a function five times as large as before. That took `Connect` from 657 to 233 MB too.
+The loop takes 0.22 to 0.26 s of user time, and GHC's 0.36 to 0.54. Its 288 MB of fresh pages took from 0.05 to 1.1 s more on the shared machine.

@@ -138,8 +138,8 @@ class Simplifier {
   Expr* suspend(Expr* expr);
   Expr* suspend_fold(const Frame* frame, Expr* list);
   size_t count_lists(const Expr* expr);
-  bool is_small_function(Expr* atom);
-  bool is_short(const Expr* list);
+  bool is_small_function(Expr* atom, size_t most_size);
+  size_t known_cells(const Expr* list);
   bool gives_empty_list(const Expr* expr);
   bool is_nil(Expr* atom);
 

@@ -9,7 +9,8 @@
 //   foldr k z (case e of { A -> a; B -> b })  =>  case e of { A -> foldr k z a; B -> foldr k z b }
 //
 // A large k that is used twice would not be inlined, and a loop that calls it allocates. So the last two
-// rules apply only if k is small, or if just one branch gives a list that may have items.
+// rules apply only if k is small, or if just one branch gives a list that may have items. A k of middling
+// size is copied for each item of a very short list.
 
 #include "core/simplifier.h"
 #include "core/traverse.h"
@@ -20,6 +21,9 @@ namespace {
 
 constexpr size_t kSmallFunctionSize = 16;
 constexpr size_t kMostUnrolledItems = 12;
+// So few items are worth a copy each of a larger function.
+constexpr size_t kMostCopiedItems = 4;
+constexpr size_t kCopiedFunctionSize = 80;
 
 bool is_empty_list(const Expr* expr) { return expr->kind == Kind::Con && expr->args.empty(); }
 
@@ -27,15 +31,16 @@ bool is_empty_list(const Expr* expr) { return expr->kind == Kind::Con && expr->a
 
 bool Simplifier::is_nil(Expr* atom) { return is_empty_list(resolve(atom)); }
 
-// Whether the known cells of a list are few enough to unroll a loop over.
-bool Simplifier::is_short(const Expr* list) {
-  for (size_t count = 0; count < kMostUnrolledItems; ++count) {
+// How many cells of a list are known, up to a little more than are worth unrolling.
+size_t Simplifier::known_cells(const Expr* list) {
+  size_t count = 1;
+  for (; count <= kMostUnrolledItems; ++count) {
     const Expr* tail = resolve(list->args[1]);
-    if (tail->kind != Kind::Var) return true;
+    if (tail->kind != Kind::Var) break;
     list = facts_[tail->var].pending != nullptr ? facts_[tail->var].pending : facts_[tail->var].value;
-    if (list == nullptr || list->kind != Kind::Con || list->args.size() != 2) return true;
+    if (list == nullptr || list->kind != Kind::Con || list->args.size() != 2) break;
   }
-  return false;
+  return count;
 }
 
 // An atom for input that will be used once.
@@ -51,10 +56,10 @@ Expr* Simplifier::suspend_fold(const Frame* frame, Expr* list) {
 }
 
 // Small, and calls nothing that may turn out to be a large consumer.
-bool Simplifier::is_small_function(Expr* atom) {
+bool Simplifier::is_small_function(Expr* atom, size_t most_size) {
   atom = materialise(atom);
   const Expr* value = atom->kind == Kind::Var ? facts_[atom->var].value : nullptr;
-  if (value == nullptr || code_size(value, kSmallFunctionSize) > kSmallFunctionSize) return false;
+  if (value == nullptr || code_size(value, most_size) > most_size) return false;
   bool calls_unknown = false;
   for_each_node(value, [&](const Expr* node) {
     const Var* head = node->kind == Kind::App ? head_of(node) : nullptr;
@@ -86,7 +91,12 @@ Simplifier::Step Simplifier::fold_constructor(Expr* list, const Frame* frame) {
   if (is_empty_list(list)) return {frame->args[1], frame->next};
   if (list->args.size() != 2) return close(unreachable());
   if (is_nil(list->args[1])) return {frame->args[0], apply({list->args[0], frame->args[1]}, frame->next)};
-  if (is_short(list) && is_small_function(frame->args[0])) {
+  const size_t cells = known_cells(list);
+  const bool is_small = cells <= kMostUnrolledItems && is_small_function(frame->args[0], kSmallFunctionSize);
+  const bool is_copied = !is_small && cells > 1 && cells <= kMostCopiedItems &&
+                         is_small_function(frame->args[0], kCopiedFunctionSize);
+  if (is_copied) materialise(frame->args[0])->var->inlining = Inlining::Always;
+  if (is_small || is_copied) {
     return {frame->args[0], apply({list->args[0], suspend_fold(frame, list->args[1])}, frame->next)};
   }
   materialise(list->args);
@@ -130,7 +140,7 @@ size_t Simplifier::count_lists(const Expr* expr) {
 
 const Simplifier::Frame* Simplifier::share_fold(const Frame* frame, const Expr* branching) {
   const bool has_one_list = branching != nullptr && count_lists(branching) <= 1;
-  if (has_one_list || is_small_function(frame->args[0])) {
+  if (has_one_list || is_small_function(frame->args[0], kSmallFunctionSize)) {
     Frame shared = *frame;
     shared.is_shared = true;
     materialise(shared.args);

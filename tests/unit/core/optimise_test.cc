@@ -96,6 +96,8 @@ INSTANTIATE_TEST_SUITE_P(
         "f n = sum [x * y | x <- [1 .. n], odd x, y <- [x .. n]]",
         "f n = foldl (\\a x -> a * 3 + x) 0 (takeWhile (< n) (iterate (* 2) 1))",
         "f n = length (filter even (map (+ n) ([1 .. n] ++ [n .. 99])))",
+        "f n = maybe 0 minimum (mapM (\\(a, b) -> if a * b `mod` 7 == a `div` 3 then Nothing else Just $! a "
+        "* a + b) [(n, 1), (2, n), (n, n)])",
         "f n = fromEnum (and [any (== x) [1 .. n] | x <- [2 .. n * n]])",
         "f n = uncurry (+) (foldl' (\\(a, b) x -> a `seq` b `seq` (a + x, b * x)) (0, 1) [1 .. n])",
         "f n = sum [a * b | (a, b) <- [(1, n), (n, 2)]]",
