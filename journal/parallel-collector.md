@@ -1,0 +1,70 @@
+# Collecting one heap with many threads
+
+Separate nodes each collected alone. With one heap, 32 threads fill their nurseries about once a millisecond, and all of them wait for
+whatever a collection does on one. Figures are from a quiet 32-core virtual machine unless they say "busy", in which case only large
+differences mean anything. Phases were timed with a temporary probe. On this machine a miss to another core's cache takes 220 ns, and the
+first touch of a page that the host has not backed takes 1.5 to 4 ms a megabyte.
+
+## Stop together, or keep nurseries private
+
+Private nurseries need no stop, but promote at every update of a shared thunk, which is all that a memo table does. I built the stop, and
+kept the rival for the case that searches with independent branches lost over 5%. `docs/collector.md` has that comparison.
+
+## The old space: copy, or mark in place
+
+Two copied halves peaked at over four times the live data, and clearing fresh pages was 30% of `taxicab`. Now dense chunks are marked in a
+bitmap, whose population count gives each chunk's density for next time. Holes are not reused: a chunk under 70% is copied out instead,
+which keeps allocation a pointer bump and keeps the depth-first order. One thread, busy:
+
+| | taxicab | topswops | typable |
+| --- | --- | --- | --- |
+| Copying: peak MB, kernel seconds | 765, 2.4 | 499, 1.6 | 209, 0.5 |
+| Marking dense chunks | 445, 0.7 | 307, 0.3 | 131, 0.2 |
+
+The first loop for this was twice as slow as the old one on small heaps (prover 0.70 to 1.36 s), because a lambda was not inlined and every
+object checked for room. It is level again.
+
+I also built chunks that are never scanned and are freed whole, for data that arrives in bulk. Nothing wanted them: such data has thunks
+that get updated, and a few crumbs of it outlive the rest. They were never committed.
+
+## Sleeping is contagious
+
+I expected a collection of nothing to take 15 µs, and measured 150 to 500. The times were of two kinds, about 35 µs and about 500. Threads
+spun for 100 µs before they slept, and waking them took 120 µs, so those woken first slept again before the next step. One slow thread set
+that off for several collections. With a spin of 5 ms (cb73273), the sweep of `prover` fell from 28 ms to 2 in all. The helpers yield as they
+spin, and the leader does not, since everybody would wait while it got its core back.
+
+## Waiting for memory
+
+At first a thread copied 200 to 330 MB/s, a third of what one does alone. Nurseries no longer fit any cache, and the compare-and-swap waits
+for the line and for all earlier stores, so misses did not overlap.
+
+| Slots in flight | visited: minor collections, 16 threads, busy | visited: run | typable: run | kdtree: run |
+| --- | --- | --- | --- | --- |
+| One | 1,886 ms | 3.66 s | 0.36 s | 0.48 s |
+| A batch of 8 (75c1c33) | 737 ms | | 0.49 s | 0.57 s |
+| A batch of 32 | 667 ms | 2.66 s | 0.73 s | 0.63 s |
+| Eight lanes (ee38226) | 655 ms | LANES |
+
+Batches interleave structures, and the program pays for that afterwards, as `collector.md` found for a queue. A lane has its own stack and its
+own piece of the old space, so each structure stays in order.
+
+## Page faults stop everybody
+
+Each thread took a new huge page when its last ran out, so 80 faults of 5 ms fell in 80 different collections. Now all threads touch one
+together when free chunks are few. The minor collections of `alignment` went from 119 ms to 40 (8 threads, busy). Where the host has already
+backed the pages it changes nothing.
+
+## The size of shared nurseries
+
+Seconds on 32 threads, best of two:
+
+| Nursery | semigroups | colouring | alignment | prover | schedules | stages | sudoku |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 MiB | 0.42 | 0.42 | 0.67 | 0.52 | 0.49 | 1.22 | 0.93 |
+| 4 MiB | 0.37 | 0.39 | 0.66 | 0.42 | 0.47 | 0.70 | 0.69 |
+| Doubling to 16 while collecting takes 8% of the time (75c1c33) | 0.42 | 0.55 | 0.86 | 0.41 | 0.44 | 0.65 | 0.66 |
+| The same, to 32 | 0.47 | 0.56 | 0.95 | 0.37 | 0.31 | 0.67 | 0.70 |
+
+That rule grew nearly every nursery to its limit, since a few stops are always slow, and programs that allocate fast then ran out of
+bandwidth. The rule now compares the shortest of four stops with what the larger nursery would cost, which is a price for each byte.
