@@ -8,7 +8,6 @@ namespace lazuli::heap {
 namespace {
 
 constexpr size_t kChancesBeforeRecruiting = 50;  // About 0.2 ms of copying, which waking threads would cost.
-constexpr size_t kCacheBytes = size_t{2} << 20;
 constexpr size_t kChunksWorthSharing = 64;
 
 }  // namespace
@@ -23,9 +22,6 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   roots_ = roots;
   leader_ = this_evaluator();
   is_shared_ = plan.has_helpers && !is_compacting();
-  const size_t condemned_bytes =
-      spaces_.nursery_words * kWordBytes + (plan.is_major ? spaces_.old.bytes() : 0);
-  has_lanes_ = condemned_bytes > kCacheBytes && !is_compacting();
   stocks_pages_ = is_shared_ && spaces_.old.is_running_out();
   chances_ = 0;
   ++number_;

@@ -45,7 +45,6 @@ class Collection : private Crew::Work {
   [[nodiscard]] uint64_t number() const { return number_; }
   [[nodiscard]] bool is_major() const { return plan_.is_major; }
   [[nodiscard]] bool is_compacting() const { return plan_.in_place == OldSpace::InPlace::Nothing; }
-  [[nodiscard]] bool has_lanes() const { return has_lanes_; }
   [[nodiscard]] bool is_shared() const { return is_shared_; }
   // Asked at intervals by a collector that has work to spare.
   bool may_share();
@@ -72,7 +71,6 @@ class Collection : private Crew::Work {
   size_t leader_ = 0;
   Step step_ = Step::Trace;
   bool is_shared_ = false;
-  bool has_lanes_ = false;
   bool stocks_pages_ = false;
   Crew crew_;
   alignas(kCacheLineBytes) std::atomic<bool> wants_help_ = false;

@@ -53,7 +53,7 @@ class alignas(kCacheLineBytes) Collector {
 
   static constexpr size_t kLanes = 8;
 
-  template <bool kMajor, bool kShared, bool kHasLanes>
+  template <bool kMajor, bool kShared>
   class Loop;
 
   // See Note [Lanes].
@@ -82,7 +82,7 @@ class alignas(kCacheLineBytes) Collector {
   void trace_condemned(Value& root, bool promote);
   // Goes on until the fuel is spent or an odd address is next.
   void keep_pending();
-  template <bool kMajor, bool kShared, bool kHasLanes>
+  template <bool kMajor, bool kShared>
   void run_loop();
   Value keep(Value value, bool promote);
   Value copy(Value value, Header header, bool promote);

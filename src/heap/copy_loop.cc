@@ -2,9 +2,10 @@
 // one path, whatever its size, its age and its fields.
 //
 // Note [Lanes]
-// A depth-first walk waits for memory at nearly every object. So a heap that does not fit the cache is walked
-// in several lanes, which take a step in turn: what one has prefetched arrives while the others work. Each
-// has its own stack and its own piece of the old space, so structures are not interleaved there.
+// A depth-first walk waits for memory at nearly every object, and a compare-and-swap lets no wait overlap the
+// next. So in a shared collection a thread walks in several lanes, which take a step in turn: what one has
+// prefetched arrives while the others work. Each has its own stack and its own piece of the old space, so
+// structures are not interleaved there. A lone thread gains nothing by them.
 #include <algorithm>
 
 #include "code/abi.h"
@@ -33,7 +34,7 @@ void prefetch(uint64_t address) {
 
 }  // namespace
 
-template <bool kMajor, bool kShared, bool kHasLanes>
+template <bool kMajor, bool kShared>
 class Collector::Loop {
  public:
   explicit Loop(Collector& collector)
@@ -49,7 +50,7 @@ class Collector::Loop {
         survivor_top_(collector.survivor_top_) {}
 
   [[gnu::always_inline]] void run() {
-    kHasLanes ? run_lanes() : run_alone();
+    kShared ? run_lanes() : run_alone();
     const size_t survivor_words = survivor_top_ - std::exchange(self_.survivor_top_, survivor_top_);
     self_.tally_.survivor_words += survivor_words;
     self_.tally_.promoted_words += copied_words_ - survivor_words;
@@ -117,7 +118,7 @@ class Collector::Loop {
         const bool stays_young =
             is_young(reinterpret_cast<uint64_t>(slot)) & (value.bits / Spaces::kPartBytes == nursery_part_);
         uint64_t* const to = __builtin_unpredictable(stays_young) ? survivor_top_ : old_top;
-        if (kHasLanes) prefetch<true>(reinterpret_cast<uint64_t>(to + kPrefetchedWords));
+        if (kShared) prefetch<true>(reinterpret_cast<uint64_t>(to + kPrefetchedWords));
         *to = header.bits;
         Value** const next = take_fields<true>(pending, from, to, header);
         const uint64_t copy = reinterpret_cast<uint64_t>(to) | value.tag();
@@ -132,7 +133,7 @@ class Collector::Loop {
       if (header.is_link()) {
         value = Value{load(from[1])};
         store(slot->bits, value.bits);
-        if (!kHasLanes || value.is_immediate()) continue;
+        if (!kShared || value.is_immediate()) continue;
         prefetch_object(value.bits);
         ++pending;
         return;
@@ -153,9 +154,9 @@ class Collector::Loop {
       if (kCopies) to[word] = bits;
       const bool is_wanted = (word <= header.pointers()) & (bits - low_ < range_);
       // A prefetch of an address that is not mapped would walk the page tables.
-      if (kHasLanes)
+      if (kShared)
         prefetch_object(__builtin_unpredictable(is_wanted) ? bits : reinterpret_cast<uint64_t>(next));
-      if (!kHasLanes) prefetch<false>(bits);
+      if (!kShared) prefetch<false>(bits);
       *next = reinterpret_cast<Value*>(to + word);
       next += static_cast<size_t>(is_wanted);
     };
@@ -179,19 +180,19 @@ class Collector::Loop {
 
   // With lanes, its fields go to the collector's own stack.
   [[gnu::always_inline]] Value keep_unusual(Value**& pending, const Value* slot, Value value) {
-    if (!kHasLanes) self_.pending_ = pending;
+    if (!kShared) self_.pending_ = pending;
     uint64_t* const survivor_top = std::exchange(self_.survivor_top_, survivor_top_);
     const Value kept = self_.keep(value, !is_young(reinterpret_cast<uint64_t>(slot)));
     // It has counted its own words.
     const size_t words = self_.survivor_top_ - survivor_top_;
     survivor_top_ += words;
     self_.survivor_top_ = survivor_top + words;
-    if (!kHasLanes) pending = self_.pending_;
+    if (!kShared) pending = self_.pending_;
     return kept;
   }
 
   [[gnu::noinline]] static void refill(Collector& self, uint64_t*& top, uint64_t*& end) {
-    if (!kHasLanes) return self.spaces_.old.refill(self.old_);
+    if (!kShared) return self.spaces_.old.refill(self.old_);
     top = self.spaces_.old.allocate(self.old_, kLanePieceWords);
     end = top + kLanePieceWords;
   }
@@ -214,15 +215,14 @@ class Collector::Loop {
   size_t copied_words_ = 0;
 };
 
-template <bool kMajor, bool kShared, bool kHasLanes>
+template <bool kMajor, bool kShared>
 [[gnu::noinline]] void Collector::run_loop() {
-  Loop<kMajor, kShared, kHasLanes>(*this).run();
+  Loop<kMajor, kShared>(*this).run();
 }
 
 void Collector::keep_pending() {
-  if (collection_.is_shared()) return major_ ? run_loop<true, true, true>() : run_loop<false, true, true>();
-  if (collection_.has_lanes()) return major_ ? run_loop<true, false, true>() : run_loop<false, false, true>();
-  major_ ? run_loop<true, false, false>() : run_loop<false, false, false>();
+  if (collection_.is_shared()) return major_ ? run_loop<true, true>() : run_loop<false, true>();
+  major_ ? run_loop<true, false>() : run_loop<false, false>();
 }
 
 [[gnu::noinline]] void Collector::remember(Value* slot) {
