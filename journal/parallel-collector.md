@@ -8,7 +8,7 @@ first touch of a page that the host has not backed takes 1.5 to 4 ms a megabyte.
 ## Stop together, or keep nurseries private
 
 Private nurseries need no stop, but promote at every update of a shared thunk, which is all that a memo table does. I built the stop, and
-kept the rival for the case that searches with independent branches lost over 5%. `docs/collector.md` has that comparison.
+kept the rival for the case that searches with independent branches lost over 5%. `docs/collector.md` has that comparison: they lose nothing, so it was not built.
 
 ## The old space: copy, or mark in place
 
@@ -44,10 +44,15 @@ for the line and for all earlier stores, so misses did not overlap.
 | One | 1,886 ms | 3.66 s | 0.36 s | 0.48 s |
 | A batch of 8 (75c1c33) | 737 ms | | 0.49 s | 0.57 s |
 | A batch of 32 | 667 ms | 2.66 s | 0.73 s | 0.63 s |
-| Eight lanes (ee38226) | 655 ms | LANES |
+| Eight lanes (ee38226; other parts had changed too) | 655 ms | | 0.40 to 0.46 s | 0.64 to 0.68 s |
 
 Batches interleave structures, and the program pays for that afterwards, as `collector.md` found for a queue. A lane has its own stack and its
-own piece of the old space, so each structure stays in order.
+own piece of the old space, so each structure stays in order. That won back most of `typable`, but not `kdtree`, whose collections are
+mostly one list and its selectors; I did not find why it is slower than with one slot in flight.
+
+Lanes did nothing for a lone thread (eight programs, 0.88 to 1.38 of the time without them, and slower in five), so only shared collections
+use them. Two more ideas for long lists changed nothing that I could measure, and were not committed: dropping the compare-and-swap while only
+one thread has work, and prefetching 512 or 2,048 bytes either side of each cell.
 
 ## Page faults stop everybody
 
@@ -68,3 +73,7 @@ Seconds on 32 threads, best of two:
 
 That rule grew nearly every nursery to its limit, since a few stops are always slow, and programs that allocate fast then ran out of
 bandwidth. The rule now compares the shortest of four stops with what the larger nursery would cost, which is a price for each byte.
+`colouring` is back at 0.43 s and `alignment` at 0.49.
+
+A cap of 8 MiB would come near the aim for resident memory, and cost about a tenth where nurseries grow (`visited` 3.06 s against 2.66, `cayley`
+0.30 against 0.26). Time is what users wait for, so the cap is 16.

@@ -77,7 +77,63 @@ TEST(Heap, LargeArraysAreNeverCopied) {
   EXPECT_LT(heap.statistics().copied_bytes, kLength * sizeof(Value));
 }
 
+Handle list_of(Heap& heap, int64_t cells) {
+  Handle list(heap, Value{});
+  for (int64_t i = cells; i-- > 0;) list.set(pair(heap, Value::small_word(i), list.get()));
+  return list;
+}
+
+size_t copied_by_major(Heap& heap) {
+  const size_t before = heap.statistics().copied_bytes;
+  heap.collect(true);
+  return heap.statistics().copied_bytes - before;
+}
+
+TEST(Heap, OldDataStaysInPlaceUntilMostOfItHasDied) {
+  constexpr int64_t kCells = 1'200'000;
+  constexpr size_t kLeftOverBytes = size_t{1} << 20;
+  Heap heap(kSmall);
+  const Handle list = list_of(heap, kCells);
+  for (int i = 0; i < 3; ++i) heap.collect(true);
+  EXPECT_LT(copied_by_major(heap), kLeftOverBytes);
+
+  for (Value cell = list.get(); !cell.is_immediate(); cell = cell.pointer(1))
+    heap.write(cell.pointer(1), cell.pointer(1).pointer(1).pointer(1));
+  EXPECT_LT(copied_by_major(heap), kLeftOverBytes);
+  EXPECT_EQ(heap.statistics().live_bytes, kCells / 3 * kPair.words() * sizeof(Value));
+  EXPECT_EQ(copied_by_major(heap), heap.statistics().live_bytes);
+  int64_t expected = 0;
+  for (Value cell = list.get(); !cell.is_immediate(); cell = cell.pointer(1), expected += 3)
+    ASSERT_EQ(cell.pointer(0).payload(), expected);
+  EXPECT_EQ(expected, kCells);
+}
+
+TEST(Heap, AnObjectThatStaysInPlaceCanBeSubstituted) {
+  Heap heap(kSmall);
+  const Handle list = list_of(heap, 400'000);
+  for (int i = 0; i < 3; ++i) heap.collect(true);
+  const Handle second(heap, list.get().pointer(1));
+  heap.substitute(std::array{Heap::Substitution{second.get(), heap.make_bytes("gone")}});
+  EXPECT_EQ(list.get().pointer(1).bytes(), "gone");
+  EXPECT_EQ(second.get().pointer(1).pointer(0), Value::small_word(2));
+}
+
+TEST(Heap, CompactingLeavesEverythingEndToEndInOrder) {
+  constexpr int64_t kCells = 400'000;
+  Heap heap(kSmall);
+  const Handle list = list_of(heap, kCells);
+  for (int i = 0; i < 3; ++i) heap.collect(true);
+  const Words space = heap.compact();
+  ASSERT_EQ(space.size(), kCells * kPair.words());
+  for (int64_t i = 0; i < kCells; ++i)
+    ASSERT_EQ(Value::of(&space[i * kPair.words()]).pointer(0).payload(), i);
+  EXPECT_EQ(copied_by_major(heap), space.size_bytes());
+}
+
 TEST(Heap, AProcessHoldsAThousandHeapsThatMayEachFillALargeMachine) {
+#if __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "ThreadSanitizer leaves a program too few addresses";
+#endif
   std::deque<Heap> heaps;
   for (int i = 0; i < 1000; ++i) ASSERT_NO_THROW(heaps.emplace_back(Options{.limit_bytes = size_t{1} << 40}));
 }
