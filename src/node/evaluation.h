@@ -2,7 +2,8 @@
 // scheduler to each other and to the network.
 //
 // Thread safety: the calls of Rota::Work come from every evaluator, and all others from the loop. Protocol
-// logic runs only while the evaluators are stopped (see pauses.h), so it needs no locks.
+// logic, but for the streaming of segments, runs while the evaluators are stopped (see pauses.h), so it needs
+// no locks.
 #pragma once
 
 #include <atomic>
@@ -83,8 +84,8 @@ class Evaluation : public Rota::Work,
 
   [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
   [[nodiscard]] size_t used_bytes() const { return used_bytes_; }
-  // These two are for tests, in which evaluators take turns.
   machine::Board& board() { return machine_.board(); }
+  // These two are for tests, in which evaluators take turns.
   sched::Scheduler& scheduler() { return scheduler_; }
   graph::GlobalHeap& global_heap() { return global_heap_; }
   // Every node that may depend on this one.
@@ -137,16 +138,20 @@ class Evaluation : public Rota::Work,
 
   void send_steal(const net::Peer& to, std::string bytes) override;
 
+  void end(Ending ending);
+
+  // evaluation_slices.cc
   void report(uint8_t news);
   // Returns the news.
   uint8_t run_tasks(Time& now);
+
+  // evaluation_loop.cc
   // When the evaluators should next be stopped.
   [[nodiscard]] Time due() const;
   bool stream(Time& now);
   void attend(Time& now);
   void follow_evaluators(uint8_t news, Time& now);
   void note_waiting(Time now);
-  void end(Ending ending);
   // Ends the run if `work` runs out of memory, and counts the time that it took.
   template <typename Work>
   void perform(Activity activity, Time& now, const Work& work);

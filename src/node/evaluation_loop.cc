@@ -1,0 +1,199 @@
+// What the loop does for a run: its messages, its timers and its upkeep.
+#include <algorithm>
+
+#include "node/evaluation.h"
+
+namespace lazuli::node {
+namespace {
+
+// While a node has more work, the results of short sparks gather for this long, and go in one message.
+constexpr Duration kWriteBackDelay = 8ms;
+// In a search that may stop early, one of them may make all that work useless.
+constexpr Duration kOrderedWriteBackDelay = 500us;
+
+}  // namespace
+
+template <typename Work>
+void Evaluation::perform(Activity activity, Time& now, const Work& work) {
+  if (ending_) return;
+  pauses_.begin(now);
+  const Duration collected_before = machine_.heap().statistics().collection_time;
+  const Time start = now_ = std::max(now_, now);
+  try {
+    work();
+    if (!ending_) scheduler_.settle(now_);
+  } catch (const heap::OutOfMemory& error) {
+    end({Ending::Kind::kClusterError, error.what()});
+  }
+  now = now_ = context_.clock.read(now_);
+  const Duration collected =
+      std::min(machine_.heap().statistics().collection_time - collected_before, now - start);
+  if (activity == Activity::kCommunicating) scheduler_.on_served(now - collected - start);
+  timeline_.add(activity, start, now - collected);
+  timeline_.add(Activity::kCollecting, now - collected, now);
+}
+
+void Evaluation::on_message(const net::Message& message, Time now) {
+  now = context_.clock.read(now);
+  perform(Activity::kCommunicating, now, [&] {
+    if (message.channel == net::Channel::kSched) {
+      next_graph_step_ = std::min(next_graph_step_, now_ + kWriteBackDelay);
+      return stealing_.on_message(message.from, message.bytes, now_);
+    }
+    next_graph_step_ = {};
+    contacts_.try_emplace(message.from);
+    stealing_.on_data_received(message.bytes.size());
+    global_heap_.on_message(message.from, message.bytes);
+  });
+}
+
+void Evaluation::on_peer_lost(const net::Peer& peer, Time now) {
+  perform(Activity::kCommunicating, now, [&] {
+    next_graph_step_ = {};
+    if (contacts_.contains(peer)) keeper_.on_loss();
+    stealing_.on_peer_lost(peer);
+    global_heap_.on_peer_lost(peer);
+  });
+}
+
+Time Evaluation::serve(Time& now) {
+  if (!ending_ && (pauses_.is_under_way() || now >= due())) {
+    pauses_.begin(now);
+    room_bytes_ = std::min(context_.room_bytes(run_), limit_bytes_);
+    attend(now);
+  }
+  pauses_.end(now);
+  if (ending_) return kNever;
+  return global_heap_.is_streaming() && stream(now) ? now : due();
+}
+
+// The other evaluators run meanwhile. Returns whether there is more.
+bool Evaluation::stream(Time& now) {
+  constexpr int kChunksPerTurn = 4;
+  const Time start = now;
+  try {
+    const heap::Heap::Access access(machine_.heap());
+    if (machine_.evaluators() > 1) scheduler_.release();
+    for (int chunks = 0; chunks < kChunksPerTurn && global_heap_.is_streaming(); ++chunks) {
+      if (global_heap_.stream()) next_graph_step_ = {};
+    }
+  } catch (const heap::OutOfMemory& error) {
+    end({Ending::Kind::kClusterError, error.what()});
+  }
+  now = context_.clock.read(now);
+  scheduler_.on_streamed(now - start);
+  timeline_.add(Activity::kCommunicating, start, now);
+  return global_heap_.is_streaming();
+}
+
+Time Evaluation::due() const {
+  using Haste = Pauses::Haste;
+  const uint8_t news = news_;
+  if ((news & kAttention) != 0 || input_.has_arrivals()) return {};
+  const Time routine = pauses_.earliest(Haste::kRoutine);
+  const Time timer = std::min(next_graph_step_, next_timer_);
+  const Time next = std::min(nodes_ > 1 ? timer : std::max(timer, routine), std::max(next_keeping_, routine));
+  if ((news & kRan) == 0) return next;
+  const bool is_prompt = nodes_ > 1 && (news & kChanged) != 0;
+  const bool is_watched = has_waiters_ || looks_for_spare_;
+  return std::min(next, pauses_.earliest(is_prompt    ? Haste::kPrompt
+                                         : is_watched ? Haste::kSoon
+                                                      : Haste::kRoutine));
+}
+
+void Evaluation::attend(Time& now) {
+  if (const uint8_t news = news_.fetch_and(kOutput) & ~kOutput; news != 0) follow_evaluators(news, now);
+  if (input_.exchange()) scheduler_.tasks().wake_readers_of_input();
+  if (input_.is_gone()) end({Ending::Kind::kClusterError, "the store no longer has the job's input"});
+  if (now >= keeper_.due()) {
+    perform(Activity::kEvaluating, now, [&] { keeper_.step(nodes_, now_); });
+    next_graph_step_ = std::min(next_graph_step_, now + kWriteBackDelay);
+  }
+  if (now >= bundles_.due() || (bundles_.has_results() && scheduler_.next_work(now) > now))
+    perform(Activity::kCommunicating, now, [&] { bundles_.answer(now_); });
+  if (stealing_.has_waiters()) perform(Activity::kCommunicating, now, [&] { stealing_.serve_waiters(now_); });
+  if (now >= next_graph_step_) {
+    perform(Activity::kCommunicating, now, [&] {
+      next_graph_step_ = global_heap_.step(now_);
+      scheduler_.settle(now_);
+      const bool was_waiting = guard_.is_waiting();
+      guard_.step(room_bytes_, now_);
+      if (guard_.is_waiting() && !was_waiting) next_graph_step_ = now_;
+    });
+  }
+  if (ending_) return;
+  crowding_.measure(timeline_.own_totals().busy(), now);
+  stealing_.rest_until(crowding_.rests_until());
+  next_timer_ = std::min(stealing_.step(now), bundles_.due());
+  next_keeping_ = keeper_.due();
+  used_bytes_ = guard_.used_bytes();
+  has_waiters_ = stealing_.has_waiters();
+  has_spare_ = looks_for_spare_ && stealing_.has_spare(now);
+  const bool may_run = !guard_.is_waiting();
+  if (may_run != may_run_) {
+    may_run_ = may_run;
+    if (may_run) context_.rota.summon_all();
+  }
+  note_waiting(now);
+}
+
+void Evaluation::follow_evaluators(uint8_t news, Time& now) {
+  if (const std::scoped_lock lock(mutex_); trouble_) end({Ending::Kind::kClusterError, *trouble_});
+  perform(Activity::kEvaluating, now, [&] {
+    scheduler_.settle(now_);
+    if (ending_) return;
+    keeper_.step(nodes_, now_);
+    guard_.step(room_bytes_, now_);
+    const bool can_wait = (news & (kRanUrgently | kChanged)) == 0 && !guard_.is_waiting();
+    const Duration delay = scheduler_.is_ordered(now_) ? kOrderedWriteBackDelay : kWriteBackDelay;
+    next_graph_step_ = std::min(next_graph_step_, can_wait ? now_ + delay : now_);
+  });
+}
+
+void Evaluation::note_waiting(Time now) {
+  const std::optional<uint32_t> stalled_at =
+      next_work(now) > now ? scheduler_.tasks().stalled_at() : std::nullopt;
+  if (!stalled_at && !stalled_at_) return;
+  timeline_.set_waiting(stalled_at.has_value(), now);
+  const Duration waited = timeline_.totals()[Activity::kWaitingForData];
+  if (stalled_at_) waits_[*stalled_at_] += waited - waited_;
+  waited_ = waited;
+  stalled_at_ = stalled_at;
+}
+
+void Evaluation::send(const net::Peer& to, std::string bytes, net::Priority priority) {
+  contacts_.try_emplace(to);
+  send_in_run(context_.transport, to, net::Channel::kGraph, run_, std::move(bytes), priority);
+}
+
+void Evaluation::send_steal(const net::Peer& to, std::string bytes) {
+  next_graph_step_ = std::min(next_graph_step_, now_ + kWriteBackDelay);  // It may hold a loan.
+  contacts_.try_emplace(to);
+  send_in_run(context_.transport, to, net::Channel::kSched, run_, std::move(bytes));
+}
+
+void Evaluation::watch(const net::Peer& peer) {
+  Contact& contact = contacts_[peer];
+  if (contact.watches++ == 0) contact.watch = net::Watch(context_.transport, peer);
+}
+
+void Evaluation::unwatch(const net::Peer& peer) {
+  Contact& contact = contacts_.at(peer);
+  if (--contact.watches == 0) contact.watch = {};
+}
+
+net::LinkEstimate Evaluation::estimate(const net::Peer& peer) const {
+  return context_.transport.estimate(peer);
+}
+
+void Evaluation::on_blocked(Value remote, bool demanded) {
+  next_graph_step_ = {};
+  global_heap_.on_blocked(remote, demanded);
+}
+
+void Evaluation::on_woken(uint64_t token) {
+  next_graph_step_ = {};
+  global_heap_.on_woken(token);
+}
+
+}  // namespace lazuli::node

@@ -1,0 +1,72 @@
+// What any evaluator does for a run: a slice, and the news of it for the loop.
+#include <algorithm>
+
+#include "node/evaluation.h"
+
+namespace lazuli::node {
+
+Time Evaluation::next_work(Time now) {
+  if (machine_.heap().wants_help()) return now;
+  return may_run_ ? scheduler_.next_work(now) : kNever;
+}
+
+void Evaluation::run(Time& now) {
+  timeline_.end_wait(now);
+  const Time arrival = now;
+  const Duration paused_at_arrival = pauses_.total();
+  const heap::Heap::Access access(machine_.heap());
+  const Time start = now = context_.clock.read(now);
+  const Duration paused_at_start = pauses_.total();
+  const Duration collected_at_start = machine_.heap().statistics().collection_time;
+  const uint8_t news = may_run_ ? run_tasks(now) : 0;
+
+  const Duration paused = pauses_.total() - paused_at_start;
+  const Duration collected = machine_.heap().statistics().collection_time - collected_at_start;
+  const Time resumed = std::min(arrival + (paused_at_start - paused_at_arrival), start);
+  const Time stopped = std::max(now - collected - paused, start);
+  const Time collecting = std::max(now - collected, start);
+  timeline_.add(Activity::kCommunicating, arrival, resumed);
+  timeline_.add(Activity::kCollecting, resumed, start);
+  timeline_.add(Activity::kEvaluating, start, stopped);
+  timeline_.add(Activity::kCommunicating, stopped, collecting);
+  timeline_.add(Activity::kCollecting, collecting, now);
+  if (const std::optional<uint32_t> address = may_run_ ? scheduler_.code_address() : std::nullopt)
+    timeline_.sample(*address);
+  report(news);
+}
+
+uint8_t Evaluation::run_tasks(Time& now) {
+  const bool was_urgent = scheduler_.is_urgent();
+  try {
+    now = scheduler_.run(now);
+  } catch (const heap::OutOfMemory& error) {
+    const std::scoped_lock lock(mutex_);
+    trouble_ = error.what();
+    may_run_ = false;
+    return kAttention;
+  }
+  const bool has_changed = scheduler_.next_work(now) > now || (was_urgent && !scheduler_.is_urgent());
+  return kRan | (was_urgent ? kRanUrgently : 0) | (has_changed ? kChanged : 0) |
+         (guard_.is_pressed(room_bytes_) ? kAttention : 0) | (machine_.has_output() ? kOutput : 0);
+}
+
+// The loop comes round at each tick in any case.
+void Evaluation::report(uint8_t news) {
+  if ((news & ~news_) == 0) return;
+  const uint8_t fresh = news & ~news_.fetch_or(news);
+  const uint8_t pressing = kAttention | kOutput | (nodes_ > 1 ? kChanged : 0);
+  if ((fresh & pressing) != 0 && heap::this_evaluator() != 0) context_.transport.wake();
+}
+
+void Evaluation::release() {
+  const heap::Heap::Access access(machine_.heap());
+  scheduler_.release();
+}
+
+std::optional<std::string_view> Evaluation::input_chunk(uint64_t index) {
+  const std::optional<std::string_view> chunk = input_.chunk(index);
+  if (input_.has_wishes()) report(kAttention);
+  return chunk;
+}
+
+}  // namespace lazuli::node

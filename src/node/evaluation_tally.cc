@@ -1,0 +1,77 @@
+// A run's counters on one node.
+#include <algorithm>
+
+#include "code/code_place.h"
+#include "node/evaluation.h"
+
+namespace lazuli::node {
+
+void Evaluation::count(wire::Tally& tally) {
+  const heap::Heap::Exclusive stop(machine_.heap());
+  const heap::Statistics& heap = machine_.heap().statistics();
+  const graph::Counters& graph = global_heap_.counters();
+  const sched::Stealing::Counters& stealing = stealing_.counters();
+  const size_t live_bytes = heap.major_collections == 0 ? machine_.heap().old_bytes() : heap.live_bytes;
+
+  store::Stats& stats = *tally.mutable_stats();
+  stats.set_log(log_.text());
+  uint64_t sparks = 0;
+  for (size_t evaluator = 0; evaluator < machine_.evaluators(); ++evaluator)
+    sparks += machine_.sparks(evaluator).created();
+  stats.set_sparks_created(sparks);
+  stats.set_sparks_stolen(stealing.sparks_stolen);
+  stats.set_peak_live_bytes(std::max(heap.peak_live_bytes, live_bytes));
+  stats.set_fetch_round_trips(graph.fetch_round_trips);
+  stats.set_graph_bytes_sent(graph.bytes_sent);
+  stats.set_max_node_bytes_sent(graph.bytes_sent);
+  stats.set_repairs(graph.repairs - graph.loans_taken_back + bundles_.repairs());
+  stats.set_duplicate_evaluations(graph.duplicate_evaluations - graph.loans_taken_back + bundles_.repairs());
+  const auto more = [&](const char* name, uint64_t value) {
+    (*stats.mutable_more())[name] = static_cast<double>(value);
+  };
+  more("allocated_bytes", heap.allocated_bytes);
+  more("minor_collections", heap.minor_collections);
+  more("pauses", pauses_.count());
+  more("major_collections", heap.major_collections);
+  more("max_node_live_bytes", stats.peak_live_bytes());
+  more("max_node_contacts", contacts_.size());
+  more("steal_requests", stealing.requests);
+  more("steals", stealing.grants);
+  more("steals_of_earlier_work", stealing.earlier_grants);
+  more("sparks_wasted", scheduler_.wasted());
+  const sched::ResultSamples::Counts samples = scheduler_.result_samples();
+  more("results_sampled", samples.sampled);
+  more("results_sampled_lazy", samples.lazy);
+  more("results_sampled_large", samples.large);
+  more("results_kept", keeper_.results_kept());
+  more("results_recalled", keeper_.results_recalled());
+  more("thunks_copied", graph.thunks_copied);
+  more("abandoned_copies", graph.abandoned_copies);
+  more("resumed_copies", graph.resumed_copies);
+  more("loans_taken_back", graph.loans_taken_back);
+  more("rests", stealing_.rests());
+  more("loans_cancelled", graph.loans_cancelled);
+  more("segments", graph.segments);
+  more("censuses", graph.censuses);
+  more("census_collections", graph.census_collections);
+  more("deposited_bytes", graph.deposited_bytes);
+  more("holds_dropped", graph.holds_dropped);
+  const graph::Sizes sizes = global_heap_.sizes();
+  more("live_bytes", live_bytes);
+  more("addresses", sizes.addresses);
+  more("placeholders", sizes.placeholders);
+  more("copies", sizes.copies);
+  (*stats.mutable_more())["max_collection_seconds"] = seconds(heap.collection_time);
+  (*stats.mutable_more())["max_pause_seconds"] = seconds(pauses_.total());
+  tally.clear_waits();
+  for (const auto& [address, time] : waits_)
+    (*tally.mutable_waits())[code::place_in_code(address)] += seconds(time);
+
+  const sched::TopSparks::Counts top = keeper_.count_top_sparks();
+  tally.mutable_progress()->set_top_sparks(top.made);
+  tally.mutable_progress()->set_top_sparks_done(top.done);
+  tally.mutable_progress()->set_sparks_waiting(scheduler_.sparks().size());
+  tally.mutable_progress()->set_live_bytes(live_bytes);
+}
+
+}  // namespace lazuli::node
