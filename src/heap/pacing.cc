@@ -11,6 +11,7 @@ constexpr size_t kMiB = size_t{1} << 20;
 constexpr size_t kMinNurseryBytes = kMiB / 2;
 constexpr size_t kSharedNurseryBytes = 4 * kMiB;
 constexpr size_t kMaxNurseryBytes = 16 * kMiB;
+constexpr size_t kLimitPerNurseries = 16;
 // The old space may grow by this many nurseries, at least, between major collections.
 constexpr size_t kMinGrowthNurseries = 16;
 constexpr size_t kMajorOverheadBytes = 1024;  // A major collection of nothing takes as long as copying this.
@@ -26,10 +27,11 @@ size_t times(double factor, size_t bytes) { return static_cast<size_t>(factor * 
 Pacing::Pacing(size_t nursery_bytes, size_t limit_bytes, size_t evaluators)
     : is_nursery_fixed_(nursery_bytes != 0),
       limit_bytes_(limit_bytes),
-      nursery_bytes_(is_nursery_fixed_ ? std::min(nursery_bytes, 2 * kMaxNurseryBytes) : kMinNurseryBytes),
+      nursery_bytes_(is_nursery_fixed_ ? std::min(nursery_bytes, kMaxNurseryBytes) : kMinNurseryBytes),
       lone_bytes_(kMinNurseryBytes),
-      shared_bytes_(
-          std::clamp(std::bit_floor(limit_bytes / 16 / evaluators), kMinNurseryBytes, kSharedNurseryBytes)),
+      most_shared_bytes_(std::clamp(std::bit_floor(limit_bytes / kLimitPerNurseries / evaluators),
+                                    kMinNurseryBytes, kMaxNurseryBytes)),
+      shared_bytes_(std::min(most_shared_bytes_, kSharedNurseryBytes)),
       threshold_bytes_(kMinGrowthNurseries * std::min(nursery_bytes_, kMinNurseryBytes)) {}
 
 Collection::Plan Pacing::plan(bool must_be_major, size_t old_bytes, bool has_helpers) const {
@@ -119,7 +121,7 @@ void Pacing::update_major_credit(size_t garbage_bytes) {
 // time to die, which pays for the misses only while much survives.
 void Pacing::resize_lone_nursery() {
   const double survival = minor_copied_bytes_ / busy_ / static_cast<double>(nursery_bytes_);
-  if (survival > 0.25 && 2 * lone_bytes_ <= std::min(kMaxNurseryBytes, limit_bytes_ / 16)) {
+  if (survival > 0.25 && 2 * lone_bytes_ <= std::min(kMaxNurseryBytes, limit_bytes_ / kLimitPerNurseries)) {
     lone_bytes_ *= 2;
   } else if (survival < 0.06 && lone_bytes_ > kMinNurseryBytes) {
     lone_bytes_ /= 2;
@@ -138,11 +140,9 @@ void Pacing::resize_shared_nursery(const Timing& timing) {
   if (++recent_count_ < kCollectionsPerStep) return;
   const Duration bearable = std::max(recent_.running / kCollectionsPerStep / kRunningPerStopped,
                                      Duration(shared_bytes_ / kBytesPerNanosecond));
-  const size_t most_bytes = std::min(kMaxNurseryBytes, times(1 / busy_, limit_bytes_ / 16));
-  if (recent_.stopped > bearable && 2 * shared_bytes_ <= most_bytes) {
+  if (recent_.stopped > bearable && shared_bytes_ < most_shared_bytes_) {
     shared_bytes_ *= 2;
-  } else if ((recent_.stopped < bearable / 4 && shared_bytes_ > kSharedNurseryBytes) ||
-             shared_bytes_ > std::max(most_bytes, kMinNurseryBytes)) {
+  } else if (recent_.stopped < bearable / 4 && shared_bytes_ > kSharedNurseryBytes) {
     shared_bytes_ /= 2;
   }
   recent_ = {};

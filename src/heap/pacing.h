@@ -48,8 +48,9 @@ class Pacing {
   const bool is_nursery_fixed_;
   const size_t limit_bytes_;
   size_t nursery_bytes_;
-  size_t lone_bytes_;    // What it is while one thread runs.
-  size_t shared_bytes_;  // And while several do.
+  size_t lone_bytes_;  // What it is while one thread runs.
+  const size_t most_shared_bytes_;
+  size_t shared_bytes_;  // What it is while several do.
   size_t threshold_bytes_;
   std::atomic<size_t> lasting_bytes_ = 0;
   size_t spare_bytes_ = 0;
