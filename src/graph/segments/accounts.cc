@@ -9,12 +9,12 @@
 namespace lazuli::graph {
 namespace {
 
-// What is used earns so many times its size, so a reader that uses all soon gets all.
+// A wait or a use earns so many times what it costs or brings, so a reader that uses all soon gets all.
 constexpr size_t kGrowth = 2;
 // The first wait earns this, and every second one after it twice as much as the last.
 constexpr size_t kFirstWaitBytes = 1024;
 constexpr size_t kLeastRequestBytes = size_t{32} << 10;
-constexpr size_t kMostSavedWaits = 64;
+constexpr size_t kMostSavedWaits = 96;
 constexpr size_t kMostOwedWaits = 8;
 constexpr size_t kMaxRoots = 2048;
 constexpr size_t kSearchedPerRoot = 8;
@@ -50,7 +50,7 @@ void Accounts::earn(Key key, size_t length) {
   constexpr size_t kElementBytes = 64;
   constexpr size_t kMaxDoublings = 20;
   Account& account = accounts_[key];
-  const auto most_bytes = static_cast<size_t>(static_cast<double>(wait_bytes(tables_, key.source)) * speed_);
+  const size_t most_bytes = kGrowth * wait_bytes(tables_, key.source);
   add_credit(key, std::min(kFirstWaitBytes << std::min(account.waits++ / 2, kMaxDoublings), most_bytes));
   if (length > 0)
     account.credit_bytes = std::max(account.credit_bytes, static_cast<int64_t>(length * kElementBytes));
@@ -69,17 +69,6 @@ void Accounts::pay(Key key, size_t bytes) {
   int64_t& credit_bytes = accounts_[key].credit_bytes;
   credit_bytes = std::max(credit_bytes - static_cast<int64_t>(bytes),
                           -static_cast<int64_t>(kMostOwedWaits * wait_bytes(tables_, key.source)));
-}
-
-// Sources that are busy, and links that are shared, make bytes dearer than they seem.
-void Accounts::note_time(Key key, size_t bytes, Duration time) {
-  constexpr double kLeastSpeed = 1.0 / 8;
-  constexpr Duration kMemory = 100ms;
-  if (tables_.options.packet_bytes != 0 || time <= 0ns) return;
-  const double waits =
-      2 + static_cast<double>(bytes) / static_cast<double>(wait_bytes(tables_, key.source) + 1);
-  const double speed = waits * seconds(wait_time(tables_, key.source)) / seconds(time);
-  speed_ += (std::clamp(speed, kLeastSpeed, 1.0) - speed_) * seconds(time) / seconds(time + kMemory);
 }
 
 void Accounts::start_again(Key key) {

@@ -40,8 +40,6 @@ class Accounts {
   // A reader has come to a sample of what was bought.
   void earn_by_use(Key key, size_t bytes);
   void pay(Key key, size_t bytes);
-  // A request has brought so much in this time.
-  void note_time(Key key, size_t bytes, Duration time);
   // A request has brought nothing.
   void start_again(Key key);
   // 0 until it is worth a request.
@@ -62,7 +60,6 @@ class Accounts {
 
   Tables& tables_;
   std::map<Key, Account> accounts_;
-  double speed_ = 1;  // Of recent requests, as a share of what wait_bytes() expects.
   uint64_t added_ = 0;
 };
 

@@ -56,8 +56,7 @@ bool Intakes::ask(Accounts::Key key, Request& request) {
   if (first != nullptr) request.lineage = first->frontier->lineage;
   const std::vector<Address> roots = accounts_.choose_roots(key, request.awaited, request.lineage);
   if (roots.empty()) return false;
-  request.asked_at = tables_.host.now();
-  request.gained_bytes = 0;
+  request.has_gained = false;
   open(last_id_ += kIdsPerRequest, key, key.source);
   ByteWriter& out = write_step(tables_.links, key.source, Step::Ask);
   out.varint(last_id_);
@@ -110,7 +109,7 @@ void Intakes::on_offer(ByteReader& in, PeerId from) {
   const bool has_it =
       (range && range->is_intact) || (other != nullptr && other->state == Segment::State::Growing);
   if (has_it && asked != nullptr) {
-    ++requests_.at(asked->key).gained_bytes;
+    requests_.at(asked->key).has_gained = true;
     accounts_.pay(asked->key, wait_bytes(tables_, from) / 8);
   }
   if (has_it || asked == nullptr || segment.origin == kSelf || !Ranges::covers(segment))
@@ -235,7 +234,7 @@ void Intakes::close(Intake& ended, bool has_segment) {
   }
   Request& request = requests_.at(intake.key);
   --request.intakes;
-  if (has_segment) request.gained_bytes += intake.segment->cost();
+  request.has_gained = request.has_gained || has_segment;
   if (!has_segment && intake.is_relayed && !tables_.links.is_suspected(source))
     join(intake.id, intake.key, source, intake.segment->name());
 }
@@ -243,9 +242,7 @@ void Intakes::close(Intake& ended, bool has_segment) {
 void Intakes::end_requests() {
   for (auto place = requests_.begin(); place != requests_.end();) {
     auto& [key, request] = *place;
-    if (request.intakes == 0 && request.gained_bytes == 0) accounts_.start_again(key);
-    if (request.intakes == 0)
-      accounts_.note_time(key, request.gained_bytes, tables_.host.now() - request.asked_at);
+    if (request.intakes == 0 && !request.has_gained) accounts_.start_again(key);
     if (request.intakes > 0 || ask(key, request)) {
       ++place;
       continue;
@@ -260,7 +257,7 @@ void Intakes::shed() {
     intakes_.begin()->second.is_relayed = false;
     close(intakes_.begin()->second, false);
   }
-  for (auto& [key, request] : requests_) request.gained_bytes = 0;
+  for (auto& [key, request] : requests_) request.has_gained = false;
 }
 
 }  // namespace lazuli::graph

@@ -56,8 +56,7 @@ class Intakes {
     uint64_t lineage = 0;
     std::vector<Id> awaited;
     size_t intakes = 0;  // That are open.
-    Time asked_at;
-    size_t gained_bytes = 0;
+    bool has_gained = false;
   };
   // Of one segment.
   struct Intake {

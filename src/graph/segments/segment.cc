@@ -13,18 +13,14 @@ constexpr size_t kLeastKeptExits = 64;
 
 }  // namespace
 
-Duration wait_time(const Tables& tables, PeerId peer) {
+size_t wait_bytes(const Tables& tables, PeerId peer) {
   // Besides the round trip: a turn at each end, and the packet.
   constexpr Duration kOverhead = 1ms;
-  return tables.host.estimate(tables.links.peer(peer)).round_trip + kOverhead;
-}
-
-size_t wait_bytes(const Tables& tables, PeerId peer) {
   // No link is faster than packing and unpacking are.
   constexpr double kMostBytesPerSecond = 120e6;
   if (tables.options.packet_bytes != 0) return 4 * tables.options.packet_bytes + 32;
   const net::LinkEstimate link = tables.host.estimate(tables.links.peer(peer));
-  return static_cast<size_t>(seconds(wait_time(tables, peer)) *
+  return static_cast<size_t>(seconds(link.round_trip + kOverhead) *
                              std::min(link.bytes_per_second, kMostBytesPerSecond));
 }
 

@@ -59,8 +59,7 @@ inline size_t object_bytes(const Options& options) {
   return options.packet_bytes == 0 ? kObjectBytes : 0;
 }
 
-// A wait for this peer takes so long, which is as much as moving so many bytes does.
-Duration wait_time(const Tables& tables, PeerId peer);
+// A wait for this peer costs as much as moving so many bytes.
 size_t wait_bytes(const Tables& tables, PeerId peer);
 
 class Segment {

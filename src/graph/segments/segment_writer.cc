@@ -40,7 +40,11 @@ bool SegmentWriter::should_cut() const {
   const size_t most_exits = spent / (kCutShare * exit_bytes(tables_.options));
   if (spent < plan_.allowance_bytes || frames_.size() > most_exits) return false;
   size_t exits = 0;
-  for (const Frame& frame : frames_) exits += frame.end - frame.next;
+  for (const Frame& frame : frames_) {
+    // The rest of an array of small elements costs less than its exits would.
+    if (frame.end - frame.next > kMaxFields && frame.next > most_exits) return false;
+    exits += frame.end - frame.next;
+  }
   return exits <= most_exits;
 }
 
