@@ -24,6 +24,7 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
   plan_ = plan;
   last_variables_ = {};
   cuts_ = 0;
+  has_left_bytes_ = false;
   set_limits(roots);
   writer_.start(plan_.reader);
   writer_.put_head(plan_.order, roots.size());
@@ -124,7 +125,8 @@ void Packer::walk() {
          .is_variable = is_variable,
          .is_element = from.end > kMaxNodeElements,
          .is_feed = is_feed(from),
-         .is_aside = plan_.order == Order::Spine && !from.is_last()});
+         .is_aside = plan_.order == Order::Spine && !from.is_last(),
+         .parent = from.object});
   }
 }
 
@@ -182,7 +184,9 @@ void Packer::put_evaluated(Value value, Place place) {
   Entry entry = directory.find(value);
   const bool is_new = entry == kNoEntry;
   if (is_new) entry = directory.add_unnamed(value);
-  if (directory.visit(entry)) return writer_.put_seen(directory.address(entry));
+  const bool goes_along = !place.is_root && must_go_along(value, place.parent, tables_.options.packet_bytes);
+  if (directory.visit(entry) && !(goes_along && has_left_bytes_))
+    return writer_.put_seen(directory.address(entry));
 
   const bool was_sent =
       is_new ? header.has_marks() && has_mark(header, Mark::Sent) : directory.has(entry, Flag::Shared);
@@ -197,13 +201,14 @@ void Packer::put_evaluated(Value value, Place place) {
     limit_ = private_limit_ =
         std::max(private_limit_, writer_.size() + header.pointer_count() * kElementBytes);
   }
-  // Bytes always go with what points to them, since the primitives that read them cannot wait.
-  if (place.is_root || header.kind() == Kind::Bytes) return put_copy(value, entry, note);
+  if (place.is_root || goes_along) return put_copy(value, entry, note);
+  has_left_bytes_ = has_left_bytes_ || header.kind() == Kind::Bytes;
 
   const bool is_known = plan_.reader == kSelf || is_widespread ||
                         (!is_new && (directory.is_reader(entry, plan_.reader) ||
                                      directory.address(entry).origin == plan_.reader));
-  const bool fits = !place.is_aside && has_room(header.pointer_count(), is_private) &&
+  const bool fits = !place.is_aside && header.kind() != Kind::Bytes &&
+                    has_room(header.pointer_count(), is_private) &&
                     !tables_.arrays.is_lazy(value, plan_.reader);
   if (fits && (!is_known || plan_.resends)) return put_copy(value, entry, note);
   if (is_known) return put_known(value, entry);

@@ -89,6 +89,7 @@ class Packer {
     bool is_element = false;   // Of a large array, any thunk of which may be what another reader wants.
     bool is_feed = false;      // The one spark that another kind of spark reads. It goes along.
     bool is_aside = false;     // Off the spine.
+    Value parent;              // Unless it is a root.
   };
 
   void set_limits(std::span<const Value> roots);
@@ -131,7 +132,8 @@ class Packer {
   size_t cuts_ = 0;  // Evaluated objects that found no room, outside large arrays.
   std::array<Value, 16> last_variables_;
   std::vector<Entry> brought_;
-  bool names_bulk_ = false;  // It calls something known that is still on its way.
+  bool has_left_bytes_ = false;  // So a second mention of bytes may not find them there.
+  bool names_bulk_ = false;      // It calls something known that is still on its way.
 };
 
 }  // namespace lazuli::graph

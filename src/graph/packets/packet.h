@@ -64,7 +64,7 @@ enum : uint8_t {
   kLazyArray,  // Likewise before an array. A LazyArrays::Image follows that, and later its variables and gaps
 
   kLazy = 20,  // Before a reference to something that is not evaluated
-  kLong,       // varint: before a reference to an array that is too long for a packet
+  kLong,       // varint: before a reference to an array or bytes too long for a packet
 
   kFirstNullary = 24,
   kFirstSmallWord = 32,
@@ -86,9 +86,23 @@ inline bool has_identity(Header header) {
   return header.kind() != Kind::Array || header.low() > 0;
 }
 
-inline bool is_long_array(Value value) {
-  return value.is_evaluated() && !value.is_immediate() && value.kind() == Kind::Array &&
-         value.header().low() > kMaxPacketArrayLength;
+// Of an array or bytes, in elements or in what take as long. 0 unless it is too long for a packet.
+inline uint32_t long_length(Value value) {
+  constexpr uint32_t kBytesPerElement = 8;
+  if (!value.is_evaluated() || value.is_immediate()) return 0;
+  const Header header = value.header();
+  const uint32_t length = header.kind() == Kind::Bytes   ? header.low() / kBytesPerElement
+                          : header.kind() == Kind::Array ? header.low()
+                                                         : 0;
+  return length > kMaxPacketArrayLength ? length : 0;
+}
+
+// Bytes go with what points to them, unless they are long. The digits of an Integer always do, since the
+// primitives that read them cannot wait.
+inline bool must_go_along(Value object, Value parent, size_t fixed_packet_bytes) {
+  constexpr Header kBigInteger = Header::make(Kind::Constructor, 1, 1);
+  if (object.kind() != Kind::Bytes) return false;
+  return parent.header().unmarked() == kBigInteger || (fixed_packet_bytes == 0 && long_length(object) == 0);
 }
 
 inline bool is_leaf(Value value) {

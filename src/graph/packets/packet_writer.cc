@@ -48,9 +48,9 @@ std::string PacketWriter::take_chunk() {
 }
 
 void PacketWriter::put_length(Value value) {
-  if (!is_long_array(value)) return;
+  if (long_length(value) == 0) return;
   put_op(op::kLong);
-  put_varint(value.header().low());
+  put_varint(long_length(value));
 }
 
 void PacketWriter::put_bytes_head(size_t size) {

@@ -14,7 +14,7 @@ constexpr size_t kGrowth = 2;
 // The first wait earns this, and every second one after it twice as much as the last.
 constexpr size_t kFirstWaitBytes = 1024;
 constexpr size_t kLeastRequestBytes = size_t{32} << 10;
-constexpr size_t kMostSavedWaits = 96;
+constexpr size_t kMostSavedWaits = 256;
 constexpr size_t kMostOwedWaits = 8;
 constexpr size_t kMaxRoots = 2048;
 constexpr size_t kSearchedPerRoot = 8;
@@ -57,6 +57,13 @@ void Accounts::earn(Key key, size_t length) {
 }
 
 void Accounts::earn_by_use(Key key, size_t bytes) { add_credit(key, kGrowth * bytes); }
+
+// Tasks that each miss at a different place are going to read nearly all, and every request keeps them
+// waiting.
+void Accounts::earn_by_crowd(Key key, size_t waits, size_t bytes) {
+  constexpr size_t kCrowd = 8;
+  if (waits >= kCrowd) add_credit(key, kGrowth * bytes);
+}
 
 void Accounts::add_credit(Key key, size_t bytes) {
   int64_t& credit_bytes = accounts_[key].credit_bytes;

@@ -39,6 +39,8 @@ class Accounts {
   void earn(Key key, size_t length);
   // A reader has come to a sample of what was bought.
   void earn_by_use(Key key, size_t bytes);
+  // So many waits have piled up behind a request that brought this much.
+  void earn_by_crowd(Key key, size_t waits, size_t bytes);
   void pay(Key key, size_t bytes);
   // A request has brought nothing.
   void start_again(Key key);

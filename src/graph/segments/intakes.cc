@@ -204,6 +204,8 @@ void Intakes::finish(Intake& intake) {
                 .lineage = lineage});
   segment.range->readers.insert({segment.name().origin, intake.sender, intake.key.source});
   accounts_.pay(intake.key, segment.cost());
+  if (key.family == Frontier::kInputs)
+    accounts_.earn_by_crowd(key, requests_.at(key).awaited.size(), segment.cost());
   spdlog::trace("intake at {:.6f} from {} to {}: {} bytes, a cost of {}, {} awaited",
                 seconds(tables_.host.now().time_since_epoch()),
                 tables_.links.peer(intake.sender).address.str(), tables_.options.self.address.str(),

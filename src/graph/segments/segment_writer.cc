@@ -248,6 +248,7 @@ void SegmentWriter::put_next() {
   Frame& frame = frames_.end()[-1];
   const Value value =
       look(tables_.machine, follow_selectors(range_.objects[frame.number].pointer(frame.next)));
+  const Value parent = range_.objects[frame.number];
   const bool is_thunk = !value.is_evaluated() && value.header().is_thunk();
   if (is_thunk && should_evaluate()) return begin_evaluating();
   if (++frame.next == frame.end) frames_.set_end(&frame);
@@ -255,9 +256,9 @@ void SegmentWriter::put_next() {
   if (is_leaf(value)) return writer_.put_leaf(value);
   if (!value.is_evaluated() || tables_.arrays.is_lazy(value, plan_.reader)) return put_exit(value);
   if (put_mention(value)) return;
-  // Bytes always go with what points to them, since the primitives that read them cannot wait.
-  const bool is_bytes = value.kind() == Kind::Bytes;
-  if (!is_bytes && (is_cut_ || value.header().pointer_count() > most_bytes_)) return put_exit(value);
+  const bool is_bytes = must_go_along(value, parent, tables_.options.packet_bytes);
+  if (!is_bytes && (is_cut_ || value.kind() == Kind::Bytes || value.header().pointer_count() > most_bytes_))
+    return put_exit(value);
 
   const Directory& directory = tables_.directory;
   if (const Entry entry = directory.find(value); entry != kNoEntry && !is_bytes) {

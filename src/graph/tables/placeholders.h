@@ -62,7 +62,7 @@ struct Placeholder {
   Role role = Role::Value;
   bool was_dropped = false;  // The source thinks that this node has it.
   bool is_lazy = false;      // It was not evaluated when it was last mentioned.
-  uint32_t length = 0;       // If it is an array that only a segment can bring in bounded pieces.
+  uint32_t length = 0;       // See long_length().
 
   bool is_relayed = false;    // The source is another reader.
   bool is_following = false;  // It chose that source because a neighbour was redirected.

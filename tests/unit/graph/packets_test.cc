@@ -54,9 +54,9 @@ TEST_P(AnyPacketSize, ArraysBytesAndFailuresCross) {
   ASSERT_EQ(copy.pointers().size(), 50'000);
   EXPECT_EQ(copy.pointer(49'999), Value::small_word(-49'999));
   const Value strings = heaps[1].force(copy.pointer(1));
-  EXPECT_EQ(strings.pointer(0).bytes(), text);
   EXPECT_EQ(strings.pointer(1).bytes(), "");
-  EXPECT_EQ(machine::message_of(heaps[1].force(copy.pointer(2))), "boom");
+  ASSERT_TRUE(heaps[1].force(strings.pointer(0)).bytes() == text);
+  EXPECT_EQ(machine::message_of(heaps[1].force(shared.value.get().pointer(2))), "boom");
 }
 
 TEST(Packets, ALongListTakesFewWaitsAndTenBytesACell) {

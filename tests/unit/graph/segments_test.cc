@@ -120,6 +120,23 @@ TEST(Segments, APacketMayMentionOneOfItsObjectsTwice) {
   EXPECT_EQ(sum(heaps[0], result.get()), 8);
 }
 
+TEST(Segments, LongBytesCrossOnceInBoundedMessagesButTheDigitsOfAnIntegerGoAlong) {
+  Heaps heaps(2);
+  const std::string text(1'000'000, 'x');
+  const heap::Handle bytes = heaps[0].keep(heaps[0].machine.heap().make_bytes(text));
+  std::vector<Heaps::Shared> kept;
+  for (int loan = 0; loan < 3; ++loan)
+    ASSERT_TRUE(heaps[1].force(kept.emplace_back(heaps.share(0, 1, bytes.get())).value.get()).bytes() ==
+                text);
+  EXPECT_LT(counters(heaps[0]).bytes_sent, text.size() + 2000);
+  EXPECT_LT(heaps[0].largest_message_bytes, 70'000);
+
+  const Value digits = heaps[0].machine.heap().make_bytes(text);
+  const Value integer = heaps[0].make(Header::make(Kind::Constructor, 1, 1), {digits});
+  const auto both = heaps.share(0, 1, heaps[0].pair(digits, integer));
+  EXPECT_TRUE(heaps[1].force(heaps[1].force(both.value.get()).pointer(1)).pointer(0).is_evaluated());
+}
+
 TEST(Segments, AReaderThatHasDroppedOneGetsItAgain) {
   Heaps heaps(2);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
