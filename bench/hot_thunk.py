@@ -26,11 +26,12 @@ from contenders import Failure, call, local_cluster
 
 BENCH = Path(__file__).resolve().parent
 MAIN = BENCH / "workloads/hotthunk/Main.hs"
-PACKET = re.compile(r"packet at ([\d.]+) from (\S+) to (\S+): (\d+) of")
+PACKET = re.compile(r"(?:packet|intake) at ([\d.]+) from (\S+) to (\S+): (\d+) (?:of|bytes)")
 LARGE_BYTES = 20_000
 VALUE_BYTES = 1_000_000  # At least.
 SAMPLE_SECONDS = 0.2
-COUNTERS = ("duplicate_evaluations", "max_node_contacts", "run_seconds")
+ENTRY = "entered"
+COUNTERS = ("cpu_seconds", "abandoned_copies", "duplicate_evaluations", "max_node_contacts", "run_seconds")
 
 
 @dataclass(frozen=True)
@@ -43,6 +44,13 @@ class Packet:
 
 def processor_seconds(pid: int) -> float:
     return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+
+
+def traced_main(folder: Path) -> Path:
+    """The workload, with a line in the job's log for each real entry of the thunk."""
+    source = MAIN.read_text().replace("import System", "import Debug.Trace (trace)\nimport System")
+    (folder / "Main.hs").write_text(source.replace("fingerprints effort = ", f'fingerprints effort = trace "{ENTRY}" $ '))
+    return folder / "Main.hs"
 
 
 class Lab:
@@ -64,18 +72,24 @@ class Lab:
         mode, effort = experiment.split(":")
         arguments = [mode, str(self.options.sparks), "1000000", "1", effort]
         start = time.monotonic()
-        job = self.lazuli("submit", MAIN, "--", *arguments).strip()
+        job = self.lazuli("submit", traced_main(self.cluster.parent), "--", *arguments).strip()
         samples: list[tuple[float, dict[str, float]]] = []
         status: Any = {"state": "queued"}
         while status["state"] in ("queued", "running"):
             samples.append((time.monotonic(), {node: processor_seconds(pid) for node, pid in self.pids.items()}))
             time.sleep(SAMPLE_SECONDS)
             status = json.loads(self.lazuli("status", "--json", job))
+        spent = sum(map(processor_seconds, self.pids.values())) - sum(samples[0][1].values())
         packets = self.packets_since(start)
-        if self.lazuli("result", job) != call([self.options.lazuli, "eval", MAIN, "--", *arguments]).stdout:
+        alone = call([self.options.lazuli, "eval", "--stats", MAIN, "--", *arguments])
+        if self.lazuli("result", job) != alone.stdout:
             raise Failure("WRONG ANSWER")
+        if (entries := self.lazuli("log", job).count(ENTRY)) != 1:
+            raise Failure(f"the thunk was entered {entries} times")
+        eval_seconds = float(dict(map(str.split, alone.stderr.splitlines()))["run_seconds"])
         counters = ", ".join(f"{name} {status['stats'][name]:.3g}" for name in COUNTERS)
-        print(f"{experiment}: right, {describe(packets, samples)} {counters}", flush=True)
+        print(f"{experiment}: right, entered once, {spent:.1f} s of processor time against {eval_seconds:.1f} s alone, "
+              f"{describe(packets, samples)} {counters}", flush=True)
 
 
 def describe(packets: list[Packet], samples: list[tuple[float, dict[str, float]]]) -> str:

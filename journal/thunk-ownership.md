@@ -2,6 +2,8 @@
 
 **Problem.** A thunk must be evaluated once, by a node with time for it and near its data, and must not die with that node.
 
+Cheap thunks are now [copied](cheap-thunks.md). What follows holds for the rest.
+
 **Prior art.** From the starting design's table: GUM moves thunks and loses them with their host; HdpH-RS keeps stolen
 work with its creator. I did not read their papers.
 

@@ -45,12 +45,16 @@ class CodeTable {
     uint64_t runs = 0;    // Ahead of a reader.
     uint64_t builds = 0;  // Those that did more than rearrange a list. Counted only if it is chained.
     int64_t waits =
-        0;  // Those in a row that waited for other work. Each that ends in time makes it negative.
+        0;             // Those in a row that waited for other work. Each that ends in time makes it negative.
+    int64_t left = 0;  // Its thunks that packets have left behind, less those that then went as extras.
+    int64_t asked = 0;
     uint32_t refusals = 0;  // Since its cost last fell by much.
     Duration cost{};
 
     [[nodiscard]] bool stays_home() const { return is_chained && 16 * builds <= runs && cost < kLong; }
     [[nodiscard]] bool is_lendable() const { return !is_sparked && !is_shared && !stays_home(); }
+    // A reader that goes one way down a tree asks for half of what it is left, at most.
+    [[nodiscard]] bool is_read_whole() const { return asked > 0 && 3 * asked >= 2 * left; }
     bool should_try(Duration limit) {
       constexpr uint32_t kFirstRetry = 16;
       if (is_sparked || cost < limit || stays_home()) return !is_sparked;

@@ -1,4 +1,4 @@
-// One node's part of one job's global heap. docs/global-heap.md explains the protocol.
+// One node's part of one job's global heap. docs/global-heap.md and docs/thunks.md explain the protocol.
 //
 // Not thread-safe. Only step() runs tasks, and only it and shed() collect. A job's last anchor is lost when
 // its root task fails with Reason::Lost; the host then starts the job again, with new heaps.

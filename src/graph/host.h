@@ -57,6 +57,7 @@ struct Counters {
   uint64_t thunks_copied = 0;
   uint64_t abandoned_copies = 0;  // See Note [Overruns].
   uint64_t resumed_copies = 0;    // Those that had to go on after all.
+  Duration ahead_time{};          // Spent evaluating for readers, within step().
   uint64_t loans_made = 0;
   uint64_t loans_cancelled = 0;
   uint64_t loans_taken_back = 0;  // They are among the repairs.

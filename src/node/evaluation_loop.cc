@@ -18,6 +18,7 @@ void Evaluation::perform(Activity activity, Time& now, const Work& work) {
   if (ending_) return;
   pauses_.begin(now);
   const Duration collected_before = machine_.heap().statistics().collection_time;
+  const Duration ahead_before = global_heap_.counters().ahead_time;
   const Time start = now_ = std::max(now_, now);
   try {
     work();
@@ -29,7 +30,9 @@ void Evaluation::perform(Activity activity, Time& now, const Work& work) {
   const Duration collected =
       std::min(machine_.heap().statistics().collection_time - collected_before, now - start);
   if (activity == Activity::kCommunicating) scheduler_.on_served(now - collected - start);
-  timeline_.add(activity, start, now - collected);
+  const Duration ahead = std::min(global_heap_.counters().ahead_time - ahead_before, now - collected - start);
+  timeline_.add(Activity::kEvaluating, start, start + ahead);
+  timeline_.add(activity, start + ahead, now - collected);
   timeline_.add(Activity::kCollecting, now - collected, now);
 }
 

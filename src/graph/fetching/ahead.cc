@@ -48,7 +48,9 @@ bool Ahead::run() {
     } else {
       return true;
     }
+    const Time start = tables_.host.now();
     const auto [outcome, awaited] = tables_.machine.run(*task_, this);
+    tables_.counters.ahead_time += tables_.host.now() - start;
     stop_clock();
     const bool has_yielded = outcome == Outcome::Yielded;
     const bool has_overrun = has_yielded && (attempt_.spent > attempt_.limit ||
@@ -93,7 +95,9 @@ bool Ahead::begin_attempt(Value thunk) {
   if (!is_at_root_ && (nesting_ > kMaxNesting || is_full)) time_left_ = 0ns;
   CodeTable::Code& code = tables_.code.of(thunk.header());
   if (code.runs < kTimedOneIn) tables_.code.note_chain(thunk);
+  if (is_at_root_ && extras_taken_ == 0) ++code.asked;
   if (!should_try(thunk, code)) return false;
+  if (is_at_root_ && extras_taken_ > 0) --code.left;
   if (!plan_.is_result) tables_.code.note_wanted(code);
   attempt_ = {thunk, &code, tables_.machine.sparks().created(), tables_.heap.top()};
   attempt_.limit = tables_.costs.verdict(code.number).is_judged ? kThunkTime : 2 * tables_.costs.cheap();
@@ -120,8 +124,8 @@ bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
   if (may_be_copied && (is_tree || verdict.elapsed >= CodeTable::kTrivial) &&
       tables_.thunks.suits(thunk, code.header, plan_.reader))
     return false;
-  // Only a scan shows that the reader wants more of a tree than one way down.
-  if (is_tree && !is_scan_ && !(is_at_root_ && extras_taken_ == 0)) return false;
+  // A tree may have no end, so its readers must first show that they want more than one way down.
+  if (is_tree && !is_scan_ && !code.is_read_whole() && !(is_at_root_ && extras_taken_ == 0)) return false;
   return time_left_ > 0ns && code.should_try(may_be_lent ? CodeTable::kTrivial : CodeTable::kCheap);
 }
 

@@ -1,6 +1,9 @@
 // Evaluates, at their home, the cheap thunks that a packet is about to meet, so that they do not cost a round
 // trip each. Not thread-safe.
 //
+// One that is better copied is left alone: see Note [Cheap thunks]. One whose code has yet to be judged is
+// evaluated for the sampler's sake. In a spark's result, only codes that readers have wanted are evaluated.
+//
 // Nobody may ever demand these thunks, so each has a budget. One that fails leaves its failure for whoever
 // demands it. One that blocks or overruns is parked with the host, and counts against its code.
 #pragma once

@@ -248,6 +248,7 @@ void Packer::put_unevaluated(Value value, Place place) {
   if (is_private && !place.is_aside && (has_room(0, true) || has_room(0, false)) &&
       try_lend(value, entry, false))
     return;
+  if (is_thunk && !directory.has(entry, Flag::Shared)) ++tables_.code.of(header).left;
   directory.set(entry, Flag::Shared);
   directory.assign(entry, Flag::Private, is_private);
   result_.has_thunks = result_.has_thunks || (is_thunk && !tables_.code.of(header).is_sparked);

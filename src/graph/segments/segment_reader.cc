@@ -311,13 +311,6 @@ void SegmentReader::resolve(Tripwire::Sample sample, size_t most_bytes_each) {
   sample.bytes = stride * std::min(sample.bytes / std::max<size_t>(matches_.size(), 1), most_bytes_each);
   for (size_t seen = stride / 2; const auto& match : matches_) {
     const auto [entry, value] = match;
-    // A thunk's address is not its value's.
-    if (Placeholder* record = placeholder_at(entry); record != nullptr && !record->is_ready()) {
-      tables_.placeholders.resolve(*record, is_unwanted(match) && ++seen % stride == 0
-                                                ? Tripwire::make(tables_.machine, value, {}, sample)
-                                                : value);
-      continue;
-    }
     if (is_unwanted(match) && ++seen % stride == 0) {
       tables_.placeholders.resolve(*placeholder_at(entry),
                                    Tripwire::make(tables_.machine, value, {}, sample));

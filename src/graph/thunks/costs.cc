@@ -12,12 +12,15 @@ constexpr uint32_t kRememberedRuns = 1024;
 // A few long runs are let pass: the process may have been set aside, and a very long one is stopped anyway.
 bool are_few(uint32_t count, uint32_t all) { return count <= all / 8; }
 
+bool is_told(const Samples& samples) {
+  return are_few(samples.results - samples.told_results, samples.results);
+}
+
 enum class Part : uint8_t { Copy, Growth };
 
 bool is_cheap(const Samples& samples, Part part) {
-  const bool is_told = are_few(samples.results - samples.told_results, samples.results);
   const uint32_t over = part == Part::Growth ? samples.over_cheap
-                        : is_told            ? samples.over_twice_cheap
+                        : is_told(samples)   ? samples.over_twice_cheap
                                              : samples.over_slight;
   return !samples.has_sparked && samples.runs >= kLeastRuns && are_few(over, samples.runs);
 }
@@ -107,6 +110,7 @@ void Costs::judge(CodeNumber number) {
                                      .is_judged = code.is_repeated || is_enough(own),
                                      .is_family_judged = true,
                                      .is_cheap = true,
+                                     .is_told = is_told(own),
                                      .is_spark = code.is_spark,
                                      .elapsed = own.runs > 0 ? own.elapsed / own.runs : cheap()};
   const auto include = [&](const Code& member, Part part) {

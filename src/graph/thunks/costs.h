@@ -50,6 +50,7 @@ class Costs {
     bool is_judged = false;         // The code itself needs no more samples.
     bool is_family_judged = false;  // Nor does any in its family.
     bool is_cheap = false;
+    bool is_told = false;   // Its values are passed on, as far as is known.
     bool is_spark = false;  // The scheduler places such thunks, so only a lazy array has copies of them.
     Duration elapsed{};     // Its mean.
 

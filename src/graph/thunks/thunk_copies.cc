@@ -80,8 +80,10 @@ void ThunkCopies::on_received(Entry entry, Value thunk, bool is_new, PeerId send
   add(copy);
 }
 
-void ThunkCopies::add(const Copy& copy) {
-  (tables_.heap.is_young(copy.value) ? young_ : old_).push_back(copy);
+void ThunkCopies::add(Copy copy) {
+  copy.is_open = copy.is_open && tables_.costs.verdict(copy.code).is_told;
+  if (copy.is_open || copy.holder != kNoPeer)
+    (tables_.heap.is_young(copy.value) ? young_ : old_).push_back(copy);
 }
 
 void ThunkCopies::vouch(CodeNumber code) {
@@ -203,7 +205,7 @@ void ThunkCopies::sweep(const heap::Collector& collector) {
   }
   for (Copy& copy : copies) {
     if (!copy.address) continue;
-    if (collector.survives(copy.value)) {
+    if (collector.survives(copy.value) && (copy.is_open || !is_leaf(copy.value))) {
       (collector.is_young(copy.value) ? young_ : old_).push_back(copy);
     } else {
       release(copy);

@@ -32,7 +32,7 @@ class ThunkCopies {
     Address address;
     PeerId holder = kNoPeer;  // The sender. None at the thunk's home.
     CodeNumber code = 0;
-    bool is_open = true;
+    bool is_open = true;  // Its value may yet be passed on.
   };
 
   static constexpr size_t kClosedObjects = 64;
@@ -79,7 +79,7 @@ class ThunkCopies {
   void sweep(const heap::Collector& collector);
 
  private:
-  void add(const Copy& copy);
+  void add(Copy copy);
   void look_at(Copy& copy);
   void tell(PeerId to, Address address, std::string_view value);
   void tell_readers(Entry entry, std::string_view value, PeerId except);

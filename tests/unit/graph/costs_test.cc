@@ -1,0 +1,91 @@
+#include "graph/thunks/costs.h"
+
+#include <gtest/gtest.h>
+
+#include "graph/thunks/small_value.h"
+#include "unit/graph/heaps.h"
+
+namespace lazuli::graph {
+namespace {
+
+enum : CodeNumber { kValue, kLeft, kRight, kCodes };
+
+Samples quick(absl::btree_set<CodeNumber> leaves = {}) { return {.runs = 8, .leaves = std::move(leaves)}; }
+
+class Trie : public testing::Test {
+ protected:
+  Trie() {
+    Samples node = quick({kValue, kLeft, kRight});
+    node.siblings = {{kValue, kLeft}, {kLeft, kRight}};
+    costs_.add(kLeft, node);
+    costs_.add(kRight, node);
+  }
+
+  Costs costs_{kCodes};
+};
+
+TEST_F(Trie, IsCopiedOnlyOnceItsValuesAreKnownToBeCheap) {
+  EXPECT_EQ(costs_.verdict(kLeft).growth, Costs::Growth::Tree);
+  costs_.add(kValue, {.runs = 7});
+  EXPECT_FALSE(costs_.verdict(kLeft).is_copyable());
+  costs_.add(kValue, {.runs = 1, .over_slight = 1, .over_cheap = 1, .over_twice_cheap = 1});
+  EXPECT_TRUE(costs_.verdict(kLeft).is_copyable());
+}
+
+TEST_F(Trie, IsNotCopiedIfItsValuesTurnExpensive) {
+  costs_.add(kValue, quick());
+  costs_.add(kValue, {.runs = 4, .over_slight = 4, .over_cheap = 4});
+  EXPECT_FALSE(costs_.verdict(kLeft).is_copyable());
+  EXPECT_TRUE(costs_.verdict(kLeft).is_family_judged);
+}
+
+TEST_F(Trie, IsNotCopiedIfItsValuesAreSparks) {
+  costs_.add(kValue, quick());
+  costs_.note_spark(kValue);
+  EXPECT_FALSE(costs_.verdict(kLeft).is_copyable());
+}
+
+TEST_F(Trie, ACopyOfOneNodeMayRepeatItsWholeFamily) {
+  EXPECT_FALSE(costs_.is_repeated(kValue));
+  costs_.vouch(kLeft);
+  EXPECT_TRUE(costs_.is_repeated(kValue));
+}
+
+TEST(Costs, AStreamIsNotCopiedThoughItsStepsAlternate) {
+  Costs costs(kCodes);
+  Samples step = quick({kValue, kLeft, kRight});
+  step.siblings = {{kValue, kLeft}, {kValue, kRight}};
+  for (const CodeNumber code : {kLeft, kRight}) costs.add(code, step);
+  costs.add(kValue, quick());
+  EXPECT_EQ(costs.verdict(kLeft).growth, Costs::Growth::Stream);
+  EXPECT_FALSE(costs.verdict(kLeft).is_copyable());
+  EXPECT_TRUE(costs.verdict(kValue).is_copyable());
+}
+
+TEST(Costs, AThunkMayCostMoreIfItsValuesArePassedOn) {
+  Costs costs(kCodes);
+  costs.add(kLeft, {.runs = 8, .over_slight = 8, .results = 8, .told_results = 8});
+  costs.add(kRight, {.runs = 8, .over_slight = 8, .results = 8});
+  EXPECT_TRUE(costs.verdict(kLeft).is_copyable());
+  EXPECT_FALSE(costs.verdict(kRight).is_copyable());
+}
+
+TEST(SmallValues, CrossWholeOrNotAtAll) {
+  Heaps heaps(1);
+  Heaps::Node& node = heaps[0];
+  ByteWriter out;
+  EXPECT_FALSE(write_small_value(out, node.list(10), 49));
+  EXPECT_FALSE(write_small_value(out, node.pair({}, node.spark({})), 50));
+  ASSERT_TRUE(write_small_value(out, node.list(10), 50));
+  ByteReader in(out.view());
+  EXPECT_EQ(read_list(node, read_small_value(in, node.machine.heap())), 10);
+  EXPECT_TRUE(in.done());
+
+  for (size_t size = 0; size < out.size(); ++size) {
+    ByteReader part(out.view().substr(0, size));
+    EXPECT_THROW(read_small_value(part, node.machine.heap()), Error);
+  }
+}
+
+}  // namespace
+}  // namespace lazuli::graph
