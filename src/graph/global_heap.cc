@@ -231,7 +231,9 @@ std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view 
   return thunks;
 }
 
-void GlobalHeap::take_back() { parts_->fetcher.take_back(); }
+bool GlobalHeap::take_back(const net::Peer& borrower) {
+  return parts_->fetcher.take_back(parts_->tables.links.id_of(borrower));
+}
 
 std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling) {
   const PeerId place = parts_->placement.place(thunk, sibling);

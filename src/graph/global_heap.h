@@ -36,8 +36,9 @@ class GlobalHeap {
   // One value for each thunk lent, in order; a few may have been entered. Each is kept alive, and written
   // back once any task has updated it, until the lender cancels the loan. Throws Error on malformed bytes.
   std::vector<Value> borrow(const net::Peer& lender, std::string_view bytes);
-  // Cancels the loans that still have their recipes, which this node then evaluates as it would after a loss.
-  void take_back();
+  // Cancels the sparks lent to a straggler, which this node then evaluates as it would after a loss.
+  // Returns whether there were any.
+  bool take_back(const net::Peer& borrower);
   // The node that this spark should be lent to, because its input lives there. An input that it
   // has in common with `sibling`, another spark, does not count.
   std::optional<net::Peer> place_for(Value thunk, Value sibling = {});

@@ -191,6 +191,7 @@ class Evaluation : public Rota::Work,
   sched::MemoryGuard guard_;
   sched::Keeper keeper_;
   sched::Crowding crowding_{context_.clock};
+  sched::Pace pace_{context_.clock};
   Pauses pauses_{machine_.heap(), context_.clock};
 };
 

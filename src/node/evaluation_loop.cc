@@ -126,6 +126,7 @@ void Evaluation::attend(Time& now) {
   }
   if (ending_) return;
   crowding_.measure(timeline_.own_totals().busy(), now);
+  if (pace_.measure(timeline_.own_totals().busy())) stealing_.on_pace(pace_, now);
   stealing_.rest_until(crowding_.rests_until());
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
   next_keeping_ = keeper_.due();

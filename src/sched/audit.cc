@@ -26,6 +26,7 @@ Audit::Audit(Scheduler& scheduler, graph::GlobalHeap& heap, Send send, Time now)
 
 void Audit::set_roster(const Roster& roster, size_t place) {
   is_root_ = place == 0;
+  root_ = roster.root();
   nodes_ = static_cast<int64_t>(roster.size());
   children_.clear();
   for (const size_t child : roster.children(place)) {
@@ -50,13 +51,16 @@ void Audit::on_report(const wire::Report& report) {
 }
 
 void Audit::on_rest(const wire::Rest& rest, Time now) {
-  if (!is_root_) announce(now + Duration(std::min(rest.time_ns(), kLongestNs)), now);
+  if (is_root_) return;
+  is_calling_in_ = rest.is_calling_in();
+  announce(now + Duration(std::min(rest.time_ns(), kLongestNs)), now);
 }
 
 void Audit::announce(Time rests_until, Time now) {
   rests_until_ = rests_until;
   wire::Steal message;
   message.mutable_rest()->set_time_ns(std::max(rests_until - now, Duration{}).count());
+  message.mutable_rest()->set_is_calling_in(is_calling_in_);
   for (const net::Peer& child : children_) send_(child, message);
 }
 
@@ -108,17 +112,22 @@ void Audit::book(Duration loss, Duration served, Time now) {
   ledger_.lose(cost);
   quiet_wait_ += loss - cost;
   const Duration gain = std::exchange(unreported_, {});
+  reported_ += gain;
   ledger_.gain(std::max(gain - quiet_wait_, Duration{}));
   quiet_wait_ = now < quiet_from_ ? Duration{} : std::clamp(quiet_wait_ - gain, Duration{}, 2 * interval);
+}
+
+Duration Audit::pending() {
+  return scheduler_.waiting_work() + std::max(scheduler_.lent_work() - reported_, Duration{});
 }
 
 Time Audit::decide(Time now) {
   using State = Ledger::State;
   const State before = ledger_.state();
-  const State state = ledger_.step(ledger_.is_short() ? scheduler_.pending_time() : Duration{}, now);
+  const State state = ledger_.step(ledger_.is_short() ? pending() : Duration{}, now);
   if (state != before)
     spdlog::debug("the ledger is in state {} at {:.3f} s", static_cast<int>(state), seconds(now - start_));
-  if (state == State::kTakenBack && before != state) heap_.take_back();
+  is_calling_in_ = state == State::kCallingIn;
 
   const Time next_look = now < quiet_from_ ? now + report_interval(now) : kNever;
   if (state == State::kSpreading) {
@@ -126,7 +135,7 @@ Time Audit::decide(Time now) {
     return next_look;
   }
   // A rest may grow with every message, but the other nodes hear of that only when theirs is over.
-  if (rests_until_ <= now) announce(ledger_.rests_until(), now);
+  if (rests_until_ <= now || before != state) announce(ledger_.rests_until(), now);
   return std::min(next_look, rests_until_);
 }
 

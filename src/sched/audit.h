@@ -32,6 +32,10 @@ class Audit {
 
   // Until then the root lends nothing, and no other node steals.
   [[nodiscard]] Time rests_until() const { return rests_until_; }
+  // The root, while it wants the borrowed sparks that this node has not started.
+  [[nodiscard]] std::optional<net::Peer> caller(Time now) const {
+    return !is_root_ && is_calling_in_ && now < rests_until_ ? std::optional(root_) : std::nullopt;
+  }
   [[nodiscard]] bool is_root() const { return is_root_; }
   [[nodiscard]] uint64_t rests() const { return ledger_.rests(); }
 
@@ -39,6 +43,7 @@ class Audit {
   [[nodiscard]] Duration report_interval(Time now) const;
   Time report(Duration work, Time now);
   void book(Duration loss, Duration served, Time now);
+  Duration pending();
   Time decide(Time now);
   void announce(Time rests_until, Time now);
 
@@ -48,9 +53,11 @@ class Audit {
   Time start_;
   bool is_root_ = false;
   int64_t nodes_ = 1;
+  net::Peer root_;
   std::optional<net::Peer> parent_;
   std::vector<net::Peer> children_;
   Time rests_until_;
+  bool is_calling_in_ = false;
 
   // As they were at the last step.
   Time last_step_;
@@ -65,6 +72,7 @@ class Audit {
   Time next_report_;
 
   Ledger ledger_;
+  Duration reported_{};
   Time quiet_from_;
   Duration quiet_wait_{};
 };

@@ -21,13 +21,11 @@ Ledger::Ledger(Time start, int64_t width) : start_(start), width_(width), balanc
 void Ledger::gain(Duration work) {
   balance_ += work;
   gained_ += work;
-  all_gained_ += work;
 }
 
 void Ledger::lose(Duration time) {
   balance_ -= time;
   lost_ += time;
-  all_lost_ += time;
 }
 
 void Ledger::forgive() {
@@ -48,7 +46,7 @@ Ledger::State Ledger::step(Duration pending, Time now) {
   }
   const Duration debt = lost_ - gained_;
   const bool grows = debt > debt_at_rest_ + budget / 2;
-  if (grows && all_gained_ < all_lost_ * 3 / 4) state_ = State::kTakenBack;
+  if (grows) state_ = State::kCallingIn;
   if (failures_ > 1 || grows) rests_until_ = std::max(rests_until_, rest_began_ + debt / width_ * kParts);
   if (now >= rests_until_ || debt < debt_at_rest_ - budget / 4) {
     spread();

@@ -6,10 +6,12 @@
 // if the loss is the larger. So the net loss is held to a small part of what the job would take alone, which
 // is at least its age and the sparks that wait.
 //
-//                 the loss passes its budget             it has doubled, and the
-//     spreading ------------------------------> resting  others have done little   taken back
-//         ^                                       |  '-----------------------------> |
-//         '--- the loans that are out pay after all, or the rest is over ------------'
+//                the loss passes its budget             it grows on
+//     spreading ----------------------------> resting ---------------> calling in
+//         ^                                      |                         |
+//         '--- the loans that are out pay after all, or the rest is over --'
+//
+// Only sparks that have not started come home, so nothing is evaluated twice. The root waits for the others.
 //
 // A trial that fails is followed by a rest many times as long as it cost, so all of them together cost a
 // small part too. But the first rest is short if the loss stops at once: what was sent is there now, and the
@@ -24,7 +26,7 @@ namespace lazuli::sched {
 
 class Ledger {
  public:
-  enum class State : uint8_t { kSpreading, kResting, kTakenBack };
+  enum class State : uint8_t { kSpreading, kResting, kCallingIn };
 
   // Times are summed over evaluators, of which the root's node has `width`.
   Ledger(Time start, int64_t width);
@@ -55,9 +57,6 @@ class Ledger {
   Duration gained_{};
   Duration lost_{};
   Duration debt_at_rest_{};
-  // Since the job began.
-  Duration all_gained_{};
-  Duration all_lost_{};
   Time rest_began_;
   Time rests_until_;
   int failures_ = 0;  // In a row.

@@ -15,6 +15,7 @@
 #include "sched/scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "sched/thunks.h"
@@ -35,6 +36,7 @@ constexpr int kRipeParts = 3;
 constexpr int kOrderedRipeParts = 24;
 // What a thief takes of a list of short sparks.
 constexpr Duration kStolenTime = 200us;
+constexpr Duration kStealTime = 3us;
 constexpr size_t kMaxStolenSparks = 1024;
 
 // See Note [Started work]. The counts are for each evaluator.
@@ -45,16 +47,13 @@ constexpr Duration kShortSpark = 2ms;
 constexpr size_t kMaxStalledShortSparks = 64;
 constexpr Duration kFirstStallDelay = 500us;
 constexpr Duration kFirstInputDelay = 4ms;
+constexpr Duration kColdAfter = 250ms;  // Without a spark that has ended.
 constexpr size_t kMaxStallDoublings = 7;
 // For the whole node. They cost only memory: a chain of them is the stack that one processor would have.
 constexpr size_t kMaxBlocked = size_t{1} << 16;
 
 // A long buffer of large elements must not grow.
 constexpr size_t kMaxScoutingBytes = size_t{32} << 20;
-
-Duration stall_delay(size_t doublings) {
-  return kFirstStallDelay * (1 << std::min(doublings, kMaxStallDoublings));
-}
 
 }  // namespace
 
@@ -96,17 +95,19 @@ bool Scheduler::are_sparks_short() const {
 Time Scheduler::admission_time() const {
   if (is_full_ || refused_ >= evaluators_.size()) return kNever;
   if (!has_peers_) return allowance_.next_start();
-  const size_t stalled = tasks_.stalled() / evaluators_.size();
-  const size_t allowed = are_sparks_short() ? kMaxStalledShortSparks : 1;
-  Time time = allowance_.next_start();
-  if (stalled >= allowed) {
-    // A spark of a kind that has never ended is probably large, and waits for an input that the next would
-    // need too.
-    const Duration least = last_spark_time_.load() == Duration{} ? kFirstInputDelay : Duration{};
-    time = std::max(
-        time, last_start_.load() + std::max(least, stall_delay(stalled - allowed)) / std::ssize(evaluators_));
+  const size_t stalled = tasks_.stalled();
+  const size_t width = evaluators_.size();
+  const Time last_start = last_start_;
+  Time time{};
+  if (last_end_.load() + kColdAfter < last_start && stalled >= width) {
+    // They probably wait for an input that the next would need too, and that its lender has.
+    time = last_start + kFirstInputDelay * (1 << std::min(stalled - width, kMaxStallDoublings));
+  } else if (const size_t allowed = are_sparks_short() ? kMaxStalledShortSparks : 1;
+             stalled / width >= allowed) {
+    time = last_start + kFirstStallDelay * (1 << std::min(stalled / width - allowed, kMaxStallDoublings)) /
+                            std::ssize(evaluators_);
   }
-  return time;
+  return std::max(time, allowance_.next_start());
 }
 
 Scheduler::Backlog Scheduler::backlog(const Tasks::Outlook& outlook, const TaskRecord* held) const {
@@ -178,8 +179,11 @@ Time Scheduler::run(Time now) {
   self.hides_sparks.store(false, std::memory_order_relaxed);
   share_batch(now);
   self.timings.report(grains_);
-  if (may_stop_early_ != self.search_kind.may_stop_early() && std::exchange(self.has_results, false))
-    may_stop_early_ = self.search_kind.may_stop_early();
+  if (std::exchange(self.has_results, false)) {
+    if (may_stop_early_ != self.search_kind.may_stop_early())
+      may_stop_early_ = self.search_kind.may_stop_early();
+    if (last_end_.load() + kColdAfter / 2 < now) last_end_ = now;
+  }
   if (tasks_.held() == nullptr && sparks_.empty() && tasks_.waiting() == 0) start_scout(now);
   next_work(now);
   return now;
@@ -255,9 +259,14 @@ std::optional<Sparks::Taken> Scheduler::find_spark(const Rank* before, const Bac
   }
   const auto batch = [&](const Group& group) -> size_t {
     const std::optional<Duration> each = self.timings.expect(group.key(), grains_);
+    if (!each) return 1;
+    // Steals from one queue come one after another, so a short list ends soonest if all its steals take as
+    // long as one batch.
+    const double steals_each = seconds(kStealTime) / std::max(seconds(*each), 1e-9);
+    const auto least = static_cast<size_t>(std::sqrt(static_cast<double>(group.size()) * steals_each) + 0.5);
     const size_t share = group.size() / std::max<size_t>(idle_.load(std::memory_order_relaxed) + 1, 2);
-    return each ? std::min({static_cast<size_t>(kStolenTime / std::max(*each, 1ns)), share, kMaxStolenSparks})
-                : 1;
+    return std::min(
+        {static_cast<size_t>(kStolenTime / std::max(*each, 1ns)), std::max(share, least), kMaxStolenSparks});
   };
   const auto is_consumer = [&](const Group& group) {
     return !pipelines_.is_producer(group) && may_start(group, backlog);

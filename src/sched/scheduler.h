@@ -147,8 +147,10 @@ class Scheduler {
   // What is expected of the sparks that are starting. Zero if that is unknown.
   [[nodiscard]] Duration spark_time() const { return last_spark_time_; }
   [[nodiscard]] bool are_sparks_short() const;
-  // A lower bound on the work in the sparks that wait.
-  Duration pending_time();
+  void on_lent(Grains::Key key, size_t count);
+  // A lower bound on the work in the sparks that wait, and about that in all which have been lent.
+  Duration waiting_work();
+  [[nodiscard]] Duration lent_work() const;
   // Whether the order of sparks matters, since the search may end before it has needed them all.
   [[nodiscard]] bool is_ordered(Time now) const { return may_stop_early_ || is_wasteful(now); }
   // How long a batch of earlier work should take.
@@ -185,7 +187,7 @@ class Scheduler {
     Duration unpaid_work{};  // That the allowance has not heard of.
     Time batch_ends;         // Its batch has been mistaken for short if it lasts longer.
     OwnTimings timings;
-    bool has_results = false;  // That may_stop_early_ does not show.
+    bool has_results = false;  // That the other evaluators have not heard of.
     SearchKind search_kind;
     ResultSamples result_samples;
   };
@@ -248,6 +250,7 @@ class Scheduler {
   std::atomic<Duration>
       last_spark_time_{};            // What is expected of the sparks that are starting; zero if unknown.
   std::atomic<Time> last_start_{};   // While any spark has stalled.
+  std::atomic<Time> last_end_{};     // Of any spark, roughly.
   std::atomic<size_t> refused_ = 0;  // In the notes.
   alignas(heap::kCacheLineBytes) std::atomic<size_t> idle_;
   std::atomic<Time> ask_at_ = kNever;  // When an idle evaluator should next ask the others for their sparks.
@@ -259,7 +262,8 @@ class Scheduler {
 
   // The loop's alone.
   Duration served_{};
-  uint64_t sparks_made_ = 0;  // By no task of its own.
+  uint64_t sparks_made_ = 0;                                          // By no task of its own.
+  absl::flat_hash_map<std::pair<uint32_t, uint64_t>, int64_t> lent_;  // By kind.
   uint64_t known_waste_ = 0;
   std::map<net::Peer, Batch> leaving_;  // For the nodes that have their data.
 };

@@ -27,6 +27,7 @@ constexpr Duration kLeastReorderedSpark = 250us;
 // The first sparks of a list are often far larger than the mean, and the end of the search may wait for them.
 // So there a batch has two sparks, and one more for every so many that have left the list.
 constexpr size_t kGonePerSpark = 8;
+constexpr int kWaitParts = 4;
 // In a large roster, a thief takes this part of a list, to pass on.
 constexpr size_t kLargeRosterParts = 8;
 // A node that is truly idle would have come by then.
@@ -122,7 +123,10 @@ bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) cons
     case Wish::kIdle:
       break;
   }
-  return !each || is_worth_lending(group, *each);
+  // A mean says little of one spark. Its own wait says how long its siblings are taking.
+  const Duration waited = group.is_borrowed() ? Duration{} : (now - group.made_at()) / kWaitParts;
+  return !each ||
+         is_worth_lending(group, std::max(*each, waited / static_cast<int64_t>(group.size() + group.gone())));
 }
 
 const SparkQueue::Group* Sparing::find_spare(const Appetite& appetite, Time now) {
@@ -178,14 +182,25 @@ Batch Sparing::spare(const Appetite& appetite, size_t thieves, Time now) {
   const bool is_scattered =
       group->size() == 1 && sparks_.size() > kManySparks && appetite.kind != Wish::kEarlier;
   const size_t count = batch_size(*group, is_scattered, appetite, thieves, now);
-  const uint32_t code = group->code();
+  const Grains::Key key = group->key();
   batch.is_own = !group->is_borrowed();
   last_lent_group_ = group->number();
   do {
     move_to(batch, *group, count - batch.thunks.size());
     if (!is_scattered) break;
-    group = sparks_.shallowest([&](const Group& candidate) { return candidate.code() == code; });
+    group = sparks_.shallowest([&](const Group& candidate) { return candidate.code() == key.code; });
   } while (group != nullptr && batch.thunks.size() < count);
+  scheduler_.on_lent(key, batch.thunks.size());
+  return batch;
+}
+
+Batch Sparing::give_back() {
+  Batch batch;
+  while (batch.thunks.size() < kMaxBatchSparks) {
+    const Group* group = sparks_.earliest([](const Group& candidate) { return candidate.is_borrowed(); });
+    if (group == nullptr) break;
+    move_to(batch, *group, kMaxBatchSparks - batch.thunks.size());
+  }
   return batch;
 }
 

@@ -20,6 +20,17 @@ Sparks::Sparks(heap::Heap& heap, size_t evaluators) : heap_(heap) {
 
 Sparks::~Sparks() { heap_.remove_roots(this); }
 
+Sparks::Latched::Latched(Sparks& sparks, Store& store) : sparks_(sparks), store_(&store) {
+  store.latch.lock();
+  store.is_open.store(false, std::memory_order_relaxed);
+}
+
+Sparks::Latched::Latched(Sparks& sparks, Store& store, std::try_to_lock_t /*tag*/)
+    : sparks_(sparks),
+      store_(store.is_open.load(std::memory_order_relaxed) && store.latch.try_lock() ? &store : nullptr) {
+  if (store_ != nullptr) store.is_open.store(false, std::memory_order_relaxed);
+}
+
 Sparks::Latched::~Latched() {
   if (store_ == nullptr) return;
   const size_t before = store_->size.load(std::memory_order_relaxed);
@@ -27,6 +38,8 @@ Sparks::Latched::~Latched() {
   store_->size.store(size, std::memory_order_relaxed);
   if (before == 0 && size > 0) ++sparks_.stocked_;
   if (before > 0 && size == 0) --sparks_.stocked_;
+  if (size == 0) store_->stocked_at.store({}, std::memory_order_relaxed);
+  store_->is_open.store(size > 0, std::memory_order_relaxed);
   store_->latch.unlock();
 }
 
@@ -34,6 +47,7 @@ void Sparks::add_made(std::span<const machine::Spark> made, const Rank& parent, 
                       const SparkQueue::Origin& origin) {
   Store& store = own();
   const Latched queue(*this, store);
+  if (queue->size() == 0) store.stocked_at.store(origin.made_at, std::memory_order_relaxed);
   for (size_t first = 0; first < made.size(); first += store.scratch.size()) {
     const uint32_t depth_words = made[first].depth_words;
     store.scratch.clear();
@@ -111,6 +125,7 @@ std::optional<Sparks::Taken> Sparks::steal_earlier(const Wish& wish, std::option
   for (size_t& victim : std::span(victims).subspan(2)) victim = thief.random() % stores_.size();
   for (auto* victim = victims.begin(); victim != victims.end(); ++victim) {
     if (&stores_[*victim] == &thief || std::find(victims.begin(), victim, *victim) != victim) continue;
+    if (stores_[*victim].stocked_at.load(std::memory_order_relaxed) > wish.now - *wish.ripe_after) continue;
     const Latched queue(*this, stores_[*victim], std::try_to_lock);
     const Group* group = queue ? find(queue) : nullptr;
     if (group == nullptr || (before && !group->rank().is_before(*before))) continue;

@@ -93,8 +93,13 @@ class Sparks : private heap::Roots {
   struct alignas(heap::kCacheLineBytes) Store {
     explicit Store(size_t evaluator) : queue(evaluator), random(evaluator + 1) {}
 
+    // Thieves watch these three, so the queue keeps clear of them.
     SpinLock latch;
-    std::atomic<size_t> size = 0;
+    std::atomic<bool> is_open = false;  // It has sparks, and nobody has its latch.
+    std::atomic<Time> stocked_at{};     // No spark has waited for longer.
+
+    alignas(heap::kCacheLineBytes) std::atomic<size_t> size = 0;
+    std::atomic<size_t> bytes = 0;
     SparkQueue queue;
     // Of the newest spark.
     Grains::Key newest_key;
@@ -113,11 +118,9 @@ class Sparks : private heap::Roots {
   // Holds a store's latch, and publishes its size afterwards.
   class Latched {
    public:
-    Latched(Sparks& sparks, Store& store) : sparks_(sparks), store_(&store) { store.latch.lock(); }
-    Latched(Sparks& sparks, Store& store, std::try_to_lock_t /*tag*/)
-        : sparks_(sparks),
-          store_(store.size.load(std::memory_order_relaxed) > 0 && store.latch.try_lock() ? &store
-                                                                                          : nullptr) {}
+    Latched(Sparks& sparks, Store& store);
+    // It fails if the store is empty or in use.
+    Latched(Sparks& sparks, Store& store, std::try_to_lock_t tag);
     Latched(const Latched&) = delete;
     Latched& operator=(const Latched&) = delete;
     ~Latched();

@@ -27,6 +27,11 @@ constexpr Duration kWithdrawalDelay = 1ms;
 // A lead is followed for as long as this many batches of earlier work take.
 constexpr int kLeadBatches = 4;
 
+// A straggler that has been relieved steals nothing for this long.
+constexpr Duration kReliefTime = 5s;
+// A busy machine may hold up any process for a moment.
+constexpr Duration kLeastLag = 1s;
+
 // For fewer or longer sparks, loans cost little.
 constexpr size_t kLeastBundle = 8;
 constexpr Duration kLongestBundledSpark = 250us;
@@ -118,7 +123,13 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
     case wire::Steal::kReport:
       return audit_.on_report(message.report());
     case wire::Steal::kRest:
-      return audit_.on_rest(message.rest(), now);
+      audit_.on_rest(message.rest(), now);
+      return give_back(now);
+    case wire::Steal::kStraggling:
+      return on_straggling(from, message.straggling().share(), now);
+    case wire::Steal::kRelief:
+      relieved_until_ = now + kReliefTime;
+      return;
     case wire::Steal::BODY_NOT_SET:
       throw Error("empty message about stealing");
   }
@@ -130,6 +141,7 @@ void Stealing::on_peer_lost(const net::Peer& peer) {
   audit_.on_peer_lost();
   bundles_.on_peer_lost(peer);
   leads_.forget(peer);
+  lenders_.erase(peer);
   for (std::optional<net::Peer>* victim : {&hint_, &last_victim_, &stands_at_}) {
     if (*victim == peer) victim->reset();
   }
@@ -142,12 +154,13 @@ void Stealing::on_data_received(size_t bytes) {
 
 Time Stealing::step(Time now) {
   const Time next_audit = audit_.step(now);
-  scheduler_.set_lending(!audit_.is_root() || now >= audit_.rests_until());
+  scheduler_.set_lending(audit_.is_root() ? now >= audit_.rests_until() : !audit_.caller(now));
   return std::min(next_audit, steal(now));
 }
 
 Time Stealing::steal(Time now) {
-  const Time rests_until = audit_.is_root() ? rests_until_ : std::max(rests_until_, audit_.rests_until());
+  const Time rests_until =
+      std::max({rests_until_, relieved_until_, audit_.is_root() ? Time{} : audit_.rests_until()});
   if (!sleepers_.empty() && sparing_.has_spare(now)) {
     wake_sleepers(self_);
     sparing_.on_sleepers_woken(now);
@@ -286,10 +299,13 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
   if (grant.is_unasked()) {
     for (const Value thunk : batch.thunks) scheduler_.ballast().on_placed(thunk, /*is_arrival=*/true);
   }
+  if (scheduler_.tasks().size() + scheduler_.sparks().size() == 0) lenders_.clear();
+  lenders_.insert(from);
   scheduler_.add_borrowed(batch, now);
   counters_.sparks_stolen += count;
   ++counters_.grants;
   refusals_ = 0;
+  give_back(now);
   if (grant.is_unasked()) return;
 
   has_asked_ahead_ = false;
@@ -342,6 +358,30 @@ void Stealing::serve_waiters(Time now) {
     if (batch.thunks.empty()) return;
     grant(thief, batch, occasion, now);
   }
+}
+
+void Stealing::on_pace(const Pace& pace, Time now) {
+  share_ = pace.share();
+  if (pace.lag() < kLeastLag || 2 * pace.lag() < now - scheduler_.tasks().first_start().value_or(now)) return;
+  wire::Steal message;
+  message.mutable_straggling()->set_share(share_);
+  for (const net::Peer& lender : lenders_) send(lender, message);
+}
+
+void Stealing::on_straggling(const net::Peer& from, double share, Time now) {
+  if (!(share < Pace::kFarSlower * share_) || sparing_.appetite(now).kind != Wish::kIdle) return;
+  if (!heap_.take_back(from)) return;
+  wire::Steal message;
+  message.mutable_relief();
+  send(from, message);
+}
+
+void Stealing::give_back(Time now) {
+  const std::optional<net::Peer> root = audit_.caller(now);
+  if (!root) return;
+  scheduler_.set_lending(false);
+  for (Batch batch; !(batch = sparing_.give_back()).thunks.empty();)
+    grant(*root, batch, Occasion::kRequest, now);
 }
 
 void Stealing::forget_waiter(const net::Peer& thief) {

@@ -23,6 +23,7 @@
 #include <deque>
 #include <optional>
 #include <random>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,7 @@
 #include "sched/bundles.h"
 #include "sched/code_numbers.h"
 #include "sched/leads.h"
+#include "sched/pace.h"
 #include "sched/roster.h"
 #include "sched/scheduler.h"
 #include "sched/sparing.h"
@@ -66,6 +68,8 @@ class Stealing {
   void stop_asking() { is_stopped_ = true; }
   // It will ask for none before then.
   void rest_until(Time time) { rests_until_ = time; }
+  // After each new figure.
+  void on_pace(const Pace& pace, Time now);
   // Throws Error on malformed bytes.
   void on_message(const net::Peer& from, std::string_view bytes, Time now);
   void on_peer_lost(const net::Peer& peer);
@@ -118,6 +122,8 @@ class Stealing {
   void on_request(const net::Peer& from, const wire::Request& request, Time now);
   void grant(const net::Peer& to, const Batch& batch, Occasion occasion, Time now);
 
+  void on_straggling(const net::Peer& from, double share, Time now);
+  void give_back(Time now);
   void forget_waiter(const net::Peer& thief);
   void wake_sleepers(const net::Peer& victim);
 
@@ -143,6 +149,9 @@ class Stealing {
   size_t nodes_ = 1;
   bool is_stopped_ = false;
   Time rests_until_;
+  Time relieved_until_;
+  double share_ = 0;             // As in Pace.
+  std::set<net::Peer> lenders_;  // Since it last had no work.
 
   std::optional<Question> question_;
   std::optional<net::Peer> hint_;         // Whom to ask next.

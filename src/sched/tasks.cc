@@ -432,6 +432,14 @@ void Tasks::on_token(uint64_t token, bool takes_one) {
   seat().held = &task;
 }
 
+std::optional<Time> Tasks::first_start() const {
+  std::optional<Time> first;
+  for (const TaskRecord* task : all()) {
+    if (task->grain) first = std::min(first.value_or(kNever), task->began_at);
+  }
+  return first;
+}
+
 uint64_t Tasks::hoard_bytes(const TaskRecord& task) const {
   const machine::Task& state = machine_.task(task.id);
   if (task.ran.load() == Duration{}) return state.stack.bytes();

@@ -181,6 +181,8 @@ class Tasks {
   // Null if it has ended.
   [[nodiscard]] TaskRecord* find(machine::TaskId id) const;
   [[nodiscard]] const TaskRecord* held_by(size_t evaluator) const { return seats_[evaluator].held; }
+  // Of the oldest spark that has not ended.
+  [[nodiscard]] std::optional<Time> first_start() const;
   // An upper bound on the memory that it has filled since it last made a spark.
   [[nodiscard]] uint64_t hoard_bytes(const TaskRecord& task) const;
   // Those that are not demanded, the largest hoard first.

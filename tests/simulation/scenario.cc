@@ -284,11 +284,7 @@ std::string Scenario::check_counters() const {
   const store::Stats& stats = verdict_.stats;
   if (stats.max_block_sends() > node::BlockExchange::kMaxCopies) return "a block was sent too often";
   if (verdict_.faults > 0) return "";
-  // A spark that is taken back from its borrower begins again.
-  const auto taken_back = stats.more().find("loans_taken_back");
-  const bool may_repeat = taken_back != stats.more().end() && taken_back->second > 0;
-  if (const std::optional<std::string> line =
-          may_repeat ? std::nullopt : repeated_entry(stats.log(), has_shed_))
+  if (const std::optional<std::string> line = repeated_entry(stats.log(), has_shed_))
     return fmt::format("without a fault, '{}' was logged twice", *line);
   if (stats.repairs() + stats.restarts() + stats.duplicate_evaluations() == 0) return "";
   return fmt::format("without a fault: {} repairs, {} restarts, {} duplicate evaluations", stats.repairs(),

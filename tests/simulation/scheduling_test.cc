@@ -52,6 +52,47 @@ TEST(Scheduling, LongLeavesLeaveNoTail) {
   EXPECT_LT(seconds(time), trial.stats().cpu_seconds() / kNodes * 1.05);
 }
 
+// A leaf takes over a second, so the job would wait for half a minute for the last one of the slow node.
+TEST(Scheduling, AStragglerIsRelieved) {
+  const Program program = workload("queens", {"11", "1"});
+  Trial healthy(program, 4, 1ms);
+  const Duration usual = healthy.finish();
+  EXPECT_EQ(healthy.stats().more().at("loans_taken_back"), 0);
+
+  Trial trial(program, 4, 1ms);
+  trial.network().run_for(50ms);
+  trial.node((trial.root().value_or(0) + 1) % 4)->slow_down(30);
+  EXPECT_LT(trial.finish(), 2 * usual);
+  EXPECT_EQ(trial.answer().output, "2680\n");
+}
+
+TEST(Threads, ASearchScales) {
+  const Program program = workload("queens", {"11", "4"});
+  const Duration alone = Trial(program, 1).finish();
+  EXPECT_LT(Trial(program, 1, 200us, {}, 1, 16).finish(), alone / 14);
+}
+
+TEST(Threads, ASearchForTheFirstSolutionScales) {
+  const Program program = workload("clique", {"first", "200", "50", "11", "1", "2"});
+  const Duration alone = Trial(program, 1).finish();
+  EXPECT_LT(Trial(program, 1, 200us, {}, 1, 16).finish(), alone / 8);
+}
+
+// Sparks are made row by row, so a row of them must block before any two can run side by side.
+TEST(Threads, AWavefrontScales) {
+  const Program program = workload("grain", {"wavefront", "40", "2000"});
+  const Duration alone = Trial(program, 1).finish();
+  Trial trial(program, 1, 200us, {}, 1, 8);
+  EXPECT_LT(trial.finish(), alone / 5);
+  EXPECT_EQ(trial.answer(), program.evaluate());
+}
+
+TEST(Threads, EndlessSparksDoNotKeepThemAll) {
+  const Program clean = workload("badsparks", {"held", "400000", "200", "0"});
+  const Program spoiled = workload("badsparks", {"held", "400000", "200", "4"});
+  EXPECT_LT(Trial(spoiled, 1, 200us, {}, 1, 4).finish(), Trial(clean, 1, 200us, {}, 1, 4).finish() * 2);
+}
+
 // With only the buffer's eight sparks at a time, it would be at most eight times faster.
 TEST(Scheduling, AClusterLooksBeyondAShortBuffer) {
   const Program program =

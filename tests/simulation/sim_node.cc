@@ -110,9 +110,12 @@ void SimNode::send(const net::Peer& to, net::Channel channel, std::string bytes,
 }
 
 Time SimNode::after_work(Time start, uint64_t safe_points) {
-  if (slice_)
-    evaluators_[heap::this_evaluator()].busy_until +=
+  if (slice_) {
+    const Duration took =
         1us + *slice_ * static_cast<int64_t>(safe_points) / static_cast<int64_t>(safe_points_per_slice_);
+    evaluators_[heap::this_evaluator()].busy_until += took * slowdown_;
+    if (heap::this_evaluator() == 0) stolen_ += took * (slowdown_ - 1);
+  }
   return read(start);
 }
 

@@ -26,6 +26,8 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   Time step(Time now) override;
 
   node::Node& node() { return node_; }
+  // From now on its slices take so many times as long, as if other programs had its cores.
+  void slow_down(int times) { slowdown_ = times; }
   // Changes a byte in every answer to a request for blocks.
   void spoil_blocks() { spoils_blocks_ = true; }
 
@@ -61,7 +63,7 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   Time after_work(Time start, uint64_t safe_points) override;
   [[nodiscard]] Time read(Time known) const override;
 
-  [[nodiscard]] Duration processor_time() const override { return read({}).time_since_epoch(); }
+  [[nodiscard]] Duration processor_time() const override { return read({}).time_since_epoch() - stolen_; }
   [[nodiscard]] Duration process_time() const override { return processor_time() * evaluators_.size(); }
 
   [[nodiscard]] Time due(size_t evaluator) const;
@@ -77,6 +79,8 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   Duration processor_time_at_start_{};
   std::deque<std::variant<net::Message, net::Peer>> inbox_;
   std::deque<Outgoing> outbox_;
+  int slowdown_ = 1;
+  Duration stolen_{};  // From evaluator 0.
   bool spoils_blocks_ = false;
   node::Node node_;
 };

@@ -169,18 +169,20 @@ void Fetcher::recall(Placeholder& record) {
   if (is_idle_spark) tables_.host.respark(recipe);
 }
 
-void Fetcher::take_back() {
+bool Fetcher::take_back(PeerId borrower) {
+  const uint64_t before = tables_.counters.loans_taken_back;
   for (const Id id : tables_.placeholders.ids()) {
     Placeholder* record = tables_.placeholders.find(id);
-    if (record == nullptr || record->is_let_go || record->failures > 0) continue;
+    if (record == nullptr || record->source != borrower || record->failures > 0) continue;
     // A thunk that others have come to read is shared, and is evaluated once.
     const bool is_private = record->role == Role::Loan && record->carrier != 0 && !record->is_wanted;
-    if (record->role != Role::Spark && !is_private) continue;
+    if ((record->role != Role::Spark || record->is_let_go) && !is_private) continue;
     const std::optional<Anchor> anchor = tables_.routes.anchor(record->route(), 0);
     if (!anchor || !anchor->value || *anchor->value == record->remote) continue;
     recall(*record);
     ++tables_.counters.loans_taken_back;
   }
+  return tables_.counters.loans_taken_back != before;
 }
 
 void Fetcher::turn_to_holder(Placeholder& record) {

@@ -50,7 +50,7 @@ class Fetcher {
   void on_moved(ByteReader& in, PeerId from);
   void on_decline(ByteReader& in, PeerId from);
   // As in GlobalHeap.
-  void take_back();
+  bool take_back(PeerId borrower);
   void on_peer_lost(PeerId peer);
 
   // Fetches what has waited for a segment in vain.

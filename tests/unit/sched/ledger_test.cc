@@ -48,17 +48,12 @@ TEST_F(LedgerTest, WorkThatWaitsPaysForASlowStart) {
   EXPECT_EQ(ledger_.rests(), 0);
 }
 
-TEST_F(LedgerTest, LoansAreTakenBackOnlyIfLittleIsLostByIt) {
-  for (const bool has_gained : {false, true}) {
-    Ledger ledger(now_, 1);
-    if (has_gained) ledger.gain(1h);
-    ledger.step({}, now_ + 10s);
-    for (int i = 0; i < 50; ++i) {
-      ledger.lose(200ms);
-      ledger.step({}, now_ + 10s);
-    }
-    EXPECT_EQ(ledger.state(), has_gained ? Ledger::State::kResting : Ledger::State::kTakenBack);
-  }
+TEST_F(LedgerTest, LoansAreCalledInIfTheLossGrowsDuringARest) {
+  run(10s, 1);
+  while (ledger_.state() == Ledger::State::kSpreading) run(kStep, 0);
+  EXPECT_EQ(ledger_.state(), Ledger::State::kResting);
+  ledger_.lose(1s);
+  EXPECT_EQ(ledger_.step({}, now_), Ledger::State::kCallingIn);
 }
 
 }  // namespace

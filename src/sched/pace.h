@@ -1,0 +1,51 @@
+// How much of the processor time that a job wants on this node it gets. Not thread-safe.
+//
+// Note [Stragglers]
+// A node that is slow, but answers, is never taken for failed, and its started tasks cannot be stolen. So it
+// tells its lenders how slow it is, once it has lost as much time as would go to waste if they began those
+// tasks again. A lender that is idle and far faster then takes its sparks back. Where all are slow, nothing
+// happens.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/time.h"
+#include "sched/clock.h"
+
+namespace lazuli::sched {
+
+class Pace {
+ public:
+  static constexpr double kFarSlower = 0.125;
+
+  explicit Pace(const Clock& clock) : clock_(clock), last_processor_time_(clock.processor_time()) {}
+
+  // `busy` is all the time for which the job has wanted a core here. Returns whether there is a new figure.
+  bool measure(Duration busy) {
+    if (busy - last_busy_ < kSample) return false;
+    const Duration wanted = busy - std::exchange(last_busy_, busy);
+    const Duration processor_time = clock_.processor_time();
+    const Duration had = processor_time - std::exchange(last_processor_time_, processor_time);
+    share_ = std::min(seconds(had) / seconds(wanted), 1.0);
+    lag_ = share_ < kFarSlower ? lag_ + wanted - had : Duration{};
+    return true;
+  }
+
+  // Zero until it has been measured.
+  [[nodiscard]] double share() const { return share_; }
+  // What it has lost since it became far too slow.
+  [[nodiscard]] Duration lag() const { return lag_; }
+
+ private:
+  // Far longer than the operating system's turns.
+  static constexpr Duration kSample = 200ms;
+
+  const Clock& clock_;
+  Duration last_busy_{};
+  Duration last_processor_time_;
+  double share_ = 0;
+  Duration lag_{};
+};
+
+}  // namespace lazuli::sched
