@@ -14,7 +14,7 @@ under `eval`, which has one task.
 | Depth first alone | Never ends on a tree whose left branch has no bottom |
 | Passes under a rising ceiling alone | Repeats work, and a ceiling that overshoots can still meet an endless branch |
 | A central queue of budgeted subtrees, as in mts | Needs a wait for any of many results, and one coordinator for 1,000 cores |
-| **Flat reports; two searches in doubling rounds** | Every wait is an ordinary one that ends, because every spark ends with its round |
+| **Flat reports; two searches in growing rounds** | Every wait is an ordinary one that ends, because every spark ends with its round |
 
 Only the last was built. The others fail a requirement, so there was no speed to compare.
 
@@ -29,3 +29,17 @@ The dive reads the bound once, at its start, and stops at each solution. So it i
   seed is now random, and nodes derive theirs from their incarnation and the run.
 - Patience was first to be wall time. On a node that 40 jobs share, every dive would have been overdue. It counts running and
   blocked time only.
+
+## Between machines
+
+On 16 machines of 4 threads, 2 ms apart, with rounds that doubled from 32 ms, `tsp 20 1` was 7.9 times as fast as on one of them,
+and `maxclique 250 80 1` kept only 37% of the threads busy. Its timeline shows half a second or more of idleness at each round's end,
+while reports return along chains of loans, and a slow start after it.
+
+| Change, by itself | `maxclique 200 80 1` in virtual time, 16 nodes of 4 threads, one run |
+| --- | --- |
+| Rounds double | 2.90 s |
+| **Rounds grow fourfold** | 2.05 s |
+| That, and a dive drops pruned siblings before they become sparks | 2.89 s, with 28% fewer sparks. Not kept |
+
+The ideal is 0.6 s. What is left is the barrier: a design in which the wide search runs beside the deep one would need none.

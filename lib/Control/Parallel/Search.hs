@@ -2,7 +2,7 @@
 
 -- | Branch and bound on every thread and node, with one answer whatever the timing.
 --
--- Two searches take turns, in rounds that double in length, and share the best solution so far. The deep one goes
+-- Two searches take turns, in rounds that grow fourfold, and share the best solution so far. The deep one goes
 -- depth first through the whole tree, and is the quicker on most. The wide one makes passes under a rising ceiling
 -- on cost, so it ends even if the tree, or a node's evaluation, does not. Whichever ends first has proved the answer.
 module Control.Parallel.Search (minimise) where
@@ -48,8 +48,9 @@ rounds problem board = deep 0 (Wide minBound 0 0 unbegun) unbegun
       | null (open after) = best after
       | otherwise = widen (turn (2 * number + 1) share) wide {soFar = (soFar wide) {best = best after}}
       where
-        micros = 32000 * 2 ^ min 30 number
-        turn tag time = Turn board tag time (4096 * 2 ^ min 30 number)
+        growth = 4 ^ min 15 number
+        micros = 64000 * growth
+        turn tag time = Turn board tag time (4096 * growth)
         after = pass problem (turn (2 * number) micros) maxBound before {isTroubled = False}
         share = if isNothing (best after) || isTroubled after then micros else micros `div` 16
 
