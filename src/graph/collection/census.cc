@@ -23,6 +23,10 @@ constexpr size_t kGainParts = 8;  // A census has paid if it frees one part in s
 constexpr Duration kEagerTime = 1min;
 // Claims cost a look at every hold, so a node rests between them for some times as long.
 constexpr Duration kRestPerHold = 500ns;
+// Unless memory is short, censuses take about a fifth of the time at most. Guessing keeps a simulation
+// repeatable.
+constexpr Duration kCostPerLiveByte = 1ns;
+constexpr int kRestPerCost = 4;
 constexpr Duration kWaveInterval = 2ms;
 constexpr Duration kRetryInterval = 100ms;
 
@@ -36,7 +40,7 @@ Time Census::due_at() const {
   const size_t growth_bytes = held_bytes_ - least_held_bytes_ + (is_eager() ? unseen_bytes : 0);
   if (growth_bytes > heap.limit_bytes() / pace.limit_parts) return rests_until_;
   if (growth_bytes <= std::max(pace.growth * live_held_bytes_, kLeastGrowthBytes)) return kNever;
-  return std::max(rests_until_, ended_at_ + pace.interval);
+  return std::max(rests_until_, ended_at_ + std::max(pace.interval, kRestPerCost * last_cost_));
 }
 
 void Census::note_unreached(const heap::Collector& collector) {
@@ -74,7 +78,7 @@ bool Census::join(Name name) {
     if (rank(name) < rank(open_->name)) return false;
     end(Verdict::CutShort);
   }
-  open_ = {.name = name};
+  open_ = {.name = name, .collections_before = tables_.heap.statistics().major_collections};
   rests_until_ = {};
   for (const PeerId peer : tables_.holds.doubt_all()) add_neighbour(peer);
   return true;
@@ -111,6 +115,9 @@ void Census::end(Verdict verdict) {
   rests_until_ = tables_.host.now() + (verdict == Verdict::CutShort ? kRetryInterval : 0ms);
   if (verdict == Verdict::CutShort) return;
   ended_at_ = tables_.host.now();
+  const heap::Statistics& statistics = tables_.heap.statistics();
+  const uint64_t passes = 1 + statistics.major_collections - ended.collections_before;  // With the walks.
+  last_cost_ = static_cast<int64_t>(passes * statistics.live_bytes) * kCostPerLiveByte;
   least_held_bytes_ = held_bytes_;
   if (!has_dropped_) live_held_bytes_ = held_bytes_;
   // Cached inputs keep the newest garbage, which may be most of it.

@@ -78,6 +78,7 @@ class Census {
 
   struct Open {
     Name name;
+    uint64_t collections_before = 0;
     std::set<PeerId> neighbours;  // All are watched.
     uint64_t last_wave = 0;
     std::optional<Wave> wave;  // Until it is answered.
@@ -113,6 +114,7 @@ class Census {
   Time rests_until_{};
   Time eager_until_{};
   Time ended_at_ = tables_.host.now();
+  Duration last_cost_{};
   size_t held_bytes_ = 0;
   size_t least_held_bytes_ = 0;  // Since the last census.
   size_t live_held_bytes_ = 0;   // A guess.

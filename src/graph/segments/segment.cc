@@ -90,12 +90,8 @@ void Segments::drop_idle(Time now) {
     if (named != by_name_.end() && named->second == &segment) by_name_.erase(named);
     return true;
   });
-}
-
-size_t Segments::bytes() const {
-  size_t total = 0;
-  for (const Segment& segment : all_) total += segment.bytes;
-  return total;
+  bytes_ = 0;
+  for (const Segment& segment : all_) bytes_ += segment.bytes;
 }
 
 }  // namespace lazuli::graph

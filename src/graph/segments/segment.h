@@ -130,7 +130,7 @@ class Segments {
   // Drops those that nobody is reading or likely to. Returns when to call it again.
   Time step(Time now);
   void drop_idle() { drop_idle(kNever); }
-  [[nodiscard]] size_t bytes() const;
+  [[nodiscard]] size_t bytes() const { return bytes_; }  // Of their chunks, lately.
 
   auto begin() { return all_.begin(); }
   auto end() { return all_.end(); }
@@ -142,6 +142,7 @@ class Segments {
   std::list<Segment> all_;  // The newest is first.
   absl::flat_hash_map<std::pair<PeerId, uint64_t>, Segment*> by_name_;
   Time drop_at_{};
+  size_t bytes_ = 0;
 };
 
 }  // namespace lazuli::graph

@@ -153,6 +153,7 @@ class Directory {
   void forget_copies();
   [[nodiscard]] std::vector<Entry> entries() const;
   [[nodiscard]] size_t page_count() const { return numbers_.size(); }
+  [[nodiscard]] size_t bytes() const { return page_count() * sizeof(Page) + index_.bytes(); }
   [[nodiscard]] size_t capacity() const { return page_count() * kPageEntries; }
 
   // The steps of a collection, in order. A placeholder that only recipes reach stays bound, so that it can

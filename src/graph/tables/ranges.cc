@@ -78,7 +78,9 @@ RangePointer Ranges::publish(RangePointer range) {
   if (is_new) {
     give_ids(*range);
     all_.push_back(range);
+    closed_objects_ += range->objects.size();
   } else {
+    closed_objects_ += range->objects.size() - found->second->objects.size();
     found->second->objects = std::move(range->objects);
     found->second->young = std::move(range->young);
     found->second->is_sparse = false;
@@ -213,12 +215,6 @@ void Ranges::clear_index() {
   index_.clear();
   is_indexed_ = false;
   for (const RangePointer& range : all_) range->is_indexed = false;
-}
-
-size_t Ranges::bytes() const {
-  size_t objects = 0;
-  for (const RangePointer& range : all_) objects += range->objects.size();
-  return objects * sizeof(Value) + index_.bytes();
 }
 
 void Ranges::sweep(const heap::Collector& collector) {

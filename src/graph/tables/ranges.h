@@ -85,13 +85,14 @@ class Ranges {
     std::erase_if(all_, [&](const RangePointer& range) {
       if (range.use_count() > 1 || !should_drop(*range)) return false;
       dropped.push_back(range->first);
+      closed_objects_ -= range->objects.size();
       by_address_.erase(key(range->first));
       return true;
     });
     recent_ = recent_by_id_ = nullptr;
     return dropped;
   }
-  [[nodiscard]] size_t bytes() const;
+  [[nodiscard]] size_t bytes() const { return closed_objects_ * sizeof(Value) + index_.bytes(); }
 
   // A step of a collection.
   void sweep(const heap::Collector& collector);
@@ -112,6 +113,7 @@ class Ranges {
   std::map<Key, Range*> by_address_;
   std::vector<std::weak_ptr<Range>> arriving_;
   std::vector<std::weak_ptr<Range>> with_young_;  // Of all_.
+  size_t closed_objects_ = 0;
   RangePointer open_;
   mutable Range* recent_by_id_ = nullptr;
   mutable Range* recent_ = nullptr;  // Of by_address_.
