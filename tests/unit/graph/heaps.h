@@ -143,6 +143,11 @@ class Heaps {
     queue_ = std::exchange(stuck_, {});
     settle();
   }
+  std::vector<std::string> stuck_bulk() const {
+    std::vector<std::string> messages;
+    for (const Message& message : stuck_) messages.push_back(message.bytes);
+    return messages;
+  }
   // Lets the first of them through.
   void pass_bulk() {
     queue_.push_back(std::move(stuck_.front()));

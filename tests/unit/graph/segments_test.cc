@@ -1,4 +1,8 @@
-#include "unit/graph/heaps.h"
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "unit/graph/awaited_segment.h"
 
 namespace lazuli::graph {
 namespace {
@@ -167,6 +171,32 @@ TEST(Segments, NothingOfOneThatBreaksOffIsUsed) {
   heaps.pass_bulk();
   heaps.kill(0);
   EXPECT_TRUE(machine::is_failure(heaps[1].force(awaited.get())));
+}
+
+TEST(Segments, DamageIsAnErrorAndNeverACrash) {
+  AwaitedSegment intact;
+  const std::string chunk = intact.heaps.stuck_bulk().front();
+  intact.deliver_first(chunk);
+  ASSERT_TRUE(intact.shared.value.get().is_evaluated());
+
+  const spdlog::level::level_enum level = spdlog::get_level();
+  spdlog::set_level(spdlog::level::err);
+  std::mt19937_64 random(7);
+  int refused = 0;
+  for (int round = 0; round < 400; ++round) {
+    std::string damaged = chunk;
+    for (int i = 0; i < 2; ++i)
+      damaged[random() % (round % 4 < 2 ? 40 : 400)] = static_cast<char>(round % 2 == 0 ? random() : random() % 24);
+    AwaitedSegment awaited;
+    try {
+      awaited.deliver_first(damaged);
+      refused += awaited.shared.value.get().is_evaluated() ? 0 : 1;
+    } catch (const Error&) {
+      ++refused;
+    }
+  }
+  spdlog::set_level(level);
+  EXPECT_GT(refused, 50);
 }
 
 TEST(Segments, AFetchFromAnotherFamilyDoesNotWaitForOne) {
