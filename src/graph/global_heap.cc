@@ -353,6 +353,13 @@ Duration GlobalHeap::repeated_work() const { return parts_->overruns.blamed(); }
 
 const Counters& GlobalHeap::counters() const { return parts_->tables.counters; }
 
+size_t GlobalHeap::table_bytes() const {
+  const Tables& tables = parts_->tables;
+  return tables.directory.bytes() + tables.ranges.bytes() + parts_->segments.bytes() +
+         (tables.placeholders.size() + tables.copies.size()) * sizeof(Placeholder) +
+         tables.thunks.size() * sizeof(ThunkCopies::Copy);
+}
+
 Sizes GlobalHeap::sizes() const {
   const Tables& tables = parts_->tables;
   return {tables.directory.capacity(), tables.placeholders.size(), tables.copies.size()};

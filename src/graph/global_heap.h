@@ -91,6 +91,8 @@ class GlobalHeap {
   [[nodiscard]] Duration repeated_work() const;
   [[nodiscard]] const Counters& counters() const;
   [[nodiscard]] Sizes sizes() const;
+  // What the tables and the segments take, outside the heap.
+  [[nodiscard]] size_t table_bytes() const;
 
  private:
   struct Parts;

@@ -49,7 +49,9 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
   }
 }
 
-size_t MemoryGuard::held_bytes() const { return machine_.stack_bytes() + scheduler_.sparks().bytes(); }
+size_t MemoryGuard::held_bytes() const {
+  return machine_.stack_bytes() + scheduler_.sparks().bytes() + global_heap_.table_bytes();
+}
 
 size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
 
