@@ -89,6 +89,7 @@ void Intakes::join(uint64_t id, Accounts::Key key, PeerId sender, Address segmen
   Intake& intake = open(id, key, sender);
   intake.is_relayed = sender != key.source;
   begin(intake, segment);
+  intake.segment->was_passed_on = true;
   ByteWriter& out = write_step(tables_.links, sender, Step::Join);
   out.varint(id);
   tables_.links.write_address(out, segment, sender);

@@ -79,7 +79,8 @@ void Outlets::make_offers(Request& request) {
       continue;
     }
     match->is_offered = true;
-    if (request.allowance_bytes > 0 && request.offers + 1 < kIdsPerRequest) offer(request, *match->segment);
+    if ((request.allowance_bytes > 0 || match->segment->is_popular()) && request.offers + 1 < kIdsPerRequest)
+      offer(request, *match->segment);
   }
   size_t index = 0;
   std::erase_if(request.roots, [&](Address) {
@@ -113,6 +114,7 @@ void Outlets::offer(Request& request, Segment& segment) {
   PeerId sender = is_again || !segment.is_common ? kSelf : sender_for(segment, request.peer);
   if (tables_.links.is_suspected(sender)) sender = kSelf;
   if (!is_again) takers.push_back(request.peer);
+  if (segment.is_popular()) popular_at_ = tables_.host.now();
   segment.used_at = tables_.host.now();
   ByteWriter& out = write_step(tables_.links, request.peer, Step::Offer);
   out.varint(request.id);
@@ -211,6 +213,11 @@ void Outlets::on_peer_lost(PeerId peer) {
 }
 
 void Outlets::begin(Request request) {
+  // The waits of all its readers pay for it.
+  constexpr size_t kPooled = 8;
+  constexpr Duration kPopularTime = 1s;
+  if (request.is_common && tables_.host.now() < popular_at_ + kPopularTime)
+    request.allowance_bytes *= kPooled;
   written_ = &segments_.add(tables_.ranges.open(), request.is_common);
   compresses_ = is_worth_compressing(tables_.host.estimate(tables_.links.peer(request.peer)));
   next_look_chunks_ = 0;

@@ -66,6 +66,7 @@ class Outlets {
   std::optional<SegmentWriter> writer_;
   Segment* written_ = nullptr;
   size_t written_allowance_bytes_ = 0;
+  Time popular_at_{};  // When a popular segment was last offered.
   bool compresses_ = false;
   size_t next_look_chunks_ = 0;
   uint64_t collections_ = 0;

@@ -6,6 +6,7 @@ namespace lazuli::graph {
 namespace {
 
 constexpr Duration kKeptTime = 1s;
+constexpr Duration kSharedKeptTime = 5s;
 constexpr Duration kDropInterval = 20ms;
 constexpr size_t kLimitPerKeptBytes = 64;
 // A smaller segment is as cheap to seal again as to offer.
@@ -81,7 +82,9 @@ void Segments::drop_idle(Time now) {
   size_t room_bytes = tables_.heap.limit_bytes() / kLimitPerKeptBytes;
   all_.remove_if([&](const Segment& segment) {
     if (segment.state == Segment::State::Growing || !segment.subscribers.empty()) return false;
-    if (segment.state == Segment::State::Complete && segment.is_common && now < segment.used_at + kKeptTime &&
+    if (segment.state == Segment::State::Complete && segment.is_common &&
+        now < segment.used_at +
+                  (segment.takers.size() > 2 || segment.was_passed_on ? kSharedKeptTime : kKeptTime) &&
         segment.cost() <= room_bytes && segment.cost() >= kLeastKeptExits * exit_bytes(tables_.options)) {
       room_bytes -= segment.cost();
       return false;

@@ -94,13 +94,19 @@ class Segment {
     return plain_bytes + range->objects.size() * object_bytes(tables_.options) + exit_cost() +
            evaluation_cost;
   }
+  // So many readers have wanted it that the next probably will.
+  [[nodiscard]] bool is_popular() const {
+    constexpr size_t kPopular = 8;
+    return takers.size() >= kPopular;
+  }
   // Whether `peer` has enough of the bases to be better off with this than with a segment of its own.
   [[nodiscard]] bool suits(PeerId peer, const std::function<bool(const Range&)>& is_coming) const;
 
   RangePointer range;
   PeerId source = kSelf;  // Whose tree this node is in.
   State state = State::Growing;
-  bool is_common;  // It may have more readers than one.
+  bool was_passed_on = false;  // By another reader.
+  bool is_common;              // It may have more readers than one.
   std::vector<std::string> chunks;
   size_t bytes = 0;
   size_t plain_bytes = 0;      // Of the chunks that have been written or read here, before compression.
