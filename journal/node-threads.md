@@ -67,4 +67,21 @@ On a running cluster a trivial job takes 18 to 25 ms with either layout, half of
 
 One node for each NUMA region. At `1c2b330`, on 32 quiet cores, the slowest programs that share data were already two to five times as fast
 as on 32 nodes (`kdtree` 0.76 s against 2.87, `protocol` 0.76 against 2.36, `semiring` 0.28 against 1.41). Independent searches were up to
-1.8 times slower, all of it in collections. We had no machine with two regions, so that split is tested only against a made-up `/sys`.
+1.8 times slower, all of it in collections. By `503fb6a` that had gone: at `large`, as medians of three, one node of 32 threads took
+1.27 s against 1.36 for `queens`, 1.88 against 2.12 for `sat`, 1.92 against 1.88 for `semigroups` and 1.63 against 1.86 for `clique-count`.
+
+    bench/run.py queens sat semigroups clique-count --size large --nodes 32 --threads 32 --no-ghc
+
+With 8 busy processes on its 16 cores, a node of 16 threads took 1.5 to 2.0 times as long over ten programs.
+
+One kind of program loses. In `rosters`, sparks make long lists faster than `main` reads them, so a gigabyte is promoted where one
+thread keeps 2 MB, and 16 threads take 1.3 times as long as one. We did not hold sparks back for that: until the data dies, it
+looks like a program that builds a large structure in parallel.
+
+We had no machine with two regions, so that split is tested only against a made-up `/sys`.
+
+## Races
+
+`lazuli` itself was built with ThreadSanitizer at `f302f26`, and ran about 35 workloads, three at a time, on two nodes of three threads. It
+reported nothing in `node/`, `net/` or `sched/`. Its 14 reports concern objects and tasks that generated code had published, which it
+cannot see, and the sampler's look at a thunk that is being updated. So CI runs it on unit tests only.
