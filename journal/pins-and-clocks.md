@@ -11,7 +11,7 @@ printed 10, then 20, then 7.
 | Fix the imports of every pushed module, pinned or not | Breaks released behaviour: a fix to `Util` would no longer reach the users of `Lib` |
 | **Record the imports at each push; a pin demands them; refuse conflicts by name** | Chosen |
 
-Versions from 0.1.0 have no record. They take, of the other such versions, the newest that was pushed before them. That set can no
+Versions from before 0.3.0 have no record. They take, of the other such versions, the newest that was pushed before them. That set can no
 longer grow, so the answer is fixed. Pushing unchanged text now makes a new version if its imports have moved, since otherwise nobody
 could pin the new combination.
 
