@@ -5,6 +5,7 @@ import Control.Parallel (par, pseq)
 import Control.Parallel.Strategies (parBuffer, parMap, rdeepseq, rseq, withStrategy)
 import Data.Array (listArray, (!))
 import System.Environment (getArgs)
+import System.Exit (exitSuccess)
 
 fib :: Int -> Int
 fib n = if n < 2 then n else fib (n - 1) + fib (n - 2)
@@ -35,12 +36,18 @@ floats row = sum [f (fromIntegral n / 997) | n <- [20000 * row .. 20000 * row + 
   where
     functions = [sin, cos, tan, atan, log, sqrt, tanh, exp . recip, (** 0.3), \x -> x * x - x * 1.1]
 
+mirror :: Int -> String -> String
+mirror size = unlines . withStrategy (parBuffer size rdeepseq) . map reverse . lines
+
 main :: IO ()
 main = do
   [mode, text] <- getArgs
   let size = read text
   case mode of
-    "mirror" -> interact (unlines . withStrategy (parBuffer size rdeepseq) . map reverse . lines)
+    "mirror" -> interact (mirror size)
+    'f' : 'i' : 'l' : 'e' : ':' : path -> readFile path >>= putStr . mirror size >> interact id
+    "slowly" -> putStr (unlines (withStrategy (parBuffer 2 rdeepseq) [work i `pseq` squares i | i <- [1 .. size]]))
+    "exit" -> mapM_ putStrLn (parMap rdeepseq squares [1 .. size]) >> exitSuccess >> error "after the exit"
     "squares" -> putStr (unlines (withStrategy (parBuffer 16 rdeepseq) (map squares [1 .. size])))
     "floats" -> mapM_ print (parMap rseq floats [1 .. size])
     "loop" -> print (ring size)

@@ -33,7 +33,7 @@ def run(options, history):
     lab = Lab(options.folder, options.nodes, options.threads.split(","), options.node_memory, history)
     for member in lab.members:
         member.start()
-    tasks = choose_tasks(lab.operator, chance, options)
+    tasks = choose_tasks(lab.operator, chance, options, options.folder)
     wait_for(lab.is_whole, "the cluster to start")
     healed = threading.Event()
     recorders = [Recorder(lab.add_user(user), user, history, tasks, options.unfinished, healed.is_set)

@@ -21,10 +21,13 @@ ROOT_DEATHS = 10
 # How long after a fault has been undone its victims may still be unavailable.
 RECOVERY_SECONDS = 5
 MOST_BLOCK_SENDS = 8
+TRIVIAL_NAME = "mirror-2"
+TELLING_COUNTERS = ("repairs", "restarts", "results_recalled", "segments", "thunks_copied", "abandoned_copies",
+                    "loans_taken_back")
 SUBMITTING = ("submit", "run")
 ENDS = ("saved", "failed", "cancelled", "deleted", "given up")
-READING = ("result", "run")
-EXIT_CODES = {kind: {0, 1, REFUSED} for kind in ("result", "status", "cancel", "delete")} | {
+READING = ("result", "run", "watch")
+EXIT_CODES = {kind: {0, 1, REFUSED} for kind in ("result", "status", "cancel", "delete", "watch", "get")} | {
     "submit": {0, REFUSED, UNKNOWN}, "run": {0, 1, REFUSED, UNKNOWN}, "push": {0, REFUSED, UNKNOWN},
     "jobs": {0, REFUSED}}
 # What `result`, `status` and the others mean by exit code 1. Any other message is the job's own error.
@@ -70,7 +73,9 @@ def state_shown(event):
         return "saved" if event.kind in READING else plain(event.state)
     if event.code == 1:
         otherwise = "failed" if event.kind in READING else ""
-        return next((state for words, state in MESSAGES.items() if words in event.message), otherwise)
+        state = next((state for words, state in MESSAGES.items() if words in event.message), otherwise)
+        # A deleted job's key is forgotten. The rules still demand that somebody deleted it.
+        return "deleted" if state == "absent" and event.words[-1:] == [event.key] else state
     return ""
 
 
@@ -147,9 +152,26 @@ def given_up_only_after_ten_roots(record):
 
 
 def no_partial_result(record):
-    for event in record.of(*READING):
+    for event in record.of("result", "run"):
         if event.code != 0 and event.output_bytes:
             yield event, f"printed {event.output_bytes} bytes"
+
+
+def preview_is_a_prefix(record):
+    """That one which exits with 0 is whole, and of a saved result, is checked as for `result`."""
+    for event in record.of("watch"):
+        if event.output_digest != event.right_start_digest:
+            yield event, f"a wrong preview of {event.output_bytes} bytes, {event.output_start!r}"
+        if event.output_bytes and "preview" not in event.message:
+            yield event, "it was not marked as a preview"
+
+
+def get_gives_what_was_sent(record):
+    for event in record.of("get"):
+        if event.code == 0 and (missing := set(event.right_files) - set(event.files)):
+            yield event, f"{len(missing)} files are missing or changed"
+        if event.code == 1 and state_shown(event) not in ("absent", "deleted") and not event.module:
+            yield event, "it failed"
 
 
 def acknowledged_job_is_never_denied(record):
@@ -247,8 +269,11 @@ def pushed_version_is_never_lost(record):
     pushes = [event for event in record.of("push") if event.code == 0]
     for first, second in itertools.permutations(pushes, 2):
         is_out_of_order = second.version == first.version or before(first, second) and second.version < first.version
-        if first.user == second.user and is_out_of_order:
+        if first.module == second.module and is_out_of_order:
             yield second, f"version {second.version} follows {first.version}"
+    for event in record.of("get"):
+        if event.module and event.code == 1:
+            yield event, f"{event.module} is denied"
 
 
 def commands_end_as_documented(record):
@@ -274,11 +299,11 @@ def no_process_dies_unless_killed(record):
         yield event, "it died"
 
 
-RULES = [right_answer, given_up_only_after_ten_roots, no_partial_result, acknowledged_job_is_never_denied,
-         outcome_is_never_lost, one_key_names_one_job, refused_job_never_runs, refusal_without_a_majority,
-         two_replicas_suffice, no_repair_without_a_fault, users_are_kept_apart, cancellation_holds, deletion_holds,
-         pushed_version_is_never_lost, commands_end_as_documented, progress_after_healing,
-         no_process_dies_unless_killed]
+RULES = [right_answer, given_up_only_after_ten_roots, no_partial_result, preview_is_a_prefix, get_gives_what_was_sent,
+         acknowledged_job_is_never_denied, outcome_is_never_lost, one_key_names_one_job, refused_job_never_runs,
+         refusal_without_a_majority, two_replicas_suffice, no_repair_without_a_fault, users_are_kept_apart,
+         cancellation_holds, deletion_holds, pushed_version_is_never_lost, commands_end_as_documented,
+         progress_after_healing, no_process_dies_unless_killed]
 
 
 def violations(record):
@@ -297,9 +322,11 @@ def summary(record):
         "without_a_majority": len(record.submissions_without_a_majority()),
         "trespasses": len(record.of("trespass")),
         "results_read": sum(event.code == 0 for event in record.of(*READING)),
-        "repaired": sum(event.counters.get("repairs", 0) > 0 for event in last),
-        "restarted": sum(event.counters.get("restarts", 0) > 0 for event in last),
-        "recalled": sum(event.counters.get("results_recalled", 0) > 0 for event in last),
+        "not_trivial": len({event.job for event in record.of("submit") if event.job and event.task != TRIVIAL_NAME}),
+        "previews": sum(event.output_bytes > 0 for event in record.of("watch")),
+        "gets": sum(event.code == 0 for event in record.of("get")),
+        **{f"with_{counter}": len({event.job for event in last if event.counters.get(counter)})
+           for counter in TELLING_COUNTERS},
         **Counter(event.state for event in last),
     }
 

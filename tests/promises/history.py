@@ -45,6 +45,9 @@ class Event:
     task: str = ""
     right_digest: str = ""
     right_error: str = ""
+    right_start_digest: str = ""  # Of as many bytes of the right output as were received.
+    right_files: list = field(default_factory=list)  # For `get`: the digests of what was submitted or pushed.
+    module: str = ""
 
     # Received.
     code: int | None = 0  # None if the command hung.
@@ -56,6 +59,7 @@ class Event:
     error: str = ""
     counters: dict = field(default_factory=dict)
     listed: dict = field(default_factory=dict)  # From a job's id to its state.
+    files: list = field(default_factory=list)  # The digests of what `get` wrote.
     version: int = 0
 
 

@@ -3,9 +3,10 @@
 They judge nothing: checker.py does. To run them on a machine of their own, with a user's connection file:
 
     export PYTHONPATH=tests/cluster:tests/programs:bench LAZULI=path/to/lazuli
-    python3 tests/promises/recorder.py --cluster ada.toml --user ada --history ada.jsonl --until healed
+    python3 tests/promises/recorder.py --cluster ada.toml --user ada --history ada.jsonl --until healed --rest rest
 
-Create the file `healed` once every fault has ended. They then read every job to its end, and exit.
+Create the file `healed` once every fault has ended. They then read every job to its end, and exit. Between faults,
+create the file that `--rest` names: it is removed once every job and command so far has ended.
 """
 
 import argparse
@@ -23,12 +24,13 @@ from pathlib import Path
 
 from harness import TIMEOUT_SECONDS, Lazuli, wait_for
 from history import REFUSED, Event, History, digest
-from tasks import TRIVIAL, Task, choose_tasks, pinned_task
+from tasks import TRIVIAL, Task, choose_tasks, pinned_task, stamped_module
 from trespasser import Trespasser
 
 UNFINISHED = ("queued", "running")
 THINK_SECONDS = 0.05
 TRICKLE_SECONDS = 0.25
+BY_KEY_CHANCE = 0.25
 
 
 @dataclass
@@ -41,8 +43,12 @@ class Job:
 
 
 def state_of(status):
-    """A failure of the cluster counts as a state of its own."""
-    return "given up" if status["cluster_failure"] else status["state"]
+    """A failure of the cluster counts as a state of its own, unless the job had asked for it."""
+    return "given up" if status["cluster_failure"] and "--cpu-limit" not in status["error"] else status["state"]
+
+
+def name_of(job):
+    return job.key if random.random() < BY_KEY_CHANCE else job.id
 
 
 class Recorder:
@@ -71,7 +77,7 @@ class Recorder:
 
     def execute(self, words, input):
         """A command that waits for a job may last as long as the faults do. Its time runs only when there are none."""
-        waits = words[0] == "run" or "--wait" in words
+        waits = words[0] in ("run", "watch") or "--wait" in words
         with tempfile.TemporaryFile() as stdin:
             stdin.write(input)
             stdin.seek(0)
@@ -88,15 +94,17 @@ class Recorder:
             process.kill()
             return None, *process.communicate()
 
-    def record(self, kind, words, job=None, input=b"", parse=lambda output: {}):
-        event = Event(kind, user=self.user, words=[str(word) for word in words], healed=self.is_healed())
+    def record(self, kind, words, job=None, input=b"", parse=lambda output: {}, **sent):
+        event = Event(kind, user=self.user, words=[str(word) for word in words], healed=self.is_healed(), **sent)
         if job:
             event.key, event.job, event.task = job.key, job.id, job.task.name
-            event.right_digest, event.right_error = job.task.right_digest, job.task.right_error
+            event.right_digest, event.right_error = digest(job.task.right_output), job.task.right_error
         event.start = time.time()
         event.code, output, message = self.execute([kind, *words], input)
         event.end = time.time()
         event.output_bytes, event.output_digest = len(output), digest(output)
+        if job:
+            event.right_start_digest = digest(job.task.right_output[:len(output)])
         event.output_start = output[:300].decode(errors="replace")
         event.message = message.decode(errors="replace").strip()
         if event.code == 0:
@@ -117,18 +125,35 @@ class Recorder:
         job.finished |= self.send("run", job, "--quiet").code in (0, 1)
 
     def result(self, job, *options):
-        job.finished |= self.record("result", [*options, job.id], job).code == 0
+        job.finished |= self.record("result", [*options, name_of(job)], job).code == 0
+
+    def watch(self, job):
+        job.finished |= self.record("watch", [name_of(job)], job).code == 0
+
+    def get(self, name, contents, job=None, **sent):
+        with tempfile.TemporaryDirectory() as folder:
+            def parse(_):
+                return {"files": [digest(path.read_bytes()) for path in Path(folder).rglob("*") if path.is_file()]}
+
+            self.record("get", [name, folder], job, parse=parse,
+                        right_files=[digest(content) for content in contents if content], **sent)
+
+    def get_job(self, job):
+        self.get(job.id, [job.task.source.read_bytes(), job.task.input, *job.task.parts], job)
+
+    def get_module(self, task):
+        self.get(task.options[1], task.parts[:1], module=task.options[1])
 
     def status(self, job):
         def parse(output):
             status = json.loads(output)
             return {"state": state_of(status), "error": status["error"] or "", "counters": status["stats"]}
 
-        event = self.record("status", ["--json", job.id], job, parse=parse)
+        event = self.record("status", ["--json", name_of(job)], job, parse=parse)
         job.finished |= event.code != REFUSED and event.state not in UNFINISHED
 
     def cancel(self, job):
-        self.record("cancel", [job.id], job)
+        self.record("cancel", [name_of(job)], job)
 
     def delete(self, job):
         self.record("delete", [job.id], job)
@@ -137,14 +162,28 @@ class Recorder:
         self.record("jobs", ["--json"],
                     parse=lambda output: {"listed": {job["id"]: state_of(job) for job in json.loads(output)}})
 
-    def push(self):
-        name, stamp = self.user.capitalize(), next(self.numbers)
+    def push(self, name, text):
+        """Returns the version, or 0."""
         with tempfile.TemporaryDirectory() as folder:
             source = Path(folder) / f"{name}.hs"
-            source.write_text(f"module {name} where\nstamp :: Int\nstamp = {stamp}\n")
-            event = self.record("push", [source], parse=lambda output: {"version": int(output.partition(b"=")[2])})
-        if event.code == 0:
-            self.pinned.append(pinned_task(Path(self.folder.name), name, event.version, stamp))
+            source.write_text(text)
+            return self.record("push", [source], module=name,
+                               parse=lambda output: {"version": int(output.partition(b"=")[2])}).version
+
+    def push_a_version(self):
+        name, stamp = self.user.capitalize(), next(self.numbers)
+        text = stamped_module(name, stamp)
+        if version := self.push(name, text):
+            self.pinned.append(pinned_task(Path(self.folder.name), name, version, stamp, [text]))
+
+    def push_an_importer(self):
+        """What it imports is then replaced, which must not change what its pin means."""
+        stamp = next(self.numbers)
+        inner, outer = (f"{self.user.capitalize()}{part}{stamp}" for part in ("Inner", "Outer"))
+        texts = [f"module {outer} (stamp) where\nimport {inner}\n", stamped_module(inner, stamp)]
+        if self.push(inner, texts[1]) and (version := self.push(outer, texts[0])):
+            self.push(inner, stamped_module(inner, -2))
+            self.pinned.append(pinned_task(Path(self.folder.name), outer, version, stamp, texts))
 
     def submit_one(self):
         job = Job(f"{self.user}-{next(self.numbers)}", TRIVIAL)
@@ -173,14 +212,19 @@ class Recorder:
             (30, lambda: self.status(recent)),
             (15, lambda: self.result(recent)),
             (3, lambda: self.result(recent, "--wait")),
+            (4, lambda: self.watch(recent)),
             (2, lambda: self.cancel(recent)),
             (15, lambda: self.result(old)),
             (10, lambda: self.status(old)),
+            (2, lambda: self.watch(old)),
+            (2, lambda: self.get_job(chance.choice([recent, old]))),
+            (1, lambda: self.pinned and self.get_module(chance.choice(self.pinned))),
             (1, lambda: self.cancel(old)),
             (2, lambda: old.finished and self.delete(old)),
             (8, lambda: self.submit(chance.choice([job for job in self.known if job.may_exist][-10:]))),
             (4, self.jobs),
-            (1, self.push),
+            (1, self.push_a_version),
+            (0.5, self.push_an_importer),
         ]
         chance.choices([action for _, action in actions], [weight for weight, _ in actions])[0]()
 
@@ -207,6 +251,13 @@ class Recorder:
         wait_for(lambda: commands.isdisjoint(self.under_way), "commands to end", 2 * TIMEOUT_SECONDS)
         self.resting.clear()
 
+    def rest_when_asked(self, flag):
+        while not self.is_healed():
+            if flag.exists():
+                self.catch_up()
+                flag.unlink()
+            time.sleep(THINK_SECONDS)
+
     def settle(self, job):
         if self.hung:
             return
@@ -224,7 +275,9 @@ class Recorder:
             trickle.result()
             self.submit_one()
             list(pool.map(self.settle, [job for job in self.known if job.may_exist]))
-        self.push()
+        self.push_a_version()
+        for task in self.pinned:
+            self.get_module(task)
         self.jobs()
 
 
@@ -233,6 +286,7 @@ def add_load_options(parser):
     parser.add_argument("--clients", type=int, default=4, help="for each user")
     parser.add_argument("--unfinished", type=int, default=3, help="jobs that a user keeps going")
     parser.add_argument("--tangles", type=int, default=3, help="how many seeds of Tangle.hs to use")
+    parser.add_argument("--sharing", type=int, default=1, help="how many to use from each group in tasks.SHARING")
     parser.add_argument("--small", type=int, default=4, help="how many workloads to use at this size")
     parser.add_argument("--medium", type=int, default=0, help="likewise")
     parser.add_argument("--tasks", default="", help="use only those whose names match this pattern")
@@ -244,15 +298,18 @@ def main():
     parser.add_argument("--user", required=True)
     parser.add_argument("--history", type=Path, required=True)
     parser.add_argument("--until", type=Path, required=True)
+    parser.add_argument("--rest", type=Path, required=True)
     parser.add_argument("--operator", help="the cluster's own file: with it, guests are added and try to trespass")
     add_load_options(parser)
     options = parser.parse_args()
-    tasks = choose_tasks(Lazuli(), random.Random(options.seed), options)
+    tasks = choose_tasks(Lazuli(), random.Random(options.seed), options, options.history.resolve().parent)
     recorder = Recorder(options.cluster, options.user, History(options.history), tasks, options.unfinished,
                         options.until.exists)
-    with ThreadPoolExecutor(1) as pool:
+    with ThreadPoolExecutor(2) as pool:
+        rests = pool.submit(recorder.rest_when_asked, options.rest)
         guests = options.operator and pool.submit(Trespasser(Lazuli(LAZULI_CLUSTER=options.operator), recorder).work)
         recorder.work(options.clients, options.seed)
+        rests.result()
         if guests:
             guests.result()
 

@@ -2,23 +2,36 @@
 
 import random
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from catalogue import workloads
-from history import digest
+from harness import ENDLESS
+from programs import REPOSITORY
 
 HERE = Path(__file__).resolve().parent
 MIXED = HERE / "Mixed.hs"
 TANGLE = HERE / "Tangle.hs"
+STATE = REPOSITORY / "tests/simulation/state/Main.hs"
 TANGLE_MEMORY = "128M"
 # These last long enough for a fault to strike while their data is spread over the nodes.
 LONGER = {
-    "bigheap": ["1000000", "8", "1", "3"],
-    "dag": ["100000", "64", "50000", "1"],
-    "memo": ["1000", "300", "600", "30", "1"],
-    "prover-check": ["check", "4000", "4", "1", "40"],
-    "queens": ["13", "3"],
+    "bigheap": "1000000 8 1 3",
+    "dag": "100000 64 50000 1",
+    "memo": "1000 300 600 30 1",
+    "prover-check": "check 4000 4 1 40",
+    "queens": "13 3",
+}
+# So do these, on the order of a second of one core each. A run takes as many from each group.
+SHARING = {
+    "segments": {"probe": "300000 300 5000", "roads": "100000 200 1500 1", "versions": "200000 8 400",
+                 "decipher": "100000 96 500 1", "share-rounds": "rounds 1 6 5000", "cayley": "10 3 9 32 1"},
+    "copies": {"memotrie": "3000 30", "memotable": "30000", "share-table": "table 1 8000 60000",
+               "share-closures": "closures 1 1600 30000", "deephot": "16 1000 200000000",
+               "multiplier": "2000 32 18 1"},
+    "both": {"knots": "60000 100", "kalah": "7 80 1", "deartrie": "120 30 1000"},
+    "minimise": {"tsp": "16 1", "jobshop": "8 6 2", "maxclique": "150 80 1"},
+    "st": {"rounds": "1 20 32 20 300000", "games": "6 6 16 20 300000", "tables": "1 3 16 500000 300000"},
 }
 # Rounds, width, size and work: from many rounds of small values to a few of large ones.
 TANGLES = [(60, 40, 30, 100_000), (40, 8, 300, 600_000), (20, 24, 2000, 600_000), (10, 12, 20_000, 2_000_000),
@@ -31,43 +44,61 @@ class Task:
     source: Path
     args: list
     input: bytes = b""
-    right_digest: str = ""
+    right_output: bytes = field(default=b"", repr=False)  # If it fails, what it has printed by then.
     right_error: str = ""
     options: tuple = ()
+    parts: tuple = ()  # The contents of its attached files and pinned modules.
 
 
-def mirror(lines):
-    rows = [random.Random(row).randbytes(2000).hex() for row in range(lines)]
-    return Task(f"mirror-{lines}", MIXED, ["mirror", "8"], "".join(row + "\n" for row in rows).encode(),
-                digest("".join(row[::-1] + "\n" for row in rows).encode()))
+def lines(items):
+    return "".join(f"{item}\n" for item in items).encode()
 
 
-def squares(rows):
-    text = "".join(" ".join(str(n * n) for n in range(1000 * row, 1000 * row + 1000)) + "\n"
-                   for row in range(1, rows + 1))
-    return Task(f"squares-{rows}", MIXED, ["squares", str(rows)], right_digest=digest(text.encode()))
+def random_rows(count):
+    return [random.Random(row).randbytes(2000).hex() for row in range(count)]
+
+
+def mirror(count):
+    rows = random_rows(count)
+    return Task(f"mirror-{count}", MIXED, ["mirror", "8"], lines(rows), lines(row[::-1] for row in rows))
+
+
+def attached(folder, count):
+    """Mirrors a file, and then copies its input."""
+    rows, path = random_rows(count), folder / f"rows-{count}"
+    path.write_bytes(lines(rows))
+    return Task(f"attached-{count}", MIXED, [f"file:{path}", "8"], b"input\n",
+                lines(row[::-1] for row in rows) + b"input\n", options=("--file", path), parts=(lines(rows),))
+
+
+def squares(mode, rows, error=""):
+    text = lines(" ".join(str(n * n) for n in range(1000 * row, 1000 * row + 1000)) for row in range(1, rows + 1))
+    return Task(f"{mode}-{rows}", MIXED, [mode, str(rows)], right_output=text, right_error=error)
 
 
 TRIVIAL = mirror(2)
 
 
-def mixed_tasks():
-    """The store's chunks are 1 MiB, so mirror(550), squares(200) and `late` take three each."""
-    return [mirror(0), mirror(1), mirror(8), mirror(550), squares(2), squares(200),
+def mixed_tasks(folder):
+    """The store's chunks are 1 MiB, so the tasks of 550 lines and of 200 rows take three each."""
+    return [mirror(0), mirror(1), mirror(8), mirror(550), attached(folder, 3), attached(folder, 550),
+            squares("squares", 2), squares("squares", 200), squares("slowly", 200), squares("exit", 20),
+            squares("late", 200, "failed after writing"),
             Task("loop", MIXED, ["loop", "24"], right_error="<<loop>>"),
-            Task("error", MIXED, ["error", "40"], right_error="item 40 is bad"),
-            Task("late", MIXED, ["late", "200"], right_error="failed after writing")]
+            Task("error", MIXED, ["error", "40"], right_output=lines(range(1, 40)), right_error="item 40 is bad"),
+            Task("endless", ENDLESS[0], ENDLESS[2:], right_error="--cpu-limit", options=("--cpu-limit", "0.5"))]
 
 
 def workload_task(workload, size):
     """The answer is GHC's."""
     case = workload.sizes[size]
-    return Task(f"{workload.name}-{size}", workload.main, case.args, right_digest=digest(case.expected.encode()))
+    return Task(f"{workload.name}-{size}", workload.main, case.args, right_output=case.expected.encode())
 
 
-def evaluated_task(lazuli, name, source, args):
+def evaluated_task(lazuli, name, source, arguments):
     """The answer is `eval`'s."""
-    return Task(name, source, args, right_digest=digest(lazuli.ok("eval", source, "--", *args).encode()))
+    args = arguments.split()
+    return Task(name, source, args, right_output=lazuli.ok("eval", source, "--", *args).encode())
 
 
 def tangle_task(lazuli, chance):
@@ -79,28 +110,37 @@ def tangle_task(lazuli, chance):
         error = done.stderr.decode().removeprefix("lazuli: ").strip()
         if "out of memory" not in error:
             assert "trap" in error if "fail" in args else done.returncode == 0, error
-            return Task(f"tangle-{args[0]}", TANGLE, args, right_digest=digest(done.stdout), right_error=error)
+            return Task(f"tangle-{args[0]}", TANGLE, args, right_output=done.stdout, right_error=error)
 
 
-def pinned_task(folder, module, version, stamp):
-    """Prints the `stamp` that this version of the module was pushed with."""
-    source = folder / f"Uses{module}.hs"
-    if not source.exists():
-        source.write_text(f"import {module}\nmain = print stamp\n")
-    return Task(f"pinned-{version}", source, [], right_digest=digest(f"{stamp}\n".encode()),
-                options=("--pin", f"{module}={version}"))
+def stamped_module(name, stamp):
+    return f"module {name} where\nstamp :: Int\nstamp = {stamp}\n"
 
 
-def choose_tasks(lazuli, chance, options):
-    """The mixed and longer tasks, and as many tangles and workloads at each size as the options say."""
+def pinned_task(folder, module, version, stamp, texts):
+    """Prints the `stamp` that this version of the module was pushed with, and not that of the file beside it."""
+    source = folder / f"{module}-{version}" / "Main.hs"
+    source.parent.mkdir(exist_ok=True)
+    source.write_text(f"import {module}\nmain = print stamp\n")
+    source.with_name(f"{module}.hs").write_text(stamped_module(module, -1))
+    return Task(f"pinned-{module}-{version}", source, [], right_output=lines([stamp]),
+                options=("--pin", f"{module}={version}"), parts=tuple(text.encode() for text in texts))
+
+
+def choose_tasks(lazuli, chance, options, folder):
+    """The mixed and longer tasks, and as many of the other sorts as the options say. Attached files go in `folder`."""
+    def some(names, count):
+        return chance.sample(sorted(names), min(count, len(names)))
+
     known = workloads()
-    programs = [(f"{name}-longer", known[name].main, args) for name, args in LONGER.items()]
-    programs += [("twins", HERE / "Twins.hs", [str(options.seed), "3", "10000000"]),
-                 ("floats", MIXED, ["floats", "12"])]
-    tasks = mixed_tasks() + [evaluated_task(lazuli, *program) for program in programs
-                             if re.search(options.tasks, program[0])]
+    programs = [(f"{name}-longer", known[name].main, arguments) for name, arguments in LONGER.items()]
+    programs += [(f"{group}-{name}", STATE if group == "st" else known[name].main, cases[name])
+                 for group, cases in SHARING.items() for name in some(cases, options.sharing)]
+    programs += [("twins", HERE / "Twins.hs", f"{options.seed} 3 10000000"), ("floats", MIXED, "floats 12")]
+    tasks = mixed_tasks(folder) + [evaluated_task(lazuli, *program) for program in programs
+                                   if re.search(options.tasks, program[0])]
     tasks += [tangle_task(lazuli, chance) for _ in range(options.tangles)]
     for size, count in (("small", options.small), ("medium", options.medium)):
-        names = sorted(name for name in known if size in known[name].sizes)
-        tasks += [workload_task(known[name], size) for name in chance.sample(names, min(count, len(names)))]
+        names = [name for name in known if size in known[name].sizes]
+        tasks += [workload_task(known[name], size) for name in some(names, count)]
     return [task for task in tasks if re.search(options.tasks, task.name)]

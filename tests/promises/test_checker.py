@@ -27,6 +27,8 @@ def away(member, start, end):
 
 
 READ = {"output_digest": "right", "output_bytes": 5}
+PREVIEW = {"output_digest": "start", "right_start_digest": "start", "output_bytes": 2, "message": "This is a preview."}
+WHOLE_PREVIEW = PREVIEW | READ | {"right_start_digest": "right"}
 SOUND = [
     about("a", 0, "submit"),
     about("a", 2, "status", state="running"),
@@ -71,6 +73,10 @@ HARMLESS = {
     "a repair after a fault": [about("a", 70, "status", state="saved", counters={"repairs": 1})],
     "a repair after a lost link": [about("a", 4, "status", state="running", counters={"repairs": 1, "peers_lost": 1})],
     "a trespasser who is turned away": [at(50, "trespass", code=69), at(50, "trespass", code=1)],
+    "a deleted job's key": [about("d", 50, "status", words=["d"], code=1, message=NO_JOB)],
+    "a preview that breaks off": [about("a", 4, "watch", code=69, **PREVIEW)],
+    "the same version of another module": [at(50, "push", version=1, module="Other")],
+    "more files than were sent": [about("a", 50, "get", right_files=["x"], files=["x", "y"])],
     "another user's list": [at(50, "jobs", user="v")],
 }
 
@@ -82,7 +88,15 @@ BROKEN = {
     "another error": ("right_answer", about("f", 50, "status", state="failed", error="out of memory")),
     "given up too soon": ("given_up_only_after_ten_roots", about("u", 60, "status", state="given up")),
     "half a result": ("no_partial_result", about("a", 50, "result", code=69, output_bytes=2)),
+    "a wrong preview": ("preview_is_a_prefix", about("a", 4, "watch", code=69, **PREVIEW | {"output_digest": "no"})),
+    "an unmarked preview": ("preview_is_a_prefix", about("a", 4, "watch", code=69, **PREVIEW | {"message": ""})),
+    "half a preview, and exit 0": ("right_answer", about("a", 50, "watch", **PREVIEW)),
+    "exit 0 before it is saved": ("outcome_is_never_lost", about("a", 0.5, "watch", **WHOLE_PREVIEW)),
+    "a changed input": ("get_gives_what_was_sent", about("a", 50, "get", right_files=["x"], files=["y"])),
+    "a lost input": ("get_gives_what_was_sent", about("a", 50, "get", code=1, message="lazuli: no such chunk")),
+    "a lost version": ("pushed_version_is_never_lost", at(50, "get", code=1, module="M=1")),
     "no such job": ("acknowledged_job_is_never_denied", about("a", 4, "status", code=1, message=NO_JOB)),
+    "no such key": ("acknowledged_job_is_never_denied", about("a", 4, "status", words=["a"], code=1, message=NO_JOB)),
     "missing from the list": ("acknowledged_job_is_never_denied", at(4, "jobs", listed={"A": "running"})),
     "deleted by nobody": ("acknowledged_job_is_never_denied", about("a", 4, "result", code=1, message=DELETED)),
     "saved, then running": ("outcome_is_never_lost", about("a", 50, "result", code=1, message=UNFINISHED)),
