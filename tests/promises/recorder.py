@@ -31,6 +31,8 @@ UNFINISHED = ("queued", "running")
 THINK_SECONDS = 0.05
 TRICKLE_SECONDS = 0.25
 BY_KEY_CHANCE = 0.25
+# No job comes near it, unless a wrong clock is believed.
+TIME_LIMIT = "--time-limit=3600"
 
 
 @dataclass
@@ -113,7 +115,7 @@ class Recorder:
         return event
 
     def send(self, kind, job, *options, **parsing):
-        words = [*options, *job.task.options, "--id", job.key, job.task.source, "--", *job.task.args]
+        words = [*options, *job.task.options, TIME_LIMIT, "--id", job.key, job.task.source, "--", *job.task.args]
         event = self.record(kind, words, job, job.task.input, **parsing)
         job.may_exist |= event.code != REFUSED
         return event
