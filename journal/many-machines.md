@@ -60,3 +60,14 @@ held as on one machine.
 
 After a power loss, the first job to reach a machine that has come back counts a few lost peers. We take these to be
 connections whose other end vanished without a word, and which break at their next use. They caused no repairs.
+
+## With threads, at 1866b26
+
+`queens 19 5`, which had twice been stopped at its limit, finished in 155 s with 92% of 1,000 threads busy. Bounding started work
+removed the tail, so the first of the two guesses above was right. Whether `semigroups 54 270`'s tail was the same one was not tested.
+
+The first run of the new sharing rules on 8 machines of 4 threads gave 1.02 times one machine's speed over 38 programs, where the emulated
+link of 0.3 ms had promised far more. The real link measured 2 ms and 120 MB/s. Tuning then moved to an emulation of that, and the
+root got a ledger.
+
+Waiting for data dominated every search that shares a table: `syndrome` got 18 MB a node at 2 MB/s, since each wait bought too little.
