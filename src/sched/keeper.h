@@ -54,7 +54,7 @@ class Keeper : private heap::Roots {
   void step(size_t nodes, Time now);
   [[nodiscard]] Time due() const;
 
-  TopSparks::Counts count_top_sparks() { return top_sparks_.count(); }
+  TopSparks::Counts count_top_sparks() { return top_sparks_.count(scheduler_.root_sparks()); }
   [[nodiscard]] uint64_t results_kept() const { return results_kept_; }
   [[nodiscard]] uint64_t results_recalled() const { return results_recalled_; }
 

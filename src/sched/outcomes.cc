@@ -34,7 +34,9 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   machine_.set_yields_at_spark(shows_sparks(now) || shows_nodes || ballast_.expects_placement());
   // Choosing it was no work.
   if (!std::exchange(self.is_in_batch, false)) now = clock_.read(now);
+  const uint64_t created = machine_.sparks().created();
   const Outcome outcome = machine_.run_slice(task.id);
+  if (task.is_root) root_sparks_ += machine_.sparks().created() - created;
   machine_.set_yields_at_spark(false);
   const Time start = std::exchange(now, clock_.after_work(now, machine_.safe_points_passed()));
   const Duration took = now - start;

@@ -163,6 +163,8 @@ class Scheduler {
   [[nodiscard]] bool is_speculating() const {
     return tasks_.ready() > 0 && tasks_.size() > (tasks_.root() == nullptr ? 0 : 1);
   }
+  // That the root has made, with those that were entered before any queue had them.
+  [[nodiscard]] uint64_t root_sparks() const { return root_sparks_; }
   // Sparks and tasks that turned out to be garbage.
   [[nodiscard]] uint64_t wasted() const { return sparks_.wasted() + tasks_.wasted(); }
   // Whether any of them was lately, so the job seems to search for a first solution.
@@ -259,6 +261,7 @@ class Scheduler {
   alignas(heap::kCacheLineBytes) Grains grains_;
   std::optional<machine::Outcome::Kind> root_end_;
   heap::Handle root_value_;
+  std::atomic<uint64_t> root_sparks_ = 0;
 
   // The loop's alone.
   Duration served_{};

@@ -22,11 +22,11 @@ void TopSparks::add(std::span<const machine::Spark> made) {
   }
 }
 
-TopSparks::Counts TopSparks::count() {
+TopSparks::Counts TopSparks::count(uint64_t all) {
   const heap::Heap::Access access(heap_);
   const std::scoped_lock guard(lock_);
   const auto done = std::ranges::count_if(sample_, [](Value spark) { return follow(spark).is_evaluated(); });
-  return {made_, made_ * done / std::max<size_t>(sample_.size(), 1)};
+  return {all, all - std::min(all, made_) + made_ * done / std::max<size_t>(sample_.size(), 1)};
 }
 
 void TopSparks::sweep(heap::Collector& collector) {

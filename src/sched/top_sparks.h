@@ -25,7 +25,8 @@ class TopSparks : private heap::Roots {
 
   // Under Access.
   void add(std::span<const machine::Spark> made);
-  Counts count();
+  // `all` includes those that add() has not seen, since they were entered at once.
+  Counts count(uint64_t all);
 
  private:
   void sweep(heap::Collector& collector) override;

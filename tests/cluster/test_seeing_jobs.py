@@ -79,22 +79,18 @@ def test_a_running_job_and_a_cancelled_one_have_timelines(cluster):
     assert len(tracks()) > 1
 
 
-@pytest.mark.parametrize("count", [200, 4000])
+@pytest.mark.parametrize("count", [40, 4000])
 def test_progress_counts_the_sparks_of_main(make_cluster, program, count):
-    """The last quarter never end. A few of the first may be left out of the count."""
+    """The last quarter never end."""
     cluster = make_cluster(2, "--threads=2")
     job = cluster.submit(program("import Control.Parallel.Strategies\n" + FINDS.partition("main")[0] + f"""
 work n = if 4 * n > 3 * {count} then spin n else length (show (2 ^ (n `mod` 500 + 1000) :: Integer))
 main = print (sum (parMap rseq work [1 .. {count}]))
 """))
-
-    def has_a_quarter_left():
-        progress = cluster.status(job)["progress"]
-        made, done = progress["top_sparks"], progress["top_sparks_done"]
-        return 0.8 * count < made <= count and abs(made - done - count / 4) < 0.02 * count
-
-    wait_for(has_a_quarter_left, "progress")
-    assert " sparks done" in cluster.ok("status", job)
+    wait_for(lambda: cluster.status(job)["progress"]["top_sparks"] == count, "all sparks to be made")
+    wait_for(lambda: cluster.status(job)["progress"]["top_sparks_done"] > 0.7 * count, "progress")
+    assert cluster.status(job)["progress"]["top_sparks_done"] < 0.8 * count
+    assert f"of main's {count} sparks done" in cluster.ok("status", job)
 
 
 def test_jobs_are_found_by_key_label_state_and_user(make_cluster, program):
