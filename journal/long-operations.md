@@ -21,8 +21,10 @@ What is left: the kernel shares the core between the node and the side process, 
 ## With several threads
 
 A tenth of a second without a safe point now stops every thread of the job, at the next collection. So from 2 ms an operation goes
-to a thread, on copies of its operands (0c3c239). It cannot be stopped, but it ends within 0.1 s. Longer ones are still forked, and get copies
-too, since a fork no longer sees the heaps: otherwise every thread would fault on every page that it wrote afterwards.
+to a thread, on copies of its operands (0c3c239). Longer ones are still forked, and get copies too, since a fork no longer
+sees the heaps: otherwise every thread would fault on every page that it wrote afterwards. GMP's own pages still do, and each fault interrupts
+all the threads, which took 30% of the samples of eight large factorials. So the fork now starts at 2 s, not 0.1 s, and that program takes 1.26 s
+on 8 threads, not 1.59 s. The price is that a thread may work for about 2 s after its job has ended.
 
 Short operations had the opposite trouble: the way into the runtime cost more than the work. Each now has its own handler (4ecfc29). For 20
 million steps on one busy core:

@@ -118,14 +118,15 @@ uint64_t cost_of(Primitive primitive, uint64_t left, uint64_t right) {
   }
 }
 
-// One of this cost must end when its job does.
-constexpr uint64_t kHugeNanoseconds = 100'000'000;
-
-// While it lasts, the heap's other evaluators cannot collect.
+// While it lasts, the evaluator does nothing else, and the heap's others cannot collect.
 bool is_long(const heap::Heap& heap, uint64_t nanoseconds) {
+  constexpr uint64_t kAloneNanoseconds = 100'000'000;
   constexpr uint64_t kSharedHeapNanoseconds = 2'000'000;
-  return nanoseconds > (heap.evaluators() == 1 ? kHugeNanoseconds : kSharedHeapNanoseconds);
+  return nanoseconds > (heap.evaluators() == 1 ? kAloneNanoseconds : kSharedHeapNanoseconds);
 }
+
+// One of this cost must end when its job does. After a fork, every page that malloc gave faults once more.
+constexpr uint64_t kHugeNanoseconds = 2'000'000'000;
 
 [[noreturn]] void set_aside(uint64_t nanoseconds, SideWork::Compute compute, LongOperation::Finish finish) {
   throw LongOperation{nanoseconds > kHugeNanoseconds ? SideWork::in_process(compute)

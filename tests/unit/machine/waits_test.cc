@@ -97,7 +97,14 @@ void expect_square_set_aside(heap::Heap& heap, uint64_t bits) {
 TEST_F(MachineThreads, ALongProductHoldsUpNoCollection) {
   const heap::Heap::Access access(machine_.heap());
   expect_square_set_aside(machine_.heap(), 1'000'000);
-  expect_square_set_aside(machine_.heap(), 40'000'000);
+}
+
+TEST(SideWork, AProcessGivesItsBytes) {
+  const std::string bytes(1 << 20, 'x');
+  const std::unique_ptr<SideWork> work = SideWork::in_process([&] { return std::string(bytes); });
+  std::optional<std::string> result;
+  while (!result) result = work->wait(1ms);
+  EXPECT_EQ(result, bytes);
 }
 
 }  // namespace
