@@ -22,8 +22,9 @@ void read_flags(ByteReader& in, std::initializer_list<bool*> flags) {
 void Fetch::write(Links& links, PeerId to) const {
   ByteWriter& out = links.add(to, Item::Fetch);
   out.varint(request);
-  write_flags(out, {is_demanded, is_constant, is_ahead, is_repair, goes_on, is_first, is_settled,
-                    was_dropped, is_direct, is_relayed, is_overrun});
+  write_flags(out,
+              {is_demanded, is_constant, is_ahead, is_repair, goes_on, is_first, was_dropped, is_overrun});
+  out.byte(static_cast<uint8_t>(serving));
   links.write_address(out, address, to);
   out.varint(path.size());
   for (const Run& run : path) {
@@ -39,8 +40,9 @@ void Fetch::write(Links& links, PeerId to) const {
 Fetch Fetch::read(ByteReader& in, Links& links, PeerId from) {
   Fetch fetch{.request = in.varint()};
   read_flags(in, {&fetch.is_demanded, &fetch.is_constant, &fetch.is_ahead, &fetch.is_repair, &fetch.goes_on,
-                  &fetch.is_first, &fetch.is_settled, &fetch.was_dropped, &fetch.is_direct,
-                  &fetch.is_relayed, &fetch.is_overrun});
+                  &fetch.is_first, &fetch.was_dropped, &fetch.is_overrun});
+  fetch.serving = static_cast<Serving>(in.byte());
+  if (fetch.serving > Serving::Relay) throw Error("malformed graph message: an unknown way to serve a fetch");
   fetch.address = links.read_address(in, from);
   fetch.path.resize(in.count());
   for (Run& run : fetch.path) {

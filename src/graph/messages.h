@@ -12,6 +12,14 @@
 namespace lazuli::graph {
 
 struct Fetch {
+  // Where the asker may be sent instead.
+  enum class Serving : uint8_t {
+    Anywhere,
+    NoRelay,  // It is well into a structure from this node.
+    Direct,   // Nowhere.
+    Relay,    // Likewise, and this node is its relay.
+  };
+
   Id request = 0;
   Address address;
   Path path;
@@ -19,6 +27,7 @@ struct Fetch {
   Order order = Order::DepthFirst;
   size_t sure_extras = 0;       // So many may go beyond the budget.
   std::vector<Address> extras;  // Also wanted, if they are ready and there is room.
+  Serving serving = Serving::Anywhere;
   bool is_demanded = false;
   bool is_constant = false;  // The address's slot is the number of its code.
   bool is_ahead = false;     // Nobody waits yet. It is declined unless it is quick to answer.
@@ -26,10 +35,7 @@ struct Fetch {
   bool goes_on = false;      // The extras continue a scan.
   bool was_dropped = false;  // The asker no longer has what it was sent.
   bool is_first = false;     // The asker heard of it in a loan.
-  bool is_settled = false;   // The asker is well into a structure from this node, and wants no relay.
-  bool is_relayed = false;   // This node is its relay.
   bool is_overrun = false;   // The asker has stopped a copy of it, and wants no other.
-  bool is_direct = false;    // It must not be redirected.
 
   // What was dropped may have been a value.
   [[nodiscard]] bool takes_thunk() const { return !is_repair && !was_dropped; }

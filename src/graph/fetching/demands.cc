@@ -75,7 +75,8 @@ bool Demands::is_dead_end(PeerId from, const Fetch& fetch, Entry entry) {
   if (record->holder == kNoPeer && record->asked == kNoPeer) return true;
   if (record->is_lent() || record->failures > 0) return false;
   // Of the ways to a relay, only the source's own redirects are sure to form no cycle.
-  return !fetch.is_relayed || record->is_following || record->source == from;
+  return fetch.serving != Fetch::Serving::Relay || record->relay == Placeholder::Relay::Followed ||
+         record->source == from;
 }
 
 void Demands::on_demand(PeerId from, Id request) {

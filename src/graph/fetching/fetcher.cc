@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "graph/fetching/read_ahead.h"
@@ -12,6 +13,8 @@ namespace lazuli::graph {
 
 namespace {
 
+using Interest = Placeholder::Interest;
+using Relay = Placeholder::Relay;
 using Role = Placeholder::Role;
 
 constexpr size_t kEvictableBytes = 1024;
@@ -32,9 +35,11 @@ void Fetcher::want(Value remote, bool demanded) {
   // Until a recipe is used, only a spark that is garbage can get there.
   if (record->is_let_go && !demanded && tables_.counters.repairs == 0) return;
   if (tables_.placeholders.find(record->carrier) != nullptr) tables_.code.at(record->code).is_shared = true;
-  const bool is_new = !std::exchange(record->is_wanted, true);
+  const Interest before = record->interest;
+  record->interest = std::max(before, demanded ? Interest::Demanded : Interest::Wanted);
+  const bool is_new = before == Interest::None;
   if (is_new && record->role != Role::Spark) ++tables_.counters.fetch_round_trips;
-  if (demanded && !std::exchange(record->is_demanded, true)) {
+  if (demanded && before != Interest::Demanded) {
     demanded_.push_back(Placeholders::id(*record));
     if (record->asked != kNoPeer) tables_.links.add(record->asked, Item::Demand).varint(demanded_.back());
   }
@@ -50,7 +55,7 @@ void Fetcher::want(Value remote, bool demanded) {
 void Fetcher::fetch_deferred() {
   for (const Id id : intakes_.take_awaited()) {
     Placeholder* record = tables_.placeholders.find(id);
-    if (record != nullptr && record->is_wanted && record->asked == kNoPeer) ask(*record);
+    if (record != nullptr && record->is_wanted() && record->asked == kNoPeer) ask(*record);
   }
 }
 
@@ -142,14 +147,14 @@ bool Fetcher::ask_anchor(Placeholder& record, Anchor anchor) {
 void Fetcher::send(Placeholder& record, PeerId to, Fetch fetch) {
   tables_.placeholders.open_request(record, to);
   fetch.request = Placeholders::id(record);
-  fetch.is_demanded = record.is_demanded;
+  fetch.is_demanded = record.is_demanded();
   fetch.is_repair = record.failures > 0;
   if (fetch.is_repair) repairs_.push_back(fetch.request);
   fetch.was_dropped = record.was_dropped;
 
-  fetch.is_relayed = record.is_relayed;
-  fetch.is_direct =
-      record.is_relayed || record.redirects >= kMaxRedirects || record.is_lent() || fetch.is_overrun;
+  if (record.redirects >= kMaxRedirects || record.is_lent() || fetch.is_overrun)
+    fetch.serving = Fetch::Serving::Direct;
+  if (record.is_relayed()) fetch.serving = Fetch::Serving::Relay;
   size_fetch(tables_.placeholders, record, fetch);
 
   fetch.write(tables_.links, to);
@@ -161,7 +166,7 @@ void Fetcher::recall(Placeholder& record) {
   const Value recipe = *anchor->value;
   // The collector evaluates selectors, so a recipe need not be a thunk any more.
   const bool is_thunk = !recipe.is_evaluated() && recipe.header().is_thunk();
-  const bool is_idle_spark = is_thunk && record.role == Role::Spark && !record.is_demanded;
+  const bool is_idle_spark = is_thunk && record.role == Role::Spark && !record.is_demanded();
   if (is_thunk) tables_.directory.set(tables_.directory.bind(record.address, recipe), Flag::Settled);
   tables_.placeholders.resolve(record, recipe);
   ++tables_.counters.repairs;
@@ -175,7 +180,7 @@ bool Fetcher::take_back(PeerId borrower) {
     Placeholder* record = tables_.placeholders.find(id);
     if (record == nullptr || record->source != borrower || record->failures > 0) continue;
     // A thunk that others have come to read is shared, and is evaluated once.
-    const bool is_private = record->role == Role::Loan && record->carrier != 0 && !record->is_wanted;
+    const bool is_private = record->role == Role::Loan && record->carrier != 0 && !record->is_wanted();
     if ((record->role != Role::Spark || record->is_let_go) && !is_private) continue;
     const std::optional<Anchor> anchor = tables_.routes.anchor(record->route(), 0);
     if (!anchor || !anchor->value || *anchor->value == record->remote) continue;
@@ -189,7 +194,7 @@ void Fetcher::turn_to_holder(Placeholder& record) {
   record.source = record.holder;
   record.redirected_by = kNoPeer;
   record.redirects = kMaxRedirects;
-  record.is_relayed = record.is_following = false;
+  record.relay = Relay::None;
 }
 
 void Fetcher::give_up(Placeholder& record) {
@@ -209,14 +214,13 @@ void Fetcher::fail_over(Placeholder& record) {
       record.failures == 0 && record.redirected_by != kNoPeer && record.source != record.redirected_by;
   if (was_relay) {
     record.source = record.redirected_by;
-    if (!std::exchange(record.is_following, false)) record.redirects = kMaxRedirects;
-    record.is_relayed = false;
+    if (std::exchange(record.relay, Relay::None) != Relay::Followed) record.redirects = kMaxRedirects;
   } else if (record.takes_shortcut()) {
     turn_to_holder(record);
   } else {
     ++record.failures;
   }
-  if (record.is_wanted || record.role == Role::Spark) ask(record);
+  if (record.is_wanted() || record.role == Role::Spark) ask(record);
 }
 
 Placeholder* Fetcher::open_record(Id request, PeerId peer) {
@@ -258,7 +262,7 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
   }
   keep(asked, route, reply);
   if (reply.next.is_evaluated()) return;
-  if (asked.is_wanted) return fetch_ahead(tables_.placeholders.of(reply.next), true);
+  if (asked.is_wanted()) return fetch_ahead(tables_.placeholders.of(reply.next), true);
   if (reply.value.is_evaluated()) {
     // Nothing has seen the link yet, so it can still be led through a tripwire.
     *asked.remote.object() = abi::kAlias.bits;
@@ -281,9 +285,9 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
     if (next != nullptr) reply.next = next->remote;
   }
   // A relay knows what it has sent, and no other node does.
-  for (const Id member : asked.is_relayed ? frontier.members : std::vector<Id>()) {
+  for (const Id member : asked.is_relayed() ? frontier.members : std::vector<Id>()) {
     Placeholder* record = tables_.placeholders.find(member);
-    if (record != nullptr && record->source == from) record->is_relayed = true;
+    if (record != nullptr && record->source == from) record->relay = std::max(record->relay, Relay::Given);
   }
   // Like an input, a constant is read by many nodes, each starting from the same small packet.
   frontier.is_input = asked.role == Role::Constant;
@@ -331,7 +335,7 @@ void Fetcher::follow_relay(const Placeholder& record) {
         other->asked != kNoPeer || other->failures > 0 || other->redirects > 0)
       continue;
     change_source(*other, record.source);
-    other->is_relayed = other->is_following = true;
+    other->relay = Relay::Followed;
   }
 }
 
@@ -342,9 +346,9 @@ void Fetcher::on_redirect(ByteReader& in, PeerId from) {
   if (record == nullptr) return;
   tables_.placeholders.close_request(*record);
   change_source(*record, source);
-  record->is_relayed = is_relay;
+  record->relay = is_relay ? Relay::Given : Relay::None;
   if (is_relay) follow_relay(*record);
-  record->is_wanted ? ask(*record) : fetch_ahead(record, false);
+  record->is_wanted() ? ask(*record) : fetch_ahead(record, false);
 }
 
 void Fetcher::on_moved(ByteReader& in, PeerId from) {
@@ -363,7 +367,7 @@ void Fetcher::on_decline(ByteReader& in, PeerId from) {
   Placeholder* record = open_record(in.varint(), from);
   if (record == nullptr) return;
   tables_.placeholders.close_request(*record);
-  if (record->is_wanted) ask(*record);
+  if (record->is_wanted()) ask(*record);
 }
 
 void Fetcher::on_peer_lost(PeerId peer) {

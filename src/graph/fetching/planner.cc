@@ -17,7 +17,7 @@ Plan Planner::plan(PeerId asker, const Fetch& fetch, Entry entry) {
   Plan plan{.reader = asker,
             .resends = fetch.was_dropped,
             .is_in_step = !tables_.holds.has_packets_in_flight(asker),
-            .is_relay = fetch.is_relayed};
+            .is_relay = fetch.serving == Fetch::Serving::Relay};
   if (asker == kSelf) return plan;
   if (const RangePointer range = tables_.ranges.range_of(fetch.address); range && fetch.was_dropped)
     range->readers.erase(asker);

@@ -62,7 +62,8 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
 
   Frontier& frontier = *record.frontier;
   fetch.is_first = frontier.is_input;
-  fetch.is_settled = frontier.bytes >= 2 * kFirstPacketBytes;
+  if (frontier.bytes >= 2 * kFirstPacketBytes)
+    fetch.serving = std::max(fetch.serving, Fetch::Serving::NoRelay);
   // The source cannot tell which dropped extras it has already sent again.
   const Placeholder* last = placeholders.find(frontier.request);
   if (record.was_dropped && last != nullptr && last != &record && last->asked != kNoPeer) return;

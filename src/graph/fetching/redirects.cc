@@ -46,7 +46,7 @@ void note_common(Tables& tables, const Placeholder& asked, PeerId sender, Value 
 }
 
 bool Redirects::redirect(PeerId asker, const Fetch& fetch) {
-  if (fetch.is_constant || fetch.is_repair || fetch.is_direct) return false;
+  if (fetch.is_constant || fetch.is_repair || fetch.serving >= Fetch::Serving::Direct) return false;
   Links& links = tables_.links;
   for (const Address extra : fetch.extras) {
     const PeerId borrower = borrower_of(tables_.directory.find(extra), asker);
@@ -86,7 +86,7 @@ bool Redirects::is_worth_relaying(Value value, PeerId asker) {
 
 PeerId Redirects::relay_for(Entry entry, PeerId asker, const Fetch& fetch) {
   Directory& directory = tables_.directory;
-  if (fetch.is_settled || entry == kNoEntry || directory.is_reader(entry, asker) ||
+  if (fetch.serving == Fetch::Serving::NoRelay || entry == kNoEntry || directory.is_reader(entry, asker) ||
       directory.value(entry).is_immediate())
     return kNoPeer;
   const Placeholder* record = tables_.placeholders.of(directory.value(entry));

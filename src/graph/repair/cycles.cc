@@ -27,7 +27,7 @@ Time Cycles::step(Time now) {
     Timer timer = timers_.top();
     Placeholder* record = tables_.placeholders.find(timer.request);
     const bool is_waiting = record != nullptr && record->asked != kNoPeer &&
-                            (timer.repair_try ? record->requests == timer.repair_try : record->is_demanded);
+                            (timer.repair_try ? record->requests == timer.repair_try : record->is_demanded());
     if (is_waiting && timer.at > now) return timer.at;
     timers_.pop();
     if (!is_waiting) continue;

@@ -27,7 +27,7 @@ constexpr size_t kRootBytes = 32;
 Accounts::Key Accounts::key_of(const Placeholder& record) const {
   if (!record.is_ready() || record.failures > 0 || !record.frontier) return {};
   const PeerId source =
-      record.is_relayed && tables_.parent == kNoPeer ? record.address.origin : record.source;
+      record.is_relayed() && tables_.parent == kNoPeer ? record.address.origin : record.source;
   return {source == kSelf ? kNoPeer : source, record.frontier->family};
 }
 
@@ -113,7 +113,7 @@ std::vector<Address> Accounts::choose_roots(Key key, const std::vector<Id>& awai
           tables_.placeholders.find(frontier.members[(start + i) % frontier.members.size()]);
       if (record == nullptr || record->is_let_go || key_of(*record) != key) continue;
       has_any = true;
-      if (record->asked == kNoPeer && !record->is_wanted) roots.push_back(record->address);
+      if (record->asked == kNoPeer && !record->is_wanted()) roots.push_back(record->address);
     }
     return has_any;
   };

@@ -304,7 +304,7 @@ void SegmentReader::match_range() {
 void SegmentReader::resolve(Tripwire::Sample sample, size_t most_bytes_each) {
   const auto is_unwanted = [&](const auto& match) {
     const Placeholder* record = placeholder_at(match.first);
-    return record != nullptr && !record->is_wanted && !record->is_let_go;
+    return record != nullptr && !record->is_wanted() && !record->is_let_go;
   };
   const size_t unwanted = std::ranges::count_if(matches_, is_unwanted);
   const size_t stride = unwanted / kTripwires + 1;

@@ -73,7 +73,7 @@ void Placeholders::resolve(Placeholder& record, Value value) {
 void Placeholders::let_go(Placeholder& record) {
   cancel_request(record);
   set_hold(record, kNoPeer, {});
-  record.is_wanted = record.is_demanded = false;
+  record.interest = Placeholder::Interest::None;
 }
 
 void Placeholders::let_go_of_unreached(const heap::Collector& collector) {

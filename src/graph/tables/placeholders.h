@@ -56,6 +56,18 @@ struct Placeholder {
     Overrun,   // For a copy that was stopped. It has no address. See Note [Overruns].
   };
 
+  // It only rises, until the record is let go of.
+  enum class Interest : uint8_t {
+    None,
+    Wanted,    // Something waits for it.
+    Demanded,  // And the job's result waits for that.
+  };
+  enum class Relay : uint8_t {
+    None,
+    Given,     // The source is another reader, to which this node was redirected.
+    Followed,  // Likewise, but only a neighbour was redirected.
+  };
+
   Value remote;  // Weak.
   Address address;
   PeerId source = kNoPeer;  // Where to fetch it from.
@@ -64,8 +76,7 @@ struct Placeholder {
   bool is_lazy = false;      // It was not evaluated when it was last mentioned.
   uint32_t length = 0;       // See long_length().
 
-  bool is_relayed = false;    // The source is another reader.
-  bool is_following = false;  // It chose that source because a neighbour was redirected.
+  Relay relay = Relay::None;
   uint8_t redirects = 0;
   PeerId redirected_by = kNoPeer;
   std::shared_ptr<Frontier> frontier;  // May be null.
@@ -84,10 +95,12 @@ struct Placeholder {
   uint8_t rounds = 0;      // How often it has tried all of its route.
   bool gave_way = false;   // To a cycle of waits, in this round.
   bool is_let_go = false;  // Only recipes reached it, and no packet has named it since.
-  bool is_wanted = false;
+  Interest interest = Interest::None;
   bool is_entered = false;  // By a task of this node.
-  bool is_demanded = false;
 
+  [[nodiscard]] bool is_wanted() const { return interest != Interest::None; }
+  [[nodiscard]] bool is_demanded() const { return interest == Interest::Demanded; }
+  [[nodiscard]] bool is_relayed() const { return relay != Relay::None; }
   [[nodiscard]] bool is_common() const { return role == Role::Constant || (frontier && frontier->is_common); }
   // Whether its source is known to have it evaluated.
   [[nodiscard]] bool is_ready() const { return role == Role::Value && !is_lazy; }
@@ -101,7 +114,7 @@ struct Placeholder {
   // Where other nodes may be sent for it, or kNoPeer. A relay has only this node's needs in mind.
   [[nodiscard]] PeerId public_source() const {
     if ((role != Role::Value && role != Role::Loan) || failures > 0) return kNoPeer;
-    return is_relayed ? redirected_by : source;
+    return is_relayed() ? redirected_by : source;
   }
   [[nodiscard]] Value route() const { return remote.pointer(0); }
 };
