@@ -111,3 +111,10 @@ would change every partial function below it and all that depends on them. Messa
   found by repeating over all of them, which was quadratic on a chain of types: 900 took 1.1 s, and 9,000 did not end in
   30 s. With a work list, 9,000 take 0.8 s. Still quadratic is the width of one record, since each selector matches all the
   fields: 300 fields take 0.1 s, and 3,000 take 3.7 s.
+
+## Existential types and `coerce`
+
+Each match of an existential constructor opens a level of its own, which closes with its guard or clause. One level for the whole clause is simpler, but
+lets a `where` binding use a dictionary that only one guard has unpacked. `coerce` ignores roles: with no type families, any two types that differ only in
+visible newtypes are laid out alike, so a wrong use can disorder a map but not the heap. Of 900 mutants of the test programs for these and the other
+new extensions, 622 were refused and the rest ran; none crashed the compiler or the runtime.

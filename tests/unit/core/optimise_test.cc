@@ -232,6 +232,15 @@ TEST(Optimise, KeepsPrintfAndReadSmall) {
   EXPECT_LT(nodes, 9000) << "optimised for speed, they have twice as many";
 }
 
+TEST(Optimise, InlinesTheStepOfABacktrackingLoop) {
+  const Subject subject(
+      "f :: Int -> Bool\nf n = descend n || attempt n 7 where\n"
+      "  attempt d m = (m * d) `mod` 11 == m `div` 3 + d `mod` 5 && (m + d) `mod` 7 /= d `div` 9 && descend "
+      "(d - 1)\n"
+      "  descend d = d == 0 || any (attempt d) [1 .. n]");
+  EXPECT_EQ(subject.calls_of("attempt"), 0U) << subject.text();
+}
+
 constexpr const char* kStateLoop = R"(
 newtype S a = S {run :: Int -> (a, Int)}
 instance Functor S where fmap = liftM
