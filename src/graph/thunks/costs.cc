@@ -50,7 +50,7 @@ void Costs::add(CodeNumber code, const Samples& samples) {
   for (const CodeNumber leaf : samples.leaves) {
     if (!known.leaves.insert(leaf).second) continue;
     ++family_epoch_;
-    if (codes_[code].is_repeated) mark_repeated(leaf);
+    if (codes_[code].is_repeated) mark_repeated(code);
   }
   ++epoch_;
 }
@@ -70,7 +70,8 @@ bool Costs::vouch(CodeNumber code) {
 
 void Costs::mark_repeated(CodeNumber number) {
   codes_[number].is_repeated = true;
-  for (const CodeNumber member : descendants(number)) codes_[member].is_repeated = true;
+  for (const CodeNumber member : descendants(number))
+    codes_[member].is_repeated = codes_[member].is_grown = true;
 }
 
 const std::vector<CodeNumber>& Costs::descendants(CodeNumber number) {
@@ -113,6 +114,7 @@ void Costs::judge(CodeNumber number) {
                                      .is_told = is_told(own),
                                      .is_spark = code.is_spark,
                                      .elapsed = own.runs > 0 ? own.elapsed / own.runs : cheap()};
+  code.is_pooled = code.is_vouched && verdict.is_told && !code.is_grown;
   const auto include = [&](const Code& member, Part part) {
     // Until this node knows better, it takes the word of the one that sent a copy.
     if (!is_enough(member.samples) && member.is_repeated) return;

@@ -1,5 +1,5 @@
-// What the samples say of each thunk code. Evaluators call cheap(), add() and is_repeated(); the rest is the
-// loop's.
+// What the samples say of each thunk code. Evaluators call cheap(), add(), is_repeated() and is_pooled(); the
+// rest is the loop's.
 //
 // Note [Cheap thunks]
 // An evaluation *costs* its own time and that of the thunks which it makes and forces itself. It *leaves* the
@@ -79,6 +79,8 @@ class Costs {
   }
   // Whether it is in the family of a copy that has come here, so that other nodes may evaluate the same.
   [[nodiscard]] bool is_repeated(CodeNumber code) const { return codes_[code].is_repeated; }
+  // Whether its thunks come as copies and their values are passed on, so that few are really repeated.
+  [[nodiscard]] bool is_pooled(CodeNumber code) const { return codes_[code].is_pooled; }
   [[nodiscard]] bool has_repeated() const { return has_repeated_; }
 
  private:
@@ -89,6 +91,8 @@ class Costs {
   struct Code {
     Samples samples;
     std::atomic<bool> is_repeated = false;
+    std::atomic<bool> is_pooled = false;
+    bool is_grown = false;  // Below some copy.
     bool is_vouched = false;
     bool is_spark = false;
 

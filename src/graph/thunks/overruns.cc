@@ -35,17 +35,19 @@ Overruns::Overruns(Tables& tables) : tables_(tables) {
 
 Overruns::~Overruns() { tables_.heap.remove_roots(this); }
 
-bool Overruns::is_repeated(uint32_t return_address) const {
+std::optional<CodeNumber> Overruns::repeated_code(uint32_t return_address) const {
   const auto after = std::ranges::upper_bound(starts_, std::pair(return_address, CodeNumber{0}));
-  return after != starts_.begin() && tables_.costs.is_repeated(after[-1].second);
+  if (after == starts_.begin() || !tables_.costs.is_repeated(after[-1].second)) return std::nullopt;
+  return after[-1].second;
 }
 
 void Overruns::look(machine::TaskId task, Duration worked) {
   if (!tables_.costs.has_repeated()) return;
   tables_.machine.task(task).stack.for_each_thunk(kMostFrames, [&](Value thunk, uint32_t return_address) {
-    if (!is_repeated(return_address)) return true;
+    const std::optional<CodeNumber> code = repeated_code(return_address);
+    if (!code) return true;
     const std::scoped_lock lock(mutex_);
-    blamed_ += worked;
+    if (!tables_.costs.is_pooled(*code)) blamed_ += worked;
     std::erase_if(suspects_, [](const Suspect& suspect) { return !blackhole_header(suspect.thunk); });
     auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
     if (found == suspects_.end()) {

@@ -44,7 +44,7 @@ class Overruns : private heap::Roots {
   };
 
   void look(machine::TaskId task, Duration worked);
-  [[nodiscard]] bool is_repeated(uint32_t return_address) const;
+  [[nodiscard]] std::optional<CodeNumber> repeated_code(uint32_t return_address) const;
   // Both put off the suspect's `due` if they do not stop it.
   void try_to_stop(Suspect& suspect);
   std::optional<Name> search(Suspect& suspect);
