@@ -77,3 +77,13 @@ bandwidth. The rule now compares the shortest of four stops with what the larger
 
 A cap of 8 MiB would come near the aim for resident memory, and cost about a tenth where nurseries grow (`visited` 3.06 s against 2.66, `cayley`
 0.30 against 0.26). Time is what users wait for, so the cap is 16.
+
+## What is not settled
+
+I tried letting the old space grow by 2.5 times the live data, never leaving fresh chunks in place, smaller survivor spaces, and 4 or 16 lanes.
+None moved `probe` or `memotrie` by more than 7%, so leaving chunks in place costs them no locality. On `visited` the host was taking processors
+away at the time, and two runs of one setting gave 4.1 and 5.6 s, so that comparison says nothing. It does show a weakness: yielding helps when
+this kernel shares out the cores, but a host that stops a virtual processor stops every thread at the next collection.
+
+Beside a large live heap, dead old thunks still have streams promoted. A middle generation would need a barrier for old values too, and a
+way to keep weak tasks whose blackholes it does not trace. I did not build it.
