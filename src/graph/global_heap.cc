@@ -355,9 +355,12 @@ const Counters& GlobalHeap::counters() const { return parts_->tables.counters; }
 
 size_t GlobalHeap::table_bytes() const {
   const Tables& tables = parts_->tables;
-  return tables.directory.bytes() + tables.ranges.bytes() + parts_->segments.bytes() +
-         (tables.placeholders.size() + tables.copies.size()) * sizeof(Placeholder) +
-         tables.thunks.size() * sizeof(ThunkCopies::Copy);
+  const size_t bytes = tables.directory.bytes() + tables.ranges.bytes() + parts_->segments.bytes() +
+                       (tables.placeholders.size() + tables.copies.size()) * sizeof(Placeholder) +
+                       tables.thunks.size() * sizeof(ThunkCopies::Copy);
+  // Even tables that are nearly empty take their first blocks.
+  constexpr size_t kFixedBytes = size_t{1} << 20;
+  return bytes - std::min(bytes, kFixedBytes);
 }
 
 Sizes GlobalHeap::sizes() const {

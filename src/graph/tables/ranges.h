@@ -90,6 +90,7 @@ class Ranges {
       return true;
     });
     recent_ = recent_by_id_ = nullptr;
+    if (all_.empty()) clear_index();
     return dropped;
   }
   [[nodiscard]] size_t bytes() const { return closed_objects_ * sizeof(Value) + index_.bytes(); }
