@@ -75,7 +75,8 @@ void Packer::number_packet(bool has_addresses) {
   result_.is_bulk = !result_.has_loans && (result_.bytes.size() >= kLargePacketBytes || follows_bulk);
   if (!result_.is_bulk) brought_.clear();
   if (has_addresses)
-    result_.number = tables_.holds.add_packet(plan_.reader, std::exchange(known_, {}), brought_);
+    result_.number = tables_.holds.add_packet(plan_.reader, std::exchange(known_, {}),
+                                              std::exchange(known_thunks_, {}), brought_);
   brought_.clear();
 }
 
@@ -309,6 +310,11 @@ bool Packer::try_lazy_array(Value array, Entry entry) {
 }
 
 void Packer::put_known(Value value, Entry entry) {
+  // Keeping a thunk would not keep its entry, if its value turns out to be an immediate.
+  if (!tables_.directory.has(entry, Flag::Copy)) {
+    tables_.holds.add(kSelf, entry);
+    known_thunks_.push_back(tables_.directory.address(entry));
+  }
   known_.push_back(value);
   names_bulk_ = names_bulk_ || tables_.holds.is_coming_in_bulk(plan_.reader, entry);
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);

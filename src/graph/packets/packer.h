@@ -129,6 +129,7 @@ class Packer {
   Copier copier_{writer_, walk_, listing_};
   std::vector<Id> loans_;
   std::vector<Value> known_;
+  std::vector<Address> known_thunks_;
   size_t cuts_ = 0;  // Evaluated objects that found no room, outside large arrays.
   std::array<Value, 16> last_variables_;
   std::vector<Entry> brought_;

@@ -28,8 +28,7 @@ void Holds::release_all(PeerId peer) {
   for (const auto& [holder, entry] : directory_.holds()) {
     if (holder == peer) drop(peer, entry);
   }
-  in_flight_.erase(in_flight_.lower_bound({peer, 0}), in_flight_.lower_bound({peer + 1, 0}));
-  bulk_in_flight_.erase(bulk_in_flight_.lower_bound({peer, 0}), bulk_in_flight_.lower_bound({peer + 1, 0}));
+  while (has_packets_in_flight(peer)) acknowledge(peer, in_flight_.lower_bound({peer, 0})->first.second);
 }
 
 void Holds::drop_some(uint64_t seed, uint32_t one_in) {
@@ -83,16 +82,19 @@ void Holds::trace_undoubted(heap::Collector& collector) {
   }
 }
 
-uint64_t Holds::add_packet(PeerId peer, std::vector<Value> known, std::vector<Entry> bulk) {
+uint64_t Holds::add_packet(PeerId peer, std::vector<Value> known, std::vector<Address> pinned,
+                           std::vector<Entry> bulk) {
   if (peer >= last_packets_.size()) last_packets_.resize(peer + 1);
-  in_flight_[{peer, ++last_packets_[peer]}].known = std::move(known);
+  in_flight_[{peer, ++last_packets_[peer]}] = {std::move(known), std::move(pinned)};
   std::ranges::sort(bulk);
   if (!bulk.empty()) bulk_in_flight_[{peer, last_packets_[peer]}] = std::move(bulk);
   return last_packets_[peer];
 }
 
 void Holds::acknowledge(PeerId peer, uint64_t packet) {
-  in_flight_.erase({peer, packet});
+  if (const auto ended = in_flight_.extract({peer, packet})) {
+    for (const Address address : ended.mapped().pinned) release(kSelf, address);
+  }
   bulk_in_flight_.erase({peer, packet});
 }
 

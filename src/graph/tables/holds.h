@@ -42,8 +42,10 @@ class Holds {
   size_t end_doubts(bool drops);
   void trace_undoubted(heap::Collector& collector);
 
-  // Returns the packet's number, which is not 0. `bulk` is what it brings, if it may be overtaken.
-  uint64_t add_packet(PeerId peer, std::vector<Value> known, std::vector<Entry> bulk);
+  // Returns the packet's number, which is not 0. `bulk` is what it brings, if it may be overtaken. This node
+  // holds each of `pinned`, until the packet is acknowledged.
+  uint64_t add_packet(PeerId peer, std::vector<Value> known, std::vector<Address> pinned,
+                      std::vector<Entry> bulk);
   // The objects that a reader may yet ask to hold.
   [[nodiscard]] absl::flat_hash_set<uint64_t> known_in_flight() const;
   // Among those up to the number `last`.
@@ -58,6 +60,7 @@ class Holds {
  private:
   struct InFlight {
     std::vector<Value> known;
+    std::vector<Address> pinned;
     bool is_young = true;
     bool is_doubted = false;
   };
