@@ -263,7 +263,8 @@ std::optional<Sparks::Taken> Scheduler::find_spark(const Rank* before, const Bac
     // Steals from one queue come one after another, so a short list ends soonest if all its steals take as
     // long as one batch.
     const double steals_each = seconds(kStealTime) / std::max(seconds(*each), 1e-9);
-    const auto least = static_cast<size_t>(std::sqrt(static_cast<double>(group.size()) * steals_each) + 0.5);
+    const auto least =
+        static_cast<size_t>(std::lround(std::sqrt(static_cast<double>(group.size()) * steals_each)));
     const size_t share = group.size() / std::max<size_t>(idle_.load(std::memory_order_relaxed) + 1, 2);
     return std::min(
         {static_cast<size_t>(kStolenTime / std::max(*each, 1ns)), std::max(share, least), kMaxStolenSparks});
