@@ -201,6 +201,11 @@ inline void Ahead::visit(Value value) {
   const size_t first = plan_.order == Order::Spine ? count - 1 : 0;
   if (is_markable && first == 0) set_mark(value, Mark::Surveyed);
   bytes_ += first;
+  // The sampler must get to see an array's thunks, however many values come before them.
+  if (is_root && tables_.arrays.is_unjudged(value))
+    limit_bytes_ += std::ranges::find_if(value.pointers(),
+                                         [](Value element) { return !follow(element).is_evaluated(); }) -
+                    value.pointers().begin();
   walk_.push(value, first, count, is_root ? 0 : nesting_);
 }
 

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kWholeResultBytes = 2048;
 constexpr int kLazyPackets = 16;
 constexpr Duration kStepTime = 1ms;
+constexpr Duration kPostponement = 2ms;
+constexpr int kMostPostponements = 4;
 // Looking at every borrowed spark after each of them would be quadratic.
 constexpr size_t kAlwaysPolled = 16;
 constexpr Duration kPollTimePerSpark = 1us;
@@ -133,6 +135,9 @@ Time Demands::poll(Time now) {
 }
 
 Time Demands::step(Time now) {
+  if (now >= postponed_until_) {
+    for (const Id id : std::exchange(postponed_, {})) on_woken(id);
+  }
   const Time next_poll = poll(now);
   bool has_run_tasks = false;
   for (size_t count = ready_.size(); count > 0; --count) {
@@ -150,7 +155,7 @@ Time Demands::step(Time now) {
   }
   // Those tasks may have entered a thunk that is polled.
   const Time next = has_run_tasks ? std::min(next_poll, poll(now)) : next_poll;
-  return ready_.empty() ? next : now;
+  return ready_.empty() ? std::min(next, postponed_.empty() ? kNever : postponed_until_) : now;
 }
 
 bool Demands::advance(Id id) {
@@ -217,7 +222,20 @@ bool Demands::answer(Id id, Value value) {
     demand.ahead = std::make_unique<Ahead>(tables_, demand.plan, value, std::move(demand.fetch.extras));
     if (!demand.ahead->run()) return false;
   }
-  reply(id, demand.value.get(), Plan::Roots::Values);
+  if (!awaits_verdict(id)) reply(id, demand.value.get(), Plan::Roots::Values);
+  return true;
+}
+
+// An array's elements may have been waiting for this node's tasks, which will soon give samples of their own.
+bool Demands::awaits_verdict(Id id) {
+  Demand& demand = demands_[id];
+  if (demand.is_spark || demand.peer == kSelf || demand.postponements == kMostPostponements ||
+      !tables_.arrays.is_unjudged(demand.value.get()))
+    return false;
+  if (demand.postponements++ == 0) tables_.sampler.renew_credit();
+  demand.stage = Stage::Postponed;
+  if (postponed_.empty()) postponed_until_ = tables_.host.now() + kPostponement;
+  postponed_.push_back(id);
   return true;
 }
 

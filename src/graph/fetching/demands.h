@@ -53,9 +53,10 @@ class Demands {
 
  private:
   enum class Stage : uint8_t {
-    Ready,    // In ready_.
-    Polled,   // On a thunk, which cannot be watched.
-    Watched,  // On a blackhole or a placeholder.
+    Ready,      // In ready_.
+    Polled,     // On a thunk, which cannot be watched.
+    Watched,    // On a blackhole or a placeholder.
+    Postponed,  // Until a lazy array has been judged.
   };
 
   struct Demand {
@@ -65,6 +66,7 @@ class Demands {
     bool is_spark = false;
     Stage stage = Stage::Ready;
     bool was_tried = false;  // The thunk that it is at has had its chance to be cheap.
+    int postponements = 0;
     Plan plan;
     uint64_t last_packet = 0;  // To the asker, when the plan was made.
     std::unique_ptr<Ahead> ahead;
@@ -83,6 +85,7 @@ class Demands {
   bool advance(Id id);
   bool answer(Id id, Value value);
 
+  bool awaits_verdict(Id id);
   Value walk_path(Demand& demand);
   [[nodiscard]] bool should_copy(const Demand& demand, Value value) const;
   [[nodiscard]] bool should_lend(const Demand& demand, Value thunk) const;
@@ -98,6 +101,8 @@ class Demands {
   std::vector<Id> polled_sparks_;  // Nobody is in a hurry for these.
   std::vector<Id> polled_;
   Time poll_at_{};
+  std::vector<Id> postponed_;
+  Time postponed_until_{};
   int lazy_packets_ = 0;  // For so many more packets, it is worth looking ahead for thunks.
   // A constant's code runs once, so only a slow one before it can tell that it is worth lending.
   bool lends_constants_ = tables_.options.self != tables_.options.root;

@@ -185,6 +185,11 @@ bool LazyArrays::is_lazy(Value object, PeerId reader) {
          });
 }
 
+bool LazyArrays::is_unjudged(Value object) {
+  return find_thunk(object, [&](Header header) { return !verdict_on(tables_, header).is_judged; })
+      .has_value();
+}
+
 std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
   const Value array = tables_.directory.value(entry);
   const std::optional<Header> code =

@@ -46,6 +46,8 @@ class LazyArrays {
   // Whether it is a large array whose thunks are cheap, or may turn out to be. It should go only to whoever
   // asks for it, once they have been judged.
   bool is_lazy(Value object, PeerId reader);
+  // Whether it is a large array with thunks of which too little is known.
+  bool is_unjudged(Value object);
   // Gives nothing if it is no array of thunks that the reader may copy. The bytes last until the next call.
   std::optional<Image> send(Entry entry, PeerId reader);
   // Fills the new `array`, once its packet has been read. It is dropped unless it is what `address` stands
