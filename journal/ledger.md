@@ -66,4 +66,6 @@ Sparks do not follow their data by measured bytes, since a reference does not sa
 ## Stragglers
 
 A lender cannot tell a slow node from a long spark, but the borrower can: it compares the processor time that it gets with what it wants. So it reports, and an idle lender that is far faster takes its sparks back.
-A node whose processor is itself slow is not noticed. This has been tested only in the simulator.
+A node whose processor is itself slow is not noticed.
+
+With one of four real nodes stopped for 190 ms in every 200, `queens 15 1` took 19.4 and 20.4 s with one repair, against 12.6 and 13.1 s. At that pace one of its leaves would take about a minute.
