@@ -142,12 +142,12 @@ cells kind n isHot = sum (parMap rseq reader [1 .. 12])
 
 -- | Sparks return cheap thunks over data that stays with them, and main evaluates those long after.
 distant :: Int
-distant = foldr pseq (work 6000 (length rows) `pseq` sum (map sum rows)) rows
+distant = foldr pseq (work 20000 (sum (map length rows)) `pseq` sum (map sum rows)) rows
   where
     rows = parMap rseq row [1 .. 8]
     row i = let known = Map.fromList [(k, work 2 (i + k)) | k <- [1 .. 600]]
-                picks = [known Map.! (14 * k) + 1 | k <- [1 .. 40]]
-             in sum known `pseq` sum (take 12 picks) `pseq` length picks `pseq` picks
+                picks = [work 10 (known Map.! (14 * k)) | k <- [1 .. 40]]
+             in sum known `pseq` sum (take 12 picks) `pseq` length picks `pseq` drop 12 picks
 
 -- | One code is cheap many times, and then expensive and needed by every spark.
 late :: Int
