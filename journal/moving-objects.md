@@ -34,6 +34,8 @@ now 5% of `prover-check`.
 
 ## Dense graphs
 
+[Segments](segments.md) have since replaced this rule.
+
 `dag` has a DAG of 21 MB and a ring with random chords of 13 MB, and each node reads all of both.
 
 | Design | Seconds | Round trips | MB sent | Where |

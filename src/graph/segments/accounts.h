@@ -6,7 +6,8 @@
 // same family: the results of one code, or the inputs of loans. So waits cost a bounded share of what the
 // data does, and data that is never read costs a bounded multiple of the waits.
 //
-// The first waits earn little, so that a look-up or two stay cheap.
+// A reader that comes to what was bought unasked earns too, which a few tripwires in each segment show. The
+// first waits earn little, so that a look-up or two stay cheap.
 #pragma once
 
 #include <cstdint>

@@ -1,11 +1,13 @@
 // The receiving side of Note [Segments]: asks for segments, and unpacks them. Not thread-safe.
 //
-//              ask               chunk                end, and all is unpacked
-//     idle ---------> asked -------------> arriving --------------------------> idle, or asked while credit
-//     lasts
-//                      | ^                    |
-//                relay '-' it has none,       '-- it breaks off, or the sender is lost: dropped
-//                          or is lost
+// A request has an intake for its new segment, and one for each that the source offers:
+//
+//     ask or offer            chunk              end, and all is unpacked
+//     ------------> waiting --------> arriving --------------------------> finished
+//                     ^   '---------------'-- it breaks off, or the sender is lost
+//                     |                       |
+//                     '-- it was a relay: ----'-- otherwise: dropped
+//                         join at the source
 //
 // There is one request at a time for each account. Meanwhile the account's placeholders are not fetched,
 // since the segment probably brings them. Those that it does not are fetched afterwards.

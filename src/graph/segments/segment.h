@@ -13,8 +13,8 @@
 //
 //     reader                 source                    an earlier reader
 //       |---- ask: roots ----->|
-//       |<--- chunks, end -----|   it seals a segment, or has one that holds a root
-//       |<--- relay -----------|   or, if that has readers enough:
+//       |<--- chunks, end -----|   of a new segment, for the roots that no offer covers
+//       |<--- offer -----------|   of those that hold much of what the roots reach. It sends them itself, or:
 //       |---- join ------------------------------------->|
 //       |<--- chunks, end -------------------------------|
 //       |---- holds, done ------------------------------>|   and "done" to the source
