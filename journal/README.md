@@ -41,3 +41,19 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Assumptions](assumptions.md) | What the code believes of OpenSSL, SQLite, LLVM, GMP and Linux, and the eight beliefs that were wrong |
 | [Hardening](hardening.md) | What fuzzing and following the manual found |
 | [Baseline](baseline.md) | The commit that later ones are measured against, and what the measurements taught |
+| [Thunks between threads](thunks-between-threads.md) | Claiming without a locked instruction, asking the owner to wake, and pausing in a convoy |
+| [Parallel collector](parallel-collector.md) | Stopping together, leaving dense chunks in place, and the size of shared nurseries |
+| [A node's threads](node-threads.md) | The loop stops the evaluators for protocol work, and three rivals that were no faster |
+| [Sparks on threads](sparks-on-threads.md) | An ordered queue for each thread, an allowance for sparks that do not pay, and the long tail |
+| [Segments](segments.md) | Large evaluated data is packed once, and bought with waits |
+| [Cheap thunks](cheap-thunks.md) | Copying by sampled cost, and stopping a copy that proves expensive |
+| [Whether spreading pays](ledger.md) | One ledger at the root, and why started sparks are not taken back |
+| [A shared bound](shared-bound.md) | Flat reports, and two searches in growing rounds |
+| [Mutable state](mutable-state.md) | Why `runST` is safe under lending, copying and loss |
+| [Hidden invariants](hidden-invariants.md) | Work that GHC happens to do once |
+| [Conformance](conformance.md) | Each library name's fixity, type and laziness is held to GHC's |
+| [Files, the log and exit](program-edges.md) | Files travel in the input, and the log with the counters |
+| [Revocations and deletions](taking-back.md) | To admit a user or show a job needs a certain read |
+| [Pins and clocks](pins-and-clocks.md) | A pin fixes its imports, and a majority's clocks judge an age |
+| [Full disks](full-disks.md) | Merging without room, and a ballast file |
+| [The queue](queue.md) | Admitting jobs by their measured width and memory |

@@ -71,3 +71,8 @@ link of 0.3 ms had promised far more. The real link measured 2 ms and 120 MB/s. 
 root got a ledger.
 
 Waiting for data dominated every search that shares a table: `syndrome` got 18 MB a node at 2 MB/s, since each wait bought too little.
+
+After that tuning, eight searches that nobody had seen ran at 0.68 times one machine's speed on eight: `rules` 1.09, `boggle` 1.91,
+`extensions` under 0.13, `steiner` 0.60, `hanoi` 0.84, `wilf` 1.08, `orchard` 0.67, `parsimony` 0.45. One machine of four threads needs
+only 1 to 4 s for each. The ledger does not give the bound that it was built for, because a started spark cannot be taken back
+without a second evaluation. The next design to try is a borrower that abandons a spark in which it has mostly waited.
