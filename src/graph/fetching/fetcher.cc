@@ -47,8 +47,11 @@ void Fetcher::want(Value remote, bool demanded) {
   note_miss(tables_.placeholders, *record);
   const std::vector<Placeholder*> followers = scattered_followers(tables_.placeholders, *record);
   for (Placeholder* follower : followers) fetch_ahead(follower, false);
-  const bool is_scan = (record->wish.goes_on && record->wish.budget_bytes >= kLargePacketBytes) ||
-                       record->wish.order == Order::Spine;
+  // A scan grows by itself. A small one may only be the first branch of many.
+  const Wish& wish = record->wish;
+  const bool is_scan =
+      wish.order == Order::Spine ||
+      (wish.goes_on && (wish.budget_bytes >= kLargePacketBytes || record->frontier->members.size() == 1));
   if (record->asked == kNoPeer && (is_scan || !intakes_.defers(*record, is_new))) ask(*record);
 }
 
