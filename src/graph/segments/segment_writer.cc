@@ -267,7 +267,7 @@ void SegmentWriter::put_next() {
     const bool can_lack = !segment_.is_common || kKnownShare * segment_.exit_cost() <= spent_bytes();
     if (!plan_.resends &&
         (address.origin == plan_.reader || (can_lack && directory.is_reader(entry, plan_.reader))))
-      return put_reference(entry, op::kHere, false);
+      return put_reference(entry, op::kKnown, false);
     if (directory.has(entry, Flag::Pinned)) {
       writer_.put_address(address);
       writer_.put_reference(op::kNamed);
@@ -281,7 +281,8 @@ bool SegmentWriter::put_mention(Value object) {
   const bool has_marks = can_mark(object);
   if (has_marks && !has_mark(object.header(), Mark::Sealed)) return false;
   const Ranges::Found earlier = has_marks ? tables_.ranges.find_last(object) : Ranges::Found{};
-  if (const Ranges::Found known = tables_.ranges.find_at(earlier, plan_.reader)) {
+  if (const Ranges::Found known =
+          plan_.resends ? Ranges::Found{} : tables_.ranges.find_at(earlier, plan_.reader)) {
     segment_.add_base(*known.range);
     writer_.put_address(known.address());
     writer_.put_reference(op::kKnown);

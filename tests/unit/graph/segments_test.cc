@@ -152,6 +152,23 @@ TEST(Segments, AReaderThatHasDroppedOneGetsItAgain) {
   EXPECT_EQ(counters(heaps[1]).repairs, 0);
 }
 
+TEST(Segments, AListThatItsReaderHasDroppedComesAgainInFewWaits) {
+  constexpr int64_t kCells = 200'000;
+  Heaps heaps(2);
+  const Value list = heaps[0].list(kCells);
+  const heap::Handle original = heaps[0].keep(heaps[0].pair(list, list));
+  for (int round = 0; round < 3; ++round) {
+    const uint64_t before = counters(heaps[1]).fetch_round_trips;
+    {
+      const auto shared = heaps.share(0, 1, original.get());
+      ASSERT_EQ(read_list(heaps[1], heaps[1].force(shared.value.get()).pointer(1)), kCells);
+    }
+    EXPECT_LT(counters(heaps[1]).fetch_round_trips - before, 60);
+    heaps[1].graph.shed();
+    heaps.collect_everywhere();
+  }
+}
+
 TEST(Segments, CollectionsMayComeBetweenChunks) {
   Heaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
@@ -186,7 +203,8 @@ TEST(Segments, DamageIsAnErrorAndNeverACrash) {
   for (int round = 0; round < 400; ++round) {
     std::string damaged = chunk;
     for (int i = 0; i < 2; ++i)
-      damaged[random() % (round % 4 < 2 ? 40 : 400)] = static_cast<char>(round % 2 == 0 ? random() : random() % 24);
+      damaged[random() % (round % 4 < 2 ? 40 : 400)] =
+          static_cast<char>(round % 2 == 0 ? random() : random() % 24);
     AwaitedSegment awaited;
     try {
       awaited.deliver_first(damaged);
