@@ -54,6 +54,9 @@ object, and a sweep at each major collection: 2% of the processor time on `versi
   needs a quarter, by an estimate that follows the greatest numbers down.
 - **Earning less when few samples are entered.** A random prober enters them late, so its segments stayed at 40 kB.
 - **Earning less for waits that overlap.** `prover-check` made more waits, and bought as much.
+- **Trusting what a reader was once sent.** Nodes of `predictor` dropped its long list while the root rested, and got it again a landmark at a time:
+  22,000 waits for 11 MB on eight machines. A scan of what was dropped now stays one, and takes about 100 waits a reader on four local nodes.
+- **Prefetching while a dense graph unwinds.** It gained nothing on `dag`, whose ring takes about a microsecond an object to pack.
 - **A hash table for the numbers of a packet's objects**, once headers could no longer hold them: 12% of `listing`. A table by address took its place.
 
 ## Not solved

@@ -287,6 +287,11 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
         tables_.placeholders.find(asked.wish.goes_on ? frontier.members.front() : frontier.spine);
     if (next != nullptr) reply.next = next->remote;
   }
+  // What follows something that was dropped has been too, though the source has only now named it.
+  for (const Id member : asked.was_dropped&& asked.wish.goes_on ? frontier.members : std::vector<Id>()) {
+    Placeholder* record = tables_.placeholders.find(member);
+    if (record != nullptr && record->source == from && record->is_ready()) record->was_dropped = true;
+  }
   // A relay knows what it has sent, and no other node does.
   for (const Id member : asked.is_relayed() ? frontier.members : std::vector<Id>()) {
     Placeholder* record = tables_.placeholders.find(member);

@@ -153,15 +153,23 @@ TEST(Segments, AReaderThatHasDroppedOneGetsItAgain) {
 }
 
 TEST(Segments, AListThatItsReaderHasDroppedComesAgainInFewWaits) {
-  constexpr int64_t kCells = 200'000;
+  constexpr int64_t kCells = 100'000;
   Heaps heaps(2);
-  const Value list = heaps[0].list(kCells);
-  const heap::Handle original = heaps[0].keep(heaps[0].pair(list, list));
+  Value list = Value::nullary(0);
+  for (int64_t cell = 0; cell < kCells; ++cell)
+    list = heaps[0].pair(heaps[0].pair(Value::small_word(cell), {}), list);
+  const heap::Handle original = heaps[0].keep(list);
   for (int round = 0; round < 3; ++round) {
     const uint64_t before = counters(heaps[1]).fetch_round_trips;
     {
       const auto shared = heaps.share(0, 1, original.get());
-      ASSERT_EQ(read_list(heaps[1], heaps[1].force(shared.value.get()).pointer(1)), kCells);
+      int64_t cells = 0;
+      for (Value cell = heaps[1].force(shared.value.get()); !cell.is_immediate(); ++cells) {
+        const heap::Handle rest = heaps[1].keep(cell.pointer(1));
+        heaps[1].force(cell.pointer(0));
+        cell = heaps[1].force(rest.get());
+      }
+      ASSERT_EQ(cells, kCells);
     }
     EXPECT_LT(counters(heaps[1]).fetch_round_trips - before, 60);
     heaps[1].graph.shed();
