@@ -49,7 +49,8 @@ def processor_seconds(pid: int) -> float:
 def traced_main(folder: Path) -> Path:
     """The workload, with a line in the job's log for each real entry of the thunk."""
     source = MAIN.read_text().replace("import System", "import Debug.Trace (trace)\nimport System")
-    (folder / "Main.hs").write_text(source.replace("fingerprints effort = ", f'fingerprints effort = trace "{ENTRY}" $ '))
+    traced = source.replace("fingerprints effort = ", f'fingerprints effort = trace "{ENTRY}" $ ')
+    (folder / "Main.hs").write_text(traced)
     return folder / "Main.hs"
 
 
