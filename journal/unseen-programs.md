@@ -72,7 +72,7 @@ What came of these, and of the workloads that were added meanwhile, is in [the o
 
 ## By someone who had not read the manual
 
-Once `ST`, `mtl` and the everyday extensions were in, a separate model session was told only to write eight searches with
+Once `ST`, `mtl` and the everyday extensions were in, a model that had not read the manual was told only to write eight searches with
 `base`, `containers`, `array`, `mtl`, `deepseq` and `parallel`. They are the set `blind`. **Seven of the eight ran at the first
 try**, each with GHC's output. Alphametic imported `Data.Containers.ListUtils`, which did not exist.
 
