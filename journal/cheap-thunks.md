@@ -53,6 +53,15 @@ also the placeholder's recipe. That took one more number in each frame: 0.6% of 
 - **Two wrong answers**, both found by the simulator within minutes of its new shapes. A request by path could be lent a thunk on the way to the one that it
   named. And an evicted value could go by the address of a thunk that only reads it, so that a copy of the thunk needed itself.
 
+## What is still slow
+
+- **Late readers of a growing tree.** With several threads, a home evaluates much of a trie before others arrive. They then fetch it, though growing it again would be
+  quicker: 31 MB for `multiplier 12000 32 20 1` on 16 nodes of 4 threads under `predict`, against 2 MB for a larger run on 32 nodes of one. `kalah` is alike. Sending the
+  original thunk in place of its value would mend it, but is sound only where the thunk does not read that place.
+- **Lazy results on a slow link.** A batch has hundreds of sparks, all written back before a fetch shows what readers want, and `bufferedtext` then waits for each. Evaluating
+  codes under 2 µs without that evidence left the waits as they were.
+- **Tries of expensive values.** `deartrie` runs at about twice one node's speed. Values that grow below a copy could be passed on by a hash of their code and variables. That was not built.
+
 ## Guesses that stay
 
 Copies were meant to replace three guesses about which thunks go with a spark. Single runs, as above:

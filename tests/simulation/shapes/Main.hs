@@ -67,7 +67,7 @@ deferred groups n = sum (parMap rseq group [1 .. groups])
     group g = sum (map sum (concat (parMap rseq (thunks . (+ g)) [1 .. n])))
     thunks i =
       let cells = map (work 2) [i .. i + 200]
-          pick k = work 1200 k `pseq` take 3 (drop (60 * k) cells)
+          pick k = work 8000 k `pseq` take 3 (drop (60 * k) cells)
        in sum cells `pseq` map pick [1 .. 3]
 
 -- | A lent thunk reads a stream, so its recipe has the head of it. The stream is larger than a node's memory.
