@@ -1,13 +1,12 @@
 #!/usr/bin/python3
-"""Draws docs/performance.svg from the two columns of ratios in the table of searches in docs/performance.md."""
+"""Draws docs/performance.svg from the column of ratios in the table of searches in docs/performance.md."""
 
 import math
 from pathlib import Path
 
 DOCS = Path(__file__).resolve().parents[1] / "docs"
 # A column's heading, its legend, and how its marks are drawn.
-SERIES = [("Ratio, 32", "32 nodes against GHC -N32", 'r="5" fill="#1f4fbf"'),
-          ("Ratio, 1", "1 node against sequential GHC", 'r="4" fill="none" stroke="#c55a11" stroke-width="2"')]
+SERIES = [("Ratio", "One node of 32 threads against GHC -N32", 'r="5" fill="#1f4fbf"')]
 TICKS = [0.0625, 0.125, 0.25, 0.5, 1, 2, 4, 8, 16]
 ROW_PIXELS = 15
 TOP_PIXELS = 44
