@@ -55,11 +55,14 @@ size_t MemoryGuard::held_bytes() const {
 
 size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
 
-// Speculation must be stopped before it has passed the limit.
+// Speculation must be stopped before it has passed the limit. Young objects and packets come on top of what
+// this sees, so the steps shorten as the limit nears.
 bool MemoryGuard::has_outgrown(size_t limit_bytes) const {
   const size_t old_bytes = machine_.heap().old_bytes();
+  const size_t live_bytes = machine_.heap().statistics().live_bytes;
+  const size_t room_bytes = limit_bytes - std::min(limit_bytes, live_bytes);
   return old_bytes + held_bytes_ > full_bytes(limit_bytes) &&
-         old_bytes > machine_.heap().statistics().live_bytes + limit_bytes / 8;
+         old_bytes > live_bytes + std::clamp(room_bytes / 8, limit_bytes / 32, limit_bytes / 8);
 }
 
 bool MemoryGuard::is_pressed(size_t limit_bytes) const {
