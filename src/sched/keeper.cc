@@ -237,6 +237,7 @@ bool Keeper::resolve(const Watched& spark) {
   const Value value = unflatten(machine_.heap(), code_, *result);
   thunk.kind() == Kind::Remote ? global_heap_.supply(thunk, value) : machine_.resolve(thunk, value);
   ++results_recalled_;
+  scheduler_.on_recalled();
   return true;
 }
 

@@ -31,12 +31,15 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   const Value goal =
       task.ran.load(std::memory_order_relaxed) == Duration{} ? machine_.task(task.id).value : Value{};
   const bool shows_nodes = has_sleepers_ && now >= next_prompt_look_.load();
-  machine_.set_yields_at_spark(shows_sparks(now) || shows_nodes || ballast_.expects_placement());
+  const bool shows_keeper = task.is_root && root_shows_ > 0;
+  machine_.set_yields_at_spark(shows_sparks(now) || shows_nodes || shows_keeper ||
+                               ballast_.expects_placement());
   // Choosing it was no work.
   if (!std::exchange(self.is_in_batch, false)) now = clock_.read(now);
   const uint64_t created = machine_.sparks().created();
   const Outcome outcome = machine_.run_slice(task.id);
   if (task.is_root) root_sparks_ += machine_.sparks().created() - created;
+  if (shows_keeper && machine_.sparks().created() != created) --root_shows_;
   machine_.set_yields_at_spark(false);
   const Time start = std::exchange(now, clock_.after_work(now, machine_.safe_points_passed()));
   const Duration took = now - start;

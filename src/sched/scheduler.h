@@ -123,6 +123,9 @@ class Scheduler {
   void set_full(bool is_full) { is_full_ = is_full; }
   // From now on every new spark is offered to Listener::recall.
   void set_recovering() { is_recovering_ = true; }
+  // The root does not wait for a recalled spark, so it would enter the next before that had been seen and
+  // looked up. Its next few sparks therefore each end its run.
+  void on_recalled() { root_shows_ = kShowsPerRecall; }
 
   // The job has other nodes.
   void set_has_peers() { has_peers_ = true; }
@@ -171,6 +174,7 @@ class Scheduler {
   [[nodiscard]] bool is_wasteful(Time now) const { return now < wasteful_until_.load(); }
 
  private:
+  static constexpr int kShowsPerRecall = 64;
   static constexpr Duration kWasteMemory = 2s;
 
   // What one evaluator keeps between runs.
@@ -240,6 +244,7 @@ class Scheduler {
   std::atomic<Time> wasteful_until_{};
   std::atomic<bool> is_full_ = false;
   std::atomic<bool> is_recovering_ = false;
+  std::atomic<int> root_shows_ = 0;  // That are left. See on_recalled().
   std::atomic<bool> has_peers_ = false;
   std::atomic<bool> is_lending_ = true;
   std::atomic<bool> has_sleepers_ = false;
