@@ -57,3 +57,4 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Pins and clocks](pins-and-clocks.md) | A pin fixes its imports, and a majority's clocks judge an age |
 | [Full disks](full-disks.md) | Merging without room, and a ballast file |
 | [The queue](queue.md) | Admitting jobs by their measured width and memory |
+| [Later walks](later-walks.md) | Sparks that miss a spread tree, and four cures that failed |
