@@ -111,3 +111,19 @@ too close to the limit to trust.
 
 `docs/faults.md` has the figures. The searches pay 0% to 4%, within the noise. `bigheap` paid 14% and 21% in two series, against a
 target of 3%. That has not been profiled, and no second design has been tried for it.
+
+## Trust starts neutral
+
+With four evaluators a node, the root's death cost `clique` 16 to 34% over 16 seeds (median 23%), against a limit of 30%. A copy could
+outlast its spark's start only once that code had earned trust by getting a name. An idle evaluator enters a spark before it can be named,
+so it seems that none was earned. Now a code is trusted until a copy has been held in vain. The heap's size still bounds what a copy pins.
+
+| Change, each by itself | Cost of the loss, 16 seeds |
+| --- | --- |
+| Trust starts neutral (chosen) | At most 14%; median 10% |
+| Four times as many steps | 14 to 32% |
+| A larger budget for naming: before a loss; after it | 20 to 34%; 16 to 34% |
+| More unnamed sparks; more watched sparks | 16 to 34% each |
+| A first retry after 60 µs | 15 to 32% |
+
+The price: with no fault, 12 seeds take 4.7 to 4.9 s as before, but four take 5.1 to 6.3 s. The cause of those is not known.

@@ -378,7 +378,7 @@ bool Keeper::may_keep(const Unnamed& unnamed) {
   Troubles& troubles = troubles_[unnamed.address];
   if (unnamed.spark.size == Size::kTop && troubles.gathers_until > unnamed.since)
     return troubles.gatherings < kMaxGatherings && has_room();
-  if (troubles.trust <= 0) return false;
+  if (troubles.trust < 0) return false;
   const heap::Heap& heap = machine_.heap();
   if (heap.statistics().live_bytes < std::min(kRoomForCopiesBytes, heap.limit_bytes() / 4)) return true;
   troubles.distrust();

@@ -14,7 +14,7 @@
 //
 // A spark is unnamed while its input is not all there. A copy of it is tried again, and shared data that
 // stands in the way is evaluated or fetched, within bounds. A copy would pin all of a lazy input that its
-// spark unfolds, so it is dropped when the spark starts, unless such sparks have mostly got their names.
+// spark unfolds, so it is dropped when the spark starts, if such copies have been held in vain.
 //
 // In a job of rounds, the root's sparks read the last round's results, parts of which have stayed with their
 // borrowers. The root gathers those, within the same budget, both to keep them and to name their readers.
@@ -91,7 +91,7 @@ class Keeper : private heap::Roots {
 
   // What naming one kind of spark has cost in vain.
   struct Troubles {
-    int trust = 0;  // While it is positive, a copy may outlast the start of its spark.
+    int trust = 0;  // Unless it is negative, a copy may outlast the start of its spark.
     int too_large = 0;
     size_t words_needed = 0;
     Duration pause{};
