@@ -127,3 +127,18 @@ so it seems that none was earned. Now a code is trusted until a copy has been he
 | A first retry after 60 µs | 15 to 32% |
 
 The price: with no fault, 12 seeds take 4.7 to 4.9 s as before, but four take 5.1 to 6.3 s. The cause of those is not known.
+
+## A recalled spark is not taken from its task
+
+Recall used `Machine::detach` to take an entered spark from its task. With trust neutral, `Search.FindsTheSameTourUnderFaults` crashed in
+generated code, at seed 5. Seven processes ran each variant for 32 s, each until its first crash.
+
+| Variant | Crashes | Seeds, about |
+| --- | --- | --- |
+| Trust must be earned | 2 | 1,070 |
+| Trust starts neutral | 5 | 660 |
+| Neutral, and no input is evaluated for a name | 3 | 680 |
+| Neutral, and no spark is taken from its task (chosen) | 0 | 1,180 |
+
+Without it the root's death costs at most 25% in each enabled case of `kept_work_test`, over 8 seeds. The faulty step was not found.
+`c5118ea` has the path, and crashes with `LAZULI_SEARCH_SEEDS=6`. Overruns use `detach` too, so that is the place to look.

@@ -219,21 +219,11 @@ bool Keeper::watch(const Watched& spark) {
   return false;
 }
 
-// An idle evaluator enters a spark long before it can be named.
-bool Keeper::take_from_task(Value thunk) {
-  if (!thunk.header().is_blackhole()) return false;
-  const std::optional<machine::Machine::Detached> rest = machine_.detach(thunk.header().task(), thunk);
-  if (!rest) return false;
-  machine_.set_weak(rest->task, true);
-  scheduler_.tasks().adopt_dormant(rest->task);
-  return true;
-}
-
 bool Keeper::resolve(const Watched& spark) {
   const Value thunk = follow(spark.thunk);
   if (!is_recovering_ || thunk.is_evaluated()) return false;
   const std::optional<std::string_view> result = kept_.find(spark.name);
-  if (!result || !(can_resolve(thunk) || take_from_task(thunk))) return false;
+  if (!result || !can_resolve(thunk)) return false;
   const Value value = unflatten(machine_.heap(), code_, *result);
   thunk.kind() == Kind::Remote ? global_heap_.supply(thunk, value) : machine_.resolve(thunk, value);
   ++results_recalled_;

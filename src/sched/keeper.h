@@ -117,8 +117,6 @@ class Keeper : private heap::Roots {
   // These two return whether they have resolved the thunk.
   bool watch(const Watched& spark);
   bool resolve(const Watched& spark);
-  // Returns whether a thunk under evaluation may now be resolved.
-  bool take_from_task(Value thunk);
   [[nodiscard]] Duration shortest_kept() const;
   // Whether it is worth any trouble to get a name later.
   [[nodiscard]] bool may_wait(Size size) const { return size != Size::kTop || is_recovering_; }
