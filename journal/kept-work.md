@@ -140,5 +140,10 @@ generated code, at seed 5. Seven processes ran each variant for 32 s, each until
 | Neutral, and no input is evaluated for a name | 3 | 680 |
 | Neutral, and no spark is taken from its task (chosen) | 0 | 1,180 |
 
-Without it the root's death costs at most 25% in each enabled case of `kept_work_test`, over 8 seeds. The faulty step was not found.
-`c5118ea` has the path, and crashes with `LAZULI_SEARCH_SEEDS=6`. Overruns use `detach` too, so that is the place to look.
+Without it the root's death costs at most 25% in each enabled case of `kept_work_test`, over 8 seeds.
+
+**The cause** was in `detach`, and removing its caller was a fix at the wrong depth. A task that awaited the verdict of an `Attempt` still
+counted as yielded, so it could be split. The verdict then replaced the thunk that the task was to enter, and was taken for that thunk's
+value. Overruns could do the same. Such a task now has a state of its own, which `detach` refuses. With that alone, and the recall path of
+`c5118ea` put back, about 2,750 seeds had no crash. The path stays out, since the limits are met without it. The first guesses, a stale
+name and a missed write barrier, were wrong.

@@ -85,6 +85,7 @@ void Machine::end_run(Evaluator& self, Task& task) {
   if (kind != Outcome::Kind::Finished && kind != Outcome::Kind::Failed) task.stack.set_aside();
   if (kind == Outcome::Kind::Blocked) task.state.store(Task::State::Blocked, std::memory_order_release);
   if (kind == Outcome::Kind::NeedsInput) task.state.store(Task::State::NeedsInput, std::memory_order_release);
+  if (kind == Outcome::Kind::Attempting) task.state.store(Task::State::Attempting, std::memory_order_release);
   {
     const std::scoped_lock lock(task.lock);
     serve_requests(self);

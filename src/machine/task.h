@@ -44,6 +44,7 @@ struct alignas(64) Task {
     Yielded,     // Or running.
     Blocked,     // On `value`.
     NeedsInput,  // `value.payload()` is the chunk.
+    Attempting,  // Until it runs again. Its verdict replaces `value`, so it cannot be split.
     Failed,      // With `value`. The record stays while any of its blackholes does.
     Abandoned,
   };

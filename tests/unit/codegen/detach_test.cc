@@ -71,5 +71,18 @@ TEST_F(Detach, LeavesATaskWholeThatHasNoFrameForTheThunk) {
   EXPECT_EQ(finish(main_).value, Value::small_word(550'055'010));
 }
 
+// The verdict would be taken for the value of the detached thunk.
+TEST_F(Detach, LeavesATaskWholeThatAwaitsAVerdict) {
+  const code::Executable executable = compile(R"(
+    (def main (\ (u) (let inner (sum (upto 1 10))
+      (let outer (case (Attempt inner 1000) took (_ (add took (I 0)))) (digit outer outer))))))");
+  main_ = machine_.spawn(machine_.heap().allocate(code::Loader::instance().load(executable)));
+  ASSERT_EQ(finish(main_).kind, Outcome::Kind::Attempting);
+
+  ASSERT_FALSE(machine_.detach(main_, thunk(1)));
+  machine_.give_verdict(main_, Value::small_word(7));
+  EXPECT_EQ(finish(main_).value, Value::small_word(77));
+}
+
 }  // namespace
 }  // namespace lazuli::codegen
