@@ -199,13 +199,11 @@ std::string summary(const store::JobStatus& status) {
   const store::Stats& stats = status.stats();
   std::string text = fmt::format("Compiled in {}, ran in {} on {}", format_seconds(stats.compile_seconds()),
                                  format_seconds(stats.run_seconds()), count_of(stats.nodes_used(), "node"));
-  const auto counter = [&](const char* name, double otherwise) {
-    return stats.more().contains(name) ? stats.more().at(name) : otherwise;
-  };
-  if (const double threads = counter("threads_used", 0); threads > static_cast<double>(stats.nodes_used()))
+  if (const double threads = store::counter(stats, "threads_used");
+      threads > static_cast<double>(stats.nodes_used()))
     text += fmt::format(" with {} threads", threads);
   if (stats.run_seconds() >= kShortestRatedSeconds) {
-    const double work_seconds = counter("work_seconds", stats.cpu_seconds());
+    const double work_seconds = store::counter(stats, "work_seconds", stats.cpu_seconds());
     text += fmt::format(": speedup {:.1f} ({} of evaluation)", work_seconds / stats.run_seconds(),
                         format_seconds(work_seconds));
   }

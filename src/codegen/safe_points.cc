@@ -7,8 +7,7 @@
 //  - So does a recursion: before an unknown call, and before a call of this or an earlier procedure of the
 //    group, since every cycle has one of those. A thunk needs none, since allocating it led to one.
 //  - So does the way back from a linear recursion, which may be millions of calls deep: other threads would
-//  wait
-//    for all of it. A path with two recursive calls is left alone, since trees are shallow.
+//    wait for all of it. A path with two recursive calls is left alone, since trees are shallow.
 //  - A return of one Pointer, an update and an unknown call check for themselves, with no frame to describe.
 #include <absl/container/flat_hash_map.h>
 

@@ -315,8 +315,8 @@ void GlobalHeap::shed() {
   parts_->outlets.shed();
   parts_->tables.directory.drop_cache();
   parts_->tables.routes.yield_large();
-  // A fetch could overtake the portion that it asks for.
   parts_->tables.directory.spend_thunks();
+  // A fetch could overtake the portion that it asks for.
   if (!is_depositing()) parts_->tables.copies.evict(parts_->tables.holds.known_in_flight());
   parts_->census.on_eviction();
 }

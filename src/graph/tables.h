@@ -28,6 +28,10 @@ struct Tables {
     if (!std::exchange(sparked.is_sparked, true)) costs.note_spark(sparked.number);
   }
 
+  Placeholder* placeholder_at(Entry entry) {
+    return entry == kNoEntry ? nullptr : placeholders.of(directory.value(entry));
+  }
+
   const Options options;
   machine::Machine& machine;
   Host& host;

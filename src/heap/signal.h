@@ -2,12 +2,11 @@
 // they spin first. Thread-safe.
 #pragma once
 
-#include <immintrin.h>
-
 #include <atomic>
 #include <cstdint>
 #include <thread>
 
+#include "base/spin_lock.h"
 #include "base/time.h"
 
 namespace lazuli::heap {
@@ -20,8 +19,7 @@ class alignas(kCacheLineBytes) Signal {
     // Others wait for it in turn. It soon sleeps, since it would get its core back late if it yielded it.
     Leader,
     // Nobody waits for it. It spins for long, but yields its core to any thread that wants it. Where cores
-    // are
-    // short, threads so lose theirs here, and seldom while they hold up a stop.
+    // are short, threads so lose theirs here, and seldom while they hold up a stop.
     Helper,
   };
 
@@ -35,7 +33,7 @@ class alignas(kCacheLineBytes) Signal {
     const Time end = start + (waiter_ == Waiter::Leader ? kLeaderSpin : kHelperSpin);
     for (Time time = start, yielded = start; time < end; time = now()) {
       for (int spin = 0; spin < kSpinsPerReading; ++spin) {
-        _mm_pause();
+        cpu_relax();
         if (holds()) return;
       }
       if (waiter_ == Waiter::Helper && time - yielded > kYieldInterval) {

@@ -107,7 +107,7 @@ bool Machine::must_stop(const Evaluator& self) const {
 
 void Machine::drain_logs(Evaluator& self, uintptr_t stack_base) {
   abi::Registers& regs = self.registers;
-  self.sparks.add_log(regs.sparks.load(std::memory_order_relaxed), self.current, stack_base);
+  self.sparks.add_log(regs.sparks.load(std::memory_order_relaxed), stack_base);
   regs.sparks.store(nullptr, std::memory_order_relaxed);
   const bool reports = sampler_ != nullptr && sampler_->wants_old_updates();
   // NOLINTBEGIN(performance-no-int-to-ptr)

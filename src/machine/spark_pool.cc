@@ -13,7 +13,7 @@ bool is_unentered(Value& thunk) {
 
 }  // namespace
 
-void SparkPool::add_log(const uint64_t* cell, TaskId /*creator*/, uintptr_t stack_base) {
+void SparkPool::add_log(const uint64_t* cell, uintptr_t stack_base) {
   const auto first = static_cast<ptrdiff_t>(sparks_.size());
   uint64_t count = created();
   for (; cell != nullptr;

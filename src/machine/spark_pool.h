@@ -25,7 +25,7 @@ struct Spark {
 class SparkPool {
  public:
   // Takes the log that generated code has written, newest cell first.
-  void add_log(const uint64_t* cell, TaskId creator, uintptr_t stack_base);
+  void add_log(const uint64_t* cell, uintptr_t stack_base);
 
   // A scout is a thunk that makes more sparks, and must stay on this node. Only the last is kept, weakly too.
   void set_scout(Value thunk) { scout_ = thunk; }

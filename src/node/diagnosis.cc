@@ -7,6 +7,7 @@
 
 #include "code/code_place.h"
 #include "node/timeline.h"
+#include "store/encoding.h"
 
 namespace lazuli::node {
 namespace {
@@ -61,11 +62,6 @@ Idleness blame_idleness(const wire::Tally& total, size_t threads) {
     }
   }
   return idleness;
-}
-
-double counter(const store::Stats& stats, const char* name) {
-  const auto found = stats.more().find(name);
-  return found == stats.more().end() ? 0 : found->second;
 }
 
 bool most_results_were(const store::Stats& stats, const char* kind) {

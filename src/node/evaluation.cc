@@ -75,12 +75,9 @@ void Evaluation::set_roster(const sched::Roster& roster, const std::optional<net
   stealing_.set_roster(roster, first_victim);
   crowding_.set_roster(roster, context_.transport.self(), context_.settings.machine_cores);
   if (roster.has_absent()) keeper_.on_loss();
-  size_t above = roster.place_of(context_.transport.self()).value_or(0);
+  const size_t above = roster.place_of(context_.transport.self()).value_or(0);
   if (above == 0 || nodes_ <= context_.settings.large_job_nodes) return;
-  do {
-    above = roster.parent(above);
-  } while (above != 0 && !roster.is_present(above));
-  global_heap_.set_parent(roster.at(above));
+  global_heap_.set_parent(roster.at(roster.present_parent(above)));
 }
 
 void Evaluation::start_root(Header entry) {

@@ -33,10 +33,7 @@ void Audit::set_roster(const Roster& roster, size_t place) {
     if (roster.is_present(child)) children_.push_back(roster.at(child));
   }
   if (is_root_) return;
-  do {
-    place = roster.parent(place);
-  } while (place != 0 && !roster.is_present(place));
-  parent_ = roster.at(place);
+  parent_ = roster.at(roster.present_parent(place));
 }
 
 Duration Audit::report_interval(Time now) const {

@@ -101,14 +101,13 @@ void Keeper::on_loss() {
   if (!std::exchange(is_recovering_, true)) busy_until_ -= kCredit;
 }
 
+int Keeper::time_parts() const { return is_recovering_ ? kTimePartsAfterLoss : kTimeParts; }
+
 void Keeper::charge(Time start, Duration least) {
-  busy_until_ +=
-      std::max(least, (clock_.read(start) - start) * (is_recovering_ ? kTimePartsAfterLoss : kTimeParts));
+  busy_until_ += std::max(least, (clock_.read(start) - start) * time_parts());
 }
 
-Duration Keeper::price_of_word() const {
-  return word_time_ * (is_recovering_ ? kTimePartsAfterLoss : kTimeParts);
-}
+Duration Keeper::price_of_word() const { return word_time_ * time_parts(); }
 
 Namer::Result Keeper::hash(Value value, size_t most_words, Time now) {
   const Time start = clock_.read(now);
@@ -116,7 +115,7 @@ Namer::Result Keeper::hash(Value value, size_t most_words, Time now) {
   const auto words = static_cast<int64_t>(kWordsPerName + result.cost());
   if (result.cost() >= kWordsWorthTiming)
     word_time_ = std::max(kLeastWordTime, (clock_.read(start) - start) / words);
-  charge(start, kLeastWordTime * (is_recovering_ ? kTimePartsAfterLoss : kTimeParts) * words);
+  charge(start, kLeastWordTime * time_parts() * words);
   return result;
 }
 

@@ -107,6 +107,7 @@ class Keeper : private heap::Roots {
 
   enum class Outcome : uint8_t { kRecalled, kTaken, kRefused };
 
+  [[nodiscard]] int time_parts() const;
   // Charges the budget for work that began at `start`, by the clock, and at least `least`.
   void charge(Time start, Duration least);
   [[nodiscard]] Duration price_of_word() const;

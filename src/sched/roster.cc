@@ -132,6 +132,13 @@ size_t Roster::parent(size_t place) const {
   return place < founders_ ? subtree(place).parent : founders_ - 1 + (place - founders_) / kFanOut;
 }
 
+size_t Roster::present_parent(size_t place) const {
+  do {
+    place = parent(place);
+  } while (place != 0 && !is_present(place));
+  return place;
+}
+
 std::vector<size_t> Roster::children(size_t place) const {
   std::vector<size_t> places;
   if (place + 1 < founders_) {

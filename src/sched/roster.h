@@ -60,6 +60,8 @@ class Roster {
   [[nodiscard]] std::vector<net::Peer> on_machine_of(const net::Peer& peer) const;
 
   [[nodiscard]] size_t parent(size_t place) const;
+  // The nearest ancestor that is present, or the root.
+  [[nodiscard]] size_t present_parent(size_t place) const;
   [[nodiscard]] std::vector<size_t> children(size_t place) const;
   // Work can reach any node from any other along lifelines, in a logarithmic number of hops.
   [[nodiscard]] std::vector<net::Peer> lifelines(size_t place) const;

@@ -99,8 +99,6 @@ class Scheduler {
   [[nodiscard]] bool is_urgent() const;
   // Where its task has stopped, for profiles.
   [[nodiscard]] std::optional<uint32_t> code_address() const;
-  // Whether settle() has something to pass on. It needs no heap access.
-  [[nodiscard]] bool needs_settling() const { return needs_settling_; }
 
   // For the loop.
 

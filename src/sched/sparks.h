@@ -99,7 +99,6 @@ class Sparks : private heap::Roots {
     std::atomic<Time> stocked_at{};     // No spark has waited for longer.
 
     alignas(heap::kCacheLineBytes) std::atomic<size_t> size = 0;
-    std::atomic<size_t> bytes = 0;
     SparkQueue queue;
     // Of the newest spark.
     Grains::Key newest_key;

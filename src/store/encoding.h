@@ -26,6 +26,11 @@ inline std::string bytes_of(const Hash& hash) { return std::string(hash.view());
 
 inline bool is_finished(JobState state) { return state == SAVED || state == FAILED || state == CANCELLED; }
 
+inline double counter(const Stats& stats, const char* name, double otherwise = 0) {
+  const auto found = stats.more().find(name);
+  return found == stats.more().end() ? otherwise : found->second;
+}
+
 inline std::string no_such_job_message(const std::string& name) { return "there is no job " + name; }
 
 Hash program_hash(const Program& program);

@@ -68,7 +68,7 @@ void Demands::on_fetch(PeerId from, Fetch fetch, std::optional<Value> subject) {
 
 // See Note [Shortcuts].
 bool Demands::is_dead_end(PeerId from, const Fetch& fetch, Entry entry) {
-  Placeholder* record = entry == kNoEntry ? nullptr : tables_.placeholders.of(tables_.directory.value(entry));
+  Placeholder* record = tables_.placeholder_at(entry);
   if (record == nullptr || record->address != fetch.address || fetch.is_repair) return false;
   if (tables_.directory.is_held_by(entry, from)) {
     if (record->source == from && record->takes_shortcut()) fetcher_.fail_over(*record);

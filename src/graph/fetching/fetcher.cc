@@ -362,7 +362,7 @@ void Fetcher::on_redirect(ByteReader& in, PeerId from) {
 void Fetcher::on_moved(ByteReader& in, PeerId from) {
   const Entry entry = tables_.directory.find(tables_.links.read_address(in, from));
   const PeerId source = tables_.links.read_peer(in, from);
-  Placeholder* record = entry == kNoEntry ? nullptr : tables_.placeholders.of(tables_.directory.value(entry));
+  Placeholder* record = tables_.placeholder_at(entry);
   if (record == nullptr || record->role != Role::Value || record->source != from ||
       record->asked != kNoPeer || record->failures > 0 || record->redirects >= kMaxRedirects ||
       source == kSelf) {

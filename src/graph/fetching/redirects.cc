@@ -68,8 +68,7 @@ bool Redirects::redirect(PeerId asker, const Fetch& fetch) {
 }
 
 PeerId Redirects::borrower_of(Entry entry, PeerId asker) {
-  const Placeholder* record =
-      entry == kNoEntry ? nullptr : tables_.placeholders.of(tables_.directory.value(entry));
+  const Placeholder* record = tables_.placeholder_at(entry);
   const bool is_lent = record != nullptr && record->role == Placeholder::Role::Loan &&
                        record->address == tables_.directory.address(entry) && record->source != asker &&
                        !tables_.links.is_suspected(record->source);

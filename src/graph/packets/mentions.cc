@@ -68,7 +68,7 @@ Value Mentions::adopt(Entry entry, Value object) {
 Value Mentions::take_copy(Address address, Value thunk, PeerId sender) {
   Directory& directory = tables_.directory;
   Entry entry = directory.find(address);
-  const Placeholder* record = entry == kNoEntry ? nullptr : tables_.placeholders.of(directory.value(entry));
+  const Placeholder* record = tables_.placeholder_at(entry);
   // A spark or an overrun waits for the one evaluation that counts.
   const bool is_refused =
       record != nullptr && !record->is_let_go &&

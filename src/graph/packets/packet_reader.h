@@ -10,6 +10,7 @@
 #include "graph/code_table.h"
 #include "graph/links.h"
 #include "graph/packets/packet.h"
+#include "graph/packets/scratch.h"
 #include "heap/heap.h"
 
 namespace lazuli::graph {
@@ -25,6 +26,12 @@ inline Value read_immediate(ByteReader& in, uint8_t op) {
   if (op >= op::kFirstNullary) return Value::nullary(op - op::kFirstNullary);
   const int64_t payload = in.signed_varint();
   return op == op::kSmallWord ? Value::small_word(payload) : Value::nullary(payload);
+}
+
+inline Value read_back(ByteReader& in, const Scratch<Value>& numbered) {
+  const uint64_t distance = in.varint();
+  if (distance >= numbered.size()) malformed("a reference to nothing");
+  return numbered[numbered.size() - 1 - distance];
 }
 
 class PacketReader {

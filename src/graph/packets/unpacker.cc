@@ -9,12 +9,6 @@ namespace {
 // Room is reserved for so many objects at a time.
 constexpr size_t kStretchObjects = 512;
 
-Value read_back(ByteReader& in, const Scratch<Value>& numbered) {
-  const uint64_t distance = in.varint();
-  if (distance >= numbered.size()) malformed("a reference to nothing");
-  return numbered[numbered.size() - 1 - distance];
-}
-
 }  // namespace
 
 Value Unpacker::unpack_reply(ByteReader& in, PeerId sender, Value route) {
@@ -131,7 +125,7 @@ void Unpacker::read_extra() {
   const Address address = reader_.read_address(*in_);
   const auto placeholder = [&] {
     const Entry entry = tables_.directory.find(address);
-    return entry == kNoEntry ? nullptr : tables_.placeholders.of(tables_.directory.value(entry));
+    return tables_.placeholder_at(entry);
   };
   ++yield_.extras;
   const Placeholder* before = placeholder();

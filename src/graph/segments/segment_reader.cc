@@ -13,8 +13,6 @@ constexpr size_t kStretchObjects = 512;
 constexpr size_t kEvictableObjects = 64;
 constexpr size_t kTripwires = 8;
 
-constexpr uint64_t kSealedMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Sent);
-
 bool is_reference(uint8_t op) {
   return op == op::kHere || op == op::kKnown || op == op::kThere || op == op::kLazy || op == op::kLong;
 }
@@ -125,17 +123,14 @@ void SegmentReader::read_next(ByteReader& in) {
   tables_.heap.write(range_.objects[parent.number].pointer(parent.next), value);
   if (!address) return;
   if (range_.objects.size() == number) malformed("a second address");
-  const bool has_route = frames_.size() > depth && placeholder_at(tables_.directory.find(address)) != nullptr;
+  const bool has_route =
+      frames_.size() > depth && tables_.placeholder_at(tables_.directory.find(address)) != nullptr;
   names_.push_back({address, number, has_route ? position_of_top() : kNone});
 }
 
 Value SegmentReader::read_value(ByteReader& in, uint8_t op, uint32_t field) {
   if (is_immediate(op)) return read_immediate(in, op);
-  if (op == op::kBack) {
-    const uint64_t distance = in.varint();
-    if (distance >= range_.objects.size()) malformed("a reference to nothing");
-    return range_.objects[range_.objects.size() - 1 - distance];
-  }
+  if (op == op::kBack) return read_back(in, range_.objects);
   Value object;
   if (op == op::kArray || op == op::kBytes) {
     const uint64_t length = in.varint();
@@ -228,10 +223,6 @@ uint32_t SegmentReader::position_of_top() {
   return frame[-1].position;
 }
 
-Placeholder* SegmentReader::placeholder_at(Entry entry) {
-  return entry == kNoEntry ? nullptr : tables_.placeholders.of(tables_.directory.value(entry));
-}
-
 Value SegmentReader::value_of(const Name& name) const {
   return name.is_root ? segment_.roots[name.index].get() : range_.objects[name.index];
 }
@@ -261,7 +252,7 @@ std::vector<Id> SegmentReader::finish(Tripwire::Sample sample, size_t most_bytes
 void SegmentReader::set_routes() {
   for (const Name& name : names_) {
     if (name.position == kNone) continue;
-    const Placeholder* record = placeholder_at(tables_.directory.find(name.address));
+    const Placeholder* record = tables_.placeholder_at(tables_.directory.find(name.address));
     const Value route = record == nullptr ? Value{} : record->route();
     if (name.is_root || !route.is_immediate()) positions_.set_route(name.position, route);
     if (Routes::has_recipe(route)) positions_.set_root_route(route);
@@ -273,7 +264,7 @@ void SegmentReader::match_names() {
   for (const Name& name : std::views::reverse(names_)) {
     const size_t weight = name.is_root ? std::exchange(end_cost, name.first_cost) - name.first_cost : 0;
     const Entry entry = tables_.directory.find(name.address);
-    Placeholder* record = placeholder_at(entry);
+    Placeholder* record = tables_.placeholder_at(entry);
     if (record == nullptr) continue;
     const Value value = value_of(name);
     const bool is_evictable = weight >= kEvictableObjects && name.position != kNone &&
@@ -291,7 +282,7 @@ void SegmentReader::match_names() {
 // A packet may have mentioned an object since it was sealed. See Note [Sightings] for its route.
 void SegmentReader::match_range() {
   for (const Entry entry : tables_.directory.entries(range_.first, range_.objects.size())) {
-    const Placeholder* record = placeholder_at(entry);
+    const Placeholder* record = tables_.placeholder_at(entry);
     if (record == nullptr) continue;
     const Value value = range_.objects[tables_.directory.address(entry).slot - range_.first.slot];
     if (!exits_.empty() && Routes::has_recipe(record->route()) &&
@@ -303,7 +294,7 @@ void SegmentReader::match_range() {
 
 void SegmentReader::resolve(Tripwire::Sample sample, size_t most_bytes_each) {
   const auto is_unwanted = [&](const auto& match) {
-    const Placeholder* record = placeholder_at(match.first);
+    const Placeholder* record = tables_.placeholder_at(match.first);
     return record != nullptr && !record->is_wanted() && !record->is_let_go;
   };
   const size_t unwanted = std::ranges::count_if(matches_, is_unwanted);
@@ -312,7 +303,7 @@ void SegmentReader::resolve(Tripwire::Sample sample, size_t most_bytes_each) {
   for (size_t seen = stride / 2; const auto& match : matches_) {
     const auto [entry, value] = match;
     if (is_unwanted(match) && ++seen % stride == 0) {
-      tables_.placeholders.resolve(*placeholder_at(entry),
+      tables_.placeholders.resolve(*tables_.placeholder_at(entry),
                                    Tripwire::make(tables_.machine, value, {}, sample));
       tables_.directory.bind(tables_.directory.address(entry), value);
     }

@@ -68,7 +68,6 @@ class SegmentReader {
   void read_piece(ByteReader& in);
   void pop_finished();
   uint32_t position_of_top();
-  Placeholder* placeholder_at(Entry entry);
   [[nodiscard]] size_t cost() const {
     return range_.objects.size() + exits_.size() * exit_bytes(tables_.options);
   }

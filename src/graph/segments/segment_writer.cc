@@ -20,7 +20,6 @@ constexpr size_t kAheadPointers = 1024;
 // Evaluating ahead spends the allowance too.
 constexpr Duration kTimePerByte = 20ns;
 
-constexpr uint64_t kSealedMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Sent);
 constexpr uint64_t kNotableMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Named);
 
 }  // namespace

@@ -18,6 +18,9 @@ enum class Mark : uint64_t {
   Sealed = uint64_t{1} << 52,    // It has been in a segment. See Ranges.
 };
 
+inline constexpr uint64_t kSealedMarks =
+    static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Sent);
+
 // Not for immediates. The constant data of blocks is read-only.
 inline bool can_mark(Value object) { return object.header().has_marks() && object.bits >= abi::kBlocksEnd; }
 

@@ -123,6 +123,7 @@ void Merger::note_pull(size_t replica, bool complete) {
 }
 
 std::vector<std::string> Merger::choose(size_t replica, const Reply& page) {
+  if (page.records().empty()) return {};
   std::optional<Detour>& detour = sources_.at(replica).detour;
   const Room room = ledger_.room();
   std::vector<std::string> wanted;

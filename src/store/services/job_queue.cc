@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/bytes.h"
+#include "store/encoding.h"
 
 namespace lazuli::store {
 namespace {
@@ -33,11 +34,6 @@ constexpr double kGrownSeconds = 60;
 constexpr size_t kMaxGuesses = 1 << 16;
 // About how long a busy node takes to restore the credit that a user's short job has spent there.
 constexpr Duration kRecentRoot = 10s;
-
-double counter(const Stats& stats, const char* name) {
-  const auto found = stats.more().find(name);
-  return found == stats.more().end() ? 0 : found->second;
-}
 
 // The time of threads that the job used, or would have used.
 double wanted_seconds(const Stats& stats) {

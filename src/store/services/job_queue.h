@@ -59,7 +59,7 @@ class JobQueue {
   // `saved` has the counters of a job that ran to its end.
   void remove(const Hash& id, const std::optional<Stats>& saved);
 
-  // Decides again whose turn has come. Its cost does not grow with the number that must wait.
+  // Decides again whose turn has come.
   void plan(Time now);
 
   [[nodiscard]] bool is_waiting(const Hash& id) const { return !jobs_.at(id).start; }
