@@ -43,8 +43,21 @@ The last but one was found by accident, when a trial of something else gave a wr
 | Linux | A new file needs its folder synced | `save_file` does so, and a replica syncs its folder's parent. Caches are not synced, and carry hashes |
 | Linux | Writes can be short, interrupted or refused | A full output, a folder or a closed descriptor as input, a missing `TMPDIR`, a limit on file size and an ignored `SIGCHLD` each gave the right answer, or a message and exit 1 |
 
+## With threads and segments
+
+The calls that threads, segments and the full-disk work added were read in the same way, beside `zstd.h` and the manual pages. None was wrong.
+
+| Of | The belief | How it was checked |
+| --- | --- | --- |
+| Zstandard | A frame's stated size can be trusted as a bound | It cannot, and is not: "unknown" and "error" are the two largest numbers, so the limit of 16 MiB refuses them, and the size that comes out is compared |
+| Linux | A futex wait may return early | Its callers test their condition again |
+| Linux | The heap is zeros in a forked process (`MADV_WIPEONFORK`) | So a long operation owns copies of its operands. `test_long_operations.py` runs one |
+| Linux | The signal for a parent's death comes when the forking *thread* ends | Evaluators last as long as their node |
+| Linux | 128 TiB of address space is enough. A running stack reserves 256 GiB | `queens 14 4` ran on 128, 200 and 256 threads. Under `ulimit -v` a job fails at once, and says what it could not reserve |
+
 ## What remains assumed
 
+- A machine has at most 1,024 processors. On a larger one `sched_getaffinity` refuses our mask, and the default is one thread.
 - A replica syncs only the folder above its own. If it has just made several levels, it relies on the file system to commit
   them together, as ext4 does. Otherwise the loss counts as an empty disk.
 - A read error of the disk makes a replica answer "unavailable" for that record. It is not treated as damage, and no test
