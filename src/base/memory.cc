@@ -1,6 +1,7 @@
 #include "base/memory.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -46,6 +47,13 @@ size_t SystemMemory::free_bytes() const {
   if (usage_key_ == nullptr) return machine_bytes;
   const size_t used_bytes = number_after(usage_file_, usage_key_).value_or(0);
   return std::min(machine_bytes, limit_bytes_ - std::min(limit_bytes_, used_bytes));
+}
+
+size_t resident_bytes(pid_t process) {
+  size_t pages = 0;
+  size_t resident_pages = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", process)) >> pages >> resident_pages;
+  return resident_pages * getpagesize();
 }
 
 void require_address_space() {

@@ -4,6 +4,8 @@
 // Thread-safe once made.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -26,6 +28,9 @@ class SystemMemory {
   std::filesystem::path usage_file_;
   const char* usage_key_ = nullptr;
 };
+
+// What a process holds of the machine's memory, or 0 if it has ended.
+size_t resident_bytes(pid_t process);
 
 // Heaps reserve far more addresses than they use. Throws Error if the system does not allow that.
 void require_address_space();

@@ -109,15 +109,17 @@ void rekey(const ClusterOptions& options) {
 
 void nodes(const ClusterOptions& options) {
   const store::NodeList list = store::Client(options.cluster.load()).nodes();
-  Table rows{{"NAME", "THREADS", "LOAD", "LIVE", "MEMORY"}};
+  Table rows{{"NAME", "THREADS", "LOAD", "LIVE", "RESIDENT", "MEMORY"}};
   Json json = Json::array();
   for (const store::NodeState& node : list.nodes) {
     rows.push_back({node.name(), std::to_string(node.threads()), fmt::format("{:.2f}", node.busy_threads()),
-                    format_bytes(node.live_bytes()), format_bytes(node.memory_bytes())});
+                    format_bytes(node.live_bytes()), format_bytes(node.resident_bytes()),
+                    format_bytes(node.memory_bytes())});
     json.push_back({{"name", node.name()},
                     {"threads", node.threads()},
                     {"load", node.busy_threads()},
                     {"live_bytes", node.live_bytes()},
+                    {"resident_bytes", node.resident_bytes()},
                     {"memory_bytes", node.memory_bytes()}});
   }
   options.json ? print_json(json) : print_table(rows);

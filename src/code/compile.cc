@@ -9,11 +9,11 @@
 #include <array>
 #include <csignal>
 #include <cstdlib>
-#include <fstream>
 
 #include "base/bytes.h"
 #include "base/descriptor.h"
 #include "base/error.h"
+#include "base/memory.h"
 
 namespace lazuli::code {
 
@@ -82,12 +82,7 @@ class Child {
     return received > 0 || (received < 0 && errno == EAGAIN);
   }
 
-  [[nodiscard]] size_t resident_bytes() const {
-    size_t pages = 0;
-    size_t resident_pages = 0;
-    std::ifstream(fmt::format("/proc/{}/statm", pid_)) >> pages >> resident_pages;
-    return resident_pages * getpagesize();
-  }
+  [[nodiscard]] size_t resident_bytes() const { return lazuli::resident_bytes(pid_); }
 
   // Returns the signal that ended it, or 0.
   int wait() {

@@ -27,6 +27,7 @@ struct Settings {
   size_t memory_limit_bytes = size_t{1} << 30;
   // What the machine could still give, since other processes share it. Unset if it is not known.
   std::function<size_t()> free_memory_bytes;
+  std::function<size_t()> resident_bytes;          // Of the process. Likewise.
   size_t machine_cores = SIZE_MAX;                 // Divided by the number of evaluators.
   size_t large_job_nodes = sched::Roster::kLarge;  // Above it, common values go along open links.
   // These three are 0 except in tests.

@@ -150,7 +150,8 @@ void Node::on_trace_wanted(const Hash& job, Time /*now*/) {
 store::NodeUse Node::use() const {
   store::NodeUse use{.threads = settings_.evaluators,
                      .busy = busy_in_ended_jobs_,
-                     .memory_limit_bytes = settings_.memory_limit_bytes};
+                     .memory_limit_bytes = settings_.memory_limit_bytes,
+                     .resident_bytes = settings_.resident_bytes ? settings_.resident_bytes() : 0};
   for (const auto& [run, job] : jobs_) {
     use.busy += job->busy_time();
     use.live_bytes += job->used_bytes();

@@ -51,6 +51,7 @@ Settings make_settings(const NodeOptions& options) {
           .evaluators = options.threads,
           .memory_limit_bytes = options.memory_limit_bytes == 0 ? machine_bytes : options.memory_limit_bytes,
           .free_memory_bytes = FreeMemory{},
+          .resident_bytes = [] { return resident_bytes(getpid()); },
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
           .nursery_bytes = bytes_from_environment("LAZULI_NURSERY_BYTES"),
           .packet_bytes = bytes_from_environment("LAZULI_PACKET_BYTES")};

@@ -148,7 +148,9 @@ void NodeLink::Impl::give_trace(Root& root, std::string trace) {
 }
 
 NodeState NodeLink::Impl::measure() {
-  constexpr double kSteps = 20;  // So that a steady load is not told again.
+  // So that a steady state is not told again.
+  constexpr double kSteps = 20;
+  constexpr size_t kStepBytes = 1'000'000;
   const NodeUse use = listener_.use();
   const Duration busy = use.busy - std::exchange(busy_at_measure_, use.busy);
   const Duration span = executor_.now() - std::exchange(measured_at_, executor_.now());
@@ -159,6 +161,7 @@ NodeState NodeLink::Impl::measure() {
     state.set_busy_threads(std::round(kSteps * seconds(busy) / seconds(span)) / kSteps);
   state.set_memory_bytes(use.memory_limit_bytes);
   state.set_live_bytes(use.live_bytes);
+  state.set_resident_bytes(use.resident_bytes / kStepBytes * kStepBytes);
   return state;
 }
 

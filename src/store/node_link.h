@@ -35,6 +35,7 @@ struct NodeUse {
   size_t threads = 1;
   Duration busy{};  // Since the node started, summed over its threads.
   size_t memory_limit_bytes = 0;
+  size_t resident_bytes = 0;
   size_t live_bytes = 0;
 };
 
