@@ -1,0 +1,78 @@
+"""The systemd units and the Slurm script, as far as they can be checked without a service manager or a scheduler."""
+
+import configparser
+import os
+import shlex
+import shutil
+import signal
+import subprocess
+
+import pytest
+from harness import EXAMPLES, LAZULI, REPOSITORY, TIMEOUT_SECONDS, wait_for
+
+PACKAGING = REPOSITORY / "packaging"
+ROLES = ["node", "replica"]
+
+
+def unit_text(role):
+    return (PACKAGING / f"systemd/lazuli-{role}.service").read_text().replace("=lazuli " + role, f"={LAZULI} {role}")
+
+
+def unit(role):
+    parser = configparser.ConfigParser(interpolation=None)
+    parser.read_string(unit_text(role))
+    return parser
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+@pytest.mark.parametrize("role", ROLES)
+def test_systemd_understands_every_line_of_a_unit(role, tmp_path):
+    path = tmp_path / f"lazuli-{role}.service"
+    path.write_text(unit_text(role))
+    done = subprocess.run(["systemd-analyze", "verify", path], capture_output=True, text=True)
+    assert (done.returncode, done.stderr) == (0, "")
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_a_unit_never_gives_up(role):
+    assert unit(role)["Unit"]["StartLimitIntervalSec"] == "0" and unit(role)["Service"]["Restart"] == "always"
+
+
+def test_the_units_commands_rejoin_a_cluster(make_cluster, tmp_path):
+    cluster = make_cluster(1)
+    members = cluster.members()
+    cluster.kill("node0", "replica0", "replica1")
+    options = {"node": "--nodes=1", "replica": f"--listen={members['replica0']['address']}"}
+    (tmp_path / "lazuli").mkdir()
+    shutil.copytree(members["replica0"]["data_dir"], tmp_path / "lazuli/replica")
+    services = []
+    try:
+        for role in ROLES:
+            line = unit(role)["Service"]["ExecStart"].replace(f"${role.upper()}_OPTIONS", options[role])
+            line = line.replace("%d", str(cluster.folder)).replace("%S", str(tmp_path))
+            services.append(subprocess.Popen(shlex.split(line)))
+        wait_for(lambda: cluster.call("run", EXAMPLES / "Parallel.hs", "--", "8", "2").stdout == b"150\n", "a job")
+    finally:
+        for service in services:
+            service.terminate()
+    assert [service.wait(TIMEOUT_SECONDS) for service in services] == [0, 0]
+
+
+def test_the_slurm_script_lends_a_node_and_leaves_nothing(make_cluster, tmp_path):
+    script = PACKAGING / "nodes.sbatch"
+    assert "\n#SBATCH --mem=0\n" in script.read_text()
+    cluster = make_cluster(1)
+    cluster.kill("node0")
+    srun = tmp_path / "bin/srun"
+    srun.parent.mkdir()
+    srun.write_text(f'#!/bin/bash\nwhile [[ $1 = --* ]]; do shift; done\necho $$ > {tmp_path}/step\nexec "$@"\n')
+    srun.chmod(0o755)
+    batch = subprocess.Popen(["bash", script], env=os.environ | {
+        "PATH": f"{srun.parent}:{os.path.dirname(LAZULI)}:{os.environ['PATH']}", "TMPDIR": str(tmp_path),
+        "SLURM_JOB_ID": "7", "LAZULI_CLUSTER": str(cluster.folder)})
+    try:
+        assert cluster.ok("run", EXAMPLES / "Parallel.hs", "--", "8", "2") == "150\n"
+        assert (tmp_path / "lazuli-7").is_dir()
+    finally:
+        os.kill(int((tmp_path / "step").read_text()), signal.SIGTERM)
+    assert batch.wait(TIMEOUT_SECONDS) == 0 and not (tmp_path / "lazuli-7").exists()
