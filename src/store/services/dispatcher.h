@@ -99,6 +99,7 @@ class Dispatcher {
   void save_spending(Job& job);
 
   void note_if_alone();
+  std::set<Hash> jobs_to_visit();
   Task<> patrol();
   [[nodiscard]] bool is_needy(const Job& job) const;
   [[nodiscard]] Duration wait_for_turn(const Job& job) const;
@@ -122,7 +123,8 @@ class Dispatcher {
   CodeService& code_;
 
   std::map<Hash, JobPointer> jobs_;
-  JobQueue queue_;  // Of the same jobs.
+  JobQueue queue_;           // Of the same jobs.
+  std::vector<Hash> needy_;  // At the last patrol.
   std::multimap<Hash, Future<bool>> awaiting_end_;
   std::map<net::Peer, Time> shunned_until_;  // Lost roots, which the roster may still list.
   Time alone_at_ = Time::min();              // When both peers were last seen to be down.

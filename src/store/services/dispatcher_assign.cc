@@ -29,6 +29,18 @@ Task<> try_to_write(Quorum& quorum, Record record) { co_await succeeds(quorum.wr
 
 }  // namespace
 
+// A queue may be thousands long, and the rest of it needs nothing.
+std::set<Hash> Dispatcher::jobs_to_visit() {
+  std::set<Hash> ids = queue_.active();
+  for (const Hash& id : std::exchange(needy_, {})) {
+    if (jobs_.contains(id)) ids.insert(id);
+  }
+  for (const std::string& user : revoked_) {
+    for (const Hash& id : queue_.waiting(user)) ids.insert(id);
+  }
+  return ids;
+}
+
 Task<> Dispatcher::patrol() {
   while (!co_await succeeds(load())) co_await rpc_.executor().sleep(kPatrolInterval);
   while (true) {
@@ -37,7 +49,8 @@ Task<> Dispatcher::patrol() {
     std::erase_if(shunned_until_, [this](const auto& entry) { return entry.second <= now(); });
     queue_.plan(now());
     std::map<std::string_view, JobQueue::Load> loads;
-    for (const auto& [id, job] : jobs_) {
+    for (const Hash& id : jobs_to_visit()) {
+      const JobPointer job = jobs_.at(id);
       if (!queue_.is_waiting(id)) {
         const auto [load, is_new] = loads.try_emplace(job->record.user());
         if (is_new) load->second = queue_.load(job->record.user());
@@ -51,6 +64,7 @@ Task<> Dispatcher::patrol() {
         job->needy_since.reset();
         continue;
       }
+      needy_.push_back(id);
       job->needy_since = job->needy_since.value_or(now());
       if (now() - *job->needy_since >= wait_for_turn(*job) && !std::exchange(job->tending, true)) {
         rpc_.executor().spawn(tend(job, &Dispatcher::rescue));

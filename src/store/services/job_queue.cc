@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <tuple>
 
 #include "base/bytes.h"
@@ -77,7 +78,13 @@ void JobQueue::add(const Hash& id, const JobRecord& record) {
                    fmt::format("{}{}/{}", record.program_hash(), record.user(), user.burst_began_unix_ms)),
                .submitted_unix_ms = record.submitted_unix_ms(),
                .asked_bytes = record.limits().memory_bytes()};
-  user.waiting.emplace(record.submitted_unix_ms(), id);
+  enqueue(id);
+}
+
+void JobQueue::enqueue(const Hash& id) {
+  const Job& job = jobs_.at(id);
+  User& user = users_.at(job.user);
+  user.first_short = std::min(user.first_short, *user.waiting.emplace(job.submitted_unix_ms, id).first);
 }
 
 void JobQueue::on_start(const Hash& id, const Lease& lease, Time now) {
@@ -98,6 +105,7 @@ JobQueue::Guess& JobQueue::learn(const Job& job) {
 
 void JobQueue::learn_length(const Job& job, bool is_long) {
   if (was_long_.size() >= kMaxGuesses) was_long_.clear();
+  if (!is_long) users_.at(job.user).first_short = {};
   was_long_[job.burst] = is_long;
   was_long_[job.command] = is_long;
 }
@@ -138,13 +146,13 @@ void JobQueue::on_crowded(const Hash& id, uint64_t needed_bytes) {
   if (!job.start) return;
   job.needed_bytes = needed_bytes;
   job.start.reset();
-  User& user = users_.at(job.user);
-  user.started.erase(id);
-  user.waiting.emplace(job.submitted_unix_ms, id);
+  users_.at(job.user).started.erase(id);
+  enqueue(id);
 }
 
 void JobQueue::remove(const Hash& id, const std::optional<Stats>& saved) {
   const Job job = jobs_.extract(id).mapped();
+  admitted_.erase(id);
   if (saved && saved->run_seconds() > 0 && saved->restarts() == 0) {
     if (!is_long(*saved)) learn_length(job, false);
     learn(job) = {.width = wanted_seconds(*saved) / saved->run_seconds(),
@@ -239,7 +247,7 @@ bool JobQueue::fits(const Job& job, const Tenancy& tenancy) const {
 }
 
 void JobQueue::plan(Time now) {
-  ++plans_;
+  admitted_.clear();
   std::erase_if(recent_roots_, [now](const auto& entry) { return entry.second + kRecentRoot <= now; });
   uint64_t threads = 0;
   for (const auto& [node, state] : nodes_) threads += state.threads();
@@ -247,7 +255,7 @@ void JobQueue::plan(Time now) {
   share_ = fair_share();
   if (nodes_.empty() || !has_waiting()) return;
   const Tenancy taken = tenancy();
-  for (const auto& [name, user] : users_) {
+  for (auto& [name, user] : users_) {
     if (user.waiting.empty()) continue;
     admit(user, taken, now);
     admit_short(user, taken);
@@ -261,10 +269,10 @@ void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now) {
   double room =
       shares == 0 ? kOverlap * share_ - started : kYoungPart * share_ - weight_of(user, now - old_age);
   for (const auto& [submitted, id] : user.waiting) {
-    Job& job = jobs_.at(id);
+    const Job& job = jobs_.at(id);
     if (room <= 0) return;
     if (fits(job, tenancy)) {
-      job.admitted_in = plans_;
+      admitted_.insert(id);
       room -= weight_of(job);
     } else if (job.needed_bytes == 0) {
       return;
@@ -272,7 +280,7 @@ void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now) {
   }
 }
 
-void JobQueue::admit_short(const User& user, const Tenancy& tenancy) {
+void JobQueue::admit_short(User& user, const Tenancy& tenancy) {
   if (weight_of(user) >= kMostSharesToPass * share_) return;
   size_t count = 0;
   double weight = 0;
@@ -283,13 +291,29 @@ void JobQueue::admit_short(const User& user, const Tenancy& tenancy) {
   for (const Hash& id : user.started) {
     if (const Job& job = jobs_.at(id); looks_short(job)) add(job);
   }
-  for (const auto& [submitted, id] : user.waiting) {
+  const auto first = std::find_if(user.waiting.lower_bound(user.first_short), user.waiting.end(),
+                                  [&](const Place& place) { return looks_short(jobs_.at(place.second)); });
+  user.first_short = first == user.waiting.end() ? *user.waiting.rbegin() : *first;
+  for (const auto& [submitted, id] : std::ranges::subrange(first, user.waiting.end())) {
     if (count >= kLeastShortJobs && weight >= kShortPart * share_) return;
-    Job& job = jobs_.at(id);
+    const Job& job = jobs_.at(id);
     if (!looks_short(job) || !fits(job, tenancy)) continue;
-    job.admitted_in = plans_;
+    admitted_.insert(id);
     add(job);
   }
+}
+
+std::set<Hash> JobQueue::active() const {
+  std::set<Hash> ids = admitted_;
+  for (const auto& [name, user] : users_) ids.insert(user.started.begin(), user.started.end());
+  return ids;
+}
+
+std::vector<Hash> JobQueue::waiting(const std::string& user) const {
+  std::vector<Hash> ids;
+  if (!users_.contains(user)) return ids;
+  for (const auto& [submitted, id] : users_.at(user).waiting) ids.push_back(id);
+  return ids;
 }
 
 bool JobQueue::has_waiting() const {

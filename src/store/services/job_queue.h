@@ -63,7 +63,10 @@ class JobQueue {
   void plan(Time now);
 
   [[nodiscard]] bool is_waiting(const Hash& id) const { return !jobs_.at(id).start; }
-  [[nodiscard]] bool may_start(const Hash& id) const { return jobs_.at(id).admitted_in == plans_; }
+  [[nodiscard]] bool may_start(const Hash& id) const { return admitted_.contains(id); }
+  // Those that have started or may start.
+  [[nodiscard]] std::set<Hash> active() const;
+  [[nodiscard]] std::vector<Hash> waiting(const std::string& user) const;
   [[nodiscard]] bool has_waiting() const;
   // How many of its user's jobs wait before it.
   [[nodiscard]] size_t place_of(const Hash& id) const;
@@ -103,11 +106,12 @@ class JobQueue {
     uint64_t submitted_unix_ms = 0;
     uint64_t asked_bytes = 0;
     uint64_t needed_bytes = 0;
-    uint64_t admitted_in = 0;  // A plan's number.
     std::optional<Start> start;
   };
+  using Place = std::pair<uint64_t, Hash>;
   struct User {
-    std::set<std::pair<uint64_t, Hash>> waiting;
+    std::set<Place> waiting;
+    Place first_short;  // No job that waits before it looks short.
     std::set<Hash> started;
     uint64_t burst_began_unix_ms = 0;
     uint64_t last_submitted_unix_ms = 0;
@@ -133,8 +137,9 @@ class JobQueue {
   [[nodiscard]] Tenancy tenancy() const;
   [[nodiscard]] bool fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
   [[nodiscard]] bool fits(const Job& job, const Tenancy& tenancy) const;
+  void enqueue(const Hash& id);
   void admit(const User& user, const Tenancy& tenancy, Time now);
-  void admit_short(const User& user, const Tenancy& tenancy);
+  void admit_short(User& user, const Tenancy& tenancy);
   [[nodiscard]] bool looks_short(const Job& job) const;
   void learn_length(const Job& job, bool is_long);
   Guess& learn(const Job& job);
@@ -145,8 +150,8 @@ class JobQueue {
   absl::flat_hash_map<Hash, Guess> guesses_;                        // By program.
   absl::flat_hash_map<Hash, bool> was_long_;                        // By burst, and by command.
   std::map<std::pair<std::string, net::Peer>, Time> recent_roots_;  // By user and node.
-  uint64_t plans_ = 1;
-  double threads_ = 1;  // These two are as of the last plan.
+  std::set<Hash> admitted_;                                         // These three are as of the last plan.
+  double threads_ = 1;
   double share_ = 1;
 };
 
