@@ -88,11 +88,16 @@ Duration Tasks::ran_since(const Stamp& stamp) const {
                                                          : Duration{};
 }
 
+TaskRecord& Tasks::make_record(machine::TaskId id) {
+  const size_t shelf = std::bit_width(id / kFirstShelf + 1) - 1;
+  if (shelves_[shelf] == nullptr) shelves_[shelf] = storage_.emplace_back(kFirstShelf << shelf).data();
+  return *record(id);
+}
+
 TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
   if (record(id) == nullptr) {
     const std::scoped_lock guard(lock_);
-    const size_t shelf = std::bit_width(id / kFirstShelf + 1) - 1;
-    if (shelves_[shelf] == nullptr) shelves_[shelf] = storage_.emplace_back(kFirstShelf << shelf).data();
+    make_record(id);
   }
   TaskRecord& task = *record(id);
   task.id = id;
@@ -143,15 +148,6 @@ void Tasks::adopt_dormant(machine::TaskId id) {
   task.aside = Aside::kDormant;
   const std::scoped_lock guard(lock_);
   enqueue(task, /*is_fresh=*/true);
-  if (machine_.task(id).watches.empty()) return;
-  // It was interrupted while it evaluated ahead, and tasks that blocked on it meanwhile found no owner to
-  // hurry.
-  for (const TaskRecord* waiter : all()) {
-    const Value awaited =
-        waiter->state == State::kBlocked ? machine_.awaited(waiter->id).value_or(Value{}) : Value{};
-    if (!awaited.is_evaluated() && awaited.header().is_blackhole() && awaited.header().task() == id)
-      lend_urgency(awaited, std::max(urgency(*waiter), Urgency::kAwaited));
-  }
 }
 
 TaskRecord* Tasks::take(Band band) {
@@ -332,7 +328,13 @@ void Tasks::block(TaskRecord& task, const Outcome& outcome) {
   ++blocked_;
   task.state = State::kBlocked;
   if (!is_watched) return;
-  if (owner != nullptr) hurry(outcome.value, *owner, task);
+  if (owner != nullptr) {
+    hurry(outcome.value, *owner, task);
+  } else if (header.is_blackhole()) {
+    // Its owner evaluates ahead of a packet, and may yet become dormant.
+    const std::scoped_lock guard(lock_);
+    lend_urgency(outcome.value, std::max(urgency(task), Urgency::kAwaited));
+  }
   if (header.kind() == Kind::Remote) {
     const std::scoped_lock guard(lock_);
     note_remote_wait(task);
@@ -369,8 +371,8 @@ void Tasks::hurry(Value blackhole, TaskRecord& owner, const TaskRecord& waiter) 
 void Tasks::lend_urgency(Value blackhole, Urgency level) {
   while (level != Urgency::kSpeculative) {
     const Header header = blackhole.header();
-    TaskRecord* owner = header.is_blackhole() ? find(header.task()) : nullptr;
-    if (owner == nullptr) return;
+    if (!header.is_blackhole() || header.task() == machine::kClaimant) return;
+    TaskRecord* owner = &make_record(header.task());
     const bool is_first = owner->claims[index(level)]++ == 0;
     const bool rises = is_first && owner->state == State::kBlocked && owner->own_urgency < level;
     machine_.watch(blackhole, make_token(header.task(), level, owner->epoch));

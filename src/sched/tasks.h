@@ -72,8 +72,8 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
 
   std::atomic<State> state = State::kEnded;
   std::atomic<uint64_t> serial = 0;  // No other task has had it.
-  // A claim outlasts its task by a moment if it is made as the task ends, so these belong to the id. They
-  // start afresh, in a new epoch, only when a task is ended from outside.
+  // These belong to the id: a claim may come before its task is adopted, and outlasts it by a moment if it is
+  // made as the task ends. They start afresh, in a new epoch, only when a task is ended from outside.
   std::array<std::atomic<uint32_t>, 3> claims{};
   uint64_t epoch = 0;
   Urgency own_urgency = Urgency::kSpeculative;
@@ -232,6 +232,7 @@ class Tasks {
   void hurry(Value blackhole, TaskRecord& owner, const TaskRecord& waiter);
 
   // These are called under the lock.
+  TaskRecord& make_record(machine::TaskId id);
   // Gives the task's attempter its verdict, and returns it detached.
   TaskRecord& conclude(TaskRecord& task, Value verdict);
   void give_up(TaskRecord& task);

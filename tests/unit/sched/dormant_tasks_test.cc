@@ -38,5 +38,21 @@ TEST_F(DormantTasks, OneThatWasAwaitedBeforeItsAdoptionRuns) {
   EXPECT_EQ(Tasks::urgency(*first), Urgency::kDemanded);
 }
 
+// A task that only waits on another node's behalf has no thunk of its own, so a major collection drops it.
+TEST_F(DormantTasks, SoDoesOneWhoseWaiterHasBeenCollected) {
+  const machine::TaskId ahead = machine_.spawn({});
+  const heap::Handle request(machine_.heap(), blackhole_of(ahead));
+  tasks_.start(request.get(), Rank::awaited(), Urgency::kDemanded);
+  run(tasks_.take(Band::kUrgent));
+  machine_.heap().collect(true);
+  tasks_.drop_abandoned();
+  ASSERT_EQ(tasks_.size(), 0);
+  tasks_.adopt_dormant(ahead);
+  const TaskRecord* first = tasks_.take(Band::kUrgent);
+  ASSERT_NE(first, nullptr);
+  EXPECT_EQ(first->id, ahead);
+  EXPECT_EQ(Tasks::urgency(*first), Urgency::kDemanded);
+}
+
 }  // namespace
 }  // namespace lazuli::sched
