@@ -49,6 +49,8 @@ struct GlobalHeap::Parts {
   void read_segment_step(ByteReader& in, PeerId from);
   void on_fetch(PeerId from, Fetch fetch);
   Value constant(const CodeTable::Code& code);
+  // Returns whether a recipe has been used since the last call.
+  bool renew_lapsed_waits();
 
   Tables tables;
   Packer packer{tables};
@@ -179,6 +181,14 @@ Value GlobalHeap::Parts::constant(const CodeTable::Code& code) {
   return handle.get();
 }
 
+bool GlobalHeap::Parts::renew_lapsed_waits() {
+  if (!tables.routes.take_use()) return false;
+  for (const Id id : tables.placeholders.take_lapsed()) {
+    if (const Placeholder* record = tables.placeholders.find(id)) fetcher.want(record->remote, true);
+  }
+  return true;
+}
+
 GlobalHeap::GlobalHeap(Options options, machine::Machine& machine, Host& host)
     : parts_(std::make_unique<Parts>(std::move(options), machine, host)) {}
 
@@ -293,6 +303,7 @@ Time GlobalHeap::step(Time now) {
   next = std::min(next, parts.outlets.step(now));
   parts.fetcher.fetch_deferred();
   next = std::min(next, parts.cycles.step(now));
+  if (parts.renew_lapsed_waits()) next = now;
   const uint64_t collections = parts.tables.heap.statistics().major_collections;
   parts.deposits.step();
   next = std::min(next, parts.census.step(now));
@@ -336,6 +347,12 @@ void GlobalHeap::begin_census() { parts_->census.begin(); }
 bool GlobalHeap::is_census_due() const { return parts_->census.is_due(); }
 
 bool GlobalHeap::is_in_census() const { return parts_->census.is_open(); }
+
+std::string GlobalHeap::standstill(std::optional<machine::TaskId> root) {
+  return parts_->cycles.standstill(root);
+}
+
+void GlobalHeap::collect() { parts_->tables.heap.collect(true); }
 
 void GlobalHeap::drop_references(uint64_t seed, uint32_t one_in) {
   parts_->tables.holds.drop_some(seed, one_in);

@@ -82,6 +82,11 @@ class GlobalHeap {
   [[nodiscard]] bool is_depositing() const;
   // Until the heap is so large.
   void accept_deposits(size_t ceiling_bytes);
+  // What the job waits for, if it stands still because of this node. The root's node gives its task, at least
+  // once a second. The text has markers for code::name_places. See Note [Standstills].
+  std::string standstill(std::optional<machine::TaskId> root);
+  // For tests: makes a major collection.
+  void collect();
   // For tests: forgets about one in `one_in` of the references that other nodes hold, as if collected early.
   void drop_references(uint64_t seed, uint32_t one_in);
   // For tests: shows what each address stands for here.

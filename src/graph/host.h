@@ -61,6 +61,7 @@ struct Counters {
   uint64_t loans_made = 0;
   uint64_t loans_cancelled = 0;
   uint64_t loans_taken_back = 0;  // They are among the repairs.
+  uint64_t standstills = 0;       // See Note [Standstills].
   uint64_t censuses = 0;          // That this node began.
   uint64_t census_collections = 0;
   uint64_t holds_dropped = 0;

@@ -15,6 +15,11 @@ void Evaluation::count(wire::Tally& tally) {
 
   store::Stats& stats = *tally.mutable_stats();
   stats.set_log(log_.text());
+  stats.clear_notes();
+  const sched::TaskRecord* root = scheduler_.tasks().root();
+  if (std::string note = global_heap_.standstill(root == nullptr ? std::nullopt : std::optional(root->id));
+      !note.empty())
+    stats.add_notes(std::move(note));
   uint64_t sparks = 0;
   for (size_t evaluator = 0; evaluator < machine_.evaluators(); ++evaluator)
     sparks += machine_.sparks(evaluator).created();
@@ -51,6 +56,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("loans_taken_back", graph.loans_taken_back);
   more("rests", stealing_.rests());
   more("loans_cancelled", graph.loans_cancelled);
+  more("standstills", graph.standstills);
   more("segments", graph.segments);
   more("censuses", graph.censuses);
   more("census_collections", graph.census_collections);

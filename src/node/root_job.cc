@@ -179,6 +179,8 @@ void RootJob::on_tree_ended(Time now) {
 wire::Tally RootJob::total(Time now) {
   wire::Tally tally = own_tally();
   add_to(tally, tree().below());
+  for (std::string& note : *tally.mutable_stats()->mutable_notes())
+    note = code::name_places(note, executable_);
   tally.mutable_stats()->set_run_seconds(seconds(now - tree().start()));
   tally.mutable_progress()->set_result_bytes(result_bytes_);
   return tally;

@@ -9,6 +9,8 @@
 namespace lazuli::node {
 namespace {
 
+constexpr int kMaxNotes = 4;
+
 void add_to(store::Stats& total, const store::Stats& part) {
   total.set_cpu_seconds(total.cpu_seconds() + part.cpu_seconds());
   total.set_nodes_used(total.nodes_used() + part.nodes_used());
@@ -23,6 +25,9 @@ void add_to(store::Stats& total, const store::Stats& part) {
   total.set_repairs(total.repairs() + part.repairs());
   total.set_duplicate_evaluations(total.duplicate_evaluations() + part.duplicate_evaluations());
   if (!part.log().empty()) JobLog::shorten(total.mutable_log()->append(part.log()));
+  for (const std::string& note : part.notes()) {
+    if (total.notes_size() < kMaxNotes) total.add_notes(note);
+  }
   for (const auto& [name, value] : part.more()) {
     double& sum = (*total.mutable_more())[name];
     sum = name.starts_with("max_") ? std::max(sum, value) : sum + value;

@@ -12,8 +12,6 @@ constexpr Duration kFirstProbe = 20ms;
 // A repair may have many useless routes to get through.
 constexpr Duration kFirstRepairProbe = 100us;
 constexpr Duration kLongestInterval = 2s;
-// The machine itself reports a cycle among its own tasks, but perhaps not yet.
-constexpr size_t kMaxLocalWaits = size_t{1} << 20;
 
 }  // namespace
 
@@ -26,12 +24,14 @@ Time Cycles::step(Time now) {
   while (!timers_.empty()) {
     Timer timer = timers_.top();
     Placeholder* record = tables_.placeholders.find(timer.request);
-    const bool is_waiting = record != nullptr && record->asked != kNoPeer &&
-                            (timer.repair_try ? record->requests == timer.repair_try : record->is_demanded());
+    // One that waits for a segment has no request yet.
+    const bool is_waiting = record != nullptr && (timer.repair_try ? record->asked != kNoPeer &&
+                                                                         record->requests == timer.repair_try
+                                                                   : record->is_demanded());
     if (is_waiting && timer.at > now) return timer.at;
     timers_.pop();
     if (!is_waiting) continue;
-    pass_on(*record, {});
+    if (record->asked != kNoPeer) pass_on(*record, {});
     timer.interval = std::min(2 * timer.interval, kLongestInterval);
     timer.at = now + timer.interval;
     timers_.push(timer);
@@ -41,20 +41,27 @@ Time Cycles::step(Time now) {
 
 void Cycles::on_probe(PeerId from, Probe probe) {
   const std::optional<Value> awaited = demands_.awaited(from, probe.request);
-  if (!awaited) return;
-  Value value = tables_.machine.inspect(*awaited);
-  for (size_t waits = 0; !value.is_evaluated() && value.header().is_blackhole(); ++waits) {
-    const machine::Task& task = tables_.machine.task(value.header().task());
-    if (task.state != machine::Task::State::Blocked || waits == kMaxLocalWaits) return;
-    probe.passed_task = true;
-    value = tables_.machine.inspect(task.value);
-  }
-  Placeholder* record = tables_.placeholders.of(value);
-  if (record == nullptr || record->asked == kNoPeer) return;
+  if (!awaited) return standstill_.on_end(from, std::nullopt);
+  const WaitsEnd end = follow_waits(tables_.machine, *awaited);
+  Placeholder* record = request_at(from, end);
+  if (record == nullptr) return;
+  probe.passed_task = probe.passed_task || end.task;
   if (probe.marked == kSelf && probe.marked_request == Placeholders::id(*record) &&
       probe.marked_try == record->requests)
     return end_cycle(*record, probe);
   pass_on(*record, probe);
+}
+
+std::string Cycles::standstill(std::optional<machine::TaskId> root) {
+  if (root) request_at(kSelf, follow_waits(tables_.machine, *root));
+  return standstill_.report();
+}
+
+Placeholder* Cycles::request_at(PeerId asker, const WaitsEnd& end) {
+  Placeholder* record = tables_.placeholders.of(end.value);
+  if (record != nullptr && record->asked != kNoPeer) return record;
+  standstill_.on_end(asker, end);
+  return nullptr;
 }
 
 void Cycles::pass_on(Placeholder& record, Probe probe) {

@@ -11,12 +11,15 @@
 // way and tries its next, and comes back to this one later, since the fault may have been another's.
 #pragma once
 
+#include <optional>
 #include <queue>
+#include <string>
 #include <vector>
 
 #include "graph/fetching/demands.h"
 #include "graph/fetching/fetcher.h"
 #include "graph/messages.h"
+#include "graph/repair/waits.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
@@ -29,6 +32,8 @@ class Cycles {
   void on_probe(PeerId from, Probe probe);
   // Returns when to call it again.
   Time step(Time now);
+  // As in GlobalHeap.
+  std::string standstill(std::optional<machine::TaskId> root);
 
  private:
   struct Timer {
@@ -42,6 +47,8 @@ class Cycles {
     }
   };
 
+  // The open request by which a chain of waits leaves this node, or null.
+  Placeholder* request_at(PeerId asker, const WaitsEnd& end);
   void pass_on(Placeholder& record, Probe probe);
   void end_cycle(Placeholder& record, const Probe& probe);
 
@@ -49,6 +56,7 @@ class Cycles {
   Fetcher& fetcher_;
   Demands& demands_;
   std::priority_queue<Timer> timers_;
+  Standstill standstill_{tables_};
 };
 
 }  // namespace lazuli::graph

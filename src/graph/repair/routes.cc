@@ -53,7 +53,7 @@ Value Routes::from_recipe(Value thunk) {
 
 // Another thunk can take over a selector's address, but only its own copies have that of any other thunk.
 Value Routes::to_variables(Value loan_route, Header thunk) {
-  const std::optional<Value> recipe = anchor(loan_route, 0).value_or(Anchor{}).value;
+  const std::optional<Value> recipe = find_anchor(loan_route, 0).value_or(Anchor{}).value;
   if (thunk.kind() != Kind::Thunk || !recipe || recipe->is_evaluated() || recipe->header() != thunk)
     return {};
   const Value variables = heap_.allocate(Header::make(Kind::Array, thunk.pointer_count()));
@@ -87,6 +87,12 @@ Value Routes::either(Value first, Value second) {
 }
 
 std::optional<Anchor> Routes::anchor(Value route, size_t number) {
+  std::optional<Anchor> found = find_anchor(route, number);
+  was_used_ = was_used_ || (found && found->value);
+  return found;
+}
+
+std::optional<Anchor> Routes::find_anchor(Value route, size_t number) {
   Path path;
   // Each rest that is still to be read, and how much of the path leads from it.
   for (std::vector<std::pair<Value, size_t>> rests{{route, 0}}; !rests.empty();) {

@@ -17,6 +17,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "graph/address.h"
@@ -69,6 +70,8 @@ class Routes {
 
   // Counts from 0.
   std::optional<Anchor> anchor(Value route, size_t number);
+  // Whether anchor() has given out a recipe since the last call.
+  bool take_use() { return std::exchange(was_used_, false); }
   // Tells when its first recipe was made, or without one its last anchor.
   static uint64_t birth(Value route);
   static bool has_recipe(Value route);
@@ -101,6 +104,7 @@ class Routes {
   Value make_link(uint32_t kind, Value rest, uint64_t first, uint64_t second);
   bool trace_reached_recipes(heap::Collector& collector);
   void trace_sightings(heap::Collector& collector);
+  std::optional<Anchor> find_anchor(Value route, size_t number);
   Anchor read_anchor(Value link, Path path);
 
   heap::Heap& heap_;
@@ -112,6 +116,7 @@ class Routes {
   bool has_traced_sightings_ = false;
   uint64_t births_ = 0;
   bool has_rising_recipe_ = false;
+  bool was_used_ = false;
 };
 
 }  // namespace lazuli::graph

@@ -84,6 +84,7 @@ void Placeholders::let_go_of_unreached(const heap::Collector& collector) {
     if (record == nullptr) continue;
     if (!collector.survives(record->remote)) {
       if (record->role == Placeholder::Role::Spark && record->asked != kNoPeer) ++counters_.loans_cancelled;
+      if (record->is_demanded()) lapsed_.push_back(id);
       let_go(*record);
       record->is_let_go = true;
       unreached_.push_back(id);
@@ -101,6 +102,7 @@ void Placeholders::sweep(const heap::Collector& collector) {
       young_.push_back(id);
     }
   }
+  if (collector.is_major()) std::erase_if(lapsed_, [&](Id id) { return records_.find(id) == nullptr; });
 }
 
 }  // namespace lazuli::graph

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <cstring>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "graph/address.h"
@@ -184,6 +185,10 @@ class Placeholders {
   // Ends the record.
   void resolve(Placeholder& record, Value value);
 
+  // Those that were demanded when they were let go of. A task that only recipes reach may still be blocked on
+  // one, and will not say so again, so they must be fetched once a recipe is used.
+  std::vector<Id> take_lapsed() { return std::exchange(lapsed_, {}); }
+
   // The steps of a collection: before recipes are traced, and after.
   void let_go_of_unreached(const heap::Collector& collector);
   void sweep(const heap::Collector& collector);
@@ -197,6 +202,7 @@ class Placeholders {
   Slab<Placeholder> records_;
   std::vector<Id> young_;
   std::vector<Id> unreached_;
+  std::vector<Id> lapsed_;
 };
 
 }  // namespace lazuli::graph

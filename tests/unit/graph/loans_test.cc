@@ -58,6 +58,32 @@ TEST(Loans, TheBorrowersDeathGivesBackTheRecipe) {
   EXPECT_EQ(read_list(heaps[0], home.get().pointer(0)), 5);
 }
 
+// The task that waits is garbage until the repair reaches its thunk, and does not say twice what it waits
+// for.
+TEST(Loans, AWaitThatOnlyARecipeReachedGoesOnWithTheRepair) {
+  Heaps heaps(4);
+  const heap::Handle slow = heaps[1].keep(heaps[1].spark({}));
+  const heap::Handle borrowed = heaps.lend(1, 3, slow.get());
+  heap::Handle input = heaps[0].keep(heaps[0].spark({}));
+  heaps[1].machine.resolve(heaps.lend(0, 1, input.get()).get(), heaps[1].pair(slow.get(), {}));
+  heaps.settle();
+  const heap::Handle home = heaps[0].keep(heaps[0].spark(input.get().pointer(0)));
+  heaps[2].machine.resolve(heaps.lend(0, 2, home.get()).get(), heaps[2].list(100'000));
+  heaps[0].graph.on_blocked(input.get().pointer(0), true);
+  input = {};
+  heaps.settle();
+  heaps[2].graph.shed();
+  heaps[0].graph.shed();
+  heaps.collect_everywhere();
+
+  heaps.kill(2);
+  read_list(heaps[0], home.get());
+  ASSERT_EQ(heaps[0].wanted.size(), 1);
+  heaps[3].machine.resolve(borrowed.get(), Value::small_word(7));
+  heaps.settle();
+  EXPECT_EQ(follow(heaps[0].wanted[0].get().pointer(0)), Value::small_word(7));
+}
+
 TEST(Loans, DataIsFreedWhenItsLastReaderDropsIt) {
   Heaps heaps(3);
   heap::Handle home = heaps[0].keep(heaps[0].spark({}));
