@@ -31,7 +31,9 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   leader.join();
 
   for (Roots* one : roots) one->trace(leader);
+  const Time start = now();
   run_parts(Step::Trace);
+  const Duration tracing = now() - start;
   do {
     finish_tracing();
   } while (std::ranges::any_of(roots, [&](Roots* one) { return one->trace_dependents(leader); }));
@@ -40,7 +42,12 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   run_parts(Step::Sweep);
   for (Roots* one : roots) one->sweep(leader);
 
-  Result result{settle()};
+  Result result{.tally = settle(), .tracing = tracing};
+  for (Collector& collector : collectors_) {
+    const uint64_t words = collector.tally_.copied_words() + collector.tally_.marked_words;
+    result.busiest_words =
+        std::max(result.busiest_words, words - std::exchange(collector.reported_words_, words));
+  }
   before_ += result.tally;
   survivor_words_ = result.tally.survivor_words;
   spaces_.note_survivors(survivor_words_);

@@ -11,6 +11,7 @@
 #include <functional>
 #include <span>
 
+#include "base/time.h"
 #include "heap/collector.h"
 #include "heap/crew.h"
 #include "heap/roots.h"
@@ -30,6 +31,8 @@ class Collection : private Crew::Work {
     Tally tally;
     size_t hole_bytes = 0;
     Words run;
+    uint64_t busiest_words = 0;  // Kept by one thread.
+    Duration tracing{};          // The part that threads can share.
   };
 
   Collection(Spaces& spaces, Signal& signal);

@@ -115,6 +115,7 @@ class alignas(kCacheLineBytes) Collector {
   size_t fuel_ = 0;  // Slots until the next chance to share.
   Value* last_bottom_ = nullptr;
   size_t chances_ = 0;
+  uint64_t reported_words_ = 0;
   bool has_woken_helper_ = false;
   std::vector<uint32_t> reached_tasks_;
   alignas(kCacheLineBytes) Tally tally_;  // Of all collections.

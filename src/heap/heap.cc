@@ -1,5 +1,7 @@
 #include "heap/heap.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "code/abi.h"
@@ -76,6 +78,7 @@ Words Heap::compact() {
 
 Words Heap::run_collection(const Collection::Plan& plan, Time start) {
   const size_t old_before = old_bytes();
+  const Time stopped_at = now();
   const Collection::Result result = collection_.run(plan, roots_);
   pacing_.note(plan, result, old_before, {start - resumed_at_, now() - start});
   spaces_.nursery_words = pacing_.nursery_bytes() / kWordBytes;
@@ -92,7 +95,16 @@ Words Heap::run_collection(const Collection::Plan& plan, Time start) {
     ++statistics_.minor_collections;
     statistics_.promoted_bytes += tally.promoted_words * kWordBytes;
   }
-  resumed_at_ = now();
+  const Duration running = start - std::exchange(resumed_at_, now());
+  constexpr size_t kWordsPerKiB = 1024 / kWordBytes;
+  spdlog::trace(
+      "{} collection: ran_us={} stopping_us={} tracing_us={} rest_us={} allocated_kib={} survived_kib={} "
+      "promoted_kib={} marked_kib={} busiest_kib={} old_kib={} nursery_kib={}",
+      plan.is_major ? "major" : "minor", running / 1us, (stopped_at - start) / 1us, result.tracing / 1us,
+      (resumed_at_ - stopped_at - result.tracing) / 1us, tally.allocated_words / kWordsPerKiB,
+      tally.survivor_words / kWordsPerKiB, tally.promoted_words / kWordsPerKiB,
+      tally.marked_words / kWordsPerKiB, result.busiest_words / kWordsPerKiB, old_bytes() >> 10,
+      spaces_.nursery_words / kWordsPerKiB);
   statistics_.collection_time += resumed_at_ - start;
   return result.run;
 }
