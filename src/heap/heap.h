@@ -101,6 +101,7 @@ class Heap {
   // So many bytes that the caller has just made old will live, so they bring the next major collection no
   // nearer. Call it before or soon after.
   void note_lasting(size_t bytes) { pacing_.note_lasting(bytes); }
+  [[nodiscard]] size_t lasting_bytes() const { return pacing_.lasting_bytes(); }  // Since the last major one.
 
   // Stores into an object that may be older than the last collection.
   void write(Value& slot, Value value) {

@@ -37,11 +37,12 @@ Pacing::Pacing(size_t nursery_bytes, size_t limit_bytes, size_t evaluators)
 Collection::Plan Pacing::plan(bool must_be_major, size_t old_bytes, bool has_helpers) const {
   using InPlace = OldSpace::InPlace;
   const bool is_paid_for = old_bytes + root_bytes_ < major_credit_bytes_;
-  const bool is_small = live_bytes_ < std::min(kMinInPlaceBytes, 8 * nursery_bytes_);
+  const bool is_small = live_bytes_ + lasting_bytes() < std::min(kMinInPlaceBytes, 8 * nursery_bytes_);
+  const bool will_fresh_survive = did_fresh_survive_ || 2 * lasting_bytes() > less(old_bytes, live_bytes_);
   return {.is_major =
               must_be_major || old_bytes > threshold_bytes() || is_paid_for || is_worth_tidying(old_bytes),
           .in_place = is_small             ? InPlace::Large
-                      : did_fresh_survive_ ? InPlace::Fresh
+                      : will_fresh_survive ? InPlace::Fresh
                                            : InPlace::Dense,
           .has_helpers = has_helpers};
 }

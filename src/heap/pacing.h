@@ -30,6 +30,7 @@ class Pacing {
     return std::min(threshold_bytes_ + lasting_bytes_.load(std::memory_order_relaxed),
                     std::max(threshold_bytes_, limit_bytes_));
   }
+  [[nodiscard]] size_t lasting_bytes() const { return lasting_bytes_.load(std::memory_order_relaxed); }
   void note_lasting(size_t bytes) { lasting_bytes_.fetch_add(bytes, std::memory_order_relaxed); }
   // The free pages that are worth keeping after a major collection.
   [[nodiscard]] size_t spare_bytes() const { return spare_bytes_; }

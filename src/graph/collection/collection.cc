@@ -32,7 +32,7 @@ Collection::~Collection() { tables_.heap.remove_roots(this); }
 // pins the same cells, until it is released.
 bool Collection::may_pin_stream() const {
   const size_t old_bytes = tables_.heap.old_bytes();
-  const size_t live_bytes = tables_.heap.statistics().live_bytes;
+  const size_t live_bytes = tables_.heap.statistics().live_bytes + tables_.heap.lasting_bytes();
   if (tables_.routes.has_rising_recipe() || cache_growth_.is_rising())
     return old_bytes > with_growth(live_bytes);
   return has_releases_ && live_bytes < kSmallHeapBytes && old_bytes > live_bytes + kSmallHeapBytes / 2;

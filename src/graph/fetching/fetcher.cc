@@ -52,7 +52,8 @@ void Fetcher::want(Value remote, bool demanded) {
   const bool is_scan =
       wish.order == Order::Spine ||
       (wish.goes_on && (wish.budget_bytes >= kLargePacketBytes || record->frontier->members.size() == 1));
-  if (record->asked == kNoPeer && (is_scan || !intakes_.defers(*record, is_new))) ask(*record);
+  if (is_new) intakes_.count_wait(*record);
+  if (record->asked == kNoPeer && !intakes_.defers(*record, is_new, is_scan)) ask(*record);
 }
 
 void Fetcher::fetch_deferred() {
@@ -70,7 +71,7 @@ void Fetcher::enter(Value remote, bool demanded) {
 
 void Fetcher::fetch_ahead(Placeholder* record, bool grows) {
   if (record == nullptr || record->asked != kNoPeer || record->failures > 0 ||
-      tables_.links.is_suspected(record->source)) {
+      tables_.links.is_suspected(record->source) || intakes_.is_buying_whole(*record)) {
     return;
   }
   if (grows) note_miss(tables_.placeholders, *record);
@@ -154,6 +155,7 @@ void Fetcher::send(Placeholder& record, PeerId to, Fetch fetch) {
   fetch.is_repair = record.failures > 0;
   if (fetch.is_repair) repairs_.push_back(fetch.request);
   fetch.was_dropped = record.was_dropped;
+  if (record.was_dropped) report_drop(tables_, record.address, to);
 
   if (record.redirects >= kMaxRedirects || record.is_lent() || fetch.is_overrun)
     fetch.serving = Fetch::Serving::Direct;
@@ -306,8 +308,19 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
     frontier.family = asked.frontier->family;
     frontier.lineage = asked.frontier->lineage;
   }
+  if (frontier.is_common) frontier.structure = structure_below(asked, from, reply.value);
   intakes_.add_frontier(std::move(frontier));
   return reply;
+}
+
+std::shared_ptr<Structure> Fetcher::structure_below(const Placeholder& asked, PeerId sender, Value value) {
+  if (asked.frontier && asked.frontier->structure &&
+      (asked.is_relayed() ? !asked.frontier->structure->is_bought : asked.frontier->structure->is_at(sender)))
+    return asked.frontier->structure;
+  const Entry entry = tables_.directory.find(value);
+  if (entry == kNoEntry) return nullptr;
+  const PeerId source = asked.is_relayed() ? asked.redirected_by : sender;
+  return std::make_shared<Structure>(source, std::vector{tables_.directory.address(entry)});
 }
 
 void Fetcher::keep(const Placeholder& asked, Value route, const Reply& reply) {

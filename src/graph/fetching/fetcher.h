@@ -72,6 +72,7 @@ class Fetcher {
 
   Placeholder* open_record(Id request, PeerId peer);
   Reply read_reply(ByteReader& in, PeerId from, const Placeholder& asked, Value route);
+  std::shared_ptr<Structure> structure_below(const Placeholder& asked, PeerId sender, Value value);
   void keep(const Placeholder& asked, Value route, const Reply& reply);
   void ask(Placeholder& record);
   void ask_for_overrun(Placeholder& record);

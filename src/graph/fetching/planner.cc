@@ -19,8 +19,6 @@ Plan Planner::plan(PeerId asker, const Fetch& fetch, Entry entry) {
             .is_in_step = !tables_.holds.has_packets_in_flight(asker),
             .is_relay = fetch.serving == Fetch::Serving::Relay};
   if (asker == kSelf) return plan;
-  if (const RangePointer range = fetch.was_dropped ? tables_.ranges.range_of(fetch.address) : nullptr)
-    range->readers.erase(asker);
   if (entry != kNoEntry && fetch.path.empty()) {
     Directory& directory = tables_.directory;
     if (directory.has(entry, Flag::Copy) && directory.is_reader(entry, asker)) {

@@ -25,6 +25,9 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
   last_variables_ = {};
   cuts_ = 0;
   has_left_bytes_ = false;
+  mentions_sealed_ = !plan.resends || std::ranges::none_of(roots, [&](Value root) {
+    return root.is_evaluated() && !is_leaf(root) && tables_.directory.find_sealed(root, plan.reader);
+  });
   set_limits(roots);
   writer_.start(plan_.reader);
   writer_.put_head(plan_.order, roots.size());
@@ -181,7 +184,7 @@ void Packer::put_evaluated(Value value, Place place) {
   Directory& directory = tables_.directory;
   const Header header = value.header();
   if (Listing::has(value)) return writer_.put_back(Listing::Stretch(listing_, 0).repeat(value));
-  if (!place.is_root && put_sealed(value)) return;
+  if (!place.is_root && mentions_sealed_ && put_sealed(value)) return;
   Entry entry = directory.find(value);
   const bool is_new = entry == kNoEntry;
   if (is_new) entry = directory.add_unnamed(value);

@@ -134,6 +134,7 @@ class Packer {
   std::array<Value, 16> last_variables_;
   std::vector<Entry> brought_;
   bool has_left_bytes_ = false;  // So a second mention of bytes may not find them there.
+  bool mentions_sealed_ = true;  // Not below an object of a segment that has died at the reader.
   bool names_bulk_ = false;      // It calls something known that is still on its way.
 };
 

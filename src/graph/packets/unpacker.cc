@@ -20,7 +20,10 @@ Value Unpacker::unpack_reply(ByteReader& in, PeerId sender, Value route) {
 
 std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   has_sparks_ = true;
+  variables_.clear();
   unpack(in, sender, {});
+  if (!yield_.frontier.members.empty())
+    yield_.frontier.structure = std::make_shared<Structure>(sender, variables_);
   yield_.frontier.bytes = 0;
   yield_.frontier.is_input = yield_.frontier.is_common = true;
   return roots_;
@@ -77,14 +80,24 @@ void Unpacker::walk() {
     if (read_stretch()) continue;
     Value& slot = walk_.top().slot();
     const Place place = place_of(walk_.top());
+    const bool is_variable = has_sparks_ && !walk_.top().object.is_evaluated();
     walk_.advance();
     try {
       tables_.heap.write(slot, read(place));
+      if (is_variable) note_variable(slot);
     } catch (const Error&) {
       tables_.heap.write(slot, make_lost(tables_.heap));
       throw;
     }
   }
+}
+
+void Unpacker::note_variable(Value value) {
+  constexpr size_t kMaxVariables = 16;
+  if (variables_.size() == kMaxVariables || is_leaf(value) || value.header().is_thunk()) return;
+  const Entry entry = tables_.directory.find(value);
+  if (entry != kNoEntry && std::ranges::count(variables_, tables_.directory.address(entry)) == 0)
+    variables_.push_back(tables_.directory.address(entry));
 }
 
 // The inner loop, for the commonest ops. Returns false if the next one is for read().

@@ -11,6 +11,9 @@ namespace {
 
 // To enter a root shows that at most so many waits have been saved, however large it is.
 constexpr size_t kWaitsPerRoot = 4;
+// One look-up in a deep tree takes fewer.
+constexpr size_t kWaitsPerStructure = 4;
+constexpr size_t kListedRanges = 128;
 
 }  // namespace
 
@@ -20,11 +23,27 @@ void Intakes::add_frontier(Frontier frontier) {
     accounts_.add(added);
 }
 
+void Intakes::count_wait(const Placeholder& record) {
+  const Accounts::Key key = accounts_.key_of(record);
+  if (key.source == kNoPeer || tables_.options.self == tables_.options.root) return;
+  const std::shared_ptr<Structure>& structure = record.frontier->structure;
+  if (!structure || !structure->is_at(key.source) || ++structure->waits < kWaitsPerStructure) return;
+  const auto [request, is_new] = requests_.try_emplace(key, Request{.lineage = record.frontier->lineage});
+  request->second.next_whole = structure;
+  if (is_new && !ask(key, request->second)) requests_.erase(request);
+}
+
+bool Intakes::is_buying_whole(const Placeholder& record) const {
+  const auto found = requests_.find(accounts_.key_of(record));
+  return found != requests_.end() && found->second.whole && found->second.whole == record.frontier->structure;
+}
+
 // The fetch that starts a request goes too, since its task may need little.
-bool Intakes::defers(const Placeholder& record, bool is_new) {
+bool Intakes::defers(const Placeholder& record, bool is_new, bool is_scan) {
   const Accounts::Key key = accounts_.key_of(record);
   if (key.source == kNoPeer || tables_.links.is_suspected(key.source)) return false;
-  if (is_new) accounts_.earn(key, record.length);
+  if (is_scan && !is_buying_whole(record)) return false;
+  if (is_new && !is_scan) accounts_.earn(key, record.length);
   const Id id = Placeholders::id(record);
   if (const auto found = requests_.find(key); found != requests_.end()) {
     if (is_new) found->second.awaited.push_back(id);
@@ -48,23 +67,40 @@ void Intakes::on_use(const Tripwire::Sample& sample) {
 }
 
 bool Intakes::ask(Accounts::Key key, Request& request) {
-  const size_t allowance_bytes = accounts_.allowance_bytes(key);
-  if (allowance_bytes == 0 || tables_.links.is_suspected(key.source)) return false;
+  if (tables_.links.is_suspected(key.source)) return false;
   std::erase_if(request.awaited, [&](Id id) { return tables_.placeholders.find(id) == nullptr; });
+  request.whole = std::exchange(request.next_whole, nullptr);
+  if (request.whole && !std::exchange(request.whole->is_bought, true)) {
+    send_ask(key, request, request.whole->tops, wait_bytes(tables_, key.source), Want::Whole);
+    return true;
+  }
+  request.whole = nullptr;
+  const size_t allowance_bytes = accounts_.allowance_bytes(key);
+  if (allowance_bytes == 0) return false;
   const Placeholder* first =
       request.awaited.empty() ? nullptr : tables_.placeholders.find(request.awaited.front());
   if (first != nullptr) request.lineage = first->frontier->lineage;
   const std::vector<Address> roots = accounts_.choose_roots(key, request.awaited, request.lineage);
   if (roots.empty()) return false;
+  if (first != nullptr && first->was_dropped) report_drop(tables_, first->address, key.source);
+  send_ask(key, request, roots, allowance_bytes,
+           first != nullptr && first->was_dropped ? Want::Again : Want::Part);
+  return true;
+}
+
+void Intakes::send_ask(Accounts::Key key, Request& request, std::span<const Address> roots,
+                       size_t allowance_bytes, Want want) {
   request.has_gained = false;
   open(last_id_ += kIdsPerRequest, key, key.source);
   ByteWriter& out = write_step(tables_.links, key.source, Step::Ask);
   out.varint(last_id_);
   out.varint(allowance_bytes);
   out.byte(key.family == Frontier::kInputs ? 1 : 0);
-  out.byte(first != nullptr && first->was_dropped ? 1 : 0);
+  out.byte(static_cast<uint8_t>(want));
   tables_.links.write_addresses(out, roots, key.source);
-  return true;
+  // The source may have had the same segments from another node.
+  if (want == Want::Whole)
+    tables_.links.write_addresses(out, tables_.ranges.largest(kListedRanges), key.source);
 }
 
 Intakes::Intake& Intakes::open(uint64_t id, Accounts::Key key, PeerId sender) {
@@ -109,10 +145,6 @@ void Intakes::on_offer(ByteReader& in, PeerId from) {
   const Segment* other = segments_.find(segment);
   const bool has_it =
       (range && range->is_intact) || (other != nullptr && other->state == Segment::State::Growing);
-  if (has_it && asked != nullptr) {
-    requests_.at(asked->key).has_gained = true;
-    accounts_.pay(asked->key, wait_bytes(tables_, from) / 8);
-  }
   if (has_it || asked == nullptr || segment.origin == kSelf || !Ranges::covers(segment))
     return send_done(from, id, has_it ? segment : Address{});
   if (sender == from) return begin(open(id, asked->key, from), segment);

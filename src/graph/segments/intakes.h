@@ -11,6 +11,13 @@
 //
 // There is one request at a time for each account. Meanwhile the account's placeholders are not fetched,
 // since the segment probably brings them. Those that it does not are fetched afterwards.
+//
+// Note [Whole structures]
+// Sparks that keep missing in an input that they share will read most of it, on every node. Pieces would cost
+// round trips, and differ from reader to reader. So after a few waits below the variables of a loan, or below
+// one fetched value, a reader asks for all that those tops reach. Every reader names the same tops, so one
+// segment serves them all. A wrong guess costs little: sealing an object costs about what the collector has
+// already spent on it, and the source spends no longer on whole structures than the job has run.
 #pragma once
 
 #include <cstdint>
@@ -34,7 +41,10 @@ class Intakes {
 
   void add_frontier(Frontier frontier);
   // Something waits for an idle placeholder. Returns true if its fetch should wait for take_awaited().
-  bool defers(const Placeholder& record, bool is_new);
+  bool defers(const Placeholder& record, bool is_new, bool is_scan);
+  // Before that, for each new wait. See Note [Whole structures].
+  void count_wait(const Placeholder& record);
+  [[nodiscard]] bool is_buying_whole(const Placeholder& record) const;
   void on_use(const Tripwire::Sample& sample);
   // The placeholders that were deferred, some of which have ended.
   std::vector<Id> take_awaited() { return std::exchange(awaited_, {}); }
@@ -59,6 +69,8 @@ class Intakes {
     std::vector<Id> awaited;
     size_t intakes = 0;  // That are open.
     bool has_gained = false;
+    std::shared_ptr<Structure> whole;  // What the open ask is for.
+    std::shared_ptr<Structure> next_whole;
   };
   // Of one segment.
   struct Intake {
@@ -75,6 +87,8 @@ class Intakes {
   };
 
   bool ask(Accounts::Key key, Request& request);
+  void send_ask(Accounts::Key key, Request& request, std::span<const Address> roots, size_t allowance_bytes,
+                Want want);
   Intake& open(uint64_t id, Accounts::Key key, PeerId sender);
   void begin(Intake& intake, Address name);
   void join(uint64_t id, Accounts::Key key, PeerId sender, Address segment);

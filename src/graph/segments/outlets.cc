@@ -18,6 +18,8 @@ constexpr size_t kMaxChain = 8;
 constexpr size_t kDirectShare = 4;
 // A segment is worth taking for one part in so many of it.
 constexpr size_t kUsedShare = 4;
+// In the terms of Segment::cost(): about what one thread seals, and a slow link carries.
+constexpr double kBytesPerSecond = 360e6;
 
 }  // namespace
 
@@ -31,16 +33,29 @@ Ranges::Found Outlets::sealed_at(Address address, PeerId peer) {
 }
 
 void Outlets::on_ask(ByteReader& in, PeerId from) {
-  Request request{from, in.varint(), in.varint(), in.byte() != 0, in.byte() != 0};
+  Request request{from, in.varint(), in.varint(), in.byte() != 0, static_cast<Want>(in.byte())};
+  if (request.want > Want::Whole) throw Error("malformed graph message: an unknown want");
   request.roots = tables_.links.read_addresses(in, from);
-  for (const Address root : request.roots) {
-    tables_.holds.confirm(root);
-    const Ranges::Found found = sealed_at(root, from);
-    if (found && (found.address() == root || (request.was_dropped && root == request.roots.front())))
-      found.range->readers.erase(from);
+  for (const Address root : request.roots) tables_.holds.confirm(root);
+  if (request.want == Want::Whole) {
+    for (const Address first : tables_.links.read_addresses(in, from)) {
+      if (const RangePointer range = tables_.ranges.range_of(first)) range->readers.insert(from);
+    }
+    keep_shared_roots(request);
   }
   make_offers(request);
   if (!is_settled(request)) requests_.push_back(std::move(request));
+}
+
+// What is one spark's own must not go to every reader.
+void Outlets::keep_shared_roots(Request& request) const {
+  const auto is_own = [&](Address root) {
+    const Entry entry = tables_.directory.find(root);
+    return entry != kNoEntry && !Ranges::covers(root) &&
+           std::ranges::all_of(tables_.directory.readers(entry),
+                               [&](PeerId peer) { return peer == request.peer; });
+  };
+  if (!std::ranges::all_of(request.roots, is_own)) std::erase_if(request.roots, is_own);
 }
 
 // A segment is offered if the roots reach a good share of it, and then those roots are struck off.
@@ -107,8 +122,9 @@ PeerId Outlets::sender_for(const Segment& segment, PeerId reader) const {
 void Outlets::offer(Request& request, Segment& segment) {
   const uint64_t id = request.id - ++request.offers;
   // A reader's credit is not known to cover what is still being sealed.
-  request.allowance_bytes -=
-      &segment == written_ ? request.allowance_bytes : std::min(request.allowance_bytes, segment.cost());
+  if (&segment == written_) request.allowance_bytes = 0;
+  if (request.want != Want::Whole)
+    request.allowance_bytes -= std::min(request.allowance_bytes, segment.cost());
   std::vector<PeerId>& takers = segment.takers;
   const bool is_again = std::ranges::find(takers, request.peer) != takers.end();
   PeerId sender = is_again || !segment.is_common ? kSelf : sender_for(segment, request.peer);
@@ -218,6 +234,10 @@ void Outlets::begin(Request request) {
   constexpr Duration kPopularTime = 1s;
   if (request.is_common && tables_.host.now() < popular_at_ + kPopularTime)
     request.allowance_bytes *= kPooled;
+  is_whole_ = request.want == Want::Whole;
+  if (is_whole_ && tables_.options.packet_bytes == 0)
+    request.allowance_bytes +=
+        static_cast<size_t>(seconds(tables_.host.now() - paid_until_) * kBytesPerSecond);
   written_ = &segments_.add(tables_.ranges.open(), request.is_common);
   compresses_ = is_worth_compressing(tables_.host.estimate(tables_.links.peer(request.peer)));
   next_look_chunks_ = 0;
@@ -238,7 +258,7 @@ void Outlets::begin(Request request) {
   };
   writer_.emplace(tables_, *written_,
                   SegmentWriter::Plan{request.peer, std::move(request.roots), request.allowance_bytes,
-                                      request.was_dropped, is_left_out});
+                                      request.want, is_left_out});
 }
 
 bool Outlets::write_chunk() {
@@ -262,6 +282,10 @@ void Outlets::end(Segment::State state) {
   if (segment.range->objects.size() == 0) segment.range->objects.push() = {};
   tables_.ranges.close();
   segment.state = state;
+  if (is_whole_)
+    paid_until_ =
+        std::min(tables_.host.now(),
+                 paid_until_ + Duration(static_cast<int64_t>(segment.cost() * 1e9 / kBytesPerSecond)));
   segment.used_at = tables_.host.now();
   tables_.counters.segments += state == Segment::State::Complete ? 1 : 0;
   spdlog::trace("segment at {:.6f} from {}: {} bytes, {} objects, {} roots, a cost of {}",

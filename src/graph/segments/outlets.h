@@ -43,13 +43,14 @@ class Outlets {
     uint64_t id = 0;
     size_t allowance_bytes = 0;
     bool is_common = false;
-    bool was_dropped = false;  // The first root.
+    Want want = Want::Part;
     std::vector<Address> roots;
     size_t offers = 0;
     std::vector<Address> declined;  // Segments that hold too little of what it wants.
   };
 
   Ranges::Found sealed_at(Address address, PeerId peer);
+  void keep_shared_roots(Request& request) const;
   void make_offers(Request& request);
   [[nodiscard]] PeerId sender_for(const Segment& segment, PeerId reader) const;
   void offer(Request& request, Segment& segment);
@@ -66,7 +67,9 @@ class Outlets {
   std::optional<SegmentWriter> writer_;
   Segment* written_ = nullptr;
   size_t written_allowance_bytes_ = 0;
-  Time popular_at_{};  // When a popular segment was last offered.
+  Time paid_until_ = tables_.host.now();  // See Note [Whole structures].
+  Time popular_at_{};                     // When a popular segment was last offered.
+  bool is_whole_ = false;
   bool compresses_ = false;
   size_t next_look_chunks_ = 0;
   uint64_t collections_ = 0;

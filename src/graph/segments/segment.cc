@@ -25,6 +25,13 @@ size_t wait_bytes(const Tables& tables, PeerId peer) {
                              std::min(link.bytes_per_second, kMostBytesPerSecond));
 }
 
+void report_drop(Tables& tables, Address address, PeerId source) {
+  if (!Ranges::covers(address) || source == kSelf) return;
+  const RangePointer range = tables.ranges.range_of(address);
+  if (!range || range->is_sparse)
+    tables.links.write_address(write_step(tables.links, source, Step::Forget), address, source);
+}
+
 Segment::~Segment() {
   for (const Address address : exits_) tables_.holds.release(kSelf, address);
 }

@@ -38,11 +38,21 @@ namespace lazuli::graph {
 // Follows Item::Segment.
 enum class Step : uint8_t { Ask, Offer, Join, Chunk, End, Done, Forget };
 
+// What an ask wants of what its roots reach.
+enum class Want : uint8_t {
+  Part,   // As much as its allowance buys.
+  Again,  // Likewise, and the reader has dropped the first root.
+  Whole,  // See Note [Whole structures].
+};
+
 inline ByteWriter& write_step(Links& links, PeerId to, Step step) {
   ByteWriter& out = links.add(to, Item::Segment);
   out.byte(static_cast<uint8_t>(step));
   return out;
 }
+
+// Before a reader asks again for an object of a segment, it says so if it has dropped most of that segment.
+void report_drop(Tables& tables, Address address, PeerId source);
 
 // A request has so many ids. The greatest is for a new segment, and the others are for those on offer.
 inline constexpr uint64_t kIdsPerRequest = 64;

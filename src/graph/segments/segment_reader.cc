@@ -265,6 +265,8 @@ void SegmentReader::match_names() {
     const size_t weight = name.is_root ? std::exchange(end_cost, name.first_cost) - name.first_cost : 0;
     const Entry entry = tables_.directory.find(name.address);
     Placeholder* record = tables_.placeholder_at(entry);
+    if (record == nullptr && entry != kNoEntry && name.is_root)
+      graft(tables_.directory.value(entry), name.index);
     if (record == nullptr) continue;
     const Value value = value_of(name);
     const bool is_evictable = weight >= kEvictableObjects && name.position != kNone &&
@@ -277,6 +279,23 @@ void SegmentReader::match_names() {
     }
     matches_.emplace_back(entry, value);
   }
+}
+
+// The top of a whole structure is here already. It takes over the fields and the number of its new copy, so
+// that its readers follow no indirections, and later mentions find what lies below it alive.
+void SegmentReader::graft(Value top, uint32_t root) {
+  const Value copy = segment_.roots[root].get();
+  const uint32_t number = range_.starts[root];
+  if (tables_.options.self == tables_.options.root || !top.is_evaluated() || is_leaf(top) ||
+      top.bits < abi::kBlocksEnd || number == range_.objects.size() || range_.objects[number] != copy ||
+      top.header().unmarked() != copy.header().unmarked())
+    return;
+  for (size_t field = 0; field < top.header().pointer_count(); ++field) {
+    if (copy.pointer(field).is_evaluated()) tables_.heap.write(top.pointer(field), copy.pointer(field));
+  }
+  range_.objects[number] = top;
+  if (tables_.heap.is_young(top) && !tables_.heap.is_young(copy)) range_.young.push_back(number);
+  if (can_mark(top)) change_marks(top, kSealedMarks, 0);
 }
 
 // A packet may have mentioned an object since it was sealed. See Note [Sightings] for its route.

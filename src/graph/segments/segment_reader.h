@@ -74,6 +74,7 @@ class SegmentReader {
   [[nodiscard]] Value value_of(const Name& name) const;
   void set_routes();
   void match_names();
+  void graft(Value top, uint32_t root);
   void match_range();
   void resolve(Tripwire::Sample sample, size_t most_bytes_each);
 

@@ -187,6 +187,7 @@ void SegmentWriter::put_root() {
   writer_.put_reference(op::kNamed);
   if (is_leaf(value)) return writer_.put_leaf(value);
   if (found) return writer_.put_back(range_.objects.size() - 1 - found.number);
+  mentions_sealed_ = plan_.want != Want::Again || !tables_.directory.find_sealed(value, plan_.reader);
   segment_.roots.emplace_back(tables_.heap, value);
   range_.starts.push_back(range_.objects.size());
   put_object(value);
@@ -263,8 +264,9 @@ void SegmentWriter::put_next() {
   if (const Entry entry = directory.find(value); entry != kNoEntry && !is_bytes) {
     const Address address = directory.address(entry);
     // Other readers may lack what the first has from packets, and would pay for an exit.
-    const bool can_lack = !segment_.is_common || kKnownShare * segment_.exit_cost() <= spent_bytes();
-    if (!plan_.resends &&
+    const bool can_lack = plan_.want == Want::Part &&
+                          (!segment_.is_common || kKnownShare * segment_.exit_cost() <= spent_bytes());
+    if (plan_.want != Want::Again &&
         (address.origin == plan_.reader || (can_lack && directory.is_reader(entry, plan_.reader))))
       return put_reference(entry, op::kKnown, false);
     if (directory.has(entry, Flag::Pinned)) {
@@ -281,7 +283,7 @@ bool SegmentWriter::put_mention(Value object) {
   if (has_marks && !has_mark(object.header(), Mark::Sealed)) return false;
   const Ranges::Found earlier = has_marks ? tables_.ranges.find_last(object) : Ranges::Found{};
   if (const Ranges::Found known =
-          plan_.resends ? Ranges::Found{} : tables_.ranges.find_at(earlier, plan_.reader)) {
+          !mentions_sealed_ ? Ranges::Found{} : tables_.ranges.find_at(earlier, plan_.reader)) {
     segment_.add_base(*known.range);
     writer_.put_address(known.address());
     writer_.put_reference(op::kKnown);

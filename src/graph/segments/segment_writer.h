@@ -33,7 +33,7 @@ class SegmentWriter {
     PeerId reader = kNoPeer;  // The first.
     std::vector<Address> roots;
     size_t allowance_bytes = 0;
-    bool resends = false;  // The reader has dropped what it was sent.
+    Want want = Want::Part;
     // Whether the reader had better get an object with its earlier segment than have it copied again.
     std::function<bool(Ranges::Found)> is_left_out;
   };
@@ -89,6 +89,7 @@ class SegmentWriter {
   size_t next_root_ = 0;
   size_t chunk_end_ = 0;  // In spent bytes.
   bool is_cut_ = false;
+  bool mentions_sealed_ = true;  // Not below an object of a segment that has died at the reader.
 
   std::unique_ptr<Ahead> ahead_;
   // Where the walk was to go on, after the thunk at which it last evaluated ahead.

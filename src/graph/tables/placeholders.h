@@ -5,6 +5,7 @@
 // hold. So does being reachable only from recipes: they must not keep work or data alive on other nodes.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <memory>
@@ -19,6 +20,18 @@
 
 namespace lazuli::graph {
 
+// What the variables of a loan lead to on one node, or else one fetched value. See Note [Whole structures].
+struct Structure {
+  PeerId sender = kNoPeer;
+  std::vector<Address> tops;
+  size_t waits = 0;
+  bool is_bought = false;
+
+  [[nodiscard]] bool is_at(PeerId source) const {
+    return !is_bought && (source == sender || std::ranges::count(tops, source, &Address::origin) > 0);
+  }
+};
+
 // The placeholders that one packet left, and how they have been read. See Note [Read-ahead].
 struct Frontier {
   static constexpr uint32_t kInputs = UINT32_MAX;
@@ -30,8 +43,9 @@ struct Frontier {
   bool is_input = false;   // Of a loan, or of a constant.
   bool is_common = false;  // An input, or reached from one.
   // See Note [Waits buy bytes]. Both are passed on to what a member's fetch leaves.
-  uint32_t family = kInputs;  // Or else the code of the spark whose result it is.
-  uint64_t lineage = 0;       // Counts loans and write-backs.
+  uint32_t family = kInputs;             // Or else the code of the spark whose result it is.
+  uint64_t lineage = 0;                  // Counts loans and write-backs.
+  std::shared_ptr<Structure> structure;  // Null unless it is common.
 
   size_t cursor = 0;  // After the last one entered.
   size_t misses = 0;

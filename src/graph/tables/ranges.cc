@@ -107,6 +107,19 @@ RangePointer Ranges::range_of(Address address) const {
   return range == nullptr ? nullptr : range->shared_from_this();
 }
 
+std::vector<Address> Ranges::largest(size_t count) const {
+  std::vector<const Range*> ranges;
+  for (const RangePointer& range : all_) {
+    if (!range->is_sparse) ranges.push_back(range.get());
+  }
+  std::ranges::sort(ranges, std::greater{},
+                    [](const Range* range) { return std::pair(range->objects.size(), range->first_id); });
+  std::vector<Address> firsts;
+  for (const Range* range : std::span(ranges).first(std::min(count, ranges.size())))
+    firsts.push_back(range->first);
+  return firsts;
+}
+
 Ranges::Found Ranges::find(Address address) const {
   Range* range = covers(address) ? at(address) : nullptr;
   if (range == nullptr) return {};

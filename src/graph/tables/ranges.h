@@ -78,6 +78,9 @@ class Ranges {
   // Gives null if there is none.
   [[nodiscard]] RangePointer range_of(Address address) const;
 
+  // The first addresses of the largest that are mostly alive.
+  [[nodiscard]] std::vector<Address> largest(size_t count) const;
+
   // Drops those that `should_drop`, unless they are in use, and returns their first addresses.
   template <typename Predicate>
   std::vector<Address> drop_if(const Predicate& should_drop) {
