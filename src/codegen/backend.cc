@@ -18,6 +18,7 @@
 #include "base/error.h"
 #include "codegen/emit.h"
 #include "codegen/object_file.h"
+#include "codegen/singles.h"
 
 namespace lazuli::codegen {
 
@@ -34,7 +35,9 @@ const llvm::Target& x86() {
     LLVMInitializeX86AsmPrinter();
     llvm::linkAllBuiltinGCs();
     // The scheduler gains nothing on these processors, and takes quadratic time on a large literal table.
-    const std::array<const char*, 2> options = {"lazuli-compile", "-enable-misched=false"};
+    // So does merging stores, unless it looks only at near ones.
+    const std::array options = {"lazuli-compile", "-enable-misched=false",
+                                "-combiner-tokenfactor-inline-limit=64"};
     llvm::cl::ParseCommandLineOptions(options.size(), options.data(), "", nullptr, "LAZULI_LLVM_OPTIONS");
     std::string error;
     return llvm::TargetRegistry::lookupTarget(kTriple, error);
@@ -69,6 +72,7 @@ std::unique_ptr<llvm::Module> Backend::build(Batch procedures) {
   module->setDataLayout(machine_->createDataLayout());
   module->setOverrideStackAlignment(sizeof(uint64_t));
   for (size_t i = 0; i < procedures.size(); ++i) emit_procedure(*module, *procedures[i], i);
+  for (llvm::Function& function : *module) narrow_phis_of_singles(function);
 
   llvm::legacy::PassManager passes;
   passes.add(llvm::createTargetTransformInfoWrapperPass(machine_->getTargetIRAnalysis()));
