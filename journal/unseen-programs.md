@@ -92,8 +92,11 @@ The second column is `bench/ordinary/run.py blind --jobs 4`, on a machine with a
 `Seq`s made lists of both, and its allocation fell from 4,170 to 314 MB. The rest is noise, which is large here: an earlier run
 of the same code under a load of 58 gave a mean of 1.45, with Salesman at 1.04 and Jugs, before its fix, at 0.76. Skolem allocates nearly
 nothing under either compiler, and I first thought that its Core had nothing to spare. But it made a call for each place that it tried, and most
-tries end at once. With the step inlined into its loop (`loop_steps.cc`) it went from 879 to 554 ms. Two later runs of the set gave means of 1.86 before
+tries end at once. With the step inlined into its loop (a pass of its own, 07efa10) it went from 879 to 554 ms. Two later runs of the set gave means of 1.86 before
 that, at a load of 43, and 1.78 after it, at a load of 158. Their worst were Skolem at 0.91, and then Salesman at 0.95, with Skolem at 1.21.
+
+That pass was later removed. Of the 170 or so programs in `bench`, it changed only Skolem and Sudoku, and Sudoku's time stayed within
+the noise (461 ms with it, 481 without). So it was a rule for one program, and Skolem is 1.3 to 1.5 times slower again.
 
 Compiling took 0.5 to 1.2 s, as long as the runs. In Skolem, `printf` and `read` were four fifths of the optimised Core, since fusion and eager
 paths treated them as inner loops. They are now *cold*: only tiny functions are inlined into them. Skolem's Core fell from 7,210 lines to

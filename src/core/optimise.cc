@@ -30,7 +30,6 @@ class Pipeline {
     swap_zips(program_);
     spell_out_strings(program_, kMostFusedCharacters);
     run("normalise", normalise);
-    run("loop-steps", inline_loop_steps);
     run("float-in", float_in);
     run("float-out", float_out);
     // Inlining the program's own functions into its loops shows more invariants.

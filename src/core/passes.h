@@ -24,7 +24,6 @@ bool precompute_constants(Program& program);  // Says whether anything changed.
 void normalise(Program& program);
 void float_out(Program& program);                                  // *
 void float_numbers(Program& program);                              // *
-void inline_loop_steps(Program& program);                          // *
 void find_hidden_invariants(Program& program);                     // *
 void float_in(Program& program);                                   // *
 void simplify(Program& program, Phase phase);                      // *

@@ -212,16 +212,18 @@ TEST(Optimise, FloatsAConstantThatUnboxingShows) {
 }
 
 TEST(Optimise, DoesNotRemakeAListThatASparkEvaluates) {
-  const Subject subject("f :: Int -> [Int]\nf n = [n * k `mod` 1001 | k <- [1 .. n]] `using` rdeepseq");
   const auto computes_and_keeps_nothing = [](const Expr* loop) {
-    const auto is_remainder = [](const Expr* node) {
-      return node->kind == Kind::Prim && node->primitive == Primitive::Rem;
+    const auto is_step = [](const Expr* node) {
+      return node->kind == Kind::Prim && node->primitive == Primitive::Add;
     };
     const auto is_cell = [](const Expr* node) { return node->kind == Kind::Con && node->args.size() == 2; };
-    return loop->kind == Kind::LetRec && count_nodes(loop->bindings[0].value, is_remainder) > 0 &&
+    return loop->kind == Kind::LetRec && count_nodes(loop->bindings[0].value, is_step) > 0 &&
            count_nodes(loop->bindings[0].value, is_cell) == 0;
   };
-  EXPECT_EQ(count_nodes(subject.code(), computes_and_keeps_nothing), 0) << subject.text();
+  for (const char* list : {"[n * k `mod` 1001 | k <- [1 .. n]]", "[n * k | k <- [1 .. 100000]]"}) {
+    const Subject subject(fmt::format("f :: Int -> [Int]\nf n = {} `using` rdeepseq", list));
+    EXPECT_EQ(count_nodes(subject.code(), computes_and_keeps_nothing), 0) << subject.text();
+  }
 }
 
 TEST(Optimise, KeepsPrintfAndReadSmall) {
@@ -230,15 +232,6 @@ TEST(Optimise, KeepsPrintfAndReadSmall) {
   for (const Binding& global : program->globals)
     nodes += count_nodes(global.value, [](const Expr*) { return true; });
   EXPECT_LT(nodes, 9000) << "optimised for speed, they have twice as many";
-}
-
-TEST(Optimise, InlinesTheStepOfABacktrackingLoop) {
-  const Subject subject(
-      "f :: Int -> Bool\nf n = descend n || attempt n 7 where\n"
-      "  attempt d m = (m * d) `mod` 11 == m `div` 3 + d `mod` 5 && (m + d) `mod` 7 /= d `div` 9 && descend "
-      "(d - 1)\n"
-      "  descend d = d == 0 || any (attempt d) [1 .. n]");
-  EXPECT_EQ(subject.calls_of("attempt"), 0U) << subject.text();
 }
 
 constexpr const char* kStateLoop = R"(
