@@ -6,7 +6,7 @@ module Lazuli.Builtin
   , Eq (..), Ord (..), Show (..), Read (..), Enum (..), Bounded (..), Ix (..)
   , Num (..), Fractional (..), Monad (..), MonadFail (..)
   , build, augment, foldr, oneShot, map, error, otherwise, not, (&&), (.), seq
-  , showParen, showString, readParen, readsField, afterLexemes
+  , showParen, showString, readParen, readsField, afterLexemes, applyAll
   , Maybe (..), Functor (fmap), Applicative (pure, (<*>)), Located, Coercible, fromString
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger
   ) where
@@ -26,3 +26,9 @@ import Lazuli.Real
 import Lazuli.Show
 import Lazuli.ShowFloat ()
 import Lazuli.Text
+
+-- | Joins the parts of a derived method of a wide constructor. It hides them from each other.
+applyAll :: [a -> a] -> a -> a
+{-# NOINLINE applyAll #-}
+applyAll [] end = end
+applyAll (part : parts) end = part (applyAll parts end)

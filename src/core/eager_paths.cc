@@ -27,6 +27,8 @@ namespace {
 constexpr size_t kMostThunkSize = 40;
 constexpr size_t kMostStreamSize = 120;
 constexpr int64_t kStreamFuel = 8;
+// The thunks of a row are all live across each other's paths, which takes quadratic code.
+constexpr size_t kMostThunksInRow = 16;
 
 // The position of the parameter that a function starts by evaluating.
 std::optional<size_t> first_inspected(const Expr* lambda) {
@@ -54,15 +56,16 @@ class EagerPaths {
   }
 
  private:
-  // Adds the paths to every thunk in `expr`.
-  void visit(Expr* expr, Expr* fuel) {
+  // Adds the paths to every thunk in `expr`, which directly follows `row` others.
+  void visit(Expr* expr, Expr* fuel, size_t row = 0) {
     if (expr->kind == Kind::Case && expr->alts.empty()) return;
     if (expr->kind == Kind::LetRec && !expr->bindings[0].var->usage.is_join) add_twins(expr->bindings);
     if (!is_let(expr)) fresh_thunk_ = nullptr;
     Expr* body = expr->body;
     if (expr->kind == Kind::Let && is_thunk(expr->bindings[0])) {
       Expr* value = expr->bindings[0].value;
-      if (!starts_with_fresh_thunk(value) && !add_paths(expr, fuel)) fresh_thunk_ = expr->bindings[0].var;
+      if (++row <= kMostThunksInRow && !starts_with_fresh_thunk(value) && !add_paths(expr, fuel))
+        fresh_thunk_ = expr->bindings[0].var;
       const Var* fresh = std::exchange(fresh_thunk_, nullptr);
       visit(value, full_fuel_);
       fresh_thunk_ = fresh;
@@ -71,7 +74,7 @@ class EagerPaths {
         if (!is_twin_[var]) visit(value, var->usage.is_join ? fuel : full_fuel_);
       }
     }
-    if (body != nullptr) visit(body, fuel);
+    if (body != nullptr) visit(body, fuel, is_let(expr) ? row : 0);
     for (const Alt& alt : expr->alts) visit(alt.body, fuel);
   }
 

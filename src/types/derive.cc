@@ -1,5 +1,6 @@
 #include "types/derive.h"
 
+#include <absl/functional/function_ref.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
@@ -32,6 +33,30 @@ std::string for_fields(const Entity& constructor, std::string_view pattern, std:
   return text;
 }
 
+// The text before and after the rest of a chain.
+struct Link {
+  std::string before, after;
+};
+
+// Nests `count` links around `end`. Every call saves the fields that are still needed, which takes quadratic
+// code, so a long chain is cut into closures that each have a few.
+std::string chain(size_t count, absl::FunctionRef<Link(size_t)> link, const std::string& end) {
+  constexpr size_t kMostLinks = 24;
+  constexpr size_t kLinksOfPart = 8;
+  const auto nest = [&](size_t first, size_t stop, std::string text) {
+    for (size_t i = stop; i-- > first;) {
+      const Link around = link(i);
+      text = format("{}({}){}", around.before, text, around.after);
+    }
+    return text;
+  };
+  if (count <= kMostLinks) return nest(0, count, end);
+  std::string parts;
+  for (size_t first = 0; first < count; first += kLinksOfPart)
+    parts += format("(\\rest -> {}) : ", nest(first, std::min(first + kLinksOfPart, count), "rest"));
+  return format("applyAll ({}[]) ({})", parts, end);
+}
+
 // "(K3 a0 a1)"
 std::string applied(const Entity& constructor, char letter) {
   return format("({}{})", derived_constructor_name(constructor),
@@ -59,8 +84,10 @@ std::string derive_eq(const Entity& type) {
   std::string text;
   for (const Entity* constructor : type.members) {
     if (arity(*constructor) == 0) continue;
-    text += format("{} = {}\n", left_side("(==)", *constructor),
-                   for_fields(*constructor, "a{0} == b{0}", " && "));
+    const size_t last = arity(*constructor) - 1;
+    const auto link = [](size_t i) { return Link{format("a{0} == b{0} && ", i)}; };
+    text +=
+        format("{} = {}\n", left_side("(==)", *constructor), chain(last, link, format("a{0} == b{0}", last)));
   }
   return text + by_index("(==)");
 }
@@ -70,10 +97,11 @@ std::string lexicographic(const Entity& type, std::string_view method, std::stri
   for (const Entity* constructor : type.members) {
     if (arity(*constructor) == 0) continue;
     const size_t last = arity(*constructor) - 1;
-    text += left_side(method, *constructor) + " = ";
-    for (size_t i = 0; i < last; ++i)
-      text += format("case compare a{0} b{0} of {{ {1}; EQ -> ", i, if_unequal);
-    text += format("{0} a{1} b{1}{2}\n", method, last, std::string(last, '}'));
+    const auto link = [&](size_t i) {
+      return Link{format("case compare a{0} b{0} of {{ {1}; EQ -> ", i, if_unequal), "}"};
+    };
+    text += format("{} = {}\n", left_side(method, *constructor),
+                   chain(last, link, format("{0} a{1} b{1}", method, last)));
   }
   return text + by_index(method);
 }
@@ -189,12 +217,11 @@ std::string derive_show(const Entity& type) {
   std::string text;
   for (const Entity* constructor : type.members) {
     const Notation notation = notation_of(*constructor);
-    std::string shown;
-    for (size_t i = 0; i < arity(*constructor); ++i) {
-      shown += format("showString {} . showsPrec {} a{} . ", quoted(notation.texts[i]),
-                      notation.field_precedence, i);
-    }
-    shown += "showString " + quoted(notation.texts.back());
+    const auto link = [&](size_t i) {
+      return Link{format("showString {} . showsPrec {} a{} . ", quoted(notation.texts[i]),
+                         notation.field_precedence, i)};
+    };
+    std::string shown = chain(arity(*constructor), link, "showString " + quoted(notation.texts.back()));
     if (notation.precedence <= kApplicationPrecedence) {
       shown = format("showParen (d > {}) ({})", notation.precedence, shown);
     }
@@ -234,8 +261,8 @@ std::string derive_read(const Entity& type) {
 std::string derive_rnf(const Entity& type) {
   std::string text;
   for (const Entity* constructor : type.members) {
-    text +=
-        format("rnf {} = {}()\n", applied(*constructor, 'a'), for_fields(*constructor, "rnf a{0} `seq` "));
+    const auto link = [](size_t i) { return Link{format("rnf a{} `seq` ", i)}; };
+    text += format("rnf {} = {}\n", applied(*constructor, 'a'), chain(arity(*constructor), link, "()"));
   }
   return text;
 }
