@@ -20,7 +20,7 @@ constexpr size_t kMostListCopies = 3;
 bool is_built_list(const Expr* expr) {
   while (is_let(expr)) expr = expr->body;
   const Var* head = head_of(expr);
-  return head != nullptr && (head->role == Role::Build || head->role == Role::Augment);
+  return head != nullptr && builds_list(head->role);
 }
 
 bool is_worth_copying(const Expr* let) {

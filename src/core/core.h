@@ -67,6 +67,8 @@ struct Usage {
 // The library functions that list fusion knows.
 enum class Role : uint8_t { None, Build, Augment, Foldr };
 
+constexpr bool builds_list(Role role) { return role == Role::Build || role == Role::Augment; }
+
 struct Var {
   uint32_t id = 0;   // Dense, for side tables.
   std::string name;  // Not unique. A top-level name is qualified by its module: "Data.List.sort".

@@ -41,17 +41,12 @@ class Floater {
   Floater(Program& program, Stage stage) : program_(program), work_(program), stage_(stage) {}
 
   void run() {
-    for (const BindingGroup& group : dependency_groups(program_.globals)) {
-      for (const auto& [var, value] : group.bindings) {
-        known_[var].folds_list = folds_list(var, value);
-        known_[var].function = value->kind == Kind::Lam ? value : nullptr;
-      }
-    }
+    if (stage_ == Stage::Early) note_globals();
     for (size_t i = program_.globals.size(); i-- > 0;) {
       const auto [var, value] = program_.globals[i];
       if (is_library(var)) continue;
       floor_ = value->kind == Kind::Lam && repeats(value, nullptr) ? 0 : 1;
-      note_folded_lists(value);
+      if (stage_ == Stage::Early) note_folded_lists(value);
       plan(value, floor_);
       floated_.assign(floor_ + 1, {});
       if (value->kind == Kind::Lam) {
@@ -76,6 +71,15 @@ class Floater {
     bool floats = false;
     bool folds_list = false;
   };
+
+  void note_globals() {
+    for (const BindingGroup& group : dependency_groups(program_.globals)) {
+      for (const auto& [var, value] : group.bindings) {
+        known_[var].folds_list = folds_list(var, value);
+        known_[var].function = value->kind == Kind::Lam ? value : nullptr;
+      }
+    }
+  }
 
   // Whether GHC too would fuse this global with a list that it is given. If not, GHC floats the list.
   bool folds_list(const Var* var, const Expr* value) {

@@ -48,8 +48,7 @@ class Finder {
 
  private:
   void note_stream(const Binding& binding) {
-    gives_stream_[binding.var] =
-        binding.var->role == Role::Build || binding.var->role == Role::Augment || gives_stream(binding.value);
+    gives_stream_[binding.var] = builds_list(binding.var->role) || gives_stream(binding.value);
   }
 
   // Some result is seen to be a constructor that ends in a lazy field.

@@ -66,7 +66,7 @@ class Student {
     Interest& result = guidance_.result;
     result.constructor |= expr->kind == Kind::Con;
     result.function |= expr->kind == Kind::Lam;
-    result.list |= head != nullptr && (head->role == Role::Build || head->role == Role::Augment);
+    result.list |= head != nullptr && builds_list(head->role);
   }
 
  private:

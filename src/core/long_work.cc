@@ -22,8 +22,7 @@ LongWork::LongWork(const Program& program) {
     for (const auto& [var, value] : group.bindings) {
       fails_[var] = fails(value);
       is_quick_[var] = fails_[var] || !(group.is_recursive || may_loop(value));
-      makes_list_[var] = var->role == Role::Build || var->role == Role::Augment ||
-                         (is_fused_by_ghc(var) && makes_list(value));
+      makes_list_[var] = builds_list(var->role) || (is_fused_by_ghc(var) && makes_list(value));
     }
   }
 }

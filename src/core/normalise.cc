@@ -31,7 +31,7 @@ Role role_of(const Var* global) {
   return is_known_function(global, "foldr") ? Role::Foldr : Role::None;
 }
 
-bool makes_list(const Var* var) { return role_of(var) == Role::Build || role_of(var) == Role::Augment; }
+bool makes_list(const Var* var) { return builds_list(role_of(var)); }
 
 class Normaliser {
  public:

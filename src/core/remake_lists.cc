@@ -17,7 +17,7 @@ namespace {
 
 constexpr size_t kMostSize = 70;
 constexpr size_t kMostCopies = 12;
-constexpr size_t kMostRangeSteps = 3;  // Two tests and an increment.
+constexpr size_t kMostRangeTests = 2;
 
 bool is_fold(const Expr* expr) {
   const Var* head = expr->kind == Kind::App ? head_of(expr) : nullptr;
@@ -117,9 +117,12 @@ class Remaker {
   bool only_folds_use(const Var* list) { return folds_[list] == list->usage.count; }
 
   static bool is_range(const Expr* list) {
-    size_t steps = 0;
-    for_each_node(list, [&](const Expr* node) { steps += node->kind == Kind::Prim ? 1 : 0; });
-    return steps <= kMostRangeSteps;
+    size_t tests = 0;
+    size_t increments = 0;
+    for_each_node(list, [&](const Expr* node) {
+      if (node->kind == Kind::Prim) ++(info(node->primitive).result == 'b' ? tests : increments);
+    });
+    return tests <= kMostRangeTests && increments <= 1;
   }
 
   Program& program_;
