@@ -18,7 +18,7 @@ module Prelude
   , Floating (..), RealFrac (..), RealFloat (..)
   , subtract, even, odd, gcd, lcm, (^), (^^), fromIntegral, realToFrac
     -- * Monoids and monads
-  , Semigroup (..), Monoid (..), Functor (..), (<$>)
+  , Semigroup ((<>)), Monoid (..), Functor (..), (<$>)
   , Applicative (pure, (<*>), (*>), (<*))
   , Monad ((>>=), (>>), return)
   , MonadFail (..), mapM_, sequence_, (=<<)

@@ -4,7 +4,7 @@ module Control.Applicative
   , (<$>), (<$), (<**>), liftA, liftA3, optional
   ) where
 
-import Lazuli.Monad (Alternative (..), Applicative (..), MonadPlus (..))
+import Lazuli.Monad (Alternative (..), Applicative (..), MonadPlus (..), Semigroup (..))
 import Lazuli.Show (showApplied)
 
 infixl 4 <**>
@@ -35,6 +35,7 @@ instance Show a => Show (Const a b) where
 
 instance Semigroup a => Semigroup (Const a b) where
   Const a <> Const b = Const (a <> b)
+  stimes n (Const a) = Const (stimes n a)
 
 instance Monoid a => Monoid (Const a b) where
   mempty = Const mempty

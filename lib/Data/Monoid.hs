@@ -4,13 +4,21 @@ module Data.Monoid
   , Dual (..), Endo (..), All (..), Any (..), Sum (..), Product (..), First (..), Last (..), Alt (..), Ap (..)
   ) where
 
-import Lazuli.Monad (Alternative (..), liftA2)
+import Lazuli.Monad (Alternative (..), Semigroup (..), liftA2, stimesIdempotentMonoid, stimesMonoid)
 
 newtype Endo a = Endo {appEndo :: a -> a}
 
 newtype Alt f a = Alt {getAlt :: f a}
 
+deriving instance Eq (f a) => Eq (Alt f a)
+deriving instance Ord (f a) => Ord (Alt f a)
+deriving instance Show (f a) => Show (Alt f a)
+
 newtype Ap f a = Ap {getAp :: f a}
+
+deriving instance Eq (f a) => Eq (Ap f a)
+deriving instance Ord (f a) => Ord (Ap f a)
+deriving instance Show (f a) => Show (Ap f a)
 
 newtype All = All {getAll :: Bool}
   deriving (Eq, Ord, Show, Read, Bounded)
@@ -35,54 +43,63 @@ newtype Last a = Last {getLast :: Maybe a}
 
 instance Semigroup (Endo a) where
   Endo a <> Endo b = Endo (a . b)
+  stimes = stimesMonoid
 
 instance Monoid (Endo a) where
   mempty = Endo id
 
 instance Semigroup All where
   All a <> All b = All (a && b)
+  stimes = stimesIdempotentMonoid
 
 instance Monoid All where
   mempty = All True
 
 instance Semigroup Any where
   Any a <> Any b = Any (a || b)
+  stimes = stimesIdempotentMonoid
 
 instance Monoid Any where
   mempty = Any False
 
 instance Semigroup a => Semigroup (Dual a) where
   Dual a <> Dual b = Dual (b <> a)
+  stimes n (Dual a) = Dual (stimes n a)
 
 instance Monoid a => Monoid (Dual a) where
   mempty = Dual mempty
 
 instance Num a => Semigroup (Sum a) where
   Sum a <> Sum b = Sum (a + b)
+  stimes n (Sum a) = Sum (fromIntegral n * a)
 
 instance Num a => Monoid (Sum a) where
   mempty = Sum 0
 
 instance Num a => Semigroup (Product a) where
   Product a <> Product b = Product (a * b)
+  stimes n (Product a) = Product (a ^ n)
 
 instance Num a => Monoid (Product a) where
   mempty = Product 1
 
 instance Semigroup (First a) where
   First a <> First b = First (a <|> b)
+  stimes = stimesIdempotentMonoid
 
 instance Monoid (First a) where
   mempty = First Nothing
 
 instance Semigroup (Last a) where
   Last a <> Last b = Last (b <|> a)
+  stimes = stimesIdempotentMonoid
 
 instance Monoid (Last a) where
   mempty = Last Nothing
 
 instance Alternative f => Semigroup (Alt f a) where
   Alt a <> Alt b = Alt (a <|> b)
+  stimes = stimesMonoid
 
 instance Alternative f => Monoid (Alt f a) where
   mempty = Alt empty

@@ -1,7 +1,7 @@
 -- | Orderings.
 module Data.Ord (Ord (..), Ordering (..), comparing, Down (..)) where
 
-import Lazuli.Monad (liftA2)
+import Lazuli.Monad (Semigroup (..), liftA2)
 import Lazuli.Read (readsApplied)
 import Lazuli.Show (showApplied)
 
@@ -28,6 +28,7 @@ instance Bounded a => Bounded (Down a) where
 
 instance Semigroup a => Semigroup (Down a) where
   (<>) = liftA2 (<>)
+  stimes = fmap . stimes
 
 instance Monoid a => Monoid (Down a) where
   mempty = Down mempty

@@ -1,6 +1,6 @@
 -- | Wrappers that choose a semigroup.
 module Data.Semigroup
-  ( Semigroup (..), sconcat, stimes, mtimesDefault
+  ( Semigroup (..), sconcat, stimesMonoid, stimesIdempotent, stimesIdempotentMonoid, mtimesDefault
   , Min (..), Max (..), First (..), Last (..), Arg (..), ArgMin, ArgMax
   , Dual (..), Endo (..), All (..), Any (..), Sum (..), Product (..)
   ) where
@@ -8,19 +8,13 @@ module Data.Semigroup
 import Control.DeepSeq (NFData (..))
 import Data.List.NonEmpty (NonEmpty (..))
 import Data.Monoid hiding (First (..), Last (..))
+import Lazuli.Monad (Semigroup (..), stimesIdempotent, stimesIdempotentMonoid, stimesMonoid)
 
 sconcat :: Semigroup a => NonEmpty a -> a
 sconcat = foldr1 (<>)
 
-stimes :: (Semigroup a, Integral b) => b -> a -> a
-stimes n x
-  | n <= 0 = error "stimes: positive multiplier expected"
-  | n == 1 = x
-  | even n = stimes (n `quot` 2) (x <> x)
-  | otherwise = stimes (n `quot` 2) (x <> x) <> x
-
 mtimesDefault :: (Integral b, Monoid a) => b -> a -> a
-mtimesDefault n x = if n == 0 then mempty else stimes n x
+mtimesDefault n x = stimesMonoid n x
 
 -- | Compared by its first field alone.
 data Arg a b = Arg a b
@@ -47,6 +41,7 @@ newtype Min a = Min {getMin :: a}
 
 instance Ord a => Semigroup (Min a) where
   Min a <> Min b = Min (min a b)
+  stimes = stimesIdempotent
 
 instance (Ord a, Bounded a) => Monoid (Min a) where
   mempty = maxBound
@@ -60,6 +55,7 @@ newtype Max a = Max {getMax :: a}
 
 instance Ord a => Semigroup (Max a) where
   Max a <> Max b = Max (max a b)
+  stimes = stimesIdempotent
 
 instance (Ord a, Bounded a) => Monoid (Max a) where
   mempty = minBound
@@ -73,6 +69,7 @@ newtype First a = First {getFirst :: a}
 
 instance Semigroup (First a) where
   a <> _ = a
+  stimes = stimesIdempotent
 
 instance NFData a => NFData (First a) where
   rnf (First a) = rnf a
@@ -83,6 +80,7 @@ newtype Last a = Last {getLast :: a}
 
 instance Semigroup (Last a) where
   _ <> b = b
+  stimes = stimesIdempotent
 
 instance NFData a => NFData (Last a) where
   rnf (Last a) = rnf a

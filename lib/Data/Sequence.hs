@@ -34,6 +34,7 @@ import qualified Data.List as List
 import Data.Maybe (fromMaybe, listToMaybe)
 import Data.Tuple (swap)
 import Lazuli.Fingers
+import Lazuli.Monad (Semigroup (..), stimesMonoid)
 import Lazuli.Prim (Box (..))
 import Lazuli.Read (readsApplied)
 import Prelude hiding
@@ -77,6 +78,7 @@ instance Read a => Read (Seq a) where
 
 instance Semigroup (Seq a) where
   (<>) = (><)
+  stimes = stimesMonoid
 
 instance Monoid (Seq a) where
   mempty = Nil

@@ -10,6 +10,7 @@ import Control.DeepSeq (NFData (..), rwhnf)
 import Lazuli.Base (build)
 import Lazuli.Bitmap
 import qualified Lazuli.List as List
+import Lazuli.Monad (Semigroup (..), stimesIdempotentMonoid)
 import Lazuli.Ord (turn)
 import Lazuli.Patricia
 import Lazuli.Prim
@@ -253,6 +254,7 @@ instance Read IntSet where
 
 instance Semigroup IntSet where
   (<>) = union
+  stimes = stimesIdempotentMonoid
 
 instance Monoid IntSet where
   mempty = Empty

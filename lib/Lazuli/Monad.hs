@@ -5,7 +5,10 @@ module Lazuli.Monad where
 
 import Lazuli.Base
 import Lazuli.List
+import Lazuli.Num
 import Lazuli.Ord
+import Lazuli.Real
+import Lazuli.Text (error)
 
 infixr 6 <>
 infixl 4 <$>, <$, <*>, <*, *>
@@ -15,6 +18,9 @@ infixr 1 =<<
 
 class Semigroup a where
   (<>) :: a -> a -> a
+  stimes :: Integral b => b -> a -> a
+
+  stimes n x = stimesIdempotent n (bySquaring (<>) x n)
 
 class Semigroup a => Monoid a where
   mempty :: a
@@ -24,6 +30,13 @@ class Semigroup a => Monoid a where
   {-# INLINE mconcat #-}
   mappend = (<>)
   mconcat xs = foldr mappend mempty xs
+
+stimesIdempotent :: Integral b => b -> a -> a
+stimesIdempotent n x = if n > 0 then x else error "stimes: positive multiplier expected"
+
+stimesMonoid, stimesIdempotentMonoid :: (Integral b, Monoid a) => b -> a -> a
+stimesMonoid n x = stimesIdempotentMonoid n (bySquaring mappend x n)
+stimesIdempotentMonoid n x = if n == 0 then mempty else stimesIdempotent n x
 
 class Functor f where
   fmap :: (a -> b) -> f a -> f b
@@ -95,6 +108,7 @@ f =<< m = m >>= f
 instance Semigroup [a] where
   {-# INLINE (<>) #-}
   xs <> ys = xs ++ ys
+  stimes n xs = stimesIdempotentMonoid n (xs ++ stimes (n - 1) xs)
 
 instance Monoid [a] where
   {-# INLINE mconcat #-}
@@ -137,6 +151,7 @@ instance Semigroup a => Semigroup (Maybe a) where
   Nothing <> b = b
   a <> Nothing = a
   Just a <> Just b = Just (a <> b)
+  stimes n a = if n == 0 then Nothing else fmap (stimesIdempotent n . stimes n) a
 
 instance Semigroup a => Monoid (Maybe a) where
   mempty = Nothing
@@ -174,6 +189,7 @@ instance MonadPlus Maybe
 instance Semigroup (Either e a) where
   Left _ <> b = b
   a <> _ = a
+  stimes = stimesIdempotent
 
 instance Functor (Either e) where
   {-# INLINE fmap #-}
@@ -195,6 +211,7 @@ instance Monad (Either e) where
 
 instance Semigroup b => Semigroup (a -> b) where
   f <> g = \x -> f x <> g x
+  stimes n f = \x -> stimes n (f x)
 
 instance Monoid b => Monoid (a -> b) where
   mempty _ = mempty
@@ -213,12 +230,14 @@ instance Monad ((->) r) where
 
 instance Semigroup Ordering where
   (<>) = thenCompare
+  stimes = stimesIdempotentMonoid
 
 instance Monoid Ordering where
   mempty = EQ
 
 instance Semigroup () where
   _ <> _ = ()
+  stimes _ _ = ()
 
 instance Monoid () where
   mempty = ()
@@ -226,24 +245,28 @@ instance Monoid () where
 
 instance (Semigroup a, Semigroup b) => Semigroup (a, b) where
   (a, b) <> (a', b') = (a <> a', b <> b')
+  stimes n (a, b) = (stimes n a, stimes n b)
 
 instance (Monoid a, Monoid b) => Monoid (a, b) where
   mempty = (mempty, mempty)
 
 instance (Semigroup a, Semigroup b, Semigroup c) => Semigroup (a, b, c) where
   (a, b, c) <> (a', b', c') = (a <> a', b <> b', c <> c')
+  stimes n (a, b, c) = (stimes n a, stimes n b, stimes n c)
 
 instance (Monoid a, Monoid b, Monoid c) => Monoid (a, b, c) where
   mempty = (mempty, mempty, mempty)
 
 instance (Semigroup a, Semigroup b, Semigroup c, Semigroup d) => Semigroup (a, b, c, d) where
   (a, b, c, d) <> (a', b', c', d') = (a <> a', b <> b', c <> c', d <> d')
+  stimes n (a, b, c, d) = (stimes n a, stimes n b, stimes n c, stimes n d)
 
 instance (Monoid a, Monoid b, Monoid c, Monoid d) => Monoid (a, b, c, d) where
   mempty = (mempty, mempty, mempty, mempty)
 
 instance (Semigroup a, Semigroup b, Semigroup c, Semigroup d, Semigroup e) => Semigroup (a, b, c, d, e) where
   (a, b, c, d, e) <> (a', b', c', d', e') = (a <> a', b <> b', c <> c', d <> d', e <> e')
+  stimes n (a, b, c, d, e) = (stimes n a, stimes n b, stimes n c, stimes n d, stimes n e)
 
 instance (Monoid a, Monoid b, Monoid c, Monoid d, Monoid e) => Monoid (a, b, c, d, e) where
   mempty = (mempty, mempty, mempty, mempty, mempty)

@@ -7,6 +7,7 @@ module Lazuli.Narrow (Int8, Int16, Int32, Int64, Word8, Word16, Word32) where
 
 import Control.DeepSeq (NFData)
 import Data.Bits
+import Lazuli.Base (Located (..))
 import Lazuli.Enum
 import Lazuli.Ix
 import Lazuli.Num
@@ -77,9 +78,9 @@ lowOf :: forall w. Width w => Int -> Int
 lowOf n = n .&. (shiftLeft 1 (width @w) - 1)
 
 -- | A quotient can be too large only for the least number over -1.
-checked :: forall w. Width w => Int -> Narrow w
+checked :: forall w. (Located, Width w) => Int -> Narrow w
 {-# INLINE checked #-}
-checked n = if signed @w && Narrow n > (maxBound :: Narrow w) then overflow else Narrow n
+checked n = if signed @w && Narrow n > (maxBound :: Narrow w) then overflow site else Narrow n
 
 instance Width w => Read (Narrow w) where
   readsPrec precedence text = [(wrap n, rest) | (n, rest) <- readsPrec precedence text]

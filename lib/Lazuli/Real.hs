@@ -30,8 +30,8 @@ class (Num a, Ord a) => Real a where
 
 -- | The last two methods are hidden from programs.
 class (Real a, Enum a) => Integral a where
-  quot, rem, div, mod :: a -> a -> a
-  quotRem, divMod :: a -> a -> (a, a)
+  quot, rem, div, mod :: Located => a -> a -> a
+  quotRem, divMod :: Located => a -> a -> (a, a)
   toInteger :: a -> Integer
 
   -- | 'fromIntegral'.
@@ -104,28 +104,32 @@ euclid a b = if b == 0 then a else euclid b (a `rem` b)
 {-# INLINE (^) #-}
 x ^ n = if n == 2 then x * x else power x n
 
--- | The products are formed in GHC's order, so that floating-point results have the same bits.
 power :: (Num a, Integral b) => a -> b -> a
 power base count
   | count < 0 = error "Negative exponent"
   | count == 0 = 1
-  | otherwise = start base count
+  | otherwise = bySquaring (*) base count
+
+-- | For a positive count. The products are formed in GHC's order, so that floating-point results have the same bits.
+bySquaring :: Integral b => (a -> a -> a) -> a -> b -> a
+{-# INLINE bySquaring #-}
+bySquaring times base count = start base count
   where
     start x n
-      | even n = start (x * x) (n `div` 2)
+      | even n = start (times x x) (n `div` 2)
       | otherwise = collect x x (n `div` 2)
     collect acc x n
       | n == 0 = acc
-      | otherwise = let square = x * x in collect (if even n then acc else square * acc) square (n `div` 2)
+      | otherwise = let square = times x x in collect (if even n then acc else times square acc) square (n `div` 2)
 
 (^^) :: (Fractional a, Integral b) => a -> b -> a
 x ^^ n = if n >= 0 then x ^ n else recip (x ^ negate n)
 
-divideByZero, overflow :: a
+divideByZero, overflow :: Bytes -> a
 {-# NOINLINE divideByZero #-}
 {-# NOINLINE overflow #-}
-divideByZero = error "divide by zero"
-overflow = error "arithmetic overflow"
+divideByZero place = failAt place "divide by zero"
+overflow place = failAt place "arithmetic overflow"
 
 -- | Of a positive number. For a constant the optimiser decides this, and the division becomes a shift or mask.
 isPowerOfTwo :: Int -> Bool
@@ -144,21 +148,21 @@ modPositive a b
   | otherwise = let r = remInt a b in r + andInt b (signMask r)
 
 -- | Division by a number that is not positive.
-quotRare, remRare, divRare, modRare :: Int -> Int -> Int
+quotRare, remRare, divRare, modRare :: Bytes -> Int -> Int -> Int
 {-# NOINLINE quotRare #-}
 {-# NOINLINE remRare #-}
 {-# NOINLINE divRare #-}
 {-# NOINLINE modRare #-}
-quotRare !a b
-  | b == 0 = divideByZero
-  | b == negate 1 && a == minInt = overflow
+quotRare place !a b
+  | b == 0 = divideByZero place
+  | b == negate 1 && a == minInt = overflow place
   | otherwise = quotInt a b
-remRare !a b
-  | b == 0 = divideByZero
+remRare place !a b
+  | b == 0 = divideByZero place
   | b == negate 1 = 0
   | otherwise = remInt a b
-divRare a b = if remRare a b > 0 then quotRare a b - 1 else quotRare a b
-modRare a b = let r = remRare a b in if r > 0 then r + b else r
+divRare place a b = if remRare place a b > 0 then quotRare place a b - 1 else quotRare place a b
+modRare place a b = let r = remRare place a b in if r > 0 then r + b else r
 
 -- | Pairs a quotient with its remainder.
 withRemainder :: Num a => (a -> a -> a) -> a -> a -> (a, a)
@@ -175,10 +179,10 @@ instance Integral Int where
   {-# INLINE mod #-}
   {-# INLINE quotRem #-}
   {-# INLINE divMod #-}
-  quot !a b = if b > 0 then quotInt a b else quotRare a b
-  rem !a b = if b > 0 then remInt a b else remRare a b
-  div !a b = if b > 0 then divPositive a b else divRare a b
-  mod !a b = if b > 0 then modPositive a b else modRare a b
+  quot !a b = if b > 0 then quotInt a b else quotRare site a b
+  rem !a b = if b > 0 then remInt a b else remRare site a b
+  div !a b = if b > 0 then divPositive a b else divRare site a b
+  mod !a b = if b > 0 then modPositive a b else modRare site a b
   quotRem a b = withRemainder quot a b
   divMod a b = withRemainder div a b
   toInteger n = Small n
@@ -195,11 +199,11 @@ binaryGcd a b = shiftLeft (go (oddPart a) (oddPart b)) (trailingZeros (orInt a b
     oddPart n = shiftRight n (trailingZeros n)
     go x y = let gap = x - y in if gap == 0 then x else go (shiftRight (abs gap) (trailingZeros gap)) (min x y)
 
-quotWord, remWord :: Int -> Int -> Int
+quotWord, remWord :: Located => Int -> Int -> Int
 {-# INLINE quotWord #-}
 {-# INLINE remWord #-}
-quotWord !a b = if b == 0 then divideByZero else quotUnsigned a b
-remWord !a b = if b == 0 then divideByZero else remUnsigned a b
+quotWord !a b = if b == 0 then divideByZero site else quotUnsigned a b
+remWord !a b = if b == 0 then divideByZero site else remUnsigned a b
 
 instance Real Word where
   toRational w = wordToInteger w :% 1
@@ -227,12 +231,12 @@ instance Integral Word64 where
   toInteger = coerce wordToInteger
   toNum w = fromWord (coerce w)
 
-divideIntegers :: (Int -> Int -> Int) -> (Integer -> Integer -> Integer) -> Integer -> Integer -> Integer
+divideIntegers :: Located => (Int -> Int -> Int) -> (Integer -> Integer -> Integer) -> Integer -> Integer -> Integer
 {-# INLINE divideIntegers #-}
 divideIntegers small big a b = smallOrBig (\_ divisor -> divisor <= 0) small checked a b
   where
     checked x y = case y of
-      Small 0 -> divideByZero
+      Small 0 -> divideByZero site
       _ -> big x y
 
 instance Real Integer where

@@ -5,6 +5,7 @@ import Control.DeepSeq (NFData (..))
 import Data.Foldable (Foldable (..))
 import Lazuli.Balance
 import Lazuli.Base (build)
+import Lazuli.Monad (Semigroup (..), stimesIdempotentMonoid)
 import Lazuli.Read (readsApplied)
 import qualified Lazuli.Tree as Tree
 
@@ -28,6 +29,7 @@ instance (Ord a, Read a) => Read (Set a) where
 
 instance Ord a => Semigroup (Set a) where
   Set a <> Set b = Set (Tree.union a b)
+  stimes = stimesIdempotentMonoid
 
 instance Ord a => Monoid (Set a) where
   mempty = Set Tip

@@ -11,7 +11,7 @@ import Data.Foldable (Foldable (..))
 import Lazuli.Balance
 import Lazuli.Base (Located, build)
 import qualified Lazuli.List as List
-import Lazuli.Monad (liftA2)
+import Lazuli.Monad (Semigroup (..), liftA2, stimesIdempotentMonoid)
 import Lazuli.Ord (steer, turn)
 import Lazuli.Prim (Box (..))
 import Lazuli.Read (readsApplied)
@@ -276,6 +276,7 @@ instance (Ord k, Read k, Read a) => Read (Map k a) where
 
 instance Ord k => Semigroup (Map k a) where
   (<>) = union
+  stimes = stimesIdempotentMonoid
 
 instance Ord k => Monoid (Map k a) where
   mempty = Tip

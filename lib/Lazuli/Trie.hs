@@ -8,6 +8,7 @@ import Control.DeepSeq (NFData (..), deepseq)
 import Data.Foldable (Foldable (..))
 import Lazuli.Base (Located, build)
 import qualified Lazuli.List as List
+import Lazuli.Monad (Semigroup (..), stimesIdempotentMonoid)
 import Lazuli.Prim
 import Lazuli.Radix
 import Lazuli.Read (readsApplied)
@@ -295,6 +296,7 @@ instance Read a => Read (IntMap a) where
 
 instance Semigroup (IntMap a) where
   (<>) = union
+  stimes = stimesIdempotentMonoid
 
 instance Monoid (IntMap a) where
   mempty = Tip

@@ -31,7 +31,7 @@ NOT_PROBED = re.compile(
 )
 # docs/library.md says how these differ. The samples of sortBy's argument are not orders.
 DIFFERENT = re.compile(
-    r"Data.Bits (\.&\.|\.\|\.|clearBit|setBit|testBitDefault) Integer.*|Data.Bits toIntegralSized .*|.* stimes .*"
+    r"Data.Bits (\.&\.|\.\|\.|clearBit|setBit|testBitDefault) Integer.*|Data.Bits toIntegralSized .*"
     r"|Data.ByteString.* (break|span|breakSubstring) .*|Data.Sequence (sortBy|unstableSort(By|On)) .*"
     r"|.* (floatToDigits|(getN|n)umCapabilities) .*"
 )

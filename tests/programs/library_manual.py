@@ -30,8 +30,7 @@ Results differ from GHC's in these places:
 | `unstableSortBy`, `unstableSortOn` | Stable |
 | `floatToDigits` | Base 10 only |
 | `unsafeAt`, `unsafeRead`, `unsafeWrite`; `unsafeFreeze`, `unsafeThaw` | Check the index; copy |
-| `stimes 0` | Fails for every type. `mtimesDefault` does not |
-| `numCapabilities` | Always 64 |
+| `numCapabilities` | Always 64, since an answer must not depend on the cluster |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |
 """

@@ -24,6 +24,7 @@ import qualified Data.List as List
 import Data.Maybe (fromMaybe, isJust)
 import Lazuli.ByteString
 import Lazuli.Handle
+import Lazuli.Monad (Semigroup (..), stimesMonoid)
 import Lazuli.Prim (unsafeChr)
 import Prelude hiding
   ( all, any, break, concat, drop, dropWhile, elem, filter, foldl, foldr, getContents, getLine, head, init, interact
@@ -53,6 +54,7 @@ instance Read ByteString where
 
 instance Semigroup ByteString where
   (<>) = append
+  stimes = stimesMonoid
 
 instance Monoid ByteString where
   mempty = empty
