@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 namespace lazuli::graph {
@@ -34,6 +35,10 @@ struct Address {
                                        : Address{origin, wire_slot >> 1 | (wire_slot & 1) << (kSlotBits - 1)};
   }
   bool operator==(const Address&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, Address address) {
+    return State::combine(std::move(state), address.origin, address.slot);
+  }
 };
 
 // Selects the same pointer `count` times.

@@ -40,6 +40,8 @@ class CodeTable {
     bool is_shared = false;   // One was lent with a spark, and turned out to be needed elsewhere meanwhile.
     bool is_wanted = false;   // A reader has asked for one of its thunks, or for what lay just above.
     bool is_chained = false;  // See Note [Chains of thunks].
+    bool takes_branches = false;  // See Note [Branches].
+    uint64_t loans_without_branches = 0;
     // A bit for each free variable that was new when such a spark was last lent. The others may be shared.
     uint64_t new_variables = 0;
     uint64_t runs = 0;    // Ahead of a reader.

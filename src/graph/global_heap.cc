@@ -42,7 +42,7 @@ void check_version(ByteReader& in) {
 struct GlobalHeap::Parts {
   Parts(Options options, machine::Machine& machine, Host& host) : tables(std::move(options), machine, host) {}
 
-  // For a loan, either way.
+  // For a loan, either way, and for the first message.
   void meet(PeerId peer);
   void read_message(PeerId from, std::string_view bytes);
   void read_item(ByteReader& in, PeerId from);
@@ -68,6 +68,7 @@ struct GlobalHeap::Parts {
   Placement placement{tables};
   absl::flat_hash_map<uint32_t, heap::Handle> constants;
   Time forget_at{};
+  bool has_heard = false;
 };
 
 void GlobalHeap::Parts::meet(PeerId peer) {
@@ -80,7 +81,7 @@ void GlobalHeap::Parts::read_message(PeerId from, std::string_view bytes) {
   ByteReader in(bytes);
   check_version(in);
   tables.links.hear(from);
-  tables.sampler.start();
+  if (!std::exchange(has_heard, true)) meet(from);
   std::string buffer;
   if (in.rest().starts_with(static_cast<char>(Item::Compressed)))
     in = ByteReader(expand(in.rest().substr(1), buffer));

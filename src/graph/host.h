@@ -46,6 +46,7 @@ struct Options {
   std::vector<Header> code;
   // If not 0, the budget of every packet (LAZULI_PACKET_BYTES). With 1, a packet holds one object.
   size_t packet_bytes = 0;
+  bool has_peers = false;  // When the job began.
 };
 
 struct Counters {

@@ -19,6 +19,23 @@ void read_flags(ByteReader& in, std::initializer_list<bool*> flags) {
 
 }  // namespace
 
+void write_path(ByteWriter& out, const Path& path) {
+  out.varint(path.size());
+  for (const Run& run : path) {
+    out.varint(run.field);
+    out.varint(run.count);
+  }
+}
+
+Path read_path(ByteReader& in) {
+  Path path(in.count());
+  for (Run& run : path) {
+    run = {in.varint(), in.varint()};
+    if (run.count == 0) throw Error("malformed graph message: an empty run");
+  }
+  return path;
+}
+
 void Fetch::write(Links& links, PeerId to) const {
   ByteWriter& out = links.add(to, Item::Fetch);
   out.varint(request);
@@ -26,11 +43,7 @@ void Fetch::write(Links& links, PeerId to) const {
               {is_demanded, is_constant, is_ahead, is_repair, goes_on, is_first, was_dropped, is_overrun});
   out.byte(static_cast<uint8_t>(serving));
   links.write_address(out, address, to);
-  out.varint(path.size());
-  for (const Run& run : path) {
-    out.varint(run.field);
-    out.varint(run.count);
-  }
+  write_path(out, path);
   out.varint(budget_bytes);
   out.byte(static_cast<uint8_t>(order));
   out.varint(sure_extras);
@@ -44,11 +57,7 @@ Fetch Fetch::read(ByteReader& in, Links& links, PeerId from) {
   fetch.serving = static_cast<Serving>(in.byte());
   if (fetch.serving > Serving::Relay) throw Error("malformed graph message: an unknown way to serve a fetch");
   fetch.address = links.read_address(in, from);
-  fetch.path.resize(in.count());
-  for (Run& run : fetch.path) {
-    run = {in.varint(), in.varint()};
-    if (run.count == 0) throw Error("malformed graph message: an empty run");
-  }
+  fetch.path = read_path(in);
   fetch.budget_bytes = in.varint();
   fetch.order = read_order(in);
   fetch.sure_extras = in.varint();

@@ -11,6 +11,9 @@
 
 namespace lazuli::graph {
 
+void write_path(ByteWriter& out, const Path& path);
+Path read_path(ByteReader& in);
+
 struct Fetch {
   // Where the asker may be sent instead.
   enum class Serving : uint8_t {

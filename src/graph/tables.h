@@ -11,21 +11,35 @@
 #include "graph/tables/directory.h"
 #include "graph/tables/holds.h"
 #include "graph/tables/placeholders.h"
+#include "graph/thunks/branches.h"
 #include "graph/thunks/costs.h"
 #include "graph/thunks/lazy_arrays.h"
 #include "graph/thunks/sampler.h"
 #include "graph/thunks/thunk_copies.h"
+#include "graph/thunks/tree_recipes.h"
 #include "machine/machine.h"
 
 namespace lazuli::graph {
 
 struct Tables {
   Tables(Options given, machine::Machine& evaluator, Host& owner)
-      : options(std::move(given)), machine(evaluator), host(owner) {}
+      : options(std::move(given)), machine(evaluator), host(owner) {
+    if (options.has_peers && options.self == options.root) sampler.await_sparks();
+  }
 
   void note_spark(Header thunk) {
     CodeTable::Code& sparked = code.of(thunk);
     if (!std::exchange(sparked.is_sparked, true)) costs.note_spark(sparked.number);
+  }
+
+  [[nodiscard]] bool has_recipe(Value object) const {
+    const Entry entry = trees.is_empty() ? kNoEntry : directory.find(object);
+    return entry != kNoEntry && trees.has(directory.address(entry));
+  }
+  // Whether an evaluated object should travel as thunks, from which the reader makes its own. Only a packet
+  // can hold those.
+  bool is_regrown(Value object, PeerId reader) {
+    return has_recipe(object) || arrays.is_lazy(object, reader);
   }
 
   Placeholder* placeholder_at(Entry entry) {
@@ -41,7 +55,9 @@ struct Tables {
   CodeTable code{options.code};
   Costs costs{options.code.size()};
   Updates updates;
-  Sampler sampler{machine, code, costs, updates};
+  TreeRecipes trees{*this};
+  Branches branches{*this};
+  Sampler sampler{machine, code, costs, updates, trees};
   Links links{options.self, host, counters};
   Ranges ranges;
   Directory directory{heap, ranges};

@@ -70,6 +70,8 @@ constexpr std::array kLines{
     Line{"shapes", "trie hot", 8},
     Line{"shapes", "trie error", 8},
     Line{"shapes", "trie loop", 8},
+    Line{"shapes", "game 4", 4},
+    Line{"kalah", "4 4 1", 3},
     Line{"shapes", "cells array 400", 3},
     Line{"shapes", "cells array 300 hot", 8},
     Line{"shapes", "cells map 200", 3},

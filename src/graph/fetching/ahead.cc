@@ -186,7 +186,7 @@ bool Ahead::is_known(Value value) const {
 
 inline void Ahead::visit(Value value) {
   const bool is_root = std::exchange(is_at_root_, false);
-  if (!value.is_evaluated() || value.is_immediate()) {
+  if (!value.is_evaluated() || value.is_immediate() || tables_.has_recipe(value)) {
     ++bytes_;
     return;
   }

@@ -59,7 +59,9 @@ void Demands::on_fetch(PeerId from, Fetch fetch, std::optional<Value> subject) {
   for (const Address extra : fetch.extras) tables_.holds.confirm(extra);
   if (redirects_.redirect(from, fetch)) return;
   if (subject && is_dead_end(from, fetch, entry)) subject.reset();
-  const Plan plan = planner_.plan(from, fetch, entry);
+  tables_.trees.name();
+  Plan plan = planner_.plan(from, fetch, entry);
+  plan.takes_recipe = !fetch.is_repair && !fetch.is_overrun;
   const Id id = add(from, std::move(fetch), subject ? *subject : make_lost(tables_.heap));
   demands_[id].plan = plan;
   demands_[id].last_packet = tables_.holds.last_packet(from);

@@ -38,7 +38,8 @@ void Fetcher::want(Value remote, bool demanded) {
   const Interest before = record->interest;
   record->interest = std::max(before, demanded ? Interest::Demanded : Interest::Wanted);
   const bool is_new = before == Interest::None;
-  if (is_new && record->role != Role::Spark) ++tables_.counters.fetch_round_trips;
+  if (is_new && record->role != Role::Spark && record->role != Role::Branch)
+    ++tables_.counters.fetch_round_trips;
   if (demanded && before != Interest::Demanded) {
     demanded_.push_back(Placeholders::id(*record));
     if (record->asked != kNoPeer) tables_.links.add(record->asked, Item::Demand).varint(demanded_.back());

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "graph/messages.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -22,6 +24,9 @@ constexpr uint64_t kAllPrivate = UINT64_MAX;
 
 Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std::span<const Address> extras) {
   plan_ = plan;
+  tables_.trees.name();
+  tables_.branches.start_packet();
+  lent_.clear();
   last_variables_ = {};
   cuts_ = 0;
   has_left_bytes_ = false;
@@ -141,6 +146,7 @@ void Packer::put_extras(std::span<const Address> extras) {
   const bool resends = plan_.resends;
   plan_.roots = Plan::Roots::Values;
   plan_.copies_root = true;
+  plan_.takes_recipe = false;
   for (size_t number = 0; number < extras.size(); ++number) {
     const Address address = extras[number];
     const size_t end = plan_.end_of_extra(number);
@@ -149,7 +155,7 @@ void Packer::put_extras(std::span<const Address> extras) {
     plan_.resends = resends;
     if (plan_.skips(directory, entry)) continue;
     const Value value = look(tables_.machine, directory.value(entry));
-    if (value.is_evaluated() ? tables_.arrays.is_lazy(value, plan_.reader)
+    if (value.is_evaluated() ? tables_.is_regrown(value, plan_.reader)
                              : !tables_.thunks.suits(value, value.header(), plan_.reader))
       continue;
     plan_.resends =
@@ -166,6 +172,7 @@ void Packer::put_extras(std::span<const Address> extras) {
 inline void Packer::put(Value value, Place place) {
   value = look(tables_.machine, place.is_root ? value : follow_selectors(value));
   if (is_leaf(value)) return writer_.put_leaf(value);
+  if (place.is_variable && !lent_.empty() && try_branch(value, place.parent)) return;
   value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);
 }
 
@@ -191,6 +198,8 @@ void Packer::put_evaluated(Value value, Place place) {
   const bool goes_along = !place.is_root && must_go_along(value, place.parent, tables_.options.packet_bytes);
   if (directory.visit(entry) && !(goes_along && has_left_bytes_))
     return writer_.put_seen(directory.address(entry));
+
+  if (!is_new && try_recipe(value, entry, place)) return;
 
   const bool was_sent =
       is_new ? header.has_marks() && has_mark(header, Mark::Sent) : directory.has(entry, Flag::Shared);
@@ -234,6 +243,8 @@ void Packer::put_unevaluated(Value value, Place place) {
   Directory& directory = tables_.directory;
   const Entry entry = directory.name(value);
   if (directory.visit(entry)) return writer_.put_seen(directory.address(entry));
+
+  if (try_recipe(value, entry, place)) return;
 
   const Header header = value.header();
   const bool is_thunk = header.is_thunk();
@@ -288,6 +299,39 @@ bool Packer::try_copy(Value thunk, Header header, Entry entry, Place place) {
   bring(entry);
   writer_.put_named(directory.address(entry), *copy, op::kCopy);
   walk_.push(*copy, 0, header.pointer_count(), 0);
+  return true;
+}
+
+// See Note [Tree recipes].
+bool Packer::try_recipe(Value tree, Entry entry, Place place) {
+  Directory& directory = tables_.directory;
+  if (!tables_.trees.has(directory.address(entry)) || plan_.reader == kSelf ||
+      tables_.links.peer(plan_.reader) == tables_.options.root || (place.is_root && !plan_.takes_recipe))
+    return false;
+  directory.set(entry, Flag::Shared);
+  if (!place.is_root && !plan_.resends && directory.is_reader(entry, plan_.reader)) {
+    put_known(tree, entry);
+    return true;
+  }
+  ByteWriter head;
+  const Value recipe = tables_.trees.send(entry, plan_.reader, head);
+  bring(entry);
+  writer_.put_named(directory.address(entry), recipe, op::kRecipe);
+  writer_.put_raw(head.view());
+  walk_.push(recipe, 0, recipe.header().pointer_count(), 0);
+  return true;
+}
+
+// See Note [Branches].
+bool Packer::try_branch(Value variable, Value thunk) {
+  if (!lent_.contains(thunk.bits)) return false;
+  const std::optional<Branches::Name> name = tables_.branches.find(variable, tables_.code.of(thunk.header()));
+  if (!name) return false;
+  ByteWriter head;
+  head.byte(op::kBranch);
+  write_path(head, name->path);
+  writer_.put_raw(head.view());
+  put_reference(name->tree, op::kHere, false);
   return true;
 }
 
@@ -362,6 +406,9 @@ bool Packer::try_lend(Value thunk, Entry entry, bool is_spark) {
   if (is_spark && tables_.updates.expects_any()) tables_.updates.note({&thunk, 1});
   tables_.directory.bind(address, record.remote);
   result_.has_loans = true;
+  // The tree may need a twin of a thunk that has copies.
+  if (tables_.branches.are_possible() && !tables_.directory.has(entry, Flag::Repeated))
+    lent_.insert(recipe.bits);
   writer_.put_named(address, recipe);
   walk_.push(recipe, 0, header.pointer_count(), is_spark ? private_variables(recipe) : kAllPrivate);
   return true;

@@ -6,6 +6,8 @@
 // holds.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <array>
 #include <cstdint>
@@ -41,10 +43,11 @@ struct Plan {
   Order order = Order::BreadthFirst;
   Roots roots = Roots::Values;
   bool lends = false;
-  bool copies_root = false;  // If it is a cheap thunk.
-  bool is_result = false;    // Of a spark, which nobody has asked to see more of.
-  bool goes_on = false;      // The extras continue a scan, and each may take all the room.
-  bool resends = false;      // The reader has dropped what it was sent.
+  bool copies_root = false;   // If it is a cheap thunk.
+  bool takes_recipe = false;  // Of the root, if it is a tree.
+  bool is_result = false;     // Of a spark, which nobody has asked to see more of.
+  bool goes_on = false;       // The extras continue a scan, and each may take all the room.
+  bool resends = false;       // The reader has dropped what it was sent.
   // Nothing is on its way to the reader, so it has dropped any extra that it was sent.
   bool is_in_step = false;
   bool is_relay = false;  // The reader is to get the rest from this node too.
@@ -107,6 +110,8 @@ class Packer {
   void put_copy(Value value, Entry entry, uint64_t note);
   void put_unevaluated(Value value, Place place);
   bool try_copy(Value thunk, Header header, Entry entry, Place place);
+  bool try_recipe(Value tree, Entry entry, Place place);
+  bool try_branch(Value variable, Value thunk);
   bool try_lazy_array(Value array, Entry entry);
   void put_known(Value value, Entry entry);
   void put_reference(Entry entry, uint8_t op, bool is_lazy);
@@ -128,6 +133,7 @@ class Packer {
   Listing listing_;
   Copier copier_{writer_, walk_, listing_};
   std::vector<Id> loans_;
+  absl::flat_hash_set<uint64_t> lent_;  // The recipes whose variables may be branches.
   std::vector<Value> known_;
   std::vector<Address> known_thunks_;
   size_t cuts_ = 0;  // Evaluated objects that found no room, outside large arrays.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "graph/messages.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -36,6 +38,7 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   sender_ = sender;
   numbered_.clear();
   lazy_arrays_.clear();
+  recipes_.clear();
   yield_ = {.frontier = {.order = read_order(in)}};
   // What comes in bulk would be promoted anyway, since an old placeholder leads to it.
   reader_.start(sender, size >= kLargePacketBytes);
@@ -48,6 +51,7 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   read_names();
   for (const auto& [array, address, image] : lazy_arrays_)
     tables_.arrays.receive(array, address, image, sender);
+  for (const auto& [thunk, address] : recipes_) tables_.trees.receive(thunk, address);
   if (number != 0) tables_.links.add(sender, Item::Acknowledge).varint(number);
 }
 
@@ -185,8 +189,14 @@ Value Unpacker::read(Place place) {
       return read_reference(op, place);
     case op::kNamed:
       return add_named(reader_.read_contents(*in_, reader_.read_op(*in_)), place);
-    case op::kCopy:
-      return add_copy(reader_.read_contents(*in_, reader_.read_op(*in_)), place);
+    case op::kCopy: {
+      const Value thunk = reader_.read_contents(*in_, reader_.read_op(*in_));
+      return add_copy(thunk, reader_.take_address(), place);
+    }
+    case op::kRecipe:
+      return add_recipe(reader_.read_contents(*in_, reader_.read_op(*in_)), place);
+    case op::kBranch:
+      return read_branch(place);
     case op::kLazyArray:
       return add_lazy_array(place);
     case op::kFailure: {
@@ -283,10 +293,32 @@ Entry Unpacker::adopt_named(Address address, Value object, Place place, uint32_t
   return entry;
 }
 
-Value Unpacker::add_copy(Value thunk, Place place) {
+Value Unpacker::add_recipe(Value thunk, Place place) {
+  tables_.trees.read_head(*in_);
+  const Address address = reader_.take_address();
+  // It makes its own value, so it cannot need whatever stands for that.
+  if (const Entry entry = tables_.directory.find(address); entry != kNoEntry)
+    tables_.directory.clear(entry, Flag::Spent);
+  const Value value = add_copy(thunk, address, place);
+  if (value == thunk) recipes_.emplace_back(thunk, address);
+  return value;
+}
+
+Value Unpacker::add_copy(Value thunk, Address address, Place place) {
   if (thunk.is_evaluated()) malformed("a copy that is no thunk");
   positions_.set_route(push_pointers(thunk, place), {});
-  return mentions_.take_copy(reader_.take_address(), thunk, sender_);
+  return mentions_.take_copy(address, thunk, sender_);
+}
+
+Value Unpacker::read_branch(Place place) {
+  Path path = read_path(*in_);
+  const PacketReader::Reference tree = reader_.read_reference(*in_, reader_.read_op(*in_));
+  // Like any variable, the tree has no route.
+  const uint32_t position = positions_.add(place.parent, place.field);
+  positions_.set_route(position, {});
+  const Entry entry = mentions_.take_reference({tree.address, sender_, sender_, true}, {position}).entry;
+  tables_.directory.cache(entry);
+  return tables_.branches.take({entry, std::move(path)});
 }
 
 // Until its variables have been read, its elements are lost.

@@ -57,7 +57,9 @@ class Unpacker {
   Value add_named(Value object, Place place);
   Entry adopt_named(Address address, Value object, Place place, uint32_t position);
   Value add_lazy_array(Place place);
-  Value add_copy(Value thunk, Place place);
+  Value read_branch(Place place);
+  Value add_recipe(Value thunk, Place place);
+  Value add_copy(Value thunk, Address address, Place place);
   void keep_borrowed(Entry entry, bool is_root);
 
   Tables& tables_;
@@ -72,6 +74,7 @@ class Unpacker {
   Mentions mentions_{tables_, positions_};
   std::vector<Value> roots_;
   std::vector<std::tuple<Value, Address, LazyArrays::Image>> lazy_arrays_;
+  std::vector<std::pair<Value, Address>> recipes_;
   Yield yield_;
 };
 

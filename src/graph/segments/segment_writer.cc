@@ -179,7 +179,7 @@ void SegmentWriter::put_root() {
   const Entry entry = tables_.directory.look_up(address);
   if (entry == kNoEntry) return;
   const Value value = look(tables_.machine, tables_.directory.value(entry));
-  if (!value.is_evaluated() || tables_.arrays.is_lazy(value, plan_.reader) || is_list_of_large_things(value))
+  if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader) || is_list_of_large_things(value))
     return;
   const bool is_sealed = !is_leaf(value) && (!can_mark(value) || has_mark(value.header(), Mark::Sealed));
   const Ranges::Found found = is_sealed ? tables_.ranges.find_open(value) : Ranges::Found{};
@@ -254,7 +254,7 @@ void SegmentWriter::put_next() {
   if (++frame.next == frame.end) frames_.set_end(&frame);
   if (is_thunk && !is_cut_ && put_copy(value)) return;
   if (is_leaf(value)) return writer_.put_leaf(value);
-  if (!value.is_evaluated() || tables_.arrays.is_lazy(value, plan_.reader)) return put_exit(value);
+  if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader)) return put_exit(value);
   if (put_mention(value)) return;
   const bool is_bytes = must_go_along(value, parent, tables_.options.packet_bytes);
   if (!is_bytes && (is_cut_ || value.kind() == Kind::Bytes || value.header().pointer_count() > most_bytes_))

@@ -69,6 +69,7 @@ struct Placeholder {
     Spark,     // Likewise, and the borrower writes it back unasked.
     Constant,  // The address's slot is the number of its code.
     Overrun,   // For a copy that was stopped. It has no address. See Note [Overruns].
+    Branch,    // For a part of a tree that has yet to grow here. It has only a route. See Note [Branches].
   };
 
   // It only rises, until the record is let go of.

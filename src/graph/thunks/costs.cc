@@ -6,6 +6,7 @@ namespace lazuli::graph {
 namespace {
 
 constexpr uint32_t kLeastRuns = 8;
+constexpr uint32_t kRunsPerRare = 16 * kLeastRuns;
 // Older samples fade, since a code's cost may change as the job goes on.
 constexpr uint32_t kRememberedRuns = 1024;
 
@@ -16,34 +17,34 @@ bool is_told(const Samples& samples) {
   return are_few(samples.results - samples.told_results, samples.results);
 }
 
-enum class Part : uint8_t { Copy, Growth };
+}  // namespace
 
-bool is_cheap(const Samples& samples, Part part) {
-  const uint32_t over = part == Part::Growth ? samples.over_cheap
-                        : is_told(samples)   ? samples.over_twice_cheap
-                                             : samples.over_slight;
-  return !samples.has_sparked && samples.runs >= kLeastRuns && are_few(over, samples.runs);
+bool Costs::is_cheap(const Samples& samples, Part part) const {
+  const size_t limit = part == Part::Growth ? limit_.load() : is_told(samples) ? limit_ + 1 : 0;
+  return !samples.has_sparked && samples.runs >= kLeastRuns && are_few(samples.over[limit], samples.runs);
 }
 
 // What is sent as if it were dear cannot be taken back, so that takes more evidence.
-bool is_enough(const Samples& samples) {
+bool Costs::is_enough(const Samples& samples) const {
   return samples.has_sparked || is_cheap(samples, Part::Copy) || samples.runs >= 2 * kLeastRuns ||
-         samples.over_twice_cheap >= kLeastRuns / 2;
+         samples.over[limit_ + 1] >= kLeastRuns / 2;
 }
 
-}  // namespace
-
+// A wait costs its two nodes messages and slices, however near they are, so the first limit is never taken.
 void Costs::set_round_trip(Duration round_trip) {
-  cheap_.store(std::clamp(round_trip + round_trip / 2, kLeastCheap, kMostCheap), std::memory_order_relaxed);
+  size_t limit = 1;
+  while (limit + 2 < Samples::kLimits.size() && Samples::kLimits[limit] < round_trip) ++limit;
+  if (limit_.exchange(limit) != limit) ++epoch_;
 }
 
 void Costs::add(CodeNumber code, const Samples& samples) {
   const std::scoped_lock lock(mutex_);
   Samples& known = codes_[code].samples;
   const uint32_t fading = 1 + known.runs / kRememberedRuns;
-  for (uint32_t Samples::* count : {&Samples::runs, &Samples::over_slight, &Samples::over_cheap,
-                                    &Samples::over_twice_cheap, &Samples::results, &Samples::told_results})
+  for (uint32_t Samples::* count : {&Samples::runs, &Samples::results, &Samples::told_results})
     known.*count = known.*count / fading + samples.*count;
+  for (size_t limit = 0; limit < known.over.size(); ++limit)
+    known.over[limit] = known.over[limit] / fading + samples.over[limit];
   known.elapsed = known.elapsed / fading + samples.elapsed;
   known.has_sparked = known.has_sparked || samples.has_sparked;
   known.siblings.insert(samples.siblings.begin(), samples.siblings.end());
@@ -66,6 +67,11 @@ bool Costs::vouch(CodeNumber code) {
   mark_repeated(code);
   ++epoch_;
   return true;
+}
+
+std::vector<CodeNumber> Costs::leaves(CodeNumber code) {
+  const std::scoped_lock lock(mutex_);
+  return {codes_[code].samples.leaves.begin(), codes_[code].samples.leaves.end()};
 }
 
 void Costs::mark_repeated(CodeNumber number) {
@@ -121,11 +127,19 @@ void Costs::judge(CodeNumber number) {
     verdict.is_family_judged = verdict.is_family_judged && is_enough(member.samples);
     verdict.is_cheap = verdict.is_cheap && is_cheap(member.samples, part);
   };
-  include(code, verdict.growth == Growth::Tree ? Part::Growth : Part::Copy);
+  uint32_t tree_runs = 0;
+  for (const CodeNumber member : descendants(number))
+    tree_runs += growth_of(member) == Growth::Tree ? codes_[member].samples.runs : 0;
   for (const CodeNumber member : descendants(number)) {
-    include(codes_[member], Part::Growth);
+    // What a tree's readers hardly ever need would never be judged. If it is dear after all, it overruns.
+    const Samples& samples = codes_[member].samples;
+    const bool is_rare = tree_runs >= kRunsPerRare && !is_enough(samples) && samples.over[limit_] == 0;
+    if (!is_rare) include(codes_[member], Part::Growth);
     verdict.is_cheap = verdict.is_cheap && !codes_[member].is_spark;
   }
+  verdict.grows_cheap_tree = tree_runs > 0 && verdict.is_cheap && verdict.growth != Growth::Stream &&
+                             !code.is_spark && !own.has_sparked;
+  include(code, verdict.growth == Growth::Tree ? Part::Growth : Part::Copy);
 }
 
 }  // namespace lazuli::graph

@@ -14,6 +14,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <deque>
@@ -29,10 +30,13 @@ namespace lazuli::graph {
 using CodeNumber = uint32_t;
 
 struct Samples {
+  // Which of them apply depends on the links, and is not known when the first samples are taken. A thunk
+  // whose value is not passed on is repeated by every reader, with all that it needs. That pays only under
+  // the first limit, which is what the messages of a fetch cost.
+  static constexpr std::array<Duration, 6> kLimits{25us, 750us, 1500us, 3ms, 6ms, 12ms};
+
   uint32_t runs = 0;
-  uint32_t over_slight = 0;  // Costs::kSlight
-  uint32_t over_cheap = 0;
-  uint32_t over_twice_cheap = 0;
+  std::array<uint32_t, kLimits.size()> over{};
   Duration elapsed{};         // With every thunk that they forced.
   uint32_t results = 0;       // That were looked into.
   uint32_t told_results = 0;  // That are worth passing on.
@@ -52,7 +56,8 @@ class Costs {
     bool is_cheap = false;
     bool is_told = false;   // Its values are passed on, as far as is known.
     bool is_spark = false;  // The scheduler places such thunks, so only a lazy array has copies of them.
-    Duration elapsed{};     // Its mean.
+    bool grows_cheap_tree = false;  // Whatever the thunk itself costs.
+    Duration elapsed{};             // Its mean.
 
     [[nodiscard]] bool is_repeatable() const { return is_cheap && growth != Growth::Stream; }
     [[nodiscard]] bool is_copyable() const { return is_repeatable() && !is_spark; }
@@ -60,12 +65,9 @@ class Costs {
 
   explicit Costs(size_t codes) : codes_(codes) {}
 
-  // A thunk whose value is not passed on is repeated by every reader, with all that it needs. That pays only
-  // if it costs less than the messages of a fetch.
-  static constexpr Duration kSlight = 25us;
   // What grows from a copy may cost as much as a wait, since it spares many. A thunk whose value is passed on
   // may cost twice as much, since few are then repeated.
-  [[nodiscard]] Duration cheap() const { return cheap_.load(std::memory_order_relaxed); }
+  [[nodiscard]] Duration cheap() const { return Samples::kLimits[limit_.load(std::memory_order_relaxed)]; }
   void set_round_trip(Duration round_trip);
 
   void add(CodeNumber code, const Samples& samples);
@@ -77,6 +79,7 @@ class Costs {
     if (codes_[code].epoch != epoch_.load(std::memory_order_relaxed)) judge(code);
     return codes_[code].verdict;
   }
+  std::vector<CodeNumber> leaves(CodeNumber code);
   // Whether it is in the family of a copy that has come here, so that other nodes may evaluate the same.
   [[nodiscard]] bool is_repeated(CodeNumber code) const { return codes_[code].is_repeated; }
   // Whether its thunks come as copies and their values are passed on, so that few are really repeated.
@@ -84,9 +87,7 @@ class Costs {
   [[nodiscard]] bool has_repeated() const { return has_repeated_; }
 
  private:
-  // A wait costs its two nodes messages and slices, however near they are.
-  static constexpr Duration kLeastCheap = 750us;
-  static constexpr Duration kMostCheap = 6ms;
+  enum class Part : uint8_t { Copy, Growth };
 
   struct Code {
     Samples samples;
@@ -102,6 +103,8 @@ class Costs {
     uint64_t family_epoch = 0;
   };
 
+  [[nodiscard]] bool is_cheap(const Samples& samples, Part part) const;
+  [[nodiscard]] bool is_enough(const Samples& samples) const;
   void judge(CodeNumber number);
   // Sorted, and with the code itself only if it leads back to itself.
   const std::vector<CodeNumber>& descendants(CodeNumber number);
@@ -110,7 +113,7 @@ class Costs {
 
   std::mutex mutex_;
   std::deque<Code> codes_;
-  std::atomic<Duration> cheap_ = kLeastCheap;
+  std::atomic<size_t> limit_ = Samples::kLimits.size() - 2;  // The highest, until a link has been measured.
   std::atomic<bool> has_repeated_ = false;
   std::atomic<uint64_t> epoch_ = 1;  // Rises with every sample.
   uint64_t family_epoch_ = 1;        // Rises with every new leaf.

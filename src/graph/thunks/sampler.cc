@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "graph/packets/packet.h"
 #include "graph/thunks/small_value.h"
 #include "machine/registers.h"
 
@@ -18,22 +19,40 @@ constexpr uint32_t kEventsPerRun = 16 << 10;
 constexpr Duration kFullCredit = 2 * kEventsPerRun * kEventCost;
 constexpr int kMostRunsMissed = 8;
 constexpr int kWorkPerCredit = 128;
+constexpr Duration kCountInterval = 4ms;
+constexpr uint32_t kRecipesPerCode = 16;  // From one evaluator in one round.
 constexpr Duration kLookInterval = 250us;
 // A machine that counts safe points is simulated, and must not depend on the clock.
 constexpr Duration kCountedSafePoint = 1us;
 
 }  // namespace
 
-Sampler::Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, Updates& updates)
-    : machine_(machine), code_(code), costs_(costs), updates_(updates), watches_(machine.evaluators()) {}
+Sampler::Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, Updates& updates,
+                 TreeRecipes& trees)
+    : machine_(machine),
+      code_(code),
+      costs_(costs),
+      updates_(updates),
+      trees_(trees),
+      watches_(machine.evaluators()) {}
 
 Sampler::~Sampler() {
   machine_.set_sampler(nullptr);
-  if (is_started_) machine_.heap().remove_roots(this);
+  if (is_installed_) machine_.heap().remove_roots(this);
 }
 
 void Sampler::start() {
-  if (std::exchange(is_started_, true)) return;
+  install();
+  if (!is_started_.exchange(true)) renew_credit();
+}
+
+void Sampler::await_sparks() {
+  install();
+  awaits_main_ = true;
+}
+
+void Sampler::install() {
+  if (std::exchange(is_installed_, true)) return;
   machine_.set_sampler(this);
   machine_.heap().add_roots(this);
 }
@@ -53,6 +72,16 @@ bool Sampler::begin_run(machine::TaskId task, const uint64_t* hp) {
   watch.run_began = clock();
   if (watch.has_new_credit.load(std::memory_order_relaxed) && watch.has_new_credit.exchange(false))
     watch.credit = kFullCredit;
+  if (watch.has_new_round.load(std::memory_order_relaxed) && watch.has_new_round.exchange(false)) {
+    watch.credit = kFullCredit;
+    watch.offers_recipes = true;
+    watch.recipes_taken.clear();
+  }
+  if (awaits_main_ && !main_) main_ = task;
+  if (task == main_) {
+    sparks_before_main_ = machine_.sparks().created();
+    if (until_round_.load(std::memory_order_relaxed) <= Duration{}) machine_.set_yields_at_spark(true);
+  }
   const Header header = watch.unfinished && !watch.unfinished->thunk.is_evaluated()
                             ? watch.unfinished->thunk.header()
                             : Header{};
@@ -79,9 +108,25 @@ bool Sampler::begin_run(machine::TaskId task, const uint64_t* hp) {
 void Sampler::after_run(machine::TaskId task, bool has_yielded) {
   Watch& watch = own();
   const Duration took = clock() - watch.run_began;
+  if (main_) follow_main(task, took);
+  if (!is_started_.load(std::memory_order_relaxed)) return;
   watch.credit = std::min(watch.credit + took / kWorkPerCredit, kFullCredit);
   watch.since_look = has_yielded ? watch.since_look + took : Duration{};
   if (watch.since_look >= kLookInterval) onlooker_(task, std::exchange(watch.since_look, {}));
+}
+
+// A round begins when `main` makes sparks, but no more often than credit would pay for.
+void Sampler::follow_main(machine::TaskId task, Duration took) {
+  const Duration left = until_round_.load(std::memory_order_relaxed);
+  if (left > Duration{}) {
+    if ((own().since_count += took) >= kCountInterval)
+      until_round_.store(left - std::exchange(own().since_count, {}), std::memory_order_relaxed);
+    return;
+  }
+  if (task != main_ || machine_.sparks().created() == sparks_before_main_) return;
+  until_round_.store(kFullCredit * kWorkPerCredit * std::ssize(watches_), std::memory_order_relaxed);
+  is_started_ = true;
+  for (Watch& watch : watches_) watch.has_new_round = true;
 }
 
 void Sampler::begin_event(Watch& watch) {
@@ -115,13 +160,42 @@ uint32_t Sampler::maker_of(Watch& watch, Value object, const uint64_t* hp) {
 void Sampler::on_entry(Value thunk, Header header, const uint64_t* hp) {
   Watch& watch = own();
   begin_event(watch);
-  watch.makers.push_back({maker_of(watch, thunk, hp), static_cast<uint32_t>(watch.frames.size())});
+  // A constant's thunk is allocated by whoever first needs it, but belongs to nobody.
+  const bool is_constant = header.pointers() + header.raws() == 0;
+  watch.makers.push_back(
+      {is_constant ? 0 : maker_of(watch, thunk, hp), static_cast<uint32_t>(watch.frames.size())});
   watch.frames.push_back({.thunk = thunk,
                           .code = code_.of(header).number,
                           .maker = static_cast<uint32_t>(watch.makers.size() - 1),
                           .first_object = hp,
                           .began = watch.worked});
+  // What has grown in this run needs no recipe of its own.
+  if (watch.offers_recipes && header.kind() == Kind::Thunk &&
+      (is_constant || thunk.object() < watch.stretches.front().first_object || thunk.object() >= hp))
+    take_recipe(watch, header);
   end_event(watch, hp);
+}
+
+void Sampler::take_recipe(Watch& watch, Header header) {
+  Frame& frame = watch.frames.back();
+  if (++watch.recipes_taken[frame.code] > kRecipesPerCode) return;
+  frame.recipe = watch.recipe_words.size();
+  watch.recipe_words.push_back(header.bits);
+  watch.recipe_words.insert(watch.recipe_words.end(), frame.thunk.object() + 1,
+                            frame.thunk.object() + header.words());
+}
+
+void Sampler::offer_recipes(Watch& watch) {
+  for (const auto& [start, value] : watch.offers) {
+    const Header header{watch.recipe_words[start]};
+    const Value recipe = machine_.heap().allocate(header);
+    std::copy_n(&watch.recipe_words[start + 1], header.words() - 1, recipe.object() + 1);
+    trees_.offer(recipe, value);
+  }
+  watch.offers.clear();
+  watch.recipe_words.clear();
+  if (watch.unfinished) watch.unfinished->recipe = kNoRecipe;
+  watch.offers_recipes = watch.offers_recipes && watch.credit > Duration{};
 }
 
 void Sampler::on_update(Value thunk, Value result, const uint64_t* hp) {
@@ -131,6 +205,10 @@ void Sampler::on_update(Value thunk, Value result, const uint64_t* hp) {
   if (watch.frames.back().thunk == thunk) {
     const uint32_t runs = watch.samples[watch.frames.back().code].runs;
     if (runs < kRunsLookedInto || runs % kRunsLookedInto == 0) note_leaves(watch, result, hp);
+    const Frame& frame = watch.frames.back();
+    if (frame.recipe != kNoRecipe && frame.cost <= costs_.cheap() && !frame.has_sparked && !is_leaf(result) &&
+        maker_of(watch, result, hp) == frame.maker)
+      watch.offers.emplace_back(frame.recipe, result);
     end_frame(watch, true);
   }
   end_event(watch, hp);
@@ -157,9 +235,9 @@ void Sampler::end_frame(Watch& watch, bool has_ended) {
     return;
   }
   ++samples.runs;
-  samples.over_slight += frame.cost > Costs::kSlight ? 1 : 0;
-  samples.over_cheap += frame.cost > cheap ? 1 : 0;
-  samples.over_twice_cheap += frame.cost > 2 * cheap ? 1 : 0;
+  for (size_t limit = 0; limit < samples.over.size() && (!has_ended || frame.cost > Samples::kLimits[limit]);
+       ++limit)
+    ++samples.over[limit];
   samples.elapsed += std::min(watch.worked - frame.began, cheap);
 }
 
@@ -220,6 +298,7 @@ void Sampler::end_run() {
   for (const auto& [code, samples] : watch.samples) costs_.add(code, samples);
   watch.credit -= (watch.events + 8 * watch.samples.size()) * kEventCost;
   watch.samples.clear();
+  offer_recipes(watch);
   watch.is_watching = false;
 }
 

@@ -8,6 +8,7 @@
 // more whenever a code has yet to be judged.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <atomic>
@@ -19,6 +20,7 @@
 
 #include "graph/code_table.h"
 #include "graph/thunks/costs.h"
+#include "graph/thunks/tree_recipes.h"
 #include "graph/thunks/updates.h"
 #include "machine/machine.h"
 
@@ -29,11 +31,15 @@ class Sampler : private machine::Sampler, private heap::Roots {
   // Told now and then, after a task has yielded, how long the evaluator has run tasks since the last time.
   using Onlooker = std::function<void(machine::TaskId, Duration)>;
 
-  Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, Updates& updates);
+  Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, Updates& updates,
+          TreeRecipes& trees);
   ~Sampler() override;
 
   // Until this is called, no run pays anything. Not while any task runs.
   void start();
+  // At a job's root, before its first run: starts, but watches nothing until `main` makes a spark. The runs
+  // that follow such a spark offer recipes: see Note [Tree recipes].
+  void await_sparks();
   void set_onlooker(Onlooker onlooker) { onlooker_ = std::move(onlooker); }
   // Has the calling evaluator's next run watched. Returns whether the one under way is.
   bool insist();
@@ -41,6 +47,8 @@ class Sampler : private machine::Sampler, private heap::Roots {
   void renew_credit();
 
  private:
+  static constexpr size_t kNoRecipe = SIZE_MAX;
+
   // One evaluation in this run. The first stands for earlier runs, and the second for what was under way.
   struct Maker {
     uint32_t maker = 0;  // Its nearest that was under way when it began.
@@ -53,6 +61,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
     const uint64_t* first_object = nullptr;
     Duration began{};  // On the clock of Watch::worked. Between runs, how long ago.
     Duration cost{};
+    size_t recipe = kNoRecipe;  // Where in Watch::recipe_words.
     bool has_sparked = false;
     int runs_missed = 0;
   };
@@ -62,12 +71,14 @@ class Sampler : private machine::Sampler, private heap::Roots {
     uint32_t maker;
   };
   struct alignas(128) Watch {
-    std::atomic<bool> has_new_credit = true;
+    std::atomic<bool> has_new_credit = false;
+    std::atomic<bool> has_new_round = false;
     bool is_insisted = false;
     bool is_watching = false;
     Duration credit{};
     Time run_began{};
     Duration since_look{};
+    Duration since_count{};
 
     Time last_event{};
     Duration worked{};
@@ -78,6 +89,11 @@ class Sampler : private machine::Sampler, private heap::Roots {
     std::vector<Frame> frames;
     std::vector<Stretch> stretches;
     absl::node_hash_map<CodeNumber, Samples> samples;
+
+    bool offers_recipes = false;  // Until its credit is spent.
+    absl::flat_hash_map<CodeNumber, uint32_t> recipes_taken;
+    std::vector<uint64_t> recipe_words;
+    std::vector<std::pair<size_t, Value>> offers;  // Each with its value.
   };
 
   bool begin_run(machine::TaskId task, const uint64_t* hp) override;
@@ -90,6 +106,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
 
   void sweep(heap::Collector& collector) override;
 
+  void install();
   Watch& own() { return watches_[heap::this_evaluator()]; }
   [[nodiscard]] Time clock() const;
   void begin_event(Watch& watch);
@@ -97,14 +114,25 @@ class Sampler : private machine::Sampler, private heap::Roots {
   static uint32_t maker_of(Watch& watch, Value object, const uint64_t* hp);
   void end_frame(Watch& watch, bool has_ended);
   void note_leaves(Watch& watch, Value result, const uint64_t* hp);
+  void take_recipe(Watch& watch, Header header);
+  void offer_recipes(Watch& watch);
+  void follow_main(machine::TaskId task, Duration took);
 
   machine::Machine& machine_;
   const CodeTable& code_;
   Costs& costs_;
   Updates& updates_;
+  TreeRecipes& trees_;
   Onlooker onlooker_;
   std::vector<Watch> watches_;
-  bool is_started_ = false;
+  bool is_installed_ = false;
+  std::atomic<bool> is_started_ = false;
+
+  // Only the evaluator that runs `main` writes these.
+  bool awaits_main_ = false;
+  std::optional<machine::TaskId> main_;
+  uint64_t sparks_before_main_ = 0;
+  std::atomic<Duration> until_round_{};  // Of any evaluator's work.
 };
 
 }  // namespace lazuli::graph

@@ -126,6 +126,24 @@ recall root n = case find n of Trie value _ _ -> value
     find 1 = root
     find k = case find (k `div` 2) of Trie _ left right -> if even k then left else right
 
+data Game = Game Int [Game]
+
+-- | Nested sparks take branches of one lazy game tree. Each reaches the tree through a thunk that only finds it.
+game :: Int -> Int
+game depth = sum (parMap rseq (\taste -> score taste depth found) [1 .. 6])
+  where
+    grow n = Game (work 2 n) [grow (3 * n + k) | k <- [0 .. 2]]
+    games = [grow k | k <- [1 .. depth]]
+    found = pick (depth - 2) games
+    score taste d (Game value moves)
+      | d == 0 = work 40 (value + taste)
+      | d > depth - 2 = value + sum (parMap rseq (score taste (d - 1)) moves)
+      | otherwise = value + sum (map (score taste (d - 1)) moves)
+
+pick :: Int -> [a] -> a
+pick n xs = xs !! n
+{-# NOINLINE pick #-}
+
 -- | Sparks fill a lazy table whose cells read earlier ones. The last cell may be costly, and all need it.
 cells :: String -> Int -> Bool -> Int
 cells kind n isHot = sum (parMap rseq reader [1 .. 12])
@@ -187,6 +205,7 @@ main = do
     ["trie", "hot"] -> print (trie (\root n -> costly (recall root (n - 1))))
     ["trie", "error"] -> print (trie (\root n -> if costly (recall root (n - 1)) >= 0 then error "deep" else 0))
     ["trie", "loop"] -> print (trie (\root n -> costly (recall root (n - 1)) `pseq` recall root n + 1))
+    ["game", depth] -> print (game (read depth))
     ["cells", kind, n] -> print (cells kind (read n) False)
     ["cells", kind, n, "hot"] -> print (cells kind (read n) True)
     ["distant"] -> print distant
@@ -195,4 +214,4 @@ main = do
     ["loop"] -> print (loop (length args + 5))
     ["garbage"] -> print (garbage (length args))
     ["leak"] -> print (leak (length args))
-    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [hot|error|loop]|cells array|map N [hot]|distant|late|error|loop|garbage|leak"
+    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [hot|error|loop]|game N|cells array|map N [hot]|distant|late|error|loop|garbage|leak"

@@ -15,6 +15,7 @@ Samples quick(absl::btree_set<CodeNumber> leaves = {}) { return {.runs = 8, .lea
 class Trie : public testing::Test {
  protected:
   Trie() {
+    costs_.set_round_trip(100us);
     Samples node = quick({kValue, kLeft, kRight});
     node.siblings = {{kValue, kLeft}, {kLeft, kRight}};
     costs_.add(kLeft, node);
@@ -28,15 +29,31 @@ TEST_F(Trie, IsCopiedOnlyOnceItsValuesAreKnownToBeCheap) {
   EXPECT_EQ(costs_.verdict(kLeft).growth, Costs::Growth::Tree);
   costs_.add(kValue, {.runs = 7});
   EXPECT_FALSE(costs_.verdict(kLeft).is_copyable());
-  costs_.add(kValue, {.runs = 1, .over_slight = 1, .over_cheap = 1, .over_twice_cheap = 1});
+  costs_.add(kValue, {.runs = 1, .over = {1, 1, 1, 1, 1, 1}});
   EXPECT_TRUE(costs_.verdict(kLeft).is_copyable());
 }
 
 TEST_F(Trie, IsNotCopiedIfItsValuesTurnExpensive) {
   costs_.add(kValue, quick());
-  costs_.add(kValue, {.runs = 4, .over_slight = 4, .over_cheap = 4});
+  costs_.add(kValue, {.runs = 4, .over = {4, 4}});
   EXPECT_FALSE(costs_.verdict(kLeft).is_copyable());
   EXPECT_TRUE(costs_.verdict(kLeft).is_family_judged);
+}
+
+TEST_F(Trie, IsJudgedAnewWhenTheLinkIsKnown) {
+  costs_.add(kValue, {.runs = 16, .over = {16, 16}});
+  EXPECT_FALSE(costs_.verdict(kLeft).is_copyable());
+  costs_.set_round_trip(2ms);
+  EXPECT_TRUE(costs_.verdict(kLeft).is_copyable());
+}
+
+TEST_F(Trie, IsNotHeldUpByWhatItsReadersHardlyNeed) {
+  costs_.add(kValue, {.runs = 1});
+  EXPECT_FALSE(costs_.verdict(kLeft).grows_cheap_tree);
+  costs_.add(kLeft, {.runs = 200});
+  EXPECT_TRUE(costs_.verdict(kLeft).grows_cheap_tree);
+  costs_.add(kValue, {.runs = 1, .over = {1, 1}});
+  EXPECT_FALSE(costs_.verdict(kLeft).grows_cheap_tree);
 }
 
 TEST_F(Trie, IsNotCopiedIfItsValuesAreSparks) {
@@ -64,8 +81,8 @@ TEST(Costs, AStreamIsNotCopiedThoughItsStepsAlternate) {
 
 TEST(Costs, AThunkMayCostMoreIfItsValuesArePassedOn) {
   Costs costs(kCodes);
-  costs.add(kLeft, {.runs = 8, .over_slight = 8, .results = 8, .told_results = 8});
-  costs.add(kRight, {.runs = 8, .over_slight = 8, .results = 8});
+  costs.add(kLeft, {.runs = 8, .over = {8}, .results = 8, .told_results = 8});
+  costs.add(kRight, {.runs = 8, .over = {8}, .results = 8});
   EXPECT_TRUE(costs.verdict(kLeft).is_copyable());
   EXPECT_FALSE(costs.verdict(kRight).is_copyable());
 }

@@ -1,0 +1,85 @@
+#include "graph/thunks/branches.h"
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+namespace {
+
+constexpr size_t kTopObjects = 2048;
+
+}  // namespace
+
+bool Branches::are_possible() const { return has_placeholders_ || !tables_.trees.is_empty(); }
+
+void Branches::start_packet() {
+  is_searched_.reset();
+  if (visits_.empty()) return;
+  visits_.clear();
+  numbers_.clear();
+}
+
+void Branches::search() {
+  const auto see = [&](Value object, size_t parent, size_t field) {
+    if (!is_leaf(object) && visits_.size() < kTopObjects &&
+        numbers_.try_emplace(object.bits, visits_.size()).second)
+      visits_.push_back({object, static_cast<uint32_t>(parent), static_cast<uint32_t>(field)});
+  };
+  for (const Entry tree : tables_.trees.entries()) see(tables_.directory.value(tree), visits_.size(), tree);
+  for (size_t next = 0; next < visits_.size() && visits_.size() < kTopObjects; ++next) {
+    const Value object = visits_[next].object;
+    if (!object.is_evaluated() || !object.header().has_marks()) continue;
+    for (size_t field = 0; field < std::min(object.header().pointer_count(), kTopObjects); ++field)
+      see(follow(object.pointer(field)), next, field);
+  }
+}
+
+std::optional<Branches::Name> Branches::find(Value variable, CodeTable::Code& code) {
+  if (const Placeholder* record = tables_.placeholders.of(variable)) {
+    if (record->role != Placeholder::Role::Branch || record->holder == kNoPeer) return std::nullopt;
+    std::optional<Anchor> anchor = tables_.routes.anchor(record->route(), 0);
+    const Entry tree = anchor ? tables_.directory.find(anchor->address) : kNoEntry;
+    return tree == kNoEntry ? std::nullopt : std::optional(Name{tree, std::move(anchor->path)});
+  }
+  if (tables_.trees.is_empty()) return std::nullopt;
+  // Loans that take no branches are searched for ever more rarely.
+  if (!is_searched_) {
+    is_searched_ = code.takes_branches || std::has_single_bit(++code.loans_without_branches);
+    if (*is_searched_) search();
+  }
+  const auto found = numbers_.find(variable.bits);
+  if (found == numbers_.end() || visits_[found->second].parent == found->second) return std::nullopt;
+  code.takes_branches = true;
+  Path path;
+  uint32_t number = found->second;
+  for (; visits_[number].parent != number; number = visits_[number].parent)
+    path.push_back({visits_[number].field, 1});
+  return Name{visits_[number].field, std::move(path)};
+}
+
+Value Branches::take(Name name) {
+  Value value = tables_.directory.value(name.tree);
+  const auto descend = [&](Run run) {
+    for (; run.count > 0; --run.count) {
+      if (!value.is_evaluated() || value.is_immediate() || run.field >= value.header().pointer_count())
+        return false;
+      value = follow(value.pointer(run.field));
+    }
+    return true;
+  };
+  if (std::ranges::all_of(name.path | std::views::reverse, descend)) return value;
+
+  const Address address = tables_.directory.address(name.tree);
+  Value route = tables_.routes.through_peer(kSelf, address, {});
+  for (const Run& run : name.path | std::views::reverse) route = tables_.routes.extend(route, run);
+  Placeholder& record = tables_.placeholders.make({.role = Placeholder::Role::Branch}, route);
+  has_placeholders_ = true;
+  tables_.holds.add(kSelf, name.tree);
+  tables_.placeholders.set_hold(record, kSelf, address);
+  return record.remote;
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,132 @@
+#include "graph/thunks/tree_recipes.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+namespace {
+
+// A reader repeats what the home has done since. This bounds that for the first one, and the rest repeat no
+// more than the first.
+constexpr Duration kUnsentLife = 250ms;
+constexpr size_t kMostTrees = 1024;
+
+}  // namespace
+
+TreeRecipes::TreeRecipes(Tables& tables) : tables_(tables) { tables_.heap.add_roots(this); }
+
+TreeRecipes::~TreeRecipes() { tables_.heap.remove_roots(this); }
+
+void TreeRecipes::offer(Value recipe, Value value) {
+  const std::scoped_lock lock(mutex_);
+  if (trees_.size() < kMostTrees)
+    trees_.push_back({.value = value, .recipe = recipe, .code = tables_.code.of(recipe.header()).number});
+}
+
+template <typename Test>
+void TreeRecipes::drop_if(const Test& test) {
+  std::erase_if(trees_, [&](Tree& tree) {
+    const bool is_dropped = test(tree);
+    if (is_dropped) addresses_.erase(tree.address);
+    return is_dropped;
+  });
+}
+
+void TreeRecipes::drop_expired() {
+  const Time now = trees_.empty() ? Time{} : tables_.host.now();
+  drop_if([&](Tree& tree) {
+    if (tree.expires_at == Time{}) tree.expires_at = now + kUnsentLife;
+    return now > tree.expires_at;
+  });
+}
+
+void TreeRecipes::name() {
+  drop_expired();
+  drop_if([&](Tree& tree) { return !try_name(tree); });
+}
+
+bool TreeRecipes::try_name(Tree& tree) {
+  Directory& directory = tables_.directory;
+  const Value value = follow(tree.value);
+  if (tree.address) {
+    // The address of a reader's thunk passes to its value.
+    const Entry entry = directory.find(tree.address);
+    if (entry == kNoEntry || directory.value(entry) != value || is_leaf(value)) return false;
+    if (value.is_evaluated() && directory.find(value) == kNoEntry) directory.bind(tree.address, value);
+    return true;
+  }
+  if (!tables_.costs.verdict(tree.code).grows_cheap_tree) return true;
+  // What has an address has been sent as data, or has a recipe.
+  if (directory.find(value) != kNoEntry) return false;
+  tree.address = directory.address(directory.add(value));
+  addresses_.insert(tree.address);
+  spdlog::debug("a tree of code {} will travel as its recipe", tree.code);
+  return true;
+}
+
+std::vector<Entry> TreeRecipes::entries() const {
+  const auto is_sent = [](const Tree& tree) { return tree.expires_at == kNever; };
+  const bool has_sent = std::ranges::any_of(trees_, is_sent);
+  std::vector<Entry> entries;
+  for (const Tree& tree : trees_) {
+    if (tree.address && is_sent(tree) == has_sent) entries.push_back(tables_.directory.find(tree.address));
+  }
+  return entries;
+}
+
+// A recipe's code may never run again, so its reader is told what it leaves.
+Value TreeRecipes::send(Entry entry, PeerId reader, ByteWriter& head) {
+  Tree& tree = *std::ranges::find(trees_, tables_.directory.address(entry), &Tree::address);
+  tree.expires_at = kNever;
+  tables_.holds.add(reader, entry);
+  ++tables_.counters.thunks_copied;
+  const std::vector<CodeNumber> leaves = tables_.costs.leaves(tree.code);
+  head.varint(tree.code);
+  head.varint(leaves.size());
+  for (const CodeNumber leaf : leaves) head.varint(leaf);
+  return tree.recipe;
+}
+
+void TreeRecipes::read_head(ByteReader& in) {
+  const CodeNumber code = tables_.code.at(in.varint()).number;
+  Samples samples;
+  for (size_t count = in.count(); count > 0; --count)
+    samples.leaves.insert(tables_.code.at(in.varint()).number);
+  tables_.costs.add(code, samples);
+}
+
+void TreeRecipes::receive(Value thunk, Address address) {
+  const Header header = thunk.header();
+  if (header.kind() != Kind::Thunk || trees_.size() >= kMostTrees || !addresses_.insert(address).second)
+    return;
+  const Value recipe = tables_.heap.allocate(header);
+  std::copy_n(thunk.object() + 1, header.words() - 1, recipe.object() + 1);
+  trees_.push_back({thunk, recipe, tables_.code.of(header).number, address, kNever});
+}
+
+void TreeRecipes::trace(heap::Collector& /*collector*/) {
+  drop_expired();
+  for (Tree& tree : trees_) tree.is_traced = false;
+}
+
+bool TreeRecipes::trace_dependents(heap::Collector& collector) {
+  bool has_traced = false;
+  for (Tree& tree : trees_) {
+    if (tree.is_traced || !collector.survives(tree.value)) continue;
+    tree.is_traced = has_traced = true;
+    const size_t before = collector.is_major() ? collector.kept_bytes() : 0;
+    collector.trace(tree.recipe);
+    if (collector.is_major() && tree.pinned.is_runaway(collector.kept_bytes() - before))
+      tree.expires_at = Time{1ns};
+  }
+  return has_traced;
+}
+
+void TreeRecipes::sweep(heap::Collector& /*collector*/) {
+  drop_if([](const Tree& tree) { return !tree.is_traced; });
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,81 @@
+// Sends a lazy tree as the thunk that it grew from. Evaluators call offer(); the rest is the loop's.
+//
+// Note [Tree recipes]
+// By the time that another node asks for a memo trie or a game tree, its home has grown some of it, and grows
+// it faster than it can be packed. So the root keeps a recipe, a copy of the thunk, for what the first sparks
+// evaluate. If that turns out to be a cheap tree, the recipe travels in its place, as a copy under the tree's
+// address, and each reader grows its own. A reader keeps the recipe too, for its own borrowers.
+//
+// The recipe stands wherever the value did, even in what its own variables reach. That is sound only if the
+// thunk made its value itself, and did not find it there.
+//
+//   offered --judged a cheap tree--> named --a loan or a fetch meets it--> sent, and kept while the tree
+//   lives
+//      '--------------------------------'--too old--> dropped, since the tree may have been much work
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "graph/repair/routes.h"
+#include "graph/tables/directory.h"
+#include "graph/thunks/costs.h"
+
+namespace lazuli::graph {
+
+struct Tables;
+
+class TreeRecipes : private heap::Roots {
+ public:
+  explicit TreeRecipes(Tables& tables);
+  ~TreeRecipes() override;
+
+  // `recipe` is a copy of a cheap thunk that has made `value`. Nothing may enter it.
+  void offer(Value recipe, Value value);
+
+  // Gives addresses to the trees that may travel as recipes. Call it before packing.
+  void name();
+  [[nodiscard]] bool is_empty() const { return addresses_.empty(); }
+  [[nodiscard]] bool has(Address address) const { return addresses_.contains(address); }
+  // Of the trees that have been sent, or else of those that may be.
+  [[nodiscard]] std::vector<Entry> entries() const;
+  // Gives the recipe to pack, and writes what must go before it. The reader then holds the entry.
+  Value send(Entry entry, PeerId reader, ByteWriter& head);
+
+  // Throws Error on malformed input.
+  void read_head(ByteReader& in);
+  // For a thunk that came as a recipe, once its variables have been read.
+  void receive(Value thunk, Address address);
+
+ private:
+  struct Tree {
+    Value value;   // Weak. At a reader it begins as a thunk.
+    Value recipe;  // Kept while the value is.
+    CodeNumber code = 0;
+    Address address;
+    Time expires_at{};  // Set when the loop first sees it, and kNever once it has been sent.
+    Growth pinned;
+    bool is_traced = false;  // In this collection.
+  };
+
+  // Returns whether to keep it.
+  bool try_name(Tree& tree);
+  template <typename Test>
+  void drop_if(const Test& test);
+  void drop_expired();
+
+  void trace(heap::Collector& collector) override;
+  bool trace_dependents(heap::Collector& collector) override;
+  void sweep(heap::Collector& collector) override;
+
+  Tables& tables_;
+  std::mutex mutex_;  // Between evaluators.
+  std::vector<Tree> trees_;
+  absl::flat_hash_set<Address> addresses_;
+};
+
+}  // namespace lazuli::graph
