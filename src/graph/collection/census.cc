@@ -9,24 +9,22 @@ namespace lazuli::graph {
 namespace {
 
 // A census costs a few major collections, and most jobs make no garbage cycles. So unless one has paid
-// lately, the next waits for more growth of what only holds keep, and for some time. A part of the limit is
-// enough.
+// lately, the next waits for more growth of what only holds keep, and has a smaller share of the time. Growth
+// by a part of the limit is always enough.
 struct Pace {
   size_t growth;  // Times what seems to be live.
-  Duration interval;
+  size_t least_growth_bytes;
+  int rest_per_cost;  // Of the last one's collections.
   size_t limit_parts;
 };
-constexpr Pace kEager{1, 0s, 8};
-constexpr Pace kReluctant{3, 5s, 4};
-constexpr size_t kLeastGrowthBytes = size_t{16} << 20;
+constexpr Pace kEager{1, size_t{64} << 20, 8, 8};
+constexpr Pace kReluctant{3, size_t{256} << 20, 32, 4};
 constexpr size_t kGainParts = 8;  // A census has paid if it frees one part in so many.
 constexpr Duration kEagerTime = 1min;
 // Claims cost a look at every hold, so a node rests between them for some times as long.
 constexpr Duration kRestPerHold = 500ns;
-// Unless memory is short, censuses take about a fifth of the time at most. Guessing keeps a simulation
-// repeatable.
+// Guessing keeps a simulation repeatable.
 constexpr Duration kCostPerLiveByte = 1ns;
-constexpr int kRestPerCost = 4;
 constexpr Duration kWaveInterval = 2ms;
 constexpr Duration kRetryInterval = 100ms;
 
@@ -39,13 +37,13 @@ Time Census::due_at() const {
   const size_t unseen_bytes = heap.old_bytes() - std::min(heap.old_bytes(), heap.statistics().live_bytes);
   const size_t growth_bytes = held_bytes_ - least_held_bytes_ + (is_eager() ? unseen_bytes : 0);
   if (growth_bytes > heap.limit_bytes() / pace.limit_parts) return rests_until_;
-  if (growth_bytes <= std::max(pace.growth * live_held_bytes_, kLeastGrowthBytes)) return kNever;
-  return std::max(rests_until_, ended_at_ + std::max(pace.interval, kRestPerCost * last_cost_));
+  if (growth_bytes <= std::max(pace.growth * live_held_bytes_, pace.least_growth_bytes)) return kNever;
+  return std::max(rests_until_, ended_at_ + pace.rest_per_cost * last_cost_);
 }
 
 void Census::note_unreached(const heap::Collector& collector) {
-  claims_.note_unreached(collector);
   if (!open_) return;
+  claims_.note_unreached(collector);
   open_->has_change = !tables_.holds.take_confirmed().empty() || open_->has_change;
   open_->is_exact = true;
 }
@@ -105,13 +103,14 @@ void Census::end(Verdict verdict) {
       write(peer, Kind::End, ended.name).byte(static_cast<uint8_t>(verdict));
     tables_.links.unwatch(peer);
   }
+  const bool has_unreached = claims_.has_unreached();
   claims_.reset();
   const size_t dropped = tables_.holds.end_doubts(verdict == Verdict::Garbage);
   spdlog::debug("a census ends after {} waves, with verdict {} and {} holds dropped", ended.last_wave,
                 static_cast<int>(verdict), dropped);
   tables_.counters.holds_dropped += dropped;
   // What has lost its holds must go before a packet names it again.
-  has_dropped_ = has_dropped_ || dropped > 0 || (verdict == Verdict::Garbage && claims_.has_unreached());
+  has_dropped_ = has_dropped_ || dropped > 0 || (verdict == Verdict::Garbage && has_unreached);
   rests_until_ = tables_.host.now() + (verdict == Verdict::CutShort ? kRetryInterval : 0ms);
   if (verdict == Verdict::CutShort) return;
   ended_at_ = tables_.host.now();
@@ -199,6 +198,10 @@ Time Census::step(Time now) {
   if (has_new_wave || tables_.holds.has_confirmed()) {
     if (now < rests_until_) return rests_until_;
     follow_confirmed();
+    if (must_collect(has_new_wave && open_->wave->is_strict)) {
+      ++tables_.counters.census_collections;
+      tables_.heap.collect(true);
+    }
     has_new_wave ? pass_wave_on() : send_claims();
   }
   if (!open_->wave || open_->wave->echoes_due != 0) return kNever;
@@ -228,19 +231,13 @@ void Census::send_claims() {
   rests_until_ = tables_.host.now() + (tables_.placeholders.size() + tables_.copies.size()) * kRestPerHold;
 }
 
-bool Census::must_collect() const {
-  if (open_->wave->is_strict) return !open_->is_exact && claims_.has_unreached();
-  // The first claims go by the last collection, and so spare all that is newer.
-  const size_t live_bytes = tables_.heap.statistics().live_bytes;
-  return open_->wave->number == 1 && is_eager() &&
-         tables_.heap.old_bytes() > live_bytes + live_bytes / kGainParts;
+// The first claims need a collection to go by.
+bool Census::must_collect(bool is_strict) const {
+  if (tables_.heap.statistics().major_collections == open_->collections_before) return claims_.has_holds();
+  return is_strict && !open_->is_exact && claims_.has_unreached();
 }
 
 void Census::pass_wave_on() {
-  if (must_collect()) {
-    ++tables_.counters.census_collections;
-    tables_.heap.collect(true);
-  }
   send_claims();
   open_->has_change = false;
   open_->wave->echoes_due = open_->neighbours.size();

@@ -103,7 +103,7 @@ class Census {
   [[nodiscard]] bool has_change() const { return open_->has_change || tables_.holds.has_confirmed(); }
   void follow_confirmed();
   void send_claims();
-  [[nodiscard]] bool must_collect() const;
+  [[nodiscard]] bool must_collect(bool is_strict) const;
   void pass_wave_on();
   void answer_wave();
 

@@ -20,6 +20,7 @@ void Claims::for_each_hold(const Visit& visit) const {
 
 void Claims::reset() {
   claimed_ = {};
+  unreached_ = {};
   marks_ = {};
 }
 

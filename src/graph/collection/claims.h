@@ -24,13 +24,17 @@ class Claims {
 
   explicit Claims(Tables& tables) : tables_(tables) {}
 
-  // Forgets what was claimed.
+  // Forgets all, at the end of a census.
   void reset();
   // A step of a major collection, before any doubted hold is traced.
   void note_unreached(const heap::Collector& collector);
   void walk_from(Value value);
   // The holds of use that have not been claimed yet. Every holder is listed, if only with none.
   ByHolder take();
+  // Whether this node may hold anything on another.
+  [[nodiscard]] bool has_holds() const {
+    return tables_.placeholders.size() + tables_.copies.size() + tables_.thunks.size() > 0;
+  }
   // Whether any hold may yet be claimed.
   [[nodiscard]] bool has_unreached() const { return !unreached_.empty(); }
 

@@ -8,10 +8,12 @@ namespace {
 constexpr size_t kLeastGrowthBytes = size_t{4} << 20;
 constexpr size_t kSmallHeapBytes = size_t{32} << 20;
 constexpr Duration kCachePeriod = 2s;
-// Rough costs of a major collection. Guessing keeps a simulation repeatable.
+// The least costs of a major collection. The last one's time counts if it is more, but it may have lost its
+// core.
 constexpr Duration kFixedCost = 50us;
 constexpr Duration kCostPerByte = 1ns;
 constexpr Duration kCostPerPage = 1us;
+constexpr int kMostCostPerGuess = 8;
 constexpr int kRestPerCost = 100;
 constexpr int kHurriedRestPerCost = 10;
 constexpr Duration kLeastRest = 20ms;
@@ -33,7 +35,7 @@ Collection::~Collection() { tables_.heap.remove_roots(this); }
 bool Collection::may_pin_stream() const {
   const size_t old_bytes = tables_.heap.old_bytes();
   const size_t live_bytes = tables_.heap.statistics().live_bytes + tables_.heap.lasting_bytes();
-  if (tables_.routes.has_rising_recipe() || cache_growth_.is_rising())
+  if (is_mostly_spare_ && (tables_.routes.has_rising_recipe() || cache_growth_.is_rising()))
     return old_bytes > with_growth(live_bytes);
   return has_releases_ && live_bytes < kSmallHeapBytes && old_bytes > live_bytes + kSmallHeapBytes / 2;
 }
@@ -45,8 +47,9 @@ Time Collection::step(Time now) {
   if (!is_hurried_ &&
       (!has_changed_ || tables_.placeholders.size() + tables_.copies.size() + tables_.thunks.size() == 0))
     return kNever;
-  const Duration cost = kFixedCost + (heap.old_bytes() + tables_.machine.stack_bytes()) * kCostPerByte +
-                        tables_.directory.page_count() * kCostPerPage;
+  const Duration guess = kFixedCost + (heap.old_bytes() + tables_.machine.stack_bytes()) * kCostPerByte +
+                         tables_.directory.page_count() * kCostPerPage;
+  const Duration cost = std::clamp(last_cost_, guess, kMostCostPerGuess * guess);
   const Duration rest = is_hurried_ ? std::max(kLeastHurriedRest, kHurriedRestPerCost * cost)
                                     : std::max(kLeastRest, kRestPerCost * cost);
   const Time due = collected_at_ + nodes_per_core_ * rest;
@@ -82,7 +85,7 @@ void Collection::age_cache() {
 }
 
 void Collection::trace_cache(heap::Collector& collector) {
-  const size_t before = collector.kept_bytes();
+  const size_t before = collector.is_major() ? collector.kept_bytes() : 0;
   tables_.directory.trace_cached(collector);
   if (!collector.is_major()) return;
   if (tables_.directory.take_cache_hit()) cache_growth_ = {};
@@ -92,7 +95,7 @@ void Collection::trace_cache(heap::Collector& collector) {
 // The heap calls this only when the machine has nothing more to trace. For a census, the cache is a root.
 bool Collection::trace_dependents(heap::Collector& collector) {
   const bool is_for_census = collector.is_major() && census_.is_open();
-  const size_t before = collector.kept_bytes();
+  const size_t before = collector.is_major() ? collector.kept_bytes() : 0;
   switch (phase_) {
     case Phase::Roots:
       if (is_for_census) {
@@ -109,6 +112,7 @@ bool Collection::trace_dependents(heap::Collector& collector) {
       phase_ = Phase::Held;
       return true;
     case Phase::Held:
+      used_bytes_ = before;
       if (!is_for_census) trace_cache(collector);
       phase_ = Phase::Cache;
       return true;
@@ -132,6 +136,9 @@ void Collection::sweep(heap::Collector& collector) {
   tables_.routes.end_collection();
   tables_.placeholders.sweep(collector);
   tables_.directory.sweep_placeholders(collector);
+  if (!collector.is_major()) return;
+  is_mostly_spare_ = collector.kept_bytes() > 2 * used_bytes_;
+  last_cost_ = tables_.host.now() - collected_at_;
 }
 
 }  // namespace lazuli::graph

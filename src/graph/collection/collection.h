@@ -46,7 +46,10 @@ class Collection : private heap::Roots {
   Census& census_;
   Phase phase_ = Phase::Roots;  // What has been traced.
   size_t held_bytes_ = 0;
+  size_t used_bytes_ = 0;  // Without what only the cache and the recipes keep.
   size_t needed_bytes_ = 0;
+  bool is_mostly_spare_ = false;
+  Duration last_cost_{};
   Growth cache_growth_;
   Time collected_at_;
   Time cache_aged_at_;

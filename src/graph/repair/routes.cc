@@ -180,7 +180,7 @@ bool Routes::trace_reached_recipes(heap::Collector& collector) {
   return std::erase_if(unreached_, [&](Id id) {
            Recipe& recipe = recipes_[id];
            if (!collector.survives(recipe.anchor)) return false;
-           const size_t before = collector.kept_bytes();
+           const size_t before = collector.is_major() ? collector.kept_bytes() : 0;
            collector.trace(recipe.thunk);
            const bool yields =
                collector.is_major() && recipe.growth.is_runaway(collector.kept_bytes() - before);

@@ -165,9 +165,12 @@ void Directory::trace(heap::Collector& collector, Flag flag) {
 
 bool Directory::update(Entry entry, const heap::Collector& collector) {
   Value& value = page(entry).values[entry % kPageEntries];
+  const Value before = value;
   if (!collector.survives(value)) return false;
   if (value.is_immediate()) return has(entry, Flag::Pinned);
-  if ((!value.is_evaluated() && !has(entry, Flag::Spent)) || has(entry, Flag::Copy)) index_.set(value, entry);
+  const bool is_indexed = value == before && value.is_evaluated() && !is_reindexing_;
+  if (!is_indexed && ((!value.is_evaluated() && !has(entry, Flag::Spent)) || has(entry, Flag::Copy)))
+    index_.set(value, entry);
   if (collector.is_young(value)) young_.push_back(entry);
   return true;
 }
@@ -185,8 +188,12 @@ void Directory::sweep(const heap::Collector& collector) {
   };
   const std::vector<Entry> young = std::exchange(young_, {});
   if (collector.is_major()) {
-    index_.clear();
-    return for_each(Flag::Bound, sweep_entry);
+    // Most old objects stay where they are, so the index is made anew only when it has doubled.
+    is_reindexing_ = index_.bytes() > 2 * fresh_index_bytes_;
+    if (is_reindexing_) index_.clear();
+    for_each(Flag::Bound, sweep_entry);
+    if (std::exchange(is_reindexing_, false)) fresh_index_bytes_ = index_.bytes();
+    return;
   }
   for (const Entry entry : young) {
     if (has(entry, Flag::Bound)) sweep_entry(entry);

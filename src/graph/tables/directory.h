@@ -227,6 +227,8 @@ class Directory {
   mutable std::array<Recent, 512> recent_;
   // By where an object is. A hint, to be checked: only a major collection removes what has moved or died.
   ObjectIndex index_;
+  size_t fresh_index_bytes_ = 0;
+  bool is_reindexing_ = false;
 
   std::vector<Entry> young_;
   std::vector<Entry> doubtful_;
