@@ -41,6 +41,14 @@ struct Address {
   }
 };
 
+// What a reference says of the part of a spark's result that it stands for. Both are 0 for anything else.
+struct Part {
+  uint32_t column = 0;  // The same for like places in the results of one code.
+  uint32_t bytes = 0;   // In packets, roughly. 0 if it was not evaluated.
+
+  explicit operator bool() const { return column != 0 || bytes != 0; }
+};
+
 // Selects the same pointer `count` times.
 struct Run {
   uint64_t field = 0;

@@ -48,7 +48,7 @@ Demands::Demand* Demands::find(PeerId peer, Id request, Id& id) {
 
 void Demands::add_spark(PeerId lender, Id request, Value thunk) {
   const Id id = add(lender, {.request = request}, thunk);
-  demands_[id].is_spark = true;
+  demands_[id].is_spark = demands_[id].plan.is_result = true;
   demands_[id].stage = Stage::Polled;
   polled_sparks_.push_back(id);
 }

@@ -4,7 +4,7 @@ namespace lazuli::graph {
 
 Mentions::Taken Mentions::take_reference(const Reference& reference, Place place) {
   Directory& directory = tables_.directory;
-  const auto [address, sender, source, is_held, is_known, is_lazy, length] = reference;
+  const auto [address, sender, source, is_held, is_known, is_lazy, length, part] = reference;
   tables_.holds.confirm(address);
   const Entry entry = directory.look_up(address);
   const Value old = entry == kNoEntry ? Value{} : look(tables_.machine, directory.value(entry));
@@ -18,7 +18,8 @@ Mentions::Taken Mentions::take_reference(const Reference& reference, Place place
                                                    .source = source == kSelf ? sender : source,
                                                    .was_dropped = is_known,
                                                    .is_lazy = is_lazy,
-                                                   .length = length},
+                                                   .length = length,
+                                                   .part = part},
                                                   route_for(reference, place));
     tables_.placeholders.take_hold(made, sender, !is_held);
     return {directory.bind(address, made.remote), Placeholders::id(made)};

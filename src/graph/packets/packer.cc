@@ -15,6 +15,7 @@ constexpr size_t kElementBytes = 32;
 constexpr size_t kHeadBytesPerRoot = 192;
 // A smaller array is probably a node of a map.
 constexpr size_t kMaxNodeElements = 64;
+constexpr size_t kEstimateSteps = 2048;
 constexpr size_t kManyCuts = 256;
 constexpr size_t kGraphCuts = 8;
 
@@ -29,6 +30,7 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
   lent_.clear();
   last_variables_ = {};
   cuts_ = 0;
+  estimate_steps_ = kEstimateSteps;
   has_left_bytes_ = false;
   mentions_sealed_ = !plan.resends || std::ranges::none_of(roots, [&](Value root) {
     return root.is_evaluated() && !is_leaf(root) && tables_.directory.find_sealed(root, plan.reader);
@@ -227,6 +229,7 @@ void Packer::put_evaluated(Value value, Place place) {
   if (is_known) return put_known(value, entry);
   directory.assign(entry, Flag::Private, is_private && plan_.lends);
   if (!place.is_element) ++cuts_;
+  if (plan_.is_result) put_size(value);
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   put_reference(entry, op::kHere, false);
 }
@@ -278,6 +281,7 @@ void Packer::put_unevaluated(Value value, Place place) {
       !place.is_element &&
       (plan_.is_relay || (tables_.parent != kNoPeer && record != nullptr && record->is_common()));
   const bool forwards = source != kNoPeer && !relays && !tables_.links.is_suspected(source);
+  if (forwards) writer_.put_part(record->part);
   put_reference(entry, forwards ? op::kThere : op::kHere, record == nullptr || !record->is_ready());
   if (forwards) writer_.put_peer(source);
 }
@@ -354,6 +358,15 @@ bool Packer::try_lazy_array(Value array, Entry entry) {
       writer_.size() +
       (tables_.options.packet_bytes == 0 ? (pointers + ThunkCopies::kClosedObjects) * kElementBytes : 0);
   return true;
+}
+
+// Each part of a result gets a share of the steps that are left.
+void Packer::put_size(Value value) {
+  constexpr size_t kLeastSteps = 8;
+  size_t steps = estimate_steps_ / 4 + kLeastSteps;
+  estimate_steps_ -= estimate_steps_ / 4;
+  writer_.put_part({.bytes = static_cast<uint32_t>(estimate_.bytes_behind(value, steps))});
+  estimate_steps_ += steps - std::min(steps, kLeastSteps);
 }
 
 void Packer::put_known(Value value, Entry entry) {

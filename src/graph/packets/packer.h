@@ -20,6 +20,7 @@
 #include "graph/packets/measure.h"
 #include "graph/packets/packet.h"
 #include "graph/packets/packet_writer.h"
+#include "graph/packets/size_estimate.h"
 #include "graph/packets/walk.h"
 #include "graph/tables.h"
 
@@ -113,6 +114,7 @@ class Packer {
   bool try_recipe(Value tree, Entry entry, Place place);
   bool try_branch(Value variable, Value thunk);
   bool try_lazy_array(Value array, Entry entry);
+  void put_size(Value value);
   void put_known(Value value, Entry entry);
   void put_reference(Entry entry, uint8_t op, bool is_lazy);
   bool try_lend(Value thunk, Entry entry, bool is_spark);
@@ -124,6 +126,8 @@ class Packer {
   Tables& tables_;
   PacketWriter writer_;
   Measure measure_{tables_.directory};
+  SizeEstimate estimate_;
+  size_t estimate_steps_ = 0;
   Plan plan_;
   Result result_;
   size_t limit_ = 0;

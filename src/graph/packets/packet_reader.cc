@@ -30,7 +30,12 @@ uint8_t PacketReader::read_op(ByteReader& in) {
 }
 
 PacketReader::Reference PacketReader::read_reference(ByteReader& in, uint8_t op) {
-  Reference reference{.source = sender_, .is_lazy = op == op::kLazy};
+  Reference reference{.source = sender_};
+  if (op == op::kPart) {
+    reference.part = {static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint())};
+    op = read_op(in);
+  }
+  reference.is_lazy = op == op::kLazy;
   if (op == op::kLong) reference.length = static_cast<uint32_t>(in.varint());
   if (op == op::kLazy || op == op::kLong) op = read_op(in);
   if (op != op::kHere && op != op::kKnown && op != op::kThere) malformed("a reference to nothing");

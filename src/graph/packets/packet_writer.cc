@@ -53,6 +53,13 @@ void PacketWriter::put_length(Value value) {
   put_varint(long_length(value));
 }
 
+void PacketWriter::put_part(Part part) {
+  if (!part) return;
+  put_op(op::kPart);
+  put_varint(part.column);
+  put_varint(part.bytes);
+}
+
 void PacketWriter::put_bytes_head(size_t size) {
   put_op(op::kBytes);
   put_varint(size);

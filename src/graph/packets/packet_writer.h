@@ -117,6 +117,8 @@ class PacketWriter {
   void put_seen(Address address);
   // May come before the address of a reference.
   void put_length(Value value);
+  // May come before that.
+  void put_part(Part part);
   void put_reference(uint8_t op) { put_op(op); }
   void put_peer(PeerId peer);
   void put_failure(Value failure);

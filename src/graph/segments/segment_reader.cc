@@ -14,7 +14,8 @@ constexpr size_t kEvictableObjects = 64;
 constexpr size_t kTripwires = 8;
 
 bool is_reference(uint8_t op) {
-  return op == op::kHere || op == op::kKnown || op == op::kThere || op == op::kLazy || op == op::kLong;
+  return op == op::kHere || op == op::kKnown || op == op::kThere || op == op::kLazy || op == op::kLong ||
+         op == op::kPart;
 }
 
 }  // namespace
@@ -199,10 +200,10 @@ Value SegmentReader::read_reference(ByteReader& in, uint8_t op, const Frame& par
     }
     is_known = tables_.ranges.range_of(address) != nullptr;
   }
-  exits_.push_back(
-      {{address, sender_, reference.source, false, is_known, reference.is_lazy, reference.length},
-       parent.number,
-       {position_of_top(), parent.next}});
+  exits_.push_back({{address, sender_, reference.source, false, is_known, reference.is_lazy, reference.length,
+                     reference.part},
+                    parent.number,
+                    {position_of_top(), parent.next}});
   return {};
 }
 

@@ -353,6 +353,7 @@ void SegmentWriter::put_exit(Value value) {
   const PeerId source =
       record != nullptr && record->address == directory.address(entry) ? record->public_source() : kNoPeer;
   const bool forwards = source != kNoPeer && !tables_.links.is_suspected(source);
+  if (forwards) writer_.put_part(record->part);
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   put_reference(entry, forwards ? op::kThere : op::kHere, is_lazy);
   if (forwards) writer_.put_peer(source);

@@ -91,6 +91,7 @@ struct Placeholder {
   bool was_dropped = false;  // The source thinks that this node has it.
   bool is_lazy = false;      // It was not evaluated when it was last mentioned.
   uint32_t length = 0;       // See long_length().
+  Part part;
 
   Relay relay = Relay::None;
   uint8_t redirects = 0;

@@ -1,0 +1,51 @@
+#include "graph/packets/size_estimate.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "graph/packets/packet.h"
+
+namespace lazuli::graph {
+namespace {
+
+// A shape, and a number or two.
+constexpr size_t kObjectBytes = 6;
+constexpr size_t kMostBytes = size_t{1} << 31;
+constexpr size_t kCountedSiblings = 16;
+
+bool leads_on(Value value) { return value.is_evaluated() && !value.is_immediate(); }
+
+}  // namespace
+
+size_t SizeEstimate::bytes_behind(Value value, size_t& steps) {
+  size_t bytes = 0;
+  const auto enter = [&](Value object) {
+    bytes += kObjectBytes + least_bytes(object) + object.header().pointer_count();
+    frames_.push_back({object, 0, bytes});
+  };
+  frames_.clear();
+  if (leads_on(value)) enter(value);
+  while (!frames_.empty() && steps > 0) {
+    Frame& frame = frames_.back();
+    if (frame.next == frame.object.header().pointer_count()) {
+      frames_.pop_back();
+      continue;
+    }
+    const Value child = follow(frame.object.pointer(frame.next++));
+    if (leads_on(child) || frame.next > kCountedSiblings) --steps;
+    if (!leads_on(child)) continue;
+    ++frame.entered;
+    enter(child);
+  }
+  for (const Frame& frame : std::views::reverse(frames_)) {
+    const std::span<const Value> rest = frame.object.pointers().subspan(frame.next);
+    const size_t siblings = rest.size() > kCountedSiblings
+                                ? rest.size()
+                                : std::ranges::count_if(rest, leads_on, [](Value v) { return follow(v); });
+    bytes = std::min(bytes + (bytes - frame.bytes_before) / std::max<size_t>(frame.entered, 1) * siblings,
+                     kMostBytes);
+  }
+  return bytes;
+}
+
+}  // namespace lazuli::graph
