@@ -40,8 +40,9 @@ class GlobalHeap {
   // Returns whether there were any.
   bool take_back(const net::Peer& borrower);
   // The node that this spark should be lent to, because its input lives there. An input that it
-  // has in common with `sibling`, another spark, does not count.
-  std::optional<net::Peer> place_for(Value thunk, Value sibling = {});
+  // has in common with `sibling`, another spark, does not count. `sender` has just sent it here for its
+  // input.
+  std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr);
 
   // A task has blocked on a Remote, which will be resolved, if only to a Failure. That may happen within the
   // call, so watch it first. Call again when the task becomes demanded.

@@ -2,40 +2,78 @@
 
 #include <algorithm>
 
-namespace lazuli::graph {
+#include "graph/packets/packet.h"
 
-PeerId Placement::place(Value spark, Value sibling) {
+namespace lazuli::graph {
+namespace {
+
+// A result's references are among so many of its objects.
+constexpr size_t kHeadObjects = 256;
+// An input that has more here stays, whatever it has elsewhere.
+constexpr size_t kMostObjects = 4096;
+constexpr size_t kUnknownBytes = kLargePacketBytes;
+
+}  // namespace
+
+PeerId Placement::place(Value spark, Value sibling, PeerId sender) {
   if (tables_.placeholders.size() == 0) return kNoPeer;
   const Entry own = tables_.directory.find(spark);
-  const bool is_borrowed = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
-  const bool has_sibling = !sibling.is_evaluated() && sibling.header().is_thunk();
-  PeerId place = kNoPeer;
-  for (const Value variable : spark.pointers()) {
-    if (has_sibling && std::ranges::count(sibling.pointers(), follow(variable), follow) > 0) continue;
-    const Input input = absent(follow(variable), is_borrowed);
-    if (input.entry == kNoEntry || !draws(input.entry, spark)) continue;
-    if (place != kNoPeer && place != input.place) return kNoPeer;
-    place = input.place;
+  is_borrowed_ = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
+  sender_ = sender;
+  shares_.clear();
+  pending_.clear();
+  next_pending_ = 0;
+  for (const Value input : inputs_.of(spark, sibling)) {
+    const Placeholder* record = tables_.placeholders.of(input);
+    if (record != nullptr) count(*record, record->part.bytes > 0 ? record->part.bytes : kUnknownBytes);
+    if (input.is_evaluated()) pending_.push_back(input);
   }
-  return place == kSelf || place == kNoPeer || tables_.links.is_suspected(place) ? kNoPeer : place;
+  size_t here_bytes = weigh(kHeadObjects);
+  if (shares_.empty()) return kNoPeer;
+  here_bytes += weigh(kMostObjects);
+  const Share& most = *std::ranges::max_element(shares_, {}, &Share::bytes);
+  const bool stays = most.bytes <= here_bytes || next_pending_ < pending_.size();
+  return stays || !draws(most.first, spark) ? kNoPeer : most.place;
 }
 
-// A spark that was borrowed goes on only after a loan, or it would go straight back to its lender.
-Placement::Input Placement::absent(Value value, bool is_borrowed) const {
-  const Directory& directory = tables_.directory;
-  if (value.is_immediate() || (!value.is_evaluated() && value.kind() != Kind::Remote)) return {};
-  const Entry entry = directory.find(value);
-  if (entry == kNoEntry) return {};
-  if (value.is_evaluated()) {
-    return directory.has(entry, Flag::Partial) ? Input{entry, directory.address(entry).origin} : Input{};
-  }
-  const Placeholder* record = tables_.placeholders.of(value);
-  if (record == nullptr || record->failures > 0) return {};
-  const bool is_absent = record->is_lent() || (!is_borrowed && record->asked == kNoPeer);
-  return is_absent ? Input{entry, record->source} : Input{};
+// A thief keeps what it was given, since the lender has weighed that. And no spark goes straight back.
+bool Placement::may_follow(const Placeholder& record) const {
+  if (record.failures > 0 || record.source == kSelf || record.source == kNoPeer ||
+      tables_.links.is_suspected(record.source))
+    return false;
+  if (record.is_lent()) return true;
+  return record.role == Placeholder::Role::Value && record.asked == kNoPeer &&
+         (!is_borrowed_ || (sender_ != kNoPeer && record.source != sender_));
 }
 
-bool Placement::draws(Entry input, Value spark) {
+void Placement::count(const Placeholder& record, size_t bytes) {
+  if (!may_follow(record)) return;
+  const auto share = std::ranges::find(shares_, record.source, &Share::place);
+  (share == shares_.end() ? shares_.emplace_back(Share{record.source, 0, record.address}) : *share).bytes +=
+      bytes;
+}
+
+size_t Placement::weigh(size_t objects) {
+  size_t bytes = 0;
+  for (; objects > 0 && next_pending_ < pending_.size(); --objects) {
+    const Value object = pending_[next_pending_++];
+    const std::span<const Value> fields = object.pointers();
+    bytes += least_bytes(object) + fields.size();
+    for (const Value field : fields.first(std::min(fields.size(), kHeadObjects))) {
+      const Value value = follow_selectors(field);
+      if (value.is_evaluated()) {
+        if (!value.is_immediate() && pending_.size() <= kHeadObjects + kMostObjects)
+          pending_.push_back(value);
+      } else if (const Placeholder* record = tables_.placeholders.of(value)) {
+        if (record->role == Placeholder::Role::Spark) count(*record, kFirstPacketBytes);
+        if (record->part) count(*record, std::max<size_t>(record->part.bytes, 1));
+      }
+    }
+  }
+  return bytes;
+}
+
+bool Placement::draws(Address input, Value spark) {
   Directory& directory = tables_.directory;
   if (uses_.size() >= prune_at_) {
     absl::erase_if(uses_, [&](const auto& use) {
@@ -43,8 +81,7 @@ bool Placement::draws(Entry input, Value spark) {
     });
     prune_at_ = 2 * uses_.size() + 1024;
   }
-  const Address address = directory.address(input);
-  Use& use = uses_[{address.origin, address.slot, spark.header().low()}];
+  Use& use = uses_[{input.origin, input.slot, spark.header().low()}];
   const Entry last = use.spark ? directory.find(use.spark) : kNoEntry;
   use.is_shared = use.is_shared || (last != kNoEntry && !directory.value(last).is_evaluated() &&
                                     directory.value(last) != spark);

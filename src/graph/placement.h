@@ -1,15 +1,21 @@
 // Finds the sparks that should go to their data. Not thread-safe.
 //
-// A spark goes to another node if that is where its absent inputs are: the thunks that were lent, and the
-// values that have come only in part. An input that two unfinished sparks of one code use is
-// shared, and draws no more, since it is better copied once than made the place of all the work.
+// A spark is smaller than its input, so it goes to the node that has most of that (see Inputs). What is here
+// is counted, and what is elsewhere weighs as much as its references say. A thunk that was lent, and any
+// other placeholder that the spark holds directly, may be of any size.
+//
+// An input that two unfinished sparks of one code use is shared, and draws no more, since it is better copied
+// once than made the place of all the work.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <tuple>
+#include <vector>
 
+#include "graph/inputs.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
@@ -18,24 +24,37 @@ class Placement {
  public:
   explicit Placement(Tables& tables) : tables_(tables) {}
 
-  // Gives kNoPeer if the spark may as well run anywhere. `sibling` is another spark of its list, or an
-  // immediate.
-  PeerId place(Value spark, Value sibling);
+  // Gives kNoPeer if the spark may as well run here. `sibling` is another spark of its list, or an immediate.
+  // `sender` has just sent the spark here for its data, or is kNoPeer.
+  PeerId place(Value spark, Value sibling, PeerId sender);
 
  private:
-  struct Input {
-    Entry entry = kNoEntry;
+  // What one node has of a spark's input.
+  struct Share {
     PeerId place = kNoPeer;
+    size_t bytes = 0;
+    Address first;  // Stands for all of it.
   };
   struct Use {
     Address spark;
     bool is_shared = false;
   };
 
-  [[nodiscard]] Input absent(Value value, bool is_borrowed) const;
-  bool draws(Entry input, Value spark);
+  [[nodiscard]] bool may_follow(const Placeholder& record) const;
+  void count(const Placeholder& record, size_t bytes);
+  // Goes on through `pending_`, and returns the bytes that it found here.
+  size_t weigh(size_t objects);
+  bool draws(Address input, Value spark);
 
   Tables& tables_;
+  Inputs inputs_{tables_.heap};
+  // Of the spark in hand.
+  bool is_borrowed_ = false;
+  PeerId sender_ = kNoPeer;
+  absl::InlinedVector<Share, 4> shares_;
+  std::vector<Value> pending_;
+  size_t next_pending_ = 0;
+
   absl::flat_hash_map<std::tuple<PeerId, uint64_t, uint32_t>, Use>
       uses_;  // By the input's address and the spark's code.
   size_t prune_at_ = 0;

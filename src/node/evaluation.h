@@ -122,8 +122,8 @@ class Evaluation : public Rota::Work,
 
   void on_blocked(Value remote, bool demanded) override;
   void on_woken(uint64_t token) override;
-  std::optional<net::Peer> place_for(Value thunk, Value sibling) override {
-    return global_heap_.place_for(thunk, sibling);
+  std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
+    return global_heap_.place_for(thunk, sibling, sender);
   }
   void push(const net::Peer& to, const sched::Batch& batch) override { stealing_.push(to, batch, now_); }
   bool recall(Value thunk) override { return keeper_.recall(thunk, now_); }

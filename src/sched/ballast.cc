@@ -8,18 +8,28 @@ namespace {
 
 // The first spark to use an input that all share is also sent to it.
 constexpr size_t kPlacementsToJudge = 2;
-// To pack, unpack, name and collect.
-constexpr Duration kCostOfByte = 20ns;
+// To pack, send, unpack, name and collect, with room for the waits on the way.
+constexpr Duration kCostOfObject = 400ns;
+constexpr size_t kBytesPerObject = 16;
+constexpr size_t kHeapBytesPerObject = 24;
+// The holder packs what it lends, so a spark's input must not take far longer to move than the spark to run.
+constexpr size_t kMostTurns = 2;
+// A wait shows only how long other sparks take, and this one may be no more than a look at its input.
+constexpr int kWaitParts = 32;
+constexpr size_t kMostSteps = size_t{1} << 14;
+constexpr Duration kLeastReweighing = 1ms;
 constexpr size_t kLightObjects = 256;
 // After each placement. Each costs a few microseconds.
 constexpr size_t kSparksWatched = 256;
+constexpr size_t kSparksLearnt = 8;
+constexpr size_t kSearchedObjects = 1024;
 constexpr size_t kMaxWeighings = 4096;
 
 }  // namespace
 
 void Ballast::on_placed(Value thunk, bool is_arrival) {
   if (!SparkQueue::is_waiting(thunk)) return;
-  has_new_arrival_ = has_new_arrival_ || (is_arrival && !follows_data(thunk.header().low()));
+  if (is_arrival) sparks_to_learn_ = kSparksLearnt;
   placements_[thunk.header().low()] += is_arrival ? kPlacementsToJudge : 1;
   unplaced_.erase(thunk.header().low());
   sparks_to_watch_ = kSparksWatched;
@@ -32,8 +42,12 @@ bool Ballast::seldom_leaves(uint32_t code) const {
 
 // The spark that begins a walk often has code of its own. Those that it makes must not wait to be learnt, or
 // a thief takes the first and largest of them.
-void Ballast::on_spark(uint32_t code) {
-  if (std::exchange(has_new_arrival_, false)) placements_[code] += kPlacementsToJudge;
+void Ballast::on_spark(Value thunk) {
+  inputs_.of(thunk, {});
+  if (sparks_to_learn_ > 0) {
+    --sparks_to_learn_;
+    placements_[thunk.header().low()] += kPlacementsToJudge;
+  }
   if (expects_placement()) --sparks_to_watch_;
 }
 
@@ -42,39 +56,56 @@ bool Ballast::follows_data(uint32_t code) const {
   return placed != placements_.end() && placed->second >= kPlacementsToJudge;
 }
 
-bool Ballast::holds(const SparkQueue::Group& group, Time now) {
-  if (!follows_data(group.code())) return false;
+bool Ballast::holds(const SparkQueue::Group& group, std::optional<Duration> each, bool is_thief_idle,
+                    Time now) {
   if (weighings_.size() >= kMaxWeighings) weighings_.clear();
-  const auto [entry, is_new] = weighings_.try_emplace(group.number());
-  Weighing& weighing = entry->second;
-  if (is_new) weighing = {clock_.processor_time(), is_heavy(group.thunk(), group.sibling()) ? now : kNever};
+  Weighing& weighing = weighings_[group.number()];
+  if (!weighing.is_free || weighing.gone != group.gone()) {
+    const bool is_free =
+        !is_heavier(group, kLightObjects) || (!follows_data(group.code()) && !is_spread(group));
+    weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free, now};
+  }
+  if (*weighing.is_free) return false;
+  if (!is_thief_idle) return true;
   if (now >= weighing.next) {
-    const Duration worked = clock_.processor_time() - weighing.first_processor_time;
-    const Duration left = kCostOfByte * static_cast<int64_t>(heap_.old_bytes()) - worked;
-    weighing.next = left > Duration{} ? now + left : kNever;
+    const size_t width = heap_.evaluators();
+    const auto turns = static_cast<int64_t>(std::min((group.size() + width - 2) / width, kMostTurns));
+    const Duration wait = clock_.processor_time() - weighing.first_processor_time;
+    const bool stays = wait / kCostOfObject * kHeapBytesPerObject < heap_.old_bytes() &&
+                       is_heavier(group, (wait / kWaitParts + each.value_or(0ns) * turns) / kCostOfObject);
+    weighing.next = stays ? now + std::max(wait / 2, kLeastReweighing) : kNever;
   }
   return weighing.next != kNever;
 }
 
-bool Ballast::is_heavy(Value thunk, Value sibling) {
-  pending_.assign(1, thunk);
-  for (size_t count = 0; !pending_.empty();) {
-    const Value object = pending_.back();
-    pending_.pop_back();
-    for (const Value field : object.pointers()) {
-      const Value value = follow(field);
-      if (value.is_immediate()) continue;
-      if (object == thunk && SparkQueue::is_waiting(sibling) &&
-          std::ranges::count(sibling.pointers(), value, follow) > 0)
-        continue;
-      // Its part has been lost, and will be made again here.
-      if (object == thunk && !value.is_evaluated() && value.kind() == Kind::Remote) return true;
-      if (!value.is_evaluated()) continue;
-      if (++count > kLightObjects) return true;
-      pending_.push_back(value);
+// The first spark of a walk is wanted before any of its kind has gone anywhere.
+bool Ballast::is_spread(const SparkQueue::Group& group) {
+  const std::span<const Value> inputs = inputs_.of(group.thunk(), group.sibling());
+  pending_.assign(inputs.begin(), inputs.end());
+  for (size_t next = 0; next < pending_.size(); ++next) {
+    const Value value = pending_[next];
+    if (!value.is_evaluated()) {
+      if (value.kind() == Kind::Remote && next >= inputs.size()) return true;
+      continue;
+    }
+    for (const Value field : value.pointers()) {
+      if (pending_.size() >= kSearchedObjects) break;
+      if (!follow(field).is_immediate()) pending_.push_back(follow(field));
     }
   }
   return false;
+}
+
+// A placeholder stands for a part that has been lost, and will be made again here.
+bool Ballast::is_heavier(const SparkQueue::Group& group, size_t objects) {
+  const size_t most_steps = std::min(objects, kMostSteps);
+  size_t steps = most_steps;
+  size_t bytes = 0;
+  for (const Value input : inputs_.of(group.thunk(), group.sibling())) {
+    if (!input.is_evaluated() && input.kind() == Kind::Remote && objects <= kLightObjects) return true;
+    bytes += estimate_.bytes_behind(input, steps);
+  }
+  return (steps == 0 && most_steps == objects) || bytes > objects * kBytesPerObject;
 }
 
 }  // namespace lazuli::sched

@@ -1,17 +1,20 @@
-// Keeps a spark with its data. Not thread-safe.
+// Keeps a spark with its data. Not thread-safe; evaluators may call what is const.
 //
 // Some kinds of spark each read a part of a structure that is spread over the nodes, and are sent to their
-// parts. The sparks that those make read smaller parts, and copying such a part costs more than reading it.
-// So one with much input is lent only once this node has worked for as long, since a thief first wanted it,
-// as its whole heap would take to move. That shows that the work is large for its data.
+// parts. Whoever took one away would have to fetch its part. So one of such a kind is lent only if it would
+// otherwise wait here for longer than its input takes to move. Its wait is what it has waited since a thief
+// first wanted it, and what the sparks before it in its list will take.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
+#include "graph/inputs.h"
+#include "graph/packets/size_estimate.h"
 #include "heap/heap.h"
 #include "sched/clock.h"
 #include "sched/spark_queue.h"
@@ -29,20 +32,25 @@ class Ballast {
   [[nodiscard]] bool seldom_leaves(uint32_t code) const;
   // Whether sparks with this code have been going to their data.
   [[nodiscard]] bool follows_data(uint32_t code) const;
+  [[nodiscard]] bool has_placed() const { return !placements_.empty(); }
   // Whether the next spark should be looked at before its creator can enter it, and so fetch its input.
   [[nodiscard]] bool expects_placement() const { return sparks_to_watch_ > 0; }
-  void on_spark(uint32_t code);
-  // Whether the group's sparks should stay here for now.
-  bool holds(const SparkQueue::Group& group, Time now);
+  void on_spark(Value thunk);
+  // Whether the group's first spark, which should take `each`, is to stay here for now. Only a thief that is
+  // idle gains by what it would wait.
+  bool holds(const SparkQueue::Group& group, std::optional<Duration> each, bool is_thief_idle, Time now);
 
  private:
+  // Of a group's first spark.
   struct Weighing {
     Duration first_processor_time{};
-    Time next;  // kNever once the sparks may go.
+    size_t gone = 0;
+    std::optional<bool> is_free;  // To go to any thief.
+    Time next;                    // kNever once it may go.
   };
 
-  // It counts a shared object each time that it meets it, but not a variable that the sibling has too.
-  bool is_heavy(Value thunk, Value sibling);
+  bool is_spread(const SparkQueue::Group& group);
+  bool is_heavier(const SparkQueue::Group& group, size_t objects);
 
   const heap::Heap& heap_;
   Clock& clock_;
@@ -50,7 +58,9 @@ class Ballast {
   absl::flat_hash_map<uint64_t, Weighing> weighings_;  // By the group's number.
   absl::flat_hash_map<uint32_t, size_t> unplaced_;     // By code, in a row.
   size_t sparks_to_watch_ = 0;
-  bool has_new_arrival_ = false;  // Of a new kind, and no spark has been made since.
+  size_t sparks_to_learn_ = 0;  // Since an arrival.
+  graph::Inputs inputs_{heap_};
+  graph::SizeEstimate estimate_;
   std::vector<Value> pending_;
 };
 

@@ -140,6 +140,11 @@ Namer::Result Keeper::name(Value thunk, Size size, Time now) {
     troubles.gatherings = 0;
     troubles.trust = std::min(troubles.trust + 1, kMaxTrust);
   }
+  // Where sparks go to their data, an absent input is best left where it is.
+  const bool stays_open =
+      scheduler_.ballast().has_placed() && !is_recovering_ &&
+      std::ranges::any_of(result.open, [](Value value) { return value.kind() == Kind::Remote; });
+  if (stays_open) return result;
   if (result.kind == Result::Kind::kOpen && size == Size::kTop && troubles.gatherings < kMaxGatherings &&
       gather(thunk.header().low(), result.open, now)) {
     troubles.gathers_until = now + kGatheringTime * (1 << troubles.gatherings++);

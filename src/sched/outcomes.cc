@@ -138,7 +138,9 @@ bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& pa
   bool matters = false;
   for (size_t i = 0; i < made.size(); ++i) {
     const bool is_first = i == 0 || made[i].depth_words != made[i - 1].depth_words;
-    if (is_first || i < kMaxSamples) matters = may_leave(made[i].thunk, made[i].code);
+    // One spark of a list speaks for those after it.
+    if (is_first || (i < kMaxSamples && !matters))
+      matters = may_leave(made[i].thunk, made[i].code, /*is_sample=*/i == 0 || i == kMaxSamples / 2);
     follows_data = follows_data || (matters && ballast_.follows_data(made[i].code));
     const bool is_wanted = matters || is_recovering_ || ballast_.expects_placement();
     const bool is_sample = (is_first || made[i].code != made[i - 1].code) && notes.size() < kMaxSamples;

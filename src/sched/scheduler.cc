@@ -284,8 +284,7 @@ void Scheduler::share_batch(Time now) {
 
 TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
   Notes::Page& notes = notes_.own();
-  if (has_peers_ && may_leave(spark.thunk, spark.key.code) &&
-      (ballast_.follows_data(spark.key.code) || reads_absent_data(spark.thunk))) {
+  if (has_peers_ && may_leave(spark.thunk, spark.key.code, /*is_sample=*/false)) {
     notes.refused.push_back({spark.thunk, std::move(spark.rank)});
     ++refused_;
     own().next_look = now;
@@ -303,8 +302,11 @@ TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
   return &task;
 }
 
-bool Scheduler::may_leave(Value thunk, uint32_t code) const {
-  return is_lending_ && !ballast_.seldom_leaves(code) && reads_named_data(thunk);
+// A long look is kept for samples, and for the kinds of spark that have left before.
+bool Scheduler::may_leave(Value thunk, uint32_t code, bool is_sample) const {
+  constexpr size_t kLongLook = 24;
+  return is_lending_ && !ballast_.seldom_leaves(code) &&
+         reads_absent_data(thunk, is_sample || ballast_.follows_data(code) ? kLongLook : 0);
 }
 
 // The result of a spark that may run long is worth keeping, and its name must be taken from it as it is now.

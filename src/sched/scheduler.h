@@ -38,6 +38,13 @@ struct Batch {
   std::vector<Run> runs;
   std::vector<Value> thunks;
   bool is_own = false;  // They were made on the node that gives them.
+  uint32_t hops = 0;    // How often in a row they have been sent to their data.
+};
+
+// How a spark that was sent to its data has come.
+struct Arrival {
+  const net::Peer* sender = nullptr;
+  uint32_t hops = 0;
 };
 
 class Scheduler {
@@ -63,7 +70,7 @@ class Scheduler {
     virtual bool recall(Value thunk) = 0;
     virtual void on_spark_started(Value thunk, Value copy) = 0;
     // The node that has a new spark's input, if the spark should go there; and sending sparks there.
-    virtual std::optional<net::Peer> place_for(Value thunk, Value sibling) = 0;
+    virtual std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) = 0;
     virtual void push(const net::Peer& to, const Batch& batch) = 0;
     virtual void on_root_ended(const machine::Outcome& outcome) = 0;
   };
@@ -112,7 +119,7 @@ class Scheduler {
 
   // Gets a thunk or a blackhole evaluated for another node.
   void serve(Value value, bool demanded);
-  void add_borrowed(const Batch& batch, Time now);
+  void add_borrowed(const Batch& batch, const net::Peer& lender, Time now);
   void add_returned(Value thunk, Time now);
   // Tells the listener what the evaluators have left for it. Also call it after a major collection, and after
   // anything else has used the machine.
@@ -133,7 +140,7 @@ class Scheduler {
   void set_lending(bool is_lending) { is_lending_ = is_lending; }
   [[nodiscard]] bool is_lending() const { return is_lending_; }
   // Returns whether the spark belongs on another node. It then leaves at the next settle().
-  bool leave_for_data(const Rank& rank, Value thunk, Value sibling);
+  bool leave_for_data(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
   // The node has spent this long on messages: with the other evaluators stopped, or while they ran.
   void on_served(Duration time) { served_ += time; }
   void on_streamed(Duration time) { served_ += time / std::ssize(evaluators_); }
@@ -206,7 +213,7 @@ class Scheduler {
   // Null if it is left to the loop.
   TaskRecord* start(Sparks::Taken spark, Time now);
   void share_batch(Time now);
-  [[nodiscard]] bool may_leave(Value thunk, uint32_t code) const;
+  [[nodiscard]] bool may_leave(Value thunk, uint32_t code, bool is_sample) const;
   void note_start(Value thunk, Duration expected, Notes::Page& page);
   void start_scout(Time now);
 
@@ -226,7 +233,7 @@ class Scheduler {
   void read_notes(Notes::Page& page, Time now);
   void pass_on(const Tasks::News& news);
   // Returns whether a new spark is still waiting here, and has not been recalled or sent to its data.
-  bool stays(const Rank& rank, Value thunk, Value sibling);
+  bool stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
   void push_leaving();
 
   machine::Machine& machine_;

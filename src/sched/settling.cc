@@ -9,13 +9,17 @@ void Scheduler::serve(Value value, bool demanded) {
   tasks_.start(value, Rank::awaited(), demanded ? Urgency::kDemanded : Urgency::kAwaited);
 }
 
-void Scheduler::add_borrowed(const Batch& batch, Time now) {
+// The data may have moved on, or the sender may have known only the way to it.
+void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time now) {
+  constexpr uint32_t kMaxHops = 8;
+  const Arrival arrival{batch.hops > 0 && batch.hops < kMaxHops ? &lender : nullptr, batch.hops};
   own().next_look = now;
   auto thunk = batch.thunks.begin();
   for (const Batch::Run& run : batch.runs) {
     Rank rank = run.rank;
     for (size_t i = 0; i < run.count; ++i, ++thunk, ++rank.steps.back()) {
-      if (stays(rank, *thunk, {})) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
+      const Value sibling = thunk == batch.thunks.begin() ? batch.thunks.back() : batch.thunks.front();
+      if (stays(rank, *thunk, sibling, arrival)) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
     }
   }
   push_leaving();
@@ -60,7 +64,7 @@ void Scheduler::pass_on(const Tasks::News& news) {
 void Scheduler::read_notes(Notes::Page& page, Time now) {
   for (const Notes::Spark& spark : page.made) {
     if (!SparkQueue::is_waiting(spark.thunk)) continue;
-    ballast_.on_spark(spark.thunk.header().low());
+    ballast_.on_spark(spark.thunk);
     // It has not been lent yet, even if it is to leave.
     const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
     stays(spark.rank, spark.thunk, sibling);
@@ -85,22 +89,23 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
   page.refused.clear();
 }
 
-bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling) {
+bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {
   if (!SparkQueue::is_waiting(thunk) || listener_.recall(thunk)) return false;
   pipelines_.note(thunk);
-  return !leave_for_data(rank, thunk, sibling);
+  return !leave_for_data(rank, thunk, sibling, arrival);
 }
 
-bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling) {
+bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {
   if (!SparkQueue::is_waiting(thunk)) return false;
   const std::optional<net::Peer> place =
-      is_lending_ ? listener_.place_for(thunk, sibling == thunk ? Value{} : sibling) : std::nullopt;
+      is_lending_ ? listener_.place_for(thunk, sibling, arrival.sender) : std::nullopt;
   if (!place) {
     ballast_.on_unplaced(thunk.header().low());
     return false;
   }
   ballast_.on_placed(thunk, /*is_arrival=*/false);
   Batch& batch = leaving_[*place];
+  batch.hops = std::max(batch.hops, arrival.hops + 1);
   batch.runs.push_back({rank, 1});
   batch.thunks.push_back(thunk);
   return true;
@@ -110,7 +115,7 @@ bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling) {
 void Scheduler::push_leaving() {
   if (leaving_.empty()) return;
   for (const auto& [place, all] : std::exchange(leaving_, {})) {
-    Batch batch;
+    Batch batch{.hops = all.hops};
     for (size_t i = 0; i < all.thunks.size(); ++i) {
       if (!SparkQueue::is_waiting(all.thunks[i])) continue;
       batch.runs.push_back(all.runs[i]);

@@ -103,8 +103,9 @@ bool Sparing::is_worth_lending(const Group& group, Duration each) const {
 }
 
 bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) const {
-  if (sparks_.is_too_new(group, now) || scheduler_.ballast().holds(group, now)) return false;
+  if (sparks_.is_too_new(group, now)) return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
+  if (scheduler_.ballast().holds(group, each, appetite.kind == Wish::kIdle, now)) return false;
   switch (appetite.kind) {
     case Wish::kNone:
       return false;

@@ -296,17 +296,18 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
   }
   if (count != batch.thunks.size()) throw Error("malformed grant: its ranks do not match its sparks");
   read_timing(grant.timing());
-  if (grant.is_unasked()) {
+  batch.hops = grant.hops();
+  if (batch.hops > 0) {
     for (const Value thunk : batch.thunks) scheduler_.ballast().on_placed(thunk, /*is_arrival=*/true);
   }
   if (scheduler_.tasks().size() + scheduler_.sparks().size() == 0) lenders_.clear();
   lenders_.insert(from);
-  scheduler_.add_borrowed(batch, now);
+  scheduler_.add_borrowed(batch, from, now);
   counters_.sparks_stolen += count;
   ++counters_.grants;
   refusals_ = 0;
   give_back(now);
-  if (grant.is_unasked()) return;
+  if (batch.hops > 0) return;
 
   has_asked_ahead_ = false;
   if (stands_at_ == from) stands_at_.reset();
@@ -402,7 +403,7 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   if (mean) write_timing(*grant.mutable_timing(), key, *mean, 1);
   if (!is_unasked) forget_waiter(to);
   grant.set_is_own(batch.is_own);
-  grant.set_is_unasked(is_unasked);
+  grant.set_hops(batch.hops);
   grant.set_has_more(sparing_.has_spare(now));
   write_earliest_spare(message, now);
   const bool is_fine = occasion == Occasion::kRequestForBundles && batch.thunks.size() >= kLeastBundle &&

@@ -12,26 +12,26 @@
 
 namespace lazuli::sched {
 
-// Whether `test` holds for the header of one of its variables.
-template <typename Test>
-bool has_variable(Value thunk, const Test& test) {
-  const Header header = thunk.header();
-  for (size_t i = 0; header.is_thunk() && i < header.pointers(); ++i) {
-    const Value variable{std::atomic_ref(thunk.object()[1 + i]).load(std::memory_order_acquire)};
-    if (thunk.header() != header) break;
-    if (const Value value = follow(variable); !value.is_immediate() && test(value.header())) return true;
-  }
-  return false;
-}
-
-inline bool reads_absent_data(Value thunk) {
-  return has_variable(thunk, [](Header header) { return header.kind() == Kind::Remote; });
-}
-
-// Such data may have come only in part.
-inline bool reads_named_data(Value thunk) {
-  return has_variable(
-      thunk, [](Header header) { return header.kind() == Kind::Remote || header != header.unmarked(); });
+// Whether a placeholder is a field of one of the first few objects that it leads to, depth-first. Each of its
+// own variables gets so many `objects`.
+inline bool reads_absent_data(Value thunk, size_t objects) {
+  size_t left = 0;
+  const auto look = [&](const auto& self, Value object) -> bool {
+    constexpr size_t kFields = 16;
+    const Header header = object.header();
+    if (!object.is_evaluated() && !header.is_thunk()) return false;
+    for (size_t i = 0; i < std::min(header.pointer_count(), kFields); ++i) {
+      const Value field{std::atomic_ref(object.object()[1 + i]).load(std::memory_order_acquire)};
+      if (!object.is_evaluated() && object.header() != header) break;
+      const Value value = follow(field);
+      if (value.is_immediate()) continue;
+      if (!value.is_evaluated() && value.kind() == Kind::Remote) return true;
+      if (object == thunk) left = objects;
+      if (left > 0 && value != thunk && (--left, self(self, value))) return true;
+    }
+    return false;
+  };
+  return look(look, thunk);
 }
 
 // Nothing if it has been entered.

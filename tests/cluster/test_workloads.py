@@ -21,13 +21,11 @@ def test_eight_nodes(cluster, workload):
     assert (stats["duplicate_evaluations"], stats["repairs"], stats["restarts"]) == (0, 0, 0)
 
 
-def test_later_walks_move_little_of_a_spread_tree(cluster, request):
+def test_later_walks_move_little_of_a_spread_tree(cluster):
     bigheap = workloads()["bigheap"]
     medium = bigheap.sizes["medium"]
     job = cluster.submit("--time-limit=150", bigheap.main, "--", *medium.args, "4")
     assert cluster.ok("result", "--wait", job).startswith(medium.expected)
     stats = cluster.status(job)["stats"]
     assert stats["nodes_used"] > 1
-    # A known failure of about half the runs, which docs/promises.md lists. The checks above still bind.
-    request.applymarker(pytest.mark.xfail(reason="sparks leave their data: journal/later-walks.md"))
     assert stats["graph_bytes_sent"] < 0.02 * 32 * int(medium.args[0])

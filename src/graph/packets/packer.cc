@@ -15,7 +15,7 @@ constexpr size_t kElementBytes = 32;
 constexpr size_t kHeadBytesPerRoot = 192;
 // A smaller array is probably a node of a map.
 constexpr size_t kMaxNodeElements = 64;
-constexpr size_t kEstimateSteps = 2048;
+constexpr size_t kEstimateSteps = 4096;
 constexpr size_t kManyCuts = 256;
 constexpr size_t kGraphCuts = 8;
 
@@ -360,11 +360,11 @@ bool Packer::try_lazy_array(Value array, Entry entry) {
   return true;
 }
 
-// Each part of a result gets a share of the steps that are left.
+// Each part of a result gets half of the steps that are left.
 void Packer::put_size(Value value) {
   constexpr size_t kLeastSteps = 8;
-  size_t steps = estimate_steps_ / 4 + kLeastSteps;
-  estimate_steps_ -= estimate_steps_ / 4;
+  size_t steps = estimate_steps_ / 2 + kLeastSteps;
+  estimate_steps_ -= estimate_steps_ / 2;
   writer_.put_part({.bytes = static_cast<uint32_t>(estimate_.bytes_behind(value, steps))});
   estimate_steps_ += steps - std::min(steps, kLeastSteps);
 }
