@@ -21,6 +21,7 @@
 #include "graph/segments/outlets.h"
 #include "graph/tables.h"
 #include "graph/thunks/overruns.h"
+#include "graph/thunks/recalls.h"
 
 namespace lazuli::graph {
 namespace {
@@ -62,6 +63,7 @@ struct GlobalHeap::Parts {
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
   Overruns overruns{tables};
+  Recalls recalls{tables, fetcher, demands};
   Census census{tables};
   Collection collection{tables, census};
   Deposits deposits{tables, packer, unpacker, collection};
@@ -123,6 +125,8 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return deposits.on_item(in, from);
     case Item::Segment:
       return read_segment_step(in, from);
+    case Item::Recall:
+      return recalls.on_item(in, from);
     case Item::Compressed:
       break;
     case Item::Census:
@@ -242,6 +246,8 @@ std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view 
   return thunks;
 }
 
+void GlobalHeap::recall_loans(bool may_repeat_inputs) { parts_->recalls.recall_all(may_repeat_inputs); }
+
 bool GlobalHeap::take_back(const net::Peer& borrower) {
   return parts_->fetcher.take_back(parts_->tables.links.id_of(borrower));
 }
@@ -281,6 +287,7 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   parts_->outlets.on_peer_lost(id);
   parts_->intakes.on_peer_lost(id);
   parts_->fetcher.on_peer_lost(id);
+  parts_->recalls.on_peer_lost(id);
   tables.copies.on_peer_lost(id);
   parts_->deposits.on_peer_lost(id);
   parts_->census.on_peer_lost(id);

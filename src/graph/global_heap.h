@@ -36,6 +36,8 @@ class GlobalHeap {
   // One value for each thunk lent, in order; a few may have been entered. Each is kept alive, and written
   // back once any task has updated it, until the lender cancels the loan. Throws Error on malformed bytes.
   std::vector<Value> borrow(const net::Peer& lender, std::string_view bytes);
+  // Asks for all that this node has lent and that others are not getting on with. See Note [Recalls].
+  void recall_loans(bool may_repeat_inputs);
   // Cancels the sparks lent to a straggler, which this node then evaluates as it would after a loss.
   // Returns whether there were any.
   bool take_back(const net::Peer& borrower);

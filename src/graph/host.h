@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ class Host {
   // A weak task that evaluated ahead of a reader has used up its budget. From now on it is the host's, which
   // runs it only when something waits for one of its blackholes.
   virtual void park(machine::TaskId task) = 0;
+  // If the blackhole's task has done little but wait, for `least_age` or more, the host detaches it and parks
+  // the evaluation so far. It gives the new blackhole, as in Machine::detach.
+  virtual std::optional<Value> abandon(Value /*blackhole*/, Duration /*least_age*/) { return std::nullopt; }
 };
 
 struct Options {
@@ -61,6 +65,8 @@ struct Counters {
   Duration ahead_time{};          // Spent evaluating for readers, within step().
   uint64_t loans_made = 0;
   uint64_t loans_cancelled = 0;
+  uint64_t loans_recalled = 0;    // See Note [Recalls].
+  uint64_t abandoned_loans = 0;   // Those of its lenders' that this node had entered.
   uint64_t loans_taken_back = 0;  // They are among the repairs.
   uint64_t standstills = 0;       // See Note [Standstills].
   uint64_t censuses = 0;          // That this node began.

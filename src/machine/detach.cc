@@ -10,7 +10,9 @@ namespace lazuli::machine {
 
 std::optional<Machine::Detached> Machine::detach(TaskId id, Value blackhole) {
   Task& outer = tasks_[id];
-  if (outer.state != Task::State::Yielded || outer.operation) return std::nullopt;
+  const Task::State state = outer.state;
+  if ((state != Task::State::Yielded && state != Task::State::Blocked) || outer.operation)
+    return std::nullopt;
   const TaskId inner_id = spawn(outer.value);
   Task& inner = tasks_[inner_id];
   const Value substitute = heap_.allocate(blackhole_of(inner_id));
@@ -19,7 +21,8 @@ std::optional<Machine::Detached> Machine::detach(TaskId id, Value blackhole) {
     free_task(inner_id);
     return std::nullopt;
   }
-  inner.state = Task::State::Yielded;
+  inner.state = state;
+  outer.awaited = Value{};
   outer.value = blackhole;
   outer.state = Task::State::Blocked;
   mark_dirty(self(), id);

@@ -99,7 +99,7 @@ class Machine : private heap::Roots {
   void give_verdict(TaskId id, Value verdict) { tasks_[id].value = verdict; }
   // Ends a task from outside, with a Failure.
   void fail(TaskId id, Value failure);
-  // Takes the evaluation of one of its blackholes away from a task that has yielded, and gives it to a new
+  // Takes the evaluation of one of its blackholes away from a task that has stopped, and gives it to a new
   // task, which would update a new blackhole. The old one is left as try_claim() leaves a thunk, and the old
   // task goes on by entering it. Gives nothing if the task has no frame for it.
   struct Detached {

@@ -119,6 +119,9 @@ class Evaluation : public Rota::Work,
   void evaluate(Value value, bool demanded) override { scheduler_.serve(value, demanded); }
   void respark(Value thunk) override { scheduler_.add_returned(thunk, now_); }
   void park(machine::TaskId task) override { scheduler_.tasks().adopt_dormant(task); }
+  std::optional<Value> abandon(Value blackhole, Duration least_age) override {
+    return scheduler_.tasks().abandon(blackhole, least_age, now_);
+  }
 
   void on_blocked(Value remote, bool demanded) override;
   void on_woken(uint64_t token) override;

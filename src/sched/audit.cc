@@ -12,6 +12,8 @@ namespace {
 constexpr int kReportsPerAge = 128;
 constexpr Duration kLeastInterval = 2ms;
 constexpr Duration kLongestInterval = 250ms;
+// The work that waits is taken to be at most so many times that which has been done.
+constexpr int kMostExtrapolation = 64;
 constexpr uint64_t kLongestNs = uint64_t{1} << 50;  // Of any time in a message.
 
 }  // namespace
@@ -26,7 +28,6 @@ Audit::Audit(Scheduler& scheduler, graph::GlobalHeap& heap, Send send, Time now)
 
 void Audit::set_roster(const Roster& roster, size_t place) {
   is_root_ = place == 0;
-  root_ = roster.root();
   nodes_ = static_cast<int64_t>(roster.size());
   children_.clear();
   for (const size_t child : roster.children(place)) {
@@ -49,7 +50,6 @@ void Audit::on_report(const wire::Report& report) {
 
 void Audit::on_rest(const wire::Rest& rest, Time now) {
   if (is_root_) return;
-  is_calling_in_ = rest.is_calling_in();
   announce(now + Duration(std::min(rest.time_ns(), kLongestNs)), now);
 }
 
@@ -57,7 +57,6 @@ void Audit::announce(Time rests_until, Time now) {
   rests_until_ = rests_until;
   wire::Steal message;
   message.mutable_rest()->set_time_ns(std::max(rests_until - now, Duration{}).count());
-  message.mutable_rest()->set_is_calling_in(is_calling_in_);
   for (const net::Peer& child : children_) send_(child, message);
 }
 
@@ -80,6 +79,7 @@ Time Audit::step(Time now) {
     const Duration repeated = heap_.repeated_work() - std::exchange(repeated_, heap_.repeated_work());
     return report(work - repeated + repeated / (2 * nodes_), now);
   }
+  worked_ += work;
   book(std::max(wanted - work, Duration{}), served * width, now);
   return decide(now);
 }
@@ -115,7 +115,8 @@ void Audit::book(Duration loss, Duration served, Time now) {
 }
 
 Duration Audit::pending() {
-  return scheduler_.waiting_work() + std::max(scheduler_.lent_work() - reported_, Duration{});
+  const Duration guess = scheduler_.waiting_work() + std::max(scheduler_.lent_work() - reported_, Duration{});
+  return std::min(guess, (worked_ + reported_) * kMostExtrapolation);
 }
 
 Time Audit::decide(Time now) {
@@ -124,7 +125,7 @@ Time Audit::decide(Time now) {
   const State state = ledger_.step(ledger_.is_short() ? pending() : Duration{}, now);
   if (state != before)
     spdlog::debug("the ledger is in state {} at {:.3f} s", static_cast<int>(state), seconds(now - start_));
-  is_calling_in_ = state == State::kCallingIn;
+  if (ledger_.take_call()) heap_.recall_loans(ledger_.is_starved());
 
   const Time next_look = now < quiet_from_ ? now + report_interval(now) : kNever;
   if (state == State::kSpreading) {

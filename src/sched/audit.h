@@ -32,10 +32,6 @@ class Audit {
 
   // Until then the root lends nothing, and no other node steals.
   [[nodiscard]] Time rests_until() const { return rests_until_; }
-  // The root, while it wants the borrowed sparks that this node has not started.
-  [[nodiscard]] std::optional<net::Peer> caller(Time now) const {
-    return !is_root_ && is_calling_in_ && now < rests_until_ ? std::optional(root_) : std::nullopt;
-  }
   [[nodiscard]] bool is_root() const { return is_root_; }
   [[nodiscard]] uint64_t rests() const { return ledger_.rests(); }
 
@@ -53,11 +49,9 @@ class Audit {
   Time start_;
   bool is_root_ = false;
   int64_t nodes_ = 1;
-  net::Peer root_;
   std::optional<net::Peer> parent_;
   std::vector<net::Peer> children_;
   Time rests_until_;
-  bool is_calling_in_ = false;
 
   // As they were at the last step.
   Time last_step_;
@@ -73,6 +67,7 @@ class Audit {
 
   Ledger ledger_;
   Duration reported_{};
+  Duration worked_{};  // By the root.
   Time quiet_from_;
   Duration quiet_wait_{};
 };

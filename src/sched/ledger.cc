@@ -30,23 +30,27 @@ void Ledger::lose(Duration time) {
 
 void Ledger::forgive() {
   spread();
-  balance_ = std::max(balance_, horizon_ / kSavedParts);
+  balance_ = std::max(balance_, age_ / kSavedParts);
 }
 
 Ledger::State Ledger::step(Duration pending, Time now) {
   const Duration age = (now - start_) * width_;
-  if (age + pending > horizon_) balance_ += (age + pending - std::exchange(horizon_, age + pending)) / kParts;
-  const Duration budget = kFirstBudget * width_ + horizon_ / kParts;
+  balance_ += age / kParts - std::exchange(age_, age) / kParts;
+  const Duration budget = kFirstBudget * width_ + age / kParts;
   balance_ = std::min(balance_, budget + age / kSavedParts);
 
   if (state_ == State::kSpreading) {
     if (gained_ > lost_ + budget) failures_ = 0;
-    if (is_short()) rest(now);
+    if (balance_ + pending / kParts < Duration{}) rest(now);
     return state_;
   }
   const Duration debt = lost_ - gained_;
   const bool grows = debt > debt_at_rest_ + budget / 2;
-  if (grows) state_ = State::kCallingIn;
+  if (grows && debt >= next_call_) {
+    state_ = State::kCallingIn;
+    is_call_due_ = true;
+    next_call_ = debt + budget / 4;
+  }
   if (failures_ > 1 || grows) rests_until_ = std::max(rests_until_, rest_began_ + debt / width_ * kParts);
   if (now >= rests_until_ || debt < debt_at_rest_ - budget / 4) {
     spread();
@@ -59,7 +63,7 @@ void Ledger::rest(Time now) {
   state_ = State::kResting;
   ++failures_;
   ++rests_;
-  debt_at_rest_ = lost_ - gained_;
+  next_call_ = debt_at_rest_ = lost_ - gained_;
   rest_began_ = now;
   rests_until_ = now + std::max((now - start_) / kFirstRestParts, 2 * kFirstBudget);
 }

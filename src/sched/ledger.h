@@ -19,6 +19,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
 
@@ -27,6 +28,9 @@ namespace lazuli::sched {
 class Ledger {
  public:
   enum class State : uint8_t { kSpreading, kResting, kCallingIn };
+
+  // Evaluation is thrown away only if it took at most one part in so many of the time that was lost with it.
+  static constexpr int kStarvedParts = 4;
 
   // Times are summed over evaluators, of which the root's node has `width`.
   Ledger(Time start, int64_t width);
@@ -40,6 +44,11 @@ class Ledger {
   // `pending` is the work that is known to wait.
   State step(Duration pending, Time now);
 
+  // Whether to call the loans in now.
+  bool take_call() { return std::exchange(is_call_due_, false); }
+
+  // Whether all that the other nodes have done in this trial is a small part of its loss.
+  [[nodiscard]] bool is_starved() const { return kStarvedParts * gained_ <= lost_; }
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Time rests_until() const { return rests_until_; }
   [[nodiscard]] uint64_t rests() const { return rests_; }
@@ -52,11 +61,13 @@ class Ledger {
   int64_t width_;
   State state_ = State::kSpreading;
   Duration balance_;
-  Duration horizon_{};  // The work that has been given its part of the budget.
+  Duration age_{};  // That has been given its part of the budget.
   // Since this trial began.
   Duration gained_{};
   Duration lost_{};
   Duration debt_at_rest_{};
+  Duration next_call_{};  // The debt at which to call the loans in again.
+  bool is_call_due_ = false;
   Time rest_began_;
   Time rests_until_;
   int failures_ = 0;  // In a row.

@@ -28,8 +28,9 @@ constexpr Duration kShortestLooking = 20us;
 
 bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   Evaluator& self = own();
-  const Value goal =
-      task.ran.load(std::memory_order_relaxed) == Duration{} ? machine_.task(task.id).value : Value{};
+  const bool is_first_run = task.ran.load(std::memory_order_relaxed) == Duration{};
+  const Value goal = is_first_run ? machine_.task(task.id).value : Value{};
+  if (is_first_run && !task.grain) task.began_at = now;
   const bool shows_nodes = has_sleepers_ && now >= next_prompt_look_.load();
   const bool shows_keeper = task.is_root && root_shows_ > 0;
   machine_.set_yields_at_spark(shows_sparks(now) || shows_nodes || shows_keeper ||

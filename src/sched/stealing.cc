@@ -123,8 +123,7 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
     case wire::Steal::kReport:
       return audit_.on_report(message.report());
     case wire::Steal::kRest:
-      audit_.on_rest(message.rest(), now);
-      return give_back(now);
+      return audit_.on_rest(message.rest(), now);
     case wire::Steal::kStraggling:
       return on_straggling(from, message.straggling().share(), now);
     case wire::Steal::kRelief:
@@ -154,7 +153,7 @@ void Stealing::on_data_received(size_t bytes) {
 
 Time Stealing::step(Time now) {
   const Time next_audit = audit_.step(now);
-  scheduler_.set_lending(audit_.is_root() ? now >= audit_.rests_until() : !audit_.caller(now));
+  scheduler_.set_lending(!audit_.is_root() || now >= audit_.rests_until());
   return std::min(next_audit, steal(now));
 }
 
@@ -306,7 +305,6 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
   counters_.sparks_stolen += count;
   ++counters_.grants;
   refusals_ = 0;
-  give_back(now);
   if (batch.hops > 0) return;
 
   has_asked_ahead_ = false;
@@ -375,14 +373,6 @@ void Stealing::on_straggling(const net::Peer& from, double share, Time now) {
   wire::Steal message;
   message.mutable_relief();
   send(from, message);
-}
-
-void Stealing::give_back(Time now) {
-  const std::optional<net::Peer> root = audit_.caller(now);
-  if (!root) return;
-  scheduler_.set_lending(false);
-  for (Batch batch; !(batch = sparing_.give_back()).thunks.empty();)
-    grant(*root, batch, Occasion::kRequest, now);
 }
 
 void Stealing::forget_waiter(const net::Peer& thief) {

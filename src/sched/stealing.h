@@ -123,7 +123,6 @@ class Stealing {
   void grant(const net::Peer& to, const Batch& batch, Occasion occasion, Time now);
 
   void on_straggling(const net::Peer& from, double share, Time now);
-  void give_back(Time now);
   void forget_waiter(const net::Peer& thief);
   void wake_sleepers(const net::Peer& victim);
 

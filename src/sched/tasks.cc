@@ -104,6 +104,7 @@ TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
   task.rank = std::move(rank);
   task.lent_rank.reset();
   task.grain.reset();
+  task.began_at = {};
   task.is_root = task.has_blocked = false;
   task.sparks_made = 0;
   task.ran.store({}, std::memory_order_relaxed);
@@ -340,7 +341,7 @@ void Tasks::block(TaskRecord& task, const Outcome& outcome) {
     note_remote_wait(task);
   }
   // From here on another evaluator may have it.
-  machine_.watch(outcome.value, make_token(task.id, Urgency::kSpeculative, task.epoch));
+  machine_.watch(outcome.value, make_token(task.id, Urgency::kSpeculative, task.epoch + task.interruptions));
 }
 
 void Tasks::classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote) {
@@ -421,8 +422,9 @@ void Tasks::on_token(uint64_t token, bool takes_one) {
     return;
   }
   TaskRecord& task = *record(token & ((uint64_t{1} << kIdBits) - 1));
-  if (task.epoch != token >> (kIdBits + kActionBits)) return;
   const auto action = static_cast<Urgency>((token >> kIdBits) & ((1U << kActionBits) - 1));
+  const uint64_t epoch = task.epoch + (action == Urgency::kSpeculative ? task.interruptions : 0);
+  if (epoch != token >> (kIdBits + kActionBits)) return;
   if (action != Urgency::kSpeculative) {
     --task.claims[index(action)];
     return requeue(task);

@@ -48,7 +48,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   Rank rank;
   std::optional<Rank> lent_rank;     // An earlier one, from a task that waits for it.
   std::optional<Grains::Key> grain;  // Of a task that runs a spark.
-  Time began_at;                     // Likewise.
+  Time began_at;                     // Once it has run.
   bool is_root = false;
   bool has_blocked = false;
   uint64_t sparks_made = 0;
@@ -76,6 +76,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   // made as the task ends. They start afresh, in a new epoch, only when a task is ended from outside.
   std::array<std::atomic<uint32_t>, 3> claims{};
   uint64_t epoch = 0;
+  uint64_t interruptions = 0;  // Waits that have been ended early. Their watches no longer wake it.
   Urgency own_urgency = Urgency::kSpeculative;
   Aside aside = Aside::kNo;
   std::atomic<Wait> wait = Wait::kTask;
@@ -173,6 +174,11 @@ class Tasks {
   void adopt_dormant(machine::TaskId id);
   void set_aside(TaskRecord& task, Aside aside);
   void fail(TaskRecord& task, Value failure);
+  // Takes a blackhole from its task, as Machine::detach does, if that is starved. See Note [Starved tasks].
+  // Gives the blackhole that the evaluation so far would update.
+  std::optional<Value> abandon(Value blackhole, Duration least_age, Time now);
+  // For how long those tasks had run.
+  [[nodiscard]] Duration abandoned_time() const { return abandoned_time_; }
   // After a major collection.
   void drop_abandoned();
   void wake_readers_of_input();
@@ -227,6 +233,8 @@ class Tasks {
 
   void add_time(TaskRecord& task, Duration took, bool made_sparks);
 
+  [[nodiscard]] bool is_starved(const TaskRecord& task, Duration least_age, Time now) const;
+
   void block(TaskRecord& task, const machine::Outcome& outcome);
   void classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote);
   void hurry(Value blackhole, TaskRecord& owner, const TaskRecord& waiter);
@@ -264,6 +272,7 @@ class Tasks {
   std::vector<std::vector<TaskRecord>> storage_;
   std::atomic<uint32_t> stall_address_ = 0;
   uint64_t wasted_ = 0;
+  Duration abandoned_time_{};
 };
 
 }  // namespace lazuli::sched

@@ -66,6 +66,20 @@ TEST(Scheduling, AStragglerIsRelieved) {
   EXPECT_EQ(trial.answer().output, "2680\n");
 }
 
+// Each spark needs the one before, so nearly all that start elsewhere only wait.
+TEST(Scheduling, StarvedSparksComeHomeWithoutRepairs) {
+  const Program program = workload("grain", {"chain", "1000", "3000"});
+  Trial trial(program, 8);
+  while (!trial.run_until_answered(trial.network().now() + 50ms)) {
+    const size_t root = trial.root().value_or(0);
+    for (graph::GlobalHeap* heap : trial.heaps(root)) heap->recall_loans(/*may_repeat_inputs=*/false);
+  }
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_EQ(trial.stats().repairs(), 0);
+  EXPECT_GT(trial.stats().more().at("abandoned_loans"), 0);
+  EXPECT_LT(trial.stats().more().at("abandoned_seconds"), trial.stats().cpu_seconds() / 10);
+}
+
 TEST(Threads, ASearchScales) {
   const Program program = workload("queens", {"11", "4"});
   const Duration alone = Trial(program, 1).finish();

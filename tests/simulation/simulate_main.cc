@@ -37,7 +37,7 @@ struct Options {
 // In memory that the workers share.
 struct Progress {
   std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, recalled, kills, restarting_kills;
-  std::atomic<uint64_t> copied, abandoned, resumed;
+  std::atomic<uint64_t> copied, abandoned, resumed, loans_recalled, loans_abandoned;
   std::array<std::atomic<uint64_t>, kMaxWorkers> current_seeds;
 };
 
@@ -61,6 +61,8 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.recalled += count("results_recalled");
     progress.copied += count("thunks_copied");
     progress.abandoned += count("abandoned_copies");
+    progress.loans_recalled += count("loans_recalled");
+    progress.loans_abandoned += count("abandoned_loans");
     progress.resumed += count("resumed_copies");
     if (verdict.problem.empty() && !options.is_verbose) continue;
     fmt::print("seed {}: {} after {:.3f} s, {} stolen, {} repairs, {} restarts. {}\n", seed,
@@ -102,6 +104,8 @@ int run(const Options& options) {
       progress.repairs.load(), progress.restarts.load(), progress.recalled.load());
   fmt::print("{} thunks copied, {} copies abandoned, {} of those resumed\n", progress.copied.load(),
              progress.abandoned.load(), progress.resumed.load());
+  fmt::print("{} loans recalled, {} of those abandoned\n", progress.loans_recalled.load(),
+             progress.loans_abandoned.load());
   const bool has_few_restarts =
       progress.restarting_kills <= kSpareRestarts + progress.kills / kKillsPerRestart;
   fmt::print("{} of {} single kills restarted the job{}\n", progress.restarting_kills.load(),

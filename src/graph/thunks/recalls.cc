@@ -1,0 +1,196 @@
+#include "graph/thunks/recalls.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace lazuli::graph {
+namespace {
+
+using Role = Placeholder::Role;
+
+// Any task may have to wait so long for its input.
+constexpr int kPatientRoundTrips = 8;
+constexpr size_t kMostPointers = 4096;  // That are read below one recipe.
+
+}  // namespace
+
+void Recalls::recall_all(bool may_repeat_inputs) {
+  std::vector<Placeholder*> loans;
+  for (const Id id : tables_.placeholders.ids()) {
+    Placeholder* record = tables_.placeholders.find(id);
+    if (record->is_lent() && !record->is_let_go) loans.push_back(record);
+  }
+  // A spark comes before its private thunks, and sparks come home in the order in which they left.
+  std::ranges::sort(loans, {}, [](const Placeholder* record) {
+    return std::tuple(record->role != Role::Spark, Routes::birth(record->route()), Placeholders::id(*record));
+  });
+  for (Placeholder* record : loans) recall(*record, may_repeat_inputs, std::nullopt);
+  sound_ = {};
+}
+
+bool Recalls::recall(Placeholder& record, bool may_repeat_inputs, std::optional<Question> on_behalf_of) {
+  const Value recipe = recipe_of(record);
+  std::vector<Placeholder*> inputs;
+  if (recipe.is_evaluated() || !find_let_go(recipe, inputs) || (!inputs.empty() && !may_repeat_inputs))
+    return false;
+  ask(record, may_repeat_inputs, on_behalf_of);
+  for (Placeholder* input : inputs) ask(*input, may_repeat_inputs, std::nullopt);
+  return true;
+}
+
+Value Recalls::recipe_of(const Placeholder& record) {
+  if (!record.is_lent() || record.failures > 0 || tables_.links.is_suspected(record.source) ||
+      open_.contains({record.source, Placeholders::id(record)}))
+    return {};
+  const Value recipe = tables_.routes.anchor(record.route(), 0).value_or(Anchor{}).value.value_or(Value{});
+  return !recipe.is_evaluated() && recipe.header().is_thunk() ? recipe : Value{};
+}
+
+// Breadth-first, and only so far. What it misses may have to be repaired.
+bool Recalls::find_let_go(Value recipe, std::vector<Placeholder*>& found) {
+  std::vector<Value> seen{recipe};
+  const auto visit = [&](Value value) {
+    value = look(tables_.machine, value);
+    if (!value.is_immediate() && sound_.insert(value.bits).second) seen.push_back(value);
+  };
+  bool is_whole = true;
+  size_t budget = kMostPointers;
+  for (size_t next = 0; next < seen.size() && is_whole; ++next) {
+    if (Placeholder* record = tables_.placeholders.of(seen[next])) {
+      if (!record->is_let_go) continue;
+      is_whole = record->role == Role::Loan && record->carrier != 0 && !recipe_of(*record).is_evaluated();
+      found.push_back(record);
+      visit(recipe_of(*record));
+    } else if (const Header header = seen[next].header(); seen[next].is_evaluated() || header.is_thunk()) {
+      const size_t count = std::min(header.pointer_count(), budget);
+      budget -= count;
+      for (size_t field = 0; field < count; ++field) visit(seen[next].pointer(field));
+    }
+  }
+  for (const Value value : found.empty() ? std::span<Value>() : seen) sound_.erase(value.bits);
+  return is_whole;
+}
+
+void Recalls::ask(Placeholder& record, bool may_repeat_inputs, std::optional<Question> on_behalf_of) {
+  const Id loan = Placeholders::id(record);
+  Open open{record.address,
+            {tables_.heap, record.remote},
+            {tables_.heap, recipe_of(record)},
+            on_behalf_of,
+            record.is_let_go};
+  open_[{record.source, loan}] = std::move(open);
+  if (record.is_let_go) tables_.placeholders.take_hold(record, record.source, /*must_ask=*/true);
+  tables_.links.watch(record.source);
+  ByteWriter& out = tables_.links.add(record.source, Item::Recall);
+  out.byte(static_cast<uint8_t>(Word::Asked));
+  out.varint(loan);
+  tables_.links.write_address(out, record.address, record.source);
+  out.varint(record.is_wanted() ? 0 : record.carrier);
+  out.byte(may_repeat_inputs ? 1 : 0);
+}
+
+void Recalls::on_item(ByteReader& in, PeerId from) {
+  const auto word = static_cast<Word>(in.byte());
+  if (word > Word::Kept) throw Error("malformed graph message: an unknown step of a recall");
+  const Id loan = in.varint();
+  if (word != Word::Asked) return on_answer(from, loan, word);
+  const Address address = tables_.links.read_address(in, from);
+  on_question({from, loan, address, in.varint(), in.byte() != 0});
+}
+
+void Recalls::on_answer(PeerId from, Id loan, Word word) {
+  const auto found = open_.extract({from, loan});
+  if (found.empty()) return;
+  const Open& open = found.mapped();
+  tables_.links.unwatch(from);
+  Placeholder* record = tables_.placeholders.find(loan);
+  if (word == Word::Returned) {
+    if (record != nullptr) take_home(*record, follow(open.recipe.get()));
+    if (const Entry entry = tables_.directory.find(open.address); entry != kNoEntry) {
+      tables_.holds.add(from, entry);
+      tables_.holds.confirm(open.address);
+    }
+  } else if (word == Word::Gone && open.was_let_go && record != nullptr) {
+    take_home(*record, follow(open.recipe.get()));
+    ++tables_.counters.abandoned_loans;
+  } else if (word == Word::Finished && record != nullptr) {
+    fetcher_.want(record->remote, /*demanded=*/false);
+  }
+  if (!open.on_behalf_of) return;
+  word == Word::Returned&& record != nullptr ? on_question(*open.on_behalf_of)
+                                             : answer(*open.on_behalf_of, Word::Kept);
+}
+
+void Recalls::take_home(Placeholder& record, Value recipe) {
+  if (recipe == record.remote) return;
+  const bool is_thunk = !recipe.is_evaluated() && recipe.header().is_thunk();
+  const bool is_spark = record.role == Role::Spark;
+  if (is_thunk) tables_.directory.set(tables_.directory.bind(record.address, recipe), Flag::Settled);
+  tables_.placeholders.resolve(record, recipe);
+  if (is_thunk && is_spark) tables_.host.respark(recipe);
+  ++tables_.counters.loans_recalled;
+}
+
+void Recalls::on_peer_lost(PeerId peer) {
+  std::vector<Id> loans;
+  for (const auto& [key, open] : open_) {
+    if (key.first == peer) loans.push_back(key.second);
+  }
+  std::ranges::sort(loans);
+  for (const Id loan : loans) on_answer(peer, loan, Word::Kept);
+}
+
+void Recalls::on_question(const Question& question) {
+  Directory& directory = tables_.directory;
+  const Entry entry = directory.find(question.address);
+  if (entry == kNoEntry) return answer(question, Word::Gone);
+  if (demands_.awaited(question.lender, question.carrier)) return answer(question, Word::Kept);
+  const Value thunk = look(tables_.machine, directory.value(entry));
+  if (thunk.is_evaluated() || machine::is_failure(thunk)) return answer(question, Word::Finished);
+  // It may have become another name for a thunk that is not the lender's.
+  if (directory.find(thunk) != entry) return answer(question, Word::Kept);
+  if (Placeholder* record = tables_.placeholders.of(thunk)) {
+    const bool is_lent_on = record->is_lent() && record->source != question.lender;
+    if (!is_lent_on || !recall(*record, question.may_repeat_inputs, question)) answer(question, Word::Kept);
+    sound_.clear();
+    return;
+  }
+  const std::optional<Value> fallback = set_aside(thunk, question.lender);
+  if (!fallback) return answer(question, Word::Kept);
+
+  demands_.on_cancel(question.lender, question.loan);
+  Routes& routes = tables_.routes;
+  Placeholder& record =
+      tables_.placeholders.make({.source = question.lender, .role = Role::Overrun},
+                                routes.either(routes.from_recipe(*fallback),
+                                              routes.through_peer(question.lender, question.address, {})));
+  tables_.placeholders.set_hold(record, question.lender, question.address);
+  tables_.machine.resolve(thunk, record.remote);
+  directory.bind(question.address, record.remote);
+  answer(question, Word::Returned);
+}
+
+std::optional<Value> Recalls::set_aside(Value thunk, PeerId lender) {
+  if (const std::optional<Header> header = tables_.machine.try_claim(thunk)) {
+    const Value copy = tables_.heap.allocate(*header);
+    std::copy_n(thunk.object() + 1, header->words() - 1, copy.object() + 1);
+    return copy;
+  }
+  if (!thunk.header().is_blackhole()) return std::nullopt;
+  const std::optional<Value> blackhole = tables_.host.abandon(
+      thunk, kPatientRoundTrips * tables_.host.estimate(tables_.links.peer(lender)).round_trip);
+  if (blackhole) ++tables_.counters.abandoned_loans;
+  return blackhole;
+}
+
+void Recalls::answer(const Question& question, Word word) {
+  spdlog::debug("{}: the answer to the recall of slot {} is {}", tables_.options.self.address.str(),
+                question.address.slot, static_cast<int>(word));
+  ByteWriter& out = tables_.links.add(question.lender, Item::Recall);
+  out.byte(static_cast<uint8_t>(word));
+  out.varint(question.loan);
+}
+
+}  // namespace lazuli::graph

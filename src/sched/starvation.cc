@@ -1,0 +1,52 @@
+// The part of Tasks that gives up an evaluation which has hardly done anything but wait.
+//
+// Note [Starved tasks]
+// A task is starved if it is blocked or dormant now, and has run for a small part of its life. To begin one
+// of its thunks again elsewhere then wastes less than has been lost already. A task that has made sparks is
+// never starved, since its own time says nothing of theirs.
+#include <mutex>
+
+#include "sched/ledger.h"
+#include "sched/tasks.h"
+
+namespace lazuli::sched {
+
+bool Tasks::is_starved(const TaskRecord& task, Duration least_age, Time now) const {
+  const bool waits = machine_.task(task.id).state == machine::Task::State::Blocked ||
+                     (task.state == State::kAside && task.aside == Aside::kDormant);
+  const Duration age = now - task.began_at;
+  return waits && task.state != State::kHeld && !task.is_root && task.attempter == nullptr &&
+         task.sparks_made == 0 && age >= least_age && task.ran.load() * Ledger::kStarvedParts <= age;
+}
+
+std::optional<Value> Tasks::abandon(Value blackhole, Duration least_age, Time now) {
+  TaskRecord* outer = find(blackhole.header().task());
+  if (outer == nullptr || !is_starved(*outer, least_age, now)) return std::nullopt;
+  const std::optional<machine::Machine::Detached> detached = machine_.detach(outer->id, blackhole);
+  if (!detached) return std::nullopt;
+  machine_.set_weak(detached->task, true);
+  adopt_dormant(detached->task);
+  TaskRecord& inner = *find(detached->task);
+  inner.began_at = outer->began_at;
+  inner.ran = outer->ran.load();
+  if (outer->aside != Aside::kDormant) abandoned_time_ += inner.ran;
+
+  bool has_thunks = false;
+  machine_.task(outer->id).stack.for_each_thunk(SIZE_MAX, [&](Value /*thunk*/, uint32_t /*address*/) {
+    has_thunks = true;
+    return false;
+  });
+  const std::scoped_lock guard(lock_);
+  detach(*outer);
+  ++outer->interruptions;
+  outer->grain.reset();
+  // With nothing left to update, it would only fetch the value.
+  if (!has_thunks) {
+    outer->aside = Aside::kDormant;
+    outer->own_urgency = Urgency::kSpeculative;
+  }
+  enqueue(*outer, /*is_fresh=*/true);
+  return detached->blackhole;
+}
+
+}  // namespace lazuli::sched

@@ -1,0 +1,77 @@
+#include "unit/graph/heaps.h"
+
+namespace lazuli::graph {
+namespace {
+
+bool is_thunk(Value value) { return !value.is_evaluated() && value.header().is_thunk(); }
+
+TEST(Recalls, AThunkThatHasNotBeenEnteredComesHomeAlongAChainOfLoans) {
+  Heaps heaps(3);
+  const heap::Handle home = heaps[0].keep(heaps[0].spark(heaps[0].list(5)));
+  const heap::Handle last = heaps.lend(1, 2, heaps.lend(0, 1, home.get()).get());
+  heaps[0].graph.recall_loans(false);
+  heaps.settle();
+  EXPECT_TRUE(is_thunk(home.get()));
+  EXPECT_FALSE(is_thunk(last.get()));
+  ASSERT_EQ(heaps[0].resparked.size(), 1);
+  EXPECT_EQ(heaps[0].resparked[0].get(), home.get());
+  EXPECT_EQ(read_list(heaps[0], home.get().pointer(0)), 5);
+  EXPECT_EQ(heaps[0].graph.counters().repairs, 0);
+}
+
+TEST(Recalls, TheBorrowerThenGetsTheLendersValue) {
+  Heaps heaps(2);
+  heap::Handle home = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle borrowed = heaps.lend(0, 1, home.get());
+  heaps[0].graph.recall_loans(false);
+  heaps.settle();
+  heaps[0].machine.resolve(home.get(), heaps[0].list(3));
+  home = {};
+  heaps[0].resparked.clear();
+  heaps.collect_everywhere();
+  EXPECT_EQ(read_list(heaps[1], borrowed.get()), 3);
+  EXPECT_EQ(heaps[1].graph.counters().resumed_copies, 0);
+}
+
+TEST(Recalls, TheBorrowerHasTheThunkAgainIfTheLenderDies) {
+  Heaps heaps(2);
+  const heap::Handle home = heaps[0].keep(heaps[0].spark(Value::small_word(5)));
+  const heap::Handle borrowed = heaps.lend(0, 1, home.get());
+  heaps[0].graph.recall_loans(false);
+  heaps.settle();
+  heaps.kill(0);
+  const Value thunk = heaps[1].force(borrowed.get());
+  ASSERT_TRUE(is_thunk(thunk));
+  EXPECT_EQ(thunk.pointer(0), Value::small_word(5));
+}
+
+TEST(Recalls, AnEvaluationThatItsHostWillNotGiveUpStays) {
+  Heaps heaps(2);
+  const heap::Handle home = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle borrowed = heaps.lend(0, 1, home.get());
+  ASSERT_TRUE(machine::claim(borrowed.get(), heaps[1].machine.spawn({})));
+  heaps[0].graph.recall_loans(true);
+  heaps.settle();
+  EXPECT_EQ(home.get().kind(), Kind::Remote);
+  EXPECT_EQ(heaps[0].graph.counters().loans_recalled, 0);
+}
+
+// Its input is an earlier spark's result, which only the recipe still reaches.
+TEST(Recalls, ARecipeThatWouldNeedARepairIsNotUsed) {
+  Heaps heaps(3);
+  heap::Handle earlier = heaps[0].keep(heaps[0].spark({}));
+  heaps[1].machine.resolve(heaps.lend(0, 1, earlier.get()).get(), heaps[1].pair(heaps[1].spark({}), {}));
+  heaps.settle();
+  const heap::Handle home = heaps[0].keep(heaps[0].spark(earlier.get().pointer(0)));
+  earlier = {};
+  const heap::Handle borrowed = heaps.lend(0, 2, home.get());
+  borrowed.get().pointer(0) = {};  // As if its evaluation had passed that.
+  heaps.collect_everywhere();
+  heaps[0].graph.recall_loans(true);
+  heaps.settle();
+  EXPECT_TRUE(is_thunk(borrowed.get()));
+  EXPECT_EQ(heaps[0].graph.counters().loans_recalled, 0);
+}
+
+}  // namespace
+}  // namespace lazuli::graph
