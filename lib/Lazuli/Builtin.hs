@@ -5,7 +5,7 @@ module Lazuli.Builtin
   ( Int, Word, Word64, Char, Double, Float, Bytes, Box (..), Bool (..), Ordering (..), Integer (..), Ratio (..), IO
   , Eq (..), Ord (..), Show (..), Read (..), Enum (..), Bounded (..), Ix (..)
   , Num (..), Fractional (..), Monad (..), MonadFail (..)
-  , build, augment, foldr, oneShot, map, error, otherwise, not, (&&), (.), seq
+  , build, augment, foldr, oneShot, map, zip, error, otherwise, not, (&&), (.), seq
   , showParen, showString, readParen, readsField, afterLexemes, applyAll
   , Maybe (..), Functor (fmap), Applicative (pure, (<*>)), Located, Coercible, fromString
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger

@@ -94,7 +94,7 @@ struct Expr {
     TupleSection,   // items, of which the missing are null
     Range,          // name is the method, such as enumFromTo, and items are its arguments
     Do,             // statements
-    Comprehension,  // [items[0] | statements]
+    Comprehension,  // [items[0] | statements | items[1]'s statements | ...]
     Matched,        // The results of a pattern synonym's matcher: Just the items,
     Unmatched,      // or Nothing.
     Record,         // items[0] {items[1] = items[2], ...}: construction, update or pattern

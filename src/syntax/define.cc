@@ -1,6 +1,8 @@
 #include "syntax/define.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 
@@ -9,6 +11,17 @@ namespace lazuli::syntax {
 namespace {
 
 using Kind = Entity::Kind;
+
+// The pattern is still as it was parsed, so it has field names and may have stray operators.
+void for_each_variable(Pattern& pattern, absl::FunctionRef<void(Pattern&)> visit) {
+  if (pattern.kind == Expr::Kind::Var) visit(pattern);
+  if (pattern.kind == Expr::Kind::TupleSection) return;
+  if (pattern.has_wildcard) unsupported(pattern.position, "a record wildcard in a top-level binding");
+  const size_t first = pattern.kind == Expr::Kind::View ? 1 : 0;
+  for (size_t i = first; i < pattern.items.size(); i += pattern.kind == Expr::Kind::Record ? 2 : 1) {
+    for_each_variable(*pattern.items[i], visit);
+  }
+}
 
 // The entities of one block of declarations.
 class Definer {
@@ -22,7 +35,9 @@ class Definer {
       if (binding->pattern == nullptr) {
         variable(*binding, binding->name, binding->position);
       } else {
-        pattern_variables(*binding, *binding->pattern);
+        for_each_variable(*binding->pattern, [&](Pattern& name) {
+          name.entity = variable(*binding, name.name.name, name.position);
+        });
       }
     }
   }
@@ -98,18 +113,6 @@ class Definer {
     Entity* entity = define(kind, name, position);
     entity->binding = &binding;
     return binding.variables.emplace_back(entity);
-  }
-
-  // The pattern is still as it was parsed, so it has field names and may have stray operators.
-  void pattern_variables(Binding& binding, Pattern& pattern) {
-    if (pattern.kind == Expr::Kind::Var)
-      pattern.entity = variable(binding, pattern.name.name, pattern.position);
-    if (pattern.kind == Expr::Kind::TupleSection) return;
-    if (pattern.has_wildcard) unsupported(pattern.position, "a record wildcard in a top-level binding");
-    const size_t first = pattern.kind == Expr::Kind::View ? 1 : 0;
-    for (size_t i = first; i < pattern.items.size(); i += pattern.kind == Expr::Kind::Record ? 2 : 1) {
-      pattern_variables(binding, *pattern.items[i]);
-    }
   }
 
   Entity* member(Entity& parent, Kind kind, Name name, Position position) {
@@ -204,6 +207,26 @@ std::vector<Entity*> define_locals(const Declarations& declarations, Arena& aren
   definer.bindings(declarations);
   attach_properties(definer, declarations);
   return definer.take();
+}
+
+std::vector<Name> names_bound(const std::vector<Statement>& statements,
+                              absl::FunctionRef<void(Pattern&)> expand_wildcards) {
+  std::vector<Name> names;
+  absl::flat_hash_set<Name> seen;
+  const auto add = [&](Name name) {
+    if (seen.insert(name).second) names.push_back(name);
+  };
+  const auto add_pattern = [&](Pattern& pattern) {
+    expand_wildcards(pattern);
+    for_each_variable(pattern, [&](const Pattern& variable) { add(variable.name.name); });
+  };
+  for (const Statement& statement : statements) {
+    if (statement.pattern != nullptr) add_pattern(*statement.pattern);
+    if (statement.declarations == nullptr) continue;
+    for (const Binding* binding : statement.declarations->bindings)
+      binding->pattern != nullptr ? add_pattern(*binding->pattern) : add(binding->name);
+  }
+  return names;
 }
 
 std::vector<Entity*> define_method_bodies(const Declarations& declarations, bool has_own_signatures,

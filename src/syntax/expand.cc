@@ -152,6 +152,21 @@ Expr* Expander::comprehension(Expr* element, const std::vector<Statement>& quali
   return call("build", {lambda({clause({ref(cons), ref(rests[0])}, body)})});
 }
 
+Statement Expander::zipped(const Branch& left, const Branch& right) {
+  // A balanced tree of pairs, since tuples and nesting both have limits.
+  const auto tuple = [&](const Branch& branch) {
+    std::vector<Expr*> parts;
+    for (const Name name : branch.variables) parts.push_back(text(Kind::Var, name.text()));
+    if (parts.empty()) return call(tuple_name(0), {});
+    for (size_t i = 0; i + 1 < parts.size(); i += 2)
+      parts.push_back(call(tuple_name(2), {parts[i], parts[i + 1]}));
+    return parts.back();
+  };
+  const auto list = [&](const Branch& branch) { return comprehension(tuple(branch), branch.qualifiers); };
+  return {position_, call(tuple_name(2), {tuple(left), tuple(right)}),
+          call("zip", {list(left), list(right)})};
+}
+
 Expr* Expander::qualify(const Statement& qualifier, Entity* rest, Entity* inner_rest, Expr* inner) {
   if (qualifier.declarations != nullptr) return let(qualifier.declarations, inner);
   if (qualifier.pattern == nullptr) return node(Kind::If, {qualifier.value, inner, ref(rest)});

@@ -13,6 +13,7 @@
 //       Q[] r               =   c e r
 //       Q[b, qs] r          =   if b then Q[qs] r else r
 //       Q[p <- l, qs] r     =   foldr (\case {p s -> Q[qs] s; _ s -> s}) r l
+//   [e | ps | qs]           =>  [e | (xs, ys) <- zip [xs | ps] [ys | qs]], for their variables xs and ys
 //   K {f = e}               =>  K e <failure>
 //   r {f = e}               =>  case r, e of K _ b, x -> K x b
 // and in patterns
@@ -30,6 +31,12 @@ namespace lazuli::syntax {
 
 class Expander {
  public:
+  // Of a parallel comprehension.
+  struct Branch {
+    std::vector<Statement> qualifiers;
+    std::vector<Name> variables;
+  };
+
   // The nodes that it makes have this position.
   Expander(ModuleSet& modules, Position position) : modules_(modules), position_(position) {}
 
@@ -40,6 +47,7 @@ class Expander {
   Expr* overloaded_string(const Expr& string);
   Expr* do_block(const std::vector<Statement>& statements);
   Expr* comprehension(Expr* element, const std::vector<Statement>& qualifiers);
+  Statement zipped(const Branch& left, const Branch& right);
 
   // In these three the fields, and the constructor if there is one, have their entities.
   Expr* record_construction(const Expr& record);

@@ -32,7 +32,9 @@ constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
                                                          "DeriveAnyClass",
                                                          "PatternSynonyms",
                                                          "StrictData",
-                                                         "Strict"});
+                                                         "Strict",
+                                                         "ParallelListComp",
+                                                         "UnicodeSyntax"});
 
 constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>({
     {"ScopedTypeVariables", Extension::ExplicitForAll},
@@ -78,9 +80,7 @@ constexpr auto kRefusedAtUse = std::to_array<std::string_view>({"GADTs",
                                                                 "DataKinds",
                                                                 "DeriveDataTypeable",
                                                                 "DefaultSignatures",
-                                                                "ParallelListComp",
                                                                 "GADTSyntax",
-                                                                "UnicodeSyntax",
                                                                 "PartialTypeSignatures",
                                                                 "NamedWildCards",
                                                                 "DuplicateRecordFields",

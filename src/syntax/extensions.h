@@ -34,6 +34,8 @@ enum class Extension : uint8_t {
   PatternSynonyms,
   StrictData,
   Strict,
+  ParallelListComp,
+  UnicodeSyntax,
 };
 
 class Extensions {

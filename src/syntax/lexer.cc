@@ -24,6 +24,15 @@ bool is_reserved(std::string_view text) {
   return kReserved.contains(text);
 }
 
+std::string_view in_ascii(std::string_view symbol) {
+  static constexpr auto kSpellings = std::to_array<std::pair<std::string_view, std::string_view>>(
+      {{"∷", "::"}, {"⇒", "=>"}, {"→", "->"}, {"←", "<-"}, {"∀", "forall"}});
+  for (const auto& [unicode, ascii] : kSpellings) {
+    if (symbol == unicode) return ascii;
+  }
+  return symbol;
+}
+
 bool is_one_of(char byte, std::string_view set) { return set.find(byte) != std::string_view::npos; }
 
 class Lexer {
@@ -125,8 +134,11 @@ class Lexer {
 
   void symbol() {
     const uint32_t end = end_of_symbol(offset_);
-    const std::string_view text = slice(offset_, end);
-    if (text.size() >= 2 && text.find_first_not_of('-') == std::string_view::npos) {
+    std::string_view text = slice(offset_, end);
+    if (out_.extensions.has(Extension::UnicodeSyntax)) text = in_ascii(text);
+    if (text == "forall") {
+      emit(Kind::VarId, text, end);
+    } else if (text.size() >= 2 && text.find_first_not_of('-') == std::string_view::npos) {
       skip_line();
     } else if (column_ == 1 && text.starts_with("#!")) {
       skip_line();

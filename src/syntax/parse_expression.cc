@@ -320,7 +320,13 @@ Expr* Parser::bracketed() {
   } else if (result->items.size() == 1 && in_.accept("|")) {
     result->kind = Form::Comprehension;
     comma_separated([&] { result->statements.push_back(statement()); });
-    if (in_.peek().is("|")) unsupported(in_.position(), "parallel list comprehensions");
+    while (in_.peek().is("|")) {
+      in_.extensions().require(Extension::ParallelListComp, in_.position());
+      in_.take();
+      Expr* branch = result->items.emplace_back(node(Form::Comprehension, in_.position()));
+      comma_separated([&] { branch->statements.push_back(statement()); });
+      check_length(result->items.size());
+    }
   }
   in_.expect("]");
   return result;

@@ -172,7 +172,8 @@ class Resolver {
       case Kind::Do:
         return expander.do_block(expr.statements);
       case Kind::Comprehension:
-        return expander.comprehension(expr.items[0], expr.statements);
+        return expr.items.size() > 1 ? zip_last_branch(expr)
+                                     : expander.comprehension(expr.items[0], expr.statements);
       case Kind::Record:
         expand_wildcard(expr, false);
         link_fields(expr);
@@ -244,6 +245,20 @@ class Resolver {
   }
 
   // The variables of a binding are defined before its pattern is resolved.
+  Expr* zip_last_branch(Expr& comprehension) {
+    const Expr& last = *comprehension.items.back();
+    comprehension.items.pop_back();
+    Expr& before = comprehension.items.size() > 1 ? *comprehension.items.back() : comprehension;
+    const auto branch = [&](const Expr& of) {
+      return Expander::Branch{of.statements,
+                              names_bound(of.statements, [&](Pattern& part) { expand_wildcards(part); })};
+    };
+    const Expander::Branch left = branch(before);
+    const Expander::Branch right = branch(last);
+    before.statements = {Expander(modules_, last.position).zipped(left, right)};
+    return modules_.arena().add(Expr(comprehension));
+  }
+
   void expand_wildcards(Pattern& pattern) {
     if (pattern.kind == Kind::View) return expand_wildcards(*pattern.items[1]);
     expand_wildcard(pattern, true);
