@@ -1,8 +1,9 @@
 {-# LANGUAGE BangPatterns #-}
 
 -- | The parts that need no catching.
-module Control.Exception (evaluate, assert) where
+module Control.Exception (evaluate, assert, Exception (displayException), ErrorCall (..), throw, throwIO) where
 
+import Lazuli.Base (Located)
 import Lazuli.IO (Outcome (..), action)
 import Lazuli.Prim (lazy)
 
@@ -12,3 +13,22 @@ evaluate x = action (\token input -> case lazy x of !value -> lazy (Outcome toke
 -- | It checks, as under GHC without -O.
 assert :: Bool -> a -> a
 assert holds x = if holds then x else error "Assertion failed"
+
+class Show e => Exception e where
+  displayException :: e -> String
+  displayException = show
+
+newtype ErrorCall = ErrorCall String
+  deriving (Eq, Ord)
+
+instance Show ErrorCall where
+  show (ErrorCall message) = message
+
+instance Exception ErrorCall
+
+-- | Nothing can catch it, so it fails the job as 'error' does.
+throw :: (Located, Exception e) => e -> a
+throw problem = error (show problem)
+
+throwIO :: (Located, Exception e) => e -> IO a
+throwIO problem = evaluate (throw problem)

@@ -25,7 +25,8 @@ module Data.Map
   , elems, keys, keysSet, toAscList, assocs, toList, toDescList
     -- * Filtering and splitting
   , filter, filterWithKey, restrictKeys, withoutKeys, partition, partitionWithKey, mapMaybe, mapMaybeWithKey
-  , mapEither, mapEitherWithKey, split, splitLookup, takeWhileAntitone, dropWhileAntitone, spanAntitone
+  , mapEither, mapEitherWithKey, split, splitLookup, splitRoot, takeWhileAntitone, dropWhileAntitone
+  , spanAntitone
     -- * By position
   , lookupIndex, findIndex, elemAt, updateAt, deleteAt, take, drop, splitAt
     -- * Least and greatest
@@ -340,6 +341,10 @@ mapEitherWithKey f m = (lefts, rights)
 
 split :: Ord k => k -> Map k a -> (Map k a, Map k a)
 split key m = case splitLookup key m of (lower, _, higher) -> (lower, higher)
+
+splitRoot :: Map k a -> [Map k a]
+splitRoot Tip = []
+splitRoot (Node _ key x lower higher) = [lower, singleton key x, higher]
 
 splitLookup :: Ord k => k -> Map k a -> (Map k a, Maybe a, Map k a)
 splitLookup key m = case Core.splitAround key m of

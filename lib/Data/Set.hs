@@ -10,7 +10,7 @@ module Data.Set
     -- * Combining
   , union, unions, difference, (\\), intersection, cartesianProduct, disjointUnion
     -- * Filtering and splitting
-  , filter, takeWhileAntitone, dropWhileAntitone, spanAntitone, partition, split, splitMember
+  , filter, takeWhileAntitone, dropWhileAntitone, spanAntitone, partition, split, splitMember, splitRoot
     -- * By position
   , lookupIndex, findIndex, elemAt, deleteAt, take, drop, splitAt
     -- * Mapping and folding
@@ -141,6 +141,9 @@ partition keep (Set tree) = both (Map.partitionWithKey (\x _ -> keep x) tree)
 
 split :: Ord a => a -> Set a -> (Set a, Set a)
 split x (Set tree) = both (Map.split x tree)
+
+splitRoot :: Set a -> [Set a]
+splitRoot (Set tree) = List.map Set (Map.splitRoot tree)
 
 splitMember :: Ord a => a -> Set a -> (Set a, Bool, Set a)
 splitMember x (Set tree) = case Map.splitLookup x tree of

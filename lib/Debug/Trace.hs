@@ -1,6 +1,7 @@
 -- | Messages for the job's log. One may appear several times, or not at all, as its value is computed.
 module Debug.Trace
   ( trace, traceId, traceShow, traceShowId, traceM, traceShowM, traceIO
+  , traceEvent, traceEventIO, traceMarker, traceMarkerIO
   ) where
 
 import Lazuli.IO (output)
@@ -28,3 +29,12 @@ traceShowM x = traceM (show x)
 
 traceIO :: String -> IO ()
 traceIO message = output (logString (message ++ "\n"))
+
+-- | These do nothing, as under GHC without an event log.
+traceEvent, traceMarker :: String -> a -> a
+traceEvent _ x = x
+traceMarker _ x = x
+
+traceEventIO, traceMarkerIO :: String -> IO ()
+traceEventIO _ = pure ()
+traceMarkerIO _ = pure ()

@@ -20,7 +20,7 @@ constexpr auto kFeatures = std::to_array<Feature>({
     {"lazy ST", " Control.Monad.ST.Lazy Data.STRef.Lazy Control.Monad.ST.Unsafe ",
      " unsafeInterleaveST fixST "},
     {"catching exceptions", " System.IO.Error ",
-     " catch catches handle try bracket finally onException SomeException Exception "},
+     " catch catches handle try bracket finally onException SomeException "},
     {"threads", " Control.Concurrent Control.Monad.STM ", " forkIO MVar newMVar "},
     {"clocks", " Data.Time System.CPUTime System.Timeout GHC.Clock ", " getCPUTime getCurrentTime "},
     {"random devices", " System.Random ", " randomIO randomRIO "},

@@ -33,7 +33,7 @@ NOT_PROBED = re.compile(
 DIFFERENT = re.compile(
     r"Data.Bits (\.&\.|\.\|\.|clearBit|setBit|testBitDefault) Integer.*|Data.Bits toIntegralSized .*"
     r"|Data.ByteString.* (break|span|breakSubstring) .*|Data.Sequence (sortBy|unstableSort(By|On)) .*"
-    r"|.* (floatToDigits|(getN|n)umCapabilities) .*"
+    r"|.* (floatToDigits|splitRoot|(getN|n)umCapabilities) .*"
 )
 MOST_ARGUMENTS = 4
 VARIABLE = re.compile(r"(?<![\w'])(?!forall)[a-z_][\w']*")

@@ -30,6 +30,8 @@ Results differ from GHC's in these places:
 | `unstableSortBy`, `unstableSortOn` | Stable |
 | `floatToDigits` | Base 10 only |
 | `unsafeAt`, `unsafeRead`, `unsafeWrite`; `unsafeFreeze`, `unsafeThaw` | Check the index; copy |
+| `splitRoot` | The same entries in the same order, but it may cut elsewhere |
+| `castDoubleToWord64` | Every NaN has the bits of `0 / 0` |
 | `numCapabilities` | Always 64, since an answer must not depend on the cluster |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |

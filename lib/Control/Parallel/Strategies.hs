@@ -6,7 +6,7 @@
 -- that it sparked.
 module Control.Parallel.Strategies
   ( Strategy, Eval, runEval, parEval, using, withStrategy, dot, runEvalIO, usingIO, withStrategyIO
-  , r0, rseq, rdeepseq, rpar, rparWith
+  , r0, rseq, rdeepseq, rpar, rparWith, SeqStrategy, evalSeq
   , evalTraversable, parTraversable
   , evalList, parList, parListChunk, parMap, evalBuffer, parBuffer
   , evalListN, parListN, evalListNth, parListNth, evalListSplitAt, parListSplitAt
@@ -81,6 +81,11 @@ rpar x = spark x `seq` Done x
 rdeepseq :: NFData a => Strategy a
 {-# INLINE rdeepseq #-}
 rdeepseq x = x `deepseq` Done x
+
+type SeqStrategy a = a -> ()
+
+evalSeq :: SeqStrategy a -> Strategy a
+evalSeq strategy x = strategy x `pseq` Done x
 
 rparWith :: Strategy a -> Strategy a
 {-# INLINE rparWith #-}
