@@ -2,6 +2,7 @@
 // little-endian. A reader checks every bound and throws Error, so it is safe on any input.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <string>
@@ -44,22 +45,29 @@ class ByteReader {
  public:
   explicit ByteReader(std::string_view data) : rest_(data) {}
 
-  uint8_t byte() { return static_cast<uint8_t>(raw(1)[0]); }
-  uint64_t word() {
+  [[gnu::always_inline]] uint8_t byte() { return static_cast<uint8_t>(raw(1)[0]); }
+  [[gnu::always_inline]] uint64_t word() {
     uint64_t value = 0;
     std::memcpy(&value, raw(sizeof value).data(), sizeof value);
     return value;
   }
-  uint64_t varint() {
-    uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      const uint8_t next = byte();
-      value |= static_cast<uint64_t>(next & 0x7f) << shift;
-      if (next < 0x80) return value;
+  // Up to eight bytes take no branch on their number, which would be mispredicted.
+  [[gnu::always_inline]] uint64_t varint() {
+    uint64_t bits = UINT64_MAX;
+    if (rest_.size() >= sizeof bits) std::memcpy(&bits, rest_.data(), sizeof bits);
+    const uint64_t ends = ~bits & 0x8080808080808080;
+    if (ends == 0) [[unlikely]] {
+      const auto [value, size] = long_varint(rest_);
+      rest_.remove_prefix(size);
+      return value;
     }
-    throw Error("malformed data: a number is too long");
+    rest_.remove_prefix(std::countr_zero(ends) / 8 + 1);
+    bits &= ends ^ (ends - 1);
+    bits = (bits & 0x007f007f007f007f) | (bits & 0x7f007f007f007f00) >> 1;
+    bits = (bits & 0x00003fff00003fff) | (bits & 0x3fff00003fff0000) >> 2;
+    return (bits & 0x000000000fffffff) | (bits & 0x0fffffff00000000) >> 4;
   }
-  int64_t signed_varint() {
+  [[gnu::always_inline]] int64_t signed_varint() {
     const uint64_t value = varint();
     return static_cast<int64_t>((value >> 1) ^ (0 - (value & 1)));
   }
@@ -69,9 +77,9 @@ class ByteReader {
     if (value > rest_.size()) throw Error("malformed data: a count exceeds the bytes that remain");
     return value;
   }
-  std::string_view raw(size_t size) {
-    if (size > rest_.size()) throw Error("malformed data: it ends early");
-    const std::string_view data = rest_.substr(0, size);
+  [[gnu::always_inline]] std::string_view raw(size_t size) {
+    if (size > rest_.size()) end_early();
+    const std::string_view data(rest_.data(), size);
     rest_.remove_prefix(size);
     return data;
   }
@@ -82,6 +90,19 @@ class ByteReader {
   [[nodiscard]] bool done() const { return rest_.empty(); }
 
  private:
+  [[noreturn, gnu::noinline]] static void end_early() { throw Error("malformed data: it ends early"); }
+  // With its size.
+  [[gnu::noinline]] static std::pair<uint64_t, size_t> long_varint(std::string_view data) {
+    uint64_t value = 0;
+    for (size_t size = 0; 7 * size < 64; ++size) {
+      if (size == data.size()) end_early();
+      const auto next = static_cast<uint8_t>(data[size]);
+      value |= static_cast<uint64_t>(next & 0x7f) << 7 * size;
+      if (next < 0x80) return {value, size + 1};
+    }
+    throw Error("malformed data: a number is too long");
+  }
+
   std::string_view rest_;
 };
 

@@ -85,14 +85,16 @@ class Heap {
   Value allocate(Header header);
   // A fast allocate() for a constructor, a function or a thunk. Its pointers start as immediates, and must be
   // set by write(). `is_lasting` says that it will outlive the nursery.
-  Value allocate_small(Header header, bool is_lasting) {
+  [[gnu::always_inline]] Value allocate_small(Header header, bool is_lasting) {
     Allocator& own = allocator();
     const size_t words = std::max<size_t>(1 + header.pointers() + header.raws(), 2);
     uint64_t* object = is_lasting || own.top > spaces_.limit(own) ? allocate_old(words)
                                                                   : std::exchange(own.top, own.top + words);
     object[0] = header.bits;
     object[1] = Value{}.bits;  // Every space has room beyond its last object.
-    for (size_t i = 1; i < header.pointers(); ++i) object[1 + i] = Value{}.bits;
+    object[2] = Value{}.bits;
+#pragma clang loop vectorize(disable) unroll(disable)
+    for (size_t i = 2; i < header.pointers(); ++i) object[1 + i] = Value{}.bits;
     return {reinterpret_cast<uint64_t>(object) | header.tag()};
   }
   Value make_word(int64_t word);
@@ -102,6 +104,16 @@ class Heap {
   // nearer. Call it before or soon after.
   void note_lasting(size_t bytes) { pacing_.note_lasting(bytes); }
   [[nodiscard]] size_t lasting_bytes() const { return pacing_.lasting_bytes(); }  // Since the last major one.
+
+  // The caller is about to make so many bytes old. New pages can take longer to clear than to fill, so idle
+  // evaluators should call stock_page() while wants_pages(). Those two need no Access.
+  void expect_old(size_t bytes) { spaces_.old.want(bytes); }
+  [[nodiscard]] bool wants_pages() const { return spaces_.old.is_wanting(); }
+  void stock_page() {
+    const Words page = spaces_.old.touch_wanted_page();
+    const Access access(*this);
+    spaces_.old.add_wanted_page(page);
+  }
 
   // Stores into an object that may be older than the last collection.
   void write(Value& slot, Value value) {
@@ -182,7 +194,7 @@ class Heap {
 
   Allocator& allocator() { return spaces_.allocators[this_evaluator()]; }
   [[nodiscard]] const Allocator& allocator() const { return spaces_.allocators[this_evaluator()]; }
-  uint64_t* allocate_old(size_t words) {
+  [[gnu::always_inline]] uint64_t* allocate_old(size_t words) {
     constexpr size_t kMaxUncountedWords = 512;
     Allocator& own = allocator();
     if ((own.uncounted_words += words) > kMaxUncountedWords) count_old();

@@ -144,6 +144,7 @@ class Evaluation : public Rota::Work,
   void end(Ending ending);
 
   // evaluation_slices.cc
+  bool should_stock_page();
   void report(uint8_t news);
   // Returns the news.
   uint8_t run_tasks(Time& now);

@@ -80,6 +80,7 @@ bool Evaluation::stream(Time& now) {
     for (int chunks = 0; chunks < kChunksPerTurn && global_heap_.is_streaming(); ++chunks) {
       if (global_heap_.stream()) next_graph_step_ = {};
     }
+    if (machine_.heap().wants_pages()) context_.rota.summon_all();
   } catch (const heap::OutOfMemory& error) {
     end({Ending::Kind::kClusterError, error.what()});
   }

@@ -6,11 +6,19 @@
 namespace lazuli::node {
 
 Time Evaluation::next_work(Time now) {
-  if (machine_.heap().wants_help()) return now;
+  if (machine_.heap().wants_help() || should_stock_page()) return now;
   return may_run_ ? scheduler_.next_work(now) : kNever;
 }
 
+// The loop is the one that needs the pages.
+bool Evaluation::should_stock_page() { return machine_.heap().wants_pages() && heap::this_evaluator() != 0; }
+
 void Evaluation::run(Time& now) {
+  if (should_stock_page() && scheduler_.next_work(now) > now) {
+    machine_.heap().stock_page();
+    now = context_.clock.read(now);
+    return;
+  }
   timeline_.end_wait(now);
   const Time arrival = now;
   const Duration paused_at_arrival = pauses_.total();

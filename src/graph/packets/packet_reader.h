@@ -21,7 +21,7 @@ inline bool is_immediate(uint8_t op) {
   return op <= op::kNullary || (op >= op::kFirstNullary && op < op::kFirstShape);
 }
 
-inline Value read_immediate(ByteReader& in, uint8_t op) {
+[[gnu::always_inline]] inline Value read_immediate(ByteReader& in, uint8_t op) {
   if (op >= op::kFirstSmallWord) return Value::small_word(op - op::kFirstSmallWord);
   if (op >= op::kFirstNullary) return Value::nullary(op - op::kFirstNullary);
   const int64_t payload = in.signed_varint();
@@ -67,10 +67,11 @@ class PacketReader {
     return shapes_[code / 2];
   }
   // Both give an object whose pointers are immediates, to be set by Heap::write.
-  Value read_shaped(ByteReader& in, uint64_t code) {
+  [[gnu::always_inline]] Value read_shaped(ByteReader& in, uint64_t code) {
     const Header header = shape(code);
     const Value object = heap_.allocate_small(header, is_lasting_);
     uint64_t* const raws = object.object() + 1 + header.pointers();
+#pragma clang loop vectorize(disable) unroll(disable)
     for (size_t i = 0; i < header.raws(); ++i) raws[i] = code % 2 == 1 ? in.signed_varint() : in.word();
     return object;
   }

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <span>
@@ -26,13 +27,22 @@ struct Pen {
   char8_t* at = nullptr;
 
   void byte(uint8_t value) { *at++ = value; }
-  void varint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7) byte(value | 0x80);
-    byte(value);
+  // Up to eight bytes take no branch on their number, which would be mispredicted.
+  [[gnu::always_inline]] void varint(uint64_t value) {
+    for (; value >> 56 != 0; value >>= 7) byte(value | 0x80);
+    const int more = (std::bit_width(value | 1) - 1) * 37 >> 8;  // A seventh.
+    value = (value & 0x000000000fffffff) | (value << 4 & 0x0fffffff00000000);
+    value = (value & 0x00003fff00003fff) | (value << 2 & 0x3fff00003fff0000);
+    value = (value & 0x007f007f007f007f) | (value << 1 & 0x7f007f007f007f00);
+    value |= 0x8080808080808080 & ((uint64_t{1} << 8 * more) - 1);
+    std::memcpy(at, &value, sizeof value);
+    at += more + 1;
   }
-  void signed_varint(int64_t value) { varint(static_cast<uint64_t>(value) << 1 ^ (value >> 63)); }
+  [[gnu::always_inline]] void signed_varint(int64_t value) {
+    varint(static_cast<uint64_t>(value) << 1 ^ (value >> 63));
+  }
 
-  void immediate(Value value) {
+  [[gnu::always_inline]] void immediate(Value value) {
     const bool is_word = (value.bits & 0xff) == Value::kSmallWordByte;
     const uint8_t first = is_word ? op::kFirstSmallWord : op::kFirstNullary;
     const uint8_t end = is_word ? op::kFirstShape : op::kFirstSmallWord;

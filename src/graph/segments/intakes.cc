@@ -14,6 +14,7 @@ constexpr size_t kWaitsPerRoot = 4;
 // One look-up in a deep tree takes fewer.
 constexpr size_t kWaitsPerStructure = 4;
 constexpr size_t kListedRanges = 128;
+constexpr size_t kMostStockBytes = size_t{24} << 20;
 
 }  // namespace
 
@@ -193,10 +194,15 @@ bool Intakes::unpack_chunk() {
       std::ranges::find_if(intakes_, [](const auto& entry) { return entry.second.has_chunks(); });
   if (found == intakes_.end()) return false;
   Intake& intake = found->second;
+  const size_t most_stock_bytes = std::min(kMostStockBytes, tables_.heap.limit_bytes() / 16);
   try {
     const std::string_view chunk = expand(intake.segment->chunks[intake.unpacked++], buffer_);
     intake.segment->plain_bytes += chunk.size();
     intake.reader->read_chunk(chunk);
+    // The chunks that are here, and as many again unless it is known to end.
+    const size_t chunks = (intake.has_end ? 1 : 2) * intake.segment->chunks.size() - intake.unpacked;
+    tables_.heap.expect_old(
+        std::min(intake.reader->heap_bytes() / intake.unpacked * chunks, most_stock_bytes));
   } catch (const Error& error) {
     refuse(intake, error);
     return true;

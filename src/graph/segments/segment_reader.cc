@@ -96,6 +96,7 @@ void SegmentReader::pop_finished() {
   frames_.set_end(top + 1);
   range_.objects.set_end(last);
   heap.note_lasting(words * sizeof(Value));
+  heap_bytes_ += words * sizeof(Value);
   input = in;
   return !is_stuck;
 }

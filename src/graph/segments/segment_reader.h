@@ -20,6 +20,7 @@ class SegmentReader {
 
   // It needs only Access, and passes safe points.
   void read_chunk(std::string_view chunk);
+  [[nodiscard]] size_t heap_bytes() const { return heap_bytes_; }  // Roughly, so far.
   // Makes the exits, and resolves every placeholder for which the segment has a value. Some that nothing
   // waits for become tripwires, which share the sample's bytes.
   // Returns the new placeholders.
@@ -86,6 +87,7 @@ class SegmentReader {
   Positions positions_{tables_.routes};
   Mentions mentions_{tables_, positions_};
   Scratch<Frame> frames_;
+  size_t heap_bytes_ = 0;
   size_t unread_bytes_ = 0;  // Of the last object.
   std::vector<Name> names_;
   std::vector<Exit> exits_;
