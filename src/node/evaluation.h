@@ -175,6 +175,7 @@ class Evaluation : public Rota::Work,
   bool looks_for_spare_ = false;
   bool has_spare_ = false;
   bool has_waiters_ = false;
+  bool is_streaming_ = false;  // Other nodes wait for that, so the loop runs none of the tasks meanwhile.
   // Where the last task to block did so, while evaluators have nothing to do but wait for data.
   std::optional<uint32_t> stalled_at_;
   Duration waited_{};

@@ -67,7 +67,8 @@ Time Evaluation::serve(Time& now) {
   }
   pauses_.end(now);
   if (ending_) return kNever;
-  return global_heap_.is_streaming() && stream(now) ? now : due();
+  is_streaming_ = global_heap_.is_streaming() && stream(now);
+  return is_streaming_ ? now : due();
 }
 
 // The other evaluators run meanwhile. Returns whether there is more.

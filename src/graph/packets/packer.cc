@@ -193,9 +193,12 @@ void Packer::put_evaluated(Value value, Place place) {
   Directory& directory = tables_.directory;
   const Header header = value.header();
   if (Listing::has(value)) return writer_.put_back(Listing::Stretch(listing_, 0).repeat(value));
-  if (!place.is_root && mentions_sealed_ && put_sealed(value)) return;
   Entry entry = directory.find(value);
   const bool is_new = entry == kNoEntry;
+  // A spark's variable is usually known by its entry, which spares the index of the segments' objects.
+  const bool is_familiar =
+      place.is_variable && !is_new && !plan_.resends && directory.is_reader(entry, plan_.reader);
+  if (!place.is_root && !is_familiar && mentions_sealed_ && put_sealed(value)) return;
   if (is_new) entry = directory.add_unnamed(value);
   const bool goes_along = !place.is_root && must_go_along(value, place.parent, tables_.options.packet_bytes);
   if (directory.visit(entry) && !(goes_along && has_left_bytes_))

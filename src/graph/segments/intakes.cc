@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 
 #include "graph/packets/compression.h"
 
@@ -119,6 +120,11 @@ Intakes::Intake* Intakes::find(uint64_t id, PeerId sender) {
 void Intakes::begin(Intake& intake, Address name) {
   intake.segment = &segments_.add(tables_.ranges.make(name), intake.key.family == Frontier::kInputs);
   intake.segment->source = intake.key.source;
+  // That is a guess, and a wrong one only costs a reader that is offered this another ask.
+  if (const Request& request = requests_.at(intake.key); request.whole) {
+    std::ranges::copy_if(request.whole->tops, std::back_inserter(intake.segment->tops),
+                         [&](Address top) { return top.origin == name.origin; });
+  }
   intake.reader = std::make_unique<SegmentReader>(tables_, *intake.segment, intake.sender);
 }
 

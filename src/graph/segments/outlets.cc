@@ -27,9 +27,7 @@ Ranges::Found Outlets::sealed_at(Address address, PeerId peer) {
   const Entry entry = tables_.directory.find(address);
   if (entry == kNoEntry) return tables_.ranges.find(address);
   const Value value = tables_.directory.value(entry);
-  const bool may_be_sealed =
-      value.is_evaluated() && !is_leaf(value) && (!can_mark(value) || has_mark(value.header(), Mark::Sealed));
-  return may_be_sealed ? tables_.ranges.find(value, peer) : Ranges::Found{};
+  return may_be_sealed(value) ? tables_.ranges.find(value, peer) : Ranges::Found{};
 }
 
 void Outlets::on_ask(ByteReader& in, PeerId from) {
@@ -45,6 +43,22 @@ void Outlets::on_ask(ByteReader& in, PeerId from) {
   }
   make_offers(request);
   if (!is_settled(request)) requests_.push_back(std::move(request));
+}
+
+// The readers of a whole structure name the same tops, which spares the index of its objects. Another node
+// may be sending it here.
+void Outlets::offer_wholes(Request& request) {
+  for (Segment& segment : segments_) {
+    const auto has = [&](Address root) { return std::ranges::count(segment.tops, root) > 0; };
+    if (segment.state == Segment::State::Broken || segment.tops.empty() || segment.source == request.peer ||
+        segment.range->is_at(request.peer) || request.offers + 1 == kIdsPerRequest ||
+        !std::ranges::all_of(segment.tops,
+                             [&](Address top) { return std::ranges::count(request.roots, top) > 0; }) ||
+        !segment.suits(request.peer, [](const Range&) { return false; }))
+      continue;
+    offer(request, segment);
+    std::erase_if(request.roots, has);
+  }
 }
 
 // What is one spark's own must not go to every reader.
@@ -69,6 +83,8 @@ void Outlets::make_offers(Request& request) {
       return segment != nullptr && objects * kUsedShare >= segment->range->objects.size();
     }
   };
+  if (request.want == Want::Whole) offer_wholes(request);
+  if (request.allowance_bytes == 0 && request.offers > 0) return;
   absl::node_hash_map<const Range*, Match> matches;
   std::vector<Match*> match_of_root;
   std::vector<Match*> order;
@@ -110,6 +126,8 @@ PeerId Outlets::sender_for(const Segment& segment, PeerId reader) const {
   const size_t place = segment.takers.size();
   const size_t bytes =
       &segment == written_ ? std::max(2 * segment.bytes, written_allowance_bytes_) : segment.bytes;
+  // A node that passes one on has its own place in a tree.
+  if (segment.source != kSelf) return place < kFanOut ? kSelf : segment.takers[place / kFanOut - 1];
   const size_t hop_bytes = wait_bytes(tables_, reader) + 1;
   if ((place + 1) * bytes <= hop_bytes / kDirectShare) return kSelf;
   const size_t chain = std::min(bytes / hop_bytes, kMaxChain);
@@ -122,7 +140,7 @@ PeerId Outlets::sender_for(const Segment& segment, PeerId reader) const {
 void Outlets::offer(Request& request, Segment& segment) {
   const uint64_t id = request.id - ++request.offers;
   // A reader's credit is not known to cover what is still being sealed.
-  if (&segment == written_) request.allowance_bytes = 0;
+  if (segment.state == Segment::State::Growing) request.allowance_bytes = 0;
   if (request.want != Want::Whole)
     request.allowance_bytes -= std::min(request.allowance_bytes, segment.cost());
   std::vector<PeerId>& takers = segment.takers;
@@ -234,15 +252,15 @@ void Outlets::begin(Request request) {
   constexpr Duration kPopularTime = 1s;
   if (request.is_common && tables_.host.now() < popular_at_ + kPopularTime)
     request.allowance_bytes *= kPooled;
-  is_whole_ = request.want == Want::Whole;
-  if (is_whole_ && tables_.options.packet_bytes == 0)
+  if (request.want == Want::Whole && tables_.options.packet_bytes == 0)
     request.allowance_bytes +=
         static_cast<size_t>(seconds(tables_.host.now() - paid_until_) * kBytesPerSecond);
   written_ = &segments_.add(tables_.ranges.open(), request.is_common);
-  compresses_ = is_worth_compressing(tables_.host.estimate(tables_.links.peer(request.peer)));
+  is_link_slow_ = is_worth_compressing(tables_.host.estimate(tables_.links.peer(request.peer)));
   next_look_chunks_ = 0;
   written_allowance_bytes_ = request.allowance_bytes;
   written_->takers.push_back(request.peer);
+  if (request.want == Want::Whole) written_->tops = request.roots;
   subscribe(*written_, request.peer, request.id);
   // What lies below a small object is smaller.
   const auto is_left_out = [this, declined = std::move(request.declined),
@@ -263,16 +281,22 @@ void Outlets::begin(Request request) {
 
 bool Outlets::write_chunk() {
   if (!can_write()) return false;
-  if (const std::string chunk = writer_->write_chunk(); !chunk.empty()) {
-    written_->plain_bytes += chunk.size();
-    written_->add_chunk(compress(chunk, compresses_));
-  }
+  if (const std::string chunk = writer_->write_chunk(); !chunk.empty()) add_chunk(chunk);
   if (writer_->is_done()) {
     end(written_->chunks.empty() ? Segment::State::Broken : Segment::State::Complete);
     return true;
   }
   send(*written_);
   return writer_->must_evaluate() || (!requests_.empty() && written_->chunks.size() >= next_look_chunks_);
+}
+
+// Compressing takes time from sealing, so it pays only while the link is behind.
+void Outlets::add_chunk(std::string_view chunk) {
+  constexpr Duration kSlowLinkTimePerByte = 12ns;
+  const Time now = tables_.host.now();
+  written_->plain_bytes += chunk.size();
+  written_->add_chunk(compress(chunk, is_link_slow_ && link_busy_until_ > now));
+  link_busy_until_ = std::max(link_busy_until_, now) + written_->chunks.back().size() * kSlowLinkTimePerByte;
 }
 
 void Outlets::end(Segment::State state) {
@@ -282,7 +306,7 @@ void Outlets::end(Segment::State state) {
   if (segment.range->objects.size() == 0) segment.range->objects.push() = {};
   tables_.ranges.close();
   segment.state = state;
-  if (is_whole_)
+  if (!segment.tops.empty())
     paid_until_ =
         std::min(tables_.host.now(),
                  paid_until_ + Duration(static_cast<int64_t>(segment.cost() * 1e9 / kBytesPerSecond)));

@@ -51,6 +51,7 @@ class Outlets {
 
   Ranges::Found sealed_at(Address address, PeerId peer);
   void keep_shared_roots(Request& request) const;
+  void offer_wholes(Request& request);
   void make_offers(Request& request);
   [[nodiscard]] PeerId sender_for(const Segment& segment, PeerId reader) const;
   void offer(Request& request, Segment& segment);
@@ -58,6 +59,7 @@ class Outlets {
   void subscribe(Segment& segment, PeerId peer, uint64_t request);
   void send_end(PeerId to, uint64_t request, size_t chunks, size_t evaluation_cost = 0);
   void begin(Request request);
+  void add_chunk(std::string_view chunk);
   void end(Segment::State state);
   void drop_ranges(bool drops_all);
 
@@ -69,8 +71,8 @@ class Outlets {
   size_t written_allowance_bytes_ = 0;
   Time paid_until_ = tables_.host.now();  // See Note [Whole structures].
   Time popular_at_{};                     // When a popular segment was last offered.
-  bool is_whole_ = false;
-  bool compresses_ = false;
+  bool is_link_slow_ = false;
+  Time link_busy_until_{};  // With the chunks so far, at a guess.
   size_t next_look_chunks_ = 0;
   uint64_t collections_ = 0;
 };

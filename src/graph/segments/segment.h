@@ -97,6 +97,7 @@ class Segment {
   void add_exit(Entry entry);
   // For a thunk that this node holds already. The copy is kept, since only it may lead to its variables.
   void add_copy(Address address, Value copy);
+  void note_copies() { has_copies_ = true; }
   void add_base(Range& base);
   // Both are in bytes.
   [[nodiscard]] size_t exit_cost() const { return exits_.size() * exit_bytes(tables_.options); }
@@ -122,6 +123,7 @@ class Segment {
   size_t plain_bytes = 0;      // Of the chunks that have been written or read here, before compression.
   size_t evaluation_cost = 0;  // In bytes that take as long.
   std::vector<heap::Handle> roots;
+  std::vector<Address> tops;            // If it is of a whole structure.
   std::vector<Subscriber> subscribers;  // Until they are done.
   std::vector<PeerId> takers;           // All who have asked here, in order.
   Time used_at;

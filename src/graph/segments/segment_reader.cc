@@ -60,14 +60,14 @@ void SegmentReader::pop_finished() {
   size_t words = 0;
   while (!in.done() && last < end) {
     const uint8_t op = in.rest().front();
-    is_stuck = op < op::kFirstNullary && op != op::kBack && !is_immediate(op);
+    is_stuck = op >= op::kFirstShape ? reader_.shape(op - op::kFirstShape).kind() > Kind::Function
+                                     : op < op::kFirstNullary && op != op::kBack && !is_immediate(op);
     if (is_stuck) break;
     in.byte();
     const uint32_t field = top->next++;
     if (op >= op::kFirstShape) {
       const Header header = reader_.shape(op - op::kFirstShape);
       const Value object = reader_.read_shaped(in, op - op::kFirstShape);
-      if (!object.is_evaluated()) malformed("a thunk without an address");
       heap.write(parent.pointer(field), object);
       words += 1 + header.pointers() + header.raws();
       if (has_identity(header)) {
@@ -124,7 +124,7 @@ void SegmentReader::read_next(ByteReader& in) {
                                          : read_value(in, op, parent.next);
   tables_.heap.write(range_.objects[parent.number].pointer(parent.next), value);
   if (!address) return;
-  if (range_.objects.size() == number) malformed("a second address");
+  if (range_.objects.size() == number || !value.is_evaluated()) malformed("a second address");
   const bool has_route =
       frames_.size() > depth && tables_.placeholder_at(tables_.directory.find(address)) != nullptr;
   names_.push_back({address, number, has_route ? position_of_top() : kNone});
@@ -144,7 +144,13 @@ Value SegmentReader::read_value(ByteReader& in, uint8_t op, uint32_t field) {
   } else {
     object = reader_.read_contents(in, op);
   }
-  if (!object.is_evaluated()) malformed("a thunk without an address");
+  if (!object.is_evaluated()) {
+    if (frames_.size() == 0) malformed("a root that is not evaluated");
+    unnamed_copies_.push_back(range_.objects.size());
+    add_thunk(object, field);
+    tables_.thunks.vouch(tables_.code.of(object.header()).number);
+    return object;
+  }
   if (!has_identity(object.header())) {
     if (op == op::kBytes) std::ranges::copy(in.raw(object.bytes().size()), object.data());
     return object;
@@ -164,14 +170,18 @@ Value SegmentReader::add_object(Value object, uint32_t field) {
 }
 
 // A path cannot lead through a thunk.
+void SegmentReader::add_thunk(Value thunk, uint32_t field) {
+  if (thunk.kind() != Kind::Thunk) malformed("a copy that is no thunk");
+  add_object(thunk, field);
+  if (thunk.header().pointers() > 0)
+    positions_.set_route(frames_.end()[-1].position = positions_.add(Positions::kRoot, 0), {});
+}
+
 Value SegmentReader::read_copy(ByteReader& in, const Frame& parent) {
   const Address address = reader_.take_address();
   const Value thunk = reader_.read_contents(in, reader_.read_op(in));
-  if (thunk.kind() != Kind::Thunk) malformed("a copy that is no thunk");
   copies_.push_back({address, static_cast<uint32_t>(range_.objects.size()), parent.number, parent.next});
-  add_object(thunk, parent.next);
-  if (thunk.header().pointers() > 0)
-    positions_.set_route(frames_.end()[-1].position = positions_.add(Positions::kRoot, 0), {});
+  add_thunk(thunk, parent.next);
   return thunk;
 }
 
@@ -187,6 +197,22 @@ void SegmentReader::take_copies() {
     segment_.add_copy(copy.address, {});
   }
   for (const Copy& copy : copies_) range_.objects[copy.number] = {};
+}
+
+// See Note [Unnamed copies]. They are no part of the range, since they are not the objects that were sealed.
+void SegmentReader::take_unnamed_copies() {
+  if (unnamed_copies_.empty()) return;
+  segment_.note_copies();
+  const PeerId home = range_.first.origin;
+  for (const Name& name : names_) {
+    const Entry entry = name.is_root ? tables_.directory.find(name.address) : kNoEntry;
+    if (entry == kNoEntry || tables_.links.is_suspected(home)) continue;
+    tables_.links.write_address(tables_.links.add(home, Item::Hold), name.address, home);
+    tables_.thunks.keep_grown(
+        {.value = tables_.directory.value(entry), .address = name.address, .holder = home, .is_open = false},
+        true);
+  }
+  for (const uint32_t number : unnamed_copies_) range_.objects[number] = {};
 }
 
 // Gives an immediate for an exit.
@@ -245,6 +271,7 @@ std::vector<Id> SegmentReader::finish(Tripwire::Sample sample, size_t most_bytes
   match_names();
   match_range();
   resolve(sample, most_bytes_each);
+  take_unnamed_copies();
   // This may be the end of range_.
   segment_.range = tables_.ranges.publish(segment_.range);
   return made;

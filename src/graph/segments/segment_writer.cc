@@ -20,6 +20,9 @@ constexpr size_t kAheadPointers = 1024;
 // Evaluating ahead spends the allowance too.
 constexpr Duration kTimePerByte = 20ns;
 
+// A thunk of this time costs every reader less than an address would.
+constexpr Duration kUnnamedTime = 4 * CodeTable::kTrivial;
+
 constexpr uint64_t kNotableMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Named);
 
 }  // namespace
@@ -181,8 +184,7 @@ void SegmentWriter::put_root() {
   const Value value = look(tables_.machine, tables_.directory.value(entry));
   if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader) || is_list_of_large_things(value))
     return;
-  const bool is_sealed = !is_leaf(value) && (!can_mark(value) || has_mark(value.header(), Mark::Sealed));
-  const Ranges::Found found = is_sealed ? tables_.ranges.find_open(value) : Ranges::Found{};
+  const Ranges::Found found = may_be_sealed(value) ? tables_.ranges.find_open(value) : Ranges::Found{};
   writer_.put_address(address);
   writer_.put_reference(op::kNamed);
   if (is_leaf(value)) return writer_.put_leaf(value);
@@ -250,8 +252,10 @@ void SegmentWriter::put_next() {
       look(tables_.machine, follow_selectors(range_.objects[frame.number].pointer(frame.next)));
   const Value parent = range_.objects[frame.number];
   const bool is_thunk = !value.is_evaluated() && value.header().is_thunk();
-  if (is_thunk && should_evaluate()) return begin_evaluating();
+  const bool is_trivial = is_thunk && is_trivial_thunk(value);
+  if (is_thunk && !is_trivial && should_evaluate()) return begin_evaluating();
   if (++frame.next == frame.end) frames_.set_end(&frame);
+  if (is_trivial && put_unnamed_copy(value)) return;
   if (is_thunk && !is_cut_ && put_copy(value)) return;
   if (is_leaf(value)) return writer_.put_leaf(value);
   if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader)) return put_exit(value);
@@ -279,9 +283,8 @@ void SegmentWriter::put_next() {
 
 // Returns false unless the object is in this segment, or in one that the reader has or can get.
 bool SegmentWriter::put_mention(Value object) {
-  const bool has_marks = can_mark(object);
-  if (has_marks && !has_mark(object.header(), Mark::Sealed)) return false;
-  const Ranges::Found earlier = has_marks ? tables_.ranges.find_last(object) : Ranges::Found{};
+  if (!may_be_sealed(object)) return false;
+  const Ranges::Found earlier = can_mark(object) ? tables_.ranges.find_last(object) : Ranges::Found{};
   if (const Ranges::Found known =
           !mentions_sealed_ ? Ranges::Found{} : tables_.ranges.find_at(earlier, plan_.reader)) {
     segment_.add_base(*known.range);
@@ -324,6 +327,37 @@ void SegmentWriter::put_piece(size_t bytes) {
   const std::string_view piece = all.substr(all.size() - unwritten_bytes_, bytes);
   writer_.put_raw(piece);
   unwritten_bytes_ -= piece.size();
+}
+
+// See Note [Unnamed copies]. Only an old thunk can be told from the others after a minor collection.
+bool SegmentWriter::is_trivial_thunk(Value thunk) {
+  const Header header = thunk.header();
+  if (plan_.want != Want::Whole || is_cut_ || tables_.heap.is_young(thunk) ||
+      !tables_.thunks.suits(thunk, header, plan_.reader))
+    return false;
+  const Costs::Verdict& verdict = tables_.costs.verdict(tables_.code.of(header).number);
+  return verdict.elapsed < kUnnamedTime && verdict.growth == Costs::Growth::None &&
+         tables_.directory.find(thunk) == kNoEntry;
+}
+
+bool SegmentWriter::put_unnamed_copy(Value thunk) {
+  heap::Heap& heap = tables_.heap;
+  if (std::exchange(major_collections_, heap.statistics().major_collections) != major_collections_)
+    unnamed_.clear();
+  if (const uint32_t seen = unnamed_.find(thunk); seen != 0) {
+    writer_.put_back(range_.objects.size() - seen);
+    return true;
+  }
+  const std::optional<Value> copy = tables_.thunks.snapshot(thunk);
+  if (!copy) return false;
+  // The walk is still below those that were met further up.
+  while (!open_copies_.empty() && open_copies_.back().first >= frames_.size()) open_copies_.pop_back();
+  open_copies_.emplace_back(frames_.size(), heap::Handle(heap, *copy));
+  unnamed_.set(thunk, range_.objects.size() + 1);
+  segment_.note_copies();
+  ++tables_.counters.thunks_copied;
+  put_object(*copy);
+  return true;
 }
 
 // See Note [Copies of thunks]. A second pointer to it is an exit, which finds the copy.

@@ -10,6 +10,11 @@
 //
 // A cheap thunk is evaluated, or goes as a copy, just as for a packet. That is tried once for each branch,
 // since a stream would take all the room.
+//
+// Note [Unnamed copies]
+// The values of a lazy map are mostly trivial thunks. To evaluate them all would stop the source's threads,
+// and to give each an address would cost more than it does. So in a whole structure they go like data, and
+// each reader evaluates those that it needs. One that overruns is asked for by its path from the root.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -72,6 +77,8 @@ class SegmentWriter {
   void put_piece(size_t bytes);
   bool should_evaluate();
   void begin_evaluating();
+  bool is_trivial_thunk(Value thunk);
+  bool put_unnamed_copy(Value thunk);
   bool put_copy(Value thunk);
   void put_exit(Value value);
   void put_reference(Entry entry, uint8_t op, bool is_lazy);
@@ -101,6 +108,9 @@ class SegmentWriter {
   size_t skips_ = 0;       // So many more thunks are left alone,
   size_t next_skips_ = 1;  // and then so many if evaluating ahead fails again.
   absl::flat_hash_set<Entry> copied_;
+  ObjectIndex unnamed_;  // For each thunk that has such a copy, the copy's number plus 1.
+  uint64_t major_collections_ = 0;
+  std::vector<std::pair<size_t, heap::Handle>> open_copies_;  // With the number of frames below each.
 };
 
 }  // namespace lazuli::graph

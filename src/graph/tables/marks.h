@@ -28,6 +28,12 @@ inline bool can_mark(Value object) { return object.header().has_marks() && objec
 // byte of the marks. One thread makes all changes.
 inline bool has_mark(Header header, Mark mark) { return (header.bits & static_cast<uint64_t>(mark)) != 0; }
 
+// Whether it is worth looking for in Ranges. It takes any value.
+inline bool may_be_sealed(Value value) {
+  return value.is_evaluated() && !value.is_immediate() &&
+         (!can_mark(value) || has_mark(value.header(), Mark::Sealed));
+}
+
 inline void change_marks(Value object, uint64_t set, uint64_t cleared) {
   constexpr int kMarksByte = 6;
   const std::atomic_ref marks(reinterpret_cast<char8_t*>(object.object())[kMarksByte]);
