@@ -57,7 +57,8 @@ struct GlobalHeap::Parts {
   Packer packer{tables};
   Unpacker unpacker{tables};
   Segments segments{tables};
-  Outlets outlets{tables, segments};
+  Outlets outlets{tables, segments,
+                  [this](PeerId asker, auto tops) { return intakes.order_for(asker, tops); }};
   Intakes intakes{tables, segments, outlets};
   Fetcher fetcher{tables, unpacker, intakes};
   Demands demands{tables, packer, fetcher};

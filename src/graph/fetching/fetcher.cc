@@ -72,7 +72,7 @@ void Fetcher::enter(Value remote, bool demanded) {
 
 void Fetcher::fetch_ahead(Placeholder* record, bool grows) {
   if (record == nullptr || record->asked != kNoPeer || record->failures > 0 ||
-      tables_.links.is_suspected(record->source) || intakes_.is_buying_whole(*record)) {
+      tables_.links.is_suspected(record->source) || intakes_.awaits_whole(*record)) {
     return;
   }
   if (grows) note_miss(tables_.placeholders, *record);
@@ -315,12 +315,11 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
 }
 
 std::shared_ptr<Structure> Fetcher::structure_below(const Placeholder& asked, PeerId sender, Value value) {
-  if (asked.frontier && asked.frontier->structure &&
-      (asked.is_relayed() ? !asked.frontier->structure->is_bought : asked.frontier->structure->is_at(sender)))
-    return asked.frontier->structure;
+  const std::shared_ptr<Structure> above = asked.frontier ? asked.frontier->structure : nullptr;
+  if (above && above->is_at(asked.is_relayed() ? above->sender : sender)) return above;
   const Entry entry = tables_.directory.find(value);
   if (entry == kNoEntry) return nullptr;
-  const PeerId source = asked.is_relayed() ? asked.redirected_by : sender;
+  const PeerId source = asked.is_relayed() && asked.redirected_by != kNoPeer ? asked.redirected_by : sender;
   return std::make_shared<Structure>(source, std::vector{tables_.directory.address(entry)});
 }
 

@@ -11,12 +11,12 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
   const auto is_left_out = [&](Value object) {
     if (is_leaf(object)) return false;
     const Entry entry = directory_.find(object);
-    if (entry != kNoEntry && directory_.is_reader(entry, reader)) return true;
-    if (directory_.find_sealed(object, reader)) return true;
-    if (entry == kNoEntry) return false;
     const bool is_for_loan = !roots.front().is_evaluated();
-    return (is_for_loan && directory_.is_widespread(entry)) || directory_.address(entry).origin == reader ||
-           ((scope == Scope::Private || !object.is_evaluated()) && directory_.has(entry, Flag::Shared));
+    return (entry != kNoEntry &&
+            (directory_.is_reader(entry, reader) || (is_for_loan && directory_.is_widespread(entry)) ||
+             directory_.address(entry).origin == reader ||
+             ((scope == Scope::Private || !object.is_evaluated()) && directory_.has(entry, Flag::Shared)))) ||
+           directory_.find_sealed(object, reader);
   };
   walk_.start(Order::DepthFirst);
   for (const Value root : roots) {

@@ -196,8 +196,9 @@ void Packer::put_evaluated(Value value, Place place) {
   Entry entry = directory.find(value);
   const bool is_new = entry == kNoEntry;
   // A spark's variable is usually known by its entry, which spares the index of the segments' objects.
-  const bool is_familiar =
-      place.is_variable && !is_new && !plan_.resends && directory.is_reader(entry, plan_.reader);
+  const bool is_widespread = !is_new && plan_.roots == Plan::Roots::Sparks && directory.is_widespread(entry);
+  const bool is_familiar = place.is_variable && !is_new && !plan_.resends &&
+                           (is_widespread || directory.is_reader(entry, plan_.reader));
   if (!place.is_root && !is_familiar && mentions_sealed_ && put_sealed(value)) return;
   if (is_new) entry = directory.add_unnamed(value);
   const bool goes_along = !place.is_root && must_go_along(value, place.parent, tables_.options.packet_bytes);
@@ -211,7 +212,6 @@ void Packer::put_evaluated(Value value, Place place) {
   const bool is_private = place.is_private && (place.is_root || !was_sent);
   const uint64_t note = (is_private ? Copier::kPrivate : 0) | (was_sent ? Copier::kSentBefore : 0) |
                         Copier::sealed_note(header);
-  const bool is_widespread = !is_new && plan_.roots == Plan::Roots::Sparks && directory.is_widespread(entry);
   directory.set(entry, Flag::Shared);
   if (place.is_root && header.kind() == Kind::Array && try_lazy_array(value, entry)) return;
   if (place.is_root && header.kind() == Kind::Array && plan_.whole_bytes == 0 &&

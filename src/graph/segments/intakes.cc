@@ -21,31 +21,59 @@ constexpr size_t kMostStockBytes = size_t{24} << 20;
 
 void Intakes::add_frontier(Frontier frontier) {
   if (frontier.lineage == 0) frontier.lineage = ++lineages_;
-  if (const std::shared_ptr<Frontier> added = tables_.placeholders.add_frontier(std::move(frontier)))
-    accounts_.add(added);
+  const std::shared_ptr<Frontier> added = tables_.placeholders.add_frontier(std::move(frontier));
+  if (!added) return;
+  accounts_.add(added);
+  if (tables_.parent == kNoPeer || added->structure.use_count() != 1) return;
+  structures_.push_back(added->structure);
+  if (structures_.size() < prune_at_) return;
+  std::erase_if(structures_, [](const std::weak_ptr<Structure>& structure) { return structure.expired(); });
+  prune_at_ = 2 * structures_.size();
 }
 
 void Intakes::count_wait(const Placeholder& record) {
-  const Accounts::Key key = accounts_.key_of(record);
-  if (key.source == kNoPeer || tables_.options.self == tables_.options.root) return;
+  if (accounts_.key_of(record).source == kNoPeer || tables_.options.self == tables_.options.root) return;
   const std::shared_ptr<Structure>& structure = record.frontier->structure;
-  if (!structure || !structure->is_at(key.source) || ++structure->waits < kWaitsPerStructure) return;
-  const auto [request, is_new] = requests_.try_emplace(key, Request{.lineage = record.frontier->lineage});
-  request->second.next_whole = structure;
+  if (!structure) return;
+  const PeerId seller = record.is_relayed() ? structure->sender : record.source;
+  if (structure->is_at(seller) && ++structure->waits >= kWaitsPerStructure)
+    order(structure, seller, record.frontier->lineage);
+}
+
+void Intakes::order(const std::shared_ptr<Structure>& structure, PeerId seller, uint64_t lineage) {
+  if (seller == kSelf) return;
+  structure->seller = seller;
+  const Accounts::Key key{seller, Frontier::kInputs};
+  const auto [request, is_new] = requests_.try_emplace(key, Request{.lineage = lineage});
+  request->second.next_wholes.push_back(structure);
   if (is_new && !ask(key, request->second)) requests_.erase(request);
 }
 
-bool Intakes::is_buying_whole(const Placeholder& record) const {
-  const auto found = requests_.find(accounts_.key_of(record));
-  return found != requests_.end() && found->second.whole && found->second.whole == record.frontier->structure;
+bool Intakes::awaits_whole(const Placeholder& record) const {
+  if (accounts_.key_of(record).source == kNoPeer || !record.frontier->structure) return false;
+  const auto found = requests_.find({record.frontier->structure->seller, Frontier::kInputs});
+  return found != requests_.end() && found->second.has(record.frontier->structure);
+}
+
+bool Intakes::order_for(PeerId asker, std::span<const Address> tops) {
+  for (const std::weak_ptr<Structure>& known : structures_) {
+    const std::shared_ptr<Structure> structure = known.lock();
+    if (!structure || !structure->has_any(tops) || structure->sender == asker) continue;
+    if (structure->seller == kNoPeer) order(structure, structure->sender, 0);
+    const auto found = requests_.find({structure->seller, Frontier::kInputs});
+    if (found != requests_.end() && found->second.has(structure)) return structure->seller != asker;
+  }
+  return false;
 }
 
 // The fetch that starts a request goes too, since its task may need little.
 bool Intakes::defers(const Placeholder& record, bool is_new, bool is_scan) {
-  const Accounts::Key key = accounts_.key_of(record);
-  if (key.source == kNoPeer || tables_.links.is_suspected(key.source)) return false;
-  if (is_scan && !is_buying_whole(record)) return false;
-  if (is_new && !is_scan) accounts_.earn(key, record.length);
+  const bool is_ordered = awaits_whole(record);
+  const Accounts::Key key = is_ordered ? Accounts::Key{record.frontier->structure->seller, Frontier::kInputs}
+                                       : accounts_.key_of(record);
+  if (key.source == kNoPeer || tables_.links.is_suspected(key.source) || (is_scan && !is_ordered))
+    return false;
+  if (is_new && !is_ordered) accounts_.earn(key, record.length);
   const Id id = Placeholders::id(record);
   if (const auto found = requests_.find(key); found != requests_.end()) {
     if (is_new) found->second.awaited.push_back(id);
@@ -71,8 +99,9 @@ void Intakes::on_use(const Tripwire::Sample& sample) {
 bool Intakes::ask(Accounts::Key key, Request& request) {
   if (tables_.links.is_suspected(key.source)) return false;
   std::erase_if(request.awaited, [&](Id id) { return tables_.placeholders.find(id) == nullptr; });
-  request.whole = std::exchange(request.next_whole, nullptr);
-  if (request.whole && !std::exchange(request.whole->is_bought, true)) {
+  if (!request.next_wholes.empty()) {
+    request.whole = std::move(request.next_wholes.back());
+    request.next_wholes.pop_back();
     send_ask(key, request, request.whole->tops, wait_bytes(tables_, key.source), Want::Whole);
     return true;
   }

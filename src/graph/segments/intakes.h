@@ -18,8 +18,12 @@
 // one fetched value, a reader asks for all that those tops reach. Every reader names the same tops, so one
 // segment serves them all. A wrong guess costs little: sealing an object costs about what the collector has
 // already spent on it, and the source spends no longer on whole structures than the job has run.
+//
+// In a large job a reader asks its lender, who may have only the top. That node orders the structure in its
+// turn, from whoever first told it of the tops, and passes the segment on as it arrives.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -44,7 +48,10 @@ class Intakes {
   bool defers(const Placeholder& record, bool is_new, bool is_scan);
   // Before that, for each new wait. See Note [Whole structures].
   void count_wait(const Placeholder& record);
-  [[nodiscard]] bool is_buying_whole(const Placeholder& record) const;
+  [[nodiscard]] bool awaits_whole(const Placeholder& record) const;
+  // Another node wants the whole of these. Orders what this one lacks of them, and returns whether an answer
+  // is still to come.
+  bool order_for(PeerId asker, std::span<const Address> tops);
   void on_use(const Tripwire::Sample& sample);
   // The placeholders that were deferred, some of which have ended.
   std::vector<Id> take_awaited() { return std::exchange(awaited_, {}); }
@@ -70,7 +77,11 @@ class Intakes {
     size_t intakes = 0;  // That are open.
     bool has_gained = false;
     std::shared_ptr<Structure> whole;  // What the open ask is for.
-    std::shared_ptr<Structure> next_whole;
+    std::vector<std::shared_ptr<Structure>> next_wholes;
+
+    [[nodiscard]] bool has(const std::shared_ptr<Structure>& structure) const {
+      return whole == structure || std::ranges::count(next_wholes, structure) > 0;
+    }
   };
   // Of one segment.
   struct Intake {
@@ -86,6 +97,7 @@ class Intakes {
     [[nodiscard]] bool has_chunks() const { return segment != nullptr && unpacked < segment->chunks.size(); }
   };
 
+  void order(const std::shared_ptr<Structure>& structure, PeerId seller, uint64_t lineage);
   bool ask(Accounts::Key key, Request& request);
   void send_ask(Accounts::Key key, Request& request, std::span<const Address> roots, size_t allowance_bytes,
                 Want want);
@@ -105,6 +117,8 @@ class Intakes {
   Accounts accounts_{tables_};
   std::map<Accounts::Key, Request> requests_;
   std::map<uint64_t, Intake> intakes_;
+  std::vector<std::weak_ptr<Structure>> structures_;  // The oldest first.
+  size_t prune_at_ = 0;
   std::vector<Id> awaited_;
   std::string buffer_;
   uint64_t last_id_ = 0;

@@ -18,6 +18,7 @@ constexpr size_t kMaxChain = 8;
 constexpr size_t kDirectShare = 4;
 // A segment is worth taking for one part in so many of it.
 constexpr size_t kUsedShare = 4;
+constexpr Duration kMostForwardedTime = 500ms;
 // In the terms of Segment::cost(): about what one thread seals, and a slow link carries.
 constexpr double kBytesPerSecond = 360e6;
 
@@ -40,9 +41,19 @@ void Outlets::on_ask(ByteReader& in, PeerId from) {
       if (const RangePointer range = tables_.ranges.range_of(first)) range->readers.insert(from);
     }
     keep_shared_roots(request);
+    request.deadline = tables_.host.now() + kMostForwardedTime;
+  }
+  if (forwards(request, tables_.host.now())) forwarded_.push_back(std::move(request));
+}
+
+bool Outlets::forwards(Request& request, Time now) {
+  if (now < request.deadline) {
+    offer_wholes(request);
+    if (request.offers == 0 && supplier_(request.peer, request.roots)) return true;
   }
   make_offers(request);
   if (!is_settled(request)) requests_.push_back(std::move(request));
+  return false;
 }
 
 // The readers of a whole structure name the same tops, which spares the index of its objects. Another node
@@ -237,6 +248,7 @@ void Outlets::on_forget(ByteReader& in, PeerId from) {
 
 void Outlets::on_peer_lost(PeerId peer) {
   std::erase_if(requests_, [&](const Request& request) { return request.peer == peer; });
+  std::erase_if(forwarded_, [&](const Request& request) { return request.peer == peer; });
   for (Segment& segment : segments_) {
     for (size_t count =
              std::erase_if(segment.subscribers,
@@ -312,13 +324,17 @@ void Outlets::end(Segment::State state) {
                  paid_until_ + Duration(static_cast<int64_t>(segment.cost() * 1e9 / kBytesPerSecond)));
   segment.used_at = tables_.host.now();
   tables_.counters.segments += state == Segment::State::Complete ? 1 : 0;
-  spdlog::trace("segment at {:.6f} from {}: {} bytes, {} objects, {} roots, a cost of {}",
+  spdlog::trace("segment at {:.6f} from {}: {} bytes, {} objects, {} roots, {} tops, a cost of {}",
                 seconds(segment.used_at.time_since_epoch()), tables_.options.self.address.str(),
-                segment.bytes, segment.range->objects.size(), segment.roots.size(), segment.cost());
+                segment.bytes, segment.range->objects.size(), segment.roots.size(), segment.tops.size(),
+                segment.cost());
   send(segment);
 }
 
 Time Outlets::step(Time now) {
+  for (Request& request : std::exchange(forwarded_, {})) {
+    if (forwards(request, now)) forwarded_.push_back(std::move(request));
+  }
   if (writer_ && written_->subscribers.empty()) end(Segment::State::Broken);
   const bool is_interrupted = writer_ && writer_->must_evaluate() && !writer_->evaluate();
   while (!writer_ && !requests_.empty()) {
@@ -333,7 +349,7 @@ Time Outlets::step(Time now) {
     for (Request& request : requests_) make_offers(request);
     std::erase_if(requests_, [&](const Request& request) { return is_settled(request); });
   }
-  const Time next = segments_.step(now);
+  const Time next = std::min(segments_.step(now), forwarded_.empty() ? kNever : forwarded_.front().deadline);
   if (const uint64_t count = tables_.heap.statistics().major_collections;
       std::exchange(collections_, count) != count)
     drop_ranges(false);

@@ -8,7 +8,9 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "graph/segments/segment.h"
@@ -18,7 +20,11 @@ namespace lazuli::graph {
 
 class Outlets {
  public:
-  Outlets(Tables& tables, Segments& segments) : tables_(tables), segments_(segments) {}
+  // See Intakes::order_for.
+  using Supplier = std::function<bool(PeerId asker, std::span<const Address> tops)>;
+
+  Outlets(Tables& tables, Segments& segments, Supplier supplier)
+      : tables_(tables), segments_(segments), supplier_(std::move(supplier)) {}
 
   // Each throws Error on malformed input.
   void on_ask(ByteReader& in, PeerId from);
@@ -46,11 +52,14 @@ class Outlets {
     Want want = Want::Part;
     std::vector<Address> roots;
     size_t offers = 0;
+    Time deadline{};                // While it is forwarded, since two nodes could wait for each other.
     std::vector<Address> declined;  // Segments that hold too little of what it wants.
   };
 
   Ranges::Found sealed_at(Address address, PeerId peer);
   void keep_shared_roots(Request& request) const;
+  // Returns whether it is still to wait for the segment that this node has ordered.
+  bool forwards(Request& request, Time now);
   void offer_wholes(Request& request);
   void make_offers(Request& request);
   [[nodiscard]] PeerId sender_for(const Segment& segment, PeerId reader) const;
@@ -65,7 +74,9 @@ class Outlets {
 
   Tables& tables_;
   Segments& segments_;
-  std::deque<Request> requests_;  // They wait for the writer.
+  Supplier supplier_;
+  std::vector<Request> forwarded_;  // They wait for a segment from another node.
+  std::deque<Request> requests_;    // They wait for the writer.
   std::optional<SegmentWriter> writer_;
   Segment* written_ = nullptr;
   size_t written_allowance_bytes_ = 0;

@@ -294,6 +294,9 @@ void SegmentReader::match_names() {
     const size_t weight = name.is_root ? std::exchange(end_cost, name.first_cost) - name.first_cost : 0;
     const Entry entry = tables_.directory.find(name.address);
     Placeholder* record = tables_.placeholder_at(entry);
+    // Whoever borrows a spark that reads it probably has it too.
+    if (entry != kNoEntry && name.is_root && !segment_.tops.empty())
+      tables_.directory.set(entry, Flag::Shared);
     if (record == nullptr && entry != kNoEntry && name.is_root)
       graft(tables_.directory.value(entry), name.index);
     if (record == nullptr) continue;

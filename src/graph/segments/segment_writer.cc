@@ -329,11 +329,10 @@ void SegmentWriter::put_piece(size_t bytes) {
   unwritten_bytes_ -= piece.size();
 }
 
-// See Note [Unnamed copies]. Only an old thunk can be told from the others after a minor collection.
+// See Note [Unnamed copies].
 bool SegmentWriter::is_trivial_thunk(Value thunk) {
   const Header header = thunk.header();
-  if (plan_.want != Want::Whole || is_cut_ || tables_.heap.is_young(thunk) ||
-      !tables_.thunks.suits(thunk, header, plan_.reader))
+  if (plan_.want != Want::Whole || is_cut_ || !tables_.thunks.suits(thunk, header, plan_.reader))
     return false;
   const Costs::Verdict& verdict = tables_.costs.verdict(tables_.code.of(header).number);
   return verdict.elapsed < kUnnamedTime && verdict.growth == Costs::Growth::None &&
@@ -342,9 +341,12 @@ bool SegmentWriter::is_trivial_thunk(Value thunk) {
 
 bool SegmentWriter::put_unnamed_copy(Value thunk) {
   heap::Heap& heap = tables_.heap;
-  if (std::exchange(major_collections_, heap.statistics().major_collections) != major_collections_)
-    unnamed_.clear();
-  if (const uint32_t seen = unnamed_.find(thunk); seen != 0) {
+  const bool is_young = heap.is_young(thunk);
+  const heap::Statistics& statistics = heap.statistics();
+  const uint64_t moves = statistics.major_collections + (is_young ? statistics.minor_collections : 0);
+  Unnamed& unnamed = is_young ? young_unnamed_ : old_unnamed_;
+  if (std::exchange(unnamed.moves, moves) != moves) unnamed.numbers.clear();
+  if (const uint32_t seen = unnamed.numbers.find(thunk); seen != 0) {
     writer_.put_back(range_.objects.size() - seen);
     return true;
   }
@@ -353,7 +355,7 @@ bool SegmentWriter::put_unnamed_copy(Value thunk) {
   // The walk is still below those that were met further up.
   while (!open_copies_.empty() && open_copies_.back().first >= frames_.size()) open_copies_.pop_back();
   open_copies_.emplace_back(frames_.size(), heap::Handle(heap, *copy));
-  unnamed_.set(thunk, range_.objects.size() + 1);
+  unnamed.numbers.set(thunk, range_.objects.size() + 1);
   segment_.note_copies();
   ++tables_.counters.thunks_copied;
   put_object(*copy);

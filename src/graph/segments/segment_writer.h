@@ -108,8 +108,13 @@ class SegmentWriter {
   size_t skips_ = 0;       // So many more thunks are left alone,
   size_t next_skips_ = 1;  // and then so many if evaluating ahead fails again.
   absl::flat_hash_set<Entry> copied_;
-  ObjectIndex unnamed_;  // For each thunk that has such a copy, the copy's number plus 1.
-  uint64_t major_collections_ = 0;
+  // The thunks that have such copies. One that has moved since may get a second.
+  struct Unnamed {
+    ObjectIndex numbers;  // The copy's, plus 1.
+    uint64_t moves = 0;   // Collections that have moved such thunks.
+  };
+  Unnamed young_unnamed_;
+  Unnamed old_unnamed_;
   std::vector<std::pair<size_t, heap::Handle>> open_copies_;  // With the number of frames below each.
 };
 

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <cstring>
 #include <memory>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -25,10 +26,13 @@ struct Structure {
   PeerId sender = kNoPeer;
   std::vector<Address> tops;
   size_t waits = 0;
-  bool is_bought = false;
+  PeerId seller = kNoPeer;  // Once it has been ordered.
 
   [[nodiscard]] bool is_at(PeerId source) const {
-    return !is_bought && (source == sender || std::ranges::count(tops, source, &Address::origin) > 0);
+    return seller == kNoPeer && (source == sender || std::ranges::count(tops, source, &Address::origin) > 0);
+  }
+  [[nodiscard]] bool has_any(std::span<const Address> addresses) const {
+    return std::ranges::find_first_of(tops, addresses) != tops.end();
   }
 };
 

@@ -158,6 +158,15 @@ cells kind n isHot = sum (parMap rseq reader [1 .. 12])
               in x `pseq` y `pseq` (x, y)
     reader q = work 3000 (sum [fst (at k) | k <- [q, q + 13 .. n - 1]]) `pseq` fromInteger (snd (at (max q n)) `mod` 1009) + fst (at (n - q))
 
+-- | Sparks probe a large map whose values are trivial thunks, some of which share others. One may be costly.
+lazyIndex :: Int -> Bool -> Int
+lazyIndex n isHot = Map.size entries `pseq` sum (parMap rseq reader [1 .. 12])
+  where
+    entries = Map.fromDistinctAscList [(k, let v = value k in [v, v + k]) | k <- [0 .. n]]
+    value k = (if k == n `div` 3 && isHot then costly else work 1) k
+    reader q = work 3000 (sum [last (entries Map.! (k * 7919 `mod` n)) | k <- [q, q + 31 .. n], k * 7919 `mod` n /= n `div` 3])
+                 + head (entries Map.! (n `div` 3 + q `div` 13))
+
 -- | Sparks return cheap thunks over data that stays with them, and main evaluates those long after.
 distant :: Int
 distant = foldr pseq (work 20000 (sum (map length rows)) `pseq` sum (map sum rows)) rows
@@ -208,10 +217,11 @@ main = do
     ["game", depth] -> print (game (read depth))
     ["cells", kind, n] -> print (cells kind (read n) False)
     ["cells", kind, n, "hot"] -> print (cells kind (read n) True)
+    "index" : n : hot -> print (lazyIndex (read n) (hot == ["hot"]))
     ["distant"] -> print distant
     ["late"] -> print late
     ["error"] -> print failing
     ["loop"] -> print (loop (length args + 5))
     ["garbage"] -> print (garbage (length args))
     ["leak"] -> print (leak (length args))
-    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [hot|error|loop]|game N|cells array|map N [hot]|distant|late|error|loop|garbage|leak"
+    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [hot|error|loop]|game N|cells array|map N [hot]|index N [hot]|distant|late|error|loop|garbage|leak"
