@@ -2,6 +2,13 @@
 
 namespace lazuli::graph {
 
+namespace {
+
+// Finding an object among the segments takes as long as packing so many bytes.
+constexpr size_t kSealedBytes = 128;
+
+}  // namespace
+
 bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes) {
   size_t bytes = 0;
   const auto count = [&](Value object) {
@@ -12,11 +19,14 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
     if (is_leaf(object)) return false;
     const Entry entry = directory_.find(object);
     const bool is_for_loan = !roots.front().is_evaluated();
-    return (entry != kNoEntry &&
-            (directory_.is_reader(entry, reader) || (is_for_loan && directory_.is_widespread(entry)) ||
-             directory_.address(entry).origin == reader ||
-             ((scope == Scope::Private || !object.is_evaluated()) && directory_.has(entry, Flag::Shared)))) ||
-           directory_.find_sealed(object, reader);
+    if ((entry != kNoEntry &&
+         (directory_.is_reader(entry, reader) || (is_for_loan && directory_.is_widespread(entry)) ||
+          directory_.address(entry).origin == reader ||
+          ((scope == Scope::Private || !object.is_evaluated()) && directory_.has(entry, Flag::Shared)))))
+      return true;
+    const bool is_sealed = static_cast<bool>(directory_.find_sealed(object, reader));
+    bytes += is_sealed ? kSealedBytes : 0;
+    return is_sealed;
   };
   walk_.start(Order::DepthFirst);
   for (const Value root : roots) {

@@ -25,7 +25,7 @@ std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   variables_.clear();
   unpack(in, sender, {});
   if (!yield_.frontier.members.empty())
-    yield_.frontier.structure = std::make_shared<Structure>(sender, variables_);
+    yield_.frontier.structure = std::make_shared<Structure>(sender, variables_, true);
   yield_.frontier.bytes = 0;
   yield_.frontier.is_input = yield_.frontier.is_common = true;
   return roots_;

@@ -36,8 +36,11 @@ void Intakes::count_wait(const Placeholder& record) {
   const std::shared_ptr<Structure>& structure = record.frontier->structure;
   if (!structure) return;
   const PeerId seller = record.is_relayed() ? structure->sender : record.source;
-  if (structure->is_at(seller) && ++structure->waits >= kWaitsPerStructure)
-    order(structure, seller, record.frontier->lineage);
+  if (!structure->is_at(seller)) return;
+  // Each round of a search may bring a new input.
+  if (++structure->waits < kWaitsPerStructure && !(structure->is_input && has_ordered_input_)) return;
+  has_ordered_input_ = has_ordered_input_ || structure->is_input;
+  order(structure, seller, record.frontier->lineage);
 }
 
 void Intakes::order(const std::shared_ptr<Structure>& structure, PeerId seller, uint64_t lineage) {

@@ -119,6 +119,7 @@ class Intakes {
   std::map<uint64_t, Intake> intakes_;
   std::vector<std::weak_ptr<Structure>> structures_;  // The oldest first.
   size_t prune_at_ = 0;
+  bool has_ordered_input_ = false;
   std::vector<Id> awaited_;
   std::string buffer_;
   uint64_t last_id_ = 0;

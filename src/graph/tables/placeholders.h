@@ -25,6 +25,7 @@ namespace lazuli::graph {
 struct Structure {
   PeerId sender = kNoPeer;
   std::vector<Address> tops;
+  bool is_input = false;  // Of a loan.
   size_t waits = 0;
   PeerId seller = kNoPeer;  // Once it has been ordered.
 
