@@ -28,16 +28,16 @@ Namer::Namer(machine::Machine& machine, const CodeNumbers& code) : machine_(mach
 
 Namer::~Namer() { machine_.heap().remove_roots(this); }
 
-Namer::Result Namer::name(Value thunk, size_t most_words) {
-  frames_.clear();
+Namer::Result Namer::name(Value value, size_t most_words) {
+  frames_.assign(1, {});
   words_.clear();
   open_frames_.clear();
   seen_.clear();
   open_count_ = 0;
 
   Result result;
-  visit(thunk, false, result);
-  while (!frames_.empty()) {
+  visit(value, false, result);
+  while (frames_.size() > 1) {
     if (result.cost() > most_words || open_count_ > kMaxOpen)
       return {Result::Kind::kTooLarge, {}, {}, result.words_read, result.objects_read};
     Frame& frame = frames_.back();
@@ -75,6 +75,7 @@ void Namer::visit(Value value, bool is_in_data, Result& result) {
     if (const auto known = names->find(value.bits); known != names->end()) {
       words_.insert(words_.end(), {kObject, known->second.low, known->second.high});
       frames_.back().words += kWordsPerRecall;
+      result.name = known->second;
       // What was seen in this call may be open too.
       if (names == &seen_ && result.kind == Result::Kind::kOpen) frames_.back().is_open = true;
       return;
@@ -106,7 +107,7 @@ void Namer::finish(Result& result) {
   words_.resize(frame.first_word);
   words_.insert(words_.end(), {kObject, hash.low64, hash.high64});
 
-  if (frames_.empty()) return;
+  if (frames_.size() == 1) return;
   Frame& parent = frames_.back();
   parent.is_open = parent.is_open || frame.is_open;
   parent.reaches = std::min(parent.reaches, frame.reaches);

@@ -51,8 +51,8 @@ class Namer : private heap::Roots {
   Namer& operator=(const Namer&) = delete;
   ~Namer() override;
 
-  // Large data that it has named before costs nothing.
-  Result name(Value thunk, size_t most_words = kMaxWords);
+  // Of a thunk, or of data with fields. Large data that it has named before costs nothing.
+  Result name(Value value, size_t most_words = kMaxWords);
 
  private:
   struct Frame {
@@ -71,7 +71,7 @@ class Namer : private heap::Roots {
 
   machine::Machine& machine_;
   const CodeNumbers& code_;
-  std::vector<Frame> frames_;
+  std::vector<Frame> frames_;  // The first stands for the caller, so that every object has a parent.
   std::vector<uint64_t> words_;
   absl::flat_hash_map<uint64_t, size_t> open_frames_;
   absl::flat_hash_map<uint64_t, Name> seen_;  // In this call.

@@ -55,6 +55,14 @@ TEST_F(ClosureNameTest, AddressesAndSharingDoNotMatter) {
             there_.name(there_.pair(there_.list(100), there_.list(100))));
 }
 
+TEST_F(ClosureNameTest, DataThatWasPartOfAnInputHasTheSameNameAsAResult) {
+  const Value remembered = here_.pair(here_.list(100), here_.list(100));
+  here_.name(remembered);
+  const Namer::Result again = here_.namer.name(remembered);
+  EXPECT_EQ(again.objects_read, 0);
+  EXPECT_EQ(again.name, there_.namer.name(there_.pair(there_.list(100), there_.list(100))).name);
+}
+
 TEST_F(ClosureNameTest, CodeAndEveryFieldDo) {
   const Name name = here_.name(here_.list(100));
   EXPECT_NE(name, here_.name(here_.list(100), 1));
