@@ -337,8 +337,10 @@ void GlobalHeap::shed() {
   parts_->tables.directory.drop_cache();
   parts_->tables.routes.yield_large();
   parts_->tables.directory.spend_thunks();
+  absl::flat_hash_set<uint64_t> spared = parts_->tables.holds.known_in_flight();
+  parts_->collection.remains().spare(spared);
   // A fetch could overtake the portion that it asks for.
-  if (!is_depositing()) parts_->tables.copies.evict(parts_->tables.holds.known_in_flight());
+  if (!is_depositing()) parts_->tables.copies.evict(spared);
   parts_->census.on_eviction();
 }
 

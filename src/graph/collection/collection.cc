@@ -90,6 +90,7 @@ void Collection::trace_cache(heap::Collector& collector) {
   if (!collector.is_major()) return;
   if (tables_.directory.take_cache_hit()) cache_growth_ = {};
   if (cache_growth_.is_runaway(collector.kept_bytes() - before)) tables_.directory.drop_cache();
+  remains_.trace(collector);
 }
 
 // The heap calls this only when the machine has nothing more to trace. For a census, the cache is a root.

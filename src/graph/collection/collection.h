@@ -3,7 +3,7 @@
 //
 // What is kept, from strongest to weakest:
 //   1. what tasks, requests and other nodes' holds reach
-//   2. what the cached inputs of recent loans reach
+//   2. what the cached inputs of recent loans reach, and the remains of copies (see remains.h)
 //   3. what recipes reach. It keeps no hold and no request, so it keeps nothing alive on another node
 // The last two yield if they pin ever more memory. A cycle that spans nodes is found by a census.
 #pragma once
@@ -11,6 +11,7 @@
 #include <cstdint>
 
 #include "graph/collection/census.h"
+#include "graph/collection/remains.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
@@ -27,6 +28,7 @@ class Collection : private heap::Roots {
   void set_nodes_per_core(int64_t count) { nodes_per_core_ = count; }
   // The start of the old space, which the last major collection filled before it came to the recipes.
   [[nodiscard]] size_t needed_bytes() const { return needed_bytes_; }
+  [[nodiscard]] const Remains& remains() const { return remains_; }
   void note_release() { has_releases_ = true; }
   // Other nodes wait for this one to find its garbage, so it collects even if it has room, for a small share
   // of its time. Returns when to call it again.
@@ -44,6 +46,7 @@ class Collection : private heap::Roots {
 
   Tables& tables_;
   Census& census_;
+  Remains remains_{tables_};
   Phase phase_ = Phase::Roots;  // What has been traced.
   size_t held_bytes_ = 0;
   size_t used_bytes_ = 0;  // Without what only the cache and the recipes keep.
