@@ -386,7 +386,8 @@ size_t GlobalHeap::table_bytes() const {
   const Tables& tables = parts_->tables;
   const size_t bytes = tables.directory.bytes() + tables.ranges.bytes() + parts_->segments.bytes() +
                        (tables.placeholders.size() + tables.copies.size()) * sizeof(Placeholder) +
-                       tables.thunks.size() * sizeof(ThunkCopies::Copy);
+                       tables.thunks.size() * sizeof(ThunkCopies::Copy) + tables.updates.bytes() +
+                       tables.arrays.bytes() + tables.holds.bytes() + tables.routes.bytes();
   // Even tables that are nearly empty take their first blocks.
   constexpr size_t kFixedBytes = size_t{1} << 20;
   return bytes - std::min(bytes, kFixedBytes);

@@ -87,6 +87,10 @@ class Routes {
   // Gives up the sightings, and the recipes that pinned much at the last major collection.
   void yield_large();
 
+  [[nodiscard]] size_t bytes() const {
+    return recipes_.size() * sizeof(Recipe) + sightings_.size() * sizeof(Sighting);
+  }
+
   // The steps of a collection. Tracing repeats until it returns false.
   void begin_collection(const heap::Collector& collector);
   bool trace_recipes(heap::Collector& collector);

@@ -55,6 +55,11 @@ class Holds {
     return peer < last_packets_.size() ? last_packets_[peer] : 0;
   }
 
+  // Beyond what the directory has of them.
+  [[nodiscard]] size_t bytes() const {
+    return repeats_.size() * sizeof(decltype(repeats_)::value_type) + doubted_.size() * sizeof(Entry);
+  }
+
   void trace(heap::Collector& collector);
 
  private:

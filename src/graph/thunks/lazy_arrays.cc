@@ -385,6 +385,14 @@ void LazyArrays::pass_on_values() {
   }
 }
 
+size_t LazyArrays::bytes() const {
+  size_t backlog_bytes = 0;
+  // The readers share their batches.
+  for (const auto& [peer, reader] : readers_) backlog_bytes = std::max(backlog_bytes, reader.backlog_bytes);
+  return shared_.size() * sizeof(Shared) +
+         std::min(backlog_bytes, tables_.heap.limit_bytes() / kLimitPerBacklog);
+}
+
 void LazyArrays::on_major_collection() {
   absl::erase_if(shared_, [](const auto& each) {
     return each.second.news.out.size() == 0 &&

@@ -62,6 +62,8 @@ class LazyArrays {
   // The peer is at work, so it gets what has been held back, and what follows for a while.
   void wake(PeerId peer);
   void on_major_collection();
+  // Without two bits for each element.
+  [[nodiscard]] size_t bytes() const;
   [[nodiscard]] bool has_open() const { return !shared_.empty(); }
 
  private:

@@ -43,6 +43,7 @@ class Updates {
   }
   // When old objects move.
   void reset();
+  [[nodiscard]] size_t bytes() const { return cards_.capacity() * sizeof(decltype(cards_)::value_type); }
 
  private:
   static constexpr uint64_t kCardBytes = 512;
