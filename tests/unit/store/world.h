@@ -68,7 +68,9 @@ class World {
     return result(job);
   }
   size_t root_of(const Hash& job) {
+    const Time deadline = network.now() + 1min;
     do {
+      if (network.now() > deadline) throw Error("the job has had no root for a minute");
       network.run_for(20ms);
     } while (status(job).state() == QUEUED);
     return std::stoul(status(job).root());
