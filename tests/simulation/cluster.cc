@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "code/code_place.h"
+
 namespace lazuli::simulation {
 namespace {
 
@@ -54,6 +56,14 @@ std::optional<size_t> Cluster::root() {
     if (node(index) != nullptr && std::ranges::any_of(node(index)->node().jobs(), is_root)) return index;
   }
   return std::nullopt;
+}
+
+std::string Cluster::standstills() {
+  std::string text;
+  for (size_t index = 0; index < size(); ++index) {
+    for (graph::GlobalHeap* heap : heaps(index)) text += heap->standstill(std::nullopt);
+  }
+  return code::name_places(text, program_.executable);
 }
 
 void Cluster::submit(const store::JobLimits& limits) {

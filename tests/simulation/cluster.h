@@ -35,6 +35,9 @@ class Cluster {
   // A live node that runs a root.
   std::optional<size_t> root();
 
+  // What the nodes say that the job waits for.
+  std::string standstills();
+
   // Returns once the job is acknowledged.
   void submit(const store::JobLimits& limits = {});
   // Runs the network until the job has ended and its answer has been read, or the deadline.

@@ -23,10 +23,9 @@ uint64_t head_of(Value value) {
 
 }  // namespace
 
-std::optional<std::string> repeated_entry(std::string_view log, bool has_shed) {
+std::optional<std::string> repeated_entry(std::string_view log) {
   absl::flat_hash_set<std::string> seen;
   for (const std::string& line : std::vector<std::string>(absl::StrSplit(std::string(log), '\n'))) {
-    if (has_shed && line == "once costly") continue;
     if (line.starts_with("once ") && !seen.insert(line).second) return line;
   }
   return std::nullopt;

@@ -13,9 +13,8 @@
 namespace lazuli::simulation {
 
 // A program marks a thunk that must be evaluated once with a line of the log that begins "once ", or
-// "once costly" at the end of one that may have grown from a copy. Shedding cuts the way to such a thunk's
-// home.
-std::optional<std::string> repeated_entry(std::string_view log, bool has_shed);
+// "once costly" at the end of one that may have grown from a copy.
+std::optional<std::string> repeated_entry(std::string_view log);
 
 class Observer {
  public:

@@ -18,6 +18,7 @@ constexpr size_t kEventsPerLeak = 32;
 constexpr size_t kMaxChores = 64;
 constexpr size_t kEventsPerChore = 64;
 constexpr size_t kEventsPerInterrupt = 2;
+constexpr size_t kMaxCollections = 512;
 constexpr size_t kMaxNodes = 12;
 constexpr size_t kMaxEvaluators = 4;
 
@@ -65,6 +66,7 @@ class Scenario {
   std::string_view harm(size_t victim, size_t other);
   void collect_early(size_t victim, uint32_t one_in);
   void shed(size_t victim);
+  void collect(size_t node);
   void leave(size_t victim);
   bool on_event();
   void do_chore(size_t node, size_t other);
@@ -81,10 +83,12 @@ class Scenario {
   Observer observer_{cluster_};
   std::set<size_t> paused_;
   std::set<size_t> draining_;
-  bool has_shed_ = false;
   size_t leaks_left_ = 0;
   size_t chores_left_ = below(2) * below(kMaxChores);
   bool is_interrupted_ = below(2) == 0;  // As a real node is by its timer, also while it evaluates ahead.
+  // A weak task is dropped only by a major collection, which a small heap seldom has.
+  size_t collections_left_ = below(3) == 0 ? kMaxCollections : 0;
+  size_t events_per_collection_ = one_of<size_t>({2, 8, 32});
   Verdict verdict_;
 };
 
@@ -114,6 +118,10 @@ Verdict Scenario::run() {
                   options_.nodes, fmt::join(options_.evaluators, " "), options_.settings.nursery_bytes,
                   options_.settings.packet_bytes, options_.slice.value_or(0s) / 1us);
   if (below(8) == 0) cluster_.node(below(options_.nodes))->spoil_blocks();
+  if (below(3) == 0) {
+    for (size_t node = 0; node < options_.nodes; ++node)
+      cluster_.node(node)->share_loop(one_of<Duration>({0us, 100us, 2ms}));
+  }
   cluster_.submit();
   const Time start = network.now();
   if (faults_ == Faults::kAny) inject_faults();
@@ -127,7 +135,7 @@ Verdict Scenario::run() {
   if (!observer_.disagreement().empty()) {
     verdict_.problem = observer_.disagreement();
   } else if (!has_ended) {
-    verdict_.problem = "the job never ended";
+    verdict_.problem = fmt::format("the job never ended ({})", cluster_.standstills());
   } else if (const Answer& answer = cluster_.answer(); answer != shape_.answer) {
     verdict_.problem = fmt::format("wrong answer: output '{}', error '{}'", answer.output, answer.error);
   } else if (!network.run_until([&] { return jobs_are_gone(); }, network.now() + kPatience)) {
@@ -220,9 +228,16 @@ void Scenario::collect_early(size_t victim, uint32_t one_in) {
 }
 
 void Scenario::shed(size_t victim) {
-  has_shed_ = true;
   for (graph::GlobalHeap* heap : cluster_.heaps(victim)) heap->shed();
   cluster_.network().transport(cluster_.address(victim)).wake();
+}
+
+void Scenario::collect(size_t node) {
+  for (graph::GlobalHeap* heap : cluster_.heaps(node)) {
+    heap->collect();
+    --collections_left_;
+    return cluster_.network().transport(cluster_.address(node)).wake();
+  }
 }
 
 // As an orphan does, or a node that cannot load the code. Few jobs here last until an orphan's patience ends.
@@ -241,6 +256,7 @@ bool Scenario::on_event() {
   }
   if (chores_left_ > 0 && below(kEventsPerChore) == 0)
     do_chore(below(cluster_.size()), below(cluster_.size()));
+  if (collections_left_ > 0 && below(events_per_collection_) == 0) collect(below(cluster_.size()));
   if (is_interrupted_ && below(kEventsPerInterrupt) == 0)
     machine::Machine::interrupt(below(2) * below(kMaxEvaluators));
   return observer_.on_event();
@@ -286,7 +302,7 @@ std::string Scenario::check_counters() const {
   const store::Stats& stats = verdict_.stats;
   if (stats.max_block_sends() > node::BlockExchange::kMaxCopies) return "a block was sent too often";
   if (verdict_.faults > 0) return "";
-  if (const std::optional<std::string> line = repeated_entry(stats.log(), has_shed_))
+  if (const std::optional<std::string> line = repeated_entry(stats.log()))
     return fmt::format("without a fault, '{}' was logged twice", *line);
   if (stats.repairs() + stats.restarts() + stats.duplicate_evaluations() == 0) return "";
   return fmt::format("without a fault: {} repairs, {} restarts, {} duplicate evaluations", stats.repairs(),

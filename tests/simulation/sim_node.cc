@@ -76,7 +76,11 @@ Time SimNode::run_loop(Time now) {
       node_.on_peer_lost(std::get<net::Peer>(inbox_.front()), read(now));
     }
   }
-  return node_.step(read(now));
+  if (longest_absence_ == 0ns) return node_.step(read(now));
+  machine::Machine::interrupt();
+  const Time next = node_.step(read(now));
+  evaluators_[0].busy_until += Duration(random_() % longest_absence_.count());
+  return next;
 }
 
 void SimNode::wake() {

@@ -28,6 +28,8 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   node::Node& node() { return node_; }
   // From now on its slices take so many times as long, as if other programs had its cores.
   void slow_down(int times) { slowdown_ = times; }
+  // From now on each turn of its loop is followed by up to so long of other jobs' work.
+  void share_loop(Duration longest) { longest_absence_ = longest; }
   // Changes a byte in every answer to a request for blocks.
   void spoil_blocks() { spoils_blocks_ = true; }
 
@@ -81,6 +83,7 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   std::deque<Outgoing> outbox_;
   int slowdown_ = 1;
   Duration stolen_{};  // From evaluator 0.
+  Duration longest_absence_{};
   bool spoils_blocks_ = false;
   node::Node node_;
 };

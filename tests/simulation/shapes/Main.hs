@@ -148,9 +148,9 @@ pick n xs = xs !! n
 cells :: String -> Int -> Bool -> Int
 cells kind n isHot = sum (parMap rseq reader [1 .. 12])
   where
-    array' = listArray (0, n) (map cell [0 .. n])
-    map' = Map.fromDistinctAscList [(i, cell i) | i <- [0 .. n]]
-    at i = if kind == "map" then map' Map.! i else array' ! i
+    -- There is one table, since the runtime may evaluate the cells of one that nothing needs.
+    table' = if kind == "map" then Left (Map.fromDistinctAscList [(i, cell i) | i <- [0 .. n]]) else Right (listArray (0, n) (map cell [0 .. n]))
+    at i = either (Map.! i) (! i) table'
     cell :: Int -> (Int, Integer)
     cell 0 = (1, 1)
     cell i = let (a, b) = at (i `div` 2); x = (if i == n && isHot then costly else work 8) (a + fst (at (i * 7 `div` 8)))
