@@ -15,6 +15,7 @@ void Tasks::begin_attempt(const Outcome& outcome, Duration took, bool made_spark
   add_time(attempter, took, made_sparks);
   TaskRecord& task = spawn(outcome.value, attempter.turn_rank(), urgency(attempter));
   task.attempter = &attempter;
+  task.may_sleep.store(true, std::memory_order_relaxed);
   task.patience = machine_.task(attempter.id).patience;
   const std::scoped_lock guard(lock_);
   attempter.attempt = &task;
@@ -48,7 +49,7 @@ void Tasks::end_attempt(const Outcome& outcome, Duration took) {
 void Tasks::give_up(TaskRecord& task) {
   enqueue(conclude(task, machine::kAttemptOverdue), /*is_fresh=*/true);
   task.own_urgency = Urgency::kSpeculative;
-  // A speculative task that already waits for it would not rouse it.
+  // The global heap watches without making a claim.
   if (machine_.task(task.id).watches.empty()) task.aside = Aside::kDormant;
   if (task.state == State::kBlocked) return;
   detach(task);

@@ -43,6 +43,7 @@ std::optional<Value> Tasks::abandon(Value blackhole, Duration least_age, Time no
   // With nothing left to update, it would only fetch the value.
   if (!has_thunks) {
     outer->aside = Aside::kDormant;
+    outer->may_sleep = true;
     outer->own_urgency = Urgency::kSpeculative;
   }
   enqueue(*outer, /*is_fresh=*/true);

@@ -112,6 +112,7 @@ TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
   task.serial.store(++seat().started << kEvaluatorBits | heap::this_evaluator(), std::memory_order_relaxed);
   task.own_urgency = urgency;
   task.aside = Aside::kNo;
+  task.may_sleep.store(false, std::memory_order_relaxed);
   return task;
 }
 
@@ -147,6 +148,7 @@ TaskRecord& Tasks::start_root(Value goal) {
 void Tasks::adopt_dormant(machine::TaskId id) {
   TaskRecord& task = add(id, Rank::awaited(), Urgency::kSpeculative);
   task.aside = Aside::kDormant;
+  task.may_sleep = true;
   const std::scoped_lock guard(lock_);
   enqueue(task, /*is_fresh=*/true);
 }
@@ -357,16 +359,17 @@ void Tasks::classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote) {
 }
 
 void Tasks::hurry(Value blackhole, TaskRecord& owner, const TaskRecord& waiter) {
-  if (urgency(waiter) == Urgency::kSpeculative && owner.state == State::kHeld) return;
+  const Urgency level =
+      std::max(urgency(waiter), owner.may_sleep ? Urgency::kAwaited : Urgency::kSpeculative);
+  if (level == Urgency::kSpeculative && owner.state == State::kHeld) return;
   const std::scoped_lock guard(lock_);
-  const State state = owner.state;
-  if (state == State::kReady && owner.band == Band::kRanked && waiter.rank.is_before(owner.turn_rank())) {
+  if (owner.state == State::kReady && owner.band == Band::kRanked &&
+      waiter.rank.is_before(owner.turn_rank())) {
     detach(owner);
     owner.lent_rank = waiter.rank;
     enqueue(owner, /*is_fresh=*/true);
   }
-  const bool is_dormant = state != State::kHeld && state != State::kEnded && owner.aside == Aside::kDormant;
-  lend_urgency(blackhole, std::max(urgency(waiter), is_dormant ? Urgency::kAwaited : Urgency::kSpeculative));
+  lend_urgency(blackhole, level);
 }
 
 void Tasks::lend_urgency(Value blackhole, Urgency level) {

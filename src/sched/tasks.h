@@ -79,6 +79,8 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   uint64_t interruptions = 0;  // Waits that have been ended early. Their watches no longer wake it.
   Urgency own_urgency = Urgency::kSpeculative;
   Aside aside = Aside::kNo;
+  // It is dormant, or is an attempt and may become so. Every waiter then claims it, even while it runs.
+  std::atomic<bool> may_sleep = false;
   std::atomic<Wait> wait = Wait::kTask;
   TaskRecord* blocker = nullptr;
   TaskRecord* attempt = nullptr;

@@ -13,9 +13,16 @@ class DormantTasks : public testing::Test, private machine::Host {
     return machine_.heap().allocate({header.bits | uint64_t{owner} << 32});
   }
   void run(TaskRecord* task) { tasks_.account(machine_.run(task->id), {}, false); }
+  // Ends the waits for a blackhole, as its update does.
+  void finish(Value blackhole) {
+    machine::Watches::Tokens tokens;
+    machine::Watches(machine_.task(blackhole.header().task()).watches).wake(blackhole, tokens);
+    for (const uint64_t token : tokens) machine_.watch({}, token);
+    tasks_.wake(/*takes_one=*/false);
+  }
 
   machine::Machine machine_{{.heap = {.limit_bytes = size_t{1} << 20}}, *this};
-  Tasks tasks_{machine_, 1};
+  Tasks tasks_{machine_, 2};
 
  private:
   std::optional<std::string_view> input_chunk(uint64_t /*index*/) override { return ""; }
@@ -52,6 +59,24 @@ TEST_F(DormantTasks, SoDoesOneWhoseWaiterHasBeenCollected) {
   ASSERT_NE(first, nullptr);
   EXPECT_EQ(first->id, ahead);
   EXPECT_EQ(Tasks::urgency(*first), Urgency::kDemanded);
+}
+
+TEST_F(DormantTasks, OneThatIsAwaitedWhileItRunsForAnotherRunsOn) {
+  const machine::TaskId ahead = machine_.spawn({});
+  tasks_.adopt_dormant(ahead);
+  const heap::Handle inner(machine_.heap(), blackhole_of(ahead));
+  run(&tasks_.begin(inner.get(), Rank::awaited()));
+  heap::set_this_evaluator(1);
+  const TaskRecord* roused = tasks_.take(Band::kUrgent);
+  heap::set_this_evaluator(0);
+  ASSERT_NE(roused, nullptr);
+  run(&tasks_.begin(blackhole_of(ahead), Rank::awaited()));
+
+  finish(inner.get());
+  heap::set_this_evaluator(1);
+  tasks_.account({machine::Outcome::Kind::Yielded}, {}, false);
+  EXPECT_EQ(tasks_.take(Band::kUrgent), roused);
+  heap::set_this_evaluator(0);
 }
 
 }  // namespace
