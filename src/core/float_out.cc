@@ -7,7 +7,7 @@
 // on the program's own code, which has no effects to move.
 //
 // It runs once more when results have been unboxed. Then only a call of one of the program's own functions
-// floats, if it gives a number, which cannot leak.
+// floats, if it gives a number, which cannot leak. A loop's last call stays, since it runs once anyway.
 
 #include "core/dependencies.h"
 #include "core/long_work.h"
@@ -47,7 +47,7 @@ class Floater {
       if (is_library(var)) continue;
       floor_ = value->kind == Kind::Lam && repeats(value, nullptr) ? 0 : 1;
       if (stage_ == Stage::Early) note_folded_lists(value);
-      plan(value, floor_);
+      plan(value, floor_, floor_);
       floated_.assign(floor_ + 1, {});
       if (value->kind == Kind::Lam) {
         move_in_lambda(value, nullptr);
@@ -139,13 +139,13 @@ class Floater {
     return last != nullptr && result->args.size() < last->params.size();
   }
 
-  // Boxes the result of a call that could float, in a thunk that then does.
+  // Boxes the result of a call that could float below `level`, in a thunk that then does.
   void name_number(Expr*& call, Level level) {
     const Var* function = call->kind == Kind::App ? head_of(call) : nullptr;
     if (function == nullptr || function->result == Rep::Pointer || function->usage.is_join) return;
     const bool is_own = function->is_global ? !is_library(function) && work_.may_loop(function)
                                             : function->origin != nullptr && function->usage.is_loop_breaker;
-    if (!is_own || level == floor_ || lowest_level(call) == level) return;
+    if (!is_own || level == floor_ || lowest_level(call) >= level) return;
     const Constructor* box = function->result == Rep::Word ? program_.word_box : program_.double_box;
     Var* name = program_.new_var("t");
     Var* computed = program_.new_var("r", function->result);
@@ -171,22 +171,28 @@ class Floater {
     }
   }
 
-  void plan(Expr* expr, Level level, const Var* name = nullptr) {
+  // A tail call here leaves every loop above the level `exit`.
+  void plan(Expr* expr, Level level, Level exit, const Var* name = nullptr) {
     if (expr->kind == Kind::Lam && repeats(expr, name)) ++level;
+    const auto exit_of = [&](const Expr* child) {
+      const bool is_tail =
+          expr->kind == Kind::Lam ? name != nullptr && name->usage.is_join : child != expr->body;
+      return is_tail ? exit : level;
+    };
     if (is_let(expr)) {
-      plan_let(expr, level);
+      plan_let(expr, level, exit);
       return;
     }
     for_each_binder(*expr, [&](const Var* var) { known_[var] = {level, level}; });
     if (stage_ == Stage::Late) {
-      for_each_child(*expr, [&](Expr*& child) { name_number(child, level); });
+      for_each_child(*expr, [&](Expr*& child) { name_number(child, exit_of(child)); });
     } else if (expr->kind == Kind::Case && level > floor_) {
       if (expr->var->rep == Rep::Pointer) name_invariant(expr->body, level);
       for (Alt& alt : expr->alts) {
         if (!is_plain_library_call(alt.body)) name_invariant(alt.body, level);
       }
     }
-    for_each_child(*expr, [&](Expr* child) { plan(child, level); });
+    for_each_child(*expr, [&](Expr* child) { plan(child, level, exit_of(child)); });
   }
 
   // Such as `fail "..."` or `return 0`, which will be cheap once it is inlined.
@@ -206,7 +212,7 @@ class Floater {
     expr = program_.let(name, expr, program_.ref(name));
   }
 
-  void plan_let(Expr* expr, Level level) {
+  void plan_let(Expr* expr, Level level, Level exit) {
     Level lowest = 0;
     for (const auto& [var, value] : expr->bindings) {
       const bool is_pinned = (var->usage.is_join && value->kind == Kind::Lam) || is_huge(value);
@@ -218,10 +224,10 @@ class Floater {
       if (lowest < level && is_worth_floating(var, value)) float_binding(var);
     }
     for (const auto& [var, value] : expr->bindings) {
-      if (!is_number_[var]) plan(value, level, var);
+      if (!is_number_[var]) plan(value, level, var->usage.is_join ? exit : level, var);
     }
-    if (stage_ == Stage::Late) name_number(expr->body, level);
-    plan(expr->body, level);
+    if (stage_ == Stage::Late) name_number(expr->body, exit);
+    plan(expr->body, level, exit);
   }
 
   // Gives what floats to just outside the lambda, unless that is the top level.

@@ -211,6 +211,13 @@ TEST(Optimise, FloatsAConstantThatUnboxingShows) {
   EXPECT_EQ(count_calls(subject.code(), "Main.slow"), 0) << subject.text();
 }
 
+TEST(Optimise, MakesNoThunkForTheLastCallOfALoop) {
+  const Subject subject(
+      std::string(kSlow) +
+      "f :: Int -> Int\nf n = go n where go k = if k < 9 then slow n else if k == 50 then 0 else go (k - 7)");
+  EXPECT_EQ(subject.allocations(), 0U) << subject.text();
+}
+
 TEST(Optimise, DoesNotRemakeAListThatASparkEvaluates) {
   const auto computes_and_keeps_nothing = [](const Expr* loop) {
     const auto is_step = [](const Expr* node) {
