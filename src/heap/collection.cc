@@ -33,7 +33,7 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   for (Roots* one : roots) one->trace(leader);
   const Time start = now();
   run_parts(Step::Trace);
-  const Duration tracing = now() - start;
+  tracing_ = now() - start;
   do {
     finish_tracing();
   } while (std::ranges::any_of(roots, [&](Roots* one) { return one->trace_dependents(leader); }));
@@ -42,7 +42,7 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   run_parts(Step::Sweep);
   for (Roots* one : roots) one->sweep(leader);
 
-  Result result{.tally = settle(), .tracing = tracing};
+  Result result{.tally = settle(), .tracing = tracing_};
   for (Collector& collector : collectors_) {
     const uint64_t words = collector.tally_.copied_words() + collector.tally_.marked_words;
     result.busiest_words =
@@ -77,9 +77,11 @@ void Collection::condemn() {
 
 void Collection::finish_tracing() {
   Collector& leader = collectors_[leader_];
+  const Time start = plan_.is_major ? now() : Time{};
   leader.drain();
   crew_.finish(leader_);
   if (!plan_.is_major) return;
+  tracing_ += now() - start;
   for (Collector& other : collectors_) {
     if (&other == &leader || other.reached_tasks_.empty()) continue;
     leader.reached_tasks_.insert(leader.reached_tasks_.end(), other.reached_tasks_.begin(),

@@ -78,6 +78,7 @@ class Collection : private Crew::Work {
   Crew crew_;
   alignas(kCacheLineBytes) std::atomic<bool> wants_help_ = false;
   alignas(kCacheLineBytes) size_t chances_ = 0;  // That the leader has had to share.
+  Duration tracing_{};
   Tally before_;
   size_t survivor_words_ = 0;
 };
