@@ -29,7 +29,8 @@
 //
 // Logs. Spark pushes a cell {previous cell, a Value with tag 0, the stack pointer}, allocated at hp, on
 // Registers::sparks. ArrayWrite and Stub::Update push {previous cell, the address of a slot of an object that
-// is not young} on Registers::written.
+// is not young} on Registers::written. ArrayIndex may replace an Indirection in any array by its value, if
+// that is not young, and logs nothing.
 #pragma once
 
 #include <array>

@@ -144,7 +144,7 @@ void Emitter::update(const Instruction& instruction) {
 void Emitter::shorten(const Instruction& instruction) {
   const Word value = get(instruction.args[0]);
   side_path(has_no_bits(value, Value::kTagMask), kSometimes, instruction, [&] {
-    const Word is_link = ir_.CreateICmpEQ(load_in_order(value, 0, 32), number(abi::kIndirection.low()));
+    const Word is_link = is_indirection(value);
     set(instruction.results[0], ir_.CreateSelect(is_link, load_in_order(value, offset_of(1, 0)), value));
   });
 }

@@ -135,8 +135,9 @@ Emitter::Word Emitter::object_primitive(const Instruction& instruction) {
                     args[2]);
       return args[0];
     case Primitive::ArrayRead:
-    case Primitive::ArrayIndex:
       return load(element_of(args[0], args[1]), kFirstElement);
+    case Primitive::ArrayIndex:
+      return index_array(instruction, element_of(args[0], args[1]));
     case Primitive::ArrayLength:
     case Primitive::BytesLength:
       return load(args[0], offset_of(0, kSequenceTag), 32);
@@ -163,6 +164,24 @@ Emitter::Word Emitter::object_primitive(const Instruction& instruction) {
       return item_bytes(instruction.primitive) > 0 ? bytes_primitive(instruction, args)
                                                    : cell_primitive(instruction, args);
   }
+}
+
+// An element of a lazy table is far from its slot, so an indirection doubles the misses of every look-up,
+// until a major collection. So a reader removes it, unless that would make an old array point to a young
+// object.
+Emitter::Word Emitter::index_array(const Instruction& instruction, Word element) {
+  const Local result = instruction.results[0];
+  const Word found = load_in_order(element, kFirstElement);
+  set(result, found);
+  side_path(has_no_bits(found, Value::kTagMask), kSometimes, instruction, [&] {
+    side_path(is_indirection(found), kOften, instruction, [&] {
+      const Word value = load_in_order(found, offset_of(1, 0));
+      set(result, value);
+      side_path(ir_.CreateNot(is_young(value)), kOften, instruction,
+                [&] { store(element, kFirstElement, value); });
+    });
+  });
+  return values_[result];
 }
 
 Emitter::Word Emitter::bytes_primitive(const Instruction& instruction, const Words& args) {

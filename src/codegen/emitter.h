@@ -86,6 +86,9 @@ class Emitter {
   void evaluate_word(const Instruction& instruction);
   void constant(const Instruction& instruction);
   void find_code(const Instruction& instruction);
+  Word is_indirection(Word object) {
+    return ir_.CreateICmpEQ(load_in_order(object, 0, 32), number(abi::kIndirection.low()));
+  }
   Word code_of(Word thunk) { return address(load(thunk, 0, 32), 0); }
 
   // emit_primitives.cc
@@ -94,6 +97,7 @@ class Emitter {
   Word double_primitive(const Instruction& instruction);
   Word object_primitive(const Instruction& instruction);
   Word element_of(Word array, Word index) { return ir_.CreateAdd(array, ir_.CreateShl(index, 3)); }
+  Word index_array(const Instruction& instruction, Word element);
   Word bytes_primitive(const Instruction& instruction, const Words& args);
   Word cell_primitive(const Instruction& instruction, const Words& args);
   Word new_sequence(Kind kind, Word length, llvm::function_ref<Word(Word word_index)> element);
