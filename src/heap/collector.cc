@@ -135,11 +135,13 @@ void Collector::drain() {
 // are large, so they are seldom offered unless the bottom of the stack has waited since the last call.
 void Collector::share() {
   constexpr size_t kChancesPerRashOffer = 8;
+  constexpr ptrdiff_t kLeastRashSlots = 4;  // Fewer are one list, which would only move from cache to cache.
   fuel_ = kFuel;
   peak_ = std::max(peak_, pending_);
   if (pending_ - bottom_ < 2) return;
   const bool has_waited = std::exchange(last_bottom_, *bottom_) == *bottom_;
-  if ((!has_waited && ++chances_ % kChancesPerRashOffer != 0) || !collection_.may_share()) return;
+  const bool is_rash_due = pending_ - bottom_ >= kLeastRashSlots && ++chances_ % kChancesPerRashOffer == 0;
+  if ((!has_waited && !is_rash_due) || !collection_.may_share()) return;
   Crew& crew = collection_.crew();
   if (crew.has_open_offer(evaluator_)) {
     if (!std::exchange(has_woken_helper_, true)) crew.wake_a_helper();
