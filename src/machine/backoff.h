@@ -5,34 +5,32 @@
 // evaluators' thunks again and again pauses, for longer each time, and the maker gets ahead.
 #pragma once
 
-#include <x86intrin.h>
-
 #include <algorithm>
-#include <cstdint>
 
 #include "base/spin_lock.h"
+#include "base/time.h"
 #include "code/abi.h"
 
 namespace lazuli::machine {
 
 class Backoff {
  public:
-  // After a short wait, which began at that tick. A lowered heap limit ends the pause.
-  void after_collision(uint64_t began, const abi::Registers& registers) {
-    const bool is_again = began - last_end_ < std::max(kAgainTicks, 2 * pause_ticks_);
-    pause_ticks_ = is_again ? std::min(2 * pause_ticks_ + kLeastTicks, kMostTicks) : pause_ticks_ / 4;
-    const uint64_t end = __rdtsc() + pause_ticks_;
-    while ((last_end_ = __rdtsc()) < end && registers.heap_limit.load(std::memory_order_relaxed) != 0)
+  // After a short wait. A lowered heap limit ends the pause.
+  void after_collision(Time began, const abi::Registers& registers) {
+    const bool is_again = began - last_end_ < std::max(kAgain, 2 * pause_);
+    pause_ = is_again ? std::min(2 * pause_ + kLeastPause, kLongestPause) : pause_ / 4;
+    const Time end = (last_end_ = now()) + pause_;
+    for (; last_end_ < end && registers.heap_limit.load(std::memory_order_relaxed) != 0; last_end_ = now())
       cpu_relax();
   }
 
  private:
-  static constexpr uint64_t kAgainTicks = 4000;
-  static constexpr uint64_t kLeastTicks = 250;
-  static constexpr uint64_t kMostTicks = 200'000;
+  static constexpr Duration kAgain = 1500ns;
+  static constexpr Duration kLeastPause = 100ns;
+  static constexpr Duration kLongestPause = 75us;
 
-  uint64_t pause_ticks_ = 0;
-  uint64_t last_end_ = 0;
+  Duration pause_{};
+  Time last_end_;
 };
 
 }  // namespace lazuli::machine

@@ -94,8 +94,7 @@ void Machine::set_registers(Evaluator& self) {
 // Other threads give a reason and then lower the limit, so this raises the limit and then looks for reasons.
 // Returns whether the run may go on.
 bool Machine::renew_limit(Evaluator& self) {
-  self.registers.heap_limit =
-      options_.safe_points_per_run > 0 ? 0 : reinterpret_cast<uint64_t>(heap_.limit());
+  self.registers.heap_limit = counts_safe_points() ? 0 : reinterpret_cast<uint64_t>(heap_.limit());
   private_thunks_.notice();
   poll_requests(self);
   return !must_stop(self);
@@ -142,7 +141,7 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
                                                                      uint64_t a, uint64_t b) {
   switch (call) {
     case number(abi::Call::Yield):
-      if ((options_.safe_points_per_run == 0 || self.safe_points_left-- > 1) && renew_limit(self) &&
+      if ((!counts_safe_points() || self.safe_points_left-- > 1) && renew_limit(self) &&
           (self.registers.sparks == nullptr || self.registers.spark_signal == &self.registers.unread))
         return a;
       return self.stop(Outcome::Kind::Yielded, Value{a});

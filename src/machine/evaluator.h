@@ -82,7 +82,7 @@ struct alignas(128) Evaluator {
   bool yields_at_spark = false;
   bool is_sampled = false;
   bool was_interrupted = false;
-  uint64_t waited_ticks = 0;
+  Duration waited{};
   uint64_t safe_points_left = 0;
   Outcome outcome;
   std::string output;

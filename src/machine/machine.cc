@@ -16,7 +16,6 @@ Machine::Machine(Options options, Host& host)
       host_(host),
       heap_(options_.heap),
       constants_(abi::kMaxConstants * sizeof(Value), 4096) {
-  LAZULI_CHECK(options_.heap.evaluators <= kMaxEvaluators);
   for (size_t index = 0; index < options_.heap.evaluators; ++index)
     evaluators_.push_back(std::make_unique<Evaluator>(*this, registers(index)));
   heap_.add_roots(this);

@@ -185,7 +185,7 @@ class Machine : private heap::Roots {
 
   // waits.cc
   std::optional<uint64_t> block_on(Evaluator& self, Value object);
-  Value spin_on(Evaluator& self, Value object);
+  Value spin_on(Evaluator& self, Value object, Time end);
   [[nodiscard]] bool leads_to(Value object, TaskId id) const;
   static void serve_requests(Evaluator& self);
   static void poll_requests(Evaluator& self);

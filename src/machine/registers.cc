@@ -11,6 +11,7 @@
 
 #include "base/descriptor.h"
 #include "base/error.h"
+#include "heap/world.h"
 #include "machine/stub_constants.h"
 
 extern "C" const char lazuli_stubs[];
@@ -45,7 +46,7 @@ static_assert(CALL_UPDATE == static_cast<int>(abi::Call::Update));
 static_assert(CALL_FINISHED == static_cast<int>(abi::Call::Finished));
 static_assert(CALL_CLAIM == static_cast<int>(abi::Call::Claim));
 
-constinit std::array<Registers, kMaxEvaluators> all_registers{};
+constinit std::array<Registers, heap::kMaxEvaluators> all_registers{};
 
 void map_stubs() {
   void* const wanted = reinterpret_cast<void*>(abi::kStubsAddress);  // NOLINT(performance-no-int-to-ptr)

@@ -10,8 +10,6 @@ extern "C" void lazuli_enter(uint64_t* stack, uint64_t* hp, uint64_t value, uint
 
 namespace lazuli::machine {
 
-inline constexpr size_t kMaxEvaluators = 1024;
-
 // Safe in a signal handler.
 abi::Registers& registers(size_t evaluator);
 // Makes them those that generated code uses on this thread. Throws Error.

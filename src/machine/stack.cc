@@ -11,7 +11,6 @@
 
 #include "code/abi.h"
 #include "code/frame_table.h"
-#include "machine/registers.h"
 
 namespace lazuli::machine {
 namespace {
@@ -71,7 +70,7 @@ class SlotPool {
 
   std::atomic<heap::Region*>& at_hand() { return hands_[heap::this_evaluator()].slot; }
 
-  std::array<Hand, kMaxEvaluators> hands_;
+  std::array<Hand, heap::kMaxEvaluators> hands_;
   std::mutex mutex_;
   std::vector<Slot> idle_;
 };

@@ -16,7 +16,6 @@
 // what is still its blackhole, and wakes the waiters of what is not. The update of a Watched blackhole goes
 // to the runtime. tests/model/thunk.pml checks this, with the store buffers of x86.
 #include <absl/cleanup/cleanup.h>
-#include <x86intrin.h>
 
 #include <mutex>
 
@@ -27,7 +26,7 @@ namespace lazuli::machine {
 namespace {
 
 // About what it costs to block and be woken.
-constexpr uint64_t kSpinTicks = 8000;
+constexpr Duration kSpinTime = 3us;
 
 bool is_owned(Value object, TaskId id) {
   const Header header = object.header();
@@ -59,16 +58,15 @@ std::optional<Value> Machine::awaited(TaskId id) const {
 }
 
 Duration Machine::take_waited() {
-  constexpr uint64_t kTicksPerNanosecond = 3;
-  const uint64_t ticks = std::exchange(self().waited_ticks, 0);
-  return Duration(options_.safe_points_per_run > 0 ? 0 : ticks / kTicksPerNanosecond);
+  const Duration waited = std::exchange(self().waited, {});
+  return counts_safe_points() ? Duration{} : waited;
 }
 
 std::optional<uint64_t> Machine::block_on(Evaluator& self, Value object) {
-  const uint64_t began = __rdtsc();
-  const absl::Cleanup count = [&] { self.waited_ticks += __rdtsc() - began; };
+  const Time began = now();
+  const absl::Cleanup count = [&] { self.waited += now() - began; };
   const bool is_cell = object.kind() == Kind::Cell;
-  object = spin_on(self, inspect(object));
+  object = spin_on(self, inspect(object), began + kSpinTime);
   if (object.is_evaluated() && !is_cell) self.backoff.after_collision(began, self.registers);
   if (object.is_evaluated()) return object.bits;
   const Header header = object.header();
@@ -82,14 +80,14 @@ std::optional<uint64_t> Machine::block_on(Evaluator& self, Value object) {
 }
 
 // Most thunks are quick, so while another thread is evaluating this one, it is cheaper to wait than to block.
-Value Machine::spin_on(Evaluator& self, Value object) {
+Value Machine::spin_on(Evaluator& self, Value object, Time end) {
   if (object.is_evaluated() || evaluators_.size() == 1) return object;
   const Header header = object.header();
   if (!header.is_blackhole() || header.task() == self.current) return object;
   const Task& owner = tasks_[header.task()];
-  for (const uint64_t end = __rdtsc() + kSpinTicks; is_owned(object, header.task()); cpu_relax()) {
+  for (; is_owned(object, header.task()); cpu_relax()) {
     private_thunks_.notice();
-    if ((owner.runner == nullptr && header.task() != kClaimant) || __rdtsc() > end) return object;
+    if ((owner.runner == nullptr && header.task() != kClaimant) || now() > end) return object;
   }
   return inspect(object);
 }
