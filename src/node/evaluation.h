@@ -195,8 +195,9 @@ class Evaluation : public Rota::Work,
   sched::Stealing stealing_;
   sched::MemoryGuard guard_;
   sched::Keeper keeper_;
-  sched::Crowding crowding_{context_.clock};
-  sched::Pace pace_{context_.clock};
+  sched::CoreMeter core_meter_{context_.clock};
+  sched::Crowding crowding_;
+  sched::Pace pace_;
   Pauses pauses_{machine_.heap(), context_.clock};
 };
 

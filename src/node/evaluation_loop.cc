@@ -127,8 +127,9 @@ void Evaluation::attend(Time& now) {
     });
   }
   if (ending_) return;
-  crowding_.measure(timeline_.own_totals().busy(), now);
-  if (pace_.measure(timeline_.own_totals().busy())) stealing_.on_pace(pace_, now);
+  const std::optional<sched::CoreUse> use = core_meter_.sample(timeline_.own_totals().busy());
+  crowding_.step(use, now);
+  if (use && pace_.note(*use)) stealing_.on_pace(pace_, now);
   stealing_.rest_until(crowding_.rests_until());
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
   next_keeping_ = keeper_.due();

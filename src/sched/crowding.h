@@ -5,19 +5,18 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/time.h"
-#include "sched/clock.h"
+#include "sched/core_meter.h"
 #include "sched/roster.h"
 
 namespace lazuli::sched {
 
 class Crowding {
  public:
-  explicit Crowding(const Clock& clock) : clock_(clock), last_processor_time_(clock.processor_time()) {}
-
   // Other delays, such as a page fault or a pause, must not cause a rest where there are cores enough.
   void set_roster(const Roster& roster, const net::Peer& self, size_t cores) {
     const std::vector<net::Peer> here = roster.on_machine_of(self);
@@ -29,31 +28,23 @@ class Crowding {
     first_rest_ = kTurn * (std::ranges::count_if(here, is_earlier) / static_cast<int64_t>(cores));
   }
 
-  // `busy` is all the time for which the job has wanted a core here.
-  void measure(Duration busy, Time now) {
+  void step(const std::optional<CoreUse>& use, Time now) {
     if (first_rest_ > 0ns) rests_until_ = now + std::exchange(first_rest_, 0ns);
-    if (!is_possible_ || busy - last_busy_ < kLeastSample) return;
-    const Duration wanted = busy - std::exchange(last_busy_, busy);
-    const Duration processor_time = clock_.processor_time();
-    const Duration had = processor_time - std::exchange(last_processor_time_, processor_time);
-    if (wanted > kCrowded * had) rests_until_ = now + std::min(kRestPerWait * wanted, kLongestRest);
+    if (is_possible_ && use && use->wanted > kCrowded * use->had)
+      rests_until_ = now + std::min(kRestPerWait * use->wanted, kLongestRest);
   }
 
   [[nodiscard]] Time rests_until() const { return rests_until_; }
 
  private:
-  static constexpr Duration kLeastSample = 10ms;
   static constexpr Duration kTurn = 30ms;
   static constexpr int kCrowded = 3;
   static constexpr int kRestPerWait = 60;
   static constexpr Duration kLongestRest = 2s;
 
-  const Clock& clock_;
   bool is_possible_ = false;
   bool has_had_turn_ = false;
   Duration first_rest_{};
-  Duration last_busy_{};
-  Duration last_processor_time_;
   Time rests_until_;
 };
 

@@ -11,7 +11,7 @@
 #include <utility>
 
 #include "base/time.h"
-#include "sched/clock.h"
+#include "sched/core_meter.h"
 
 namespace lazuli::sched {
 
@@ -19,14 +19,11 @@ class Pace {
  public:
   static constexpr double kFarSlower = 0.125;
 
-  explicit Pace(const Clock& clock) : clock_(clock), last_processor_time_(clock.processor_time()) {}
-
-  // `busy` is all the time for which the job has wanted a core here. Returns whether there is a new figure.
-  bool measure(Duration busy) {
-    if (busy - last_busy_ < kSample) return false;
-    const Duration wanted = busy - std::exchange(last_busy_, busy);
-    const Duration processor_time = clock_.processor_time();
-    const Duration had = processor_time - std::exchange(last_processor_time_, processor_time);
+  // Returns whether there is a new figure.
+  bool note(const CoreUse& use) {
+    recent_ = {recent_.wanted + use.wanted, recent_.had + use.had};
+    if (recent_.wanted < kSample) return false;
+    const auto [wanted, had] = std::exchange(recent_, {});
     share_ = std::min(seconds(had) / seconds(wanted), 1.0);
     lag_ = share_ < kFarSlower ? lag_ + wanted - had : Duration{};
     return true;
@@ -41,9 +38,7 @@ class Pace {
   // Far longer than the operating system's turns.
   static constexpr Duration kSample = 200ms;
 
-  const Clock& clock_;
-  Duration last_busy_{};
-  Duration last_processor_time_;
+  CoreUse recent_;
   double share_ = 0;
   Duration lag_{};
 };
