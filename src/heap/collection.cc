@@ -21,7 +21,7 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   plan_ = plan;
   roots_ = roots;
   leader_ = this_evaluator();
-  is_shared_ = plan.has_helpers && !is_compacting();
+  is_shared_ = plan.has_helpers && !is_solitary();
   stocks_pages_ = is_shared_ && spaces_.old.is_running_out();
   chances_ = 0;
   ++number_;
@@ -127,7 +127,7 @@ void Collection::take_slots(size_t self, std::span<Value* const> slots) {
 }
 
 bool Collection::may_share() {
-  if (collectors_.size() == 1 || is_compacting()) return false;
+  if (collectors_.size() == 1 || is_solitary()) return false;
   if (this_evaluator() == leader_ && ++chances_ == kChancesBeforeRecruiting) {
     if (!is_shared_) is_shared_ = true;
     wants_help_ = true;

@@ -19,6 +19,8 @@
 
 namespace lazuli::heap {
 
+using Surveyor = std::function<void(Header)>;
+
 class Collection : private Crew::Work {
  public:
   struct Plan {
@@ -26,6 +28,8 @@ class Collection : private Crew::Work {
     // With Nothing, one thread copies everything into one run.
     OldSpace::InPlace in_place = OldSpace::InPlace::Large;
     bool has_helpers = false;
+    // If set, one thread does all, and shows it each object that is kept.
+    const Surveyor* surveyor = nullptr;
   };
   struct Result {
     Tally tally;
@@ -48,6 +52,7 @@ class Collection : private Crew::Work {
   [[nodiscard]] uint64_t number() const { return number_; }
   [[nodiscard]] bool is_major() const { return plan_.is_major; }
   [[nodiscard]] bool is_compacting() const { return plan_.in_place == OldSpace::InPlace::Nothing; }
+  [[nodiscard]] const Surveyor* surveyor() const { return plan_.surveyor; }
   [[nodiscard]] bool is_shared() const { return is_shared_; }
   // Asked at intervals by a collector that has work to spare.
   bool may_share();
@@ -57,6 +62,7 @@ class Collection : private Crew::Work {
  private:
   enum class Step : uint8_t { Trace, Sweep, Measure };
 
+  [[nodiscard]] bool is_solitary() const { return is_compacting() || plan_.surveyor != nullptr; }
   void condemn();
   void finish_tracing();
   void run_parts(Step step);

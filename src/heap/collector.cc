@@ -119,6 +119,8 @@ void Collector::drain() {
     if (is_odd(pending_[-1])) {
       push_condemned(reinterpret_cast<Value*>(reinterpret_cast<char*>(*--pending_) - 1), kPieceSlots);
       fuel_ -= std::min(fuel_, kPieceSlots / 8);
+    } else if (collection_.surveyor() != nullptr) {
+      survey_pending();
     } else {
       keep_pending();
     }
@@ -129,6 +131,13 @@ void Collector::drain() {
         reinterpret_cast<uint64_t*>(std::exchange(peak_, floor_)) - pending_slots().begin();
     pending_slots().release(2 * kKeptSlots * kWordBytes, peak_words * kWordBytes);
   }
+}
+
+void Collector::survey_pending() {
+  Value* const slot = *--pending_;
+  const bool is_old = !spaces_.young.contains(slot);
+  *slot = keep(*slot, is_old);
+  if (is_old && is_young(*slot)) remember(slot);
 }
 
 // The oldest slots lead to the most work. But the rest of a list is worth giving away only if its elements
@@ -196,7 +205,7 @@ Value Collector::copy(Value value, Header header, bool promote) {
   (stays_young ? tally_.survivor_words : tally_.promoted_words) += words;
   *to = header.bits;
   std::copy_n(from + 1, words - 1, to + 1);
-  if (major_ && header.is_blackhole()) reached_tasks_.push_back(header.task());
+  if (major_) note_reached(header);
   push_fields(to, header.pointer_count());
   const Value copy{reinterpret_cast<uint64_t>(to) | value.tag()};
   store(*from, copy.bits);
@@ -214,8 +223,13 @@ void Collector::mark(Value value, Header header) {
          at += Arena::kMarksPerWord)
       try_mark<true>(tables_, object + at, std::min(words - at, Arena::kMarksPerWord));
   }
-  if (header.is_blackhole()) reached_tasks_.push_back(header.task());
+  note_reached(header);
   push_fields(object, header.pointer_count());
+}
+
+void Collector::note_reached(Header header) {
+  if (header.is_blackhole()) reached_tasks_.push_back(header.task());
+  if (const Surveyor* surveyor = collection_.surveyor()) (*surveyor)(header);
 }
 
 // Like follow(), in a heap that is half copied.

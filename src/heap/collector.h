@@ -82,11 +82,13 @@ class alignas(kCacheLineBytes) Collector {
   void trace_condemned(Value& root, bool promote);
   // Goes on until the fuel is spent or an odd address is next.
   void keep_pending();
+  void survey_pending();
   template <bool kMajor, bool kShared>
   void run_loop();
   Value keep(Value value, bool promote);
   Value copy(Value value, Header header, bool promote);
   void mark(Value value, Header header);
+  void note_reached(Header header);
   Value evaluate_selector(Value selector, Header header, int depth);
   static Seen peek(Value value);
   bool claim(Value value, Header header);

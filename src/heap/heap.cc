@@ -76,6 +76,11 @@ Words Heap::compact() {
   return run_collection({.is_major = true, .in_place = OldSpace::InPlace::Nothing}, now());
 }
 
+void Heap::survey(const Surveyor& surveyor) {
+  request_ = 0;
+  run_collection({.is_major = true, .in_place = OldSpace::InPlace::Fresh, .surveyor = &surveyor}, now());
+}
+
 Words Heap::run_collection(const Collection::Plan& plan, Time start) {
   const size_t old_before = old_bytes();
   const Time stopped_at = now();

@@ -144,6 +144,9 @@ class Heap {
   }
   // A major collection, which leaves whole objects end to end, in depth-first order. Under Exclusive.
   Words compact();
+  // A major collection that shows the header of each live object, and copies as little as it can. Under
+  // Exclusive.
+  void survey(const Surveyor& surveyor);
 
   // How the heap brings a running evaluator to a safe point. Called from any thread.
   void set_interrupter(std::function<void(size_t evaluator)> interrupter) {

@@ -7,7 +7,6 @@
 #include <functional>
 #include <vector>
 
-#include "base/memory.h"
 #include "code/code_place.h"
 
 namespace lazuli::machine {
@@ -45,20 +44,15 @@ std::string describe(Header sort) {
 
 std::string summarise_heap(Machine& machine, uint32_t running) {
   heap::Heap& heap = machine.heap();
-  if (SystemMemory().free_bytes() < heap.statistics().live_bytes / 2 * 3) return "";
   const heap::Heap::Exclusive stop(heap);
-  const heap::Words live = heap.compact();
   absl::flat_hash_map<uint64_t, size_t> bytes_by_sort;
-  for (size_t at = 0; at < live.size();) {
-    const Header header{live[at]};
-    bytes_by_sort[sort_of(header).bits] += header.words() * sizeof(uint64_t);
-    at += header.words();
-  }
+  heap.survey(
+      [&](Header header) { bytes_by_sort[sort_of(header).bits] += header.words() * sizeof(uint64_t); });
   std::vector<std::pair<size_t, std::string>> parts{{machine.stack_bytes(), "calls that have not returned"}};
   for (const auto& [sort, bytes] : bytes_by_sort) parts.emplace_back(bytes, describe({sort}));
   std::ranges::sort(parts, std::greater());
 
-  const size_t total_bytes = live.size_bytes() + machine.stack_bytes() + 1;
+  const size_t total_bytes = heap.statistics().live_bytes + machine.stack_bytes() + 1;
   std::string text;
   for (size_t i = 0; i < std::min(parts.size(), kMostParts); ++i) {
     const size_t percent = (parts[i].first * 100 + total_bytes / 2) / total_bytes;

@@ -10,8 +10,6 @@ namespace lazuli::machine {
 
 // Lines to end the message with, in which functions are place markers (code/code_place.h). Data does not
 // record what made it, so the last line names the code at `running`, unless that is 0.
-//
-// It copies all that is live, as a major collection may, and is empty if the system has no room for that.
 std::string summarise_heap(Machine& machine, uint32_t running);
 
 }  // namespace lazuli::machine
