@@ -95,7 +95,7 @@ Words Heap::run_collection(const Collection::Plan& plan, Time start) {
     ++statistics_.major_collections;
     statistics_.live_bytes = old_bytes() + tally.survivor_words * kWordBytes;
     statistics_.peak_live_bytes = std::max(statistics_.peak_live_bytes, statistics_.live_bytes);
-    spaces_.old.trim(pacing_.spare_bytes());
+    spaces_.old.trim(pacing_.spare_bytes() + (plan.has_helpers ? spaces_.old.stock_bytes() : 0));
   } else {
     ++statistics_.minor_collections;
     statistics_.promoted_bytes += tally.promoted_words * kWordBytes;

@@ -9,6 +9,7 @@ namespace lazuli::heap {
 namespace {
 
 constexpr size_t kDenseWords = kChunkWords / 10 * 7;
+constexpr size_t kLimitPerStock = 32;
 
 }  // namespace
 
@@ -16,7 +17,9 @@ constexpr size_t kDenseWords = kChunkWords / 10 * 7;
 OldSpace::OldSpace(size_t evaluators, size_t most_bytes)
     : evaluators_(evaluators),
       small_pages_words_((2 + evaluators / 4) * kHugePageWords),
-      most_bytes_(most_bytes) {}
+      most_bytes_(most_bytes),
+      stock_bytes_(evaluators * kHugePageBytes <= most_bytes / kLimitPerStock ? evaluators * kHugePageBytes
+                                                                              : 0) {}
 
 OldSpace::~OldSpace() {
   for (const auto [begin, end] : owned_.all()) arena_.give_back({begin, end});
@@ -39,7 +42,7 @@ Words OldSpace::take(size_t words, Words* spare) {
     const bool is_small = owned_.words() + whole <= small_pages_words_;
     fresh = arena_.take(whole, is_small ? Arena::Pages::Small : Arena::Pages::Huge);
     owned_.add(fresh);
-    if (is_small) spare = nullptr;
+    if (is_small || stock_bytes_ == 0) spare = nullptr;
   }
   spare != nullptr ? static_cast<void>(*spare = fresh.subspan(words)) : free_.add(fresh.subspan(words));
   return fresh.first(words);
@@ -61,7 +64,8 @@ void OldSpace::refill(Buffer& buffer) {
 }
 
 bool OldSpace::is_running_out() const {
-  return owned_.words() >= small_pages_words_ && free_.words() < evaluators_ * kChunkWords / 2;
+  return stock_bytes_ > 0 && owned_.words() >= small_pages_words_ &&
+         free_.words() < evaluators_ * kChunkWords / 2;
 }
 
 void OldSpace::stock_page() {

@@ -48,6 +48,7 @@ class OldSpace {
   // chunks are few, all the threads touch one at the same time.
   [[nodiscard]] bool is_running_out() const;
   void stock_page();
+  [[nodiscard]] size_t stock_bytes() const { return stock_bytes_; }
 
   // Likewise for one thread that will fill so many bytes, while others touch the pages. Only the touching may
   // go on during a collection. It gives no page if none is wanted any more.
@@ -121,6 +122,7 @@ class OldSpace {
   const size_t evaluators_;
   const size_t small_pages_words_;
   const size_t most_bytes_;
+  const size_t stock_bytes_;  // A huge page for each evaluator, or none under a small limit.
   std::mutex mutex_;
   Ranges owned_;
   Ranges free_;

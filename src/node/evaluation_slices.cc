@@ -54,9 +54,12 @@ uint8_t Evaluation::run_tasks(Time& now) {
     may_run_ = false;
     return kAttention;
   }
+  const bool is_flooded = guard_.is_flooded(room_bytes_);
+  if (is_flooded) may_run_ = false;
   const bool has_changed = scheduler_.next_work(now) > now || (was_urgent && !scheduler_.is_urgent());
   return kRan | (was_urgent ? kRanUrgently : 0) | (has_changed ? kChanged : 0) |
-         (guard_.is_pressed(room_bytes_) ? kAttention : 0) | (machine_.has_output() ? kOutput : 0);
+         (is_flooded || guard_.is_pressed(room_bytes_) ? kAttention : 0) |
+         (machine_.has_output() ? kOutput : 0);
 }
 
 // The loop comes round at each tick in any case.

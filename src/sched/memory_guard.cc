@@ -50,7 +50,7 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
 }
 
 size_t MemoryGuard::held_bytes() const {
-  return machine_.stack_bytes() + scheduler_.sparks().bytes() + global_heap_.table_bytes();
+  return machine_.stack_bytes() + scheduler_.sparks().bytes() + surge_bytes_ + global_heap_.table_bytes();
 }
 
 size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
@@ -69,8 +69,18 @@ bool MemoryGuard::is_pressed(size_t limit_bytes) const {
   return machine_.heap().statistics().major_collections != collections_ || has_outgrown(limit_bytes);
 }
 
+// The sum reads every evaluator's count, so it is taken only by one that has many.
+bool MemoryGuard::is_flooded(size_t limit_bytes) const {
+  constexpr size_t kLeastGrowthParts = 64;
+  const Sparks& sparks = scheduler_.sparks();
+  return sparks.bytes_of(heap::this_evaluator()) > limit_bytes / 4 / machine_.evaluators() &&
+         sparks.bytes() > spark_bytes_ + limit_bytes / kLeastGrowthParts;
+}
+
 void MemoryGuard::step(size_t limit_bytes, Time now) {
   const heap::Heap& heap = machine_.heap();
+  const size_t before_bytes = std::exchange(spark_bytes_, scheduler_.sparks().bytes());
+  surge_bytes_ = std::max(spark_bytes_ - std::min(spark_bytes_, before_bytes), surge_bytes_ / 2);
   global_heap_.accept_deposits(limit_bytes / 8 * 5);
   if (global_heap_.is_depositing() || (awaits_census_ && global_heap_.is_in_census())) return;
 
@@ -79,8 +89,9 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
 
   if (heap.statistics().major_collections != collections_) {
     worked_at_collection_ = scheduler_.worked();
-  } else if (!is_waiting() && std::max(held_bytes(), held_bytes_) - std::min(held_bytes(), held_bytes_) <
-                                  std::min(limit_bytes, kMaxHoardBytes) / 16) {
+  } else if (!is_waiting() &&
+             std::max(held_bytes(), held_bytes_) - std::min(held_bytes(), held_bytes_) <
+                 std::min(limit_bytes, kMaxHoardBytes) / (used_bytes() > full_bytes(limit_bytes) ? 64 : 16)) {
     return;
   }
   scheduler_.settle(now);

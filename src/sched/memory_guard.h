@@ -1,5 +1,5 @@
 // Keeps one job's heap on one node within its limit, and collects it often enough that useless sparks stop.
-// It is the loop's, under Exclusive, but for is_pressed().
+// It is the loop's, under Exclusive, but for is_pressed() and is_flooded().
 //
 //   live data and stacks          what happens
 //   speculation holds a quarter   the tasks that hold most are parked until they are demanded
@@ -30,6 +30,8 @@ class MemoryGuard {
 
   // Whether step() should come at once. For any evaluator, under Access.
   [[nodiscard]] bool is_pressed(size_t limit_bytes) const;
+  // Likewise, for sparks, which can take ten times the memory of their thunks. No task should run until then.
+  [[nodiscard]] bool is_flooded(size_t limit_bytes) const;
   // Call it after slices of work, and settle the scheduler afterwards. It may collect. Throws
   // heap::OutOfMemory if the job cannot go on.
   void step(size_t limit_bytes, Time now);
@@ -60,7 +62,10 @@ class MemoryGuard {
   bool awaits_census_ = false;
   size_t stuck_at_bytes_ = 0;  // What was used after the last one, if it did not help.
   uint64_t collections_ = 0;
-  size_t held_bytes_ = 0;  // At the last check.
+  size_t held_bytes_ = 0;   // At the last check.
+  size_t spark_bytes_ = 0;  // At the last step.
+  size_t surge_bytes_ =
+      0;  // What sparks have lately grown by between two steps. The next lot needs room too.
   Duration worked_at_collection_{};
 };
 

@@ -36,6 +36,7 @@ Sparks::Latched::~Latched() {
   const size_t before = store_->size.load(std::memory_order_relaxed);
   const size_t size = store_->queue.size();
   store_->size.store(size, std::memory_order_relaxed);
+  store_->bytes.store(store_->queue.bytes(), std::memory_order_relaxed);
   if (before == 0 && size > 0) ++sparks_.stocked_;
   if (before > 0 && size == 0) --sparks_.stocked_;
   if (size == 0) store_->stocked_at.store({}, std::memory_order_relaxed);
@@ -197,7 +198,7 @@ size_t Sparks::size() const {
 
 size_t Sparks::bytes() const {
   size_t bytes = 0;
-  for (const Store& store : stores_) bytes += store.queue.bytes();
+  for (size_t evaluator = 0; evaluator < stores_.size(); ++evaluator) bytes += bytes_of(evaluator);
   return bytes;
 }
 

@@ -74,6 +74,10 @@ class Sparks : private heap::Roots {
     return stores_[evaluator].size.load(std::memory_order_relaxed);
   }
   [[nodiscard]] size_t size() const;
+  // About the memory of one queue.
+  [[nodiscard]] size_t bytes_of(size_t evaluator) const {
+    return stores_[evaluator].bytes.load(std::memory_order_relaxed);
+  }
 
   // The rest are the loop's, and as in SparkQueue.
   const Group* earliest(Filter accept = [](const Group&) { return true; });
@@ -99,6 +103,7 @@ class Sparks : private heap::Roots {
     std::atomic<Time> stocked_at{};     // No spark has waited for longer.
 
     alignas(heap::kCacheLineBytes) std::atomic<size_t> size = 0;
+    std::atomic<size_t> bytes = 0;
     SparkQueue queue;
     // Of the newest spark.
     Grains::Key newest_key;

@@ -32,7 +32,7 @@ def test_a_search_without_a_base_case_fails_alone_and_its_memory_goes_back(make_
         return int(re.search(rf"{name}:\s*(\d+)", status.read_text())[1]) // 1024
 
     assert "out of memory" in cluster.fails(1, "run", program(FORK))
-    # The limit is on what is live, and a collection needs room to copy.
-    assert mebibytes("VmHWM") < 2 * 512
+    # The limit is on what is live, and the process has nurseries besides.
+    assert mebibytes("VmHWM") < 512 + 64
     wait_for(lambda: mebibytes("VmRSS") < 64, "the memory to go back")
     assert cluster.ok("run", program("main = print 1")) == "1\n"
