@@ -40,12 +40,24 @@ void Collector::join() {
   const Words survivors = spaces_.survivor_slice(evaluator_);
   survivor_top_ = survivors.data();
   survivor_end_ = survivor_top_ + survivors.size();
+  renew_lingering();
   auto** stack = reinterpret_cast<Value**>(pending_slots().begin());
   for (Lane& lane : lanes_) lane.floor = std::exchange(stack, stack + kLaneSlots);
   floor_ = bottom_ = pending_ = peak_ = stack + 1;
   floor_[-1] = odd(nullptr);
   fuel_ = kFuel;
   last_bottom_ = nullptr;
+}
+
+// See Note [Suspended work].
+void Collector::renew_lingering() {
+  constexpr size_t kNurseryParts = 32;
+  constexpr uint64_t kRestCollections = 16;
+  constexpr Kinds kClosures = kinds(Kind::Function, Kind::Thunk, Kind::Selector, Kind::Blackhole);
+  if (lingering_words_ <= 0 && lingering_kinds_ != kClosures)
+    only_closures_until_ = number_ + kRestCollections;
+  lingering_kinds_ = number_ < only_closures_until_ ? kClosures : ~Kinds{0};
+  lingering_words_ = static_cast<ptrdiff_t>(spaces_.nursery_words / kNurseryParts);
 }
 
 size_t Collector::kept_bytes() {
@@ -71,12 +83,12 @@ bool Collector::survives(Value& reference) const {
   return true;
 }
 
-void Collector::trace_condemned(Value& root, bool promote) {
+void Collector::trace_condemned(Value& root, Ageing ageing) {
   if (!spaces_.originals.empty()) {
     if (const auto found = spaces_.originals.find(root.bits); found != spaces_.originals.end())
       root = found->second;
   }
-  root = keep(root, promote);
+  root = keep(root, ageing);
   // What several roots lead to can be shared, even if each is a list.
   if (pending_ - bottom_ >= kMaxDeferredSlots || collection_.is_compacting()) drain();
 }
@@ -136,7 +148,7 @@ void Collector::drain() {
 void Collector::survey_pending() {
   Value* const slot = *--pending_;
   const bool is_old = !spaces_.young.contains(slot);
-  *slot = keep(*slot, is_old);
+  *slot = keep(*slot, is_old ? Ageing::AtOnce : Ageing::Usual);
   if (is_old && is_young(*slot)) remember(slot);
 }
 
@@ -165,7 +177,7 @@ void Collector::share() {
 }
 
 // Keeps any value, pushes its fields, and returns its new self.
-Value Collector::keep(Value value, bool promote) {
+Value Collector::keep(Value value, Ageing ageing) {
   while (is_condemned(value)) {
     const Fate fate = tables_.contains(value.object()) ? tables_.fate(value.object()) : Fate::Copied;
     const Header header{load(*value.object())};
@@ -178,11 +190,11 @@ Value Collector::keep(Value value, bool promote) {
     } else if (header.kind() == Kind::Selector) {
       // It never stays in place, where one thread might scan it while another evaluated it.
       const Value field = evaluate_selector(value, header, 0);
-      value = field != value ? field : copy(value, header, promote);
+      value = field != value ? field : copy(value, header, ageing);
     } else if (fate == Fate::Marked) {
       mark(value, header);
     } else {
-      value = copy(value, header, promote);
+      value = copy(value, header, ageing);
     }
   }
   return value;
@@ -194,12 +206,16 @@ bool Collector::claim(Value value, Header header) {
 }
 
 // Returns the value itself if another thread has come first.
-Value Collector::copy(Value value, Header header, bool promote) {
+Value Collector::copy(Value value, Header header, Ageing ageing) {
   if (!claim(value, header)) return value;
   uint64_t* const from = value.object();
   const size_t words = header.words();
-  const bool stays_young = !promote && static_cast<size_t>(from - spaces_.nurseries()) < Spaces::kPartWords &&
-                           survivor_top_ + words < survivor_end_;
+  const bool is_new = static_cast<size_t>(from - spaces_.nurseries()) < Spaces::kPartWords;
+  const bool lingers = ageing == Ageing::Slow && !is_new && is_young(value) &&
+                       is_of(lingering_kinds_, header) &&
+                       (lingering_words_ -= static_cast<ptrdiff_t>(words)) >= 0;
+  const bool stays_young =
+      ((is_new && ageing != Ageing::AtOnce) || lingers) && survivor_top_ + words < survivor_end_;
   uint64_t* const to =
       stays_young ? std::exchange(survivor_top_, survivor_top_ + words) : spaces_.old.allocate(old_, words);
   (stays_young ? tally_.survivor_words : tally_.promoted_words) += words;

@@ -4,6 +4,13 @@
 // An object that survives the nursery goes to a survivor space, and the next time to the old space. One that
 // an old object points to goes there at once.
 //
+// Note [Suspended work]
+// A minor collection cannot tell that an old thunk is dead. If its value is a stream, every cell made since
+// is promoted, and so is the stream's last thunk, so this never stops. The thunks that a running task has put
+// off, such as the later branches of a lazy tree, are of that kind, and they are few. So what its stack
+// reaches through young objects alone stays young, however often it survives, up to a small share of a
+// nursery. If it does not fit, that was wasted copying, so for a while only closures stay.
+//
 // Not thread-safe: each thread has its own. Two that reach one object both copy it, and a compare-and-swap of
 // its header picks the winner. For a selector or a big object, the header is first swapped for kBusy.
 #pragma once
@@ -22,6 +29,12 @@ namespace lazuli::heap {
 
 class Collection;
 
+enum class Ageing : uint8_t {
+  AtOnce,
+  Usual,
+  Slow,  // For what a running task holds. See Note [Suspended work].
+};
+
 class alignas(kCacheLineBytes) Collector {
  public:
   Collector(Collection& collection, Spaces& spaces, size_t evaluator);
@@ -32,9 +45,9 @@ class alignas(kCacheLineBytes) Collector {
   }
 
   // Keeps a value, and updates the root. What it reaches is kept before the next call of trace_dependents.
-  // `promote` makes it old, unless it has been kept already.
-  void trace(Value& root, bool promote = false) {
-    if (may_be_condemned(root)) trace_condemned(root, promote);
+  // `ageing` has no effect if it has been kept already.
+  void trace(Value& root, Ageing ageing = Ageing::Usual) {
+    if (may_be_condemned(root)) trace_condemned(root, ageing);
   }
   // Whether a value has been kept so far; if so, updates the reference, skipping indirections. A minor
   // collection keeps every old object.
@@ -70,6 +83,7 @@ class alignas(kCacheLineBytes) Collector {
 
   // Before any work for the collection under way.
   void join();
+  void renew_lingering();
   void trace_allocations(Allocator& allocator);
   void push(std::span<Value* const> slots);
   void drain();
@@ -79,14 +93,14 @@ class alignas(kCacheLineBytes) Collector {
                                      (major_ && tables_.contains(value.object())));
   }
   [[nodiscard]] bool is_condemned(Value value) const;
-  void trace_condemned(Value& root, bool promote);
+  void trace_condemned(Value& root, Ageing ageing);
   // Goes on until the fuel is spent or an odd address is next.
   void keep_pending();
   void survey_pending();
   template <bool kMajor, bool kShared>
   void run_loop();
-  Value keep(Value value, bool promote);
-  Value copy(Value value, Header header, bool promote);
+  Value keep(Value value, Ageing ageing);
+  Value copy(Value value, Header header, Ageing ageing);
   void mark(Value value, Header header);
   void note_reached(Header header);
   Value evaluate_selector(Value selector, Header header, int depth);
@@ -107,6 +121,10 @@ class alignas(kCacheLineBytes) Collector {
   uintptr_t young_from_ = 0;
   uint64_t* survivor_top_ = nullptr;
   uint64_t* survivor_end_ = nullptr;
+  // What may still stay young for a second time.
+  ptrdiff_t lingering_words_ = 1;
+  uint32_t lingering_kinds_ = 0;
+  uint64_t only_closures_until_ = 0;  // The number of a collection.
   // A stack of slots that wait to be copied from. An odd address stands for a piece of an array, and
   // one also lies below the bottom.
   Value** floor_ = nullptr;

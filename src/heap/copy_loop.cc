@@ -16,8 +16,7 @@
 namespace lazuli::heap {
 namespace {
 
-constexpr int kPlainKinds = 1 << static_cast<int>(Kind::Constructor) | 1 << static_cast<int>(Kind::Function) |
-                            1 << static_cast<int>(Kind::Thunk);
+constexpr Kinds kPlainKinds = kinds(Kind::Constructor, Kind::Function, Kind::Thunk);
 constexpr size_t kCondemnedYoungBytes = 2 * Spaces::kPartBytes;
 constexpr size_t kLanePieceWords = 1023;  // A chunk holds 32.
 constexpr size_t kPrefetchedWords = 32;
@@ -42,6 +41,9 @@ class Collector::Loop {
         young_(reinterpret_cast<uint64_t>(collector.spaces_.young.begin())),
         nursery_part_(collector.survivor_top_ < collector.survivor_end_ ? young_ / Spaces::kPartBytes + 1
                                                                         : 0),
+        lingering_part_(nursery_part_ != 0 && collector.lingering_words_ > 0
+                            ? young_ / Spaces::kPartBytes + 2 * (collector.spaces_.side ^ 1)
+                            : 0),
         low_(kMajor ? std::min(collector.young_from_, collector.tables_.base) : collector.young_from_),
         range_(kMajor ? std::max(collector.young_from_ + kCondemnedYoungBytes,
                                  collector.tables_.base + Arena::kBytes) -
@@ -52,6 +54,7 @@ class Collector::Loop {
   [[gnu::always_inline]] void run() {
     kShared ? run_lanes() : run_alone();
     const size_t survivor_words = survivor_top_ - std::exchange(self_.survivor_top_, survivor_top_);
+    self_.lingering_words_ -= static_cast<ptrdiff_t>(lingered_words_);
     self_.tally_.survivor_words += survivor_words;
     self_.tally_.promoted_words += copied_words_ - survivor_words;
   }
@@ -105,8 +108,7 @@ class Collector::Loop {
 
       const Header header{load(*from)};
       const size_t words = 1 + header.pointers() + header.raws();
-      if ((kPlainKinds >> static_cast<int>(header.kind()) & 1) != 0 && words - 2 <= kPlainWords - 2)
-          [[likely]] {
+      if (is_of(kPlainKinds, header) && words - 2 <= kPlainWords - 2) [[likely]] {
         if (fate == Fate::Marked) {
           if (!try_mark<kShared>(self_.tables_, from, words)) return;
           self_.tally_.marked_words += words;
@@ -115,8 +117,11 @@ class Collector::Loop {
         }
         if (old_end - old_top < static_cast<ptrdiff_t>(words + kSmallWords)) [[unlikely]]
           refill(self_, old_top, old_end);
+        const bool is_slot_young = is_young(reinterpret_cast<uint64_t>(slot));
+        const bool lingers = is_slot_young & (value.bits / Spaces::kPartBytes == lingering_part_) &
+                             is_of(self_.lingering_kinds_, header);
         const bool stays_young =
-            is_young(reinterpret_cast<uint64_t>(slot)) & (value.bits / Spaces::kPartBytes == nursery_part_);
+            (is_slot_young & (value.bits / Spaces::kPartBytes == nursery_part_)) | lingers;
         uint64_t* const to = __builtin_unpredictable(stays_young) ? survivor_top_ : old_top;
         if (kShared) prefetch<true>(reinterpret_cast<uint64_t>(to + kPrefetchedWords));
         *to = header.bits;
@@ -127,6 +132,7 @@ class Collector::Loop {
         survivor_top_ += young_words;
         old_top += words - young_words;
         copied_words_ += words;
+        lingered_words_ += words & -static_cast<size_t>(lingers);
         pending = next;
         return store(slot->bits, copy);
       }
@@ -182,7 +188,8 @@ class Collector::Loop {
   [[gnu::always_inline]] Value keep_unusual(Value**& pending, const Value* slot, Value value) {
     if (!kShared) self_.pending_ = pending;
     uint64_t* const survivor_top = std::exchange(self_.survivor_top_, survivor_top_);
-    const Value kept = self_.keep(value, !is_young(reinterpret_cast<uint64_t>(slot)));
+    const Value kept =
+        self_.keep(value, is_young(reinterpret_cast<uint64_t>(slot)) ? Ageing::Slow : Ageing::AtOnce);
     // It has counted its own words.
     const size_t words = self_.survivor_top_ - survivor_top_;
     survivor_top_ += words;
@@ -207,12 +214,14 @@ class Collector::Loop {
 
   Collector& self_;
   const uint64_t young_;
-  const uint64_t nursery_part_;  // The upper bits of what may stay young.
+  const uint64_t nursery_part_;    // The upper bits of what may stay young.
+  const uint64_t lingering_part_;  // Those of closures that may stay young again.
   // All that is condemned is in this range, and little else.
   const uint64_t low_;
   const uint64_t range_;
   uint64_t* survivor_top_;
   size_t copied_words_ = 0;
+  size_t lingered_words_ = 0;
 };
 
 template <bool kMajor, bool kShared>

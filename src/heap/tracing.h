@@ -13,6 +13,11 @@ inline constexpr size_t kPlainWords = 32;  // The most that takes the quick path
 inline constexpr Header kBusy{0};
 static_assert(kBusy.kind() == Kind::Forwarded);
 
+// A set, with a bit for each.
+using Kinds = uint32_t;
+constexpr Kinds kinds(auto... members) { return (... | (Kinds{1} << static_cast<int>(members))); }
+constexpr bool is_of(Kinds set, Header header) { return (set >> static_cast<int>(header.kind()) & 1) != 0; }
+
 // Other threads may be using the same word. On this processor these are plain moves.
 inline uint64_t load(const uint64_t& word) { return __atomic_load_n(&word, __ATOMIC_SEQ_CST); }
 inline void store(uint64_t& word, uint64_t bits) { __atomic_store_n(&word, bits, __ATOMIC_RELEASE); }

@@ -30,13 +30,13 @@ Value Cells::find(Value key) {
 void Cells::trace(heap::Collector& collector) {
   if (collector.is_major()) {
     first_young_ = 0;
-    for (Entry& entry : entries_) collector.trace(entry.region, true);
+    for (Entry& entry : entries_) collector.trace(entry.region, heap::Ageing::AtOnce);
     std::erase_if(entries_, [](const Entry& entry) { return has_ended(entry.region); });
   }
   for (size_t i = first_young_; i < entries_.size(); ++i) {
     Entry& entry = entries_[i];
-    collector.trace(entry.cell, true);
-    if (!collector.is_major()) collector.trace(entry.region, true);
+    collector.trace(entry.cell, heap::Ageing::AtOnce);
+    if (!collector.is_major()) collector.trace(entry.region, heap::Ageing::AtOnce);
     if (i == first_young_ && !collector.is_young(entry.cell) && !collector.is_young(entry.region))
       ++first_young_;
   }

@@ -184,7 +184,7 @@ void Machine::trace(heap::Collector& collector) {
   if (std::exchange(has_young_constants_, false) || collector.is_major()) {
     for (const uint32_t slot : constant_slots_) {
       Value& constant = reinterpret_cast<Value*>(constants_.begin())[slot];
-      collector.trace(constant, true);
+      collector.trace(constant, heap::Ageing::AtOnce);
       has_young_constants_ = has_young_constants_ || collector.is_young(constant);
     }
   }

@@ -107,6 +107,7 @@ uint64_t* Stack::resume(abi::Registers& registers) {
     slot_ = slots().take();
     std::memcpy(base() - depth_words_, saved, bytes());
   }
+  has_run_ = true;
   registers.barrier = reinterpret_cast<uint64_t>(barriers_.data() + barriers_.size());
   return base() - depth_words_;
 }
@@ -230,6 +231,7 @@ bool Stack::trace(heap::Collector& collector) {
   if (depth_words_ == 0) return false;
   if (collector.is_major()) remove_barriers();
   collector.note_scanned(bytes() - old_words() * kWordBytes);
+  const heap::Ageing ageing = std::exchange(has_run_, false) ? heap::Ageing::Slow : heap::Ageing::Usual;
   uint64_t* const floor = base() - old_words();
   const auto old_barriers = static_cast<ptrdiff_t>(barriers_.size());
   bool any_young = false;
@@ -245,7 +247,7 @@ bool Stack::trace(heap::Collector& collector) {
       barriers_.push_back({*at, static_cast<uint64_t>(base() - at)});
     for (const uint16_t offset : frame.roots) {
       Value& root = root_of(at, offset);
-      collector.trace(root, is_deep);
+      collector.trace(root, is_deep ? heap::Ageing::AtOnce : ageing);
       if (collector.is_young(root)) {
         any_young = true;
         barriers_.resize(old_barriers);

@@ -75,6 +75,7 @@ class Stack {
   std::vector<uint64_t> saved_;
   std::vector<Barrier> barriers_;  // Deepest first.
   bool has_update_runs_ = false;
+  bool has_run_ = false;  // Since it was last traced.
   bool is_kept_ = false;  // It has been set aside with its slot.
   size_t depth_words_ = 0;
   size_t merged_words_ = 0;  // What the last merge left of the frames that are not old.

@@ -130,6 +130,50 @@ TEST(Heap, CompactingLeavesEverythingEndToEndInOrder) {
   EXPECT_EQ(copied_by_major(heap), space.size_bytes());
 }
 
+TEST(Heap, ASurveyShowsEachLiveObjectOnceAndLeavesItInPlace) {
+  constexpr size_t kCells = 400'000;
+  Heap heap(kSmall);
+  const Handle list = list_of(heap, kCells);
+  list_of(heap, kCells);
+  heap.collect();
+  heap.collect();
+  const Handle young(heap, pair(heap, list.get(), list.get().pointer(1)));
+  const size_t copied_before = heap.statistics().copied_bytes;
+  size_t pairs = 0;
+  heap.survey([&](Header header) { pairs += header == kPair ? 1 : 0; });
+  EXPECT_EQ(pairs, kCells + 1);
+  EXPECT_EQ(heap.statistics().copied_bytes - copied_before, kPair.words() * sizeof(Value));
+}
+
+// Holds one value as a running task would.
+struct Frame : Roots {
+  explicit Frame(Heap& heap, Value held) : value(held) { heap.add_roots(this); }
+  void trace(Collector& collector) override { collector.trace(value, Ageing::Slow); }
+  Value value;
+};
+
+TEST(Heap, ALittleSuspendedWorkStaysYoungSoItsStreamIsNotPromoted) {
+  Heap heap(kSmall);
+  const Value thunk = heap.allocate(Header::make(Kind::Thunk, 0));
+  Frame frame(heap, pair(heap, thunk, {}));
+  for (int i = 0; i < 10; ++i) heap.collect();
+  const Value awaited = frame.value.pointer(0);
+  heap.write(awaited.pointer(0), list_of(heap, 1000).get());
+  awaited.set_header(abi::kIndirection);
+  frame.value = {};
+  heap.collect();
+  EXPECT_EQ(heap.statistics().promoted_bytes, 0);
+}
+
+TEST(Heap, MuchSuspendedWorkIsPromoted) {
+  constexpr size_t kCells = 10'000;
+  Heap heap(kSmall);
+  Frame frame(heap, list_of(heap, kCells).get());
+  for (int i = 0; i < 3; ++i) heap.collect();
+  EXPECT_FALSE(heap.is_young(frame.value));
+  EXPECT_EQ(heap.statistics().promoted_bytes, kCells * kPair.words() * sizeof(Value));
+}
+
 TEST(Heap, AProcessHoldsAThousandHeapsThatMayEachFillALargeMachine) {
 #if __has_feature(thread_sanitizer)
   GTEST_SKIP() << "ThreadSanitizer leaves a program too few addresses";
