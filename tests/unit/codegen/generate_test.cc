@@ -176,6 +176,18 @@ TEST(Generate, KeepsALongLiteralListAsConstantData) {
       "49995000");
 }
 
+// The second read finds an indirection to a young list, and the second pass one to an old list.
+TEST(Generate, ReadsAnOldLazyArrayAgainAndAgain) {
+  const std::string_view functions = R"(
+    (def fill (\ (a i#) (case i# z# (0 a) (_ (case (Sub i# 1) j# (_
+      (case (ArrayWrite a j# (map (add (I j#)) (upto 1 1))) b (_ (fill b j#)))))))))
+    (def at (\ (a i) (case i v ((I i#) (case (ArrayIndex a i#) t ((# x) (sum x)))))))
+    (def twice (\ (a i) (add (at a i) (at a i))))
+    (def pass (\ (a n) (sum (map (twice a) (upto 0 19999))))))";
+  EXPECT_EQ(run("(case (fill (ArrayNew 20000 u) 20000) a (_ (sum (map (pass a) (upto 1 3)))))", functions),
+            std::to_string(3 * 20000 * 20001));
+}
+
 TEST(Generate, WritesYoungValuesIntoArraysOfAnyAge) {
   const std::string_view functions = R"(
     (def fill (\ (a i#) (case i# z# (0 a) (_ (case (Sub i# 1) j# (_
