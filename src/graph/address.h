@@ -41,12 +41,15 @@ struct Address {
   }
 };
 
-// What a reference says of the part of a spark's result that it stands for. Both are 0 for anything else.
+// What a reference says of the part of a spark's result that it stands for. See Note [Sheets]. All are 0 for
+// anything else.
 struct Part {
-  uint32_t column = 0;  // The same for like places in the results of one code.
-  uint32_t bytes = 0;   // In packets, roughly. 0 if it was not evaluated.
+  uint32_t sheet = 0;
+  uint32_t row = 0;
+  uint32_t column = 0;
+  uint32_t bytes = 0;  // In packets, roughly. 0 if it was not evaluated.
 
-  explicit operator bool() const { return column != 0 || bytes != 0; }
+  explicit operator bool() const { return sheet != 0 || bytes != 0; }
 };
 
 // Selects the same pointer `count` times.

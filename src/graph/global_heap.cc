@@ -60,7 +60,8 @@ struct GlobalHeap::Parts {
   Outlets outlets{tables, segments,
                   [this](PeerId asker, auto tops) { return intakes.order_for(asker, tops); }};
   Intakes intakes{tables, segments, outlets};
-  Fetcher fetcher{tables, unpacker, intakes};
+  Sheets sheets{tables};
+  Fetcher fetcher{tables, unpacker, intakes, sheets};
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
   Overruns overruns{tables};
@@ -217,6 +218,7 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
        .lends = true},
       thunks);
 
+  parts_->sheets.on_lent(result.sparks);
   out.varint(result.number);
   out.raw(result.bytes);
   for (const Id request : result.sparks) out.varint(request);
@@ -259,7 +261,9 @@ std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
 
-void GlobalHeap::on_blocked(Value remote, bool demanded) { parts_->fetcher.enter(follow(remote), demanded); }
+void GlobalHeap::on_blocked(Value remote, bool demanded, uint64_t task) {
+  parts_->fetcher.enter(follow(remote), demanded, task);
+}
 
 void GlobalHeap::supply(Value remote, Value value) {
   Placeholders& placeholders = parts_->tables.placeholders;

@@ -48,7 +48,7 @@ class GlobalHeap {
 
   // A task has blocked on a Remote, which will be resolved, if only to a Failure. That may happen within the
   // call, so watch it first. Call again when the task becomes demanded.
-  void on_blocked(Value remote, bool demanded);
+  void on_blocked(Value remote, bool demanded, uint64_t task = 0);
   // Gives a Remote a value that was found some other way, and cancels its fetch or loan.
   void supply(Value remote, Value value);
   // For machine::Host::constant.

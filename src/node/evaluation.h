@@ -123,7 +123,7 @@ class Evaluation : public Rota::Work,
     return scheduler_.tasks().abandon(blackhole, least_age, now_);
   }
 
-  void on_blocked(Value remote, bool demanded) override;
+  void on_blocked(Value remote, bool demanded, uint64_t task) override;
   void on_woken(uint64_t token) override;
   std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
     return global_heap_.place_for(thunk, sibling, sender);

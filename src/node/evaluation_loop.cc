@@ -193,9 +193,9 @@ net::LinkEstimate Evaluation::estimate(const net::Peer& peer) const {
   return context_.transport.estimate(peer);
 }
 
-void Evaluation::on_blocked(Value remote, bool demanded) {
+void Evaluation::on_blocked(Value remote, bool demanded, uint64_t task) {
   next_graph_step_ = {};
-  global_heap_.on_blocked(remote, demanded);
+  global_heap_.on_blocked(remote, demanded, task);
 }
 
 void Evaluation::on_woken(uint64_t token) {

@@ -9,13 +9,13 @@ namespace {
 // The first spark to use an input that all share is also sent to it.
 constexpr size_t kPlacementsToJudge = 2;
 // To pack, send, unpack, name and collect, with room for the waits on the way.
-constexpr Duration kCostOfObject = 400ns;
+constexpr Duration kCostOfObject = 100ns;
 constexpr size_t kBytesPerObject = 16;
-constexpr size_t kHeapBytesPerObject = 24;
+constexpr size_t kHeapBytesPerObject = 6;
 // The holder packs what it lends, so a spark's input must not take far longer to move than the spark to run.
-constexpr size_t kMostTurns = 2;
+constexpr size_t kMostTurns = 4;
 // A wait shows only how long other sparks take, and this one may be no more than a look at its input.
-constexpr int kWaitParts = 32;
+constexpr int kWaitParts = 128;
 constexpr size_t kMostSteps = size_t{1} << 14;
 constexpr Duration kLeastReweighing = 1ms;
 constexpr size_t kLightObjects = 256;

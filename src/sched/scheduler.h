@@ -63,7 +63,8 @@ class Scheduler {
     virtual void on_spark_ended(Value result) = 0;
 
     // The rest come from the loop's calls.
-    virtual void on_blocked(Value remote, bool demanded) = 0;
+    // `task` tells one task from another, even after its id is used again.
+    virtual void on_blocked(Value remote, bool demanded, uint64_t task) = 0;
     // For a token with the top bit set.
     virtual void on_woken(uint64_t token) = 0;
     // As in Keeper.

@@ -57,7 +57,8 @@ void Scheduler::pass_on(const Tasks::News& news) {
     const TaskRecord* task = tasks_.find(id);
     const Value awaited = task == nullptr ? Value{} : machine_.awaited(id).value_or(Value{});
     if (!awaited.is_evaluated() && awaited.kind() == Kind::Remote)
-      listener_.on_blocked(awaited, Tasks::urgency(*task) == Urgency::kDemanded);
+      listener_.on_blocked(awaited, Tasks::urgency(*task) == Urgency::kDemanded,
+                           id + static_cast<uint64_t>(task->began_at.time_since_epoch().count()));
   }
 }
 

@@ -105,7 +105,9 @@ bool Sparing::is_worth_lending(const Group& group, Duration each) const {
 bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) const {
   if (sparks_.is_too_new(group, now)) return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
-  if (scheduler_.ballast().holds(group, each, appetite.kind == Wish::kIdle, now)) return false;
+  if (scheduler_.ballast().holds(group, each, appetite.kind == Wish::kIdle || appetite.kind == Wish::kStalled,
+                                 now))
+    return false;
   switch (appetite.kind) {
     case Wish::kNone:
       return false;

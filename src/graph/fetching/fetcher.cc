@@ -27,6 +27,7 @@ void Fetcher::want(Value remote, bool demanded) {
   if (Tripwire::is(remote)) {
     const Value next = Tripwire::next(remote);
     intakes_.on_use(Tripwire::sample(remote));
+    sheets_.on_use(Tripwire::sample(remote));
     tables_.machine.resolve(remote, Tripwire::value(remote));
     return fetch_ahead(tables_.placeholders.of(next), true);
   }
@@ -58,15 +59,16 @@ void Fetcher::want(Value remote, bool demanded) {
 }
 
 void Fetcher::fetch_deferred() {
+  for (const Id id : sheets_.take_purchases()) fetch_ahead(tables_.placeholders.find(id), false);
   for (const Id id : intakes_.take_awaited()) {
     Placeholder* record = tables_.placeholders.find(id);
     if (record != nullptr && record->is_wanted() && record->asked == kNoPeer) ask(*record);
   }
 }
 
-void Fetcher::enter(Value remote, bool demanded) {
+void Fetcher::enter(Value remote, bool demanded, uint64_t task) {
   Placeholder* record = tables_.placeholders.of(remote);
-  if (record != nullptr) record->is_entered = true;
+  if (record != nullptr && !std::exchange(record->is_entered, true)) sheets_.on_wait(*record, task);
   want(remote, demanded);
 }
 
@@ -267,12 +269,13 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
     tables_.placeholders.resolve(*record, reply.value);
   }
   keep(asked, route, reply);
-  if (reply.next.is_evaluated()) return;
+  if (reply.next.is_evaluated() && reply.sample.bytes == 0) return;
   if (asked.is_wanted()) return fetch_ahead(tables_.placeholders.of(reply.next), true);
   if (reply.value.is_evaluated()) {
     // Nothing has seen the link yet, so it can still be led through a tripwire.
     *asked.remote.object() = abi::kAlias.bits;
-    tables_.heap.write(asked.remote.pointer(0), Tripwire::make(tables_.machine, reply.value, reply.next, {}));
+    tables_.heap.write(asked.remote.pointer(0),
+                       Tripwire::make(tables_.machine, reply.value, reply.next, reply.sample));
   }
 }
 
@@ -285,7 +288,8 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
   if (asked.wish.goes_on) frontier.bytes = reply.bytes;
   if (asked.role == Role::Spark || !reply.value.is_evaluated()) frontier.bytes = 0;
   const bool is_scan = asked.wish.goes_on || asked.wish.order == Order::Spine;
-  if (is_scan && reply.bytes >= kLargePacketBytes && !frontier.members.empty()) {
+  if (asked.part.sheet != 0) reply.sample = sheets_.on_reply(asked, frontier.members, reply.bytes);
+  if (is_scan && asked.part.sheet == 0 && reply.bytes >= kLargePacketBytes && !frontier.members.empty()) {
     const Placeholder* next =
         tables_.placeholders.find(asked.wish.goes_on ? frontier.members.front() : frontier.spine);
     if (next != nullptr) reply.next = next->remote;

@@ -26,6 +26,7 @@
 
 #include "base/bytes.h"
 #include "graph/fetching/read_ahead.h"
+#include "graph/fetching/sheets.h"
 #include "graph/messages.h"
 #include "graph/packets/unpacker.h"
 #include "graph/segments/intakes.h"
@@ -35,13 +36,13 @@ namespace lazuli::graph {
 
 class Fetcher {
  public:
-  Fetcher(Tables& tables, Unpacker& unpacker, Intakes& intakes)
-      : tables_(tables), unpacker_(unpacker), intakes_(intakes) {}
+  Fetcher(Tables& tables, Unpacker& unpacker, Intakes& intakes, Sheets& sheets)
+      : tables_(tables), unpacker_(unpacker), intakes_(intakes), sheets_(sheets) {}
 
   // Something waits for a Remote. It may be resolved within the call.
   void want(Value remote, bool demanded);
   // Likewise, and it is a task of this node.
-  void enter(Value remote, bool demanded);
+  void enter(Value remote, bool demanded, uint64_t task);
   // Gives up on the open request, and tries the next way.
   void fail_over(Placeholder& record);
 
@@ -53,7 +54,7 @@ class Fetcher {
   bool take_back(PeerId borrower);
   void on_peer_lost(PeerId peer);
 
-  // Fetches what has waited for a segment in vain.
+  // Fetches what has waited for a segment in vain, and what sheets buy.
   void fetch_deferred();
 
   // The requests that have become demanded since the last call.
@@ -68,6 +69,7 @@ class Fetcher {
     Value value;
     Value next;  // What to fetch ahead, unless it is evaluated.
     size_t bytes = 0;
+    Tripwire::Sample sample;
   };
 
   Placeholder* open_record(Id request, PeerId peer);
@@ -88,6 +90,7 @@ class Fetcher {
   Tables& tables_;
   Unpacker& unpacker_;
   Intakes& intakes_;
+  Sheets& sheets_;
   std::vector<Id> demanded_;
   std::vector<Id> repairs_;
   bool has_loss_ = false;

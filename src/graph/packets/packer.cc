@@ -107,6 +107,10 @@ void Packer::set_limits(std::span<const Value> roots) {
   } else {
     private_limit_ = roots.size() * kHeadBytesPerRoot;
     if (!plan_.lends) limit_ = std::min(limit_, private_limit_);
+    if (plan_.is_result && is_list_of_parts(roots.front())) {
+      limit_ = private_limit_ = kLargePacketBytes;
+      plan_.order = Order::Spine;
+    }
   }
 }
 
@@ -222,9 +226,14 @@ void Packer::put_evaluated(Value value, Place place) {
   if (place.is_root || goes_along) return put_copy(value, entry, note);
   has_left_bytes_ = has_left_bytes_ || header.kind() == Kind::Bytes;
 
-  const bool is_known = plan_.reader == kSelf || is_widespread ||
-                        (!is_new && (directory.is_reader(entry, plan_.reader) ||
-                                     directory.address(entry).origin == plan_.reader));
+  // The maker of a result keeps its parts, but not its head.
+  const bool is_lost_head = !is_new && plan_.roots == Plan::Roots::Sparks &&
+                            directory.has(entry, Flag::Partial) &&
+                            directory.address(entry).origin == plan_.reader;
+  const bool is_known =
+      plan_.reader == kSelf || (is_widespread && !is_lost_head) ||
+      (!is_new && !is_lost_head &&
+       (directory.is_reader(entry, plan_.reader) || directory.address(entry).origin == plan_.reader));
   const bool fits = !place.is_aside && header.kind() != Kind::Bytes &&
                     has_room(header.pointer_count(), is_private) &&
                     !tables_.arrays.is_lazy(value, plan_.reader);
@@ -361,6 +370,31 @@ bool Packer::try_lazy_array(Value array, Entry entry) {
       writer_.size() +
       (tables_.options.packet_bytes == 0 ? (pointers + ThunkCopies::kClosedObjects) * kElementBytes : 0);
   return true;
+}
+
+// Each element of such a list may be for another reader, who needs the spine to find it.
+bool Packer::is_list_of_parts(Value value) {
+  constexpr size_t kMostCells = 1024;
+  constexpr size_t kLeastPartBytes = 256;
+  constexpr size_t kStepsPerPart = 128;
+  const auto has_pointers = [](Value object, size_t count) {
+    return object.is_evaluated() && !object.is_immediate() && object.kind() == Kind::Constructor &&
+           object.header().pointers() == count && object.header().raws() == 0;
+  };
+  value = follow(value);
+  if (has_pointers(value, 1)) value = follow(value.pointer(0));
+  size_t cells = 0;
+  size_t samples = 0;
+  size_t large = 0;
+  for (; has_pointers(value, 2); value = follow(value.pointer(1))) {
+    if (++cells > kMostCells) return false;
+    if (!std::has_single_bit(cells)) continue;
+    size_t steps = kStepsPerPart;
+    if (estimate_.bytes_behind(follow(value.pointer(0)), steps) >= kLeastPartBytes) ++large;
+    ++samples;
+  }
+  // The right edge of a tree ends in a leaf.
+  return 2 * large > samples && (value.is_immediate() || !value.is_evaluated());
 }
 
 // Each part of a result gets half of the steps that are left.

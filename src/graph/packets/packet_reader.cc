@@ -32,7 +32,9 @@ uint8_t PacketReader::read_op(ByteReader& in) {
 PacketReader::Reference PacketReader::read_reference(ByteReader& in, uint8_t op) {
   Reference reference{.source = sender_};
   if (op == op::kPart) {
-    reference.part = {static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint())};
+    Part& part = reference.part;
+    for (uint32_t* field : {&part.sheet, &part.row, &part.column, &part.bytes})
+      *field = static_cast<uint32_t>(in.varint());
     op = read_op(in);
   }
   reference.is_lazy = op == op::kLazy;

@@ -56,8 +56,7 @@ void PacketWriter::put_length(Value value) {
 void PacketWriter::put_part(Part part) {
   if (!part) return;
   put_op(op::kPart);
-  put_varint(part.column);
-  put_varint(part.bytes);
+  for (const uint32_t field : {part.sheet, part.row, part.column, part.bytes}) put_varint(field);
 }
 
 void PacketWriter::put_bytes_head(size_t size) {

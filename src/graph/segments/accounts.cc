@@ -25,7 +25,7 @@ constexpr size_t kRootBytes = 32;
 
 // Asking the source itself lets it build the tree, but a large job keeps to the links that are open.
 Accounts::Key Accounts::key_of(const Placeholder& record) const {
-  if (!record.is_ready() || record.failures > 0 || !record.frontier) return {};
+  if (!record.is_ready() || record.failures > 0 || !record.frontier || record.part.sheet != 0) return {};
   const PeerId source =
       record.is_relayed() && tables_.parent == kNoPeer ? record.address.origin : record.source;
   return {source == kSelf ? kNoPeer : source, record.frontier->family};

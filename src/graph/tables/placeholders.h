@@ -191,6 +191,8 @@ class Placeholders {
   [[nodiscard]] std::vector<Id> ids() const { return records_.ids(); }
   [[nodiscard]] size_t size() const { return records_.size(); }
 
+  // Those of a sheet that have been made since the last call.
+  std::vector<Id> take_parts() { return std::exchange(parts_, {}); }
   // Gives null if it has no members.
   std::shared_ptr<Frontier> add_frontier(Frontier frontier);
 
@@ -223,6 +225,7 @@ class Placeholders {
   Slab<Placeholder> records_;
   std::vector<Id> young_;
   std::vector<Id> unreached_;
+  std::vector<Id> parts_;
   std::vector<Id> lapsed_;
 };
 
