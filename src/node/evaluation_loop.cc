@@ -29,7 +29,9 @@ void Evaluation::perform(Activity activity, Time& now, const Work& work) {
   now = now_ = context_.clock.read(now_);
   const Duration collected =
       std::min(machine_.heap().statistics().collection_time - collected_before, now - start);
-  if (activity == Activity::kCommunicating) scheduler_.on_served(now - collected - start);
+  // With several evaluators, serve() counts the rest of the pause.
+  if (activity == Activity::kCommunicating)
+    scheduler_.on_served(machine_.evaluators() > 1 ? collected : now - start);
   const Duration ahead = std::min(global_heap_.counters().ahead_time - ahead_before, now - collected - start);
   timeline_.add(Activity::kEvaluating, start, start + ahead);
   timeline_.add(activity, start + ahead, now - collected);
@@ -65,7 +67,9 @@ Time Evaluation::serve(Time& now) {
     room_bytes_ = std::min(context_.room_bytes(run_), limit_bytes_);
     attend(now);
   }
+  const Duration paused = pauses_.total();
   pauses_.end(now);
+  scheduler_.on_served(pauses_.total() - paused);
   if (ending_) return kNever;
   is_streaming_ = global_heap_.is_streaming() && stream(now);
   return is_streaming_ ? now : due();
@@ -97,10 +101,11 @@ Time Evaluation::due() const {
   if ((news & kAttention) != 0 || input_.has_arrivals()) return {};
   const Time routine = pauses_.earliest(Haste::kRoutine);
   const Time timer = std::min(next_graph_step_, next_timer_);
-  const Time next = std::min(nodes_ > 1 ? timer : std::max(timer, routine), std::max(next_keeping_, routine));
+  const Time next = std::min(scheduler_.are_peers_at_work() ? timer : std::max(timer, routine),
+                             std::max(next_keeping_, routine));
   if ((news & kRan) == 0) return next;
-  const bool is_prompt = nodes_ > 1 && (news & kChanged) != 0;
-  const bool is_watched = has_waiters_ || looks_for_spare_;
+  const bool is_prompt = scheduler_.are_peers_at_work() && (news & kChanged) != 0;
+  const bool is_watched = scheduler_.has_sleepers() || looks_for_spare_;
   return std::min(next, pauses_.earliest(is_prompt    ? Haste::kPrompt
                                          : is_watched ? Haste::kSoon
                                                       : Haste::kRoutine));

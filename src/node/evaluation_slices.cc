@@ -66,7 +66,7 @@ uint8_t Evaluation::run_tasks(Time& now) {
 void Evaluation::report(uint8_t news) {
   if ((news & ~news_) == 0) return;
   const uint8_t fresh = news & ~news_.fetch_or(news);
-  const uint8_t pressing = kAttention | kOutput | (nodes_ > 1 ? kChanged : 0);
+  const uint8_t pressing = kAttention | kOutput | (scheduler_.are_peers_at_work() ? kChanged : 0);
   if ((fresh & pressing) != 0 && heap::this_evaluator() != 0) context_.transport.wake();
 }
 

@@ -12,6 +12,7 @@ namespace {
 constexpr int kReportsPerAge = 128;
 constexpr Duration kLeastInterval = 2ms;
 constexpr Duration kLongestInterval = 250ms;
+constexpr int kSilentIntervals = 4;
 // The work that waits is taken to be at most so many times that which has been done.
 constexpr int kMostExtrapolation = 64;
 constexpr uint64_t kLongestNs = uint64_t{1} << 50;  // Of any time in a message.
@@ -104,6 +105,7 @@ Time Audit::report(Duration work, Time now) {
 void Audit::book(Duration loss, Duration served, Time now) {
   const Duration interval = report_interval(now);
   const bool was_quiet = now > quiet_from_ + interval;
+  if (std::exchange(has_news_, false) || has_traffic_) silent_from_ = now + kSilentIntervals * interval;
   if (std::exchange(has_traffic_, false)) quiet_from_ = now + 2 * interval;
   const Duration cost = was_quiet ? std::min(served, loss) : loss;
   ledger_.lose(cost);
@@ -114,15 +116,17 @@ void Audit::book(Duration loss, Duration served, Time now) {
   quiet_wait_ = now < quiet_from_ ? Duration{} : std::clamp(quiet_wait_ - gain, Duration{}, 2 * interval);
 }
 
-Duration Audit::pending() {
-  const Duration guess = scheduler_.waiting_work() + std::max(scheduler_.lent_work() - reported_, Duration{});
-  return std::min(guess, (worked_ + reported_) * kMostExtrapolation);
+Duration Audit::pending(Time now) {
+  if (now < next_guess_) return pending_;
+  next_guess_ = now + report_interval(now);
+  return pending_ = std::min(scheduler_.waiting_work(), (worked_ + reported_) * kMostExtrapolation);
 }
 
 Time Audit::decide(Time now) {
   using State = Ledger::State;
   const State before = ledger_.state();
-  const State state = ledger_.step(ledger_.is_short() ? pending() : Duration{}, now);
+  if (std::exchange(segments_, heap_.counters().segments) != segments_) ledger_.invest();
+  const State state = ledger_.step(ledger_.needs_pending() ? pending(now) : Duration{}, now);
   if (state != before)
     spdlog::debug("the ledger is in state {} at {:.3f} s", static_cast<int>(state), seconds(now - start_));
   if (ledger_.take_call()) heap_.recall_loans(ledger_.is_starved());

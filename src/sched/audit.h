@@ -32,6 +32,12 @@ class Audit {
 
   // Until then the root lends nothing, and no other node steals.
   [[nodiscard]] Time rests_until() const { return rests_until_; }
+  // Whether this is the root, and the others have been silent for a while, so none has any work.
+  [[nodiscard]] bool has_all_work(Time now) const { return is_root_ && now >= silent_from_; }
+  // Likewise, and it is resting. It then runs as if it had no peers.
+  [[nodiscard]] bool is_alone(Time now) const { return has_all_work(now) && now < rests_until_; }
+  // The node has lent something.
+  void on_grant() { has_news_ = true; }
   [[nodiscard]] bool is_root() const { return is_root_; }
   [[nodiscard]] uint64_t rests() const { return ledger_.rests(); }
 
@@ -39,7 +45,7 @@ class Audit {
   [[nodiscard]] Duration report_interval(Time now) const;
   Time report(Duration work, Time now);
   void book(Duration loss, Duration served, Time now);
-  Duration pending();
+  Duration pending(Time now);
   Time decide(Time now);
   void announce(Time rests_until, Time now);
 
@@ -57,6 +63,7 @@ class Audit {
   Time last_step_;
   Duration served_{};
   Duration repeated_{};
+  uint64_t segments_ = 0;
   int64_t busy_ = 0;
   int64_t wanted_ = 0;  // How many evaluators would have been busy, had the job stayed here.
   bool has_traffic_ = false;
@@ -68,6 +75,9 @@ class Audit {
   Ledger ledger_;
   Duration reported_{};
   Duration worked_{};  // By the root.
+  Duration pending_{};
+  Time next_guess_;  // At the work that waits.
+  Time silent_from_;
   Time quiet_from_;
   Duration quiet_wait_{};
 };

@@ -41,7 +41,7 @@ Ledger::State Ledger::step(Duration pending, Time now) {
 
   if (state_ == State::kSpreading) {
     if (gained_ > lost_ + budget) failures_ = 0;
-    if (balance_ + pending / kParts < Duration{}) rest(now);
+    if (balance_ + pending / kParts < Duration{}) rest(pending, now);
     return state_;
   }
   const Duration debt = lost_ - gained_;
@@ -50,26 +50,36 @@ Ledger::State Ledger::step(Duration pending, Time now) {
     state_ = State::kCallingIn;
     is_call_due_ = true;
     next_call_ = debt + budget / 4;
+    if (failures_ == 1 && has_invested_) rests_until_ = now + first_rest(now);
   }
-  if (failures_ > 1 || grows) rests_until_ = std::max(rests_until_, rest_began_ + debt / width_ * kParts);
-  if (now >= rests_until_ || debt < debt_at_rest_ - budget / 4) {
+  if (failures_ > 1 || (grows && !has_invested_))
+    rests_until_ = std::max(rests_until_, rest_began_ + debt / width_ * kParts);
+  if (balance_ + pending / kParts >= std::max(debt, budget) && pending > 2 * pending_at_rest_) {
+    spread();
+  } else if (now >= rests_until_ || debt < debt_at_rest_ - budget / 4) {
     spread();
     balance_ = std::max(balance_, budget / 2);
   }
   return state_;
 }
 
-void Ledger::rest(Time now) {
+void Ledger::rest(Duration pending, Time now) {
+  pending_at_rest_ = pending;
   state_ = State::kResting;
   ++failures_;
   ++rests_;
   next_call_ = debt_at_rest_ = lost_ - gained_;
   rest_began_ = now;
-  rests_until_ = now + std::max((now - start_) / kFirstRestParts, 2 * kFirstBudget);
+  rests_until_ = now + first_rest(now);
+}
+
+Duration Ledger::first_rest(Time now) const {
+  return std::max((now - start_) / kFirstRestParts, 2 * kFirstBudget);
 }
 
 void Ledger::spread() {
   state_ = State::kSpreading;
+  has_invested_ = false;
   gained_ = lost_ = {};
 }
 

@@ -7,15 +7,16 @@
 // is at least its age and the sparks that wait.
 //
 //                the loss passes its budget             it grows on
-//     spreading ----------------------------> resting ---------------> calling in
+//     spreading ----------------------------> resting ---------------> calling in, again as it grows
 //         ^                                      |                         |
-//         '--- the loans that are out pay after all, or the rest is over --'
+//         '--- the loans pay after all, far more work waits, or the rest is over
 //
-// Only sparks that have not started come home, so nothing is evaluated twice. The root waits for the others.
+// See Note [Recalls] for what comes home. The sparks that wait are a guess, so they count only while it
+// stands.
 //
 // A trial that fails is followed by a rest many times as long as it cost, so all of them together cost a
-// small part too. But the first rest is short if the loss stops at once: what was sent is there now, and the
-// second trial may be far cheaper.
+// small part too. But the first rest is short if the loss stops at once, or once a large input has been
+// sent: the second trial may then be far cheaper.
 #pragma once
 
 #include <cstdint>
@@ -37,10 +38,12 @@ class Ledger {
 
   void gain(Duration work);
   void lose(Duration time);
+  // The root has sent a large input, which the next trial will not need to.
+  void invest() { has_invested_ = true; }
   // The job has had a failure, whose cost says nothing of the program.
   void forgive();
   // Whether step() would have a use for `pending`.
-  [[nodiscard]] bool is_short() const { return balance_ < Duration{}; }
+  [[nodiscard]] bool needs_pending() const { return balance_ < Duration{} || state_ != State::kSpreading; }
   // `pending` is the work that is known to wait.
   State step(Duration pending, Time now);
 
@@ -54,7 +57,8 @@ class Ledger {
   [[nodiscard]] uint64_t rests() const { return rests_; }
 
  private:
-  void rest(Time now);
+  void rest(Duration pending, Time now);
+  [[nodiscard]] Duration first_rest(Time now) const;
   void spread();
 
   Time start_;
@@ -66,8 +70,10 @@ class Ledger {
   Duration gained_{};
   Duration lost_{};
   Duration debt_at_rest_{};
+  Duration pending_at_rest_{};
   Duration next_call_{};  // The debt at which to call the loans in again.
   bool is_call_due_ = false;
+  bool has_invested_ = false;
   Time rest_began_;
   Time rests_until_;
   int failures_ = 0;  // In a row.

@@ -13,6 +13,8 @@ using machine::Outcome;
 // For other nodes, a run may be cut short by a spark once in this long, and a few times in a row.
 constexpr Duration kPromptLookCost = 250us;
 constexpr Duration kPromptLookCredit = 500us;
+// Likewise, while none of them has been given anything.
+constexpr Duration kFruitlessLookCost = 4ms;
 constexpr Duration kLongCredit = 20ms;
 // What these cost the evaluators that have useful work. See Note [Allowance].
 constexpr Duration kStartCost = 400ns;
@@ -50,7 +52,8 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   const bool made_sparks = machine_.sparks().size() > 0;
   const bool awaits_loop = made_sparks && publish_sparks(task, took, now);
   if (made_sparks && shows_nodes)
-    next_prompt_look_ = std::max(next_prompt_look_.load(), now - kPromptLookCredit) + kPromptLookCost;
+    next_prompt_look_ = std::max(next_prompt_look_.load(), now - kPromptLookCredit) +
+                        (are_peers_at_work_ ? kPromptLookCost : kFruitlessLookCost);
   if (evaluators_.size() > 1) pay(task, outcome, took, now);
 
   if (outcome.kind == Outcome::Kind::Finished || outcome.kind == Outcome::Kind::Failed) {
@@ -126,7 +129,7 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   task.sparks_made += made.size();
   machine_.sparks().clear();
   offer_work(now);
-  if (has_sleepers_) call_loop();
+  if (has_sleepers_ && (are_peers_at_work_ || now >= next_prompt_look_.load())) call_loop();
   return awaits_loop;
 }
 

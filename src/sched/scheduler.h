@@ -133,10 +133,16 @@ class Scheduler {
   // looked up. Its next few sparks therefore each end its run.
   void on_recalled() { root_shows_ = kShowsPerRecall; }
 
-  // The job has other nodes.
-  void set_has_peers() { has_peers_ = true; }
+  // The job's other nodes. Those of a job that rests count only while they are at work.
+  enum class Peers : uint8_t { kNone, kIdle, kAtWork };
+  void set_peers(Peers peers) {
+    has_peers_ = peers != Peers::kNone;
+    are_peers_at_work_ = peers == Peers::kAtWork;
+  }
+  [[nodiscard]] bool are_peers_at_work() const { return are_peers_at_work_; }
   // Whether other nodes are asleep until this one has sparks to spare.
   void set_has_sleepers(bool has_sleepers) { has_sleepers_ = has_sleepers; }
+  [[nodiscard]] bool has_sleepers() const { return has_sleepers_; }
   // While it is not, no spark leaves the node.
   void set_lending(bool is_lending) { is_lending_ = is_lending; }
   [[nodiscard]] bool is_lending() const { return is_lending_; }
@@ -252,6 +258,7 @@ class Scheduler {
   std::atomic<bool> is_recovering_ = false;
   std::atomic<int> root_shows_ = 0;  // That are left. See on_recalled().
   std::atomic<bool> has_peers_ = false;
+  std::atomic<bool> are_peers_at_work_ = false;
   std::atomic<bool> is_lending_ = true;
   std::atomic<bool> has_sleepers_ = false;
   Ballast ballast_{machine_.heap(), clock_};

@@ -78,7 +78,7 @@ void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& 
   lifelines_ = roster.lifelines(place);
   nodes_ = roster.peers().size();
   sparing_.set_nodes(nodes_);
-  if (nodes_ > 1) scheduler_.set_has_peers();
+  if (nodes_ > 1) scheduler_.set_peers(Scheduler::Peers::kAtWork);
   audit_.set_roster(roster, place);
   if (first_victim) hint_ = first_victim;
 }
@@ -88,7 +88,8 @@ void Stealing::send(const net::Peer& to, const wire::Steal& message) {
 }
 
 void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time now) {
-  scheduler_.set_has_peers();
+  has_heard_ = true;
+  scheduler_.set_peers(Scheduler::Peers::kAtWork);
   wire::Steal message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw Error("malformed message about stealing");
@@ -152,7 +153,11 @@ void Stealing::on_data_received(size_t bytes) {
 }
 
 Time Stealing::step(Time now) {
+  if (nodes_ == 1 && !has_heard_) return kNever;
   const Time next_audit = audit_.step(now);
+  using Peers = Scheduler::Peers;
+  scheduler_.set_peers(audit_.is_alone(now) ? Peers::kNone
+                                            : (audit_.has_all_work(now) ? Peers::kIdle : Peers::kAtWork));
   scheduler_.set_lending(!audit_.is_root() || now >= audit_.rests_until());
   return std::min(next_audit, steal(now));
 }
@@ -170,7 +175,7 @@ Time Stealing::steal(Time now) {
   if (question_) return question_->deadline;
   if (is_stopped_ || now < rests_until) withdraw();
   if (now < rests_until) return rests_until;
-  return is_stopped_ || (near_.empty() && far_.empty()) ? kNever : seek(now);
+  return is_stopped_ || audit_.has_all_work(now) || (near_.empty() && far_.empty()) ? kNever : seek(now);
 }
 
 Time Stealing::seek(Time now) {
@@ -381,6 +386,7 @@ void Stealing::forget_waiter(const net::Peer& thief) {
 
 void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion, Time now) {
   const bool is_unasked = occasion == Occasion::kPlacement;
+  audit_.on_grant();
   wire::Steal message;
   wire::Grant& grant = *message.mutable_grant();
   for (const Batch::Run& run : batch.runs) {

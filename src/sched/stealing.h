@@ -146,6 +146,7 @@ class Stealing {
   std::vector<net::Peer> sleepers_;        // Bounded by the nodes that have this one as a lifeline.
   std::deque<Waiter> waiters_;             // One for each node at most.
   size_t nodes_ = 1;
+  bool has_heard_ = false;  // From any node, which may come before the roster.
   bool is_stopped_ = false;
   Time rests_until_;
   Time relieved_until_;

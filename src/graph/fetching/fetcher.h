@@ -43,6 +43,8 @@ class Fetcher {
   void want(Value remote, bool demanded);
   // Likewise, and it is a task of this node.
   void enter(Value remote, bool demanded, uint64_t task);
+  // Nothing waits for it yet, so the source declines unless it is quick to answer. Null is ignored.
+  void fetch_ahead(Placeholder* record, bool grows);
   // Gives up on the open request, and tries the next way.
   void fail_over(Placeholder& record);
 
@@ -85,7 +87,6 @@ class Fetcher {
   void recall(Placeholder& record);
   static void turn_to_holder(Placeholder& record);
   void give_up(Placeholder& record);
-  void fetch_ahead(Placeholder* record, bool grows);
 
   Tables& tables_;
   Unpacker& unpacker_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 namespace lazuli::graph {
@@ -13,6 +14,7 @@ using Role = Placeholder::Role;
 // Any task may have to wait so long for its input.
 constexpr int kPatientRoundTrips = 8;
 constexpr size_t kMostPointers = 4096;  // That are read below one recipe.
+constexpr size_t kMostGathered = 512;   // At one call.
 
 }  // namespace
 
@@ -28,6 +30,20 @@ void Recalls::recall_all(bool may_repeat_inputs) {
   });
   for (Placeholder* record : loans) recall(*record, may_repeat_inputs, std::nullopt);
   sound_ = {};
+  gather();
+}
+
+// The oldest first, since results are mostly read in the order in which their sparks left.
+void Recalls::gather() {
+  std::vector<std::pair<uint64_t, Id>> leftovers;
+  for (const Id id : tables_.placeholders.ids()) {
+    const Placeholder& record = *tables_.placeholders.find(id);
+    if (record.role == Role::Value && record.is_lazy && !record.is_let_go && record.requests == 0)
+      leftovers.emplace_back(Routes::birth(record.route()), id);
+  }
+  std::ranges::sort(leftovers);
+  for (const auto& [birth, id] : leftovers | std::views::take(kMostGathered))
+    fetcher_.fetch_ahead(tables_.placeholders.find(id), /*grows=*/false);
 }
 
 bool Recalls::recall(Placeholder& record, bool may_repeat_inputs, std::optional<Question> on_behalf_of) {
@@ -116,7 +132,7 @@ void Recalls::on_answer(PeerId from, Id loan, Word word) {
     take_home(*record, follow(open.recipe.get()));
     ++tables_.counters.abandoned_loans;
   } else if (word == Word::Finished && record != nullptr) {
-    fetcher_.want(record->remote, /*demanded=*/false);
+    fetcher_.fetch_ahead(record, /*grows=*/false);
   }
   if (!open.on_behalf_of) return;
   word == Word::Returned&& record != nullptr ? on_question(*open.on_behalf_of)

@@ -39,7 +39,7 @@ class Recalls {
   Recalls(Tables& tables, Fetcher& fetcher, Demands& demands)
       : tables_(tables), fetcher_(fetcher), demands_(demands) {}
 
-  // Asks for every thunk that this node has lent.
+  // Asks for every thunk that this node has lent, and fetches some of the lazy parts that results have left.
   void recall_all(bool may_repeat_inputs);
   // Throws Error on malformed bytes.
   void on_item(ByteReader& in, PeerId from);
@@ -62,6 +62,8 @@ class Recalls {
     std::optional<Question> on_behalf_of;
     bool was_let_go = false;
   };
+
+  void gather();
 
   // The lender. Returns false if it has no recipe, or has asked already.
   bool recall(Placeholder& record, bool may_repeat_inputs, std::optional<Question> on_behalf_of);

@@ -48,6 +48,27 @@ TEST_F(LedgerTest, WorkThatWaitsPaysForASlowStart) {
   EXPECT_EQ(ledger_.rests(), 0);
 }
 
+TEST_F(LedgerTest, AGuessAtTheWorkThatWaitsCountsOnlyWhileItStands) {
+  run(100ms, 0, 200s);
+  run(10ms, 0, 100ms);
+  EXPECT_EQ(ledger_.rests(), 1);
+}
+
+TEST_F(LedgerTest, ARestEndsWhenFarMoreWorkAppears) {
+  run(1s, 0);
+  while (ledger_.state() == Ledger::State::kSpreading) run(kStep, 0);
+  EXPECT_EQ(ledger_.step(10s, now_), Ledger::State::kSpreading);
+}
+
+TEST_F(LedgerTest, ARestEndsSoonAfterALargeInputHasBeenSent) {
+  while (ledger_.state() == Ledger::State::kSpreading) run(kStep, 0);
+  ledger_.invest();
+  ledger_.lose(500ms);
+  ledger_.step({}, now_ += 500ms);
+  EXPECT_TRUE(ledger_.take_call());
+  EXPECT_EQ(ledger_.step({}, now_ + 100ms), Ledger::State::kSpreading);
+}
+
 TEST_F(LedgerTest, LoansAreCalledInIfTheLossGrowsDuringARest) {
   run(10s, 1);
   while (ledger_.state() == Ledger::State::kSpreading) run(kStep, 0);
