@@ -13,17 +13,21 @@ using Role = Placeholder::Role;
 
 // Any task may have to wait so long for its input.
 constexpr int kPatientRoundTrips = 8;
-constexpr size_t kMostPointers = 4096;  // That are read below one recipe.
+constexpr int kParts = 16;              // Calls take at most one part in so many of the time.
+constexpr size_t kMostPointers = 1024;  // That are read below one recipe.
 constexpr size_t kMostGathered = 512;   // At one call.
 
 }  // namespace
 
 void Recalls::recall_all(bool may_repeat_inputs) {
+  const Time start = tables_.host.now();
+  if (start < next_call_) return;
   std::vector<Placeholder*> loans;
   for (const Id id : tables_.placeholders.ids()) {
     Placeholder* record = tables_.placeholders.find(id);
-    if (record->is_lent() && !record->is_let_go) loans.push_back(record);
+    if (record->is_lent() && !record->is_let_go && !broken_.contains(id)) loans.push_back(record);
   }
+  absl::erase_if(broken_, [&](Id id) { return tables_.placeholders.find(id) == nullptr; });
   // A spark comes before its private thunks, and sparks come home in the order in which they left.
   std::ranges::sort(loans, {}, [](const Placeholder* record) {
     return std::tuple(record->role != Role::Spark, Routes::birth(record->route()), Placeholders::id(*record));
@@ -31,6 +35,7 @@ void Recalls::recall_all(bool may_repeat_inputs) {
   for (Placeholder* record : loans) recall(*record, may_repeat_inputs, std::nullopt);
   sound_ = {};
   gather();
+  next_call_ = start + (tables_.host.now() - start) * kParts;
 }
 
 // The oldest first, since results are mostly read in the order in which their sparks left.
@@ -49,8 +54,11 @@ void Recalls::gather() {
 bool Recalls::recall(Placeholder& record, bool may_repeat_inputs, std::optional<Question> on_behalf_of) {
   const Value recipe = recipe_of(record);
   std::vector<Placeholder*> inputs;
-  if (recipe.is_evaluated() || !find_let_go(recipe, inputs) || (!inputs.empty() && !may_repeat_inputs))
+  if (recipe.is_evaluated()) return false;
+  if (!find_let_go(recipe, may_repeat_inputs, inputs)) {
+    if (may_repeat_inputs) broken_.insert(Placeholders::id(record));
     return false;
+  }
   ask(record, may_repeat_inputs, on_behalf_of);
   for (Placeholder* input : inputs) ask(*input, may_repeat_inputs, std::nullopt);
   return true;
@@ -65,7 +73,7 @@ Value Recalls::recipe_of(const Placeholder& record) {
 }
 
 // Breadth-first, and only so far. What it misses may have to be repaired.
-bool Recalls::find_let_go(Value recipe, std::vector<Placeholder*>& found) {
+bool Recalls::find_let_go(Value recipe, bool may_repeat_inputs, std::vector<Placeholder*>& found) {
   std::vector<Value> seen{recipe};
   const auto visit = [&](Value value) {
     value = look(tables_.machine, value);
@@ -76,7 +84,8 @@ bool Recalls::find_let_go(Value recipe, std::vector<Placeholder*>& found) {
   for (size_t next = 0; next < seen.size() && is_whole; ++next) {
     if (Placeholder* record = tables_.placeholders.of(seen[next])) {
       if (!record->is_let_go) continue;
-      is_whole = record->role == Role::Loan && record->carrier != 0 && !recipe_of(*record).is_evaluated();
+      is_whole = may_repeat_inputs && record->role == Role::Loan && record->carrier != 0 &&
+                 !recipe_of(*record).is_evaluated();
       found.push_back(record);
       visit(recipe_of(*record));
     } else if (const Header header = seen[next].header(); seen[next].is_evaluated() || header.is_thunk()) {

@@ -70,7 +70,7 @@ class Recalls {
   // An immediate if it cannot be recalled.
   Value recipe_of(const Placeholder& record);
   // Returns false if it finds one that cannot be recalled.
-  bool find_let_go(Value recipe, std::vector<Placeholder*>& found);
+  bool find_let_go(Value recipe, bool may_repeat_inputs, std::vector<Placeholder*>& found);
   void ask(Placeholder& record, bool may_repeat_inputs, std::optional<Question> on_behalf_of);
   void on_answer(PeerId from, Id loan, Word word);
   void take_home(Placeholder& record, Value recipe);
@@ -87,6 +87,8 @@ class Recalls {
   absl::flat_hash_map<std::pair<PeerId, Id>, Open> open_;  // By borrower and placeholder.
   // What earlier recipes of one call have led to, with nothing amiss.
   absl::flat_hash_set<uint64_t> sound_;
+  absl::flat_hash_set<Id> broken_;  // Loans whose recipes would need a repair.
+  Time next_call_;
 };
 
 }  // namespace lazuli::graph
