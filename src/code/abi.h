@@ -92,6 +92,8 @@ struct alignas(128) Registers {
   uint64_t unread;
 
   std::array<uint64_t, 256> spill;
+  // For the stubs alone: Stub::TryClaim leaves the thunks of these codes to the runtime.
+  std::array<uint32_t, 4> intercepted;
 };
 
 enum class Stub : uint8_t {

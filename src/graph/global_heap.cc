@@ -20,6 +20,8 @@
 #include "graph/segments/intakes.h"
 #include "graph/segments/outlets.h"
 #include "graph/tables.h"
+#include "graph/thunks/families.h"
+#include "graph/thunks/findings.h"
 #include "graph/thunks/overruns.h"
 #include "graph/thunks/recalls.h"
 
@@ -66,6 +68,7 @@ struct GlobalHeap::Parts {
   Cycles cycles{tables, fetcher, demands};
   Overruns overruns{tables};
   Recalls recalls{tables, fetcher, demands};
+  Findings findings{tables};
   Census census{tables};
   Collection collection{tables, census};
   Deposits deposits{tables, packer, unpacker, collection};
@@ -123,6 +126,10 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return tables.thunks.on_value(in, from);
     case Item::Elements:
       return tables.arrays.on_elements(in, from);
+    case Item::Family:
+      return on_family(tables, in, from);
+    case Item::Findings:
+      return findings.on_item(in, from);
     case Item::Deposit:
       return deposits.on_item(in, from);
     case Item::Segment:
@@ -294,6 +301,7 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   parts_->fetcher.on_peer_lost(id);
   parts_->recalls.on_peer_lost(id);
   tables.copies.on_peer_lost(id);
+  parts_->findings.on_peer_lost(id);
   parts_->deposits.on_peer_lost(id);
   parts_->census.on_peer_lost(id);
   parts_->collection.hurry();
@@ -311,6 +319,7 @@ Time GlobalHeap::step(Time now) {
   Time next = parts.demands.step(now);
   parts.overruns.step();
   next = std::min(next, parts.tables.thunks.step(now));
+  next = std::min(next, parts.findings.step(now));
   // A portion must not take in an unfinished object.
   if (parts.deposits.has_offer()) parts.intakes.shed();
   parts.intakes.step();
@@ -338,6 +347,7 @@ void GlobalHeap::set_nodes_per_core(int64_t count) { parts_->collection.set_node
 void GlobalHeap::shed() {
   parts_->intakes.shed();
   parts_->outlets.shed();
+  parts_->findings.shed();
   parts_->tables.directory.drop_cache();
   parts_->tables.routes.yield_large();
   parts_->tables.directory.spend_thunks();
@@ -391,7 +401,8 @@ size_t GlobalHeap::table_bytes() const {
   const size_t bytes = tables.directory.bytes() + tables.ranges.bytes() + parts_->segments.bytes() +
                        (tables.placeholders.size() + tables.copies.size()) * sizeof(Placeholder) +
                        tables.thunks.size() * sizeof(ThunkCopies::Copy) + tables.updates.bytes() +
-                       tables.arrays.bytes() + tables.holds.bytes() + tables.routes.bytes();
+                       tables.arrays.bytes() + tables.holds.bytes() + tables.routes.bytes() +
+                       parts_->findings.bytes();
   // Even tables that are nearly empty take their first blocks.
   constexpr size_t kFixedBytes = size_t{1} << 20;
   return bytes - std::min(bytes, kFixedBytes);

@@ -60,6 +60,7 @@ struct Counters {
   uint64_t repairs = 0;
   uint64_t duplicate_evaluations = 0;
   uint64_t thunks_copied = 0;
+  uint64_t findings_read = 0;     // See Note [Findings].
   uint64_t abandoned_copies = 0;  // See Note [Overruns].
   uint64_t resumed_copies = 0;    // Those that had to go on after all.
   Duration ahead_time{};          // Spent evaluating for readers, within step().

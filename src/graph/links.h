@@ -32,6 +32,7 @@ enum class Item : uint8_t {
   Census,
   Deposit,
   Segment,
+  Family,
   Compressed,  // The rest of the message.
   Recall,
   Hold,
@@ -39,6 +40,7 @@ enum class Item : uint8_t {
   Acknowledge,
   Value,
   Elements,
+  Findings,
 };
 
 class Links {

@@ -75,6 +75,7 @@ void Machine::enter(Evaluator& self, Task& task) {
   self.was_interrupted = regs.is_interrupted && regs.is_interrupted.exchange(false);
   task.stack.suspend(regs);
   drain_logs(self, regs.task_stack + task.stack.bytes());
+  if (interceptor_ != nullptr) interceptor_->after_run();
   if (sampler_ != nullptr) sampler_->after_run(self.current, self.outcome.kind == Outcome::Kind::Yielded);
 }
 
@@ -87,7 +88,8 @@ void Machine::set_registers(Evaluator& self) {
   regs.constants = constants_.begin();
   regs.spark_signal.store(self.yields_at_spark ? static_cast<void*>(&regs.heap_limit) : &regs.unread,
                           std::memory_order_relaxed);
-  private_thunks_.begin_run(self.is_sampled);
+  regs.intercepted = intercepted_;
+  private_thunks_.begin_run(self.is_sampled || interceptor_ != nullptr);
   regs.updatable = self.is_sampled ? 0 : regs.blackhole;
 }
 
@@ -238,12 +240,20 @@ std::optional<uint64_t> Machine::await_operation(Evaluator& self, Task& task) {
   }
 }
 
-// If the run is sampled, the thunk's code then starts again, and finds this one thunk private.
+// If it is shown to a sampler or an interceptor, the thunk's code then starts again, and finds this one thunk
+// private.
 uint64_t Machine::claim_slowly(Evaluator& self, Value thunk) {
   private_thunks_.share(thunk);
-  const std::optional<Header> header = self.is_sampled ? claim(thunk, self.current) : std::nullopt;
+  const bool is_shown = self.is_sampled || interceptor_ != nullptr;
+  const std::optional<Header> header = is_shown ? claim(thunk, self.current) : std::nullopt;
   if (!header) return self.continue_at(abi::address(abi::Stub::Force), thunk);
-  sampler_->on_entry(thunk, *header, heap_.top());
+  if (std::ranges::count(intercepted_, header->low()) > 0) {
+    if (const std::optional<Value> value = interceptor_->intercept(thunk, *header)) {
+      link(thunk, *value);
+      return self.continue_at(abi::address(abi::Stub::Force), *value);
+    }
+  }
+  if (self.is_sampled) sampler_->on_entry(thunk, *header, heap_.top());
   self.registers.private_from = thunk.bits;
   self.registers.private_bytes = 1;
   return self.continue_at(header->low(), thunk);

@@ -31,6 +31,7 @@
 #include "machine/evaluator.h"
 #include "machine/failure.h"
 #include "machine/handlers.h"
+#include "machine/interceptor.h"
 #include "machine/private_thunks.h"
 #include "machine/sampler.h"
 #include "machine/spark_pool.h"
@@ -132,6 +133,10 @@ class Machine : private heap::Roots {
   void request_yield() { self().request_yield(); }
   // Not while any task runs. Null is none.
   void set_sampler(Sampler* sampler) { sampler_ = sampler; }
+  void set_interceptor(Interceptor* interceptor, Interceptor::Codes codes) {
+    interceptor_ = interceptor;
+    intercepted_ = codes;
+  }
 
   // Objects.
 
@@ -210,6 +215,8 @@ class Machine : private heap::Roots {
   Host& host_;
   Board board_{options_.board};
   Sampler* sampler_ = nullptr;
+  Interceptor* interceptor_ = nullptr;
+  Interceptor::Codes intercepted_{};
   heap::Heap heap_;
   std::vector<std::unique_ptr<Evaluator>> evaluators_;
   PrivateThunks private_thunks_{heap_};

@@ -14,16 +14,20 @@ static_assert(abi::kNurseryPages * heap::kHugePageBytes == heap::Spaces::kPartBy
 PrivateThunks::PrivateThunks(const heap::Heap& heap)
     : heap_(heap), base_(reinterpret_cast<uint64_t>(heap.nurseries())), nurseries_(heap.evaluators()) {}
 
-void PrivateThunks::begin_run(bool is_sampled) {
+void PrivateThunks::begin_run(bool uses_stub) {
   abi::Registers& regs = registers(heap::this_evaluator());
   regs.nurseries = base_;
   regs.page_owners = owners_.data();
   regs.private_from = 0;
-  regs.private_bytes = nurseries_.size() == 1 && !is_sampled ? UINT64_MAX : 0;
+  regs.private_bytes = nurseries_.size() == 1 && !uses_stub ? UINT64_MAX : 0;
   if (nurseries_.size() == 1) return;
   Nursery& nursery = own();
+  if (uses_stub) {
+    if (!nursery.is_asked.exchange(true)) mark(nursery, 0);
+    return;
+  }
   if (heap_.top() == heap_.nursery()) make_private(nursery);
-  if (is_sampled || nursery.is_asked) return;
+  if (nursery.is_asked) return;
   nursery.claims_plainly = true;
   regs.private_from = base_ + (nursery.first_page << abi::kNurseryPageShift);
   regs.private_bytes = (nursery.end_page - nursery.first_page) << abi::kNurseryPageShift;

@@ -24,7 +24,7 @@ class PrivateThunks {
 
   // These three are for the calling evaluator's runs, and set its registers. It notices after each time that
   // it raises its heap limit.
-  void begin_run(bool is_sampled);
+  void begin_run(bool uses_stub);
   void notice();
   void end_run() { own().claims_plainly.store(false, std::memory_order_release); }
 

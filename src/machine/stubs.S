@@ -143,6 +143,10 @@ lazuli_stubs:
         movabs r11, (KIND_SELECTOR + 1) << 56
         cmp rax, r11
         jae 2f
+        .irp offset, 0, 4, 8, 12
+        cmp eax, dword ptr gs:[REGISTER_INTERCEPTED + \offset]
+        je 2f
+        .endr
         mov r11, qword ptr gs:[REGISTER_UPDATABLE]
         test r11, r11
         jz 2f
@@ -152,7 +156,7 @@ lazuli_stubs:
 2:      xor eax, eax
         ret
 
-// Claim (hp, what was a thunk): another has won it, or it is private to another, or the run is sampled.
+// Claim (hp, what was a thunk): another has won it, or it is private to another, or is sampled or intercepted.
         .balign STUB_BYTES
         mov r12, rbp
         mov ebp, CALL_CLAIM

@@ -51,6 +51,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("results_kept", keeper_.results_kept());
   more("results_recalled", keeper_.results_recalled());
   more("thunks_copied", graph.thunks_copied);
+  more("findings_read", graph.findings_read);
   more("abandoned_copies", graph.abandoned_copies);
   more("resumed_copies", graph.resumed_copies);
   more("loans_taken_back", graph.loans_taken_back);

@@ -37,7 +37,7 @@ struct Options {
 // In memory that the workers share.
 struct Progress {
   std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, recalled, kills, restarting_kills;
-  std::atomic<uint64_t> copied, abandoned, resumed, loans_recalled, loans_abandoned;
+  std::atomic<uint64_t> copied, findings, abandoned, resumed, loans_recalled, loans_abandoned;
   std::array<std::atomic<uint64_t>, kMaxWorkers> current_seeds;
 };
 
@@ -60,6 +60,7 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     };
     progress.recalled += count("results_recalled");
     progress.copied += count("thunks_copied");
+    progress.findings += count("findings_read");
     progress.abandoned += count("abandoned_copies");
     progress.loans_recalled += count("loans_recalled");
     progress.loans_abandoned += count("abandoned_loans");
@@ -102,8 +103,9 @@ int run(const Options& options) {
       "{} seeds, {} failed: {} faults, {} sparks stolen, {} repairs, {} restarts, {} results recalled\n",
       options.seeds, progress.failures.load(), progress.faults.load(), progress.stolen.load(),
       progress.repairs.load(), progress.restarts.load(), progress.recalled.load());
-  fmt::print("{} thunks copied, {} copies abandoned, {} of those resumed\n", progress.copied.load(),
-             progress.abandoned.load(), progress.resumed.load());
+  fmt::print("{} thunks copied, {} findings read, {} copies abandoned, {} of those resumed\n",
+             progress.copied.load(), progress.findings.load(), progress.abandoned.load(),
+             progress.resumed.load());
   fmt::print("{} loans recalled, {} of those abandoned\n", progress.loans_recalled.load(),
              progress.loans_abandoned.load());
   const bool has_few_restarts =

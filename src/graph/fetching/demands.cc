@@ -228,11 +228,19 @@ bool Demands::answer(Id id, Value value) {
   return true;
 }
 
-// An array's elements may have been waiting for this node's tasks, which will soon give samples of their own.
+bool Demands::is_unjudged(Value value) {
+  tables_.trees.name();
+  return tables_.has_recipe(value)
+             ? tables_.trees.is_unjudged(tables_.directory.address(tables_.directory.find(value)))
+             : tables_.arrays.is_unjudged(value);
+}
+
+// This node's tasks will soon give samples of a tree, or of an array's elements that have been waiting for
+// them.
 bool Demands::awaits_verdict(Id id) {
   Demand& demand = demands_[id];
   if (demand.is_spark || demand.peer == kSelf || demand.postponements == kMostPostponements ||
-      !tables_.arrays.is_unjudged(demand.value.get()))
+      !is_unjudged(demand.value.get()))
     return false;
   if (demand.postponements++ == 0) tables_.sampler.renew_credit();
   demand.stage = Stage::Postponed;

@@ -56,7 +56,7 @@ class Demands {
     Ready,      // In ready_.
     Polled,     // On a thunk, which cannot be watched.
     Watched,    // On a blackhole or a placeholder.
-    Postponed,  // Until a lazy array has been judged.
+    Postponed,  // Until a lazy array or a tree has been judged.
   };
 
   struct Demand {
@@ -85,6 +85,7 @@ class Demands {
   bool advance(Id id);
   bool answer(Id id, Value value);
 
+  bool is_unjudged(Value value);
   bool awaits_verdict(Id id);
   Value walk_path(Demand& demand);
   [[nodiscard]] bool should_copy(const Demand& demand, Value value) const;

@@ -329,11 +329,13 @@ bool Packer::try_recipe(Value tree, Entry entry, Place place) {
     put_known(tree, entry);
     return true;
   }
-  ByteWriter head;
-  const Value recipe = tables_.trees.send(entry, plan_.reader, head);
+  if (tables_.trees.is_unjudged(directory.address(entry))) {
+    if (!place.is_root) put_reference(entry, op::kHere, false);
+    return !place.is_root;
+  }
+  const Value recipe = tables_.trees.send(entry, plan_.reader);
   bring(entry);
   writer_.put_named(directory.address(entry), recipe, op::kRecipe);
-  writer_.put_raw(head.view());
   walk_.push(recipe, 0, recipe.header().pointer_count(), 0);
   return true;
 }

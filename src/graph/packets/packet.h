@@ -62,7 +62,7 @@ enum : uint8_t {
   kBack,   // varint: the numbered object that came so many before the last
   kCopy,   // Like kNamed, before a thunk that its sender keeps too
   kLazyArray,  // Likewise before an array. A LazyArrays::Image follows that, and later its variables and gaps
-  kRecipe,  // Like kCopy, for the recipe of a tree. What TreeRecipes::send writes follows the thunk's words
+  kRecipe,     // Like kCopy, for the recipe of a tree
 
   kLazy,  // Before a reference to something that is not evaluated
   kLong,  // varint: before a reference to an array or bytes too long for a packet

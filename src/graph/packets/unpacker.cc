@@ -295,7 +295,6 @@ Entry Unpacker::adopt_named(Address address, Value object, Place place, uint32_t
 }
 
 Value Unpacker::add_recipe(Value thunk, Place place) {
-  tables_.trees.read_head(*in_);
   const Address address = reader_.take_address();
   // It makes its own value, so it cannot need whatever stands for that.
   if (const Entry entry = tables_.directory.find(address); entry != kNoEntry)

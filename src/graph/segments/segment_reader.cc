@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "graph/thunks/families.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -148,7 +150,7 @@ Value SegmentReader::read_value(ByteReader& in, uint8_t op, uint32_t field) {
     if (frames_.size() == 0) malformed("a root that is not evaluated");
     unnamed_copies_.push_back(range_.objects.size());
     add_thunk(object, field);
-    tables_.thunks.vouch(tables_.code.of(object.header()).number);
+    take_word_for(tables_, tables_.code.of(object.header()).number, sender_);
     return object;
   }
   if (!has_identity(object.header())) {

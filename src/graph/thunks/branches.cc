@@ -10,6 +10,11 @@ namespace lazuli::graph {
 namespace {
 
 constexpr size_t kTopObjects = 2048;
+constexpr size_t kMostChildren = 64;
+
+bool is_cell(Value value) {
+  return value.is_evaluated() && value.header().unmarked() == Header::make(Kind::Constructor, 1, 2);
+}
 
 }  // namespace
 
@@ -24,16 +29,22 @@ void Branches::start_packet() {
 
 void Branches::search() {
   const auto see = [&](Value object, size_t parent, size_t field) {
-    if (!is_leaf(object) && visits_.size() < kTopObjects &&
-        numbers_.try_emplace(object.bits, visits_.size()).second)
-      visits_.push_back({object, static_cast<uint32_t>(parent), static_cast<uint32_t>(field)});
+    if (is_leaf(object) || visits_.size() == kTopObjects ||
+        !numbers_.try_emplace(object.bits, visits_.size()).second)
+      return false;
+    visits_.push_back({object, static_cast<uint32_t>(parent), static_cast<uint32_t>(field)});
+    return true;
   };
   for (const Entry tree : tables_.trees.entries()) see(tables_.directory.value(tree), visits_.size(), tree);
   for (size_t next = 0; next < visits_.size() && visits_.size() < kTopObjects; ++next) {
     const Value object = visits_[next].object;
     if (!object.is_evaluated() || !object.header().has_marks()) continue;
-    for (size_t field = 0; field < std::min(object.header().pointer_count(), kTopObjects); ++field)
-      see(follow(object.pointer(field)), next, field);
+    for (size_t field = 0; field < std::min(object.header().pointer_count(), kTopObjects); ++field) {
+      // The children in a list are all of one level.
+      bool is_new = see(follow(object.pointer(field)), next, field);
+      for (size_t cells = 0; is_new && cells < kMostChildren && is_cell(visits_.back().object); ++cells)
+        is_new = see(follow(visits_.back().object.pointer(1)), visits_.size() - 1, 1);
+    }
   }
 }
 

@@ -1,5 +1,8 @@
 #include "graph/thunks/costs.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace lazuli::graph {
@@ -17,16 +20,21 @@ bool is_told(const Samples& samples) {
   return are_few(samples.results - samples.told_results, samples.results);
 }
 
+// One that soon ends with a finished value has no sparks left that matter.
+bool leaves_sparks(const Samples& samples) {
+  return samples.has_sparked && (samples.results == 0 || !is_told(samples));
+}
+
 }  // namespace
 
 bool Costs::is_cheap(const Samples& samples, Part part) const {
-  const size_t limit = part == Part::Growth ? limit_.load() : is_told(samples) ? limit_ + 1 : 0;
-  return !samples.has_sparked && samples.runs >= kLeastRuns && are_few(samples.over[limit], samples.runs);
+  const size_t limit = is_told(samples) ? limit_ + 1 : part == Part::Growth ? limit_.load() : 0;
+  return !leaves_sparks(samples) && samples.runs >= kLeastRuns && are_few(samples.over[limit], samples.runs);
 }
 
 // What is sent as if it were dear cannot be taken back, so that takes more evidence.
 bool Costs::is_enough(const Samples& samples) const {
-  return samples.has_sparked || is_cheap(samples, Part::Copy) || samples.runs >= 2 * kLeastRuns ||
+  return leaves_sparks(samples) || is_cheap(samples, Part::Copy) || samples.runs >= 2 * kLeastRuns ||
          samples.over[limit_ + 1] >= kLeastRuns / 2;
 }
 
@@ -45,6 +53,7 @@ void Costs::add(CodeNumber code, const Samples& samples) {
     known.*count = known.*count / fading + samples.*count;
   for (size_t limit = 0; limit < known.over.size(); ++limit)
     known.over[limit] = known.over[limit] / fading + samples.over[limit];
+  known.cost = known.cost / fading + samples.cost;
   known.elapsed = known.elapsed / fading + samples.elapsed;
   known.has_sparked = known.has_sparked || samples.has_sparked;
   known.siblings.insert(samples.siblings.begin(), samples.siblings.end());
@@ -72,6 +81,11 @@ bool Costs::vouch(CodeNumber code) {
 std::vector<CodeNumber> Costs::leaves(CodeNumber code) {
   const std::scoped_lock lock(mutex_);
   return {codes_[code].samples.leaves.begin(), codes_[code].samples.leaves.end()};
+}
+
+std::vector<CodeNumber> Costs::family(CodeNumber code) {
+  const std::scoped_lock lock(mutex_);
+  return descendants(code);
 }
 
 void Costs::mark_repeated(CodeNumber number) {
@@ -113,17 +127,19 @@ void Costs::judge(CodeNumber number) {
   Code& code = codes_[number];
   code.epoch = epoch_;
   const Samples& own = code.samples;
+  const Verdict before = code.verdict;
   Verdict& verdict = code.verdict = {.growth = growth_of(number),
                                      .is_judged = code.is_repeated || is_enough(own),
                                      .is_family_judged = true,
                                      .is_cheap = true,
                                      .is_told = is_told(own),
                                      .is_spark = code.is_spark,
+                                     .cost = own.cost / std::max<uint32_t>(own.runs, 1),
                                      .elapsed = own.runs > 0 ? own.elapsed / own.runs : cheap()};
   code.is_pooled = code.is_vouched && verdict.is_told && !code.is_grown;
   const auto include = [&](const Code& member, Part part) {
     // Until this node knows better, it takes the word of the one that sent a copy.
-    if (!is_enough(member.samples) && member.is_repeated) return;
+    if (member.is_repeated && (!is_enough(member.samples) || member.samples.runs == 0)) return;
     verdict.is_family_judged = verdict.is_family_judged && is_enough(member.samples);
     verdict.is_cheap = verdict.is_cheap && is_cheap(member.samples, part);
   };
@@ -137,9 +153,18 @@ void Costs::judge(CodeNumber number) {
     if (!is_rare) include(codes_[member], Part::Growth);
     verdict.is_cheap = verdict.is_cheap && !codes_[member].is_spark;
   }
-  verdict.grows_cheap_tree = tree_runs > 0 && verdict.is_cheap && verdict.growth != Growth::Stream &&
-                             !code.is_spark && !own.has_sparked;
+  verdict.grows_tree =
+      tree_runs > 0 && verdict.growth != Growth::Stream && !code.is_spark && !own.has_sparked;
+  verdict.is_tree_judged = verdict.is_family_judged;
+  verdict.grows_cheap_tree = verdict.grows_tree && verdict.is_cheap;
   include(code, verdict.growth == Growth::Tree ? Part::Growth : Part::Copy);
+  if (verdict.is_cheap != before.is_cheap || verdict.is_family_judged != before.is_family_judged) {
+    spdlog::trace(
+        "code {} is {}: {} runs of {} ns, {} over the limits, {} of {} told, growth {}, leaves {}{}", number,
+        verdict.is_cheap ? "cheap" : "not cheap", own.runs, verdict.elapsed.count(), own.over,
+        own.told_results, own.results, static_cast<int>(verdict.growth), own.leaves,
+        own.has_sparked ? ", sparks" : "");
+  }
 }
 
 }  // namespace lazuli::graph

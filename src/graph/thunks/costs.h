@@ -37,6 +37,7 @@ struct Samples {
 
   uint32_t runs = 0;
   std::array<uint32_t, kLimits.size()> over{};
+  Duration cost{};
   Duration elapsed{};         // With every thunk that they forced.
   uint32_t results = 0;       // That were looked into.
   uint32_t told_results = 0;  // That are worth passing on.
@@ -56,8 +57,12 @@ class Costs {
     bool is_cheap = false;
     bool is_told = false;   // Its values are passed on, as far as is known.
     bool is_spark = false;  // The scheduler places such thunks, so only a lazy array has copies of them.
-    bool grows_cheap_tree = false;  // Whatever the thunk itself costs.
-    Duration elapsed{};             // Its mean.
+    // These three leave out what the thunk itself costs.
+    bool grows_tree = false;
+    bool is_tree_judged = false;
+    bool grows_cheap_tree = false;
+    Duration cost{};  // These two are means.
+    Duration elapsed{};
 
     [[nodiscard]] bool is_repeatable() const { return is_cheap && growth != Growth::Stream; }
     [[nodiscard]] bool is_copyable() const { return is_repeatable() && !is_spark; }
@@ -79,6 +84,8 @@ class Costs {
     if (codes_[code].epoch != epoch_.load(std::memory_order_relaxed)) judge(code);
     return codes_[code].verdict;
   }
+  // All that the code leaves, directly or not.
+  std::vector<CodeNumber> family(CodeNumber code);
   std::vector<CodeNumber> leaves(CodeNumber code);
   // Whether it is in the family of a copy that has come here, so that other nodes may evaluate the same.
   [[nodiscard]] bool is_repeated(CodeNumber code) const { return codes_[code].is_repeated; }

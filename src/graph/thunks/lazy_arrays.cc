@@ -8,6 +8,7 @@
 #include <bit>
 
 #include "graph/tables.h"
+#include "graph/thunks/families.h"
 #include "graph/thunks/small_value.h"
 
 namespace lazuli::graph {
@@ -92,8 +93,8 @@ class ThunkWriter {
 
 class ThunkReader {
  public:
-  ThunkReader(Tables& tables, ByteReader& in, Value variables)
-      : tables_(tables), in_(in), variables_(variables) {}
+  ThunkReader(Tables& tables, ByteReader& in, Value variables, PeerId sender)
+      : tables_(tables), in_(in), variables_(variables), sender_(sender) {}
 
   [[nodiscard]] Header code() const { return header_; }
 
@@ -116,7 +117,7 @@ class ThunkReader {
     const CodeTable::Code& code = tables_.code.at(in_.varint());
     header_ = code.header;
     std::fill_n(last_.begin(), header_.pointers() + header_.raws(), 0);
-    tables_.thunks.vouch(code.number);
+    take_word_for(tables_, code.number, sender_);
   }
 
   void read_variable(uint64_t& word) {
@@ -134,6 +135,7 @@ class ThunkReader {
   Tables& tables_;
   ByteReader& in_;
   Value variables_;
+  PeerId sender_;
   Header header_;
   Words last_{};
 };
@@ -228,7 +230,7 @@ void LazyArrays::receive(Value array, Address address, const Image& image, PeerI
   tables_.thunks.keep_grown({.value = array, .address = address, .holder = sender, .is_open = false}, is_new);
   if (!is_new) return;
   ByteReader in(image.bytes);
-  ThunkReader reader(tables_, in, image.variables);
+  ThunkReader reader(tables_, in, image.variables, sender);
   const std::span<Value> elements = array.pointers();
   size_t index = 0;
   const auto read_until = [&](size_t end) {

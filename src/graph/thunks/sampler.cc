@@ -238,6 +238,7 @@ void Sampler::end_frame(Watch& watch, bool has_ended) {
   for (size_t limit = 0; limit < samples.over.size() && (!has_ended || frame.cost > Samples::kLimits[limit]);
        ++limit)
     ++samples.over[limit];
+  samples.cost += std::min(frame.cost, cheap);
   samples.elapsed += std::min(watch.worked - frame.began, cheap);
 }
 
@@ -262,7 +263,8 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
       seen.push_back({value, is_variable});
   };
   ++samples.results;
-  if (is_small_value(result, words_worth(watch.worked - frame.began))) {
+  // A table's first cells are often trivial, and must not count against the rest.
+  if (is_small_value(result, std::max<int64_t>(words_worth(watch.worked - frame.began), kMaxLeafWords))) {
     ++samples.told_results;
     return;
   }

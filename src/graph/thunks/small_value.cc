@@ -61,7 +61,26 @@ Value read(ByteReader& in, heap::Heap& heap, int64_t& words_left) {
   throw Error("malformed graph message: a bad small value");
 }
 
+void skip(ByteReader& in, int64_t& words_left) {
+  const auto form = static_cast<Form>(in.byte());
+  if (form == Form::Bytes) return static_cast<void>(in.sized());
+  in.varint();
+  if (form == Form::Word || form == Form::Nullary) return;
+  const uint8_t pointers = in.byte();
+  const uint8_t raws = in.byte();
+  if (form != Form::Constructor || (words_left -= 1 + pointers + raws) < 0)
+    throw Error("malformed graph message: a bad small value");
+  for (uint8_t i = 0; i < pointers; ++i) skip(in, words_left);
+  in.raw(raws * sizeof(uint64_t));
+}
+
 }  // namespace
+
+void check_small_value(std::string_view bytes) {
+  ByteReader in(bytes);
+  int64_t words_left = kMostSmallWords;
+  skip(in, words_left);
+}
 
 bool is_small_value(Value value, int64_t most_words) {
   return most_words >= 0 && is_small(value, most_words);

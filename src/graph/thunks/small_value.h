@@ -25,7 +25,8 @@ inline int64_t words_worth(Duration time) {
 bool is_small_value(Value value, int64_t most_words);
 // Returns false, having written nothing, if the value is not small.
 bool write_small_value(ByteWriter& out, Value value, int64_t most_words);
-// Throws Error on malformed input.
+// These two throw Error on malformed input.
+void check_small_value(std::string_view bytes);
 Value read_small_value(ByteReader& in, heap::Heap& heap);
 
 }  // namespace lazuli::graph

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "graph/tables.h"
+#include "graph/thunks/families.h"
 #include "graph/thunks/small_value.h"
 
 namespace lazuli::graph {
@@ -80,7 +81,7 @@ void ThunkCopies::on_received(Entry entry, Value thunk, bool is_new, PeerId send
   Directory& directory = tables_.directory;
   const Copy copy{thunk, directory.address(entry), sender, tables_.code.of(thunk.header()).number};
   if (!is_new) return release(copy);
-  vouch(copy.code);
+  take_word_for(tables_, copy.code, sender);
   directory.set(entry, Flag::Repeated);
   directory.set(entry, Flag::Shared);
   directory.add_reader(entry, sender);
@@ -91,10 +92,6 @@ void ThunkCopies::add(Copy copy) {
   copy.is_open = copy.is_open && tables_.costs.verdict(copy.code).is_told;
   if (copy.is_open || copy.holder != kNoPeer)
     (tables_.heap.is_young(copy.value) ? young_ : old_).push_back(copy);
-}
-
-void ThunkCopies::vouch(CodeNumber code) {
-  if (tables_.costs.vouch(code)) tables_.sampler.renew_credit();
 }
 
 void ThunkCopies::keep_grown(const Copy& copy, bool is_new) { is_new ? add(copy) : release(copy); }

@@ -50,8 +50,7 @@ class ThunkCopies {
   std::optional<Value> snapshot(Value thunk);
   // `is_new` unless this node had something under the address already.
   void on_received(Entry entry, Value thunk, bool is_new, PeerId sender);
-  // For copies that have no address of their own: notes their code, and holds what they are part of.
-  void vouch(CodeNumber code);
+  // For copies that have no address of their own: holds what they are part of.
   void keep_grown(const Copy& copy, bool is_new);
   // Gives an object the value that another node has found for it, unless it is being evaluated.
   void give(Value object, Value value);

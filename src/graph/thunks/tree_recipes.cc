@@ -1,7 +1,5 @@
 #include "graph/thunks/tree_recipes.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "graph/tables.h"
@@ -51,20 +49,36 @@ void TreeRecipes::name() {
 bool TreeRecipes::try_name(Tree& tree) {
   Directory& directory = tables_.directory;
   const Value value = follow(tree.value);
-  if (tree.address) {
-    // The address of a reader's thunk passes to its value.
-    const Entry entry = directory.find(tree.address);
-    if (entry == kNoEntry || directory.value(entry) != value || is_leaf(value)) return false;
-    if (value.is_evaluated() && directory.find(value) == kNoEntry) directory.bind(tree.address, value);
-    return true;
+  if (tree.expires_at != kNever) {
+    const Costs::Verdict& verdict = tables_.costs.verdict(tree.code);
+    if (!verdict.grows_tree) return !tree.address;
+    tree.is_judged = verdict.grows_cheap_tree;
+    if (!tree.is_judged && verdict.is_tree_judged) return false;
   }
-  if (!tables_.costs.verdict(tree.code).grows_cheap_tree) return true;
-  // What has an address has been sent as data, or has a recipe.
-  if (directory.find(value) != kNoEntry) return false;
-  tree.address = directory.address(directory.add(value));
-  addresses_.insert(tree.address);
-  spdlog::debug("a tree of code {} will travel as its recipe", tree.code);
+  if (!tree.address) {
+    const Address address = directory.address(directory.name(value));
+    if (!addresses_.insert(address).second) return false;
+    tree.address = address;
+  }
+  // The address of a reader's thunk passes to its value.
+  const Entry entry = directory.find(tree.address);
+  if (entry == kNoEntry || directory.value(entry) != value || is_leaf(value)) return false;
+  if (value.is_evaluated() && directory.find(value) == kNoEntry) directory.bind(tree.address, value);
   return true;
+}
+
+bool TreeRecipes::is_unjudged(Address address) const {
+  return has(address) && !std::ranges::find(trees_, address, &Tree::address)->is_judged;
+}
+
+std::vector<TreeRecipes::Sent> TreeRecipes::sent() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Sent> sent;
+  for (const Tree& tree : trees_) {
+    if (tree.expires_at == kNever) sent.push_back({tree.address.slot, tree.value, tree.recipe});
+  }
+  std::ranges::sort(sent, {}, &Sent::slot);
+  return sent;
 }
 
 std::vector<Entry> TreeRecipes::entries() const {
@@ -72,30 +86,17 @@ std::vector<Entry> TreeRecipes::entries() const {
   const bool has_sent = std::ranges::any_of(trees_, is_sent);
   std::vector<Entry> entries;
   for (const Tree& tree : trees_) {
-    if (tree.address && is_sent(tree) == has_sent) entries.push_back(tables_.directory.find(tree.address));
+    if (tree.is_judged && is_sent(tree) == has_sent) entries.push_back(tables_.directory.find(tree.address));
   }
   return entries;
 }
 
-// A recipe's code may never run again, so its reader is told what it leaves.
-Value TreeRecipes::send(Entry entry, PeerId reader, ByteWriter& head) {
+Value TreeRecipes::send(Entry entry, PeerId reader) {
   Tree& tree = *std::ranges::find(trees_, tables_.directory.address(entry), &Tree::address);
   tree.expires_at = kNever;
   tables_.holds.add(reader, entry);
   ++tables_.counters.thunks_copied;
-  const std::vector<CodeNumber> leaves = tables_.costs.leaves(tree.code);
-  head.varint(tree.code);
-  head.varint(leaves.size());
-  for (const CodeNumber leaf : leaves) head.varint(leaf);
   return tree.recipe;
-}
-
-void TreeRecipes::read_head(ByteReader& in) {
-  const CodeNumber code = tables_.code.at(in.varint()).number;
-  Samples samples;
-  for (size_t count = in.count(); count > 0; --count)
-    samples.leaves.insert(tables_.code.at(in.varint()).number);
-  tables_.costs.add(code, samples);
 }
 
 void TreeRecipes::receive(Value thunk, Address address) {
@@ -104,7 +105,7 @@ void TreeRecipes::receive(Value thunk, Address address) {
     return;
   const Value recipe = tables_.heap.allocate(header);
   std::copy_n(thunk.object() + 1, header.words() - 1, recipe.object() + 1);
-  trees_.push_back({thunk, recipe, tables_.code.of(header).number, address, kNever});
+  trees_.push_back({thunk, recipe, tables_.code.of(header).number, address, kNever, true});
 }
 
 void TreeRecipes::trace(heap::Collector& /*collector*/) {

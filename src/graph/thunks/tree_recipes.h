@@ -1,4 +1,5 @@
-// Sends a lazy tree as the thunk that it grew from. Evaluators call offer(); the rest is the loop's.
+// Sends a lazy tree as the thunk that it grew from. Evaluators call offer() and sent(); the rest is the
+// loop's.
 //
 // Note [Tree recipes]
 // By the time that another node asks for a memo trie or a game tree, its home has grown some of it, and grows
@@ -9,9 +10,8 @@
 // The recipe stands wherever the value did, even in what its own variables reach. That is sound only if the
 // thunk made its value itself, and did not find it there.
 //
-//   offered --judged a cheap tree--> named --a loan or a fetch meets it--> sent, and kept while the tree
-//   lives
-//      '--------------------------------'--too old--> dropped, since the tree may have been much work
+//   offered --seen to be a tree--> named --judged cheap, and met by a packet--> sent, and kept while it lives
+//      '-----------------------------'--dear, or too old--> dropped, since the tree may have been much work
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -20,7 +20,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.h"
 #include "graph/repair/routes.h"
 #include "graph/tables/directory.h"
 #include "graph/thunks/costs.h"
@@ -31,6 +30,12 @@ struct Tables;
 
 class TreeRecipes : private heap::Roots {
  public:
+  struct Sent {
+    uint64_t slot = 0;  // Of its address, which is the root's.
+    Value value;
+    Value recipe;
+  };
+
   explicit TreeRecipes(Tables& tables);
   ~TreeRecipes() override;
 
@@ -41,13 +46,15 @@ class TreeRecipes : private heap::Roots {
   void name();
   [[nodiscard]] bool is_empty() const { return addresses_.empty(); }
   [[nodiscard]] bool has(Address address) const { return addresses_.contains(address); }
+  // Whether it has yet to be found cheap. It should go only to whoever asks for it, a little later.
+  [[nodiscard]] bool is_unjudged(Address address) const;
+  // The trees that other nodes grow too, by slot. Evaluators may call it.
+  std::vector<Sent> sent();
   // Of the trees that have been sent, or else of those that may be.
   [[nodiscard]] std::vector<Entry> entries() const;
-  // Gives the recipe to pack, and writes what must go before it. The reader then holds the entry.
-  Value send(Entry entry, PeerId reader, ByteWriter& head);
+  // Gives the recipe to pack. The reader then holds the entry.
+  Value send(Entry entry, PeerId reader);
 
-  // Throws Error on malformed input.
-  void read_head(ByteReader& in);
   // For a thunk that came as a recipe, once its variables have been read.
   void receive(Value thunk, Address address);
 
@@ -58,6 +65,7 @@ class TreeRecipes : private heap::Roots {
     CodeNumber code = 0;
     Address address;
     Time expires_at{};  // Set when the loop first sees it, and kNever once it has been sent.
+    bool is_judged = false;
     Growth pinned;
     bool is_traced = false;  // In this collection.
   };

@@ -113,8 +113,8 @@ scouted n = sum (take n (map (work 600) ([1 .. n + 20] ++ error "too far") `usin
 data Trie = Trie Int Trie Trie
 
 -- | Sparks fill an endless trie. Its values are cheap, but for one deep down that all but the first need.
-trie :: (Trie -> Int -> Int) -> Int
-trie deep = sum (parMap rseq ask [1 .. 10])
+trie :: Bool -> (Trie -> Int -> Int) -> Int
+trie isWarm deep = (if isWarm then warmedUp (sum (map (recall root) [20 .. 40])) else id) (sum (parMap rseq ask [1 .. 10]))
   where
     grow n = Trie (if n == 1000 then deep root n else work 3 n) (grow (2 * n)) (grow (2 * n + 1))
     root = grow 1
@@ -126,18 +126,35 @@ recall root n = case find n of Trie value _ _ -> value
     find 1 = root
     find k = case find (k `div` 2) of Trie _ left right -> if even k then left else right
 
+-- | Sparks read the same values of two tries, which have one code and differ only in a table that they share.
+twins :: Int -> Int
+twins keys = warmedUp (ask 0) (sum (parMap rseq ask [1 .. 40]))
+  where
+    tries = [tabulate (Map.fromList [(k, k * side) | k <- [0 .. 99]]) | side <- [1, 2]]
+    ask q = sum [recall t (1 + (q * 37 + k * k) `mod` keys) | k <- [1 .. 10], t <- tries]
+
+-- | Makes a spark, and then grows the top of a tree before any other node can ask for it.
+warmedUp :: Int -> Int -> Int
+warmedUp top rest = work 9 0 `par` top `pseq` rest
+{-# NOINLINE warmedUp #-}
+
+tabulate :: Map.Map Int Int -> Trie
+tabulate table = grow 1
+  where grow n = Trie (work 12 (n + table Map.! (n `mod` 100))) (grow (2 * n)) (grow (2 * n + 1))
+{-# NOINLINE tabulate #-}
+
 data Game = Game Int [Game]
 
 -- | Nested sparks take branches of one lazy game tree. Each reaches the tree through a thunk that only finds it.
 game :: Int -> Int
-game depth = sum (parMap rseq (\taste -> score taste depth found) [1 .. 6])
+game depth = warmedUp (score 0 2 found) (sum (parMap rseq (\taste -> score taste depth found) [1 .. 6]))
   where
     grow n = Game (work 2 n) [grow (3 * n + k) | k <- [0 .. 2]]
     games = [grow k | k <- [1 .. depth]]
     found = pick (depth - 2) games
     score taste d (Game value moves)
       | d == 0 = work 40 (value + taste)
-      | d > depth - 2 = value + sum (parMap rseq (score taste (d - 1)) moves)
+      | d > depth - 2 && taste > 0 = value + sum (parMap rseq (score taste (d - 1)) moves)
       | otherwise = value + sum (map (score taste (d - 1)) moves)
 
 pick :: Int -> [a] -> a
@@ -210,10 +227,12 @@ main = do
     ["stream", n] -> print (stream (read n))
     ["crumbs", n, period] -> print (crumbs (read n) (read period))
     ["scouted", n] -> print (scouted (read n))
-    ["trie"] -> print (trie (\_ n -> n))
-    ["trie", "hot"] -> print (trie (\root n -> costly (recall root (n - 1))))
-    ["trie", "error"] -> print (trie (\root n -> if costly (recall root (n - 1)) >= 0 then error "deep" else 0))
-    ["trie", "loop"] -> print (trie (\root n -> costly (recall root (n - 1)) `pseq` recall root n + 1))
+    ["trie", "warm", "hot"] -> print (trie True (\root n -> costly (recall root (n - 1))))
+    ["trie"] -> print (trie False (\_ n -> n))
+    ["trie", "hot"] -> print (trie False (\root n -> costly (recall root (n - 1))))
+    ["trie", "error"] -> print (trie False (\root n -> if costly (recall root (n - 1)) >= 0 then error "deep" else 0))
+    ["trie", "loop"] -> print (trie False (\root n -> costly (recall root (n - 1)) `pseq` recall root n + 1))
+    ["twins", keys] -> print (twins (read keys))
     ["game", depth] -> print (game (read depth))
     ["cells", kind, n] -> print (cells kind (read n) False)
     ["cells", kind, n, "hot"] -> print (cells kind (read n) True)
@@ -224,4 +243,4 @@ main = do
     ["loop"] -> print (loop (length args + 5))
     ["garbage"] -> print (garbage (length args))
     ["leak"] -> print (leak (length args))
-    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [hot|error|loop]|game N|cells array|map N [hot]|index N [hot]|distant|late|error|loop|garbage|leak"
+    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [[warm] hot|error|loop]|twins N|game N|cells array|map N [hot]|index N [hot]|distant|late|error|loop|garbage|leak"

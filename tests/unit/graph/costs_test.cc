@@ -35,13 +35,13 @@ TEST_F(Trie, IsCopiedOnlyOnceItsValuesAreKnownToBeCheap) {
 
 TEST_F(Trie, IsNotCopiedIfItsValuesTurnExpensive) {
   costs_.add(kValue, quick());
-  costs_.add(kValue, {.runs = 4, .over = {4, 4}});
+  costs_.add(kValue, {.runs = 4, .over = {4, 4, 4}});
   EXPECT_FALSE(costs_.verdict(kLeft).is_copyable());
   EXPECT_TRUE(costs_.verdict(kLeft).is_family_judged);
 }
 
 TEST_F(Trie, IsJudgedAnewWhenTheLinkIsKnown) {
-  costs_.add(kValue, {.runs = 16, .over = {16, 16}});
+  costs_.add(kValue, {.runs = 16, .over = {16, 16, 16}});
   EXPECT_FALSE(costs_.verdict(kLeft).is_copyable());
   costs_.set_round_trip(2ms);
   EXPECT_TRUE(costs_.verdict(kLeft).is_copyable());
