@@ -337,6 +337,13 @@ Time GlobalHeap::step(Time now) {
 
 bool GlobalHeap::is_streaming() const { return parts_->outlets.can_write() || parts_->intakes.has_chunks(); }
 
+bool GlobalHeap::is_sending_whole() const {
+  return std::ranges::any_of(parts_->segments, [](const Segment& segment) {
+    return !segment.tops.empty() && segment.source == kSelf && segment.state != Segment::State::Broken &&
+           !segment.subscribers.empty();
+  });
+}
+
 bool GlobalHeap::stream() {
   const bool has_written = parts_->outlets.write_chunk();
   return parts_->intakes.unpack_chunk() || has_written;

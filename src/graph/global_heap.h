@@ -68,6 +68,9 @@ class GlobalHeap {
 
   // Whether a segment waits to be packed or unpacked. Its readers wait too, so that comes before any slice.
   [[nodiscard]] bool is_streaming() const;
+  // Whether a whole input of this node's is on its way to others. That cost is paid once, whatever they then
+  // do.
+  [[nodiscard]] bool is_sending_whole() const;
   // Does a chunk of each. It needs only Access, and passes safe points. Returns whether step() is due.
   bool stream();
 

@@ -269,6 +269,7 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
     tables_.placeholders.resolve(*record, reply.value);
   }
   keep(asked, route, reply);
+  if (reply.value.is_evaluated()) intakes_.on_fetched(asked, reply.bytes);
   if (reply.next.is_evaluated() && reply.sample.bytes == 0) return;
   if (asked.is_wanted()) return fetch_ahead(tables_.placeholders.of(reply.next), true);
   if (reply.value.is_evaluated()) {

@@ -25,19 +25,21 @@ constexpr size_t kRootBytes = 32;
 
 // Asking the source itself lets it build the tree, but a large job keeps to the links that are open.
 Accounts::Key Accounts::key_of(const Placeholder& record) const {
-  if (!record.is_ready() || record.failures > 0 || !record.frontier || record.part.sheet != 0) return {};
+  if (record.role != Placeholder::Role::Value || record.failures > 0 || !record.frontier ||
+      record.part.sheet != 0 || (record.is_lazy && record.frontier->family != Frontier::kInputs))
+    return {};
   const PeerId source =
       record.is_relayed() && tables_.parent == kNoPeer ? record.address.origin : record.source;
-  return {source == kSelf ? kNoPeer : source, record.frontier->family};
+  return {source == kSelf ? kNoPeer : source, record.is_lazy ? kLazyInputs : record.frontier->family};
 }
 
 void Accounts::add(const std::shared_ptr<Frontier>& frontier) {
-  absl::flat_hash_set<PeerId> sources;
+  absl::flat_hash_set<std::pair<PeerId, uint32_t>> keys;
   ++added_;
   for (const Id member : frontier->members) {
     const Placeholder* record = tables_.placeholders.find(member);
     const Key key = record == nullptr ? Key{} : key_of(*record);
-    if (key.source == kNoPeer || !sources.insert(key.source).second) continue;
+    if (key.source == kNoPeer || !keys.emplace(key.source, key.family).second) continue;
     Account& account = accounts_[key];
     account.frontiers.emplace(std::pair(frontier->lineage, UINT64_MAX - added_), frontier);
     if (account.frontiers.size() < account.prune_at) continue;
@@ -64,6 +66,8 @@ void Accounts::earn_by_crowd(Key key, size_t waits, size_t bytes) {
   constexpr size_t kCrowd = 8;
   if (waits >= kCrowd) add_credit(key, kGrowth * bytes);
 }
+
+void Accounts::fill(Key key) { add_credit(key, kMostSavedWaits * wait_bytes(tables_, key.source)); }
 
 void Accounts::add_credit(Key key, size_t bytes) {
   int64_t& credit_bytes = accounts_[key].credit_bytes;

@@ -8,6 +8,11 @@
 //
 // A reader that comes to what was bought unasked earns too, which a few tripwires in each segment show. The
 // first waits earn little, so that a look-up or two stay cheap.
+//
+// Note [Ripe exits]
+// The dearer thunks of a whole input stay at its source, whose own tasks soon evaluate them. A wait for one
+// earns nothing, since it may be a wait for work. But once their fetches keep bringing large values, the
+// reader asks for all that are ready by now, and the other readers get the same segment.
 #pragma once
 
 #include <cstdint>
@@ -22,10 +27,14 @@ namespace lazuli::graph {
 
 class Accounts {
  public:
+  // The family of what was not evaluated when an input mentioned it. See Note [Ripe exits].
+  static constexpr uint32_t kLazyInputs = Frontier::kInputs - 1;
+
   struct Key {
     PeerId source = kNoPeer;
     uint32_t family = 0;
 
+    [[nodiscard]] bool is_common() const { return family >= kLazyInputs; }
     auto operator<=>(const Key&) const = default;
   };
 
@@ -42,6 +51,8 @@ class Accounts {
   void earn_by_use(Key key, size_t bytes);
   // So many waits have piled up behind a request that brought this much.
   void earn_by_crowd(Key key, size_t waits, size_t bytes);
+  // As much as it may hold.
+  void fill(Key key);
   void pay(Key key, size_t bytes);
   // A request has brought nothing.
   void start_again(Key key);

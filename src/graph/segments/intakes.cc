@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kWaitsPerRoot = 4;
 // One look-up in a deep tree takes fewer.
 constexpr size_t kWaitsPerStructure = 4;
+// In two packets at least.
+constexpr size_t kRipeBytes = kLargePacketBytes;
 constexpr size_t kListedRanges = 128;
 constexpr size_t kMostStockBytes = size_t{24} << 20;
 
@@ -32,14 +34,16 @@ void Intakes::add_frontier(Frontier frontier) {
 }
 
 void Intakes::count_wait(const Placeholder& record) {
-  if (accounts_.key_of(record).source == kNoPeer || tables_.options.self == tables_.options.root) return;
+  if (record.is_lazy || accounts_.key_of(record).source == kNoPeer ||
+      tables_.options.self == tables_.options.root)
+    return;
   const std::shared_ptr<Structure>& structure = record.frontier->structure;
   if (!structure) return;
   const PeerId seller = record.is_relayed() ? structure->sender : record.source;
   if (!structure->is_at(seller)) return;
   // Each round of a search may bring a new input.
-  if (++structure->waits < kWaitsPerStructure && !(structure->is_input && has_ordered_input_)) return;
-  has_ordered_input_ = has_ordered_input_ || structure->is_input;
+  if (++structure->waits < kWaitsPerStructure && !(structure->is_input && !sellers_.empty())) return;
+  if (structure->is_input) sellers_.try_emplace(seller);
   order(structure, seller, record.frontier->lineage);
 }
 
@@ -53,7 +57,8 @@ void Intakes::order(const std::shared_ptr<Structure>& structure, PeerId seller, 
 }
 
 bool Intakes::awaits_whole(const Placeholder& record) const {
-  if (accounts_.key_of(record).source == kNoPeer || !record.frontier->structure) return false;
+  if (record.is_lazy || accounts_.key_of(record).source == kNoPeer || !record.frontier->structure)
+    return false;
   const auto found = requests_.find({record.frontier->structure->seller, Frontier::kInputs});
   return found != requests_.end() && found->second.has(record.frontier->structure);
 }
@@ -76,7 +81,7 @@ bool Intakes::defers(const Placeholder& record, bool is_new, bool is_scan) {
                                        : accounts_.key_of(record);
   if (key.source == kNoPeer || tables_.links.is_suspected(key.source) || (is_scan && !is_ordered))
     return false;
-  if (is_new && !is_ordered) accounts_.earn(key, record.length);
+  if (is_new && !is_ordered && !record.is_lazy) accounts_.earn(key, record.length);
   const Id id = Placeholders::id(record);
   if (const auto found = requests_.find(key); found != requests_.end()) {
     if (is_new) found->second.awaited.push_back(id);
@@ -91,8 +96,21 @@ bool Intakes::defers(const Placeholder& record, bool is_new, bool is_scan) {
   return record.length > 0;
 }
 
+void Intakes::on_fetched(const Placeholder& asked, size_t bytes) {
+  const Accounts::Key key = accounts_.key_of(asked);
+  const auto seller = sellers_.find(key.source);
+  if (!asked.is_lazy || seller == sellers_.end() || requests_.contains(key)) return;
+  seller->second += std::min(bytes, kRipeBytes / 2);
+  if (bytes < kFirstPacketBytes) seller->second = 0;
+  if (seller->second < kRipeBytes) return;
+  seller->second = 0;
+  accounts_.fill(key);
+  if (!ask(key, requests_[key])) requests_.erase(key);
+  accounts_.start_again(key);
+}
+
 void Intakes::on_use(const Tripwire::Sample& sample) {
-  if (sample.source == kNoPeer) return;
+  if (sample.source == kNoPeer || sample.family == Accounts::kLazyInputs) return;
   const Accounts::Key key{sample.source, sample.family};
   accounts_.earn_by_use(key, sample.bytes);
   const auto [request, is_new] = requests_.try_emplace(key, Request{.lineage = sample.lineage});
@@ -129,7 +147,7 @@ void Intakes::send_ask(Accounts::Key key, Request& request, std::span<const Addr
   ByteWriter& out = write_step(tables_.links, key.source, Step::Ask);
   out.varint(last_id_);
   out.varint(allowance_bytes);
-  out.byte(key.family == Frontier::kInputs ? 1 : 0);
+  out.byte(key.is_common() ? 1 : 0);
   out.byte(static_cast<uint8_t>(want));
   tables_.links.write_addresses(out, roots, key.source);
   // The source may have had the same segments from another node.
@@ -150,7 +168,7 @@ Intakes::Intake* Intakes::find(uint64_t id, PeerId sender) {
 
 // The segment is there from now on, so that those who are sent here for it can wait for its chunks.
 void Intakes::begin(Intake& intake, Address name) {
-  intake.segment = &segments_.add(tables_.ranges.make(name), intake.key.family == Frontier::kInputs);
+  intake.segment = &segments_.add(tables_.ranges.make(name), intake.key.is_common());
   intake.segment->source = intake.key.source;
   // That is a guess, and a wrong one only costs a reader that is offered this another ask.
   if (const Request& request = requests_.at(intake.key); request.whole) {
@@ -276,8 +294,8 @@ void Intakes::finish(Intake& intake) {
   add_frontier({.members = std::move(exits),
                 .bytes = std::min(segment.bytes, kFirstPacketBytes),
                 .order = Order::DepthFirst,
-                .is_common = key.family == Frontier::kInputs,
-                .family = key.family,
+                .is_common = key.is_common(),
+                .family = key.is_common() ? Frontier::kInputs : key.family,
                 .lineage = lineage});
   segment.range->readers.insert({segment.name().origin, intake.sender, intake.key.source});
   accounts_.pay(intake.key, segment.cost());

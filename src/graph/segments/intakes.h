@@ -52,6 +52,8 @@ class Intakes {
   // Another node wants the whole of these. Orders what this one lacks of them, and returns whether an answer
   // is still to come.
   bool order_for(PeerId asker, std::span<const Address> tops);
+  // A fetch has brought so many bytes of evaluated data.
+  void on_fetched(const Placeholder& asked, size_t bytes);
   void on_use(const Tripwire::Sample& sample);
   // The placeholders that were deferred, some of which have ended.
   std::vector<Id> take_awaited() { return std::exchange(awaited_, {}); }
@@ -119,7 +121,9 @@ class Intakes {
   std::map<uint64_t, Intake> intakes_;
   std::vector<std::weak_ptr<Structure>> structures_;  // The oldest first.
   size_t prune_at_ = 0;
-  bool has_ordered_input_ = false;
+  // For each node that has been asked for a whole input: the large values that thunks there have brought
+  // lately.
+  std::map<PeerId, size_t> sellers_;
   std::vector<Id> awaited_;
   std::string buffer_;
   uint64_t last_id_ = 0;
