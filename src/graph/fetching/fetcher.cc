@@ -324,7 +324,7 @@ std::shared_ptr<Structure> Fetcher::structure_below(const Placeholder& asked, Pe
   if (above && above->is_at(asked.is_relayed() ? above->sender : sender)) return above;
   const Entry entry = tables_.directory.find(value);
   if (entry == kNoEntry) return nullptr;
-  const PeerId source = asked.is_relayed() && asked.redirected_by != kNoPeer ? asked.redirected_by : sender;
+  const PeerId source = asked.is_relayed() && tables_.parent == kNoPeer ? asked.address.origin : sender;
   return std::make_shared<Structure>(source, std::vector{tables_.directory.address(entry)});
 }
 

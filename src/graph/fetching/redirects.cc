@@ -5,23 +5,12 @@
 namespace lazuli::graph {
 namespace {
 
-// Readers beyond these are redirected. The node that a copy came from counts as one.
-constexpr size_t kMaxReaders = 6;
+// Readers beyond these are redirected. The node that a copy came from counts as one. What is evaluated spreads in
+// segments, which have a tree of their own, so only its first packets need relays.
+constexpr size_t kMaxReaders = 7;
+constexpr size_t kMaxWaiters = 6;
 // An input that many loans have mentioned is likely to be read to its end.
-constexpr size_t kMaxReadersOfInput = 3;
-
-// What is not scanned spreads in segments, which have a tree of their own, so only its first packets need
-// relays.
-constexpr size_t kMaxProbers = 7;
-
-bool has_long_spine(Value value) {
-  constexpr int kLongSpine = 64;
-  for (int cells = 0; cells < kLongSpine && value.is_evaluated(); ++cells) {
-    if (value.is_immediate() || value.header().pointer_count() == 0) return false;
-    value = follow(value.pointers().back());
-  }
-  return true;
-}
+constexpr size_t kMaxWaitersForInput = 3;
 
 }  // namespace
 
@@ -91,8 +80,8 @@ PeerId Redirects::relay_for(Entry entry, PeerId asker, const Fetch& fetch) {
   const Placeholder* record = tables_.placeholders.of(directory.value(entry));
   if (record != nullptr && record->source == asker) return kNoPeer;
   std::vector<PeerId> readers = directory.readers(entry);
-  if (readers.size() < (fetch.is_first ? kMaxReadersOfInput : kMaxReaders)) return kNoPeer;
-  if (readers.size() < kMaxProbers && !has_long_spine(directory.value(entry))) return kNoPeer;
+  const size_t most_waiters = fetch.is_first ? kMaxWaitersForInput : kMaxWaiters;
+  if (readers.size() < (directory.value(entry).is_evaluated() ? kMaxReaders : most_waiters)) return kNoPeer;
   std::erase_if(readers, [&](PeerId peer) {
     return peer == kSelf || peer == fetch.address.origin || tables_.links.is_suspected(peer);
   });
