@@ -344,6 +344,8 @@ bool GlobalHeap::is_sending_whole() const {
   });
 }
 
+bool GlobalHeap::is_stream_pressing() const { return parts_->outlets.has_crowd(); }
+
 bool GlobalHeap::stream() {
   const bool has_written = parts_->outlets.write_chunk();
   return parts_->intakes.unpack_chunk() || has_written;

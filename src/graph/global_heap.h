@@ -71,6 +71,8 @@ class GlobalHeap {
   // Whether a whole input of this node's is on its way to others. That cost is paid once, whatever they then
   // do.
   [[nodiscard]] bool is_sending_whole() const;
+  // Whether so many nodes wait for stream() that no task should compete with it, or stop it to collect.
+  [[nodiscard]] bool is_stream_pressing() const;
   // Does a chunk of each. It needs only Access, and passes safe points. Returns whether step() is due.
   bool stream();
 

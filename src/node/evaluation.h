@@ -181,6 +181,7 @@ class Evaluation : public Rota::Work,
   Duration waited_{};
   std::map<uint32_t, Duration> waits_;
   std::atomic<bool> may_run_ = true;
+  std::atomic<bool> is_stream_pressing_ = false;  // Then no evaluator runs them.
   std::atomic<uint8_t> news_ = 0;
   std::mutex mutex_;                    // For the next one.
   std::optional<std::string> trouble_;  // Why an evaluator could not go on.

@@ -72,6 +72,10 @@ Time Evaluation::serve(Time& now) {
   scheduler_.on_served(pauses_.total() - paused);
   if (ending_) return kNever;
   is_streaming_ = global_heap_.is_streaming() && stream(now);
+  if (is_stream_pressing_ != global_heap_.is_stream_pressing()) {
+    is_stream_pressing_ = !is_stream_pressing_;
+    if (!is_stream_pressing_) context_.rota.summon_all();
+  }
   return is_streaming_ ? now : due();
 }
 

@@ -7,7 +7,7 @@ namespace lazuli::node {
 
 Time Evaluation::next_work(Time now) {
   if (machine_.heap().wants_help() || should_stock_page()) return now;
-  if (heap::this_evaluator() == 0 && is_streaming_) return kNever;
+  if ((heap::this_evaluator() == 0 && is_streaming_) || is_stream_pressing_) return kNever;
   return may_run_ ? scheduler_.next_work(now) : kNever;
 }
 

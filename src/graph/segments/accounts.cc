@@ -20,6 +20,8 @@ constexpr size_t kMaxRoots = 2048;
 constexpr size_t kSearchedPerRoot = 8;
 // What it costs to list a root, even in vain.
 constexpr size_t kRootBytes = 32;
+// So asks that bring next to nothing soon end.
+constexpr size_t kAsksPerWait = 4;
 
 }  // namespace
 
@@ -130,7 +132,8 @@ std::vector<Address> Accounts::choose_roots(Key key, const std::vector<Id>& awai
     place =
         frontier && (frontier.get() == own || list(*frontier, 0)) ? std::next(place) : frontiers.erase(place);
   }
-  if (tables_.options.packet_bytes == 0) pay(key, roots.size() * kRootBytes);
+  if (tables_.options.packet_bytes == 0)
+    pay(key, roots.size() * kRootBytes + wait_bytes(tables_, key.source) / kAsksPerWait);
   return roots;
 }
 

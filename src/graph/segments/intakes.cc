@@ -92,7 +92,10 @@ bool Intakes::defers(const Placeholder& record, bool is_new, bool is_scan) {
     requests_.erase(key);
     return false;
   }
-  if (record.length == 0) request.awaited.clear();
+  if (record.length == 0) {
+    request.awaited.clear();
+    request.served = 0;
+  }
   return record.length > 0;
 }
 
@@ -143,6 +146,7 @@ bool Intakes::ask(Accounts::Key key, Request& request) {
 void Intakes::send_ask(Accounts::Key key, Request& request, std::span<const Address> roots,
                        size_t allowance_bytes, Want want) {
   request.has_gained = false;
+  request.served = request.awaited.size();
   open(last_id_ += kIdsPerRequest, key, key.source);
   ByteWriter& out = write_step(tables_.links, key.source, Step::Ask);
   out.varint(last_id_);
@@ -336,10 +340,24 @@ void Intakes::close(Intake& ended, bool has_segment) {
     join(intake.id, intake.key, source, intake.segment->name());
 }
 
+// Further asks could bring other things for ever.
+void Intakes::release_served(Request& request) {
+  size_t place = 0;
+  std::erase_if(request.awaited, [&](Id id) {
+    const Placeholder* record = tables_.placeholders.find(id);
+    const bool is_released = place++ < request.served && record != nullptr &&
+                             std::ranges::count(request.next_wholes, record->frontier->structure) == 0;
+    if (is_released) awaited_.push_back(id);
+    return is_released;
+  });
+  request.served = 0;
+}
+
 void Intakes::end_requests() {
   for (auto place = requests_.begin(); place != requests_.end();) {
     auto& [key, request] = *place;
     if (request.intakes == 0 && !request.has_gained) accounts_.start_again(key);
+    if (request.intakes == 0) release_served(request);
     if (request.intakes > 0 || ask(key, request)) {
       ++place;
       continue;

@@ -10,7 +10,7 @@
 //                         join at the source
 //
 // There is one request at a time for each account. Meanwhile the account's placeholders are not fetched,
-// since the segment probably brings them. Those that it does not are fetched afterwards.
+// since the segment probably brings them. Those that one ask for them does not bring are fetched afterwards.
 //
 // Note [Whole structures]
 // Sparks that keep missing in an input that they share will read most of it, on every node. Pieces would cost
@@ -76,6 +76,7 @@ class Intakes {
   struct Request {
     uint64_t lineage = 0;
     std::vector<Id> awaited;
+    size_t served = 0;   // So many of the first of those were there at the last ask.
     size_t intakes = 0;  // That are open.
     bool has_gained = false;
     std::shared_ptr<Structure> whole;  // What the open ask is for.
@@ -111,6 +112,7 @@ class Intakes {
   void refuse(Intake& intake, const Error& error);
   void send_done(PeerId to, uint64_t id, Address received);
   void close(Intake& intake, bool has_segment);
+  void release_served(Request& request);
   void end_requests();
 
   Tables& tables_;

@@ -36,6 +36,11 @@ class Outlets {
   // Sends what its subscribers lack of a segment.
   void send(Segment& segment);
   [[nodiscard]] bool can_write() const { return writer_ && !writer_->must_evaluate(); }
+  // Whether so many nodes wait for the whole that is being sealed that this one's own work hardly counts.
+  [[nodiscard]] bool has_crowd() const {
+    constexpr size_t kCrowd = 4;
+    return can_write() && !written_->tops.empty() && written_->takers.size() >= kCrowd;
+  }
   // It needs only Access. Returns whether step() has something new to do.
   bool write_chunk();
   // Begins segments, and evaluates ahead of them. Returns when to call it again.

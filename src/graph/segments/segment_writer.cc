@@ -162,28 +162,12 @@ bool SegmentWriter::evaluate() {
   return true;
 }
 
-// Its reader may want only its spine, or one element, as in a transposition. If not, it will scan it.
-bool SegmentWriter::is_list_of_large_things(Value value) {
-  constexpr size_t kSmallBytes = 4096;
-  if (is_leaf(value) || value.kind() != Kind::Constructor || value.header().pointers() != 2 ||
-      value.header().raws() != 0)
-    return false;
-  const auto is_cell = [&](Value other) {
-    return other.is_evaluated() && !other.is_immediate() &&
-           other.header().unmarked() == value.header().unmarked();
-  };
-  const Value element = follow(value.pointer(0));
-  return !is_leaf(element) && !is_cell(element) && is_cell(follow(value.pointer(1))) &&
-         !measure_.fits({&value, 1}, plan_.reader, Measure::Scope::All, kSmallBytes);
-}
-
 void SegmentWriter::put_root() {
   const Address address = plan_.roots[next_root_++];
   const Entry entry = tables_.directory.look_up(address);
   if (entry == kNoEntry) return;
   const Value value = look(tables_.machine, tables_.directory.value(entry));
-  if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader) || is_list_of_large_things(value))
-    return;
+  if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader)) return;
   const Ranges::Found found = may_be_sealed(value) ? tables_.ranges.find_open(value) : Ranges::Found{};
   writer_.put_address(address);
   writer_.put_reference(op::kNamed);

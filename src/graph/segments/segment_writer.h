@@ -26,7 +26,6 @@
 #include <vector>
 
 #include "graph/fetching/ahead.h"
-#include "graph/packets/measure.h"
 #include "graph/packets/packet_writer.h"
 #include "graph/segments/segment.h"
 
@@ -66,7 +65,6 @@ class SegmentWriter {
   [[nodiscard]] bool is_between_roots() const { return frames_.size() == 0 && unwritten_bytes_ == 0; }
   [[nodiscard]] size_t spent_bytes() const { return segment_.cost() + writer_.size(); }
   [[nodiscard]] bool should_cut() const;
-  bool is_list_of_large_things(Value value);
   [[nodiscard]] bool is_scattered() const;
   void scout();
   void put_root();
@@ -90,7 +88,6 @@ class SegmentWriter {
   size_t chunk_bytes_;
   size_t most_bytes_;
   PacketWriter writer_{tables_.links, tables_.code};
-  Measure measure_{tables_.directory};
   Scratch<Frame> frames_;
   size_t unwritten_bytes_ = 0;  // Of the last object.
   size_t next_root_ = 0;

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "machine/failure.h"
 #include "unit/graph/awaited_segment.h"
 
 namespace lazuli::graph {
@@ -86,6 +87,57 @@ TEST(Segments, LaterReadersTakeWhatWasSealedForTheFirstAndMostlyFromEachOther) {
   uint64_t relayed_bytes = 0;
   for (size_t i = 1; i <= kReaders; ++i) relayed_bytes += counters(heaps[i]).bytes_sent;
   EXPECT_GT(relayed_bytes, kReaders * 4 * kTreeBytes / 4);
+}
+
+TEST(Segments, AnInputThatIsProbedComesWholeInOneSegmentForAllItsReaders) {
+  constexpr size_t kReaders = 5;
+  Heaps heaps(1 + kReaders);
+  const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
+  heaps.pass(100ms);
+  std::vector<Heaps::Shared> kept;
+  for (size_t i = 1; i <= kReaders; ++i) {
+    probe_often(heaps[i], kept.emplace_back(heaps.share(0, i, original.get())).value);
+    EXPECT_LT(counters(heaps[i]).fetch_round_trips, 8);
+  }
+  EXPECT_EQ(counters(heaps[0]).segments, 1);
+}
+
+TEST(Segments, AYoungJobSendsNoMoreOfAWholeThanItHasHadTimeFor) {
+  Heaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth + 3));
+  heaps.pass(5ms);
+  for (int number = 0; number < 6; ++number)
+    EXPECT_EQ(probe(heaps[1], shared.value.get(), number), Value::small_word(1));
+  EXPECT_GT(counters(heaps[0]).segments, 0);
+  EXPECT_LT(counters(heaps[0]).bytes_sent, 2 * kTreeBytes);
+}
+
+// In a large job. Node 1 has only passed the spark on.
+TEST(Segments, ALenderThatLacksAWholeOrdersItAndPassesItOn) {
+  Heaps heaps(3);
+  for (const size_t i : {1, 2}) heaps[i].graph.set_parent(Heaps::peer(i - 1));
+  const auto first = heaps.share(0, 1, tree(heaps[0], kDepth));
+  const auto second = heaps.share(1, 2, first.value.get());
+  heaps.pass(100ms);
+  probe_often(heaps[2], second.value);
+  EXPECT_LT(counters(heaps[2]).fetch_round_trips, 8);
+  EXPECT_EQ(counters(heaps[0]).segments, 1);
+  EXPECT_EQ(counters(heaps[1]).segments, 0);
+}
+
+TEST(Segments, TheWaitForAWholeEndsWithItsSource) {
+  Heaps heaps(3);
+  for (const size_t i : {1, 2}) heaps[i].graph.set_parent(Heaps::peer(i - 1));
+  const auto first = heaps.share(0, 1, tree(heaps[0], kDepth));
+  const auto second = heaps.share(1, 2, first.value.get());
+  heaps.pass(100ms);
+  heaps.stop_bulk();
+  Value stuck;
+  for (int number = 0; stuck.is_evaluated(); ++number) stuck = probe(heaps[2], second.value.get(), number);
+  const heap::Handle awaited = heaps[2].keep(stuck);
+  heaps.kill(0);
+  heaps.resume_bulk();
+  EXPECT_TRUE(machine::is_failure(heaps[2].force(awaited.get())));
 }
 
 TEST(Segments, ANewVersionCostsItsChangesAlsoAfterCollections) {
