@@ -38,7 +38,7 @@ SegmentWriter::SegmentWriter(Tables& tables, Segment& segment, Plan plan)
 
 bool SegmentWriter::should_cut() const {
   const size_t spent = spent_bytes();
-  if (segment_.plain_bytes + segment_.exit_cost() >= most_bytes_) return true;
+  if (segment_.plain_bytes + writer_.size() + segment_.exit_cost() >= most_bytes_) return true;
   const size_t most_exits = spent / (kCutShare * exit_bytes(tables_.options));
   if (spent < plan_.allowance_bytes || frames_.size() > most_exits) return false;
   size_t exits = 0;

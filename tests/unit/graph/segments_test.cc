@@ -104,7 +104,8 @@ TEST(Segments, AnInputThatIsProbedComesWholeInOneSegmentForAllItsReaders) {
 
 TEST(Segments, AYoungJobSendsNoMoreOfAWholeThanItHasHadTimeFor) {
   Heaps heaps(2);
-  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth + 3));
+  const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth + 3));
+  const auto shared = heaps.share(0, 1, original.get());
   heaps.pass(5ms);
   for (int number = 0; number < 6; ++number)
     EXPECT_EQ(probe(heaps[1], shared.value.get(), number), Value::small_word(1));
