@@ -109,3 +109,19 @@ Large literals found two quadratic steps. Free variables were found afresh for e
 under 0.1 s). And LLVM's scheduler compares every pair of stores in a block: a table of 2,000 rows took 22 s, 10 s with a
 safe point every 4 KiB, and 6.5 s of that was still the scheduler. One function of 1,000 inlined clauses still takes
 about 4 s, on one thread, since a procedure is never split.
+
+## Wide records
+
+A record of 250 lazy fields that derived `Ord` and `Show` took 80 s. There were three quadratic steps, each hidden by the one before.
+
+| Change, added to those above it | LLVM's time for `Eq` and `Ord`, on one thread of a busy machine |
+| --- | --- |
+| None | Over 40 s |
+| Derived methods of over 24 fields are cut into closures of 8, so that a call saves few fields | 37 s |
+| Only 16 thunks in a row get eager paths. The test's own constructor call had 250 | 17 s |
+| LLVM merges only stores that are near each other (`-combiner-tokenfactor-inline-limit=64`) | 1.5 s |
+
+## Floats around a loop
+
+A `Float` is the low half of a word, so each phi cost a blend on the loop's critical path: `FloatLoop 2000` took 1,132 ms, and 908 with `Double`. A representation of its
+own would have touched every pass that knows of doubles. `singles.cc` gives the low half a second phi and lets the first die, which cannot change any value: 980 ms against 923.

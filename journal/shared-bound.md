@@ -42,4 +42,33 @@ while reports return along chains of loans, and a slow start after it.
 | **Rounds grow fourfold** | 2.05 s |
 | That, and a dive drops pruned siblings before they become sparks | 2.89 s, with 28% fewer sparks. Not kept |
 
-The ideal is 0.6 s. What is left is the barrier: a design in which the wide search runs beside the deep one would need none.
+The ideal is 0.6 s. I blamed what was left on the barrier, and that was mostly wrong.
+
+## It was not the barrier
+
+In `predict --nodes 16 --threads 4 --round-trip 2000`, the idleness came after each round had begun, with only the root's four threads at work.
+Logging why its sparks were refused showed one rule. Once two sparks had been sent to their data, every later one with an input of over 256 objects was
+held for as long as moving the whole heap would take.
+
+| `maxclique 200 80 1`, one run each | Time |
+| --- | --- |
+| As it was | 1.90 s |
+| Nothing is held | 0.74 s |
+| **A spark is held for as long as its own input would take** (2786fc4) | 0.80 s |
+
+On eight real machines, one run of two then took 8.5 s and the other 2.4. Its timeline shows every thread idle for 3.5 s, until the round ended, and then the
+wide search doing everything again. That is what an overdue node causes. Reading the code found a way to it: an overdue dive sleeps until something waits for it,
+but a waiter that came while it ran for another made no claim, so it slept again with that waiter's thunk unfinished. A unit test shows this. With it
+mended (682bd01), none of 27 runs stood still. I did not catch the stall again before the fix, so the link is an inference.
+
+| Efficiency of 16 nodes of 4 threads against one, in `predict` | `tsp` | `jobshop` | `maxclique` |
+| --- | --- | --- | --- |
+| Virtual time (`--slice` 10, 20, 40), on `18 1`, `9 6 2` and `200 80 1`: 1.7 to 3.8 s | 99% | JOBSHOP | 87% |
+| Measured time, on `20 1`, `9 7 2` and `230 80 1`: 1.8 to 3.0 s | 71% | 61% | 63% |
+
+The target is 75%, and the real machines miss it: eight reach 68%, 59% and 49%. They are busy for 75 to 80% of the time. The rest is that the same work takes longer
+there. `jobshop` allocated 397 GB on one machine and 388 GB on eight, so it searches no more; but the machines are unequal, and the pauses in which a node deals with others take a tenth of its time. The
+measured prediction has a like excess, of 17 to 40%, probably since 64 nurseries share one core's cache.
+
+The barrier itself costs 25 to 45 ms a round. Longer rounds would save one of them, 2 to 5% of a two-second search, and would delay a search that the wide passes
+win by as much again. So they were not built.

@@ -104,3 +104,25 @@ paths treated them as inner loops. They are now *cold*: only tiny functions are 
 
 Eleven more, the set `third`, were written by the author of the compiler's new parts, so they say less. Ten ran at the first try (one needed
 `Data.Sequence`'s patterns), at 1.16 to 4.25 times GHC's speed.
+
+## Ten more
+
+The workloads of the kind `third` were written by a model that had read nothing of the project, for GHC and the same six packages. **All ten ran at the first
+try**, with GHC's output. These are processor seconds at `medium` on one core, from that first build: one run each, four at a time on a busy machine, with GHC given the better of two nurseries.
+
+| Program | `ghc -O2` | Lazuli | Ratio |
+| --- | --- | --- | --- |
+| `byacht` | 3.07 | 0.66 | 4.65 |
+| `btopspin` | 4.76 | 1.42 | 3.37 |
+| `bcipher` | 3.23 | 0.96 | 3.36 |
+| `balign` | 4.10 | 1.50 | 2.74 |
+| `bsynth` | 4.84 | 1.92 | 2.53 |
+| `bgenus` | 5.00 | 2.43 | 2.06 |
+| `bchomp` | 3.86 | 2.21 | 1.75 |
+| `breads` | 2.69 | 1.56 | 1.72 |
+| `bcayley` | 2.20 | 1.30 | 1.69 |
+| `bsteiner` | 3.17 | 1.96 | 1.61 |
+| Geometric mean | | | 2.39 |
+
+The profiles of the last five are spread over the programs' own functions, but for `bcayley`, which spends a quarter of its time on fresh pages and a fifth on collecting.
+So nothing was changed for them.
