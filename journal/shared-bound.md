@@ -63,7 +63,7 @@ mended (682bd01), none of 27 runs stood still. I did not catch the stall again b
 
 | Efficiency of 16 nodes of 4 threads against one, in `predict` | `tsp` | `jobshop` | `maxclique` |
 | --- | --- | --- | --- |
-| Virtual time (`--slice` 10, 20, 40), on `18 1`, `9 6 2` and `200 80 1`: 1.7 to 3.8 s | 99% | JOBSHOP | 87% |
+| Virtual time (`--slice` 10, 20, 40), on `18 1`, `9 6 2` and `200 80 1`: 1.7 to 4.9 s | 99% | 62% | 87% |
 | Measured time, on `20 1`, `9 7 2` and `230 80 1`: 1.8 to 3.0 s | 71% | 61% | 63% |
 
 The target is 75%, and the real machines miss it: eight reach 68%, 59% and 49%. They are busy for 75 to 80% of the time. The rest is that the same work takes longer

@@ -96,7 +96,7 @@ tries end at once. With the step inlined into its loop (a pass of its own, 07efa
 that, at a load of 43, and 1.78 after it, at a load of 158. Their worst were Skolem at 0.91, and then Salesman at 0.95, with Skolem at 1.21.
 
 That pass was later removed. Of the 170 or so programs in `bench`, it changed only Skolem and Sudoku, and Sudoku's time stayed within
-the noise (461 ms with it, 481 without). So it was a rule for one program, and Skolem is 1.3 to 1.5 times slower again.
+the noise (461 ms with it, 481 without). So it was a rule for one program, and Skolem is back at 0.88 times the speed of GHC.
 
 Compiling took 0.5 to 1.2 s, as long as the runs. In Skolem, `printf` and `read` were four fifths of the optimised Core, since fusion and eager
 paths treated them as inner loops. They are now *cold*: only tiny functions are inlined into them. Skolem's Core fell from 7,210 lines to

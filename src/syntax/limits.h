@@ -13,5 +13,6 @@ inline constexpr size_t kMaxSequence = 100000;  // The items of one list, block 
 inline constexpr size_t kMaxTupleSize = 15;
 inline constexpr size_t kMaxConstructorFields = 510;  // The code generator limits each half.
 inline constexpr int kMaxExponent = 10000;            // Of a fractional literal, either way.
+inline constexpr size_t kMaxParallelBranches = 15;    // Each binds the variables of all the later ones again.
 
 }  // namespace lazuli::syntax

@@ -1,6 +1,7 @@
 // Expressions, and so patterns too.
 #include <algorithm>
 
+#include "syntax/limits.h"
 #include "syntax/parser.h"
 
 namespace lazuli::syntax {
@@ -325,7 +326,8 @@ Expr* Parser::bracketed() {
       in_.take();
       Expr* branch = result->items.emplace_back(node(Form::Comprehension, in_.position()));
       comma_separated([&] { branch->statements.push_back(statement()); });
-      check_length(result->items.size());
+      if (result->items.size() > kMaxParallelBranches)
+        fail(branch->position, "a parallel comprehension can have at most {} branches", kMaxParallelBranches);
     }
   }
   in_.expect("]");

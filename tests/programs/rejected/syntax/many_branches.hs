@@ -1,0 +1,2 @@
+{-# LANGUAGE ParallelListComp #-}
+main = print [() | True | True | True | True | True | True | True | True | True | True | True | True | True | True | True | True]
