@@ -7,9 +7,11 @@ examples:
 
 Each round is one clean run and then one run for each fault, so that drift in the machine affects all alike. The
 fault comes at 70% of that round's clean time. Its victims stay away until the job ends, except after `everything`.
+`churn` takes every node in turn, in a random order, for as long as the job runs.
 """
 
 import argparse
+import itertools
 import json
 import math
 import os
@@ -19,7 +21,7 @@ import statistics
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
@@ -32,7 +34,9 @@ FAULTS = {
     "tenth": "A tenth of the nodes killed",
     "root": "The root killed",
     "everything": "Every process killed and started again",
+    "churn": "A node killed and started again every 2 s",
 }
+CHURN_INTERVAL_S = 2
 MOMENT = 0.7
 # A clean run, and the run with a fault from the same round.
 Pair = tuple[Sample, Sample]
@@ -67,11 +71,25 @@ class Saboteur:
             time.sleep(0.002)
         call([self.lazuli, "cluster", "up", self.folder])
 
+    def churn(self, run: Future[Sample]) -> Sample:
+        names = [member["name"] for member in self.members() if member["role"] == "node"]
+        self.chance.shuffle(names)
+        start = time.monotonic()
+        for turn, name in enumerate(itertools.cycle(names), 1):
+            if wait([run], start + turn * CHURN_INTERVAL_S - time.monotonic()).done:
+                break
+            victims = [member["pid"] for member in self.members() if member["name"] == name]
+            send(victims, signal.SIGKILL)
+            self.restart(victims)
+        return run.result()
+
     def measure(self, case: Case, fault: str, delay_s: float) -> Sample | None:
         """Gives nothing if the job ended before the fault was due."""
         with ThreadPoolExecutor(1) as pool:
             due = time.monotonic() + delay_s
             run = pool.submit(self.cluster.measure, case)
+            if fault == "churn":
+                return self.churn(run)
             time.sleep(delay_s / 2)
             victims = self.victims(fault)
             time.sleep(max(0.0, due - time.monotonic()))
@@ -125,6 +143,8 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--timeout", type=float, default=900, metavar="SECONDS", help="for each run")
     parser.add_argument("--lazuli", type=Path, default=Path(__file__).resolve().parents[1] / "build/bin/lazuli")
+    parser.add_argument("--link-round-trip", default="0", metavar="MS")
+    parser.add_argument("--link-rate", default="0", metavar="MB/S")
     options = parser.parse_args()
     needs_others = options.faults != ["everything"]
     lacks_size = any(options.size not in known[name].sizes for name in options.workloads)
@@ -132,7 +152,8 @@ def main() -> None:
         parser.error(f"it takes two nodes or more, and workloads that have the size {options.size}")
     print("| Workload | Fault | Clean, s (range) | Added, s | Added, median | Added, worst | Most `restarts` |")
     print("| --- " * 7 + "|")
-    with tempfile.TemporaryDirectory() as scratch, local_cluster(options.lazuli, Path(scratch), options.nodes, []):
+    link = [f"--link-round-trip={options.link_round_trip}", f"--link-rate={options.link_rate}"]
+    with tempfile.TemporaryDirectory() as scratch, local_cluster(options.lazuli, Path(scratch), options.nodes, link):
         saboteur = Saboteur(options.lazuli, Path(scratch))
         for name in options.workloads:
             case = Case(known[name], options.size, options.timeout)
