@@ -14,6 +14,10 @@ namespace lazuli::simulation {
 Program Program::compile(const std::filesystem::path& main_file, std::vector<std::string> arguments) {
   static std::map<std::filesystem::path, code::Executable> compiled;
   store::Program source = cli::gather_program(main_file);
+  // The names go into the job's id and its code, and from there into the choice of its root and the sizes of
+  // messages.
+  for (store::Source& module : *source.mutable_sources())
+    module.set_file_name(std::filesystem::path(module.file_name()).filename().string());
   if (!compiled.contains(main_file)) {
     code::CompileRequest request{.main = {source.sources(0).file_name(), source.sources(0).text()}};
     for (const store::Source& module : source.sources()) {
