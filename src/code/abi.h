@@ -94,6 +94,7 @@ struct alignas(128) Registers {
   std::array<uint64_t, 256> spill;
   // For the stubs alone: Stub::TryClaim leaves the thunks of these codes to the runtime.
   std::array<uint32_t, 4> intercepted;
+  uint64_t pars;  // Every Spark adds 1, whether or not it logs.
 };
 
 enum class Stub : uint8_t {

@@ -142,6 +142,8 @@ Emitter::Word Emitter::object_primitive(const Instruction& instruction) {
     case Primitive::BytesLength:
       return load(args[0], offset_of(0, kSequenceTag), 32);
     case Primitive::Spark:
+      store_register(offsetof(abi::Registers, pars),
+                     ir_.CreateAdd(load_register(offsetof(abi::Registers, pars)), number(1)));
       side_path(has_no_bits(args[0], Value::kTagMask), kMostly, instruction, [&] {
         push_log(offsetof(abi::Registers, sparks),
                  {args[0], ir_.CreatePtrToInt(ir_.CreateStackSave(), ir_.getInt64Ty())});

@@ -49,6 +49,11 @@ uint64_t Board::open() {
   return next_id_;
 }
 
+bool Board::has_been_used() {
+  const std::scoped_lock guard(lock_);
+  return uses_ > 0;
+}
+
 void Board::close(uint64_t id) {
   const std::scoped_lock guard(lock_);
   searches_.erase(id);

@@ -28,6 +28,8 @@ class Board {
   explicit Board(Options options);
 
   uint64_t open();
+  // Whether any search has begun.
+  [[nodiscard]] bool has_been_used();
   void close(uint64_t id);
   // Gives the least key so far. An empty one is none.
   std::string offer(uint64_t id, std::string_view key);

@@ -110,6 +110,7 @@ void Machine::drain_logs(Evaluator& self, uintptr_t stack_base) {
   abi::Registers& regs = self.registers;
   self.sparks.add_log(regs.sparks.load(std::memory_order_relaxed), stack_base);
   regs.sparks.store(nullptr, std::memory_order_relaxed);
+  self.sparks.add_pars(std::exchange(regs.pars, 0));
   const bool reports = sampler_ != nullptr && sampler_->wants_old_updates();
   // NOLINTBEGIN(performance-no-int-to-ptr)
   for (uint64_t* cell = std::exchange(regs.written, nullptr); cell != nullptr;

@@ -1,6 +1,6 @@
 // The sparks that one evaluator has made and no scheduler has taken yet, oldest first. They are weak: a spark
 // whose thunk has become garbage, or has been entered, disappears. None is dropped for lack of room; the live
-// heap bounds the pool. Only its evaluator uses it, but for created().
+// heap bounds the pool. Only its evaluator uses it, but for the two counts.
 #pragma once
 
 #include <atomic>
@@ -39,6 +39,9 @@ class SparkPool {
 
   [[nodiscard]] size_t size() const { return sparks_.size(); }
   [[nodiscard]] uint64_t created() const { return created_.load(std::memory_order_relaxed); }
+  // Calls of `par`, including those on values.
+  void add_pars(uint64_t count) { pars_.store(pars() + count, std::memory_order_relaxed); }
+  [[nodiscard]] uint64_t pars() const { return pars_.load(std::memory_order_relaxed); }
 
   void sweep(const heap::Collector& collector);
 
@@ -47,6 +50,7 @@ class SparkPool {
   size_t first_young_ = 0;
   Value scout_;
   std::atomic<uint64_t> created_ = 0;
+  std::atomic<uint64_t> pars_ = 0;
 };
 
 }  // namespace lazuli::machine

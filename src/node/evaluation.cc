@@ -33,7 +33,7 @@ size_t limit_of(const wire::Spec& spec, const Settings& settings) {
 }  // namespace
 
 Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec, const net::Peer& root,
-                       Timeline& timeline, sched::KeptWork& kept, Time now)
+                       Timeline& timeline, sched::KeptWork& kept, sched::KeptWork& root_work, Time now)
     : context_(context),
       run_(run),
       timeline_(timeline),
@@ -63,8 +63,14 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
                    machine_, *this),
       stealing_(scheduler_, global_heap_, bundles_, *this, context.transport.self(), code_, now),
       guard_(machine_, scheduler_, global_heap_),
-      keeper_(machine_, scheduler_, global_heap_, code_, kept, context.clock, timeline.start()) {
-  if (spec.is_restart()) keeper_.on_loss();
+      keeper_(machine_, scheduler_, global_heap_, code_, kept, context.clock, timeline.start()),
+      root_keeper_(machine_, scheduler_, global_heap_, code_, root_work, context.clock, timeline.start()),
+      top_sparks_(machine_.heap()),
+      is_root_(root == context.transport.self()) {
+  if (spec.is_restart()) {
+    keeper_.on_loss();
+    root_keeper_.on_restart();
+  }
   machine_.heap().set_recruiter([this] { context_.rota.summon_all(); });
 }
 

@@ -26,8 +26,10 @@
 #include "sched/crowding.h"
 #include "sched/keeper.h"
 #include "sched/memory_guard.h"
+#include "sched/root_keeper.h"
 #include "sched/scheduler.h"
 #include "sched/stealing.h"
+#include "sched/top_sparks.h"
 
 namespace lazuli::node {
 
@@ -52,7 +54,7 @@ class Evaluation : public Rota::Work,
  public:
   // Throws Error if the blocks are not a whole program, or if there is no room for a heap.
   Evaluation(const Context& context, RunId run, const wire::Spec& spec, const net::Peer& root,
-             Timeline& timeline, sched::KeptWork& kept, Time now);
+             Timeline& timeline, sched::KeptWork& kept, sched::KeptWork& root_work, Time now);
 
   // `first_victim` is the next node to steal from.
   void set_roster(const sched::Roster& roster, const std::optional<net::Peer>& first_victim);
@@ -107,7 +109,12 @@ class Evaluation : public Rota::Work,
     int watches = 0;
   };
 
-  Value constant(Value thunk) override { return global_heap_.constant(thunk); }
+  Value constant(Value thunk) override {
+    const uint32_t address = thunk.header().low();
+    const Value constant = global_heap_.constant(thunk);
+    if (is_root_ && root_keeper_.on_constant(constant, address)) on_attention();
+    return constant;
+  }
   void log(std::string_view text) override { log_.append(text); }
   std::optional<std::string_view> input_chunk(uint64_t index) override;
 
@@ -133,8 +140,9 @@ class Evaluation : public Rota::Work,
   void on_spark_started(Value thunk, Value copy) override { keeper_.on_started(thunk, copy, now_); }
   void on_spark_ended(Value result) override { bundles_.on_result(result); }
   void on_root_ended(const machine::Outcome& outcome) override;
-  void on_root_sparked(std::span<const machine::Spark> made, const sched::Rank& root) override {
-    if (keeper_.note_top_sparks(made, root)) on_attention();
+  void on_root_sparked(std::span<const machine::Spark> made, const sched::Rank& root, Time now) override {
+    top_sparks_.add(made);
+    if (root_keeper_.on_sparks(made, root, now)) on_attention();
   }
   void on_attention() override { report(kAttention); }
   void on_work() override { context_.rota.on_work(); }
@@ -155,6 +163,8 @@ class Evaluation : public Rota::Work,
   bool stream(Time& now);
   void attend(Time& now);
   void follow_evaluators(uint8_t news, Time& now);
+  [[nodiscard]] Time keeping_due() const { return std::min(keeper_.due(), root_keeper_.due()); }
+  void keep_work();
   void note_waiting(Time now);
   // Ends the run if `work` runs out of memory, and counts the time that it took.
   template <typename Work>
@@ -199,6 +209,9 @@ class Evaluation : public Rota::Work,
   sched::CoreMeter core_meter_{context_.clock};
   sched::Crowding crowding_;
   sched::Pace pace_;
+  sched::RootKeeper root_keeper_;
+  sched::TopSparks top_sparks_;
+  bool is_root_;
   Pauses pauses_{machine_.heap(), context_.clock};
 };
 

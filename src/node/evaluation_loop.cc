@@ -119,8 +119,8 @@ void Evaluation::attend(Time& now) {
   if (const uint8_t news = news_.fetch_and(kOutput) & ~kOutput; news != 0) follow_evaluators(news, now);
   if (input_.exchange()) scheduler_.tasks().wake_readers_of_input();
   if (input_.is_gone()) end({Ending::Kind::kClusterError, "the store no longer has the job's input"});
-  if (now >= keeper_.due()) {
-    perform(Activity::kEvaluating, now, [&] { keeper_.step(nodes_, now_); });
+  if (now >= keeping_due()) {
+    perform(Activity::kEvaluating, now, [&] { keep_work(); });
     next_graph_step_ = std::min(next_graph_step_, now + kWriteBackDelay);
   }
   if (now >= bundles_.due() || (bundles_.has_results() && scheduler_.next_work(now) > now))
@@ -141,7 +141,7 @@ void Evaluation::attend(Time& now) {
   if (use && pace_.note(*use)) stealing_.on_pace(pace_, now);
   stealing_.rest_until(crowding_.rests_until());
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
-  next_keeping_ = keeper_.due();
+  next_keeping_ = keeping_due();
   used_bytes_ = guard_.used_bytes();
   has_waiters_ = stealing_.has_waiters();
   has_spare_ = looks_for_spare_ && stealing_.has_spare(now);
@@ -158,12 +158,17 @@ void Evaluation::follow_evaluators(uint8_t news, Time& now) {
   perform(Activity::kEvaluating, now, [&] {
     scheduler_.settle(now_);
     if (ending_) return;
-    keeper_.step(nodes_, now_);
+    keep_work();
     guard_.step(room_bytes_, now_);
     const bool can_wait = (news & (kRanUrgently | kChanged)) == 0 && !guard_.is_waiting();
     const Duration delay = scheduler_.is_ordered(now_) ? kOrderedWriteBackDelay : kWriteBackDelay;
     next_graph_step_ = std::min(next_graph_step_, can_wait ? now_ + delay : now_);
   });
+}
+
+void Evaluation::keep_work() {
+  keeper_.step(nodes_, now_);
+  if (is_root_) root_keeper_.step(nodes_, now_);
 }
 
 void Evaluation::note_waiting(Time now) {

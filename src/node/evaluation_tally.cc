@@ -48,8 +48,11 @@ void Evaluation::count(wire::Tally& tally) {
   more("results_sampled", samples.sampled);
   more("results_sampled_lazy", samples.lazy);
   more("results_sampled_large", samples.large);
-  more("results_kept", keeper_.results_kept());
-  more("results_recalled", keeper_.results_recalled());
+  more("results_kept", keeper_.results_kept() + root_keeper_.results_kept());
+  more("results_recalled", keeper_.results_recalled() + root_keeper_.results_recalled());
+  more("entries_kept", root_keeper_.entries().kept);
+  more("entries_recalled", root_keeper_.entries().recalled);
+  (*stats.mutable_more())["keeping_seconds"] = seconds(root_keeper_.time_taken());
   more("thunks_copied", graph.thunks_copied);
   more("findings_read", graph.findings_read);
   more("abandoned_copies", graph.abandoned_copies);
@@ -77,7 +80,7 @@ void Evaluation::count(wire::Tally& tally) {
   for (const auto& [address, time] : waits_)
     (*tally.mutable_waits())[code::place_in_code(address)] += seconds(time);
 
-  const sched::TopSparks::Counts top = keeper_.count_top_sparks();
+  const sched::TopSparks::Counts top = top_sparks_.count(scheduler_.root_sparks());
   tally.mutable_progress()->set_top_sparks(top.made);
   tally.mutable_progress()->set_top_sparks_done(top.done);
   tally.mutable_progress()->set_sparks_waiting(scheduler_.sparks().size());

@@ -51,6 +51,8 @@ Job::Job(const Context& context, RunId run, wire::Spec spec, sched::Roster roste
                 context.settings.evaluators),
       kept_(context.kept.open(Hash::of(spec_.job() + spec_.blocks())), tree_, spec_.is_restart(),
             std::bind_front(&Job::send_kept_work, this)),
+      root_work_(context.kept.open(Hash::of(spec_.job() + spec_.blocks() + "root")), tree_,
+                 spec_.is_restart(), std::bind_front(&Job::send_root_work, this)),
       processor_time_at_last_tally_(context.clock.process_time()),
       node_busy_at_last_tally_(context.rota.busy()) {
   context.rota.add(run, spec_.user());
@@ -76,6 +78,8 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
       return tree_.on_report(from, std::move(*control.mutable_report()), now);
     case wire::Control::kKeptWork:
       return kept_.on_records(control.kept_work(), now);
+    case wire::Control::kRootWork:
+      return root_work_.on_message(from, control.root_work());
     case wire::Control::kBoardNews:
       if (evaluation_) evaluation_->board().hear(control.board_news());
       return;
@@ -102,6 +106,7 @@ void Job::on_peer_lost(const net::Peer& peer, Time now) {
 
 void Job::forget(const net::Peer& peer, Time now) {
   kept_.on_peer_lost(peer);
+  root_work_.on_peer_lost(peer);
   tree_.on_peer_lost(peer, now);
   if (evaluation_) evaluation_->on_peer_lost(peer, now);
 }
@@ -114,7 +119,7 @@ Time Job::serve(Time& now) {
   if (evaluation_ && evaluation_->ending()) on_ending(*evaluation_->ending(), now);
   if (is_over_) return kNever;
   if (tree_.state() == JobTree::State::kRunning)
-    next = std::min({next, kept_.step(now), spread_board_news(now)});
+    next = std::min({next, kept_.step(now), root_work_.step(now), spread_board_news(now)});
   if (tree_.take_silence(now)) tree_.report(own_tally());
   next = std::min(next, tree_.step(now));
   if (tree_.state() == JobTree::State::kEnded) on_tree_ended(now);
@@ -143,7 +148,7 @@ void Job::load(Time now) {
     more["code_requests_to_store"] = static_cast<double>(context_.blocks.counters(run_).store_requests);
     more["max_seconds_to_code"] = seconds(context_.clock.read(now) - tree_.start());
     evaluation_ = std::make_unique<Evaluation>(context_, run_, spec_, tree_.roster().root(), timeline_,
-                                               kept_.work(), now);
+                                               kept_.work(), root_work_.work(), now);
     if (is_draining_) drain();
     on_loaded();
     context_.rota.open(run_, *evaluation_);
@@ -157,6 +162,12 @@ void Job::load(Time now) {
 void Job::send_kept_work(const net::Peer& to, std::string_view records) {
   wire::Control control;
   control.set_kept_work(records.data(), records.size());
+  send(to, control, net::Priority::kBulk);
+}
+
+void Job::send_root_work(const net::Peer& to, const wire::RootWork& message) {
+  wire::Control control;
+  *control.mutable_root_work() = message;
   send(to, control, net::Priority::kBulk);
 }
 

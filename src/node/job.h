@@ -16,6 +16,7 @@
 #include "node/evaluation.h"
 #include "node/job_tree.h"
 #include "node/kept_exchange.h"
+#include "node/root_work_exchange.h"
 #include "node/timeline.h"
 
 namespace lazuli::node {
@@ -80,6 +81,7 @@ class Job {
 
   const Context& context() { return context_; }
   const KeptExchange& kept() { return kept_; }
+  const RootWorkExchange& root_work() { return root_work_; }
   JobTree& tree() { return tree_; }
 
  private:
@@ -87,6 +89,7 @@ class Job {
   Time spread_board_news(Time now);
   void forget(const net::Peer& peer, Time now);
   void send_kept_work(const net::Peer& to, std::string_view records);
+  void send_root_work(const net::Peer& to, const wire::RootWork& message);
 
   const Context& context_;
   RunId run_;
@@ -94,6 +97,7 @@ class Job {
   JobTree tree_;
   Timeline timeline_;
   KeptExchange kept_;
+  RootWorkExchange root_work_;
   std::unique_ptr<Evaluation> evaluation_;
   std::unique_ptr<Evaluation> stopped_;
   std::vector<net::Message> early_;  // What came while it was loading.

@@ -18,12 +18,28 @@ constexpr Duration kQuietTime = 12ms;
 
 }  // namespace
 
+Time first_saving(const JobTree& tree) { return tree.start() + kLeastAge; }
+
+Time next_saving(const JobTree& tree, Time now) {
+  return now +
+         std::clamp((now - tree.start()) / kSavingsPerAge, kLeastSavingInterval, kLongestSavingInterval);
+}
+
+std::optional<net::Peer> partner_in(const JobTree& tree) {
+  const sched::Roster& roster = tree.roster();
+  for (size_t step = roster.size() / 2; step < roster.size() / 2 + roster.size(); ++step) {
+    const size_t place = (tree.place() + step) % roster.size();
+    if (place != tree.place() && roster.is_present(place)) return roster.at(place);
+  }
+  return std::nullopt;
+}
+
 KeptExchange::KeptExchange(std::shared_ptr<KeptFile> file, const JobTree& tree, bool is_restart, Send send)
     : file_(std::move(file)),
       tree_(tree),
       send_(std::move(send)),
       is_restart_(is_restart),
-      next_saving_(tree.start() + kLeastAge),
+      next_saving_(first_saving(tree)),
       last_arrival_(tree.start()) {}
 
 KeptExchange::~KeptExchange() {
@@ -33,7 +49,7 @@ KeptExchange::~KeptExchange() {
 
 void KeptExchange::on_records(std::string_view records, Time now) {
   const size_t before = work().records().size();
-  work().merge(records);
+  work().merge(records, sched::KeptWork::kMaxBytes / 2);  // The rest is for its own.
   if (work().records().size() > before) last_arrival_ = now;
 }
 
@@ -52,8 +68,7 @@ Time KeptExchange::step(Time now) {
   if (now < floods_until_) next = next_flood_;
   if (file_->is_saved()) return next;
   if (now < next_saving_) return std::min(next, next_saving_);
-  next_saving_ =
-      now + std::clamp((now - tree_.start()) / kSavingsPerAge, kLeastSavingInterval, kLongestSavingInterval);
+  next_saving_ = next_saving(tree_, now);
   file_->save();
   tell_partner();
   return next;
@@ -61,12 +76,8 @@ Time KeptExchange::step(Time now) {
 
 void KeptExchange::tell_partner() {
   const std::string records = work().take_own();
-  const sched::Roster& roster = tree_.roster();
   if (records.empty() || !tree_.has_spread()) return;
-  for (size_t step = roster.size() / 2; step < roster.size() / 2 + roster.size(); ++step) {
-    const size_t place = (tree_.place() + step) % roster.size();
-    if (place != tree_.place() && roster.is_present(place)) return send_(roster.at(place), records);
-  }
+  if (const std::optional<net::Peer> partner = partner_in(tree_)) send_(*partner, records);
 }
 
 void KeptExchange::flood() {

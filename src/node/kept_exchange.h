@@ -13,12 +13,18 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "node/job_tree.h"
 #include "node/kept_shelf.h"
 
 namespace lazuli::node {
+
+// When new records go to the disk and to the partner.
+Time first_saving(const JobTree& tree);
+Time next_saving(const JobTree& tree, Time now);
+std::optional<net::Peer> partner_in(const JobTree& tree);
 
 class KeptExchange {
  public:

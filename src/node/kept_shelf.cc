@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMagicAndVersion = "LZKW\x01";
+constexpr std::string_view kMagicAndVersion = "LZKW\x02";
 constexpr auto kShelfLife = std::chrono::days(7);
 
 }  // namespace
@@ -35,7 +35,7 @@ void KeptFile::load() {
   while (!in.done()) {
     const std::string_view records = in.sized();
     if (in.hash() != Hash::of(records)) throw Error("a batch is damaged");
-    work_.merge(records);
+    work_.merge(records, sched::KeptWork::kMaxBytes);
   }
 }
 

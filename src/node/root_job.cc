@@ -47,6 +47,7 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
     : Job(context, run, make_spec(order, executable), {context.transport.self(), context.members}, now),
       job_(Hash::from_bytes(order.job())),
       executable_(std::move(executable)),
+      lost_(std::chrono::duration_cast<Duration>(order.earlier_seconds() * 1s)),
       last_pulse_(now),
       pulse_interval_(kFirstPulse) {
   context.blocks.open(run, job_, split_hashes(spec().blocks()), 0, {});
@@ -111,7 +112,8 @@ void RootJob::on_limit(const std::string& message, Time now) {
 // A spark that is entered before its record has come is evaluated again.
 Time RootJob::await_kept_work(Time now) {
   if (!awaits_kept_work_ || evaluation() == nullptr) return kNever;
-  const Time end = std::min(kept().settles_at(), tree().start() + kLongestWaitForKeptWork);
+  const Time end = std::min(std::max(kept().settles_at(), root_work().settles_at(lost_)),
+                            tree().start() + kLongestWaitForKeptWork);
   if (now < end) return end;
   awaits_kept_work_ = false;
   evaluation()->hold_root(false);

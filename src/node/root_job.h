@@ -42,6 +42,7 @@ class RootJob : public Job {
   Hash job_;
   code::Executable executable_;
 
+  Duration lost_;  // What the earlier runs took.
   Time last_pulse_;
   Duration pulse_interval_;
   int pulses_until_trace_ = 0;

@@ -42,27 +42,15 @@ constexpr int kTrustLost = 8;
 // In a larger heap no copy outlasts the start of its spark.
 constexpr size_t kRoomForCopiesBytes = size_t{8} << 20;
 
-constexpr size_t kMaxFresh = 256;
-constexpr Duration kShortestTop = 1ms;
 // A spark must take this many times the shortest that is kept for each kMaxFlatBytes of a larger result.
 constexpr int64_t kLargeResultPrice = 4;
 constexpr size_t kMaxResultBytes = size_t{1} << 20;
-// Results are kept for their records only while the heap is under this part of its limit.
-constexpr size_t kRoomForResultsParts = 4;
-constexpr size_t kRoomForResultsBytes = size_t{64} << 20;
-
-// Gathering is for jobs that are old enough to miss their work, and results that come in a few fetches.
-constexpr Duration kAgeBeforeGathering = 250ms;
-constexpr Duration kGatheringTime = 2ms;  // It doubles with each try.
-constexpr int kMaxGatherings = 8;
-constexpr size_t kMaxGathered = 256;
-constexpr Duration kPricePerFetch = 100us;
 
 constexpr int kMaxTooLarge = 2;
 // A younger job is not worth the fetches.
 constexpr Duration kAgeBeforeEvaluating = 50ms;
-// At one attempt. A fetch brings its neighbours too.
-constexpr size_t kMaxFetches = 8;
+// At once. What stands in the way may be the job's real work, and a task that has it cannot be stolen.
+constexpr size_t kMaxEvaluating = 8;
 // Between attempts to evaluate what stands in the way. It grows, in case that never ends.
 constexpr Duration kLeastPause = 500us;
 
@@ -83,12 +71,10 @@ Keeper::Keeper(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHea
       clock_(clock),
       namer_(machine, code),
       obstacles_(machine.heap()),
-      top_sparks_(machine.heap()),
       job_start_(job_start),
       next_step_(job_start + kShortestStep),
       busy_until_(job_start),
-      word_time_(kFirstWordTime),
-      shortest_top_(kShortestTop) {
+      word_time_(kFirstWordTime) {
   machine_.heap().add_roots(this);
 }
 
@@ -119,7 +105,7 @@ Namer::Result Keeper::hash(Value value, size_t most_words, Time now) {
   return result;
 }
 
-Namer::Result Keeper::name(Value thunk, Size size, Time now) {
+Namer::Result Keeper::name(Value thunk, Time now) {
   using Result = Namer::Result;
   Troubles& troubles = troubles_[thunk.header().low()];
   if (troubles.too_large >= kMaxTooLarge) return {Result::Kind::kTooLarge};
@@ -128,7 +114,6 @@ Namer::Result Keeper::name(Value thunk, Size size, Time now) {
     return !value.is_evaluated() && value.header().is_blackhole();
   };
   busy_until_ = std::max(busy_until_, now - kCredit);
-  if (size == Size::kTop && now < troubles.gathers_until) return {Result::Kind::kOpen};
   if (busy_until_ > now || std::ranges::any_of(thunk.pointers(), is_under_way)) return {Result::Kind::kOpen};
   const size_t most_words = std::min(kWordsOnTrust + (now - busy_until_) / price_of_word(), Namer::kMaxWords);
   if (most_words < troubles.words_needed) return {Result::Kind::kOpen};
@@ -137,7 +122,6 @@ Namer::Result Keeper::name(Value thunk, Size size, Time now) {
   troubles.words_needed = 0;
   if (result.kind == Result::Kind::kNamed) {
     troubles.pause = {};
-    troubles.gatherings = 0;
     troubles.trust = std::min(troubles.trust + 1, kMaxTrust);
   }
   // Where sparks go to their data, an absent input is best left where it is.
@@ -145,29 +129,11 @@ Namer::Result Keeper::name(Value thunk, Size size, Time now) {
       scheduler_.ballast().has_placed() && !is_recovering_ &&
       std::ranges::any_of(result.open, [](Value value) { return value.kind() == Kind::Remote; });
   if (stays_open) return result;
-  if (result.kind == Result::Kind::kOpen && size == Size::kTop && troubles.gatherings < kMaxGatherings &&
-      gather(thunk.header().low(), result.open, now)) {
-    troubles.gathers_until = now + kGatheringTime * (1 << troubles.gatherings++);
-  } else if (result.kind == Result::Kind::kOpen && may_wait(size)) {
-    evaluate_input(thunk, result.open, now);
-  }
+  if (result.kind == Result::Kind::kOpen) evaluate_input(thunk, result.open, now);
   if (result.kind != Result::Kind::kTooLarge) return result;
   if (most_words == Namer::kMaxWords) ++troubles.too_large;
   troubles.words_needed = std::min(4 * most_words, Namer::kMaxWords);
   return {Result::Kind::kOpen};
-}
-
-bool Keeper::gather(uint32_t address, std::span<const Value> open, Time now) {
-  const auto is_absent = [](Value value) { return value.kind() == Kind::Remote; };
-  if (open.empty() || open.size() > kMaxGathered || !std::ranges::all_of(open, is_absent) || !has_room() ||
-      machine_.heap().old_bytes() > 2 * kRoomForResultsBytes ||
-      (!is_recovering_ && now - job_start_ < kAgeBeforeGathering) ||
-      worth_bytes(address) <= int64_t{kMaxFlatBytes}) {
-    return false;
-  }
-  busy_until_ += kPricePerFetch * static_cast<int64_t>(open.size());
-  for (const Value value : open) scheduler_.tasks().start(value, Rank::awaited(), Urgency::kAwaited);
-  return true;
 }
 
 void Keeper::evaluate_input(Value thunk, std::vector<Value> open, Time now) {
@@ -182,9 +148,14 @@ void Keeper::evaluate_input(Value thunk, std::vector<Value> open, Time now) {
   if (open.empty()) return;
   troubles.pause = troubles.pause / 8 * 9 + kLeastPause;
   troubles.next_evaluation = now + troubles.pause;
-  size_t fetches = 0;
+  std::erase_if(evaluating_, [&](Value value) {
+    const Value state = machine_.inspect(value);
+    return state.is_evaluated() || state.kind() == Kind::Failure;
+  });
   for (const Value value : open) {
-    if (value.kind() == Kind::Remote && ++fetches > kMaxFetches) continue;
+    if (evaluating_.size() >= kMaxEvaluating) return;
+    if (std::ranges::count(evaluating_, value, follow) > 0) continue;
+    evaluating_.push_back(value);
     scheduler_.tasks().start(value, Rank::awaited(), is_awaited ? Urgency::kAwaited : Urgency::kSpeculative);
   }
 }
@@ -198,17 +169,15 @@ void Keeper::on_started(Value thunk, Value copy, Time now) { consider(thunk, cop
 
 Keeper::Outcome Keeper::consider(Value thunk, Value unentered, Size size, Time now) {
   const Time busy_before = busy_until_;
-  const Namer::Result named = name(unentered, size, now);
-  if (may_wait(size)) obstacles_.count(named.open, ++considered_);
+  const Namer::Result named = name(unentered, now);
+  obstacles_.count(named.open, ++considered_);
   const Watched spark{thunk, size, code_.number_of(unentered.header().low()), named.name};
   if (named.kind == Namer::Result::Kind::kNamed) {
     if (!watch(spark)) return Outcome::kTaken;
     busy_until_ = std::min(busy_until_, busy_before);
     return Outcome::kRecalled;
   }
-  const bool is_gathering = now < troubles_[unentered.header().low()].gathers_until;
-  if (named.kind == Namer::Result::Kind::kTooLarge || !(may_wait(size) || is_gathering) ||
-      unnamed_.size() >= kMaxUnnamed)
+  if (named.kind == Namer::Result::Kind::kTooLarge || unnamed_.size() >= kMaxUnnamed)
     return Outcome::kRefused;
   const Value copy = machine_.heap().allocate(unentered.header());
   std::copy_n(unentered.object(), unentered.header().words(), copy.object());
@@ -237,60 +206,11 @@ bool Keeper::resolve(const Watched& spark) {
 
 Time Keeper::due() const { return std::min(next_try_, watched_.empty() || !has_news_ ? kNever : next_step_); }
 
-bool Keeper::note_top_sparks(std::span<const machine::Spark> made, const Rank& root) {
-  top_sparks_.add(made);
-  uint32_t code = 0;
-  bool is_wanted = false;
-  const size_t before = fresh_.size();
-  for (const machine::Spark& spark : made) {
-    if (fresh_.size() >= kMaxFresh) break;
-    if (std::exchange(code, spark.code) != spark.code) {
-      const Grains::Key key{code, root.depth_words + spark.depth_words};
-      const auto troubles = troubles_.find(code);
-      is_wanted = scheduler_.grains().mean(key).value_or(Duration::max()) >= shortest_top_ &&
-                  (troubles == troubles_.end() || troubles->second.next_top_name <= last_step_);
-    }
-    const std::optional<Value> copy = is_wanted ? copy_top_spark(spark.thunk) : std::nullopt;
-    if (copy) fresh_.push_back({spark.thunk, *copy});
-  }
-  return is_recovering_ && fresh_.size() > before;
-}
-
-// Siblings often share a thunk, which the first of them evaluates while the rest are being made. All get the
-// same copy of it, or their names would depend on who was quicker.
-std::optional<Value> Keeper::copy_top_spark(Value thunk) {
-  const std::vector<Fresh> before = std::exchange(last_inputs_, {});
-  return deep_copy_of(machine_.heap(), thunk, [&](Value variable) -> std::pair<std::optional<Value>, bool> {
-    if (variable.is_immediate()) return {};
-    const auto shared =
-        std::ranges::find(before, variable, [](const Fresh& input) { return follow(input.thunk); });
-    const bool is_shared = shared != before.end();
-    if (!is_shared && variable.is_evaluated()) return {};
-    const std::optional<Value> copy = is_shared ? shared->copy : copy_of(machine_.heap(), variable);
-    if (copy) last_inputs_.push_back({variable, *copy});
-    return {copy, copy && !is_shared};
-  });
-}
-
-// A kind of spark that gets no name is tried ever more seldom.
-void Keeper::name_top_sparks(Time now) {
-  for (const auto& [thunk, copy] : std::exchange(fresh_, {})) {
-    const uint32_t code = copy.header().low();
-    if (now < troubles_[code].next_top_name || watched_.size() >= kMaxWatched / 2) continue;
-    const bool is_refused = consider(thunk, copy, Size::kTop, now) == Outcome::kRefused;
-    Troubles& troubles = troubles_[code];
-    troubles.top_pause = is_refused ? troubles.top_pause * 5 / 4 + kLeastPause : Duration{};
-    troubles.next_top_name = now + troubles.top_pause;
-  }
-}
-
 Duration Keeper::shortest_kept() const {
   return kShortestKept * (int64_t{1} << kept_.records().size() / kBytesPerDoubling);
 }
 
 void Keeper::step(size_t nodes, Time now) {
-  last_step_ = now;
-  name_top_sparks(now);
   std::erase_if(unnamed_, [&](const Unnamed& unnamed) { return !may_keep(unnamed); });
   if (now >= next_try_) retry_unnamed(now);
   has_news_ = true;
@@ -301,7 +221,6 @@ void Keeper::step(size_t nodes, Time now) {
       std::clamp((now - job_start_) / kStepsPerAge, kShortestStep, kLongestStep) * coarseness;
   next_step_ = now + interval;
   has_news_ = false;
-  shortest_top_ = std::max({kShortestTop, shortest_kept(), interval / 1024});
 
   size_t kept = 0;
   for (Watched& spark : watched_) {
@@ -319,10 +238,11 @@ void Keeper::step(size_t nodes, Time now) {
 bool Keeper::look_at(Watched& spark, Time now) {
   const Value value = follow(spark.thunk);
   if (!value.is_evaluated()) {
-    spark.size = std::max(spark.size, Size::kLarge);
+    spark.size = Size::kLarge;
     return resolve(spark);
   }
-  return spark.size < Size::kLarge || kept_.find(spark.name) || keep(spark, value, now);
+  if (spark.size == Size::kLarge && !kept_.find(spark.name)) keep(spark, value, now);
+  return true;
 }
 
 int64_t Keeper::worth_bytes(uint32_t address) const {
@@ -332,36 +252,21 @@ int64_t Keeper::worth_bytes(uint32_t address) const {
 }
 
 // A large result must be fully evaluated, and worth its room.
-bool Keeper::keep(Watched& spark, Value result, Time now) {
+void Keeper::keep(const Watched& spark, Value result, Time now) {
   std::optional<std::string> flat = flatten(machine_, code_, result);
   if (!flat) {
     const uint32_t address = code_.header(spark.code).low();
     busy_until_ = std::max(busy_until_, now - kCredit);
     const int64_t most_bytes = std::min(worth_bytes(address), (now - busy_until_) / kPricePerByte / 2);
-    if (most_bytes <= int64_t{kMaxFlatBytes}) return true;
+    if (most_bytes <= int64_t{kMaxFlatBytes}) return;
     ByteWriter out;
     const Time start = clock_.read(now);
     const bool has_fitted = write_closed(out, machine_, code_, result, most_bytes);
     charge(start, kPricePerByte * static_cast<int64_t>(out.size()));
-    if (!has_fitted) {
-      Troubles& troubles = troubles_[address];
-      if (spark.size != Size::kTop || troubles.has_large_results || ++spark.gatherings > kMaxGatherings)
-        return true;
-      const Namer::Result parts = hash(result, worth_bytes(address) / sizeof(Value), now);
-      troubles.has_large_results =
-          parts.kind == Namer::Result::Kind::kTooLarge || spark.gatherings == kMaxGatherings;
-      return !gather(address, parts.open, now);
-    }
+    if (!has_fitted) return;
     flat = out.take();
   }
   if (kept_.add(spark.code, spark.name, *flat)) ++results_kept_;
-  return true;
-}
-
-bool Keeper::has_room() const {
-  const heap::Heap& heap = machine_.heap();
-  return heap.statistics().live_bytes <
-         std::min(heap.limit_bytes() / kRoomForResultsParts, kRoomForResultsBytes);
 }
 
 bool Keeper::may_keep(const Unnamed& unnamed) {
@@ -370,8 +275,6 @@ bool Keeper::may_keep(const Unnamed& unnamed) {
   if (SparkQueue::is_waiting(thunk)) return true;
   if (unnamed.spark.size == Size::kNew && thunk.is_evaluated()) return false;
   Troubles& troubles = troubles_[unnamed.address];
-  if (unnamed.spark.size == Size::kTop && troubles.gathers_until > unnamed.since)
-    return troubles.gatherings < kMaxGatherings && has_room();
   if (troubles.trust < 0) return false;
   const heap::Heap& heap = machine_.heap();
   if (heap.statistics().live_bytes < std::min(kRoomForCopiesBytes, heap.limit_bytes() / 4)) return true;
@@ -383,7 +286,7 @@ bool Keeper::retry(Unnamed& unnamed, Time now) {
   using Naming = Namer::Result::Kind;
   if (!SparkQueue::is_waiting(unnamed.copy)) return true;
   if (now < unnamed.next_try) return false;
-  const Namer::Result named = name(unnamed.copy, unnamed.spark.size, now);
+  const Namer::Result named = name(unnamed.copy, now);
   obstacles_.count(named.open, unnamed.serial);
   if (named.kind == Naming::kNamed) {
     unnamed.spark.name = named.name;
@@ -420,15 +323,9 @@ void Keeper::name_waiting_sparks(Duration interval, Time now) {
 
 // A result must outlive the collection even if its reader has finished with it.
 void Keeper::trace(heap::Collector& collector) {
-  const bool keeps_top = !collector.is_major() || has_room();
   const auto keep_result = [&](Watched& spark) {
-    const bool is_wanted = spark.size == Size::kLarge || (spark.size == Size::kTop && keeps_top);
-    if (is_wanted && follow(spark.thunk).is_evaluated()) collector.trace(spark.thunk);
+    if (spark.size == Size::kLarge && follow(spark.thunk).is_evaluated()) collector.trace(spark.thunk);
   };
-  if (!keeps_top) last_inputs_.clear();
-  for (auto* copies : {&fresh_, &last_inputs_}) {
-    for (Fresh& fresh : *copies) collector.trace(fresh.copy);
-  }
   for (size_t i = collector.is_major() ? 0 : old_watched_; i < watched_.size(); ++i) keep_result(watched_[i]);
   for (Unnamed& unnamed : unnamed_) {
     keep_result(unnamed.spark);
@@ -437,11 +334,8 @@ void Keeper::trace(heap::Collector& collector) {
 }
 
 void Keeper::sweep(heap::Collector& collector) {
-  for (auto* copies : {&fresh_, &last_inputs_}) {
-    for (Fresh& fresh : *copies) {
-      if (!collector.survives(fresh.thunk)) fresh.copy = {};
-    }
-    std::erase_if(*copies, [](const Fresh& fresh) { return fresh.copy.is_immediate(); });
+  for (Value& value : evaluating_) {
+    if (!collector.survives(value)) value = {};
   }
   std::vector<Unnamed> unnamed = std::exchange(unnamed_, {});
   for (Unnamed& one : unnamed) {

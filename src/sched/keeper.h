@@ -1,12 +1,11 @@
 // Keeps the results of one node's large sparks, and after a loss looks sparks up before they are evaluated
-// again. A miss costs only time. It is the loop's, with the evaluators stopped, but for note_top_sparks().
+// again. A miss costs only time. It is the loop's, with the evaluators stopped. RootKeeper does more for the
+// root's own sparks.
 //
 // A spark must be named before it is entered, and so before anyone knows whether it is large. One that has
 // waited in the queue for a step, a small part of the job's age, has large siblings. Such sparks are named,
 // shallowest first, and watched, so the result is kept whoever evaluates them. So is a spark that starts a
-// task, if it turns out to outlast a step. The root's own sparks have no ancestor whose record could stand
-// for theirs, so they are named if time is to spare, however soon they end. Naming and flattening share one
-// budget.
+// task, if it turns out to outlast a step. Naming and flattening share one budget.
 //
 //   waiting --named--> watched --evaluated, to a small value--> kept
 //      |                ^   |---found among the kept, after a loss--> recalled
@@ -15,9 +14,6 @@
 // A spark is unnamed while its input is not all there. A copy of it is tried again, and shared data that
 // stands in the way is evaluated or fetched, within bounds. A copy would pin all of a lazy input that its
 // spark unfolds, so it is dropped when the spark starts, if such copies have been held in vain.
-//
-// In a job of rounds, the root's sparks read the last round's results, parts of which have stayed with their
-// borrowers. The root gathers those, within the same budget, both to keep them and to name their readers.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -30,7 +26,6 @@
 #include "sched/kept_work.h"
 #include "sched/obstacles.h"
 #include "sched/scheduler.h"
-#include "sched/top_sparks.h"
 
 namespace lazuli::sched {
 
@@ -48,13 +43,10 @@ class Keeper : private heap::Roots {
   bool recall(Value thunk, Time now);
   // Watches a spark that has started, and may run long. `copy` is as it was before, and is never entered.
   void on_started(Value thunk, Value copy, Time now);
-  // For the evaluator that runs the root, under Access. Returns whether step() should come at once.
-  bool note_top_sparks(std::span<const machine::Spark> made, const Rank& root);
   // Call it after slices of work, and at due(). `nodes` is the size of the roster.
   void step(size_t nodes, Time now);
   [[nodiscard]] Time due() const;
 
-  TopSparks::Counts count_top_sparks() { return top_sparks_.count(scheduler_.root_sparks()); }
   [[nodiscard]] uint64_t results_kept() const { return results_kept_; }
   [[nodiscard]] uint64_t results_recalled() const { return results_recalled_; }
 
@@ -64,7 +56,6 @@ class Keeper : private heap::Roots {
     kUnstarted,  // It is only looked up.
     kNew,
     kLarge,
-    kTop,  // The root made it.
   };
 
   struct Watched {
@@ -72,12 +63,6 @@ class Keeper : private heap::Roots {
     Size size = Size::kNew;
     uint32_t code = 0;
     Name name;
-    int gatherings = 0;  // Of its result.
-  };
-
-  struct Fresh {
-    Value thunk;  // Weak.
-    Value copy;   // As it was.
   };
 
   struct Unnamed {
@@ -96,11 +81,6 @@ class Keeper : private heap::Roots {
     size_t words_needed = 0;
     Duration pause{};
     Time next_evaluation;
-    Duration top_pause{};
-    Time next_top_name;
-    int gatherings = 0;  // Of its input, since one last got a name.
-    Time gathers_until;
-    bool has_large_results = false;
 
     void distrust();
   };
@@ -112,22 +92,14 @@ class Keeper : private heap::Roots {
   void charge(Time start, Duration least);
   [[nodiscard]] Duration price_of_word() const;
   Namer::Result hash(Value value, size_t most_words, Time now);
-  Namer::Result name(Value thunk, Size size, Time now);
+  Namer::Result name(Value thunk, Time now);
   void evaluate_input(Value thunk, std::vector<Value> open, Time now);
   Outcome consider(Value thunk, Value unentered, Size size, Time now);
   // These two return whether they have resolved the thunk.
   bool watch(const Watched& spark);
   bool resolve(const Watched& spark);
   [[nodiscard]] Duration shortest_kept() const;
-  // Whether it is worth any trouble to get a name later.
-  [[nodiscard]] bool may_wait(Size size) const { return size != Size::kTop || is_recovering_; }
-  // Fetches what stands in the way of a top spark of this code, if all of it is on other nodes and it is
-  // worth the trouble. Returns whether it does.
-  bool gather(uint32_t address, std::span<const Value> open, Time now);
   [[nodiscard]] int64_t worth_bytes(uint32_t address) const;
-  [[nodiscard]] bool has_room() const;
-  std::optional<Value> copy_top_spark(Value thunk);
-  void name_top_sparks(Time now);
   void name_waiting_sparks(Duration interval, Time now);
   // Returns whether it is still of use, and harmless.
   bool may_keep(const Unnamed& unnamed);
@@ -136,8 +108,7 @@ class Keeper : private heap::Roots {
   bool retry(Unnamed& unnamed, Time now);
   // Returns whether it is done with the spark.
   bool look_at(Watched& spark, Time now);
-  // Returns false if it should be tried again.
-  bool keep(Watched& spark, Value result, Time now);
+  void keep(const Watched& spark, Value result, Time now);
 
   void trace(heap::Collector& collector) override;
   void sweep(heap::Collector& collector) override;
@@ -150,17 +121,13 @@ class Keeper : private heap::Roots {
   const Clock& clock_;
   Namer namer_;
   Obstacles obstacles_;
-  TopSparks top_sparks_;
   Time job_start_;
-  Time last_step_;
   Time next_step_;
   Time next_try_ = kNever;  // The earliest of unnamed_.
   Time busy_until_;         // Naming has used its share of the time up to here.
   Duration word_time_;      // That naming has lately taken.
-  Duration shortest_top_;   // Of the root's sparks that are worth a name.
-  std::vector<Fresh> fresh_;
-  std::vector<Fresh> last_inputs_;  // The thunks that the root's last spark reached.
   std::vector<Unnamed> unnamed_;
+  std::vector<Value> evaluating_;  // For the sake of names. Weak.
   std::vector<Watched> watched_;
   size_t old_watched_ = 0;  // This many of watched_ hold nothing young.
   absl::flat_hash_map<uint32_t, Troubles> troubles_;

@@ -1,5 +1,7 @@
 // The results of one job's finished sparks, by name (see closure_name.h). It outlives the job's runs.
-// A node has its own and some of others'. Records are only appended, up to a bound. Not thread-safe.
+// A node has its own and some of others'. Records are only appended, up to a bound.
+//
+// It is the loop's. Only copy(), has_any_of() and size() may be called from other threads meanwhile.
 //
 // A record is the number of the spark's code, its name, and its result as in flat_value.h.
 #pragma once
@@ -7,12 +9,15 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "sched/closure_name.h"
@@ -27,23 +32,36 @@ class KeptWork {
   bool add(uint32_t code, const Name& name, std::string_view result) {
     const size_t start = records_.size();
     if (is_full() || !insert(code, name, result)) return false;
-    own_.append(records().substr(start));
+    own_.push_back(size() - 1);
+    bytes_added_ += records_.size() - start;
     return true;
   }
   // The records of those that have been added since the last call.
-  std::string take_own() { return std::exchange(own_, {}); }
+  std::string take_own() {
+    std::string own;
+    for (uint64_t number : std::exchange(own_, {})) own += records(number, 0);
+    return own;
+  }
 
-  // Adds whole records from another node, which may fill only half of the room. Throws Error.
-  void merge(std::string_view records) {
+  // Adds whole records from another node, while it has less than `most_bytes`. Throws Error.
+  void merge(std::string_view records, size_t most_bytes) {
     for (ByteReader in(records); !in.done();) {
       const auto code = static_cast<uint32_t>(in.varint());
       const Name name{in.word(), in.word()};
       const std::string_view result = in.sized();
-      if (records_.size() < kMaxBytes / 2) insert(code, name, result);
+      if (records_.size() < most_bytes) insert(code, name, result);
     }
   }
 
-  [[nodiscard]] bool has_any_of(uint32_t code) const { return codes_.contains(code); }
+  [[nodiscard]] bool has_any_of(uint32_t code) const {
+    const std::scoped_lock guard(lock_);
+    return codes_.contains(code);
+  }
+  [[nodiscard]] std::optional<std::string> copy(const Name& name) const {
+    const std::scoped_lock guard(lock_);
+    const std::optional<std::string_view> result = find(name);
+    return result ? std::optional<std::string>(*result) : std::nullopt;
+  }
   [[nodiscard]] std::optional<std::string_view> find(const Name& name) const {
     const auto found = offsets_.find(name);
     if (found == offsets_.end()) return std::nullopt;
@@ -51,12 +69,27 @@ class KeptWork {
   }
 
   [[nodiscard]] std::string_view records() const { return records_.view(); }
+  // The record of this number, and those that begin within `bytes` of it. It moves the number past them.
+  [[nodiscard]] std::string_view records(uint64_t& number, size_t bytes) const {
+    const size_t start = starts_.at(number);
+    number = std::ranges::upper_bound(starts_, start + bytes) - starts_.begin();
+    return records().substr(start, (number == starts_.size() ? records_.size() : starts_[number]) - start);
+  }
+  // In records.
+  [[nodiscard]] size_t size() const {
+    const std::scoped_lock guard(lock_);
+    return starts_.size();
+  }
+  [[nodiscard]] size_t bytes_added() const { return bytes_added_; }
+  [[nodiscard]] size_t bytes_merged() const { return records_.size() - bytes_added_; }
   [[nodiscard]] bool is_full() const { return records_.size() >= kMaxBytes; }
 
  private:
   bool insert(uint32_t code, const Name& name, std::string_view result) {
     if (offsets_.contains(name)) return false;
+    const std::scoped_lock guard(lock_);
     codes_.insert(code);
+    starts_.push_back(records_.size());
     records_.varint(code);
     records_.word(name.low);
     records_.word(name.high);
@@ -65,8 +98,11 @@ class KeptWork {
     return true;
   }
 
+  mutable std::mutex lock_;
   ByteWriter records_;
-  std::string own_;
+  std::vector<uint32_t> starts_;
+  std::vector<uint32_t> own_;  // Their numbers.
+  size_t bytes_added_ = 0;
   absl::flat_hash_map<Name, uint32_t> offsets_;
   absl::flat_hash_set<uint32_t> codes_;
 };

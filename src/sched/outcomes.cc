@@ -15,6 +15,8 @@ constexpr Duration kPromptLookCost = 250us;
 constexpr Duration kPromptLookCredit = 500us;
 // Likewise, while none of them has been given anything.
 constexpr Duration kFruitlessLookCost = 4ms;
+// The root's first spark after so long ends its run, to be named before anything is done to it.
+constexpr Duration kGapBeforeShowing = 500us;
 constexpr Duration kLongCredit = 20ms;
 // What these cost the evaluators that have useful work. See Note [Allowance].
 constexpr Duration kStartCost = 400ns;
@@ -34,7 +36,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   const Value goal = is_first_run ? machine_.task(task.id).value : Value{};
   if (is_first_run && !task.grain) task.began_at = now;
   const bool shows_nodes = has_sleepers_ && now >= next_prompt_look_.load();
-  const bool shows_keeper = task.is_root && root_shows_ > 0;
+  const bool shows_keeper = task.is_root && (root_shows_ > 0 || now >= next_root_show_);
   machine_.set_yields_at_spark(shows_sparks(now) || shows_nodes || shows_keeper ||
                                ballast_.expects_placement());
   // Choosing it was no work.
@@ -42,7 +44,10 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   const uint64_t created = machine_.sparks().created();
   const Outcome outcome = machine_.run_slice(task.id);
   if (task.is_root) root_sparks_ += machine_.sparks().created() - created;
-  if (shows_keeper && machine_.sparks().created() != created) --root_shows_;
+  if (task.is_root && machine_.sparks().created() != created) {
+    if (root_shows_ > 0) --root_shows_;
+    next_root_show_ = now + kGapBeforeShowing;
+  }
   machine_.set_yields_at_spark(false);
   const Time start = std::exchange(now, clock_.after_work(now, machine_.safe_points_passed()));
   const Duration took = now - start;
@@ -123,9 +128,9 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   const std::span<const machine::Spark> made = machine_.sparks().all();
   Stamp creator = Tasks::stamp(task);
   creator.ran += took;
+  if (task.is_root) listener_.on_root_sparked(made, task.rank, now);
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
   const bool awaits_loop = (has_peers_ || is_recovering_) && note_sparks(made, task.rank, task.sparks_made);
-  if (task.is_root) listener_.on_root_sparked(made, task.rank);
   task.sparks_made += made.size();
   machine_.sparks().clear();
   offer_work(now);

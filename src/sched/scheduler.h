@@ -57,8 +57,9 @@ class Scheduler {
     virtual void on_attention() {}
     // One more evaluator would find work.
     virtual void on_work() {}
-    // From the evaluator that runs the root, whose rank is given.
-    virtual void on_root_sparked(std::span<const machine::Spark> /*made*/, const Rank& /*root*/) {}
+    // From the evaluator that runs the root, whose rank is given, before any other can see them.
+    virtual void on_root_sparked(std::span<const machine::Spark> /*made*/, const Rank& /*root*/,
+                                 Time /*now*/) {}
     // Only for the sparks that evaluator 0 runs, and while the others may be running.
     virtual void on_spark_ended(Value result) = 0;
 
@@ -132,6 +133,8 @@ class Scheduler {
   // The root does not wait for a recalled spark, so it would enter the next before that had been seen and
   // looked up. Its next few sparks therefore each end its run.
   void on_recalled() { root_shows_ = kShowsPerRecall; }
+  // Likewise for the first few of a list, whose names depend on their being seen at once.
+  void on_list_begun() { root_shows_ = std::max<int>(root_shows_, kShowsPerList); }
 
   // The job's other nodes. Those of a job that rests count only while they are at work.
   enum class Peers : uint8_t { kNone, kIdle, kAtWork };
@@ -186,6 +189,7 @@ class Scheduler {
   [[nodiscard]] bool is_wasteful(Time now) const { return now < wasteful_until_.load(); }
 
  private:
+  static constexpr int kShowsPerList = 2;
   static constexpr int kShowsPerRecall = 64;
   static constexpr Duration kWasteMemory = 2s;
 
@@ -256,6 +260,7 @@ class Scheduler {
   std::atomic<Time> wasteful_until_{};
   std::atomic<bool> is_full_ = false;
   std::atomic<bool> is_recovering_ = false;
+  Time next_root_show_;              // For the evaluator that runs the root.
   std::atomic<int> root_shows_ = 0;  // That are left. See on_recalled().
   std::atomic<bool> has_peers_ = false;
   std::atomic<bool> are_peers_at_work_ = false;

@@ -45,6 +45,12 @@ INSTANTIATE_TEST_SUITE_P(Threads, KeptWorkTest,
 INSTANTIATE_TEST_SUITE_P(Rounds, KeptWorkTest,
                          testing::Values(Case{"share", {"rounds", "1", "20", "30"}, 8, 4}));
 
+// The sparks read a lazy table of dear entries, or a large structure that `main` has built.
+INSTANTIATE_TEST_SUITE_P(Tables, KeptWorkTest,
+                         testing::Values(Case{"share", {"table", "1", "2000", "2000"}, 8, 4},
+                                         Case{"closeness", {"300"}},
+                                         Case{"roads", {"2000", "400", "100", "1"}}));
+
 // Known misses. Single steps take so long that what is under way at a restart counts.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Misses, KeptWorkTest,
                          testing::Values(Case{"sat", {"130", "554", "2", "12"}},

@@ -3,50 +3,29 @@
 #include <gtest/gtest.h>
 
 #include "sched/flat_value.h"
+#include "unit/sched/site.h"
 
 namespace lazuli::sched {
 namespace {
 
 using Outcome = Namer::Result::Kind;
 
-// Two nodes map the same code at different addresses.
-struct Site : machine::Host {
-  explicit Site(uint32_t base)
-      : code({Header::make(Kind::Thunk, base, 1), Header::make(Kind::Thunk, base + 32, 1)}) {}
+struct NamingSite : Site {
+  using Site::Site;
 
-  std::optional<std::string_view> input_chunk(uint64_t /*index*/) override { return ""; }
-
-  Value thunk(uint32_t number, Value free_variable) {
-    const Value made = machine.heap().allocate(code.header(number));
-    made.pointer(0) = free_variable;
-    return made;
-  }
-  Value pair(Value first, Value second) {
-    const Value made = machine.heap().allocate(Header::make(Kind::Constructor, 0, 2));
-    made.pointer(0) = first;
-    made.pointer(1) = second;
-    return made;
-  }
-  Value list(int64_t length) {
-    Value rest;
-    for (int64_t i = 0; i < length; ++i) rest = pair(Value::small_word(i), rest);
-    return rest;
-  }
   Name name(Value free_variable, uint32_t number = 0) {
     const Namer::Result result = namer.name(thunk(number, free_variable));
     EXPECT_EQ(result.kind, Outcome::kNamed);
     return result.name;
   }
 
-  CodeNumbers code;
-  machine::Machine machine{{.heap = {.limit_bytes = 256 << 20}}, *this};
   Namer namer{machine, code};
 };
 
 class ClosureNameTest : public testing::Test {
  protected:
-  Site here_{0x1000};
-  Site there_{0x9000};
+  NamingSite here_{0x1000};
+  NamingSite there_{0x9000};
 };
 
 TEST_F(ClosureNameTest, AddressesAndSharingDoNotMatter) {
@@ -73,7 +52,7 @@ TEST_F(ClosureNameTest, CodeAndEveryFieldDo) {
 }
 
 TEST_F(ClosureNameTest, CyclesThatUnfoldDifferentlyDiffer) {
-  const auto ring = [](Site& site, bool skips_first) {
+  const auto ring = [](NamingSite& site, bool skips_first) {
     const Value second = site.pair(Value::small_word(2), {});
     const Value first = site.pair(Value::small_word(1), second);
     second.pointer(1) = skips_first ? second : first;
@@ -120,6 +99,18 @@ TEST_F(ClosureNameTest, AFlatValueMeansTheSameOnAnotherNode) {
 
   EXPECT_FALSE(flatten(here_.machine, here_.code, here_.list(kMaxFlatBytes)));
   EXPECT_FALSE(flatten(here_.machine, here_.code, here_.pair({}, here_.machine.make_remote(0, 0))));
+}
+
+TEST_F(ClosureNameTest, AnArrayOfWordsIsFlatAtEveryWidth) {
+  for (int bits = 0; bits < 55; ++bits) {
+    const Value array = here_.machine.heap().allocate(Header::make(Kind::Array, 9));
+    std::ranges::fill(array.pointers(), Value::small_word(-1));
+    array.pointer(8) = Value::small_word(bits % 2 == 0 ? ~(int64_t{1} << bits) : int64_t{1} << bits);
+    if (bits == 0) array.pointer(3) = Value::nullary(2);
+    const std::string flat = flatten(here_.machine, here_.code, array).value_or("");
+    EXPECT_EQ(there_.name(unflatten(there_.machine.heap(), there_.code, flat)), here_.name(array));
+    EXPECT_THROW(unflatten(there_.machine.heap(), there_.code, flat.substr(0, flat.size() - 1)), Error);
+  }
 }
 
 }  // namespace

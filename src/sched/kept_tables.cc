@@ -1,0 +1,153 @@
+#include "sched/kept_tables.h"
+
+#include "sched/flat_value.h"
+
+namespace lazuli::sched {
+namespace {
+
+// Beyond this it is a stream, and no tree.
+constexpr uint32_t kMaxDepth = 96;
+constexpr uint32_t kMaxSharedDepth = 8;
+constexpr size_t kMaxWalked = 512;
+constexpr size_t kMaxWatched = size_t{1} << 17;
+// A walk ends where the data is strict.
+constexpr int64_t kFirstFuel = 1024;
+constexpr int64_t kFuelPerEntry = 16;
+// Of the job's age, for each object that is looked at: about 200 times what that takes.
+constexpr Duration kAgePerLook = 3us;
+constexpr uint64_t kFirstLooks = 200'000;
+constexpr uint64_t kLooksPerRecord = 64;
+constexpr size_t kFieldsAtOnce = 2048;
+constexpr size_t kMaxEntryBytes = size_t{64} << 10;
+
+bool always() { return true; }
+
+}  // namespace
+
+KeptTables::KeptTables(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap,
+                       const CodeNumbers& code, const Lineage& lineage, KeptWork& kept)
+    : machine_(machine),
+      scheduler_(scheduler),
+      global_heap_(global_heap),
+      code_(code),
+      lineage_(lineage),
+      kept_(kept) {
+  machine_.heap().add_roots(this);
+}
+
+KeptTables::~KeptTables() { machine_.heap().remove_roots(this); }
+
+void KeptTables::add(Value table, const Name& name) { added_.add({table, name}); }
+
+bool KeptTables::recall(const Part& entry) {
+  const std::optional<std::string_view> record = looks_up_ ? kept_.find(entry.name) : std::nullopt;
+  const Value thunk = follow(entry.value);
+  if (!record || thunk.is_evaluated()) return false;
+  if (record->empty()) {
+    scheduler_.tasks().start(thunk, Rank::awaited(), Urgency::kAwaited);
+    forced_.add(entry);
+  } else if (thunk.kind() == Kind::Remote) {
+    global_heap_.supply(thunk, unflatten(machine_.heap(), code_, *record));
+    ++counts_.recalled;
+  } else if (thunk.header().is_thunk()) {
+    machine_.resolve(thunk, unflatten(machine_.heap(), code_, *record));
+    ++counts_.recalled;
+  }
+  return true;
+}
+
+void KeptTables::begin_walk(const Part& entry) {
+  const bool is_awaited = looks_up_ && kept_.find(entry.name);
+  auto branch = std::make_shared<Branch>(Branch{entry.name, entry.above, is_awaited, is_awaited, kFirstFuel});
+  unwalked(*branch).add({follow(entry.value), entry.name, branch, entry.depth});
+}
+
+bool KeptTables::walk(Part& part) {
+  // It may have been given up for a placeholder.
+  if (part.value.is_immediate() || !part.value.is_evaluated() || part.depth >= kMaxDepth) return true;
+  if (part.next == 0 && part.depth < kMaxSharedDepth) {
+    if (walked_.contains(part.value.bits) && !part.above->is_awaited) return true;
+    if (walked_.size() < kMaxWalked) walked_.insert(part.value.bits);
+  }
+  const Header header = part.value.header();
+  const uint64_t kind = header.kind() == Kind::Function ? uint64_t{1} + code_.number_of(header.low()) : 0;
+  int64_t& fuel = part.above->fuel;
+  const size_t end = std::min(header.pointer_count(), part.next + kFieldsAtOnce);
+  for (; part.next < end; ++part.next) {
+    ++counts_.effort;
+    const Value value = follow(part.value.pointer(part.next));
+    if (value.is_immediate() || (value.is_evaluated() && (value.pointers().empty() || --fuel < 0)) ||
+        (!value.is_evaluated() && value.kind() == Kind::Cell) || lineage_.is_spark(value))
+      continue;
+    Part child{value, name_of_part(part.name, part.next, kind), part.above, part.depth + 1};
+    counts_.effort += 8;
+    if (value.is_evaluated()) {
+      unwalked(*part.above).add(std::move(child));
+      continue;
+    }
+    fuel = std::max<int64_t>(fuel, 0) + kFuelPerEntry;
+    if (!recall(child) && watched_.size() < kMaxWatched) watched_.add(std::move(child));
+  }
+  return end == header.pointer_count();
+}
+
+bool KeptTables::record(const Part& entry, Value value) {
+  ByteWriter out;
+  const bool is_closed =
+      write_closed(out, machine_, code_, value, entry.depth == 0 ? kMaxFlatBytes : kMaxEntryBytes);
+  const uint64_t effort = 8 + out.size() / 4;
+  counts_.effort += effort;
+  if (!is_closed) return false;
+  recording_effort_ += effort + kLooksPerRecord;
+  if (kept_.add(0, entry.name, out.view())) ++counts_.kept;
+  for (Branch* branch = entry.above.get(); branch != nullptr && !std::exchange(branch->is_marked, true);
+       branch = branch->above.get())
+    kept_.add(0, branch->name, {});
+  return true;
+}
+
+bool KeptTables::restore() {
+  added_.visit(always, [&](const Part& table) {
+    if (follow(table.value).is_evaluated()) {
+      begin_walk(table);
+    } else if (!recall(table)) {
+      watched_.add(table);
+    }
+    return true;
+  });
+  forced_.visit(always, [&](const Part& entry) {
+    const Value value = machine_.inspect(entry.value);
+    if (value.is_evaluated()) begin_walk(entry);
+    return value.is_evaluated() || value.kind() == Kind::Failure;
+  });
+  while (!awaited_.empty()) awaited_.visit(always, [&](Part& part) { return walk(part); });
+  return !forced_.empty();
+}
+
+void KeptTables::look_up_again() {
+  looks_up_ = true;
+  while (!watched_.visit(always, [&](const Part& entry) { return recall(entry); })) continue;
+}
+
+void KeptTables::keep(Duration age, const std::function<bool()>& may_go_on) {
+  const uint64_t most_looks = kFirstLooks + age / kAgePerLook;
+  const auto may_look = [&] { return counts_.effort < most_looks + recording_effort_ && may_go_on(); };
+  const auto may_walk = [&] { return watched_.size() < kMaxWatched && may_look(); };
+  while (!unwalked_.empty() && unwalked_.visit(may_walk, [&](Part& part) { return walk(part); })) continue;
+  watched_.visit(may_look, [&](const Part& entry) {
+    ++counts_.effort;
+    const Value value = follow(entry.value);
+    if (!value.is_evaluated()) return false;
+    if (!lineage_.is_spark(value) && !record(entry, value)) begin_walk(entry);
+    return true;
+  });
+}
+
+void KeptTables::sweep(heap::Collector& collector) {
+  for (const uint64_t bits : std::exchange(walked_, {})) {
+    if (Value object{bits}; collector.survives(object)) walked_.insert(object.bits);
+  }
+  for (WeakList<Part>* list : {&added_, &unwalked_, &awaited_, &watched_, &forced_}) list->sweep(collector);
+}
+
+}  // namespace lazuli::sched

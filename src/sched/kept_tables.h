@@ -1,0 +1,104 @@
+// Keeps the entries of the lazy tables and trees that the root's sparks share, and puts them back in a later
+// run. It is the loop's, with the evaluators stopped. All its references are weak.
+//
+// A part of something named is named by the fields that lead to it. It walks what is evaluated, and watches
+// what is not: a part that was seen as a thunk is an *entry*, and may have been dear.
+//
+//                .-- has a record: it is given that value
+//     an entry --+-- is marked: it is evaluated now, since there are records below it --.
+//                '-- otherwise --> watched ---------------------------------------------+--> evaluated
+//
+//     evaluated --+-- throughout, and not large: recorded, and the entries above it are marked
+//                 '-- otherwise: walked
+//
+// A mark is an empty record.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "graph/global_heap.h"
+#include "sched/kept_work.h"
+#include "sched/lineage.h"
+#include "sched/scheduler.h"
+#include "sched/weak_list.h"
+
+namespace lazuli::sched {
+
+class KeptTables : private heap::Roots {
+ public:
+  struct Counts {
+    uint64_t kept = 0;
+    uint64_t recalled = 0;
+    uint64_t effort = 0;  // Objects looked at.
+  };
+
+  KeptTables(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap,
+             const CodeNumbers& code, const Lineage& lineage, KeptWork& kept);
+  KeptTables(const KeptTables&) = delete;
+  KeptTables& operator=(const KeptTables&) = delete;
+  ~KeptTables() override;
+
+  void add(Value table, const Name& name);
+  // Puts back what it can. Returns whether it waits for entries that it has had evaluated.
+  bool restore();
+  // Records that have come since its last look are not missed.
+  void look_up_again();
+  // `age` is the job's. Looking for entries may be in vain, so it has a small part of that.
+  void keep(Duration age, const std::function<bool()>& may_go_on);
+
+  [[nodiscard]] bool empty() const {
+    return watched_.empty() && forced_.empty() && added_.empty() && unwalked_.empty() && awaited_.empty();
+  }
+  [[nodiscard]] const Counts& counts() const { return counts_; }
+
+ private:
+  // An entry that has been walked.
+  struct Branch {
+    Name name;
+    std::shared_ptr<Branch> above;
+    bool is_awaited = false;  // An earlier run has marked it.
+    bool is_marked = false;
+    int64_t fuel = 0;  // How many more evaluated objects may be walked.
+  };
+  struct Part {
+    Value value;
+    Name name;
+    std::shared_ptr<Branch> above;
+    uint32_t depth = 0;
+    uint32_t next = 0;  // The first of its fields that has not been walked.
+  };
+
+  // Returns whether it has taken the entry.
+  bool recall(const Part& entry);
+  void begin_walk(const Part& entry);
+  // Looks at some of its fields. Returns whether it is done with it.
+  bool walk(Part& part);
+  WeakList<Part>& unwalked(const Branch& branch) { return branch.is_awaited ? awaited_ : unwalked_; }
+  bool record(const Part& entry, Value value);
+
+  void sweep(heap::Collector& collector) override;
+
+  machine::Machine& machine_;
+  Scheduler& scheduler_;
+  graph::GlobalHeap& global_heap_;
+  const CodeNumbers& code_;
+  const Lineage& lineage_;
+  KeptWork& kept_;
+  WeakList<Part> added_;
+  WeakList<Part> unwalked_;
+  WeakList<Part> awaited_;  // The unwalked that have records below them.
+  WeakList<Part> watched_;
+  WeakList<Part> forced_;
+  // The first objects that it has walked, since several names often lead to one table.
+  absl::flat_hash_set<uint64_t> walked_;
+  uint64_t recording_effort_ = 0;
+  bool looks_up_ = false;
+  Counts counts_;
+};
+
+}  // namespace lazuli::sched

@@ -1,0 +1,113 @@
+#include "sched/lineage.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/sched/site.h"
+
+namespace lazuli::sched {
+namespace {
+
+struct OneRun : Site {
+  using Site::Site;
+
+  Name name(const Lineage::PinPointer& pin) {
+    lineage.read(SIZE_MAX / 2);
+    const std::optional<Name> name = lineage.name_of(*pin);
+    EXPECT_TRUE(name);
+    return name.value_or(Name{});
+  }
+  Name name(Value variable, bool is_first_par = false) {
+    return name(lineage.describe(thunk(0, variable), is_first_par));
+  }
+  heap::Handle hold(Value value) { return {machine.heap(), value}; }
+
+  Lineage lineage{machine, code};
+};
+
+class LineageTest : public testing::Test {
+ protected:
+  OneRun first_{0x1000};
+  OneRun second_{0x9000};
+};
+
+TEST_F(LineageTest, CodeAndEveryFieldMatterAndAddressesDoNot) {
+  for (const int64_t length : {3, 100'000}) {
+    const Name name = first_.name(first_.list(length, first_.thunk(0, {})));
+    EXPECT_EQ(name, second_.name(second_.list(length, second_.thunk(0, {}))));
+    EXPECT_NE(name, second_.name(second_.list(length, second_.thunk(1, {}))));
+    EXPECT_NE(name, second_.name(second_.list(length, second_.thunk(0, Value::small_word(1)))));
+    EXPECT_NE(name, second_.name(second_.list(length + 1, second_.thunk(0, {}))));
+  }
+}
+
+TEST_F(LineageTest, ASharedThunkKeepsItsNameWhateverBecomesOfIt) {
+  const auto name_of_sibling = [](OneRun& run, bool is_evaluated, bool is_lent) {
+    const heap::Handle shared = run.hold(run.thunk(1, {}));
+    run.name(shared.get());
+    if (is_lent) run.machine.resolve(shared.get(), run.machine.make_remote(1, 1));
+    if (is_lent) shared.get().pointer(0) = {};
+    if (is_evaluated) run.machine.resolve(shared.get(), run.list(5));
+    is_lent ? run.machine.heap().collect(true) : run.lineage.update_all();
+    return run.name(run.pair({}, shared.get()));
+  };
+  const Name name = name_of_sibling(first_, false, false);
+  EXPECT_EQ(name, name_of_sibling(second_, true, false));
+  EXPECT_EQ(name, name_of_sibling(second_, false, true));
+  EXPECT_EQ(name, name_of_sibling(second_, true, true));
+}
+
+TEST_F(LineageTest, TwoThunksOfOneDescriptionDiffer) {
+  const Value left = first_.thunk(0, {});
+  const Value right = first_.thunk(1, {});
+  first_.name(first_.pair(left, right));
+  EXPECT_NE(first_.name(first_.pair(left, {})), first_.name(first_.pair(right, {})));
+}
+
+TEST_F(LineageTest, APinThatBecomesANumberStandsForIt) {
+  for (const int64_t number : {int64_t{7}, INT64_MAX}) {
+    const Value shared = first_.thunk(1, {});
+    first_.name(shared);
+    const Lineage::PinPointer sibling = first_.lineage.describe(first_.thunk(0, shared));
+    first_.machine.resolve(shared, first_.machine.heap().make_word(number));
+    EXPECT_EQ(first_.name(sibling), second_.name(second_.machine.heap().make_word(number)));
+  }
+}
+
+TEST_F(LineageTest, LargeDataIsReadOnceAndAcrossCollections) {
+  const heap::Handle data = first_.hold(first_.list(100'000));
+  const Lineage::PinPointer spark = first_.lineage.describe(first_.thunk(0, data.get()));
+  for (bool is_major = false; first_.lineage.is_reading(); is_major = !is_major) {
+    EXPECT_FALSE(first_.lineage.name_of(*spark));
+    first_.lineage.read(50'000);
+    first_.machine.heap().collect(is_major);
+  }
+  EXPECT_EQ(first_.name(spark), second_.name(second_.list(100'000)));
+  first_.lineage.describe(first_.thunk(1, data.get()));
+  EXPECT_FALSE(first_.lineage.is_reading());
+}
+
+TEST_F(LineageTest, OnlyTheFirstParLeavesItsDataUnread) {
+  const Value left = first_.list(1000);
+  const Value right = first_.list(1000, first_.thunk(0, {}));
+  first_.lineage.describe(first_.thunk(0, first_.thunk(1, first_.thunk(1, left))), /*is_first_par=*/true);
+  const Lineage::PinPointer sibling = first_.lineage.describe(first_.thunk(0, left));
+  EXPECT_FALSE(first_.lineage.is_reading());
+  EXPECT_NE(first_.name(sibling), first_.name(right));
+  EXPECT_NE(first_.name(sibling), second_.name(second_.list(1000)));
+}
+
+TEST_F(LineageTest, WhatIsAbsentOrGarbageGivesNoName) {
+  const Value absent = first_.machine.make_remote(1, 1);
+  absent.pointer(0) = {};
+  EXPECT_FALSE(first_.lineage.describe(first_.thunk(0, absent)));
+  const Lineage::PinPointer far = first_.lineage.describe(first_.thunk(0, first_.list(1000, absent)));
+  first_.lineage.read(SIZE_MAX / 2);
+  const Lineage::PinPointer dropped = first_.lineage.describe(first_.thunk(0, first_.list(1000)));
+  first_.machine.heap().collect(true);
+  first_.lineage.read(SIZE_MAX / 2);
+  for (const Lineage::PinPointer& pin : {far, dropped})
+    EXPECT_TRUE(!first_.lineage.name_of(*pin) && Lineage::has_failed(*pin));
+}
+
+}  // namespace
+}  // namespace lazuli::sched
