@@ -63,6 +63,7 @@ void Evaluation::count(wire::Tally& tally) {
   (*stats.mutable_more())["abandoned_seconds"] = seconds(scheduler_.tasks().abandoned_time());
   more("rests", stealing_.rests());
   more("loans_cancelled", graph.loans_cancelled);
+  more("detours", graph.detours);
   more("standstills", graph.standstills);
   more("segments", graph.segments);
   more("censuses", graph.censuses);

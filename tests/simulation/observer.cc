@@ -12,6 +12,7 @@ namespace {
 constexpr int kDepth = 3;
 constexpr size_t kFields = 24;
 constexpr int64_t kObjectsPerEvent = 40;
+constexpr size_t kWordsPerObject = 16;
 
 // All the nodes of a simulation map code at the same addresses, so headers can be compared.
 uint64_t head_of(Value value) {
@@ -56,6 +57,7 @@ bool Observer::see(uint64_t place, Value value, int depth) {
   --credit_;
   value = follow(value);
   if (!value.is_evaluated()) return true;
+  if (!value.is_immediate()) credit_ -= static_cast<int64_t>(value.header().words() / kWordsPerObject);
   const uint64_t head = head_of(value);
   if (heads_.try_emplace(place, head).first->second != head) return false;
   if (value.is_immediate() || depth == 0) return true;

@@ -304,6 +304,7 @@ std::string Scenario::check_counters() const {
   if (verdict_.faults > 0) return "";
   if (const std::optional<std::string> line = repeated_entry(stats.log()))
     return fmt::format("without a fault, '{}' was logged twice", *line);
+  if (stats.more().at("detours") > 0) return "without a fault, a fetch followed a route";
   if (stats.repairs() + stats.restarts() + stats.duplicate_evaluations() == 0) return "";
   return fmt::format("without a fault: {} repairs, {} restarts, {} duplicate evaluations", stats.repairs(),
                      stats.restarts(), stats.duplicate_evaluations());

@@ -18,8 +18,10 @@ constexpr Duration kLongestInterval = 2s;
 Time Cycles::step(Time now) {
   for (const Id request : fetcher_.take_demanded()) timers_.push({now + kFirstProbe, kFirstProbe, request});
   for (const Id request : fetcher_.take_repairs()) {
-    if (const Placeholder* record = tables_.placeholders.find(request))
-      timers_.push({now + kFirstRepairProbe, kFirstRepairProbe, request, record->requests});
+    const Placeholder* record = tables_.placeholders.find(request);
+    if (record == nullptr) continue;
+    timers_.push({now + kFirstRepairProbe, kFirstRepairProbe, request, record->requests});
+    if (record->failures > 0 && record->role != Placeholder::Role::Branch) ++tables_.counters.detours;
   }
   while (!timers_.empty()) {
     Timer timer = timers_.top();
