@@ -6,9 +6,10 @@
 
 namespace lazuli::graph {
 
+// The placeholder of an overrun or a recall has no address, but holds the thunk's.
 void Copies::add(Value copy, const Placeholder& record, Value route) {
   young_.push_back({copy,
-                    {.address = record.address,
+                    {.address = record.address ? record.address : record.held,
                      .source = record.source,
                      .was_dropped = true,
                      .holder = record.holder,

@@ -33,6 +33,23 @@ TEST(Recalls, TheBorrowerThenGetsTheLendersValue) {
   EXPECT_EQ(heaps[1].graph.counters().resumed_copies, 0);
 }
 
+TEST(Recalls, TheBorrowerCanEvictThatValue) {
+  Heaps heaps(2);
+  const Heaps::Shared other = heaps.share(0, 1, heaps[0].list(3));
+  const heap::Handle home = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle borrowed = heaps.lend(0, 1, home.get());
+  heaps[0].graph.recall_loans(false);
+  heaps.settle();
+  heaps[0].machine.resolve(home.get(), heaps[0].list(1000));
+  const heap::Handle pair = heaps[1].keep(heaps[1].pair(borrowed.get(), {}));
+  EXPECT_EQ(read_list(heaps[1], borrowed.get()), 1000);
+  heaps.collect_everywhere();
+  heaps[1].graph.shed();
+  ASSERT_FALSE(pair.get().pointer(0).is_evaluated());
+  EXPECT_EQ(read_list(heaps[1], pair.get().pointer(0)), 1000);
+  EXPECT_EQ(heaps[1].graph.counters().detours, 0);
+}
+
 TEST(Recalls, TheBorrowerHasTheThunkAgainIfTheLenderDies) {
   Heaps heaps(2);
   const heap::Handle home = heaps[0].keep(heaps[0].spark(Value::small_word(5)));
