@@ -6,6 +6,7 @@ module Lazuli.Search.Board
   , keyWords, wordsKey
   ) where
 
+import Data.Word (byteSwap64)
 import Lazuli.Prim
 
 -- | Names one evaluation of one search, on every node.
@@ -59,17 +60,17 @@ packWords :: [Int] -> Bytes
 packWords numbers = let !empty = newBytes (8 * length numbers) in fill 0 numbers empty
   where
     fill !_ [] !bytes = bytes
-    fill at (n : rest) bytes = put 0 bytes
-      where
-        put 8 !target = fill (at + 8) rest target
-        put i target =
-          let !written = writeByte target (at + i) (andInt (shiftRight (xorInt n minBound) (56 - 8 * i)) 0xff)
-           in put (i + 1) written
+    fill at (n : rest) bytes =
+      let !written = write64 bytes at (swapBytes (xorInt n minBound)) in fill (at + 1) rest written
 
 unpackWords :: Bytes -> [Int]
 {-# NOINLINE unpackWords #-}
-unpackWords !bytes = go (bytesLength bytes - 8) []
+unpackWords !bytes = go (bytesLength bytes `quot` 8 - 1) []
   where
-    go !at !done = if at < 0 then done else let !n = word at 0 0 in go (at - 8) (n : done)
-    word !_ 8 !n = xorInt n minBound
-    word at i n = word at (i + 1) (shiftLeft n 8 + indexByte bytes (at + i))
+    go !at !done
+      | at < 0 = done
+      | otherwise = let !n = xorInt (swapBytes (index64 bytes at)) minBound in go (at - 1) (n : done)
+
+swapBytes :: Int -> Int
+{-# INLINE swapBytes #-}
+swapBytes n = fromIntegral (byteSwap64 (fromIntegral n))
