@@ -16,6 +16,7 @@ add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-Wall> $<$<COMPILE_LANGUAGE:CXX>:-
 set(LAZULI_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 if(LAZULI_SANITIZE)
   add_compile_options(-fsanitize=${LAZULI_SANITIZE} -fno-sanitize-recover=all)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${LAZULI_SANITIZE})
 endif()
 

@@ -18,7 +18,12 @@
 namespace lazuli::simulation {
 namespace {
 
-constexpr itimerval kProcessorTimePerSeed{.it_value = {.tv_sec = 20}};
+#if __has_feature(address_sanitizer)
+constexpr int kSlowdown = 10;
+#else
+constexpr int kSlowdown = 1;
+#endif
+constexpr itimerval kProcessorTimePerSeed{.it_value = {.tv_sec = time_t{20} * kSlowdown}};
 constexpr size_t kMaxWorkers = 256;
 // A restart is no error, so only their number shows whether repair works. See "Limits" in docs/repair.md.
 constexpr uint64_t kKillsPerRestart = 200;
