@@ -169,8 +169,7 @@ bool Directory::update(Entry entry, const heap::Collector& collector) {
   if (!collector.survives(value)) return false;
   if (value.is_immediate()) return has(entry, Flag::Pinned);
   const bool is_indexed = value == before && value.is_evaluated() && !is_reindexing_;
-  if (!is_indexed && ((!value.is_evaluated() && !has(entry, Flag::Spent)) || has(entry, Flag::Copy)))
-    index_.set(value, entry);
+  if (!is_indexed && is_name_of(entry, value)) index_.set(value, entry);
   if (collector.is_young(value)) young_.push_back(entry);
   return true;
 }

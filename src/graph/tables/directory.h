@@ -53,7 +53,7 @@ class Directory {
     if (object.is_immediate() || (can_mark(object) && !has_mark(object.header(), Mark::Named)))
       return kNoEntry;
     const Entry entry = index_.find(object);
-    if (!is_bound(entry) || value(entry) != object) return kNoEntry;
+    if (!is_bound(entry) || value(entry) != object || !is_name_of(entry, object)) return kNoEntry;
     return machine::is_failure(object) ? kNoEntry : entry;
   }
   [[nodiscard]] Entry find(Address address) const {
@@ -197,6 +197,10 @@ class Directory {
   [[nodiscard]] Page& page(Entry entry) const { return *pages_[entry / kPageEntries]; }
   [[nodiscard]] bool is_bound(Entry entry) const {
     return pages_[entry / kPageEntries] != nullptr && has(entry, Flag::Bound);
+  }
+  // A thunk's address is not its value's, even if the value has come to lie where the thunk did.
+  [[nodiscard]] bool is_name_of(Entry entry, Value object) const {
+    return has(entry, Flag::Copy) || (!object.is_evaluated() && !has(entry, Flag::Spent));
   }
   static Reader& reader(Page& page, PeerId peer) {
     if (page.readers.empty() || page.readers.front().peer != peer) bring_forward(page, peer);
