@@ -64,11 +64,15 @@ mended (682bd01), none of 27 runs stood still. I did not catch the stall again b
 | Efficiency of 16 nodes of 4 threads against one, in `predict` | `tsp` | `jobshop` | `maxclique` |
 | --- | --- | --- | --- |
 | Virtual time (`--slice` 10, 20, 40), on `18 1`, `9 6 2` and `200 80 1`: 1.7 to 4.9 s | 99% | 62% | 87% |
-| Measured time, on `20 1`, `9 7 2` and `230 80 1`: 1.8 to 3.0 s | 71% | 61% | 63% |
+| The same, once paths and reports are packed by the word and not the byte | 95% | 65% | 91% |
+| Measured time, before that change, on `20 1`, `9 7 2` and `230 80 1`: 1.8 to 3.0 s | 71% | 61% | 63% |
 
 The target is 75%, and the real machines miss it: eight reach 68%, 59% and 49%. They are busy for 75 to 80% of the time. The rest is that the same work takes longer
 there. `jobshop` allocated 397 GB on one machine and 388 GB on eight, so it searches no more; but the machines are unequal, and the pauses in which a node deals with others take a tenth of its time. The
 measured prediction has a like excess, of 17 to 40%, probably since 64 nurseries share one core's cache.
+
+The virtual figure for `jobshop` does not repeat: with `--trace` it took 12.3 s for 4.3. In that run the ledger rested the job four times, though it had waited
+for 1 s and worked for 175. Why is not known. The median runs on real machines had no rests.
 
 The barrier itself costs 25 to 45 ms a round. Longer rounds would save one of them, 2 to 5% of a two-second search, and would delay a search that the wide passes
 win by as much again. So they were not built.
