@@ -25,7 +25,7 @@ std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   variables_.clear();
   unpack(in, sender, {});
   if (!yield_.frontier.members.empty())
-    yield_.frontier.structure = std::make_shared<Structure>(sender, variables_, true);
+    yield_.frontier.structure = std::make_shared<Structure>(sender, variables_, Structure::Kind::Input);
   yield_.frontier.bytes = 0;
   yield_.frontier.is_input = yield_.frontier.is_common = true;
   return roots_;
@@ -97,8 +97,7 @@ void Unpacker::walk() {
 }
 
 void Unpacker::note_variable(Value value) {
-  constexpr size_t kMaxVariables = 16;
-  if (variables_.size() == kMaxVariables || is_leaf(value) || value.header().is_thunk()) return;
+  if (variables_.size() == Structure::kMaxTops || is_leaf(value) || value.header().is_thunk()) return;
   const Entry entry = tables_.directory.find(value);
   if (entry != kNoEntry && std::ranges::count(variables_, tables_.directory.address(entry)) == 0)
     variables_.push_back(tables_.directory.address(entry));

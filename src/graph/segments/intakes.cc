@@ -34,17 +34,30 @@ void Intakes::add_frontier(Frontier frontier) {
 }
 
 void Intakes::count_wait(const Placeholder& record) {
-  if (record.is_lazy || accounts_.key_of(record).source == kNoPeer ||
-      tables_.options.self == tables_.options.root)
-    return;
+  using Kind = Structure::Kind;
+  if (accounts_.key_of(record).source == kNoPeer || tables_.options.self == tables_.options.root) return;
   const std::shared_ptr<Structure>& structure = record.frontier->structure;
-  if (!structure) return;
+  // A wait for a thunk may be one for work. But a scan that waits in spite of reading ahead is short of data.
+  const bool is_starved = record.wish.goes_on && record.wish.budget_bytes >= kLargePacketBytes;
+  if (!structure || (record.is_lazy && structure->kind != Kind::Rest && !is_starved)) return;
   const PeerId seller = record.is_relayed() ? structure->sender : record.source;
   if (!structure->is_at(seller)) return;
+  structure->is_stream = structure->is_stream || (record.is_lazy && record.wish.goes_on);
   // Each round of a search may bring a new input.
-  if (++structure->waits < kWaitsPerStructure && !(structure->is_input && !sellers_.empty())) return;
-  if (structure->is_input) sellers_.try_emplace(seller);
+  const bool is_trusted =
+      structure->kind == Kind::Rest || (structure->kind == Kind::Input && !sellers_.empty());
+  if (++structure->waits < kWaitsPerStructure && !is_trusted) return;
+  if (structure->kind == Kind::Input) sellers_.try_emplace(seller);
   order(structure, seller, record.frontier->lineage);
+}
+
+std::shared_ptr<Structure> Intakes::rest_of(const Intake& intake, std::span<const Id> exits) {
+  if (intake.segment->tops.empty() || exits.size() > Structure::kMaxTops) return nullptr;
+  std::vector<Address> tops;
+  for (const Id id : exits) {
+    if (const Placeholder* record = tables_.placeholders.find(id)) tops.push_back(record->address);
+  }
+  return std::make_shared<Structure>(intake.key.source, std::move(tops), Structure::Kind::Rest);
 }
 
 void Intakes::order(const std::shared_ptr<Structure>& structure, PeerId seller, uint64_t lineage) {
@@ -57,8 +70,7 @@ void Intakes::order(const std::shared_ptr<Structure>& structure, PeerId seller, 
 }
 
 bool Intakes::awaits_whole(const Placeholder& record) const {
-  if (record.is_lazy || accounts_.key_of(record).source == kNoPeer || !record.frontier->structure)
-    return false;
+  if (accounts_.key_of(record).source == kNoPeer || !record.frontier->structure) return false;
   const auto found = requests_.find({record.frontier->structure->seller, Frontier::kInputs});
   return found != requests_.end() && found->second.has(record.frontier->structure);
 }
@@ -76,7 +88,9 @@ bool Intakes::order_for(PeerId asker, std::span<const Address> tops) {
 
 // The fetch that starts a request goes too, since its task may need little.
 bool Intakes::defers(const Placeholder& record, bool is_new, bool is_scan) {
-  const bool is_ordered = awaits_whole(record);
+  // A whole is unlikely to bring a thunk, unless that is the next step of a scan.
+  const bool is_ordered = awaits_whole(record) && (!record.is_lazy || is_scan ||
+                                                   record.frontier->structure->kind == Structure::Kind::Rest);
   const Accounts::Key key = is_ordered ? Accounts::Key{record.frontier->structure->seller, Frontier::kInputs}
                                        : accounts_.key_of(record);
   if (key.source == kNoPeer || tables_.links.is_suspected(key.source) || (is_scan && !is_ordered))
@@ -126,7 +140,8 @@ bool Intakes::ask(Accounts::Key key, Request& request) {
   if (!request.next_wholes.empty()) {
     request.whole = std::move(request.next_wholes.back());
     request.next_wholes.pop_back();
-    send_ask(key, request, request.whole->tops, wait_bytes(tables_, key.source), Want::Whole);
+    send_ask(key, request, request.whole->tops, wait_bytes(tables_, key.source),
+             request.whole->is_stream ? Want::Stream : Want::Whole);
     return true;
   }
   request.whole = nullptr;
@@ -155,7 +170,7 @@ void Intakes::send_ask(Accounts::Key key, Request& request, std::span<const Addr
   out.byte(static_cast<uint8_t>(want));
   tables_.links.write_addresses(out, roots, key.source);
   // The source may have had the same segments from another node.
-  if (want == Want::Whole)
+  if (want >= Want::Whole)
     tables_.links.write_addresses(out, tables_.ranges.largest(kListedRanges), key.source);
 }
 
@@ -295,12 +310,14 @@ void Intakes::finish(Intake& intake) {
   const uint64_t lineage = requests_.at(key).lineage;
   std::vector<Id> exits = intake.reader->finish({key.source, key.family, lineage, segment.cost()},
                                                 kWaitsPerRoot * wait_bytes(tables_, key.source));
+  std::shared_ptr<Structure> rest = rest_of(intake, exits);
   add_frontier({.members = std::move(exits),
                 .bytes = std::min(segment.bytes, kFirstPacketBytes),
                 .order = Order::DepthFirst,
                 .is_common = key.is_common(),
                 .family = key.is_common() ? Frontier::kInputs : key.family,
-                .lineage = lineage});
+                .lineage = lineage,
+                .structure = std::move(rest)});
   segment.range->readers.insert({segment.name().origin, intake.sender, intake.key.source});
   accounts_.pay(intake.key, segment.cost());
   if (key.family == Frontier::kInputs)

@@ -19,6 +19,9 @@
 // segment serves them all. A wrong guess costs little: sealing an object costs about what the collector has
 // already spent on it, and the source spends no longer on whole structures than the job has run.
 //
+// A whole with few exits, such as the part of a stream that has been evaluated, leaves the same ones to every
+// reader. They are the tops of the next, which is ordered at the first wait for one of them.
+//
 // In a large job a reader asks its lender, who may have only the top. That node orders the structure in its
 // turn, from whoever first told it of the tops, and passes the segment on as it arrives.
 #pragma once
@@ -100,6 +103,7 @@ class Intakes {
     [[nodiscard]] bool has_chunks() const { return segment != nullptr && unpacked < segment->chunks.size(); }
   };
 
+  std::shared_ptr<Structure> rest_of(const Intake& intake, std::span<const Id> exits);
   void order(const std::shared_ptr<Structure>& structure, PeerId seller, uint64_t lineage);
   bool ask(Accounts::Key key, Request& request);
   void send_ask(Accounts::Key key, Request& request, std::span<const Address> roots, size_t allowance_bytes,

@@ -33,10 +33,10 @@ Ranges::Found Outlets::sealed_at(Address address, PeerId peer) {
 
 void Outlets::on_ask(ByteReader& in, PeerId from) {
   Request request{from, in.varint(), in.varint(), in.byte() != 0, static_cast<Want>(in.byte())};
-  if (request.want > Want::Whole) throw Error("malformed graph message: an unknown want");
+  if (request.want > Want::Stream) throw Error("malformed graph message: an unknown want");
   request.roots = tables_.links.read_addresses(in, from);
   for (const Address root : request.roots) tables_.holds.confirm(root);
-  if (request.want == Want::Whole) {
+  if (request.want >= Want::Whole) {
     for (const Address first : tables_.links.read_addresses(in, from)) {
       if (const RangePointer range = tables_.ranges.range_of(first)) range->readers.insert(from);
     }
@@ -94,7 +94,7 @@ void Outlets::make_offers(Request& request) {
       return segment != nullptr && objects * kUsedShare >= segment->range->objects.size();
     }
   };
-  if (request.want == Want::Whole) offer_wholes(request);
+  if (request.want >= Want::Whole) offer_wholes(request);
   if (request.allowance_bytes == 0 && request.offers > 0) return;
   absl::node_hash_map<const Range*, Match> matches;
   std::vector<Match*> match_of_root;
@@ -152,7 +152,7 @@ void Outlets::offer(Request& request, Segment& segment) {
   const uint64_t id = request.id - ++request.offers;
   // A reader's credit is not known to cover what is still being sealed.
   if (segment.state == Segment::State::Growing) request.allowance_bytes = 0;
-  if (request.want != Want::Whole)
+  if (request.want < Want::Whole)
     request.allowance_bytes -= std::min(request.allowance_bytes, segment.cost());
   std::vector<PeerId>& takers = segment.takers;
   const bool is_again = std::ranges::find(takers, request.peer) != takers.end();
@@ -264,7 +264,7 @@ void Outlets::begin(Request request) {
   constexpr Duration kPopularTime = 1s;
   if (request.is_common && tables_.host.now() < popular_at_ + kPopularTime)
     request.allowance_bytes *= kPooled;
-  if (request.want == Want::Whole && tables_.options.packet_bytes == 0)
+  if (request.want >= Want::Whole && tables_.options.packet_bytes == 0)
     request.allowance_bytes +=
         static_cast<size_t>(seconds(tables_.host.now() - paid_until_) * kBytesPerSecond);
   written_ = &segments_.add(tables_.ranges.open(), request.is_common);
@@ -272,7 +272,7 @@ void Outlets::begin(Request request) {
   next_look_chunks_ = 0;
   written_allowance_bytes_ = request.allowance_bytes;
   written_->takers.push_back(request.peer);
-  if (request.want == Want::Whole) written_->tops = request.roots;
+  if (request.want >= Want::Whole) written_->tops = request.roots;
   subscribe(*written_, request.peer, request.id);
   // What lies below a small object is smaller.
   const auto is_left_out = [this, declined = std::move(request.declined),

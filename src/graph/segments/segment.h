@@ -40,9 +40,10 @@ enum class Step : uint8_t { Ask, Offer, Join, Chunk, End, Done, Forget };
 
 // What an ask wants of what its roots reach.
 enum class Want : uint8_t {
-  Part,   // As much as its allowance buys.
-  Again,  // Likewise, and the reader has dropped the first root.
-  Whole,  // See Note [Whole structures].
+  Part,    // As much as its allowance buys.
+  Again,   // Likewise, and the reader has dropped the first root.
+  Whole,   // See Note [Whole structures].
+  Stream,  // Likewise, for a scan. The source evaluates some way ahead of it.
 };
 
 inline ByteWriter& write_step(Links& links, PeerId to, Step step) {

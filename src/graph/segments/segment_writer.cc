@@ -16,6 +16,8 @@ constexpr size_t kLimitPerSegment = 64;
 // Exits that could be avoided may take one part in so many of what is spent.
 constexpr size_t kCutShare = 4;
 constexpr size_t kKnownShare = 32;
+// A stream is evaluated as far as is worth so many waits.
+constexpr size_t kWaitsPerStream = 4;
 constexpr size_t kAheadPointers = 1024;
 // Evaluating ahead spends the allowance too.
 constexpr Duration kTimePerByte = 20ns;
@@ -32,7 +34,8 @@ SegmentWriter::SegmentWriter(Tables& tables, Segment& segment, Plan plan)
       segment_(segment),
       plan_(std::move(plan)),
       chunk_bytes_(tables.options.packet_bytes == 0 ? kChunkBytes : tables.options.packet_bytes),
-      most_bytes_(std::min(kMaxSegmentBytes, tables.heap.limit_bytes() / kLimitPerSegment)) {
+      most_bytes_(std::min(kMaxSegmentBytes, tables.heap.limit_bytes() / kLimitPerSegment)),
+      stream_bytes_(plan_.want == Want::Stream ? kWaitsPerStream * wait_bytes(tables, plan_.reader) : 0) {
   writer_.start(kNoPeer);
 }
 
@@ -121,7 +124,7 @@ bool SegmentWriter::should_evaluate() {
   const bool is_same_branch = root == next_root_ && frames_.size() >= depth &&
                               (depth == 0 || (frames_[depth - 1].number == rest.number &&
                                               frames_[depth - 1].next + own == rest.next));
-  if (is_cut_ || is_same_branch) return false;
+  if (is_cut_ || (is_same_branch && spent_bytes() >= stream_bytes_)) return false;
   if (skips_ > 0) {
     --skips_;
     return false;
@@ -144,10 +147,16 @@ void SegmentWriter::begin_evaluating() {
   }
   const Value array = tables_.heap.allocate(Header::make(Kind::Array, pending.size()));
   std::ranges::copy(pending, array.pointers().begin());
-  ahead_ = std::make_unique<Ahead>(
-      tables_,
-      graph::Plan{.reader = plan_.reader, .budget_bytes = chunk_bytes_ / 2 + 1, .order = Order::DepthFirst},
-      array);
+  evaluate_below(array);
+}
+
+void SegmentWriter::evaluate_below(Value value) {
+  ahead_ = std::make_unique<Ahead>(tables_,
+                                   graph::Plan{.reader = plan_.reader,
+                                               .budget_bytes = chunk_bytes_ / 2 + 1,
+                                               .order = Order::DepthFirst,
+                                               .goes_on = spent_bytes() < stream_bytes_},
+                                   value);
 }
 
 bool SegmentWriter::evaluate() {
@@ -167,6 +176,10 @@ void SegmentWriter::put_root() {
   const Entry entry = tables_.directory.look_up(address);
   if (entry == kNoEntry) return;
   const Value value = look(tables_.machine, tables_.directory.value(entry));
+  if (stream_bytes_ > 0 && !value.is_evaluated() && value.header().is_thunk() && tried_roots_ < next_root_) {
+    tried_roots_ = next_root_--;
+    return evaluate_below(value);
+  }
   if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader)) return;
   const Ranges::Found found = may_be_sealed(value) ? tables_.ranges.find_open(value) : Ranges::Found{};
   writer_.put_address(address);
@@ -316,8 +329,7 @@ void SegmentWriter::put_piece(size_t bytes) {
 // See Note [Unnamed copies].
 bool SegmentWriter::is_trivial_thunk(Value thunk) {
   const Header header = thunk.header();
-  if (plan_.want != Want::Whole || is_cut_ || !tables_.thunks.suits(thunk, header, plan_.reader))
-    return false;
+  if (plan_.want < Want::Whole || is_cut_ || !tables_.thunks.suits(thunk, header, plan_.reader)) return false;
   const Costs::Verdict& verdict = tables_.costs.verdict(tables_.code.of(header).number);
   return verdict.elapsed < kUnnamedTime && verdict.growth == Costs::Growth::None &&
          tables_.directory.find(thunk) == kNoEntry;

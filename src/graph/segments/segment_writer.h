@@ -9,7 +9,7 @@
 // whole.
 //
 // A cheap thunk is evaluated, or goes as a copy, just as for a packet. That is tried once for each branch,
-// since a stream would take all the room.
+// since a stream would take all the room, unless a reader is known to scan it.
 //
 // Note [Unnamed copies]
 // The values of a lazy map are mostly trivial thunks. To evaluate them all would stop the source's threads,
@@ -75,6 +75,7 @@ class SegmentWriter {
   void put_piece(size_t bytes);
   bool should_evaluate();
   void begin_evaluating();
+  void evaluate_below(Value value);
   bool is_trivial_thunk(Value thunk);
   bool put_unnamed_copy(Value thunk);
   bool put_copy(Value thunk);
@@ -87,6 +88,8 @@ class SegmentWriter {
   Plan plan_;
   size_t chunk_bytes_;
   size_t most_bytes_;
+  size_t stream_bytes_;  // Up to here, a branch may be evaluated again and again.
+  size_t tried_roots_ = 0;
   PacketWriter writer_{tables_.links, tables_.code};
   Scratch<Frame> frames_;
   size_t unwritten_bytes_ = 0;  // Of the last object.

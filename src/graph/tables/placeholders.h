@@ -23,9 +23,18 @@ namespace lazuli::graph {
 
 // What the variables of a loan lead to on one node, or else one fetched value. See Note [Whole structures].
 struct Structure {
+  enum class Kind : uint8_t {
+    Fetched,
+    Input,
+    Rest,  // The few exits of a whole, which may have been evaluated since.
+  };
+
+  static constexpr size_t kMaxTops = 16;
+
   PeerId sender = kNoPeer;
   std::vector<Address> tops;
-  bool is_input = false;  // Of a loan.
+  Kind kind = Kind::Fetched;
+  bool is_stream = false;  // A scan has waited for a thunk in it.
   size_t waits = 0;
   PeerId seller = kNoPeer;  // Once it has been ordered.
 
