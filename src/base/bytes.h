@@ -34,6 +34,7 @@ class ByteWriter {
 
   [[nodiscard]] size_t size() const { return out_.size(); }
   [[nodiscard]] std::string_view view() const { return out_; }
+  void reserve(size_t bytes) { out_.reserve(bytes); }
   void clear() { out_.clear(); }
   std::string take() { return std::exchange(out_, {}); }
 

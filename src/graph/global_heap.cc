@@ -277,6 +277,12 @@ void GlobalHeap::supply(Value remote, Value value) {
   if (Placeholder* record = placeholders.of(remote)) placeholders.resolve(*record, value);
 }
 
+bool GlobalHeap::is_begun(Value remote) const {
+  const Placeholder* record = parts_->tables.placeholders.of(remote);
+  return record != nullptr &&
+         (record->is_ready() || (record->role == Placeholder::Role::Loan && record->carrier == 0));
+}
+
 Value GlobalHeap::constant(Value thunk) { return parts_->constant(parts_->tables.code.of(thunk.header())); }
 
 void GlobalHeap::set_parent(const net::Peer& parent) {

@@ -51,6 +51,8 @@ class GlobalHeap {
   void on_blocked(Value remote, bool demanded, uint64_t task = 0);
   // Gives a Remote a value that was found some other way, and cancels its fetch or loan.
   void supply(Value remote, Value value);
+  // Whether fetching a Remote would start no evaluation: it is a value, or went to a node that asked for it.
+  [[nodiscard]] bool is_begun(Value remote) const;
   // For machine::Host::constant.
   Value constant(Value thunk);
   // In a large job: the node to ask for constants, which is nearer to the root. See Note [Common values].

@@ -24,6 +24,9 @@ constexpr size_t kBytesPerDoubling = KeptWork::kMaxBytes / 32;
 // timed.
 constexpr int kTimeParts = 100;
 constexpr int kTimePartsAfterLoss = 10;
+// That tenth lasts for so long after a loss, or a look-up that has succeeded.
+constexpr Duration kLeastHope = 500ms;
+constexpr int kHopesPerAge = 8;
 constexpr Duration kLeastWordTime = 4ns;
 constexpr Duration kFirstWordTime = 40ns;
 constexpr size_t kWordsWorthTiming = 1024;
@@ -83,11 +86,12 @@ Keeper::~Keeper() { machine_.heap().remove_roots(this); }
 void Keeper::Troubles::distrust() { trust = std::max(trust - kTrustLost, -kMaxTrust); }
 
 void Keeper::on_loss() {
-  scheduler_.set_recovering();
+  has_fresh_loss_ = true;
+  if (kept_.size() > 0) scheduler_.set_recovering();
   if (!std::exchange(is_recovering_, true)) busy_until_ -= kCredit;
 }
 
-int Keeper::time_parts() const { return is_recovering_ ? kTimePartsAfterLoss : kTimeParts; }
+int Keeper::time_parts() const { return is_hopeful_ ? kTimePartsAfterLoss : kTimeParts; }
 
 void Keeper::charge(Time start, Duration least) {
   busy_until_ += std::max(least, (clock_.read(start) - start) * time_parts());
@@ -211,6 +215,11 @@ Duration Keeper::shortest_kept() const {
 }
 
 void Keeper::step(size_t nodes, Time now) {
+  if (std::exchange(has_fresh_loss_, false) ||
+      std::exchange(recalled_at_last_step_, results_recalled_) != results_recalled_)
+    hopeful_until_ = now + std::max(kLeastHope, (now - job_start_) / kHopesPerAge);
+  if (is_recovering_ && kept_.size() > 0) scheduler_.set_recovering();
+  is_hopeful_ = now < hopeful_until_ && kept_.size() > 0;
   std::erase_if(unnamed_, [&](const Unnamed& unnamed) { return !may_keep(unnamed); });
   if (now >= next_try_) retry_unnamed(now);
   has_news_ = true;

@@ -133,6 +133,10 @@ class Keeper : private heap::Roots {
   absl::flat_hash_map<uint32_t, Troubles> troubles_;
   bool has_news_ = false;  // A task may have run since the last step.
   bool is_recovering_ = false;
+  bool has_fresh_loss_ = false;
+  bool is_hopeful_ = false;  // Of further recalls.
+  Time hopeful_until_;
+  uint64_t recalled_at_last_step_ = 0;
   uint64_t considered_ = 0;
   uint64_t results_kept_ = 0;
   uint64_t results_recalled_ = 0;

@@ -1,5 +1,7 @@
 #include "sched/kept_tables.h"
 
+#include <algorithm>
+
 #include "sched/flat_value.h"
 
 namespace lazuli::sched {
@@ -17,6 +19,9 @@ constexpr int64_t kFuelPerEntry = 16;
 constexpr Duration kAgePerLook = 3us;
 constexpr uint64_t kFirstLooks = 200'000;
 constexpr uint64_t kLooksPerRecord = 64;
+constexpr Duration kLeastAgeToGather = 200ms;
+constexpr int64_t kMaxFetches = 256;
+constexpr uint64_t kEffortPerFetch = 500;
 constexpr size_t kFieldsAtOnce = 2048;
 constexpr size_t kMaxEntryBytes = size_t{64} << 10;
 
@@ -37,7 +42,12 @@ KeptTables::KeptTables(machine::Machine& machine, Scheduler& scheduler, graph::G
 
 KeptTables::~KeptTables() { machine_.heap().remove_roots(this); }
 
-void KeptTables::add(Value table, const Name& name) { added_.add({table, name}); }
+void KeptTables::add(Value table, const Name& name) {
+  // It stands above the table, and is never marked.
+  auto top =
+      std::make_shared<Branch>(Branch{.table = std::make_shared<Table>(Table{++tables_}), .is_marked = true});
+  added_.add({table, name, std::move(top)});
+}
 
 bool KeptTables::recall(const Part& entry) {
   const std::optional<std::string_view> record = looks_up_ ? kept_.find(entry.name) : std::nullopt;
@@ -58,17 +68,29 @@ bool KeptTables::recall(const Part& entry) {
 
 void KeptTables::begin_walk(const Part& entry) {
   const bool is_awaited = looks_up_ && kept_.find(entry.name);
-  auto branch = std::make_shared<Branch>(Branch{entry.name, entry.above, is_awaited, is_awaited, kFirstFuel});
+  auto branch = std::make_shared<Branch>(
+      Branch{entry.name, entry.above, entry.above->table, is_awaited, is_awaited, kFirstFuel});
   unwalked(*branch).add({follow(entry.value), entry.name, branch, entry.depth});
+}
+
+bool KeptTables::claim(const Part& part) {
+  if (part.next > 0 || part.depth >= kMaxSharedDepth) return true;
+  const std::shared_ptr<Table>& table = part.above->table;
+  const auto found = walked_.find(part.value.bits);
+  if (found == walked_.end()) {
+    if (walked_.size() < kMaxWalked) walked_.emplace(part.value.bits, table);
+    return true;
+  }
+  if (part.above->is_awaited) return true;
+  if (found->second->serial <= table->serial) return false;
+  std::exchange(found->second, table)->is_dropped = true;
+  return true;
 }
 
 bool KeptTables::walk(Part& part) {
   // It may have been given up for a placeholder.
   if (part.value.is_immediate() || !part.value.is_evaluated() || part.depth >= kMaxDepth) return true;
-  if (part.next == 0 && part.depth < kMaxSharedDepth) {
-    if (walked_.contains(part.value.bits) && !part.above->is_awaited) return true;
-    if (walked_.size() < kMaxWalked) walked_.insert(part.value.bits);
-  }
+  if (part.above->table->is_dropped || !claim(part)) return true;
   const Header header = part.value.header();
   const uint64_t kind = header.kind() == Kind::Function ? uint64_t{1} + code_.number_of(header.low()) : 0;
   int64_t& fuel = part.above->fuel;
@@ -91,8 +113,23 @@ bool KeptTables::walk(Part& part) {
   return end == header.pointer_count();
 }
 
+// The job may be about to fetch it anyway, so the first look only notes it.
+void KeptTables::gather(Part& entry, Value remote) {
+  if (entry.absence == Absence::kNone) {
+    entry.absence = Absence::kSeen;
+  } else if (entry.absence == Absence::kSeen && entry.depth > 0 && fetches_left_ > 0 &&
+             global_heap_.is_begun(remote)) {
+    entry.absence = Absence::kFetched;
+    --fetches_left_;
+    counts_.effort += kEffortPerFetch;
+    recording_effort_ += kEffortPerFetch;
+    scheduler_.tasks().start(remote, Rank::awaited(), Urgency::kAwaited);
+  }
+}
+
 bool KeptTables::record(const Part& entry, Value value) {
-  ByteWriter out;
+  ByteWriter& out = flat_;
+  out.clear();
   const bool is_closed =
       write_closed(out, machine_, code_, value, entry.depth == 0 ? kMaxFlatBytes : kMaxEntryBytes);
   const uint64_t effort = 8 + out.size() / 4;
@@ -134,18 +171,27 @@ void KeptTables::keep(Duration age, const std::function<bool()>& may_go_on) {
   const auto may_look = [&] { return counts_.effort < most_looks + recording_effort_ && may_go_on(); };
   const auto may_walk = [&] { return watched_.size() < kMaxWatched && may_look(); };
   while (!unwalked_.empty() && unwalked_.visit(may_walk, [&](Part& part) { return walk(part); })) continue;
-  watched_.visit(may_look, [&](const Part& entry) {
+  watched_.visit(may_look, [&](Part& entry) {
     ++counts_.effort;
+    if (entry.above->table->is_dropped) return true;
     const Value value = follow(entry.value);
-    if (!value.is_evaluated()) return false;
-    if (!lineage_.is_spark(value) && !record(entry, value)) begin_walk(entry);
+    if (!value.is_evaluated()) {
+      if (age >= kLeastAgeToGather && value.kind() == Kind::Remote) gather(entry, value);
+      return false;
+    }
+    if (lineage_.is_spark(value)) return true;
+    if (!record(entry, value)) {
+      begin_walk(entry);
+    } else if (entry.absence == Absence::kFetched) {
+      fetches_left_ = std::min(fetches_left_ + 2, kMaxFetches);
+    }
     return true;
   });
 }
 
 void KeptTables::sweep(heap::Collector& collector) {
-  for (const uint64_t bits : std::exchange(walked_, {})) {
-    if (Value object{bits}; collector.survives(object)) walked_.insert(object.bits);
+  for (auto& [bits, table] : std::exchange(walked_, {})) {
+    if (Value object{bits}; collector.survives(object)) walked_.emplace(object.bits, std::move(table));
   }
   for (WeakList<Part>* list : {&added_, &unwalked_, &awaited_, &watched_, &forced_}) list->sweep(collector);
 }

@@ -11,10 +11,10 @@
 //     evaluated --+-- throughout, and not large: recorded, and the entries above it are marked
 //                 '-- otherwise: walked
 //
-// A mark is an empty record.
+// A mark is an empty record. An entry that another node has evaluated is fetched for its record.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <functional>
@@ -57,19 +57,28 @@ class KeptTables : private heap::Roots {
   [[nodiscard]] const Counts& counts() const { return counts_; }
 
  private:
+  // What add() was given. Several often lead to the same objects. The earliest is likeliest to have the same
+  // name in another run, so the others are dropped.
+  struct Table {
+    uint64_t serial = 0;
+    bool is_dropped = false;
+  };
   // An entry that has been walked.
   struct Branch {
     Name name;
     std::shared_ptr<Branch> above;
+    std::shared_ptr<Table> table;
     bool is_awaited = false;  // An earlier run has marked it.
     bool is_marked = false;
     int64_t fuel = 0;  // How many more evaluated objects may be walked.
   };
+  enum class Absence : uint8_t { kNone, kSeen, kFetched };
   struct Part {
     Value value;
     Name name;
     std::shared_ptr<Branch> above;
     uint32_t depth = 0;
+    Absence absence = Absence::kNone;
     uint32_t next = 0;  // The first of its fields that has not been walked.
   };
 
@@ -79,6 +88,9 @@ class KeptTables : private heap::Roots {
   // Looks at some of its fields. Returns whether it is done with it.
   bool walk(Part& part);
   WeakList<Part>& unwalked(const Branch& branch) { return branch.is_awaited ? awaited_ : unwalked_; }
+  // Returns false if another table has it.
+  bool claim(const Part& part);
+  void gather(Part& entry, Value remote);
   bool record(const Part& entry, Value value);
 
   void sweep(heap::Collector& collector) override;
@@ -94,9 +106,12 @@ class KeptTables : private heap::Roots {
   WeakList<Part> awaited_;  // The unwalked that have records below them.
   WeakList<Part> watched_;
   WeakList<Part> forced_;
-  // The first objects that it has walked, since several names often lead to one table.
-  absl::flat_hash_set<uint64_t> walked_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Table>> walked_;  // By object, for the first few.
+  uint64_t tables_ = 0;
+  ByteWriter flat_;
   uint64_t recording_effort_ = 0;
+  // Fetches that it may begin. One that gives a record earns two.
+  int64_t fetches_left_ = 8;
   bool looks_up_ = false;
   Counts counts_;
 };

@@ -88,6 +88,8 @@ class KeptWork {
   bool insert(uint32_t code, const Name& name, std::string_view result) {
     if (offsets_.contains(name)) return false;
     const std::scoped_lock guard(lock_);
+    // Growing would copy it again and again. Pages that are never written cost nothing.
+    if (records_.size() > kMaxBytes / 128) records_.reserve(kMaxBytes + kMaxBytes / 8);
     codes_.insert(code);
     starts_.push_back(records_.size());
     records_.varint(code);

@@ -281,7 +281,11 @@ Lineage::PinPointer Lineage::describe(Value spark, bool is_first_par) {
   PinPointer first = pin(spark, birth, 0);
   first->role = Pin::Role::kSpark;
   for (uint32_t place = 1; place < numbered.size(); ++place) {
-    if (find(numbered[place]) == nullptr) pin(numbered[place], birth, place);
+    if (find(numbered[place]) != nullptr) continue;
+    const PinPointer part = pin(numbered[place], birth, place);
+    if (!is_first_par) continue;
+    part->role = Pin::Role::kShared;
+    shared_.push_back(part);
   }
   effort_ += 16 * (1 + numbered.size());
   return first;

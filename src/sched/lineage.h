@@ -62,7 +62,8 @@ class Lineage : private heap::Roots {
 
   // Null if it can have no name.
   PinPointer describe(Value spark, bool is_first_par = false);
-  // The pins other than sparks that a second description has used since the last call.
+  // The pins other than sparks that a second description has used since the last call, and those of the first
+  // `par`.
   std::vector<PinPointer> take_shared() { return std::exchange(shared_, {}); }
   // Makes a pin that has been evaluated known by its value too. A collection also does.
   void update(const PinPointer& pin);

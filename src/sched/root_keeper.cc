@@ -44,9 +44,11 @@ constexpr size_t kMaxWatched = size_t{1} << 17;
 // A shorter spark is not worth its record. This doubles as the records fill their room.
 constexpr Duration kShortestKept = 40us;
 constexpr size_t kBytesPerDoubling = KeptWork::kMaxBytes / 8;
+constexpr Duration kUnknownSparkTime = 4ms;
 constexpr size_t kBytesPerShortest = 256;
 constexpr size_t kMaxResultBytes = size_t{1} << 20;
-constexpr uint32_t kMaxTries = 12;
+constexpr uint32_t kMaxTries = 10;
+constexpr Duration kFirstRetry = 2ms;  // It doubles.
 constexpr int kTrialsPerAge = 8;
 constexpr size_t kMaxFetches = 256;
 // Results are held for their records only while the heap is under both of these.
@@ -262,7 +264,7 @@ void RootKeeper::restore() {
 }
 
 size_t RootKeeper::worth_bytes(uint32_t address) const {
-  const Duration each = scheduler_.grains().mean_at_any_depth(address).value_or(Duration{});
+  const Duration each = scheduler_.grains().mean_at_any_depth(address).value_or(kUnknownSparkTime);
   return std::clamp<size_t>(each / shortest_kept(kept_) * kBytesPerShortest, kMaxFlatBytes, kMaxResultBytes);
 }
 
@@ -274,8 +276,9 @@ bool RootKeeper::look_at(Watched& spark, Time now) {
   const std::optional<Name> name = lineage_.name_of(*spark.pin);
   if (!name) return false;
   if (kept_.find(*name)) return true;
+  if (now < spark.next_try) return false;
   Results& results = results_[spark.address];
-  const size_t most_bytes = results.are_large() ? kMaxFlatBytes : worth_bytes(spark.address);
+  const size_t most_bytes = now < results.large_until ? kMaxFlatBytes : worth_bytes(spark.address);
   ByteWriter out;
   const bool is_closed = write_closed(out, machine_, code_, result, most_bytes);
   own_effort_ += 16 + out.size() / 4;
@@ -284,15 +287,16 @@ bool RootKeeper::look_at(Watched& spark, Time now) {
     results.gathered += spark.tries > 0 ? 1 : 0;
     return true;
   }
-  if (results.are_large()) return true;
-  if (out.size() <= most_bytes) {
-    // A tree may be meant to stay where it was made, so one result is fetched on trial.
-    const bool has_turn = spark.tries > 0 || results.gathered > 0 || now >= results.next_trial;
-    if (!has_turn || now - job_start_ < kLeastAgeToGather) return false;
-    results.next_trial = now + (now - job_start_) / kTrialsPerAge;
-    if (++spark.tries <= kMaxTries && gather(result, most_bytes)) return false;
-  }
-  results.refused += most_bytes > kMaxFlatBytes ? 1 : 0;
+  if (now < results.large_until || (out.size() > most_bytes && spark.tries == 0)) return true;
+  // A tree may be meant to stay where it was made, so one result is fetched on trial.
+  const Duration age = now - job_start_;
+  if (age < kLeastAgeToGather || (spark.tries == 0 && results.gathered == 0 && now < results.next_trial))
+    return false;
+  results.next_trial = now + age / kTrialsPerAge;
+  spark.next_try = now + kFirstRetry * (1 << spark.tries);
+  if (out.size() <= most_bytes && ++spark.tries <= kMaxTries && gather(result, most_bytes)) return false;
+  results.gathered /= 2;
+  if (results.gathered == 0) results.large_until = now + age;
   return true;
 }
 

@@ -59,14 +59,13 @@ class RootKeeper : private heap::Roots {
     Lineage::PinPointer pin;
     uint32_t address = 0;  // Of its code.
     uint32_t tries = 0;
+    Time next_try;
   };
   // Of one code.
   struct Results {
-    uint64_t gathered = 0;
-    uint64_t refused = 0;  // They were too large, or never all here.
+    uint64_t gathered = 0;  // It is halved when one proves too large, or is never all here.
     Time next_trial;
-
-    [[nodiscard]] bool are_large() const { return refused > gathered; }
+    Time large_until;
   };
   struct Constant {
     Value value;
