@@ -38,6 +38,9 @@ class Host {
   // A weak task that evaluated ahead of a reader has used up its budget. From now on it is the host's, which
   // runs it only when something waits for one of its blackholes.
   virtual void park(machine::TaskId task) = 0;
+  // From the evaluator that has just run the task: so much of its time has gone on thunks that any node may
+  // evaluate.
+  virtual void on_cheap_work(machine::TaskId /*task*/, Duration /*time*/) {}
   // If the blackhole's task has done little but wait, for `least_age` or more, the host detaches it and parks
   // the evaluation so far. It gives the new blackhole, as in Machine::detach.
   virtual std::optional<Value> abandon(Value /*blackhole*/, Duration /*least_age*/) { return std::nullopt; }

@@ -12,6 +12,10 @@ namespace {
 constexpr int kReportsPerAge = 128;
 constexpr Duration kLeastInterval = 2ms;
 constexpr Duration kLongestInterval = 250ms;
+// The same work takes longer away from its data, and nothing measures by how much. Collections are left out
+// altogether, since copies and their tables cause most of them in a job that does not pay.
+constexpr int kWorthPercent = 75;
+constexpr int64_t kPercent = 100;
 constexpr int kSilentIntervals = 4;
 // The work that waits is taken to be at most so many times that which has been done.
 constexpr int kMostExtrapolation = 64;
@@ -46,6 +50,7 @@ Duration Audit::report_interval(Time now) const {
 void Audit::on_report(const wire::Report& report) {
   has_news_ = true;
   unreported_ += Duration(std::min(report.work_ns(), kLongestNs));
+  unreported_wanted_ += Duration(std::min(report.wanted_ns(), kLongestNs));
   has_traffic_ = has_traffic_ || report.has_fetched() || heap_.counters().thunks_copied > 0;
 }
 
@@ -67,20 +72,27 @@ Time Audit::step(Time now) {
   const Duration passed = std::max(now - std::exchange(last_step_, now), Duration{});
   const Duration served = std::min(scheduler_.served() - std::exchange(served_, scheduler_.served()), passed);
   const Duration work = (passed - served) * busy_;
+  const int64_t was_busy = busy_;
   const Duration wanted = passed * wanted_;
   const auto width = static_cast<int64_t>(scheduler_.evaluators());
   const Scheduler::Load load = scheduler_.load();
   const size_t startable = scheduler_.admission_time() <= now ? scheduler_.sparks().size() : 0;
   busy_ = std::min(static_cast<int64_t>(load.ready + startable), width);
-  // It lends only when all its evaluators are busy, so alone they would have stayed so.
-  wanted_ = scheduler_.tasks().blocked() > 0 && !load.has_demanded ? width : busy_;
+  // The root lends only when all its evaluators are busy, so alone they would have stayed so.
+  const bool is_held_up = is_root_ && scheduler_.tasks().blocked() > 0 && !load.has_demanded;
+  const auto stalled = static_cast<int64_t>(is_root_ ? 0 : scheduler_.tasks().stalled());
+  wanted_ = is_held_up ? width : std::min(busy_ + stalled, width);
   if (children_.empty() && !parent_) return kNever;
   if (!is_root_) {
+    unreported_wanted_ += wanted;
     // At worst every node does the same, and then half of one node's work is counted.
     const Duration repeated = heap_.repeated_work() - std::exchange(repeated_, heap_.repeated_work());
-    return report(work - repeated + repeated / (2 * nodes_), now);
+    const Duration collected = scheduler_.collected() - std::exchange(collected_, scheduler_.collected());
+    const Duration evaluated = std::max(work - collected * was_busy, Duration{});
+    return report((evaluated - repeated + repeated / (2 * nodes_)) * kWorthPercent / kPercent, now);
   }
   worked_ += work;
+  unreported_wanted_ += passed * was_busy;
   book(std::max(wanted - work, Duration{}), served * width, now);
   return decide(now);
 }
@@ -93,6 +105,7 @@ Time Audit::report(Duration work, Time now) {
   wire::Steal message;
   message.mutable_report()->set_work_ns(
       std::max(std::exchange(unreported_, std::min(unreported_, 0ns)), 0ns).count());
+  message.mutable_report()->set_wanted_ns(std::exchange(unreported_wanted_, {}).count());
   has_news_ = false;
   message.mutable_report()->set_has_fetched(std::exchange(has_traffic_, false));
   send_(*parent_, message);
@@ -108,12 +121,24 @@ void Audit::book(Duration loss, Duration served, Time now) {
   if (std::exchange(has_news_, false) || has_traffic_) silent_from_ = now + kSilentIntervals * interval;
   if (std::exchange(has_traffic_, false)) quiet_from_ = now + 2 * interval;
   const Duration cost = was_quiet ? std::min(served, loss) : loss;
+  ledger_.set_investing(heap_.is_sending_whole(), now);
   ledger_.lose(cost);
   quiet_wait_ += loss - cost;
-  const Duration gain = std::exchange(unreported_, {});
-  reported_ += gain;
+  reported_ += unreported_;
+  const Duration gain = std::exchange(unreported_, {}) * shortfall(now) / kPercent;
   ledger_.gain(std::max(gain - quiet_wait_, Duration{}));
   quiet_wait_ = now < quiet_from_ ? Duration{} : std::clamp(quiet_wait_ - gain, Duration{}, 2 * interval);
+}
+
+// While the whole cluster has fewer tasks than the root has evaluators, as when a round waits for its longest
+// spark, the root would have had idle ones alone too. The work of those few then stands for all of its time.
+int64_t Audit::shortfall(Time now) {
+  const Duration period = now - period_began_;
+  if (period < kSilentIntervals * report_interval(now)) return shortfall_;
+  const Duration wanted = std::max(std::exchange(unreported_wanted_, {}), period);
+  period_began_ = now;
+  const auto width = static_cast<int64_t>(scheduler_.evaluators());
+  return shortfall_ = std::max(kPercent * width * period / wanted, kPercent);
 }
 
 Duration Audit::pending(Time now) {
@@ -125,7 +150,6 @@ Duration Audit::pending(Time now) {
 Time Audit::decide(Time now) {
   using State = Ledger::State;
   const State before = ledger_.state();
-  if (std::exchange(segments_, heap_.counters().segments) != segments_) ledger_.invest();
   const State state = ledger_.step(ledger_.needs_pending() ? pending(now) : Duration{}, now);
   if (state != before)
     spdlog::debug("the ledger is in state {} at {:.3f} s", static_cast<int>(state), seconds(now - start_));

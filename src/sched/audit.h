@@ -45,6 +45,8 @@ class Audit {
   [[nodiscard]] Duration report_interval(Time now) const;
   Time report(Duration work, Time now);
   void book(Duration loss, Duration served, Time now);
+  // The root's evaluators over the tasks that the job has lately had for them, in per cent. At least 100.
+  int64_t shortfall(Time now);
   Duration pending(Time now);
   Time decide(Time now);
   void announce(Time rests_until, Time now);
@@ -63,18 +65,21 @@ class Audit {
   Time last_step_;
   Duration served_{};
   Duration repeated_{};
-  uint64_t segments_ = 0;
+  Duration collected_{};
   int64_t busy_ = 0;
   int64_t wanted_ = 0;  // How many evaluators would have been busy, had the job stayed here.
   bool has_traffic_ = false;
 
   bool has_news_ = false;
   Duration unreported_{};
+  Duration unreported_wanted_{};  // At the root: since the period began, with its own work.
   Time next_report_;
 
   Ledger ledger_;
   Duration reported_{};
   Duration worked_{};  // By the root.
+  Time period_began_ = start_;
+  int64_t shortfall_ = 100;
   Duration pending_{};
   Time next_guess_;  // At the work that waits.
   Time silent_from_;

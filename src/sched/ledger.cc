@@ -11,8 +11,14 @@ constexpr int kParts = 16;
 // What any job may lose: about what it takes to start the other nodes.
 constexpr Duration kFirstBudget = 15ms;
 // Gains beyond this part of the job's age are not saved up for a later phase.
-constexpr int kSavedParts = 4;
+constexpr int kSavedParts = 8;
 constexpr int kFirstRestParts = 8;
+// A job that has so far been twice as fast as on one node rests so many times less.
+constexpr int kHasteAhead = 4;
+// Of the loss while a large input is sent, only one part in so many counts.
+constexpr int kInvestedParts = 4;
+// That holds for so much in all, beside the job's age when it first sent one.
+constexpr Duration kFirstInvestment = 250ms;
 
 }  // namespace
 
@@ -20,11 +26,24 @@ Ledger::Ledger(Time start, int64_t width) : start_(start), width_(width), balanc
 
 void Ledger::gain(Duration work) {
   balance_ += work;
+  profit_ += work;
   gained_ += work;
 }
 
+void Ledger::set_investing(bool is_investing, Time now) {
+  if (is_investing && !capital_) capital_ = age_ + kFirstInvestment * width_;
+  is_investing_ = is_investing && *capital_ > Duration{} && failures_ <= 1;
+  has_invested_ = has_invested_ || is_investing_;
+  if (is_investing_) rests_until_ = now + kFirstBudget;
+}
+
 void Ledger::lose(Duration time) {
+  if (is_investing_) {
+    *capital_ -= time;
+    time /= kInvestedParts;
+  }
   balance_ -= time;
+  profit_ -= time;
   lost_ += time;
 }
 
@@ -46,14 +65,13 @@ Ledger::State Ledger::step(Duration pending, Time now) {
   }
   const Duration debt = lost_ - gained_;
   const bool grows = debt > debt_at_rest_ + budget / 2;
-  if (grows && debt >= next_call_) {
+  if (grows && debt >= next_call_ && !is_investing_) {
     state_ = State::kCallingIn;
     is_call_due_ = true;
     next_call_ = debt + budget / 4;
-    if (failures_ == 1 && has_invested_) rests_until_ = now + first_rest(now);
   }
   if (failures_ > 1 || (grows && !has_invested_))
-    rests_until_ = std::max(rests_until_, rest_began_ + debt / width_ * kParts);
+    rests_until_ = std::max(rests_until_, rest_began_ + debt / width_ * kParts / haste());
   if (balance_ + pending / kParts >= std::max(debt, budget) && pending > 2 * pending_at_rest_) {
     spread();
   } else if (now >= rests_until_ || debt < debt_at_rest_ - budget / 4) {
@@ -70,12 +88,10 @@ void Ledger::rest(Duration pending, Time now) {
   ++rests_;
   next_call_ = debt_at_rest_ = lost_ - gained_;
   rest_began_ = now;
-  rests_until_ = now + first_rest(now);
+  rests_until_ = now + std::max((now - start_) / kFirstRestParts / haste(), 2 * kFirstBudget);
 }
 
-Duration Ledger::first_rest(Time now) const {
-  return std::max((now - start_) / kFirstRestParts, 2 * kFirstBudget);
-}
+int Ledger::haste() const { return profit_ > age_ ? kHasteAhead : 1; }
 
 void Ledger::spread() {
   state_ = State::kSpreading;

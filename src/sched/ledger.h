@@ -20,6 +20,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "base/time.h"
@@ -38,8 +39,8 @@ class Ledger {
 
   void gain(Duration work);
   void lose(Duration time);
-  // The root has sent a large input, which the next trial will not need to.
-  void invest() { has_invested_ = true; }
+  // Whether the root is sending a large input, which it will not need to again.
+  void set_investing(bool is_investing, Time now);
   // The job has had a failure, whose cost says nothing of the program.
   void forgive();
   // Whether step() would have a use for `pending`.
@@ -58,14 +59,15 @@ class Ledger {
 
  private:
   void rest(Duration pending, Time now);
-  [[nodiscard]] Duration first_rest(Time now) const;
+  [[nodiscard]] int haste() const;
   void spread();
 
   Time start_;
   int64_t width_;
   State state_ = State::kSpreading;
   Duration balance_;
-  Duration age_{};  // That has been given its part of the budget.
+  Duration profit_{};  // Over the whole job.
+  Duration age_{};     // That has been given its part of the budget.
   // Since this trial began.
   Duration gained_{};
   Duration lost_{};
@@ -73,6 +75,8 @@ class Ledger {
   Duration pending_at_rest_{};
   Duration next_call_{};  // The debt at which to call the loans in again.
   bool is_call_due_ = false;
+  std::optional<Duration> capital_;  // What is left of the loss that may count as an investment.
+  bool is_investing_ = false;
   bool has_invested_ = false;
   Time rest_began_;
   Time rests_until_;

@@ -32,19 +32,6 @@ Scheduler::Load Scheduler::load() const {
   return load;
 }
 
-void Scheduler::on_lent(Grains::Key key, size_t count) {
-  constexpr size_t kMaxKinds = 64;
-  if (lent_.size() == kMaxKinds) lent_.clear();
-  lent_[{key.code, key.depth_words}] += static_cast<int64_t>(count);
-}
-
-Duration Scheduler::lent_work() const {
-  Duration work{};
-  for (const auto& [key, count] : lent_)
-    work += grains_.mean({key.first, key.second}).value_or(Duration{}) * count;
-  return work;
-}
-
 Duration Scheduler::waiting_work() {
   Duration time{};
   sparks_.shallowest([&](const Group& group) {

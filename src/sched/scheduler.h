@@ -155,6 +155,7 @@ class Scheduler {
   void on_served(Duration time) { served_ += time; }
   void on_streamed(Duration time) { served_ += time / std::ssize(evaluators_); }
   [[nodiscard]] Duration served() const { return served_; }
+  [[nodiscard]] Duration collected() const { return machine_.heap().statistics().collection_time; }
 
   [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
   [[nodiscard]] Load load() const;
@@ -165,10 +166,8 @@ class Scheduler {
   // What is expected of the sparks that are starting. Zero if that is unknown.
   [[nodiscard]] Duration spark_time() const { return last_spark_time_; }
   [[nodiscard]] bool are_sparks_short() const;
-  void on_lent(Grains::Key key, size_t count);
-  // A lower bound on the work in the sparks that wait, and about that in all which have been lent.
+  // A lower bound on the work in the sparks that wait.
   Duration waiting_work();
-  [[nodiscard]] Duration lent_work() const;
   // Whether the order of sparks matters, since the search may end before it has needed them all.
   [[nodiscard]] bool is_ordered(Time now) const { return may_stop_early_ || is_wasteful(now); }
   // How long a batch of earlier work should take.
@@ -288,8 +287,7 @@ class Scheduler {
 
   // The loop's alone.
   Duration served_{};
-  uint64_t sparks_made_ = 0;                                          // By no task of its own.
-  absl::flat_hash_map<std::pair<uint32_t, uint64_t>, int64_t> lent_;  // By kind.
+  uint64_t sparks_made_ = 0;  // By no task of its own.
   uint64_t known_waste_ = 0;
   std::map<net::Peer, Batch> leaving_;  // For the nodes that have their data.
 };

@@ -193,17 +193,6 @@ Batch Sparing::spare(const Appetite& appetite, size_t thieves, Time now) {
     if (!is_scattered) break;
     group = sparks_.shallowest([&](const Group& candidate) { return candidate.code() == key.code; });
   } while (group != nullptr && batch.thunks.size() < count);
-  scheduler_.on_lent(key, batch.thunks.size());
-  return batch;
-}
-
-Batch Sparing::give_back() {
-  Batch batch;
-  while (batch.thunks.size() < kMaxBatchSparks) {
-    const Group* group = sparks_.earliest([](const Group& candidate) { return candidate.is_borrowed(); });
-    if (group == nullptr) break;
-    move_to(batch, *group, kMaxBatchSparks - batch.thunks.size());
-  }
   return batch;
 }
 

@@ -53,8 +53,6 @@ class Sparing {
   bool has_spare(Time now) { return find_spare({Appetite::Kind::kIdle}, now) != nullptr; }
   // Takes sparks out of the queues, for one of so many thieves. Settle the scheduler once they are lent.
   Batch spare(const Appetite& appetite, size_t thieves, Time now);
-  // Some of the borrowed sparks that have not started, whatever they are worth. Likewise.
-  Batch give_back();
   // The rank of the first sparks that a node with later work would get.
   std::optional<Rank> earliest_spare(Time now);
 

@@ -2,8 +2,10 @@
 //
 // Note [Starved tasks]
 // A task is starved if it is blocked or dormant now, and has run for a small part of its life. To begin one
-// of its thunks again elsewhere then wastes less than has been lost already. A task that has made sparks is
-// never starved, since its own time says nothing of theirs.
+// of its thunks again elsewhere then wastes less than has been lost already. Evaluating copies of cheap
+// thunks is as good as waiting for them, since the lender may have their values. A task that has made sparks
+// is never starved, since its own time says nothing of theirs.
+#include <algorithm>
 #include <mutex>
 
 #include "sched/ledger.h"
@@ -11,12 +13,18 @@
 
 namespace lazuli::sched {
 
+void Tasks::on_cheap_work(machine::TaskId id, Duration time) {
+  if (TaskRecord* task = held(); task != nullptr && task->id == id) task->ran_on_copies += time;
+}
+
 bool Tasks::is_starved(const TaskRecord& task, Duration least_age, Time now) const {
+  const Duration own_work = task.ran.load() - task.ran_on_copies;
   const bool waits = machine_.task(task.id).state == machine::Task::State::Blocked ||
-                     (task.state == State::kAside && task.aside == Aside::kDormant);
+                     (task.state == State::kAside && task.aside == Aside::kDormant) ||
+                     own_work < task.ran_on_copies;
   const Duration age = now - task.began_at;
-  return waits && task.state != State::kHeld && !task.is_root && task.attempter == nullptr &&
-         task.sparks_made == 0 && age >= least_age && task.ran.load() * Ledger::kStarvedParts <= age;
+  return waits && !task.is_root && task.attempter == nullptr && task.sparks_made == 0 && age >= least_age &&
+         own_work * Ledger::kStarvedParts <= age;
 }
 
 std::optional<Value> Tasks::abandon(Value blackhole, Duration least_age, Time now) {
@@ -29,7 +37,9 @@ std::optional<Value> Tasks::abandon(Value blackhole, Duration least_age, Time no
   TaskRecord& inner = *find(detached->task);
   inner.began_at = outer->began_at;
   inner.ran = outer->ran.load();
-  if (outer->aside != Aside::kDormant) abandoned_time_ += inner.ran;
+  inner.ran_on_copies = outer->ran_on_copies;
+  if (outer->aside != Aside::kDormant)
+    abandoned_time_ += std::max(inner.ran.load() - inner.ran_on_copies, Duration{});
 
   bool has_thunks = false;
   machine_.task(outer->id).stack.for_each_thunk(SIZE_MAX, [&](Value /*thunk*/, uint32_t /*address*/) {

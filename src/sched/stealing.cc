@@ -165,7 +165,7 @@ Time Stealing::step(Time now) {
 Time Stealing::steal(Time now) {
   const Time rests_until =
       std::max({rests_until_, relieved_until_, audit_.is_root() ? Time{} : audit_.rests_until()});
-  if (!sleepers_.empty() && sparing_.has_spare(now)) {
+  if (!sleepers_.empty() && !is_starved() && sparing_.has_spare(now)) {
     wake_sleepers(self_);
     sparing_.on_sleepers_woken(now);
   }
@@ -237,6 +237,11 @@ std::optional<net::Peer> Stealing::best_lead(const Rank& before, Time now) const
   return leads_.best(before, now - kLeadBatches * scheduler_.reorder_time(now));
 }
 
+bool Stealing::is_starved() {
+  const Tasks& tasks = scheduler_.tasks();
+  return !audit_.is_root() && tasks.stalled() > tasks.ready();
+}
+
 void Stealing::withdraw() {
   if (!stands_at_) return;
   wire::Steal message;
@@ -260,6 +265,7 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
   wire::Request& request = *message.mutable_request();
   request.set_appetite(static_cast<uint32_t>(appetite.kind));
   request.set_evaluators(appetite.evaluators);
+  request.set_is_new(counters_.grants == 0 && !audit_.is_root());
   request.set_idle(appetite.idle);
   request.set_longest_ns(appetite.longest.count());
   if (appetite.kind == Wish::kEarlier) write_rank(*request.mutable_before(), appetite.before);
@@ -337,7 +343,7 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
                           read_rank(request.before()), evaluators,
                           std::clamp<size_t>(request.idle(), 1, evaluators)};
   sparing_.set_round_trip(host_.estimate(from).round_trip);
-  const Batch batch = sparing_.spare(appetite, 1, now);
+  const Batch batch = request.is_new() && is_starved() ? Batch{} : sparing_.spare(appetite, 1, now);
   const Occasion occasion = request.takes_bundles() ? Occasion::kRequestForBundles : Occasion::kRequest;
   if (!batch.thunks.empty()) return grant(from, batch, occasion, now);
   if (request.stands()) {

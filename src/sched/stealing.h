@@ -119,6 +119,8 @@ class Stealing {
   net::Peer random_victim(bool is_near);
 
   // The victim.
+  // Whether most of its tasks wait for data.
+  bool is_starved();
   void on_request(const net::Peer& from, const wire::Request& request, Time now);
   void grant(const net::Peer& to, const Batch& batch, Occasion occasion, Time now);
 

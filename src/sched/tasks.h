@@ -55,6 +55,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   TaskRecord* attempter = nullptr;  // The task that waits for its verdict, and for how long.
   Duration patience{};
   std::atomic<Duration> ran{};
+  Duration ran_on_copies{};  // Roughly.
   Duration ran_this_turn{};
   // Since it started or last made a spark, and the memory at that time.
   Duration ran_alone{};
@@ -125,6 +126,8 @@ class Tasks {
   // One of these three follows each run of the held task.
   void account(const machine::Outcome& outcome, Duration took, bool made_sparks);
   void end();
+  // Ignored unless it is the held task.
+  void on_cheap_work(machine::TaskId id, Duration time);
   // It has been found to be garbage, and waits for drop_abandoned().
   void lose();
   // Sets the held task aside, until the loop calls resume_paused().

@@ -47,9 +47,12 @@ void Overruns::look(machine::TaskId task, Duration worked) {
     const std::optional<CodeNumber> code = repeated_code(return_address);
     if (!code) return true;
     const std::scoped_lock lock(mutex_);
-    if (!tables_.costs.is_pooled(*code)) blamed_ += worked;
     std::erase_if(suspects_, [](const Suspect& suspect) { return !blackhole_header(suspect.thunk); });
     auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
+    if (found == suspects_.end() || found->due != Duration::max()) {
+      if (!tables_.costs.is_pooled(*code)) blamed_ += worked;
+      tables_.host.on_cheap_work(task, worked);
+    }
     if (found == suspects_.end()) {
       suspects_.push_back({.thunk = thunk, .due = kCheapTimesPerOverrun * tables_.costs.cheap()});
       return false;

@@ -62,11 +62,21 @@ TEST_F(LedgerTest, ARestEndsWhenFarMoreWorkAppears) {
 
 TEST_F(LedgerTest, ARestEndsSoonAfterALargeInputHasBeenSent) {
   while (ledger_.state() == Ledger::State::kSpreading) run(kStep, 0);
-  ledger_.invest();
-  ledger_.lose(500ms);
-  ledger_.step({}, now_ += 500ms);
-  EXPECT_TRUE(ledger_.take_call());
-  EXPECT_EQ(ledger_.step({}, now_ + 100ms), Ledger::State::kSpreading);
+  for (const Time end = now_ + 200ms; now_ < end; now_ += kStep) {
+    ledger_.set_investing(true, now_);
+    ledger_.lose(kStep);
+    ASSERT_EQ(ledger_.step({}, now_), Ledger::State::kResting);
+  }
+  ledger_.set_investing(false, now_);
+  EXPECT_EQ(ledger_.step({}, now_ + 20ms), Ledger::State::kSpreading);
+}
+
+TEST_F(LedgerTest, AJobThatHasGainedMuchRestsBriefly) {
+  run(10s, 8);
+  while (ledger_.state() == Ledger::State::kSpreading) run(kStep, 0);
+  const Duration before = spread_;
+  run(1s, 8);
+  EXPECT_GT(spread_ - before, 500ms);
 }
 
 TEST_F(LedgerTest, LoansAreCalledInIfTheLossGrowsDuringARest) {
