@@ -36,7 +36,8 @@ counts, and by the time from the first loan until the data was everywhere.
 | And the source evaluates ahead of a scan | The same | 2.1 s | 1.5 s |
 
 Trivial thunks without addresses spare the source its pauses, but did not shorten `postings` measurably: new pages dominate there.
-Having one of four threads sit out, in place of all, gained nothing in three runs.
+Having one of four threads sit out, in place of all, gained nothing in three runs. Prefetching the index while a dense graph unwinds took about a fifth off
+the samples in sealing `dag`, less than the noise in its time, and was dropped.
 
 ## What we guessed wrong
 

@@ -42,6 +42,13 @@ struct Tables {
     return has_recipe(object) || arrays.is_lazy(object, reader);
   }
 
+  // Where another node should fetch an entry from. `record` is its placeholder, or null.
+  [[nodiscard]] PeerId source_for_others(Entry entry, const Placeholder* record) const {
+    const PeerId source =
+        record != nullptr && record->address == directory.address(entry) ? record->public_source() : kNoPeer;
+    return source == kNoPeer || links.is_suspected(source) ? kSelf : source;
+  }
+
   Placeholder* placeholder_at(Entry entry) {
     return entry == kNoEntry ? nullptr : placeholders.of(directory.value(entry));
   }

@@ -7,6 +7,8 @@ namespace {
 
 // For the neighbours of a thunk in a spark's input.
 constexpr size_t kInputSpareBytes = size_t{16} << 10;
+// Measuring takes as long as packing, and what a probe enters is seldom small.
+constexpr size_t kWholeProbeBytes = size_t{8} << 10;
 constexpr size_t kMinWindowBytes = size_t{128} << 10;
 // A packet's objects take many times its size, and must be a small part of the memory limit.
 constexpr size_t kLimitPerPacket = 256;
@@ -56,7 +58,8 @@ void Planner::set_budgets(Plan& plan, const Fetch& fetch, Entry entry) {
 
   if (entry == kNoEntry || fetch.budget_bytes >= kLargePacketBytes || fetch.order == Order::Spine) return;
   // What costs less than another round trip goes whole. The measure leaves out addresses.
-  const size_t whole_bytes = std::min(kLargePacketBytes, window_bytes / 2);
+  const size_t whole_bytes =
+      std::min(is_depth_first ? kLargePacketBytes : kWholeProbeBytes, window_bytes / 2);
   const Value subject = tables_.directory.value(entry);
   if (measure_.fits({&subject, 1}, plan.resends ? kNoPeer : plan.reader, Measure::Scope::All, whole_bytes)) {
     plan.budget_bytes =

@@ -188,8 +188,7 @@ bool Packer::put_sealed(Value value) {
   if (!found) return false;
   found.range->last_packets[plan_.reader] = tables_.holds.last_packet(plan_.reader) + 1;
   known_.push_back(value);
-  writer_.put_address(found.address());
-  writer_.put_reference(op::kKnown);
+  writer_.put_known(found.address());
   return true;
 }
 
@@ -243,7 +242,7 @@ void Packer::put_evaluated(Value value, Place place) {
   if (!place.is_element) ++cuts_;
   if (plan_.is_result) put_size(value);
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
-  put_reference(entry, op::kHere, false);
+  put_reference(entry);
 }
 
 void Packer::put_copy(Value value, Entry entry, uint64_t note) {
@@ -287,15 +286,12 @@ void Packer::put_unevaluated(Value value, Place place) {
   // It went with one spark, and another needs it too.
   if (record != nullptr && plan_.lends && tables_.placeholders.find(record->carrier) != nullptr)
     tables_.code.at(record->code).is_shared = true;
-  const PeerId source =
-      record != nullptr && record->address == directory.address(entry) ? record->public_source() : kNoPeer;
   const bool relays =
       !place.is_element &&
       (plan_.is_relay || (tables_.parent != kNoPeer && record != nullptr && record->is_common()));
-  const bool forwards = source != kNoPeer && !relays && !tables_.links.is_suspected(source);
-  if (forwards) writer_.put_part(record->part);
-  put_reference(entry, forwards ? op::kThere : op::kHere, record == nullptr || !record->is_ready());
-  if (forwards) writer_.put_peer(source);
+  const PeerId source = relays ? kSelf : tables_.source_for_others(entry, record);
+  if (source != kSelf) writer_.put_part(record->part);
+  put_reference(entry, record == nullptr || !record->is_ready(), source);
 }
 
 // See Note [Copies of thunks].
@@ -330,7 +326,7 @@ bool Packer::try_recipe(Value tree, Entry entry, Place place) {
     return true;
   }
   if (tables_.trees.is_unjudged(directory.address(entry))) {
-    if (!place.is_root) put_reference(entry, op::kHere, false);
+    if (!place.is_root) put_reference(entry);
     return !place.is_root;
   }
   const Value recipe = tables_.trees.send(entry, plan_.reader);
@@ -349,7 +345,7 @@ bool Packer::try_branch(Value variable, Value thunk) {
   head.byte(op::kBranch);
   write_path(head, name->path);
   writer_.put_raw(head.view());
-  put_reference(name->tree, op::kHere, false);
+  put_reference(name->tree);
   return true;
 }
 
@@ -417,15 +413,11 @@ void Packer::put_known(Value value, Entry entry) {
   known_.push_back(value);
   names_bulk_ = names_bulk_ || tables_.holds.is_coming_in_bulk(plan_.reader, entry);
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
-  writer_.put_address(tables_.directory.address(entry));
-  if (!value.is_evaluated()) writer_.put_reference(op::kLazy);
-  writer_.put_reference(op::kKnown);
+  writer_.put_known(tables_.directory.address(entry), !value.is_evaluated());
 }
 
-void Packer::put_reference(Entry entry, uint8_t op, bool is_lazy) {
-  writer_.put_address(tables_.directory.address(entry));
-  if (is_lazy) writer_.put_reference(op::kLazy);
-  writer_.put_reference(op);
+void Packer::put_reference(Entry entry, bool is_lazy, PeerId source) {
+  writer_.put_reference(tables_.directory.address(entry), is_lazy, source);
   tables_.holds.add(plan_.reader, entry);
   ++result_.references;
 }

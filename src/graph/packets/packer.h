@@ -117,7 +117,7 @@ class Packer {
   bool is_list_of_parts(Value value);
   void put_size(Value value);
   void put_known(Value value, Entry entry);
-  void put_reference(Entry entry, uint8_t op, bool is_lazy);
+  void put_reference(Entry entry, bool is_lazy = false, PeerId source = kSelf);
   bool try_lend(Value thunk, Entry entry, bool is_spark);
   uint64_t private_variables(Value spark);
   [[nodiscard]] bool has_room(size_t bytes, bool is_private) const {

@@ -100,6 +100,24 @@ void PacketWriter::put_address(Address address) {
   next_ = {address.origin, address.slot + 1};
 }
 
+void PacketWriter::put_naming(Address address, uint8_t op) {
+  put_address(address);
+  put_op(op);
+}
+
+void PacketWriter::put_reference(Address address, bool is_lazy, PeerId source) {
+  put_address(address);
+  if (is_lazy) put_op(op::kLazy);
+  put_op(source == kSelf ? op::kHere : op::kThere);
+  if (source != kSelf) put_peer(source);
+}
+
+void PacketWriter::put_known(Address address, bool is_lazy) {
+  put_address(address);
+  if (is_lazy) put_op(op::kLazy);
+  put_op(op::kKnown);
+}
+
 void PacketWriter::put_seen(Address address) { put_relative(address, op::kSeenNear, op::kSeen); }
 
 void PacketWriter::put_back(size_t distance) {
@@ -116,8 +134,7 @@ void PacketWriter::put_leaf(Value value) {
 }
 
 void PacketWriter::put_named(Address address, Value object, uint8_t op) {
-  put_address(address);
-  put_op(op);
+  put_naming(address, op);
   put_contents(object);
 }
 

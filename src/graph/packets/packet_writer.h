@@ -115,8 +115,8 @@ class PacketWriter {
   uint32_t put_shape(Header header);
 
   void put_leaf(Value value);
-  // Comes before a reference.
-  void put_address(Address address);
+  // The value that follows has this address.
+  void put_naming(Address address, uint8_t op = op::kNamed);
   // All but the object's pointers.
   void put_named(Address address, Value object, uint8_t op = op::kNamed);
   void put_contents(Value object);
@@ -125,12 +125,14 @@ class PacketWriter {
   void put_raw(std::string_view bytes);
   void put_back(size_t distance);
   void put_seen(Address address);
-  // May come before the address of a reference.
+  // May come before a reference.
   void put_length(Value value);
   // May come before that.
   void put_part(Part part);
-  void put_reference(uint8_t op) { put_op(op); }
-  void put_peer(PeerId peer);
+  // The reader is to fetch it from `source`.
+  void put_reference(Address address, bool is_lazy, PeerId source = kSelf);
+  // The reader is thought to have it.
+  void put_known(Address address, bool is_lazy = false);
   void put_failure(Value failure);
 
  private:
@@ -145,6 +147,8 @@ class PacketWriter {
 
   void put_op(uint8_t op) { bytes_.push() = op; }
   void put_varint(uint64_t value);
+  void put_address(Address address);
+  void put_peer(PeerId peer);
   void put_relative(Address address, uint8_t near_op, uint8_t far_op);
 
   Links& links_;

@@ -182,8 +182,7 @@ void SegmentWriter::put_root() {
   }
   if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader)) return;
   const Ranges::Found found = may_be_sealed(value) ? tables_.ranges.find_open(value) : Ranges::Found{};
-  writer_.put_address(address);
-  writer_.put_reference(op::kNamed);
+  writer_.put_naming(address);
   if (is_leaf(value)) return writer_.put_leaf(value);
   if (found) return writer_.put_back(range_.objects.size() - 1 - found.number);
   mentions_sealed_ = plan_.want != Want::Again || !tables_.directory.find_sealed(value, plan_.reader);
@@ -268,12 +267,11 @@ void SegmentWriter::put_next() {
     const bool can_lack = plan_.want == Want::Part &&
                           (!segment_.is_common || kKnownShare * segment_.exit_cost() <= spent_bytes());
     if (plan_.want != Want::Again &&
-        (address.origin == plan_.reader || (can_lack && directory.is_reader(entry, plan_.reader))))
-      return put_reference(entry, op::kKnown, false);
-    if (directory.has(entry, Flag::Pinned)) {
-      writer_.put_address(address);
-      writer_.put_reference(op::kNamed);
+        (address.origin == plan_.reader || (can_lack && directory.is_reader(entry, plan_.reader)))) {
+      segment_.add_exit(entry);
+      return writer_.put_known(address);
     }
+    if (directory.has(entry, Flag::Pinned)) writer_.put_naming(address);
   }
   put_object(value);
 }
@@ -285,8 +283,7 @@ bool SegmentWriter::put_mention(Value object) {
   if (const Ranges::Found known =
           !mentions_sealed_ ? Ranges::Found{} : tables_.ranges.find_at(earlier, plan_.reader)) {
     segment_.add_base(*known.range);
-    writer_.put_address(known.address());
-    writer_.put_reference(op::kKnown);
+    writer_.put_known(known.address());
   } else if (const Ranges::Found found = tables_.ranges.find_open(object)) {
     writer_.put_back(range_.objects.size() - 1 - found.number);
   } else if (earlier && plan_.is_left_out(earlier)) {
@@ -369,8 +366,7 @@ bool SegmentWriter::put_copy(Value thunk) {
   if (!copy) return false;
   copied_.insert(entry);
   segment_.add_copy(directory.address(entry), *copy);
-  writer_.put_address(directory.address(entry));
-  writer_.put_reference(op::kCopy);
+  writer_.put_naming(directory.address(entry), op::kCopy);
   put_object(*copy);
   return true;
 }
@@ -382,20 +378,11 @@ void SegmentWriter::put_exit(Value value) {
   directory.clear(entry, Flag::Private);
   const Placeholder* record = tables_.placeholders.of(value);
   const bool is_lazy = !value.is_evaluated() && (record == nullptr || !record->is_ready());
-  const PeerId source =
-      record != nullptr && record->address == directory.address(entry) ? record->public_source() : kNoPeer;
-  const bool forwards = source != kNoPeer && !tables_.links.is_suspected(source);
-  if (forwards) writer_.put_part(record->part);
+  const PeerId source = tables_.source_for_others(entry, record);
+  if (source != kSelf) writer_.put_part(record->part);
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
-  put_reference(entry, forwards ? op::kThere : op::kHere, is_lazy);
-  if (forwards) writer_.put_peer(source);
-}
-
-void SegmentWriter::put_reference(Entry entry, uint8_t op, bool is_lazy) {
   segment_.add_exit(entry);
-  writer_.put_address(tables_.directory.address(entry));
-  if (is_lazy) writer_.put_reference(op::kLazy);
-  writer_.put_reference(op);
+  writer_.put_reference(directory.address(entry), is_lazy, source);
 }
 
 }  // namespace lazuli::graph

@@ -80,7 +80,6 @@ class SegmentWriter {
   bool put_unnamed_copy(Value thunk);
   bool put_copy(Value thunk);
   void put_exit(Value value);
-  void put_reference(Entry entry, uint8_t op, bool is_lazy);
 
   Tables& tables_;
   Segment& segment_;
