@@ -132,13 +132,17 @@ void Recalls::on_answer(PeerId from, Id loan, Word word) {
   tables_.links.unwatch(from);
   Placeholder* record = tables_.placeholders.find(loan);
   if (word == Word::Returned) {
-    if (record != nullptr) take_home(*record, follow(open.recipe.get()));
+    // It may have come home and gone round to the same borrower, which has now given up the only one.
+    if (Placeholder* later = tables_.placeholders.of(open.remote.get());
+        later != nullptr && (later->is_lent() || later->role == Role::Overrun))
+      record = later;
+    if (record != nullptr) take_home(*record, open.address, follow(open.recipe.get()));
     if (const Entry entry = tables_.directory.find(open.address); entry != kNoEntry) {
       tables_.holds.add(from, entry);
       tables_.holds.confirm(open.address);
     }
   } else if (word == Word::Gone && open.was_let_go && record != nullptr) {
-    take_home(*record, follow(open.recipe.get()));
+    take_home(*record, open.address, follow(open.recipe.get()));
     ++tables_.counters.abandoned_loans;
   } else if (word == Word::Finished && record != nullptr) {
     fetcher_.fetch_ahead(record, /*grows=*/false);
@@ -148,11 +152,11 @@ void Recalls::on_answer(PeerId from, Id loan, Word word) {
                                              : answer(*open.on_behalf_of, Word::Kept);
 }
 
-void Recalls::take_home(Placeholder& record, Value recipe) {
+void Recalls::take_home(Placeholder& record, Address address, Value recipe) {
   if (recipe == record.remote) return;
   const bool is_thunk = !recipe.is_evaluated() && recipe.header().is_thunk();
   const bool is_spark = record.role == Role::Spark;
-  if (is_thunk) tables_.directory.set(tables_.directory.bind(record.address, recipe), Flag::Settled);
+  if (is_thunk) tables_.directory.set(tables_.directory.bind(address, recipe), Flag::Settled);
   tables_.placeholders.resolve(record, recipe);
   if (is_thunk && is_spark) tables_.host.respark(recipe);
   ++tables_.counters.loans_recalled;

@@ -73,7 +73,7 @@ class Recalls {
   bool find_let_go(Value recipe, bool may_repeat_inputs, std::vector<Placeholder*>& found);
   void ask(Placeholder& record, bool may_repeat_inputs, std::optional<Question> on_behalf_of);
   void on_answer(PeerId from, Id loan, Word word);
-  void take_home(Placeholder& record, Value recipe);
+  void take_home(Placeholder& record, Address address, Value recipe);
 
   // The borrower.
   void on_question(const Question& question);

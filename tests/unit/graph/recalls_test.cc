@@ -33,6 +33,17 @@ TEST(Recalls, TheBorrowerThenGetsTheLendersValue) {
   EXPECT_EQ(heaps[1].graph.counters().resumed_copies, 0);
 }
 
+TEST(Recalls, AThunkThatHasGoneRoundMeanwhileIsNotLost) {
+  Heaps heaps(3);
+  const heap::Handle home = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle borrowed = heaps.lend(0, 1, home.get());
+  heaps[0].graph.recall_loans(false);
+  heaps.lend(2, 1, heaps.lend(0, 2, heaps.lend(1, 0, borrowed.get()).get()).get());
+  heaps.settle();
+  EXPECT_TRUE(is_thunk(home.get()));
+  EXPECT_FALSE(is_thunk(borrowed.get()));
+}
+
 TEST(Recalls, TheBorrowerCanEvictThatValue) {
   Heaps heaps(2);
   const Heaps::Shared other = heaps.share(0, 1, heaps[0].list(3));
