@@ -411,6 +411,8 @@ Duration GlobalHeap::repeated_work() const { return parts_->overruns.blamed(); }
 
 const Counters& GlobalHeap::counters() const { return parts_->tables.counters; }
 
+uint64_t GlobalHeap::count_reruns() { return parts_->tables.reruns.count(); }
+
 size_t GlobalHeap::table_bytes() const {
   const Tables& tables = parts_->tables;
   const size_t bytes = tables.directory.bytes() + tables.ranges.bytes() + parts_->segments.bytes() +

@@ -62,7 +62,6 @@ struct Counters {
   uint64_t segments = 0;  // That this node sealed.
   uint64_t detours = 0;   // Fetches that followed a route, since their holds did not lead to the value.
   uint64_t repairs = 0;
-  uint64_t duplicate_evaluations = 0;
   uint64_t thunks_copied = 0;
   uint64_t findings_read = 0;     // See Note [Findings].
   uint64_t abandoned_copies = 0;  // See Note [Overruns].

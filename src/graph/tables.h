@@ -7,6 +7,7 @@
 #include "graph/collection/copies.h"
 #include "graph/host.h"
 #include "graph/links.h"
+#include "graph/repair/reruns.h"
 #include "graph/repair/routes.h"
 #include "graph/tables/directory.h"
 #include "graph/tables/holds.h"
@@ -70,6 +71,7 @@ struct Tables {
   Directory directory{heap, ranges};
   Holds holds{directory};
   Routes routes{heap};
+  Reruns reruns;
   Placeholders placeholders{machine, links, counters};
   Copies copies{heap, placeholders};
   ThunkCopies thunks{*this};

@@ -30,7 +30,7 @@ void Evaluation::count(wire::Tally& tally) {
   stats.set_graph_bytes_sent(graph.bytes_sent);
   stats.set_max_node_bytes_sent(graph.bytes_sent);
   stats.set_repairs(graph.repairs + bundles_.repairs());
-  stats.set_duplicate_evaluations(graph.duplicate_evaluations + bundles_.repairs());
+  stats.set_duplicate_evaluations(global_heap_.count_reruns() + bundles_.repairs());
   const auto more = [&](const char* name, uint64_t value) {
     (*stats.mutable_more())[name] = static_cast<double>(value);
   };

@@ -136,6 +136,7 @@ bool Collection::trace_dependents(heap::Collector& collector) {
 void Collection::sweep(heap::Collector& collector) {
   tables_.routes.end_collection();
   tables_.placeholders.sweep(collector);
+  tables_.reruns.sweep(collector);
   tables_.directory.sweep_placeholders(collector);
   if (!collector.is_major()) return;
   is_mostly_spare_ = collector.kept_bytes() > 2 * used_bytes_;

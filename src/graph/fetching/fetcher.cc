@@ -138,7 +138,7 @@ bool Fetcher::ask_anchor(Placeholder& record, Anchor anchor) {
         !tables_.directory.has(entry, Flag::Settled)) {
       tables_.directory.set(entry, Flag::Settled);
       ++tables_.counters.repairs;
-      ++tables_.counters.duplicate_evaluations;
+      tables_.reruns.expect(*anchor.value);
     }
     anchor.address = tables_.directory.address(entry);
     tables_.holds.add(kSelf, entry);
@@ -178,7 +178,7 @@ void Fetcher::recall(Placeholder& record) {
   if (is_thunk) tables_.directory.set(tables_.directory.bind(record.address, recipe), Flag::Settled);
   tables_.placeholders.resolve(record, recipe);
   ++tables_.counters.repairs;
-  ++tables_.counters.duplicate_evaluations;
+  if (is_thunk) tables_.reruns.expect(recipe);
   if (is_idle_spark) tables_.host.respark(recipe);
 }
 

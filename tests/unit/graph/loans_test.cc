@@ -15,7 +15,7 @@ TEST(Loans, TheValueIsWrittenBackAlongAChainOfLoans) {
   heaps.settle();
   EXPECT_TRUE(home.get().is_evaluated());
   EXPECT_EQ(read_list(heaps[0], home.get()), 10'000);
-  EXPECT_EQ(heaps[0].graph.counters().duplicate_evaluations, 0);
+  EXPECT_EQ(heaps[0].graph.counters().repairs, 0);
 }
 
 TEST(Loans, ALoanThatComesHomeIsTheThunkAgain) {
@@ -56,6 +56,10 @@ TEST(Loans, TheBorrowersDeathGivesBackTheRecipe) {
   ASSERT_EQ(heaps[0].resparked.size(), 1);
   EXPECT_EQ(heaps[0].resparked[0].get(), home.get());
   EXPECT_EQ(read_list(heaps[0], home.get().pointer(0)), 5);
+  heaps.collect_everywhere();
+  EXPECT_EQ(heaps[0].graph.count_reruns(), 0);
+  heaps[0].machine.resolve(home.get(), Value::small_word(1));
+  EXPECT_EQ(heaps[0].graph.count_reruns(), 1);
 }
 
 // The task that waits is garbage until the repair reaches its thunk, and does not say twice what it waits
