@@ -138,7 +138,7 @@ void Evaluation::attend(Time& now) {
   if (ending_) return;
   const std::optional<sched::CoreUse> use = core_meter_.sample(timeline_.own_totals().busy());
   crowding_.step(use, now);
-  if (use && pace_.note(*use)) stealing_.on_pace(pace_, now);
+  if (use && pace_.note(*use, context_.clock)) stealing_.on_pace(pace_, now);
   stealing_.rest_until(crowding_.rests_until());
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
   next_keeping_ = keeping_due();

@@ -20,6 +20,8 @@ class Clock {
   [[nodiscard]] virtual Duration processor_time() const = 0;
   // The same, summed over all of this node's threads.
   [[nodiscard]] virtual Duration process_time() const { return processor_time(); }
+  // Of the processor while it is the caller's, where 1 is about 4 GHz. It takes some microseconds.
+  [[nodiscard]] virtual double speed() const { return 1; }
 };
 
 class RealClock : public Clock {
@@ -32,6 +34,7 @@ class RealClock : public Clock {
   [[nodiscard]] Duration process_time() const override {
     return process_processor_time() + machine::SideWork::waited();
   }
+  [[nodiscard]] double speed() const override;
 };
 
 }  // namespace lazuli::sched

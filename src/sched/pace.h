@@ -1,4 +1,5 @@
-// How much of the processor time that a job wants on this node it gets. Not thread-safe.
+// How much of the processor time that a job wants on this node it gets, times the processor's speed. Not
+// thread-safe.
 //
 // Note [Stragglers]
 // A node that is slow, but answers, is never taken for failed, and its started tasks cannot be stolen. So it
@@ -20,12 +21,13 @@ class Pace {
   static constexpr double kFarSlower = 0.125;
 
   // Returns whether there is a new figure.
-  bool note(const CoreUse& use) {
+  bool note(const CoreUse& use, const Clock& clock) {
     recent_ = {recent_.wanted + use.wanted, recent_.had + use.had};
     if (recent_.wanted < kSample) return false;
     const auto [wanted, had] = std::exchange(recent_, {});
-    share_ = std::min(seconds(had) / seconds(wanted), 1.0);
-    lag_ = share_ < kFarSlower ? lag_ + wanted - had : Duration{};
+    share_ = std::min(seconds(had) / seconds(wanted), 1.0) * clock.speed();
+    lag_ =
+        share_ < kFarSlower ? lag_ + std::chrono::duration_cast<Duration>(wanted * (1 - share_)) : Duration{};
     return true;
   }
 

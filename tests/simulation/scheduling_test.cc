@@ -66,6 +66,16 @@ TEST(Scheduling, AStragglerIsRelieved) {
   EXPECT_EQ(trial.answer().output, "2680\n");
 }
 
+TEST(Scheduling, SoIsOneWhoseProcessorIsSlow) {
+  const Program program = workload("queens", {"10", "1"});
+  const Duration usual = Trial(program, 4, 5ms).finish();
+  Trial trial(program, 4, 5ms);
+  trial.network().run_for(50ms);
+  trial.node((trial.root().value_or(0) + 1) % 4)->slow_processor(30);
+  EXPECT_LT(trial.finish(), 2 * usual);
+  EXPECT_EQ(trial.answer().output, "724\n");
+}
+
 // Each spark needs the one before, so nearly all that start elsewhere only wait.
 TEST(Scheduling, StarvedSparksComeHomeWithoutRepairs) {
   const Program program = workload("grain", {"chain", "1000", "3000"});

@@ -118,7 +118,7 @@ Time SimNode::after_work(Time start, uint64_t safe_points) {
     const Duration took =
         1us + *slice_ * static_cast<int64_t>(safe_points) / static_cast<int64_t>(safe_points_per_slice_);
     evaluators_[heap::this_evaluator()].busy_until += took * slowdown_;
-    if (heap::this_evaluator() == 0) stolen_ += took * (slowdown_ - 1);
+    if (heap::this_evaluator() == 0) stolen_ += took * (slowdown_ - processor_slowdown_);
   }
   return read(start);
 }

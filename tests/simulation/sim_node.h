@@ -28,6 +28,8 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   node::Node& node() { return node_; }
   // From now on its slices take so many times as long, as if other programs had its cores.
   void slow_down(int times) { slowdown_ = times; }
+  // Likewise, but it has all of a processor that is slow.
+  void slow_processor(int times) { slowdown_ = processor_slowdown_ = times; }
   // From now on each turn of its loop is followed by up to so long of other jobs' work.
   void share_loop(Duration longest) { longest_absence_ = longest; }
   // Changes a byte in every answer to a request for blocks.
@@ -66,6 +68,7 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   [[nodiscard]] Time read(Time known) const override;
 
   [[nodiscard]] Duration processor_time() const override { return read({}).time_since_epoch() - stolen_; }
+  [[nodiscard]] double speed() const override { return 1.0 / processor_slowdown_; }
   [[nodiscard]] Duration process_time() const override { return processor_time() * evaluators_.size(); }
 
   [[nodiscard]] Time due(size_t evaluator) const;
@@ -82,6 +85,7 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   std::deque<std::variant<net::Message, net::Peer>> inbox_;
   std::deque<Outgoing> outbox_;
   int slowdown_ = 1;
+  int processor_slowdown_ = 1;
   Duration stolen_{};  // From evaluator 0.
   Duration longest_absence_{};
   bool spoils_blocks_ = false;
