@@ -1,5 +1,6 @@
 // Estimates how many of the sparks that the root has made are done, from an even sample of them. One that has
-// become garbage is done. Thread-safe.
+// become garbage is done. Those deeper than an unfinished list are left out: they are parts of one of its
+// elements. Thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -35,7 +36,7 @@ class TopSparks : private heap::Roots {
   SpinLock lock_;  // Never held at a safe point.
   uint64_t made_ = 0;
   uint64_t stride_ = 1;
-  std::vector<Value> sample_;  // Weak. The sparks whose numbers are multiples of the stride.
+  std::vector<machine::Spark> sample_;  // Weak. The sparks whose numbers are multiples of the stride.
 };
 
 }  // namespace lazuli::sched

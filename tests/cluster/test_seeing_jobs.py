@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import ENDLESS, TIMEOUT_SECONDS, children_of, wait_for
+from harness import ENDLESS, REPOSITORY, TIMEOUT_SECONDS, children_of, wait_for
 from programs import LAZULI
 
 ECHO = "import System.Environment\nmain = getArgs >>= putStrLn . unwords\n"
@@ -91,6 +91,14 @@ main = print (sum (parMap rseq work [1 .. {count}]))
     wait_for(lambda: cluster.status(job)["progress"]["top_sparks_done"] > 0.7 * count, "progress")
     assert cluster.status(job)["progress"]["top_sparks_done"] < 0.8 * count
     assert f"of main's {count} sparks done" in cluster.ok("status", job)
+
+
+def test_progress_leaves_out_the_sparks_within_a_spark(make_cluster):
+    cluster = make_cluster(1)
+    job = cluster.ok("submit", REPOSITORY / "bench/workloads/queens/Main.hs", "--", "18", "4").strip()
+    wait_for(lambda: cluster.status(job)["stats"]["sparks_created"] > 40, "four levels of sparks")
+    progress = cluster.status(job)["progress"]
+    assert 16 <= progress["top_sparks"] <= 18 and progress["top_sparks_done"] <= 1
 
 
 def test_jobs_are_found_by_key_label_state_and_user(make_cluster, program):
