@@ -123,7 +123,7 @@ void KeptTables::gather(Part& entry, Value remote) {
     --fetches_left_;
     counts_.effort += kEffortPerFetch;
     recording_effort_ += kEffortPerFetch;
-    scheduler_.tasks().start(remote, Rank::awaited(), Urgency::kAwaited);
+    global_heap_.on_blocked(remote, /*demanded=*/false);
   }
 }
 

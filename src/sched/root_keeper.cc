@@ -14,7 +14,7 @@ namespace {
 constexpr int kTimeParts = 100;
 constexpr int kLeastTimeParts = 33;
 constexpr int kNamingTimeParts = 100;
-constexpr Duration kFirstNamingCredit = 4ms;
+constexpr Duration kFirstNamingCredit = 2ms;
 constexpr Duration kFirstKeepingCredit = 2ms;
 constexpr Duration kMostCredit = 1s;
 // Beyond this, the thread has had no processor.
@@ -28,7 +28,7 @@ constexpr uint64_t kEffortPerLookAtClock = 2048;
 
 // A loss costs about one step.
 constexpr int kStepsPerAge = 64;
-constexpr Duration kShortestStep = 4ms;
+constexpr Duration kShortestStep = 8ms;
 constexpr Duration kLongestStep = 2s;
 constexpr Duration kRestoringStep = 500us;
 // A younger job loses little by starting again.
@@ -169,7 +169,6 @@ bool RootKeeper::on_sparks(std::span<const machine::Spark> made, const Rank& roo
   const bool has_recalled = results_recalled_ > recalled_before;
   end_work(has_recalled);
   if (has_recalled) scheduler_.on_recalled();
-  if (is_new_list && share_->credit() > Duration{}) scheduler_.on_list_begun();
   const bool is_pressing = is_restart_ && (was_resting || !shared_.empty());
   next_step_ = is_pressing ? now : std::min(next_step_, next_keeping_);
   return is_pressing || was_resting;
@@ -313,7 +312,10 @@ bool RootKeeper::gather(Value result, size_t most_bytes) {
     rest.insert(rest.end(), value.pointers().begin(), value.pointers().end());
   }
   share_->charge(kTimePerFetch * std::ssize(absent));
-  for (const Value value : absent) scheduler_.tasks().start(value, Rank::awaited(), Urgency::kAwaited);
+  // A task that waited for it would make the node seem stalled. One fetch may resolve another.
+  for (const Value value : absent) {
+    if (value.kind() == Kind::Remote) global_heap_.on_blocked(value, /*demanded=*/false);
+  }
   return true;
 }
 

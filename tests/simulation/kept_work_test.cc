@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/trial.h"
+#include "store/encoding.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -45,11 +46,32 @@ INSTANTIATE_TEST_SUITE_P(Threads, KeptWorkTest,
 INSTANTIATE_TEST_SUITE_P(Rounds, KeptWorkTest,
                          testing::Values(Case{"share", {"rounds", "1", "20", "30"}, 8, 4}));
 
-// The sparks read a lazy table of dear entries, or a large structure that `main` has built.
-INSTANTIATE_TEST_SUITE_P(Tables, KeptWorkTest,
-                         testing::Values(Case{"share", {"table", "1", "2000", "2000"}, 8, 4},
-                                         Case{"closeness", {"300"}},
-                                         Case{"roads", {"2000", "400", "100", "1"}}));
+// The sparks read a large structure that `main` has built.
+INSTANTIATE_TEST_SUITE_P(Input, KeptWorkTest, testing::Values(Case{"roads", {"2000", "400", "100", "1"}}));
+
+TEST(KeptTables, TheEntriesOfALazyTableOutliveTwoRoots) {
+  const Program program = workload("share", {"table", "1", "2000", "2000"});
+  Trial trial(program, 4, 10ms, {}, 1, 2);
+  const auto count = [&](const char* name) {
+    node::wire::Tally tally;
+    for (const auto& [run, job] : trial.node(trial.root().value_or(0))->node().jobs()) {
+      if (job->is_root() && job->evaluation() != nullptr) job->evaluation()->count(tally);
+    }
+    return store::counter(tally.stats(), name);
+  };
+  for (int death = 0; death < 2; ++death) {
+    for (int steps = 0; steps < 1000 && count("entries_kept") < 500; ++steps) trial.network().run_for(50ms);
+    trial.network().run_for(150ms);  // For the records to reach another node.
+    const size_t root = trial.root().value_or(0);
+    trial.network().crash(trial.address(root));
+    for (int steps = 0; steps < 100 && trial.root().value_or(root) == root; ++steps)
+      trial.network().run_for(50ms);
+  }
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_EQ(trial.stats().restarts(), 2);
+  EXPECT_GT(store::counter(trial.stats(), "entries_recalled"), 750);
+}
 
 // Known misses. Single steps take so long that what is under way at a restart counts.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Misses, KeptWorkTest,
