@@ -11,8 +11,11 @@ namespace {
 // A sheet's number is its code's and its generation's.
 constexpr uint32_t kGenerations = 256;
 constexpr uint32_t kColumns = 1 << 21;
-constexpr size_t kWaitsInColumn = 3;
-constexpr size_t kRowsOfAll = 4;
+constexpr size_t kWaitsInRow = 3;
+// A cell of a stencil or a wavefront reads fewer.
+constexpr size_t kRowsInColumn = 4;
+constexpr size_t kSamplesToJudge = 8;
+constexpr size_t kUsedParts = 4;
 constexpr size_t kGrowth = 2;
 // A reader is kept so many waits' worth ahead, at most.
 constexpr size_t kWaitsAhead = 16;
@@ -95,6 +98,7 @@ Tripwire::Sample Sheets::on_reply(const Placeholder& asked, std::span<const Id> 
   if (asked.is_wanted()) return {};
   sheet.unsampled_bytes += bytes;
   if (2 * sheet.unsampled_bytes < std::min(wait_bytes(tables_, asked.source), most_bytes())) return {};
+  ++habits_[code_of(asked.part.sheet)].samples;
   return {
       .family = asked.part.sheet, .lineage = asked.source, .bytes = std::exchange(sheet.unsampled_bytes, 0)};
 }
@@ -147,24 +151,29 @@ void Sheets::prune(Sheet& sheet) {
 }
 
 Sheets::Pattern Sheets::observe(Sheet& sheet, Part part, uint64_t task) {
+  if (sheet.is_read) return Pattern::All;
   if (sheet.readers.size() == kMaxReaders) sheet.readers.clear();
   Reader& reader = sheet.readers[task];
   const Part last = std::exchange(reader.last, part);
-  const bool is_same_row = reader.rows > 0 && last.row == part.row;
-  if (!is_same_row) {
+  if (reader.rows == 0 || last.row != part.row) {
     ++reader.rows;
-    reader.in_column = last.column == part.column ? reader.in_column + 1 : 1;
+    reader.in_row = 1;
+  } else if (last.column != part.column) {
+    ++reader.in_row;
   }
-  Pattern& usual = patterns_[code_of(part.sheet)];
-  if (reader.pattern == Pattern::Columns) return Pattern::Columns;
-  if (reader.in_column >= kWaitsInColumn && reader.pattern == Pattern::Unknown) {
-    usual = reader.pattern = Pattern::Columns;
-  } else if (is_same_row && last.column != part.column && reader.pattern == Pattern::Unknown) {
-    usual = reader.pattern = Pattern::Rows;
-  } else if (reader.rows >= kRowsOfAll && (usual != Pattern::Columns || reader.pattern == Pattern::Rows)) {
-    usual = reader.pattern = Pattern::All;
+  reader.reads_rows = reader.reads_rows || reader.in_row >= kWaitsInRow;
+  Habit& habit = habits_[code_of(part.sheet)];
+  // Waits cannot show that a sheet which is bought whole is no longer read so.
+  if (habit.samples >= kSamplesToJudge) {
+    if (habit.pattern == Pattern::All && kUsedParts * habit.uses < habit.samples) habit.pattern = Pattern::Unknown;
+    habit.samples = habit.uses = 0;
   }
-  return reader.pattern == Pattern::Unknown ? usual : reader.pattern;
+  if (reader.rows >= kRowsInColumn) {
+    habit.pattern = reader.reads_rows ? Pattern::All : Pattern::Columns;
+  } else if (reader.reads_rows) {
+    habit.pattern = Pattern::Rows;
+  }
+  return habit.pattern;
 }
 
 void Sheets::on_wait(Placeholder& record, uint64_t task) {
@@ -201,6 +210,7 @@ void Sheets::read(Sheet& sheet, Line& line) {
 void Sheets::on_use(const Tripwire::Sample& sample) {
   const auto found = sheets_.find(sample.family);
   if (sample.source != kNoPeer || found == sheets_.end()) return;
+  ++habits_[code_of(sample.family)].uses;
   const bool grows =
       found->second.grown_bytes <
       std::min(kWaitsAhead * wait_bytes(tables_, static_cast<PeerId>(sample.lineage)), most_bytes());

@@ -7,9 +7,9 @@
 // place in one. A reference keeps its label wherever it is passed on. Where one task waits shows how it
 // reads:
 //
-//   twice in a row             It reads that result, as a spark does its shard.    The row is bought.
-//   three times in a column    It takes its piece of each, as in an exchange.      The column is bought.
-//   in four rows, otherwise    It reads them all, as a merge does.                 The sheet is bought.
+//   three times in a row   It reads that result, as a spark does its shard.   The row is bought.
+//   in four rows           It takes its piece of each, as in an exchange.     Each column that it meets is bought.
+//   both                   It reads them all, as a merge does.                The sheet is bought.
 //
 // The next sheet of that code is taken to be read in the same way, from its first wait on.
 //
@@ -57,8 +57,14 @@ class Sheets {
   struct Reader {
     Part last;
     size_t rows = 0;
-    size_t in_column = 0;
+    size_t in_row = 0;
+    bool reads_rows = false;
+  };
+  // How the results of one code have lately been read.
+  struct Habit {
     Pattern pattern = Pattern::Unknown;
+    size_t samples = 0;  // Of what was bought.
+    size_t uses = 0;     // Of those.
   };
   struct Sheet {
     absl::flat_hash_map<uint32_t, Line> rows;
@@ -95,7 +101,7 @@ class Sheets {
   Tables& tables_;
   absl::flat_hash_map<uint32_t, Sheet> sheets_;
   absl::flat_hash_map<uint32_t, Lending> lendings_;  // These two are by code.
-  absl::flat_hash_map<uint32_t, Pattern> patterns_;
+  absl::flat_hash_map<uint32_t, Habit> habits_;
   absl::btree_set<uint32_t> changed_;  // Sheets that may have something to buy.
   size_t prune_at_ = 0;
 };

@@ -48,13 +48,13 @@ class Sheet : public testing::Test {
 
 TEST_F(Sheet, AReaderOfOneColumnGetsThatAndNoOther) {
   for (size_t row = 0; row < kRows; ++row) read(row, 5);
-  EXPECT_EQ(waits(), 3);
+  EXPECT_EQ(waits(), 4);
   EXPECT_LT(bytes_sent(), 2 * kRows * kPartBytes);
 }
 
 TEST_F(Sheet, AReaderOfOneRowGetsThatAndNoOther) {
   for (size_t column = 0; column < kColumns; ++column) read(7, column);
-  EXPECT_EQ(waits(), 2);
+  EXPECT_EQ(waits(), 3);
   EXPECT_LT(bytes_sent(), 2 * kColumns * kPartBytes);
 }
 
@@ -68,6 +68,7 @@ TEST_F(Sheet, AReaderOfEverythingSoonStopsWaiting) {
 TEST_F(Sheet, APurchaseFromANodeThatDiesIsRepairedOnlyWhenItIsNeeded) {
   read(0, 5);
   read(1, 5);
+  read(7, 5);
   heaps_[3].is_dead = true;
   read(3, 5);
   heaps_.kill(3);
