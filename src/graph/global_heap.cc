@@ -12,6 +12,7 @@
 #include "graph/collection/deposits.h"
 #include "graph/fetching/demands.h"
 #include "graph/fetching/fetcher.h"
+#include "graph/fetching/own_results.h"
 #include "graph/packets/compression.h"
 #include "graph/packets/packer.h"
 #include "graph/packets/unpacker.h"
@@ -63,6 +64,7 @@ struct GlobalHeap::Parts {
                   [this](PeerId asker, auto tops) { return intakes.order_for(asker, tops); }};
   Intakes intakes{tables, segments, outlets};
   Sheets sheets{tables};
+  OwnResults own_results{tables, sheets};
   Fetcher fetcher{tables, unpacker, intakes, sheets};
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
@@ -215,6 +217,7 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
   tables.arrays.wake(to);
   tables.thunks.look_for_values();
   tables.links.flush(to);
+  parts_->own_results.cut_finished();
   ByteWriter out;
   out.byte(kWireVersion);
   const Packer::Result result = parts_->packer.pack(
@@ -266,6 +269,10 @@ std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const
   const PeerId from = sender == nullptr ? kNoPeer : parts_->tables.links.id_of(*sender);
   const PeerId place = parts_->placement.place(thunk, sibling, from);
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
+}
+
+void GlobalHeap::on_listed(Value spark, Header header) {
+  parts_->own_results.watch(spark, parts_->tables.code.of(header).number);
 }
 
 void GlobalHeap::on_blocked(Value remote, bool demanded, uint64_t task) {
@@ -322,6 +329,7 @@ Time GlobalHeap::step(Time now) {
     parts.tables.directory.forget_copies();
     parts.forget_at = now + kForgetInterval;
   }
+  if (parts.demands.size() > 0 || is_streaming()) parts.own_results.cut_finished();
   Time next = parts.demands.step(now);
   parts.overruns.step();
   next = std::min(next, parts.tables.thunks.step(now));

@@ -46,6 +46,9 @@ class GlobalHeap {
   // input.
   std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr);
 
+  // A spark of a list has been made here. It had this header, and may have been entered since.
+  void on_listed(Value spark, Header header);
+
   // A task has blocked on a Remote, which will be resolved, if only to a Failure. That may happen within the
   // call, so watch it first. Call again when the task becomes demanded.
   void on_blocked(Value remote, bool demanded, uint64_t task = 0);

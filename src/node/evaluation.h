@@ -138,6 +138,7 @@ class Evaluation : public Rota::Work,
   std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
     return global_heap_.place_for(thunk, sibling, sender);
   }
+  void on_listed(Value spark, Header header) override { global_heap_.on_listed(spark, header); }
   void push(const net::Peer& to, const sched::Batch& batch) override { stealing_.push(to, batch, now_); }
   bool recall(Value thunk) override { return keeper_.recall(thunk, now_); }
   void on_spark_started(Value thunk, Value copy) override { keeper_.on_started(thunk, copy, now_); }

@@ -16,11 +16,11 @@ constexpr size_t kHeapBytesPerObject = 6;
 constexpr size_t kMostTurns = 4;
 // A wait shows only how long other sparks take, and this one may be no more than a look at its input.
 constexpr int kWaitParts = 128;
-constexpr size_t kMostSteps = size_t{1} << 14;
-constexpr Duration kLeastReweighing = 1ms;
+constexpr size_t kMostSteps = 4096;
+constexpr Duration kLeastWait = 2ms;
 constexpr size_t kLightObjects = 256;
 // After each placement. Each costs a few microseconds.
-constexpr size_t kSparksWatched = 256;
+constexpr int64_t kSparksWatched = 256;
 constexpr size_t kSparksLearnt = 8;
 constexpr size_t kSearchedObjects = 1024;
 constexpr size_t kMaxWeighings = 4096;
@@ -48,7 +48,6 @@ void Ballast::on_spark(Value thunk) {
     --sparks_to_learn_;
     placements_[thunk.header().low()] += kPlacementsToJudge;
   }
-  if (expects_placement()) --sparks_to_watch_;
 }
 
 bool Ballast::follows_data(uint32_t code) const {
@@ -56,24 +55,39 @@ bool Ballast::follows_data(uint32_t code) const {
   return placed != placements_.end() && placed->second >= kPlacementsToJudge;
 }
 
+// Most such sparks are entered by their maker long before they could go, and weighing one stops every thread.
+bool Ballast::holds_at_first(uint32_t code) const {
+  constexpr size_t kLightInARow = 8;
+  if (!follows_data(code)) return false;
+  const auto light = light_.find(code);
+  return light == light_.end() || light->second < kLightInARow;
+}
+
 bool Ballast::holds(const SparkQueue::Group& group, std::optional<Duration> each, bool is_thief_idle,
                     Time now) {
+  const bool follows = follows_data(group.code());
+  if (holds_at_first(group.code()) && group.size() == 1 && now < group.made_at() + kLeastWait) return true;
   if (weighings_.size() >= kMaxWeighings) weighings_.clear();
   Weighing& weighing = weighings_[group.number()];
-  if (!weighing.is_free || weighing.gone != group.gone()) {
-    const bool is_free =
-        !is_heavier(group, kLightObjects) || (!follows_data(group.code()) && !is_spread(group));
-    weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free, now};
+  if (!weighing.objects || weighing.gone != group.gone()) {
+    const size_t objects = weigh(group, kLightObjects);
+    const bool is_free = objects < kLightObjects || (!follows && !is_spread(group));
+    if (follows) is_free ? ++light_[group.code()] : light_[group.code()] = 0;
+    weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free ? 0 : objects, now};
   }
-  if (*weighing.is_free) return false;
+  if (*weighing.objects == 0) return false;
   if (!is_thief_idle) return true;
   if (now >= weighing.next) {
     const size_t width = heap_.evaluators();
     const auto turns = static_cast<int64_t>(std::min((group.size() + width - 2) / width, kMostTurns));
     const Duration wait = clock_.processor_time() - weighing.first_processor_time;
-    const bool stays = wait / kCostOfObject * kHeapBytesPerObject < heap_.old_bytes() &&
-                       is_heavier(group, (wait / kWaitParts + each.value_or(0ns) * turns) / kCostOfObject);
-    weighing.next = stays ? now + std::max(wait / 2, kLeastReweighing) : kNever;
+    const size_t affordable = (wait / kWaitParts + each.value_or(0ns) * turns) / kCostOfObject;
+    // A list is longer than a short look shows.
+    if (*weighing.objects <= affordable)
+      weighing.objects = weigh(group, std::min(affordable + 1, kMostSteps));
+    const bool stays =
+        *weighing.objects > affordable && wait / kCostOfObject * kHeapBytesPerObject < heap_.old_bytes();
+    weighing.next = stays ? now + std::max(wait / 2, kLeastWait) : kNever;
   }
   return weighing.next != kNever;
 }
@@ -97,15 +111,14 @@ bool Ballast::is_spread(const SparkQueue::Group& group) {
 }
 
 // A placeholder stands for a part that has been lost, and will be made again here.
-bool Ballast::is_heavier(const SparkQueue::Group& group, size_t objects) {
-  const size_t most_steps = std::min(objects, kMostSteps);
+size_t Ballast::weigh(const SparkQueue::Group& group, size_t most_steps) {
   size_t steps = most_steps;
   size_t bytes = 0;
   for (const Value input : inputs_.of(group.thunk(), group.sibling())) {
-    if (!input.is_evaluated() && input.kind() == Kind::Remote && objects <= kLightObjects) return true;
+    if (!input.is_evaluated() && input.kind() == Kind::Remote) bytes += kLightObjects * kBytesPerObject;
     bytes += estimate_.bytes_behind(input, steps);
   }
-  return (steps == 0 && most_steps == objects) || bytes > objects * kBytesPerObject;
+  return std::max(most_steps - steps, bytes / kBytesPerObject);
 }
 
 }  // namespace lazuli::sched

@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -32,9 +33,17 @@ class Ballast {
   [[nodiscard]] bool seldom_leaves(uint32_t code) const;
   // Whether sparks with this code have been going to their data.
   [[nodiscard]] bool follows_data(uint32_t code) const;
+  // Whether a spark of this code that is in no list stays for a moment, whatever its input.
+  [[nodiscard]] bool holds_at_first(uint32_t code) const;
   [[nodiscard]] bool has_placed() const { return !placements_.empty(); }
   // Whether the next spark should be looked at before its creator can enter it, and so fetch its input.
-  [[nodiscard]] bool expects_placement() const { return sparks_to_watch_ > 0; }
+  [[nodiscard]] bool expects_placement() const {
+    return sparks_to_watch_.load(std::memory_order_relaxed) > 0;
+  }
+  // From any evaluator, for each run that has made sparks.
+  void on_shown() {
+    if (expects_placement()) --sparks_to_watch_;
+  }
   void on_spark(Value thunk);
   // Whether the group's first spark, which should take `each`, is to stay here for now. Only a thief that is
   // idle gains by what it would wait.
@@ -45,19 +54,20 @@ class Ballast {
   struct Weighing {
     Duration first_processor_time{};
     size_t gone = 0;
-    std::optional<bool> is_free;  // To go to any thief.
-    Time next;                    // kNever once it may go.
+    std::optional<size_t> objects;  // Of its input. 0 if it is free to go to any thief.
+    Time next;                      // kNever once it may go.
   };
 
   bool is_spread(const SparkQueue::Group& group);
-  bool is_heavier(const SparkQueue::Group& group, size_t objects);
+  size_t weigh(const SparkQueue::Group& group, size_t most_steps);
 
   const heap::Heap& heap_;
   Clock& clock_;
   absl::flat_hash_map<uint32_t, size_t> placements_;   // By code.
   absl::flat_hash_map<uint64_t, Weighing> weighings_;  // By the group's number.
-  absl::flat_hash_map<uint32_t, size_t> unplaced_;     // By code, in a row.
-  size_t sparks_to_watch_ = 0;
+  absl::flat_hash_map<uint32_t, int64_t> unplaced_;    // By code, in a row.
+  absl::flat_hash_map<uint32_t, size_t> light_;        // Likewise.
+  std::atomic<int64_t> sparks_to_watch_ = 0;
   size_t sparks_to_learn_ = 0;  // Since an arrival.
   graph::Inputs inputs_{heap_};
   graph::SizeEstimate estimate_;

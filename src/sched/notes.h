@@ -18,15 +18,21 @@ class Notes : private heap::Roots {
   struct Spark {
     Value thunk;  // Weak.
     Rank rank;
+    bool is_wanted = true;  // Otherwise it is only a sample.
   };
   struct Started {
     Value thunk;  // Weak.
     Value copy;   // As it was. It would pin a lazy input, so a major collection drops the note.
   };
+  struct Listed {
+    Value value;  // Weak. It may have been evaluated.
+    Header header;
+  };
   struct alignas(heap::kCacheLineBytes) Page {
     std::vector<Spark> made;     // They are in a queue too.
     std::vector<Spark> refused;  // Taken from a queue and not started, since their input is on another node.
     std::optional<Started> started;
+    std::vector<Listed> listed;  // The sparks of long lists.
   };
 
   Notes(heap::Heap& heap, size_t evaluators) : heap_(heap), pages_(evaluators) { heap_.add_roots(this); }
@@ -46,6 +52,9 @@ class Notes : private heap::Roots {
   void sweep_part(const heap::Collector& collector, size_t evaluator) override {
     Page& page = pages_[evaluator];
     if (page.started && !collector.survives(page.started->thunk)) page.started.reset();
+    for (Listed& listed : page.listed) {
+      if (!collector.survives(listed.value)) listed.value = {};
+    }
     for (std::vector<Spark>* sparks : {&page.made, &page.refused}) {
       for (Spark& spark : *sparks) {
         if (!collector.survives(spark.thunk)) spark.thunk = {};

@@ -28,6 +28,10 @@ constexpr Duration kLeastRepayment = 50us;
 // After a spark that has taken this long, a look at the ready tasks costs little.
 constexpr Duration kShortestLooking = 20us;
 
+bool is_list(std::span<const machine::Spark> made) {
+  return made.size() > 1 && made.front().depth_words == made.back().depth_words;
+}
+
 }  // namespace
 
 bool Scheduler::run_slice(TaskRecord& task, Time& now) {
@@ -71,6 +75,9 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   } else {
     // Another task has entered its spark first, so it has no work of its own to time or to waste.
     if (outcome.kind == Outcome::Kind::Blocked && outcome.value == goal) task.grain.reset();
+    if (outcome.kind == Outcome::Kind::Blocked && task.grain && task.sparks_made == 0 && has_peers_ &&
+        outcome.value.kind() != Kind::Remote)
+      convoys_.on_blocked(task.grain->code, outcome.value, now);
     if (outcome.kind == Outcome::Kind::NeedsInput) call_loop();
     task.attempter == nullptr ? tasks_.account(outcome, took, made_sparks)
                               : tasks_.account_attempt(outcome, took, made_sparks, now);
@@ -131,10 +138,12 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   if (task.is_root) listener_.on_root_sparked(made, task.rank, now);
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
   const bool awaits_loop = (has_peers_ || is_recovering_) && note_sparks(made, task.rank, task.sparks_made);
+  const bool is_held = !is_list(made) && ballast_.holds_at_first(made.front().code);
   task.sparks_made += made.size();
+  if (held_sparks_.load(std::memory_order_relaxed) > 0) held_sparks_ = 0;
   machine_.sparks().clear();
   offer_work(now);
-  if (has_sleepers_ && (are_peers_at_work_ || now >= next_prompt_look_.load())) call_loop();
+  if (has_sleepers_ && !is_held && (are_peers_at_work_ || now >= next_prompt_look_.load())) call_loop();
   return awaits_loop;
 }
 
@@ -149,16 +158,38 @@ bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& pa
     const bool is_first = i == 0 || made[i].depth_words != made[i - 1].depth_words;
     // One spark of a list speaks for those after it.
     if (is_first || (i < kMaxSamples && !matters))
-      matters = may_leave(made[i].thunk, made[i].code, /*is_sample=*/i == 0 || i == kMaxSamples / 2);
+      matters =
+          may_leave(made[i].thunk, made[i].code, /*is_sample=*/is_list(made) && i % (kMaxSamples / 2) == 0);
     follows_data = follows_data || (matters && ballast_.follows_data(made[i].code));
-    const bool is_wanted = matters || is_recovering_ || ballast_.expects_placement();
+    const bool is_wanted = matters || is_recovering_;
     const bool is_sample = (is_first || made[i].code != made[i - 1].code) && notes.size() < kMaxSamples;
     if (is_wanted || is_sample)
-      notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i)});
+      notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), is_wanted});
     is_pressing = is_pressing || is_wanted;
   }
+  ballast_.on_shown();
+  note_listed(made);
   if (is_pressing) call_loop();
   return follows_data && evaluators_.size() > 1;
+}
+
+// The sparks of a list may be shown one at a time, so a code that has once made a list is remembered.
+void Scheduler::note_listed(std::span<const machine::Spark> made) {
+  constexpr size_t kLeastList = 8;
+  constexpr size_t kMostListed = 512;
+  Notes::Page& page = notes_.own();
+  for (size_t i = 0; i < made.size() && page.listed.size() < kMostListed; ++i) {
+    const machine::Spark& spark = made[i];
+    std::atomic<uint32_t>& known =
+        listed_codes_[spark.code * 0x9e3779b97f4a7c15 >> 32 & (listed_codes_.size() - 1)];
+    const machine::Spark& later = made[std::min(i + kLeastList, made.size()) - 1];
+    if (known.load(std::memory_order_relaxed) != spark.code) {
+      if (i + kLeastList > made.size() || later.code != spark.code || later.depth_words != spark.depth_words)
+        continue;
+      known.store(spark.code, std::memory_order_relaxed);
+    }
+    page.listed.push_back({spark.thunk, Header{spark.code}});
+  }
 }
 
 void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took, Time now) {
@@ -171,6 +202,7 @@ void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took
     const Duration total = was_helped ? now - task.began_at : task.ran.load(std::memory_order_relaxed) + took;
     if (total > kShortestLooking) self.next_look = {};
     self.timings.record(*task.grain, total);
+    if (convoys_.on_ended(task.grain->code, now)) held_sparks_ = 0;
   }
   if (task.grain && outcome.kind == Outcome::Kind::Finished) {
     self.search_kind.on_result(outcome.value);
@@ -203,7 +235,7 @@ void Scheduler::call_loop() {
 
 void Scheduler::offer_work(Time now) {
   if (idle_ > 0 &&
-      (tasks_.waiting() > 0 || (sparks_.empty() ? ask_at_.load() != kNever : admission_time() <= now)))
+      (tasks_.waiting() > 0 || (sparks_.empty() ? ask_at_.load() != kNever : next_start(now) <= now)))
     listener_.on_work();
 }
 

@@ -110,6 +110,11 @@ Time Scheduler::admission_time() const {
   return std::max(time, allowance_.next_start());
 }
 
+Time Scheduler::next_start(Time now) const {
+  const size_t held = held_sparks_.load(std::memory_order_relaxed);
+  return std::max(admission_time(), held > 0 && held == sparks_.size() ? convoys_.first_release(now) : now);
+}
+
 Scheduler::Backlog Scheduler::backlog(const Tasks::Outlook& outlook, const TaskRecord* held) const {
   if (held == nullptr || Tasks::band(*held) != Band::kLong)
     return {outlook.long_ones, outlook.least_long_run};
@@ -136,7 +141,7 @@ Time Scheduler::next_work(Time now) {
   if (tasks_.waiting() > 0) return now;
   const Time overdue = std::max(now, tasks_.next_overdue());
   if (!sparks_.empty())
-    return tasks_.blocked() >= kMaxBlocked ? overdue : std::clamp(admission_time(), now, overdue);
+    return tasks_.blocked() >= kMaxBlocked ? overdue : std::clamp(next_start(now), now, overdue);
   if ((ask_at_.load() <= now && ask_at_.exchange(kNever) != kNever) || (was_busy && ask_at_.load() == kNever))
     ask_for_sparks(now);
   return std::min(std::max(ask_at_.load(), now + 1ns), overdue);
@@ -209,7 +214,7 @@ TaskRecord* Scheduler::choose(Time now) {
   if (task != nullptr && now < own().next_look) return task;
   if (task == nullptr && sparks_.empty() && tasks_.waiting(Band::kLong) == 0)
     return tasks_.waiting(Band::kRanked) > 0 ? tasks_.take(Band::kRanked) : nullptr;
-  if (now < own().next_look && tasks_.waiting() <= own().ranked_seen) {
+  if (now < own().next_look && tasks_.waiting() <= own().ranked_seen && convoys_.first_release(now) == now) {
     std::optional<Sparks::Taken> spark = admission_time() <= now ? sparks_.take_own() : std::nullopt;
     if (spark) return start(std::move(*spark), now);
   }
@@ -242,8 +247,10 @@ TaskRecord* Scheduler::look_around(Time now) {
   const bool may_displace = outlook.ranked < kMaxDisplaced * evaluators_.size() &&
                             (!holds_first || held->sparks_made > 0 || is_ordered(now));
   if ((first == nullptr || may_displace) && admission_time() <= now && tasks_.blocked() < kMaxBlocked) {
+    const size_t waiting = convoys_.first_release(now) > now ? sparks_.size() : 0;
     if (std::optional<Sparks::Taken> spark = find_spark(first, waiting_long, now))
       return start(std::move(*spark), now);
+    if (first == nullptr && waiting != held_sparks_.load(std::memory_order_relaxed)) held_sparks_ = waiting;
   }
   if (first == nullptr) return take_long();
   return holds_first ? held : take(Band::kRanked);
@@ -269,13 +276,15 @@ std::optional<Sparks::Taken> Scheduler::find_spark(const Rank* before, const Bac
     return std::min(
         {static_cast<size_t>(kStolenTime / std::max(*each, 1ns)), std::max(share, least), kMaxStolenSparks});
   };
+  const auto is_free = [&](const Group& group) {
+    return !is_queuing(group, now) && may_start(group, backlog);
+  };
   const auto is_consumer = [&](const Group& group) {
-    return !pipelines_.is_producer(group) && may_start(group, backlog);
+    return !pipelines_.is_producer(group) && is_free(group);
   };
   std::optional<Sparks::Taken> spark = sparks_.take({before, is_consumer, batch, now, ripe_after});
   if (spark || before != nullptr || !pipelines_.has_producers()) return spark;
-  return sparks_.take(
-      {before, [&](const Group& group) { return may_start(group, backlog); }, batch, now, {}});
+  return sparks_.take({before, is_free, batch, now, {}});
 }
 
 void Scheduler::share_batch(Time now) {

@@ -19,6 +19,7 @@
 #include "sched/allowance.h"
 #include "sched/ballast.h"
 #include "sched/clock.h"
+#include "sched/convoys.h"
 #include "sched/grains.h"
 #include "sched/notes.h"
 #include "sched/pipelines.h"
@@ -71,6 +72,8 @@ class Scheduler {
     // As in Keeper.
     virtual bool recall(Value thunk) = 0;
     virtual void on_spark_started(Value thunk, Value copy) = 0;
+    // As in GlobalHeap.
+    virtual void on_listed(Value spark, Header header) = 0;
     // The node that has a new spark's input, if the spark should go there; and sending sparks there.
     virtual std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) = 0;
     virtual void push(const net::Peer& to, const Batch& batch) = 0;
@@ -163,6 +166,10 @@ class Scheduler {
   [[nodiscard]] Time admission_time() const;
   [[nodiscard]] Duration longest_beside(const Backlog& backlog) const;
   [[nodiscard]] bool may_start(const Group& group, const Backlog& backlog) const;
+  // Whether its sparks would only join a convoy.
+  [[nodiscard]] bool is_queuing(const Group& group, Time now) const {
+    return convoys_.holds(group.code(), now);
+  }
   // What is expected of the sparks that are starting. Zero if that is unknown.
   [[nodiscard]] Duration spark_time() const { return last_spark_time_; }
   [[nodiscard]] bool are_sparks_short() const;
@@ -216,6 +223,7 @@ class Scheduler {
   // scheduler.cc: choosing a task.
   Evaluator& own() { return evaluators_[heap::this_evaluator()]; }
   [[nodiscard]] Backlog backlog(const Tasks::Outlook& outlook, const TaskRecord* held) const;
+  [[nodiscard]] Time next_start(Time now) const;
   void ask_for_sparks(Time now);
   TaskRecord* choose(Time now);
   TaskRecord* look_around(Time now);
@@ -234,6 +242,7 @@ class Scheduler {
   // These two return whether the task should wait until the loop has seen its sparks.
   bool publish_sparks(TaskRecord& task, Duration took, Time now);
   bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial);
+  void note_listed(std::span<const machine::Spark> made);
   void on_ended(TaskRecord& task, const machine::Outcome& outcome, Duration took, Time now);
   void share_with_long(Band band, Duration took);
   void call_loop();
@@ -280,6 +289,9 @@ class Scheduler {
   std::atomic<Time> ask_at_ = kNever;  // When an idle evaluator should next ask the others for their sparks.
   alignas(heap::kCacheLineBytes) Allowance allowance_;
   std::atomic<Time> next_prompt_look_{};
+  alignas(heap::kCacheLineBytes) Convoys convoys_{evaluators_.size()};
+  std::array<std::atomic<uint32_t>, 32> listed_codes_{};  // By hash.
+  std::atomic<size_t> held_sparks_ = 0;  // How many there were when a search found only those of convoys.
   alignas(heap::kCacheLineBytes) Grains grains_;
   std::optional<machine::Outcome::Kind> root_end_;
   heap::Handle root_value_;

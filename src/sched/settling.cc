@@ -14,6 +14,7 @@ void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time n
   constexpr uint32_t kMaxHops = 8;
   const Arrival arrival{batch.hops > 0 && batch.hops < kMaxHops ? &lender : nullptr, batch.hops};
   own().next_look = now;
+  held_sparks_ = 0;
   auto thunk = batch.thunks.begin();
   for (const Batch::Run& run : batch.runs) {
     Rank rank = run.rank;
@@ -66,11 +67,17 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
   for (const Notes::Spark& spark : page.made) {
     if (!SparkQueue::is_waiting(spark.thunk)) continue;
     ballast_.on_spark(spark.thunk);
+    if (!spark.is_wanted) {
+      pipelines_.note(spark.thunk);
+      continue;
+    }
     // It has not been lent yet, even if it is to leave.
     const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
     stays(spark.rank, spark.thunk, sibling);
   }
   page.made.clear();
+  for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
+  page.listed.clear();
   const auto pass_on_start = [&] {
     if (const auto started = std::exchange(page.started, std::nullopt))
       listener_.on_spark_started(started->thunk, started->copy);

@@ -48,7 +48,8 @@ Appetite Sparing::appetite(Time now) {
     return Appetite{kind, longest, std::move(before), width, width - std::min(load.ready, width - 1)};
   };
   if (scheduler_.admission_time() > now || load.urgent >= width) return {};
-  if (load.ready < width && sparks_.earliest() == nullptr) {
+  const auto is_free = [&](const Group& group) { return !scheduler_.is_queuing(group, now); };
+  if (load.ready < width && sparks_.earliest(is_free) == nullptr) {
     const bool is_stalled =
         scheduler_.tasks().stalled() >= width - load.ready && !scheduler_.are_sparks_short();
     return wish(is_stalled ? Wish::kStalled : Wish::kIdle);
@@ -138,7 +139,19 @@ const SparkQueue::Group* Sparing::find_spare(const Appetite& appetite, Time now)
   const size_t kept =
       width - (appetite.kind == Wish::kSoon ? 0 : std::min(scheduler_.tasks().ready(), width));
   if (!scheduler_.is_lending() || sparks_.size() <= kept) return nullptr;
-  const auto is_suitable = [&](const Group& group) { return suits(group, appetite, now); };
+  bool has_queuing = false;
+  const Group* group = find_among(
+      [&](const Group& candidate) {
+        const bool is_queuing = scheduler_.is_queuing(candidate, now);
+        has_queuing = has_queuing || is_queuing;
+        return !is_queuing && suits(candidate, appetite, now);
+      },
+      appetite, now);
+  if (group != nullptr || !has_queuing) return group;
+  return find_among([&](const Group& candidate) { return suits(candidate, appetite, now); }, appetite, now);
+}
+
+const SparkQueue::Group* Sparing::find_among(Sparks::Filter is_suitable, const Appetite& appetite, Time now) {
   if (const Pipelines& pipelines = scheduler_.pipelines(); pipelines.has_producers()) {
     const Group* consumer = sparks_.shallowest(
         [&](const Group& group) { return !pipelines.is_producer(group) && is_suitable(group); });

@@ -65,6 +65,7 @@ class Sparing {
   [[nodiscard]] bool is_worth_lending(const Group& group, Duration each) const;
   [[nodiscard]] bool suits(const Group& group, const Appetite& appetite, Time now) const;
   const Group* find_spare(const Appetite& appetite, Time now);
+  const Group* find_among(Sparks::Filter is_suitable, const Appetite& appetite, Time now);
   [[nodiscard]] size_t batch_size(const Group& group, bool is_scattered, const Appetite& appetite,
                                   size_t thieves, Time now) const;
   void move_to(Batch& batch, const Group& group, size_t count);

@@ -1,6 +1,7 @@
 #include "graph/fetching/sheets.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "graph/packets/packet.h"
 #include "graph/segments/segment.h"
@@ -10,7 +11,6 @@ namespace {
 
 // A sheet's number is its code's and its generation's.
 constexpr uint32_t kGenerations = 256;
-constexpr uint32_t kColumns = 1 << 21;
 constexpr size_t kWaitsInRow = 3;
 // A cell of a stencil or a wavefront reads fewer.
 constexpr size_t kRowsInColumn = 4;
@@ -18,7 +18,7 @@ constexpr size_t kSamplesToJudge = 8;
 constexpr size_t kUsedParts = 4;
 constexpr size_t kGrowth = 2;
 // A reader is kept so many waits' worth ahead, at most.
-constexpr size_t kWaitsAhead = 16;
+constexpr size_t kWaitsAhead = 64;
 // What is bought ahead takes many times its size, and must be a small part of the memory limit.
 constexpr size_t kLimitPerPurchase = 256;
 // A reply that leaves more has met thunks all over, which are better fetched as each other's extras.
@@ -34,12 +34,11 @@ bool is_idle(const Placeholder* record) {
 
 // However the path is cut into runs.
 uint32_t column_of(const Path& path) {
-  uint64_t hash = 1;
-  for (const Run run : path) {
-    for (uint64_t step = 0; step < run.count; ++step)
-      hash = (hash ^ hash >> 29 ^ run.field) * 0x9e3779b97f4a7c15;
+  Trail trail;
+  for (const Run run : std::views::reverse(path)) {
+    for (uint64_t step = 0; step < run.count; ++step) trail = trail.then(run.field);
   }
-  return 1 + (hash >> 32) % (kColumns - 1);
+  return trail.column();
 }
 
 }  // namespace
@@ -53,13 +52,20 @@ void Sheets::on_lent(std::span<const Id> sparks) {
     Lending& lending = lendings_[record->code];
     const auto has_ended = [&](Id other) { return tables_.placeholders.find(other) == nullptr; };
     while (!lending.open.empty() && has_ended(lending.open.back())) lending.open.pop_back();
-    if (lending.open.empty() && lending.has_overlapped) lending = {.generation = lending.generation + 1};
+    if (lending.open.empty() && lending.has_overlapped) {
+      ++lending.generation;
+      lending.rows = 0;
+    }
     lending.has_overlapped = !lending.open.empty();
     if (lending.open.size() == lending.open.capacity()) std::erase_if(lending.open, has_ended);
     lending.open.push_back(id);
-    record->part = {.sheet = (record->code + 1) * kGenerations + lending.generation % kGenerations,
-                    .row = lending.rows++};
+    record->part = next_row(record->code);
   }
+}
+
+Part Sheets::next_row(uint32_t code) {
+  Lending& lending = lendings_[code];
+  return {.sheet = (code + 1) * kGenerations + lending.generation % kGenerations, .row = lending.rows++};
 }
 
 // A part that has come by way of another lender has its column already. A very large one is left to segments.
@@ -73,6 +79,7 @@ void Sheets::label_result(const Placeholder& spark, std::span<const Id> parts) {
         part.column = column_of(anchor->path);
     }
     if (part.column == 0 || part.bytes > kMaxPacketBytes) continue;
+    lendings_[spark.code].has_parts = lendings_[spark.code].has_parts || part.bytes > 0;
     part.sheet = spark.part.sheet;
     part.row = spark.part.row;
     add(*record);
@@ -165,7 +172,8 @@ Sheets::Pattern Sheets::observe(Sheet& sheet, Part part, uint64_t task) {
   Habit& habit = habits_[code_of(part.sheet)];
   // Waits cannot show that a sheet which is bought whole is no longer read so.
   if (habit.samples >= kSamplesToJudge) {
-    if (habit.pattern == Pattern::All && kUsedParts * habit.uses < habit.samples) habit.pattern = Pattern::Unknown;
+    if (habit.pattern == Pattern::All && kUsedParts * habit.uses < habit.samples)
+      habit.pattern = Pattern::Unknown;
     habit.samples = habit.uses = 0;
   }
   if (reader.rows >= kRowsInColumn) {

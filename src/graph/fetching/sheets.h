@@ -8,8 +8,8 @@
 // reads:
 //
 //   three times in a row   It reads that result, as a spark does its shard.   The row is bought.
-//   in four rows           It takes its piece of each, as in an exchange.     Each column that it meets is bought.
-//   both                   It reads them all, as a merge does.                The sheet is bought.
+//   in four rows           It takes its piece of each, as in an exchange.     Each column that it meets is
+//   bought. both                   It reads them all, as a merge does.                The sheet is bought.
 //
 // The next sheet of that code is taken to be read in the same way, from its first wait on.
 //
@@ -30,12 +30,28 @@
 
 namespace lazuli::graph {
 
+// The way from a result to a place in it.
+struct Trail {
+  static constexpr uint32_t kColumns = 1 << 21;
+
+  uint64_t hash = 1;
+
+  [[nodiscard]] Trail then(uint64_t field) const {
+    return {(hash ^ hash >> 29 ^ field) * 0x9e3779b97f4a7c15};
+  }
+  [[nodiscard]] uint32_t column() const { return 1 + (hash >> 32) % (kColumns - 1); }
+};
+
 class Sheets {
  public:
   explicit Sheets(Tables& tables) : tables_(tables) {}
 
   // Gives rows to sparks that have just been lent.
   void on_lent(std::span<const Id> sparks);
+  // For a spark of this code, wherever it is evaluated.
+  Part next_row(uint32_t code);
+  // Whether one that was lent has come back in parts.
+  bool has_parts(uint32_t code) { return lendings_[code].has_parts; }
   // A reply of `bytes` for `asked` has left these placeholders. Returns the sample that the value should
   // carry, if its bytes are not 0.
   Tripwire::Sample on_reply(const Placeholder& asked, std::span<const Id> left, size_t bytes);
@@ -86,6 +102,7 @@ class Sheets {
     uint32_t generation = 0;
     uint32_t rows = 0;
     bool has_overlapped = false;  // Sparks that come one at a time make no rounds.
+    bool has_parts = false;
   };
 
   void label_result(const Placeholder& spark, std::span<const Id> parts);

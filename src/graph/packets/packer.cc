@@ -107,7 +107,7 @@ void Packer::set_limits(std::span<const Value> roots) {
   } else {
     private_limit_ = roots.size() * kHeadBytesPerRoot;
     if (!plan_.lends) limit_ = std::min(limit_, private_limit_);
-    if (plan_.is_result && is_list_of_parts(roots.front())) {
+    if (plan_.is_result && estimate_.is_list_of_parts(roots.front())) {
       limit_ = private_limit_ = kLargePacketBytes;
       plan_.order = Order::Spine;
     }
@@ -204,7 +204,12 @@ void Packer::put_evaluated(Value value, Place place) {
                            (is_widespread || directory.is_reader(entry, plan_.reader));
   if (!place.is_root && !is_familiar && mentions_sealed_ && put_sealed(value)) return;
   if (is_new) entry = directory.add_unnamed(value);
-  const bool goes_along = !place.is_root && must_go_along(value, place.parent, tables_.options.packet_bytes);
+  // Large bytes in a result may be for a third node, or for none.
+  const bool is_part = directory.has(entry, Flag::Part) ||
+                       (plan_.is_result && header.kind() == Kind::Bytes && header.low() > kFirstPacketBytes);
+  const bool goes_along =
+      !place.is_root && (is_part ? must_stay_along(value, place.parent)
+                                 : must_go_along(value, place.parent, tables_.options.packet_bytes));
   if (directory.visit(entry) && !(goes_along && has_left_bytes_))
     return writer_.put_seen(directory.address(entry));
 
@@ -233,14 +238,14 @@ void Packer::put_evaluated(Value value, Place place) {
       plan_.reader == kSelf || (is_widespread && !is_lost_head) ||
       (!is_new && !is_lost_head &&
        (directory.is_reader(entry, plan_.reader) || directory.address(entry).origin == plan_.reader));
-  const bool fits = !place.is_aside && header.kind() != Kind::Bytes &&
+  const bool fits = !place.is_aside && !is_part && header.kind() != Kind::Bytes &&
                     has_room(header.pointer_count(), is_private) &&
                     !tables_.arrays.is_lazy(value, plan_.reader);
   if (fits && (!is_known || plan_.resends)) return put_copy(value, entry, note);
   if (is_known) return put_known(value, entry);
   directory.assign(entry, Flag::Private, is_private && plan_.lends);
   if (!place.is_element) ++cuts_;
-  if (plan_.is_result) put_size(value);
+  plan_.is_result ? put_size(value) : writer_.put_part(tables_.part_at(entry));
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   put_reference(entry);
 }
@@ -368,31 +373,6 @@ bool Packer::try_lazy_array(Value array, Entry entry) {
       writer_.size() +
       (tables_.options.packet_bytes == 0 ? (pointers + ThunkCopies::kClosedObjects) * kElementBytes : 0);
   return true;
-}
-
-// Each element of such a list may be for another reader, who needs the spine to find it.
-bool Packer::is_list_of_parts(Value value) {
-  constexpr size_t kMostCells = 1024;
-  constexpr size_t kLeastPartBytes = 256;
-  constexpr size_t kStepsPerPart = 128;
-  const auto has_pointers = [](Value object, size_t count) {
-    return object.is_evaluated() && !object.is_immediate() && object.kind() == Kind::Constructor &&
-           object.header().pointers() == count && object.header().raws() == 0;
-  };
-  value = follow(value);
-  if (has_pointers(value, 1)) value = follow(value.pointer(0));
-  size_t cells = 0;
-  size_t samples = 0;
-  size_t large = 0;
-  for (; has_pointers(value, 2); value = follow(value.pointer(1))) {
-    if (++cells > kMostCells) return false;
-    if (!std::has_single_bit(cells)) continue;
-    size_t steps = kStepsPerPart;
-    if (estimate_.bytes_behind(follow(value.pointer(0)), steps) >= kLeastPartBytes) ++large;
-    ++samples;
-  }
-  // The right edge of a tree ends in a leaf.
-  return 2 * large > samples && (value.is_immediate() || !value.is_evaluated());
 }
 
 // Each part of a result gets half of the steps that are left.

@@ -114,7 +114,6 @@ class Packer {
   bool try_recipe(Value tree, Entry entry, Place place);
   bool try_branch(Value variable, Value thunk);
   bool try_lazy_array(Value array, Entry entry);
-  bool is_list_of_parts(Value value);
   void put_size(Value value);
   void put_known(Value value, Entry entry);
   void put_reference(Entry entry, bool is_lazy = false, PeerId source = kSelf);

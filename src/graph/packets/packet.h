@@ -101,12 +101,16 @@ inline uint32_t long_length(Value value) {
   return length > kMaxPacketArrayLength ? length : 0;
 }
 
-// Bytes go with what points to them, unless they are long. The digits of an Integer always do, since the
-// primitives that read them cannot wait.
-inline bool must_go_along(Value object, Value parent, size_t fixed_packet_bytes) {
+// The digits of an Integer always go with it, since the primitives that read them cannot wait.
+inline bool must_stay_along(Value object, Value parent) {
   constexpr Header kBigInteger = Header::make(Kind::Constructor, 1, 1);
-  if (object.kind() != Kind::Bytes) return false;
-  return parent.header().unmarked() == kBigInteger || (fixed_packet_bytes == 0 && long_length(object) == 0);
+  return object.kind() == Kind::Bytes && parent.header().unmarked() == kBigInteger;
+}
+
+// Other bytes go with what points to them, unless they are long.
+inline bool must_go_along(Value object, Value parent, size_t fixed_packet_bytes) {
+  return must_stay_along(object, parent) ||
+         (object.kind() == Kind::Bytes && fixed_packet_bytes == 0 && long_length(object) == 0);
 }
 
 inline bool is_leaf(Value value) {

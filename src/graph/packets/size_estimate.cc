@@ -1,6 +1,7 @@
 #include "graph/packets/size_estimate.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "graph/packets/packet.h"
@@ -46,6 +47,30 @@ size_t SizeEstimate::bytes_behind(Value value, size_t& steps) {
                      kMostBytes);
   }
   return bytes;
+}
+
+bool SizeEstimate::is_list_of_parts(Value value) {
+  constexpr size_t kMostCells = 1024;
+  constexpr size_t kLeastPartBytes = 256;
+  constexpr size_t kStepsPerPart = 128;
+  const auto has_pointers = [](Value object, size_t count) {
+    return object.is_evaluated() && !object.is_immediate() && object.kind() == Kind::Constructor &&
+           object.header().pointers() == count && object.header().raws() == 0;
+  };
+  value = follow(value);
+  if (has_pointers(value, 1)) value = follow(value.pointer(0));
+  size_t cells = 0;
+  size_t samples = 0;
+  size_t large = 0;
+  for (; has_pointers(value, 2); value = follow(value.pointer(1))) {
+    if (++cells > kMostCells) return false;
+    if (!std::has_single_bit(cells)) continue;
+    size_t steps = kStepsPerPart;
+    if (bytes_behind(follow(value.pointer(0)), steps) >= kLeastPartBytes) ++large;
+    ++samples;
+  }
+  // The right edge of a tree ends in a leaf.
+  return 2 * large > samples && (value.is_immediate() || !value.is_evaluated());
 }
 
 }  // namespace lazuli::graph

@@ -14,6 +14,8 @@ class SizeEstimate {
   // What it has not come to is taken to be like its siblings, so a tree is estimated and a list is not. An
   // object counts each time that it is met.
   size_t bytes_behind(Value value, size_t& steps);
+  // Whether it is a short list of large elements, or a box around one. Each may be for another reader.
+  bool is_list_of_parts(Value value);
 
  private:
   struct Frame {

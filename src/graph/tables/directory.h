@@ -38,6 +38,7 @@ enum class Flag : uint8_t {
   Repeated,  // A thunk that other nodes have too. See Note [Copies of thunks].
   Spent,     // A thunk whose value has been here. See spend_thunks().
   Partial,   // A result that was written back in part.
+  Part,      // Of a result of this node, and sent only when it is asked for. See Note [Sheets].
   Private,   // Mentioned once, in what is probably one reader's alone.
   Visited,   // In the packet being made.
   Count,

@@ -80,5 +80,29 @@ TEST_F(Sheet, APurchaseFromANodeThatDiesIsRepairedOnlyWhenItIsNeeded) {
   EXPECT_EQ(heaps_[0].graph.counters().repairs, 1);
 }
 
+TEST(OwnResults, AReaderOfOneColumnGetsNoOtherFromTheMakerOfTheSparks) {
+  constexpr size_t kSide = 16;
+  constexpr int64_t kLength = 300;
+  Heaps heaps(2);
+  Heaps::Node& maker = heaps[0];
+  heap::Handle rows = maker.keep(Value::nullary(0));
+  for (size_t row = 0; row < kSide; ++row) {
+    const Value spark = maker.spark({});
+    maker.graph.on_listed(spark, spark.header());
+    Value parts = Value::nullary(0);
+    for (size_t column = 0; column < kSide; ++column) parts = maker.pair(maker.list(kLength), parts);
+    maker.machine.resolve(spark, parts);
+    rows.set(maker.pair(spark, rows.get()));
+  }
+  const auto shared = heaps.share(0, 1, rows.get());
+  heap::Handle rest = heaps[1].keep(shared.value.get());
+  for (size_t row = 0; row < kSide; ++row) {
+    const Value parts = heaps[1].force(heaps[1].force(rest.get()).pointer(0));
+    EXPECT_EQ(read_list(heaps[1], parts.pointer(0)), kLength);
+    rest.set(heaps[1].force(rest.get()).pointer(1));
+  }
+  EXPECT_LT(maker.graph.counters().bytes_sent, 2 * kSide * kLength * 9);
+}
+
 }  // namespace
 }  // namespace lazuli::graph
