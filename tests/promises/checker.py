@@ -22,8 +22,9 @@ ROOT_DEATHS = 10
 RECOVERY_SECONDS = 5
 MOST_BLOCK_SENDS = 8
 TRIVIAL_NAME = "mirror-2"
-TELLING_COUNTERS = ("repairs", "restarts", "results_recalled", "segments", "thunks_copied", "abandoned_copies",
-                    "loans_taken_back")
+TELLING_COUNTERS = ("repairs", "restarts", "results_recalled", "entries_recalled", "segments", "wholes_asked",
+                    "parts_bought", "trees_sent", "thunks_copied", "abandoned_copies", "loans_recalled",
+                    "abandoned_loans", "loans_taken_back", "standstills")
 SUBMITTING = ("submit", "run")
 ENDS = ("saved", "failed", "cancelled", "deleted", "given up")
 READING = ("result", "run", "watch")
@@ -232,7 +233,7 @@ def no_repair_without_a_fault(record):
     first_fault = min(record.of("fault"), key=lambda fault: fault.start, default=None)
     for event in record.of("status"):
         if (not first_fault or before(event, first_fault)) and not event.counters.get("peers_lost"):
-            for counter, most in (("repairs", 0), ("restarts", 0), ("duplicate_evaluations", 0),
+            for counter, most in (("repairs", 0), ("restarts", 0), ("duplicate_evaluations", 0), ("standstills", 0),
                                   ("max_block_sends", MOST_BLOCK_SENDS)):
                 if event.counters.get(counter, 0) > most:
                     yield event, f"{counter} is {event.counters[counter]}"

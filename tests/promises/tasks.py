@@ -30,6 +30,11 @@ SHARING = {
                "share-closures": "closures 1 1600 30000", "deephot": "16 1000 200000000",
                "multiplier": "2000 32 18 1"},
     "both": {"knots": "60000 100", "kalah": "7 80 1", "deartrie": "120 30 1000"},
+    "wholes": {"spelling": "50000 200 2", "influence": "4 48 50", "joins": "50000 6000", "postings": "30000 120 0",
+               "share-stream": "stream 1 20000 2000"},
+    "sheets": {"visited": "4 32", "bcayley": "17 2 11 32 1", "bsynth": "8 3 1", "bufferedtext": "100000"},
+    "trees": {"gametree": "4 6 1500", "bchomp": "8 10 1000 1"},
+    "kept": {"bsteiner": "16 11 8 100 1", "ramp": "400 5000", "alignment": "64 120 1"},
     "minimise": {"tsp": "16 1", "jobshop": "8 6 2", "maxclique": "150 80 1"},
     "st": {"rounds": "1 20 32 20 300000", "games": "6 6 16 20 300000", "tables": "1 3 16 500000 300000"},
 }
@@ -136,7 +141,9 @@ def choose_tasks(lazuli, chance, options, folder):
     programs = [(f"{name}-longer", known[name].main, arguments) for name, arguments in LONGER.items()]
     programs += [(f"{group}-{name}", STATE if group == "st" else known[name].main, cases[name])
                  for group, cases in SHARING.items() for name in some(cases, options.sharing)]
-    programs += [("twins", HERE / "Twins.hs", f"{options.seed} 3 10000000"), ("floats", MIXED, "floats 12")]
+    programs += [("twins", HERE / "Twins.hs", f"{options.seed} 3 10000000"), ("floats", MIXED, "floats 12"),
+                 ("kept-cousins", HERE / "Cousins.hs", f"{options.seed} 12 1000000"),
+                 ("tangle-once-stuck", TANGLE, "60875732 10 12 20000 2000000")]
     tasks = mixed_tasks(folder) + [evaluated_task(lazuli, *program) for program in programs
                                    if re.search(options.tasks, program[0])]
     tasks += [tangle_task(lazuli, chance) for _ in range(options.tangles)]

@@ -111,6 +111,8 @@ BROKEN = {
     "refused for no reason": ("two_replicas_suffice", about("a", 70, "submit", code=69)),
     "a repair for no reason": ("no_repair_without_a_fault",
                                about("a", 4, "status", state="running", counters={"repairs": 1})),
+    "a standstill for no reason": ("no_repair_without_a_fault",
+                                   about("a", 4, "status", state="running", counters={"standstills": 1})),
     "a trespasser who is served": ("users_are_kept_apart", at(50, "trespass")),
     "a stranger's job in a list": ("users_are_kept_apart", at(50, "jobs", user="v", listed={"A": "saved"})),
     "cancelled by nobody": ("cancellation_holds", about("a", 4, "status", state="cancelled")),
