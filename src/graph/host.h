@@ -58,6 +58,9 @@ struct Options {
 
 struct Counters {
   uint64_t fetch_round_trips = 0;
+  uint64_t wholes_asked = 0;
+  uint64_t parts_bought = 0;  // Of sheets, before anything waited for them.
+  uint64_t trees_sent = 0;    // See Note [Tree recipes].
   uint64_t bytes_sent = 0;
   uint64_t segments = 0;  // That this node sealed.
   uint64_t detours = 0;   // Fetches that followed a route, since their holds did not lead to the value.

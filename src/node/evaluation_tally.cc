@@ -53,6 +53,9 @@ void Evaluation::count(wire::Tally& tally) {
   more("entries_kept", root_keeper_.entries().kept);
   more("entries_recalled", root_keeper_.entries().recalled);
   (*stats.mutable_more())["keeping_seconds"] = seconds(root_keeper_.time_taken());
+  more("wholes_asked", graph.wholes_asked);
+  more("parts_bought", graph.parts_bought);
+  more("trees_sent", graph.trees_sent);
   more("thunks_copied", graph.thunks_copied);
   more("findings_read", graph.findings_read);
   more("abandoned_copies", graph.abandoned_copies);

@@ -257,6 +257,7 @@ std::vector<Id> Sheets::take_purchases() {
       purchases.push_back(Placeholders::id(*record));
     }
   }
+  tables_.counters.parts_bought += purchases.size();
   return purchases;
 }
 

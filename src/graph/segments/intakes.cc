@@ -152,6 +152,7 @@ void Intakes::send_ask(Accounts::Key key, Request& request, std::span<const Addr
   out.varint(allowance_bytes);
   out.byte(key.is_common() ? 1 : 0);
   out.byte(static_cast<uint8_t>(want));
+  tables_.counters.wholes_asked += want >= Want::Whole ? 1 : 0;
   tables_.links.write_addresses(out, roots, key.source);
   // The source may have had the same segments from another node.
   if (want >= Want::Whole)

@@ -96,6 +96,7 @@ Value TreeRecipes::send(Entry entry, PeerId reader) {
   tree.expires_at = kNever;
   tables_.holds.add(reader, entry);
   ++tables_.counters.thunks_copied;
+  ++tables_.counters.trees_sent;
   return tree.recipe;
 }
 
