@@ -112,6 +112,7 @@ void Findings::sweep(heap::Collector& collector) {
 
 void Findings::on_item(ByteReader& in, PeerId from) {
   const auto word = static_cast<Word>(in.byte());
+  hits_ += static_cast<uint32_t>(in.varint());
   const std::string_view findings = in.sized();
   if (word > Word::Resume) throw Error("malformed graph message: an unknown word before findings");
   size_t count = 0;
@@ -147,7 +148,7 @@ void Findings::shed() {
 
 Time Findings::step(Time now) {
   if (tables_.trees.is_empty() && readers_.empty() && codes_ == Codes{}) return kNever;
-  if (now < step_at_) return step_at_;
+  if (now < step_at_) return codes_ != Codes{} || !readers_.empty() ? step_at_ : kNever;
   step_at_ = now + tables_.costs.cheap();
   ByteWriter found;
   for (Finder& finder : finders_) found.raw(finder.found.take());
@@ -187,7 +188,7 @@ void Findings::choose_codes(Time now) {
   for (Finder& finder : finders_) finder.has_names = false;
 }
 
-// The job is no faster unless the root is spared work. Nodes that follow it step by step only catch up.
+// A reader's hits count too. If it only catches up with the root, the root at least does not wait for it.
 void Findings::weigh(Time now) {
   uint64_t hits = 0;
   for (Finder& finder : finders_) {
@@ -196,10 +197,11 @@ void Findings::weigh(Time now) {
   }
   tables_.counters.findings_read += hits;
   hits_ += hits;
+  if (upstream() != kSelf) return;
   if (handled_ < kFindingsPerWeighing) return;
-  if (upstream() == kSelf && codes_ != Codes{}) {
+  if (codes_ != Codes{}) {
     spdlog::trace("{} findings of {} ns were read, and {} handled", hits_, cost_.count(), handled_);
-    const bool pays = hits_ * cost_ >= handled_ * kFindingCost;
+    const bool pays = hits_ * cost_ >= handled_ * kFindingCost * (1 + readers_.size());
     if (!pays) rests_until_ = now + next_rest_;
     next_rest_ = pays ? kFirstRest : 2 * next_rest_;
   }
@@ -223,6 +225,7 @@ std::string Findings::gather(uint64_t& next, PeerId to, size_t most_bytes) const
 void Findings::send(PeerId to, Word word, std::string_view findings) {
   ByteWriter head;
   head.byte(static_cast<uint8_t>(word));
+  head.varint(to == joined_ ? std::exchange(hits_, 0) : 0);
   head.varint(findings.size());
   if (findings.size() >= kLargePacketBytes)
     return tables_.links.send_bulk(to, Item::Findings, head.view(), findings);

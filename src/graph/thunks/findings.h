@@ -7,7 +7,7 @@
 // the key up, and if it has to evaluate the thunk after all, the other nodes get the finding.
 //
 // Findings go up and down the job's tree. A node takes part once it has such a code, and is then sent what it
-// has missed. While the root reads too few to pay for them, all rest. Nothing waits for a finding, and any
+// has missed. While too few are read to pay for them, the root has all rest. Nothing waits for a finding, and any
 // may be lost.
 #pragma once
 
@@ -46,7 +46,7 @@ class Findings : private machine::Interceptor, private heap::Roots {
   [[nodiscard]] size_t bytes() const { return bytes_; }
 
  private:
-  // The first byte of an item. Findings follow it.
+  // The first byte of an item. The number of hits below its sender follows, and then findings.
   enum class Word : uint8_t { None, Join, Rest, Resume };
 
   // Findings, each a sized key and a sized value.
