@@ -130,6 +130,8 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return tables.arrays.on_elements(in, from);
     case Item::Family:
       return on_family(tables, in, from);
+    case Item::Tree:
+      return tables.trees.on_item(in, from);
     case Item::Findings:
       return findings.on_item(in, from);
     case Item::Deposit:
@@ -315,6 +317,7 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   parts_->recalls.on_peer_lost(id);
   tables.copies.on_peer_lost(id);
   parts_->findings.on_peer_lost(id);
+  tables.trees.on_peer_lost(id);
   parts_->deposits.on_peer_lost(id);
   parts_->census.on_peer_lost(id);
   parts_->collection.hurry();
@@ -333,6 +336,7 @@ Time GlobalHeap::step(Time now) {
   Time next = parts.demands.step(now);
   parts.overruns.step();
   next = std::min(next, parts.tables.thunks.step(now));
+  parts.tables.trees.step();
   next = std::min(next, parts.findings.step(now));
   // A portion must not take in an unfinished object.
   if (parts.deposits.has_offer()) parts.intakes.shed();
@@ -371,6 +375,7 @@ void GlobalHeap::shed() {
   parts_->intakes.shed();
   parts_->outlets.shed();
   parts_->findings.shed();
+  parts_->tables.trees.shed();
   parts_->tables.directory.drop_cache();
   parts_->tables.routes.yield_large();
   parts_->tables.directory.spend_thunks();

@@ -33,6 +33,7 @@ enum class Item : uint8_t {
   Deposit,
   Segment,
   Family,
+  Tree,
   Compressed,  // The rest of the message.
   Recall,
   Hold,

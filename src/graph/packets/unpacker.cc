@@ -51,7 +51,7 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   read_names();
   for (const auto& [array, address, image] : lazy_arrays_)
     tables_.arrays.receive(array, address, image, sender);
-  for (const auto& [thunk, address] : recipes_) tables_.trees.receive(thunk, address);
+  for (const auto& [thunk, address] : recipes_) tables_.trees.receive(thunk, address, sender);
   if (number != 0) tables_.links.add(sender, Item::Acknowledge).varint(number);
 }
 
@@ -316,7 +316,6 @@ Value Unpacker::read_branch(Place place) {
   const uint32_t position = positions_.add(place.parent, place.field);
   positions_.set_route(position, {});
   const Entry entry = mentions_.take_reference({tree.address, sender_, sender_, true}, {position}).entry;
-  tables_.directory.cache(entry);
   return tables_.branches.take({entry, std::move(path)});
 }
 
@@ -361,7 +360,8 @@ Value Unpacker::read_reference(uint8_t op, Place place) {
     yield_.is_partial = yield_.is_partial || (source == sender_ && !is_known);
   }
   const Value value = tables_.directory.value(entry);
-  if (has_sparks_ && (is_known || (!value.is_immediate() && value.is_evaluated())))
+  if (has_sparks_ && !tables_.trees.has(address) &&
+      (is_known || (!value.is_immediate() && value.is_evaluated())))
     tables_.directory.cache(entry);
   return value;
 }

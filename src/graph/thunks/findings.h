@@ -7,8 +7,8 @@
 // the key up, and if it has to evaluate the thunk after all, the other nodes get the finding.
 //
 // Findings go up and down the job's tree. A node takes part once it has such a code, and is then sent what it
-// has missed. While too few are read to pay for them, the root has all rest. Nothing waits for a finding, and any
-// may be lost.
+// has missed. While too few are read to pay for them, the root has all rest. Nothing waits for a finding, and
+// any may be lost.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -82,39 +82,81 @@ std::vector<TreeRecipes::Sent> TreeRecipes::sent() {
 }
 
 std::vector<Entry> TreeRecipes::entries() const {
-  const auto is_sent = [](const Tree& tree) { return tree.expires_at == kNever; };
-  const bool has_sent = std::ranges::any_of(trees_, is_sent);
   std::vector<Entry> entries;
   for (const Tree& tree : trees_) {
-    if (tree.is_judged && is_sent(tree) == has_sent) entries.push_back(tables_.directory.find(tree.address));
+    if (tree.expires_at == kNever) entries.push_back(tables_.directory.find(tree.address));
   }
   return entries;
 }
 
 Value TreeRecipes::send(Entry entry, PeerId reader) {
   Tree& tree = *std::ranges::find(trees_, tables_.directory.address(entry), &Tree::address);
-  tree.expires_at = kNever;
+  if (std::exchange(tree.expires_at, kNever) == kNever && tree.sender == kNoPeer && !tree.is_traced_once)
+    tree.is_needed = true;
+  tree.has_news = has_news_ = true;
   tables_.holds.add(reader, entry);
   ++tables_.counters.thunks_copied;
   ++tables_.counters.trees_sent;
   return tree.recipe;
 }
 
-void TreeRecipes::receive(Value thunk, Address address) {
+void TreeRecipes::receive(Value thunk, Address address, PeerId sender) {
   const Header header = thunk.header();
   if (header.kind() != Kind::Thunk || trees_.size() >= kMostTrees || !addresses_.insert(address).second)
     return;
   const Value recipe = tables_.heap.allocate(header);
   std::copy_n(thunk.object() + 1, header.words() - 1, recipe.object() + 1);
-  trees_.push_back({thunk, recipe, tables_.code.of(header).number, address, kNever, true});
+  trees_.push_back({thunk, recipe, tables_.code.of(header).number, address, sender, kNever, true});
 }
 
-void TreeRecipes::trace(heap::Collector& /*collector*/) {
+void TreeRecipes::on_item(ByteReader& in, PeerId from) {
+  const auto tree = std::ranges::find(trees_, tables_.links.read_address(in, from), &Tree::address);
+  const bool is_needed = in.byte() != 0;
+  if (tree == trees_.end() || tree->sender != from) return;
+  if (std::exchange(tree->is_needed, is_needed) != is_needed) tree->has_news = has_news_ = true;
+}
+
+void TreeRecipes::step() {
+  if (!std::exchange(has_news_, false)) return;
+  for (Tree& tree : trees_) {
+    const Entry entry = std::exchange(tree.has_news, false) ? tables_.directory.find(tree.address) : kNoEntry;
+    if (entry == kNoEntry) continue;
+    tables_.directory.for_each_holder(entry, [&](PeerId peer) {
+      if (peer == kSelf || tables_.links.is_suspected(peer)) return;
+      ByteWriter& out = tables_.links.add(peer, Item::Tree);
+      tables_.links.write_address(out, tree.address, peer);
+      out.byte(tree.is_needed ? 1 : 0);
+    });
+  }
+}
+
+void TreeRecipes::on_peer_lost(PeerId peer) {
+  for (Tree& tree : trees_) {
+    if (tree.sender == peer && std::exchange(tree.is_needed, false)) tree.has_news = has_news_ = true;
+  }
+}
+
+void TreeRecipes::shed() {
+  for (Tree& tree : trees_) tree.is_needed = tree.is_needed && tree.sender == kNoPeer;
+}
+
+void TreeRecipes::trace(heap::Collector& collector) {
   drop_expired();
-  for (Tree& tree : trees_) tree.is_traced = false;
+  is_first_pass_ = collector.is_major();
+  for (Tree& tree : trees_) {
+    tree.is_traced = false;
+    if (tree.is_needed && tree.sender != kNoPeer) collector.trace(tree.value);
+  }
 }
 
+// The first call comes before anything is traced for other nodes.
 bool TreeRecipes::trace_dependents(heap::Collector& collector) {
+  for (Tree& tree : std::exchange(is_first_pass_, false) ? std::span(trees_) : std::span<Tree>()) {
+    if (tree.sender != kNoPeer || tree.expires_at != kNever) continue;
+    tree.is_traced_once = true;
+    const bool is_needed = collector.survives(tree.value);
+    if (std::exchange(tree.is_needed, is_needed) != is_needed) tree.has_news = has_news_ = true;
+  }
   bool has_traced = false;
   for (Tree& tree : trees_) {
     if (tree.is_traced || !collector.survives(tree.value)) continue;

@@ -10,6 +10,10 @@
 // The recipe stands wherever the value did, even in what its own variables reach. That is sound only if the
 // thunk made its value itself, and did not find it there.
 //
+// A reader's sparks may all have passed the top of the tree, while more are to come. So it keeps the tree for
+// as long as the home's own tasks can reach it, when one machine would keep it too. Until a major collection
+// has shown that, a tree that is sent twice is taken to be needed.
+//
 //   offered --seen to be a tree--> named --judged cheap, and met by a packet--> sent, and kept while it lives
 //      '-----------------------------'--dear, or too old--> dropped, since the tree may have been much work
 #pragma once
@@ -20,6 +24,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/bytes.h"
 #include "graph/repair/routes.h"
 #include "graph/tables/directory.h"
 #include "graph/thunks/costs.h"
@@ -50,13 +55,20 @@ class TreeRecipes : private heap::Roots {
   [[nodiscard]] bool is_unjudged(Address address) const;
   // The trees that other nodes grow too, by slot. Evaluators may call it.
   std::vector<Sent> sent();
-  // Of the trees that have been sent, or else of those that may be.
+  // Of the same trees, after name().
   [[nodiscard]] std::vector<Entry> entries() const;
   // Gives the recipe to pack. The reader then holds the entry.
   Value send(Entry entry, PeerId reader);
 
   // For a thunk that came as a recipe, once its variables have been read.
-  void receive(Value thunk, Address address);
+  void receive(Value thunk, Address address, PeerId sender);
+
+  // Throws Error on malformed input.
+  void on_item(ByteReader& in, PeerId from);
+  // Tells readers what to keep.
+  void step();
+  void on_peer_lost(PeerId peer);
+  void shed();
 
  private:
   struct Tree {
@@ -64,8 +76,12 @@ class TreeRecipes : private heap::Roots {
     Value recipe;  // Kept while the value is.
     CodeNumber code = 0;
     Address address;
-    Time expires_at{};  // Set when the loop first sees it, and kNever once it has been sent.
+    PeerId sender = kNoPeer;  // None at its home.
+    Time expires_at{};        // Set when the loop first sees it, and kNever once it has been sent.
     bool is_judged = false;
+    bool is_needed = false;       // By its home's own tasks, as far as is known.
+    bool is_traced_once = false;  // By a major collection, which knows for sure.
+    bool has_news = false;        // For its readers.
     Growth pinned;
     bool is_traced = false;  // In this collection.
   };
@@ -84,6 +100,8 @@ class TreeRecipes : private heap::Roots {
   std::mutex mutex_;  // Between evaluators.
   std::vector<Tree> trees_;
   absl::flat_hash_set<Address> addresses_;
+  bool has_news_ = false;
+  bool is_first_pass_ = false;  // Only the machine's roots have been traced.
 };
 
 }  // namespace lazuli::graph
