@@ -276,7 +276,11 @@ void Packer::put_unevaluated(Value value, Place place) {
                           !directory.has(entry, Flag::Settled) &&
                           (place.is_feed || tables_.code.note_chain(value).is_lendable());
   // What a spark reads directly is probably its own to build on. What lies in data may be anybody's.
-  if (is_thunk && !(is_private && place.is_variable) && try_copy(value, header, entry, place)) return;
+  // But a lender would hold a tree until its next major collection, and with it all that the spark has
+  // searched.
+  const bool is_own = is_private && place.is_variable &&
+                      !tables_.costs.verdict(tables_.code.of(header).number).grows_cheap_tree;
+  if (is_thunk && !is_own && try_copy(value, header, entry, place)) return;
   // A loan's own thunks go even if its data is cut short.
   result_.has_feeds = result_.has_feeds || (is_private && place.is_feed);
   if (is_private && !place.is_aside && (has_room(0, true) || has_room(0, false)) &&
