@@ -115,7 +115,7 @@ void Lineage::insert(const PinPointer& pin) {
   PinPointer& slot = (machine_.heap().is_young(object) ? young_ : old_)[object.bits];
   if (slot == pin) return;
   const auto order = [](const Pin& one) { return std::pair(one.birth->serial, one.place); };
-  if (slot && order(*slot) < order(*pin)) return pin->object.reset();
+  if (slot && order(*slot) <= order(*pin)) return pin->object.reset();
   if (slot) slot->object.reset();
   slot = pin;
 }
@@ -231,6 +231,7 @@ Lineage::PinPointer Lineage::describe(Value spark, bool is_first_par) {
   const uint64_t first_serial = serial_;
   absl::InlinedVector<Value, 8> numbered;
   absl::InlinedVector<Value, 8> pointers;
+  absl::InlinedVector<std::pair<Value, Value>, 4> selectors;  // With what they select.
   struct Next {
     Value value;
     bool is_in_small = false;  // It is a part of data that is known to be small.
@@ -241,6 +242,8 @@ Lineage::PinPointer Lineage::describe(Value spark, bool is_first_par) {
     const auto [next, is_in_small, is_repeatable] = rest.back();
     rest.pop_back();
     const auto [value, known] = meet(next, UINT64_MAX);
+    if (const Value first = follow(next); first != value && !first.is_evaluated() && !value.is_immediate())
+      selectors.emplace_back(first, value);
     if (known != nullptr) {
       use(*birth, *known);
       if ((*known)->role != Pin::Role::kPrivate || (*known)->birth->serial > first_serial) continue;
@@ -286,6 +289,12 @@ Lineage::PinPointer Lineage::describe(Value spark, bool is_first_par) {
     if (!is_first_par) continue;
     part->role = Pin::Role::kShared;
     shared_.push_back(part);
+  }
+  // A selector that is entered no longer shows what it selects.
+  for (const auto& [selector, selected] : selectors) {
+    const PinPointer* same = find(selected);
+    if (same == nullptr || find(selector) != nullptr) continue;
+    pin(selector, (*same)->birth, (*same)->place)->role = Pin::Role::kShared;
   }
   effort_ += 16 * (1 + numbered.size());
   return first;

@@ -56,6 +56,15 @@ TEST_F(LineageTest, ASharedThunkKeepsItsNameWhateverBecomesOfIt) {
   EXPECT_EQ(name, name_of_sibling(second_, true, true));
 }
 
+TEST_F(LineageTest, ASelectorKeepsItsNameWhileItIsEntered) {
+  const Value selector = first_.machine.heap().allocate(Header::make(Kind::Selector, 0x1000, 1, 0, 1));
+  selector.pointer(0) = first_.pair({}, first_.thunk(1, {}));
+  first_.name(selector);
+  const Name name = first_.name(first_.pair(selector, {}));
+  ASSERT_TRUE(first_.machine.try_claim(selector));
+  EXPECT_EQ(first_.name(first_.pair(selector, {})), name);
+}
+
 TEST_F(LineageTest, TwoThunksOfOneDescriptionDiffer) {
   const Value left = first_.thunk(0, {});
   const Value right = first_.thunk(1, {});
