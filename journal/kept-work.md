@@ -82,30 +82,16 @@ a time, and added 369% to 520%. The work redone fell only from 129 s to 107 s, s
 
 What would help both is a name for the unsparked half, which needs a hook in generated code.
 
-## Jobs of rounds
+The root's own sparks are named in another way: see [names by birth](names-by-birth.md).
 
-`Share rounds` kept nothing, and took 93% longer after a restart. Its sparks end too soon to be named while they wait, and each
-reads the last round's results. Time added by a loss at 70%:
+Over eight seeds of `predict --nodes 8 --slice 10000`, the root's death now adds 29 to 46% to `sat` (mean 39%), and 8 to 48% to `prover`
+(mean 28%). `sat` evaluates 55% of the job again where 30% was left. That fits the leftmost paths of the sparks that were open, and nearly
+every finished spark being recalled, so no change to the keeping itself should help much.
 
-| Change, each on top of the last | Case | Added |
-| --- | --- | --- |
-| The root's sparks are copied as they are made. Results of up to 1 MiB are kept, and an entered spark can be recalled | One node of 8 threads, everything killed; one noisy run | 2% |
-| The same, across nodes. Results stay with their borrowers, so the root's names are open | Virtual time, 8 nodes of one thread; of four | 62%; 72% |
-| The root gathers those results, as a first patch also had to no gain | One thread | 65% |
-| Siblings get one copy of a thunk that they share, and sparks that follow their data are gathered too | One thread; four | 36%; 41% |
-| Results may be held while the heap is under a quarter of its limit, not a sixteenth | One thread; four | 17%; 12% |
+## The checkout's path
 
-The wrong guess was that only the fetching was missing. The round's array is a thunk, which the first spark evaluates while the
-rest are being made, so a name depended on who was quicker, and a restart made other names. A trace of every look-up showed it.
-
-Naming a result after its spark would need no hashing. It was not built: one missed name would change all later ones, where names by
-content heal, and the result has to be fetched for its record anyway.
-
-Naming was priced at 4 ns a word, and takes up to 100 ns for what another core wrote, with every thread stopped. It is now timed.
-
-Two programs still gain little. `Visited` adds 51% in virtual time on 8 nodes of four threads: its results are large, and grow.
-`memo` keeps nothing, since its table is lazy and so no spark has a name. The disabled cases add 46% (`sat`) and 29% (`prover`), which is
-too close to the limit to trust.
+The test's figures differed between two checkouts of one commit. A module's file name is part of the job's id and of its code, and so chose
+the root and moved every message. The simulator now gives only the last part of the name.
 
 ## The cost of being ready
 
@@ -126,7 +112,12 @@ so it seems that none was earned. Now a code is trusted until a copy has been he
 | More unnamed sparks; more watched sparks | 16 to 34% each |
 | A first retry after 60 µs | 15 to 32% |
 
-The price: with no fault, 12 seeds take 4.7 to 4.9 s as before, but four take 5.1 to 6.3 s. The cause of those is not known.
+The price: with no fault, 12 seeds take 4.7 to 4.9 s as before, but four take 5.1 to 6.3 s. With nodes of one thread it was far worse:
+15 of 16 seeds took 26 to 45 s, against 18.3 s.
+
+Switching off each part of the keeper in turn pointed to the evaluation of inputs. A copy that outlasts its spark's start shows lazy lists of
+the job's own work, and the keeper gave every element a task. The root had 1,200 of them, which nobody could steal, and ended the job alone.
+Now at most eight such tasks are unfinished at once, and eight seeds take 18.3 to 18.4 s. With four threads they take 4.7 to 4.8 s.
 
 ## A recalled spark is not taken from its task
 
