@@ -5,7 +5,7 @@ reached 1.1 to 2.6 times the speed of one. Each reader bought the structure in [
 from the next reader's, so the source sealed much of it again, and nothing overlapped: the source was idle while a reader unpacked. `syndrome` at
 `large` took 1.3 s to spread 3.5 million objects that are sealed in 0.3 s.
 
-**Decision.** At its fourth wait below a loan's variables, a reader asks for all that they reach. [The manual](../docs/global-heap.md#a-shared-input-goes-whole) has the rules.
+**Decision.** Once its tasks wait more often than one look-up takes, a reader asks for all that they reach. [The manual](../docs/global-heap.md#a-shared-input-goes-whole) has the rules.
 
 The machine was busy throughout, and the virtual machines' speed varied by a factor of two from minute to minute. So most steps were judged by
 counts, and by the time from the first loan until the data was everywhere.
@@ -17,7 +17,8 @@ counts, and by the time from the first loan until the data was everywhere.
 | Let credit grow faster, or pool all readers' waits | Not built. Readers would still name different roots, which is what makes the source seal twice |
 | The lender sends it with the first loans | Not built. It would save two or three round trips, and a peek at a long list would bring all of it |
 | Go on probing while it streams, and stop it when the probes stop | Not built. Serving the probes would take most of the thread that seals |
-| **Four waits, then all of it, from tops that every reader names alike** | Chosen |
+| Four waits of any tasks, then all of it, from tops that every reader names alike | In 0be7f7b. Sparks that each looked up one item of a map of six million brought it all: 3.3 s on eight nodes, and 2.9 s on one |
+| **Likewise, but a task's first four waits hardly count** | Chosen. It costs the others about three round trips |
 
 ## What each step gained by itself
 
@@ -56,4 +57,6 @@ and wholes the second. `Order::Spine` stays, since nothing else lets a reader sk
 
 - One thread seals. A tree takes 65 to 150 ns an object there, near what a link of 120 MB/s carries, but the random graph of `dag` takes a microsecond.
 - Most of these programs build their structure in one thread, for half or more of their time on eight machines.
+- A reader that misses a round of `versions` has that round's changes copied again, and the others take those copies too. Later rounds then mention
+  copies that have died at some readers, who fetch them one by one.
 - A top that only recipes reach has no entry at its home. The whole then brings nothing, and the reader buys parts.

@@ -23,7 +23,7 @@ constexpr uint8_t kMaxRounds = 8;
 
 }  // namespace
 
-void Fetcher::want(Value remote, bool demanded) {
+void Fetcher::want(Value remote, bool demanded, uint64_t task) {
   if (Tripwire::is(remote)) {
     const Value next = Tripwire::next(remote);
     intakes_.on_use(Tripwire::sample(remote));
@@ -54,8 +54,8 @@ void Fetcher::want(Value remote, bool demanded) {
   const bool is_scan =
       wish.order == Order::Spine ||
       (wish.goes_on && (wish.budget_bytes >= kLargePacketBytes || record->frontier->members.size() == 1));
-  if (is_new) intakes_.count_wait(*record);
-  if (record->asked == kNoPeer && !intakes_.defers(*record, is_new, is_scan)) ask(*record);
+  const Intakes::Wait wait = is_new ? intakes_.count_wait(*record, task) : Intakes::Wait::Old;
+  if (record->asked == kNoPeer && !intakes_.defers(*record, wait, is_scan)) ask(*record);
 }
 
 void Fetcher::fetch_deferred() {
@@ -69,7 +69,7 @@ void Fetcher::fetch_deferred() {
 void Fetcher::enter(Value remote, bool demanded, uint64_t task) {
   Placeholder* record = tables_.placeholders.of(remote);
   if (record != nullptr && !std::exchange(record->is_entered, true)) sheets_.on_wait(*record, task);
-  want(remote, demanded);
+  want(remote, demanded, task);
 }
 
 void Fetcher::fetch_ahead(Placeholder* record, bool grows) {

@@ -40,7 +40,7 @@ class Fetcher {
       : tables_(tables), unpacker_(unpacker), intakes_(intakes), sheets_(sheets) {}
 
   // Something waits for a Remote. It may be resolved within the call.
-  void want(Value remote, bool demanded);
+  void want(Value remote, bool demanded, uint64_t task = 0);
   // Likewise, and it is a task of this node.
   void enter(Value remote, bool demanded, uint64_t task);
   // Nothing waits for it yet, so the source declines unless it is quick to answer. Null is ignored.

@@ -6,8 +6,11 @@
 namespace lazuli::graph {
 namespace {
 
-// One look-up in a deep tree takes fewer.
-constexpr size_t kWaitsPerStructure = 4;
+// In a deep tree, at most.
+constexpr size_t kWaitsPerLookUp = 4;
+constexpr size_t kRememberedTasks = 4096;
+// Other tasks run during an early wait, whereas a segment stops them all. So only one in so many earns.
+constexpr size_t kEarlyWaitsPerWait = 16;
 // In two packets at least.
 constexpr size_t kRipeBytes = kLargePacketBytes;
 constexpr size_t kListedRanges = 128;
@@ -26,22 +29,28 @@ void Intakes::add_frontier(Frontier frontier) {
   prune_at_ = 2 * structures_.size();
 }
 
-void Intakes::count_wait(const Placeholder& record) {
+Intakes::Wait Intakes::count_wait(const Placeholder& record, uint64_t task) {
   using Kind = Structure::Kind;
-  if (accounts_.key_of(record).source == kNoPeer || tables_.options.self == tables_.options.root) return;
+  if (accounts_.key_of(record).source == kNoPeer || tables_.options.self == tables_.options.root ||
+      !record.frontier->structure || record.wish.order == Order::Spine)
+    return Wait::Other;
   const std::shared_ptr<Structure>& structure = record.frontier->structure;
   // A wait for a thunk may be one for work. But a scan that waits in spite of reading ahead is short of data.
   const bool is_starved = record.wish.goes_on && record.wish.budget_bytes >= kLargePacketBytes;
-  if (!structure || (record.is_lazy && structure->kind != Kind::Rest && !is_starved)) return;
   const PeerId seller = record.is_relayed() ? structure->sender : record.source;
-  if (!structure->is_at(seller)) return;
+  if ((record.is_lazy && structure->kind != Kind::Rest && !is_starved) || !structure->is_at(seller))
+    return Wait::Other;
   structure->is_stream = structure->is_stream || (record.is_lazy && record.wish.goes_on);
   // Each round of a search may bring a new input.
   const bool is_trusted =
       structure->kind == Kind::Rest || (structure->kind == Kind::Input && !sellers_.empty());
-  if (++structure->waits < kWaitsPerStructure && !is_trusted) return;
+  if (waits_by_task_.size() == kRememberedTasks) waits_by_task_.clear();
+  if (!is_trusted && task != 0 && ++waits_by_task_[task] <= kWaitsPerLookUp) return Wait::Early;
+  structure->waits += task == 0 ? 1 : 2;
+  if (structure->waits < kWaitsPerLookUp && !is_trusted) return Wait::Other;
   if (structure->kind == Kind::Input) sellers_.try_emplace(seller);
   order(structure, seller, record.frontier->lineage);
+  return Wait::Other;
 }
 
 void Intakes::order(const std::shared_ptr<Structure>& structure, PeerId seller, uint64_t lineage) {
@@ -71,7 +80,8 @@ bool Intakes::order_for(PeerId asker, std::span<const Address> tops) {
 }
 
 // The fetch that starts a request goes too, since its task may need little.
-bool Intakes::defers(const Placeholder& record, bool is_new, bool is_scan) {
+bool Intakes::defers(const Placeholder& record, Wait wait, bool is_scan) {
+  const bool is_new = wait != Wait::Old;
   // A whole is unlikely to bring a thunk, unless that is the next step of a scan.
   const bool is_ordered = awaits_whole(record) && (!record.is_lazy || is_scan ||
                                                    record.frontier->structure->kind == Structure::Kind::Rest);
@@ -79,7 +89,9 @@ bool Intakes::defers(const Placeholder& record, bool is_new, bool is_scan) {
                                        : accounts_.key_of(record);
   if (key.source == kNoPeer || tables_.links.is_suspected(key.source) || (is_scan && !is_ordered))
     return false;
-  if (is_new && !is_ordered && !record.is_lazy) accounts_.earn(key, record.length);
+  const bool earns = wait == Wait::Other ||
+                     (wait == Wait::Early && (record.length > 0 || ++early_waits_ % kEarlyWaitsPerWait == 0));
+  if (earns && !is_ordered && !record.is_lazy) accounts_.earn(key, record.length);
   const Id id = Placeholders::id(record);
   if (const auto found = requests_.find(key); found != requests_.end()) {
     if (is_new) found->second.awaited.push_back(id);

@@ -14,10 +14,11 @@
 //
 // Note [Whole structures]
 // Sparks that keep missing in an input that they share will read most of it, on every node. Pieces would cost
-// round trips, and differ from reader to reader. So after a few waits below the variables of a loan, or below
-// one fetched value, a reader asks for all that those tops reach. Every reader names the same tops, so one
-// segment serves them all. A wrong guess costs little: sealing an object costs about what the collector has
-// already spent on it, and the source spends no longer on whole structures than the job has run.
+// round trips, and differ from reader to reader. So after more waits than a look-up takes, below the
+// variables of a loan, or below one fetched value, a reader asks for all that those tops reach. Every reader
+// names the same tops, so one segment serves them all. A wrong guess costs little: sealing an object costs
+// about what the collector has already spent on it, and the source spends no longer on whole structures than
+// the job has run.
 //
 // A whole with few exits, such as the part of a stream that has been evaluated, leaves the same ones to every
 // reader. They are the tops of the next, which is ordered at the first wait for one of them.
@@ -25,6 +26,8 @@
 // In a large job a reader asks its lender, who may have only the top. That node orders the structure in its
 // turn, from whoever first told it of the tops, and passes the segment on as it arrives.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -43,14 +46,20 @@ namespace lazuli::graph {
 
 class Intakes {
  public:
+  enum class Wait : uint8_t {
+    Old,    // Something waited for the placeholder already.
+    Early,  // For an input, and one look-up may be all that its task needs.
+    Other,
+  };
+
   Intakes(Tables& tables, Segments& segments, Outlets& outlets)
       : tables_(tables), segments_(segments), outlets_(outlets) {}
 
   void add_frontier(Frontier frontier);
   // Something waits for an idle placeholder. Returns true if its fetch should wait for take_awaited().
-  bool defers(const Placeholder& record, bool is_new, bool is_scan);
-  // Before that, for each new wait. See Note [Whole structures].
-  void count_wait(const Placeholder& record);
+  bool defers(const Placeholder& record, Wait wait, bool is_scan);
+  // Before that, for each new wait. `task` is 0 if it is not known. See Note [Whole structures].
+  Wait count_wait(const Placeholder& record, uint64_t task);
   [[nodiscard]] bool awaits_whole(const Placeholder& record) const;
   // Another node wants the whole of these. Orders what this one lacks of them, and returns whether an answer
   // is still to come.
@@ -127,6 +136,8 @@ class Intakes {
   std::map<uint64_t, Intake> intakes_;
   std::vector<std::weak_ptr<Structure>> structures_;  // The oldest first.
   size_t prune_at_ = 0;
+  absl::flat_hash_map<uint64_t, size_t> waits_by_task_;  // For inputs, lately.
+  size_t early_waits_ = 0;
   // For each node that has been asked for a whole input: the large values that thunks there have brought
   // lately.
   std::map<PeerId, size_t> sellers_;

@@ -51,7 +51,7 @@ class Heaps {
       const heap::Handle handle = keep(value);
       for (int tries = 0; tries < 100 && !handle.get().is_evaluated() && handle.get().kind() == Kind::Remote;
            ++tries) {
-        graph.on_blocked(handle.get(), true);
+        graph.on_blocked(handle.get(), true, task);
         heaps_.settle();
       }
       return handle.get();
@@ -82,7 +82,8 @@ class Heaps {
     std::vector<heap::Handle> resparked;
     size_t largest_message_bytes = 0;
     bool is_dead = false;
-    Duration busy{};  // The real time that its messages and steps have taken.
+    uint64_t task = 0;  // On whose behalf force() waits.
+    Duration busy{};    // The real time that its messages and steps have taken.
   };
 
   explicit Heaps(size_t count, size_t packet_bytes = 0) {

@@ -102,6 +102,21 @@ TEST(Segments, AnInputThatIsProbedComesWholeInOneSegmentForAllItsReaders) {
   EXPECT_EQ(counters(heaps[0]).segments, 1);
 }
 
+TEST(Segments, TasksThatMakeOneLookUpEachBringLittleAndOneThatMakesManyBringsAll) {
+  Heaps heaps(2);
+  const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth + 3));
+  const auto shared = heaps.share(0, 1, original.get());
+  heaps.pass(500ms);
+  for (int number = 0; number < 40; ++number) {
+    ++heaps[1].task;
+    EXPECT_EQ(probe(heaps[1], shared.value.get(), number), Value::small_word(1));
+  }
+  EXPECT_LT(counters(heaps[0]).bytes_sent, kTreeBytes);
+  const uint64_t before = counters(heaps[1]).fetch_round_trips;
+  probe_often(heaps[1], shared.value);
+  EXPECT_LT(counters(heaps[1]).fetch_round_trips - before, 8);
+}
+
 TEST(Segments, AYoungJobSendsNoMoreOfAWholeThanItHasHadTimeFor) {
   Heaps heaps(2);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth + 3));
