@@ -37,6 +37,24 @@ SegmentWriter::SegmentWriter(Tables& tables, Segment& segment, Plan plan)
       most_bytes_(std::min(kMaxSegmentBytes, tables.heap.limit_bytes() / kLimitPerSegment)),
       stream_bytes_(plan_.want == Want::Stream ? kWaitsPerStream * wait_bytes(tables, plan_.reader) : 0) {
   writer_.start(kNoPeer);
+  tables_.heap.add_roots(this);
+}
+
+SegmentWriter::~SegmentWriter() { tables_.heap.remove_roots(this); }
+
+// The range is weak, and the roots need not lead to the objects that the walk is in: one may be the copy of a
+// thunk, or lie below a top that has been grafted since.
+void SegmentWriter::trace(heap::Collector& collector) {
+  traced_.clear();
+  if (collector.is_major()) {
+    for (const Frame& frame : frames_) traced_.push_back(range_.objects[frame.number]);
+  } else {
+    for (const uint32_t number : range_.young) {
+      if (std::ranges::binary_search(frames_, number, {}, &Frame::number))
+        traced_.push_back(range_.objects[number]);
+    }
+  }
+  for (Value& object : traced_) collector.trace(object);
 }
 
 bool SegmentWriter::should_cut() const {
@@ -336,7 +354,7 @@ bool SegmentWriter::is_trivial_thunk(Value thunk) {
 }
 
 bool SegmentWriter::put_unnamed_copy(Value thunk) {
-  heap::Heap& heap = tables_.heap;
+  const heap::Heap& heap = tables_.heap;
   const bool is_young = heap.is_young(thunk);
   const heap::Statistics& statistics = heap.statistics();
   const uint64_t moves = statistics.major_collections + (is_young ? statistics.minor_collections : 0);
@@ -348,9 +366,6 @@ bool SegmentWriter::put_unnamed_copy(Value thunk) {
   }
   const std::optional<Value> copy = tables_.thunks.snapshot(thunk);
   if (!copy) return false;
-  // The walk is still below those that were met further up.
-  while (!open_copies_.empty() && open_copies_.back().first >= frames_.size()) open_copies_.pop_back();
-  open_copies_.emplace_back(frames_.size(), heap::Handle(heap, *copy));
   unnamed.numbers.set(thunk, range_.objects.size() + 1);
   segment_.note_copies();
   ++tables_.counters.thunks_copied;

@@ -31,7 +31,7 @@
 
 namespace lazuli::graph {
 
-class SegmentWriter {
+class SegmentWriter : private heap::Roots {
  public:
   struct Plan {
     PeerId reader = kNoPeer;  // The first.
@@ -44,6 +44,9 @@ class SegmentWriter {
 
   // The segment's range is the open one.
   SegmentWriter(Tables& tables, Segment& segment, Plan plan);
+  SegmentWriter(const SegmentWriter&) = delete;
+  SegmentWriter& operator=(const SegmentWriter&) = delete;
+  ~SegmentWriter() override;
 
   // It needs only Access, and passes safe points. Gives no bytes if it must first evaluate ahead.
   std::string write_chunk();
@@ -67,6 +70,7 @@ class SegmentWriter {
   [[nodiscard]] bool should_cut() const;
   [[nodiscard]] bool is_scattered() const;
   void scout();
+  void trace(heap::Collector& collector) override;
   void put_root();
   bool put_stretch(size_t bytes);
   void put_next();
@@ -90,7 +94,8 @@ class SegmentWriter {
   size_t stream_bytes_;  // Up to here, a branch may be evaluated again and again.
   size_t tried_roots_ = 0;
   PacketWriter writer_{tables_.links, tables_.code};
-  Scratch<Frame> frames_;
+  Scratch<Frame> frames_;  // Their numbers rise.
+  std::vector<Value> traced_;
   size_t unwritten_bytes_ = 0;  // Of the last object.
   size_t next_root_ = 0;
   size_t chunk_end_ = 0;  // In spent bytes.
@@ -114,7 +119,6 @@ class SegmentWriter {
   };
   Unnamed young_unnamed_;
   Unnamed old_unnamed_;
-  std::vector<std::pair<size_t, heap::Handle>> open_copies_;  // With the number of frames below each.
 };
 
 }  // namespace lazuli::graph

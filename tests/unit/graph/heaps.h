@@ -82,8 +82,9 @@ class Heaps {
     std::vector<heap::Handle> resparked;
     size_t largest_message_bytes = 0;
     bool is_dead = false;
-    uint64_t task = 0;  // On whose behalf force() waits.
-    Duration busy{};    // The real time that its messages and steps have taken.
+    bool is_sealing_held = false;  // The test calls stream() itself.
+    uint64_t task = 0;             // On whose behalf force() waits.
+    Duration busy{};               // The real time that its messages and steps have taken.
   };
 
   explicit Heaps(size_t count, size_t packet_bytes = 0) {
@@ -121,7 +122,8 @@ class Heaps {
         for (const uint64_t token : woken) node->graph.on_woken(token);
         const Time start = lazuli::now();
         const bool has_more =
-            node->graph.step(now_) <= now_ || node->graph.stream() || node->graph.is_streaming();
+            node->graph.step(now_) <= now_ ||
+            (!node->is_sealing_held && (node->graph.stream() || node->graph.is_streaming()));
         node->busy += lazuli::now() - start;
         is_busy = is_busy || has_more || !woken.empty() || !queue_.empty();
       }

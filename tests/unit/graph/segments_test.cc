@@ -257,6 +257,25 @@ TEST(Segments, CollectionsMayComeBetweenChunks) {
   EXPECT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
 }
 
+// As when a whole arrives, and its top takes the new fields.
+TEST(Segments, WhatIsBeingSealedMayLoseItsLastReference) {
+  Heaps heaps(2);
+  const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
+  const auto shared = heaps.share(0, 1, original.get());
+  heaps.pass(100ms);
+  heaps[0].is_sealing_held = true;
+  Value stuck;
+  for (int number = 0; stuck.is_evaluated(); ++number) stuck = probe(heaps[1], shared.value.get(), number);
+  heaps[0].graph.stream();
+  ASSERT_TRUE(heaps[0].graph.is_streaming());
+  heap::Heap& heap = heaps[0].machine.heap();
+  for (Value& field : original.get().pointers()) heap.write(field, tree(heaps[0], kDepth - 1));
+  heap.collect(true);
+  heaps[0].is_sealing_held = false;
+  heaps.settle();
+  EXPECT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
+}
+
 TEST(Segments, NothingOfOneThatBreaksOffIsUsed) {
   Heaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
