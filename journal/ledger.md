@@ -34,7 +34,7 @@ The builds also differ in how data moves. Taking back cancelled the loans and us
 wrong: it entered costly thunks twice when nothing had failed, and it led to further repairs. I then excused those runs in the simulator's checks and kept them out of the counters, which hid the fault and
 was undone. Now only sparks that have not started come home.
 
-**So the aim of never under 0.9 times one node is missed.** The root must wait for a started spark, however slowly its data comes. Not built: the borrower abandons a spark on which it has spent only a few round trips.
+**So the aim of never under 0.9 times one node was missed.** The root had to wait for a started spark, however slowly its data came. [Starved loans](starved-loans.md) takes that up.
 What limits the harm is that a node on which nothing has ended starts few sparks while they wait. On 16 nodes that took `multiplier` from 1.25 to 0.99 and `kdtree` from 1.67 to 1.41, and `syndrome` from 0.97 to 1.21, which is all near the noise.
 
 ## Wrong guesses
@@ -66,6 +66,6 @@ Sparks do not follow their data by measured bytes, since a reference does not sa
 ## Stragglers
 
 A lender cannot tell a slow node from a long spark, but the borrower can: it compares the processor time that it gets with what it wants. So it reports, and an idle lender that is far faster takes its sparks back.
-A node whose processor is itself slow is not noticed.
+A node whose processor is itself slow was not noticed, until [it was timed](starved-loans.md).
 
 With one of four real nodes stopped for 190 ms in every 200, `queens 15 1` took 19.4 and 20.4 s with one repair, against 12.6 and 13.1 s. At that pace one of its leaves would take about a minute.

@@ -15,6 +15,7 @@ constexpr Duration kLongestInterval = 250ms;
 // The same work takes longer away from its data, and nothing measures by how much. Collections are left out
 // altogether, since copies and their tables cause most of them in a job that does not pay.
 constexpr int kWorthPercent = 75;
+constexpr int kMostlyPercent = 75;
 constexpr int64_t kPercent = 100;
 constexpr int kSilentIntervals = 4;
 // The work that waits is taken to be at most so many times that which has been done.
@@ -50,6 +51,7 @@ Duration Audit::report_interval(Time now) const {
 void Audit::on_report(const wire::Report& report) {
   has_news_ = true;
   unreported_ += Duration(std::min(report.work_ns(), kLongestNs));
+  unreported_repeated_ += Duration(std::min(report.repeated_ns(), kLongestNs));
   unreported_wanted_ += Duration(std::min(report.wanted_ns(), kLongestNs));
   has_traffic_ = has_traffic_ || report.has_fetched() || heap_.counters().thunks_copied > 0;
 }
@@ -85,11 +87,10 @@ Time Audit::step(Time now) {
   if (children_.empty() && !parent_) return kNever;
   if (!is_root_) {
     unreported_wanted_ += wanted;
-    // At worst every node does the same, and then half of one node's work is counted.
     const Duration repeated = heap_.repeated_work() - std::exchange(repeated_, heap_.repeated_work());
+    unreported_repeated_ += repeated * kWorthPercent / kPercent;
     const Duration collected = scheduler_.collected() - std::exchange(collected_, scheduler_.collected());
-    const Duration evaluated = std::max(work - collected * was_busy, Duration{});
-    return report((evaluated - repeated + repeated / (2 * nodes_)) * kWorthPercent / kPercent, now);
+    return report(std::max(work - collected * was_busy, Duration{}) * kWorthPercent / kPercent, now);
   }
   worked_ += work;
   unreported_wanted_ += passed * was_busy;
@@ -103,9 +104,9 @@ Time Audit::report(Duration work, Time now) {
   if (!has_news_) return busy_ > 0 ? now + report_interval(now) : kNever;
   if (now < next_report_) return next_report_;
   wire::Steal message;
-  message.mutable_report()->set_work_ns(
-      std::max(std::exchange(unreported_, std::min(unreported_, 0ns)), 0ns).count());
+  message.mutable_report()->set_work_ns(std::exchange(unreported_, {}).count());
   message.mutable_report()->set_wanted_ns(std::exchange(unreported_wanted_, {}).count());
+  message.mutable_report()->set_repeated_ns(std::exchange(unreported_repeated_, {}).count());
   has_news_ = false;
   message.mutable_report()->set_has_fetched(std::exchange(has_traffic_, false));
   send_(*parent_, message);
@@ -124,8 +125,15 @@ void Audit::book(Duration loss, Duration served, Time now) {
   ledger_.set_investing(heap_.is_sending_whole(), now);
   ledger_.lose(cost);
   quiet_wait_ += loss - cost;
-  reported_ += unreported_;
-  const Duration gain = std::exchange(unreported_, {}) * shortfall(now) / kPercent;
+  const Duration work = std::exchange(unreported_, {});
+  reported_ += work;
+  // Samples of repeated work come late, and miss some. So where they show most of it, they stand for all.
+  const Duration repeated =
+      kPercent * unreported_repeated_ >= kMostlyPercent * work ? work : unreported_repeated_;
+  unreported_repeated_ = std::max(unreported_repeated_ - repeated, Duration{});
+  // At worst every node does the same, and then half of one node's work is counted.
+  ledger_.gain_perhaps(repeated / (2 * nodes_));
+  const Duration gain = (work - repeated) * shortfall(now) / kPercent;
   ledger_.gain(std::max(gain - quiet_wait_, Duration{}));
   quiet_wait_ = now < quiet_from_ ? Duration{} : std::clamp(quiet_wait_ - gain, Duration{}, 2 * interval);
 }

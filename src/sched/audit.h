@@ -72,6 +72,7 @@ class Audit {
 
   bool has_news_ = false;
   Duration unreported_{};
+  Duration unreported_repeated_{};
   Duration unreported_wanted_{};  // At the root: since the period began, with its own work.
   Time next_report_;
 

@@ -30,6 +30,13 @@ void Ledger::gain(Duration work) {
   gained_ += work;
 }
 
+void Ledger::gain_perhaps(Duration work) {
+  gained_ += work;
+  balance_ = std::max(balance_, std::min(balance_ + work, budget()));
+}
+
+Duration Ledger::budget() const { return kFirstBudget * width_ + age_ / kParts; }
+
 void Ledger::set_investing(bool is_investing, Time now) {
   if (is_investing && !capital_) capital_ = age_ + kFirstInvestment * width_;
   is_investing_ = is_investing && *capital_ > Duration{} && failures_ <= 1;
@@ -55,7 +62,7 @@ void Ledger::forgive() {
 Ledger::State Ledger::step(Duration pending, Time now) {
   const Duration age = (now - start_) * width_;
   balance_ += age / kParts - std::exchange(age_, age) / kParts;
-  const Duration budget = kFirstBudget * width_ + age / kParts;
+  const Duration budget = this->budget();
   balance_ = std::min(balance_, budget + age / kSavedParts);
 
   if (state_ == State::kSpreading) {

@@ -38,6 +38,8 @@ class Ledger {
   Ledger(Time start, int64_t width);
 
   void gain(Duration work);
+  // It makes up for losses, but is not saved up.
+  void gain_perhaps(Duration work);
   void lose(Duration time);
   // Whether the root is sending a large input, which it will not need to again.
   void set_investing(bool is_investing, Time now);
@@ -59,6 +61,7 @@ class Ledger {
 
  private:
   void rest(Duration pending, Time now);
+  [[nodiscard]] Duration budget() const;
   [[nodiscard]] int haste() const;
   void spread();
 

@@ -79,6 +79,16 @@ TEST_F(LedgerTest, AJobThatHasGainedMuchRestsBriefly) {
   EXPECT_GT(spread_ - before, 500ms);
 }
 
+TEST_F(LedgerTest, ADoubtfulGainCoversLossesButIsNotSaved) {
+  for (const Time end = now_ + 8s; now_ < end;) {
+    ledger_.gain_perhaps(4 * kStep);
+    run(kStep, 0);
+  }
+  EXPECT_EQ(ledger_.rests(), 0);
+  run(600ms, 0);
+  EXPECT_EQ(ledger_.rests(), 1);
+}
+
 TEST_F(LedgerTest, LoansAreCalledInIfTheLossGrowsDuringARest) {
   run(10s, 1);
   while (ledger_.state() == Ledger::State::kSpreading) run(kStep, 0);
