@@ -71,7 +71,7 @@ the counters `segments` and `thunks_copied`. The summary counts the jobs in whic
   loosened to allow it (`063953c`). Now only sparks that have not started are called in, and the check is as it was (`6d56483`).
 - **`cayley` holds 116 MB under `eval`**, so those failures are allowed. Other runs of it waited up to 161 s for their neighbours' memory, and were
   saved. In that run 22 jobs moved data to other nodes, and no answer was wrong.
-- **The hang is open.** The job froze about 1 s after its start, on four nodes of 3, 1, 3 and 1 threads, with 9 sparks stolen, 149 waits, one segment
+- **The hang** has [an entry of its own](lost-wake-ups.md). The job froze about 1 s after its start, on four nodes of 3, 1, 3 and 1 threads, with 9 sparks stolen, 149 waits, one segment
   and one rest. A node that was not its root was killed at about that moment or just after, and nothing was repaired. No counter of work moved in the next
   171 s. On four nodes of two threads without faults, 111 runs of it were all saved.
 - No run found a wrong answer or preview, a lost result or a crash.
