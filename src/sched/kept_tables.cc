@@ -18,6 +18,7 @@ constexpr int64_t kFuelPerEntry = 16;
 // Of the job's age, for each object that is looked at: about 200 times what that takes.
 constexpr Duration kAgePerLook = 3us;
 constexpr uint64_t kFirstLooks = 200'000;
+constexpr size_t kHeapBytesPerLook = 2;
 constexpr uint64_t kLooksPerRecord = 64;
 constexpr Duration kLeastAgeToGather = 200ms;
 constexpr int64_t kMaxFetches = 256;
@@ -157,7 +158,10 @@ bool KeptTables::restore() {
     if (value.is_evaluated()) begin_walk(entry);
     return value.is_evaluated() || value.kind() == Kind::Failure;
   });
-  while (!awaited_.empty()) awaited_.visit(always, [&](Part& part) { return walk(part); });
+  // A tree is no larger than the heap. A walk that is has met a cycle, and would never end.
+  const uint64_t most_looks = counts_.effort + kFirstLooks + machine_.heap().old_bytes() / kHeapBytesPerLook;
+  while (!awaited_.empty())
+    awaited_.visit(always, [&](Part& part) { return counts_.effort > most_looks || walk(part); });
   return !forced_.empty();
 }
 
