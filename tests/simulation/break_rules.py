@@ -9,6 +9,7 @@ The patches are in broken_rules.toml. Each rule's seeds must pass unpatched and 
 """
 
 import argparse
+import shlex
 import shutil
 import subprocess
 import sys
@@ -62,7 +63,7 @@ class Tree:
     def complaint(self, arguments: str) -> str | None:
         """Gives what the simulator says if it fails."""
         self.call("ninja", "-C", "build", f"-j{self.jobs}", "simulate")
-        done = subprocess.run(["build/bin/simulate", "--stop", f"--workers={self.jobs}", *arguments.split()],
+        done = subprocess.run(["build/bin/simulate", "--stop", f"--workers={self.jobs}", *shlex.split(arguments)],
                               cwd=self.folder, capture_output=True, text=True)
         if done.returncode == 0:
             return None
