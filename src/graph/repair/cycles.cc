@@ -43,9 +43,9 @@ Time Cycles::step(Time now) {
 
 void Cycles::on_probe(PeerId from, Probe probe) {
   const std::optional<Value> awaited = demands_.awaited(from, probe.request);
-  if (!awaited) return standstill_.on_end(from, std::nullopt);
+  if (!awaited) return standstill_.on_end(from, probe.request, std::nullopt);
   const WaitsEnd end = follow_waits(tables_.machine, *awaited);
-  Placeholder* record = request_at(from, end);
+  Placeholder* record = request_at(from, probe.request, end);
   if (record == nullptr) return;
   probe.passed_task = probe.passed_task || end.task;
   if (probe.marked == kSelf && probe.marked_request == Placeholders::id(*record) &&
@@ -55,14 +55,14 @@ void Cycles::on_probe(PeerId from, Probe probe) {
 }
 
 std::string Cycles::standstill(std::optional<machine::TaskId> root) {
-  if (root) request_at(kSelf, follow_waits(tables_.machine, *root));
+  if (root) request_at(kSelf, 0, follow_waits(tables_.machine, *root));
   return standstill_.report();
 }
 
-Placeholder* Cycles::request_at(PeerId asker, const WaitsEnd& end) {
+Placeholder* Cycles::request_at(PeerId asker, Id request, const WaitsEnd& end) {
   Placeholder* record = tables_.placeholders.of(end.value);
   if (record != nullptr && record->asked != kNoPeer) return record;
-  standstill_.on_end(asker, end);
+  standstill_.on_end(asker, request, end);
   return nullptr;
 }
 

@@ -48,7 +48,7 @@ class Cycles {
   };
 
   // The open request by which a chain of waits leaves this node, or null.
-  Placeholder* request_at(PeerId asker, const WaitsEnd& end);
+  Placeholder* request_at(PeerId asker, Id request, const WaitsEnd& end);
   void pass_on(Placeholder& record, Probe probe);
   void end_cycle(Placeholder& record, const Probe& probe);
 

@@ -35,13 +35,15 @@ bool Standstill::is_over() const {
   return tables_.machine.runs() != runs_ || tables_.host.now() > seen_at_ + kForgetAfter;
 }
 
-void Standstill::on_end(PeerId asker, const std::optional<WaitsEnd>& end) {
+void Standstill::on_end(PeerId asker, Id request, const std::optional<WaitsEnd>& end) {
   const Time now = tables_.host.now();
   if (is_over()) {
+    wait_ = {asker, request};
     runs_ = tables_.machine.runs();
     began_at_ = now;
     report_.clear();
   }
+  if (wait_ != std::pair(asker, request)) return;
   seen_at_ = now;
   if (now < began_at_ + kReportAfter || !report_.empty()) return;
   report_ = fmt::format("the job stands still: on {}, {} waits for {}", name(kSelf),

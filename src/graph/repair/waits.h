@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "graph/tables.h"
 
@@ -31,7 +32,7 @@ class Standstill {
 
   // A demanded chain of waits goes no further than this node. Without an end, the node does not know the
   // request that `asker` waits for. The asker of `main` is kSelf.
-  void on_end(PeerId asker, const std::optional<WaitsEnd>& end);
+  void on_end(PeerId asker, Id request, const std::optional<WaitsEnd>& end);
   // Empty unless the job stands still here.
   [[nodiscard]] std::string report() const { return is_over() ? "" : report_; }
 
@@ -41,7 +42,8 @@ class Standstill {
   [[nodiscard]] std::string describe(const WaitsEnd& end) const;
 
   Tables& tables_;
-  uint64_t runs_ = 0;  // Of the machine, when it began.
+  std::pair<PeerId, Id> wait_;  // The one that is followed.
+  uint64_t runs_ = 0;           // Of the machine, when it began.
   Time began_at_{};
   Time seen_at_{};
   std::string report_;
