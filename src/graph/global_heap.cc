@@ -389,6 +389,7 @@ void GlobalHeap::shed() {
 void GlobalHeap::deposit(size_t bytes, std::span<const net::Peer> candidates) {
   std::vector<PeerId> peers;
   for (const net::Peer& peer : candidates) peers.push_back(parts_->tables.links.id_of(peer));
+  parts_->own_results.forget();
   parts_->deposits.start(bytes, std::move(peers));
 }
 

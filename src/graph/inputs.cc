@@ -51,7 +51,8 @@ void Inputs::add_variables(Value thunk) {
 uint64_t Inputs::shared_variables(Value thunk, std::span<const Value> variables) {
   Last& last = last_[thunk.header().low()];
   const uint64_t collections = heap_.statistics().minor_collections + heap_.statistics().major_collections;
-  if (last.collections == collections && last.thunk != thunk && !follow(last.thunk).is_evaluated()) {
+  if (last.collections == collections && last.thunk != thunk && last.variables.size() == variables.size() &&
+      !follow(last.thunk).is_evaluated()) {
     last.shared = 0;
     for (size_t i = 0; i < variables.size(); ++i) {
       if (variables[i] == last.variables[i] && !is_leaf(variables[i])) last.shared |= uint64_t{1} << i;

@@ -33,7 +33,7 @@ class Convoys {
     kind.tasks = std::exchange(kind.awaited, awaited.bits) == awaited.bits ? kind.tasks + 1 : 1;
     if (kind.tasks < least_tasks_) return;
     if (kind.until.load() == Time{}) kind.since = now;
-    kind.until = now + std::max(kLeastHold, kGrowth * (now - kind.since));
+    kind.until = now + std::clamp(kGrowth * (now - kind.since), kLeastHold, kLongestHold);
     if (last_until_.load() < kind.until.load()) last_until_ = kind.until.load();
   }
   // Returns whether that ends a hold.
@@ -59,6 +59,7 @@ class Convoys {
 
  private:
   static constexpr Duration kLeastHold = 8ms;
+  static constexpr Duration kLongestHold = 1s;
   static constexpr int kGrowth = 3;
   static constexpr int kSlotBits = 4;
 

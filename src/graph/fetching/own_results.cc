@@ -1,6 +1,7 @@
 #include "graph/fetching/own_results.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "graph/packets/packet.h"
 #include "heap/collector.h"
@@ -51,6 +52,14 @@ void OwnResults::cut_finished() {
     return tables_.directory.find(Address{kSelf, part.first}) == kNoEntry;
   });
   prune_at_ = 2 * tables_.own_parts.size() + kMostElements;
+}
+
+void OwnResults::forget() {
+  watched_.clear();
+  for (const auto& [slot, part] : std::exchange(tables_.own_parts, {})) {
+    if (const Entry entry = tables_.directory.find(Address{kSelf, slot}); entry != kNoEntry)
+      tables_.directory.clear(entry, Flag::Part);
+  }
 }
 
 void OwnResults::cut(Value result, uint32_t code) {

@@ -28,6 +28,8 @@ class OwnResults : private heap::Roots {
   void watch(Value spark, uint32_t code);
   // Call it before anything is packed.
   void cut_finished();
+  // The parts become ordinary data again, which a deposit can take along.
+  void forget();
 
  private:
   struct Watched {

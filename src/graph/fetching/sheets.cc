@@ -23,7 +23,7 @@ constexpr size_t kWaitsAhead = 64;
 constexpr size_t kLimitPerPurchase = 256;
 // A reply that leaves more has met thunks all over, which are better fetched as each other's extras.
 constexpr size_t kMostLeft = 64;
-constexpr size_t kMaxReaders = 4096;
+constexpr size_t kMaxReaders = 1024;
 
 uint32_t code_of(uint32_t sheet) { return sheet / kGenerations; }
 
@@ -91,8 +91,10 @@ Tripwire::Sample Sheets::on_reply(const Placeholder& asked, std::span<const Id> 
   if (asked.role != Placeholder::Role::Value || !sheets_.contains(asked.part.sheet)) return {};
   Sheet& sheet = sheets_[asked.part.sheet];
   if (asked.is_lazy) sheet.lazy_bytes = bytes;
+  // Or an endless list that gives a few bytes at a time would keep its maker evaluating on one credit.
+  const size_t price_bytes = std::max(bytes, asked.is_lazy ? kFirstPacketBytes : 0);
   earn(asked.part.sheet, 0);
-  sheet.credit_bytes += static_cast<int64_t>(asked.part.bytes) - static_cast<int64_t>(bytes);
+  sheet.credit_bytes += static_cast<int64_t>(asked.part.bytes) - static_cast<int64_t>(price_bytes);
   for (const Id id : left.size() <= kMostLeft ? left : std::span<const Id>()) {
     Placeholder* record = tables_.placeholders.find(id);
     if (record == nullptr || record->part.sheet != 0 || record->source != asked.source ||
@@ -202,6 +204,7 @@ void Sheets::on_wait(Placeholder& record, uint64_t task) {
     case Pattern::All:
       sheet.is_read = true;
       for (auto& [number, row] : sheet.rows) read(sheet, row);
+      sheet.readers.clear();
       sheet.rows.clear();
       sheet.columns.clear();
   }

@@ -30,10 +30,16 @@ TEST(Convoys, OneThatNeverMovesLetsFewerAndFewerSparksStart) {
   Convoys convoys(4);
   Time now = kStart;
   int starts = 0;
-  for (; now < kStart + 100s; now = convoys.first_release(now), ++starts)
+  for (; now < kStart + 3s; now = convoys.first_release(now), ++starts)
     convoys.on_blocked(kCode, thunk(1), now);
   EXPECT_GT(starts, 8);
   EXPECT_LT(starts, 16);
+}
+
+TEST(Convoys, AnOldOneWhoseTasksNeverEndedHoldsForASecondAtMost) {
+  Convoys convoys(2);
+  for (const Time now : {kStart, kStart, kStart + 1h}) convoys.on_blocked(kCode, thunk(1), now);
+  EXPECT_EQ(convoys.first_release(kStart + 1h), kStart + 1h + 1s);
 }
 
 }  // namespace
