@@ -12,8 +12,9 @@
 namespace lazuli::graph {
 namespace {
 
-// What a finding costs the node that makes it, or each that is sent it.
+// What a finding costs the node that makes it, and each that is sent it.
 constexpr Duration kFindingCost = 1us;
+constexpr Duration kReadingCost = 150ns;
 // Every node pays for every finding, so finding it must take many times as long.
 constexpr Duration kLeastCost = 8 * kFindingCost;
 constexpr uint64_t kFindingsPerWeighing = 16 << 10;
@@ -201,7 +202,7 @@ void Findings::weigh(Time now) {
   if (handled_ < kFindingsPerWeighing) return;
   if (codes_ != Codes{}) {
     spdlog::trace("{} findings of {} ns were read, and {} handled", hits_, cost_.count(), handled_);
-    const bool pays = hits_ * cost_ >= handled_ * kFindingCost * (1 + readers_.size());
+    const bool pays = hits_ * cost_ >= handled_ * (kFindingCost + readers_.size() * kReadingCost);
     if (!pays) rests_until_ = now + next_rest_;
     next_rest_ = pays ? kFirstRest : 2 * next_rest_;
   }
