@@ -20,6 +20,8 @@ constexpr Kinds kPlainKinds = kinds(Kind::Constructor, Kind::Function, Kind::Thu
 constexpr size_t kCondemnedYoungBytes = 2 * Spaces::kPartBytes;
 constexpr size_t kLanePieceWords = 1023;  // A chunk holds 32.
 constexpr size_t kPrefetchedWords = 32;
+constexpr ptrdiff_t kFewLanes = 3;
+constexpr size_t kListAheadBytes = 768;
 
 // A compare-and-swap waits until it owns its line, and for all earlier stores.
 template <bool kToWrite>
@@ -72,6 +74,8 @@ class Collector::Loop {
     Lane* const first = self_.lanes_.data();
     Lane* last = first;
     for (; last < first + kLanes && !is_odd(self_.pending_[-1]); ++last) feed(*last);
+    // So few are following lists, whose next cells were most likely made just after these.
+    ahead_bytes_ = last - first <= kFewLanes ? kListAheadBytes : 0;
     size_t fuel = self_.fuel_;
     for (Lane* lane = first; fuel > 0;) {
       if (Value** pending = lane->pending; pending != lane->floor) [[likely]] {
@@ -124,6 +128,7 @@ class Collector::Loop {
             (is_slot_young & (value.bits / Spaces::kPartBytes == nursery_part_)) | lingers;
         uint64_t* const to = __builtin_unpredictable(stays_young) ? survivor_top_ : old_top;
         if (kShared) prefetch<true>(reinterpret_cast<uint64_t>(to + kPrefetchedWords));
+        if (kShared) prefetch<true>(value.bits + ahead_bytes_);
         *to = header.bits;
         Value** const next = take_fields<true>(pending, from, to, header);
         const uint64_t copy = reinterpret_cast<uint64_t>(to) | value.tag();
@@ -220,6 +225,7 @@ class Collector::Loop {
   const uint64_t low_;
   const uint64_t range_;
   uint64_t* survivor_top_;
+  size_t ahead_bytes_ = 0;
   size_t copied_words_ = 0;
   size_t lingered_words_ = 0;
 };
