@@ -52,12 +52,17 @@ void Collector::join() {
 // See Note [Suspended work].
 void Collector::renew_lingering() {
   constexpr size_t kNurseryParts = 32;
+  constexpr size_t kMostWords = 4096;
   constexpr uint64_t kRestCollections = 16;
+  constexpr Kinds kAll = ~Kinds{0};
   constexpr Kinds kClosures = kinds(Kind::Function, Kind::Thunk, Kind::Selector, Kind::Blackhole);
-  if (lingering_words_ <= 0 && lingering_kinds_ != kClosures)
-    only_closures_until_ = number_ + kRestCollections;
-  lingering_kinds_ = number_ < only_closures_until_ ? kClosures : ~Kinds{0};
-  lingering_words_ = static_cast<ptrdiff_t>(spaces_.nursery_words / kNurseryParts);
+  if (lingering_words_ < 0) {
+    lingering_kinds_ = lingering_kinds_ == kAll ? kClosures : 0;
+    next_lingering_trial_ = number_ + kRestCollections;
+  } else if (number_ >= next_lingering_trial_) {
+    lingering_kinds_ = kAll;
+  }
+  lingering_words_ = static_cast<ptrdiff_t>(std::min(spaces_.nursery_words / kNurseryParts, kMostWords));
 }
 
 size_t Collector::kept_bytes() {

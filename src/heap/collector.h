@@ -9,7 +9,8 @@
 // is promoted, and so is the stream's last thunk, so this never stops. The thunks that a running task has put
 // off, such as the later branches of a lazy tree, are of that kind, and they are few. So what its stack
 // reaches through young objects alone stays young, however often it survives, up to a small share of a
-// nursery. If it does not fit, that was wasted copying, so for a while only closures stay.
+// nursery. If it does not fit, that was wasted copying, so for a while only closures stay, or if they do not
+// fit either, nothing.
 //
 // Not thread-safe: each thread has its own. Two that reach one object both copy it, and a compare-and-swap of
 // its header picks the winner. For a selector or a big object, the header is first swapped for kBusy.
@@ -122,9 +123,9 @@ class alignas(kCacheLineBytes) Collector {
   uint64_t* survivor_top_ = nullptr;
   uint64_t* survivor_end_ = nullptr;
   // What may still stay young for a second time.
-  ptrdiff_t lingering_words_ = 1;
+  ptrdiff_t lingering_words_ = 0;
   uint32_t lingering_kinds_ = 0;
-  uint64_t only_closures_until_ = 0;  // The number of a collection.
+  uint64_t next_lingering_trial_ = 0;  // The number of a collection.
   // A stack of slots that wait to be copied from. An odd address stands for a piece of an array, and
   // one also lies below the bottom.
   Value** floor_ = nullptr;
