@@ -90,6 +90,14 @@ void Collection::finish_tracing() {
   }
 }
 
+void Collection::for_each_part(const PartStep& step) {
+  const Time start = now();
+  dependents_step_ = &step;
+  run_parts(Step::Dependents);
+  tracing_ += now() - start;
+  finish_tracing();
+}
+
 void Collection::run_parts(Step step) {
   step_ = step;
   if (is_shared_) return crew_.run_round(leader_);
@@ -102,6 +110,9 @@ void Collection::do_part(size_t self, size_t part) {
   switch (step_) {
     case Step::Trace:
       return trace_part(collector, part);
+    case Step::Dependents:
+      (*dependents_step_)(collector, part);
+      return collector.drain();
     case Step::Sweep:
       for (Roots* one : roots_) one->sweep_part(collector, part);
       return;

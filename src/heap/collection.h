@@ -58,9 +58,10 @@ class Collection : private Crew::Work {
   bool may_share();
   // The leader waits until all that has been traced is kept, and gets the totals so far.
   Tally settle();
+  void for_each_part(const PartStep& step);
 
  private:
-  enum class Step : uint8_t { Trace, Sweep, Measure };
+  enum class Step : uint8_t { Trace, Dependents, Sweep, Measure };
 
   [[nodiscard]] bool is_solitary() const { return is_compacting() || plan_.surveyor != nullptr; }
   void condemn();
@@ -79,6 +80,7 @@ class Collection : private Crew::Work {
   uint64_t number_ = 0;
   size_t leader_ = 0;
   Step step_ = Step::Trace;
+  const PartStep* dependents_step_ = nullptr;
   bool is_shared_ = false;
   bool stocks_pages_ = false;
   Crew crew_;

@@ -70,6 +70,8 @@ size_t Collector::kept_bytes() {
   return total.old_words() * kWordBytes;
 }
 
+void Collector::for_each_part(const PartStep& step) { collection_.for_each_part(step); }
+
 bool Collector::is_condemned(Value value) const {
   if (!may_be_condemned(value)) return false;
   if (!tables_.contains(value.object())) return true;

@@ -19,6 +19,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -29,6 +30,9 @@
 namespace lazuli::heap {
 
 class Collection;
+class Collector;
+
+using PartStep = std::function<void(Collector&, size_t evaluator)>;
 
 enum class Ageing : uint8_t {
   AtOnce,
@@ -55,6 +59,10 @@ class alignas(kCacheLineBytes) Collector {
   bool survives(Value& reference) const;
   // Grows by the size of all that is kept in the old space. It waits for the other threads. Not for parts.
   size_t kept_bytes();
+
+  // Takes a step for each evaluator's part, as in Roots, and waits until all that it has traced is kept. Not
+  // for parts.
+  void for_each_part(const PartStep& step);
 
   // Counts memory outside the heap that was searched for roots, such as a stack, in the cost of collecting.
   void note_scanned(size_t bytes) { tally_.root_words += bytes / kWordBytes; }

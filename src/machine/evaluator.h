@@ -92,7 +92,7 @@ struct alignas(128) Evaluator {
   std::vector<uint64_t> woken;
   std::vector<TaskId> spare_ids;
   std::vector<TaskId> dirty;   // Tasks that may hold young objects.
-  std::vector<TaskId> traced;  // Those that were, during a collection.
+  std::vector<TaskId> traced;  // Those that its part of a collection is tracing.
   Count stack_bytes;           // Only the sum over all evaluators means anything.
   Count runs;
   alignas(128) SparkPool sparks;

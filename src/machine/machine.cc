@@ -56,6 +56,7 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
   self.task = &task;
   self.goals = goals;
   self.runs += 1;
+  task.last_evaluator = heap::this_evaluator();
   mark_dirty(self, id);
   const size_t bytes_before = task.stack.bytes();
   enter(self, task);
@@ -212,17 +213,22 @@ void Machine::trace_part(heap::Collector& collector, size_t evaluator) {
   }
 }
 
+// What a task has made lately is in the cache of the evaluator that ran it, so that one traces it.
 bool Machine::trace_dependents(heap::Collector& collector) {
-  std::vector<uint32_t>& reached = collector.reached_tasks();
-  bool traced = false;
-  while (!reached.empty()) {
-    const TaskId id = reached.back();
-    reached.pop_back();
-    if (std::exchange(tasks_[id].is_reached, true)) continue;
-    trace_task(self(), id, collector);
-    traced = true;
+  constexpr size_t kTasksWorthSharing = 3;
+  std::vector<TaskId> reached = std::exchange(collector.reached_tasks(), {});
+  std::erase_if(reached, [&](TaskId id) { return std::exchange(tasks_[id].is_reached, true); });
+  if (reached.size() < kTasksWorthSharing) {
+    for (const TaskId id : reached) trace_task(self(), id, collector);
+    return !reached.empty();
   }
-  return traced;
+  for (const TaskId id : reached) evaluators_[tasks_[id].last_evaluator]->traced.push_back(id);
+  collector.for_each_part([&](heap::Collector& own, size_t evaluator) {
+    Evaluator& part = *evaluators_[evaluator];
+    for (const TaskId id : part.traced) trace_task(part, id, own);
+    part.traced.clear();
+  });
+  return true;
 }
 
 void Machine::trace_task(Evaluator& self, TaskId id, heap::Collector& collector) {

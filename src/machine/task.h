@@ -72,6 +72,7 @@ struct alignas(64) Task {
   // Its share of the collections that followed its runs: an estimate of the heap that it has built.
   uint64_t promoted_bytes = 0;
 
+  uint16_t last_evaluator = 0;
   bool is_dirty = false;
   bool is_promoter = false;
   bool is_reached = false;  // In the major collection under way.
