@@ -35,16 +35,25 @@ Pacing::Pacing(size_t nursery_bytes, size_t limit_bytes, size_t evaluators)
       threshold_bytes_(kMinGrowthNurseries * std::min(nursery_bytes_, kMinNurseryBytes)) {}
 
 Collection::Plan Pacing::plan(bool must_be_major, size_t old_bytes, bool has_helpers) const {
-  using InPlace = OldSpace::InPlace;
   const bool is_paid_for = old_bytes + root_bytes_ < major_credit_bytes_;
-  const bool is_small = live_bytes_ + lasting_bytes() < std::min(kMinInPlaceBytes, 8 * nursery_bytes_);
-  const bool will_fresh_survive = did_fresh_survive_ || 2 * lasting_bytes() > less(old_bytes, live_bytes_);
   return {.is_major =
               must_be_major || old_bytes > threshold_bytes() || is_paid_for || is_worth_tidying(old_bytes),
-          .in_place = is_small             ? InPlace::Large
-                      : will_fresh_survive ? InPlace::Fresh
-                                           : InPlace::Dense,
+          .in_place = what_stays(old_bytes, has_helpers),
           .has_helpers = has_helpers};
+}
+
+// A line of marks covers 4 KiB of the heap. Many threads fight over those lines, unless a major collection
+// has put the objects in order, and then copying is several times faster than marking.
+OldSpace::InPlace Pacing::what_stays(size_t old_bytes, bool has_helpers) const {
+  using InPlace = OldSpace::InPlace;
+  constexpr double kManyThreads = 6;
+  constexpr size_t kCopiedBytesPerThread = 16 * kMiB;
+  constexpr size_t kLimitPerCopied = 4;
+  if (live_bytes_ + lasting_bytes() < std::min(kMinInPlaceBytes, 8 * nursery_bytes_)) return InPlace::Large;
+  if (2 * lasting_bytes() > less(old_bytes, live_bytes_)) return InPlace::Fresh;
+  if (has_helpers && busy_ >= kManyThreads && old_bytes < limit_bytes_ / kLimitPerCopied)
+    return old_bytes < times(busy_, kCopiedBytesPerThread) ? InPlace::Large : InPlace::Dense;
+  return did_fresh_survive_ ? InPlace::Fresh : InPlace::Dense;
 }
 
 // Only a major collection removes the indirections of old thunks, such as those of a lazy table, and until it

@@ -40,6 +40,7 @@ class Pacing {
             const Timing& timing);
 
  private:
+  [[nodiscard]] OldSpace::InPlace what_stays(size_t old_bytes, bool has_helpers) const;
   [[nodiscard]] bool is_worth_tidying(size_t old_bytes) const;
   void plan_next_major(const Collection::Result& result, size_t old_before_bytes);
   void update_major_credit(size_t garbage_bytes);
