@@ -116,6 +116,7 @@ void Scheduler::pay(const TaskRecord& task, const Outcome& outcome, Duration too
     allowance_.charge(kBlockCost, now);
   // Just after a task has changed hands, its time goes on cache misses.
   const Duration work = std::max(took - machine_.take_waited(), Duration{});
+  self.resumed_in_vain = has_blocked && task.has_blocked && work < kBlockCost;
   self.unpaid_work +=
       has_blocked || task.has_blocked ? std::max(work - kBlockCost, Duration{}) : work - kStartCost;
   if (self.unpaid_work >= kLeastRepayment) allowance_.repay(std::exchange(self.unpaid_work, {}), now);

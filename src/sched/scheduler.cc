@@ -214,6 +214,13 @@ TaskRecord* Scheduler::choose(Time now) {
   if (task != nullptr && now < own().next_look) return task;
   if (task == nullptr && sparks_.empty() && tasks_.waiting(Band::kLong) == 0)
     return tasks_.waiting(Band::kRanked) > 0 ? tasks_.take(Band::kRanked) : nullptr;
+  if (task == nullptr && std::exchange(own().resumed_in_vain, false) && tasks_.waiting(Band::kLong) == 0 &&
+      !has_peers_ && !is_wasteful(now) && admission_time() <= now && tasks_.blocked() < kMaxBlocked) {
+    // The other ready tasks probably read the same results, which the waiting sparks are still to make.
+    // With peers, a spark that is started here can no longer go to its data.
+    if (std::optional<Sparks::Taken> spark = find_spark(nullptr, {}, now))
+      return start(std::move(*spark), now);
+  }
   if (now < own().next_look && tasks_.waiting() <= own().ranked_seen && convoys_.first_release(now) == now) {
     std::optional<Sparks::Taken> spark = admission_time() <= now ? sparks_.take_own() : std::nullopt;
     if (spark) return start(std::move(*spark), now);

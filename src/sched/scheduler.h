@@ -207,7 +207,8 @@ class Scheduler {
     alignas(heap::kCacheLineBytes) std::atomic<Duration> worked{};
     bool has_shown = false;  // Its last run ended for its sparks.
     bool is_in_batch = false;
-    bool has_woken = false;  // Its last run woke a task.
+    bool has_woken = false;        // Its last run woke a task.
+    bool resumed_in_vain = false;  // A task that it went on with blocked again at once.
     Time next_look;
     size_t ranked_seen = 0;  // Ready tasks, at its last look.
     Time next_probe;
