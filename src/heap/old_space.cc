@@ -76,6 +76,33 @@ void OldSpace::stock_page() {
   free_.add(page);
 }
 
+void OldSpace::want(size_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  const size_t words = bytes / kWordBytes;
+  wanted_pages_ = (words - std::min(words, free_.words() + touched_pages_ * kHugePageWords)) / kHugePageWords;
+}
+
+Words OldSpace::touch_wanted_page() {
+  constexpr size_t kSmallPageWords = 4096 / kWordBytes;
+  std::unique_lock lock(mutex_);
+  if (wanted_pages_ == 0) return {};
+  --wanted_pages_;
+  const Words page = arena_.take(kHugePageWords, Arena::Pages::Huge);
+  ++touched_pages_;
+  lock.unlock();
+  // The system need not give a huge page.
+  for (size_t word = 0; word < kHugePageWords; word += kSmallPageWords) page[word] = 0;
+  return page;
+}
+
+void OldSpace::add_wanted_page(Words page) {
+  if (page.empty()) return;
+  const std::scoped_lock lock(mutex_);
+  --touched_pages_;
+  owned_.add(page);
+  free_.add(page);
+}
+
 void OldSpace::condemn(InPlace in_place) {
   const auto stays = [&](State state) {
     return (state == State::Large && in_place >= InPlace::Large) ||

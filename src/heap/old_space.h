@@ -5,7 +5,6 @@
 // The calls that allocate are thread-safe. The rest are made with the evaluators stopped.
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -52,31 +51,10 @@ class OldSpace {
 
   // Likewise for one thread that will fill so many bytes, while others touch the pages. Only the touching may
   // go on during a collection. It gives no page if none is wanted any more.
-  void want(size_t bytes) {
-    const std::scoped_lock lock(mutex_);
-    const size_t words = bytes / kWordBytes;
-    wanted_pages_ =
-        (words - std::min(words, free_.words() + touched_pages_ * kHugePageWords)) / kHugePageWords;
-  }
+  void want(size_t bytes);
   [[nodiscard]] bool is_wanting() const { return wanted_pages_.load(std::memory_order_relaxed) > 0; }
-  Words touch_wanted_page() {
-    if (const std::scoped_lock lock(mutex_); wanted_pages_ == 0) {
-      return {};
-    } else {
-      --wanted_pages_;
-      ++touched_pages_;
-    }
-    const Words page = arena_.take(kHugePageWords, Arena::Pages::Huge);
-    for (size_t word = 0; word < kHugePageWords; word += 512) page[word] = 0;
-    return page;
-  }
-  void add_wanted_page(Words page) {
-    if (page.empty()) return;
-    const std::scoped_lock lock(mutex_);
-    --touched_pages_;
-    owned_.add(page);
-    free_.add(page);
-  }
+  Words touch_wanted_page();
+  void add_wanted_page(Words page);
 
   // Of objects, live or not. The callers of allocate() count theirs.
   [[nodiscard]] size_t bytes() const { return bytes_.load(std::memory_order_relaxed); }

@@ -12,11 +12,17 @@ Time Evaluation::next_work(Time now) {
 }
 
 // The loop is the one that needs the pages.
-bool Evaluation::should_stock_page() { return machine_.heap().wants_pages() && heap::this_evaluator() != 0; }
+bool Evaluation::should_stock_page() {
+  return machine_.heap().wants_pages() && heap::this_evaluator() != 0 && may_run_;
+}
 
 void Evaluation::run(Time& now) {
   if (should_stock_page() && scheduler_.next_work(now) > now) {
-    machine_.heap().stock_page();
+    try {
+      machine_.heap().stock_page();
+    } catch (const heap::OutOfMemory&) {
+      machine_.heap().expect_old(0);  // The loop will find out if it needs them.
+    }
     now = context_.clock.read(now);
     return;
   }

@@ -229,8 +229,9 @@ void Outlets::on_done(ByteReader& in, PeerId from) {
     if (const RangePointer range = tables_.ranges.range_of(tables_.links.read_address(in, from)))
       range->readers.insert(from);
   }
-  std::erase_if(requests_,
-                [&](const Request& waiting) { return waiting.peer == from && waiting.id == request; });
+  const auto is_ended = [&](const Request& waiting) { return waiting.peer == from && waiting.id == request; };
+  std::erase_if(requests_, is_ended);
+  std::erase_if(forwarded_, is_ended);
   for (Segment& segment : segments_) {
     std::erase_if(segment.subscribers, [&](const Segment::Subscriber& subscriber) {
       if (subscriber.peer != from || subscriber.request != request) return false;

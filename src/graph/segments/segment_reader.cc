@@ -299,7 +299,7 @@ void SegmentReader::match_names() {
     // Whoever borrows a spark that reads it probably has it too.
     if (entry != kNoEntry && name.is_root && !segment_.tops.empty())
       tables_.directory.set(entry, Flag::Shared);
-    if (record == nullptr && entry != kNoEntry && name.is_root)
+    if (record == nullptr && entry != kNoEntry && name.is_root && name.address.origin != kSelf)
       graft(tables_.directory.value(entry), name.index);
     if (record == nullptr) continue;
     const Value value = value_of(name);

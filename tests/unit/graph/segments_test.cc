@@ -141,6 +141,22 @@ TEST(Segments, ALenderThatLacksAWholeOrdersItAndPassesItOn) {
   EXPECT_EQ(counters(heaps[1]).segments, 0);
 }
 
+TEST(Segments, ALenderSendsNothingToAReaderThatHasGivenUpMeanwhile) {
+  Heaps heaps(3);
+  for (const size_t i : {1, 2}) heaps[i].graph.set_parent(Heaps::peer(i - 1));
+  const auto first = heaps.share(0, 1, tree(heaps[0], kDepth));
+  const auto second = heaps.share(1, 2, first.value.get());
+  heaps.pass(100ms);
+  heaps.stop_bulk();
+  Value stuck;
+  for (int number = 0; stuck.is_evaluated(); ++number) stuck = probe(heaps[2], second.value.get(), number);
+  heaps[2].graph.shed();
+  heaps.settle();
+  const uint64_t before = counters(heaps[1]).bytes_sent;
+  heaps.resume_bulk();
+  EXPECT_LT(counters(heaps[1]).bytes_sent - before, kTreeBytes / 8);
+}
+
 TEST(Segments, TheWaitForAWholeEndsWithItsSource) {
   Heaps heaps(3);
   for (const size_t i : {1, 2}) heaps[i].graph.set_parent(Heaps::peer(i - 1));
