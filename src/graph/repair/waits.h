@@ -45,7 +45,7 @@ class Standstill {
   std::pair<PeerId, Id> wait_;  // The one that is followed.
   uint64_t runs_ = 0;           // Of the machine, when it began.
   Time began_at_{};
-  Time seen_at_{};
+  Time seen_at_ = Time::min();
   std::string report_;
 };
 
