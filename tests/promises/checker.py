@@ -25,6 +25,8 @@ TRIVIAL_NAME = "mirror-2"
 TELLING_COUNTERS = ("repairs", "restarts", "results_recalled", "entries_recalled", "segments", "wholes_asked",
                     "parts_bought", "trees_sent", "thunks_copied", "abandoned_copies", "loans_recalled",
                     "abandoned_loans", "loans_taken_back", "standstills")
+# For the store, for memory and for a segment. The manual calls any other standstill a defect.
+WAITS_THAT_END = ("needs input from the store", "is set aside", "is to come in a segment")
 SUBMITTING = ("submit", "run")
 ENDS = ("saved", "failed", "cancelled", "deleted", "given up")
 READING = ("result", "run", "watch")
@@ -233,7 +235,7 @@ def no_repair_without_a_fault(record):
     first_fault = min(record.of("fault"), key=lambda fault: fault.start, default=None)
     for event in record.of("status"):
         if (not first_fault or before(event, first_fault)) and not event.counters.get("peers_lost"):
-            for counter, most in (("repairs", 0), ("restarts", 0), ("duplicate_evaluations", 0), ("standstills", 0),
+            for counter, most in (("repairs", 0), ("restarts", 0), ("duplicate_evaluations", 0),
                                   ("max_block_sends", MOST_BLOCK_SENDS)):
                 if event.counters.get(counter, 0) > most:
                     yield event, f"{counter} is {event.counters[counter]}"
@@ -295,6 +297,12 @@ def progress_after_healing(record):
             yield event, "the cluster is whole, but unavailable"
 
 
+def no_wait_is_forgotten(record):
+    for event in record.of("stood"):
+        if not any(words in event.message for words in WAITS_THAT_END):
+            yield event, "a job stood still"
+
+
 def no_process_dies_unless_killed(record):
     for event in record.of("death"):
         yield event, "it died"
@@ -304,7 +312,7 @@ RULES = [right_answer, given_up_only_after_ten_roots, no_partial_result, preview
          acknowledged_job_is_never_denied, outcome_is_never_lost, one_key_names_one_job, refused_job_never_runs,
          refusal_without_a_majority, two_replicas_suffice, no_repair_without_a_fault, users_are_kept_apart,
          cancellation_holds, deletion_holds, pushed_version_is_never_lost, commands_end_as_documented,
-         progress_after_healing, no_process_dies_unless_killed]
+         progress_after_healing, no_wait_is_forgotten, no_process_dies_unless_killed]
 
 
 def violations(record):

@@ -28,6 +28,7 @@ class Event:
     death    `member` ended without being killed
     started  a node's log says that it ran `job`
     moved    a replica's log says that `job` lost its root
+    stood    a node's log says that a job stood still, and `message` what it waited for
     """
 
     kind: str
@@ -77,8 +78,9 @@ class History:
 
 def read_log(path):
     text = path.read_text(errors="replace")
-    return [Event(kind, member=path.stem, job=job) for kind, pattern in LOG_LINES.items()
-            for job in re.findall(pattern, text)]
+    events = [Event(kind, member=path.stem, job=job) for kind, pattern in LOG_LINES.items()
+              for job in re.findall(pattern, text)]
+    return events + [Event("stood", member=path.stem, message=wait) for wait in re.findall("stands still: (.*)", text)]
 
 
 def read_history(path):
