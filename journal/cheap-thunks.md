@@ -55,12 +55,9 @@ also the placeholder's recipe. That took one more number in each frame: 0.6% of 
 
 ## What is still slow
 
-- **Late readers of a growing tree.** With several threads, a home evaluates much of a trie before others arrive. They then fetch it, though growing it again would be
-  quicker: 31 MB for `multiplier 12000 32 20 1` on 16 nodes of 4 threads under `predict`, against 2 MB for a larger run on 32 nodes of one. `kalah` is alike. Sending the
-  original thunk in place of its value would mend it, but is sound only where the thunk does not read that place.
+- **Late readers of a growing tree**, and **tries of expensive values**, were mended later: see [trees as recipes](tree-recipes.md).
 - **Lazy results on a slow link.** A batch has hundreds of sparks, all written back before a fetch shows what readers want, and `bufferedtext` then waits for each. Evaluating
   codes under 2 µs without that evidence left the waits as they were.
-- **Tries of expensive values.** `deartrie` runs at about twice one node's speed. Values that grow below a copy could be passed on by a hash of their code and variables. That was not built.
 
 ## Guesses that stay
 
