@@ -152,7 +152,8 @@ int64_t Audit::shortfall(Time now) {
 Duration Audit::pending(Time now) {
   if (now < next_guess_) return pending_;
   next_guess_ = now + report_interval(now);
-  return pending_ = std::min(scheduler_.waiting_work(), (worked_ + reported_) * kMostExtrapolation);
+  return pending_ = std::min(scheduler_.waiting_work() / kMostExtrapolation, worked_ + reported_) *
+                    kMostExtrapolation;
 }
 
 Time Audit::decide(Time now) {

@@ -43,7 +43,8 @@ void Recalls::gather() {
   std::vector<std::pair<uint64_t, Id>> leftovers;
   for (const Id id : tables_.placeholders.ids()) {
     const Placeholder& record = *tables_.placeholders.find(id);
-    if (record.role == Role::Value && record.is_lazy && !record.is_let_go && record.requests == 0)
+    if (record.role == Role::Value && record.is_lazy && !record.is_let_go && record.requests == 0 &&
+        record.source != kNoPeer)
       leftovers.emplace_back(Routes::birth(record.route()), id);
   }
   std::ranges::sort(leftovers);
@@ -148,8 +149,8 @@ void Recalls::on_answer(PeerId from, Id loan, Word word) {
     fetcher_.fetch_ahead(record, /*grows=*/false);
   }
   if (!open.on_behalf_of) return;
-  word == Word::Returned&& record != nullptr ? on_question(*open.on_behalf_of)
-                                             : answer(*open.on_behalf_of, Word::Kept);
+  if (word != Word::Returned || record == nullptr) return answer(*open.on_behalf_of, Word::Kept);
+  on_question(*open.on_behalf_of);
 }
 
 void Recalls::take_home(Placeholder& record, Address address, Value recipe) {
