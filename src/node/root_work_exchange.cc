@@ -85,6 +85,12 @@ void RootWorkExchange::tell_partner() {
 
 Time RootWorkExchange::step(Time now) {
   if (std::exchange(owes_length_, false)) tell_length();
+  // It watches none of them, so the roster may be the first to know.
+  for (auto entry = lengths_.begin(); entry != lengths_.end();) {
+    const net::Peer peer = (entry++)->first;
+    const std::optional<size_t> place = tree_.roster().place_of(peer);
+    if (place && !tree_.roster().is_present(*place)) on_peer_lost(peer);
+  }
   const auto has_all = [&](const auto& entry) { return entry.second >= work().size(); };
   const bool owes_partner = tree_.is_root() && work().size() > 0 && tree_.has_spread() &&
                             std::ranges::none_of(lengths_, has_all) && partner_in(tree_);

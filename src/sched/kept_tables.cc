@@ -167,7 +167,8 @@ bool KeptTables::restore() {
 
 void KeptTables::look_up_again() {
   looks_up_ = true;
-  while (!watched_.visit(always, [&](const Part& entry) { return recall(entry); })) continue;
+  watched_.rewind();
+  watched_.visit(always, [&](const Part& entry) { return recall(entry); });
 }
 
 void KeptTables::keep(Duration age, const std::function<bool()>& may_go_on) {
@@ -194,10 +195,12 @@ void KeptTables::keep(Duration age, const std::function<bool()>& may_go_on) {
 }
 
 void KeptTables::sweep(heap::Collector& collector) {
+  for (WeakList<Part>* list : {&added_, &unwalked_, &awaited_, &watched_, &forced_}) list->sweep(collector);
+  const auto is_young = [&](const auto& entry) { return collector.is_young(Value{entry.first}); };
+  if (!collector.is_major() && std::ranges::none_of(walked_, is_young)) return;
   for (auto& [bits, table] : std::exchange(walked_, {})) {
     if (Value object{bits}; collector.survives(object)) walked_.emplace(object.bits, std::move(table));
   }
-  for (WeakList<Part>* list : {&added_, &unwalked_, &awaited_, &watched_, &forced_}) list->sweep(collector);
 }
 
 }  // namespace lazuli::sched

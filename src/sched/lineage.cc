@@ -23,7 +23,9 @@ constexpr size_t kWordsPerHashing = 4096;
 constexpr size_t kLongArray = 16;
 constexpr uint64_t kMostHeapsRead = 4;
 constexpr size_t kNurseryWords = size_t{1} << 20;
-constexpr size_t kMaxNumbered = size_t{1} << 20;
+// Collections pay for these.
+constexpr size_t kMaxNumbered = size_t{1} << 18;
+constexpr size_t kMaxSteps = 4096;
 
 // A description is a series of values, depth first. An immediate is its bits, which are odd. Any other value
 // begins with one of these.
@@ -112,6 +114,8 @@ void Lineage::insert(const PinPointer& pin) {
     pin->number = spell_number(object);
     return pin->object.reset();
   }
+  // One failure stands for different values that were lost together.
+  if (object.kind() == Kind::Failure) return pin->object.reset();
   PinPointer& slot = (machine_.heap().is_young(object) ? young_ : old_)[object.bits];
   if (slot == pin) return;
   const auto order = [](const Pin& one) { return std::pair(one.birth->serial, one.place); };
@@ -132,8 +136,8 @@ void Lineage::update(const PinPointer& pin) {
   const Value before = *pin->object;
   const Value value = follow(before);
   if (value == before) return;
-  const PinPointer held = pin;  // The map may have had the only reference.
-  (machine_.heap().is_young(before) ? young_ : old_).erase(before.bits);
+  // The map may have the only reference.
+  const PinPointer held = (machine_.heap().is_young(before) ? young_ : old_).extract(before.bits).mapped();
   held->object = value;
   insert(held);
 }
@@ -300,8 +304,8 @@ Lineage::PinPointer Lineage::describe(Value spark, bool is_first_par) {
   return first;
 }
 
-bool Lineage::refer(const PinPointer& pin, std::vector<uint64_t>& words) {
-  const PinPointer held = pin;
+// NOLINTNEXTLINE(performance-unnecessary-value-param): update() may remove the caller's.
+bool Lineage::refer(PinPointer held, std::vector<uint64_t>& words) {
   update(held);
   if (!held->number.empty()) {
     words.insert(words.end(), held->number.begin(), held->number.end());
@@ -360,7 +364,9 @@ bool Lineage::read(size_t words) {
 bool Lineage::read_step(Reading& reading, bool& has_thunk) {
   Step& step = reading.steps.back();
   const Value next = step.next == 0 ? step.value : load(step.value.pointer(step.next - 1));
-  if (step.next == 0 || step.next++ == step.value.header().low()) reading.steps.pop_back();
+  const bool is_last = step.next == 0 || step.next == step.value.header().low();
+  ++step.next;
+  if (is_last) reading.steps.pop_back();
   const auto [value, known] = meet(next, reading.birth->serial);
   if (known != nullptr) return refer(*known, unhashed_);
   if (value.is_immediate()) {
@@ -372,12 +378,15 @@ bool Lineage::read_step(Reading& reading, bool& has_thunk) {
   if (!is_data(value) || length >= kLongArray || steps_taken_ == 1) {
     has_thunk = has_thunk || !value.is_evaluated();
     effort_ += 4;
-    const auto [entry, is_new] = numbered_.try_emplace(value.bits, steps_taken_);
+    const auto [entry, is_new] =
+        numbered_[machine_.heap().is_young(value) ? 1 : 0].try_emplace(value.bits, steps_taken_);
     if (!is_new) unhashed_.insert(unhashed_.end(), {kAgain, entry->second});
     if (!is_new) return true;
   }
   absl::InlinedVector<Value, 8> pointers;
-  if (numbered_.size() > kMaxNumbered || !spell(value, unhashed_, pointers)) return false;
+  if (numbered_[0].size() > kMaxNumbered || reading.steps.size() > kMaxSteps ||
+      !spell(value, unhashed_, pointers))
+    return false;
   if (length > 0) reading.steps.push_back({value, 1});
   for (size_t i = pointers.size(); i > 0; --i) reading.steps.push_back({pointers[i - 1]});
   return true;
@@ -392,7 +401,7 @@ void Lineage::end_reading(bool has_succeeded) {
   readings_.pop_front();
   XXH3_128bits_reset(hash_.get());
   unhashed_.clear();
-  numbered_.clear();
+  numbered_ = {};
   steps_taken_ = 0;
 }
 
@@ -420,8 +429,11 @@ void Lineage::sweep(heap::Collector& collector) {
       reading.steps.clear();
     }
   }
-  for (const auto& [bits, number] : std::exchange(numbered_, {})) {
-    if (Value object{bits}; collector.survives(object)) numbered_.emplace(object.bits, number);
+  auto condemned = std::exchange(numbered_[1], {});
+  if (collector.is_major()) condemned.merge(std::exchange(numbered_[0], {}));
+  for (const auto& [bits, number] : condemned) {
+    if (Value object{bits}; collector.survives(object))
+      numbered_[collector.is_young(object) ? 1 : 0].emplace(object.bits, number);
   }
 }
 

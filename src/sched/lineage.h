@@ -25,6 +25,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -111,7 +112,7 @@ class Lineage : private heap::Roots {
   void use(Birth& birth, const PinPointer& pin);
   PinPointer begin_reading(Value data);
   // Returns false if it has no name.
-  bool refer(const PinPointer& pin, std::vector<uint64_t>& words);
+  bool refer(PinPointer held, std::vector<uint64_t>& words);
   void conclude(Birth& birth);
   // Returns false if the reading has failed.
   bool read_step(Reading& reading, bool& has_thunk);
@@ -129,7 +130,7 @@ class Lineage : private heap::Roots {
   // These four are of the first reading.
   std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> hash_;
   std::vector<uint64_t> unhashed_;
-  absl::flat_hash_map<uint64_t, uint64_t> numbered_;
+  std::array<absl::flat_hash_map<uint64_t, uint64_t>, 2> numbered_;  // The old objects, and the young.
   uint64_t steps_taken_ = 0;
   uint64_t serial_ = 0;
   uint64_t effort_ = 0;

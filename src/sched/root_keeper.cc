@@ -76,7 +76,8 @@ RootKeeper::RootKeeper(machine::Machine& machine, Scheduler& scheduler, graph::G
       naming_(kFirstNamingCredit, kMostCredit, job_start),
       keeping_(kFirstKeepingCredit, kMostCredit, job_start),
       job_start_(job_start),
-      next_keeping_(job_start + kShortestStep) {
+      next_keeping_(job_start + kShortestStep),
+      bytes_charged_(kept.bytes_added()) {
   machine_.heap().add_roots(this);
 }
 
@@ -141,7 +142,7 @@ bool RootKeeper::on_sparks(std::span<const machine::Spark> made, const Rank& roo
     const machine::Spark& spark = made[i];
     if (i == 0 || spark.code != made[i - 1].code) {
       may_have_record = is_restart_ && kept_.has_any_of(code_.number_of(spark.code));
-      is_wanted = may_have_record || is_worth_a_name(spark, root);
+      is_wanted = may_have_record || (!is_full_ && is_worth_a_name(spark, root));
     }
     if (!is_wanted) continue;
     if (!std::exchange(has_begun, true)) {
@@ -161,7 +162,7 @@ bool RootKeeper::on_sparks(std::span<const machine::Spark> made, const Rank& roo
     if (!pin) continue;
     if (may_have_record && recall(pin, /*may_supply=*/false)) {
       ++results_recalled_;
-    } else {
+    } else if (!is_full_) {
       watched_.add({spark.thunk, pin, spark.code});
     }
   }
@@ -246,14 +247,17 @@ void RootKeeper::step(size_t nodes, Time now) {
     if (!kept_.is_full()) tables_.keep(now - job_start_, [&] { return may_go_on(); });
     end_work();
   }
+  is_full_ = kept_.is_full();
+  if (is_full_) watched_ = {};
   const bool is_idle = watched_.empty() && tables_.empty() && shared_.empty();
-  next_step_ = is_restoring ? now + kRestoringStep : (is_idle || kept_.is_full() ? kNever : next_keeping_);
+  next_step_ = is_restoring ? now + kRestoringStep : (is_idle || is_full_ ? kNever : next_keeping_);
 }
 
 // Records have come from another node.
 void RootKeeper::restore() {
   records_seen_ = kept_.bytes_merged();
   tables_.look_up_again();
+  watched_.rewind();
   watched_.visit([] { return true; },
                  [&](const Watched& spark) {
                    const bool is_recalled = recall(spark.pin, /*may_supply=*/true);

@@ -118,6 +118,7 @@ class RootKeeper : private heap::Roots {
   WeakList<Constant> constants_;
   size_t records_seen_ = SIZE_MAX;
   bool is_restart_ = false;
+  bool is_full_ = false;  // The records were, at the last step.
   bool has_sparked_ = false;
 
   // Of the work under way.
@@ -125,7 +126,7 @@ class RootKeeper : private heap::Roots {
   Time work_start_;
   uint64_t effort_charged_ = 0;
   uint64_t next_look_at_clock_ = 0;
-  size_t bytes_charged_ = 0;
+  size_t bytes_charged_;
   uint64_t own_effort_ = 0;
 
   uint64_t results_kept_ = 0;

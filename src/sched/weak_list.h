@@ -26,14 +26,19 @@ class WeakList {
       if (is_done(old_[next_])) continue;
       if (kept_++ != next_) old_[kept_ - 1] = std::move(old_[next_]);
     }
-    close_gap();
-    next_ = kept_ = 0;
+    rewind();
     bool is_whole = true;
     for (Item& item : std::exchange(young_, {})) {
       is_whole = is_whole && may_go_on();
       if (!is_whole || !is_done(item)) young_.push_back(std::move(item));
     }
     return is_whole;
+  }
+
+  // The next visit begins at the start.
+  void rewind() {
+    close_gap();
+    next_ = kept_ = 0;
   }
 
   // Those that this collection may move.
@@ -48,8 +53,7 @@ class WeakList {
   void sweep(const heap::Collector& collector) {
     std::vector<Item> items = std::exchange(young_, {});
     if (collector.is_major()) {
-      close_gap();
-      next_ = kept_ = 0;
+      rewind();
       for (Item& item : std::exchange(old_, {})) place(collector, item);
     }
     for (Item& item : items) place(collector, item);

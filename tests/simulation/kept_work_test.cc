@@ -73,6 +73,19 @@ TEST(KeptTables, TheEntriesOfALazyTableOutliveTwoRoots) {
   EXPECT_GT(store::counter(trial.stats(), "entries_recalled"), 750);
 }
 
+TEST(RootWork, OutlivesThePartnerAndThenTheRoot) {
+  const Program program = workload("share", {"rounds", "1", "8", "30"});
+  Trial trial(program, 4, 10ms, {}, 1, 4);
+  trial.network().run_for(3s);
+  const size_t root = trial.root().value_or(0);
+  trial.network().crash(trial.address((root + 2) % 4));
+  trial.network().run_for(4s);
+  trial.network().crash(trial.address(root));
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_GT(store::counter(trial.stats(), "results_recalled"), 3 * 48);
+}
+
 // Known misses. Single steps take so long that what is under way at a restart counts.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Misses, KeptWorkTest,
                          testing::Values(Case{"sat", {"130", "554", "2", "12"}},

@@ -65,6 +65,15 @@ TEST_F(LineageTest, ASelectorKeepsItsNameWhileItIsEntered) {
   EXPECT_EQ(first_.name(first_.pair(selector, {})), name);
 }
 
+TEST_F(LineageTest, AFailureTakesNoNameFromTheThunkThatItReplaces) {
+  const Value pinned = first_.thunk(1, {});
+  first_.name(pinned);
+  const Value lost = machine::make_failure(first_.machine.heap(), machine::Reason::Lost, "lost");
+  first_.machine.resolve(pinned, lost);
+  first_.lineage.update_all();
+  EXPECT_FALSE(first_.lineage.describe(first_.thunk(0, lost)));
+}
+
 TEST_F(LineageTest, TwoThunksOfOneDescriptionDiffer) {
   const Value left = first_.thunk(0, {});
   const Value right = first_.thunk(1, {});
@@ -83,14 +92,18 @@ TEST_F(LineageTest, APinThatBecomesANumberStandsForIt) {
 }
 
 TEST_F(LineageTest, LargeDataIsReadOnceAndAcrossCollections) {
-  const heap::Handle data = first_.hold(first_.list(100'000));
+  const auto make = [](OneRun& run) {
+    const Value shared = run.thunk(1, {});
+    return run.pair(shared, run.list(100'000, shared));
+  };
+  const heap::Handle data = first_.hold(make(first_));
   const Lineage::PinPointer spark = first_.lineage.describe(first_.thunk(0, data.get()));
   for (bool is_major = false; first_.lineage.is_reading(); is_major = !is_major) {
     EXPECT_FALSE(first_.lineage.name_of(*spark));
     first_.lineage.read(50'000);
     first_.machine.heap().collect(is_major);
   }
-  EXPECT_EQ(first_.name(spark), second_.name(second_.list(100'000)));
+  EXPECT_EQ(first_.name(spark), second_.name(make(second_)));
   first_.lineage.describe(first_.thunk(1, data.get()));
   EXPECT_FALSE(first_.lineage.is_reading());
 }
