@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <tuple>
 #include <utility>
 
 namespace lazuli::sched {
@@ -92,7 +93,8 @@ Lineage::~Lineage() { machine_.heap().remove_roots(this); }
 const Lineage::PinPointer* Lineage::find(Value value) const {
   const Pins& pins = machine_.heap().is_young(value) ? young_ : old_;
   const auto found = pins.find(value.bits);
-  return found == pins.end() ? nullptr : &found->second;
+  if (found == pins.end()) return nullptr;
+  return found->second->selected ? &found->second->selected : &found->second;
 }
 
 Value Lineage::number_of(const Pin& pin) {
@@ -107,7 +109,7 @@ bool Lineage::is_spark(Value value) const {
   return pin != nullptr && (*pin)->role == Pin::Role::kSpark;
 }
 
-// If two have become one object, the earlier names it.
+// If two have become one object, the earlier names it, and a selector gives way.
 void Lineage::insert(const PinPointer& pin) {
   const Value object = pin->object.value();
   if (is_number(object)) {
@@ -118,7 +120,9 @@ void Lineage::insert(const PinPointer& pin) {
   if (object.kind() == Kind::Failure) return pin->object.reset();
   PinPointer& slot = (machine_.heap().is_young(object) ? young_ : old_)[object.bits];
   if (slot == pin) return;
-  const auto order = [](const Pin& one) { return std::pair(one.birth->serial, one.place); };
+  const auto order = [](const Pin& one) {
+    return std::tuple(one.birth->serial, one.place, one.selected != nullptr);
+  };
   if (slot && order(*slot) <= order(*pin)) return pin->object.reset();
   if (slot) slot->object.reset();
   slot = pin;
@@ -298,7 +302,9 @@ Lineage::PinPointer Lineage::describe(Value spark, bool is_first_par) {
   for (const auto& [selector, selected] : selectors) {
     const PinPointer* same = find(selected);
     if (same == nullptr || find(selector) != nullptr) continue;
-    pin(selector, (*same)->birth, (*same)->place)->role = Pin::Role::kShared;
+    PinPointer target = *same;
+    const PinPointer alias = pin(selector, target->birth, target->place);
+    alias->selected = std::move(target);
   }
   effort_ += 16 * (1 + numbered.size());
   return first;

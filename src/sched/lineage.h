@@ -53,6 +53,7 @@ class Lineage : private heap::Roots {
     uint32_t place = 0;
     Role role = Role::kPrivate;
     absl::InlinedVector<uint64_t, 3> number;  // Its description, once it is one.
+    std::shared_ptr<Pin> selected;            // A selector only stands for this.
   };
   using PinPointer = std::shared_ptr<Pin>;
 

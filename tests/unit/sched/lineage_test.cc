@@ -58,11 +58,14 @@ TEST_F(LineageTest, ASharedThunkKeepsItsNameWhateverBecomesOfIt) {
 
 TEST_F(LineageTest, ASelectorKeepsItsNameWhileItIsEntered) {
   const Value selector = first_.machine.heap().allocate(Header::make(Kind::Selector, 0x1000, 1, 0, 1));
-  selector.pointer(0) = first_.pair({}, first_.thunk(1, {}));
+  const Value selected = first_.thunk(1, {});
+  selector.pointer(0) = first_.pair({}, selected);
   first_.name(selector);
   const Name name = first_.name(first_.pair(selector, {}));
   ASSERT_TRUE(first_.machine.try_claim(selector));
   EXPECT_EQ(first_.name(first_.pair(selector, {})), name);
+  first_.machine.resolve(selected, Value::small_word(7));
+  EXPECT_EQ(first_.name(first_.pair(selector, {})), second_.name(second_.pair(Value::small_word(7), {})));
 }
 
 TEST_F(LineageTest, AFailureTakesNoNameFromTheThunkThatItReplaces) {
