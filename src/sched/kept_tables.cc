@@ -102,10 +102,14 @@ bool KeptTables::walk(Part& part) {
     if (value.is_immediate() || (value.is_evaluated() && (value.pointers().empty() || --fuel < 0)) ||
         (!value.is_evaluated() && value.kind() == Kind::Cell) || lineage_.is_spark(value))
       continue;
+    // Data may be shared or cyclic, and the walks that restore have no share of the time to stop them.
+    if (part.above->is_awaited && value.is_evaluated() &&
+        !restored_.emplace(part.above->table->serial, value.bits).second)
+      continue;
     Part child{value, name_of_part(part.name, part.next, kind), part.above, part.depth + 1};
     counts_.effort += 8;
     if (value.is_evaluated()) {
-      unwalked(*part.above).add(std::move(child));
+      if (unwalked(*part.above).size() < kMaxWatched) unwalked(*part.above).add(std::move(child));
       continue;
     }
     fuel = std::max<int64_t>(fuel, 0) + kFuelPerEntry;
@@ -162,6 +166,7 @@ bool KeptTables::restore() {
   const uint64_t most_looks = counts_.effort + kFirstLooks + machine_.heap().old_bytes() / kHeapBytesPerLook;
   while (!awaited_.empty())
     awaited_.visit(always, [&](Part& part) { return counts_.effort > most_looks || walk(part); });
+  restored_ = {};
   return !forced_.empty();
 }
 

@@ -15,6 +15,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <functional>
@@ -107,6 +108,7 @@ class KeptTables : private heap::Roots {
   WeakList<Part> watched_;
   WeakList<Part> forced_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Table>> walked_;  // By object, for the first few.
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> restored_;   // Tables and objects, during restore().
   uint64_t tables_ = 0;
   ByteWriter flat_;
   uint64_t recording_effort_ = 0;

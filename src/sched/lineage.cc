@@ -36,7 +36,8 @@ enum Mark : uint64_t {
   kAgain = 4,   // The number of an earlier object.
   kSpark = 6,   // These two begin a description, and say which objects have numbers.
   kData = 8,
-  kUnread = 10,  // Its header, if it is data. Only for the first `par`.
+  kUnread = 10,    // Its header, if it is data. Only for the first `par`.
+  kNumbered = 12,  // The data that follows has a number.
 };
 
 bool is_number(Value value) {
@@ -278,6 +279,8 @@ Lineage::PinPointer Lineage::describe(Value spark, bool is_first_par) {
       }
       continue;
     }
+    // Another thread may yet evaluate what has made it open. Equal words must still mean equal numbers.
+    if (bulk == Bulk::kOpen && is_data(value)) birth->words.push_back(kNumbered);
     // What was small may have grown since.
     if (!spell(value, birth->words, pointers) || birth->words.size() > 64 * kMaxPins * kSmallWords)
       return nullptr;

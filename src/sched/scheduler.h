@@ -136,8 +136,6 @@ class Scheduler {
   // The root does not wait for a recalled spark, so it would enter the next before that had been seen and
   // looked up. Its next few sparks therefore each end its run.
   void on_recalled() { root_shows_ = kShowsPerRecall; }
-  // Likewise for the first few of a list, whose names depend on their being seen at once.
-  void on_list_begun() { root_shows_ = std::max<int>(root_shows_, kShowsPerList); }
 
   // The job's other nodes. Those of a job that rests count only while they are at work.
   enum class Peers : uint8_t { kNone, kIdle, kAtWork };
@@ -195,7 +193,6 @@ class Scheduler {
   [[nodiscard]] bool is_wasteful(Time now) const { return now < wasteful_until_.load(); }
 
  private:
-  static constexpr int kShowsPerList = 2;
   static constexpr int kShowsPerRecall = 64;
   static constexpr Duration kWasteMemory = 2s;
 

@@ -49,6 +49,11 @@ INSTANTIATE_TEST_SUITE_P(Rounds, KeptWorkTest,
 // The sparks read a large structure that `main` has built.
 INSTANTIATE_TEST_SUITE_P(Input, KeptWorkTest, testing::Values(Case{"roads", {"2000", "400", "100", "1"}}));
 
+// They read a lazy table.
+INSTANTIATE_TEST_SUITE_P(Tables, KeptWorkTest,
+                         testing::Values(Case{"share", {"table", "1", "2000", "2000"}, 8, 4},
+                                         Case{"closeness", {"300"}}));
+
 TEST(KeptTables, TheEntriesOfALazyTableOutliveTwoRoots) {
   const Program program = workload("share", {"table", "1", "2000", "2000"});
   Trial trial(program, 4, 10ms, {}, 1, 2);
