@@ -61,7 +61,7 @@ I meant to delete the three rules that keep sparks with their data. Each still e
 
 Looking 24 objects down each variable, so that a spark finds its shard through a pair, is `1dc1e29`, and `47c3a54` removes it. `cayley` took 2.07 against 2.02, and a small `visited` 0.74 against 0.69.
 Their time goes on the exchange between all shards. And on 8 nodes of 4 threads `subgroups` took 1.52 against 0.49: two of its sparks were placed, and then all of their kind were held at home.
-Sparks do not follow their data by measured bytes, since a reference does not say how much lies behind it.
+References have since come to say how much lies behind them: see [later walks](later-walks.md) and [sheets](sheets.md).
 
 ## Stragglers
 

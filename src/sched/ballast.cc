@@ -8,10 +8,11 @@ namespace {
 
 // The first spark to use an input that all share is also sent to it.
 constexpr size_t kPlacementsToJudge = 2;
-// To pack, send, unpack, name and collect, with room for the waits on the way.
+// To pack and unpack.
 constexpr Duration kCostOfObject = 100ns;
 constexpr size_t kBytesPerObject = 16;
-constexpr size_t kHeapBytesPerObject = 6;
+// No spark waits for longer than the whole heap would take to move.
+constexpr Duration kCostOfHeapByte = 16ns;
 // The holder packs what it lends, so a spark's input must not take far longer to move than the spark to run.
 constexpr size_t kMostTurns = 4;
 // A wait shows only how long other sparks take, and this one may be no more than a look at its input.
@@ -86,7 +87,7 @@ bool Ballast::holds(const SparkQueue::Group& group, std::optional<Duration> each
     if (*weighing.objects <= affordable)
       weighing.objects = weigh(group, std::min(affordable + 1, kMostSteps));
     const bool stays =
-        *weighing.objects > affordable && wait / kCostOfObject * kHeapBytesPerObject < heap_.old_bytes();
+        *weighing.objects > affordable && wait < kCostOfHeapByte * static_cast<int64_t>(heap_.old_bytes());
     weighing.next = stays ? now + std::max(wait / 2, kLeastWait) : kNever;
   }
   return weighing.next != kNever;

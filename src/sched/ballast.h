@@ -2,8 +2,8 @@
 //
 // Some kinds of spark each read a part of a structure that is spread over the nodes, and are sent to their
 // parts. Whoever took one away would have to fetch its part. So one of such a kind is lent only if it would
-// otherwise wait here for longer than its input takes to move. Its wait is what it has waited since a thief
-// first wanted it, and what the sparks before it in its list will take.
+// otherwise wait here for longer than its input takes to move. Its wait is what the other sparks of its
+// list will take, and a small part of what it has waited since a thief first wanted it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

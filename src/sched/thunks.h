@@ -27,7 +27,9 @@ inline bool reads_absent_data(Value thunk, size_t objects) {
       if (value.is_immediate()) continue;
       if (!value.is_evaluated() && value.kind() == Kind::Remote) return true;
       if (object == thunk) left = objects;
-      if (left > 0 && value != thunk && (--left, self(self, value))) return true;
+      if (left == 0 || value == thunk) continue;
+      --left;
+      if (self(self, value)) return true;
     }
     return false;
   };
