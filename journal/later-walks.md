@@ -26,6 +26,10 @@ Runs of the test's job on eight local nodes, on a busy machine. Each row include
 
 Sending a placed spark on, with a count of hops, was in every row. Earlier, four variants of it alone had left 3 of 12 to 13 of 16 runs over the limit.
 
+`b9470f7` then copied the cheap tree that a spark takes along, where it had been lent. The lender no longer knew where its subtrees had grown, and all 16 runs sent 12 to 36 MB. Now
+a tree is copied only once the lender has dropped a loan of its code, and 16 runs sent 0.1 to 0.6 MB. That gives back some of the copy's gain: under `predict`,
+`walks` collects for 4.4 to 4.7 s against 2.9, and takes as long.
+
 ## The price of holding
 
 A spark with a large input here used to wait until the node had worked for as long as its whole heap takes to move. That starved `maxclique`, whose inputs are a few

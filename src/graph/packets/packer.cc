@@ -276,10 +276,13 @@ void Packer::put_unevaluated(Value value, Place place) {
                           !directory.has(entry, Flag::Settled) &&
                           (place.is_feed || tables_.code.note_chain(value).is_lendable());
   // What a spark reads directly is probably its own to build on. What lies in data may be anybody's.
-  // But a lender would hold a tree until its next major collection, and with it all that the spark has
-  // searched.
-  const bool is_own = is_private && place.is_variable &&
-                      !tables_.costs.verdict(tables_.code.of(header).number).grows_cheap_tree;
+  // But a lender holds a tree until its next major collection, and with it all that the spark has searched.
+  // So one of a kind that it has not kept is copied. One that it keeps is lent, or no later walk would find
+  // it.
+  const auto is_searched_once = [&](uint32_t code) {
+    return tables_.costs.verdict(code).grows_cheap_tree && tables_.placeholders.has_dropped_loan(code);
+  };
+  const bool is_own = is_private && place.is_variable && !is_searched_once(tables_.code.of(header).number);
   if (is_thunk && !is_own && try_copy(value, header, entry, place)) return;
   // A loan's own thunks go even if its data is cut short.
   result_.has_feeds = result_.has_feeds || (is_private && place.is_feed);

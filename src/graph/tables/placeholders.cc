@@ -85,6 +85,8 @@ void Placeholders::let_go_of_unreached(const heap::Collector& collector) {
     if (record == nullptr) continue;
     if (!collector.survives(record->remote)) {
       if (record->role == Placeholder::Role::Spark && record->asked != kNoPeer) ++counters_.loans_cancelled;
+      if (record->role == Placeholder::Role::Loan && record->carrier != 0)
+        dropped_loans_.insert(record->code);
       if (record->is_demanded()) lapsed_.push_back(id);
       let_go(*record);
       record->is_let_go = true;

@@ -5,6 +5,8 @@
 // hold. So does being reachable only from recipes: they must not keep work or data alive on other nodes.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
@@ -202,6 +204,8 @@ class Placeholders {
 
   // Those of a sheet that have been made since the last call.
   std::vector<Id> take_parts() { return std::exchange(parts_, {}); }
+  // Whether a thunk of this code has gone with a spark, and this node has then had no use for it.
+  [[nodiscard]] bool has_dropped_loan(uint32_t code) const { return dropped_loans_.contains(code); }
   // Gives null if it has no members.
   std::shared_ptr<Frontier> add_frontier(Frontier frontier);
 
@@ -235,6 +239,7 @@ class Placeholders {
   std::vector<Id> young_;
   std::vector<Id> unreached_;
   std::vector<Id> parts_;
+  absl::flat_hash_set<uint32_t> dropped_loans_;
   std::vector<Id> lapsed_;
 };
 
