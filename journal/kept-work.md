@@ -93,6 +93,9 @@ every finished spark being recalled, so no change to the keeping itself should h
 The test's figures differed between two checkouts of one commit. A module's file name is part of the job's id and of its code, and so chose
 the root and moved every message. The simulator now gives only the last part of the name.
 
+The searches now repeat. `share rounds` still varies by about 2% between runs of one build, also with the root's keeping and the randomising of
+addresses switched off. The cause is not known.
+
 ## The cost of being ready
 
 `docs/faults.md` has the figures. The searches pay 0% to 4%, within the noise. `bigheap` paid 14% and 21% in two series, against a

@@ -29,7 +29,7 @@ These are single runs on a busy machine, with six nodes of two threads and the r
 | Change | Case | Before | After |
 | --- | --- | --- | --- |
 | Names by birth | `share-rounds`, virtual time, 8 nodes of 4 threads | 12 or 36%, by seed | 3 to 9% |
-| A budget of its own for naming; retries of a fetch that back off | `share-rounds`, processes | 0 to 76% | Under 5% in three runs |
+| A budget of its own for naming; retries of a fetch that back off | `share-rounds`, processes | 0 to 76% | Under 5% in three runs, but see the selectors below |
 | The first `par`'s data is pinned unread | `roads`, `postings`, `closeness`: results recalled | 0, 0, 2 | 321, 178, 1,408 |
 | Entries of tables are kept | `memo` of 8,000 entries: entries recalled | 0 | 2,500 |
 | Entries that were lent are fetched | The same: entries kept in a clean run | 5,400 | 7,900 |
@@ -45,11 +45,27 @@ These are single runs on a busy machine, with six nodes of two threads and the r
 - **Giving up on a kind of result after one failed fetch**, or once any spark had been sent to its data. Both stopped `share-rounds` keeping
   anything, in some runs only.
 
+## One missed name
+
+A name that is missed changes every name that descends from it, so a rare race costs a job of rounds all its work. Short runs hid this three times, and
+only a log of each description showed it.
+
+| Race | Seen | Remedy |
+| --- | --- | --- |
+| A sibling's description met a selector that another thread had just entered | 46 times in 150 runs | Selectors are pinned too: none in 150 |
+| Such a pin became a number only in a run that entered it | 3 of 3 restarts | It stands for the pin that it selects |
+| The collector merged the two, and hash order chose which one lived | Some runs | The selector gives way: 16 seeds add 1 to 15% |
+
+Nothing heals a chain once it has broken. Naming a kept result by its record's hash would, at the price of late look-ups. It was not built.
+
+Review found two ways to a wrong answer, and neither was seen in a run. A description's words did not say which data had a number, and a pin could move to a
+failure that stood for other lost values too. A fault campaign found that restoring a table followed every path through cyclic data, which wedged its node.
+
 ## What it costs
 
 `keeping_seconds` is held to 2% of the time on one node, and 4% of the root's on six or more. Against a build that skips it, on six nodes of
 two threads, the medians of three runs of six sharing workloads were 2% faster to 5% slower. That is within this machine's noise, so the target of 3% is
-neither shown nor refuted. A job of under 0.1 s with thousands of sparks pays up to 4 ms.
+neither shown nor refuted. A job of under 0.1 s with thousands of sparks pays a few milliseconds.
 
 A larger share would keep more of `memo`, which is limited by it at about 3,000 entries a second. We did not raise it: the root is the bottleneck of
 many jobs, and dies in few.
