@@ -48,6 +48,12 @@ def test_a_compile_error_exits_1_with_its_position(cluster, program, command):
     assert "Main.hs:2:14" in cluster.fails(1, command, program("x = 1\nmain = print y\n"))
 
 
+def test_a_record_of_a_thousand_fields_is_refused_by_its_limit(lazuli, program):
+    fields = ", ".join(f"f{i} :: Int" for i in range(1000))
+    source = program(f"data R = R {{{fields}}} deriving (Eq, Ord, Show, Read)\nmain = print 1\n")
+    assert "1000 fields, and the limit is 255" in lazuli.fails(1, "eval", source)
+
+
 def test_an_endless_file_is_refused(lazuli):
     assert "at most 16 MiB" in lazuli.fails(69, "eval", "/dev/zero")
     assert "too large" in lazuli.fails(69, "jobs", "--cluster=/dev/zero")

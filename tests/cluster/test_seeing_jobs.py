@@ -72,7 +72,8 @@ def test_a_running_job_and_a_cancelled_one_have_timelines(cluster):
     try:
         wait_for(lambda: cluster.status(job)["stats"]["nodes_used"] == 8, "the job to spread")
         assert len(tracks()) == 8
-        wait_for(lambda: all(node["threads"] == 1 and node["load"] > 0 and 0 < node["resident_bytes"] < node["memory_bytes"]
+        wait_for(lambda: all(node["threads"] == 1 and node["load"] > 0
+                             and 0 < node["resident_bytes"] < node["memory_bytes"]
                              for node in json.loads(cluster.ok("cluster", "nodes", "--json"))), "every node's load")
     finally:
         cluster.ok("cancel", job)
