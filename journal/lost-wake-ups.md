@@ -33,6 +33,7 @@ collection after each interruption report a standstill, though eight were cut of
 | An evicted value of an overrun was fetched by an empty address, which reads as another's: a repair, or **a wrong value** | 1 seed in 6,000 | 900f167 |
 | A stale hint in the index of objects gave a value its thunk's address: **a false `<<loop>>`**. Keeping the index across major collections had made that likelier | 1 in 1,000 seeds of `share ring` | 7f09544 |
 | A recalled thunk that had gone round to the same borrower was given up to nobody | The new check of detours, 1 seed in 4,000 | f4608cd |
+| Restoring a kept table walked cyclic data without end | 2 seeds in 5,000 | 0e487f9 |
 | A segment's limit ignored its open chunk, which filled a node of 224 KB | Seed 1001740 of 9893fc0 | 01a2641 |
 
 Seed 1067573 of that build, which once made a repair without a fault, does not repeat, and nor do 3,000 more of its program. Seeds share a process, so
