@@ -36,7 +36,9 @@ counts, and by the time from the first loan until the data was everywhere.
 | A whole's few exits are the next tops | `predictor`, `large`, likewise | 2.7 s | 2.1 s |
 | And the source evaluates ahead of a scan | The same | 2.1 s | 1.5 s |
 
-Trivial thunks without addresses spare the source its pauses, but did not shorten `postings` measurably: new pages dominate there.
+Trivial thunks went like data, without addresses, until a1d3fb1 and a little beyond. That spared the source its pauses, but did not shorten `postings`
+measurably. It also broke a rule: with a map of 12,000, one simulated run in 60 evaluated an expensive thunk twice, and another made repairs without a
+fault. The first shape had been too small to go whole, which only breaking the rule on purpose showed. So they were removed.
 Having one of four threads sit out, in place of all, gained nothing in three runs. Prefetching the index while a dense graph unwinds took about a fifth off
 the samples in sealing `dag`, less than the noise in its time, and was dropped.
 

@@ -82,7 +82,7 @@ constexpr std::array kLines{
     Line{"shapes", "cells map 200", 3},
     Line{"shapes", "cells map 120 hot", 8},
     Line{"shapes", "index 1500", 3},
-    Line{"shapes", "index 1200 hot", 8},
+    Line{"shapes", "index 12000 hot", 8},
     Line{"shapes", "distant", 4},
     Line{"shapes", "late", 8},
     Line{"memotrie", "120 10", 2},

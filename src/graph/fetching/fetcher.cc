@@ -320,7 +320,7 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
 }
 
 std::shared_ptr<Structure> Fetcher::structure_below(const Placeholder& asked, PeerId sender, Value value) {
-  const std::shared_ptr<Structure> above = asked.frontier ? asked.frontier->structure : nullptr;
+  std::shared_ptr<Structure> above = asked.frontier ? asked.frontier->structure : nullptr;
   if (above && above->is_at(asked.is_relayed() ? above->sender : sender)) return above;
   const Entry entry = tables_.directory.find(value);
   if (entry == kNoEntry) return nullptr;

@@ -98,7 +98,6 @@ class Segment {
   void add_exit(Entry entry);
   // For a thunk that this node holds already. The copy is kept, since only it may lead to its variables.
   void add_copy(Address address, Value copy);
-  void note_copies() { has_copies_ = true; }
   void add_base(Range& base);
   // Both are in bytes.
   [[nodiscard]] size_t exit_cost() const { return exits_.size() * exit_bytes(tables_.options); }

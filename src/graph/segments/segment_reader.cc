@@ -126,7 +126,7 @@ void SegmentReader::read_next(ByteReader& in) {
                                          : read_value(in, op, parent.next);
   tables_.heap.write(range_.objects[parent.number].pointer(parent.next), value);
   if (!address) return;
-  if (range_.objects.size() == number || !value.is_evaluated()) malformed("a second address");
+  if (range_.objects.size() == number) malformed("a second address");
   const bool has_route =
       frames_.size() > depth && tables_.placeholder_at(tables_.directory.find(address)) != nullptr;
   names_.push_back({address, number, has_route ? position_of_top() : kNone});
@@ -146,13 +146,7 @@ Value SegmentReader::read_value(ByteReader& in, uint8_t op, uint32_t field) {
   } else {
     object = reader_.read_contents(in, op);
   }
-  if (!object.is_evaluated()) {
-    if (frames_.size() == 0) malformed("a root that is not evaluated");
-    unnamed_copies_.push_back(range_.objects.size());
-    add_thunk(object, field);
-    take_word_for(tables_, tables_.code.of(object.header()).number, sender_);
-    return object;
-  }
+  if (!object.is_evaluated()) malformed("a thunk without an address");
   if (!has_identity(object.header())) {
     if (op == op::kBytes) std::ranges::copy(in.raw(object.bytes().size()), object.data());
     return object;
@@ -199,22 +193,6 @@ void SegmentReader::take_copies() {
     segment_.add_copy(copy.address, {});
   }
   for (const Copy& copy : copies_) range_.objects[copy.number] = {};
-}
-
-// See Note [Unnamed copies]. They are no part of the range, since they are not the objects that were sealed.
-void SegmentReader::take_unnamed_copies() {
-  if (unnamed_copies_.empty()) return;
-  segment_.note_copies();
-  const PeerId home = range_.first.origin;
-  for (const Name& name : names_) {
-    const Entry entry = name.is_root ? tables_.directory.find(name.address) : kNoEntry;
-    if (entry == kNoEntry || tables_.links.is_suspected(home)) continue;
-    tables_.links.write_address(tables_.links.add(home, Item::Hold), name.address, home);
-    tables_.thunks.keep_grown(
-        {.value = tables_.directory.value(entry), .address = name.address, .holder = home, .is_open = false},
-        true);
-  }
-  for (const uint32_t number : unnamed_copies_) range_.objects[number] = {};
 }
 
 // Gives an immediate for an exit.
@@ -273,7 +251,6 @@ std::vector<Id> SegmentReader::finish(Tripwire::Sample sample, size_t most_bytes
   match_names();
   match_range();
   resolve(sample, most_bytes_each);
-  take_unnamed_copies();
   // This may be the end of range_.
   segment_.range = tables_.ranges.publish(segment_.range);
   return made;

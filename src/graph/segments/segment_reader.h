@@ -67,7 +67,6 @@ class SegmentReader {
   Value add_object(Value object, uint32_t field);
   void add_thunk(Value thunk, uint32_t field);
   void take_copies();
-  void take_unnamed_copies();
   void read_piece(ByteReader& in);
   void pop_finished();
   uint32_t position_of_top();
@@ -94,7 +93,6 @@ class SegmentReader {
   std::vector<Name> names_;
   std::vector<Exit> exits_;
   std::vector<Copy> copies_;
-  std::vector<uint32_t> unnamed_copies_;          // Their numbers.
   std::vector<std::pair<Entry, Value>> matches_;  // Placeholders, and their values.
 };
 

@@ -22,9 +22,6 @@ constexpr size_t kAheadPointers = 1024;
 // Evaluating ahead spends the allowance too.
 constexpr Duration kTimePerByte = 20ns;
 
-// A thunk of this time costs every reader less than an address would.
-constexpr Duration kUnnamedTime = 4 * CodeTable::kTrivial;
-
 constexpr uint64_t kNotableMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Named);
 
 }  // namespace
@@ -42,8 +39,8 @@ SegmentWriter::SegmentWriter(Tables& tables, Segment& segment, Plan plan)
 
 SegmentWriter::~SegmentWriter() { tables_.heap.remove_roots(this); }
 
-// The range is weak, and the roots need not lead to the objects that the walk is in: one may be the copy of a
-// thunk, or lie below a top that has been grafted since.
+// The range is weak, and the roots need not lead to the objects that the walk is in: they may lie below a top
+// that has been grafted since.
 void SegmentWriter::trace(heap::Collector& collector) {
   traced_.clear();
   if (collector.is_major()) {
@@ -266,10 +263,8 @@ void SegmentWriter::put_next() {
       look(tables_.machine, follow_selectors(range_.objects[frame.number].pointer(frame.next)));
   const Value parent = range_.objects[frame.number];
   const bool is_thunk = !value.is_evaluated() && value.header().is_thunk();
-  const bool is_trivial = is_thunk && is_trivial_thunk(value);
-  if (is_thunk && !is_trivial && should_evaluate()) return begin_evaluating();
+  if (is_thunk && should_evaluate()) return begin_evaluating();
   if (++frame.next == frame.end) frames_.set_end(&frame);
-  if (is_trivial && put_unnamed_copy(value)) return;
   if (is_thunk && !is_cut_ && put_copy(value)) return;
   if (is_leaf(value)) return writer_.put_leaf(value);
   if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader)) return put_exit(value);
@@ -342,35 +337,6 @@ void SegmentWriter::put_piece(size_t bytes) {
   const std::string_view piece = all.substr(all.size() - unwritten_bytes_, bytes);
   writer_.put_raw(piece);
   unwritten_bytes_ -= piece.size();
-}
-
-// See Note [Unnamed copies].
-bool SegmentWriter::is_trivial_thunk(Value thunk) {
-  const Header header = thunk.header();
-  if (plan_.want < Want::Whole || is_cut_ || !tables_.thunks.suits(thunk, header, plan_.reader)) return false;
-  const Costs::Verdict& verdict = tables_.costs.verdict(tables_.code.of(header).number);
-  return verdict.elapsed < kUnnamedTime && verdict.growth == Costs::Growth::None &&
-         tables_.directory.find(thunk) == kNoEntry;
-}
-
-bool SegmentWriter::put_unnamed_copy(Value thunk) {
-  const heap::Heap& heap = tables_.heap;
-  const bool is_young = heap.is_young(thunk);
-  const heap::Statistics& statistics = heap.statistics();
-  const uint64_t moves = statistics.major_collections + (is_young ? statistics.minor_collections : 0);
-  Unnamed& unnamed = is_young ? young_unnamed_ : old_unnamed_;
-  if (std::exchange(unnamed.moves, moves) != moves) unnamed.numbers.clear();
-  if (const uint32_t seen = unnamed.numbers.find(thunk); seen != 0) {
-    writer_.put_back(range_.objects.size() - seen);
-    return true;
-  }
-  const std::optional<Value> copy = tables_.thunks.snapshot(thunk);
-  if (!copy) return false;
-  unnamed.numbers.set(thunk, range_.objects.size() + 1);
-  segment_.note_copies();
-  ++tables_.counters.thunks_copied;
-  put_object(*copy);
-  return true;
 }
 
 // See Note [Copies of thunks]. A second pointer to it is an exit, which finds the copy.

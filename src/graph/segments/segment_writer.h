@@ -10,11 +10,6 @@
 //
 // A cheap thunk is evaluated, or goes as a copy, just as for a packet. That is tried once for each branch,
 // since a stream would take all the room, unless a reader is known to scan it.
-//
-// Note [Unnamed copies]
-// The values of a lazy map are mostly trivial thunks. To evaluate them all would stop the source's threads,
-// and to give each an address would cost more than it does. So in a whole structure they go like data, and
-// each reader evaluates those that it needs. One that overruns is asked for by its path from the root.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -80,8 +75,6 @@ class SegmentWriter : private heap::Roots {
   bool should_evaluate();
   void begin_evaluating();
   void evaluate_below(Value value);
-  bool is_trivial_thunk(Value thunk);
-  bool put_unnamed_copy(Value thunk);
   bool put_copy(Value thunk);
   void put_exit(Value value);
 
@@ -112,13 +105,6 @@ class SegmentWriter : private heap::Roots {
   size_t skips_ = 0;       // So many more thunks are left alone,
   size_t next_skips_ = 1;  // and then so many if evaluating ahead fails again.
   absl::flat_hash_set<Entry> copied_;
-  // The thunks that have such copies. One that has moved since may get a second.
-  struct Unnamed {
-    ObjectIndex numbers;  // The copy's, plus 1.
-    uint64_t moves = 0;   // Collections that have moved such thunks.
-  };
-  Unnamed young_unnamed_;
-  Unnamed old_unnamed_;
 };
 
 }  // namespace lazuli::graph

@@ -54,18 +54,11 @@ bool ThunkCopies::is_closed(std::span<const Value> variables, PeerId reader) {
   return true;
 }
 
-std::optional<Value> ThunkCopies::snapshot(Value thunk) {
-  const Header header = thunk.header();
-  if (header.kind() != Kind::Thunk) return std::nullopt;
+std::optional<Value> ThunkCopies::send(Entry entry, Value thunk, Header header, PeerId reader) {
   const Value copy = tables_.heap.allocate(header);
   std::copy_n(thunk.object() + 1, header.words() - 1, copy.object() + 1);
   std::atomic_thread_fence(std::memory_order_acquire);
-  return thunk.header() == header ? std::optional(copy) : std::nullopt;
-}
-
-std::optional<Value> ThunkCopies::send(Entry entry, Value thunk, Header header, PeerId reader) {
-  const std::optional<Value> copy = snapshot(thunk);
-  if (!copy) return std::nullopt;
+  if (thunk.header() != header) return std::nullopt;
 
   Directory& directory = tables_.directory;
   tables_.holds.add(reader, entry);

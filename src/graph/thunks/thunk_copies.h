@@ -46,8 +46,6 @@ class ThunkCopies {
   bool is_closed(std::span<const Value> variables, PeerId reader);
   // Gives a thunk to pack, which no evaluator can enter; or nothing if one has entered this.
   std::optional<Value> send(Entry entry, Value thunk, Header header, PeerId reader);
-  // Just that, with no record of it.
-  std::optional<Value> snapshot(Value thunk);
   // `is_new` unless this node had something under the address already.
   void on_received(Entry entry, Value thunk, bool is_new, PeerId sender);
   // For copies that have no address of their own: holds what they are part of.
