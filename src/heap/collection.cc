@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kChancesBeforeRecruiting = 50;  // About 0.2 ms of copying, which waking threads would cost.
 constexpr size_t kChunksWorthSharing = 64;
+constexpr uint64_t kFewRootWords = 512;
+constexpr uint64_t kAllocatedPerRoot = 64;
 
 }  // namespace
 
@@ -59,6 +61,8 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
     result.hole_bytes = spaces_.old.sweep(kept_bytes);
   } else {
     spaces_.old.count(kept_bytes);
+    may_linger_ =
+        result.tally.root_words <= std::max(kFewRootWords, result.tally.allocated_words / kAllocatedPerRoot);
   }
   if (wants_help()) wants_help_ = false;
   return result;

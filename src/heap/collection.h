@@ -53,6 +53,8 @@ class Collection : private Crew::Work {
   [[nodiscard]] bool is_major() const { return plan_.is_major; }
   [[nodiscard]] bool is_compacting() const { return plan_.in_place == OldSpace::InPlace::Nothing; }
   [[nodiscard]] const Surveyor* surveyor() const { return plan_.surveyor; }
+  // Not after many roots were searched: a stack is searched again for as long as it holds anything young.
+  [[nodiscard]] bool may_linger() const { return may_linger_; }
   [[nodiscard]] bool is_shared() const { return is_shared_; }
   // Asked at intervals by a collector that has work to spare.
   bool may_share();
@@ -81,6 +83,7 @@ class Collection : private Crew::Work {
   size_t leader_ = 0;
   Step step_ = Step::Trace;
   const PartStep* dependents_step_ = nullptr;
+  bool may_linger_ = true;
   bool is_shared_ = false;
   bool stocks_pages_ = false;
   Crew crew_;

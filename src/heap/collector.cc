@@ -62,6 +62,10 @@ void Collector::renew_lingering() {
   } else if (number_ >= next_lingering_trial_) {
     lingering_kinds_ = kAll;
   }
+  if (!collection_.may_linger()) {
+    lingering_kinds_ = 0;
+    next_lingering_trial_ = number_ + 1;
+  }
   lingering_words_ = static_cast<ptrdiff_t>(std::min(spaces_.nursery_words / kNurseryParts, kMostWords));
 }
 

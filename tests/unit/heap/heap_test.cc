@@ -148,7 +148,11 @@ TEST(Heap, ASurveyShowsEachLiveObjectOnceAndLeavesItInPlace) {
 // Holds one value as a running task would.
 struct Frame : Roots {
   explicit Frame(Heap& heap, Value held) : value(held) { heap.add_roots(this); }
-  void trace(Collector& collector) override { collector.trace(value, Ageing::Slow); }
+  void trace(Collector& collector) override {
+    collector.trace(value, Ageing::Slow);
+    collector.note_scanned(stack_bytes);
+  }
+  size_t stack_bytes = 0;
   Value value;
 };
 
@@ -163,6 +167,14 @@ TEST(Heap, ALittleSuspendedWorkStaysYoungSoItsStreamIsNotPromoted) {
   frame.value = {};
   heap.collect();
   EXPECT_EQ(heap.statistics().promoted_bytes, 0);
+}
+
+TEST(Heap, SuspendedWorkDoesNotKeepADeepStackYoung) {
+  Heap heap(kSmall);
+  Frame frame(heap, heap.allocate(Header::make(Kind::Thunk, 0)));
+  frame.stack_bytes = size_t{1} << 20;
+  for (int i = 0; i < 2; ++i) heap.collect();
+  EXPECT_FALSE(heap.is_young(frame.value));
 }
 
 TEST(Heap, MuchSuspendedWorkIsPromoted) {
