@@ -85,5 +85,5 @@ None moved `probe` or `memotrie` by more than 7%, so leaving chunks in place cos
 away at the time, and two runs of one setting gave 4.1 and 5.6 s, so that comparison says nothing. It does show a weakness: yielding helps when
 this kernel shares out the cores, but a host that stops a virtual processor stops every thread at the next collection.
 
-Beside a large live heap, dead old thunks still have streams promoted. A middle generation would need a barrier for old values too, and a
-way to keep weak tasks whose blackholes it does not trace. I did not build it.
+A middle generation would need a barrier for old values too, and a way to keep weak tasks whose blackholes it does not trace. I did not build it.
+[Sharing one heap well](one-heap-tuning.md) has what was done for streams instead, and where marking lost.
