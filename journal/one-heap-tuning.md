@@ -88,7 +88,7 @@ I did not build a deque without one.
 
 ## Failing within the limit
 
-A search without a base case reached 1.24 to 1.55 GB under a limit of 1 GiB on 32 threads. Its sparks took eight times the memory of its heap, and the loop counted them
+A search without a base case reached 1.3 to 1.55 GB under a limit of 1 GiB on 32 threads. Its sparks took eight times the memory of its heap, and the loop counted them
 only when it next came round. Each thread also held huge pages in reserve, and the error message's summary copied the heap. With those mended (efd2132, d137943) the peak is 976 MiB.
 
 ## Resident memory
