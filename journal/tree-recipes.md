@@ -51,8 +51,14 @@ locked instruction. No generated code changed.
   nothing was ever found. Values along holds stay.
 - **Sending a copy's value when its hold arrives**, for values found while a segment was on its way. `stopping` took as long as before.
 - **Hurrying the lender's collection**, for `walks`. The leak makes collections dear, and so rare: holds still lasted up to 300 ms.
+- **Copying every spark's own cheap tree.** Its lender then no longer knew where the tree had grown, so [later walks](later-walks.md) moved or regrew it. It is
+  now copied only once a loan of its code has been dropped, and `walks` collects half as much again.
 - **Branches of a tree that was never sent.** They made its home keep a tree that the program had dropped.
 - **A constant's thunk is allocated by whoever first needs it**, so its value seemed made by that thunk, whose recipe would then have needed itself.
+
+## What is not checked
+
+The simulator does not notice the broken rules `made` and `branch`. Its shape `game` sends branches, but no shape yet has a thunk that finds a tree and is judged to grow one.
 
 ## What is still slow
 
