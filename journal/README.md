@@ -47,7 +47,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Sparks on threads](sparks-on-threads.md) | An ordered queue for each thread, an allowance for sparks that do not pay, and the long tail |
 | [Segments](segments.md) | Large evaluated data is packed once, and bought with waits |
 | [Cheap thunks](cheap-thunks.md) | Copying by sampled cost, and stopping a copy that proves expensive |
-| [Whether spreading pays](ledger.md) | One ledger at the root, and why started sparks are not taken back |
+| [Whether spreading pays](ledger.md) | One ledger at the root, and a first way of taking sparks back that failed |
 | [A shared bound](shared-bound.md) | Flat reports, and two searches in growing rounds |
 | [Mutable state](mutable-state.md) | Why `runST` is safe under lending, copying and loss |
 | [Hidden invariants](hidden-invariants.md) | Work that GHC happens to do once |
@@ -57,4 +57,12 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Pins and clocks](pins-and-clocks.md) | A pin fixes its imports, and a majority's clocks judge an age |
 | [Full disks](full-disks.md) | Merging without room, and a ballast file |
 | [The queue](queue.md) | Admitting jobs by their measured width and memory |
-| [Later walks](later-walks.md) | Sparks that miss a spread tree, and four cures that failed |
+| [Later walks](later-walks.md) | Why sparks seemed to miss a spread tree, and the price of holding a spark with its data |
+| [Whole inputs](whole-inputs.md) | A shared input goes to all its readers in one segment |
+| [Trees as recipes](tree-recipes.md) | A lazy tree travels as the thunk that it grew from, and its values are passed on |
+| [Sheets](sheets.md) | Fetching the like parts of sibling results together, and what still limits exchanges |
+| [Calling in starved loans](starved-loans.md) | Why the lender uses its recipe and stacks do not move, and what still loses |
+| [Names by birth](names-by-birth.md) | Naming the root's sparks as they are made, and keeping shared tables |
+| [Lost wake-ups](lost-wake-ups.md) | A hang's cause, and stricter checks in the simulator |
+| [What peers cost the collector](collection-tax.md) | Forced major collections, and the pace of censuses |
+| [Sharing one heap well](one-heap-tuning.md) | Indirections in lazy tables, keeping suspended work young, and whether the locks show |
