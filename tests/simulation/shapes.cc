@@ -76,6 +76,7 @@ constexpr std::array kLines{
     Line{"shapes", "trie loop", 8},
     Line{"shapes", "twins 150", 6},
     Line{"shapes", "game 4", 4},
+    Line{"shapes", "grafted 5", 4},
     Line{"kalah", "4 4 1", 3},
     Line{"shapes", "cells array 400", 3},
     Line{"shapes", "cells array 300 hot", 8},

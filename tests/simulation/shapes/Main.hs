@@ -161,6 +161,26 @@ pick :: Int -> [a] -> a
 pick n xs = xs !! n
 {-# NOINLINE pick #-}
 
+-- | One code makes most nodes of a trie, but only finds one, which is older than the sparks and which its variables
+-- reach. Each spark reads the top of the trie, and takes that node, or a branch whose reversed path leads to another.
+grafted :: Int -> Int
+grafted depth = stock `pseq` root `pseq` first `par` top `pseq` foldr par (first + sum answers) answers
+  where
+    stock = graft [] (100 * depth)
+    root = graft [(2, stock)] 1
+    first = work 300 (negate depth)
+    top = work 300 depth `pseq` total depth root
+    answers = [work 3000 (total 1 branch + total depth root) | _ <- [1 .. 3 :: Int], branch <- stock : level (depth - 1) root]
+    level 0 t = [t]
+    level d (Trie _ left right) = level (d - 1) left ++ level (d - 1) right
+    total d t = sum [value | Trie value _ _ <- level d t]
+
+graft :: [(Int, Trie)] -> Int -> Trie
+graft stocks n = case lookup n stocks of
+  Just stock -> stock
+  Nothing -> Trie (work 3 n) (graft stocks (2 * n)) (graft stocks (2 * n + 1))
+{-# NOINLINE graft #-}
+
 -- | Sparks fill a lazy table whose cells read earlier ones. The last cell may be costly, and all need it.
 cells :: String -> Int -> Bool -> Int
 cells kind n isHot = sum (parMap rseq reader [1 .. 12])
@@ -234,6 +254,7 @@ main = do
     ["trie", "loop"] -> print (trie False (\root n -> costly (recall root (n - 1)) `pseq` recall root n + 1))
     ["twins", keys] -> print (twins (read keys))
     ["game", depth] -> print (game (read depth))
+    ["grafted", depth] -> print (grafted (read depth))
     ["cells", kind, n] -> print (cells kind (read n) False)
     ["cells", kind, n, "hot"] -> print (cells kind (read n) True)
     "index" : n : hot -> print (lazyIndex (read n) (hot == ["hot"]))
@@ -243,4 +264,4 @@ main = do
     ["loop"] -> print (loop (length args + 5))
     ["garbage"] -> print (garbage (length args))
     ["leak"] -> print (leak (length args))
-    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [[warm] hot|error|loop]|twins N|game N|cells array|map N [hot]|index N [hot]|distant|late|error|loop|garbage|leak"
+    _ -> error "usage: shapes hot|top|closures|knot|matrix N|relay G N|deferred G N|stream N|crumbs N K|scouted N|trie [[warm] hot|error|loop]|twins N|game N|grafted N|cells array|map N [hot]|index N [hot]|distant|late|error|loop|garbage|leak"
