@@ -70,7 +70,9 @@ Value Recalls::recipe_of(const Placeholder& record) {
       open_.contains({record.source, Placeholders::id(record)}))
     return {};
   const Value recipe = tables_.routes.anchor(record.route(), 0).value_or(Anchor{}).value.value_or(Value{});
-  return !recipe.is_evaluated() && recipe.header().is_thunk() ? recipe : Value{};
+  // Not a selector: the borrower's collector may have made it a name for the field that it selects, which
+  // would then wait for the recipe that reads it.
+  return !recipe.is_evaluated() && recipe.kind() == Kind::Thunk ? recipe : Value{};
 }
 
 // Breadth-first, and only so far. What it misses may have to be repaired.

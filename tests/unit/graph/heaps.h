@@ -20,12 +20,12 @@ class Heaps {
  public:
   class Node : public Host, public machine::Host {
    public:
-    Node(Heaps& heaps, size_t index, size_t packet_bytes)
+    Node(Heaps& heaps, size_t index, size_t packet_bytes, const std::vector<Header>& code)
         : heaps_(heaps),
           index_(index),
           machine({.heap = {.limit_bytes = size_t{1} << 30}}, *this),
-          graph({.self = peer(index), .root = peer(0), .code = {kSpark}, .packet_bytes = packet_bytes},
-                machine, *this) {}
+          graph({.self = peer(index), .root = peer(0), .code = code, .packet_bytes = packet_bytes}, machine,
+                *this) {}
 
     Value make(Header header, std::initializer_list<Value> pointers,
                std::initializer_list<uint64_t> raws = {}) {
@@ -87,8 +87,8 @@ class Heaps {
     Duration busy{};               // The real time that its messages and steps have taken.
   };
 
-  explicit Heaps(size_t count, size_t packet_bytes = 0) {
-    for (size_t i = 0; i < count; ++i) nodes_.push_back(std::make_unique<Node>(*this, i, packet_bytes));
+  explicit Heaps(size_t count, size_t packet_bytes = 0, const std::vector<Header>& code = {kSpark}) {
+    for (size_t i = 0; i < count; ++i) nodes_.push_back(std::make_unique<Node>(*this, i, packet_bytes, code));
   }
 
   static net::Peer peer(size_t index) { return {net::Address::loopback(1000 + index), index + 1}; }

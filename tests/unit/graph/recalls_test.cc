@@ -101,5 +101,22 @@ TEST(Recalls, ARecipeThatWouldNeedARepairIsNotUsed) {
   EXPECT_EQ(heaps[0].graph.counters().loans_recalled, 0);
 }
 
+// Otherwise the field would wait for the lender, whose recipe selects that field.
+TEST(Recalls, ASelectorThatHasBecomeItsFieldStays) {
+  constexpr Header kSelector = Header::make(Kind::Selector, 0x2000'0100, 1, 0, 0);
+  Heaps heaps(2, 0, {kSpark, kSelector});
+  const heap::Handle record = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle home = heaps[0].keep(heaps[0].make(kSelector, {record.get()}));
+  const heap::Handle borrowed_record = heaps.lend(0, 1, record.get());
+  const heap::Handle borrowed = heaps.lend(0, 1, home.get());
+  heaps[1].machine.resolve(borrowed_record.get(), heaps[1].pair(heaps[1].spark({}), {}));
+  heaps[1].machine.heap().collect(true);
+  ASSERT_EQ(borrowed.get(), borrowed_record.get().pointer(0));
+  heaps[0].graph.recall_loans(true);
+  heaps.settle();
+  EXPECT_TRUE(is_thunk(borrowed.get()));
+  EXPECT_EQ(heaps[0].graph.counters().loans_recalled, 0);
+}
+
 }  // namespace
 }  // namespace lazuli::graph
