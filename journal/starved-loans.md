@@ -41,6 +41,7 @@ Its logged thunks have not been abandoned so far, since they compute and do not 
 | I assumed | In fact | Change |
 | --- | --- | --- |
 | A recipe can always be used | It keeps nothing alive elsewhere. `knots` made 60 repairs without a fault | The lender searches it first |
+| What has a loan's address on the borrower is the thunk that was lent | The collector replaces a selector by its field. Called in, that field waited for a recipe that selects it: a false `<<loop>>` with no fault, in 1 of 40,000 seeds (2010163 at `07e04e8`) | A selector is not called in (`904d753`) |
 | That search is cheap | It was repeated at each call, and its time was a loss that brought on the next. `rewriting` took 11 s for 2 | Calls get a sixteenth of the time, and a recipe that fails is remembered |
 | The mean of a kind of spark prices all that were lent | One long spark made them worth 254 s, so `bchomp` never rested | Only the sparks that wait count, up to 64 times the work done |
 | A few per cent of each node's work on copies is a safe gain | It was saved up, and the root then idled for 1.4 s of `bchomp`'s 8.6 | It covers losses, and is not saved |
