@@ -76,3 +76,23 @@ After that tuning, eight searches that nobody had seen ran at 0.68 times one mac
 `extensions` under 0.13, `steiner` 0.60, `hanoi` 0.84, `wilf` 1.08, `orchard` 0.67, `parsimony` 0.45. One machine of four threads needs
 only 1 to 4 s for each. The ledger does not give the bound that it was built for, because a started spark cannot be taken back
 without a second evaluation. The next design to try is a borrower that abandons a spark in which it has mostly waited.
+
+## What the rules for sharing gained together
+
+Eight machines of 4 threads against one of them, as geometric means of single runs. Machines differ by up to two times, and each column had other ones.
+
+| Set | 51951df | 01a2641, with whole inputs, recipes, sheets and calling in | 07e04e8 |
+| --- | --- | --- | --- |
+| `fresh`, large | 1.27 | 2.0 | 1.56, with one stopped `kalah` |
+| `third`, large | 0.75, its first figures | 1.03, without `bgenus` | 1.18 |
+| `later`, medium | 0.66 | | 1.12 |
+| 36 programs of `later` and `sharing`, medium | 0.94 | | 1.11 |
+| `fourth`, large | | | 1.19 and 1.09, its first figures |
+
+Most of the gain is from the worst cases: `extensions` went from 0.12 to 0.78, and `bufferedtext` from 0.13 to 0.62. Some lost, and were not looked into:
+`parsimony` from 1.28 to 0.35, `share-tree` from 2.7 to 1.0, `skewed` from 1.58 to 0.83, and `share-closures` and `share-ring`, which used to lend nothing, from 1.0 to about 0.6.
+
+On 300 machines `decipher` went from 18.5 s to 3.3 s, and on 64 `multiplier` from 20.5 s to 1.3 s. `bigheap` went from 37% busy to 64% but took as
+long, 9.0 s against 8.8 s, so that is more processor time and no gain.
+
+**Wrong guess.** We tuned mostly with `predict`, and expected its speedups on real machines. `digrams` and `heat` have 2.1 and 2.9 there, and 0.7 to 0.8 here. The cause is not known.
