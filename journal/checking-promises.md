@@ -88,6 +88,42 @@ The tests that were changed in the same work were read again by someone who had 
 | The shapes `deferred` and `distant` have longer thunks (`9401322`, `c7e7fca`) | Stricter: with the old ones, broken rules went unnoticed | |
 | The store's chaos test and model, the simulator's observer, the nemesis | Stricter | |
 
+## With whole inputs, sheets, recipes and kept tables
+
+Three of these had no counter, so no run could show that it had used them. They now have one each, and a group of tasks. `Cousins.hs` has rounds and
+tables that differ in one entry of a large input. Few jobs of a campaign lose their root while they have records: at most 8 in these runs recalled an entry. So a
+loop also ran one job at a time on four nodes of two threads, and killed its root or another node up to three times.
+
+| Commit | What | Jobs | Faults | Violations |
+| --- | --- | --- | --- | --- |
+| `05f5dd2` | The campaign | 1,268 | 42 | A node was stuck, and another crashed |
+| `05f5dd2` | The new tasks and tangles, under seven kinds of fault | 3,216 | 67 | A node was stuck, and the run was stopped |
+| `05f5dd2` | The loop, without tangles | 201 | 202 | None |
+| `b9470f7` | Packets of 2,000 bytes and nurseries of 128 KiB | 1,231 | 0 | One job stood still for a segment: see the wrong guesses |
+| `b9470f7` | Pauses and cuts between nodes | 1,905 | 16 | None |
+| `8fa563a` | The first run's options again | 2,331 | 42 | None |
+| `8fa563a`, `0a6a95a`, `b3809d9` | The loop; 109 jobs recalled entries | 409 | 524 | None |
+| `07e04e8` | The loop; 33 jobs recalled entries | 167 | 174 | None |
+| `07e04e8` | The campaign, with four decks | 2,395 | 84 | None |
+| `07e04e8` | Eight machines | 5,230 | 159, and 2 jumps of a clock | None |
+| `56bd01d` | The campaign, with one deck | 667 | 21 | None |
+
+| Defect | Found by | Mended in |
+| --- | --- | --- |
+| Restoring a kept table walked every path of cyclic data, without a budget. The node's loop never returned, and it grew to 22 GB. Other users' jobs were still given to it | Both first runs, with `Tangle.hs` | `0e487f9` |
+| A segment's walk stood in objects that had died, and the node crashed | One crash in the first run. The cause was inferred from the faulting instruction, and a unit test repeats it | `6eec229` |
+| Whether small data had a number was not part of a spark's description. A race could then give two thunks one name: **a wrong answer** after a restart | Reading. It was never seen | `8211310` |
+
+The simulator then found a false `<<loop>>` at `07e04e8`, in one seed of 40,000. None of the 358 jobs that called in loans in its two campaigns had shown it.
+
+| Change to a test | Verdict | Now |
+| --- | --- | --- |
+| The time that a root's death costs two programs with tables was no longer tested (`df1cfd5`) | Weaker | Both are back, and pass |
+| The simulator's observer pays for large objects by their size (`6705465`) | Weaker: it compares values less often in runs with large arrays | Kept |
+| A simulated job's id no longer depends on the checkout's path (`3856e55`) | Right, but it gave every test in virtual time a new seed | |
+| The shape `cells` lost a table that nothing needed; the limits of `Sheet.*` and `costs_test.cc` followed their rules | As strict | |
+| No excuse after shedding, no detours, a larger map in the shape `index`, the peak of an endless search, and the expected failure of later walks | Stricter | |
+
 ## Wrong guesses
 
 - Kept work was the first suspect for the wrong answer. Recording every counter cleared it: one wrong job had kept and
@@ -97,6 +133,8 @@ The tests that were changed in the same work were read again by someone who had 
 - Two rules were stricter than the manual, and were corrected. Exit 75 without a majority is right if the last replica is
   lost during the command (`0f696e8`). A job that loses ten roots may be given up, so the checker now counts the losses
   (`75ff4a9`).
+- Any standstill without a fault was first a violation. One job, with tiny packets on a crowded machine, took 56 s for 4 s of work and twice waited over
+  10 s for a segment. The manual allows that, so the rule now goes by what the job waited for, and also holds under faults (`27704cd`).
 - A deleted job that is asked for by its key is "no such job", since a tombstone holds no key. The checker first took that for a
   denial. It now takes it for a deletion, which somebody must still have asked for.
 - A waiting command was first timed from its start. A long job need not end while its nodes keep dying, so its time now
