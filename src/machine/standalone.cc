@@ -18,8 +18,8 @@
 namespace lazuli::machine {
 namespace {
 
-// Reads the input as it is demanded. The library asks for each piece of standard input once and in order, so
-// only one piece is kept.
+// Reads the input as it is demanded. Standard input cannot be read twice, and the library only ever asks for
+// its next piece, or for the last one again. So that one is kept apart from the pieces of attached files.
 class StreamedInput : public Host {
  public:
   explicit StreamedInput(const Streams& streams) : streams_(streams) {}
@@ -27,28 +27,44 @@ class StreamedInput : public Host {
   void log(std::string_view text) override { std::fwrite(text.data(), 1, text.size(), streams_.log); }
 
   std::optional<std::string_view> input_chunk(uint64_t number) override {
-    if (number != number_) return std::nullopt;
-    return chunk_;
+    const Chunk& chunk = InputPiece(number).file == 0 ? of_input_ : of_file_;
+    if (number != chunk.number) return std::nullopt;
+    return chunk.bytes;
   }
 
   void read(uint64_t number) {
     const InputPiece piece(number);
-    std::FILE* file = piece.file == 0 ? streams_.input : streams_.files.at(piece.file - 1);
-    const bool is_there =
-        piece.file == 0 || std::fseek(file, static_cast<long>(piece.index * kChunkBytes), SEEK_SET) == 0;
-    chunk_.resize(kChunkBytes);
-    chunk_.resize(std::fread(chunk_.data(), 1, kChunkBytes, file));
-    if (!is_there || std::ferror(file) != 0)
-      throw Error("cannot read the input: {}", std::generic_category().message(errno));
-    number_ = number;
+    if (piece.file == 0) {
+      LAZULI_CHECK(number == (of_input_.number ? *of_input_.number + 1 : 0));
+      return fill(of_input_, number, streams_.input);
+    }
+    std::FILE* file = streams_.files.at(piece.file - 1);
+    if (std::fseek(file, static_cast<long>(piece.index * kChunkBytes), SEEK_SET) != 0) fail_to_read();
+    fill(of_file_, number, file);
   }
 
  private:
   static constexpr size_t kChunkBytes = size_t{64} << 10;
 
+  struct Chunk {
+    std::optional<uint64_t> number;
+    std::string bytes;
+  };
+
+  [[noreturn]] static void fail_to_read() {
+    throw Error("cannot read the input: {}", std::generic_category().message(errno));
+  }
+
+  static void fill(Chunk& chunk, uint64_t number, std::FILE* file) {
+    chunk.bytes.resize(kChunkBytes);
+    chunk.bytes.resize(std::fread(chunk.bytes.data(), 1, kChunkBytes, file));
+    if (std::ferror(file) != 0) fail_to_read();
+    chunk.number = number;
+  }
+
   const Streams& streams_;
-  std::string chunk_;
-  std::optional<uint64_t> number_;
+  Chunk of_input_;
+  Chunk of_file_;
 };
 
 // Recursion can fill memory without allocating, so only a timer gives a chance to check the limit.

@@ -1,0 +1,29 @@
+"""`eval` reads every byte of its input once, in any mix with attached files."""
+
+MATCH = """
+import qualified Data.ByteString.Char8 as B
+import System.Environment
+import System.IO
+
+main = do
+  [path] <- getArgs
+  keys <- map read . lines <$> readFile path
+  go keys 0 0
+  where
+    go :: [Int] -> Int -> Int -> IO ()
+    go keys count total = do
+      ended <- isEOF
+      if ended then print (count, total) else case keys of
+        key : rest -> do
+          Just (n, _) <- B.readInt <$> B.getLine
+          (go rest $! count + 1) $! total + key * n
+"""
+
+
+def test_client_7_a_file_is_read_between_iseof_and_getline_at_the_end_of_a_piece(lazuli, program, tmp_path):
+    numbers = range(1000001, 1020001)
+    text = "".join(f"{number}\n" for number in numbers)
+    keys = tmp_path / "keys.txt"
+    keys.write_text(text)
+    answer = lazuli.ok("eval", "--file", keys, program(MATCH), "--", keys, input=text.encode())
+    assert answer == f"({len(numbers)},{sum(number * number for number in numbers)})\n"
