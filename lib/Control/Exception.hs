@@ -4,7 +4,7 @@
 module Control.Exception (evaluate, assert, Exception (displayException), ErrorCall (..), throw, throwIO) where
 
 import Lazuli.Base (Located)
-import Lazuli.IO (Outcome (..), action)
+import Lazuli.IO (Outcome (..), action, stop)
 import Lazuli.Prim (lazy)
 
 evaluate :: a -> IO a
@@ -31,4 +31,4 @@ throw :: (Located, Exception e) => e -> a
 throw problem = error (show problem)
 
 throwIO :: (Located, Exception e) => e -> IO a
-throwIO problem = evaluate (throw problem)
+throwIO problem = stop (throw problem)

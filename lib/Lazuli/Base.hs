@@ -5,6 +5,7 @@
 --
 -- The optimiser rewrites @foldr k z (build g)@ to @g k z@, and @foldr k z (augment g xs)@ to
 -- @g k (foldr k z xs)@. So @g@ must make its result only from its two arguments, and never inspect one.
+-- Nor may it use a result of either twice, or tie a knot with one: a consumer may have marked it 'oneShot'.
 module Lazuli.Base where
 
 import Lazuli.Prim

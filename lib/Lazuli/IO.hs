@@ -9,7 +9,7 @@ module Lazuli.IO
   ( IO, IOError, FilePath, runMain, userError, ioError
   , putChar, putStr, putStrLn, print
   , getArgs, getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
-  , Input (..), Outcome (..), action, output, unread, fileChunks
+  , Input (..), Outcome (..), action, output, stop, unread, fileChunks
   ) where
 
 import Lazuli.Base
@@ -82,7 +82,12 @@ userError :: String -> IOError
 userError = UserError
 
 ioError :: IOError -> IO a
-ioError problem = action (\_ _ -> failWith problem)
+ioError problem = stop (failWith problem)
+
+-- | An action that fails. As after output, nothing that follows is evaluated early: it might fail otherwise, or not end.
+stop :: Outcome a -> IO a
+{-# INLINE stop #-}
+stop failure = action (\_ _ -> lazy failure)
 
 failWith :: IOError -> a
 {-# NOINLINE failWith #-}

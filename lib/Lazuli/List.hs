@@ -199,9 +199,9 @@ iterate :: (a -> a) -> a -> [a]
 {-# INLINE iterate #-}
 iterate f start = build (\cons _ -> let go x = cons x (go (f x)) in go start)
 
+-- | It does not fuse, since a consumer counts on each cell being made anew: see 'build'.
 repeat :: a -> [a]
-{-# INLINE repeat #-}
-repeat x = build (\cons _ -> let xs = cons x xs in xs)
+repeat x = let xs = x : xs in xs
 
 replicate :: Int -> a -> [a]
 {-# INLINE replicate #-}

@@ -1,7 +1,7 @@
 -- | Ending early. Success saves the output so far, and any failure fails the job.
 module System.Exit (ExitCode (..), exitWith, exitSuccess, exitFailure, die) where
 
-import Lazuli.IO (action, output)
+import Lazuli.IO (output, stop)
 import Lazuli.Prim (exit)
 
 data ExitCode = ExitSuccess | ExitFailure Int
@@ -26,4 +26,4 @@ exited :: Int -> String
 exited code = "the program exited with code " ++ show code
 
 failWith :: String -> IO a
-failWith message = action (\_ _ -> errorWithoutStackTrace message)
+failWith message = stop (errorWithoutStackTrace message)

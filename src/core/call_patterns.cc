@@ -134,8 +134,7 @@ class Specialiser {
       const std::vector<Pattern> found = patterns(var, value);
       if (found.size() > kMostCopies) continue;
       for (const Pattern& pattern : found) {
-        Var* function = program_.new_var(var->name + "~");
-        function->is_global = var->is_global;
+        Var* function = program_.new_part(var, "~");
         group.push_back({function, copy_for(pattern, value)});
         copies_[var].push_back({pattern, function});
       }

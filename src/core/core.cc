@@ -26,6 +26,13 @@ Var* Program::new_var(std::string name, Rep rep) {
       Var{.id = static_cast<uint32_t>(vars_.size()), .name = std::move(name), .rep = rep});
 }
 
+Var* Program::new_part(const Var* whole, std::string_view suffix) {
+  Var* part = new_var(whole->name + std::string(suffix));
+  part->is_global = whole->is_global;
+  part->is_library = whole->is_library;
+  return part;
+}
+
 Expr* Program::ref(Var* var) { return add({.kind = Kind::Var, .var = var}); }
 Expr* Program::word(int64_t value) { return add({.kind = Kind::Word, .word = value}); }
 Expr* Program::real(double value) { return add({.kind = Kind::Double, .real = value}); }

@@ -16,6 +16,7 @@
 #include <deque>
 #include <memory_resource>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/primitive.h"
@@ -45,6 +46,7 @@ struct DataType {
   std::string name;
   std::vector<const Constructor*> constructors;
   bool is_dictionary = false;
+  bool is_outcome = false;  // What an IO action gives.
 };
 
 enum class Inlining : uint8_t { Auto, Always, Never };
@@ -75,11 +77,13 @@ struct Var {
   Rep rep = Rep::Pointer;
   Inlining inlining = Inlining::Auto;
   bool is_global = false;
+  bool is_library = false;     // A global of the library's own text, or made from one. A name says nothing.
   bool is_dictionary = false;  // A dictionary parameter, an instance, or a function that makes an instance.
   bool is_one_shot = false;    // A parameter of a lambda that is called at most once.
   bool is_action = false;      // A parameter of an IO action, which is probably run at most once.
   bool is_evaluated = false;  // Data, or a parameter whose argument has been evaluated as a strict field has.
-  bool is_overgrown = false;  // A global into which the optimiser has inlined as much as it may.
+  bool may_be_padding = false;   // It may hold a `dummy`, of another type, on the paths that do not use it.
+  bool is_overgrown = false;     // A global into which the optimiser has inlined as much as it may.
   bool hides_invariant = false;  // A function that is inlined early, so that work in it can leave a loop.
   Rep result = Rep::Pointer;     // Of a worker that gives one number.
   Role role = Role::None;
@@ -150,6 +154,7 @@ class Program {
   DataType* new_type(std::string name);
   const Constructor* add_constructor(DataType* type, std::string name, std::vector<Field> fields);
   Var* new_var(std::string name, Rep rep = Rep::Pointer);
+  Var* new_part(const Var* whole, std::string_view suffix);  // Global, and the library's, if `whole` is.
   [[nodiscard]] size_t var_count() const { return vars_.size(); }
 
   Expr* ref(Var* var);

@@ -158,9 +158,8 @@ class Deferrer {
 }  // namespace
 
 bool defer_items(Program& program) {
-  const auto found = std::ranges::find(program.globals, kMapInChunks, [](const Binding& global) {
-    return std::string_view(global.var->name);
-  });
+  const auto found = std::ranges::find_if(
+      program.globals, [](const Binding& global) { return is_library_name(global.var, kMapInChunks); });
   if (found == program.globals.end()) return false;
   found->var->inlining = Inlining::Always;
   Deferrer deferrer(program, found->var);

@@ -4,7 +4,9 @@
 //  - A function is analysed before its scope, into a signature that each call uses. A recursive one starts
 //    from the signature of a function that always fails, and is analysed again until the signature stays the
 //    same.
-//  - Nothing after a barrier (Spark, or the Lazy of pseq) is strict.
+//  - Nothing after a barrier (Spark, or the Lazy of pseq) is strict. action_barriers.cc puts one after each
+//    call that may hold one.
+//  - A parameter that may be padding is only ever passed whole, so that no caller looks into it.
 
 #include <deque>
 
@@ -104,8 +106,11 @@ class DemandAnalyser {
 
   Signature signature(const Expr* lambda, const Demand& result) {
     Signature found{.free = analyse(lambda->body, result)};
-    for (const Var* param : lambda->params)
-      found.params.push_back(demands_[param] = found.free.remove(param));
+    for (const Var* param : lambda->params) {
+      const Demand demand = found.free.remove(param);
+      const bool is_opaque = param->may_be_padding && demand.use != Use::Absent;
+      found.params.push_back(demands_[param] = is_opaque ? kStored : demand);
+    }
     return found;
   }
 

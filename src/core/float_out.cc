@@ -44,7 +44,7 @@ class Floater {
     if (stage_ == Stage::Early) note_globals();
     for (size_t i = program_.globals.size(); i-- > 0;) {
       const auto [var, value] = program_.globals[i];
-      if (is_library(var)) continue;
+      if (var->is_library) continue;
       floor_ = value->kind == Kind::Lam && repeats(value, nullptr) ? 0 : 1;
       if (stage_ == Stage::Early) note_folded_lists(value);
       plan(value, floor_, floor_);
@@ -56,6 +56,7 @@ class Floater {
       }
       for (const Binding& binding : floated_[0]) {
         binding.var->is_global = true;
+        binding.var->is_library = var->is_library;
         binding.var->name = var->name + "." + binding.var->name;
         program_.globals.push_back(binding);
       }
@@ -83,7 +84,7 @@ class Floater {
 
   // Whether GHC too would fuse this global with a list that it is given. If not, GHC floats the list.
   bool folds_list(const Var* var, const Expr* value) {
-    if (var->role == Role::Foldr || var->name == "Lazuli.Base..") return true;
+    if (var->role == Role::Foldr || is_library_name(var, "Lazuli.Base..")) return true;
     if (!is_fused_by_ghc(var)) return false;
     return (var->inlining == Inlining::Always || code_size(value, kAliasSize) <= kAliasSize) &&
            std::ranges::any_of(globals_used(value), [&](const Var* used) { return known_[used].folds_list; });
@@ -143,7 +144,7 @@ class Floater {
   void name_number(Expr*& call, Level level) {
     const Var* function = call->kind == Kind::App ? head_of(call) : nullptr;
     if (function == nullptr || function->result == Rep::Pointer || function->usage.is_join) return;
-    const bool is_own = function->is_global ? !is_library(function) && work_.may_loop(function)
+    const bool is_own = function->is_global ? !function->is_library && work_.may_loop(function)
                                             : function->origin != nullptr && function->usage.is_loop_breaker;
     if (!is_own || level == floor_ || lowest_level(call) >= level) return;
     const Constructor* box = function->result == Rep::Word ? program_.word_box : program_.double_box;
@@ -199,7 +200,7 @@ class Floater {
   bool is_plain_library_call(const Expr* expr) {
     while (is_let(expr)) expr = expr->body;
     const Var* head = head_of(expr);
-    return head != nullptr && head->is_global && is_library(head) && !known_[head].folds_list;
+    return head != nullptr && head->is_global && head->is_library && !known_[head].folds_list;
   }
 
   // Binds a call that could float to a variable, so that it does.

@@ -40,7 +40,7 @@ class Finder {
   explicit Finder(const Program& program) : work_(program) {}
 
   void global(const Binding& binding) {
-    if (is_library(binding.var)) return note_stream(binding);
+    if (binding.var->is_library) return note_stream(binding);
     next_bit_ = 0;
     std::vector<Work> works;
     bind(binding, 0, works);

@@ -105,7 +105,7 @@ bool should_inline(const Var* function, const Guidance& guidance, const CallSite
   if (site.is_cold && (guidance.size > kColdSize || guidance.folds || guidance.result.list)) return false;
   if (function->inlining == Inlining::Always && site.phase != Phase::Own) return true;
   if (site.phase == Phase::Own &&
-      (function->hides_invariant || (function->is_global && is_library(function))))
+      (function->hides_invariant || (function->is_global && function->is_library)))
     return true;
   const Usage& usage = function->usage;
   if (usage.count == 1 && !usage.is_copied && !is_loop_exit(function) && guidance.size <= kOnlyCallSize)

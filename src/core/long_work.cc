@@ -12,7 +12,7 @@ bool is_fused_by_ghc(const Var* global) {
   static constexpr std::array<std::string_view, 7> kExceptions = {
       "Lazuli.List.!!",  "Lazuli.List.lookup",  "Lazuli.Sort.",   "Data.List.permutations",
       "Data.List.group", "Data.List.intersect", "Data.List.inits"};
-  return is_library(global) && std::ranges::none_of(kExceptions, [&](std::string_view name) {
+  return global->is_library && std::ranges::none_of(kExceptions, [&](std::string_view name) {
            return global->name.starts_with(name);
          });
 }

@@ -9,8 +9,6 @@
 //   build (\c n -> e)                                    c and n are marked one-shot
 //   Lazy e       =>  case Lazy 0 of _ -> e                a barrier, which `finish` removes
 
-#include <string_view>
-
 #include "core/passes.h"
 #include "core/terms.h"
 #include "core/traverse.h"
@@ -19,16 +17,10 @@ namespace lazuli::core {
 
 namespace {
 
-bool is_known_function(const Var* var, std::string_view name) {
-  constexpr std::string_view kModule = "Lazuli.Base.";
-  return var != nullptr && var->is_global && var->name.starts_with(kModule) &&
-         std::string_view(var->name).substr(kModule.size()) == name;
-}
-
 Role role_of(const Var* global) {
-  if (is_known_function(global, "build")) return Role::Build;
-  if (is_known_function(global, "augment")) return Role::Augment;
-  return is_known_function(global, "foldr") ? Role::Foldr : Role::None;
+  if (is_library_name(global, "Lazuli.Base.build")) return Role::Build;
+  if (is_library_name(global, "Lazuli.Base.augment")) return Role::Augment;
+  return is_library_name(global, "Lazuli.Base.foldr") ? Role::Foldr : Role::None;
 }
 
 bool makes_list(const Var* var) { return builds_list(role_of(var)); }
@@ -41,13 +33,14 @@ class Normaliser {
     Var* var = binding.var;
     var->role = role_of(var);
     if (var->role != Role::None) var->inlining = Inlining::Always;
-    if (is_known_function(var, "oneShot") || is_known_function(var, "actionShot")) {
+    if (is_library_name(var, "Lazuli.Base.oneShot") || is_library_name(var, "Lazuli.Base.actionShot")) {
       var->inlining = Inlining::Always;
-      binding.value = marker(is_known_function(var, "oneShot") ? &Var::is_one_shot : &Var::is_action);
+      binding.value =
+          marker(is_library_name(var, "Lazuli.Base.oneShot") ? &Var::is_one_shot : &Var::is_action);
     } else {
       binding.value = expression(binding.value);
     }
-    if (is_library(var)) return;
+    if (var->is_library) return;
     for_each_node(binding.value,
                   [&](Expr* node) { for_each_binder(*node, [&](Var* local) { local->origin = var; }); });
   }
@@ -65,7 +58,8 @@ class Normaliser {
       Expr* hidden = expression(std::exchange(expr->args[0], dummy(program_, Rep::Pointer)));
       return force(program_, expr, program_.new_var("barrier"), hidden);
     }
-    if (expr->kind == Kind::App && expr->args.size() >= 2 && is_known_function(head_of(expr), "$")) {
+    if (expr->kind == Kind::App && expr->args.size() >= 2 &&
+        is_library_name(head_of(expr), "Lazuli.Base.$")) {
       expr->body = expr->args[0];
       expr->args.erase(expr->args.begin());
     }

@@ -60,6 +60,7 @@ class Pipeline {
 
   // The second split unboxes what the first has shown to be constructors.
   void unbox() {
+    run("barriers", add_action_barriers);
     split();
     if (run_if_useful("call-patterns", specialise_call_patterns)) simplify_once(Phase::Main);
     split();

@@ -38,7 +38,7 @@ class Outliner {
   Expr* outline(Expr* expr) {
     const std::vector<Var*> free = free_variables(expr);
     if (free.size() > kMostFreeVariables || !std::ranges::all_of(free, can_pass)) return expr;
-    Expr* call = move_to_function(program_, expr, free, owner_->name + ".failure");
+    Expr* call = move_to_function(program_, expr, free, program_.new_part(owner_, ".failure"));
     return program_.case_of(call, program_.new_var("_"), {});
   }
 

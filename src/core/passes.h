@@ -34,6 +34,7 @@ void copy_thunks(Program& program);                                // *
 void remake_lists(Program& program);                               // *
 bool defer_items(Program& program);                                // * Says whether anything changed.
 void localise_constants(Program& program);                         // *
+void add_action_barriers(Program& program);                        // *
 void split_workers(Program& program);                              // *
 bool specialise_call_patterns(Program& program);                   // * Says whether anything changed.
 void outline_failures(Program& program);                           // *

@@ -32,7 +32,7 @@ class Precomputer {
     for (Binding& global : program_.globals) {
       const auto [var, value] = global;
       if (is_value(value) || is_atom(value) || unpacked_literal(value) != nullptr) continue;
-      if (var->inlining == Inlining::Never && !is_library(var)) continue;
+      if (var->inlining == Inlining::Never && !var->is_library) continue;
       Budget budget{std::min(steps_left, kForAConstant.steps), kForAConstant.nodes};
       steps_left -= budget.steps;
       Expr* result = evaluate_fully(program_, definitions_, value, budget);
@@ -80,7 +80,7 @@ class Precomputer {
   }
 
   Expr* hide(Expr* value, const Var* owner) {
-    Var* var = program_.new_var(owner->name + ".data");
+    Var* var = program_.new_part(owner, ".data");
     var->is_global = var->is_evaluated = true;
     program_.data.push_back({var, value});
     definitions_.resize(program_.var_count());
@@ -97,7 +97,7 @@ class Precomputer {
 void precompute_tables(Program& program) {
   Precomputer precomputer(program);
   for (Binding& global : program.globals) {
-    if (!is_library(global.var)) precomputer.tables(global.value, global.var);
+    if (!global.var->is_library) precomputer.tables(global.value, global.var);
   }
 }
 

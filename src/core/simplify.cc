@@ -77,7 +77,7 @@ void Simplifier::run() {
 // A constant lives as long as the job, so one that is used once, by code that runs once, moves there.
 void Simplifier::global(const Binding& binding, std::vector<Binding>& output) {
   const auto& [var, value] = binding;
-  if (phase_ == Phase::Own && is_library(var)) {
+  if (phase_ == Phase::Own && var->is_library) {
     if (is_combinator(value)) record(var, value);
     output.push_back(binding);
     return;
@@ -102,8 +102,10 @@ void Simplifier::global(const Binding& binding, std::vector<Binding>& output) {
   for (size_t i = first; i < output.size(); ++i) {
     Var* member = output[i].var;
     const bool is_qualified = member->name.find('.') != std::string::npos;
-    if (!std::exchange(member->is_global, true) && !is_qualified)
+    if (!std::exchange(member->is_global, true) && !is_qualified) {
       member->name = var->name + "." + member->name;
+      member->is_library = var->is_library;
+    }
   }
   frames_.clear();
 }

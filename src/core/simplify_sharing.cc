@@ -43,7 +43,7 @@ void Simplifier::assume_computed(const Expr* node) {
   const Alt& alt = node->alts[0];
   if (expr->kind == Kind::App && node->var->rep == Rep::Pointer) {
     const Var* function = head_of(expr);
-    if (alt.kind == Alt::Kind::Default || !function->is_global || is_library(function)) return;
+    if (alt.kind == Alt::Kind::Default || !function->is_global || function->is_library) return;
   }
   Expr* result =
       alt.kind == Alt::Kind::Tuple ? program_.tuple(refs(program_, alt.vars)) : program_.ref(node->var);

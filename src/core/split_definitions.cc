@@ -85,8 +85,9 @@ class Splitter {
 
   Expr* outline(Expr* expr) {
     const std::vector<Var*> free = free_variables(expr);
-    return free.size() > kMostParameters ? expr
-                                         : move_to_function(program_, expr, free, owner_->name + ".piece");
+    return free.size() > kMostParameters
+               ? expr
+               : move_to_function(program_, expr, free, program_.new_part(owner_, ".piece"));
   }
 
   Program& program_;

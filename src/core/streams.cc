@@ -16,7 +16,7 @@ constexpr size_t kMostLoopFunctions = 4;
 
 // A constructor grows only through the thunks that it mentions.
 bool may_grow(const Binding& global) {
-  return !is_value(global.value) && !is_library(global.var) && unpacked_literal(global.value) == nullptr;
+  return !is_value(global.value) && !global.var->is_library && unpacked_literal(global.value) == nullptr;
 }
 
 bool ends_in_lazy_field(const Constructor* constructor) {

@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "core/passes.h"
+#include "core/terms.h"
 #include "core/traverse.h"
 
 namespace lazuli::core {
@@ -23,8 +24,7 @@ constexpr std::string_view kZipWith = "Lazuli.List.zipWith";
 
 bool is_call(const Expr* expr, std::string_view function, size_t argument_count) {
   return expr->kind == Expr::Kind::App && expr->args.size() == argument_count &&
-         expr->body->kind == Expr::Kind::Var && expr->body->var->is_global &&
-         expr->body->var->name == function;
+         is_library_name(head_of(expr), function);
 }
 
 bool is_endless_count(const Expr* list) {
@@ -50,8 +50,8 @@ void swap_zip_with(Program& program, Expr& call) {
 }  // namespace
 
 void swap_zips(Program& program) {
-  const auto zip =
-      std::ranges::find_if(program.globals, [](const Binding& global) { return global.var->name == kZip; });
+  const auto zip = std::ranges::find_if(
+      program.globals, [](const Binding& global) { return is_library_name(global.var, kZip); });
   for (const Binding& global : program.globals) {
     for_each_node(global.value, [&](Expr* expr) {
       if (is_call(expr, kZip, 2) && is_endless_count(expr->args[1])) {

@@ -69,20 +69,13 @@ bool is_cold(const Var* global) {
       std::to_array<std::string_view>({"Text.Printf.", "Numeric.", "Lazuli.Lex.", "Lazuli.Read.",
                                        "Lazuli.ShowFloat.", "Lazuli.Text.packString"});
   const auto starts = [&](std::string_view prefix) { return global->name.starts_with(prefix); };
-  return std::ranges::any_of(kPrefixes, starts) && !starts("Numeric.Natural.");
-}
-
-bool is_library(const Var* global) {
-  static constexpr auto kPrefixes = std::to_array<std::string_view>(
-      {"Lazuli.", "Prelude.", "Data.", "Control.", "System.", "Text.", "Numeric.", "Debug.", "GHC."});
-  return std::ranges::any_of(kPrefixes,
-                             [&](std::string_view prefix) { return global->name.starts_with(prefix); });
+  return global->is_library && std::ranges::any_of(kPrefixes, starts) && !starts("Numeric.Natural.");
 }
 
 const Expr* unpacked_literal(const Expr* expr) {
   const Expr* call = expr->kind == Kind::Let ? expr->body : expr;
   const Var* head = head_of(call);
-  if (call->args.size() != 1 || head == nullptr || head->name != "Lazuli.Text.unpackString") return nullptr;
+  if (call->args.size() != 1 || !is_library_name(head, "Lazuli.Text.unpackString")) return nullptr;
   if (call != expr && !is_var(call->args[0], expr->bindings[0].var)) return nullptr;
   const Expr* literal = call != expr ? expr->bindings[0].value : call->args[0];
   return literal->kind == Kind::Bytes ? literal : nullptr;

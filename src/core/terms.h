@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -74,8 +75,11 @@ bool is_droppable(const Expr* expr);
 // Roughly how much machine code `expr` makes. Counting stops soon after `limit`.
 size_t code_size(const Expr* expr, size_t limit);
 
-// The global is defined by the language's library, not by the program.
-bool is_library(const Var* global);
+// `var`, which may be null, is the library's of that name. A program's own module may have any name, so this
+// is the only way to recognise a function.
+inline bool is_library_name(const Var* var, std::string_view name) {
+  return var != nullptr && var->is_library && var->name == name;
+}
 
 // It is library code for text, which is large and seldom takes much of a run. It is compiled for size.
 bool is_cold(const Var* global);

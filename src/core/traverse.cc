@@ -69,7 +69,7 @@ Expr* clone(Program& program, const Expr* expr, const std::vector<std::pair<Var*
   return Cloner(program, renaming).copy(expr);
 }
 
-Expr* move_to_function(Program& program, const Expr* expr, const std::vector<Var*>& free, std::string name) {
+Expr* move_to_function(Program& program, const Expr* expr, const std::vector<Var*>& free, Var* function) {
   std::vector<Var*> params;
   std::vector<Expr*> args;
   std::vector<std::pair<Var*, Var*>> renaming;
@@ -82,8 +82,6 @@ Expr* move_to_function(Program& program, const Expr* expr, const std::vector<Var
     params.push_back(program.new_var("_", Rep::Word));
     args.push_back(program.word(0));
   }
-  Var* function = program.new_var(std::move(name));
-  function->is_global = true;
   function->inlining = Inlining::Never;
   program.globals.push_back({function, program.lam(std::move(params), clone(program, expr, renaming))});
   return program.app(program.ref(function), std::move(args));

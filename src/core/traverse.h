@@ -47,8 +47,8 @@ Var* clone_var(Program& program, const Var* var);
 // A copy of `expr` with fresh binders. Each free variable in `renaming` is replaced.
 Expr* clone(Program& program, const Expr* expr, const std::vector<std::pair<Var*, Var*>>& renaming = {});
 
-// Makes a copy of `expr` the body of a new NOINLINE global, which takes its free variables, and gives the
-// call.
-Expr* move_to_function(Program& program, const Expr* expr, const std::vector<Var*>& free, std::string name);
+// Makes a copy of `expr` the body of the new global `function`, which is NOINLINE and takes its free
+// variables, and gives the call.
+Expr* move_to_function(Program& program, const Expr* expr, const std::vector<Var*>& free, Var* function);
 
 }  // namespace lazuli::core

@@ -189,8 +189,7 @@ class Splitter {
 
   // Leaves the wrapper in `binding`, and gives the worker.
   Binding split(Binding& binding, const Layout& result) {
-    Var* worker = program_.new_var(binding.var->name + "'");
-    worker->is_global = binding.var->is_global;
+    Var* worker = program_.new_part(binding.var, "'");
     worker->inlining = binding.var->inlining == Inlining::Never ? Inlining::Never : Inlining::Auto;
     worker->is_overgrown = binding.var->is_overgrown;
     worker->origin = binding.var->origin;
@@ -264,6 +263,7 @@ class Splitter {
     Sequence sequence(program_);
     std::vector<Var*> registers{program_.new_var("present", Rep::Word)};
     Expr* present = sequence.end(sequence.pack(layout, {}, registers));
+    for (Var* field : registers) field->may_be_padding = field->rep == Rep::Pointer;
     Expr* absent = program_.con(other_constructor(layout.product), {});
     Expr* body = program_.case_of(program_.ref(registers[0]), program_.new_var("_", Rep::Word),
                                   {{.kind = Alt::Kind::Word, .word = 0, .body = absent},

@@ -22,7 +22,7 @@ struct Matcher::Row {
 
   std::vector<const Pattern*> patterns;  // The last is matched first.
   std::function<Expr*(Exit&)> body;
-  std::vector<std::pair<const Pattern*, Var*>> lazy;  // To destructure if the row is chosen.
+  std::vector<std::pair<const Pattern*, Var*>> lazy;  // To destructure once their variables may be used.
 
   // Of the pattern that is being matched.
   const Pattern* first = nullptr;
@@ -32,7 +32,7 @@ struct Matcher::Row {
 
   // Whether this row can join a run that starts with `leader`.
   [[nodiscard]] bool continues(const Row& leader) const {
-    return sort == leader.sort && sort < Sort::Test &&
+    return sort == leader.sort && sort < Sort::Test && first->written_order == leader.first->written_order &&
            (sort != Sort::Anything || leader.is_forced || !is_forced);
   }
 };
@@ -110,8 +110,7 @@ void Matcher::destructure(const Pattern& pattern, Var* whole, const std::vector<
     return;
   }
   const core::Constructor* tuple = representation_.tuple(variables.size());
-  Var* parts = program_.new_var(whole->name + ".parts");
-  parts->is_global = whole->is_global;
+  Var* parts = program_.new_part(whole, ".parts");
   const auto gather = [&] {
     std::vector<Expr*> values(variables.size());
     for (size_t i = 0; i < values.size(); ++i) values[i] = value_of(i);
@@ -169,7 +168,9 @@ Expr* Matcher::match_one(const Pattern& pattern, Var* subject, Exit& exit, Attem
 
 Expr* Matcher::match(Subjects subjects, Rows rows, Exit& exit) {
   if (subjects.empty()) {
-    return first_of(rows.size(), exit, [&](size_t i, Exit& next) { return finish_row(rows[i], next); });
+    return first_of(rows.size(), exit, [&](size_t i, Exit& next) {
+      return with_lazy_patterns(rows[i], [&] { return rows[i].body(next); });
+    });
   }
   Var* subject = subjects.back();
   subjects.pop_back();
@@ -252,10 +253,12 @@ Expr* Matcher::match_run(const Subjects& rest, Var* subject, Rows run, Exit& exi
 
 Expr* Matcher::match_view(Subjects rest, Var* subject, Rows row, Exit& exit) {
   const Pattern& view = *row[0].first;
-  Expr* value = program_.app(translator_.expression(*view.items[0]), {program_.ref(subject)});
-  Var* viewed = rest.emplace_back(program_.new_var(name_for(*view.items[1])));
-  row[0].patterns.push_back(view.items[1]);
-  return bind_subject(viewed, value, match(std::move(rest), row, exit));
+  return with_lazy_patterns(row[0], [&] {
+    Expr* value = program_.app(translator_.expression(*view.items[0]), {program_.ref(subject)});
+    Var* viewed = rest.emplace_back(program_.new_var(name_for(*view.items[1])));
+    row[0].patterns.push_back(view.items[1]);
+    return bind_subject(viewed, value, match(std::move(rest), row, exit));
+  });
 }
 
 Expr* Matcher::inspect(Var* subject, std::vector<Alt> alts) {
@@ -282,11 +285,12 @@ Alt Matcher::match_fields(Subjects rest, Rows rows, Exit& exit) {
     fields[i] = program_.new_var(name_for(*first.items[i]), constructor->fields[i].rep);
     boxed[i] = fields[i]->rep == Rep::Pointer ? fields[i] : program_.new_var(fields[i]->name);
   }
-  rest.insert(rest.end(), boxed.rbegin(), boxed.rend());
+  for (size_t n = boxed.size(); n-- > 0;) rest.push_back(boxed[first.index_of_written(n)]);
   std::vector<const Pattern*> patterns;
   for (Row& row : rows) {
     patterns.push_back(row.first);
-    row.patterns.insert(row.patterns.end(), row.first->items.rbegin(), row.first->items.rend());
+    for (size_t n = boxed.size(); n-- > 0;)
+      row.patterns.push_back(row.first->items[first.index_of_written(n)]);
   }
   const std::vector<Var*> dictionaries = translator_.unpack_dictionaries(patterns);
   Expr* body = match(std::move(rest), rows, exit);
@@ -313,9 +317,10 @@ Expr* Matcher::match_words(const Subjects& rest, Var* subject, Rows run, Exit& e
   return inspect(subject, std::move(boxes));
 }
 
-Expr* Matcher::finish_row(const Row& row, Exit& exit) {
+// A view's function and a right-hand side may use the variables of every pattern before them.
+Expr* Matcher::with_lazy_patterns(Row& row, Translator::Body body) {
   std::vector<core::Binding> bindings;
-  for (const auto& [pattern, subject] : row.lazy) {
+  for (const auto& [pattern, subject] : std::exchange(row.lazy, {})) {
     std::vector<Entity*> variables;
     collect_variables(*pattern, variables);
     std::vector<Var*> results;
@@ -325,7 +330,7 @@ Expr* Matcher::finish_row(const Row& row, Exit& exit) {
     destructure(*pattern, subject, variables, results, bindings);
     for (size_t i = 0; i < variables.size(); ++i) translator_.bind(*variables[i], results[i]);
   }
-  Expr* result = row.body(exit);
+  Expr* result = body();
   for (size_t i = bindings.size(); i-- > 0;)
     result = program_.let(bindings[i].var, bindings[i].value, result);
   return result;

@@ -3,7 +3,7 @@
 //
 // Rows are split into runs whose first patterns are of one sort, and the runs are tried in order:
 //   variables      go on to the next column
-//   constructors   one `case`, whose alternatives go on with the fields
+//   constructors   one `case`, whose alternatives go on with the fields, all in one written order
 //   constants      of a machine word, a character or a small Integer: one `case` on the word
 //   other tests    a call of (==), for one row
 //   views          a call of the function, for one row, whose result is matched next
@@ -71,7 +71,7 @@ class Matcher {
   core::Expr* match_constructors(const Subjects& rest, core::Var* subject, Rows run, Exit& exit);
   core::Alt match_fields(Subjects rest, Rows rows, Exit& exit);
   core::Expr* match_words(const Subjects& rest, core::Var* subject, Rows run, Exit& exit);
-  core::Expr* finish_row(const Row& row, Exit& exit);
+  core::Expr* with_lazy_patterns(Row& row, Translator::Body body);
   core::Expr* clause_body(const syntax::Clause& clause, Exit& exit);
   core::Expr* guarded(std::span<const syntax::Statement> guards, const syntax::Expr& body, Exit& exit);
 

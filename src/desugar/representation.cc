@@ -36,6 +36,7 @@ Rep Representation::rep_of(const Entity* type) const {
 const core::Constructor* Representation::constructor(const Entity& entity) {
   if (const auto found = constructors_.find(&entity); found != constructors_.end()) return found->second;
   core::DataType* type = program_.new_type(qualified_name(*entity.parent));
+  type->is_outcome = entity.parent == modules_.builtin_type("Outcome");
   for (const Entity* member : entity.parent->members) {
     const std::vector<const Entity*> types = checker_.field_representations(*member);
     std::vector<core::Field> fields(types.size());

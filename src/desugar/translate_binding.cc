@@ -39,16 +39,17 @@ void Translator::translate_program(const Entity& entry) {
   translate_queue(global_queue_, program_.globals);
 }
 
-Var* Translator::new_global(std::string name) {
+Var* Translator::new_global(std::string name, const syntax::Module& module) {
   Var* var = program_.new_var(std::move(name));
   var->is_global = true;
+  var->is_library = module.file->is_library();
   return var;
 }
 
 Expr* Translator::primitive(const Entity& entity) {
   Var*& var = values_[&entity];
   if (var == nullptr) {
-    var = new_global(qualified_name(entity));
+    var = new_global(qualified_name(entity), *entity.module);
     var->inlining = inlining_of(entity);
     program_.globals.push_back({var, representation_.primitive_function(entity)});
   }
@@ -64,12 +65,12 @@ const std::vector<Var*>& Translator::request_copy(Binding& binding, const Dictio
   const bool is_global = copies.queue == &global_queue_;
   const std::string suffix = name_suffix(dictionaries);
   for (const Entity* variable : binding.variables) {
-    variables.push_back(is_global ? new_global(qualified_name(*variable) + suffix)
+    variables.push_back(is_global ? new_global(qualified_name(*variable) + suffix, *variable->module)
                                   : program_.new_var(std::string(variable->name.text())));
     variables.back()->inlining = inlining_of(*variable);
   }
   if (binding.pattern != nullptr) {
-    variables.push_back(is_global ? new_global(variables[0]->name + ".whole") : program_.new_var("whole"));
+    variables.push_back(is_global ? program_.new_part(variables[0], ".whole") : program_.new_var("whole"));
   }
   const Origin& origin = origins_.emplace_back(Origin{&binding, depth_of(dictionaries), current_origin_});
   copies.queue->push_back({&binding, &origin, dictionaries, variables});

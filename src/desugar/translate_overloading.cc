@@ -125,8 +125,8 @@ Var* Translator::instance_function(const types::Instance& instance) {
   if (const auto found = instance_functions_.find(&instance); found != instance_functions_.end())
     return found->second;
   const Entity& type_class = *instance.type_class;
-  Var* var =
-      new_global(fmt::format("{}.{}.{}", instance.module->name, type_class.name, instance.type_name()));
+  Var* var = new_global(fmt::format("{}.{}.{}", instance.module->name, type_class.name, instance.type_name()),
+                        *instance.module);
   var->is_dictionary = true;
   instance_functions_[&instance] = var;
 

@@ -82,7 +82,7 @@ class Translator {
   void translate_queue(std::deque<Copy>& queue, std::vector<core::Binding>& out);
   std::vector<core::Binding> translate_copy(const Copy& copy);
   core::Expr* right_side(const syntax::Binding& binding);
-  core::Var* new_global(std::string name);
+  core::Var* new_global(std::string name, const syntax::Module& module);
   core::Expr* primitive(const syntax::Entity& entity);
 
   core::Expr* use(const syntax::Entity& variable, const DictionaryList& dictionaries);

@@ -95,7 +95,7 @@ struct Expr {
     Range,          // name is the method, such as enumFromTo, and items are its arguments
     Do,             // statements
     Comprehension,  // [items[0] | statements | items[1]'s statements | ...]
-    Matched,        // The results of a pattern synonym's matcher: Just the items,
+    Matched,        // The results of the synonym `entity`'s matcher for items[0]: Just the other items,
     Unmatched,      // or Nothing.
     Record,         // items[0] {items[1] = items[2], ...}: construction, update or pattern
   };
@@ -111,6 +111,14 @@ struct Expr {
   Declarations* declarations = nullptr;
   const QualifiedType* type = nullptr;
   std::vector<const QualifiedType*> type_arguments;  // Var, Con: `@T`, or null for `@_`.
+  // A pattern's items are scoped, checked and matched in the order in which they are written. For a record
+  // whose fields are not written in their declared order, this has the indexes of all the items in that
+  // order.
+  std::vector<uint32_t> written_order;
+
+  [[nodiscard]] size_t index_of_written(size_t n) const {
+    return written_order.empty() ? n : written_order[n];
+  }
 };
 
 // `name patterns = ...` in one or more clauses, or `pattern = ...` in one clause that has no patterns.

@@ -79,6 +79,7 @@ class Definer {
     entity->matcher = by_name_.at(std::pair(Namespace::Value, decl.matcher));
     entity->matcher->inlining = Inlining::Always;
     entity->index = decl.arity;
+    decl.matched->entity = entity;
   }
 
   void primitive(const PrimitiveDecl& decl) {

@@ -224,10 +224,18 @@ Clause Expander::update_clause(const Expr& record, Entity* constructor) {
 
 Pattern* Expander::record_pattern(const Pattern& record) {
   std::vector<Pattern*> fields = by_position(record);
-  for (Pattern*& field : fields) {
-    if (field == nullptr) field = node(Kind::Wildcard);
+  Pattern& constructor = *record.items[0];
+  std::vector<uint32_t> order;
+  for (size_t i = 1; i < record.items.size(); i += 2)
+    order.push_back(index_of(*constructor.entity, record.items[i]->entity));
+  const bool is_in_order = std::ranges::is_sorted(order);
+  for (size_t i = 0; i < fields.size(); ++i) {
+    if (fields[i] != nullptr) continue;
+    fields[i] = node(Kind::Wildcard);
+    order.push_back(i);
   }
-  return apply(record.items[0], fields);
+  if (!is_in_order) constructor.written_order = std::move(order);
+  return apply(&constructor, fields);
 }
 
 Clause Expander::entry(QualifiedName main) {
@@ -237,12 +245,23 @@ Clause Expander::entry(QualifiedName main) {
   return clause({ref(ignored)}, call("runMain", {action, ref(ignored)}));
 }
 
-Expr* Expander::matched(const std::vector<Expr*>& arguments) {
+Expr* Expander::just(const std::vector<Expr*>& arguments) {
   return call("Just", {arguments.size() == 1 ? arguments[0] : call(tuple_name(arguments.size()), arguments)});
 }
 
+// With a signature it is `case [v, P a b] of _ -> Just (a, b)`, where the list only makes the types agree.
+Expr* Expander::matcher_result(const Expr& matched) {
+  const std::vector<Expr*> arguments(matched.items.begin() + 1, matched.items.end());
+  if (matched.entity->signature == nullptr) return just(arguments);
+  std::vector<Expr*> copies;
+  copies.reserve(arguments.size());
+  for (const Expr* argument : arguments) copies.push_back(modules_.arena().add(*argument));
+  Expr* agreement = node(Kind::List, {matched.items[0], apply(ref(matched.entity), copies)});
+  return case_of({agreement}, {clause({node(Kind::Wildcard)}, just(arguments))});
+}
+
 Pattern* Expander::synonym_pattern(const Pattern& pattern) {
-  return node(Kind::View, {ref(pattern.entity->matcher), matched(pattern.items)});
+  return node(Kind::View, {ref(pattern.entity->matcher), just(pattern.items)});
 }
 
 Pattern* Expander::list_pattern(const std::vector<Pattern*>& elements) {

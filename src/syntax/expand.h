@@ -56,12 +56,13 @@ class Expander {
 
   Clause entry(QualifiedName main);  // x = runMain main x
 
-  Expr* matched(const std::vector<Expr*>& arguments);  // What a pattern synonym's matcher gives.
+  Expr* matcher_result(const Expr& matched);  // What a pattern synonym's matcher gives.
   Pattern* synonym_pattern(const Pattern& pattern);
   Pattern* list_pattern(const std::vector<Pattern*>& elements);
   Pattern* equality_pattern(const Expr& constant);
 
  private:
+  Expr* just(const std::vector<Expr*>& arguments);
   Expr* node(Expr::Kind kind, std::vector<Expr*> items = {});
   Expr* text(Expr::Kind kind, std::string_view value);
   Expr* ref(Entity* entity);

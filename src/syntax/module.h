@@ -99,6 +99,7 @@ struct PatternSynonym {
   Name name;
   Name matcher;
   uint32_t arity = 0;
+  Expr* matched = nullptr;  // The result of the matcher's first clause.
 };
 
 // In the library: `foreign import prim "Add" name :: type`.

@@ -166,11 +166,14 @@ Statement Parser::statement() {
   return result;
 }
 
-// Under Strict a pattern gains a `!`, or loses its `~`.
+// Under Strict a pattern gains a `!`, or loses its `~`. Parentheses round it make no difference.
 Pattern* Parser::strict_if_asked(Pattern* pattern) {
-  if (!in_.extensions().has(Extension::Strict) || pattern->kind == Expr::Kind::Bang) return pattern;
-  return pattern->kind == Expr::Kind::Lazy ? pattern->items[0]
-                                           : node(Expr::Kind::Bang, pattern->position, {pattern});
+  if (!in_.extensions().has(Extension::Strict)) return pattern;
+  Pattern* inner = pattern;
+  while (inner->kind == Expr::Kind::Parenthesised) inner = inner->items[0];
+  if (inner->kind == Expr::Kind::Bang) return inner;
+  return inner->kind == Expr::Kind::Lazy ? inner->items[0]
+                                         : node(Expr::Kind::Bang, pattern->position, {pattern});
 }
 
 }  // namespace lazuli::syntax

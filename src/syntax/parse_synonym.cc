@@ -1,10 +1,11 @@
 // A pattern synonym becomes two functions:
 //
 //   pattern P a b <- p where P a b = e   =>   P a b = e
-//                                             P' p = Just (a, b); P' _ = Nothing
+//                                             P' v@p = Just (a, b); P' _ = Nothing
 //   pattern P a b = p                         the same, with p for e
 //
-// and the resolver makes the pattern `P x y` a view: `(P' -> Just (x, y))`.
+// and the resolver makes the pattern `P x y` a view: `(P' -> Just (x, y))`. A signature is P's, and holds
+// for P' too, since the resolver then gives `v` the type of `P a b`.
 #include "syntax/parser.h"
 
 namespace lazuli::syntax {
@@ -51,7 +52,10 @@ void Parser::pattern_declaration(Module& module) {
     builder.push_back({.position = left->position, .patterns = arguments, .bodies = {{.body = body}}});
   }
 
-  std::vector<Expr*> results;
+  const auto whole = [&] {
+    return named(Form::Var, left->position, {.name = arena_.intern("matched value")});
+  };
+  std::vector<Expr*> results = {whole()};
   for (const Pattern* argument : arguments) results.push_back(copy(*argument));
   Expr* found = node(Form::Matched, left->position, std::move(results));
   const Name matcher = arena_.intern(fmt::format("match {}", name));
@@ -60,9 +64,9 @@ void Parser::pattern_declaration(Module& module) {
       left->position,
       matcher,
       nullptr,
-      {matcher_clause(pattern, found),
+      {matcher_clause(node(Form::As, pattern->position, {whole(), pattern}), found),
        matcher_clause(node(Form::Wildcard, left->position), node(Form::Unmatched, left->position))}}));
-  module.pattern_synonyms.push_back({name, matcher, static_cast<uint32_t>(arguments.size())});
+  module.pattern_synonyms.push_back({name, matcher, static_cast<uint32_t>(arguments.size()), found});
 }
 
 Name Parser::split_synonym(Expr* left, std::vector<Pattern*>& arguments) {

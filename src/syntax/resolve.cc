@@ -180,7 +180,8 @@ class Resolver {
         return expr.items[0]->kind == Kind::Con ? expander.record_construction(expr)
                                                 : expander.record_update(expr);
       case Kind::Matched:
-        return expander.matched(expr.items);
+        if (expr.entity->signature != nullptr) note_use(expr.entity);
+        return expander.matcher_result(expr);
       case Kind::Unmatched:
         return expander.call("Nothing", {});
       case Kind::String:
@@ -303,7 +304,7 @@ class Resolver {
       extensions.require(Extension::BangPatterns, node.position);
     }
     if (node.kind == Kind::Typed) module_.extensions.require(Extension::ScopedTypeVariables, node.position);
-    for (Pattern* part : node.items) pattern(*part);
+    for (size_t n = 0; n < node.items.size(); ++n) pattern(*node.items[node.index_of_written(n)]);
   }
 
   void pattern_variable(Pattern& node) {

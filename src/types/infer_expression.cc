@@ -228,7 +228,10 @@ void Inference::check_pattern(const syntax::Pattern& pattern, Type* expected) {
       std::vector<Type*> fields(pattern.items.size());
       for (Type*& field : fields) store_.split_function(result, field, result, pattern.position);
       unify(expected, result, pattern.position);
-      for (size_t i = 0; i < fields.size(); ++i) check_pattern(*pattern.items[i], fields[i]);
+      for (size_t n = 0; n < fields.size(); ++n) {
+        const size_t i = pattern.index_of_written(n);
+        check_pattern(*pattern.items[i], fields[i]);
+      }
       break;
     }
     case Kind::Char:

@@ -1,0 +1,4 @@
+module Lazuli.Text where
+
+unpackString :: String -> Int
+unpackString = length

@@ -1,0 +1,52 @@
+"""Work that the manual says is done once is done once, as Debug.Trace counts it."""
+
+import subprocess
+
+import pytest
+from programs import LAZULI
+
+
+def times_traced(folder, **modules):
+    for name, text in modules.items():
+        path = folder / (name.replace("_", "/") + ".hs")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    done = subprocess.run([LAZULI, "eval", folder / "Main.hs"], input=b"12345", capture_output=True, timeout=120)
+    assert done.returncode == 0, done.stderr.decode()
+    return done.stderr.decode().splitlines().count("work")
+
+
+@pytest.mark.parametrize("use", [
+    "[x / t | (t, x) <- zip (repeat total) xs]",
+    "zipWith (/) (repeat total) xs",
+    "take n (repeat total)",
+    "elems (listArray (1, 2 * n) (xs ++ repeat total))",
+    "zipWith (/) (cycle [total]) xs",
+    "zipWith (/) (iterate (const total) total) xs",
+])
+def test_compiler_20_a_repeated_element_is_computed_once(tmp_path, use):
+    assert times_traced(tmp_path, Main=f"""
+import Data.Array
+import Debug.Trace
+main = do
+  n <- length <$> getContents
+  let xs = [fromIntegral (i * i `mod` 1009) | i <- [1 .. n]] :: [Double]
+      total = trace "work" (sum xs)
+  print (maximum ({use}))
+""") == 1
+
+
+@pytest.mark.parametrize("module", ["Sieve", "Data.Sieve", "Control.Sieve", "Lazuli.Sieve", "Numeric.Sieve"])
+def test_compiler_18_an_invariant_is_computed_once_whatever_its_module_is_called(tmp_path, module):
+    sieve = f"""
+module {module} (isPrime) where
+import Data.Array
+import Debug.Trace
+isPrime :: Int -> Bool
+isPrime n = sieve ! n
+  where
+    limit = trace "work" 1000
+    sieve = accumArray (\\_ b -> b) True (0, limit) [(m, False) | p <- [2 .. 31], m <- [p * p, p * p + p .. limit]]
+"""
+    main = f"import {module}\nmain = print (length (filter isPrime [2 .. 1000]), isPrime 7)\n"
+    assert times_traced(tmp_path, Main=main, **{module.replace(".", "_"): sieve}) == 1
