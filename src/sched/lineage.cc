@@ -8,6 +8,8 @@
 #include <tuple>
 #include <utility>
 
+#include "code/snapshot.h"
+
 namespace lazuli::sched {
 namespace {
 
@@ -168,11 +170,9 @@ Lineage::Met Lineage::meet(Value value, uint64_t before_serial) {
       return {machine_.inspect(value)};
     } else if (header.kind() == Kind::Selector && ++selectors <= kMaxSelectors) {
       // The collector might have run it.
-      const Value variable = load(value.pointer(0));
-      if (value.header() != header) continue;
-      const Value record = follow(variable);
-      if (!record.is_evaluated() || record.is_immediate()) break;
-      value = record.pointer(header.extra());
+      const std::optional<Value> field = selected_by(value, header);
+      if (!field) break;
+      value = *field;
     } else {
       break;
     }
@@ -199,18 +199,18 @@ Lineage::Bulk Lineage::bulk_of(Value data) {
 
 bool Lineage::spell(Value object, std::vector<uint64_t>& words, absl::InlinedVector<Value, 8>& pointers) {
   const Header header = object.header();
-  if (!object.is_evaluated() && !header.is_thunk()) return false;
+  const std::optional<Snapshot> snapshot = Snapshot::of(object, header);
+  if (!snapshot) return false;
   const bool has_code = header.kind() == Kind::Function || header.is_thunk();
   words.push_back(kObject);
   words.push_back(has_code ? header.bits - header.low() + code_.number_of(header.low())
                            : header.unmarked().bits);
-  const size_t raws = header.kind() == Kind::Bytes ? header.words() - 1 : header.raws();
-  auto* fields = reinterpret_cast<Value*>(object.object() + 1);
-  for (size_t i = 0; i < raws; ++i) words.push_back(load(fields[header.pointers() + i]).bits);
-  pointers.clear();
-  for (size_t i = 0; i < header.pointers(); ++i) pointers.push_back(load(fields[i]));
-  effort_ += 1 + raws / 4;
-  return object.is_evaluated() || object.header() == header;
+  const std::span<const uint64_t> raws =
+      header.kind() == Kind::Bytes ? std::span(object.object() + 1, header.words() - 1) : snapshot->raws();
+  words.insert(words.end(), raws.begin(), raws.end());
+  pointers.assign(snapshot->pointers().begin(), snapshot->pointers().end());
+  effort_ += 1 + raws.size() / 4;
+  return true;
 }
 
 void Lineage::use(Birth& birth, const PinPointer& pin) {

@@ -3,11 +3,11 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <optional>
+#include <span>
 #include <utility>
 
-#include "code/object.h"
+#include "code/snapshot.h"
 #include "heap/heap.h"
 
 namespace lazuli::sched {
@@ -19,10 +19,11 @@ inline bool reads_absent_data(Value thunk, size_t objects) {
   const auto look = [&](const auto& self, Value object) -> bool {
     constexpr size_t kFields = 16;
     const Header header = object.header();
-    if (!object.is_evaluated() && !header.is_thunk()) return false;
-    for (size_t i = 0; i < std::min(header.pointer_count(), kFields); ++i) {
-      const Value field{std::atomic_ref(object.object()[1 + i]).load(std::memory_order_acquire)};
-      if (!object.is_evaluated() && object.header() != header) break;
+    const std::optional<Snapshot> snapshot = Snapshot::of(object, header);
+    if (!snapshot) return false;
+    const std::span<const Value> fields =
+        header.kind() == Kind::Array ? object.pointers() : snapshot->pointers();
+    for (const Value field : fields.first(std::min(fields.size(), kFields))) {
       const Value value = follow(field);
       if (value.is_immediate()) continue;
       if (!value.is_evaluated() && value.kind() == Kind::Remote) return true;
@@ -41,9 +42,7 @@ inline std::optional<Value> copy_of(heap::Heap& heap, Value thunk) {
   const Header header = thunk.header();
   if (!header.is_thunk()) return std::nullopt;
   const Value copy = heap.allocate(header);
-  for (size_t word = 1; word < header.words(); ++word)
-    copy.object()[word] = std::atomic_ref(thunk.object()[word]).load(std::memory_order_acquire);
-  if (thunk.header() == header) return copy;
+  if (copy_fields(thunk, header, copy.object() + 1)) return copy;
   std::ranges::fill(copy.pointers(), Value{});
   return std::nullopt;
 }

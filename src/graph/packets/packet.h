@@ -8,10 +8,12 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "base/bytes.h"
 #include "code/object.h"
+#include "code/snapshot.h"
 
 namespace lazuli::graph {
 
@@ -122,12 +124,10 @@ inline bool is_leaf(Value value) {
 inline Value follow_selectors(Value value) {
   constexpr int kMaxSelectors = 16;  // They may form a cycle.
   value = follow(value);
-  for (int i = 0; i < kMaxSelectors && !value.is_evaluated() && value.kind() == Kind::Selector; ++i) {
-    const Value record = follow(value.pointer(0));
-    if (record.is_immediate() || record.kind() != Kind::Constructor ||
-        value.header().extra() >= record.header().pointers())
-      break;
-    value = follow(record.pointer(value.header().extra()));
+  for (int i = 0; i < kMaxSelectors && !value.is_evaluated(); ++i) {
+    const std::optional<Value> field = selected_by(value, value.header());
+    if (!field) break;
+    value = follow(*field);
   }
   return value;
 }
