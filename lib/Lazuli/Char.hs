@@ -58,17 +58,14 @@ escapeLetters :: String
 escapeLetters = "abtnvfr"
 
 -- | The piece before the first separator, and then what a function makes of the text after it.
--- The test cannot fail, so this may run ahead over characters that are already there.
 piece :: (Char -> Bool) -> (String -> [String]) -> String -> [String]
 {-# INLINE piece #-}
-piece separates later text = let (front, others) = go 1 text in front : others
+piece separates later text = let (front, others) = go text in front : others
   where
-    go !_ [] = ([], [])
-    go count (c : rest)
+    go [] = ([], [])
+    go (c : rest)
       | separates c = ([], later rest)
-      | withinStride count && isEvaluated rest && (case rest of next : _ -> isEvaluated next; [] -> True) =
-          case go (count + 1) rest of (front, others) -> (c : front, others)
-      | otherwise = let (front, others) = go 1 rest in (c : front, others)
+      | otherwise = let (front, others) = go rest in (c : front, others)
 
 lines, words :: String -> [String]
 lines [] = []

@@ -226,12 +226,6 @@ drop n xs
       [] -> []
       _ : rest -> drop (n - 1) rest
 
--- | Whether a count is not a multiple of 32. It bounds the work that is done before anything demands it.
-withinStride :: Int -> Bool
-{-# INLINE withinStride #-}
-withinStride count = andInt count 31 /= 0
-
--- | Runs ahead over cells that are already there, which saves three thunks for each.
 splitAt :: Int -> [a] -> ([a], [a])
 splitAt n xs
   | n <= 0 = ([], xs)
@@ -239,7 +233,6 @@ splitAt n xs
       [] -> ([], [])
       x : rest
         | n == 1 -> ([x], rest)
-        | withinStride n && isEvaluated rest -> case splitAt (n - 1) rest of (front, back) -> (x : front, back)
         | otherwise -> let (front, back) = splitAt (n - 1) rest in (x : front, back)
 
 takeWhile :: (a -> Bool) -> [a] -> [a]

@@ -28,7 +28,6 @@ data Integer = Small !Int | Big !Bytes
 
 foreign import prim "Coerce" coerce :: a -> b
 foreign import prim "Lazy" lazy :: a -> a
-foreign import prim "IsEvaluated" isEvaluated :: a -> Bool
 foreign import prim "Spark" spark :: a -> Int
 foreign import prim "SparkHere" sparkHere :: a -> Int
 foreign import prim "Raise" raise :: Bytes -> a

@@ -214,8 +214,6 @@ class Interpreter {
         return word(args[0]->expr->constructor->index);
       case Primitive::Lazy:
         return force(args[0]);
-      case Primitive::IsEvaluated:
-        return word(args[0]->state == Cell::State::Value ? 1 : 0);
       case Primitive::ChooseIfLess:
         return unevaluated(args[compute(Primitive::Lt, {args[0]->bits, args[1]->bits}) == 1 ? 2 : 3]);
       default:

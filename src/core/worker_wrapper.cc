@@ -156,8 +156,7 @@ class Splitter {
     alt = {Alt::Kind::Con, demand.product, 0, new_field_vars(program_, demand.product), alt.body};
   }
 
-  // A function like `span` would only box its result again, in the thunk of its next call. Left boxed, it may
-  // get a twin from eager_paths.cc.
+  // A function like `span` would only box its result again, in the thunk of its next call.
   Layout result_layout(const Binding& function) {
     const auto& [var, value] = function;
     const Layout& layout = results_[var];
