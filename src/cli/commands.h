@@ -10,6 +10,7 @@
 #include "net/config.h"
 #include "net/socket_transport.h"
 #include "store/client.h"
+#include "syntax/imports.h"
 
 namespace lazuli::cli {
 
@@ -57,6 +58,9 @@ struct ProgramOptions {
   void add_to(CLI::App& parser);
   // The modules that are in files.
   [[nodiscard]] store::Program gather() const;
+  // Likewise those that only pushed modules import.
+  [[nodiscard]] store::FindModules finder() const;
+  [[nodiscard]] syntax::Lookup lookup() const;
   [[nodiscard]] store::Versions versions() const;
   // By the names that the program knows them by.
   [[nodiscard]] std::map<std::string, std::shared_ptr<std::FILE>> open_files() const;

@@ -34,7 +34,9 @@ code::CompileResult compile(const store::Program& program, const EvalOptions& op
 code::Executable build(const EvalOptions& options) {
   const store::Program local = options.program.gather();
   const store::Versions pins = options.program.versions();
-  const auto resolved = [&] { return store::Client(options.cluster.load()).resolve(local, pins); };
+  const auto resolved = [&] {
+    return store::Client(options.cluster.load()).resolve(local, pins, options.program.finder());
+  };
   code::CompileResult result = compile(pins.empty() ? local : resolved(), options);
   if (result.status == code::CompileResult::Status::Refused && pins.empty() && options.cluster.given()) {
     try {

@@ -21,6 +21,16 @@ bool is_start_of_id(const std::string& name) {
          std::ranges::all_of(name, absl::ascii_isxdigit);
 }
 
+// A job that is left out might be the one that is meant, whatever else has been found.
+store::JobList list_all(store::Client& client, const store::JobFilter& filter) {
+  store::JobList list = client.list(filter);
+  if (!list.complete)
+    throw ExitError(
+        kUnavailable,
+        "older jobs cannot be looked up until the third replica is back, so only a whole id can name a job");
+  return list;
+}
+
 std::optional<Hash> only_one(const std::vector<store::JobStatus>& jobs, std::string_view in_common) {
   if (jobs.empty()) return std::nullopt;
   if (jobs.size() == 1) return Hash::from_bytes(jobs[0].id());
@@ -33,22 +43,21 @@ std::optional<Hash> only_one(const std::vector<store::JobStatus>& jobs, std::str
 }  // namespace
 
 std::optional<Hash> find_job(store::Client& client, const std::string& name) {
-  store::JobList list = name.empty() ? store::JobList() : client.list({.key = name});
+  store::JobList list = name.empty() ? store::JobList() : list_all(client, {.key = name});
   // The cluster key sees everyone's keys, and means its own first.
   const auto is_of_a_user = [](const store::JobStatus& job) { return job.user() != store::kOperator; };
-  if (!std::ranges::all_of(list.jobs, is_of_a_user)) std::erase_if(list.jobs, is_of_a_user);
-  std::optional<Hash> job = only_one(list.jobs, "have the key " + name);
-  if (!job && is_start_of_id(name)) {
-    const std::string digits = absl::AsciiStrToLower(name);
-    list = client.list({.id_prefix = absl::HexStringToBytes(digits.substr(0, digits.size() / 2 * 2))});
-    std::erase_if(list.jobs, [&](const store::JobStatus& each) {
-      return !Hash::from_bytes(each.id()).hex().starts_with(digits);
-    });
-    job = only_one(list.jobs, "start with " + name);
-  }
-  if (!job && !list.complete)
-    throw ExitError(kUnavailable, "older jobs cannot be looked up until the third replica is back");
-  return job;
+  if (!std::ranges::all_of(list.jobs, is_of_a_user) ||
+      list.users_of_deleted.contains(std::string(store::kOperator)))
+    std::erase_if(list.jobs, is_of_a_user);
+  // A deleted job's key is still a key.
+  if (!list.jobs.empty() || !list.users_of_deleted.empty() || !is_start_of_id(name))
+    return only_one(list.jobs, "have the key " + name);
+  const std::string digits = absl::AsciiStrToLower(name);
+  list = list_all(client, {.id_prefix = absl::HexStringToBytes(digits.substr(0, digits.size() / 2 * 2))});
+  std::erase_if(list.jobs, [&](const store::JobStatus& each) {
+    return !Hash::from_bytes(each.id()).hex().starts_with(digits);
+  });
+  return only_one(list.jobs, "start with " + name);
 }
 
 void with_job(store::Client& client, const std::string& name,

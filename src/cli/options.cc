@@ -69,11 +69,15 @@ std::map<std::string, std::shared_ptr<std::FILE>> ProgramOptions::open_files() c
   return opened;
 }
 
-store::Program ProgramOptions::gather() const {
+syntax::Lookup ProgramOptions::lookup() const {
   syntax::Lookup lookup{.folders = {folders.begin(), folders.end()}};
   for (const auto& [module, version] : versions()) lookup.skipped.insert(module);
-  return gather_program(file, lookup);
+  return lookup;
 }
+
+store::Program ProgramOptions::gather() const { return gather_program(file, lookup()); }
+
+store::FindModules ProgramOptions::finder() const { return module_finder(file, lookup()); }
 
 store::Versions ProgramOptions::versions() const {
   store::Versions versions;
@@ -116,7 +120,8 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
                                .key = key,
                                .label = label,
                                .versions = program.versions(),
-                               .user = user};
+                               .user = user,
+                               .find_modules = program.finder()};
   for (const auto& [name, stream] : program.open_files()) {
     submission.input_bytes += std::filesystem::file_size(name);
     submission.files[name] = [name, stream](std::span<char> buffer) {

@@ -35,4 +35,15 @@ store::Program gather_program(const std::filesystem::path& main_file, const synt
   return program;
 }
 
+store::FindModules module_finder(std::filesystem::path main_file, syntax::Lookup lookup) {
+  return [main_file = std::move(main_file), lookup = std::move(lookup)](const std::vector<std::string>& names,
+                                                                        store::Program& program) {
+    syntax::Lookup others = lookup;
+    for (const store::Source& source : program.sources()) others.skipped.insert(source.module());
+    for (syntax::ModuleFile& module :
+         refusing_large([&] { return syntax::read_imports(main_file, names, others); }))
+      *program.add_sources() = to_source(std::move(module));
+  };
+}
+
 }  // namespace lazuli::cli

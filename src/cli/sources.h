@@ -1,9 +1,9 @@
-// Reads a user's source files. Both functions throw Error.
+// Reads a user's source files. All throw Error.
 #pragma once
 
 #include <filesystem>
 
-#include "store/job.pb.h"
+#include "store/submission.h"
 #include "syntax/imports.h"
 
 namespace lazuli::cli {
@@ -12,5 +12,7 @@ store::Source read_source(const std::filesystem::path& file);
 
 // The modules that syntax::read_program finds.
 store::Program gather_program(const std::filesystem::path& main_file, const syntax::Lookup& lookup = {});
+// Looks in the same places for what pushed modules import.
+store::FindModules module_finder(std::filesystem::path main_file, syntax::Lookup lookup);
 
 }  // namespace lazuli::cli

@@ -183,25 +183,9 @@ std::string Client::trace(const Hash& job) { return impl_->run(impl_->session().
 
 void Client::remove(const Hash& job) { impl_->run(impl_->session().remove(job)); }
 
-size_t Client::prune(Duration age) {
-  Request clocks;
-  clocks.mutable_read_clocks();
-  const auto latest = std::chrono::milliseconds(impl_->ask(clocks).standing().unix_ms()) - age;
-  size_t removed = 0;
-  for (const JobStatus& job : list().jobs) {
-    if (!is_finished(job.state()) || std::chrono::milliseconds(job.aged_from_unix_ms()) > latest) continue;
-    remove(Hash::from_bytes(job.id()));
-    ++removed;
-  }
-  sweep_uploads(age);
-  return removed;
-}
+size_t Client::prune(Duration age) { return impl_->run(impl_->session().prune(age)); }
 
-void Client::sweep_uploads(Duration age) {
-  Request request;
-  request.mutable_sweep_uploads()->set_least_age_ms(age / 1ms);
-  impl_->ask(request);
-}
+void Client::sweep_uploads(Duration age) { impl_->run(impl_->session().sweep_uploads(age)); }
 
 Source Client::module(const std::string& name, uint64_t version) {
   Request request;
@@ -214,8 +198,8 @@ ModuleVersion Client::push(const Source& module, const std::string& user) {
   return impl_->run(impl_->session().push(module, user));
 }
 
-Program Client::resolve(const Program& program, const Versions& versions) {
-  return impl_->run(impl_->session().resolve(program, versions));
+Program Client::resolve(const Program& program, const Versions& versions, const FindModules& find_modules) {
+  return impl_->run(impl_->session().resolve(program, versions, find_modules));
 }
 
 std::vector<ModuleVersion> Client::modules(const std::string& name) {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -51,6 +52,7 @@ struct JobList {
   std::vector<JobStatus> jobs;  // Oldest first.
   // False while a restarted replica has not heard from both of its peers: jobs may then be missing.
   bool complete = true;
+  std::set<std::string> users_of_deleted;  // Whose deleted jobs had the filter's key.
 };
 
 // "queued", "running", "saved", "failed" or "cancelled".
@@ -97,14 +99,16 @@ class Client {
   // Deletes the listed jobs that are finished and were submitted at least `age` ago, and returns how many.
   // Also calls sweep_uploads.
   size_t prune(Duration age);
-  // Deletes inputs that no job has, and whose submissions began at least `age` ago, or a day ago.
+  // Deletes inputs that no job has, and whose submissions began at least `age` ago, or a day ago. Does
+  // nothing while a replica is away.
   void sweep_uploads(Duration age);
 
   // Checks a module and publishes it. It may import the library and other pushed modules. `user` is as in
   // Submission.
   ModuleVersion push(const Source& module, const std::string& user = {});
-  // The program, with the pushed modules that it needs appended.
-  Program resolve(const Program& program, const Versions& versions = {});
+  // The program, with the further files and the pushed modules that it needs appended.
+  Program resolve(const Program& program, const Versions& versions = {},
+                  const FindModules& find_modules = {});
   // Version 0 is the newest.
   Source module(const std::string& name, uint64_t version);
   // Every version of one module, oldest first; or, given no name, the newest version of every module.

@@ -32,6 +32,7 @@ inline double counter(const Stats& stats, const char* name, double otherwise = 0
 }
 
 inline std::string no_such_job_message(const std::string& name) { return "there is no job " + name; }
+inline std::string deleted_job_message(const Hash& id) { return "job " + id.hex() + " has been deleted"; }
 
 Hash program_hash(const Program& program);
 // A function of the user, the key, the program, the arguments and the input's bytes.

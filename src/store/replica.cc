@@ -29,9 +29,11 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       roster_(rpc_, peers_),
       code_(rpc_, peers_, quorum_, compiler),
       dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_),
-      users_(ledger_, merger_, quorum_, clock_),
-      modules_(executor_, random_, ledger_, merger_, quorum_, code_, clock_),
-      submissions_(peers_, ledger_, merger_, quorum_, code_, dispatcher_, modules_, shares_, clock_),
+      modules_(ledger_, merger_, compiler),
+      pushes_(ledger_, quorum_, {quorum_, executor_, random_}, code_, modules_, clock_),
+      users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_),
+      submissions_(peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
+                   modules_, shares_, clock_),
       jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_) {}
 
 void Replica::on_message(net::Message message, Time now) {
@@ -94,7 +96,7 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
   merger_.require_serving();
   users_.screen(identity);
   if (request.has_prepare() || request.has_commit() || request.has_push() || request.has_discard_upload())
-    users_.charge(identity, request.body_case());
+    users_.charge(identity, request);
   if (request.has_ping()) co_return Reply();
   co_await users_.admit(identity);
   switch (request.body_case()) {
@@ -110,11 +112,8 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
       ++counters_.submissions;
       co_return reply;
     }
-    case Request::kReadClocks: {
-      Reply reply;
-      reply.mutable_standing()->set_unix_ms(earliest_clock(co_await quorum_.read({})));
-      co_return reply;
-    }
+    case Request::kReadClocks:
+      co_return co_await jobs_.read_clocks();
     case Request::kSweepUploads:
       co_await submissions_.sweep_uploads(identity,
                                           std::chrono::milliseconds(request.sweep_uploads().least_age_ms()));
@@ -139,13 +138,13 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
     case Request::kGetTrace:
       co_return co_await jobs_.trace(identity, Hash::from_bytes(request.get_trace().job()));
     case Request::kRemove:
-      co_await jobs_.remove(identity, Hash::from_bytes(request.remove().job()));
+      co_await jobs_.remove(identity, request.remove());
       break;
     case Request::kPush:
       shares_.require_room(identity.user);
       (co_await quorum_.read({})).require_room();
-      co_return co_await modules_.push({acting_user(identity, request.push().user()), from},
-                                       request.push().source());
+      co_return co_await pushes_.push(identity, {acting_user(identity, request.push().user()), from},
+                                      request.push());
     case Request::kListModules:
       co_return co_await modules_.list(request.list_modules().name());
     default:
@@ -199,9 +198,9 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
   Reply reply;
   switch (request.body_case()) {
     case Request::kAddUser:
-      co_return co_await users_.set_user(request.add_user().name(), false);
+      co_return co_await users_.set_user(request.add_user(), false);
     case Request::kRevokeUser:
-      co_return co_await users_.set_user(request.revoke_user().name(), true);
+      co_return co_await users_.set_user(request.revoke_user(), true);
     case Request::kListUsers:
       co_return co_await users_.list();
     case Request::kListNodes:

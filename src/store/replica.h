@@ -51,8 +51,9 @@ class Replica : public net::Process {
   Roster roster_;
   CodeService code_;
   Dispatcher dispatcher_;
-  UserService users_;
   ModuleService modules_;
+  PushService pushes_;
+  UserService users_;
   SubmitService submissions_;
   JobService jobs_;
 

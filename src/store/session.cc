@@ -52,7 +52,25 @@ std::string Session::fresh_name() {
   return secret_.hex().substr(0, kFreshNameDigits);
 }
 
-Task<Reply> Session::ask(Request request) { return caller_.call(std::move(request), kPatience); }
+Task<Reply> Session::ask(Request request) {
+  if (request.has_add_user() || request.has_revoke_user()) {
+    const uint64_t serial = (co_await caller_.call(request, kPatience)).next_number();
+    (request.has_add_user() ? request.mutable_add_user() : request.mutable_revoke_user())->set_serial(serial);
+  }
+  co_return co_await caller_.call(std::move(request), kPatience);
+}
+
+// `prepare` is the request's body, and gains the files that are found.
+Task<Reply> Session::ask_with_files(Request& request, Prepare& prepare, const FindModules& find_modules) {
+  prepare.set_has_files(find_modules != nullptr);
+  while (true) {
+    const Reply reply = co_await ask(request);
+    if (reply.wanted().empty()) co_return reply;
+    find_modules({reply.wanted().begin(), reply.wanted().end()}, *prepare.mutable_program());
+    check_limits(prepare.program());
+    prepare.mutable_no_file()->MergeFrom(reply.wanted());
+  }
+}
 
 Task<Hash> Session::submit(Submission submission, std::string user) {
   Request request;
@@ -66,12 +84,18 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
   commit.set_label(submission.label);
   check_limits(commit);
 
-  Request prepare;
-  *prepare.mutable_prepare() = with_pins(submission.program, submission.versions);
   if (user.empty()) user = submission.user.empty() ? kOperator : submission.user;
   // Users spread over the replicas, and each edit of a program goes to the one that has its blocks cached.
   caller_.prefer(Hash::of(user + submission.program.sources(0).file_name()).prefix());
-  const Reply prepared = co_await ask(std::move(prepare));
+  Request prepare;
+  *prepare.mutable_resolve() = with_pins(submission.program, submission.versions);
+  // Only a `prepare` counts against the user's rate, so the files are found first.
+  if (submission.find_modules)
+    co_await ask_with_files(prepare, *prepare.mutable_resolve(), submission.find_modules);
+  prepare.set_allocated_prepare(prepare.release_resolve());
+  const Reply prepared =
+      co_await ask_with_files(prepare, *prepare.mutable_prepare(), submission.find_modules);
+  *commit.mutable_program() = prepare.prepare().program();
   commit.mutable_program()->mutable_sources()->MergeFrom(prepared.pushed_sources());
   commit.set_compile_seconds(prepared.compile_seconds());
   const std::string nonce = fresh_name();
@@ -88,8 +112,7 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
     const std::string key = commit.key();
     const Reply reply = co_await send_commit(std::move(request), job);
     receipt_ = {key, reply.is_repeat()};
-    if (may_have_chunks && reply.is_repeat() && !reply.was_unknown())
-      co_await succeeds(discard_upload(nonce));
+    if (may_have_chunks && reply.is_repeat()) co_await succeeds(discard_upload(nonce));
     co_return job;
   } catch (const StoreError& error) {
     if (!may_have_chunks || error.kind() == StoreError::Kind::kUnknown) throw;
@@ -253,6 +276,7 @@ Task<JobList> Session::list(JobFilter filter) {
     const Reply page = co_await ask(request);
     list.jobs.insert(list.jobs.end(), page.jobs().begin(), page.jobs().end());
     list.complete = list.complete && !page.incomplete();
+    list.users_of_deleted.insert(page.users_of_deleted().begin(), page.users_of_deleted().end());
     request.mutable_list_jobs()->set_after(page.next_page());
     more = page.more();
   }
@@ -273,11 +297,43 @@ Task<> Session::remove(Hash job) {
   co_await ask(std::move(request));
 }
 
-Task<Program> Session::resolve(Program program, Versions versions) {
+Task<size_t> Session::prune(Duration age) {
+  Request request;
+  request.mutable_read_clocks();
+  const Reply clocks = co_await ask(std::move(request));
+  const auto latest = std::chrono::milliseconds(clocks.standing().unix_ms()) - age;
+  size_t removed = 0;
+  const JobList listed = co_await list();
+  for (const JobStatus& job : listed.jobs) {
+    uint64_t since_ms = job.aged_from_unix_ms();
+    if (since_ms == 0 && age > Duration{}) since_ms = clocks.epoch_unix_ms();
+    if (!is_finished(job.state()) || std::chrono::milliseconds(since_ms) > latest) continue;
+    const Hash id = Hash::from_bytes(job.id());
+    try {
+      co_await remove(id);
+      ++removed;
+    } catch (const StoreError& error) {
+      // Somebody else was first.
+      if (error.what() != deleted_job_message(id)) throw;
+    }
+  }
+  co_await sweep_uploads(age);
+  co_return removed;
+}
+
+Task<> Session::sweep_uploads(Duration age) {
+  Request request;
+  request.mutable_sweep_uploads()->set_least_age_ms(age / 1ms);
+  co_await ask(std::move(request));
+}
+
+Task<Program> Session::resolve(Program program, Versions versions, FindModules find_modules) {
   check_limits(program);
   Request request;
   *request.mutable_resolve() = with_pins(program, versions);
-  program.mutable_sources()->MergeFrom((co_await ask(std::move(request))).pushed_sources());
+  const Reply reply = co_await ask_with_files(request, *request.mutable_resolve(), find_modules);
+  program = request.resolve().program();
+  program.mutable_sources()->MergeFrom(reply.pushed_sources());
   co_return program;
 }
 
@@ -286,9 +342,15 @@ Task<ModuleVersion> Session::push(Source module, std::string user) {
   *alone.add_sources() = module;
   check_limits(alone);
   Request request;
-  *request.mutable_push()->mutable_source() = std::move(module);
-  request.mutable_push()->set_user(std::move(user));
-  co_return (co_await ask(std::move(request))).modules(0);
+  Push& push = *request.mutable_push();
+  *push.mutable_source() = std::move(module);
+  push.set_user(std::move(user));
+  while (true) {
+    const Reply reply = co_await ask(request);
+    if (reply.next_number() == 0 && !reply.modules().empty()) co_return reply.modules(0);
+    push.set_version(reply.next_number());
+    *push.mutable_imports() = reply.modules();
+  }
 }
 
 }  // namespace lazuli::store

@@ -40,12 +40,15 @@ class Session : public net::Process {
   Task<JobList> list(JobFilter filter = {});
   Task<JobStatus> cancel(Hash job);
   Task<ModuleVersion> push(Source module, std::string user);
-  Task<Program> resolve(Program program, Versions versions);
+  Task<Program> resolve(Program program, Versions versions, FindModules find_modules = {});
   Task<> remove(Hash job);
-  // For the requests that need nothing but a reply.
+  Task<size_t> prune(Duration age);
+  Task<> sweep_uploads(Duration age);
+  // For the requests that need nothing but a reply. It takes a change of a user through both of its steps.
   Task<Reply> ask(Request request);
 
  private:
+  Task<Reply> ask_with_files(Request& request, Prepare& prepare, const FindModules& find_modules);
   Task<> append(ChunkWriter& writer, const Reader& read);
   Task<Manifest> upload(const Submission& submission, std::string nonce);
   Task<> discard_upload(std::string nonce);

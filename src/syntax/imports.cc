@@ -54,22 +54,34 @@ ModuleFile read_module(const fs::path& file) {
 }
 
 std::vector<ModuleFile> read_program(const fs::path& main_file, const Lookup& lookup) {
+  ModuleFile main = read_module(main_file);
+  Lookup others = lookup;
+  others.skipped.insert(main.summary.name);
+  std::vector<ModuleFile> modules = read_imports(main_file, main.summary.imports, others);
+  modules.insert(modules.begin(), std::move(main));
+  size_t total_bytes = 0;
+  for (const ModuleFile& module : modules) check_size(main_file, total_bytes += module.text.size());
+  return modules;
+}
+
+std::vector<ModuleFile> read_imports(const fs::path& main_file, std::vector<std::string> names,
+                                     const Lookup& lookup) {
   std::vector<fs::path> folders{main_file.parent_path()};
   folders.insert(folders.end(), lookup.folders.begin(), lookup.folders.end());
-  std::vector<ModuleFile> modules{read_module(main_file)};
-  absl::flat_hash_set<std::string> seen{modules[0].summary.name};
-  size_t total_bytes = modules[0].text.size();
-  for (size_t next = 0; next < modules.size(); ++next) {
-    for (const std::string& import : std::vector(modules[next].summary.imports)) {
-      const std::optional<fs::path> file = find_module(folders, import);
-      if (!file || lookup.skipped.contains(import) || !seen.insert(import).second) continue;
-      const ModuleFile& found = modules.emplace_back(read_module(*file));
-      check_size(main_file, total_bytes += found.text.size());
-      if (found.summary.name != import) {
-        throw Error("{}:1:1: error: this file is imported as `{}`, but it holds the module `{}`",
-                    found.file_name, import, found.summary.name);
-      }
+  std::vector<ModuleFile> modules;
+  std::set<std::string> seen = lookup.skipped;
+  size_t total_bytes = 0;
+  for (size_t next = 0; next < names.size(); ++next) {
+    const std::string name = names[next];
+    const std::optional<fs::path> file = seen.insert(name).second ? find_module(folders, name) : std::nullopt;
+    if (!file) continue;
+    const ModuleFile& found = modules.emplace_back(read_module(*file));
+    check_size(main_file, total_bytes += found.text.size());
+    if (found.summary.name != name) {
+      throw Error("{}:1:1: error: this file is imported as `{}`, but it holds the module `{}`",
+                  found.file_name, name, found.summary.name);
     }
+    names.insert(names.end(), found.summary.imports.begin(), found.summary.imports.end());
   }
   return modules;
 }

@@ -41,5 +41,9 @@ struct Lookup {
 // The main module first, then each module that it needs and that has a file: A.B is A/B.hs or A/B.lhs. Other
 // imports are left for the library and for pushed modules.
 std::vector<ModuleFile> read_program(const std::filesystem::path& main_file, const Lookup& lookup = {});
+// Likewise the modules that have those names, and what they need, for a program whose main module is in that
+// file.
+std::vector<ModuleFile> read_imports(const std::filesystem::path& main_file, std::vector<std::string> names,
+                                     const Lookup& lookup);
 
 }  // namespace lazuli::syntax

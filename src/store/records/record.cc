@@ -27,6 +27,8 @@ Room room_needed(const Record& record) {
   const Kind kind = kind_of(record.key());
   if (is_bulky(kind)) return Room::kPlenty;
   const bool frees = kind == Kind::kTombstone || kind == Kind::kUser || kind == Kind::kUpload ||
+                     kind == Kind::kSerial || kind == Kind::kEpoch || kind == Kind::kPromise ||
+                     kind == Kind::kProposal || kind == Kind::kDecision ||
                      (kind == Kind::kOutcome && record.rank() == Outcome::CANCELLED);
   return frees ? Room::kLast : Room::kReserve;
 }

@@ -15,7 +15,8 @@ namespace lazuli::store {
 
 // clang-format off
 enum class Kind : char {  // Folder          Suffix            Rank            Value
-  kJob = 'J',             // job                               its time        JobRecord
+  kJob = 'J',             // job                               ballot          JobRecord
+  kJobProposal = 'R',     // job                               ballot          JobRecord
   kProgram = 'P',         // upload                            0               Program
   kLease = 'L',           // job                               attempt, revision   Lease
   kOutcome = 'O',         // job                               Outcome::Kind   Outcome
@@ -23,17 +24,21 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kPreview = 'V',         // job                               size in bytes   Manifest, of an unsaved result
   kChunk = 'C',           // job or upload   the chunk's hash  0               bytes
   kUpload = 'I',          // upload                            condemned       Upload
-  kTombstone = 'D',       // job or upload                     0
+  kTombstone = 'D',       // job or upload                     0               A job's user and key
   kModule = 'M',          // module's name   a hash            version         ModuleRecord
-  kPromise = 'B',         // question                          ballot
+  kPush = 'N',            // user's name     a hash            1 once ended    ModuleRecord, until then
+  kPromise = 'B',         // question or job                   ballot
   kProposal = 'A',        // question                          ballot          an answer
-  kDecision = 'W',        // question                          0               the answer
+  kDecision = 'W',        // question                          ballot          the answer
   kUser = 'U',            // user's name                       2 serial + revoked   User
+  kSerial = 'S',          // user's name                       the last given out
+  kEpoch = 'E',           // 0                                 a time: see Note [Clocks]
 };
 // clang-format on
 
-inline constexpr std::array kBuriedKinds = {Kind::kJob,   Kind::kProgram, Kind::kLease, Kind::kOutcome,
-                                            Kind::kTrace, Kind::kPreview, Kind::kChunk, Kind::kUpload};
+inline constexpr std::array kBuriedKinds = {
+    Kind::kJob,   Kind::kProgram, Kind::kLease,   Kind::kOutcome,     Kind::kTrace,    Kind::kPreview,
+    Kind::kChunk, Kind::kUpload,  Kind::kPromise, Kind::kJobProposal, Kind::kProposal, Kind::kDecision};
 
 inline std::string prefix_of(Kind kind) { return {static_cast<char>(kind)}; }
 std::string key_of(Kind kind, const Hash& folder, std::string_view suffix = {});

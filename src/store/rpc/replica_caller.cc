@@ -55,12 +55,16 @@ Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* 
     if (sent) {
       use(peer.address);
       reply = co_await rpc_.call(peer, request, timeout_for(request));
-      reply.set_was_unknown(may_have_committed);
       if (!failed(reply)) co_return reply;
     }
 
     const StoreError error = error_of(reply);
-    if (sent && request.has_commit() && error.kind() == StoreError::Kind::kUnknown) may_have_committed = true;
+    if (sent && request.has_commit() && error.kind() == StoreError::Kind::kUnknown) {
+      may_have_committed = true;
+      // That try may still be under way.
+      request.mutable_commit()->clear_first_use_of_key();
+    }
+    if (sent && request.has_remove() && error.worth_retrying()) request.mutable_remove()->set_is_retry(true);
     // What a replica said tells more than that another is unreachable.
     if (sent || reason.empty() || error.kind() != StoreError::Kind::kUnknown) reason = error.what();
     if (!error.worth_retrying() && !may_have_committed) throw error_of(reply);

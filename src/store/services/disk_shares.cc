@@ -90,6 +90,7 @@ void DiskShares::count(const Record& summary) {
 std::string DiskShares::owner_named_by(const Record& summary) {
   switch (kind_of(summary.key())) {
     case Kind::kJob:
+    case Kind::kJobProposal:
       return ledger_.get_as<JobRecord>(summary.key()).value_or(JobRecord()).user();
     case Kind::kUpload:
       return ledger_.get_as<Upload>(summary.key()).value_or(Upload()).user();

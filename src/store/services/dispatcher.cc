@@ -15,7 +15,7 @@ constexpr double kTolerance = 0.05;
 
 }  // namespace
 
-Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, const Merger& merger, Quorum& quorum,
+Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum,
                        const Roster& roster, CodeService& code)
     : rpc_(rpc),
       peers_(peers),
@@ -36,14 +36,17 @@ Task<> Dispatcher::load() {
     if (has_ended(id)) continue;
     if (const auto record = ledger_.get_as<JobRecord>(summary.key())) track(id, *record);
   }
+  is_loaded_ = true;
   co_return;
 }
 
 void Dispatcher::note_user(const Hash& folder) {
   const auto user = ledger_.get_as<User>(key_of(Kind::kUser, folder));
-  if (!user) return;
-  revoked_.erase(user->name());
-  if (user->revoked()) revoked_.insert(user->name());
+  if (user && (user->revoked() || user->last_revocation() != 0)) {
+    revoked_[user->name()] = *user;
+  } else if (user) {
+    revoked_.erase(user->name());
+  }
 }
 
 bool Dispatcher::has_ended(const Hash& id) {
@@ -70,7 +73,7 @@ Dispatcher::JobPointer Dispatcher::track(const Hash& id, const JobRecord& record
 void Dispatcher::start(const Hash& id, const JobRecord& record) {
   const JobPointer job = track(id, record);
   queue_.plan(now());
-  if (job && !job->root && is_needy(*job) && !std::exchange(job->tending, true))
+  if (job && !job->root && is_needy(*job) && !seems_revoked(*job) && !std::exchange(job->tending, true))
     rpc_.executor().spawn(tend(job, &Dispatcher::assign));
 }
 

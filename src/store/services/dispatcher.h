@@ -27,6 +27,7 @@
 #include "store/services/job_queue.h"
 #include "store/services/job_records.h"
 #include "store/services/roster.h"
+#include "store/services/user_records.h"
 
 namespace lazuli::store {
 
@@ -44,7 +45,7 @@ inline uint64_t rank_of(const Lease& lease) {
 
 class Dispatcher {
  public:
-  Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, const Merger& merger, Quorum& quorum,
+  Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum,
              const Roster& roster, CodeService& code);
 
   // A job that this replica has just committed.
@@ -53,6 +54,8 @@ class Dispatcher {
   void on_report(const net::Peer& node, const Attempt& report);
   void on_peer_lost(const net::Peer& peer);
 
+  // Returns once every job that the revocation covers has ended. Throws StoreError.
+  Task<> cancel_jobs(User revocation);
   // Returns when this replica has the job's outcome, or after the limit.
   Task<> await_end(Hash id, Duration limit);
   Future<Reply> ask_root(const Lease& lease, const Request& request);
@@ -104,7 +107,9 @@ class Dispatcher {
   [[nodiscard]] bool is_needy(const Job& job) const;
   [[nodiscard]] Duration wait_for_turn(const Job& job) const;
   Task<> tend(JobPointer job, Task<> (Dispatcher::*care)(Job&));
+  [[nodiscard]] bool seems_revoked(const Job& job) const;
   Task<> cancel_if_revoked(Job& job);
+  Task<> cancel(JobPointer job);
   Task<> rescue(Job& job);
   Task<bool> root_is_fine(Job& job);
   Task<> assign(Job& job);
@@ -117,7 +122,7 @@ class Dispatcher {
   Rpc& rpc_;
   const Peers& peers_;
   Ledger& ledger_;
-  const Merger& merger_;
+  Merger& merger_;
   Quorum& quorum_;
   const Roster& roster_;
   CodeService& code_;
@@ -128,7 +133,8 @@ class Dispatcher {
   std::multimap<Hash, Future<bool>> awaiting_end_;
   std::map<net::Peer, Time> shunned_until_;  // Lost roots, which the roster may still list.
   Time alone_at_ = Time::min();              // When both peers were last seen to be down.
-  std::set<std::string> revoked_;
+  std::map<std::string, User> revoked_;      // Those who have ever been.
+  bool is_loaded_ = false;
   Future<bool> resting_;
   uint64_t assignments_ = 0;
 };

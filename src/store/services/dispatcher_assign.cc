@@ -35,8 +35,10 @@ std::set<Hash> Dispatcher::jobs_to_visit() {
   for (const Hash& id : std::exchange(needy_, {})) {
     if (jobs_.contains(id)) ids.insert(id);
   }
-  for (const std::string& user : revoked_) {
-    for (const Hash& id : queue_.waiting(user)) ids.insert(id);
+  for (const auto& [name, user] : revoked_) {
+    for (const Hash& id : queue_.waiting(name)) {
+      if (is_revoked(jobs_.at(id)->record, user)) ids.insert(id);
+    }
   }
   return ids;
 }
@@ -57,7 +59,7 @@ Task<> Dispatcher::patrol() {
         tell_load(*job, load->second);
         save_spending(*job);
       }
-      if (merger_.serving() && revoked_.contains(job->record.user()) && !std::exchange(job->tending, true)) {
+      if (merger_.serving() && seems_revoked(*job) && !std::exchange(job->tending, true)) {
         rpc_.executor().spawn(tend(job, &Dispatcher::cancel_if_revoked));
       }
       if (!merger_.serving() || roster_.nodes().empty() || !is_needy(*job)) {
@@ -117,20 +119,6 @@ Task<> Dispatcher::tend(JobPointer job, Task<> (Dispatcher::*care)(Job&)) {
   job->tending = false;
 }
 
-// This replica may not yet know that the user has been added again.
-Task<> Dispatcher::cancel_if_revoked(Job& job) {
-  const Hash folder = Hash::of(job.record.user());
-  const View view = co_await quorum_.read({key_of(Kind::kUser, folder)});
-  view.require_certain();
-  co_await quorum_.write_back(view);
-  if (!view.get<User>(Kind::kUser, folder).value_or(User()).revoked()) co_return;
-  Outcome outcome;
-  outcome.set_kind(Outcome::CANCELLED);
-  outcome.set_error(fmt::format("the credential of {} was revoked", job.record.user()));
-  if (job.root) *outcome.mutable_stats() = job.root->report.stats();
-  co_await settle(quorum_, job.id, std::move(outcome));
-}
-
 Task<bool> Dispatcher::root_is_fine(Job& job) {
   if (!job.root) co_return false;
   const uint64_t attempt = job.root->lease.attempt();
@@ -153,7 +141,10 @@ Task<> Dispatcher::rescue(Job& job) {
   co_await quorum_.write_back(seen.view);
   if (seen.deleted || seen.outcome) co_return end(job.id);
   // The record of a submission that was cut short may be here alone, and a root must find it at any replica.
-  if (!seen.job) co_await quorum_.write(job_record(job.id, job.record));
+  if (!seen.job)
+    co_await quorum_.write(make_record(key_of(Kind::kJob, job.id), 0, job.record.SerializeAsString()));
+  // Blocks are served from the stored record. Up to release 0.3.0, a job could get two.
+  if (seen.job) job.record = *seen.job;
   if (seen.lease) {
     const bool newer = !job.root || seen.lease->attempt() > job.root->lease.attempt();
     adopt(job, *seen.lease);

@@ -16,10 +16,12 @@ struct JobView {
   std::optional<Outcome> outcome;
 };
 
-// Two submissions of one job have an upload each. The later stays, since the earlier may have been swept.
-inline Record job_record(const Hash& id, const JobRecord& job) {
-  return make_record(key_of(Kind::kJob, id), job.aged_from_unix_ms(), job.SerializeAsString());
+// The folder of the upload that holds parts of the job, if one does.
+inline std::optional<Hash> upload_of(const JobRecord& job) {
+  if (job.input().chunks().empty() && !job.program().empty()) return std::nullopt;
+  return Hash::from_bytes(job.input().folder());
 }
+
 Record chunk_record(const Hash& folder, std::string data);
 
 // A serialised Program.

@@ -13,7 +13,7 @@ bool may_see(const net::Identity& identity, const JobRecord& job) {
 
 [[noreturn]] void no_such_job(const Hash& id) { reject("{}", no_such_job_message(id.hex())); }
 
-[[noreturn]] void deleted_job(const Hash& id) { reject("job {} has been deleted", id.hex()); }
+[[noreturn]] void deleted_job(const Hash& id) { reject("{}", deleted_job_message(id)); }
 
 JobState state_of(Outcome::Kind kind) {
   if (kind == Outcome::SAVED) return SAVED;
@@ -43,7 +43,8 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   status.set_id(bytes_of(id));
   status.set_user(job.user());
   status.set_submitted_unix_ms(job.submitted_unix_ms());
-  status.set_aged_from_unix_ms(std::max(job.submitted_unix_ms(), job.aged_from_unix_ms()));
+  if (job.aged_from_unix_ms() != 0)
+    status.set_aged_from_unix_ms(std::max(job.submitted_unix_ms(), job.aged_from_unix_ms()));
   status.set_key(job.key());
   status.set_label(job.label());
   status.set_main_file(job.main_file());
@@ -87,14 +88,22 @@ Task<Reply> JobService::status(const net::Identity& identity, const GetStatus& r
 
 Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
   Reply reply;
+  if (!page.key().empty()) co_await keys_.prepare();
+  // Nothing may be awaited from here until the page is made: the replica might begin a new life meanwhile.
   reply.set_incomplete(!co_await merger_.catch_up());
   std::vector<Record> summaries;
   if (page.key().empty()) {
     summaries = ledger_.scan(prefix_of(Kind::kJob) + page.id_prefix(), page.after(), kListPageJobs);
     reply.set_more(summaries.size() == kListPageJobs);
   } else {
-    summaries = co_await keys_.find(page.key());
-    std::erase_if(summaries, [&](const Record& summary) { return summary.key() <= page.after(); });
+    for (Record& summary : keys_.find(page.key())) {
+      if (kind_of(summary.key()) == Kind::kJob) {
+        if (summary.key() > page.after()) summaries.push_back(std::move(summary));
+      } else if (const auto deleted = ledger_.get_as<JobRecord>(summary.key());
+                 deleted && may_see(identity, *deleted)) {
+        reply.add_users_of_deleted(deleted->user());
+      }
+    }
     std::ranges::sort(summaries, {}, [](const Record& summary) { return summary.key(); });
   }
   std::vector<Record> unshared;
@@ -282,14 +291,32 @@ Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
   co_return report(id, co_await look_up(identity, id), false);
 }
 
-Task<> JobService::remove(const net::Identity& identity, Hash id) {
+Task<Reply> JobService::read_clocks() {
+  const std::string key = key_of(Kind::kEpoch, Hash());
+  const View view = co_await quorum_.read({key});
+  Reply reply;
+  reply.mutable_standing()->set_unix_ms(earliest_clock(view));
+  const Record* epoch = view.find(Kind::kEpoch, Hash());
+  reply.set_epoch_unix_ms(epoch == nullptr ? latest_clock(view) : epoch->rank());
+  if (epoch == nullptr) co_await succeeds(quorum_.write(make_record(key, reply.epoch_unix_ms(), {})));
+  co_return reply;
+}
+
+Task<> JobService::remove(const net::Identity& identity, const Remove& request) {
+  const Hash id = Hash::from_bytes(request.job());
+  if (request.is_retry()) {
+    if (const JobView before = co_await read_job(quorum_, id); before.deleted)
+      co_return co_await quorum_.write_back(before.view);
+  }
   const JobView seen = co_await look_up(identity, id);
   if (!seen.outcome) reject("job {} has not finished: cancel it first", id.hex());
-  std::vector<Record> tombstones = {tombstone(id)};
-  if (const Manifest& input = seen.job.value().input();
-      !input.chunks().empty() || seen.job->program().empty()) {
-    tombstones.push_back(tombstone(Hash::from_bytes(input.folder())));
-  }
+  // The key stays, so that it is never taken for the start of another job's id.
+  JobRecord remains;
+  remains.set_user(seen.job.value().user());
+  remains.set_key(seen.job->key());
+  std::vector<Record> tombstones = {
+      make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString())};
+  if (const std::optional<Hash> upload = upload_of(*seen.job)) tombstones.push_back(tombstone(*upload));
   co_await quorum_.write(std::move(tombstones));
 }
 

@@ -30,7 +30,9 @@ class JobService {
   Task<Reply> submitted(const net::Identity& identity, Hash id);
   Task<Reply> trace(const net::Identity& identity, Hash id);
   Task<Reply> cancel(const net::Identity& identity, Hash id);
-  Task<> remove(const net::Identity& identity, Hash id);
+  Task<> remove(const net::Identity& identity, const Remove& request);
+  // What `prune` judges ages by: see Note [Clocks].
+  Task<Reply> read_clocks();
 
   Task<Reply> input_chunk(const GetChunk& request);
   // Fails the job instead, if its user has no room.

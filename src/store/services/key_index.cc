@@ -18,7 +18,7 @@ bool KeyIndex::read_page() {
   }
   const std::vector<Record> page = ledger_.log(position_, kPageRecords);
   for (const Record& summary : page) {
-    if (kind_of(summary.key()) == Kind::kJob) {
+    if (kind_of(summary.key()) == Kind::kJob || kind_of(summary.key()) == Kind::kTombstone) {
       if (const auto job = ledger_.get_as<JobRecord>(summary.key())) {
         std::vector<Hash>& ids = jobs_[job->key()];
         const Hash id = folder_of(summary.key());
@@ -30,15 +30,20 @@ bool KeyIndex::read_page() {
   return page.size() == kPageRecords;
 }
 
-Task<std::vector<Record>> KeyIndex::find(std::string key) {
+Task<> KeyIndex::prepare() {
   while (read_page()) co_await executor_.sleep(kPagePause);
+}
+
+std::vector<Record> KeyIndex::find(const std::string& key) {
+  while (read_page()) continue;
   std::vector<Record> summaries;
-  if (!jobs_.contains(key)) co_return summaries;
+  if (!jobs_.contains(key)) return summaries;
   for (const Hash& id : jobs_.at(key)) {
-    if (std::optional<Record> summary = ledger_.summary(key_of(Kind::kJob, id)))
-      summaries.push_back(std::move(*summary));
+    std::optional<Record> summary = ledger_.summary(key_of(Kind::kJob, id));
+    if (!summary) summary = ledger_.summary(key_of(Kind::kTombstone, id));
+    if (summary) summaries.push_back(std::move(*summary));
   }
-  co_return summaries;
+  return summaries;
 }
 
 }  // namespace lazuli::store

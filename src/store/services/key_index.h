@@ -14,8 +14,10 @@ class KeyIndex {
  public:
   KeyIndex(Executor& executor, Ledger& ledger) : executor_(executor), ledger_(ledger) {}
 
-  // Summaries of the records of every user's jobs with the key. Throws StoreError.
-  Task<std::vector<Record>> find(std::string key);
+  // Reads most of what is new in the log, without holding up the replica. Both throw StoreError.
+  Task<> prepare();
+  // Summaries of the records, or else the tombstones, of every user's jobs with the key.
+  std::vector<Record> find(const std::string& key);
 
  private:
   // Returns whether more may follow.

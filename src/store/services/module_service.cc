@@ -3,19 +3,12 @@
 #include <algorithm>
 #include <set>
 
-#include "store/records/decision.h"
-
 namespace lazuli::store {
 namespace {
 
 std::string describe(const Source& source) {
   if (source.version() == 0) return fmt::format("the library's {}", source.module());
   return fmt::format("{}={}", source.module(), source.version());
-}
-
-// Equal for two pushes that mean the same.
-std::string content_of(const ModuleRecord& module) {
-  return module.version().hash() + module.imports().SerializeAsString();
 }
 
 }  // namespace
@@ -37,37 +30,66 @@ ModuleRecord ModuleService::load(const Record& summary) {
   return std::move(*module);
 }
 
-ModuleRecord ModuleService::load(const std::string& name, uint64_t version) {
+Record ModuleService::summary_of(const std::string& name, uint64_t version) {
   const std::vector<Record> versions = versions_of(name);
   const auto found = std::ranges::find(versions, version, &Record::rank);
   if (versions.empty()) reject("{} is pinned, but no such module has been pushed", name);
   if (found == versions.end()) reject("module {} has no version {}", name, version);
-  return load(*found);
+  return *found;
 }
 
-// For versions without a list of imports. No more of those can come, so the answer never changes.
-std::optional<ModuleRecord> ModuleService::load_as_of(const std::string& name, uint64_t unix_ms) {
-  std::optional<ModuleRecord> newest;
+ModuleRecord ModuleService::load(const std::string& name, uint64_t version) {
+  return load(summary_of(name, version));
+}
+
+std::optional<ModuleRecord> ModuleService::newest(const std::string& name) {
+  const std::vector<Record> versions = versions_of(name);
+  if (versions.empty()) return std::nullopt;
+  return load(versions.back());
+}
+
+// For a version without a list of imports. It imported one of the other such versions, of which no more can
+// come. Their stamps point to the last that was pushed before it, or if they say that none was, to the
+// newest. Each stamp is one clock's, so that counts only if the order of this replica's log says the same.
+// Otherwise the user must say, with a pin.
+std::optional<ModuleRecord> ModuleService::load_unlisted_import(const std::string& name,
+                                                                const ModuleVersion& importer,
+                                                                const Pins& pins) {
+  const uint64_t importer_position = summary_of(importer.module(), importer.version()).position();
+  std::vector<uint64_t> candidates;
+  uint64_t by_stamps = 0;
+  uint64_t by_log = 0;
   for (const Record& summary : versions_of(name)) {
-    ModuleRecord module = load(summary);
-    if (!module.has_imports() && (!newest || module.version().pushed_unix_ms() <= unix_ms))
-      newest = std::move(module);
+    const ModuleRecord module = load(summary);
+    if (module.has_imports()) continue;
+    candidates.push_back(summary.rank());
+    if (module.version().pushed_unix_ms() <= importer.pushed_unix_ms()) by_stamps = summary.rank();
+    if (summary.position() < importer_position) by_log = summary.rank();
   }
-  return newest;
+  if (candidates.empty()) return std::nullopt;
+  if (by_stamps == 0) by_stamps = candidates.back();
+  if (candidates.size() == 1 || by_stamps == by_log) return load(name, by_stamps);
+  for (const ModuleVersion& pin : pins) {
+    if (pin.module() == name) return load(name, pin.version());
+  }
+  reject(
+      "{0}={1} was pushed before imports were recorded, and the store cannot tell which version of {2} it "
+      "imported: pin {2} too, or push {0} again",
+      importer.module(), importer.version(), name);
 }
 
-std::vector<ModuleRecord> ModuleService::load_with_imports(const std::string& name, uint64_t version) {
-  const ModuleRecord pinned = load(name, version);
+std::vector<ModuleRecord> ModuleService::load_with_imports(const ModuleVersion& pin, const Pins& pins) {
+  const ModuleRecord pinned = load(pin.module(), pin.version());
   std::vector<ModuleRecord> modules{pinned};
   for (const ModuleVersion& import : pinned.imports().versions())
     modules.push_back(load(import.module(), import.version()));
   if (pinned.has_imports()) return modules;
 
-  std::set<std::string> seen{name};
+  std::set<std::string> seen{pin.module()};
   for (size_t i = 0; i < modules.size(); ++i) {
     for (const auto imports = modules[i].source().imports(); const std::string& import : imports) {
       if (!seen.insert(import).second) continue;
-      if (auto module = load_as_of(import, pinned.version().pushed_unix_ms())) modules.push_back(*module);
+      if (auto module = load_unlisted_import(import, pinned.version(), pins)) modules.push_back(*module);
     }
   }
   return modules;
@@ -78,7 +100,7 @@ ModuleService::Demands ModuleService::demands_of(const Pins& pins) {
   for (const ModuleVersion& pin : pins) {
     std::map<std::string, Source> sources;
     sources["Prelude"].set_module("Prelude");
-    for (const ModuleRecord& module : load_with_imports(pin.module(), pin.version())) {
+    for (const ModuleRecord& module : load_with_imports(pin, pins)) {
       sources[module.source().module()] = module.source();
       for (const std::string& import : module.source().imports()) sources[import].set_module(import);
     }
@@ -93,7 +115,9 @@ ModuleService::Demands ModuleService::demands_of(const Pins& pins) {
   return demands;
 }
 
-Task<> ModuleService::resolve(Program& program, const Pins& pins) {
+Task<std::vector<std::string>> ModuleService::resolve(Prepare& request) {
+  Program& program = *request.mutable_program();
+  const Pins& pins = request.versions();
   if (pins.size() > static_cast<int>(kMaxModules)) refuse("there are more than {} pins", kMaxModules);
   bool caught_up = !pins.empty();
   if (caught_up) co_await catch_up();
@@ -107,79 +131,34 @@ Task<> ModuleService::resolve(Program& program, const Pins& pins) {
     reject("the pin {} needs {}, which differs from the program's own {}", found->second.pin,
            describe(found->second.source), source.file_name());
   }
+  // The client has looked for what its own files import.
+  std::set<std::string> no_file(request.no_file().begin(), request.no_file().end());
+  for (const Source& source : program.sources())
+    no_file.insert(source.imports().begin(), source.imports().end());
+  std::vector<std::string> wanted;
   for (int i = 0; i < program.sources_size(); ++i) {
     for (const std::string& name : program.sources(i).imports()) {
       if (!seen.insert(name).second) continue;
       if (const auto found = demands.find(name); found != demands.end()) {
         if (found->second.source.version() != 0) *program.add_sources() = found->second.source;
-      } else if (!code_.compiler().in_library(name)) {
+      } else if (request.has_files() && !no_file.contains(name)) {
+        wanted.push_back(name);
+      } else if (!compiler_.in_library(name)) {
         if (seen.size() > 2 * kMaxModules) refuse("the program imports more than {} modules", kMaxModules);
         if (!std::exchange(caught_up, true)) co_await catch_up();
-        const std::vector<Record> versions = versions_of(name);
-        if (!versions.empty()) *program.add_sources() = load(versions.back()).source();
+        if (const std::optional<ModuleRecord> module = newest(name))
+          *program.add_sources() = module->source();
       }
       check_limits(program);
     }
   }
+  if (!wanted.empty()) co_return wanted;
   // A misspelt pin would otherwise run the newest version.
   for (const ModuleVersion& pin : pins) {
     if (!seen.contains(pin.module()))
       reject("{} is pinned, but the program does not import it", pin.module());
   }
-}
-
-// A push that won a number and then failed leaves a gap.
-Task<uint64_t> ModuleService::claim_number(const std::string& name, uint64_t first, std::string content) {
-  for (uint64_t number = first;; ++number) {
-    const Hash question = Hash::of(fmt::format("{}={}", name, number));
-    if (co_await decide(quorum_, executor_, random_, question, content) == content) co_return number;
-  }
-}
-
-Task<Reply> ModuleService::push(Asker asker, const Source& source) {
-  const std::string& user = asker.user;
-  const std::string& name = source.module();
-  if (name.empty() || name == "Main") reject("a pushed module needs a header, and a name other than Main");
-  if (name.find('=') != std::string::npos) reject("{} is not a module's name", name);
-  if (code_.compiler().in_library(name)) reject("{} is a module of the library", name);
-  Program program;
-  *program.add_sources() = source;
-  check_limits(program);
-  co_await resolve(program, {});
-  co_await code_.compile(program, Compiler::Goal::kCheckModule, asker);
-
-  const std::string owner = co_await decide(quorum_, executor_, random_, Hash::of(name), user);
-  if (owner != user) reject("module {} belongs to {}", name, owner);
-  co_await catch_up();
-
-  ModuleRecord module;
-  ModuleVersion& version = *module.mutable_version();
-  version.set_hash(bytes_of(Hash::of(source.text())));
-  ModuleVersions& imports = *module.mutable_imports();
-  for (int i = 1; i < program.sources_size(); ++i) {
-    ModuleVersion& import = *imports.add_versions();
-    import.set_module(program.sources(i).module());
-    import.set_version(program.sources(i).version());
-  }
-  // Pushing the newest version again, as a retry does, makes no new one.
-  const std::vector<Record> versions = versions_of(name);
-  const ModuleRecord newest = versions.empty() ? ModuleRecord() : load(versions.back());
-  if (content_of(newest) == content_of(module)) {
-    module = newest;
-  } else {
-    version.set_module(name);
-    version.set_version(co_await claim_number(name, newest.version().version() + 1, content_of(module)));
-    version.set_owner(user);
-    version.set_pushed_unix_ms(clock_.unix_ms());
-    *module.mutable_source() = source;
-    module.mutable_source()->set_version(version.version());
-  }
-  const Hash suffix = Hash::of(fmt::format("{}:{}", module.version().version(), module.version().hash()));
-  co_await quorum_.write(make_record(key_of(Kind::kModule, Hash::of(name), suffix.view()),
-                                     module.version().version(), module.SerializeAsString()));
-  Reply reply;
-  *reply.add_modules() = module.version();
-  co_return reply;
+  co_return wanted;
 }
 
 Task<Reply> ModuleService::get(const std::string& name, uint64_t version) {
@@ -199,12 +178,12 @@ Task<Reply> ModuleService::list(const std::string& name) {
     if (reply.modules().empty()) reject("no module {} has been pushed", name);
     co_return reply;
   }
-  std::map<Hash, Record> newest;
+  std::map<Hash, Record> highest;
   for (const Record& summary : ledger_.scan(prefix_of(Kind::kModule))) {
-    Record& best = newest[folder_of(summary.key())];
+    Record& best = highest[folder_of(summary.key())];
     if (supersedes(summary, best)) best = summary;
   }
-  for (const auto& [folder, summary] : newest) *reply.add_modules() = load(summary).version();
+  for (const auto& [folder, summary] : highest) *reply.add_modules() = load(summary).version();
   std::ranges::sort(*reply.mutable_modules(), {},
                     [](const ModuleVersion& version) { return version.module(); });
   co_return reply;

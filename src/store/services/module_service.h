@@ -1,4 +1,4 @@
-// Pushed modules. One thread. All throw StoreError.
+// Finds pushed modules. One thread. All throw StoreError.
 //
 // A version is a write-once record of one text, ranked by its number, and the newest is the highest that a
 // majority holds. A name's owner, and each number's text, are decided once. A job copies the texts that it
@@ -9,12 +9,12 @@
 #pragma once
 
 #include <map>
-#include <random>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "store/services/code_service.h"
-#include "store/services/job_records.h"
+#include "store/records/quorum.h"
+#include "store/services/compiler.h"
 
 namespace lazuli::store {
 
@@ -22,23 +22,21 @@ class ModuleService {
  public:
   using Pins = google::protobuf::RepeatedPtrField<ModuleVersion>;
 
-  ModuleService(Executor& executor, std::mt19937_64& random, Ledger& ledger, Merger& merger, Quorum& quorum,
-                CodeService& code, WallClock clock)
-      : executor_(executor),
-        random_(random),
-        ledger_(ledger),
-        merger_(merger),
-        quorum_(quorum),
-        code_(code),
-        clock_(std::move(clock)) {}
+  ModuleService(Ledger& ledger, Merger& merger, const Compiler& compiler)
+      : ledger_(ledger), merger_(merger), compiler_(compiler) {}
 
   // Appends the pushed modules that the program needs. One that is nowhere is left for the compiler to
-  // report.
-  Task<> resolve(Program& program, const Pins& pins);
-  Task<Reply> push(Asker asker, const Source& source);
+  // report. The client's files come before all but pins, so this stops and returns the modules that pushed
+  // ones import, if the client has not yet looked for those.
+  Task<std::vector<std::string>> resolve(Prepare& request);
   // Version 0 is the newest.
   Task<Reply> get(const std::string& name, uint64_t version);
   Task<Reply> list(const std::string& name);
+
+  // Brings this replica up to what a majority holds. The next two are right only straight after it.
+  Task<> catch_up();
+  ModuleRecord load(const std::string& name, uint64_t version);
+  std::optional<ModuleRecord> newest(const std::string& name);
 
  private:
   // What a pin demands of one name.
@@ -50,23 +48,17 @@ class ModuleService {
 
   Demands demands_of(const Pins& pins);
   // The version, and then all the pushed modules that it imports.
-  std::vector<ModuleRecord> load_with_imports(const std::string& name, uint64_t version);
-  std::optional<ModuleRecord> load_as_of(const std::string& name, uint64_t unix_ms);
-  ModuleRecord load(const std::string& name, uint64_t version);
-  Task<> catch_up();
-  // The lowest number from `first` on that no other content has.
-  Task<uint64_t> claim_number(const std::string& name, uint64_t first, std::string content);
+  std::vector<ModuleRecord> load_with_imports(const ModuleVersion& pin, const Pins& pins);
+  std::optional<ModuleRecord> load_unlisted_import(const std::string& name, const ModuleVersion& importer,
+                                                   const Pins& pins);
+  Record summary_of(const std::string& name, uint64_t version);
   // Summaries, oldest first.
   std::vector<Record> versions_of(const std::string& name);
   ModuleRecord load(const Record& summary);
 
-  Executor& executor_;
-  std::mt19937_64& random_;
   Ledger& ledger_;
   Merger& merger_;
-  Quorum& quorum_;
-  CodeService& code_;
-  const WallClock clock_;
+  const Compiler& compiler_;
 };
 
 }  // namespace lazuli::store

@@ -7,14 +7,11 @@
 namespace lazuli::store {
 namespace {
 
+// These keep apart the serials of commands that race, or that a restored store has forgotten.
+constexpr int kRandomSerialBits = 24;
+
 void check_name(const std::string& name) {
   if (!net::is_valid_user_name(name)) refuse("a user's name has 1 to 64 letters, digits, '.', '_' and '-'");
-}
-
-void check_serial(const net::Identity& identity, const std::optional<User>& user) {
-  if (user && (identity.serial < user->serial() || (identity.serial == user->serial() && user->revoked()))) {
-    refuse("this credential of {} has been revoked", identity.user);
-  }
 }
 
 }  // namespace
@@ -31,46 +28,55 @@ std::string acting_user(const net::Identity& identity, const std::string& named)
 
 void UserService::screen(const net::Identity& identity) {
   if (identity.is_member()) return;
-  check_serial(identity, ledger_.get_as<User>(key_of(Kind::kUser, Hash::of(identity.user))));
+  check_serial(identity, ledger_.get_as<User>(key_of(Kind::kUser, Hash::of(identity.user))).value_or(User()));
 }
 
-Task<> UserService::admit(const net::Identity& identity) {
-  if (identity.is_member() || quorum_.broken() == Rule::kAdmitFromMajority) co_return;
-  const Hash folder = Hash::of(identity.user);
-  const View view = co_await quorum_.read({key_of(Kind::kUser, folder)});
-  check_serial(identity, view.get<User>(Kind::kUser, folder));
-  if (quorum_.broken() != Rule::kAdmitWhenCertain) view.require_certain();
-}
+Task<> UserService::admit(const net::Identity& identity) { return require_admitted(quorum_, identity); }
 
-void UserService::charge(const net::Identity& identity, Request::BodyCase kind) {
+void UserService::charge(const net::Identity& identity, const Request& request) {
   if (identity.is_member()) return;
-  const Time now = clock_.executor.now();
-  Bucket& bucket = buckets_[{identity.user, kind}];
+  const Time now = executor_.now();
+  Bucket& bucket = buckets_[{identity.user, request.body_case(), request.push().version() != 0}];
   const double earned = kSubmissionsPerSecond * seconds(now - std::exchange(bucket.filled, now));
   bucket.tokens = std::min(kSubmissionBurst, bucket.tokens + earned);
   if (bucket.tokens < 1) refuse("too many submissions: the limit is {} a second", kSubmissionsPerSecond);
   bucket.tokens -= 1;
 }
 
-Task<Reply> UserService::set_user(const std::string& name, bool revoked) {
+Task<uint64_t> UserService::next_serial(const User& known, const std::string& name) {
+  const std::string key = key_of(Kind::kSerial, Hash::of(name));
+  View view = co_await quorum_.read({key});
+  view.require_certain();
+  const uint64_t last = std::max(known.serial(), view.records[key].rank());
+  const uint64_t serial =
+      ((last >> kRandomSerialBits) + 1) << kRandomSerialBits | random_() >> (64 - kRandomSerialBits);
+  co_await quorum_.write(make_record(key, serial, {}));
+  co_return serial;
+}
+
+Task<Reply> UserService::set_user(const SetUser& request, bool revoked) {
+  const std::string& name = request.name();
   check_name(name);
   if (name == kOperator) refuse("the name {} belongs to the holders of the cluster key", name);
-  const Hash folder = Hash::of(name);
-  const View view = co_await quorum_.read({key_of(Kind::kUser, folder)});
+  const auto [view, known] = co_await read_user(quorum_, name);
   // A serial below one that the read had missed would revoke nothing.
   view.require_certain();
-  const std::optional<User> known = view.get<User>(Kind::kUser, folder);
-  if (revoked && !known) reject("there is no user {}", name);
-
-  // Serials follow the clock where they can, so that two commands that race do not issue the same one.
-  User user;
-  user.set_name(name);
-  user.set_serial(std::max(clock_.unix_ms(), known.value_or(User()).serial() + 1));
-  user.set_revoked(revoked);
-  co_await quorum_.write(make_record(key_of(Kind::kUser, folder), 2 * user.serial() + (revoked ? 1 : 0),
-                                     user.SerializeAsString()));
   Reply reply;
-  *reply.add_users() = user;
+  if (request.serial() == 0) {
+    if (revoked && known.name().empty()) reject("there is no user {}", name);
+    reply.set_next_number(co_await next_serial(known, name));
+    co_return reply;
+  }
+
+  User& user = *reply.add_users();
+  user.set_name(name);
+  user.set_serial(request.serial());
+  user.set_revoked(revoked);
+  if (!revoked) user.set_last_revocation(known.revoked() ? known.serial() : known.last_revocation());
+  co_await quorum_.write(make_record(key_of(Kind::kUser, Hash::of(name)),
+                                     2 * user.serial() + (revoked ? 1 : 0), user.SerializeAsString()));
+  co_await pushes_.end_pushes(name);
+  if (revoked) co_await dispatcher_.cancel_jobs(user);
   co_return reply;
 }
 

@@ -1,14 +1,22 @@
 // Who may use the store, and how fast. One thread. All throw StoreError.
 //
-// The transport has already checked that a credential was issued. A user's record only says which serials
-// are no longer good, so admitting a user denies that there is a newer record, and must be as certain as any
-// other denial. It is done for each request, and nothing is remembered: no clock bounds a revocation.
+// The transport has already checked that a credential was issued. A user's record says which one serial is
+// good, so admitting a user denies that there is a newer record, and must be as certain as any other denial.
+// It is done for each request, and nothing is remembered: no clock bounds a revocation.
+//
+// Note [Two steps]
+// A request can arrive after its client has gone on to another replica, and after later commands. So a change
+// of a user or of a module takes two requests. The first only gives the client a number, which is above that
+// of every change that was begun before. The second writes the change under that number, and under no other.
+// However late or often it arrives, it takes effect once, and below every later command. No clock takes part.
 #pragma once
 
 #include <map>
+#include <random>
 #include <string>
 
-#include "store/services/job_records.h"
+#include "store/services/dispatcher.h"
+#include "store/services/push_service.h"
 
 namespace lazuli::store {
 
@@ -17,18 +25,27 @@ std::string acting_user(const net::Identity& identity, const std::string& named)
 
 class UserService {
  public:
-  UserService(Ledger& ledger, Merger& merger, Quorum& quorum, WallClock clock)
-      : ledger_(ledger), merger_(merger), quorum_(quorum), clock_(std::move(clock)) {}
+  UserService(Executor& executor, std::mt19937_64& random, Ledger& ledger, Merger& merger, Quorum& quorum,
+              Dispatcher& dispatcher, PushService& pushes)
+      : executor_(executor),
+        random_(random),
+        ledger_(ledger),
+        merger_(merger),
+        quorum_(quorum),
+        dispatcher_(dispatcher),
+        pushes_(pushes) {}
 
   // Refuses a credential that this replica knows to be revoked. That is quick, and grants nothing.
   void screen(const net::Identity& identity);
   // Refuses every credential whose revocation was acknowledged before the call.
   Task<> admit(const net::Identity& identity);
-  // Refuses a user who submits or pushes too fast. Each kind of request has an allowance of its own.
-  void charge(const net::Identity& identity, Request::BodyCase kind);
+  // Refuses a user who submits or pushes too fast. Each kind of request, and each step of a push, has an
+  // allowance of its own.
+  void charge(const net::Identity& identity, const Request& request);
 
-  // Issues a new serial, or revokes all.
-  Task<Reply> set_user(const std::string& name, bool revoked);
+  // Makes one serial the good one, or revokes all. Then no push of an earlier credential can land, and a
+  // revoked user's jobs have been cancelled.
+  Task<Reply> set_user(const SetUser& request, bool revoked);
   Task<Reply> list();
 
  private:
@@ -37,11 +54,17 @@ class UserService {
     Time filled;
   };
 
+  Task<uint64_t> next_serial(const User& known, const std::string& name);
+
+  Executor& executor_;
+  std::mt19937_64& random_;
   Ledger& ledger_;
   Merger& merger_;
   Quorum& quorum_;
-  const WallClock clock_;
-  std::map<std::pair<std::string, Request::BodyCase>, Bucket> buckets_;  // Only for those with credentials.
+  Dispatcher& dispatcher_;
+  PushService& pushes_;
+  std::map<std::tuple<std::string, Request::BodyCase, bool>, Bucket>
+      buckets_;  // Only for those with credentials.
 };
 
 }  // namespace lazuli::store

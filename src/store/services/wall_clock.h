@@ -5,6 +5,9 @@
 // people. Whatever is deleted for its age is stamped with the latest of a majority's clocks, and is judged by
 // the earliest of a majority's: one wrong clock can then only make it stay longer. Time limits count
 // durations, which no clock's setting affects.
+//
+// Jobs of release 0.2.0 or before have only one clock's stamp. Their ages count from the epoch, which is
+// stamped by the first `prune` that finds none.
 #pragma once
 
 #include <algorithm>

@@ -1,0 +1,120 @@
+#include "store/services/uploads.h"
+
+#include <set>
+
+namespace lazuli::store {
+namespace {
+
+constexpr std::chrono::milliseconds kAbandonedUploadAge = 24h;
+constexpr uint64_t kCondemned = 1;
+// An upload's fate is this, or the id of the job that keeps it.
+constexpr const char* kSwept = "swept";
+
+}  // namespace
+
+Hash upload_folder(const net::Identity& identity, std::string_view nonce) {
+  return Hash::of(fmt::format("upload/{}/{}", identity.user, nonce));
+}
+
+Task<> Uploads::stage(std::string user, Record record) {
+  const Hash folder = folder_of(record.key());
+  std::vector<Record> records;
+  if (!ledger_.has(Kind::kUpload, folder)) {
+    const View view = co_await quorum_.read({});
+    Upload upload;
+    upload.set_begun_unix_ms(latest_clock(view));
+    upload.set_user(user);
+    for (const Standing& answer : view.answers) upload.add_witnesses(answer.life());
+    records.push_back(make_record(key_of(Kind::kUpload, folder), 0, upload.SerializeAsString()));
+  }
+  records.push_back(std::move(record));
+  try {
+    co_await quorum_.write(std::move(records));
+  } catch (const StoreError& error) {
+    unavailable("{}", error.what());
+  }
+}
+
+Task<bool> Uploads::is_gone(const JobRecord& job) {
+  const std::optional<Hash> folder = upload_of(job);
+  if (!folder) co_return false;
+  co_return !(co_await quorum_.read({key_of(Kind::kTombstone, *folder)})).records.empty();
+}
+
+Question Uploads::question_of(const Hash& job) {
+  return {.id = job,
+          .proposal = Kind::kJobProposal,
+          .decision = Kind::kJob,
+          .stands = [this, job](std::string proposal) { return is_kept(job, std::move(proposal)); }};
+}
+
+Task<bool> Uploads::is_kept(Hash id, std::string proposal) {
+  const std::optional<Hash> folder = upload_of(decode<JobRecord>(proposal));
+  if (!folder) co_return true;
+  const View view =
+      co_await quorum_.read({key_of(Kind::kUpload, *folder), key_of(Kind::kTombstone, *folder)});
+  const Record* upload = view.find(Kind::kUpload, *folder);
+  if (view.find(Kind::kTombstone, *folder) != nullptr) co_return false;
+  if (upload != nullptr && upload->rank() == kCondemned) {
+    const Question fate{*folder};
+    co_return co_await decider_.decide(fate, bytes_of(id)) == bytes_of(id);
+  }
+  view.require_certain(view.get<Upload>(Kind::kUpload, *folder).value_or(Upload()).witnesses());
+  co_return true;
+}
+
+Task<> Uploads::finish_commit(Hash id, JobRecord proposal) {
+  co_await decider_.decide(question_of(id), proposal.SerializeAsString());
+}
+
+Task<bool> Uploads::leave_out_used(std::map<Hash, Record>& uploads) {
+  if (uploads.empty()) co_return true;
+  if (!co_await merger_.catch_up_with_both() || !merger_.standing().merged()) co_return false;
+  std::set<Hash> jobs;
+  std::map<Hash, JobRecord> unfinished;
+  for (const Kind kind : {Kind::kJob, Kind::kJobProposal}) {
+    for (const Record& summary : ledger_.scan(prefix_of(kind))) {
+      const Hash id = folder_of(summary.key());
+      if (kind == Kind::kJob) jobs.insert(id);
+      if (kind == Kind::kJobProposal && jobs.contains(id)) continue;
+      const auto job = ledger_.get_as<JobRecord>(summary.key());
+      const bool uses_one = job && uploads.erase(Hash::from_bytes(job->input().folder())) > 0;
+      if (uses_one && kind == Kind::kJobProposal) unfinished[id] = *job;
+    }
+  }
+  // A commit that was cut short may have chosen its proposal. Only with a job can that upload ever be
+  // deleted.
+  for (const auto& [id, proposal] : unfinished) co_await succeeds(finish_commit(id, proposal));
+  co_return true;
+}
+
+Task<bool> Uploads::may_delete(Hash folder) {
+  const Question question{folder};
+  const std::string fate = (co_await decider_.decide(question, kSwept)).value_or(kSwept);
+  if (fate == kSwept) co_return true;
+  // The job that it was kept for may have taken another.
+  const JobView seen = co_await read_job(quorum_, Hash::from_bytes(fate));
+  co_return seen.deleted || (seen.job && upload_of(*seen.job) != folder);
+}
+
+Task<> Uploads::sweep(const net::Identity& identity, std::chrono::milliseconds least_age) {
+  least_age = std::min(least_age, kAbandonedUploadAge);
+  const uint64_t now_ms = earliest_clock(co_await quorum_.read({}));
+  if (!co_await merger_.catch_up()) throw_uncertain();
+  std::map<Hash, Record> abandoned;
+  for (const Record& summary : ledger_.scan(prefix_of(Kind::kUpload))) {
+    const auto upload = ledger_.get_as<Upload>(summary.key());
+    if (!upload || !(identity.is_member() || upload->user() == identity.user)) continue;
+    if (upload->begun_unix_ms() + least_age.count() <= now_ms)
+      abandoned[folder_of(summary.key())] =
+          make_record(summary.key(), kCondemned, upload->SerializeAsString());
+  }
+  if (!co_await leave_out_used(abandoned)) co_return;
+  for (const auto& [folder, condemned] : abandoned) co_await quorum_.write(condemned);
+  if (!co_await leave_out_used(abandoned)) co_return;
+  for (const auto& [folder, condemned] : abandoned) {
+    if (co_await may_delete(folder)) co_await quorum_.write(tombstone(folder));
+  }
+}
+
+}  // namespace lazuli::store

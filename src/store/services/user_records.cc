@@ -1,0 +1,27 @@
+#include "store/services/user_records.h"
+
+namespace lazuli::store {
+
+Task<UserView> read_user(Quorum& quorum, std::string name) {
+  const Hash folder = Hash::of(name);
+  UserView seen{co_await quorum.read({key_of(Kind::kUser, folder)})};
+  seen.user = seen.view.get<User>(Kind::kUser, folder).value_or(User());
+  co_return seen;
+}
+
+void check_serial(const net::Identity& identity, const User& user) {
+  if (identity.serial < user.serial() || (identity.serial == user.serial() && user.revoked()))
+    refuse("this credential of {} has been revoked", identity.user);
+}
+
+Task<> require_admitted(Quorum& quorum, const net::Identity& identity) {
+  if (identity.is_member() || quorum.broken() == Rule::kAdmitFromMajority) co_return;
+  const UserView seen = co_await read_user(quorum, identity.user);
+  check_serial(identity, seen.user);
+  if (quorum.broken() != Rule::kAdmitWhenCertain) seen.view.require_certain();
+  // The store was restored from a backup, and may have forgotten the credential's revocation too.
+  if (seen.user.name().empty() || identity.serial != seen.user.serial())
+    refuse("the store does not know this credential of {}: ask for a new one", identity.user);
+}
+
+}  // namespace lazuli::store

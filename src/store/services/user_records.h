@@ -1,0 +1,28 @@
+// What a user's record says of their credentials and their jobs. One thread. All throw StoreError.
+#pragma once
+
+#include <string>
+
+#include "store/records/quorum.h"
+
+namespace lazuli::store {
+
+struct UserView {
+  View view;
+  User user;  // Without a name if there is none.
+};
+
+// Does not write back.
+Task<UserView> read_user(Quorum& quorum, std::string name);
+
+// Refuses a credential that the record has replaced or revoked.
+void check_serial(const net::Identity& identity, const User& user);
+// Refuses all but the cluster key and the user's one good credential.
+Task<> require_admitted(Quorum& quorum, const net::Identity& identity);
+
+// Whether a revocation has come since the job's submission, or holds still.
+inline bool is_revoked(const JobRecord& job, const User& user) {
+  return user.revoked() ? job.user_serial() <= user.serial() : job.user_serial() < user.last_revocation();
+}
+
+}  // namespace lazuli::store
