@@ -22,7 +22,9 @@ class Notes : private heap::Roots {
   };
   struct Started {
     Value thunk;  // Weak.
-    Value copy;   // As it was. It would pin a lazy input, so a major collection drops the note.
+    // As it was. It would pin a lazy input, so a major collection drops the note. A minor one may run it, if
+    // it is a selector, and it may then be anything.
+    Value copy;
   };
   struct Listed {
     Value value;  // Weak. It may have been evaluated.

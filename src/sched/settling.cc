@@ -79,7 +79,8 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
   for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
   page.listed.clear();
   const auto pass_on_start = [&] {
-    if (const auto started = std::exchange(page.started, std::nullopt))
+    const auto started = std::exchange(page.started, std::nullopt);
+    if (started && SparkQueue::is_waiting(started->copy))
       listener_.on_spark_started(started->thunk, started->copy);
   };
   pass_on_start();
