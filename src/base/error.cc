@@ -10,4 +10,8 @@ void check_failed(const char* condition, const char* file, int line) {
   std::abort();
 }
 
+void job_check_failed(const char* condition, const char* file, int line) {
+  throw std::logic_error(fmt::format("a check failed at {}:{}: {}", file, line, condition));
+}
+
 }  // namespace lazuli

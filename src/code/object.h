@@ -5,7 +5,7 @@
 //   1 to 5  points to constructor 0 to 4. Functions, arrays and bytes have tag 1
 //   6       points to constructor 5 or later: the header has its index
 //   7       an immediate, with its payload above the low byte:
-//             0x0f  a constructor without fields; the payload is its index
+//             0x0f  a constructor without fields; the payload is its index. From 2^32 on, a Cell's key
 //             0x07  constructor 0 with one Word field that fits in 56 signed bits (Int, Char, a
 //                   small Integer)
 // Tags are exact, and whatever can be an immediate is one.
@@ -128,7 +128,7 @@ struct Value {
 
   uint64_t bits = kNullaryByte;
 
-  static constexpr Value nullary(uint32_t index) { return {uint64_t{index} << kPayloadShift | kNullaryByte}; }
+  static constexpr Value nullary(uint64_t index) { return {index << kPayloadShift | kNullaryByte}; }
   static constexpr bool fits(int64_t word) { return small_word(word).payload() == word; }
   static constexpr Value small_word(int64_t word) {
     return {static_cast<uint64_t>(word) << kPayloadShift | kSmallWordByte};

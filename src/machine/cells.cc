@@ -15,15 +15,15 @@ Value Cells::key_of(Value cell) {
   const std::scoped_lock lock(mutex_);
   Value& owner = cell.pointer(1);
   if (owner.is_immediate()) return owner;
-  if (has_ended(owner)) return Value::small_word(0);
+  if (has_ended(owner)) return Value::nullary(kSpentKey);
   entries_.push_back({++last_key_, cell, owner});
-  return owner = Value::small_word(last_key_);
+  return owner = Value::nullary(last_key_);
 }
 
 Value Cells::find(Value key) {
   const std::scoped_lock lock(mutex_);
   const auto found = std::ranges::lower_bound(entries_, key.payload(), {}, &Entry::key);
-  LAZULI_CHECK(key.is_immediate() && found != entries_.end() && found->key == key.payload());
+  LAZULI_CHECK_JOB(found != entries_.end() && key == Value::nullary(found->key));
   return found->cell;
 }
 

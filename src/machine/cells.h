@@ -11,7 +11,9 @@
 //   pointer 0   the contents
 //   pointer 1   its region, which is Bytes whose first byte says that the `runST` has ended; or its key
 //
-// A Cell that has a key is kept until its region has ended.
+// A Cell that has a key is kept until its region has ended. A key means something only to the run and the
+// node that gave it out. So it has a form that no other value has, and nothing that outlives a run may hold
+// one.
 #pragma once
 
 #include <cstdint>
@@ -22,6 +24,16 @@
 #include "heap/collector.h"
 
 namespace lazuli::machine {
+
+// A key is a constructor without fields, whose index is beyond those of any type. This one is shared by the
+// Cells whose regions have ended.
+inline constexpr int64_t kSpentKey = int64_t{1} << 32;
+
+// Whether it is mutable state, or stands for some: a Cell or its key. It does not follow links.
+inline bool is_state(Value value) {
+  if (value.is_immediate()) return value == Value::nullary(value.payload()) && value.payload() >= kSpentKey;
+  return !value.is_evaluated() && value.kind() == Kind::Cell;
+}
 
 class Cells {
  public:
@@ -39,7 +51,7 @@ class Cells {
   std::mutex mutex_;
   std::vector<Entry> entries_;  // By key.
   size_t first_young_ = 0;
-  int64_t last_key_ = 0;  // A Cell whose region has ended needs none, and shares 0.
+  int64_t last_key_ = kSpentKey;
 };
 
 }  // namespace lazuli::machine

@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMagicAndVersion = "LZKW\x02";
+constexpr std::string_view kMagicAndVersion = "LZKW\x03";
 constexpr auto kShelfLife = std::chrono::days(7);
 
 }  // namespace

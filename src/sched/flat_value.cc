@@ -137,7 +137,9 @@ bool write_value(ByteWriter& writer, const machine::Machine& machine, const Code
   Buffer out(writer);
   absl::InlinedVector<std::span<const Value>, 16> outer;
   for (std::span<const Value> rest{&value, 1}; !rest.empty();) {
-    const Value next = rest.front().is_evaluated() ? rest.front() : machine.inspect(rest.front());
+    Value next = follow(rest.front());
+    if (!next.is_evaluated() && !machine::is_state(next)) next = machine.inspect(next);
+    if (machine::is_state(next)) return false;
     rest = rest.subspan(1);
     if (next.is_immediate()) {
       out.varint(static_cast<uint8_t>(Kind::Forwarded));

@@ -1,5 +1,5 @@
 // A small value, with any thunks in it, as bytes that mean the same in every run of a job. Sharing is not
-// kept, and nothing in it may be under evaluation or on another node.
+// kept, and nothing in it may be under evaluation, on another node, or mutable state (Note [Cells]).
 #pragma once
 
 #include <cstddef>

@@ -100,7 +100,7 @@ bool KeptTables::walk(Part& part) {
     ++counts_.effort;
     const Value value = follow(part.value.pointer(part.next));
     if (value.is_immediate() || (value.is_evaluated() && (value.pointers().empty() || --fuel < 0)) ||
-        (!value.is_evaluated() && value.kind() == Kind::Cell) || lineage_.is_spark(value))
+        machine::is_state(value) || lineage_.is_spark(value))
       continue;
     // Data may be shared or cyclic, and the walks that restore have no share of the time to stop them.
     if (part.above->is_awaited && value.is_evaluated() &&

@@ -218,8 +218,9 @@ void RootKeeper::adopt_tables() {
     if (pin->role != Lineage::Pin::Role::kShared || Lineage::has_failed(*pin)) return true;
     const std::optional<Name> name = lineage_.name_of(*pin);
     if (name && pin->object) tables_.add(*pin->object, *name);
-    if (name && !pin->number.empty())
-      kept_.add(0, *name, flatten(machine_, code_, lineage_.number_of(*pin)).value());
+    if (name && !pin->number.empty()) {
+      if (const auto flat = flatten(machine_, code_, lineage_.number_of(*pin))) kept_.add(0, *name, *flat);
+    }
     return name.has_value();
   });
 }

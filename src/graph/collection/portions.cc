@@ -34,12 +34,14 @@ struct Extent {
   size_t unevaluated = 0;
 };
 
-// What was first reached through `start`, cut short near `usual_bytes`.
+// What was first reached through `start`, cut short near `usual_bytes`, or at a Cell, whose contents no
+// packet takes along.
 Extent measure(uint64_t* start, const uint64_t* space_end, size_t usual_bytes) {
   Extent extent{start};
   const uint64_t* cut = start + usual_bytes / kWordBytes;
   while (extent.end <= std::min(extent.reach, cut)) {
     const Value object = Value::of(extent.end);
+    if (machine::is_state(object)) break;
     const uint64_t* farthest = farthest_field(object, space_end);
     extent.reach = std::max(extent.reach, farthest);
     if (object.header().pointer_count() >= kLargeArrayElements)
@@ -50,8 +52,9 @@ Extent measure(uint64_t* start, const uint64_t* space_end, size_t usual_bytes) {
   return extent;
 }
 
-// Those that must stay: what other nodes hold, and routes, which are read with no test for a placeholder.
-absl::flat_hash_set<uint64_t> fixed_objects(Tables& tables) {
+// Those that must stay: what other nodes hold, and what is read with no test for a placeholder, which is
+// routes and the items of mutable arrays.
+absl::flat_hash_set<uint64_t> fixed_objects(Tables& tables, std::span<uint64_t> heap) {
   std::vector<Value> pending = tables.copies.routes();
   for (const Id id : tables.placeholders.ids()) pending.push_back(tables.placeholders.find(id)->route());
   absl::flat_hash_set<uint64_t> found;
@@ -62,6 +65,12 @@ absl::flat_hash_set<uint64_t> fixed_objects(Tables& tables) {
     pending.insert(pending.end(), link.pointers().begin(), link.pointers().end());
   }
   for (const auto& [peer, entry] : tables.directory.holds()) found.insert(tables.directory.value(entry).bits);
+  for (size_t at = 0; at < heap.size(); at += Header{heap[at]}.words()) {
+    const Value object = Value::of(&heap[at]);
+    if (!machine::is_state(object)) continue;
+    const Value contents = object.pointer(0);
+    if (!contents.is_immediate() && contents.kind() == Kind::Array) found.insert(contents.bits);
+  }
   return found;
 }
 
@@ -75,7 +84,7 @@ bool may_be_root(Value object, bool is_pointed_to) {
 
 std::vector<Portion> choose_portions(Tables& tables, const Collection& collection, size_t wanted_bytes) {
   const std::span<uint64_t> whole = tables.heap.compact();
-  const absl::flat_hash_set<uint64_t> fixed = fixed_objects(tables);
+  const absl::flat_hash_set<uint64_t> fixed = fixed_objects(tables, whole);
   const size_t usual_bytes = std::min(kUsualBytes, tables.heap.limit_bytes() / kLimitParts);
   const std::span<uint64_t> space = whole.first(collection.needed_bytes() / kWordBytes);
   std::vector<Portion> all;
