@@ -292,7 +292,10 @@ bool GlobalHeap::is_begun(Value remote) const {
          (record->is_ready() || (record->role == Placeholder::Role::Loan && record->carrier == 0));
 }
 
-Value GlobalHeap::constant(Value thunk) { return parts_->constant(parts_->tables.code.of(thunk.header())); }
+Value GlobalHeap::constant(Value thunk) {
+  const std::scoped_lock lock(parts_->tables.outside_pause);
+  return parts_->constant(parts_->tables.code.of(thunk.header()));
+}
 
 void GlobalHeap::set_parent(const net::Peer& parent) {
   parts_->tables.parent = parts_->tables.links.id_of(parent);
@@ -365,6 +368,7 @@ bool GlobalHeap::is_sending_whole() const {
 bool GlobalHeap::is_stream_pressing() const { return parts_->outlets.has_crowd(); }
 
 bool GlobalHeap::stream() {
+  const std::scoped_lock lock(parts_->tables.outside_pause);
   const bool has_written = parts_->outlets.write_chunk();
   return parts_->intakes.unpack_chunk() || has_written;
 }

@@ -56,7 +56,7 @@ class GlobalHeap {
   void supply(Value remote, Value value);
   // Whether fetching a Remote would start no evaluation: it is a value, or went to a node that asked for it.
   [[nodiscard]] bool is_begun(Value remote) const;
-  // For machine::Host::constant.
+  // For machine::Host::constant. Any evaluator may call it, even during stream().
   Value constant(Value thunk);
   // In a large job: the node to ask for constants, which is nearer to the root. See Note [Common values].
   void set_parent(const net::Peer& parent);

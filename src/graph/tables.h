@@ -1,6 +1,10 @@
 // The state that all of one global heap's protocols share. Not thread-safe.
+//
+// Outside a pause, two things use them: the loop as it streams segments, and an evaluator at its first use of
+// a constant. Each holds `outside_pause` meanwhile.
 #pragma once
 
+#include <mutex>
 #include <utility>
 
 #include "graph/code_table.h"
@@ -26,6 +30,14 @@ struct Tables {
   Tables(Options given, machine::Machine& evaluator, Host& owner)
       : options(std::move(given)), machine(evaluator), host(owner) {
     if (options.has_peers && options.self == options.root) sampler.await_sparks();
+  }
+
+  // For streaming. An evaluator that waits for the lock could not stop.
+  void pass_safe_point() {
+    if (!heap.should_stop()) return;
+    outside_pause.unlock();
+    heap.safe_point();
+    outside_pause.lock();
   }
 
   void note_spark(Header thunk) {
@@ -62,6 +74,7 @@ struct Tables {
   machine::Machine& machine;
   Host& host;
   heap::Heap& heap = machine.heap();
+  std::mutex outside_pause;
   Counters counters;
   PeerId parent = kNoPeer;  // In the job's tree, if the job is large. See Note [Common values].
   CodeTable code{options.code};

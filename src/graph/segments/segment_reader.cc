@@ -29,7 +29,7 @@ SegmentReader::SegmentReader(Tables& tables, Segment& segment, PeerId sender)
 }
 
 void SegmentReader::read_chunk(std::string_view chunk) {
-  for (ByteReader in(chunk); !in.done(); tables_.heap.safe_point()) {
+  for (ByteReader in(chunk); !in.done(); tables_.pass_safe_point()) {
     if (unread_bytes_ > 0) {
       read_piece(in);
     } else if (frames_.size() == 0) {

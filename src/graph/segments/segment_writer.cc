@@ -51,6 +51,7 @@ void SegmentWriter::trace(heap::Collector& collector) {
         traced_.push_back(range_.objects[number]);
     }
   }
+  if (unwritten_bytes_ > 0) traced_.push_back(range_.objects.end()[-1]);
   for (Value& object : traced_) collector.trace(object);
 }
 
@@ -71,7 +72,7 @@ bool SegmentWriter::should_cut() const {
 std::string SegmentWriter::write_chunk() {
   // Exits take longer than their bytes.
   if (writer_.size() == 0) chunk_end_ = spent_bytes() + chunk_bytes_;
-  for (size_t next_look = 0; spent_bytes() < chunk_end_ && !is_done(); tables_.heap.safe_point()) {
+  for (size_t next_look = 0; spent_bytes() < chunk_end_ && !is_done(); tables_.pass_safe_point()) {
     if (must_evaluate()) return {};
     if (!is_cut_ && spent_bytes() >= next_look) {
       is_cut_ = should_cut();
