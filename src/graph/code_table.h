@@ -84,7 +84,7 @@ class CodeTable {
 
   Code& of(Header header) {
     const auto found = numbers_.find(header.low());
-    LAZULI_CHECK(found != numbers_.end());
+    LAZULI_CHECK_JOB(found != numbers_.end());
     return codes_[found->second];
   }
   [[nodiscard]] const Code& of(Header header) const { return const_cast<CodeTable*>(this)->of(header); }

@@ -32,7 +32,7 @@ size_t Links::window_bytes(PeerId id) const {
 }
 
 void Links::write_peer(ByteWriter& out, PeerId id, PeerId other) const {
-  LAZULI_CHECK(id != kNoPeer);  // It would be read as the last peer that was named.
+  LAZULI_CHECK_JOB(id != kNoPeer);  // It would be read as the last peer that was named.
   Who who = id == kSelf && other != kNoPeer ? Who::Sender : (id == other ? Who::Receiver : Who::Other);
   // A message of holds or releases names the same origin again and again.
   if (who == Who::Other && other != kNoPeer && &out == &links_[other].outbox)

@@ -279,7 +279,7 @@ Value Collector::evaluate_selector(Value selector, Header header, int depth) {
     if (selected == record.value) break;
     record = peek(selected);
   }
-  if (record.header.kind() == Kind::Constructor) {
+  if (record.header.kind() == Kind::Constructor && header.extra() < record.header.pointers()) {
     const Seen field = peek(Value{load(record.value.pointer(header.extra()).bits)});
     if (field.header != kBusy) {
       store(selector.pointer(0).bits, field.value.bits);

@@ -81,7 +81,7 @@ void Heap::survey(const Surveyor& surveyor) {
   run_collection({.is_major = true, .in_place = OldSpace::InPlace::Fresh, .surveyor = &surveyor}, now());
 }
 
-Words Heap::run_collection(const Collection::Plan& plan, Time start) {
+Words Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
   const size_t old_before = old_bytes();
   const Time stopped_at = now();
   const Collection::Result result = collection_.run(plan, roots_);

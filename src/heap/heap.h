@@ -205,7 +205,8 @@ class Heap {
   }
   void count_old();
   void stop_here();
-  Words run_collection(const Collection::Plan& plan, Time start);
+  // Half a collection cannot be undone, and the other evaluators would wait for its end.
+  Words run_collection(const Collection::Plan& plan, Time start) noexcept;
 
   Options options_;
   Spaces spaces_;

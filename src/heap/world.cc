@@ -18,7 +18,7 @@ void World::leave(size_t self) {
   arrival_.notify();
 }
 
-void World::park(size_t self) {
+void World::park(size_t self) noexcept {
   Seat& seat = seats_[self];
   while (is_awaited(self)) {
     seat.state = State::Parked;

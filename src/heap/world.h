@@ -43,7 +43,7 @@ class World {
   // Whether someone else waits for this evaluator.
   [[nodiscard]] bool is_awaited(size_t self) const { return is_stopped_ && seats_[self].stops == 0; }
   // Waits for the end of another's stop. For one that has entered.
-  void park(size_t self);
+  void park(size_t self) noexcept;
 
   // Returns when no other evaluator runs, or fails at once if another has begun a stop. These nest too.
   bool try_stop(size_t self);

@@ -19,7 +19,7 @@ constexpr Header limbs_header(size_t limbs) {
 
 inline uint64_t* words_of(Value big) {
   const Value bytes = follow(big.pointer(0));
-  LAZULI_CHECK(bytes.is_evaluated());
+  LAZULI_CHECK_JOB(bytes.is_evaluated());
   return bytes.object() + 1;
 }
 

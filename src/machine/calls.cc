@@ -136,6 +136,10 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
   } catch (const heap::OutOfMemory& error) {
     self.stop(Outcome::Kind::Failed, make_failure(machine.heap_, Reason::Memory, error.what()));
     return {};
+  } catch (const std::exception& error) {
+    self.trouble = std::current_exception();
+    self.stop(Outcome::Kind::Failed, make_failure(machine.heap_, Reason::Lost, error.what()));
+    return {};
   }
 }
 

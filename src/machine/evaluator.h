@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <exception>
 #include <optional>
 #include <string>
 #include <vector>
@@ -85,6 +86,7 @@ struct alignas(128) Evaluator {
   Duration waited{};
   uint64_t safe_points_left = 0;
   Outcome outcome;
+  std::exception_ptr trouble;  // From a call, which cannot throw through generated code.
   std::string output;
   std::vector<Value> old_updates;  // For the sampler.
 

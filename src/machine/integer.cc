@@ -198,7 +198,7 @@ uint64_t show(heap::Heap& heap, const Operand& number) {
 }
 
 mpz_srcptr from_digits(const std::string& digits) {
-  LAZULI_CHECK(mpz_set_str(scratch(), digits.c_str(), 10) == 0);
+  LAZULI_CHECK_JOB(mpz_set_str(scratch(), digits.c_str(), 10) == 0);
   return scratch();
 }
 

@@ -48,8 +48,8 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
   if (task.state == Task::State::Abandoned || heap_.top() > heap_.limit()) return {};
   {
     const std::scoped_lock lock(task.lock);
-    LAZULI_CHECK(task.state != Task::State::Failed && task.state != Task::State::Free &&
-                 task.runner == nullptr);
+    LAZULI_CHECK_JOB(task.state != Task::State::Failed && task.state != Task::State::Free &&
+                     task.runner == nullptr);
     task.runner.store(&self.registers, std::memory_order_relaxed);
   }
   self.current = id;
@@ -76,6 +76,7 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
     has_output_ = true;
   }
   end_run(self, task);
+  if (self.trouble) std::rethrow_exception(std::exchange(self.trouble, nullptr));
   return self.outcome;
 }
 

@@ -83,6 +83,7 @@ class Machine : private heap::Roots {
   void safe_point() { heap_.needs_collection() ? heap_.collect() : heap_.safe_point(); }
   // Passes no safe point. Returns within a nursery's worth of allocation, or soon after interrupt() or
   // Heap::should_stop(). A cycle of waits among this machine's own blackholes fails with Reason::Loop.
+  // If it throws, as when a check of the job's data fails, no task should be run again.
   Outcome run_slice(TaskId id, Goals* goals = nullptr);
   Outcome run(TaskId id, Goals* goals = nullptr) {
     safe_point();
@@ -96,8 +97,10 @@ class Machine : private heap::Roots {
   [[nodiscard]] bool was_interrupted() const { return self().was_interrupted; }
   // About how long its runs have waited for other tasks' thunks since the last call. Zero if runs repeat.
   Duration take_waited();
-  // For a task that is Attempting.
-  void give_verdict(TaskId id, Value verdict) { tasks_[id].value = verdict; }
+  // For a task that is Attempting. One that has been ended meanwhile keeps its failure.
+  void give_verdict(TaskId id, Value verdict) {
+    if (tasks_[id].state == Task::State::Attempting) tasks_[id].value = verdict;
+  }
   // Ends a task from outside, with a Failure.
   void fail(TaskId id, Value failure);
   // Takes the evaluation of one of its blackholes away from a task that has stopped, and gives it to a new

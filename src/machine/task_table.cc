@@ -28,7 +28,7 @@ TaskId TaskTable::take_id(std::vector<TaskId>& spare) {
   if (spare.empty()) {
     const std::scoped_lock lock(mutex_);
     if (free_.empty()) {
-      LAZULI_CHECK(size_ < kClaimant);
+      LAZULI_CHECK_JOB(size_ < kClaimant);
       std::construct_at(&(*this)[size_]);
       return size_++;
     }

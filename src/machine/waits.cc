@@ -47,7 +47,9 @@ Value Machine::inspect(Value value) const {
     const Task& owner = tasks_[header.task()];
     if (owner.state != Task::State::Failed) break;
     // Or else the owner had finished, and another task with its id has failed.
-    if (is_owned(value, header.task())) return owner.value;
+    if (!is_owned(value, header.task())) continue;
+    LAZULI_CHECK_JOB(is_failure(owner.value));
+    return owner.value;
   }
   return value;
 }
@@ -150,7 +152,7 @@ void Machine::poll_requests(Evaluator& self) {
 }
 
 Value Machine::make_remote(uint32_t pointers, uint32_t raws, uint8_t subkind) {
-  LAZULI_CHECK(pointers <= kMaxFields && raws < kMaxFields);
+  LAZULI_CHECK_JOB(pointers <= kMaxFields && raws < kMaxFields);
   const Value remote = heap_.allocate(
       Header::make(Kind::Remote, abi::address(abi::Stub::Blocked), pointers, raws + 1, subkind));
   remote.raw(raws) = Value{}.bits;
@@ -165,13 +167,13 @@ std::optional<Header> Machine::try_claim(Value thunk) {
 
 void Machine::resolve(Value object, Value value) {
   value = follow(value);
-  LAZULI_CHECK(!object.is_evaluated() && value != object);
+  LAZULI_CHECK_JOB(!object.is_evaluated() && value != object);
   if (object.kind() != Kind::Remote) {
-    LAZULI_CHECK(is_owned(object, kClaimant) || try_claim(object));
+    LAZULI_CHECK_JOB(is_owned(object, kClaimant) || try_claim(object));
     return link(object, value);
   }
   const std::scoped_lock lock(remotes_lock_);
-  LAZULI_CHECK(object.kind() == Kind::Remote);
+  LAZULI_CHECK_JOB(object.kind() == Kind::Remote);
   remote_watches_.wake(object, self().woken);
   link(object, value);
 }

@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <exception>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -197,8 +198,8 @@ class Evaluation : public Rota::Work,
   std::atomic<bool> may_run_ = true;
   std::atomic<bool> is_stream_pressing_ = false;  // Then no evaluator runs them.
   std::atomic<uint8_t> news_ = 0;
-  std::mutex mutex_;                    // For the next one.
-  std::optional<std::string> trouble_;  // Why an evaluator could not go on.
+  std::mutex mutex_;            // For the next one.
+  std::exception_ptr trouble_;  // Why an evaluator could not go on.
   std::map<net::Peer, Contact> contacts_;
   sched::CodeNumbers code_;
   InputCache input_;

@@ -154,8 +154,8 @@ void Evaluation::attend(Time& now) {
 }
 
 void Evaluation::follow_evaluators(uint8_t news, Time& now) {
-  if (const std::scoped_lock lock(mutex_); trouble_) end({Ending::Kind::kClusterError, *trouble_});
   perform(Activity::kEvaluating, now, [&] {
+    if (const std::scoped_lock lock(mutex_); trouble_) std::rethrow_exception(trouble_);
     scheduler_.settle(now_);
     if (ending_) return;
     keep_work();

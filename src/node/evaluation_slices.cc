@@ -54,9 +54,9 @@ uint8_t Evaluation::run_tasks(Time& now) {
   const bool was_urgent = scheduler_.is_urgent();
   try {
     now = scheduler_.run(now);
-  } catch (const heap::OutOfMemory& error) {
+  } catch (const std::exception&) {
     const std::scoped_lock lock(mutex_);
-    trouble_ = error.what();
+    if (!trouble_) trouble_ = std::current_exception();
     may_run_ = false;
     return kAttention;
   }

@@ -198,6 +198,12 @@ void Job::on_ending(const Ending& ending, Time /*now*/) {
   leave();
 }
 
+void Job::break_off(const std::exception& error, Time now) {
+  const std::string message = fmt::format("internal error on {}: {}", context_.settings.name, error.what());
+  spdlog::error("job {}: {}", Hash::from_bytes(spec_.job()).hex(), message);
+  on_ending({Ending::Kind::kClusterError, message}, now);
+}
+
 void Job::on_tree_ended(Time /*now*/) {
   if (is_loading_ || evaluation_) return leave();
   tree_.report(own_tally());

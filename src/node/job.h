@@ -8,6 +8,7 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
 #include <memory>
 #include <string>
 #include <vector>
@@ -46,6 +47,8 @@ class Job {
   void drain();
   // Ends this node's part at once, and tells the nodes that may depend on it.
   void leave();
+  // Fails the run after an exception from one of these calls. It must be running.
+  void break_off(const std::exception& error, Time now);
 
   [[nodiscard]] RunId run_id() const { return run_; }
   [[nodiscard]] bool is_over() const { return is_over_; }

@@ -37,10 +37,16 @@ void Node::on_message(net::Message message, Time now) {
   const auto found = jobs_.find(run);
   if (found == jobs_.end() || found->second->is_over()) return on_unknown_run(run, std::move(message), now);
   Job& job = *found->second;
-  if (message.channel == net::Channel::kJobs)
-    return job.on_control(message.from, parse<wire::Control>(message.bytes), now);
   const Duration before = job.loop_time();
-  job.on_message(std::move(message), now);
+  try {
+    if (message.channel == net::Channel::kJobs)
+      return job.on_control(message.from, parse<wire::Control>(message.bytes), now);
+    job.on_message(std::move(message), now);
+  } catch (const Error&) {
+    throw;
+  } catch (const std::exception& error) {
+    break_off(job, error, now);
+  }
   rota_.charge(run, job.loop_time() - before);
 }
 
@@ -104,7 +110,11 @@ void Node::on_peer_lost(const net::Peer& peer, Time now) {
   store_.on_peer_lost(peer, now);
   blocks_.on_peer_lost(peer);
   for (const auto& [run, job] : jobs_) {
-    if (!job->is_over()) job->on_peer_lost(peer, now);
+    try {
+      if (!job->is_over()) job->on_peer_lost(peer, now);
+    } catch (const std::exception& error) {
+      break_off(*job, error, now);
+    }
   }
 }
 
@@ -183,11 +193,21 @@ Time Node::step(Time now) {
   return std::max(std::min(next, rota_.rest_loop(now)), now);
 }
 
+void Node::break_off(Job& job, const std::exception& error, Time now) const {
+  if (job.evaluation() == nullptr || !settings_.survives_broken_runs) throw;
+  job.break_off(error, now);
+}
+
 Time Node::serve_jobs(Time& now) {
   Time next = kNever;
   for (const auto& [run, job] : jobs_) {
     const Duration before = job->loop_time();
-    next = std::min(next, job->serve(now));
+    try {
+      next = std::min(next, job->serve(now));
+    } catch (const std::exception& error) {
+      break_off(*job, error, now);
+      next = now;
+    }
     rota_.charge(run, job->loop_time() - before);
   }
   return next;
@@ -251,6 +271,12 @@ void Node::stop(Time now) {
     store_.abandon(id);
   }
   for (const auto& [run, job] : jobs_) job->leave();
+}
+
+void Node::close() {
+  for (const auto& [run, job] : jobs_) {
+    if (job->evaluation() != nullptr) job->evaluation()->close();
+  }
 }
 
 }  // namespace lazuli::node

@@ -3,6 +3,9 @@
 // in a simulation.
 //
 // A node never joins the same run twice, because its old addresses would name new objects.
+//
+// An exception from a running job fails that run, and no other. A malformed message only costs its link. Any
+// other exception ends the process.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -32,6 +35,9 @@ class Node : public net::Process, private store::NodeLink::Listener {
   [[nodiscard]] bool is_drained() const;
   // Gives up whatever is left.
   void stop(Time now);
+  // Lets go of every evaluator, even in a pause, so that their threads can end. Nothing may be called after
+  // it.
+  void close();
 
   // For the other evaluators.
   Rota& rota() { return rota_; }
@@ -55,6 +61,8 @@ class Node : public net::Process, private store::NodeLink::Listener {
   // Leaves the job's earlier runs. Returns false if there is a later one.
   bool make_way(const std::string& job, uint64_t attempt);
   Job& add(RunId run, std::unique_ptr<Job> job);
+  // In a handler of what a job has thrown: fails its run, or else throws that again.
+  void break_off(Job& job, const std::exception& error, Time now) const;
   Time serve_jobs(Time& now);
   void remove_finished_jobs();
   // Also tells the job whether it is crowded.

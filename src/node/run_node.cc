@@ -1,5 +1,6 @@
 #include "node/run_node.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -77,6 +78,8 @@ void run_node(const NodeOptions& options) {
   sched::RealClock clock;
   Node node(*transport, make_settings(options), clock);
   const Workers workers(node.rota());
+  // An exception may leave the loop during a pause, and the workers could then never be joined.
+  const absl::Cleanup close = [&] { node.close(); };
 
   transport->run_until(node, [&] { return node.has_joined() || net::StopSignals::is_raised(); }, kNever);
   if (net::StopSignals::is_raised()) return;

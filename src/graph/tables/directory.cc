@@ -54,7 +54,7 @@ uint32_t Directory::find_page(Address address) const {
 
 uint32_t Directory::add_page(Address address) {
   if (free_numbers_.empty()) {
-    LAZULI_CHECK(pages_.size() < UINT32_MAX / kPageEntries);
+    LAZULI_CHECK_JOB(pages_.size() < UINT32_MAX / kPageEntries);
     free_numbers_.push_back(pages_.size());
     pages_.emplace_back();
   }
