@@ -264,6 +264,14 @@ Pattern* Expander::synonym_pattern(const Pattern& pattern) {
   return node(Kind::View, {ref(pattern.entity->matcher), just(pattern.items)});
 }
 
+Pattern* Expander::through_variable(const Pattern& resolved) {
+  Entity* subject = fresh("subject");
+  const bool is_view = resolved.kind == Kind::View;
+  Expr* body = is_view ? apply(resolved.items[0], {ref(subject)}) : ref(subject);
+  return node(Kind::View, {lambda({clause({ref(subject)}, body)}),
+                           is_view ? resolved.items[1] : modules_.arena().add(resolved)});
+}
+
 Pattern* Expander::list_pattern(const std::vector<Pattern*>& elements) {
   Pattern* rest = call("[]", {});
   for (size_t i = elements.size(); i-- > 0;) rest = call(":", {elements[i], rest});

@@ -58,6 +58,8 @@ class Expander {
 
   Expr* matcher_result(const Expr& matched);  // What a pattern synonym's matcher gives.
   Pattern* synonym_pattern(const Pattern& pattern);
+  // For a subject of a polymorphic type, which only a use of a variable can instantiate: `(\x -> x) -> p`.
+  Pattern* through_variable(const Pattern& resolved);
   Pattern* list_pattern(const std::vector<Pattern*>& elements);
   Pattern* equality_pattern(const Expr& constant);
 

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "syntax/define.h"
 #include "syntax/parser.h"
 #include "syntax/resolve.h"
 #include "types/derive.h"
 #include "types/printer.h"
+#include "types/superclass_loops.h"
 
 namespace lazuli::types {
 
@@ -71,6 +73,7 @@ void Checker::check_methods(const syntax::Module& module, Inference& inference) 
   }
   for (const Instance& instance : instances_.all()) {
     if (instance.module != &module) continue;
+    refuse_superclass_loop(instance, *this);
     for (const Entity* method : checked(instance).methods) {
       // The code of a `deriving` clause is sure to check, so a user's can wait until it is used.
       if (method != nullptr && (instance.methods != nullptr || module.file->is_library())) {
@@ -118,6 +121,10 @@ std::vector<const Entity*> Checker::define_methods(const Entity& type_class,
     if (method == type_class.members.end()) {
       syntax::fail(body->position, "`{}` is not a method of the class `{}`", body->name, type_class.name);
     }
+    if (!module.file->is_library() && !scope.has_under_any_name(*method)) {
+      syntax::fail(body->position, "`{}` is not a visible method of the class `{}`", body->name,
+                   type_class.name);
+    }
     body->name = modules_.arena().intern(fmt::format("{}.{}", owner, body->name));
     pending_[body->binding] = &scope;
     methods[(*method)->index] = body;
@@ -163,12 +170,26 @@ std::vector<const Entity*> Checker::define_methods(const Instance& instance) {
   return define_methods(*instance.type_class, parsed->values, module, scope, owner);
 }
 
+// The superclass of a predicate that is as large as the head may be the very one that is being made. So it is
+// the last resort, and refuse_superclass_loop judges the outcome.
+void Checker::solve_superclasses(const Instance& instance, CheckedInstance& out) {
+  const auto solve = [&](Inference::Superclasses superclasses) {
+    out.superclasses.clear();
+    out.parameters = Inference(environment_, solver_, overloading_, *instance.module)
+                         .instance_evidence(instance, superclasses, out.superclasses);
+  };
+  try {
+    solve(Inference::Superclasses::OfSmallerThanHead);
+  } catch (const Error&) {
+    solve(Inference::Superclasses::OfAll);
+  }
+}
+
 const CheckedInstance& Checker::checked(const Instance& instance) {
   const auto [entry, is_new] = checked_.try_emplace(&instance);
   CheckedInstance& result = entry->second;
   if (!is_new) return result;
-  result.parameters = Inference(environment_, solver_, overloading_, *instance.module)
-                          .instance_evidence(instance, result.superclasses);
+  solve_superclasses(instance, result);
   if (instance.source == Instance::Source::Borrowed) {
     result.borrowed = result.superclasses.back();
     result.superclasses.pop_back();

@@ -53,6 +53,7 @@ class Checker {
  private:
   void check_module(syntax::Module& module, bool is_whole);
   void check_declaration(const Entity& entity);
+  void solve_superclasses(const Instance& instance, CheckedInstance& out);
   void check_methods(const syntax::Module& module, Inference& inference);
   void check_pending(syntax::Binding& binding, Inference& inference);
   void define_defaults(const Entity& type_class);

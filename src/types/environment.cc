@@ -47,11 +47,29 @@ class Environment::Converter {
       scheme_.variables.push_back(name);
       return store_.bound(scheme_.variables.size() - 1, name);
     };
+    if (type->has_forall) store_.refuse_if_large(type, position);
     return hoist(type, bind, scheme_.context, position);
   }
 
+  // For a place where a polytype may stand: each `forall` and context that it leads to becomes part of one.
+  Type* gather(Type* type, Position position) {
+    if (!type->has_forall) return type;
+    store_.refuse_if_large(type, position);
+    Polytype result;
+    const auto bind = [&](Name name) { return result.variables.emplace_back(store_.quantified(name)); };
+    result.type = hoist(type, bind, result.context, position);
+    return result.variables.empty() && result.context.empty() ? result.type : store_.close(result);
+  }
+
+  static Type* monotype(Type* type, Position position) {
+    if (!type->has_forall) return type;
+    fail(position,
+         "`{}` has a `forall` or a context where only a plain type may stand: wrap that part in a newtype",
+         Printer().show(type));
+  }
+
   Type* type(const TypeExpr& written) {
-    if (written.kind == TypeExpr::Kind::Qualified) return polytype(*written.qualified, written.position);
+    if (written.kind == TypeExpr::Kind::Qualified) return polytype(*written.qualified);
     const TypeExpr& head = written.head();
     Type* const head_variable = head.kind == TypeExpr::Kind::Var ? variable(head) : nullptr;
     std::vector<Type*> arguments;
@@ -78,7 +96,9 @@ class Environment::Converter {
 
  private:
   void add_context(const std::vector<const TypeExpr*>& written, std::vector<Predicate>& out) {
-    for (const TypeExpr* constraint : written) add_predicates(type(*constraint), constraint->position, out);
+    for (const TypeExpr* constraint : written) {
+      add_predicates(monotype(type(*constraint), constraint->position), constraint->position, out);
+    }
   }
 
   // A context is a tuple of them, perhaps through a synonym.
@@ -107,22 +127,26 @@ class Environment::Converter {
 
   Type* hoist(Type* type, absl::FunctionRef<Type*(Name)> bind, std::vector<Predicate>& context,
               Position position) {
+    if (!type->has_forall) return type;
+    syntax::check_depth(position);
     if (is_polytype(type)) {
       const Polytype opened = store_.open(type, bind, position);
-      context.insert(context.end(), opened.context.begin(), opened.context.end());
+      for (const Predicate& predicate : opened.context)
+        monotype(context.emplace_back(predicate).type, position);
       return hoist(opened.type, bind, context, position);
     }
-    if (!store_.is_function(type)) return type;
-    Type* result = hoist(type->argument, bind, context, position);
-    return result == type->argument ? type : store_.apply(type->function, result);
+    if (!store_.is_function(type)) return monotype(type, position);
+    const std::vector<Type*> sides = spine_of(type).arguments;
+    Type* from = gather(sides[0], position);
+    return store_.function(from, hoist(sides[1], bind, context, position));
   }
 
-  Type* polytype(const syntax::QualifiedType& written, Position position) {
+  Type* polytype(const syntax::QualifiedType& written) {
     Polytype result;
-    const auto bind = [&](Name name) { return result.variables.emplace_back(store_.quantified(name)); };
-    for (const Name name : written.variables) inner_.push_back(bind(name));
+    for (const Name name : written.variables)
+      inner_.push_back(result.variables.emplace_back(store_.quantified(name)));
     add_context(written.context, result.context);
-    result.type = hoist(type(*written.type), bind, result.context, position);
+    result.type = type(*written.type);
     inner_.resize(inner_.size() - written.variables.size());
     return store_.close(result);
   }
@@ -143,6 +167,17 @@ class Environment::Converter {
     return store_.bound(index, name);
   }
 
+  // A Quantified is known by its address, so each use of a synonym needs its own: one may be inside another.
+  Type* renamed(Type* type, Position position) {
+    if (!type->has_forall) return type;
+    absl::flat_hash_map<const Type*, Type*> copies;
+    const auto copy = [&](const Type* variable) {
+      Type*& entry = copies[variable];
+      return entry != nullptr ? entry : entry = store_.quantified(variable->name);
+    };
+    return store_.map_variables(type, copy, position);
+  }
+
   // A synonym uses up its arguments.
   Type* constructor(const TypeExpr& written, std::vector<Type*>& arguments) {
     const Entity* entity = module_.scope.resolve(syntax::Namespace::Type, written.name, written.position);
@@ -152,7 +187,7 @@ class Environment::Converter {
     if (arguments.size() < arity) {
       fail(written.position, "the synonym `{}` must be given all its arguments", entity->name);
     }
-    Type* expansion = store_.substitute(synonym.type, arguments, written.position);
+    Type* expansion = store_.substitute(renamed(synonym.type, written.position), arguments, written.position);
     arguments.erase(arguments.begin(), arguments.begin() + static_cast<ptrdiff_t>(arity));
     return expansion;
   }
@@ -212,7 +247,8 @@ Scheme Environment::synonym_scheme(const Entity& synonym) {
   }
   syntax::check_depth(synonym.position);
   Converter converter(*this, *synonym.module, synonym.declaration->parameters);
-  return converter.finish(converter.type(*synonym.declaration->expansion));
+  return converter.finish(
+      converter.gather(converter.type(*synonym.declaration->expansion), synonym.position));
 }
 
 Scheme Environment::method_scheme(const Entity& method) {
@@ -253,14 +289,14 @@ Scheme Environment::convert(const TypeExpr& type, const syntax::Module& module,
                             const std::vector<Name>& variables, const TypeVariables& outer) {
   Converter converter(*this, module, variables, &outer);
   converter.quantify_new_variables(true);
-  return converter.finish(converter.type(type));
+  return converter.finish(Converter::monotype(converter.type(type), type.position));
 }
 
 Scheme Environment::convert(const syntax::InstanceDecl& instance, const syntax::Module& module) {
   kinds_.check_instance(*instance.head, module);
   Converter converter(*this, module, instance.head->variables);
   converter.quantify_new_variables(true);
-  Type* type = converter.type(*instance.head->type);
+  Type* type = Converter::monotype(converter.type(*instance.head->type), instance.head->type->position);
   converter.add_context(instance.head->context);
   return converter.finish(type);
 }
@@ -292,7 +328,7 @@ std::vector<Type*> Environment::field_types(const Entity& constructor) {
   Converter converter(*this, *constructor.module, variables_of(constructor));
   std::vector<Type*> types;
   for (const syntax::FieldDecl& field : constructor.constructor->fields)
-    types.push_back(converter.type(*field.type));
+    types.push_back(converter.gather(converter.type(*field.type), field.position));
   return types;
 }
 

@@ -2,7 +2,7 @@
 //
 // A declared type is converted when it is first asked for. The scheme of a method has the class's parameters
 // as its first variables, and the class as its first predicate. A `forall` or a context to the right of an
-// arrow moves to the front.
+// arrow moves to the front. A polytype stands only there, to the left of an arrow, or as a field.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -36,7 +36,8 @@ class Environment {
   // Quantifies the signature's variables that are not among `outer`.
   Scheme convert(const syntax::QualifiedType& signature, const syntax::Module& module,
                  const TypeVariables& outer);
-  // A type of any kind, or a class with some of its arguments. Its other variables follow `variables`.
+  // A type of any kind without a `forall`, or a class with some of its arguments. Its other variables follow
+  // `variables`.
   Scheme convert(const syntax::TypeExpr& type, const syntax::Module& module,
                  const std::vector<Name>& variables, const TypeVariables& outer = {});
   // The variables of the instance, its context, and the predicate that it gives.

@@ -4,6 +4,7 @@
 
 #include "syntax/groups.h"
 #include "types/inference.h"
+#include "types/printer.h"
 
 namespace lazuli::types {
 
@@ -58,7 +59,11 @@ class Quantifier {
 Inference::Inference(Environment& environment, Solver& solver, Overloading& out, const syntax::Module& module)
     : environment_(environment), store_(environment.store()), solver_(solver), out_(out), module_(module) {}
 
-void Inference::finish() { solver_.solve(std::exchange(wanted_, {}), {}, 0, module_); }
+void Inference::finish() {
+  const std::vector<Wanted> left = solver_.solve(std::exchange(wanted_, {}), {}, 0, module_);
+  if (!left.empty())
+    syntax::fail(left[0].position, "there is no instance `{}`", Printer().show(left[0].predicate));
+}
 
 void Inference::local_bindings(const syntax::Declarations& declarations) {
   for (const Binding* binding : declarations.bindings) {
@@ -94,17 +99,48 @@ void Inference::declared_binding(const Binding& binding, const Scheme& scheme) {
   if (!parameters.empty()) out_.binding_parameters[&binding] = std::move(parameters);
 }
 
-EvidenceList Inference::instance_evidence(const Instance& instance, EvidenceList& out) {
-  std::vector<Predicate> needed = environment_.superclasses(instance.predicate(), instance.position);
-  if (instance.source == Instance::Source::Borrowed) needed.push_back(instance.borrowed);
-  Scheme all = instance.head;
-  all.type = builtin("()");
-  for (const Predicate& predicate : needed) all.type = store_.apply(all.type, predicate.type);
-  return with_signature(all, instance.position, [&](Type* type) {
-    for (Type* predicate : spine_of(type).arguments) {
-      out.push_back(wanted_.emplace_back(solver_.want(as_predicate(predicate), instance.position)).evidence);
+EvidenceList Inference::instance_evidence(const Instance& instance, Superclasses superclasses,
+                                          EvidenceList& out) {
+  const Position position = instance.position;
+  ++level_;
+  const Polytype opened = store_.open(instance.head, rigid_variables(instance.head), position);
+  const Predicate head = as_predicate(opened.type);
+  std::vector<Predicate> needed = environment_.superclasses(head, position);
+  const bool borrows = instance.source == Instance::Source::Borrowed;
+  if (borrows) needed.push_back(store_.substitute(instance.borrowed, opened.variables, position));
+  const auto want_all = [&](Type* /*head*/) {
+    for (const Predicate& predicate : needed) {
+      out.push_back(wanted_.emplace_back(solver_.want(predicate, position, module_)).evidence);
     }
-  });
+    if (borrows && !module_.file->is_library()) want_methods_coercible(needed.back(), head, position);
+  };
+  EvidenceList parameters =
+      with_context(opened, position, want_all,
+                   superclasses == Superclasses::OfAll ? SIZE_MAX : store_.size_of(head.type, position));
+  --level_;
+  finish();
+  return parameters;
+}
+
+// An instance that borrows the methods of another converts each, as `coerce` would.
+void Inference::want_methods_coercible(Predicate from, Predicate to, Position position) {
+  for (const Entity* method : from.type_class->members) {
+    const Scheme& scheme = environment_.scheme_of(*method);
+    std::vector<Type*> variables = rigid_variables(scheme);
+    const auto at = [&](Predicate predicate) {
+      std::ranges::copy(spine_of(predicate.type).arguments, variables.begin());
+      return store_.open(scheme, variables, position);
+    };
+    const Polytype source = at(from);
+    const Polytype target = at(to);
+    for (size_t i = 1; i < source.context.size(); ++i) {
+      if (store_.equal(source.context[i].type, target.context[i].type, position)) continue;
+      syntax::unsupported(
+          position, fmt::format("deriving the method `{}`, whose context constrains the class's parameter",
+                                method->name));
+    }
+    wanted_.push_back(solver_.want(solver_.coercion(source.type, target.type), position, module_));
+  }
 }
 
 std::vector<Type*> Inference::rigid_variables(const Scheme& scheme) {
@@ -119,12 +155,9 @@ EvidenceList Inference::with_signature(const Scheme& scheme, Position position,
                                        absl::FunctionRef<void(Type*)> body) {
   const size_t outer_variables = type_variables_.size();
   ++level_;
-  Polytype opened{rigid_variables(scheme), scheme.context};
+  const Polytype opened = store_.open(scheme, rigid_variables(scheme), position);
   for (size_t i = 0; i < scheme.scoped; ++i)
     type_variables_.emplace_back(scheme.variables[i], opened.variables[i]);
-  for (Predicate& predicate : opened.context)
-    predicate = store_.substitute(predicate, opened.variables, position);
-  opened.type = store_.substitute(scheme.type, opened.variables, position);
   EvidenceList parameters = with_context(opened, position, body);
   --level_;
   type_variables_.resize(outer_variables);
@@ -133,10 +166,10 @@ EvidenceList Inference::with_signature(const Scheme& scheme, Position position,
 
 // The variables are rigid, and of the current level.
 EvidenceList Inference::with_context(const Polytype& opened, Position position,
-                                     absl::FunctionRef<void(Type*)> body) {
+                                     absl::FunctionRef<void(Type*)> body, size_t size_limit) {
   std::vector<Wanted> outer_wanted = std::exchange(wanted_, {});
   EvidenceList parameters;
-  const std::vector<Given> own = solver_.assume(opened.context, parameters, position);
+  const std::vector<Given> own = solver_.assume(opened.context, parameters, position, size_limit);
   givens_.insert(givens_.begin(), own.begin(), own.end());
   body(opened.type);
   defer(solver_.solve(std::exchange(wanted_, std::move(outer_wanted)), givens_, level_, module_));
@@ -151,7 +184,7 @@ void Inference::inferred_group(const std::vector<Binding*>& group) {
     for (const Entity* variable : binding->variables) open_variable(*variable);
   }
   for (const Binding* binding : group) {
-    check_binding(*binding, binding->pattern == nullptr ? open_.at(binding->variables[0]).type : fresh());
+    check_binding(*binding, binding->pattern == nullptr ? open_.at(binding->variables[0]).type : hole());
   }
   std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_);
   if (is_restricted(group)) {
@@ -170,7 +203,7 @@ void Inference::inferred_group(const std::vector<Binding*>& group) {
 void Inference::open_variable(const Entity& variable) {
   Type*& type = open_[&variable].type;
   if (!variable.has_declared_type()) {
-    type = fresh();
+    type = hole();
     environment_.set_scheme(variable, {.type = type});
     return;
   }
@@ -201,6 +234,21 @@ bool Inference::is_restricted(const std::vector<Binding*>& group) const {
 // other.
 void Inference::generalise(const std::vector<Binding*>& group, const std::vector<Wanted>& wanted) {
   const Position position = group[0]->position;
+  std::vector<Predicate> context;
+  EvidenceList parameters;
+  if (!wanted.empty()) {
+    Quantifier trial(store_, level_);
+    for (const Binding* binding : group) {
+      for (const Entity* variable : binding->variables)
+        trial.quantify(open_.at(variable).type, binding->position);
+    }
+    context = solver_.minimal_context(trial.take_connected(wanted));
+    std::vector<Given> givens = solver_.assume(context, parameters, position);
+    givens.insert(givens.end(), givens_.begin(), givens_.end());
+    defer(solver_.solve(wanted, givens, level_, module_));
+  }
+
+  // Solving unifies, so nothing may be copied into a scheme before it has ended.
   Quantifier quantifier(store_, level_);
   std::vector<std::pair<const Entity*, OpenVariable>> variables;
   for (const Binding* binding : group) {
@@ -210,12 +258,6 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
       if (!variable->has_declared_type()) variables.emplace_back(variable, std::move(open));
     }
   }
-
-  std::vector<Predicate> context = solver_.minimal_context(quantifier.take_connected(wanted));
-  EvidenceList parameters;
-  std::vector<Given> givens = solver_.assume(context, parameters, position);
-  givens.insert(givens.end(), givens_.begin(), givens_.end());
-  defer(solver_.solve(wanted, givens, level_, module_));
   for (Predicate& predicate : context) predicate.type = quantifier.quantify(predicate.type, position);
 
   for (const auto& [variable, open] : variables) {

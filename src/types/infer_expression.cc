@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "syntax/expand.h"
 #include "types/inference.h"
 #include "types/printer.h"
 
@@ -10,6 +11,28 @@ namespace lazuli::types {
 using syntax::Expr;
 using syntax::fail;
 using Kind = Expr::Kind;
+
+namespace {
+
+bool is_dollar(const Expr& expr) {
+  const Entity* entity = expr.kind == Kind::Var ? expr.entity : nullptr;
+  return entity != nullptr && entity->module != nullptr && entity->module->file->is_library() &&
+         entity->name.text() == "$" && expr.type_arguments.empty();
+}
+
+// The function and then all its arguments. `f $ x` counts as `f x`, so that `f` may take a polymorphic one.
+std::vector<const Expr*> parts_of_call(const Expr& call) {
+  std::vector<const Expr*> reversed = {&call};
+  while (reversed.back()->kind == Kind::App) {
+    const std::vector<Expr*>& items = reversed.back()->items;
+    reversed.pop_back();
+    reversed.insert(reversed.end(), items.rbegin(), items.rend());
+    if (items.size() > 2 && is_dollar(*items[0])) reversed.pop_back();
+  }
+  return {reversed.rbegin(), reversed.rend()};
+}
+
+}  // namespace
 
 void Inference::unify(Type* expected, Type* actual, Position position) {
   const TypeStore::Outcome outcome = store_.unify(expected, actual, position);
@@ -22,6 +45,12 @@ void Inference::unify(Type* expected, Type* actual, Position position) {
     detail = ", which would make an infinite type";
   } else if (outcome == TypeStore::Outcome::Escapes) {
     detail = ", which would tie a variable of a signature to a type from outside it";
+  } else if (outcome == TypeStore::Outcome::OtherKind) {
+    detail = ", and their parts have different kinds";
+  } else if (outcome == TypeStore::Outcome::Polymorphic) {
+    detail =
+        "; a type variable cannot stand for a polymorphic type: apply the function to its argument, or use a "
+        "newtype";
   } else if (wanted == found) {
     detail = "; the variables of different signatures are different, unless `forall` scopes them";
   }
@@ -29,7 +58,8 @@ void Inference::unify(Type* expected, Type* actual, Position position) {
 }
 
 void Inference::want(Predicate predicate, const Expr& use) {
-  out_.arguments[&use].push_back(wanted_.emplace_back(solver_.want(predicate, use.position)).evidence);
+  out_.arguments[&use].push_back(
+      wanted_.emplace_back(solver_.want(predicate, use.position, module_)).evidence);
 }
 
 Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
@@ -65,7 +95,7 @@ Type* Inference::type_argument(const syntax::QualifiedType& written) {
 
 Type* Inference::infer(const Expr& expr) {
   if (expr.kind != Kind::Var && expr.kind != Kind::Con) {
-    Type* type = fresh();
+    Type* type = hole();
     check(expr, type);
     return type;
   }
@@ -87,6 +117,7 @@ void Inference::check(const Expr& expr, Type* expected) {
       break;
     case Kind::Integer:
     case Kind::Fraction:
+      unify(expected, fresh(), expr.position);  // A predicate has no hole and no polytype.
       want(store_.predicate(
                environment_.modules().builtin_type(expr.kind == Kind::Integer ? "Num" : "Fractional"),
                expected),
@@ -143,21 +174,22 @@ void Inference::check_polymorphic(const Expr& expr, Type* expected) {
 }
 
 void Inference::check_application(const Expr& expr, Type* expected) {
-  const Expr& function = *expr.items[0];
+  const std::vector<const Expr*> parts = parts_of_call(expr);
+  const Expr& function = *parts[0];
   Type* const whole = infer(function);
   Type* result = whole;
-  std::vector<Type*> parameters(expr.items.size());
-  for (size_t i = 1; i < expr.items.size(); ++i) {
+  std::vector<Type*> parameters(parts.size());
+  for (size_t i = 1; i < parts.size(); ++i) {
     if (store_.split_function(result, parameters[i], result, expr.position)) continue;
     fail(function.position, "{} has type `{}`, so it cannot take {} argument{}",
          function.entity == nullptr ? "this" : fmt::format("`{}`", to_text(function.name)),
-         Printer().show(whole), expr.items.size() - 1, expr.items.size() == 2 ? "" : "s");
+         Printer().show(whole), parts.size() - 1, parts.size() == 2 ? "" : "s");
   }
   unify(expected, result, expr.position);
   // Lambdas go last, when the other arguments have said what they are applied to.
   for (const bool lambdas : {false, true}) {
-    for (size_t i = 1; i < expr.items.size(); ++i) {
-      if ((expr.items[i]->kind == Kind::Lambda) == lambdas) check(*expr.items[i], parameters[i]);
+    for (size_t i = 1; i < parts.size(); ++i) {
+      if ((parts[i]->kind == Kind::Lambda) == lambdas) check(*parts[i], parameters[i]);
     }
   }
 }
@@ -212,8 +244,32 @@ void Inference::check_annotation(const Expr& expr, Type* expected) {
   unify(expected, instantiate(scheme, expr), expr.position);
 }
 
-void Inference::check_pattern(const syntax::Pattern& pattern, Type* expected) {
+// Whether a pattern can have a polymorphic type, which it then has. Any other looks at one instance of it.
+bool Inference::take_polytype(const syntax::Pattern& pattern, Type* polytype) {
+  if (pattern.kind == Kind::Var) {
+    if (pattern.entity->binding != nullptr) {
+      OpenVariable& open = open_.at(pattern.entity);
+      if (pattern.entity->has_declared_type() || !open.uses.empty()) return false;
+      open.type = polytype;
+    }
+    environment_.set_scheme(*pattern.entity, {.type = polytype});
+    return true;
+  }
+  if (pattern.kind == Kind::Lazy) {
+    check_lazy_pattern(*pattern.items[0], polytype);
+    return true;
+  }
+  if (pattern.kind != Kind::Wildcard && pattern.kind != Kind::As && pattern.kind != Kind::Bang) return false;
+  for (syntax::Pattern* part : pattern.items) check_pattern(*part, polytype);
+  return true;
+}
+
+void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
   syntax::check_depth(pattern.position);
+  if (is_polytype(expected)) {
+    if (take_polytype(pattern, expected)) return;
+    pattern = *syntax::Expander(environment_.modules(), pattern.position).through_variable(pattern);
+  }
   switch (pattern.kind) {
     case Kind::Var:
       if (pattern.entity->binding == nullptr) {
@@ -257,11 +313,11 @@ void Inference::check_pattern(const syntax::Pattern& pattern, Type* expected) {
       unify(expected, pattern_signature(*pattern.type), pattern.position);
       [[fallthrough]];
     default:
-      for (const syntax::Pattern* part : pattern.items) check_pattern(*part, expected);
+      for (syntax::Pattern* part : pattern.items) check_pattern(*part, expected);
   }
 }
 
-void Inference::check_lazy_pattern(const syntax::Pattern& pattern, Type* expected) {
+void Inference::check_lazy_pattern(syntax::Pattern& pattern, Type* expected) {
   const size_t outer_openings = openings_.size();
   check_pattern(pattern, expected);
   if (openings_.size() == outer_openings) return;

@@ -19,6 +19,9 @@ namespace lazuli::types {
 
 class Inference {
  public:
+  // Which predicates of an instance's context give their superclasses.
+  enum class Superclasses : uint8_t { OfSmallerThanHead, OfAll };
+
   Inference(Environment& environment, Solver& solver, Overloading& out, const syntax::Module& module);
 
   // These take resolved syntax. The variables that have declared types have their schemes.
@@ -26,10 +29,12 @@ class Inference {
   void declared_binding(const syntax::Binding& binding, const Scheme& scheme);
   Type* infer(const syntax::Expr& expr);
 
-  // Solves an instance's superclasses, and then what it borrows, in terms of the parameters that it gives.
-  EvidenceList instance_evidence(const Instance& instance, EvidenceList& out);
+  // Solves an instance's superclasses, and then what it borrows, in terms of the parameters that it gives. It
+  // calls finish.
+  EvidenceList instance_evidence(const Instance& instance, Superclasses superclasses, EvidenceList& out);
 
-  // Defaults what the monomorphism restriction has left open. Call it last.
+  // Defaults what the monomorphism restriction has left open, and refuses what is still not proved. Call it
+  // last.
   void finish();
 
  private:
@@ -52,7 +57,9 @@ class Inference {
   [[nodiscard]] bool is_restricted(const std::vector<syntax::Binding*>& group) const;
   void generalise(const std::vector<syntax::Binding*>& group, const std::vector<Wanted>& wanted);
   EvidenceList with_signature(const Scheme& scheme, Position position, absl::FunctionRef<void(Type*)> body);
-  EvidenceList with_context(const Polytype& opened, Position position, absl::FunctionRef<void(Type*)> body);
+  EvidenceList with_context(const Polytype& opened, Position position, absl::FunctionRef<void(Type*)> body,
+                            size_t size_limit = SIZE_MAX);
+  void want_methods_coercible(Predicate from, Predicate to, Position position);
   std::vector<Type*> rigid_variables(const Scheme& scheme);
   void defer(const std::vector<Wanted>& wanted) {
     wanted_.insert(wanted_.end(), wanted.begin(), wanted.end());
@@ -66,8 +73,9 @@ class Inference {
                      Type* result);
   void check_guard(const syntax::Statement& guard);
   void check_annotation(const syntax::Expr& expr, Type* expected);
-  void check_pattern(const syntax::Pattern& pattern, Type* expected);
-  void check_lazy_pattern(const syntax::Pattern& pattern, Type* expected);
+  void check_pattern(syntax::Pattern& pattern, Type* expected);
+  bool take_polytype(const syntax::Pattern& pattern, Type* polytype);
+  void check_lazy_pattern(syntax::Pattern& pattern, Type* expected);
   Type* open_existential(const syntax::Pattern& pattern);
   void close_existentials(size_t left_open);
   Type* pattern_signature(const syntax::QualifiedType& signature, bool binds = true);
@@ -76,6 +84,7 @@ class Inference {
   void want(Predicate predicate, const syntax::Expr& use);
   void unify(Type* expected, Type* actual, Position position);
 
+  Type* hole() { return store_.hole(level_); }
   Type* fresh() { return store_.unknown(level_); }
   Type* builtin(std::string_view name) {
     return store_.constructor(environment_.modules().builtin_type(name));

@@ -23,12 +23,30 @@ Type* last_head(Type* predicate) {
        reason);
 }
 
+// Derived code takes a type apart, so it is held to what the module could have written.
+bool sees_constructors(const Instance& instance) {
+  return std::ranges::all_of(instance.type->members, [&](const Entity* constructor) {
+    return instance.module->scope.has_under_any_name(constructor) ||
+           instance.module->scope.has({.name = constructor->name}, constructor);
+  });
+}
+
+void require_constructors(const Instance& instance) {
+  if (!sees_constructors(instance)) refuse_derivation(instance, "its constructors are not all in scope");
+}
+
 }  // namespace
 
 // The context of a `deriving` clause is the least that gives its methods what they need.
 Instances::Instances(Environment& environment) : environment_(environment), store_(environment.store()) {
   std::deque<Instance*> unsettled;
   for (syntax::Module* module : environment.modules().modules()) {
+    absl::flat_hash_set<const syntax::Module*>& seen = seen_[module];
+    if (!module->file->is_library()) seen.insert(module);
+    for (const syntax::Import& import : module->imports) {
+      if (!seen.contains(import.module))
+        seen.insert(seen_.at(import.module).begin(), seen_.at(import.module).end());
+    }
     for (const syntax::InstanceDecl* decl : module->instances) add_declared(*decl, *module);
     for (const syntax::TypeDecl* decl : module->types) {
       for (const syntax::DerivedClass& derived : decl->derived) {
@@ -44,11 +62,14 @@ Instances::Instances(Environment& environment) : environment_(environment), stor
   }
 }
 
-std::vector<const Instance*> Instances::candidates(Predicate predicate) const {
+std::vector<const Instance*> Instances::candidates(Predicate predicate, const syntax::Module& module) const {
   std::vector<const Instance*> found;
+  const auto is_seen = [&](const Instance* instance) {
+    return instance->module->file->is_library() || seen_.at(&module).contains(instance->module);
+  };
   const auto take = [&](const auto& table, const auto& key) {
     if (const auto entry = table.find(key); entry != table.end()) {
-      found.insert(found.end(), entry->second.begin(), entry->second.end());
+      std::ranges::copy_if(entry->second, std::back_inserter(found), is_seen);
     }
   };
   const Type* head = last_head(predicate.type);
@@ -62,7 +83,8 @@ std::vector<const Instance*> Instances::candidates(Predicate predicate) const {
   return found;
 }
 
-Instances::Choice Instances::choose(Predicate predicate, Position position) const {
+Instances::Choice Instances::choose(Predicate predicate, Position position,
+                                    const syntax::Module& module) const {
   const Type* head = last_head(predicate.type);
   if (head != nullptr && head->kind == Type::Kind::Unknown &&
       !by_type_.contains(std::pair<const Entity*, const Entity*>(predicate.type_class, nullptr))) {
@@ -70,7 +92,7 @@ Instances::Choice Instances::choose(Predicate predicate, Position position) cons
   }
   Choice best;
   std::vector<const Instance*> matching;
-  for (const Instance* instance : candidates(predicate)) {
+  for (const Instance* instance : candidates(predicate, module)) {
     std::vector<Type*> variables(instance->head.variables.size());
     const Match match = store_.match(instance->head.type, predicate.type, variables, position);
     if (match == Match::Perhaps) return {.is_open = true};
@@ -109,6 +131,10 @@ Instance& Instances::add(Instance instance) {
   if (instance.type_class == nullptr || instance.type_class->kind != Entity::Kind::Class) {
     fail(instance.position, "`{}` is a type, not a class", Printer().show(spine_of(instance.head.type).head));
   }
+  if (instance.type_class == environment_.modules().builtin_type("Coercible") &&
+      !instance.module->file->is_library()) {
+    fail(instance.position, "a program cannot have instances of `Coercible`");
+  }
   if (const Type* head = last_head(instance.head.type)) instance.type = head->constructor;
   if (instance.module->extensions.has(syntax::Extension::ScopedTypeVariables)) {
     instance.head.scoped = instance.head.variables.size();
@@ -131,7 +157,15 @@ void Instances::add_declared(const syntax::InstanceDecl& decl, syntax::Module& m
                          .position = decl.head->type->position,
                          .methods = &decl.methods});
   if (decl.derivation) return choose_source(added, *decl.derivation);
-  if (decl.methods.bindings.empty() && has_generic_default(added)) added.source = Source::Generated;
+  if (!decl.methods.bindings.empty() || !has_generic_default(added)) return;
+  if (!is_generic(added)) require_constructors(added);
+  added.source = Source::Generated;
+}
+
+// Whether the type's own module, or another that sees its constructors, has laid them open to generic code.
+bool Instances::is_generic(const Instance& instance) const {
+  const auto found = generic_.find(instance.type);
+  return found != generic_.end() && seen_.at(instance.module).contains(found->second->module);
 }
 
 // The type leaves off as many parameters as the class gives it.
@@ -168,6 +202,8 @@ void Instances::choose_source(Instance& instance, const syntax::Derivation& deri
   if (strategy == Newtype || strategy == Via) return borrow(instance, derivation.via);
   if (strategy == AnyClass && !has_generic_default(instance)) return;
   if (strategy == Stock) check_derivable(instance);
+  if (strategy == Stock || !is_generic(instance)) require_constructors(instance);
+  if (instance.type_class->name.text() == "Generic") generic_[instance.type] = &instance;
   for (const Entity* constructor : instance.type->members) {
     if (constructor->constructor->is_existential())
       refuse_derivation(instance, "it has an existential constructor");
@@ -177,6 +213,7 @@ void Instances::choose_source(Instance& instance, const syntax::Derivation& deri
 
 void Instances::borrow(Instance& instance, const syntax::TypeExpr* via) {
   if (instance.type->kind != Entity::Kind::Newtype) refuse_derivation(instance, "it is not a newtype");
+  if (!instance.module->file->is_library()) require_constructors(instance);
   std::vector<Type*> arguments = instance.type_arguments();
   const size_t kept = arguments.size();
   while (arguments.size() < instance.type->declaration->parameters.size())
@@ -227,7 +264,7 @@ bool Instances::grow_context(Instance& instance) {
 
 void Instances::require(Instance& instance, Predicate predicate, Position position, size_t depth) {
   std::vector<Predicate>& context = instance.head.context;
-  Choice choice = choose(predicate, position);
+  Choice choice = choose(predicate, position, *instance.module);
   std::ranges::replace(choice.variables, nullptr, store_.rigid({}, 0));
   if (choice.instance == nullptr || depth > kMaxInstanceDepth) {
     if (predicate.type->kind != Type::Kind::App || predicate.type->argument->kind != Type::Kind::Bound) {

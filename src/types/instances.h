@@ -1,9 +1,12 @@
 // Every instance of the program, written or derived. Not thread-safe.
 //
 // Instances may overlap. A predicate gets the most specific one that matches it, once no other could come to.
+// A module sees the library's instances, its own, and those that its imports see. So the library sees no
+// user's.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <string>
@@ -51,9 +54,10 @@ class Instances {
 
   explicit Instances(Environment& environment);
 
-  [[nodiscard]] Choice choose(Predicate predicate, Position position) const;
+  [[nodiscard]] Choice choose(Predicate predicate, Position position, const syntax::Module& module) const;
   // Those whose last arguments could be the predicate's.
-  [[nodiscard]] std::vector<const Instance*> candidates(Predicate predicate) const;
+  [[nodiscard]] std::vector<const Instance*> candidates(Predicate predicate,
+                                                        const syntax::Module& module) const;
   [[nodiscard]] const std::deque<Instance>& all() const { return instances_; }
 
   // All the library's positions share one.
@@ -64,6 +68,7 @@ class Instances {
   void add_declared(const syntax::InstanceDecl& decl, syntax::Module& module);
   Instance derived_instance(const syntax::DerivedClass& derived, const Entity& type);
   void choose_source(Instance& instance, const syntax::Derivation& derivation);
+  [[nodiscard]] bool is_generic(const Instance& instance) const;
   void borrow(Instance& instance, const syntax::TypeExpr* via);
   bool grow_context(Instance& instance);
   void require(Instance& instance, Predicate predicate, Position position, size_t depth = 0);
@@ -74,6 +79,9 @@ class Instances {
   std::deque<Instance> instances_;
   absl::flat_hash_map<std::pair<const Entity*, const Entity*>, std::vector<const Instance*>> by_type_;
   absl::flat_hash_map<const Entity*, std::vector<const Instance*>> by_class_;
+  // For each module, the user's modules whose instances it sees.
+  absl::flat_hash_map<const syntax::Module*, absl::flat_hash_set<const syntax::Module*>> seen_;
+  absl::flat_hash_map<const Entity*, const Instance*> generic_;  // By type: the derived instances of Generic.
   // The derived instances whose contexts were worked out from an instance's, as it is now.
   absl::flat_hash_map<const Instance*, std::vector<Instance*>> readers_;
   std::deque<Instance> sites_;

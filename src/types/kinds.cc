@@ -19,6 +19,14 @@ void Kinds::infer(const syntax::Module& module) {
     kinds_[decl->entity] = kind;
   }
   for (const syntax::TypeDecl* decl : module.types) check_declaration(*decl, module);
+  // A kind that nothing fixes is `*` where a type is written. Unification leaves it open, since GHC has
+  // types, such as Proxy, that take an argument of any kind.
+  for (const syntax::TypeDecl* decl : module.types) {
+    const auto left_open = [&](Type* /*unknown*/) {
+      return decl->name.text() == "->" ? star_ : store_.unknown(0);
+    };
+    store_.set_kind(decl->entity, store_.map_variables(kinds_[decl->entity], left_open, decl->position));
+  }
   for (const syntax::TypeDecl* decl : module.types) {
     store_.for_each_variable(
         kinds_[decl->entity], [&](Type* unknown) { unknown->link = star_; }, decl->position);

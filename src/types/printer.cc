@@ -43,9 +43,9 @@ std::string Printer::show_special(const Spine& spine, Place place) {
 }
 
 std::string Printer::show_polytype(const Spine& spine) {
-  std::string text = "forall";
+  std::string text;
   for (Type* variable : spine_of(spine.arguments[0]).arguments) text += " " + show(variable);
-  text += ". ";
+  if (!text.empty()) text = "forall" + text + ". ";
   for (Type* predicate : spine_of(spine.arguments[1]).arguments) text += show(predicate) + " => ";
   return text + show(spine.arguments[2]);
 }

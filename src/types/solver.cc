@@ -22,10 +22,6 @@ bool is_standard(const Entity& type_class) {
   return type_class.module->file->is_library() && std::ranges::count(kStandard, type_class.name.text()) > 0;
 }
 
-bool has_dependencies(const Wanted& wanted) {
-  return !wanted.predicate.type_class->declaration->dependencies.empty();
-}
-
 [[noreturn]] void refuse_ambiguous(const Wanted& wanted) {
   fail(wanted.position, "ambiguous type: nothing says which instance `{}` is meant; add a type annotation",
        Printer().show(wanted.predicate));
@@ -33,12 +29,13 @@ bool has_dependencies(const Wanted& wanted) {
 
 }  // namespace
 
-Wanted Solver::want(Predicate predicate, Position position) {
-  return {predicate, &evidence_.emplace_back(Evidence{.type_class = predicate.type_class}), position};
+Wanted Solver::want(Predicate predicate, Position position, const syntax::Module& module) {
+  return {predicate, &evidence_.emplace_back(Evidence{.type_class = predicate.type_class}), position,
+          &module};
 }
 
 std::vector<Given> Solver::assume(const std::vector<Predicate>& context, EvidenceList& parameters,
-                                  Position position) {
+                                  Position position, size_t size_limit) {
   std::vector<Given> givens;
   for (const Predicate& predicate : context) {
     Evidence& parameter = evidence_.emplace_back(Evidence{.type_class = predicate.type_class});
@@ -47,6 +44,7 @@ std::vector<Given> Solver::assume(const std::vector<Predicate>& context, Evidenc
   }
   for (size_t next = 0; next < givens.size(); ++next) {
     const Given given = givens[next];
+    if (store_.size_of(given.predicate.type, position) >= size_limit) continue;
     const std::vector<Predicate> superclasses = environment_.superclasses(given.predicate, position);
     for (uint32_t i = 0; i < superclasses.size(); ++i) {
       if (find(givens, superclasses[i], position) != nullptr) continue;
@@ -77,7 +75,7 @@ std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector
     const size_t improvements = improvements_;
     std::vector<Wanted> reduced;
     for (const Wanted& one : wanted) {
-      store_.for_each_variable(one.predicate.type, [](Type*) {}, one.position);  // Bounds its size.
+      store_.refuse_if_large(one.predicate.type, one.position);
       reduce(one, givens, care, 0, reduced);
     }
     wanted = std::move(reduced);
@@ -89,10 +87,10 @@ std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector
 
 void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
                     std::vector<Wanted>& out) {
-  const auto& [predicate, evidence, position] = wanted;
+  const auto& [predicate, evidence, position, module] = wanted;
   if (depth > kMaxInstanceDepth)
     fail(position, "the search for an instance `{}` does not end", predicate.type_class->name);
-  if (has_dependencies(wanted)) improve(wanted, givens);
+  for (const Wanted& implied : with_dependencies(wanted)) improve(implied, givens);
   if (const Given* given = find(givens, predicate, position)) {
     *evidence = *given->evidence;
     return;
@@ -102,7 +100,7 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
     return store_.match(given.predicate.type, predicate.type, {}, position) != TypeStore::Match::No;
   };
   const bool may_be_given = std::ranges::any_of(givens, may_be_it);
-  Instances::Choice choice = instances_.choose(predicate, position);
+  Instances::Choice choice = instances_.choose(predicate, position, *module);
   if (predicate.type_class == located_) choice = {&instances_.site(*located_, position)};
   if (choice.instance == nullptr && !choice.is_open && !may_be_given) refuse_if_hopeless(wanted);
   if (choice.instance == nullptr || (may_be_given && care == Care::WaitForGivens))
@@ -111,43 +109,10 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
   evidence->kind = Evidence::Kind::Instance;
   evidence->instance = choice.instance;
   for (const Predicate& needed : choice.instance->head.context) {
-    const Wanted part = want(store_.substitute(needed, complete(choice.variables), position), position);
+    const Wanted part =
+        want(store_.substitute(needed, complete(choice.variables), position), position, *module);
     evidence->parts.push_back(part.evidence);
     reduce(part, givens, care, depth + 1, out);
-  }
-}
-
-// Two types are coercible if they differ only in newtypes whose constructors are in scope.
-void Solver::reduce_coercion(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
-                             std::vector<Wanted>& out) {
-  const Position position = wanted.position;
-  const std::vector<syntax::Module*>& modules = environment_.modules().modules();
-  const syntax::Scope& scope = (*std::ranges::find(modules, position.file, &syntax::Module::file))->scope;
-  const std::vector<Type*> sides = spine_of(wanted.predicate.type).arguments;
-  Type* from = environment_.representation(sides[0], &scope);
-  Type* to = environment_.representation(sides[1], &scope);
-  const Spine left = spine_of(from);
-  const Spine right = spine_of(to);
-  const bool is_open = left.head->kind == Type::Kind::Unknown || right.head->kind == Type::Kind::Unknown;
-  if (is_open && care == Care::WaitForGivens) return out.push_back(wanted);
-
-  const auto between = [&](Type* a, Type* b) {
-    return Predicate{coercible_, store_.apply(store_.predicate(coercible_, a).type, b)};
-  };
-  *wanted.evidence = {.kind = Evidence::Kind::Instance,
-                      .type_class = coercible_,
-                      .instance = instances_.candidates(wanted.predicate)[0]};
-  if (store_.equal(from, to, position) || find(givens, between(from, to), position) != nullptr ||
-      find(givens, between(to, from), position) != nullptr)
-    return;
-  if (!is_open && left.head->constructor != nullptr && left.head->constructor == right.head->constructor) {
-    for (size_t i = 0; i < left.arguments.size(); ++i) {
-      reduce(want(between(left.arguments[i], right.arguments[i]), position), givens, care, depth + 1, out);
-    }
-  } else if (store_.unify(from, to, position) != TypeStore::Outcome::Unified) {
-    Printer printer;
-    const std::string source = printer.show(from);
-    fail(position, "`{}` cannot be coerced to `{}`", source, printer.show(to));
   }
 }
 
@@ -170,23 +135,53 @@ std::vector<Type*>& Solver::complete(std::vector<Type*>& variables) {
   return variables;
 }
 
+// Counting those of its superclasses.
+bool Solver::has_dependencies(const Entity& type_class) {
+  if (const auto found = has_dependencies_.find(&type_class); found != has_dependencies_.end())
+    return found->second;
+  const bool result =
+      !type_class.declaration->dependencies.empty() ||
+      std::ranges::any_of(environment_.superclasses(type_class), [&](const Predicate& superclass) {
+        return has_dependencies(*superclass.type_class);
+      });
+  return has_dependencies_[&type_class] = result;
+}
+
+// Those of the predicate and of all its superclasses that lead to a functional dependency.
+std::vector<Wanted> Solver::with_dependencies(const Wanted& wanted) {
+  std::vector<Wanted> found;
+  const auto add = [&](Predicate predicate) {
+    const auto is_same = [&](const Wanted& known) {
+      return store_.equal(known.predicate.type, predicate.type, wanted.position);
+    };
+    if (!has_dependencies(*predicate.type_class) || std::ranges::any_of(found, is_same)) return;
+    found.push_back({predicate, nullptr, wanted.position, wanted.module});
+  };
+  add(wanted.predicate);
+  for (size_t next = 0; next < found.size(); ++next) {
+    std::ranges::for_each(environment_.superclasses(found[next].predicate, wanted.position), add);
+  }
+  return found;
+}
+
 void Solver::improve(const Wanted& wanted, const std::vector<Given>& givens) {
   for (const Given& given : givens) {
     if (given.predicate.type_class == wanted.predicate.type_class) improve(wanted, given.predicate.type, 0);
   }
-  for (const Instance* instance : instances_.candidates(wanted.predicate)) {
+  for (const Instance* instance : instances_.candidates(wanted.predicate, *wanted.module)) {
     improve(wanted, instance->head.type, instance->head.variables.size());
   }
 }
 
 void Solver::improve_each_other(const std::vector<Wanted>& wanted) {
   std::vector<Given> distinct;
-  for (const Wanted& one : wanted) {
-    if (!has_dependencies(one)) continue;
-    for (const Given& other : distinct) {
-      if (other.predicate.type_class == one.predicate.type_class) improve(one, other.predicate.type, 0);
+  for (const Wanted& whole : wanted) {
+    for (const Wanted& one : with_dependencies(whole)) {
+      for (const Given& other : distinct) {
+        if (other.predicate.type_class == one.predicate.type_class) improve(one, other.predicate.type, 0);
+      }
+      if (find(distinct, one.predicate, one.position) == nullptr) distinct.push_back({one.predicate});
     }
-    if (find(distinct, one.predicate, one.position) == nullptr) distinct.push_back({one.predicate});
   }
 }
 
@@ -288,7 +283,7 @@ Type* Solver::default_for(const std::vector<const Wanted*>& wanted, const syntax
   if (!is_numeric) refuse_ambiguous(*wanted[0]);
   for (Type* candidate : default_types(module)) {
     const auto has_instance = [&](const Wanted* one) {
-      return instances_.choose(store_.predicate(one->predicate.type_class, candidate), one->position)
+      return instances_.choose(store_.predicate(one->predicate.type_class, candidate), one->position, module)
                  .instance != nullptr;
     };
     if (std::ranges::all_of(wanted, has_instance)) return candidate;
@@ -312,7 +307,9 @@ std::vector<Type*> Solver::default_types(const syntax::Module& module) {
   }
   std::vector<Type*> types;
   for (const syntax::TypeExpr* type : *module.default_types) {
-    types.push_back(environment_.convert({.has_forall = true, .type = type}, module, {}).type);
+    environment_.convert({.has_forall = true, .type = type}, module,
+                         {});  // Refuses a variable, or another kind.
+    types.push_back(environment_.convert(*type, module, {}).type);
   }
   return types;
 }

@@ -6,6 +6,7 @@
 //   deferred    to the enclosing binding, if all its variables belong there;
 //   defaulted   if it is on an unknown type that nothing outside can determine (section 4.3.4 of the Report);
 //   refused     otherwise.
+// The methods for Coercible are in coercion.cc.
 #pragma once
 
 #include <deque>
@@ -13,6 +14,7 @@
 
 #include "types/evidence.h"
 #include "types/instances.h"
+#include "types/roles.h"
 
 namespace lazuli::types {
 
@@ -20,6 +22,7 @@ struct Wanted {
   Predicate predicate;
   Evidence* evidence = nullptr;
   Position position;
+  const syntax::Module* module = nullptr;  // Which says what instances and constructors can be seen.
 };
 
 struct Given {
@@ -32,11 +35,13 @@ class Solver {
   Solver(Environment& environment, Instances& instances)
       : environment_(environment), store_(environment.store()), instances_(instances) {}
 
-  Wanted want(Predicate predicate, Position position);
+  Wanted want(Predicate predicate, Position position, const syntax::Module& module);
+  Predicate coercion(Type* from, Type* to);
 
-  // Makes a Parameter for each predicate, and gives all that follows from them.
+  // Makes a Parameter for each predicate, and gives all that follows from them. Only a predicate that is
+  // smaller than `size_limit` gives its superclasses.
   std::vector<Given> assume(const std::vector<Predicate>& context, EvidenceList& parameters,
-                            Position position);
+                            Position position, size_t size_limit = SIZE_MAX);
 
   // Goes as far as it can. `givens` are all that are in scope.
   std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens);
@@ -56,8 +61,14 @@ class Solver {
               std::vector<Wanted>& out);
   void reduce_coercion(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
                        std::vector<Wanted>& out);
+  void coerce_parts(const Wanted& wanted, Type* from, Type* to, const std::vector<Given>& givens, Care care,
+                    size_t depth, std::vector<Wanted>& out);
+  bool coerce_for_all(const Wanted& wanted, Type* from, Type* to, const std::vector<Given>& givens,
+                      size_t depth);
   void refuse_if_hopeless(const Wanted& wanted);
   std::vector<Type*>& complete(std::vector<Type*>& variables);
+  bool has_dependencies(const Entity& type_class);
+  std::vector<Wanted> with_dependencies(const Wanted& wanted);
   void improve(const Wanted& wanted, const std::vector<Given>& givens);
   void improve_each_other(const std::vector<Wanted>& wanted);
   void improve(const Wanted& wanted, Type* other, size_t other_variables);
@@ -72,6 +83,8 @@ class Solver {
   Instances& instances_;
   const Entity* located_ = environment_.modules().builtin_type("Located");
   const Entity* coercible_ = environment_.modules().builtin_type("Coercible");
+  Roles roles_{environment_};
+  absl::flat_hash_map<const Entity*, bool> has_dependencies_;
   std::deque<Evidence> evidence_;
   size_t improvements_ = 0;  // By functional dependencies.
 };

@@ -27,6 +27,16 @@ Predicate as_predicate(Type* applied_class) {
   return {spine_of(applied_class).head->constructor, applied_class};
 }
 
+namespace {
+
+void suggest_kind(Type* type, Type* kind) {
+  const bool is_variable = type->kind <= Kind::Quantified;
+  if (is_variable && type->sort == nullptr && kind != nullptr && kind->kind != Kind::Unknown)
+    type->sort = kind;
+}
+
+}  // namespace
+
 bool is_polytype(Type* type) {
   type = follow(type);
   for (int i = 0; i < 3; ++i) {
@@ -45,7 +55,7 @@ class TypeStore::Walk {
     left = step(left);
     right = follow(right);
     if (left == right) return Outcome::Unified;
-    if (right->kind == Kind::Unknown) return link(right, left);
+    if (right->kind == Kind::Unknown && !left->is_hole) return link(right, left);
     if (left->kind == Kind::Unknown) return link(left, right);
     if (left->kind != Kind::App || right->kind != Kind::App) {
       return is_same_constructor(left, right) ? Outcome::Unified : Outcome::Different;
@@ -80,7 +90,13 @@ class TypeStore::Walk {
 
   Type* substitute(Type* type, std::span<Type* const> for_bound) {
     if (!step(type)->has_bound) return type;
-    if (type->kind == Kind::Bound) return for_bound[type->index];
+    if (type->kind == Kind::Bound) {
+      if (!kinds_agree(type, follow(for_bound[type->index]))) {
+        syntax::fail(position_, "kind mismatch: `{}` cannot stand for a type that takes other arguments",
+                     type->name);
+      }
+      return for_bound[type->index];
+    }
     return store_.apply(substitute(type->function, for_bound), substitute(type->argument, for_bound));
   }
 
@@ -94,11 +110,11 @@ class TypeStore::Walk {
     return function == type->function && argument == type->argument ? type : store_.apply(function, argument);
   }
 
-  void for_each_variable(Type* type, absl::FunctionRef<void(Type*)> visit) {
+  void for_each_leaf(Type* type, absl::FunctionRef<void(Type*)> visit) {
     for (type = step(type); type->kind == Kind::App; type = step(type->argument)) {
-      for_each_variable(type->function, visit);
+      for_each_leaf(type->function, visit);
     }
-    if (type->kind <= Kind::Bound) visit(type);
+    visit(type);
   }
 
  private:
@@ -108,17 +124,17 @@ class TypeStore::Walk {
                                      : left->kind == Kind::Con && left->constructor == right->constructor;
   }
 
-  // Their variables pair off in order, and are deeper than any Unknown that could take one away.
+  // `type` is to take the place of `variable`.
+  bool kinds_agree(const Type* variable, Type* type) {
+    suggest_kind(type, variable->sort);
+    return variable->sort == nullptr || type->sort == nullptr || variable->sort == type->sort ||
+           match(variable->sort, type->sort, {}) != Match::No;
+  }
+
   Outcome unify_polytypes(Type* left, Type* right) {
-    if (!is_polytype(left) || !is_polytype(right)) return Outcome::Different;
-    const Polytype first =
-        store_.open(left, [&](Name name) { return store_.rigid(name, UINT32_MAX); }, position_);
-    if (spine_of(right->function->function->argument).arguments.size() != first.variables.size()) {
-      return Outcome::Different;
-    }
-    size_t next = 0;
-    const Polytype second = store_.open(right, [&](Name) { return first.variables[next++]; }, position_);
-    if (first.context.size() != second.context.size()) return Outcome::Different;
+    const auto opened = store_.open_together(left, right, position_);
+    if (!opened) return Outcome::Different;
+    const auto& [first, second] = *opened;
     Outcome outcome = unify(first.type, second.type);
     for (size_t i = 0; outcome == Outcome::Unified && i < first.context.size(); ++i) {
       outcome = unify(first.context[i].type, second.context[i].type);
@@ -134,9 +150,14 @@ class TypeStore::Walk {
   }
 
   Outcome link(Type* unknown, Type* type) {
+    if (is_polytype(type)) return Outcome::Polymorphic;
+    if (!kinds_agree(unknown, type)) return Outcome::OtherKind;
     Outcome outcome = Outcome::Unified;
-    for_each_variable(type, [&](Type* variable) {
+    for_each_leaf(type, [&](Type* variable) {
+      if (variable->kind == Kind::Forall && !unknown->is_hole) outcome = Outcome::Polymorphic;
+      if (variable->kind > Kind::Bound) return;
       if (variable == unknown) outcome = Outcome::Infinite;
+      if (!unknown->is_hole) variable->is_hole = false;
       if (variable->level <= unknown->level) return;
       if (variable->kind == Kind::Rigid) {
         outcome = Outcome::Escapes;
@@ -157,9 +178,30 @@ Type* TypeStore::bound(size_t index, Name name) {
   return add({.kind = Kind::Bound, .has_bound = true, .index = static_cast<uint32_t>(index), .name = name});
 }
 
+Type* TypeStore::constructor(const Entity* entity) {
+  const auto found = kinds_.find(entity);
+  return add(
+      {.kind = Kind::Con, .constructor = entity, .sort = found == kinds_.end() ? nullptr : found->second});
+}
+
+void TypeStore::set_kind(const Entity* entity, Type* kind) {
+  kinds_[entity] = kind;
+  if (entity == arrow_->constructor) arrow_->sort = kind;
+}
+
 Type* TypeStore::apply(Type* function, Type* argument) {
+  Type* const head = follow(function);
+  if (head->kind <= Kind::Quantified && head->sort == nullptr) {
+    Type* const given = follow(argument)->sort;
+    head->sort = this->function(given != nullptr ? given : any_kind_, any_kind_);
+  }
+  Type* const kind = head->sort;
+  const bool is_known = kind != nullptr && is_function(kind);
+  if (is_known) suggest_kind(follow(argument), kind->function->argument);
   return add({.kind = Kind::App,
               .has_bound = function->has_bound || argument->has_bound,
+              .has_forall = function->has_forall || argument->has_forall,
+              .sort = is_known ? kind->argument : nullptr,
               .function = function,
               .argument = argument});
 }
@@ -191,6 +233,24 @@ Polytype TypeStore::open(Type* polytype, absl::FunctionRef<Type*(Name)> replace,
   return result;
 }
 
+Polytype TypeStore::open(const Scheme& scheme, std::vector<Type*> for_bound, Position position) {
+  Polytype result{std::move(for_bound), scheme.context};
+  for (Predicate& predicate : result.context) predicate = substitute(predicate, result.variables, position);
+  result.type = substitute(scheme.type, result.variables, position);
+  return result;
+}
+
+std::optional<std::pair<Polytype, Polytype>> TypeStore::open_together(Type* left, Type* right,
+                                                                      Position position) {
+  if (!is_polytype(left) || !is_polytype(right)) return std::nullopt;
+  const Polytype first = open(left, [&](Name name) { return rigid(name, UINT32_MAX); }, position);
+  if (spine_of(spine_of(right).arguments[0]).arguments.size() != first.variables.size()) return std::nullopt;
+  size_t next = 0;
+  const Polytype second = open(right, [&](Name) { return first.variables[next++]; }, position);
+  if (first.context.size() != second.context.size()) return std::nullopt;
+  return std::pair(first, second);
+}
+
 bool TypeStore::is_function(Type* type) const {
   type = follow(type);
   const Type* partial = type->kind == Kind::App ? follow(type->function) : type;
@@ -206,7 +266,7 @@ bool TypeStore::split_function(Type* type, Type*& from, Type*& to, Position posi
   }
   // Unification lifts the two sides to the level of whatever they become part of.
   from = unknown(UINT32_MAX);
-  to = unknown(UINT32_MAX);
+  to = type->is_hole ? hole(UINT32_MAX) : unknown(UINT32_MAX);
   return unify(type, function(from, to), position) == Outcome::Unified;
 }
 
@@ -230,8 +290,16 @@ Type* TypeStore::map_variables(Type* type, absl::FunctionRef<Type*(Type*)> repla
   return Walk(*this, position).map_variables(type, replace);
 }
 
+size_t TypeStore::size_of(Type* type, Position position) {
+  size_t size = 0;
+  Walk(*this, position).for_each_leaf(type, [&](Type* /*leaf*/) { ++size; });
+  return size;
+}
+
 void TypeStore::for_each_variable(Type* type, absl::FunctionRef<void(Type*)> visit, Position position) {
-  Walk(*this, position).for_each_variable(type, visit);
+  Walk(*this, position).for_each_leaf(type, [&](Type* leaf) {
+    if (leaf->kind <= Kind::Bound) visit(leaf);
+  });
 }
 
 }  // namespace lazuli::types

@@ -1,21 +1,29 @@
 // Types, and unification by union-find. Kinds are types too. Not thread-safe.
 //
 // Synonyms are expanded before a Type is made. Each variable has a level, which is the depth of the binding
-// that may generalise it. Unification keeps two invariants:
+// that may generalise it. Unification keeps these invariants:
 //  - an Unknown is never linked to a type that contains it;
-//  - nor to one with a variable of a deeper level. A deeper Unknown is lifted; a deeper Rigid would escape.
+//  - nor to one with a variable of a deeper level. A deeper Unknown is lifted; a deeper Rigid would escape;
+//  - nor to one of another kind, where both kinds are known. A variable learns its kind from where it is
+//  used;
+//  - nor to one with a `forall` or a context in it. So no variable stands for a polymorphic type, and what
+//    takes dictionaries at run time shows in a type as it is written. A hole is an Unknown that only waits
+//    for the type of one term. That may be a function of polymorphic arguments.
 //
 // A polymorphic type inside another is an application too, so that most walks need not know of it:
 // `Forall variables context type`, where the first two are applications of Forall to their items. Each of its
 // variables is a Quantified, which is known by its address.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "syntax/entity.h"
@@ -40,10 +48,13 @@ struct Type {
   };
   Kind kind = Kind::Unknown;
   bool has_bound = false;
+  bool has_forall = false;  // Not counting what is behind a hole's link.
+  bool is_hole = false;
   uint32_t level = 0;
   uint32_t index = 0;
   Name name;  // Rigid, Bound, Quantified
   const Entity* constructor = nullptr;
+  Type* sort = nullptr;  // Its kind, if that is known. An Unknown in it stands for any.
   Type* link = nullptr;
   Type* function = nullptr;
   Type* argument = nullptr;
@@ -83,17 +94,19 @@ bool is_polytype(Type* type);
 
 class TypeStore {
  public:
-  enum class Outcome : uint8_t { Unified, Different, Infinite, Escapes };
+  enum class Outcome : uint8_t { Unified, Different, Infinite, Escapes, OtherKind, Polymorphic };
   enum class Match : uint8_t { No, Perhaps, Yes };
 
   explicit TypeStore(const Entity* arrow) : arrow_(constructor(arrow)) {}
 
   Type* unknown(uint32_t level) { return add({.kind = Type::Kind::Unknown, .level = level}); }
+  Type* hole(uint32_t level) { return add({.kind = Type::Kind::Unknown, .is_hole = true, .level = level}); }
   Type* rigid(Name name, uint32_t level) {
     return add({.kind = Type::Kind::Rigid, .level = level, .name = name});
   }
   Type* bound(size_t index, Name name);
-  Type* constructor(const Entity* entity) { return add({.kind = Type::Kind::Con, .constructor = entity}); }
+  Type* constructor(const Entity* entity);
+  void set_kind(const Entity* entity, Type* kind);
   Type* apply(Type* function, Type* argument);
   Type* apply(Type* function, std::span<Type* const> arguments);
   Predicate predicate(const Entity* type_class, Type* argument) {
@@ -103,6 +116,10 @@ class TypeStore {
   Type* close(const Polytype& polytype);
   // The parts of a polytype, with each of its variables replaced by what `replace` gives for its name.
   Polytype open(Type* polytype, absl::FunctionRef<Type*(Name)> replace, Position position);
+  Polytype open(const Scheme& scheme, std::vector<Type*> for_bound, Position position);
+  // Opens both with the same Rigids, which no Unknown can take away. Nothing, unless they are polytypes with
+  // equally many variables and predicates.
+  std::optional<std::pair<Polytype, Polytype>> open_together(Type* left, Type* right, Position position);
   Type* function(Type* from, Type* to) { return apply(apply(arrow_, from), to); }
 
   [[nodiscard]] bool is_function(Type* type) const;
@@ -112,6 +129,7 @@ class TypeStore {
   // Each of these refuses, at `position`, a type of more than kMaxTypeNodes.
   Outcome unify(Type* left, Type* right, Position position);
   bool equal(Type* left, Type* right, Position position);
+  // It also refuses a type that has another kind than its Bound variable.
   Type* substitute(Type* type, std::span<Type* const> for_bound, Position position);
   Predicate substitute(Predicate predicate, std::span<Type* const> for_bound, Position position) {
     return {predicate.type_class, substitute(predicate.type, for_bound, position)};
@@ -121,6 +139,8 @@ class TypeStore {
   Match match(Type* pattern, Type* type, std::span<Type*> for_bound, Position position);
   // A copy in which each Unknown, Rigid and Quantified is what `replace` gives for it.
   Type* map_variables(Type* type, absl::FunctionRef<Type*(Type*)> replace, Position position);
+  size_t size_of(Type* type, Position position);  // How many variables and constructors it has.
+  void refuse_if_large(Type* type, Position position) { size_of(type, position); }
   // Passes over each Quantified.
   void for_each_variable(Type* type, absl::FunctionRef<void(Type*)> visit, Position position);
 
@@ -130,8 +150,10 @@ class TypeStore {
   Type* add(Type type) { return &types_.emplace_back(type); }
 
   std::deque<Type> types_;
+  absl::flat_hash_map<const Entity*, Type*> kinds_;
   Type* arrow_;
-  Type* forall_ = add({.kind = Type::Kind::Forall});
+  Type* any_kind_ = unknown(0);
+  Type* forall_ = add({.kind = Type::Kind::Forall, .has_forall = true});
 };
 
 }  // namespace lazuli::types
