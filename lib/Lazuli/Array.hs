@@ -2,7 +2,7 @@
 
 -- | Immutable arrays, lazy or unboxed.
 module Lazuli.Array
-  ( Array, UArray, IArray (..), shaped, unshaped, checkedGrid, items
+  ( Array, UArray, IArray (..), shaped, unshaped, checkedGrid, gridOfArray, storeOf, items
   , array, listArray, accumArray, (!), unsafeAt, indices, elems, assocs, (//), accum, amap, ixmap
   ) where
 
@@ -183,14 +183,14 @@ instance Ix i => Traversable (Array i) where
 instance (IArray a e, Ix i, Eq e) => Eq (Shaped a i e) where
   x == y
     | sizeOf a == 0 = sizeOf b == 0
-    | otherwise = bounds a == bounds b && and [itemAt a i == itemAt b i | i <- [0 .. sizeOf a - 1]]
+    | otherwise = bounds a == bounds b && sizeOf a == sizeOf b && and [itemAt a i == itemAt b i | i <- [0 .. sizeOf a - 1]]
     where
       a = unshaped x
       b = unshaped y
 
 instance (IArray a e, Ix i, Ord e) => Ord (Shaped a i e) where
   compare x y
-    | sizeOf a == 0 || sizeOf b == 0 || bounds a /= bounds b = compare (assocs a) (assocs b)
+    | sizeOf a == 0 || sizeOf a /= sizeOf b || bounds a /= bounds b = compare (assocs a) (assocs b)
     | otherwise = foldr (\i rest -> compare (itemAt a i) (itemAt b i) <> rest) EQ [0 .. sizeOf a - 1]
     where
       a = unshaped x
@@ -198,7 +198,7 @@ instance (IArray a e, Ix i, Ord e) => Ord (Shaped a i e) where
 
 instance (IArray a e, Ix i, Show i, Show e) => Show (Shaped a i e) where
   showsPrec precedence x =
-    showParen (precedence > 9) (showString "array " . showsPrec 11 (bounds a) . showChar ' ' . shows (assocs a))
+    showParen (precedence > (if isPacked (storeOf a) then 9 else 10)) (showString "array " . showsPrec 11 (bounds a) . showChar ' ' . shows (assocs a))
     where
       a = unshaped x
 

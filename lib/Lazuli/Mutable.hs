@@ -59,8 +59,12 @@ operate a operation = coerce (action (\token -> operation (coerce a) token))
 -- | The function makes a store of the given size. It runs after the token is touched, and so once for each array.
 create :: (InST a e m, Ix i) => (i, i) -> (Int -> Store a e) -> m (a i e)
 {-# INLINE create #-}
-create limits new = coerce $ action $ \token -> case limits of
-  (low, high) -> case checkedGrid limits of
+create limits new = createOn (checkedGrid limits) limits new
+
+createOn :: InST a e m => Grid -> (i, i) -> (Int -> Store a e) -> m (a i e)
+{-# INLINE createOn #-}
+createOn grid limits new = coerce $ action $ \token -> case limits of
+  (low, high) -> case grid of
     Grid size top rows left columns -> case touch token of
       Box next -> let !store = new size in withNewCell store next (Mutable low high size top rows left columns)
 
@@ -119,7 +123,7 @@ freeze :: (Ix i, MArray a e m, IArray b e) => a i e -> m (b i e)
 freeze a = snapshot convert a >>= \frozen -> return $! unshaped frozen
 
 thaw :: (Ix i, IArray a e, MArray b e m) => a i e -> m (b i e)
-thaw a = create (bounds a) (\size -> case shaped a of Shaped _ _ _ _ _ _ _ store -> convert size store)
+thaw a = createOn (gridOfArray a) (bounds a) (\size -> convert size (storeOf a))
 
 getElems :: (MArray a e m, Ix i) => a i e -> m [e]
 {-# INLINE getElems #-}

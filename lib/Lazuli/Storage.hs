@@ -1,6 +1,7 @@
 {-# LANGUAGE BangPatterns #-}
 
--- | How an array's items are stored: as pointers, or as plain bytes. Every index here is in range.
+-- | How an array's items are stored: as pointers, or as plain bytes. Callers check each index against the bounds, and
+-- the primitives check it against the store's length.
 --
 -- A store under construction is threaded through its writes, each of which returns it. It is always a function's last
 -- argument, so that no partial application can capture it.

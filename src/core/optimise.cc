@@ -131,6 +131,8 @@ void optimise(Program& program, const Options& options) {
   remove_unreachable_globals(program);
   if (options.after_pass) options.after_pass("prune", program);
   if (options.enabled) Pipeline(program, options).run();
+  check_indices(program);
+  if (options.after_pass) options.after_pass("check-indices", program);
 }
 
 }  // namespace lazuli::core

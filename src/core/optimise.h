@@ -9,7 +9,7 @@
 namespace lazuli::core {
 
 struct Options {
-  bool enabled = true;  // If false, only the globals that the entry cannot reach are removed.
+  bool enabled = true;  // If false, unreachable globals are still removed, and indices checked.
   std::function<void(std::string_view pass, const Program&)> after_pass;  // For dumps, checks and timing.
 };
 

@@ -40,5 +40,6 @@ bool specialise_call_patterns(Program& program);                   // * Says whe
 void outline_failures(Program& program);                           // *
 void spell_out_strings(Program& program, size_t most_characters);  // Takes any Core.
 void finish(Program& program);
+void check_indices(Program& program);  // Takes and gives the front end's Core.
 
 }  // namespace lazuli::core

@@ -11,6 +11,7 @@
 #include "base/deep_stack.h"
 #include "base/file.h"
 #include "code/loader.h"
+#include "core/optimise.h"
 #include "machine/machine.h"
 #include "unit/codegen/compile_text.h"
 
@@ -199,6 +200,30 @@ TEST(Generate, WritesYoungValuesIntoArraysOfAnyAge) {
                               length),
                   functions),
               std::to_string(length * (length + 1) / 2));
+  }
+}
+
+// compiler-2, compiler-8, types-2: below the library, each access is checked against its object's own length.
+TEST(Generate, FailsEveryAccessOutsideItsObject) {
+  const std::pair<std::string_view, int64_t> accesses[] = {
+      {"ArrayIndex a {}", 3},   {"ArrayRead a {}", 3},      {"ArrayWrite a {} u", 3},
+      {"BytesIndex b {}", 15},  {"BytesWrite b {} 1", 15},  {"BytesIndex16 b {}", 7},
+      {"BytesIndex32 b {}", 3}, {"BytesWrite16 b {} 1", 7}, {"BytesWrite32 b {} 1", 3},
+      {"BytesIndex64 b {}", 1}, {"BytesWrite64 b {} 1", 1}};
+  for (const auto& [access, count] : accesses) {
+    const bool gives_tuple = access.starts_with("ArrayIndex") || access.starts_with("ArrayRead");
+    for (const int64_t index : {count - 1, count, int64_t{-1}, int64_t{1} << 61}) {
+      const auto program =
+          read_core(fmt::format("(def main (\\ (u) (case (ArrayNew 3 u) a (_ (case (BytesNew 15) b (_ (case "
+                                "({}) {} ({} (I 1)))))))))",
+                                fmt::format(fmt::runtime(access), index),
+                                access.starts_with("BytesIndex") ? "r#" : "r", gives_tuple ? "(# x)" : "_"));
+      core::optimise(*program, {.enabled = false});
+      code::Executable executable;
+      run_on_deep_stack([&] { executable = generate(*program, {}); });
+      EXPECT_EQ(execute(executable, {}).result, index == count - 1 ? "1" : "an index is out of range")
+          << access << " at " << index;
+    }
   }
 }
 
