@@ -120,7 +120,7 @@ readHex = readInt 16 isHexDigit digitToInt
 readFloat :: RealFrac a => ReadS a
 readFloat text = [(value numeral, rest) | (numeral, rest) <- scanNumeral (dropWhile isSpace text)]
   where
-    value (Whole n) = fromInteger n
+    value (Whole n) = fromRational (fromInteger n)
     value (Scaled n power) = fromRational (fromInteger n * 10 ^^ power)
 
 lexDigits :: ReadS String

@@ -24,11 +24,8 @@ optional a = Just <$> a <|> pure Nothing
 
 newtype Const a b = Const {getConst :: a}
 
-instance Eq a => Eq (Const a b) where
-  Const a == Const b = a == b
-
-instance Ord a => Ord (Const a b) where
-  compare (Const a) (Const b) = compare a b
+deriving instance Eq a => Eq (Const a b)
+deriving instance Ord a => Ord (Const a b)
 
 instance Show a => Show (Const a b) where
   showsPrec precedence (Const a) = showApplied "Const" precedence a
@@ -69,6 +66,8 @@ instance Alternative ZipList where
 
 instance Foldable ZipList where
   foldr f end (ZipList xs) = foldr f end xs
+  maximum (ZipList xs) = maximum xs
+  minimum (ZipList xs) = minimum xs
 
 instance Traversable ZipList where
   traverse f (ZipList xs) = ZipList <$> traverse f xs

@@ -60,7 +60,13 @@ popCountDefault :: (Bits a, Num a) => a -> Int
 popCountDefault x = length (takeWhile (/= 0) (iterate (\rest -> rest .&. (rest - 1)) x))
 
 toIntegralSized :: (Integral a, Integral b, Bits a, Bits b) => a -> Maybe b
-toIntegralSized x = let y = fromIntegral x in if toInteger y == toInteger x then Just y else Nothing
+toIntegralSized x = if alwaysFits || fits then Just y else Nothing
+  where
+    y = fromIntegral x
+    fits = (isSigned y || x >= 0) && toInteger y == toInteger x
+    alwaysFits = (isSigned y || not (isSigned x)) && case (bitSizeMaybe x, bitSizeMaybe y) of
+      (Just from, Just to) -> from < to || from == to && isSigned x == isSigned y
+      (_, to) -> to == Nothing
 
 negativeShift :: a
 {-# NOINLINE negativeShift #-}
@@ -154,7 +160,9 @@ instance FiniteBits Word64 where
   countTrailingZeros = coerce trailingZeros
 
 instance Bits Integer where
+  Small 0 .&. _ = 0
   a .&. b = smallOrBig (\_ _ -> False) andInt integerAnd a b
+  Small (-1) .|. _ = -1
   a .|. b = smallOrBig (\_ _ -> False) orInt integerOr a b
   xor a b = smallOrBig (\_ _ -> False) xorInt integerXor a b
   complement x = -1 - x
@@ -166,6 +174,7 @@ instance Bits Integer where
   rotate x n = shift x n
   zeroBits = 0
   bit n = shiftL 1 n
+  clearBit (Small 0) _ = 0
   clearBit x n = if testBit x n then complementBit x n else x
   -- A Big holds its signed count of limbs in 8 bytes, and then its magnitude, both little-endian.
   testBit (Big bytes) n

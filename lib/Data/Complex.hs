@@ -37,6 +37,7 @@ instance Functor Complex where
   fmap f (x :+ y) = f x :+ f y
 
 instance Foldable Complex where
+  foldMap f (x :+ y) = f x `mappend` f y
   foldr f end (x :+ y) = f x (f y end)
 
 instance Traversable Complex where
@@ -70,6 +71,10 @@ instance RealFloat a => Floating (Complex a) where
     | z == 0 = case compare (realPart w) 0 of
         GT -> 0
         LT -> (1 / 0) :+ 0
+        EQ -> (0 / 0) :+ (0 / 0)
+    | isInfinite (realPart z) || isInfinite (imagPart z) = case compare (realPart w) 0 of
+        GT -> (1 / 0) :+ 0
+        LT -> 0
         EQ -> (0 / 0) :+ (0 / 0)
     | otherwise = exp (log z * w)
   sqrt z@(x :+ y)

@@ -2,6 +2,9 @@
 {-# LANGUAGE NoImplicitPrelude #-}
 
 -- | Structures that can be folded. Most functions go through 'toList', which fuses away.
+--
+-- An instance defines the methods that GHC's does: they differ from the defaults in ties, in NaNs, in how they
+-- bracket, and in laziness. tests/programs/library/ties.hs compares them.
 module Data.Foldable
   ( Foldable (..)
   , foldrM, foldlM, traverse_, for_, sequenceA_, asum, mapM_, forM_, sequence_, msum
@@ -47,8 +50,8 @@ class Foldable t where
   null xs = foldr (\_ _ -> False) True xs
   length xs = foldl' (\n _ -> n + 1) 0 xs
   elem x xs = any (x ==) xs
-  maximum xs = List.maximum (toList xs)
-  minimum xs = List.minimum (toList xs)
+  maximum xs = List.reduce "maximum" (\a b -> if a >= b then a else b) (toList xs)
+  minimum xs = List.reduce "minimum" (\a b -> if a <= b then a else b) (toList xs)
   sum xs = foldl' (+) 0 xs
   product xs = foldl' (*) 1 xs
 

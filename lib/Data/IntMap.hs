@@ -271,7 +271,7 @@ foldlWithKey' f start m = Core.foldStrictly f start m
 
 foldMapWithKey :: Monoid r => (Key -> a -> r) -> IntMap a -> r
 {-# INLINE foldMapWithKey #-}
-foldMapWithKey f m = foldrWithKey (\key x rest -> f key x <> rest) mempty m
+foldMapWithKey f m = Core.foldMapWithKey f m
 
 -- Lists and sets
 

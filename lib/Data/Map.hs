@@ -93,7 +93,7 @@ fromDescListWithKey :: Eq k => (k -> a -> a -> a) -> [(k, a)] -> Map k a
 fromDescListWithKey f pairs = fromDistinctDescList (combineRuns (\key new old -> Box (f key new old)) pairs)
 
 fromDistinctDescList :: [(k, a)] -> Map k a
-fromDistinctDescList pairs = fromDistinctAscList (reverse pairs)
+fromDistinctDescList pairs = mirror (fromDistinctAscList pairs)
 
 -- Updating
 
@@ -282,7 +282,7 @@ foldlWithKey' f start m = Core.foldStrictly f start m
 
 foldMapWithKey :: Monoid r => (k -> a -> r) -> Map k a -> r
 {-# INLINE foldMapWithKey #-}
-foldMapWithKey f m = foldrWithKey (\key x rest -> f key x <> rest) mempty m
+foldMapWithKey f m = Core.foldMapWithKey f m
 
 -- Lists and sets
 
@@ -309,7 +309,7 @@ filter keep m = filterWithKey (\_ -> keep) m
 
 filterWithKey :: (k -> a -> Bool) -> Map k a -> Map k a
 {-# INLINE filterWithKey #-}
-filterWithKey keep m = mapMaybeWithKey (\key x -> if keep key x then Just x else Nothing) m
+filterWithKey keep m = Core.filterWithKey keep m
 
 restrictKeys, withoutKeys :: Ord k => Map k a -> Set k -> Map k a
 restrictKeys m (Set tree) = intersection m tree
@@ -351,11 +351,15 @@ splitLookup key m = case Core.splitAround key m of
   Core.Parts lower at higher -> (lower, snd <$> Core.rootEntry at, higher)
 
 takeWhileAntitone, dropWhileAntitone :: (k -> Bool) -> Map k a -> Map k a
-takeWhileAntitone test m = take (countWhile test m) m
-dropWhileAntitone test m = drop (countWhile test m) m
+takeWhileAntitone test (Node _ key x left right) =
+  if test key then link key x left (takeWhileAntitone test right) else takeWhileAntitone test left
+takeWhileAntitone _ Tip = Tip
+dropWhileAntitone test (Node _ key x left right) =
+  if test key then dropWhileAntitone test right else link key x (dropWhileAntitone test left) right
+dropWhileAntitone _ Tip = Tip
 
 spanAntitone :: (k -> Bool) -> Map k a -> (Map k a, Map k a)
-spanAntitone test m = splitAt (countWhile test m) m
+spanAntitone test m = let !front = takeWhileAntitone test m; !back = dropWhileAntitone test m in (front, back)
 
 -- By position
 

@@ -122,6 +122,8 @@ instance Monad Dual where
 
 instance Foldable Dual where
   foldMap f (Dual x) = f x
+  sum (Dual x) = x
+  product (Dual x) = x
 
 instance Traversable Dual where
   traverse f (Dual x) = Dual <$> f x
@@ -138,6 +140,8 @@ instance Monad Sum where
 
 instance Foldable Sum where
   foldMap f (Sum x) = f x
+  sum (Sum x) = x
+  product (Sum x) = x
 
 instance Traversable Sum where
   traverse f (Sum x) = Sum <$> f x
@@ -163,6 +167,8 @@ instance Monad Product where
 
 instance Foldable Product where
   foldMap f (Product x) = f x
+  sum (Product x) = x
+  product (Product x) = x
 
 instance Traversable Product where
   traverse f (Product x) = Product <$> f x

@@ -23,14 +23,13 @@ module Data.Set
 
 import qualified Data.Foldable as Foldable
 import Data.List (group)
-import Data.Map (Map)
 import qualified Data.Map as Map
 import Data.Maybe (fromMaybe)
-import Lazuli.Balance (append)
+import Lazuli.Balance (Map (..), append, link)
 import Lazuli.Base (Located)
 import qualified Lazuli.List as List
 import Lazuli.Set
-import Lazuli.Tree (fromEntries, hasKeysIn, noEntry)
+import Lazuli.Tree (fromEntries, hasKeysIn, noEntry, partitionKeys)
 import Prelude hiding (drop, filter, foldl, foldr, map, null, splitAt, take)
 
 infixl 9 \\
@@ -58,14 +57,17 @@ fromDescList xs = fromDistinctDescList (List.map head (group xs))
 
 fromDistinctAscList, fromDistinctDescList :: [a] -> Set a
 fromDistinctAscList xs = Set (Map.fromDistinctAscList (List.map entry xs))
-fromDistinctDescList xs = fromDistinctAscList (reverse xs)
+fromDistinctDescList xs = Set (Map.fromDistinctDescList (List.map entry xs))
 
 powerSet :: Set a -> Set (Set a)
-powerSet set = fromDistinctAscList (subsets empty (toAscList set) [])
+powerSet set = empty `below` foldr' extend empty set
   where
-    subsets chosen later rest = chosen : extensions chosen later rest
-    extensions _ [] rest = rest
-    extensions chosen (x : later) rest = subsets (chosen `before` singleton x) later (extensions chosen later rest)
+    -- From the subsets, but for the empty one, of the elements after x.
+    extend x later = (singleton x `below` mapMonotonic (x `below`) later) `before` later
+
+-- | Adds an element that is less than all the others.
+below :: a -> Set a -> Set a
+below x (Set tree) = Set (link x () Map.empty tree)
 
 -- | The union of two sets of which the first has the smaller elements.
 before :: Set a -> Set a -> Set a
@@ -122,7 +124,12 @@ unions :: (Foldable f, Ord a) => f (Set a) -> Set a
 unions sets = Foldable.foldl' union empty sets
 
 cartesianProduct :: Set a -> Set b -> Set (a, b)
-cartesianProduct as bs = fromDistinctAscList [(a, b) | a <- toAscList as, b <- toAscList bs]
+cartesianProduct _ (Set Tip) = empty
+cartesianProduct as (Set (Node 1 b _ _ _)) = mapMonotonic (\a -> (a, b)) as
+cartesianProduct (Set as) bs = rows as
+  where
+    rows (Node _ a _ left right) = rows left `before` (mapMonotonic ((,) a) bs `before` rows right)
+    rows Tip = empty
 
 disjointUnion :: Set a -> Set b -> Set (Either a b)
 disjointUnion as bs = mapMonotonic Left as `before` mapMonotonic Right bs
@@ -137,7 +144,7 @@ dropWhileAntitone test (Set tree) = Set (Map.dropWhileAntitone test tree)
 
 spanAntitone, partition :: (a -> Bool) -> Set a -> (Set a, Set a)
 spanAntitone test (Set tree) = both (Map.spanAntitone test tree)
-partition keep (Set tree) = both (Map.partitionWithKey (\x _ -> keep x) tree)
+partition keep (Set tree) = both (partitionKeys keep tree)
 
 split :: Ord a => a -> Set a -> (Set a, Set a)
 split x (Set tree) = both (Map.split x tree)

@@ -23,6 +23,8 @@ instance Monad Tree where
   Node x children >>= f = case f x of Node y others -> Node y (others ++ map (>>= f) children)
 
 instance Foldable Tree where
+  foldMap f (Node x children) = f x `mappend` foldMap (foldMap f) children
+  null _ = False
   foldr f end tree = visit tree end
     where
       visit (Node x children) rest = f x (foldr visit rest children)

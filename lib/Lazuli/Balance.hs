@@ -2,7 +2,9 @@
 
 -- | The structure of Map and Set: a weight-balanced search tree, and the operations that need no comparisons.
 --
--- A tree's weight is its size plus one, and no subtree weighs more than three times its sibling.
+-- No subtree of over one entry is more than three times its sibling's size. Each operation gives the very shape that
+-- GHC's containers 0.6.4.1 gives, since the shape shows in how 'foldMap' brackets and in which of equals 'maximum'
+-- picks. tests/programs/library/map_shapes.hs compares them.
 module Lazuli.Balance where
 
 data Map k a = Node !Int !k a !(Map k a) !(Map k a) | Tip
@@ -23,7 +25,7 @@ node key x left right = Node (size left + size right + 1) key x left right
 -- | Whether a tree of the first size is too heavy to be the sibling of one of the second.
 outweighs :: Int -> Int -> Bool
 {-# INLINE outweighs #-}
-outweighs a b = a > 3 * b + 2
+outweighs a b = a > 3 * b && a > 1
 
 -- | Makes a node of subtrees that are at most one rotation from balance, given their sizes.
 balanceSized :: k -> a -> Int -> Map k a -> Int -> Map k a -> Map k a
@@ -51,29 +53,41 @@ rotateLeft, rotateRight :: k -> a -> Map k a -> Map k a -> Map k a
 {-# NOINLINE rotateRight #-}
 rotateLeft !key x !left right = case right of
   Node _ rk rx (Node n ik ix il ir) outer
-    | n > 2 * size outer -> node ik ix (node key x left il) (node rk rx ir outer)
+    | n >= 2 * size outer -> node ik ix (node key x left il) (node rk rx ir outer)
   Node _ rk rx inner outer -> node rk rx (node key x left inner) outer
   Tip -> node key x left right
 rotateRight !key x left !right = case left of
   Node _ lk lx outer (Node n ik ix il ir)
-    | n > 2 * size outer -> node ik ix (node lk lx outer il) (node key x ir right)
+    | n >= 2 * size outer -> node ik ix (node lk lx outer il) (node key x ir right)
   Node _ lk lx outer inner -> node lk lx outer (node key x inner right)
   Tip -> node key x left right
 
 -- | Joins trees of any sizes around a key that lies between them.
 link :: k -> a -> Map k a -> Map k a -> Map k a
 link !key x !left !right
-  | Node n rk rx rl rr <- right, n `outweighs` size left = balance rk rx (link key x left rl) rr
-  | Node n lk lx ll lr <- left, n `outweighs` size right = balance lk lx ll (link key x lr right)
+  | Node n rk rx rl rr <- right, n > 3 * size left = balance rk rx (link key x left rl) rr
+  | Node n lk lx ll lr <- left, n > 3 * size right = balance lk lx ll (link key x lr right)
   | otherwise = node key x left right
 
 -- | Joins trees of any sizes, where the first has the smaller keys.
 append :: Map k a -> Map k a -> Map k a
 append Tip !right = right
 append left Tip = left
-append left right
-  | size left > size right = greatest left Tip (\key x -> link key x (deleteMax left) right)
-  | otherwise = least right Tip (\key x -> link key x left (deleteMin right))
+append left@(Node m lk lx ll lr) right@(Node n rk rx rl rr)
+  | n > 3 * m = balance rk rx (append left rl) rr
+  | m > 3 * n = balance lk lx ll (append lr right)
+  | m > n = greatest left Tip (\key x -> balance key x (deleteMax left) right)
+  | otherwise = least right Tip (\key x -> balance key x left (deleteMin right))
+
+-- | The first tree with its root between other subtrees, which have either only gained keys or only lost some.
+-- If neither has, that is the tree itself.
+relink :: Map k a -> Map k a -> Map k a -> Map k a
+relink tree@(Node n key x _ _) !left !right = if size left + size right + 1 == n then tree else link key x left right
+relink Tip left right = append left right
+
+mirror :: Map k a -> Map k a
+mirror (Node n key x left right) = Node n key x (mirror right) (mirror left)
+mirror Tip = Tip
 
 linkMaybe :: k -> Maybe a -> Map k a -> Map k a -> Map k a
 {-# INLINE linkMaybe #-}
@@ -118,13 +132,17 @@ push !key x = carry Tip
     carry !right (Push left k y rest) | size left == size right = carry (node k y left right) rest
     carry right rest = Push right key x rest
 
--- | The last key becomes a leaf, as in GHC. The shape shows in what a strict fold evaluates.
 finish :: Stack k a -> Map k a
-finish Bottom = Tip
-finish (Push lower lastKey y stack) = go (insertLast lower) stack
-  where
-    insertLast (Node _ key x left right) = balance key x left (insertLast right)
-    insertLast Tip = singleton lastKey y
+finish stack = linkAll Tip stack
 
-    go !right (Push left key x rest) = go (link key x left right) rest
-    go right Bottom = right
+-- | For when a smaller key comes next. The last key is then added to the whole, unless it would be a leaf.
+finishEarly :: Stack k a -> Map k a
+finishEarly (Push lower@Node {} key x stack) = insertLast (linkAll lower stack)
+  where
+    insertLast (Node _ k y left right) = balance k y left (insertLast right)
+    insertLast Tip = singleton key x
+finishEarly stack = finish stack
+
+linkAll :: Map k a -> Stack k a -> Map k a
+linkAll !right (Push left key x rest) = linkAll (link key x left right) rest
+linkAll right Bottom = right

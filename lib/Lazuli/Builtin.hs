@@ -6,8 +6,8 @@ module Lazuli.Builtin
   , IO, Outcome, Eq (..), Ord (..), Show (..), Read (..), Enum (..), Bounded (..), Ix (..)
   , Num (..), Fractional (..), Monad (..), MonadFail (..)
   , build, augment, foldr, oneShot, map, zip, error, otherwise, not, (&&), (.), seq
-  , showParen, showString, readParen, readsField, afterLexemes, applyAll
-  , Maybe (..), Functor (fmap), Applicative (pure, (<*>)), Located, Coercible, fromString
+  , showParen, showString, readsDerived, readsField, afterLexemes, applyAll
+  , Maybe (..), Functor (fmap), Monoid (mempty, mappend), Applicative (pure, (<*>)), Located, Coercible, fromString
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger
   ) where
 

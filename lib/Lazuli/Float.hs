@@ -54,6 +54,7 @@ instance Fractional Double where
   fromRational (Small n :% Small d) | fitsBits 53 n && fitsBits 53 d = divDouble (intToDouble n) (intToDouble d)
   fromRational ratio = nearest 53 (negate 1074) ratio
   fromDouble x = x
+  fromFloat x _ = x
 
 instance Fractional Float where
   {-# INLINE fromRational #-}
@@ -61,6 +62,7 @@ instance Fractional Float where
   fromRational (Small n :% Small d) | fitsBits 24 n && fitsBits 24 d = intToFloat n / intToFloat d
   fromRational ratio = narrow (nearest 24 (negate 149) ratio)
   fromDouble = narrow
+  fromFloat x _ = narrow x
 
 instance Real Double where
   toRational = doubleToRational
@@ -77,7 +79,7 @@ beyondFloats x = case decodeDouble x of (m, _) -> scaleDouble 76 (intToDouble m)
 
 instance Real Float where
   toRational x = doubleToRational (finiteFloat x)
-  toFractional x = fromDouble (widen x)
+  toFractional x = fromFloat (widen x) (toRational x)
 
 -- | From 2^52 up, every Double is whole.
 mayHaveFraction :: Double -> Bool

@@ -19,7 +19,7 @@ data Grid = Grid !Int !Int !Int !Int !Int
 -- | The last five methods are hidden from programs.
 class Ord a => Ix a where
   range :: (a, a) -> [a]
-  index :: (a, a) -> a -> Int
+  index :: Located => (a, a) -> a -> Int
   inRange :: (a, a) -> a -> Bool
   rangeSize :: (a, a) -> Int
 
@@ -29,10 +29,10 @@ class Ord a => Ix a where
 
   gridOf :: (a, a) -> Grid
 
-  -- | 'index', for a message that says where.
+  -- | 'index', for a part of a tuple: it checks 'inRange' whatever 'index' does.
   position :: Located => (a, a) -> a -> Int
 
-  -- | 'position', given the grid of the same bounds. The result is always below the size.
+  -- | 'index', given the grid of the same bounds. The result is always below the size.
   offset :: Located => Grid -> (a, a) -> a -> Int
 
   {-# INLINE position #-}
@@ -46,7 +46,7 @@ class Ord a => Ix a where
     | isOrdinal i = outOfBounds site (ordinal i) (ordinal low) (ordinal high)
     | otherwise = badIndex
   offset (Grid size top _ _ _) bounds i =
-    if isOrdinal i then along top size (ordinal i) else along 0 size (position bounds i)
+    if isOrdinal i then along top size (ordinal i) else along 0 size (index bounds i)
 
 badIndex :: Located => a
 {-# NOINLINE badIndex #-}
@@ -69,7 +69,7 @@ within :: Ord a => (a, a) -> a -> Bool
 {-# INLINE within #-}
 within (low, high) i = low <= i && i <= high
 
-indexBy :: Ord a => (a -> Int) -> (a, a) -> a -> Int
+indexBy :: (Located, Ord a) => (a -> Int) -> (a, a) -> a -> Int
 {-# INLINE indexBy #-}
 indexBy number bounds@(low, _) i = if within bounds i then number i - number low else badIndex
 
@@ -141,7 +141,7 @@ instance (Ix a, Ix b) => Ix (a, b) where
   position ((a, b), (a', b')) (i, j) = refine (position (a, a') i) b b' j
   inRange ((a, b), (a', b')) (i, j) = inRange (a, a') i && inRange (b, b') j
   gridOf ((a, b), (a', b'))
-    | mulOverflows rows columns = error "Ix.rangeSize: the bounds are too large"
+    | rows < 0 && columns < 0 || mulOverflows rows columns = error "Ix.rangeSize: the bounds are too large"
     | otherwise = Grid (rows * columns) (ordinal a) rows (ordinal b) columns
     where
       rows = rangeSize (a, a')

@@ -126,8 +126,8 @@ instance Width w => Integral (Narrow w) where
   rem (Narrow a) (Narrow b) = Narrow (rem a b)
   div (Narrow a) (Narrow b) = checked (div a b)
   mod (Narrow a) (Narrow b) = Narrow (mod a b)
-  quotRem a b = withRemainder quot a b
-  divMod a b = withRemainder div a b
+  quotRem a b = withBoundedRemainder quot a b
+  divMod a b = withBoundedRemainder div a b
   toInteger (Narrow a) = toInteger a
   toNum (Narrow a) = fromInt a
 

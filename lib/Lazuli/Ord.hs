@@ -180,22 +180,14 @@ instance Eq a => Eq (Maybe a) where
   Just a == Just b = a == b
   _ == _ = False
 
-instance Ord a => Ord (Maybe a) where
-  compare Nothing Nothing = EQ
-  compare Nothing (Just _) = LT
-  compare (Just _) Nothing = GT
-  compare (Just a) (Just b) = compare a b
+deriving instance Ord a => Ord (Maybe a)
 
 instance (Eq a, Eq b) => Eq (Either a b) where
   Left a == Left b = a == b
   Right a == Right b = a == b
   _ == _ = False
 
-instance (Ord a, Ord b) => Ord (Either a b) where
-  compare (Left a) (Left b) = compare a b
-  compare (Left _) (Right _) = LT
-  compare (Right _) (Left _) = GT
-  compare (Right a) (Right b) = compare a b
+deriving instance (Ord a, Ord b) => Ord (Either a b)
 
 instance Eq a => Eq [a] where
   (==) = equalLists

@@ -33,7 +33,8 @@ instance Eq a => Eq (Ratio a) where
   (a :% b) == (c :% d) = a == c && b == d
 
 instance Integral a => Ord (Ratio a) where
-  compare (a :% b) (c :% d) = compare (a * d) (c * b)
+  (a :% b) <= (c :% d) = a * d <= c * b
+  (a :% b) < (c :% d) = a * d < c * b
 
 instance Integral a => Num (Ratio a) where
   (a :% b) + (c :% d) = lowestTerms (a * d + c * b) (b * d)

@@ -1,7 +1,8 @@
 {-# LANGUAGE NoImplicitPrelude #-}
 
 -- | The class Read and its instances.
-module Lazuli.Read (Read (..), reads, read, readParen, parseWhole, readsApplied, readsField, afterLexemes) where
+module Lazuli.Read
+  (Read (..), reads, read, readParen, parseWhole, readsApplied, readsDerived, readsField, afterLexemes) where
 
 import Lazuli.Base
 import Lazuli.Char
@@ -61,6 +62,13 @@ punctuation mark text = case dropWhile isSpace text of
 
 keyword :: String -> String -> [String]
 keyword word text = [rest | (found, rest) <- lex text, found == word]
+
+-- | A derived 'readsPrec', from its constructors' parsers at each precedence.
+readsDerived :: (Int -> [ReadS a]) -> Int -> ReadS a
+{-# NOINLINE readsDerived #-}
+readsDerived parsers precedence text = readParen True (bare 0) text ++ bare precedence text
+  where
+    bare level rest = concatMap (\parse -> parse rest) (parsers level)
 
 -- | The steps of a derived instance, from the parses so far to the next ones.
 afterLexemes :: [String] -> [(a, String)] -> [(a, String)]

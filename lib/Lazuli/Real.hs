@@ -49,7 +49,7 @@ class (Real a, Enum a) => Integral a where
   toNum n = fromInteger (toInteger n)
   commonDivisor a b = euclid (abs a) (abs b)
 
--- | The last method is hidden from programs.
+-- | The last two methods are hidden from programs.
 class Num a => Fractional a where
   (/) :: a -> a -> a
   recip :: a -> a
@@ -58,9 +58,13 @@ class Num a => Fractional a where
   -- | 'realToFrac' from Double.
   fromDouble :: Double -> a
 
+  -- | From a Float, given as a Double and as its 'toRational'. They differ if it is not finite.
+  fromFloat :: Double -> Rational -> a
+
   a / b = a * recip b
   recip a = 1 / a
   fromDouble x = fromRational (doubleToRational x)
+  fromFloat _ exact = fromRational exact
 
 class (Real a, Fractional a) => RealFrac a where
   properFraction :: Integral b => a -> (b, a)
@@ -169,6 +173,11 @@ withRemainder :: Num a => (a -> a -> a) -> a -> a -> (a, a)
 {-# INLINE withRemainder #-}
 withRemainder divide a b = let !q = divide a b; !r = a - q * b in (q, r)
 
+-- | For a bounded type. The quotient by -1 may overflow, which is no failure unless it is used.
+withBoundedRemainder :: (Num a, Ord a) => (a -> a -> a) -> a -> a -> (a, a)
+{-# INLINE withBoundedRemainder #-}
+withBoundedRemainder divide !a b = if b < 0 && b == -1 then (divide a b, 0) else withRemainder divide a b
+
 instance Real Int where
   toRational n = Small n :% 1
 
@@ -183,8 +192,8 @@ instance Integral Int where
   rem !a b = if b > 0 then remInt a b else remRare site a b
   div !a b = if b > 0 then divPositive a b else divRare site a b
   mod !a b = if b > 0 then modPositive a b else modRare site a b
-  quotRem a b = withRemainder quot a b
-  divMod a b = withRemainder div a b
+  quotRem a b = withBoundedRemainder quot a b
+  divMod a b = withBoundedRemainder div a b
   toInteger n = Small n
   toNum n = fromInt n
   commonDivisor a b

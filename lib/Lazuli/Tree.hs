@@ -60,7 +60,7 @@ changeAt :: (k -> a -> Maybe a) -> Int -> Map k a -> Map k a
 changeAt revise !i (Node n key x left right) = case compare i (size left) of
   LT -> reviseLeft (changeAt revise i) n key x left right
   GT -> reviseRight (changeAt revise (i - size left - 1)) n key x left right
-  EQ -> linkMaybe key (revise key x) left right
+  EQ -> maybe (append left right) (\new -> Node n key new left right) (revise key x)
 changeAt _ _ Tip = badPosition
 
 badPosition, noEntry :: Located => a
@@ -96,10 +96,8 @@ splitAround :: Ord k => k -> Map k a -> Parts k a
 splitAround _ Tip = Parts Tip Tip Tip
 splitAround !key tree@(Node _ k x left right) = case compare key k of
   LT -> case splitAround key left of
-    Parts Tip Tip _ -> Parts Tip Tip tree
     Parts lower at higher -> Parts lower at (link k x higher right)
   GT -> case splitAround key right of
-    Parts _ Tip Tip -> Parts tree Tip Tip
     Parts lower at higher -> Parts (link k x left lower) at higher
   EQ -> Parts left tree right
 
@@ -108,15 +106,20 @@ unite :: Ord k => (k -> a -> a -> Box a) -> Map k a -> Map k a -> Map k a
 unite combine first second = go first second
   where
     go a Tip = a
+    go a (Node 1 key y _ _) = change key (Just y) (\k x -> case combine k x y of Box new -> Just new) a
+    go (Node 1 key x _ _) b = upsert key (Box x) (combine key x) b
     go Tip b = b
     go (Node _ key x left right) b = case splitAround key b of
       Parts lower at higher -> case (case at of Node _ _ y _ _ -> combine key x y; Tip -> Box x) of
         Box new -> link key new (go left lower) (go right higher)
 
 union :: Ord k => Map k a -> Map k a -> Map k a
-union (Node 1 key x _ _) b = insert key x b
+union a Tip = a
 union a (Node 1 key y _ _) = search key a (insert key y a) (\_ -> a)
-union a b = unite (\_ x _ -> Box x) a b
+union (Node 1 key x _ _) b = insert key x b
+union Tip b = b
+union a@(Node _ key _ left right) b = case splitAround key b of
+  Parts lower _ higher -> relink a (union left lower) (union right higher)
 
 -- | Combines the values of shared keys, and applies a function to the subtrees that only one side has.
 merge ::
@@ -135,10 +138,17 @@ merge combine onlyFirst onlySecond first second = go first second
 
 intersection, difference :: Ord k => Map k a -> Map k b -> Map k a
 intersection Tip _ = Tip
-intersection a b = merge (\_ x _ -> Just x) (const Tip) (const Tip) a b
+intersection _ Tip = Tip
+intersection a@(Node _ key _ left right) b = case splitAround key b of
+  Parts lower at higher ->
+    relink (if size at > 0 then a else Tip) (intersection left lower) (intersection right higher)
 difference Tip _ = Tip
-difference a (Node 1 key _ _ _) = delete key a
-difference a b = merge (\_ _ _ -> Nothing) id (const Tip) a b
+difference a Tip = a
+difference a (Node _ key _ left right) = case splitAround key a of
+  Parts lower _ higher ->
+    let !before = difference lower left
+        !after = difference higher right
+     in if size before + size after == size a then a else append before after
 
 disjoint :: Ord k => Map k a -> Map k b -> Bool
 disjoint Tip _ = True
@@ -178,6 +188,44 @@ mapMaybeWithKey f tree = go tree
   where
     go (Node _ key x left right) = linkMaybe key (f key x) (go left) (go right)
     go Tip = Tip
+
+filterWithKey :: (k -> a -> Bool) -> Map k a -> Map k a
+{-# INLINE filterWithKey #-}
+filterWithKey keep tree = go tree
+  where
+    go t@(Node _ key x left right) = relink (if keep key x then t else Tip) (go left) (go right)
+    go Tip = Tip
+
+-- | For a Set. A Map's parts keep none of its subtrees in GHC, and so have other shapes.
+partitionKeys :: (k -> Bool) -> Map k a -> (Map k a, Map k a)
+{-# INLINE partitionKeys #-}
+partitionKeys keep tree = go tree
+  where
+    go t@(Node _ key _ left right) = case (go left, go right) of
+      ((leftIn, leftOut), (rightIn, rightOut)) ->
+        let !kept = keep key
+            !inside = relink (if kept then t else Tip) leftIn rightIn
+            !outside = relink (if kept then Tip else t) leftOut rightOut
+         in (inside, outside)
+    go Tip = (Tip, Tip)
+
+foldMapWithKey :: Monoid r => (k -> a -> r) -> Map k a -> r
+{-# INLINE foldMapWithKey #-}
+foldMapWithKey f tree = go tree
+  where
+    go (Node 1 key x _ _) = f key x
+    go (Node _ key x left right) = go left `mappend` (f key x `mappend` go right)
+    go Tip = mempty
+
+-- | Meets a node before its subtrees.
+reduceFromRoot :: Located => String -> (a -> a -> a) -> Map k a -> a
+{-# INLINE reduceFromRoot #-}
+reduceFromRoot function combine tree = case tree of
+  Node _ _ x left right -> go (go x left) right
+  Tip -> List.reduce function combine []
+  where
+    go !best (Node _ _ x left right) = go (go (combine best x) left) right
+    go best Tip = best
 
 traverseBoxed :: Applicative f => (k -> a -> f (Box b)) -> Map k a -> f (Map k b)
 {-# INLINE traverseBoxed #-}
@@ -242,7 +290,7 @@ fromEntries entry list = ascending Bottom list
     ascending !stack [] = finish stack
     ascending stack rest@(e : es) = case entry e of
       (!key, x)
-        | Push _ previous _ _ <- stack, previous >= key -> List.foldl' add (finish stack) rest
+        | Push _ previous _ _ <- stack, previous >= key -> List.foldl' add (finishEarly stack) rest
         | otherwise -> ascending (push key x stack) es
     add tree e = case entry e of (key, x) -> insert key x tree
 
@@ -293,6 +341,9 @@ instance Foldable (Map k) where
   foldl f start tree = foldDescending (\_ x acc -> f acc x) start tree
   foldl' f start tree = foldStrictly (\acc _ x -> f acc x) start tree
   toList tree = elems tree
+  foldMap f tree = foldMapWithKey (\_ -> f) tree
+  maximum tree = reduceFromRoot "maximum" max tree
+  minimum tree = reduceFromRoot "minimum" min tree
   foldr' f end tree = foldBackStrictly (\acc _ x -> f x acc) end tree
   elem wanted tree = not (allFromRoot (\_ x -> not (wanted == x)) tree)
   length = size

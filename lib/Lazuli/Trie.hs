@@ -9,6 +9,7 @@ import Data.Foldable (Foldable (..))
 import Lazuli.Base (Located, build)
 import qualified Lazuli.List as List
 import Lazuli.Monad (Semigroup (..), stimesIdempotentMonoid)
+import Lazuli.Patricia (pivotBetween)
 import Lazuli.Prim
 import Lazuli.Radix
 import Lazuli.Read (readsApplied)
@@ -215,6 +216,23 @@ traverseBoxed f trie = go trie
     go (Leaf key x) = fmap (\(Box y) -> Leaf key y) (f key x)
     go Tip = pure Tip
 
+-- | It brackets as a binary tree of the keys' bits would, which is what GHC has.
+foldMapWithKey :: Monoid r => (Int -> a -> r) -> IntMap a -> r
+{-# INLINE foldMapWithKey #-}
+foldMapWithKey f trie = go trie
+  where
+    go (Branch _ _ digits children) = halves digits
+      where
+        halves !part
+          | low == high = go (slot children (slotOf digits low))
+          | otherwise = halves below `mappend` halves (part - below)
+          where
+            low = trailingZeros part
+            high = 63 - leadingZeros part
+            below = andInt part (bitOf (pivotBetween low high) - 1)
+    go (Leaf key x) = f key x
+    go Tip = mempty
+
 childList :: Int -> Items (IntMap a) -> [IntMap a]
 {-# INLINE childList #-}
 childList digits children = map (slot children) [0 .. countOnes digits - 1]
@@ -313,6 +331,9 @@ instance Foldable IntMap where
   foldl f start trie = foldDescending (\_ x acc -> f acc x) start trie
   foldl' f start trie = foldStrictly (\acc _ x -> f acc x) start trie
   toList trie = elems trie
+  foldMap f trie = foldMapWithKey (\_ -> f) trie
+  maximum trie = List.maximum (elems trie)
+  minimum trie = List.minimum (elems trie)
   elem wanted trie = not (allUnsigned (\_ x -> not (wanted == x)) trie)
   length = size
   null Tip = True

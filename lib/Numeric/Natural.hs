@@ -35,7 +35,7 @@ instance Enum Natural where
   succ n = n + 1
   pred n = n - 1
   toEnum n = checked (toInteger n)
-  fromEnum (Natural n) = fromEnum n
+  fromEnum (Natural n) = if n > toInteger (maxBound :: Int) then error "fromEnum: out of Int range" else fromEnum n
   enumFrom (Natural a) = map Natural [a ..]
   enumFromTo (Natural a) (Natural c) = map Natural [a .. c]
   enumFromThen (Natural a) (Natural b) = map Natural (if b >= a then [a, b ..] else [a, b .. 0])

@@ -15,8 +15,12 @@ import Numeric
 import Numeric.Natural (Natural)
 import System.IO (Handle, hPutStr)
 
--- | A whole number has its type's width in bits, if it has one.
-data Argument = Whole Integer (Maybe Int) | Real (Char -> Bool -> Maybe Int -> String) | Letter Char | Text String
+-- | A whole number has its type's width in bits, if it has one, and the verb that 'v' stands for.
+data Argument
+  = Whole Integer (Maybe Int) Char
+  | Real (Char -> Bool -> Maybe Int -> String)
+  | Letter Char
+  | Text String
 
 class PrintfArg a where
   argument :: a -> Argument
@@ -64,10 +68,10 @@ instance IsChar c => PrintfArg [c] where
   argument text = Text (map toChar text)
 
 instance PrintfArg Integer where
-  argument n = Whole n Nothing
+  argument n = Whole n Nothing 'd'
 
 instance PrintfArg Natural where
-  argument n = Whole (toInteger n) Nothing
+  argument n = Whole (toInteger n) Nothing 'd'
 
 instance PrintfArg Int where
   argument = sized 64
@@ -105,8 +109,8 @@ instance PrintfArg Double where
 instance PrintfArg Float where
   argument = real
 
-sized :: Integral a => Int -> a -> Argument
-sized bits n = Whole (toInteger n) (Just bits)
+sized :: (Integral a, Bounded a) => Int -> a -> Argument
+sized bits n = Whole (toInteger n) (Just bits) (if minBound `asTypeOf` n < 0 then 'd' else 'u')
 
 real :: RealFloat a => a -> Argument
 real x = Real $ \letter alternate places -> case letter of
@@ -134,18 +138,17 @@ render ('%' : format) arguments = case (afterSize, left) of
     (wide, afterWidth, unused) = count afterFlags arguments
     (places, afterPrecision, left) = case afterWidth of
       '.' : text -> case count text unused of
-        (Just n, rest, others) | n < 0 -> (Nothing, rest, others)
         (n, rest, others) -> (Just (fromMaybe 0 n), rest, others)
       _ -> (Nothing, afterWidth, unused)
     (size, afterSize) = span (`elem` "hlL") afterPrecision
     sizes = [("hh", 8), ("h", 16), ("l", 32), ("ll", 64), ("L", 64)]
-    resized (Whole n _) | not (null size) = Whole n (lookup size sizes)
+    resized (Whole n _ usual) | not (null size) = Whole n (lookup size sizes) usual
     resized x = x
 render (c : format) arguments = c : render format arguments
 
 -- | A width or a precision.
 count :: String -> [Argument] -> (Maybe Int, String, [Argument])
-count ('*' : format) (Whole n _ : arguments) = (Just (fromInteger n), format, arguments)
+count ('*' : format) (Whole n _ _ : arguments) = (Just (fromInteger n), format, arguments)
 count ('*' : _) _ = failure "bad argument"
 count format arguments = case span isDigit format of
   ([], _) -> (Nothing, format, arguments)
@@ -155,14 +158,17 @@ field :: Field -> Argument -> String
 field f (Text text) | verb f `elem` "sv" = padded f "" (maybe id take (precision f) text)
 field f (Letter c)
   | verb f `elem` "cv" = padded f "" [c]
-  | otherwise = field f (Whole (toInteger (ord c)) Nothing)
+  | otherwise = field f (Whole (toInteger (ord c)) Nothing 'd')
 field f (Real showAs)
   | verb f `elem` "eEfFgGv" = signed f (cased f (showAs (toLower (verb f)) ('#' `elem` flags f) (precision f)))
-field f (Whole n bits)
+field f x@(Whole n bits usual)
+  | verb f == 'v' = field f {verb = usual} x
   | verb f == 'c' = padded f "" [toEnum (fromInteger n)]
-  | verb f `elem` "div" = signed whole (['-' | n < 0] ++ digits 10 (abs n))
+  | verb f `elem` "di" = signed whole (['-' | n < 0] ++ digits 10 (abs n))
   | Just (base, prefix) <- lookup (toLower (verb f)) bases =
-      padded whole (if '#' `elem` flags f && n /= 0 then cased f prefix else "") (digits base unsigned)
+      let shown = digits base unsigned
+          isMarked = '#' `elem` flags f && n /= 0 && (base /= 8 || take 1 shown /= "0")
+       in padded whole (if isMarked then cased f prefix else "") shown
   where
     bases = [('u', (10, "")), ('x', (16, "0x")), ('o', (8, "0")), ('b', (2, "0b"))]
     whole = if isNothing (precision f) then f else f {flags = filter (/= '0') (flags f)}

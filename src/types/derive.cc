@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "syntax/characters.h"
 
@@ -242,8 +243,10 @@ std::string lexemes_of(std::string_view text) {
   return format("({}[])", list);
 }
 
+// As in GHC, the shorter of two parses comes first. An infix constructor's parse starts with one that binds
+// more tightly, so that order is: the one in parentheses, then by falling precedence.
 std::string derive_read(const Entity& type) {
-  std::string parsers;
+  std::multimap<int, std::string, std::greater<>> parsers;
   for (const Entity* constructor : type.members) {
     const Notation notation = notation_of(*constructor);
     std::string parses = format("[({}, s)]", derived_constructor_name(*constructor));
@@ -252,10 +255,12 @@ std::string derive_read(const Entity& type) {
           format("(readsField {} {} {})", lexemes_of(notation.texts[i]), notation.field_precedence, parses);
     }
     const int precedence = constructor->fields.empty() ? notation.precedence : kApplicationPrecedence + 1;
-    parsers += format("readParen (d > {}) (\\s -> afterLexemes {} {}) : ", precedence,
-                      lexemes_of(notation.texts.back()), parses);
+    parsers.emplace(precedence, format("(\\s -> if d > {} then [] else afterLexemes {} {}) : ", precedence,
+                                       lexemes_of(notation.texts.back()), parses));
   }
-  return format("readsPrec d s = [result | parser <- {}[], result <- parser s]\n", parsers);
+  std::string list;
+  for (const auto& [precedence, parser] : parsers) list += parser;
+  return format("readsPrec = readsDerived (\\d -> {}[])\n", list);
 }
 
 std::string derive_rnf(const Entity& type) {
@@ -280,6 +285,8 @@ class Mapper {
 
   std::string methods() {
     std::string text;
+    std::string fold_maps;
+    std::string nulls;
     std::vector<Type*> arguments = instance_.type_arguments();
     arguments.push_back(parameter_);
     for (const Entity* constructor : instance_.type->members) {
@@ -287,8 +294,11 @@ class Mapper {
       for (Type*& field : fields) field = store_.substitute(field, arguments, instance_.position);
       text += format("{} f{} {} = {}\n", method(), is_fold_ ? " z" : "", applied(*constructor, 'a'),
                      right_side(derived_constructor_name(*constructor), fields));
+      if (!is_fold_) continue;
+      fold_maps += format("foldMap f {} = {}\n", applied(*constructor, 'a'), mapped_together(fields));
+      nulls += format("null {} = {}\n", applied(*constructor, 'a'), all_null(fields));
     }
-    return text;
+    return text + fold_maps + nulls;
   }
 
   std::vector<std::pair<Type*, Position>> containers;  // That the methods go through.
@@ -328,10 +338,9 @@ class Mapper {
     if (type == parameter_) return "f";
     if (is_polytype(type)) return function_for(type->argument);
     const Spine spine = spine_of(type);
-    const Entity* head = spine.head->constructor;
-    if (head != nullptr && head->name.text().starts_with('(')) {
-      return format("(\\({} {}){} -> {})", head->name, for_fields(*head->members[0], "a{0}", " "),
-                    is_fold_ ? " z" : "", right_side(std::string(head->name.text()), spine.arguments));
+    if (is_tuple(type)) {
+      return on_tuple(type, right_side(std::string(spine.head->constructor->name.text()), spine.arguments),
+                      is_fold_ ? " z" : "");
     }
     if (is_map_ && store_.is_function(type)) {
       return format("(\\g x -> {} (g ({} x)))", function_or_identity(spine.arguments[1]),
@@ -345,6 +354,63 @@ class Mapper {
     containers.emplace_back(type->function, instance_.position);
     const std::string inner = function_for(type->argument);
     return is_fold_ ? format("(\\x z -> foldr {} z x)", inner) : format("({} {})", method(), inner);
+  }
+
+  // As in GHC, `foldMap` and `null` follow the shape of the data. That shows in how a sum is bracketed, and
+  // in what is evaluated.
+  std::string mapped_together(const std::vector<Type*>& fields) {
+    std::string text;
+    for (size_t i = fields.size(); i-- > 0;) {
+      if (!has_parameter(fields[i])) continue;
+      const std::string call = format("({} a{})", fold_map_for(fields[i]), i);
+      text = text.empty() ? call : format("(mappend {} {})", call, text);
+    }
+    return text.empty() ? "mempty" : text;
+  }
+
+  std::string fold_map_for(Type* type) {
+    if (type == parameter_) return "f";
+    if (is_polytype(type)) return fold_map_for(type->argument);
+    if (is_tuple(type)) return on_tuple(type, mapped_together(spine_of(type).arguments));
+    return format("(foldMap {})", fold_map_for(type->argument));
+  }
+
+  // Whether every value of the type holds an element.
+  bool is_never_null(Type* type) {
+    if (is_polytype(type)) return is_never_null(type->argument);
+    return type == parameter_ || (is_tuple(type) && any_never_null(spine_of(type).arguments));
+  }
+
+  bool any_never_null(const std::vector<Type*>& fields) {
+    return std::ranges::any_of(fields, [&](Type* field) { return is_never_null(field); });
+  }
+
+  std::string all_null(const std::vector<Type*>& fields) {
+    if (any_never_null(fields)) return "False";
+    std::string text;
+    for (size_t i = 0; i < fields.size(); ++i) {
+      if (has_parameter(fields[i])) text += format("{} a{} && ", null_for(fields[i]), i);
+    }
+    return text + "True";
+  }
+
+  std::string null_for(Type* type) {
+    if (is_polytype(type)) return null_for(type->argument);
+    if (is_tuple(type)) return on_tuple(type, all_null(spine_of(type).arguments));
+    if (is_never_null(type->argument)) return "null";
+    return format("(foldr (\\x rest -> {} x && rest) True)", null_for(type->argument));
+  }
+
+  static bool is_tuple(Type* type) {
+    const Entity* head = spine_of(type).head->constructor;
+    return head != nullptr && head->name.text().starts_with('(');
+  }
+
+  // A function of a tuple whose fields are named a0, a1 and so on.
+  static std::string on_tuple(Type* type, const std::string& body, std::string_view more_parameters = "") {
+    const Entity& tuple = *spine_of(type).head->constructor;
+    return format("(\\({} {}){} -> {})", tuple.name, for_fields(*tuple.members[0], "a{0}", " "),
+                  more_parameters, body);
   }
 
   std::string function_or_identity(Type* type) {

@@ -31,9 +31,8 @@ NOT_PROBED = re.compile(
 )
 # docs/library.md says how these differ. The samples of sortBy's argument are not orders.
 DIFFERENT = re.compile(
-    r"Data.Bits (\.&\.|\.\|\.|clearBit|setBit|testBitDefault) Integer.*|Data.Bits toIntegralSized .*"
-    r"|Data.ByteString.* (break|span|breakSubstring) .*|Data.Sequence (sortBy|unstableSort(By|On)) .*"
-    r"|.* (floatToDigits|splitRoot|(getN|n)umCapabilities) .*"
+    r"Data.Sequence (sortBy|unstableSort(By|On)?) .*|Data.Int(Map|Set).* splitRoot .*"
+    r"|.* (floatToDigits|(getN|n)umCapabilities) .*"
 )
 MOST_ARGUMENTS = 4
 VARIABLE = re.compile(r"(?<![\w'])(?!forall)[a-z_][\w']*")
@@ -93,10 +92,13 @@ def choices(variable: str, context: list[str], body: str) -> list[str]:
 
 
 def instances(text: str) -> Iterator[str]:
+    """A variable that is compared is also tried at Tie, which shows which of equal elements is chosen."""
     context, body = split_type(text)
     options = {name: choices(name, context, body) for name in VARIABLE.findall(body)}
-    for turn in range(max(map(len, options.values()), default=1)):
-        yield VARIABLE.sub(lambda found: options[found[0]][turn % len(options[found[0]])], body)
+    tied = {name: ["Tie"] for name in options if {f"Eq {name}", f"Ord {name}"} & set(context)}
+    for types in [options, options | tied] if tied else [options]:
+        for turn in range(max(map(len, types.values()), default=1)):
+            yield VARIABLE.sub(lambda found: types[found[0]][turn % len(types[found[0]])], body)
 
 
 def count_arguments(text: str) -> int:

@@ -24,13 +24,12 @@ Results differ from GHC's in these places:
 | `log`, trigonometric functions | The last bit, for at most 4 arguments in 1,000 |
 | `exp`, `**`, `asinh`, `acosh`, and `cosh` of a `Float` | The last bit, for at most 1 argument in 1,000 |
 | `compare` on `IntSet` | The order of the ascending lists. GHC 9.0 errs for some keys outside 0 to 63 |
-| A strict fold, `elem` or a test for a submap, over undefined values | The tree's shape can decide which fails |
-| `.&.` and `.\\|.` on `Integer`, `toIntegralSized` | Always evaluate their arguments |
-| `span` and `break` on `ByteString`, `seq` on an `Eval` | Likewise |
+| A strict fold or a test for a submap, over undefined values | The order of evaluation can decide which fails |
+| `seq` on an `Eval` | Takes its steps |
 | `unstableSortBy`, `unstableSortOn` | Stable |
 | `floatToDigits` | Base 10 only |
 | `unsafeAt`, `unsafeRead`, `unsafeWrite`; `unsafeFreeze`, `unsafeThaw` | Check the index; copy |
-| `splitRoot` | The same entries in the same order, but it may cut elsewhere |
+| `splitRoot` on `IntMap` and `IntSet` | The same entries in the same order, but it may cut elsewhere |
 | `castDoubleToWord64` | Every NaN has the bits of `0 / 0` |
 | `numCapabilities` | Always 64, since an answer must not depend on the cluster |
 | `getProgName` | Always `"Main"` |

@@ -25,7 +25,7 @@ import Data.Maybe (fromMaybe, isJust)
 import Lazuli.ByteString
 import Lazuli.Handle
 import Lazuli.Monad (Semigroup (..), stimesMonoid)
-import Lazuli.Prim (unsafeChr)
+import Lazuli.Prim (andInt, unsafeChr)
 import Prelude hiding
   ( all, any, break, concat, drop, dropWhile, elem, filter, foldl, foldr, getContents, getLine, head, init, interact
   , last, length, lines, map, notElem, null, putStr, putStrLn, readFile, replicate, reverse, span, splitAt, tail, take
@@ -66,6 +66,10 @@ instance NFData ByteString where
 charAt :: ByteString -> Int -> Char
 {-# INLINE charAt #-}
 charAt text i = unsafeChr (byteAt text i)
+
+-- | A character as 'pack' would store it.
+asByte :: Char -> Char
+asByte c = unsafeChr (andInt (ord c) 0xff)
 
 empty :: ByteString
 empty = pack ""
@@ -152,7 +156,7 @@ outOfRange :: Int -> Int -> a
 outOfRange i n = error ("Data.ByteString.index: position " ++ show i ++ " is not in a string of " ++ show n)
 
 elem, notElem :: Char -> ByteString -> Bool
-elem c = any (== c)
+elem c = any (== asByte c)
 notElem c = not . elem c
 
 -- | The first position at which it holds, or the length.
@@ -163,7 +167,7 @@ search p text = go 0
     go !i = if i == length text || p (charAt text i) then i else go (i + 1)
 
 elemIndex :: Char -> ByteString -> Maybe Int
-elemIndex c = findIndex (== c)
+elemIndex c = findIndex (== asByte c)
 
 find :: (Char -> Bool) -> ByteString -> Maybe Char
 find p text = charAt text <$> findIndex p text
@@ -173,7 +177,7 @@ findIndex :: (Char -> Bool) -> ByteString -> Maybe Int
 findIndex p text = let !i = search p text in if i < length text then Just i else Nothing
 
 count :: Char -> ByteString -> Int
-count c = foldl' (\n d -> if c == d then n + 1 else n) 0
+count c = foldl' (\n d -> if asByte c == d then n + 1 else n) 0
 
 any, all :: (Char -> Bool) -> ByteString -> Bool
 any p = isJust . findIndex p
@@ -219,13 +223,15 @@ span, spanEnd, break :: (Char -> Bool) -> ByteString -> (ByteString, ByteString)
 {-# INLINE break #-}
 span p text = break (not . p) text
 spanEnd p text = splitAt (until (\i -> i == 0 || not (p (charAt text (i - 1)))) (subtract 1) (length text)) text
-break p text = splitAt (search p text) text
+break p text = let at = search p text in (slice 0 at text, slice at (length text) text)
 
 breakSubstring :: ByteString -> ByteString -> (ByteString, ByteString)
-breakSubstring part text = splitAt (fromMaybe (length text) (List.findIndex (isPrefixOf part) (tails text))) text
+breakSubstring part text
+  | null part = (empty, text)
+  | otherwise = splitAt (fromMaybe (length text) (List.findIndex (isPrefixOf part) (tails text))) text
 
 split :: Char -> ByteString -> [ByteString]
-split c = splitWith (== c)
+split c = splitWith (== asByte c)
 
 splitWith :: (Char -> Bool) -> ByteString -> [ByteString]
 {-# INLINE splitWith #-}

@@ -6,10 +6,12 @@ import Control.Applicative
 infixr 9 `Compose`
 
 newtype Compose f g a = Compose {getCompose :: f (g a)}
-  deriving (Functor, Foldable, Traversable)
+  deriving stock (Functor, Foldable, Traversable)
 
 deriving instance Eq (f (g a)) => Eq (Compose f g a)
-deriving instance Ord (f (g a)) => Ord (Compose f g a)
+
+instance Ord (f (g a)) => Ord (Compose f g a) where
+  compare (Compose a) (Compose b) = compare a b
 
 instance Show (f (g a)) => Show (Compose f g a) where
   showsPrec precedence (Compose x) = showParen (precedence > 10) (showString "Compose " . showsPrec 11 x)

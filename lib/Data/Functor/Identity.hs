@@ -9,7 +9,13 @@ import Lazuli.Read (readsApplied)
 
 newtype Identity a = Identity {runIdentity :: a}
   deriving newtype (Eq, Ord, Enum, Bounded, Ix, Num, Real, Integral, Fractional, Semigroup, Monoid, NFData)
-  deriving stock (Functor, Foldable, Traversable)
+  deriving stock (Functor, Traversable)
+
+instance Foldable Identity where
+  foldMap f (Identity x) = f x
+  foldr f end (Identity x) = f x end
+  sum (Identity x) = x
+  product (Identity x) = x
 
 instance Show a => Show (Identity a) where
   showsPrec precedence (Identity x) = showParen (precedence > 10) (showString "Identity " . showsPrec 11 x)

@@ -73,7 +73,7 @@ fromDescListWithKey :: Eq k => (k -> a -> a -> a) -> [(k, a)] -> Map k a
 fromDescListWithKey f pairs = fromDistinctDescList (combineRuns (\key new old -> Box $! f key new old) pairs)
 
 fromDistinctDescList :: [(k, a)] -> Map k a
-fromDistinctDescList pairs = fromDistinctAscList (reverse pairs)
+fromDistinctDescList pairs = Core.mirror (fromDistinctAscList pairs)
 
 insert :: Ord k => k -> a -> Map k a -> Map k a
 insert key !x m = Core.insert key x m

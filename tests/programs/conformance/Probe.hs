@@ -69,6 +69,13 @@ instance (Show a, Sample b) => Sample (a -> b) where
   whole n x = whole (n + sum (map fromEnum (show x)))
   partial = [const (whole 1), const undefined]
 
+-- Only the first number is compared.
+data Tie = Tie Int Int deriving (Show)
+
+instance Eq Tie where Tie a _ == Tie b _ = a == b
+instance Ord Tie where compare (Tie a _) (Tie b _) = compare a b
+instance Sample Tie where whole n = Tie ([0, 1, 1, 0, 1] !! (n `mod` 5)) (n `mod` 7)
+
 instance Sample () where whole _ = ()
 instance Sample Bool where whole = odd
 instance Sample Ordering where whole n = toEnum (n `mod` 3)

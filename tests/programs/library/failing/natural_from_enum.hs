@@ -1,0 +1,5 @@
+-- library-4
+import Numeric.Natural
+
+main :: IO ()
+main = print (fromEnum (2 ^ 64 - 1 :: Natural))
