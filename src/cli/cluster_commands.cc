@@ -31,6 +31,7 @@ void restart_one(const ClusterOptions& options) {
   if (found == cluster.members().end()) {
     throw ExitError(kWrongUsage, fmt::format("the cluster has no member named '{}'", options.only));
   }
+  cluster.refuse_if_running_elsewhere();
   cluster.start(*found);
 }
 

@@ -69,6 +69,7 @@ struct ProgramOptions {
   std::vector<std::string> folders;
   std::vector<std::string> pins;
   std::vector<std::string> files;
+  std::vector<std::pair<std::string, std::string>> renamed_files;  // Names, with their paths.
 };
 
 // What is needed to submit a job.

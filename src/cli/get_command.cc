@@ -56,7 +56,8 @@ class Delivery {
   // Begins a file, and returns its name: the one wanted, if that is safe and free.
   fs::path add(fs::path name) {
     if (!stays_inside(name)) name = stays_inside(name.filename()) ? name.filename() : "file";
-    while (!names_.insert(name).second) name.replace_filename("_" + name.filename().string());
+    while (!is_free(name)) name = "_" + name.string();
+    names_.insert(name);
     fs::create_directories((aside_ / name).parent_path());
     append(name, {});
     return name;
@@ -85,6 +86,14 @@ class Delivery {
   }
 
  private:
+  // It is no file's or folder's yet, and does not lead through a file.
+  [[nodiscard]] bool is_free(const fs::path& name) const {
+    for (fs::path folder = name.parent_path(); !folder.empty(); folder = folder.parent_path()) {
+      if (names_.contains(folder)) return false;
+    }
+    return !fs::exists(aside_ / name);
+  }
+
   fs::path folder_;
   fs::path aside_;
   std::set<fs::path> names_;
@@ -113,27 +122,38 @@ std::string options_of(const store::JobRecord& job) {
   return options;
 }
 
+// In run.sh, which may be called from any folder.
+std::string script_path(const fs::path& name) { return "\"$here\"/" + shell_word(name.string()); }
+
+// The script attaches each file under the name that the program knows, wherever it had to be written.
 void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
   const store::JobRecord job = client.job(id);
   const auto program = store::decode<store::Program>(job.program());
   Delivery delivery(folder);
   for (int i = 1; i < program.sources_size(); ++i)
     delivery.add(path_of(program.sources(i)), program.sources(i).text());
+  const fs::path main = delivery.add(fs::path(job.main_file()).filename(), program.sources(0).text());
+  const fs::path script = delivery.add("run.sh");
+  const fs::path input = delivery.add("input");
 
   std::string command = "lazuli run" + options_of(job);
   std::deque<std::pair<fs::path, uint64_t>> parts;  // Of the input, with the bytes that each still lacks.
   for (const store::AttachedFile& file : job.input().files()) {
-    const fs::path& name = parts.emplace_back(delivery.add(file.name()), file.size_bytes()).first;
-    command += " " + shell_word("--file=" + name.string());
+    const bool could_be_imported = file.name().ends_with(".hs") || file.name().ends_with(".lhs");
+    const fs::path wanted = file.name() + (could_be_imported ? ".txt" : "");
+    const fs::path& name = parts.emplace_back(delivery.add(wanted), file.size_bytes()).first;
+    command +=
+        fmt::format(" --file-as {} {}", shell_word((file.name().starts_with('/') ? "" : "./") + file.name()),
+                    script_path(name));
     if (name == file.name()) continue;
     fmt::print(stderr, "The program reads {}, which was written to {}.\n", printable(file.name()),
                printable(name.string()));
   }
-  const fs::path main = delivery.add(fs::path(job.main_file()).filename(), program.sources(0).text());
-  command += R"( "$@" )" + shell_word(main.string().starts_with('-') ? "./" + main.string() : main.string());
+  parts.emplace_back(input, UINT64_MAX);
+  command += R"( "$@" )" + script_path(main);
   if (!job.arguments().empty()) command += " --";
   for (const std::string& argument : job.arguments()) command += " " + shell_word(argument);
-  command += " < " + shell_word(parts.emplace_back(delivery.add("input"), UINT64_MAX).first.string());
+  command += " < " + script_path(input);
 
   client.input(id, job.input(), [&](std::string_view bytes) {
     while (!bytes.empty()) {
@@ -145,8 +165,11 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
       if (lacking == 0) parts.pop_front();
     }
   });
-  const fs::path script = delivery.add(
-      "run.sh", fmt::format("#!/bin/sh\n# Job {}\ncd \"$(dirname \"$0\")\" && exec {}\n", id.hex(), command));
+  delivery.append(
+      script,
+      fmt::format(
+          "#!/bin/sh\n# Job {}\nhere=$(CDPATH= cd -- \"$(dirname -- \"$0\")\" && pwd) &&\n  exec {}\n",
+          id.hex(), command));
   delivery.finish();
   fs::permissions(folder / script, fs::perms::owner_exec, fs::perm_options::add);
   fmt::print(stderr, "{} runs the job again.\n", (folder / script).string());

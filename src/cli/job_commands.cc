@@ -1,4 +1,5 @@
 // lazuli submit, result, watch, status, jobs, cancel, trace, delete, prune
+#include <absl/strings/ascii.h>
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -22,7 +23,8 @@ struct SubmitOptions {
 
 struct Query {
   ClusterOption cluster;
-  std::vector<std::string> jobs;
+  const CLI::App* parser = nullptr;
+  std::string job;
   bool wait = false;
   bool json = false;
   std::string output;
@@ -134,10 +136,10 @@ using Action = void (*)(store::Client&, const Hash&, const Query&);
 
 // It goes on after one fails, unless the store is unavailable. The last comes first, so that cancelling a
 // queue does not start it.
-void act_on_each(const Query& query, Action action) {
+void act_on_each(const std::vector<std::string>& jobs, const Query& query, Action action) {
   store::Client client(query.cluster.load());
   int code = 0;
-  for (auto name = query.jobs.rbegin(); name != query.jobs.rend() && code < kUnavailable; ++name) {
+  for (auto name = jobs.rbegin(); name != jobs.rend() && code < kUnavailable; ++name) {
     try {
       with_job(client, *name, [&](const Hash& job) { action(client, job, query); });
     } catch (const Error& error) {
@@ -149,12 +151,29 @@ void act_on_each(const Query& query, Action action) {
 
 enum class Jobs : uint8_t { kOne, kSeveral };
 
+// A name is taken as typed. So JOB is no vector of the parser's, which would take `[1,2]` for two names: the
+// further ones are the words that it has left over.
+std::vector<std::string> jobs_named(const Query& query) {
+  std::vector<std::string> jobs{query.job};
+  for (const std::string& word : query.parser->remaining()) {
+    if (word.size() > 1 && word.starts_with('-') && !absl::ascii_isdigit(word[1]))
+      throw ExitError(kWrongUsage,
+                      fmt::format("there is no option {}. See --help.", word.substr(0, word.find('='))));
+    jobs.push_back(word);
+  }
+  return jobs;
+}
+
 Command<Query> about(Jobs jobs, CLI::App& app, const std::string& name, const std::string& summary,
                      const std::string& examples, Action action) {
   Command<Query> command(app, name, summary, examples,
-                         [action](const Query& query) { act_on_each(query, action); });
-  CLI::Option* option = command.parser.add_option("JOB", command.options->jobs, kJobHelp)->required();
-  if (jobs == Jobs::kOne) option->expected(1)->allow_extra_args(false);
+                         [action](const Query& query) { act_on_each(jobs_named(query), query, action); });
+  command.options->parser = &command.parser;
+  command.parser.allow_extras(jobs == Jobs::kSeveral);
+  command.parser
+      .add_option("JOB", command.options->job,
+                  std::string(kJobHelp) + (jobs == Jobs::kSeveral ? ". More may follow" : ""))
+      ->required();
   command.options->cluster.add_to(command.parser);
   return command;
 }

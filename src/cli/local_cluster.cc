@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include <csignal>
+#include <cstring>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <random>
@@ -23,6 +24,7 @@ using State = ProcessId::State;
 
 constexpr int kFormatVersion = 1;
 constexpr const char* kRecordName = "local.json";
+constexpr const char* kClusterOption = "--cluster=";
 constexpr uint16_t kFirstPort = 7400;
 constexpr uint16_t kLastPort = 32767;  // The kernel gives higher ports to outgoing connections.
 constexpr Duration kPollInterval = 2ms;
@@ -61,6 +63,8 @@ void set_option(std::vector<std::string>& arguments, const std::string& option) 
   arguments.push_back(option);
 }
 
+std::string replica_name(size_t index) { return fmt::format("replica{}", index); }
+
 std::string last_line(const fs::path& file) {
   std::ifstream stream(file);
   std::string last;
@@ -91,6 +95,7 @@ LocalCluster LocalCluster::prepare(const fs::path& folder, const Shape& shape) {
   cluster.lock();
   const bool fresh = !exists(cluster.folder_ / kRecordName);
   fresh ? cluster.create() : cluster.load();
+  cluster.refuse_if_running_elsewhere();
   if (fresh || shape.layout.given()) cluster.resize(shape.layout.plan());
   for (const std::string& option : shape.options) {
     set_option(cluster.node_arguments_, option);
@@ -113,7 +118,7 @@ void LocalCluster::create() {
   }
   net::ClusterConfig config{{}, net::Credential::generate()};
   for (size_t index = 0; index < store::kReplicas; ++index) {
-    add_member(fmt::format("replica{}", index), "replica");
+    add_member(replica_name(index), "replica");
     config.replicas.push_back(members_.back().address);
   }
   config.save(folder_ / net::kClusterFileName);
@@ -190,7 +195,7 @@ void LocalCluster::start(const Member& member, int signal_when_orphaned) const {
   remove(run_file(member, ".ready"));
   std::vector<std::string> arguments{member.role,
                                      "--name=" + member.name,
-                                     "--cluster=" + folder_.string(),
+                                     kClusterOption + folder_.string(),
                                      "--listen=" + member.address.str(),
                                      "--data=" + data_dir(member).string(),
                                      "--ready-file=" + run_file(member, ".ready").string()};
@@ -247,7 +252,49 @@ void LocalCluster::stop(const std::vector<Member>& members, Duration grace) cons
 }
 
 ProcessId LocalCluster::process(const Member& member) const {
-  return ProcessId::load(run_file(member, ".pid"));
+  const std::optional<fs::path> other = other_folder(member);
+  return other && is_copy_of(*other, member) ? ProcessId{} : ProcessId::load(run_file(member, ".pid"));
+}
+
+// The folder that the member's recorded process was started in, if it runs and that is not this one.
+std::optional<fs::path> LocalCluster::other_folder(const Member& member) const {
+  for (const std::string& word : ProcessId::load(run_file(member, ".pid")).arguments()) {
+    if (!word.starts_with(kClusterOption)) continue;
+    const fs::path started = word.substr(std::strlen(kClusterOption));
+    std::error_code missing;
+    if (!equivalent(started, folder_, missing)) return started;
+  }
+  return std::nullopt;
+}
+
+// Otherwise this is that folder, which has been moved.
+bool LocalCluster::is_copy_of(const fs::path& other, const Member& member) const {
+  return ProcessId::load(LocalCluster(other).run_file(member, ".pid")) ==
+         ProcessId::load(run_file(member, ".pid"));
+}
+
+void LocalCluster::refuse_if_copy(const Member& member) const {
+  const std::optional<fs::path> other = other_folder(member);
+  if (!other || !is_copy_of(*other, member)) return;
+  throw Error("{} is a copy of {}, which is running, and has its key and addresses: stop that one first",
+              folder_.string(), other->string());
+}
+
+void LocalCluster::refuse_if_running_elsewhere() const {
+  for (const Member& member : members_) {
+    refuse_if_copy(member);
+    if (const std::optional<fs::path> other = other_folder(member)) {
+      throw Error("{} was moved from {} while it was running: stop it with `cluster down` first",
+                  folder_.string(), other->string());
+    }
+  }
+}
+
+void LocalCluster::refuse_copy(const fs::path& folder) {
+  std::error_code unreadable;
+  if (!exists(folder / kRecordName, unreadable)) return;
+  const LocalCluster cluster(folder);
+  for (size_t index = 0; index < store::kReplicas; ++index) cluster.refuse_if_copy({replica_name(index)});
 }
 
 fs::path LocalCluster::run_file(const Member& member, const char* extension) const {

@@ -6,12 +6,14 @@
 //   logs/NAME.log
 //   run/NAME.pid     the process last started, and NAME.ready once that is serving
 //
+// A copy of the folder has the pids too, so a process counts as a member only in the folder that it uses.
 // Each cluster has a loopback address of its own, so clusters never compete for ports, even while stopped.
 // An object holds the folder's lock if it was opened for changing. Methods throw Error.
 #pragma once
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,6 +48,11 @@ class LocalCluster {
   // Makes the cluster if there is none. Stops any nodes that are no longer wanted as they are.
   static LocalCluster prepare(const std::filesystem::path& folder, const Shape& shape);
 
+  // Throws if `folder` is a copy of a running local cluster's, since its clients would reach that one.
+  static void refuse_copy(const std::filesystem::path& folder);
+  // Throws if this is such a copy, or was moved while it ran.
+  void refuse_if_running_elsewhere() const;
+
   // Starts the member unless it is running.
   void start(const Member& member, int signal_when_orphaned = 0) const;
   // Calls `check`, which may throw, while it waits. If a member dies, the error quotes its log.
@@ -69,6 +76,9 @@ class LocalCluster {
   void add_member(std::string name, std::string role);
   void resize(const std::vector<NodePlan>& plans);
   void stop(const std::vector<Member>& members, Duration grace) const;
+  [[nodiscard]] std::optional<std::filesystem::path> other_folder(const Member& member) const;
+  [[nodiscard]] bool is_copy_of(const std::filesystem::path& other, const Member& member) const;
+  void refuse_if_copy(const Member& member) const;
   [[nodiscard]] std::filesystem::path run_file(const Member& member, const char* extension) const;
   [[nodiscard]] std::filesystem::path log_file(const Member& member) const;
 

@@ -1,8 +1,10 @@
 #include <absl/strings/numbers.h>
+#include <sys/stat.h>
 
 #include "base/descriptor.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
+#include "cli/local_cluster.h"
 #include "cli/sources.h"
 #include "cli/streams.h"
 #include "machine/input.h"
@@ -31,6 +33,7 @@ void ClusterOption::add_to(CLI::App& parser) {
 net::ClusterConfig ClusterOption::load() const {
   if (!given()) throw ExitError(kWrongUsage, "name a cluster with --cluster PATH or LAZULI_CLUSTER");
   try {
+    LocalCluster::refuse_copy(path);
     return net::ClusterConfig::load(path);
   } catch (const Error& error) {
     throw ExitError(kUnavailable, error.what());
@@ -55,16 +58,21 @@ void ProgramOptions::add_to(CLI::App& parser) {
       ->type_name("PATH")
       ->allow_extra_args(false)
       ->check(CLI::ExistingFile.description(""));
+  parser.add_option("--file-as", renamed_files, "Attach the file at PATH, which the program reads as NAME")
+      ->type_name("NAME PATH")
+      ->allow_extra_args(false);
 }
 
 std::map<std::string, std::shared_ptr<std::FILE>> ProgramOptions::open_files() const {
   std::map<std::string, std::shared_ptr<std::FILE>> opened;
-  for (const std::string& path : files) {
+  auto named = renamed_files;
+  for (const std::string& path : files) named.emplace_back(path, path);
+  for (const auto& [name, path] : named) {
     if (!std::filesystem::is_regular_file(path))
       throw ExitError(kWrongUsage, fmt::format("--file takes a regular file, and {} is none", path));
     std::FILE* stream = std::fopen(path.c_str(), "re");
     if (stream == nullptr) throw Error("cannot open {}: {}", path, system_reason());
-    opened[machine::attached_name(path)].reset(stream, &std::fclose);
+    opened[machine::attached_name(name)].reset(stream, &std::fclose);
   }
   return opened;
 }
@@ -97,18 +105,21 @@ store::Versions ProgramOptions::versions() const {
 void JobOptions::add_to(CLI::App& parser) {
   program.add_to(parser);
   parser.add_option("--id", key, "The same KEY, program and input name the same job")->type_name("KEY");
-  parser.add_option("--label", label, "Any text, to find the job by later")->type_name("TEXT");
-  add_size_option(parser, "--memory", memory_bytes, "Fail the job if it needs more memory than this");
+  parser.add_option("--label", label, "Any text, to find the job by later")->type_name("TEXT")->take_last();
+  add_size_option(parser, "--memory", memory_bytes, "Fail the job if it needs more memory than this")
+      ->take_last();
   parser
       .add_option("--time-limit", seconds,
                   "Fail the job if it runs for longer than this, not counting the queue")
       ->type_name("SECONDS")
-      ->check(CLI::Range(0.001, 1e9).description(""));
+      ->check(CLI::Range(0.001, 1e9).description(""))
+      ->take_last();
   parser
       .add_option("--cpu-limit", cpu_seconds,
                   "Fail the job if it evaluates for longer than this on all nodes")
       ->type_name("SECONDS")
-      ->check(CLI::Range(0.001, 1e12).description(""));
+      ->check(CLI::Range(0.001, 1e12).description(""))
+      ->take_last();
   parser.add_option("--user", user, "With the cluster key: whose job it is")->type_name("NAME");
 }
 
@@ -123,7 +134,9 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
                                .user = user,
                                .find_modules = program.finder()};
   for (const auto& [name, stream] : program.open_files()) {
-    submission.input_bytes += std::filesystem::file_size(name);
+    struct stat status{};
+    if (fstat(fileno(stream.get()), &status) != 0) throw Error("cannot read {}: {}", name, system_reason());
+    submission.input_bytes += status.st_size;
     submission.files[name] = [name, stream](std::span<char> buffer) {
       const size_t size = std::fread(buffer.data(), 1, buffer.size(), stream.get());
       if (std::ferror(stream.get()) != 0) throw Error("cannot read {}: {}", name, system_reason());

@@ -130,6 +130,14 @@ ProcessId::State ProcessId::state() const {
   return dying ? State::kDying : State::kAlive;
 }
 
+std::vector<std::string> ProcessId::arguments() const {
+  std::vector<std::string> words;
+  if (state() != State::kAlive) return words;
+  std::ifstream file(fmt::format("/proc/{}/cmdline", pid));
+  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
+  return words;
+}
+
 void ProcessId::signal(int number) const {
   if (state() != State::kGone) kill(pid, number);
 }

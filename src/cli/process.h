@@ -40,6 +40,9 @@ struct ProcessId {
   // A dying process has been killed, but may still hold its files and ports.
   [[nodiscard]] State state() const;
   void signal(int number) const;
+  [[nodiscard]] std::vector<std::string> arguments() const;  // None unless it is alive.
+
+  bool operator==(const ProcessId&) const = default;
 
   pid_t pid = 0;
   std::string birth;

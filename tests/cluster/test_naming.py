@@ -1,0 +1,81 @@
+"""A command acts on just what was named, or on nothing."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+from harness import TIMEOUT_SECONDS, Cluster
+from programs import LAZULI
+
+ECHO = "import System.Environment\nmain = getArgs >>= putStr . unwords\n"
+CAT = "import Data.List\nimport System.Environment\nmain = getArgs >>= mapM readFile >>= putStr . intercalate \"|\"\n"
+
+
+@pytest.fixture
+def small_cluster(make_cluster):
+    return make_cluster(1, "--node-memory=512M")
+
+
+def keys_of(cluster):
+    return {job["key"] for job in json.loads(cluster.ok("jobs", "--json"))}
+
+
+def test_client_1_a_key_in_brackets_names_one_job(small_cluster, program):
+    keys = {"1", "2", "[1,2]", "7", "[7]", "{}", "[]", "-5"}
+    for key in keys:
+        assert small_cluster.ok("run", "--time-limit=60", f"--id={key}", program(ECHO), "--", key) == key
+    for key in keys:
+        assert small_cluster.ok("result", key) == key
+    small_cluster.ok("delete", "[1,2]")
+    assert keys_of(small_cluster) == keys - {"[1,2]"}
+    assert "--all" in small_cluster.fails(2, "delete", "1", "--all")
+    small_cluster.ok("delete", "{}", "[7]", "--cluster", small_cluster.folder, "[]", "-5")
+    assert keys_of(small_cluster) == {"1", "2", "7"}
+
+
+def test_operator_13_a_copy_of_a_running_cluster_is_not_that_cluster(small_cluster, program, tmp_path):
+    small_cluster.ok("run", "--time-limit=60", "--id=precious", program(ECHO), "--", "precious")
+    copy = Cluster(tmp_path / "copy")
+    shutil.copytree(small_cluster.folder, copy.folder, ignore=shutil.ignore_patterns("data"))
+    assert "is a copy of" in copy.fails(1, "cluster", "up", copy.folder)
+    assert "is a copy of" in copy.fails(1, "cluster", "up", copy.folder, "--only=node0")
+    assert [member["pid"] for member in copy.members().values()] == [None] * 4
+    assert "is a copy of" in copy.fails(69, "prune", "--older-than=0")
+    copy.down()
+    assert small_cluster.ok("result", "precious") == "precious"
+
+
+def test_operator_13_a_cluster_that_was_moved_while_running_can_be_stopped(program, tmp_path):
+    first, moved = Cluster(tmp_path / "first"), Cluster(tmp_path / "moved")
+    first.up("--nodes=1", "--node-memory=512M")
+    first.folder.rename(moved.folder)
+    try:
+        assert "was moved from" in moved.fails(1, "cluster", "up", moved.folder)
+        moved.down()
+        moved.up()
+        assert moved.ok("run", "--time-limit=60", program(ECHO), "--", "again") == "again"
+    finally:
+        moved.down()
+
+
+def test_client_3_get_gives_a_job_that_runs_again_with_the_same_answer(small_cluster, program, tmp_path, monkeypatch):
+    names = ["../g.txt", "g.txt", "input/g.txt", "run.sh", "Data/List.hs", "./-x", str(tmp_path / "far/g.txt")]
+    work = tmp_path / "work"
+    for name in names:
+        (work / name).parent.mkdir(parents=True, exist_ok=True)
+        (work / name).write_text(f"from {name}")
+    source = program(CAT, "source/Cat.hs")
+    monkeypatch.chdir(work)
+    answer = small_cluster.ok("run", "--id=k", "--time-limit=60", "--cpu-limit=60", "--memory=64M", "--label=first",
+                              *[f"--file={name}" for name in names], source, "--", *names)
+    assert answer == "|".join(f"from {name}" for name in names)
+    small_cluster.ok("get", "k", "again")
+
+    environment = small_cluster.environment | {"PATH": f"{LAZULI.parent}:{os.environ['PATH']}", "CDPATH": "."}
+    done = subprocess.run(["again/run.sh", "--id=second", "--time-limit=90", "--cpu-limit=90", "--memory=128M",
+                           "--label=second", "--cluster", os.path.relpath(small_cluster.folder)],
+                          env=environment, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert (done.returncode, done.stdout) == (0, answer), done.stderr
+    assert small_cluster.status("second")["label"] == "second"
