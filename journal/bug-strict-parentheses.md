@@ -1,0 +1,13 @@
+# Under `Strict`, `(~x)` was strict
+
+Case: compiler-14. Found by the compiler's tester, a model.
+
+**How it showed.** An argument that was not needed failed the job.
+
+**Cause.** The `!` was added before parentheses were removed.
+
+**Fix.** `strict_if_asked` looks through them, as GHC does.
+
+**Test.** `tests/programs/language/strict_parentheses.hs`.
+
+**Cost.** None.
