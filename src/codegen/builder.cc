@@ -62,6 +62,23 @@ void Builder::branch(Atom word, std::vector<SwitchCase> cases, std::optional<Lab
   emit(std::move(instruction));
 }
 
+void Builder::return_to(Local result, Label target) {
+  for (Label label = 0; label < procedure_.nodes.size(); ++label) {
+    Node& node = procedure_.nodes[label];
+    if (node.instructions.empty() || (node.last().op != Op::TailCall && node.last().op != Op::Enter))
+      continue;
+    start(label);
+    if (node.last().op == Op::TailCall) {
+      node.last().op = Op::Call;
+      node.last().results = {result};
+    } else {
+      node.last() = {Op::Move, {result}, node.last().args};
+      evaluate(Atom::local(result));
+    }
+    jump(target);
+  }
+}
+
 void Builder::add_object(Local result, uint32_t tag, const Atoms& words) {
   allocation_.results.push_back(result);
   allocation_.shapes.push_back({static_cast<uint32_t>(words.size()), tag});

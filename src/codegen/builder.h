@@ -40,6 +40,8 @@ class Builder {
   void move(Locals results, Atoms args);
   void evaluate(Atom value);
   void jump(Label target);
+  // Makes every tail call so far, and every tail evaluation, keep the frame and go on at `target`.
+  void return_to(Local result, Label target);
   // With no fallback, one of the cases must match.
   void branch(Atom word, std::vector<SwitchCase> cases, std::optional<Label> fallback);
 

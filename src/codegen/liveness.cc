@@ -88,6 +88,8 @@ class Liveness {
   [[nodiscard]] BitVector at_end(const Node& node) const {
     BitVector live(procedure_.locals.size());
     for (const Label target : node.last().targets) live |= starts_[target];
+    // Even where nothing will update it: a thunk that is being evaluated must be found on its stack.
+    if (procedure_.entry && procedure_.entry->header.is_thunk()) live.set(procedure_.params.back());
     return live;
   }
 

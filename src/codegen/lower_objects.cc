@@ -318,6 +318,8 @@ void ProcedureLowering::lower_thunk(const Var* self, const Expr* body, const Var
       unpack(thunk, selected ? Kind::Selector : Kind::Thunk, selected.value_or(0), captured)};
   const Destination update = into({out_.new_local(Rep::Pointer)});
   lower(body, update);
+  // What cannot return ends in a tail call, but the thunk must stay on its stack until it has failed.
+  out_.return_to(update.results[0], *update.label);
   out_.start(*update.label);
   out_.emit({Op::Update, {}, {thunk, Atom::local(update.results[0])}});
   finish();
