@@ -26,12 +26,19 @@ solve problem = case openBoard problem of
   !board -> case rounds problem board of
     !winner -> closeBoard board winner `pseq` (winner >>= replay problem)
 
--- | Finds the winner again from its path. If it won by failing, this fails as it did.
+-- | Finds the winner again from its path. If it won by failing, this fails as it did. A node that failed only in the
+-- search may have won at too low a cost, and must not pass for the answer.
 replay :: Problem node -> Key -> Maybe node
-replay problem (Key _ path) = boundOf problem node `pseq` if isSolutionOf problem node then Just node else failure
+replay problem (Key cost path) = go (rootOf problem) minBound (drop 1 path)
   where
-    node = foldl (\parent index -> childrenOf problem parent !! index) (rootOf problem) (drop 1 path)
-    failure = length (childrenOf problem node) `pseq` error "minimise: a node failed, and then did not"
+    go node parent indices = case max parent (boundOf problem node) of
+      !own -> case indices of
+        index : rest -> go (childrenOf problem node !! index) own rest
+        []
+          | not (isSolutionOf problem node) -> length (childrenOf problem node) `pseq` changed
+          | own /= cost -> changed
+          | otherwise -> Just node
+    changed = error "minimise: a node failed, and then did not"
 
 -- | The wide search. Its ceiling is 'stride' above 'lowest', which no solution costs less than.
 data Wide = Wide
