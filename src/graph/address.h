@@ -54,7 +54,7 @@ struct Part {
 
 // Selects the same pointer `count` times.
 struct Run {
-  uint64_t field = 0;
+  uint64_t field = 0;  // A step: see Note [Paths].
   uint64_t count = 0;
 };
 

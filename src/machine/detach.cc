@@ -4,6 +4,7 @@
 // tasks may need them. So they become a task of their own, which its owner need never run.
 #include <mutex>
 
+#include "machine/joint.h"
 #include "machine/machine.h"
 
 namespace lazuli::machine {
@@ -11,7 +12,8 @@ namespace lazuli::machine {
 std::optional<Machine::Detached> Machine::detach(TaskId id, Value blackhole) {
   Task& outer = tasks_[id];
   const Task::State state = outer.state;
-  if ((state != Task::State::Yielded && state != Task::State::Blocked) || outer.operation)
+  if ((state != Task::State::Yielded && state != Task::State::Blocked) || outer.operation ||
+      is_joint(blackhole))
     return std::nullopt;
   const TaskId inner_id = spawn(outer.value);
   Task& inner = tasks_[inner_id];
@@ -31,7 +33,7 @@ std::optional<Machine::Detached> Machine::detach(TaskId id, Value blackhole) {
   const std::scoped_lock lock(outer.lock);
   const auto hand_over = [&](Value thunk, TaskId owner) {
     outer.watches.wake(thunk, self().woken);
-    thunk.set_header(blackhole_of(owner));
+    thunk.set_header(is_joint(thunk) ? as_joint(blackhole_of(owner)) : blackhole_of(owner));
   };
   inner.stack.for_each_thunk(SIZE_MAX, [&](Value thunk, uint32_t /*address*/) {
     if (thunk.header().is_blackhole()) hand_over(thunk, inner_id);

@@ -11,6 +11,7 @@
 
 #include "code/abi.h"
 #include "code/frame_table.h"
+#include "machine/joint.h"
 
 namespace lazuli::machine {
 namespace {
@@ -176,16 +177,28 @@ void Stack::merge_updates(heap::Heap& heap) {
   merged_words_ = depth_words_ - old_words();
   if (!has_run) return;
 
+  const auto updated_by = [](uint64_t* at) {
+    const abi::Frame& frame = code::frame_at(*at);
+    return frame.only_updates ? root_of(at, frame.roots[0]) : Value{};
+  };
   uint64_t* top = floor;
   Value kept;  // The thunk that the frame below updates, if it does only that.
-  for (uint64_t* at : std::ranges::reverse_view(frames)) {
+  bool is_kept_first = false;
+  for (size_t index = frames.size(); index-- > 0;) {
+    uint64_t* const at = frames[index];
     const abi::Frame& frame = code::frame_at(*at);
-    const Value thunk = frame.only_updates && frame.roots.size() == 1 ? root_of(at, frame.roots[0]) : Value{};
+    const Value thunk = updated_by(at);
     if (!kept.is_immediate() && !thunk.is_immediate() && thunk.kind() == Kind::Blackhole) {
-      heap.write(thunk.pointer(0), kept);
-      thunk.set_header(abi::kAlias);
-      continue;
+      // Near either end of the stack, the ends of a run stay themselves, so that they can be detached.
+      const bool spares_ends = index < kInnerFrames || (base() - top) * kWordBytes < kShallowBytes;
+      if (!spares_ends || (!is_kept_first && index > 0 && !updated_by(frames[index - 1]).is_immediate())) {
+        kept.set_header(as_joint(kept.header()));
+        heap.write(thunk.pointer(0), kept);
+        thunk.set_header(abi::kAlias);
+        continue;
+      }
     }
+    is_kept_first = kept.is_immediate();
     kept = thunk;
     top -= 1 + frame.words;
     std::memmove(top, at, (1 + frame.words) * kWordBytes);

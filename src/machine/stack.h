@@ -24,6 +24,8 @@ class Stack {
  public:
   // A run must end before the stack is twice this.
   static constexpr size_t kMaxBytes = size_t{128} << 30;
+  // So many frames are looked at to see what a task is doing.
+  static constexpr size_t kInnerFrames = 256;
 
   Stack() = default;
   Stack(const Stack&) = delete;
@@ -46,12 +48,11 @@ class Stack {
   void set_aside();
   void clear();
 
-  // Of a run of frames that only update thunks, keeps the deepest and makes the other thunks aliases of its
-  // own. So a loop through thunks runs in flat memory. It starts once trace() has seen such runs. Not during
-  // a collection.
+  // Merges runs of frames that only update thunks: see Note [Joints]. It starts once trace() has seen such
+  // runs. Not during a collection.
   void merge_updates(heap::Heap& heap);
   // Calls `visit` with the thunk and the return address of each thunk's frame among the innermost `frames`,
-  // from the inside, until it returns false.
+  // from the inside, until it returns false. Every blackhole of the task has one.
   void for_each_thunk(size_t frames, absl::FunctionRef<bool(Value, uint32_t)> visit) const;
   // Moves the frames that evaluate `thunk`, its own included, to the empty `inner`. They will update
   // `substitute` instead. Returns false if it has no frame here.

@@ -75,8 +75,9 @@ lazuli_stubs:
         mov rbp, [rbp + 8]
         jmp .Lforce
 
-// Blocked (hp, object): a blackhole, a Remote or a Failure. The task resumes at Force.
+// Blocked (hp, object): a blackhole, a Remote or a Failure. The task resumes at Force. A joint enters one byte on.
         .balign STUB_BYTES
+        nop
         mov r12, rbp
         mov ebp, CALL_BLOCKED
         jmp .Lruntime

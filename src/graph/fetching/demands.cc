@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "graph/global_heap.h"
+#include "graph/repair/paths.h"
 
 namespace lazuli::graph {
 namespace {
@@ -177,8 +178,7 @@ bool Demands::advance(Id id) {
       return answer(id, value);
     }
     demand.ahead.reset();
-    if (demand.fetch.is_constant && lends_constants_ && value.header().is_thunk() &&
-        should_lend(demand, value)) {
+    if (demand.fetch.is_constant && lends_constants_ && should_lend(demand, value)) {
       reply(id, value, Plan::Roots::Loans);
       return true;
     }
@@ -199,7 +199,7 @@ bool Demands::advance(Id id) {
     if (demand.fetch.is_constant && (record == nullptr || record->role != Placeholder::Role::Constant)) {
       // The asker gets the constant's address, and fetches that like any other.
       reply(id, value, Plan::Roots::Values);
-    } else if (value.header().is_thunk() && should_lend(demand, value)) {
+    } else if (should_lend(demand, value)) {
       reply(id, value, Plan::Roots::Loans);
     } else {
       wait(id, value);
@@ -253,11 +253,12 @@ Value Demands::walk_path(Demand& demand) {
   Path& path = demand.fetch.path;
   Value value = look(tables_.machine, demand.value.get());
   while (value.is_evaluated() && !path.empty()) {
-    if (value.is_immediate() || path.back().field >= value.header().pointer_count()) {
+    const std::optional<Value> field = take_step(value, path.back().field, tables_.code);
+    if (!field) {
       value = make_lost(tables_.heap);
       break;
     }
-    value = look(tables_.machine, value.pointer(path.back().field));
+    value = look(tables_.machine, *field);
     demand.was_tried = false;
     if (--path.back().count == 0) path.pop_back();
   }
@@ -274,11 +275,13 @@ bool Demands::should_copy(const Demand& demand, Value value) const {
 
 // The root could not repair a thunk's free variables if this node died, and has no lender to fall back on.
 bool Demands::should_lend(const Demand& demand, Value thunk) const {
-  if (tables_.links.peer(demand.peer) == tables_.options.root) return false;
+  const Header header = thunk.header();
+  if (!header.is_thunk() || tables_.links.peer(demand.peer) == tables_.options.root) return false;
   if (!demand.fetch.path.empty()) return false;
   // If it may be a copy here too, it is to overrun here, and so lead to its home.
-  if (demand.fetch.is_overrun && tables_.costs.is_repeated(tables_.code.of(thunk.header()).number))
-    return false;
+  if (demand.fetch.is_overrun && tables_.costs.is_repeated(tables_.code.of(header).number)) return false;
+  // The asker's collector may have run its own, so that what overran is the field that this one reads.
+  if (demand.fetch.is_overrun && header.kind() == Kind::Selector) return false;
   const Entry entry = tables_.directory.find(thunk);
   return !demand.is_spark && demand.fetch.takes_thunk() && !demand.fetch.is_ahead &&
          (entry == kNoEntry || !tables_.directory.has(entry, Flag::Settled));

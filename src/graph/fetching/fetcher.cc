@@ -73,8 +73,10 @@ void Fetcher::enter(Value remote, bool demanded, uint64_t task) {
 }
 
 void Fetcher::fetch_ahead(Placeholder* record, bool grows) {
-  if (record == nullptr || record->asked != kNoPeer || record->failures > 0 ||
-      tables_.links.is_suspected(record->source) || intakes_.awaits_whole(*record)) {
+  // The others have no address to ask for, and a link that led to a value may lead to one of them by now.
+  if (record == nullptr || (record->role != Role::Value && !record->is_lent())) return;
+  if (record->asked != kNoPeer || record->failures > 0 || tables_.links.is_suspected(record->source) ||
+      intakes_.awaits_whole(*record)) {
     return;
   }
   if (grows) note_miss(tables_.placeholders, *record);
@@ -266,6 +268,10 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
         reply.value.is_evaluated() || record->failures == 0 || machine::is_failure(reply.value);
     if (is_lost(reply.value) || reply.value == asked.remote || !will_do) return fail_over(*record);
     record->holder = kNoPeer;
+    // Another thunk came in its place, as a selector's field does, and must not take over its address.
+    if (const Entry entry = tables_.directory.find(asked.remote);
+        entry != kNoEntry && !reply.value.is_evaluated())
+      tables_.directory.set(entry, Flag::Spent);
     tables_.placeholders.resolve(*record, reply.value);
   }
   keep(asked, route, reply);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "graph/packets/packet.h"
+#include "graph/repair/paths.h"
 #include "graph/segments/segment.h"
 
 namespace lazuli::graph {
@@ -36,7 +37,7 @@ bool is_idle(const Placeholder* record) {
 uint32_t column_of(const Path& path) {
   Trail trail;
   for (const Run run : std::views::reverse(path)) {
-    for (uint64_t step = 0; step < run.count; ++step) trail = trail.then(run.field);
+    for (uint64_t step = 0; step < run.count; ++step) trail = trail.then(field_of(run.field));
   }
   return trail.column();
 }

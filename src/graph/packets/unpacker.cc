@@ -74,7 +74,7 @@ inline Unpacker::Place Unpacker::place_of(const Walk::Frame& frame) {
 }
 
 Walk::Frame Unpacker::frame_for(Value object, Place place) {
-  const uint64_t position = positions_.add(place.parent, place.field);
+  const uint64_t position = positions_.add(object.header(), place.parent, place.field);
   return {object, 0, static_cast<uint32_t>(object.header().pointer_count()),
           2 * position + (place.is_spine ? 1 : 0)};
 }
@@ -239,7 +239,7 @@ Value Unpacker::read(Place place) {
     last = cell;
   }
   *in_ = in;
-  const uint64_t position = positions_.add(place.parent, place.field, count);
+  const uint64_t position = positions_.add(last.header(), place.parent, place.field, count);
   walk_.push(last, place.field, place.field + 1, 2 * position + (place.is_spine ? 1 : 0));
   return first;
 }
@@ -313,7 +313,7 @@ Value Unpacker::read_branch(Place place) {
   Path path = read_path(*in_);
   const PacketReader::Reference tree = reader_.read_reference(*in_, reader_.read_op(*in_));
   // Like any variable, the tree has no route.
-  const uint32_t position = positions_.add(place.parent, place.field);
+  const uint32_t position = positions_.add(Header{}, place.parent, place.field);
   positions_.set_route(position, {});
   const Entry entry = mentions_.take_reference({tree.address, sender_, sender_, true}, {position}).entry;
   return tables_.branches.take({entry, std::move(path)});
@@ -328,7 +328,7 @@ Value Unpacker::add_lazy_array(Place place) {
   LazyArrays::Image image = LazyArrays::Image::read(*in_, tables_.heap, array.header().low());
   const uint32_t variables = push_pointers(image.variables, place);
   positions_.set_route(variables, {});
-  const uint32_t position = positions_.add(place.parent, place.field);
+  const uint32_t position = positions_.add(array.header(), place.parent, place.field);
   for (const auto& [begin, end] : image.gaps) walk_.push(array, begin, end, 2 * uint64_t{position});
   const Address address = reader_.take_address();
   lazy_arrays_.push_back({array, address, std::move(image)});

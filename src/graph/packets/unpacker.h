@@ -24,7 +24,7 @@ class Unpacker {
     bool is_partial = false;  // It left something with its sender.
   };
 
-  explicit Unpacker(Tables& tables) : tables_(tables), positions_(tables.routes) {}
+  explicit Unpacker(Tables& tables) : tables_(tables), positions_(tables.routes, tables.code) {}
 
   // What each returns lasts until the next call or collection. On malformed input each throws Error, and
   // leaves what it could not read as lost.

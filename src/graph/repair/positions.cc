@@ -25,12 +25,18 @@ Value Positions::route_to(uint32_t parent, uint32_t field) {
   for (size_t i = unrouted_.size(); i > 0; --i) {
     const Position& position = positions_[unrouted_[i - 1]];
     run = {position.field, run.count + position.count};
-    if (i > 1 && positions_[unrouted_[i - 2]].field == run.field && i % kMaxUnkept != 0) continue;
-    route = routes_.extend(route, std::exchange(run, {}));
+    // A step out of a function is a run by itself.
+    if (const uint64_t first = step(position.parent, position.field); first != position.field) {
+      route = routes_.extend(route, {first, 1});
+      --run.count;
+    }
+    const bool goes_on = i > 1 && step(unrouted_[i - 1], positions_[unrouted_[i - 2]].field) == run.field;
+    if (goes_on && i % kMaxUnkept != 0) continue;
+    if (run.count > 0) route = routes_.extend(route, std::exchange(run, {}));
     set_route(unrouted_[i - 1], route);
   }
   unrouted_.clear();
-  return routes_.extend(route, {field, 1});
+  return routes_.extend(route, {step(parent, field), 1});
 }
 
 }  // namespace lazuli::graph

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "graph/packets/scratch.h"
+#include "graph/repair/paths.h"
 #include "graph/repair/routes.h"
 
 namespace lazuli::graph {
@@ -14,15 +15,17 @@ class Positions {
  public:
   static constexpr uint32_t kRoot = UINT32_MAX;  // As a parent.
 
-  explicit Positions(Routes& routes) : routes_(routes) {}
+  Positions(Routes& routes, const CodeTable& code) : routes_(routes), code_(code) {}
 
   // For the roots that follow.
   void start(Value root_route);
   void set_root_route(Value route) { known_.front() = route; }
   [[nodiscard]] Value root_route() const { return known_.front(); }
 
-  uint32_t add(uint32_t parent, uint32_t field, uint32_t count = 1) {
+  // For an object with this header, `count` steps below the parent. Those in between are no functions.
+  uint32_t add(Header header, uint32_t parent, uint32_t field, uint32_t count = 1) {
     Position& position = positions_.push();
+    position.header = header;
     position.parent = parent;
     position.field = field;
     position.count = count;
@@ -37,13 +40,19 @@ class Positions {
   static constexpr uint32_t kUnknown = UINT32_MAX;
 
   struct Position {
+    Header header;
     uint32_t parent;
     uint32_t field;
     uint32_t count;
     uint32_t route;  // In known_.
   };
 
+  [[nodiscard]] uint64_t step(uint32_t parent, uint32_t field) const {
+    return step_from(positions_[parent].header, field, code_);
+  }
+
   Routes& routes_;
+  const CodeTable& code_;
   Scratch<Position> positions_;
   std::vector<Value> known_;
   std::vector<uint32_t> unrouted_;

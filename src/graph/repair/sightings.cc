@@ -16,7 +16,7 @@ constexpr uint32_t kMaxVisits = 32;
 
 class Spreader {
  public:
-  explicit Spreader(Tables& tables) : tables_(tables), positions_(tables.routes) {}
+  explicit Spreader(Tables& tables) : tables_(tables), positions_(tables.routes, tables.code) {}
 
   // Sightings must come in the order of their births.
   void spread(const Sighting& sighting) {
@@ -42,7 +42,7 @@ class Spreader {
     if (is_leaf(value)) return;
     Visits& visits = visits_[value.bits];
     if (std::exchange(visits.last_birth, birth_) == birth_ || ++visits.count > kMaxVisits) return;
-    if (value.is_evaluated()) pending_.emplace_back(value, positions_.add(parent, field));
+    if (value.is_evaluated()) pending_.emplace_back(value, positions_.add(value.header(), parent, field));
 
     Placeholder* record = tables_.placeholders.of(value);
     if (record == nullptr || record->is_lent()) return;

@@ -76,7 +76,8 @@ void SegmentReader::pop_finished() {
         if (header.has_marks()) *object.object() = header.bits | kSealedMarks;
         const Frame child{static_cast<uint32_t>(last - objects), 0, header.pointers(), field, 1, kNone};
         *last++ = object;
-        if (top->next == top->end && top->field == field && top->position == kNone) {
+        if (top->next == top->end && top->field == field && top->position == kNone &&
+            parent.kind() != Kind::Function) {
           *top = {child.number, 0, child.end, field, top->count + 1, kNone};
         } else {
           *++top = child;
@@ -170,7 +171,8 @@ void SegmentReader::add_thunk(Value thunk, uint32_t field) {
   if (thunk.kind() != Kind::Thunk) malformed("a copy that is no thunk");
   add_object(thunk, field);
   if (thunk.header().pointers() > 0)
-    positions_.set_route(frames_.end()[-1].position = positions_.add(Positions::kRoot, 0), {});
+    positions_.set_route(frames_.end()[-1].position = positions_.add(thunk.header(), Positions::kRoot, 0),
+                         {});
 }
 
 Value SegmentReader::read_copy(ByteReader& in, const Frame& parent) {
@@ -225,7 +227,8 @@ uint32_t SegmentReader::position_of_top() {
   Frame* frame = frames_.end();
   while (frame != frames_.begin() && frame[-1].position == kNone) --frame;
   for (; frame != frames_.end(); ++frame) {
-    frame->position = positions_.add(frame == frames_.begin() ? Positions::kRoot : frame[-1].position,
+    frame->position = positions_.add(range_.objects[frame->number].header(),
+                                     frame == frames_.begin() ? Positions::kRoot : frame[-1].position,
                                      frame->field, frame->count);
   }
   return frame[-1].position;

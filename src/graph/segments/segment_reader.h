@@ -85,7 +85,7 @@ class SegmentReader {
   Range& range_ = *segment_.range;
   PeerId sender_;
   PacketReader reader_{tables_.links, tables_.code, tables_.heap};
-  Positions positions_{tables_.routes};
+  Positions positions_{tables_.routes, tables_.code};
   Mentions mentions_{tables_, positions_};
   Scratch<Frame> frames_;
   size_t heap_bytes_ = 0;

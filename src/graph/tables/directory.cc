@@ -156,17 +156,30 @@ void Directory::forget_copies() {
 }
 
 void Directory::trace(heap::Collector& collector, Flag flag) {
-  const auto keep = [&](Entry entry) { collector.trace(page(entry).values[entry % kPageEntries]); };
+  const auto keep = [&](Entry entry) {
+    Value& value = page(entry).values[entry % kPageEntries];
+    const Value before = value;
+    collector.trace(value);
+    spend_if_selected(entry, before);
+  };
   if (collector.is_major()) return for_each(flag, keep);
   for (const Entry entry : young_) {
     if (has(entry, flag)) keep(entry);
   }
 }
 
+// The collector makes a selector an alias of its field. If the field took over its address, a node that has
+// the selector's recipe would put that in the very place that it reads.
+void Directory::spend_if_selected(Entry entry, Value before) {
+  if (has(entry, Flag::Selector) && !before.is_evaluated() && before.kind() == Kind::Alias)
+    set(entry, Flag::Spent);
+}
+
 bool Directory::update(Entry entry, const heap::Collector& collector) {
   Value& value = page(entry).values[entry % kPageEntries];
   const Value before = value;
   if (!collector.survives(value)) return false;
+  spend_if_selected(entry, before);
   if (value.is_immediate()) return has(entry, Flag::Pinned);
   const bool is_indexed = value == before && value.is_evaluated() && !is_reindexing_;
   if (!is_indexed && is_name_of(entry, value)) index_.set(value, entry);

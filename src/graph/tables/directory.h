@@ -21,6 +21,7 @@
 #include "graph/tables/ranges.h"
 #include "heap/heap.h"
 #include "machine/failure.h"
+#include "machine/joint.h"
 
 namespace lazuli::graph {
 
@@ -36,7 +37,9 @@ enum class Flag : uint8_t {
   Shared,    // This node has sent its contents, or mentioned it unevaluated.
   Settled,   // A thunk that is to be evaluated here.
   Repeated,  // A thunk that other nodes have too. See Note [Copies of thunks].
-  Spent,     // A thunk whose value has been here. See spend_thunks().
+  Spent,     // A thunk whose value has been here, or a selector that has been run. See spend_thunks().
+  Selector,  // Bound to one.
+  Joint,     // Made for a joint, and not for a thunk that has become one. See Note [Joints].
   Partial,   // A result that was written back in part.
   Part,      // Of a result of this node, and sent only when it is asked for. See Note [Sheets].
   Private,   // Mentioned once, in what is probably one reader's alone.
@@ -64,7 +67,11 @@ class Directory {
   // Like find(), and makes an entry for an object of a segment.
   Entry look_up(Address address);
   // Gives a new address to an object that has none.
-  Entry add(Value object) { return bind({kSelf, next_slot_++}, object); }
+  Entry add(Value object) {
+    const Entry entry = bind({kSelf, next_slot_++}, object);
+    if (machine::is_joint(object)) set(entry, Flag::Joint);
+    return entry;
+  }
   [[nodiscard]] uint64_t next_slot() const { return next_slot_; }
   // The object's entry, with a new address if it has none.
   Entry name(Value object) {
@@ -88,6 +95,7 @@ class Directory {
     Page& found = page(entry);
     found.mask(Flag::Bound) |= bit(entry);
     if (object.is_evaluated()) found.mask(Flag::Copy) |= bit(entry);
+    assign(entry, Flag::Selector, !object.is_evaluated() && object.kind() == Kind::Selector);
     found.values[entry % kPageEntries] = object;
     if (!object.is_immediate()) index_.set(object, entry);
     if (!object.is_immediate() && can_mark(object)) set_mark(object, Mark::Named);
@@ -199,9 +207,11 @@ class Directory {
   [[nodiscard]] bool is_bound(Entry entry) const {
     return pages_[entry / kPageEntries] != nullptr && has(entry, Flag::Bound);
   }
-  // A thunk's address is not its value's, even if the value has come to lie where the thunk did.
+  // A thunk's address is not its value's, nor a joint's, even if that has come to lie where the thunk did.
   [[nodiscard]] bool is_name_of(Entry entry, Value object) const {
-    return has(entry, Flag::Copy) || (!object.is_evaluated() && !has(entry, Flag::Spent));
+    if (has(entry, Flag::Copy)) return true;
+    return !object.is_evaluated() && !has(entry, Flag::Spent) &&
+           (!machine::is_joint(object) || has(entry, Flag::Joint));
   }
   static Reader& reader(Page& page, PeerId peer) {
     if (page.readers.empty() || page.readers.front().peer != peer) bring_forward(page, peer);
@@ -221,6 +231,7 @@ class Directory {
   template <typename Visit>
   void for_each(Flag flag, const Visit& visit) const;
   void trace(heap::Collector& collector, Flag flag);
+  void spend_if_selected(Entry entry, Value before);
   bool update(Entry entry, const heap::Collector& collector);
   void free_empty_pages();
 

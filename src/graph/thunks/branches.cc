@@ -4,6 +4,7 @@
 #include <bit>
 #include <ranges>
 
+#include "graph/repair/paths.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
@@ -75,9 +76,9 @@ Value Branches::take(Name name) {
   Value value = tables_.directory.value(name.tree);
   const auto descend = [&](Run run) {
     for (; run.count > 0; --run.count) {
-      if (!value.is_evaluated() || value.is_immediate() || run.field >= value.header().pointer_count())
-        return false;
-      value = follow(value.pointer(run.field));
+      const std::optional<Value> field = take_step(value, run.field, tables_.code);
+      if (!field) return false;
+      value = follow(*field);
     }
     return true;
   };

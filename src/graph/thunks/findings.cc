@@ -44,7 +44,7 @@ Findings::Shard& Findings::shard_of(std::string_view key) {
 
 std::optional<Value> Findings::intercept(Value thunk, Header header) {
   Finder& own = finders_[heap::this_evaluator()];
-  if (!std::exchange(own.has_names, true)) own.keys.name(tables_.trees.sent());
+  if (!std::exchange(own.has_names, true)) own.keys.name(tables_.trees.sent(), tables_.code);
   const std::optional<std::string_view> key = own.keys.key_of(thunk, header, tables_.code);
   std::string_view value;
   if (key) {

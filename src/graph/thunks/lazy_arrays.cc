@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <bit>
 
+#include "code/snapshot.h"
 #include "graph/tables.h"
 #include "graph/thunks/families.h"
 #include "graph/thunks/small_value.h"
@@ -56,9 +56,7 @@ class ThunkWriter {
     if (header != header_ && (header.kind() != Kind::Thunk || !verdict_on(tables_, header).is_repeatable()))
       return false;
     const size_t count = header.pointers() + header.raws();
-    std::copy_n(thunk.object() + 1, count, words_.begin());
-    std::atomic_thread_fence(std::memory_order_acquire);
-    if (thunk.header() != header) return false;
+    if (!copy_fields(thunk, header, words_.data())) return false;
 
     out_.byte(header == header_ ? kThunk : kNewCode);
     if (std::exchange(header_, header) != header) {

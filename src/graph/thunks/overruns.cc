@@ -6,20 +6,22 @@
 #include <algorithm>
 #include <ranges>
 
+#include "graph/repair/paths.h"
+#include "machine/joint.h"
+
 namespace lazuli::graph {
 namespace {
 
 constexpr int kCheapTimesPerOverrun = 4;
 // For one look, since the process may have been set aside.
 constexpr Duration kMostBlame = 1ms;
-constexpr size_t kMostFrames = 256;
 // A search visits an object for so much blame, which takes about a tenth as long.
 constexpr Duration kBlamePerObject = 400ns;
 
-// Gives the header that it had, if it is still being evaluated.
-std::optional<Header> blackhole_header(Value thunk) {
+// Whether it is still being evaluated, in a frame of its own.
+bool can_overrun(Value thunk) {
   const Header header = thunk.is_evaluated() ? Header{} : thunk.header();
-  return header.is_blackhole() ? std::optional(header) : std::nullopt;
+  return header.is_blackhole() && !machine::is_joint(header);
 }
 
 }  // namespace
@@ -43,31 +45,32 @@ std::optional<CodeNumber> Overruns::repeated_code(uint32_t return_address) const
 
 void Overruns::look(machine::TaskId task, Duration worked) {
   if (!tables_.costs.has_repeated()) return;
-  tables_.machine.task(task).stack.for_each_thunk(kMostFrames, [&](Value thunk, uint32_t return_address) {
-    const std::optional<CodeNumber> code = repeated_code(return_address);
-    if (!code) return true;
-    const std::scoped_lock lock(mutex_);
-    std::erase_if(suspects_, [](const Suspect& suspect) { return !blackhole_header(suspect.thunk); });
-    auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
-    if (found == suspects_.end() || found->due != Duration::max()) {
-      if (!tables_.costs.is_pooled(*code)) blamed_ += worked;
-      tables_.host.on_cheap_work(task, worked);
-    }
-    if (found == suspects_.end()) {
-      suspects_.push_back({.thunk = thunk, .due = kCheapTimesPerOverrun * tables_.costs.cheap()});
-      return false;
-    }
-    found->blame += std::min(worked, kMostBlame);
-    if (found->blame >= found->due) is_due_ = true;
-    return false;
-  });
+  tables_.machine.task(task).stack.for_each_thunk(
+      machine::Stack::kInnerFrames, [&](Value thunk, uint32_t return_address) {
+        const std::optional<CodeNumber> code = repeated_code(return_address);
+        if (!code || !can_overrun(thunk)) return true;
+        const std::scoped_lock lock(mutex_);
+        std::erase_if(suspects_, [](const Suspect& suspect) { return !can_overrun(suspect.thunk); });
+        auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
+        if (found == suspects_.end() || found->due != Duration::max()) {
+          if (!tables_.costs.is_pooled(*code)) blamed_ += worked;
+          tables_.host.on_cheap_work(task, worked);
+        }
+        if (found == suspects_.end()) {
+          suspects_.push_back({.thunk = thunk, .due = kCheapTimesPerOverrun * tables_.costs.cheap()});
+          return false;
+        }
+        found->blame += std::min(worked, kMostBlame);
+        if (found->blame >= found->due) is_due_ = true;
+        return false;
+      });
 }
 
 void Overruns::step() {
   if (!is_due_.exchange(false)) return;
   const heap::Heap::Exclusive exclusive(tables_.heap);
   for (Suspect& suspect : suspects_) {
-    if (suspect.blame >= suspect.due && blackhole_header(suspect.thunk)) try_to_stop(suspect);
+    if (suspect.blame >= suspect.due && can_overrun(suspect.thunk)) try_to_stop(suspect);
   }
 }
 
@@ -84,8 +87,8 @@ void Overruns::try_to_stop(Suspect& suspect) {
   suspect.due = Duration::max();
   std::optional<Name> name;
   if (is_settled) return;
-  if (const std::optional<ThunkCopies::Copy> copy =
-          entry != kNoEntry ? tables_.thunks.take(thunk) : std::nullopt) {
+  const std::optional<ThunkCopies::Copy> copy = entry != kNoEntry ? tables_.thunks.take(thunk) : std::nullopt;
+  if (copy) {
     name = {*copy};
   } else if (!is_named) {
     name = search(suspect);
@@ -95,7 +98,10 @@ void Overruns::try_to_stop(Suspect& suspect) {
   if (!name) return;
   const PeerId holder = name->copy.holder;
   const std::optional<machine::Machine::Detached> detached = machine.detach(task, thunk);
-  LAZULI_CHECK(detached);
+  if (!detached) {
+    if (copy) tables_.thunks.keep_grown(*copy, /*is_new=*/true);
+    return;
+  }
   machine.set_weak(detached->task, true);
   tables_.host.park(detached->task);
 
@@ -116,7 +122,7 @@ std::optional<Overruns::Name> Overruns::search(Suspect& suspect) {
   struct Visit {
     Value object;
     uint32_t parent;  // Itself, for a copy.
-    uint32_t field;
+    uint64_t step;
   };
   std::vector<Visit> visits;
   std::vector<const ThunkCopies::Copy*> copies;
@@ -139,11 +145,12 @@ std::optional<Overruns::Name> Overruns::search(Suspect& suspect) {
     }
     for (uint32_t field = 0; field < fields.size(); ++field) {
       const Value value = follow(fields[field]);
-      if (is_new_structure(value)) visits.push_back({value, next, field});
+      const uint64_t step = step_from(visits[next].object.header(), field, tables_.code);
+      if (is_new_structure(value)) visits.push_back({value, next, step});
       if (value != suspect.thunk) continue;
-      Path path{{field, 1}};
+      Path path{{step, 1}};
       for (; visits[next].parent != next; next = visits[next].parent) {
-        if (visits[next].field != path.back().field) path.push_back({visits[next].field, 0});
+        if (visits[next].step != path.back().field) path.push_back({visits[next].step, 0});
         ++path.back().count;
       }
       return Name{*copies[next], std::move(path)};

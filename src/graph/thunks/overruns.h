@@ -4,8 +4,8 @@
 // Note [Overruns]
 // Now and then an evaluator blames its time on the innermost thunk under way whose code other nodes may be
 // repeating. One that has been blamed for a few round trips *overruns*. If it is a copy, its address names
-// it. If it grew from a copy, that address and a path of fields do, since every node grows the same
-// structure.
+// it. If it grew from a copy, that address and a path do, since every node grows the same structure.
+// See Note [Paths]. A joint never overruns: see Note [Joints].
 //
 // Its evaluation is then set aside, and it becomes a placeholder that asks the copy's sender. The home
 // answers as for any expensive thunk: it lends it to the first who asks, and has the rest wait. If the answer

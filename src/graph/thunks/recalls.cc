@@ -6,6 +6,8 @@
 #include <ranges>
 #include <tuple>
 
+#include "code/snapshot.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -84,6 +86,11 @@ bool Recalls::find_let_go(Value recipe, bool may_repeat_inputs, std::vector<Plac
   };
   bool is_whole = true;
   size_t budget = kMostPointers;
+  const auto visit_some = [&](std::span<const Value> values) {
+    const size_t count = std::min(values.size(), budget);
+    budget -= count;
+    std::ranges::for_each(values.first(count), visit);
+  };
   for (size_t next = 0; next < seen.size() && is_whole; ++next) {
     if (Placeholder* record = tables_.placeholders.of(seen[next])) {
       if (!record->is_let_go) continue;
@@ -91,10 +98,10 @@ bool Recalls::find_let_go(Value recipe, bool may_repeat_inputs, std::vector<Plac
                  !recipe_of(*record).is_evaluated();
       found.push_back(record);
       visit(recipe_of(*record));
-    } else if (const Header header = seen[next].header(); seen[next].is_evaluated() || header.is_thunk()) {
-      const size_t count = std::min(header.pointer_count(), budget);
-      budget -= count;
-      for (size_t field = 0; field < count; ++field) visit(seen[next].pointer(field));
+    } else if (seen[next].is_evaluated()) {
+      visit_some(seen[next].pointers());
+    } else if (const std::optional<Snapshot> snapshot = Snapshot::of(seen[next], seen[next].header())) {
+      visit_some(snapshot->pointers());
     }
   }
   for (const Value value : found.empty() ? std::span<Value>() : seen) sound_.erase(value.bits);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "code/snapshot.h"
 #include "graph/tables.h"
 #include "graph/thunks/families.h"
 #include "graph/thunks/small_value.h"
@@ -23,9 +24,10 @@ constexpr ThunkCopies::Copy kDone{.is_open = false};
 
 bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
   if (header.kind() != Kind::Thunk || reader == kSelf) return false;
-  return tables_.costs.verdict(tables_.code.of(header).number).is_copyable() &&
-         (tables_.links.peer(reader) != tables_.options.root ||
-          is_closed({&object.pointer(0), header.pointers()}, reader));
+  if (!tables_.costs.verdict(tables_.code.of(header).number).is_copyable()) return false;
+  if (tables_.links.peer(reader) != tables_.options.root) return true;
+  const std::optional<Snapshot> snapshot = Snapshot::of(object, header);
+  return snapshot && is_closed(snapshot->pointers(), reader);
 }
 
 // A thunk's variables have no route, and the root has no lender to fall back on if one is lost.
@@ -49,16 +51,22 @@ bool ThunkCopies::is_closed(std::span<const Value> variables, PeerId reader) {
         object.is_evaluated() ||
         (header.kind() == Kind::Thunk && tables_.costs.verdict(tables_.code.of(header).number).is_copyable());
     if (!goes_along || seen.size() + header.pointer_count() / 8 > most_objects) return false;
-    std::ranges::for_each(std::span(&object.pointer(0), header.pointer_count()), see);
+    if (object.is_evaluated()) {
+      std::ranges::for_each(object.pointers(), see);
+    } else if (const std::optional<Snapshot> snapshot = Snapshot::of(object, header)) {
+      std::ranges::for_each(snapshot->pointers(), see);
+    } else {
+      return false;
+    }
   }
   return true;
 }
 
 std::optional<Value> ThunkCopies::send(Entry entry, Value thunk, Header header, PeerId reader) {
+  const std::optional<Snapshot> snapshot = Snapshot::of(thunk, header);
+  if (!snapshot) return std::nullopt;
   const Value copy = tables_.heap.allocate(header);
-  std::copy_n(thunk.object() + 1, header.words() - 1, copy.object() + 1);
-  std::atomic_thread_fence(std::memory_order_acquire);
-  if (thunk.header() != header) return std::nullopt;
+  std::ranges::copy(snapshot->fields(), copy.object() + 1);
 
   Directory& directory = tables_.directory;
   tables_.holds.add(reader, entry);

@@ -1,12 +1,11 @@
 #include "graph/thunks/thunk_keys.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
-#include <atomic>
 #include <vector>
 
+#include "code/snapshot.h"
 #include "graph/packets/packet.h"
+#include "graph/repair/paths.h"
 
 namespace lazuli::graph {
 namespace {
@@ -22,7 +21,7 @@ bool has_fields(Value value) {
 
 }  // namespace
 
-void ThunkKeys::name(std::span<const TreeRecipes::Sent> trees) {
+void ThunkKeys::name(std::span<const TreeRecipes::Sent> trees, const CodeTable& code) {
   names_.clear();
   for (const TreeRecipes::Sent& tree : trees) {
     ByteWriter start;
@@ -34,7 +33,9 @@ void ThunkKeys::name(std::span<const TreeRecipes::Sent> trees) {
       if (next > 0 && !has_fields(object)) continue;
       for (size_t field = 0; field < object.header().pointers() && named.size() < kNamesPerTree; ++field) {
         const Value value = follow(object.pointer(field));
-        const std::string longer = name + static_cast<char>(field);
+        ByteWriter step;
+        step.varint(step_from(object.header(), field, code));
+        const std::string longer = name + step.take();
         if (!is_leaf(value) && names_.try_emplace(value.bits, longer).second)
           named.emplace_back(value, longer);
       }
@@ -79,12 +80,10 @@ bool ThunkKeys::write(Value value, const CodeTable& code) {
     case Kind::Function:
     case Kind::Thunk:
     case Kind::Selector: {
-      // Another evaluator may be entering it.
-      const absl::InlinedVector<uint64_t, 8> words(value.object() + 1, value.object() + header.words());
-      std::atomic_thread_fence(std::memory_order_acquire);
+      const std::optional<Snapshot> snapshot = Snapshot::of(value, header);
       out_.byte(kCode);
       out_.varint(code.of(header).number);
-      return value.header() == header && write_fields(words.data(), header, code);
+      return snapshot && write_fields(snapshot->fields().data(), header, code);
     }
     case Kind::Bytes:
       if (value.bytes().size() > kMostKeyBytes) return false;

@@ -2,7 +2,8 @@
 //
 // A key is the thunk's code and its variables, spelt out. What they have in common with the rest of their
 // tree is too large for that, or cyclic. It goes by a name: the tree's address, and a path from the variables
-// of the tree's recipe. Equal keys mean equal values. Equal values may have different keys, or none.
+// of the tree's recipe (see Note [Paths]). Equal keys mean equal values. Equal values may have different
+// keys, or none.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,7 +23,7 @@ namespace lazuli::graph {
 class ThunkKeys {
  public:
   // The names last until a collection.
-  void name(std::span<const TreeRecipes::Sent> trees);
+  void name(std::span<const TreeRecipes::Sent> trees, const CodeTable& code);
   // It lasts until the next call. The caller has claimed the thunk, which had `header`.
   std::optional<std::string_view> key_of(Value thunk, Header header, const CodeTable& code);
 

@@ -1,0 +1,96 @@
+// An address, a path or a key means one value, or none.
+#include "graph/tables.h"
+#include "graph/thunks/thunk_keys.h"
+#include "machine/joint.h"
+#include "unit/graph/heaps.h"
+
+namespace lazuli::graph {
+namespace {
+
+constexpr Header kFunction = Header::make(Kind::Function, 0x2000'0100, 2, 0, 1);
+constexpr Header kOtherFunction = Header::make(Kind::Function, 0x2000'0200, 2, 0, 1);
+constexpr Header kFirst = Header::make(Kind::Selector, 0x2000'0300, 1);
+constexpr int64_t kLong = 20'000;
+
+std::vector<Header> code() { return {kSpark, kFunction, kOtherFunction, kFirst}; }
+
+// A spark returns a function, whose variables stay behind and are lost. It is evaluated again, to `again`.
+// Gives the first variable.
+Value repaired_variable(Heaps& heaps, Header again) {
+  const heap::Handle home = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle borrowed = heaps.lend(0, 1, home.get());
+  heaps[1].machine.resolve(borrowed.get(),
+                           heaps[1].make(kFunction, {heaps[1].spark({}), heaps[1].spark({})}));
+  heaps.settle();
+  const heap::Handle variable = heaps[0].keep(heaps[0].force(home.get()).pointer(0));
+  heaps.kill(1);
+  heaps[0].force(variable.get());
+  EXPECT_EQ(heaps[0].wanted.size(), 1);
+  heaps[0].machine.resolve(heaps[0].wanted.at(0).get(),
+                           heaps[0].make(again, {Value::small_word(1), Value::small_word(2)}));
+  heaps.settle();
+  return heaps[0].force(variable.get());
+}
+
+TEST(Paths, ARouteLeadsThroughAFunctionOfTheSameCode) {
+  Heaps heaps(2, 0, code());
+  EXPECT_EQ(repaired_variable(heaps, kFunction), Value::small_word(1));
+}
+
+// graph-3, crossing-1
+TEST(Paths, ARouteThroughAFunctionOfAnotherCodeLeadsNowhere) {
+  Heaps heaps(2, 0, code());
+  EXPECT_TRUE(is_lost(repaired_variable(heaps, kOtherFunction)));
+}
+
+// crossing-2
+TEST(Paths, AKeyNamesTheCodeOfAFunctionThatItPasses) {
+  Heaps heaps(1, 0, code());
+  const CodeTable table(code());
+  const auto key_below = [&](Header function) {
+    const Value variable = heaps[0].list(kLong);
+    const Value recipe = heaps[0].spark(heaps[0].make(function, {variable, {}}));
+    const TreeRecipes::Sent tree{7, heaps[0].list(1), recipe};
+    ThunkKeys keys;
+    keys.name({&tree, 1}, table);
+    return std::string(keys.key_of(heaps[0].spark(variable), kSpark, table).value());
+  };
+  EXPECT_EQ(key_below(kFunction), key_below(kFunction));
+  EXPECT_NE(key_below(kFunction), key_below(kOtherFunction));
+}
+
+// crossing-10
+TEST(Addresses, AJointDoesNotGoByThoseOfItsThunks) {
+  Heaps heaps(2, 0, code());
+  const heap::Handle outer = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle inner = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle there_outer = heaps.lend(0, 1, outer.get());
+  const heap::Handle there_inner = heaps.lend(0, 1, inner.get());
+  const machine::TaskId task = heaps[1].machine.spawn({});
+  there_outer.get().set_header(machine::as_joint(machine::blackhole_of(task)));
+  heaps[1].machine.resolve(there_inner.get(), there_outer.get());
+  heaps[1].machine.heap().collect(true);
+
+  const Heaps::Shared seen = heaps.share(1, 0, heaps[1].pair(there_inner.get(), there_outer.get()));
+  EXPECT_EQ(seen.value.get().pointer(0), seen.value.get().pointer(1));
+  EXPECT_NE(follow(seen.value.get().pointer(0)), outer.get());
+  EXPECT_NE(follow(seen.value.get().pointer(0)), inner.get());
+}
+
+// The lender would put the selector's recipe in the very field that it reads.
+TEST(Addresses, AFieldDoesNotGoByThatOfItsSelector) {
+  Heaps heaps(2, 0, code());
+  const heap::Handle pair = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle there_pair = heaps.lend(0, 1, pair.get());
+  const heap::Handle selector = heaps[0].keep(heaps[0].make(kFirst, {pair.get()}));
+  const heap::Handle there_selector = heaps.lend(0, 1, selector.get());
+  const heap::Handle field = heaps[1].keep(heaps[1].spark({}));
+  heaps[1].machine.resolve(there_pair.get(), heaps[1].pair(field.get(), {}));
+  heaps[1].machine.heap().collect(true);
+  ASSERT_EQ(there_selector.get(), field.get());
+
+  EXPECT_NE(follow(heaps[0].force(pair.get()).pointer(0)), selector.get());
+}
+
+}  // namespace
+}  // namespace lazuli::graph
