@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <array>
+#include <span>
 
 #include "base/error.h"
 
@@ -13,7 +14,7 @@ namespace {
 constexpr size_t kAmpleKib = 16 << 10;
 
 struct Line {
-  std::string_view folder;  // Of a workload, or else "shapes", "state" or "tangle".
+  std::string_view folder;  // Of a workload, or else "shapes", "state", "idioms" or "tangle".
   std::string_view arguments;
   int length = 1;
   size_t memory_kib = kAmpleKib;
@@ -95,18 +96,28 @@ constexpr std::array kLines{
     Line{"shapes", "loop"},
 };
 
+// A seed takes its program by its place in the list, so these have a list of their own.
+constexpr std::array kIdioms{
+    Line{"idioms", "chains map 15", 8},         Line{"idioms", "chains array 15", 8},
+    Line{"idioms", "chains trie 15", 8},        Line{"idioms", "lookups 20", 8},
+    Line{"idioms", "diagnoses map needed", 8},  Line{"idioms", "diagnoses array unneeded", 8},
+    Line{"idioms", "diagnoses trie needed", 8}, Line{"idioms", "rules shared 300", 8},
+    Line{"idioms", "rules returned 8", 4},      Line{"idioms", "pairs 12", 4},
+    Line{"idioms", "references 8", 4},
+};
+
 std::filesystem::path main_file(std::string_view folder) {
   const std::filesystem::path source(LAZULI_SOURCE_DIR);
   if (folder == "tangle") return source / "tests/promises/Tangle.hs";
-  return source / (folder == "shapes" || folder == "state" ? "tests/simulation" : "bench/workloads") /
-         folder / "Main.hs";
+  const bool is_here = folder == "shapes" || folder == "state" || folder == "idioms";
+  return source / (is_here ? "tests/simulation" : "bench/workloads") / folder / "Main.hs";
 }
 
 }  // namespace
 
 std::vector<Shape> compile_shapes(std::string_view text) {
   std::vector<Shape> shapes;
-  for (const Line& line : kLines) {
+  for (const Line& line : text.starts_with("idioms") ? std::span<const Line>(kIdioms) : kLines) {
     std::string name = fmt::format("{} {}", line.folder, line.arguments);
     if (!absl::StrContains(name, std::string(text))) continue;
     Program program =

@@ -128,8 +128,9 @@ int main(int argc, char** argv) {
   CLI::App app("Runs jobs on a simulated cluster with seeded faults.");
   app.add_option("--first", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many. A single seed runs in this process, for debuggers");
-  app.add_option("--shapes", options.shapes,
-                 "Only the programs whose folder and arguments contain this text");
+  app.add_option(
+      "--shapes", options.shapes,
+      "Only the programs whose folder and arguments contain this text. 'idioms' are left out unless named");
   using lazuli::simulation::Faults;
   const std::map<std::string, Faults> kinds{{"mixed", Faults::kMixed},
                                             {"any", Faults::kAny},
