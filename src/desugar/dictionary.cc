@@ -61,7 +61,10 @@ DictionaryList Dictionaries::evaluate(const types::EvidenceList& evidence, const
 
 const Dictionary* Dictionaries::evaluate(const types::Evidence& evidence, const Substitution& substitution) {
   if (evidence.kind == types::Evidence::Kind::Parameter) return substitution.at(evidence.parameter);
-  const DictionaryList parts = evaluate(evidence.parts, substitution);
+  DictionaryList parts = evaluate(evidence.parts, substitution);
+  if (evidence.kind == types::Evidence::Kind::Instance && checker_.is_coercible(*evidence.type_class)) {
+    std::erase_if(parts, [](const Dictionary* part) { return part->is_closed; });
+  }
   return evidence.kind == types::Evidence::Kind::Instance ? of_instance(*evidence.instance, parts)
                                                           : superclass(*parts[0], evidence.index);
 }

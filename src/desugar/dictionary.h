@@ -18,7 +18,8 @@ namespace lazuli::desugar {
 struct Dictionary;
 using DictionaryList = std::vector<const Dictionary*>;
 
-// One of three: an instance applied to parts, a parameter, or superclass `index` of parts[0].
+// One of three: an instance applied to parts, a parameter, or superclass `index` of parts[0]. The parts
+// of the instance of Coercible are the assumptions that it rests on.
 struct Dictionary {
   const syntax::Entity* type_class = nullptr;
   const types::Instance* instance = nullptr;

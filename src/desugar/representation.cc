@@ -63,7 +63,8 @@ const core::Constructor* Representation::dictionary(const Entity& type_class) {
   if (entry != nullptr) return entry;
   core::DataType* type = program_.new_type(qualified_name(type_class));
   type->is_dictionary = true;
-  const size_t size = checker_.superclasses(type_class).size() + type_class.members.size();
+  const size_t size = checker_.superclasses(type_class).size() + type_class.members.size() +
+                      (checker_.vouches_for_representation(type_class) ? 1 : 0);
   return entry = program_.add_constructor(type, std::string(type_class.name.text()),
                                           std::vector<core::Field>(size));
 }

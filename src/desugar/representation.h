@@ -27,7 +27,8 @@ class Representation {
     return constructor(*modules_.builtin_value(name));
   }
   const core::Constructor* tuple(size_t size);  // Of any size, for the compiler's own use.
-  const core::Constructor* dictionary(const syntax::Entity& type_class);  // Superclasses, then methods.
+  // Superclasses, then methods, and then the identity function if the class vouches for a representation.
+  const core::Constructor* dictionary(const syntax::Entity& type_class);
 
   // A constructor applied to any number of arguments. It evaluates and unpacks strict fields.
   // The dictionaries of its context are its last fields.

@@ -108,14 +108,31 @@ std::vector<Var*> Translator::unpack_dictionaries(const std::vector<const syntax
 Expr* Translator::pass(Expr* function, std::span<const Dictionary* const> dictionaries) {
   std::vector<Expr*> arguments;
   for (const Dictionary* dictionary : dictionaries) arguments.push_back(materialise(*dictionary));
-  return program_.app(function, std::move(arguments));
+  return on_the_word_of(dictionaries, program_.app(function, std::move(arguments)));
+}
+
+// A conversion such as `coerce` is no code at all, so the optimiser could take a value apart outside the
+// match or the function that assumes its representation, where it may have another. Such a class's dictionary
+// therefore ends in the identity function, and whatever relies on an assumption goes through that, where the
+// optimiser cannot follow.
+Expr* Translator::on_the_word_of(std::span<const Dictionary* const> dictionaries, Expr* value) {
+  for (const Dictionary* dictionary : dictionaries) {
+    if (dictionary->is_closed || !checker_.vouches_for_representation(*dictionary->type_class)) continue;
+    const core::Constructor* record = representation_.dictionary(*dictionary->type_class);
+    value = program_.app(representation_.select(materialise(*dictionary), record, record->fields.size() - 1),
+                         {value});
+  }
+  return value;
 }
 
 Expr* Translator::materialise(const Dictionary& dictionary) {
   count_term(current_global_->position);
   if (dictionary.parameter != nullptr) return program_.ref(dictionary.parameter);
-  if (dictionary.instance != nullptr)
-    return pass(program_.ref(instance_function(*dictionary.instance)), dictionary.parts);
+  if (dictionary.instance != nullptr) {
+    Expr* function = program_.ref(instance_function(*dictionary.instance));
+    return checker_.is_coercible(*dictionary.type_class) ? on_the_word_of(dictionary.parts, function)
+                                                         : pass(function, dictionary.parts);
+  }
   const Dictionary& subclass = *dictionary.parts[0];
   return representation_.select(materialise(subclass), representation_.dictionary(*subclass.type_class),
                                 dictionary.index);
@@ -138,6 +155,10 @@ Var* Translator::instance_function(const types::Instance& instance) {
     fields.push_back(materialise(*dictionaries_.superclass(*self, i)));
   }
   for (const Entity* method : type_class.members) fields.push_back(use_method(*method, {self}));
+  if (checker_.vouches_for_representation(type_class)) {
+    Var* value = program_.new_var("value");
+    fields.push_back(program_.lam({value}, program_.ref(value)));
+  }
   program_.globals.push_back(
       {var, program_.lam(parameters, program_.con(representation_.dictionary(type_class), fields))});
   return var;

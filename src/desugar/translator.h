@@ -91,6 +91,7 @@ class Translator {
   bool can_specialise(syntax::Binding& binding, const DictionaryList& dictionaries);
   std::vector<core::Var*> dictionary_parameters(const types::EvidenceList& parameters, DictionaryList& out);
   core::Expr* pass(core::Expr* function, std::span<const Dictionary* const> dictionaries);
+  core::Expr* on_the_word_of(std::span<const Dictionary* const> dictionaries, core::Expr* value);
   core::Expr* materialise(const Dictionary& dictionary);
   core::Var* instance_function(const types::Instance& instance);
   DictionaryList dictionaries_for(const syntax::Expr& use);

@@ -44,6 +44,11 @@ class Checker {
     return environment_.superclasses(type_class);
   }
 
+  // Whether the library takes the class as proof of how a type is represented, and converts values on its
+  // word.
+  bool vouches_for_representation(const Entity& type_class);
+  bool is_coercible(const Entity& type_class) const { return &type_class == coercible_; }
+
   // For each field, the data type of its values once newtypes are erased. Null if that depends on a
   // parameter.
   std::vector<const Entity*> field_representations(const Entity& constructor);
@@ -64,6 +69,7 @@ class Checker {
   Scheme method_scheme(const Instance& instance, const Entity& method);
 
   syntax::ModuleSet& modules_;
+  const Entity* coercible_ = modules_.builtin_type("Coercible");
   Environment environment_;
   Instances instances_;
   Solver solver_;

@@ -1,5 +1,6 @@
 // Coercible. Two types are coercible if they differ only in newtypes whose constructors are in scope, and not
-// in any nominal argument (see roles.h). The evidence says nothing, since `coerce` does nothing.
+// in any nominal argument (see roles.h). The evidence is the library's one instance, with parts for
+// whatever else the proof rests on.
 #include <algorithm>
 #include <array>
 
@@ -38,9 +39,12 @@ void Solver::reduce_coercion(const Wanted& wanted, const std::vector<Given>& giv
   const std::vector<Type*> sides = spine_of(wanted.predicate.type).arguments;
   Type* from = environment_.representation(sides[0], &scope);
   Type* to = environment_.representation(sides[1], &scope);
+  const Given* given = nullptr;
   const auto is_evident = [&](Type* a, Type* b) {
-    return store_.equal(a, b, position) || find(givens, coercion(a, b), position) != nullptr ||
-           find(givens, coercion(b, a), position) != nullptr;
+    if (store_.equal(a, b, position)) return true;
+    given = find(givens, coercion(a, b), position);
+    if (given == nullptr) given = find(givens, coercion(b, a), position);
+    return given != nullptr;
   };
   const bool holds = is_evident(sides[0], sides[1]) || is_evident(from, to);
   const bool has_variables =
@@ -57,9 +61,10 @@ void Solver::reduce_coercion(const Wanted& wanted, const std::vector<Given>& giv
   *wanted.evidence = {.kind = Evidence::Kind::Instance,
                       .type_class = coercible_,
                       .instance = instances_.candidates(wanted.predicate, *wanted.module)[0]};
+  if (given != nullptr) wanted.evidence->parts = {given->evidence};
   if (holds) return;
   if (from != sides[0] || to != sides[1]) {
-    reduce(want(coercion(from, to), position, *wanted.module), givens, care, depth + 1, out);
+    reduce(want_part(wanted, coercion(from, to)), givens, care, depth + 1, out);
   } else if (!has_variables || !coerce_for_all(wanted, from, to, givens, depth)) {
     coerce_parts(wanted, from, to, givens, care, depth, out);
   }
@@ -79,8 +84,8 @@ void Solver::coerce_parts(const Wanted& wanted, Type* from, Type* to, const std:
   const std::vector<bool>& nominal = roles_.nominal(*head);
   for (size_t i = 0; i < left.arguments.size(); ++i) {
     if (i < nominal.size() && !nominal[i]) {
-      reduce(want(coercion(left.arguments[i], right.arguments[i]), position, *wanted.module), givens, care,
-             depth + 1, out);
+      reduce(want_part(wanted, coercion(left.arguments[i], right.arguments[i])), givens, care, depth + 1,
+             out);
     } else if (store_.unify(left.arguments[i], right.arguments[i], position) != TypeStore::Outcome::Unified) {
       refuse_coercion(from, to, position,
                       fmt::format(": argument {} of `{}` must stay the same", i + 1, head->name));
@@ -112,8 +117,7 @@ bool Solver::coerce_for_all(const Wanted& wanted, Type* from, Type* to, const st
     to = store_.apply(to, argument);
   }
   std::vector<Wanted> left_over;
-  reduce(want(coercion(from, to), position, *wanted.module), givens, Care::UseInstances, depth + 1,
-         left_over);
+  reduce(want_part(wanted, coercion(from, to)), givens, Care::UseInstances, depth + 1, left_over);
   if (!left_over.empty()) refuse_coercion(from, to, position);
   return true;
 }

@@ -112,11 +112,12 @@ EvidenceList Inference::instance_evidence(const Instance& instance, Superclasses
     for (const Predicate& predicate : needed) {
       out.push_back(wanted_.emplace_back(solver_.want(predicate, position, module_)).evidence);
     }
-    if (borrows && !module_.file->is_library()) want_methods_coercible(needed.back(), head, position);
   };
   EvidenceList parameters =
       with_context(opened, position, want_all,
                    superclasses == Superclasses::OfAll ? SIZE_MAX : store_.size_of(head.type, position));
+  // Without the context, since a borrowed method is used with no regard to it.
+  if (borrows && !module_.file->is_library()) want_methods_coercible(needed.back(), head, position);
   --level_;
   finish();
   return parameters;

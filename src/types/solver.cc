@@ -34,6 +34,12 @@ Wanted Solver::want(Predicate predicate, Position position, const syntax::Module
           &module};
 }
 
+Wanted Solver::want_part(const Wanted& whole, Predicate part) {
+  const Wanted result = want(part, whole.position, *whole.module);
+  whole.evidence->parts.push_back(result.evidence);
+  return result;
+}
+
 std::vector<Given> Solver::assume(const std::vector<Predicate>& context, EvidenceList& parameters,
                                   Position position, size_t size_limit) {
   std::vector<Given> givens;
@@ -109,10 +115,8 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
   evidence->kind = Evidence::Kind::Instance;
   evidence->instance = choice.instance;
   for (const Predicate& needed : choice.instance->head.context) {
-    const Wanted part =
-        want(store_.substitute(needed, complete(choice.variables), position), position, *module);
-    evidence->parts.push_back(part.evidence);
-    reduce(part, givens, care, depth + 1, out);
+    reduce(want_part(wanted, store_.substitute(needed, complete(choice.variables), position)), givens, care,
+           depth + 1, out);
   }
 }
 

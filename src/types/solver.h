@@ -56,6 +56,7 @@ class Solver {
  private:
   enum class Care : uint8_t { WaitForGivens, UseInstances };  // If a given may turn out to be what is wanted.
 
+  Wanted want_part(const Wanted& whole, Predicate part);  // Its evidence is the next part of the whole's.
   std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, Care care);
   void reduce(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
               std::vector<Wanted>& out);
