@@ -67,12 +67,23 @@ std::map<std::string, std::shared_ptr<std::FILE>> ProgramOptions::open_files() c
   std::map<std::string, std::shared_ptr<std::FILE>> opened;
   auto named = renamed_files;
   for (const std::string& path : files) named.emplace_back(path, path);
+  std::map<std::string, std::string> paths;
   for (const auto& [name, path] : named) {
     if (!std::filesystem::is_regular_file(path))
       throw ExitError(kWrongUsage, fmt::format("--file takes a regular file, and {} is none", path));
+    const std::string known_as = machine::attached_name(name);
+    // `link/../x` is known as `x`, which is another file if `link` is a symbolic link.
+    const std::string& other = paths.try_emplace(known_as, name == path ? known_as : path).first->second;
+    if (!std::filesystem::exists(other)) paths[known_as] = path;
+    if (!std::filesystem::equivalent(other, path)) {
+      throw ExitError(
+          kWrongUsage,
+          fmt::format("the program would know both {} and {} as {}: use --file-as to give one another name",
+                      other, path, known_as));
+    }
     std::FILE* stream = std::fopen(path.c_str(), "re");
     if (stream == nullptr) throw Error("cannot open {}: {}", path, system_reason());
-    opened[machine::attached_name(name)].reset(stream, &std::fclose);
+    opened[known_as].reset(stream, &std::fclose);
   }
   return opened;
 }

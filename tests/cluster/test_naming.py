@@ -79,3 +79,17 @@ def test_client_3_get_gives_a_job_that_runs_again_with_the_same_answer(small_clu
                           env=environment, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     assert (done.returncode, done.stdout) == (0, answer), done.stderr
     assert small_cluster.status("second")["label"] == "second"
+
+
+def test_user_4_one_attached_file_never_stands_for_another(lazuli, program, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "runs/monday").mkdir(parents=True)
+    (tmp_path / "latest").symlink_to("runs/monday")
+    (tmp_path / "runs/params.txt").write_text("far")
+    source, far = program(CAT), "latest/../params.txt"
+    assert lazuli.ok("eval", "--file", far, source, "--", far) == "far"
+    (tmp_path / "params.txt").write_text("near")
+    for files in (["params.txt", far], [far, "params.txt"], [far]):
+        assert "would know both" in lazuli.fails(2, "eval", *[f"--file={name}" for name in files], source)
+    assert lazuli.ok("eval", "--file=params.txt", "--file=runs/../params.txt", "--file-as", "far", far, source,
+                     "--", "params.txt", "far") == "near|far"
