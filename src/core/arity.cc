@@ -99,7 +99,9 @@ class Expander {
   void set(const Var* var, Arity arity) {
     // A constant is shared by the whole job, whatever its lambdas claim.
     if (var->is_global && (arity.costly & 1U) != 0) arity.one_shot = 0;
-    known_[var] = {arity, {arity.count, arity.one_shot, arity.costly & ~1U, arity.action}};
+    // A thunk's work may move inside a one-shot lambda, and is then done by the call.
+    const uint32_t moved = (arity.costly & arity.one_shot & 1U) << 1;
+    known_[var] = {arity, {arity.count, arity.one_shot, (arity.costly & ~1U) | moved, arity.action}};
   }
 
   bool bind(const Binding& binding) {
@@ -178,7 +180,9 @@ class Expander {
     const size_t had = value->params.size();
     const size_t always_passed = is_function ? var->usage.fewest_args : 0;
     const uint32_t called_once = arity.one_shot | (is_function ? arity.action : 0);
-    const uint32_t obstacles = arity.costly & ~called_once & from_bit(std::min(always_passed, kMostArgs));
+    // Work that has moved past one argument comes before each later one too.
+    const uint32_t follow_work = arity.costly == 0 ? 0 : from_bit(std::countr_zero(arity.costly));
+    const uint32_t obstacles = follow_work & ~called_once & from_bit(std::min(always_passed, kMostArgs));
     const size_t count = std::min<size_t>(arity.count, std::countr_zero(obstacles));
     if (count <= had || var == program_.entry) return;
 

@@ -225,7 +225,10 @@ class Interpreter {
     if (rep == Rep::Word) return program_.word(static_cast<int64_t>(cell->bits));
     if (rep == Rep::Double) return program_.real(std::bit_cast<double>(cell->bits));
     require(--budget_.nodes >= 0 && !deep_stack_is_nearly_full());
-    if (force(cell)->kind == Kind::Bytes) return program_.bytes(cell->expr->bytes);
+    if (force(cell)->kind == Kind::Bytes) {
+      require((budget_.nodes -= static_cast<int64_t>(cell->expr->bytes.size() / sizeof(uint64_t))) >= 0);
+      return program_.bytes(cell->expr->bytes);
+    }
     require(cell->kind == Kind::Con || cell->kind == Kind::Array);
     const Constructor* constructor = cell->kind == Kind::Con ? cell->expr->constructor : nullptr;
     std::vector<Expr*> fields;

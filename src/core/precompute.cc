@@ -17,12 +17,19 @@ constexpr int64_t kStepsForAllConstants = 900'000;
 
 constexpr int64_t kLeastTableSize = 128;
 constexpr int64_t kStepsForATableNode = 400;
-constexpr int64_t kMostTableNodes = 1'000'000;
+// A value is read back as a tree, so a table that mentions a shared or cyclic constant could be of any size.
+// This keeps all tables together in step with the program's text.
+constexpr int64_t kNodesForATableNode = 8;
+
+// NOINLINE keeps a constant from being evaluated early, also by another that mentions it.
+bool is_kept_lazy(const Var* var) { return var->inlining == Inlining::Never && !var->is_library; }
 
 class Precomputer {
  public:
   explicit Precomputer(Program& program) : program_(program), definitions_(program.var_count()) {
-    for (const auto& [var, value] : program.globals) definitions_[var->id] = value;
+    for (const auto& [var, value] : program.globals) {
+      if (value->kind == Kind::Lam || !is_kept_lazy(var)) definitions_[var->id] = value;
+    }
     for (const auto& [var, value] : program.data) definitions_[var->id] = value;
   }
 
@@ -32,7 +39,7 @@ class Precomputer {
     for (Binding& global : program_.globals) {
       const auto [var, value] = global;
       if (is_value(value) || is_atom(value) || unpacked_literal(value) != nullptr) continue;
-      if (var->inlining == Inlining::Never && !var->is_library) continue;
+      if (is_kept_lazy(var)) continue;
       Budget budget{std::min(steps_left, kForAConstant.steps), kForAConstant.nodes};
       steps_left -= budget.steps;
       Expr* result = evaluate_fully(program_, definitions_, value, budget);
@@ -48,7 +55,7 @@ class Precomputer {
   void tables(Expr*& expr, const Var* owner) {
     if (expr->kind != Kind::Con) return for_each_child(*expr, [&](Expr*& child) { tables(child, owner); });
     const int64_t size = table_size(expr);
-    Budget budget{kStepsForATableNode * size, kMostTableNodes};
+    Budget budget{kStepsForATableNode * size, kNodesForATableNode * size};
     if (Expr* value =
             size < kLeastTableSize ? nullptr : evaluate_fully(program_, definitions_, expr, budget)) {
       expr = hide(value, owner);

@@ -36,6 +36,37 @@ main = do
 """) == 1
 
 
+@pytest.mark.parametrize("sessions", ["zip sessions (cycle [1, 2, 3])", "take 99 (map (\\s -> (s, 1)) sessions)"])
+def test_user_5_a_let_is_not_computed_again_in_each_branch_of_a_search(tmp_path, sessions):
+    assert times_traced(tmp_path, Main=f"""
+import Control.Monad.State.Strict
+import Debug.Trace
+size :: Int -> Int
+size course = trace "work" (length [() | k <- [1 .. 300], k `mod` (course + 6) == 0])
+timetables :: [Int] -> [Int]
+timetables courses = execStateT (forM_ ({sessions}) place) 0
+  where
+    sessions = [people | course <- courses, let people = size course, _ <- [1 .. 2 :: Int]]
+    place (people, room) = do
+      morning <- lift [0, 1]
+      modify (+ morning * people * room)
+main = getContents >>= \\text -> print (sum (timetables [1 .. length text]))
+""") == 5
+
+
+def test_user_2_tables_that_share_a_constant_do_not_each_get_copies_of_it(tmp_path):
+    items = ", ".join(f"({i}, slots)" for i in range(80))
+    (tmp_path / "Main.hs").write_text(f"""
+slots :: [Int]
+slots = [1 .. 5000]
+table :: [(Int, [Int])]
+table = [{items}]
+main = getContents >>= \\text -> print (sum [sum s | (k, s) <- table, k >= length text])
+""")
+    subprocess.run([f"{LAZULI}-compile", tmp_path / "Main.hs", "-o", tmp_path / "compiled"], check=True, timeout=120)
+    assert (tmp_path / "compiled").stat().st_size < 80 * 5000
+
+
 @pytest.mark.parametrize("module", ["Sieve", "Data.Sieve", "Control.Sieve", "Lazuli.Sieve", "Numeric.Sieve"])
 def test_compiler_18_an_invariant_is_computed_once_whatever_its_module_is_called(tmp_path, module):
     sieve = f"""
