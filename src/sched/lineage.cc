@@ -234,6 +234,7 @@ Lineage::PinPointer Lineage::describe(Value spark, bool is_first_par) {
   } else if (met.value != spark || spark.is_evaluated()) {
     return nullptr;
   }
+  const bool is_selector = spark.kind() == Kind::Selector;
   const auto birth = std::make_shared<Birth>();
   birth->words.reserve(kMaxPins / 2);
   birth->words.push_back(kSpark);
@@ -244,7 +245,7 @@ Lineage::PinPointer Lineage::describe(Value spark, bool is_first_par) {
   struct Next {
     Value value;
     bool is_in_small = false;  // It is a part of data that is known to be small.
-    // Which record a selector holds depends on when the collector has run.
+    // It is the same value in every run: see Note [Lineage].
     bool is_repeatable = false;
   };
   for (absl::InlinedVector<Next, 16> rest{{spark, false, is_first_par}}; !rest.empty();) {
@@ -286,8 +287,9 @@ Lineage::PinPointer Lineage::describe(Value spark, bool is_first_par) {
       return nullptr;
     if (value.kind() == Kind::Array) pointers.assign(value.pointers().begin(), value.pointers().end());
     if (bulk == Bulk::kOpen) numbered.push_back(value);
+    const bool are_repeatable = is_repeatable && (value.is_evaluated() || (value == spark && !is_selector));
     for (size_t i = pointers.size(); i > 0; --i)
-      rest.push_back({pointers[i - 1], is_data(value), is_repeatable && value.kind() != Kind::Selector});
+      rest.push_back({pointers[i - 1], is_data(value), are_repeatable});
   }
   birth->serial = ++serial_;
   if (birth->depth >= kMaxDepth) conclude(*birth);

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
+#include <map>
+#include <thread>
+
 #include "unit/sched/site.h"
 
 namespace lazuli::sched {
@@ -114,11 +118,54 @@ TEST_F(LineageTest, LargeDataIsReadOnceAndAcrossCollections) {
 TEST_F(LineageTest, OnlyTheFirstParLeavesItsDataUnread) {
   const Value left = first_.list(1000);
   const Value right = first_.list(1000, first_.thunk(0, {}));
-  first_.lineage.describe(first_.thunk(0, first_.thunk(1, first_.thunk(1, left))), /*is_first_par=*/true);
+  first_.lineage.describe(first_.thunk(1, left), /*is_first_par=*/true);
   const Lineage::PinPointer sibling = first_.lineage.describe(first_.thunk(0, left));
   EXPECT_FALSE(first_.lineage.is_reading());
   EXPECT_NE(first_.name(sibling), first_.name(right));
   EXPECT_NE(first_.name(sibling), second_.name(second_.list(1000)));
+}
+
+// node-7. In one run the thunk has got further down the list than in the other.
+TEST_F(LineageTest, NothingBelowAThunkIsNamedUnread) {
+  const auto name_of_rest = [](OneRun& run, int64_t length) {
+    const Value rest = run.list(length);
+    run.name(run.thunk(1, rest), /*is_first_par=*/true);
+    return run.name(rest);
+  };
+  EXPECT_NE(name_of_rest(first_, 1000), name_of_rest(second_, 993));
+}
+
+// K4. Data that holds a thunk takes a place in a description. If the thunk is evaluated while the description
+// is being made, later places must not pass for those of a run in which it was evaluated before.
+TEST_F(LineageTest, AThunkThatIsEvaluatedMeanwhileShiftsNoName) {
+  constexpr int kRounds = 3000;
+  const Value number = Value::small_word(7);
+  std::atomic<Value> due;
+  const std::jthread evaluator([&](const std::stop_token& stop) {
+    for (int round = 0; !stop.stop_requested();) {
+      const Value thunk = due.exchange({});
+      if (thunk.is_immediate()) continue;
+      for (int spins = round++ % 200; spins > 0; --spins) cpu_relax();
+      machine::claim(thunk, machine::kClaimant);
+      std::atomic_ref(thunk.pointer(0).bits).store(number.bits);
+      thunk.set_header(abi::kIndirection);
+    }
+  });
+  std::map<Name, int> owners;
+  for (int round = 0; round < kRounds; ++round) {
+    Lineage lineage(first_.machine, first_.code);
+    const Value racing = round == 0 ? number : first_.thunk(0, {});
+    const std::array later{first_.thunk(0, {}), first_.thunk(1, {})};
+    const Value data = first_.thunk(1, first_.pair(first_.list(35), racing));
+    const Value spark = first_.thunk(0, first_.pair(data, first_.pair(later[0], later[1])));
+    // Data that lies in small data takes no place, so the race's is below a thunk.
+    due = racing;
+    if (!lineage.describe(spark)) continue;
+    for (int which = 0; which < 2; ++which) {
+      const std::optional<Name> name = lineage.name_of(*lineage.describe(later.at(which)));
+      ASSERT_EQ(owners.try_emplace(name.value(), which).first->second, which) << round;
+    }
+  }
 }
 
 TEST_F(LineageTest, WhatIsAbsentOrGarbageGivesNoName) {
