@@ -1,5 +1,7 @@
 #include "node/rota.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <mutex>
 #include <thread>
@@ -111,8 +113,9 @@ template <typename Action>
 void Rota::visit(Seat& seat, const Post* post, const Action& action) {
   if (post == nullptr) return;
   seat.visiting = post;
+  // Even after an exception, or remove() would wait for ever.
+  const absl::Cleanup leave = [&] { seat.visiting.store(nullptr, std::memory_order_release); };
   if (Work* work = post->work) action(*work);
-  seat.visiting.store(nullptr, std::memory_order_release);
 }
 
 Time Rota::next_work(Time now) {

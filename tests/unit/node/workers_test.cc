@@ -115,5 +115,15 @@ TEST_F(WorkersTest, NobodyRunsAJobThatHasBeenRemoved) {
   }
 }
 
+// node-9
+TEST(Rota, AJobThatHasThrownIsVacated) {
+  Rota rota(1, [] {});
+  Slices job(rota, 1, [] { throw std::logic_error("broken"); });
+  job.offer(1);
+  Time time = now();
+  EXPECT_THROW(rota.run(time), std::logic_error);
+  EXPECT_TRUE(rota.is_vacated(1));
+}
+
 }  // namespace
 }  // namespace lazuli::node
