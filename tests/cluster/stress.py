@@ -3,6 +3,9 @@
 
 A run's number chooses its program: Races.hs, a workload at its smallest size, or a generated program. For more
 threads than cores, start this under `taskset`. A cluster on which a run went wrong is kept, with its logs.
+
+With --idioms the number chooses one of programs/Idioms.hs and its seed. Then --strikes kills the root of every second
+run part-way, and a small --node-memory keeps the nodes nearly full.
 """
 
 import argparse
@@ -11,6 +14,7 @@ import os
 import shutil
 import sys
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,10 +23,12 @@ sys.path += [str(HERE.parent / "programs"), str(HERE.parent.parent / "bench")]
 
 from catalogue import workloads  # noqa: E402
 from generator import generate  # noqa: E402
-from harness import Cluster, Lazuli  # noqa: E402
+from harness import Cluster, is_running, Lazuli, wait_for  # noqa: E402
 
 WORKLOADS = list(workloads().values())
 RACE_SEEDS = 600
+IDIOMS = HERE / "programs/Idioms.hs"
+IDIOM_SEEDS = 8
 
 
 def outcome(done):
@@ -51,14 +57,44 @@ def case(cluster, number):
     return words, evaluated(words)
 
 
-def check(cluster, number, seconds=60):
-    """What went wrong in a run, if anything."""
-    words, expected = case(cluster, number)
-    found = outcome(cluster.call("run", f"--time-limit={seconds}", *words))
+def verdict(cluster, number, words, found, expected):
     if found != expected:
         return f"run {number} ({' '.join(map(str, words))}) gave {found!r:.300}, and not {expected!r:.300}"
     dead = [name for name, member in cluster.members().items() if not member["pid"]]
     return f"{' and '.join(dead)} died by the end of run {number}" if dead else None
+
+
+def check(cluster, number, seconds=60):
+    """What went wrong in a run, if anything."""
+    words, expected = case(cluster, number)
+    return verdict(cluster, number, words, outcome(cluster.call("run", f"--time-limit={seconds}", *words)), expected)
+
+
+@functools.cache
+def idiom_names():
+    return Lazuli().ok("eval", IDIOMS, "--", "names").split()
+
+
+def kill_root(cluster, job, delay):
+    """And starts it again. The job may end first."""
+    wait_for(lambda: cluster.status(job)["state"] != "queued", "the job to start")
+    time.sleep(delay)
+    if root := cluster.status(job).get("root"):
+        pid = cluster.members()[root]["pid"]
+        cluster.kill(root)
+        wait_for(lambda: not is_running(pid), "the root to end")
+        cluster.restart(root)
+        wait_for(lambda: cluster.members()[root]["pid"], "the root to start")
+
+
+def check_idiom(cluster, number, strikes=False, seconds=150):
+    """Likewise. While one strikes, no other run may use the cluster."""
+    seed, idiom = divmod(number, len(idiom_names()))
+    words = (IDIOMS, "--", idiom_names()[idiom], 1000 * (seed % IDIOM_SEEDS), 8 if strikes else 3, 20000)
+    job = cluster.submit(f"--time-limit={seconds}", *words)
+    if strikes:
+        kill_root(cluster, job, 0.05 + 0.03 * (number % 7))
+    return verdict(cluster, number, words, outcome(cluster.call("result", "--wait", job)), evaluated(words))
 
 
 def stress(shape, nursery, numbers, options):
@@ -72,16 +108,23 @@ def stress(shape, nursery, numbers, options):
         print(f"{shape}, nursery {nursery}, in {cluster.folder}: {problem}", flush=True)
 
     def run(number):
-        if len(problems) < 3 and (problem := check(cluster, number, options.time_limit)):
+        if len(problems) >= 3:
+            return
+        strikes = options.strikes and (number + number // len(idiom_names())) % 2 == 1
+        if problem := (check_idiom(cluster, number, strikes, options.time_limit) if options.idioms
+                       else check(cluster, number, options.time_limit)):
             report(problem)
 
     try:
-        cluster.up("--nodes", nodes, "--threads", threads)
-        with ThreadPoolExecutor(options.jobs) as pool:
+        cluster.up("--nodes", nodes, "--threads", threads,
+                   *(["--node-memory", options.node_memory] if options.node_memory else []))
+        with ThreadPoolExecutor(1 if options.strikes else options.jobs) as pool:
             list(pool.map(run, numbers))
         # A repair would hide this.
-        for name in [name for name in cluster.members() if "malformed" in cluster.log(name)]:
-            report(f"{name} was sent something malformed")
+        for name in cluster.members():
+            for trouble in ("malformed", "internal error"):
+                if trouble in cluster.log(name):
+                    report(f"the log of {name} says '{trouble}'")
     finally:
         cluster.down()
     if not problems:
@@ -98,6 +141,9 @@ def main():
     parser.add_argument("--first", type=int, default=0, help="the first run's number")
     parser.add_argument("--jobs", type=int, default=2, help="how many run at once")
     parser.add_argument("--time-limit", type=int, default=60, help="a run's, in seconds")
+    parser.add_argument("--idioms", action="store_true", help="run the lazy idioms")
+    parser.add_argument("--strikes", action="store_true", help="kill their roots, with one run at a time")
+    parser.add_argument("--node-memory", help="of each node")
     options = parser.parse_args()
     print(f"on {len(os.sched_getaffinity(0))} cores", flush=True)
     first, failures = options.first, 0

@@ -8,11 +8,13 @@ from pathlib import Path
 from catalogue import workloads
 from harness import ENDLESS
 from programs import REPOSITORY
+from stress import idiom_names, IDIOMS
 
 HERE = Path(__file__).resolve().parent
 MIXED = HERE / "Mixed.hs"
 TANGLE = HERE / "Tangle.hs"
 STATE = REPOSITORY / "tests/simulation/state/Main.hs"
+COUNTERS = REPOSITORY / "tests/cluster/programs/Counters.hs"
 TANGLE_MEMORY = "128M"
 # These last long enough for a fault to strike while their data is spread over the nodes.
 LONGER = {
@@ -150,4 +152,8 @@ def choose_tasks(lazuli, chance, options, folder):
     for size, count in (("small", options.small), ("medium", options.medium)):
         names = [name for name in known if size in known[name].sizes]
         tasks += [workload_task(known[name], size) for name in some(names, count)]
+    idioms = random.Random(options.seed).sample(idiom_names(), min(3 * options.sharing, len(idiom_names())))
+    programs = [(f"idiom-{name}", IDIOMS, f"{name} {options.seed} 8 20000") for name in idioms]
+    programs += [("idiom-counters", COUNTERS, "10000 300 1000000")]
+    tasks += [evaluated_task(lazuli, *program) for program in programs if re.search(options.tasks, program[0])]
     return [task for task in tasks if re.search(options.tasks, task.name)]

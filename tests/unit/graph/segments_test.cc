@@ -292,6 +292,25 @@ TEST(Segments, WhatIsBeingSealedMayLoseItsLastReference) {
   EXPECT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
 }
 
+TEST(Segments, SoMayBytesThatGoInPieces) {
+  Heaps heaps(2);
+  heap::Heap& heap = heaps[0].machine.heap();
+  const std::string digits(size_t{1} << 20, '7');
+  const heap::Handle original = heaps[0].keep(heap.allocate(Header::make(Kind::Array, 8200)));
+  std::ranges::fill(original.get().pointers(), Value{});
+  original.get().pointer(0) = heaps[0].make(Header::make(Kind::Constructor, 1, 1), {heap.make_bytes(digits)});
+  const auto shared = heaps.share(0, 1, original.get());
+  heaps[0].is_sealing_held = true;
+  heaps[1].force(shared.value.get());
+  heaps[0].graph.stream();
+  ASSERT_TRUE(heaps[0].graph.is_streaming());
+  original.get().pointer(0) = {};
+  heap.collect(true);
+  heaps[0].is_sealing_held = false;
+  heaps.settle();
+  EXPECT_TRUE(heaps[1].force(shared.value.get()).pointer(0).pointer(0).bytes() == digits);
+}
+
 TEST(Segments, NothingOfOneThatBreaksOffIsUsed) {
   Heaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
