@@ -51,12 +51,23 @@ Credential parse_credential(const toml::table& table) {
   return credential;
 }
 
+Hash parse_id(const toml::table& table, const Key& key) {
+  if (!table.contains("id")) return Hash::of(Hash::of("lazuli cluster " + Hash{key}.hex()).view());
+  try {
+    return Hash::from_hex(required<std::string>(table, "id"));
+  } catch (const Error&) {
+    throw Error("'id' must be 64 hexadecimal digits");
+  }
+}
+
 ClusterConfig parse(const std::string& text) {
   const toml::table table = toml::parse(text);
   if (const auto version = required<int64_t>(table, "version"); version != kFormatVersion) {
     throw Error("it has format version {}, and this program reads version {}", version, kFormatVersion);
   }
-  return {parse_replicas(table), parse_credential(table)};
+  ClusterConfig config{parse_replicas(table), parse_credential(table)};
+  if (config.credential.identity.is_member()) config.id = parse_id(table, config.credential.key);
+  return config;
 }
 
 }  // namespace
@@ -110,6 +121,8 @@ void ClusterConfig::save(const std::filesystem::path& file) const {
   if (!credential.identity.is_member()) {
     table.insert("user", credential.identity.user);
     table.insert("serial", static_cast<int64_t>(credential.identity.serial));
+  } else if (id) {
+    table.insert("id", id->hex());
   }
   std::ostringstream text;
   text << "# Access to a Lazuli cluster. The key is a secret.\n" << table << '\n';

@@ -6,9 +6,11 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string_view>
 #include <vector>
 
+#include "base/hash.h"
 #include "net/peer.h"
 
 namespace lazuli::net {
@@ -32,6 +34,9 @@ bool is_valid_user_name(std::string_view name);
 struct ClusterConfig {
   std::vector<Address> replicas;
   Credential credential;
+  // Names the cluster in its replicas' folders. For a file without one, load() gives a one-way function of
+  // its key, so it stays when the file is saved with another key. Users' files have none.
+  std::optional<Hash> id;
 
   // Reads a file, or cluster.toml in a folder. Throws Error, naming the file and the fault.
   static ClusterConfig load(const std::filesystem::path& path);

@@ -23,9 +23,13 @@ Descriptor claim_folder(const std::filesystem::path& folder) {
   Descriptor claim(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (claim.get() < 0) throw Error("cannot open {}: {}", folder.string(), system_reason());
   if (flock(claim.get(), LOCK_EX | LOCK_NB) != 0) throw Error("another replica is using {}", folder.string());
-  // SQLite syncs the folder, but not its parent's entry for it.
-  const Descriptor parent(openat(claim.get(), "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  fsync(parent.get());
+  // SQLite syncs the folder, but not the entries that lead to it, of which any may be new.
+  for (std::filesystem::path above = canonical(folder); above.has_relative_path();) {
+    above = above.parent_path();
+    const Descriptor opened(open(above.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (opened.valid() && fsync(opened.get()) != 0 && errno != EINVAL && errno != EROFS)
+      throw Error("cannot sync {}: {}", above.string(), system_reason());
+  }
   return claim;
 }
 
@@ -46,7 +50,11 @@ void run_replica(const ReplicaOptions& options) {
   const auto unix_offset = [] {
     return std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch();
   };
-  store::Replica replica(*transport, {options.config.replicas, unix_offset}, disk, compiler);
+  const store::ReplicaSettings settings{.replicas = options.config.replicas,
+                                        .unix_offset = unix_offset,
+                                        .cluster = options.config.id.value_or(Hash()),
+                                        .fresh_now = now};
+  store::Replica replica(*transport, settings, disk, compiler);
   spdlog::info("{} listens at {}", options.name, options.listen.str());
 
   bool announced = false;

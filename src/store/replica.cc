@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxRequestsForEachUser = 2048;
 
 bool is_for_users(Request::BodyCase body) { return body < Request::kAddUser; }
+bool is_for_replicas(Request::BodyCase body) { return body >= Request::kWrite; }
 
 }  // namespace
 
@@ -18,13 +19,16 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       clock_{executor_, settings.unix_offset},
       rpc_(transport, executor_),
       peers_(transport, settings.replicas),
-      ledger_(disk, executor_, random_, settings.broken,
+      ledger_(disk, settings.cluster, executor_, random_, settings.broken,
               [this](const Record& record) {
                 dispatcher_.on_stored(record);
                 shares_.on_stored();
               }),
-      merger_(rpc_, peers_, ledger_, settings.broken),
-      quorum_(rpc_, peers_, ledger_, merger_, settings.broken),
+      vetting_(
+          rpc_, peers_, ledger_, random_,
+          settings.fresh_now ? settings.fresh_now : [this] { return executor_.now(); }),
+      merger_(rpc_, peers_, vetting_, ledger_, settings.broken),
+      quorum_(rpc_, peers_, vetting_, ledger_, merger_, settings.broken),
       shares_(executor_, ledger_, merger_),
       roster_(rpc_, peers_),
       code_(rpc_, peers_, quorum_, compiler),
@@ -72,11 +76,13 @@ Task<> Replica::handle(Incoming incoming) {
   const Request::BodyCase body = incoming.request.body_case();
   size_t& in_hand = ++user_requests_[identity.user];
   Reply reply;
+  std::optional<size_t> peer;
   try {
     if (!identity.is_member() && in_hand > kMaxRequestsForEachUser) unavailable("too many requests at once");
     if (is_for_users(body)) {
       reply = co_await answer_user(incoming.from, identity, incoming.request);
     } else if (identity.is_member()) {
+      if (is_for_replicas(body)) peer = vetting_.admit(incoming.from, incoming.request);
       reply = co_await answer_member(incoming.from, incoming.request);
     } else {
       refuse("that needs the cluster key");
@@ -89,6 +95,7 @@ Task<> Replica::handle(Incoming incoming) {
   --in_hand;
   ++counters_.requests;
   if (failed(reply) && (body == Request::kPrepare || body == Request::kCommit)) ++counters_.refusals;
+  if (peer && incoming.request.has_greeting()) *reply.mutable_greeting() = vetting_.greeting_for(*peer);
   rpc_.reply(incoming, reply);
 }
 

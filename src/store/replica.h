@@ -15,11 +15,14 @@ struct ReplicaSettings {
   std::vector<net::Address> replicas;
   std::function<Duration()> unix_offset;  // As in WallClock.
   Rule broken = Rule::kNone;
+  Hash cluster;                     // Its id.
+  std::function<Time()> fresh_now;  // As in Vetting. Without it, the time of the step.
 };
 
 class Replica : public net::Process {
  public:
-  // Throws Error unless the transport listens at one of the three replicas' addresses.
+  // Throws Error unless the transport listens at one of the three replicas' addresses, and the disk is this
+  // cluster's.
   Replica(net::Transport& transport, const ReplicaSettings& settings, Disk& disk, Compiler& compiler);
   ~Replica() override { executor_.clear(); }
 
@@ -45,6 +48,7 @@ class Replica : public net::Process {
   Rpc rpc_;
   Peers peers_;
   Ledger ledger_;
+  Vetting vetting_;
   Merger merger_;
   Quorum quorum_;
   DiskShares shares_;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,8 +21,20 @@ class DiskBroken : public Error {
   using Error::Error;
 };
 
+// The system failed a read. That says nothing about the bytes, and may pass.
+class DiskUnreadable : public Error {
+ public:
+  using Error::Error;
+};
+
+// Only the operator can help: the file may not be written, has another format, or is another cluster's.
+class DiskUnusable : public Error {
+ public:
+  using Error::Error;
+};
+
 // Records by key, and in the order that they were put: the log. It checks no checksum. Any call may throw
-// DiskBroken, or Error for a fault that may pass.
+// DiskBroken, or another Error for a fault that may pass.
 class Table {
  public:
   virtual ~Table() = default;
@@ -33,11 +46,24 @@ class Table {
   virtual std::vector<Record> log(uint64_t after, uint64_t through, size_t limit) = 0;
   virtual uint64_t last_position() = 0;
   virtual std::string note() = 0;
+  // False once its file has been removed or replaced.
+  virtual bool is_in_place() { return true; }
 
   // Replaces any record with its key, and takes the position after the last.
   virtual void put(const Record& record) = 0;
   virtual void erase(std::string_view prefix) = 0;
   virtual void set_note(std::string_view note) = 0;
+};
+
+// Reads what is left in the files that were set aside.
+class Salvage {
+ public:
+  virtual ~Salvage() = default;
+
+  // Some more records that pass their checksums, perhaps none, or nothing at the end.
+  virtual std::optional<std::vector<Record>> next() = 0;
+  // Whether it has passed over a part that the system failed to read.
+  [[nodiscard]] virtual bool has_skipped() const = 0;
 };
 
 class Disk {
@@ -55,8 +81,16 @@ class Disk {
   // When to poll next. A real disk wakes the transport instead.
   [[nodiscard]] virtual Time next_poll() const { return kNever; }
   virtual uint64_t free_bytes() = 0;
-  // Begins again with nothing. Writes that are waiting fail.
-  virtual void wipe() = 0;
+
+  // Drops all that it has cached, and makes an empty table if there is none. Writes that are waiting fail. If
+  // it throws, so does synced(), and every write fails, until it succeeds.
+  virtual void reopen() = 0;
+  // Moves the table out of the way, and keeps it. Call reopen() next. Throws Error.
+  virtual void set_aside() = 0;
+  // Null unless something has been set aside since the last end_salvage(), also before a restart.
+  virtual std::unique_ptr<Salvage> salvage() = 0;
+  // What was set aside is needed no more, and may be overwritten.
+  virtual void end_salvage() = 0;
 };
 
 }  // namespace lazuli::store

@@ -1,25 +1,39 @@
-// One replica's copy of the records, with their checksums checked. One thread.
+// One replica's copy of the records. Its catalog says what it holds, and the disk must bear that out: a
+// record that is missing, older or fails its checksum is damage. One thread.
 //
 // Note [Lives]
 // A life is a span in which a replica forgets nothing. One begins at each start, because the disk may be old
-// or empty, and whenever damage is found, because the damaged record is dropped. So damage is mended as a
-// restart is: by merging from the peers.
+// or empty, and whenever damage is found. So damage is mended as a restart is: the disk is surveyed again,
+// and contents are compared with the peers'. Nothing about earlier merges is kept on the disk, since nothing
+// ties it to the records beside it, and a position in the log means something only in its own life.
 //
-// The disk lists where in its log each life began. A peer's cursor names lives, so when a disk has gone back
-// and its positions are used again, the cursor falls back to the history that the two still share.
+// Note [Mending]
+// Nothing is thrown away on a guess. What looks like damage is read again from a newly opened file. A row
+// that still fails its checksum is erased. If the structure is broken, or the damage is still there after
+// that, the file is set aside, and every record in it that passes its checksum is saved.
 //
-// Every read throws StoreError (kUnavailable) if the disk fails it.
+//                      surveyed, and nothing is set aside
+//     --> closed ---------------------------------------------------------------> sound
+//           | surveyed                    all was read                              ^
+//           +-----------> salvaging ------------------------------------------------+
+//                             | some reads failed          all was read at last,    |
+//                             +--------------> patchy -----or both peers are merged-+
+//
+// Damage leads from any state to closed. A step that fails, as on a full disk, is tried again for ever.
+//
+// Every read throws StoreError (kUnavailable) while it is closed, or if the disk fails it.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <optional>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "store/encoding.h"
 #include "store/limits.h"
 #include "store/protocol.pb.h"
+#include "store/records/catalog.h"
 #include "store/records/disk.h"
 #include "store/records/record.h"
 #include "store/records/rule.h"
@@ -29,20 +43,19 @@ namespace lazuli::store {
 
 inline constexpr std::string_view kFullMessage = "the replicas' disks are full: delete old jobs";
 
-// Returns whether that changed it.
-bool move_cursor(Cursor& cursor, const LogPosition& reached);
-
 class Ledger {
  public:
   static constexpr size_t kEveryRecord = size_t{1} << 40;
 
-  // `on_stored` is called for each record that has been synced, even if it lost to one already there.
-  Ledger(Disk& disk, Executor& executor, std::mt19937_64& random, Rule broken,
+  enum class State : uint8_t { kClosed, kSalvaging, kPatchy, kSound };
+
+  // `on_stored` is called for each record that has been synced, even if it lost to one already there. Throws
+  // DiskUnusable if the disk is another cluster's.
+  Ledger(Disk& disk, const Hash& cluster, Executor& executor, std::mt19937_64& random, Rule broken,
          std::function<void(const Record&)> on_stored);
 
   [[nodiscard]] uint64_t life() const { return life_; }
-  // Damage has been found and is still on the disk, so merging must wait.
-  [[nodiscard]] bool mending() const { return mending_; }
+  [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] uint64_t damage_count() const { return damage_count_; }
   [[nodiscard]] uint64_t free_bytes() const { return disk_.free_bytes(); }
   [[nodiscard]] bool nearly_full() const { return free_bytes() < kReserveBytes; }
@@ -55,15 +68,20 @@ class Ledger {
     if (!record) return std::nullopt;
     return decode<Message>(record->value());
   }
-  std::optional<Record> summary(const std::string& key);
+  std::optional<Record> summary(const std::string& key) { return catalog().summary(key); }
   bool has(Kind kind, const Hash& folder) { return summary(key_of(kind, folder)).has_value(); }
   // Summaries, by key.
   std::vector<Record> scan(const std::string& prefix, const std::string& after_key = {},
-                           size_t limit = kEveryRecord);
+                           size_t limit = kEveryRecord) {
+    return catalog().scan(prefix, after_key, limit);
+  }
   // Summaries, in the order that they were stored in this life or found at its start.
-  std::vector<Record> log(uint64_t after_position, size_t limit);
+  std::vector<Record> log(uint64_t after_position, size_t limit) {
+    return catalog().log(after_position, limit);
+  }
+  const Hash& digest() { return catalog().digest(); }
   // Whether storing the record, which may be a summary, would change anything.
-  bool lacks(const Record& record);
+  bool lacks(const Record& record) { return is_key(record.key()) && is_news(catalog(), record); }
 
   // Returns once they are synced, in the life that it was called in. Throws StoreError (kUnavailable), also
   // if there is no room for one.
@@ -76,32 +94,53 @@ class Ledger {
     const std::optional<Record> record = summary(key);
     return record && record->position() <= shared_position_;
   }
-  [[nodiscard]] const Cursor& cursor(size_t replica) const { return cursors_.at(replica); }
-  // Everything in a peer's log up to there has been stored here.
-  void advance(size_t replica, const LogPosition& reached);
+
+  // For when the replica may have forgotten something, though its disk is sound.
+  void begin_life();
+  // It holds all that both peers do.
+  void on_merged();
 
  private:
+  // In ledger.cc.
+  [[nodiscard]] const Catalog& catalog() const;
   template <typename Read>
-  auto reading(const Read& read);
-  void write(Disk::Change change, std::function<void(bool)> done);
-  void begin_life();
-  void start_over(std::string_view reason);
-  Task<> drop(std::string key, uint64_t life);
+  auto reading(const std::string& key, const Read& read);
+  [[nodiscard]] bool is_sound(const std::optional<Record>& record, const std::string& key) const;
+  void check_file();
+  Future<Disk::Result> write(Disk::Change change, std::function<void()> on_synced = {});
+
+  // In ledger_mend.cc.
+  void open_at_start();
+  void on_damage(std::string_view reason);
+  Task<> mend();
+  Task<> load();
+  Survey survey_again();
+  void adopt(Catalog catalog);
+  Task<> announce();
+  Task<> salvage(uint64_t opening);
+  Task<bool> salvage_once(uint64_t opening);
   Task<> scrub_forever();
-  Task<> scrub();
+  Task<> scrub(std::string key);
 
   Disk& disk_;
+  const Hash cluster_;
   Executor& executor_;
   std::mt19937_64& random_;
   const Rule broken_;
   const std::function<void(const Record&)> on_stored_;
 
+  State state_ = State::kClosed;
   uint64_t life_ = 0;
-  bool mending_ = false;
-  uint64_t damage_count_ = 0;
+  uint64_t opening_ = 0;  // Changes whenever it closes.
+  Catalog catalog_;
   size_t unsynced_bytes_ = 0;
   uint64_t shared_position_ = 0;
-  std::array<Cursor, kReplicas> cursors_;
+
+  uint64_t damage_count_ = 0;
+  std::set<std::string> suspects_;  // Keys whose reads went wrong.
+  bool must_set_aside_ = false;
+  bool has_set_aside_ = false;         // And has not merged from both peers since.
+  std::set<std::string> unannounced_;  // Keys that on_stored_ has yet to hear of.
 };
 
 }  // namespace lazuli::store

@@ -10,14 +10,18 @@ namespace {
 constexpr Duration kMergeInterval = 250ms;
 // What was left out may have been deleted since.
 constexpr Duration kDetourLife = 10s;
+constexpr Duration kCompareInterval = 10min;
 constexpr Duration kCallTimeout = 20s;
 constexpr size_t kCopyBytes = size_t{4} << 20;
 
 }  // namespace
 
-Merger::Merger(Rpc& rpc, const Peers& peers, Ledger& ledger, Rule broken)
-    : rpc_(rpc), peers_(peers), ledger_(ledger), broken_(broken) {
-  for (const size_t replica : peers_.others()) rpc_.executor().spawn(follow(replica));
+Merger::Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Rule broken)
+    : rpc_(rpc), peers_(peers), vetting_(vetting), ledger_(ledger), broken_(broken) {
+  for (const size_t replica : peers_.others()) {
+    rpc_.executor().spawn(follow(replica));
+    rpc_.executor().spawn(compare_forever(replica));
+  }
 }
 
 bool Merger::is_merged(uint64_t Source::* life) const {
@@ -29,7 +33,7 @@ Standing Merger::standing() const {
   Standing standing;
   standing.set_life(ledger_.life());
   const bool is_lax = broken_ == Rule::kDenyOnlyWhenMerged;
-  standing.set_merged(is_merged(&Source::merged_life) || is_lax);
+  standing.set_merged((is_merged(&Source::merged_life) && serving()) || is_lax);
   standing.set_lacks_bulk(!merged() && !is_lax);
   return standing;
 }
@@ -43,6 +47,7 @@ uint64_t Merger::free_bytes() const {
 }
 
 void Merger::require_serving() const {
+  if (ledger_.state() != Ledger::State::kSound) unavailable("a replica is mending its disk");
   if (!serving()) unavailable("a replica has started, and has not yet merged from a peer");
 }
 
@@ -92,11 +97,11 @@ Task<> Merger::follow(size_t replica) {
     const auto waiting = std::exchange(source.waiting, {});
     const uint64_t life = ledger_.life();
     Pulled pulled;
-    if (!ledger_.mending()) {
+    if (ledger_.state() >= Ledger::State::kPatchy) {
       co_await succeeds(pull(replica, pulled));
       if (life == ledger_.life()) note_pull(replica, pulled.has_value());
     }
-    if (source.detour && !source.detour->lacks_only_bulk) pulled.reset();
+    if ((source.detour && !source.detour->lacks_only_bulk) || !vetting_.counts(replica)) pulled.reset();
     for (const auto& tell : waiting) tell(pulled);
     rest.set_after(kMergeInterval, true);
     co_await rest;
@@ -111,6 +116,9 @@ void Merger::note_pull(size_t replica, bool complete) {
   if (complete) source.read_life = life;
   if (complete && (!source.detour || source.detour->lacks_only_bulk)) source.merged_life = life;
   if (complete && !source.detour) source.whole_life = life;
+
+  if (merged()) ledger_.on_merged();
+  if (ledger_.state() != Ledger::State::kSound) return;
 
   const auto tried = [&](size_t peer) { return sources_.at(peer).tried_life == life; };
   const auto copied = [&](size_t peer) { return sources_.at(peer).read_life == life; };
@@ -133,7 +141,7 @@ std::vector<std::string> Merger::choose(size_t replica, const Reply& page) {
       wanted.push_back(summary.key());
       continue;
     }
-    if (!detour) detour = {ledger_.cursor(replica), ledger_.life(), rpc_.executor().now()};
+    if (!detour) detour = {sources_.at(replica).cursor, ledger_.life(), rpc_.executor().now()};
     detour->cursor.set_has_gaps(true);
     detour->room = std::min(detour->room, room);
     detour->lacks_only_bulk = detour->lacks_only_bulk && is_bulky(kind_of(summary.key()));
@@ -143,28 +151,58 @@ std::vector<std::string> Merger::choose(size_t replica, const Reply& page) {
 
 Task<> Merger::pull(size_t replica, Pulled& pulled) {
   const uint64_t life = ledger_.life();
-  std::optional<Detour>& detour = sources_.at(replica).detour;
+  Source& source = sources_.at(replica);
+  if (std::exchange(source.cursor_life, life) != life) source.cursor.Clear();
+  std::optional<Detour>& detour = source.detour;
   if (detour && (detour->life != life || ledger_.room() > detour->room ||
                  rpc_.executor().now() > detour->began + kDetourLife)) {
     detour.reset();
   }
   while (true) {
-    Request request;
-    *request.mutable_merge() = detour ? detour->cursor : ledger_.cursor(replica);
-    const Reply page = co_await ask(replica, request);
+    const Reply page = co_await ask_for_page(replica, detour ? detour->cursor : source.cursor);
     if (life != ledger_.life()) co_return;
-    sources_.at(replica).free_bytes = page.standing().free_bytes();
+    source.free_bytes = page.standing().free_bytes();
     co_await copy(replica, choose(replica, page), page.standing());
     if (life != ledger_.life()) co_return;
-    if (detour) {
-      move_cursor(detour->cursor, page.reached());
-    } else {
-      ledger_.advance(replica, page.reached());
-    }
+    *(detour ? detour->cursor : source.cursor).mutable_merged() = page.reached();
     if (page.more()) continue;
     pulled = page.standing().merged();
     co_return;
   }
+}
+
+Task<> Merger::compare_forever(size_t replica) {
+  while (true) {
+    co_await rpc_.executor().sleep(kCompareInterval);
+    if (merged()) co_await succeeds(compare(replica));
+  }
+}
+
+// It runs beside the pulls, so that no request waits for it. What it finds missing is left to them.
+Task<> Merger::compare(size_t replica) {
+  const Source& source = sources_.at(replica);
+  const uint64_t life = ledger_.life();
+  const LogPosition merged = source.cursor.merged();
+  Cursor cursor;
+  cursor.set_has_gaps(true);
+  while (cursor.merged().position() < merged.position()) {
+    const Reply page = co_await ask_for_page(replica, cursor);
+    if (life != ledger_.life() || page.reached().life() != merged.life()) co_return;
+    for (const Record& summary : page.records()) {
+      if (summary.position() > merged.position() || !ledger_.lacks(summary)) continue;
+      spdlog::warn("a record that was merged is missing, so the replica merges from both peers again");
+      co_return ledger_.begin_life();
+    }
+    if (!page.more()) co_return;
+    *cursor.mutable_merged() = page.reached();
+  }
+}
+
+Task<Reply> Merger::ask_for_page(size_t replica, const Cursor& cursor) {
+  Request request;
+  *request.mutable_merge() = cursor;
+  request.mutable_merge()->set_digest(bytes_of(ledger_.digest()));
+  return ask(replica, std::move(request));
 }
 
 Task<> Merger::copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in) {
@@ -182,8 +220,9 @@ Task<> Merger::copy(size_t replica, std::vector<std::string> keys, const Standin
   }
 }
 
-Task<Reply> Merger::ask(size_t replica, const Request& request) {
-  Reply reply = co_await rpc_.call(peers_.peer(replica), request, kCallTimeout);
+Task<Reply> Merger::ask(size_t replica, Request request) {
+  Reply reply = co_await vetting_.call(replica, request, kCallTimeout);
+  vetting_.hear(replica, reply);
   if (failed(reply)) throw error_of(reply);
   co_return reply;
 }

@@ -1,7 +1,10 @@
 // Copies what the peers have and this replica lacks, and decides from that what it may answer. One thread.
 //
 // It reads summaries from each peer's log after a cursor, so a merge costs what is new and not what is
-// stored. In each life (see Note [Lives] in ledger.h) a replica passes through these states:
+// stored. A cursor is only a hint. Whenever either of the two begins a life, and every ten minutes, their
+// whole contents are compared: by digest, and if those differ, record by record.
+//
+// In each life (see Note [Lives] in ledger.h) a replica passes through these states:
 //
 //              merged from every peer that                merged from
 //              can be reached, at least one               both peers
@@ -22,13 +25,14 @@
 
 #include "store/records/ledger.h"
 #include "store/records/peers.h"
+#include "store/records/vetting.h"
 #include "store/rpc/rpc.h"
 
 namespace lazuli::store {
 
 class Merger {
  public:
-  Merger(Rpc& rpc, const Peers& peers, Ledger& ledger, Rule broken);
+  Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Rule broken);
 
   [[nodiscard]] bool serving() const { return serving_life_ == ledger_.life(); }
   // With nothing left out.
@@ -69,6 +73,8 @@ class Merger {
     uint64_t read_life = 0;
     uint64_t merged_life = 0;
     uint64_t whole_life = 0;
+    Cursor cursor;
+    uint64_t cursor_life = 0;  // This replica's.
     std::optional<Detour> detour;
     uint64_t free_bytes = 0;
     std::optional<Future<bool>> resting;
@@ -79,12 +85,16 @@ class Merger {
   std::vector<std::string> choose(size_t replica, const Reply& page);
   Task<> follow(size_t replica);
   Task<> pull(size_t replica, Pulled& pulled);
+  Task<> compare_forever(size_t replica);
+  Task<> compare(size_t replica);
+  Task<Reply> ask_for_page(size_t replica, const Cursor& cursor);
   Task<> copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in);
-  Task<Reply> ask(size_t replica, const Request& request);
+  Task<Reply> ask(size_t replica, Request request);
   void note_pull(size_t replica, bool complete);
 
   Rpc& rpc_;
   const Peers& peers_;
+  Vetting& vetting_;
   Ledger& ledger_;
   const Rule broken_;
   std::array<Source, kReplicas> sources_;

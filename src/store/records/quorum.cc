@@ -112,10 +112,17 @@ Task<> Quorum::await_sync(std::shared_ptr<Write> write, size_t replica, Future<R
   }
 }
 
+Task<Reply> Quorum::call(size_t replica, Request request) {
+  Reply reply = co_await vetting_.call(replica, request, kReadTimeout);
+  vetting_.hear(replica, reply);
+  if (!vetting_.counts(replica)) co_return failure_reply(StoreError::Kind::kUnavailable, kDisputedMessage);
+  co_return reply;
+}
+
 Task<> Quorum::confirm(std::shared_ptr<Write> write, size_t replica, uint32_t round) {
   Request request;
   request.mutable_confirm();
-  const Reply reply = co_await rpc_.call(peers_.peer(replica), request, kReadTimeout);
+  const Reply reply = co_await call(replica, request);
   Write::Leg& leg = write->legs.at(replica);
   if (failed(reply)) co_return write->fail(replica, reply.error());
   if (reply.standing().life() != leg.life) co_return write->fail(replica, "a replica started again");
@@ -134,24 +141,25 @@ Task<> Quorum::write_back(const View& view) {
 
 struct Quorum::Read {
   Future<bool> done;
+  uint64_t life = 0;
   View view;
   size_t failures = 0;
   std::string reason;
 };
 
 Task<View> Quorum::read(std::vector<std::string> keys) {
-  const auto read = std::make_shared<Read>(Read{Future<bool>(rpc_.executor())});
+  const auto read = std::make_shared<Read>(Read{Future<bool>(rpc_.executor()), ledger_.life()});
   Request request;
   request.mutable_read()->mutable_keys()->Assign(keys.begin(), keys.end());
   for (size_t replica = 0; replica < kReplicas; ++replica) {
-    rpc_.executor().spawn(await_records(read, rpc_.call(peers_.peer(replica), request, kReadTimeout)));
+    rpc_.executor().spawn(await_records(read, call(replica, request)));
   }
   if (!co_await read->done) unavailable("a majority of the replicas is unreachable: {}", read->reason);
   co_return std::move(read->view);
 }
 
-Task<> Quorum::await_records(std::shared_ptr<Read> read, Future<Reply> call) {
-  Reply reply = co_await call;
+Task<> Quorum::await_records(std::shared_ptr<Read> read, Task<Reply> answer) {
+  Reply reply = co_await answer;
   if (read->done.ready()) co_return;
   View& view = read->view;
   if (failed(reply)) {
@@ -164,6 +172,13 @@ Task<> Quorum::await_records(std::shared_ptr<Read> read, Future<Reply> call) {
       const auto [best, fresh] = view.records.try_emplace(record.key());
       if (fresh || supersedes(record, best->second)) best->second = std::move(record);
     }
+  }
+
+  // A peer's greeting may have shown that this replica's own answer came from a life that had gone back.
+  for (Standing& standing : view.answers) {
+    if (standing.life() != read->life || read->life == ledger_.life()) continue;
+    standing.set_life(0);
+    standing.set_merged(false);
   }
 
   if (read->failures >= kMajority) co_return read->done.set(false);

@@ -40,8 +40,8 @@ struct View {
 
 class Quorum {
  public:
-  Quorum(Rpc& rpc, const Peers& peers, Ledger& ledger, const Merger& merger, Rule broken)
-      : rpc_(rpc), peers_(peers), ledger_(ledger), merger_(merger), broken_(broken) {}
+  Quorum(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, const Merger& merger, Rule broken)
+      : rpc_(rpc), peers_(peers), vetting_(vetting), ledger_(ledger), merger_(merger), broken_(broken) {}
 
   // Throws StoreError (kUnknown): the records may be on any of the replicas, and may yet spread.
   Task<> write(std::vector<Record> records);
@@ -54,6 +54,9 @@ class Quorum {
   // certainly absent. Throws StoreError (kUnavailable).
   Task<std::optional<Record>> fetch(std::string key);
 
+  // Asks one replica, with a greeting: see vetting.h. It fails if that one does not count.
+  Task<Reply> call(size_t replica, Request request);
+
   Task<Reply> answer_write(Records& records);
   Reply answer_read(const Keys& keys);
 
@@ -65,10 +68,11 @@ class Quorum {
 
   Task<> await_sync(std::shared_ptr<Write> write, size_t replica, Future<Reply> call);
   Task<> confirm(std::shared_ptr<Write> write, size_t replica, uint32_t round);
-  Task<> await_records(std::shared_ptr<Read> read, Future<Reply> call);
+  Task<> await_records(std::shared_ptr<Read> read, Task<Reply> answer);
 
   Rpc& rpc_;
   const Peers& peers_;
+  Vetting& vetting_;
   Ledger& ledger_;
   const Merger& merger_;
   const Rule broken_;

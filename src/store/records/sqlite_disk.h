@@ -6,6 +6,9 @@
 //
 // Something else may fill the disk. So a part of the reserve is held in a file, the ballast, which is deleted
 // when a commit or a start has no other room.
+//
+// A database that is set aside becomes damaged-store.db. The empty file `salvaging` is made first, and stays
+// until end_salvage(). While it is there, a further one becomes damaged-2-store.db, and so on.
 #pragma once
 
 #include <atomic>
@@ -23,16 +26,19 @@ namespace lazuli::store {
 
 class SqliteDisk : public Disk {
  public:
-  // `wake` is called, on the writer thread, when poll has something to do. Throws Error.
+  // `wake` is called, on the writer thread, when poll has something to do. Throws DiskUnusable. After any
+  // other fault it is left closed.
   SqliteDisk(const std::filesystem::path& folder, std::function<void()> wake);
   ~SqliteDisk() override;
 
-  Table& synced() override { return *reader_; }
+  Table& synced() override;
   void write(Change change, std::function<void(Result)> done) override;
   void poll(Time now) override;
   uint64_t free_bytes() override;
-  // Keeps the old files beside the new, with "damaged-" before their names.
-  void wipe() override;
+  void reopen() override;
+  void set_aside() override;
+  std::unique_ptr<Salvage> salvage() override;
+  void end_salvage() override;
 
  private:
   struct Write {
@@ -41,7 +47,6 @@ class SqliteDisk : public Disk {
     Result result = Result::kFailed;
   };
 
-  void open();
   void close();
   void write_until_closed();
   bool shrink();

@@ -1,7 +1,13 @@
 #include "store/records/sqlite_table.h"
 
+#include <spdlog/spdlog.h>
 #include <sqlite3.h>
 #include <unistd.h>
+
+#include <bit>
+
+#include "base/descriptor.h"
+#include "store/records/note.h"
 
 namespace lazuli::store {
 namespace {
@@ -10,6 +16,8 @@ constexpr int kBusyTimeoutMs = 10'000;
 // Free pages that are kept for the next writes.
 constexpr uint64_t kSparePages = 32;
 constexpr uint64_t kSynchronousFull = 2;
+constexpr uint64_t kIncrementalVacuum = 2;
+constexpr uint64_t kMaxVersion = 255;
 
 // Sorts after every key that begins with the prefix.
 std::string end_of(std::string_view prefix) { return std::string(prefix).append(2 * 64, '\xff'); }
@@ -30,6 +38,7 @@ class SqliteTable::Query {
   ~Query() { sqlite3_reset(statement_); }
 
   bool next() {
+    errno = 0;
     const int code = sqlite3_step(statement_);
     if (code != SQLITE_ROW && code != SQLITE_DONE) table_.check(code);
     return code == SQLITE_ROW;
@@ -80,6 +89,7 @@ SqliteTable::Query SqliteTable::query(std::string_view sql, const Parameters&...
   auto& statement = statements_[sql];
   if (!statement) {
     sqlite3_stmt* prepared = nullptr;
+    errno = 0;
     check(sqlite3_prepare_v2(database_.get(), sql.data(), static_cast<int>(sql.size()), &prepared, nullptr));
     statement.reset(prepared);
   }
@@ -89,14 +99,21 @@ SqliteTable::Query SqliteTable::query(std::string_view sql, const Parameters&...
 void SqliteTable::Close::operator()(sqlite3* database) const { sqlite3_close(database); }
 void SqliteTable::Close::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
 
+// Clear errno before the call that gave the code.
 void SqliteTable::check(int code) const {
   if (code == SQLITE_OK) return;
+  // SQLite reports a read that fails with one of these as a malformed database, and keeps no other trace.
+  const int failure = errno;
+  if (failure == EIO || failure == ENXIO || failure == ERANGE)
+    throw DiskUnreadable("{}: {}", file_.string(), system_reason(failure));
   const char* reason = sqlite3_errmsg(database_.get());
+  if (sqlite3_extended_errcode(database_.get()) == SQLITE_IOERR_READ)
+    throw DiskUnreadable("{}: {}", file_.string(), reason);
   // The statements are fixed, so a plain error or a failed constraint means a damaged schema or index.
   const bool is_inconsistent = code == SQLITE_ERROR || code == SQLITE_CONSTRAINT;
-  // A damaged header can claim that only a later SQLite may write the file.
-  const bool is_falsely_read_only = code == SQLITE_READONLY && access(file_.c_str(), W_OK) == 0 &&
-                                    sqlite3_extended_errcode(database_.get()) == SQLITE_READONLY;
+  // The file was opened for writing, but a damaged header can claim that only a later SQLite may write it.
+  const bool is_falsely_read_only =
+      code == SQLITE_READONLY && sqlite3_db_readonly(database_.get(), "main") == 1;
   if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB || is_inconsistent || is_falsely_read_only) {
     throw DiskBroken("{}: {}", file_.string(), reason);
   }
@@ -104,11 +121,19 @@ void SqliteTable::check(int code) const {
 }
 
 SqliteTable::SqliteTable(const std::filesystem::path& file) : file_(file) {
+  // SQLite would open these for reading only, without a word.
+  for (const std::string& path :
+       {file.parent_path().string(), file.string(), file.string() + "-wal", file.string() + "-shm"}) {
+    if (access(path.c_str(), R_OK | W_OK) != 0 && (errno == EACCES || errno == EPERM || errno == EROFS))
+      throw DiskUnusable("cannot write to {}: {}", path, system_reason());
+  }
   sqlite3* opened = nullptr;
+  errno = 0;
   const int code = sqlite3_open_v2(file.c_str(), &opened,
                                    SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
   database_.reset(opened);
   check(code);
+  if (sqlite3_db_readonly(opened, "main") != 0) throw DiskUnusable("cannot write to {}", file.string());
   sqlite3_busy_timeout(opened, kBusyTimeoutMs);
   // The files beside the database stay after a clean stop, so that starting needs no room.
   int persists = 1;
@@ -117,21 +142,55 @@ SqliteTable::SqliteTable(const std::filesystem::path& file) : file_(file) {
   query("PRAGMA cell_size_check = ON").run();
   query("PRAGMA secure_delete = OFF").run();
   query("PRAGMA journal_size_limit = 67108864").run();
-  const uint64_t version = number("PRAGMA user_version");
-  if (version == 0) {
-    create_schema();
-  } else if (version != kStoreFormatVersion) {
-    throw Error("{} has format version {}, and this program reads version {}", file.string(), version,
-                kStoreFormatVersion);
-  }
+  check_version();
+  if (sqlite3_db_readonly(opened, "main") != 0)
+    throw DiskBroken("{}: its header forbids writing", file.string());
   // A backup may have been made in another mode, in which a commit is not durable until its folder is synced.
   if (Query mode = query("PRAGMA journal_mode = WAL"); !mode.next() || mode.bytes(0) != "wal")
-    throw Error("{} cannot have a write-ahead log, without which its commits may be lost", file.string());
+    throw DiskUnusable("{} cannot have a write-ahead log, without which its commits may be lost",
+                       file.string());
   if (number("PRAGMA synchronous") < kSynchronousFull)
-    throw Error("{}: SQLite will not sync every commit", file.string());
+    throw DiskUnusable("{}: SQLite will not sync every commit", file.string());
   // A killed process can leave a commit that was written but never synced. This syncs it before it is relied
   // on. It may fail on a full disk, but only after that.
   checkpoint(false);
+}
+
+// The version in the header has no checksum, and a dump leaves it out. The note has it too, with a checksum.
+// A number that may have been meant is refused all the same.
+void SqliteTable::check_version() {
+  const auto version = static_cast<uint32_t>(number("PRAGMA user_version"));
+  if (version == kStoreFormatVersion) return;
+  if (version == 0 && number("SELECT count(*) FROM sqlite_schema") == 0) return create_schema();
+  std::optional<DiskNote> noted;
+  if (number("SELECT count(*) FROM sqlite_schema WHERE name = 'note'") != 0) noted = read_note(*this);
+  const bool looks_damaged = version > kMaxVersion || std::popcount(version ^ kStoreFormatVersion) == 1;
+  if (noted ? noted->format() != kStoreFormatVersion || !looks_damaged : version != 0) {
+    throw DiskUnusable("{} has format version {}, and this program reads version {}", file_.string(),
+                       noted && looks_damaged ? noted->format() : version, kStoreFormatVersion);
+  }
+  spdlog::warn("{} had lost its format version, which is being put back", file_.string());
+  errno = 0;
+  check(sqlite3_exec(database_.get(), fmt::format("PRAGMA user_version = {}", kStoreFormatVersion).c_str(),
+                     nullptr, nullptr, nullptr));
+}
+
+void SqliteTable::make_shrinkable() {
+  if (number("PRAGMA auto_vacuum") == kIncrementalVacuum) return;
+  try {
+    query("PRAGMA auto_vacuum = INCREMENTAL").run();
+    query("VACUUM").run();
+  } catch (const Error& error) {
+    spdlog::warn("the database will give no space back until a start has room to copy it: {}", error.what());
+  }
+  checkpoint(true);
+}
+
+// SQLite would go on with a file that no later start can find.
+bool SqliteTable::is_in_place() {
+  int has_moved = 0;
+  sqlite3_file_control(database_.get(), nullptr, SQLITE_FCNTL_HAS_MOVED, &has_moved);
+  return has_moved == 0;
 }
 
 void SqliteTable::checkpoint(bool cut) {
@@ -141,7 +200,7 @@ void SqliteTable::checkpoint(bool cut) {
 
 void SqliteTable::create_schema() {
   const std::string schema = fmt::format(R"(
-      PRAGMA page_size = 16384;
+      PRAGMA page_size = {};
       PRAGMA auto_vacuum = INCREMENTAL;
       PRAGMA journal_mode = WAL;
       BEGIN;
@@ -150,7 +209,8 @@ void SqliteTable::create_schema() {
       CREATE TABLE note (id INTEGER PRIMARY KEY, value BLOB);
       PRAGMA user_version = {};
       COMMIT;)",
-                                         kStoreFormatVersion);
+                                         kPageBytes, kStoreFormatVersion);
+  errno = 0;
   check(sqlite3_exec(database_.get(), schema.c_str(), nullptr, nullptr, nullptr));
 }
 
@@ -215,11 +275,12 @@ void SqliteTable::set_note(std::string_view note) {
 }
 
 bool SqliteTable::shrink() {
-  if (number("PRAGMA freelist_count") < kSparePages) return false;
+  const uint64_t free_pages = number("PRAGMA freelist_count");
+  if (free_pages < kSparePages) return false;
   query("PRAGMA incremental_vacuum(64)").run();
   // The file is cut short only by a checkpoint.
   query("PRAGMA wal_checkpoint(PASSIVE)").run();
-  return true;
+  return number("PRAGMA freelist_count") < free_pages;
 }
 
 void SqliteTable::transact(const Disk::Change& change) {

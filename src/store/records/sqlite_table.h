@@ -12,11 +12,12 @@ struct sqlite3_stmt;
 
 namespace lazuli::store {
 
-inline constexpr int kStoreFormatVersion = 1;
+inline constexpr uint64_t kPageBytes = 16384;
 
 class SqliteTable : public Table {
  public:
-  // Creates the database if need be. Throws Error if it has another format version.
+  // Creates the database if need be, and puts back the settings that a backup may lack. Throws DiskUnusable,
+  // or as any other call does.
   explicit SqliteTable(const std::filesystem::path& file);
 
   std::optional<Record> get(std::string_view key) override;
@@ -25,10 +26,13 @@ class SqliteTable : public Table {
   std::vector<Record> log(uint64_t after, uint64_t through, size_t limit) override;
   uint64_t last_position() override;
   std::string note() override;
+  bool is_in_place() override;
   void put(const Record& record) override;
   void erase(std::string_view prefix) override;
   void set_note(std::string_view note) override;
 
+  // Gives a database that cannot shrink the means to, if there is room to write it again.
+  void make_shrinkable();
   // Applies the change and syncs it, or undoes it and throws.
   void transact(const Disk::Change& change);
   // Gives up to 1 MiB of free pages back to the file system, and returns whether there were any. Small steps
@@ -49,6 +53,7 @@ class SqliteTable : public Table {
   Query query(std::string_view sql, const Parameters&... parameters);
   uint64_t number(std::string_view sql);
   void create_schema();
+  void check_version();
   void check(int code) const;
 
   std::filesystem::path file_;

@@ -62,6 +62,7 @@ void SimCluster::start(size_t replica) {
   if (alive(replica)) return;
   compilers_.at(replica) = std::make_unique<SimCompiler>(network_, compile_);
   settings_.unix_offset = [this, replica] { return kAge + skews_.at(replica); };
+  settings_.fresh_now = [this, replica] { return network_.now() - lost_.at(replica); };
   replicas_.at(replica) =
       &network_.emplace<Replica>(addresses().at(replica), settings_, disk(replica), *compilers_.at(replica));
 }

@@ -36,6 +36,8 @@ class SimCluster {
 
   // Sets a replica's time of day this far ahead of the true one.
   void set_clock(size_t replica, Duration skew) { skews_.at(replica) = skew; }
+  // Puts a replica's steady clock back, as resuming its machine from a snapshot does.
+  void lose_time(size_t replica, Duration lost) { lost_.at(replica) += lost; }
 
   // A new client, which the network owns. After spawning a task on its executor, wake its transport.
   Session& connect(const net::Identity& identity = {});
@@ -51,6 +53,7 @@ class SimCluster {
   std::array<std::unique_ptr<SimCompiler>, kReplicas> compilers_;
   std::array<Replica*, kReplicas> replicas_{};
   std::array<Duration, kReplicas> skews_{};
+  std::array<Duration, kReplicas> lost_{};
   uint32_t clients_ = 0;
 };
 

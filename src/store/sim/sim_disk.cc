@@ -1,10 +1,34 @@
 #include "store/sim/sim_disk.h"
 
+#include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "store/limits.h"
+#include "store/records/record.h"
 
 namespace lazuli::store {
+namespace {
+
+class SimSalvage : public Salvage {
+ public:
+  explicit SimSalvage(std::vector<Record> records) : records_(std::move(records)) {}
+
+  std::optional<std::vector<Record>> next() override {
+    if (records_.empty()) return std::nullopt;
+    // Half of what is left, so that a kill can come between.
+    const auto middle = records_.begin() + std::ssize(records_) / 2;
+    std::vector<Record> half(std::make_move_iterator(middle), std::make_move_iterator(records_.end()));
+    records_.erase(middle, records_.end());
+    return half;
+  }
+  [[nodiscard]] bool has_skipped() const override { return false; }
+
+ private:
+  std::vector<Record> records_;
+};
+
+}  // namespace
 
 Record MemoryTable::summary_at(uint64_t position) const {
   const Record& record = *log_.at(position);
@@ -18,6 +42,10 @@ Record MemoryTable::summary_at(uint64_t position) const {
 }
 
 std::optional<Record> MemoryTable::get(std::string_view key) {
+  if (failing_reads > 0) {
+    --failing_reads;
+    throw DiskUnreadable("a read failed");
+  }
   const auto found = positions_.find(key);
   if (found == positions_.end()) return std::nullopt;
   return *log_.at(found->second);
@@ -41,7 +69,8 @@ std::vector<Record> MemoryTable::scan(std::string_view prefix, std::string_view 
 std::vector<Record> MemoryTable::log(uint64_t after, uint64_t through, size_t limit) {
   std::vector<Record> found;
   auto next = log_.upper_bound(after);
-  for (; next != log_.end() && next->first <= through && found.size() < limit; ++next) {
+  for (; next != log_.end() && next->first <= through && next->first != log_end_ && found.size() < limit;
+       ++next) {
     found.push_back(summary_at(next->first));
   }
   return found;
@@ -72,8 +101,36 @@ bool MemoryTable::flip_bit(std::mt19937_64& random) {
   return true;
 }
 
+void MemoryTable::change_rank(const std::string& key, uint64_t rank) {
+  auto& stored = log_.at(positions_.at(key));
+  Record damaged = *stored;
+  damaged.set_rank(rank);
+  stored = std::make_shared<const Record>(std::move(damaged));
+}
+
+std::vector<Record> MemoryTable::intact_rows() const {
+  std::vector<Record> rows;
+  for (const auto& [position, record] : log_) {
+    if (is_intact(*record)) rows.push_back(*record);
+  }
+  return rows;
+}
+
 void SimDisk::write(Change change, std::function<void(Result)> done) {
   waiting_.push_back({std::move(change), std::move(done)});
+}
+
+// A change that throws half-way keeps what it has done, as if it had been several.
+Disk::Result SimDisk::apply(const Write& write) {
+  if (!write.change || room == Room::kFull) return Result::kFailed;
+  try {
+    write.change(table_);
+    return Result::kSynced;
+  } catch (const DiskBroken&) {
+    return Result::kBroken;
+  } catch (const Error&) {
+    return Result::kFailed;
+  }
 }
 
 void SimDisk::poll(Time now) {
@@ -81,11 +138,8 @@ void SimDisk::poll(Time now) {
   if (!syncing_.empty() && now >= synced_at_) {
     const std::vector<Write> group = std::exchange(syncing_, {});
     std::vector<Result> results;
-    for (const Write& write : group) {
-      const bool applies = write.change && room != Room::kFull;
-      if (applies) write.change(table_);
-      results.push_back(applies ? Result::kSynced : Result::kFailed);
-    }
+    results.reserve(group.size());
+    for (const Write& write : group) results.push_back(apply(write));
     for (size_t i = 0; i < group.size(); ++i) group[i].done(results[i]);
   }
   if (syncing_.empty() && !waiting_.empty()) {
@@ -104,17 +158,29 @@ uint64_t SimDisk::free_bytes() {
   return room == Room::kNearlyFull ? kReserveBytes / 2 : 0;
 }
 
+void SimDisk::set_aside() { aside_.push_back(std::exchange(table_, {})); }
+
+std::unique_ptr<Salvage> SimDisk::salvage() {
+  if (aside_.empty()) return nullptr;
+  std::vector<Record> records;
+  for (const MemoryTable& table : aside_) std::ranges::move(table.intact_rows(), std::back_inserter(records));
+  return std::make_unique<SimSalvage>(std::move(records));
+}
+
 void SimDisk::wipe() {
   table_ = {};
+  aside_.clear();
+  reopen();
+}
+
+void SimDisk::reopen() {
   for (Write& write : waiting_) write.change = nullptr;
   for (Write& write : syncing_) write.change = nullptr;
 }
 
 void SimDisk::crash() {
   if (room != Room::kFull && random_() % 2 == 0) {
-    for (const Write& write : syncing_) {
-      if (write.change) write.change(table_);
-    }
+    for (const Write& write : syncing_) apply(write);
   }
   syncing_.clear();
   waiting_.clear();

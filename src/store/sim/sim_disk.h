@@ -26,6 +26,14 @@ class MemoryTable : public Table {
 
   // Flips a bit of some record's value or checksum. Returns whether there was one.
   bool flip_bit(std::mt19937_64& random);
+  // These damage the row with the key, or its entry in the index.
+  void change_rank(const std::string& key, uint64_t rank);
+  void hide_from_index(const std::string& key) { positions_.erase(key); }
+  // Reading the log ends there, without an error.
+  void end_log_at(const std::string& key) { log_end_ = positions_.at(key); }
+  [[nodiscard]] std::vector<Record> intact_rows() const;
+
+  int failing_reads = 0;  // This many of the next calls of get() throw DiskUnreadable.
 
  private:
   [[nodiscard]] Record summary_at(uint64_t position) const;
@@ -33,6 +41,7 @@ class MemoryTable : public Table {
   std::map<uint64_t, std::shared_ptr<const Record>> log_;
   std::map<std::string, uint64_t, std::less<>> positions_;
   std::string note_;
+  uint64_t log_end_ = UINT64_MAX;
 };
 
 class SimDisk : public Disk {
@@ -46,11 +55,16 @@ class SimDisk : public Disk {
   void poll(Time now) override;
   [[nodiscard]] Time next_poll() const override;
   uint64_t free_bytes() override;
-  void wipe() override;
+  void reopen() override;
+  void set_aside() override;
+  std::unique_ptr<Salvage> salvage() override;
+  void end_salvage() override { aside_.clear(); }
 
+  // An empty disk takes its place.
+  void wipe();
   // Call this when its replica dies. Of the writes that were not yet synced, it may keep the first few.
   void crash();
-  // Copy it to take a backup, and assign to it, while the replica is down, to make the disk go back.
+  // Copy it to take a backup, and assign to it to make the disk go back.
   MemoryTable& table() { return table_; }
 
   Room room = Room::kPlenty;
@@ -63,8 +77,11 @@ class SimDisk : public Disk {
     std::function<void(Result)> done;
   };
 
+  Result apply(const Write& write);
+
   std::mt19937_64 random_;
   MemoryTable table_;
+  std::vector<MemoryTable> aside_;
   std::vector<Write> waiting_;
   std::vector<Write> syncing_;
   Time now_;

@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <semaphore>
+#include <set>
 
 #include "base/file.h"
 #include "store/records/record.h"
@@ -117,6 +119,57 @@ TEST_F(SqliteDiskTest, ErasingShrinksTheFile) {
   for (const Time limit = now() + 1min; file_bytes() >= 1 << 20 && now() < limit;)
     std::this_thread::sleep_for(1ms);
   EXPECT_LT(file_bytes(), 1 << 20);
+}
+
+// store-2, K3
+TEST_F(SqliteDiskTest, AReadThatTheSystemFailsIsNoDamage) {
+  write([](Table& table) { table.put(chunk(1, 1 << 20)); });
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  for (const int failure : {EIO, ENXIO, ERANGE, ETIMEDOUT}) {
+    disk.reset();
+    static std::atomic<int> fails_with;
+    const auto failing = +[](int file, void* bytes, size_t size, off_t at) -> ssize_t {
+      if (fails_with == 0) return pread(file, bytes, size, at);
+      errno = fails_with;
+      return -1;
+    };
+    ASSERT_EQ(vfs->xSetSystemCall(vfs, "pread64", reinterpret_cast<sqlite3_syscall_ptr>(failing)), SQLITE_OK);
+    fails_with = failure;
+    EXPECT_NO_THROW(reopen());
+    fails_with = 0;
+    EXPECT_FALSE(std::filesystem::exists(folder / "damaged-store.db"));
+    reopen();
+    fails_with = failure;
+    EXPECT_THROW(disk->synced().get(chunk(1, 0).key()), DiskUnreadable);
+    fails_with = 0;
+    EXPECT_TRUE(is_intact(disk->synced().get(chunk(1, 0).key()).value()));
+    disk.reset();
+    vfs->xSetSystemCall(vfs, "pread64", nullptr);
+  }
+}
+
+TEST_F(SqliteDiskTest, EveryRecordIsSalvagedWhateverItsSizeAndRank) {
+  std::set<std::string> stored;
+  write([&](Table& table) {
+    for (size_t i = 0; i < 300; ++i) {
+      const uint64_t rank = i % 66 < 64 ? uint64_t{1} << i % 66 : 0;
+      const size_t bytes = i < 200 ? kPageBytes - 200 + i : (i - 200) * 997;
+      const Record record = make_record(chunk(static_cast<int>(i), 0).key(), rank, std::string(bytes, '\r'));
+      table.put(record);
+      stored.insert(record.checksum());
+    }
+  });
+  disk->set_aside();
+  reopen();
+  std::set<std::string> found;
+  const std::unique_ptr<Salvage> salvage = disk->salvage();
+  while (const auto records = salvage->next()) {
+    for (const Record& record : *records) found.insert(record.checksum());
+  }
+  EXPECT_TRUE(found == stored);
+  EXPECT_FALSE(salvage->has_skipped());
+  disk->end_salvage();
+  EXPECT_EQ(disk->salvage(), nullptr);
 }
 
 TEST_F(SqliteDiskTest, AFileOfRubbishIsSetAside) {

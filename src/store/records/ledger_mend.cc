@@ -1,0 +1,221 @@
+// Finding damage and mending it: see Note [Mending] in ledger.h.
+#include <spdlog/spdlog.h>
+
+#include "store/records/ledger.h"
+#include "store/records/note.h"
+#include "store/rpc/rpc.h"
+
+namespace lazuli::store {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+// Reads that fail this often in a row, in a file that still opens, have met a bad sector.
+constexpr int kMaxFailedReads = 30;
+constexpr Duration kSalvagePause = 1ms;
+
+// The scrubber reads about 5 MB a second, and rests between passes.
+constexpr size_t kScrubPageRecords = 256;
+constexpr size_t kScrubSliceBytes = size_t{256} << 10;
+constexpr Duration kScrubPause = 50ms;
+constexpr Duration kScrubRest = 10min;
+
+}  // namespace
+
+void Ledger::open_at_start() {
+  begin_life();
+  try {
+    const bool is_named = names_cluster(disk_.synced(), cluster_);
+    Survey found = survey(disk_.synced(), broken_ != Rule::kVerifyChecksums);
+    if (!found.damaged.empty()) throw DiskBroken("a stored record fails its checksum");
+    if (!is_named) write([](Table&) {});
+    return adopt(std::move(found.catalog));
+  } catch (const DiskUnusable&) {
+    throw;
+  } catch (const DiskBroken& error) {
+    spdlog::error("the store's database is damaged, and will be mended: {}", error.what());
+    ++damage_count_;
+  } catch (const Error& error) {
+    spdlog::warn("cannot read the database yet: {}", error.what());
+  }
+  executor_.spawn(mend());
+}
+
+void Ledger::on_damage(std::string_view reason) {
+  if (state_ == State::kClosed) return;
+  spdlog::error("the store's database is damaged, and will be mended: {}", reason);
+  ++damage_count_;
+  ++opening_;
+  state_ = State::kClosed;
+  begin_life();
+  executor_.spawn(mend());
+}
+
+Task<> Ledger::mend() {
+  std::string last_reason;
+  for (int failed_reads = 0;;) {
+    const bool was_setting_aside = must_set_aside_;
+    bool has_opened = false;
+    std::string reason;
+    try {
+      if (must_set_aside_) {
+        disk_.set_aside();
+        must_set_aside_ = false;
+        suspects_.clear();
+        failed_reads = 0;
+        spdlog::warn("the database has been set aside, and its sound records will be saved");
+      }
+      disk_.reopen();
+      has_opened = true;
+      co_await load();
+      break;
+    } catch (const DiskBroken& error) {
+      must_set_aside_ = true;
+      reason = error.what();
+    } catch (const DiskUnreadable& error) {
+      must_set_aside_ = has_opened && ++failed_reads >= kMaxFailedReads;
+      reason = error.what();
+    } catch (const Error& error) {
+      reason = error.what();
+    }
+    if (std::exchange(last_reason, reason) != reason) spdlog::warn("cannot use the database yet: {}", reason);
+    if (!must_set_aside_ || was_setting_aside) co_await executor_.sleep(kRetryDelay);
+  }
+  // Whatever fails here closes the ledger, or is a read that the next turn tries again.
+  for (const uint64_t opening = opening_; !co_await succeeds(announce()) && opening == opening_;)
+    co_await executor_.sleep(kRetryDelay);
+}
+
+Survey Ledger::survey_again() {
+  Table& table = disk_.synced();
+  names_cluster(table, cluster_);
+  Survey found = survey(table, broken_ != Rule::kVerifyChecksums);
+  for (const std::string& key : suspects_) {
+    if (!found.catalog.summary(key)) continue;
+    const std::optional<Record> record = table.get(key);
+    if (!record) throw DiskBroken("a record is in the table but not in its index");
+    if (!is_sound(record, key)) found.damaged.push_back(key);
+  }
+  return found;
+}
+
+Task<> Ledger::load() {
+  Survey found = survey_again();
+  for (std::set<std::string> erased; !found.damaged.empty(); found = survey_again()) {
+    for (const std::string& key : found.damaged) {
+      if (!erased.insert(key).second) throw DiskBroken("a damaged record is still there after it was erased");
+    }
+    const Disk::Change erase = [keys = found.damaged](Table& table) {
+      for (const std::string& key : keys) table.erase(key);
+    };
+    while (co_await write(erase) != Disk::Result::kSynced) {
+      if (must_set_aside_) throw DiskBroken("a damaged record cannot be erased");
+      co_await executor_.sleep(kRetryDelay);
+      disk_.reopen();
+    }
+  }
+  suspects_.clear();
+  // Such as a commit whose news was lost as the ledger closed.
+  for (uint64_t position = 0; position < found.catalog.last_position();) {
+    const std::vector<Record> page = found.catalog.log(position, kScrubPageRecords);
+    for (const Record& summary : page) {
+      if (is_news(catalog_, summary)) unannounced_.insert(summary.key());
+    }
+    position = page.empty() ? found.catalog.last_position() : page.back().position();
+  }
+  adopt(std::move(found.catalog));
+}
+
+void Ledger::adopt(Catalog catalog) {
+  has_set_aside_ = disk_.salvage() != nullptr;
+  catalog_ = std::move(catalog);
+  begin_life();
+  state_ = has_set_aside_ ? State::kSalvaging : State::kSound;
+  if (!has_set_aside_) return;
+  damage_count_ = std::max<uint64_t>(damage_count_, 1);
+  executor_.spawn(salvage(opening_));
+}
+
+Task<> Ledger::announce() {
+  while (!unannounced_.empty()) {
+    const std::string key = *unannounced_.begin();
+    if (const std::optional<Record> record = is_bulky(kind_of(key)) ? summary(key) : get(key))
+      on_stored_(*record);
+    unannounced_.erase(key);
+  }
+  co_return;
+}
+
+Task<> Ledger::salvage(uint64_t opening) {
+  while (true) {
+    const bool has_all = co_await salvage_once(opening);
+    if (opening != opening_ || state_ == State::kSound) co_return;
+    state_ = has_all ? State::kSound : State::kPatchy;
+    if (has_all) co_return;
+    co_await executor_.sleep(kRetryDelay);
+  }
+}
+
+// Returns whether every read succeeded.
+Task<bool> Ledger::salvage_once(uint64_t opening) {
+  const auto is_wanted = [&] { return opening == opening_ && state_ != State::kSound; };
+  std::unique_ptr<Salvage> source;
+  try {
+    source = disk_.salvage();
+  } catch (const Error&) {
+    co_return false;
+  }
+  if (!source) co_return true;
+  bool has_warned = false;
+  for (std::optional<std::vector<Record>> records; is_wanted() && (records = source->next());) {
+    while (is_wanted() && !co_await succeeds(store(*records))) {
+      if (is_wanted() && !std::exchange(has_warned, true)) {
+        spdlog::warn(
+            "no room to save the records of damaged-store.db. Make some, or delete that file if both peers "
+            "are sound");
+      }
+      co_await executor_.sleep(kRetryDelay);
+    }
+    co_await executor_.sleep(kSalvagePause);
+  }
+  co_return !source->has_skipped();
+}
+
+void Ledger::on_merged() {
+  if (std::exchange(has_set_aside_, false)) disk_.end_salvage();
+  state_ = State::kSound;
+}
+
+// By key, so that it keeps its place from one life to the next.
+Task<> Ledger::scrub_forever() {
+  for (std::string key;; co_await executor_.sleep(kScrubPause)) {
+    if (state_ != State::kSound) continue;
+    const std::vector<Record> page = catalog_.scan("", key, kScrubPageRecords);
+    size_t bytes = 0;
+    for (const Record& summary : page) {
+      if (bytes >= kScrubSliceBytes || state_ != State::kSound) break;
+      key = summary.key();
+      bytes += summary.value_bytes();
+      co_await scrub(key);
+    }
+    co_await executor_.sleep(page.empty() ? kScrubRest
+                                          : kScrubPause * static_cast<int>(bytes / kScrubSliceBytes));
+    if (page.empty()) key.clear();
+  }
+}
+
+Task<> Ledger::scrub(std::string key) {
+  for (int failed_reads = 0; failed_reads < kMaxFailedReads; ++failed_reads) {
+    try {
+      get(key);
+      co_return;
+    } catch (const StoreError& error) {
+      if (state_ == State::kClosed) co_return;
+      if (failed_reads == 0) spdlog::warn("{}", error.what());
+    }
+    co_await executor_.sleep(kRetryDelay);
+  }
+  suspects_.insert(key);
+  on_damage("a stored record cannot be read");
+}
+
+}  // namespace lazuli::store

@@ -1,0 +1,21 @@
+// The one thing on a replica's disk that is not replicated: its format, and whose data it is.
+#pragma once
+
+#include <optional>
+
+#include "base/hash.h"
+#include "store/records/disk.h"
+
+namespace lazuli::store {
+
+inline constexpr uint32_t kStoreFormatVersion = 1;
+
+// Nothing if there is none, or it fails its checksum.
+std::optional<DiskNote> read_note(Table& table);
+
+// Whether the note names the cluster. Throws DiskUnusable if it names another.
+bool names_cluster(Table& table, const Hash& cluster);
+// Makes it so, or throws likewise.
+void name_cluster(Table& table, const Hash& cluster);
+
+}  // namespace lazuli::store

@@ -1,0 +1,112 @@
+#include "store/records/vetting.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace lazuli::store {
+namespace {
+
+constexpr size_t kRememberedRuns = 16;
+// Two sound clocks differ in speed by less than a part in this.
+constexpr int kDrift = 500;
+constexpr Duration kSlack = 250ms;
+
+uint64_t milliseconds_in(Duration duration) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
+}
+
+}  // namespace
+
+Vetting::Vetting(Rpc& rpc, const Peers& peers, Ledger& ledger, std::mt19937_64& random,
+                 std::function<Time()> now)
+    : rpc_(rpc), peers_(peers), ledger_(ledger), random_(random), now_(std::move(now)) {
+  begin_run();
+}
+
+void Vetting::begin_run() {
+  run_ = random_() | 1;
+  began_ = now_();
+}
+
+bool Vetting::counts(size_t replica) const {
+  return replica == peers_.self() || std::ranges::none_of(peers_.others(), [&](size_t peer) {
+           return sightings_.at(peer).omits.at(replica);
+         });
+}
+
+Future<Reply> Vetting::call(size_t replica, Request& request, Duration timeout) {
+  *request.mutable_greeting() = greeting_for(replica);
+  return rpc_.call(peers_.peer(replica), request, timeout);
+}
+
+void Vetting::hear(size_t replica, const Reply& reply) {
+  if (reply.has_greeting()) hear(replica, reply.greeting());
+}
+
+std::optional<size_t> Vetting::admit(const net::Peer& from, const Request& request) {
+  if (from.address.port == 0) return std::nullopt;
+  const std::optional<size_t> replica = peers_.index_of(from.address);
+  if (!replica) {
+    if (std::exchange(last_stranger_, from.address) != from.address)
+      spdlog::warn("{} acts as a replica, but is not in this one's list", from.address.str());
+    unavailable("{} is not in the list of replicas at {}", from.address.str(),
+                peers_.peer(peers_.self()).address.str());
+  }
+  if (request.has_greeting()) hear(*replica, request.greeting());
+  if (!counts(*replica) && (request.has_write() || request.has_confirm() || request.has_read()))
+    unavailable("{}", kDisputedMessage);
+  return replica;
+}
+
+Duration Vetting::Sighting::least_age(Time now) const { return age + (now - when) / kDrift * (kDrift - 1); }
+
+Greeting Vetting::greeting_for(size_t replica) const {
+  const Time now = now_();
+  const Sighting& sighting = sightings_.at(replica);
+  Greeting greeting;
+  greeting.set_run(run_);
+  greeting.set_age_ms(milliseconds_in(now - began_));
+  for (size_t each = 0; each < kReplicas; ++each) greeting.add_replicas(peers_.peer(each).address.str());
+  greeting.set_your_run(sighting.run);
+  if (sighting.run != 0) greeting.set_your_least_age_ms(milliseconds_in(sighting.least_age(now)));
+  greeting.mutable_your_ended_runs()->Assign(sighting.ended_runs.begin(), sighting.ended_runs.end());
+  return greeting;
+}
+
+void Vetting::hear(size_t replica, const Greeting& greeting) {
+  if (replica == peers_.self()) return;
+  const Time now = now_();
+  const bool has_lost_time =
+      greeting.your_run() == run_ && milliseconds_in(now - began_ + kSlack) < greeting.your_least_age_ms();
+  if (has_lost_time || std::ranges::count(greeting.your_ended_runs(), run_) != 0) {
+    spdlog::warn(
+        "this machine may have gone back to a snapshot, so the replica merges from both peers again");
+    begin_run();
+    ledger_.begin_life();
+  }
+
+  Sighting& sighting = sightings_.at(replica);
+  if (std::ranges::count(sighting.ended_runs, greeting.run()) != 0) return;
+  const Duration age = std::chrono::milliseconds(greeting.age_ms());
+  if (greeting.run() != sighting.run && sighting.run != 0) sighting.ended_runs.push_back(sighting.run);
+  if (sighting.ended_runs.size() > kRememberedRuns) sighting.ended_runs.pop_front();
+  if (std::exchange(sighting.run, greeting.run()) != greeting.run() || age > sighting.least_age(now)) {
+    sighting.age = age;
+    sighting.when = now;
+  }
+  compare_lists(replica, greeting);
+}
+
+void Vetting::compare_lists(size_t replica, const Greeting& greeting) {
+  for (const size_t other : peers_.others()) {
+    const std::string address = peers_.peer(other).address.str();
+    const bool omits = std::ranges::count(greeting.replicas(), address) == 0;
+    if (!std::exchange(sightings_.at(replica).omits.at(other), omits) && omits) {
+      spdlog::warn("{} does not list {} as a replica, so that one does not count until it does",
+                   peers_.peer(replica).address.str(), address);
+    }
+  }
+}
+
+}  // namespace lazuli::store

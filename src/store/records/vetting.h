@@ -1,0 +1,71 @@
+// Decides which senders count as this cluster's replicas, and notices when this replica's own memory has gone
+// back. Every merge, read and confirmation, and each reply to one, carries a Greeting. One thread.
+//
+// Who counts. A retired replica still has the key, so only addresses in this replica's list are answered.
+// While an address is being changed the lists differ, and a majority of the old list could miss one of the
+// new. So a replica that the third does not list is merged from, but takes no part in reads and writes with
+// this one.
+//
+// Going back. A machine that is resumed from a snapshot has an old disk, and also the old memory that says it
+// is merged. Its peers can tell: they have since heard from a later run of it, or more time has passed for
+// them than for it. A greeting says both, and the receiver begins a new life if it does not fit. Delay only
+// makes the receiver older, and a false alarm costs what a restart does.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <random>
+
+#include "store/records/ledger.h"
+#include "store/records/peers.h"
+#include "store/rpc/rpc.h"
+
+namespace lazuli::store {
+
+inline constexpr std::string_view kDisputedMessage = "the replicas' lists of replicas differ";
+
+class Vetting {
+ public:
+  // `now` must read a steady clock afresh, since the process may have been paused within its step.
+  Vetting(Rpc& rpc, const Peers& peers, Ledger& ledger, std::mt19937_64& random, std::function<Time()> now);
+
+  [[nodiscard]] bool counts(size_t replica) const;
+
+  // Sends at once, with a greeting. Give the reply to hear().
+  Future<Reply> call(size_t replica, Request& request, Duration timeout);
+  void hear(size_t replica, const Reply& reply);
+
+  // For a request between replicas. Returns its sender, or nothing for a holder of the key that listens
+  // nowhere, and so is no replica of any list. Throws StoreError (kUnavailable).
+  std::optional<size_t> admit(const net::Peer& from, const Request& request);
+  [[nodiscard]] Greeting greeting_for(size_t replica) const;
+
+ private:
+  // What was last heard from a peer.
+  struct Sighting {
+    uint64_t run = 0;
+    Duration age{};
+    Time when;
+    std::deque<uint64_t> ended_runs;
+    std::array<bool, kReplicas> omits{};  // Those of this replica's list that are not in the peer's.
+
+    [[nodiscard]] Duration least_age(Time now) const;
+  };
+
+  void begin_run();
+  void hear(size_t replica, const Greeting& greeting);
+  void compare_lists(size_t replica, const Greeting& greeting);
+
+  Rpc& rpc_;
+  const Peers& peers_;
+  Ledger& ledger_;
+  std::mt19937_64& random_;
+  const std::function<Time()> now_;
+  uint64_t run_ = 0;
+  Time began_;
+  std::array<Sighting, kReplicas> sightings_;
+  net::Address last_stranger_;
+};
+
+}  // namespace lazuli::store

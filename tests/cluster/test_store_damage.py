@@ -1,0 +1,236 @@
+"""A replica does not believe its disk, and throws nothing away on a guess. Real processes and SQLite files."""
+
+import ctypes
+import os
+import shutil
+import signal
+import sqlite3
+import subprocess
+from contextlib import closing
+
+import pytest
+from harness import wait_for
+from known_bugs import known_bug
+from replica_set import (INDEX_LEAF, MERGED, PAGE_BYTES, TABLE_LEAF, bytes_of, cells, copy_database, place_of,
+                         replica_set, sql)
+
+ALL = (0, 1, 2)
+
+
+@pytest.fixture
+def replicas(tmp_path):
+    with replica_set(tmp_path) as made:
+        yield made
+
+
+def restart(replicas, *numbers):
+    replicas.stop(*numbers)
+    replicas.up(*numbers)
+
+
+def is_sound(file):
+    try:
+        return sql(file, "PRAGMA integrity_check") == [("ok",)]
+    except sqlite3.DatabaseError:
+        return False
+
+
+def test_store_1_reports_1_old_records_beside_a_new_note_are_caught_up(replicas, tmp_path):
+    """What a flipped bit in the write-ahead log leaves, or a backup that is copied beside such a log."""
+    replicas.save("old")
+    replicas.settle()
+    copy_database(replicas.file(0), tmp_path / "backup.db")
+    replicas.save("new")
+    held = replicas.settle()
+    restart(replicas, 0)
+    replicas.stop(0)
+    [(note,)] = sql(replicas.file(0), "SELECT value FROM note")
+    copy_database(tmp_path / "backup.db", replicas.file(0))
+    sql(replicas.file(0), "UPDATE note SET value = ?", note)
+    replicas.up(0)
+    assert replicas.records(0) >= held
+
+
+@pytest.mark.parametrize("how", ["restore", "rename"])
+def test_store_3_a_file_that_goes_back_under_a_running_replica_is_caught_up(replicas, tmp_path, how):
+    replicas.save("old")
+    replicas.settle()
+    copy_database(replicas.file(0), tmp_path / "backup.db")
+    replicas.save("new")
+    held = replicas.settle()
+    (copy_database if how == "restore" else os.rename)(tmp_path / "backup.db", replicas.file(0))
+    replicas.wait_for_merge(0, times=2)
+    assert replicas.records(0) >= held
+
+
+def test_store_10_operator_9_a_row_whose_number_ends_a_scan_is_damage(replicas):
+    replicas.save("first")
+    replicas.stop(1)
+    # Numbers of two bytes, so that one bit puts a row past the last.
+    sql(replicas.file(1), "UPDATE records SET position = position + 200")
+    replicas.up(1)
+    for text in "abc":
+        replicas.save(text)
+    held = replicas.settle()
+    replicas.stop(1)
+    [(key,)] = sql(replicas.file(1),
+                   "SELECT key FROM records WHERE substr(key, 1, 1) = x'4f' ORDER BY position LIMIT 1")
+    with bytes_of(replicas.file(1)) as data:
+        cell = max(cell for cell in cells(data, TABLE_LEAF) if cell < place_of(data, key, TABLE_LEAF))
+        data[cell + (2 if data[cell] & 0x80 else 1)] ^= 0x40
+    assert not is_sound(replicas.file(1))
+    replicas.up(1)
+    assert "is damaged" in replicas.log(1).partition(MERGED)[0]
+    assert is_sound(replicas.file(1)) and replicas.records(1) >= held
+
+
+@pytest.mark.parametrize("byte", [0, 1, 32])
+def test_operator_11_a_flipped_key_in_the_index_is_mended_once(replicas, byte):
+    jobs = sorted(replicas.save(text) for text in "abcd")
+    held = replicas.settle()
+    for job in jobs:
+        replicas.stop(0)
+        with bytes_of(replicas.file(0)) as data:
+            data[place_of(data, b"J" + bytes.fromhex(job), INDEX_LEAF) + byte] ^= 1
+        replicas.up(0)
+        assert is_sound(replicas.file(0)) and replicas.records(0) >= held
+        assert replicas.log(0).count("is damaged") == 1
+
+
+def dump_and_restore(folder, then=""):
+    with closing(sqlite3.connect(folder / "store.db")) as database:
+        dump = "\n".join(database.iterdump())
+    shutil.rmtree(folder)
+    folder.mkdir()
+    with closing(sqlite3.connect(folder / "store.db")) as database:
+        database.executescript(dump + then)
+
+
+def test_operator_1_dumps_of_all_three_are_restored(replicas):
+    job = replicas.save("precious")
+    replicas.stop(*ALL)
+    for number in ALL:
+        dump_and_restore(replicas.data(number))
+    replicas.up(*ALL)
+    assert replicas.ok("result", job) == "precious\n"
+    assert not list(replicas.folder.glob("data*/damaged*"))
+
+
+@pytest.mark.parametrize("then", ["", "PRAGMA journal_mode = WAL;"])
+def test_operator_7_a_restored_dump_gives_space_back(replicas, program, then):
+    replicas.ok("run", program("main = getContents >>= print . length\n"), input=b"x" * 4_000_000)
+    replicas.settle()
+    replicas.stop(0)
+    dump_and_restore(replicas.data(0), "PRAGMA user_version = 1;" + then)
+    replicas.up(0)
+    assert sql(replicas.file(0), "PRAGMA auto_vacuum") == [(2,)]
+    replicas.ok("prune", "--older-than", 0)
+    wait_for(lambda: replicas.file(0).stat().st_size < 1 << 20, "the file to shrink")
+
+
+@pytest.mark.parametrize("at, bit", [(60, 0x80), (62, 1), (63, 1), (63, 2)])
+def test_k15_a_damaged_version_is_mended_in_place(replicas, at, bit):
+    replicas.save("precious")
+    held = replicas.settle()
+    replicas.stop(0)
+    with bytes_of(replicas.file(0)) as data:
+        data[at] ^= bit
+    replicas.replica(0)
+    wait_for(lambda: MERGED in replicas.log(0) or replicas.processes[0].poll() is not None, "the replica")
+    assert sql(replicas.file(0), "PRAGMA user_version") == [(1,)]
+    assert replicas.records(0) >= held and not list(replicas.data(0).glob("damaged*"))
+
+
+def obey_file_modes():
+    """Root does not. PR_CAPBSET_DROP of CAP_DAC_OVERRIDE fails for others, who do."""
+    ctypes.CDLL(None).prctl(24, 1, 0, 0, 0)
+
+
+@pytest.mark.parametrize("name", ["store.db", "store.db-wal", "store.db-shm"])
+def test_operator_2_a_file_that_cannot_be_written_stops_the_start(replicas, name):
+    job = replicas.save("precious")
+    held = replicas.settle()
+    replicas.stop(0)
+    file = replicas.data(0) / name
+    file.chmod(0o400)
+    if subprocess.run(["test", "-w", file], preexec_fn=obey_file_modes).returncode == 0:
+        pytest.skip("this account may write to any file")
+    replicas.replica(0, preexec_fn=obey_file_modes)
+    wait_for(lambda: MERGED in replicas.log(0) or replicas.processes[0].poll() is not None, "the replica")
+    assert f"cannot write to {file}: Permission denied" in replicas.log(0)
+    assert replicas.processes[0].wait() == 1
+    file.chmod(0o600)
+    assert replicas.records(0) >= held
+    replicas.up(0)
+    assert replicas.ok("result", job) == "precious\n"
+
+
+def ruin_page(data, number):
+    data[(number - 1) * PAGE_BYTES:number * PAGE_BYTES] = b"\xff" * PAGE_BYTES
+
+
+@pytest.mark.parametrize("page", [1, 4], ids=["header", "index"])
+def test_k1_records_are_saved_from_three_damaged_files(replicas, program, page):
+    text = "".join(f"{line}\n" for line in range(400_000))
+    job = replicas.submit(program("main = interact id\n"), input=text.encode())
+    assert replicas.ok("result", "--wait", job) == text
+    replicas.ok("delete", deleted := replicas.save("deleted"))
+    held = replicas.settle()
+    replicas.stop(*ALL)
+    for number in ALL:
+        with bytes_of(replicas.file(number)) as data:
+            ruin_page(data, page)
+    replicas.up(*ALL)
+    assert all((replicas.data(number) / "damaged-store.db").exists() for number in ALL)
+    assert replicas.ok("result", job) == text
+    assert replicas.settle() >= held
+    replicas.fails(1, "result", deleted)
+
+
+def test_k1_records_are_saved_from_the_write_ahead_log_of_a_damaged_file(replicas):
+    job = replicas.save("precious")
+    replicas.settle()
+    replicas.stop(*ALL, how=signal.SIGKILL)
+    for number in ALL:
+        with replicas.file(number).open("r+b") as file:
+            file.write(b"?" * 100)
+    replicas.up(*ALL)
+    assert replicas.ok("result", job) == "precious\n"
+
+
+def test_store_2_a_file_that_was_set_aside_is_kept_until_both_peers_are_merged(replicas):
+    job = replicas.save("precious")
+    replicas.settle()
+    replicas.stop(*ALL)
+    with bytes_of(replicas.file(0)) as data:
+        ruin_page(data, 1)
+    for _ in range(2):
+        replicas.replica(0)
+        wait_for(lambda: "listens at" in replicas.log(0), "the replica to start")
+        replicas.stop(0)
+        for file in replicas.data(0).glob("store.db*"):
+            file.write_bytes(b"?" * PAGE_BYTES)
+    for number in (1, 2):
+        shutil.rmtree(replicas.data(number))
+    replicas.up(*ALL)
+    assert replicas.ok("result", job) == "precious\n"
+
+
+@known_bug("K1", "a result whose only two copies are both destroyed is gone")
+def test_k1_a_result_outlives_the_loss_of_both_disks_that_hold_it(replicas):
+    replicas.stop(2)
+    job = replicas.save("precious")
+    replicas.stop("node", 0, 1)
+    for number in (0, 1):
+        shutil.rmtree(replicas.data(number))
+    replicas.up(*ALL)
+    assert replicas.ok("result", job) == "precious\n"
+
+
+@known_bug("K32", "with one replica away and another restarted, a saved result cannot be read")
+def test_k32_a_result_is_read_with_one_replica_away_and_another_restarted(replicas):
+    job = replicas.save("precious")
+    replicas.stop(1, 2)
+    replicas.replica(1)
+    wait_for(lambda: "serving" in replicas.log(1), "the replica to serve")
+    assert replicas.ok("result", job) == "precious\n"

@@ -1,0 +1,141 @@
+"""Only this cluster's three present replicas count, and only with this cluster's data. Backups are restored."""
+
+import re
+import shutil
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import REPOSITORY, Lazuli, wait_for
+from replica_set import MERGED, replica_set, sql
+
+ALL = (0, 1, 2)
+
+
+@pytest.fixture
+def replicas(tmp_path):
+    with replica_set(tmp_path) as made:
+        yield made
+
+
+def move_replica_0(replicas):
+    """Returns the old configuration."""
+    old = shutil.copytree(replicas.folder / "conf", replicas.folder / "old-conf")
+    file = replicas.folder / "conf/cluster.toml"
+    file.write_text(file.read_text().replace(replicas.addresses[0], replicas.addresses[3]))
+    replicas.replica(3)
+    return old
+
+
+def test_operator_3_a_retired_replica_makes_no_majority(replicas):
+    replicas.save("before")
+    replicas.stop(0)
+    old = move_replica_0(replicas)
+    for number in (1, 2):
+        replicas.stop(number)
+        replicas.up(number)
+    replicas.wait_for_merge(3)
+    replicas.replica(0, "--cluster", old)
+    wait_for(lambda: MERGED in replicas.log(0) or "is not in this one's list" in replicas.log(1), "the two to meet")
+    replicas.stop(2, 3)
+    Lazuli(LAZULI_CLUSTER=old).fails(69, "submit", replicas.folder / "Echo.hs")
+    assert "serving" not in replicas.log(0)
+
+
+def test_operator_3_half_way_through_a_move_the_old_address_and_the_new_make_no_majorities(replicas):
+    old = move_replica_0(replicas)
+    replicas.stop(1)
+    replicas.up(1)
+    wait_for(lambda: "does not list" in replicas.log(2), "the lists to be compared", seconds=20)
+    replicas.stop(1)
+    Lazuli(LAZULI_CLUSTER=old).fails(69, "submit", replicas.folder / "Echo.hs")
+
+
+def start_on(replicas, folder):
+    """Returns whether replica 0 took the folder."""
+    replicas.replica(0, data=folder)
+    wait_for(lambda: MERGED in replicas.log(0) or replicas.processes[0].poll() is not None, "the replica")
+    return MERGED in replicas.log(0)
+
+
+@pytest.mark.parametrize("backup", [False, True], ids=["folder", "backup"])
+def test_operator_5_another_clusters_data_is_refused(replicas, tmp_path, backup):
+    with replica_set(tmp_path / "other") as other:
+        other.save("foreign")
+        other.settle()
+        (tmp_path / "restored").mkdir()
+        sql(other.file(0), "VACUUM INTO ?", str(tmp_path / "restored/store.db"))
+    replicas.save("ours")
+    held = replicas.settle()
+    replicas.stop(0)
+    assert not start_on(replicas, tmp_path / "restored" if backup else other.data(0))
+    assert "belongs to another cluster" in replicas.log(0)
+    replicas.up(0)
+    assert replicas.settle() == held
+
+
+def test_operator_5_a_folder_outlives_two_rekeys_and_a_lost_configuration(replicas):
+    job = replicas.save("precious")
+    configuration = replicas.folder / "conf"
+    for _ in range(2):
+        replicas.stop(*ALL)
+        replicas.ok("cluster", "rekey", configuration)
+        replicas.up(*ALL)
+    replicas.replace(1)
+    assert replicas.ok("result", job) == "precious\n"
+
+    replicas.stop(*ALL)
+    shutil.rmtree(configuration)
+    replicas.ok("cluster", "init", configuration, "--replicas", ",".join(replicas.addresses[:3]))
+    replicas.replica(0)
+    wait_for(lambda: "listens at" in replicas.log(0) or replicas.processes[0].poll() is not None, "the replica")
+    assert (line := re.search('id = ".*"', replicas.log(0)))
+    with (configuration / "cluster.toml").open("a") as file:
+        file.write(line[0] + "\n")
+    replicas.up(*ALL)
+    assert replicas.ok("result", job) == "precious\n"
+
+
+def test_store_9_backups_of_a_busy_cluster_restore_one_replica_and_all_three(replicas, tmp_path):
+    manual = (REPOSITORY / "docs/operations.md").read_text()
+    statement = re.search(r'''sqlite3 \S+/store.db "(.*) '.*'"''', manual)[1]
+    saved, done = {}, threading.Event()
+
+    def keep_busy(user):
+        while not done.is_set():
+            text = f"{user} {len(saved)}"
+            saved[replicas.save(text)] = text
+
+    def restore(number):
+        shutil.rmtree(replicas.data(number))
+        replicas.data(number).mkdir()
+        shutil.copy(tmp_path / f"backup{number}.db", replicas.file(number))
+
+    with ThreadPoolExecutor() as pool:
+        users = [pool.submit(keep_busy, user) for user in ("a", "b")]
+        try:
+            wait_for(lambda: len(saved) >= 5, "some jobs")
+            before = saved.copy()
+            for number in ALL:
+                sql(replicas.file(number), f"{statement} ?", str(tmp_path / f"backup{number}.db"))
+            count = len(saved)
+            wait_for(lambda: len(saved) >= count + 5, "more jobs")
+        finally:
+            done.set()
+        for user in users:
+            user.result()
+
+    held = replicas.settle()
+    replicas.stop(0, how=signal.SIGKILL)
+    restore(0)
+    replicas.up(0)
+    assert replicas.records(0) >= held
+
+    replicas.stop("node", *ALL)
+    for number in ALL:
+        restore(number)
+    replicas.up(*ALL)
+    replicas.node()
+    assert {job: replicas.ok("result", job).strip() for job in before} == before
+    replicas.save("afterwards")

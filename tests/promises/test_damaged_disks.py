@@ -1,0 +1,96 @@
+"""Faults of a replica's machine that need namespaces: a damaged disk that is also full, and a snapshot."""
+
+import pytest
+from known_bugs import known_bug
+from test_own_machine import PRINT, script  # noqa: F401
+
+
+@pytest.mark.parametrize("restart", [False, True], ids=["running", "restarted"])
+def test_history_9_operator_6_review_5_damage_on_a_full_disk_ends_no_replica(script, restart):  # noqa: F811
+    script(f"""
+disks 120m 120m 120m
+lazuli cluster up lab --nodes 1 --node-memory 256M
+lazuli run -q --id big --time-limit 60 {PRINT} -- 8000000 > expected
+disk=lab/data/replica0 log=lab/logs/replica0.log
+fill() {{ cat /dev/zero >> $disk/filler || true; }}
+is_large() {{ [ "$(stat -c %s $disk/store.db)" -gt 8000000 ]; }}
+until_true is_large
+lazuli cluster down lab
+fill
+lazuli cluster up lab
+fill
+pid_of_replica0() {{ lazuli cluster ps lab | awk '$1 == "replica0" {{ print $3 }}'; }}
+tr '\\0' '\\377' < /dev/zero | dd of=$disk/store.db bs=16384 seek=8 count=400 conv=notrunc iflag=fullblock || true
+reads_and_meets_damage() {{ lazuli result big | cmp - expected || exit 1; grep -q 'is damaged' $log; }}
+until_true reads_and_meets_damage
+is_waiting() {{ [ "$(pid_of_replica0)" != - ] || exit 1; grep -q -e 'no room' -e 'yet: .*full' -e 'yet: .*I/O' $log; }}
+until_true is_waiting
+if {str(restart).lower()}; then
+  kill -9 "$(pid_of_replica0)"
+  is_dead() {{ [ "$(pid_of_replica0)" = - ]; }}
+  until_true is_dead
+  : > $log
+  lazuli cluster up lab --only replica0
+  until_true grep -q 'listens at' $log
+fi
+for _ in 1 2 3 4; do lazuli result big | cmp - expected; done
+: > $log
+rm $disk/filler
+until_true grep -qa 'merged from both peers' $log
+""")
+
+
+# Replica 0 has a machine of its own. Its snapshot is the process itself, stopped, and the machine goes on as a
+# second process at the same address, on a copy of the folder.
+SNAPSHOT = """
+ip link add switch type bridge
+ip link set switch up
+for host in 2 3; do ip address add 10.1.0.$host/24 dev switch; done
+declare -A machines
+has_its_own() { [ "$(readlink /proc/$1/ns/net)" != "$(readlink /proc/self/ns/net)" ]; }
+on() { nsenter --net=/proc/${machines[$1]}/ns/net "${@:2}"; }
+for name in first later; do
+  unshare --net sleep infinity &
+  machines[$name]=$!
+  until_true has_its_own $!
+  ip link add $name type veth peer name wire address 02:00:00:00:00:01 netns $!
+  ip link set $name master switch
+  on $name sh -c 'ip link set lo up; ip link set wire up; ip address add 10.1.0.1/24 dev wire'
+done
+start_0() { nsenter --net=/proc/${machines[$1]}/ns/net lazuli replica --data $1 --listen 10.1.0.1:7400 2> $1.log & }
+merged() { for name in "$@"; do until_true grep -q 'merged from both peers' $name.log; done; }
+lazuli cluster init lab --replicas 10.1.0.1:7400,10.1.0.2:7400,10.1.0.3:7400
+ip link set first up
+start_0 first; first=$!
+lazuli replica --data second --listen 10.1.0.2:7400 2> second.log & second=$!
+lazuli replica --data third --listen 10.1.0.3:7400 2> third.log & third=$!
+merged first second third
+
+kill -STOP $first
+ip link set first down
+cp -a first later
+$EARLY && kill -STOP $second
+ip link set later up
+start_0 later; later=$!
+$EARLY || { merged later; kill -STOP $second; }
+until_true grep -q serving later.log
+submit_precious() { precious=$(lazuli submit Length.hs); }
+until_true submit_precious
+kill -9 $later $third
+ip link set later down
+ip link set first up
+kill -CONT $first $second
+# Only an answer from both counts, and it must not be that there is no such job.
+is_answered() { lazuli status "$precious" 2> error || grep -q -e 'cannot be sure' -e 'no job' error; }
+until_true is_answered
+if grep 'no job' error; then exit 1; fi
+"""
+
+
+def test_store_4_a_replica_that_is_resumed_from_a_snapshot_denies_no_job(script):  # noqa: F811
+    script("EARLY=false" + SNAPSHOT)
+
+
+@known_bug("store-4", "a snapshot whose clock ran on cannot be told from a pause by a peer that heard nothing since")
+def test_store_4_nor_does_it_if_the_peer_that_remains_was_paused_throughout(script):  # noqa: F811
+    script("EARLY=true" + SNAPSHOT)
