@@ -110,7 +110,7 @@ struct Expr {
   std::vector<Statement> statements;
   Declarations* declarations = nullptr;
   const QualifiedType* type = nullptr;
-  std::vector<const QualifiedType*> type_arguments;  // Var, Con: `@T`, or null for `@_`.
+  std::vector<const QualifiedType*> type_arguments;  // Var, Con: `@T`, where `_` is a variable.
   // A pattern's items are scoped, checked and matched in the order in which they are written. For a record
   // whose fields are not written in their declared order, this has the indexes of all the items in that
   // order.

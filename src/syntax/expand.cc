@@ -191,20 +191,25 @@ Expr* Expander::record_construction(const Expr& record) {
 
 Expr* Expander::record_update(const Expr& record) {
   if (record.items.size() == 1) fail(position_, "a record update needs at least one field");
-  Expr* result = node(Kind::Case);
-  for (size_t i = 0; i < record.items.size(); i += 2) result->items.push_back(record.items[i]);
+  std::vector<Entity*> constructors;
   for (Entity* constructor : record.items[1]->entity->parent->members) {
     bool has_all = true;
     for (size_t i = 1; i < record.items.size(); i += 2) {
       has_all = has_all && std::ranges::count(constructor->fields, record.items[i]->entity) > 0;
     }
-    if (has_all) result->clauses.push_back(update_clause(record, constructor));
+    if (has_all) constructors.push_back(constructor);
   }
-  if (result->clauses.empty()) fail(position_, "no constructor has all the fields of this update");
+  if (constructors.empty()) fail(position_, "no constructor has all the fields of this update");
+  // A value that goes straight into its field can be polymorphic.
+  const bool is_only = constructors.size() == 1;
+  Expr* result = node(Kind::Case, {record.items[0]});
+  for (size_t i = 2; i < record.items.size() && !is_only; i += 2) result->items.push_back(record.items[i]);
+  for (Entity* constructor : constructors)
+    result->clauses.push_back(update_clause(record, constructor, is_only));
   return result;
 }
 
-Clause Expander::update_clause(const Expr& record, Entity* constructor) {
+Clause Expander::update_clause(const Expr& record, Entity* constructor, bool is_only) {
   std::vector<Pattern*> old_values;
   std::vector<Expr*> new_values;
   for (const Entity* field : constructor->fields) {
@@ -214,9 +219,11 @@ Clause Expander::update_clause(const Expr& record, Entity* constructor) {
   }
   std::vector<Pattern*> patterns = {apply(ref(constructor), old_values)};
   for (size_t i = 1; i < record.items.size(); i += 2) {
+    Expr*& use = new_values[index_of(*constructor, record.items[i]->entity)] = record.items[i + 1];
+    if (is_only) continue;
     Entity* value = fresh(record.items[i]->entity->name.text());
     patterns.push_back(ref(value));
-    Expr* use = new_values[index_of(*constructor, record.items[i]->entity)] = ref(value);
+    use = ref(value);
     use->position = record.items[i + 1]->position;
   }
   return clause(patterns, apply(ref(constructor), new_values));

@@ -15,7 +15,8 @@
 //       Q[p <- l, qs] r     =   foldr (\case {p s -> Q[qs] s; _ s -> s}) r l
 //   [e | ps | qs]           =>  [e | (xs, ys) <- zip [xs | ps] [ys | qs]], for their variables xs and ys
 //   K {f = e}               =>  K e <failure>
-//   r {f = e}               =>  case r, e of K _ b, x -> K x b
+//   r {f = e}               =>  case r, e of K _ b, x -> K x b     or, if only K has f, case r of K _ b -> K
+//   e b
 // and in patterns
 //   [p, q]                  =>  p : q : []
 //   K {f = p}               =>  K p _
@@ -75,7 +76,7 @@ class Expander {
   Expr* lambda(std::vector<Clause> clauses);
   Expr* case_of(std::vector<Expr*> scrutinees, std::vector<Clause> clauses);
   Expr* qualify(const Statement& qualifier, Entity* rest, Entity* inner_rest, Expr* inner);
-  Clause update_clause(const Expr& record, Entity* constructor);
+  Clause update_clause(const Expr& record, Entity* constructor, bool is_only);
 
   ModuleSet& modules_;
   Position position_;

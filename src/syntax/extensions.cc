@@ -34,7 +34,8 @@ constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
                                                          "StrictData",
                                                          "Strict",
                                                          "ParallelListComp",
-                                                         "UnicodeSyntax"});
+                                                         "UnicodeSyntax",
+                                                         "MonoLocalBinds"});
 
 constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>({
     {"ScopedTypeVariables", Extension::ExplicitForAll},
@@ -43,9 +44,13 @@ constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>(
     {"ExistentialQuantification", Extension::ExplicitForAll},
     {"GeneralisedNewtypeDeriving", Extension::GeneralizedNewtypeDeriving},
     {"Strict", Extension::StrictData},
+    {"GADTs", Extension::MonoLocalBinds},
+    {"TypeFamilies", Extension::MonoLocalBinds},
 });
 
 // The first list asks for what is always so. The second is for features that are refused where they are used.
+// A name may be in either only if it cannot change the meaning of a program that is accepted, or kImplied
+// does that.
 constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
                                                                  "Haskell98",
                                                                  "Safe",
@@ -73,27 +78,11 @@ constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
                                                                  "DeriveGeneric",
                                                                  "PostfixOperators",
                                                                  "NondecreasingIndentation"});
-constexpr auto kRefusedAtUse = std::to_array<std::string_view>({"GADTs",
-                                                                "TypeFamilies",
-                                                                "MonoLocalBinds",
-                                                                "TypeOperators",
-                                                                "DataKinds",
-                                                                "DeriveDataTypeable",
-                                                                "DefaultSignatures",
-                                                                "GADTSyntax",
-                                                                "PartialTypeSignatures",
-                                                                "NamedWildCards",
-                                                                "DuplicateRecordFields",
-                                                                "DisambiguateRecordFields",
-                                                                "EmptyDataDeriving",
-                                                                "ExplicitNamespaces",
-                                                                "PolyKinds",
-                                                                "NoStarIsType",
-                                                                "DeriveLift",
-                                                                "QuantifiedConstraints",
-                                                                "LiberalTypeSynonyms",
-                                                                "StandaloneKindSignatures",
-                                                                "RoleAnnotations"});
+constexpr auto kRefusedAtUse = std::to_array<std::string_view>(
+    {"GADTs", "TypeFamilies", "TypeOperators", "DataKinds", "DeriveDataTypeable", "DefaultSignatures",
+     "GADTSyntax", "PartialTypeSignatures", "DuplicateRecordFields", "DisambiguateRecordFields",
+     "EmptyDataDeriving", "ExplicitNamespaces", "PolyKinds", "NoStarIsType", "DeriveLift",
+     "QuantifiedConstraints", "LiberalTypeSynonyms", "StandaloneKindSignatures", "RoleAnnotations"});
 
 }  // namespace
 

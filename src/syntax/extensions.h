@@ -36,6 +36,7 @@ enum class Extension : uint8_t {
   Strict,
   ParallelListComp,
   UnicodeSyntax,
+  MonoLocalBinds,
 };
 
 class Extensions {

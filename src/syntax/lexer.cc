@@ -188,13 +188,13 @@ class Lexer {
   // As in GHC, a line end inside the comment does not start a line for layout.
   void skip_comment() {
     const bool starts_line = starts_line_;
-    move_to(end_of_comment());
+    move_to(end_of_comment(offset_));
     starts_line_ = starts_line;
   }
 
-  [[nodiscard]] uint32_t end_of_comment() const {
+  [[nodiscard]] uint32_t end_of_comment(uint32_t begin) const {
     size_t depth = 0;
-    for (uint32_t offset = offset_; offset + 1 < text_.size(); ++offset) {
+    for (uint32_t offset = begin; offset + 1 < text_.size(); ++offset) {
       const std::string_view pair = text_.substr(offset, 2);
       if (pair != "{-" && pair != "-}") continue;
       depth = pair == "{-" ? depth + 1 : depth - 1;
@@ -210,22 +210,30 @@ class Lexer {
     std::string word = absl::AsciiStrToUpper(std::string(slice(begin, end)));
     if (word == "NOTINLINE") word = "NOINLINE";
     if (word == "SPECIALISE") word = "SPECIALIZE";
-    if (word == "INLINE" || word == "NOINLINE" || (word == "SPECIALIZE" && file_.is_library())) {
+    const bool is_incoherent =
+        word == "INCOHERENT" && !out_.tokens.empty() && out_.tokens.back().is("instance");
+    if (word == "INLINE" || word == "NOINLINE" || is_incoherent ||
+        (word == "SPECIALIZE" && file_.is_library())) {
       in_pragma_ = true;
       emit(Kind::Reserved, "{-# " + word, end);
       return;
     }
-    const uint32_t comment_end = end_of_comment();
+    const uint32_t comment_end = end_of_comment(offset_);
     if (out_.tokens.empty() && word == "LANGUAGE") enable_extensions(end, comment_end, "");
-    if (out_.tokens.empty() && word == "OPTIONS_GHC") enable_extensions(end, comment_end, "-X");
+    if (out_.tokens.empty() && (word == "OPTIONS_GHC" || word == "OPTIONS"))
+      enable_extensions(end, comment_end, "-X");
     skip_comment();
   }
 
-  // Enables each extension that is named in this range directly after `prefix`.
+  // Enables each extension that is named in this range directly after `prefix`, and not in a comment.
   void enable_extensions(uint32_t offset, uint32_t end, std::string_view prefix) {
     while (offset < end) {
       const uint32_t begin = offset + prefix.size();
-      if (text_.substr(offset).starts_with(prefix) && class_at(begin) == CharClass::Large) {
+      if (prefix.empty() && text_.substr(offset).starts_with("--")) {
+        offset = std::min<size_t>(text_.find('\n', offset), end);
+      } else if (text_.substr(offset).starts_with("{-")) {
+        offset = end_of_comment(offset);
+      } else if (text_.substr(offset).starts_with(prefix) && class_at(begin) == CharClass::Large) {
         offset = end_of_name(begin);
         out_.extensions.enable(slice(begin, offset), {&file_, begin});
       } else {

@@ -4,7 +4,8 @@
 //   f !x, f ~x   a prefix `!` or `~` is reserved, and marks a pattern or a field. Otherwise it is an
 //   operator. x@p          `@` is always reserved.
 // LANGUAGE pragmas are obeyed here. INLINE and NOINLINE, and in the library SPECIALIZE, become reserved
-// tokens such as "{-# INLINE", which "#-}" ends. Every other pragma is a comment.
+// tokens such as "{-# INLINE", which "#-}" ends. So does INCOHERENT after `instance`. Every other pragma is a
+// comment.
 #pragma once
 
 #include <cstdint>

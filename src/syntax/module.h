@@ -90,6 +90,7 @@ struct TypeDecl {
 
 struct InstanceDecl {
   const QualifiedType* head = nullptr;
+  bool is_incoherent = false;
   std::optional<Derivation> derivation;  // Of `deriving instance`.
   Declarations methods;
 };

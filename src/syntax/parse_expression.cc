@@ -162,16 +162,16 @@ Expr* Parser::application() {
   while (in_.peek().is("@") && (function->kind == Form::Var || function->kind == Form::Con)) {
     in_.extensions().require(Extension::TypeApplications, in_.position());
     in_.take();
-    function->type_arguments.push_back(in_.accept("_") ? nullptr
-                                                       : arena_.add(QualifiedType{.type = atomic_type()}));
+    in_type_argument_ = true;
+    function->type_arguments.push_back(arena_.add(QualifiedType{.type = atomic_type()}));
+    in_type_argument_ = false;
   }
   if (!at_atom() && !at_block()) return function;
   Expr* result = node(Form::App, function->position, {function});
-  while (at_atom()) {
-    result->items.push_back(atom());
+  while (at_atom() || at_block()) {
+    result->items.push_back(at_atom() ? atom() : operand());
     check_length(result->items.size());
   }
-  for (; at_block(); check_length(result->items.size())) result->items.push_back(operand());
   return result;
 }
 

@@ -273,6 +273,7 @@ void Parser::deriving_clause(std::vector<DerivedClass>& out) {
 }
 
 TypeDecl* Parser::synonym_declaration() {
+  if (in_.peek().is_word("role")) unsupported(in_.position(), "role annotations");
   if (in_.peek().is("instance")) unsupported(in_.position(), "type families");
   TypeDecl* decl = type_head(Entity::Kind::Synonym, applied_type());
   in_.expect("=");
@@ -306,17 +307,24 @@ Dependency Parser::dependency(const TypeDecl& type_class) {
   return result;
 }
 
-InstanceDecl* Parser::instance_declaration() {
+InstanceDecl* Parser::instance_head() {
   in_.expect("instance");
-  InstanceDecl* decl = arena_.add(InstanceDecl{.head = qualified_type()});
+  const bool is_incoherent = in_.accept("{-# INCOHERENT");
+  if (is_incoherent) in_.expect("#-}");
+  return arena_.add(InstanceDecl{.head = qualified_type(), .is_incoherent = is_incoherent});
+}
+
+InstanceDecl* Parser::instance_declaration() {
+  InstanceDecl* decl = instance_head();
   if (in_.accept("where")) declarations(decl->methods);
   return decl;
 }
 
 InstanceDecl* Parser::standalone_deriving() {
   const Derivation how = derivation();
-  in_.expect("instance");
-  return arena_.add(InstanceDecl{.head = qualified_type(), .derivation = how});
+  InstanceDecl* decl = instance_head();
+  decl->derivation = how;
+  return decl;
 }
 
 void Parser::default_declaration(Module& module) {

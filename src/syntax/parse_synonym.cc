@@ -40,8 +40,8 @@ void Parser::pattern_declaration(Module& module) {
     block(TokenStream::Block::Items, [&] {
       Clause& clause = builder.emplace_back(Clause{.position = in_.position()});
       if (split_synonym(operator_chain(), clause.patterns) != name ||
-          clause.patterns.size() != arguments.size()) {
-        fail(clause.position, "expected an equation of `{}`, with all its arguments", name);
+          clause.patterns.size() != builder[0].patterns.size()) {
+        fail(clause.position, "expected an equation of `{}`, with as many arguments as its others", name);
       }
       right_side(clause, "=");
     });

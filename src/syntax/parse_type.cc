@@ -8,8 +8,11 @@ namespace lazuli::syntax {
 using Kind = Token::Kind;
 
 const QualifiedType* Parser::qualified_type() {
+  const bool starts_with_parenthesis = in_.peek().is("(");  // A `forall` inside one scopes nothing.
   const TypeExpr* whole = type();
-  return whole->qualified != nullptr ? whole->qualified : arena_.add(QualifiedType{.type = whole});
+  return whole->qualified != nullptr && !(starts_with_parenthesis && whole->qualified->has_forall)
+             ? whole->qualified
+             : arena_.add(QualifiedType{.type = whole});
 }
 
 // Reads the type that follows a `forall` or a context. A context at its start joins that one.
@@ -88,7 +91,8 @@ const TypeExpr* Parser::applied_type() {
 
 bool Parser::at_atomic_type() const {
   const Token& next = in_.peek();
-  return next.kind == Kind::VarId || next.kind == Kind::ConId || next.is("(") || next.is("[");
+  return next.kind == Kind::VarId || next.kind == Kind::ConId || next.is("(") || next.is("[") ||
+         (in_type_argument_ && next.is("_"));
 }
 
 const TypeExpr* Parser::atomic_type() {
@@ -101,7 +105,9 @@ const TypeExpr* Parser::atomic_type() {
     return list;
   }
   if (in_.peek().kind == Kind::ConId) return type_constructor(take_name(Kind::ConId, "a type"), position);
-  const Name variable = unqualified(take_name(Kind::VarId, "a type"), position);
+  const Name variable = in_type_argument_ && in_.accept("_")
+                            ? arena_.intern("_")
+                            : unqualified(take_name(Kind::VarId, "a type"), position);
   return arena_.add(TypeExpr{.kind = TypeExpr::Kind::Var, .position = position, .name = {.name = variable}});
 }
 

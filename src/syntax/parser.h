@@ -60,6 +60,7 @@ class Parser {
   TypeDecl* type_head(Entity::Kind kind, const TypeExpr* head);
   TypeDecl* data_declaration(Entity::Kind kind);
   TypeDecl* synonym_declaration();
+  InstanceDecl* instance_head();
   TypeDecl* class_declaration();
   Dependency dependency(const TypeDecl& type_class);
   InstanceDecl* instance_declaration();
@@ -140,6 +141,7 @@ class Parser {
   Arena& arena_;
   TokenStream in_;
   size_t depth_ = 0;
+  bool in_type_argument_ = false;  // Where `_` is a type.
 };
 
 }  // namespace lazuli::syntax

@@ -276,6 +276,11 @@ class Resolver {
     absl::flat_hash_set<const Entity*> seen;
     for (size_t i = 1; i < record.items.size(); i += 2) {
       Expr& field = *record.items[i];
+      if (field.entity == nullptr && record.items[0]->kind == Kind::Con && !field.name.qualifier) {
+        for (Entity* own : record.items[0]->entity->fields) {  // The constructor says which field is meant.
+          if (own->name == field.name.name && scope_.has_under_any_name(own)) field.entity = own;
+        }
+      }
       if (field.entity == nullptr)
         field.entity = scope_.resolve(Namespace::Value, field.name, field.position);
       if (field.entity->kind != Entity::Kind::Field)

@@ -81,9 +81,11 @@ void Solver::coerce_parts(const Wanted& wanted, Type* from, Type* to, const std:
     if (store_.unify(from, to, position) != TypeStore::Outcome::Unified) refuse_coercion(from, to, position);
     return;
   }
-  const std::vector<bool>& nominal = roles_.nominal(*head);
+  const std::vector<Role>& roles = roles_.of(*head);
   for (size_t i = 0; i < left.arguments.size(); ++i) {
-    if (i < nominal.size() && !nominal[i]) {
+    const Role role = i < roles.size() ? roles[i] : Role::Nominal;
+    if (role == Role::Phantom) continue;
+    if (role == Role::Representational) {
       reduce(want_part(wanted, coercion(left.arguments[i], right.arguments[i])), givens, care, depth + 1,
              out);
     } else if (store_.unify(left.arguments[i], right.arguments[i], position) != TypeStore::Outcome::Unified) {

@@ -455,6 +455,15 @@ const Rule* rule_for(const Instance& instance) {
   return found != kRules.end() && instance.type_class->module->file->is_library() ? found : nullptr;
 }
 
+// Nothing, for a class that needs a constructor.
+std::string_view methods_for_empty_type(const Instance& instance) {
+  const std::string_view name = instance.type_class->name.text();
+  if (name == "Eq") return "_ == _ = True\n";
+  if (name == "Ord") return "compare _ _ = EQ\n";
+  if (name == "Read") return "readsPrec _ _ = []\n";
+  return name == "Show" ? "showsPrec d a = a `seq` showsPrec d a\n" : "";
+}
+
 }  // namespace
 
 bool is_stock(const Instance& instance) {
@@ -487,7 +496,9 @@ void check_derivable(const Instance& instance) {
                                               : "this needs DeriveAnyClass");
   }
   const Shape shape = rule_for(instance)->shape;
-  if (type.members.empty()) refuse("it has no constructors");
+  if (type.members.empty() && (type.module->file->is_library() || methods_for_empty_type(instance).empty())) {
+    refuse("it has no constructors");
+  }
   if (shape <= Shape::Container || is_enumeration(type)) return;
   if (shape == Shape::Enumeration) refuse("its constructors must have no fields");
   if (type.members.size() > 1) refuse("it must have one constructor, or constructors without fields");
@@ -513,6 +524,7 @@ std::vector<std::pair<Type*, Position>> types_in_class(const Instance& instance,
 }
 
 std::string derived_methods(const Instance& instance, Environment& environment) {
+  if (instance.type->members.empty()) return std::string(methods_for_empty_type(instance));
   const Rule& rule = *rule_for(instance);
   if (rule.shape == Shape::Container) return Mapper(instance, environment).methods();
   return rule.methods != nullptr ? rule.methods(*instance.type) : "";

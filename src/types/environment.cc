@@ -116,7 +116,7 @@ class Environment::Converter {
   void refuse_ambiguity(Type* type, Position position) {
     if (module_.extensions.has(syntax::Extension::AllowAmbiguousTypes)) return;
     for (const Predicate& predicate : scheme_.context) {
-      if (!predicate.type_class->declaration->dependencies.empty()) type = store_.apply(type, predicate.type);
+      if (environment_.has_dependencies(*predicate.type_class)) type = store_.apply(type, predicate.type);
     }
     for (const Predicate& predicate : scheme_.context) {
       if (mentions_all(type, predicate.type, position)) continue;
@@ -157,7 +157,8 @@ class Environment::Converter {
       if (inner_[i]->name == name) return inner_[i];
     }
     std::vector<Name>& variables = scheme_.variables;
-    const size_t index = std::ranges::find(variables, name) - variables.begin();
+    const size_t index =
+        name.text() == "_" ? variables.size() : std::ranges::find(variables, name) - variables.begin();
     if (index < variables.size()) return store_.bound(index, name);
     for (size_t i = outer_ == nullptr ? 0 : outer_->size(); i-- > 0;) {
       if ((*outer_)[i].first == name) return (*outer_)[i].second;
@@ -255,7 +256,7 @@ Scheme Environment::method_scheme(const Entity& method) {
   const std::vector<Name>& parameters = method.parent->declaration->parameters;
   Scheme scheme = Converter(*this, *method.module, parameters).signature(*method.signature);
   Type* own_class = generic_type(*method.parent).type;
-  const bool may_omit = !method.parent->declaration->dependencies.empty() ||
+  const bool may_omit = has_dependencies(*method.parent) ||
                         method.module->extensions.has(syntax::Extension::AllowAmbiguousTypes);
   for (size_t i = 0; i < parameters.size() && !may_omit; ++i) {
     Converter converter(*this, *method.module, scheme.variables);
@@ -341,7 +342,9 @@ const std::vector<Predicate>& Environment::superclasses(const Entity& type_class
   Converter converter(*this, *type_class.module, type_class.declaration->parameters);
   converter.add_context(type_class.declaration->superclasses);
   std::vector<Predicate> result = converter.finish(nullptr).context;
-  for (const Predicate& superclass : result) superclasses(*superclass.type_class);
+  bool is_dependent = !type_class.declaration->dependencies.empty();
+  for (const Predicate& superclass : result) is_dependent |= has_dependencies(*superclass.type_class);
+  if (is_dependent) dependent_.insert(&type_class);
   return superclasses_[&type_class] = std::move(result);
 }
 
@@ -350,6 +353,11 @@ std::vector<Predicate> Environment::superclasses(Predicate predicate, Position p
   const std::vector<Type*> arguments = spine_of(predicate.type).arguments;
   for (Predicate& superclass : result) superclass = store_.substitute(superclass, arguments, position);
   return result;
+}
+
+bool Environment::has_dependencies(const Entity& type_class) {
+  superclasses(type_class);
+  return dependent_.contains(&type_class);
 }
 
 bool Environment::implies(Predicate stronger, Predicate weaker, Position position) {

@@ -51,6 +51,7 @@ class Environment {
   std::vector<Type*> field_types(const Entity& constructor);             // In terms of Bound parameters.
   const std::vector<Predicate>& superclasses(const Entity& type_class);  // Likewise.
   std::vector<Predicate> superclasses(Predicate predicate, Position position);
+  bool has_dependencies(const Entity& type_class);  // Counting those of its superclasses.
   bool implies(Predicate stronger, Predicate weaker, Position position);  // Also if they are the same.
 
  private:
@@ -66,6 +67,7 @@ class Environment {
   Kinds kinds_;
   absl::node_hash_map<const Entity*, Scheme> schemes_;
   absl::node_hash_map<const Entity*, std::vector<Predicate>> superclasses_;
+  absl::flat_hash_set<const Entity*> dependent_;   // The classes in superclasses_ that have dependencies.
   absl::flat_hash_set<const Entity*> unfinished_;  // Synonyms and classes, to find cycles.
 };
 

@@ -69,8 +69,10 @@ void Inference::local_bindings(const syntax::Declarations& declarations) {
   for (const Binding* binding : declarations.bindings) {
     for (const Entity* variable : binding->variables) {
       if (variable->signature == nullptr) continue;
-      environment_.set_scheme(*variable,
-                              environment_.convert(*variable->signature, module_, type_variables_));
+      const Scheme scheme =
+          noted(environment_.convert(*variable->signature, module_, type_variables_), variable->position);
+      if (outermost_variable(scheme, variable->position) != UINT32_MAX) not_closed_[variable] = level_;
+      environment_.set_scheme(*variable, scheme);
     }
   }
   bindings(declarations.bindings);
@@ -180,6 +182,7 @@ EvidenceList Inference::with_context(const Polytype& opened, Position position,
 
 void Inference::inferred_group(const std::vector<Binding*>& group) {
   std::vector<Wanted> outer_wanted = std::exchange(wanted_, {});
+  const uint32_t outer_use = std::exchange(outermost_use_, UINT32_MAX);
   ++level_;
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) open_variable(*variable);
@@ -188,23 +191,61 @@ void Inference::inferred_group(const std::vector<Binding*>& group) {
     check_binding(*binding, binding->pattern == nullptr ? open_.at(binding->variables[0]).type : hole());
   }
   std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_);
-  if (is_restricted(group)) {
-    for (const Wanted& one : wanted) {
-      const auto lift = [&](Type* variable) {
-        if (variable->kind == Type::Kind::Unknown) variable->level = std::min(variable->level, level_ - 1);
-      };
-      store_.for_each_variable(one.predicate.type, lift, one.position);
+  const bool is_monomorphic = mono_local_binds_ && outermost_use_ < level_;
+  outermost_use_ = std::min(outermost_use_, outer_use);
+  for (const Binding* binding : group) {
+    for (const Entity* variable : binding->variables) {
+      if (is_monomorphic) lift(open_.at(variable).type, binding->position);
     }
+  }
+  if (is_monomorphic || is_restricted(group)) {
+    for (const Wanted& one : wanted) lift(one.predicate.type, one.position);
     defer(solver_.solve(std::exchange(wanted, {}), givens_, level_, module_));
   }
   generalise(group, wanted);
   --level_;
+  for (const Binding* binding : group) {
+    for (const Entity* variable : binding->variables) {
+      if (variable->has_declared_type()) continue;
+      not_closed_.erase(variable);
+      if (is_monomorphic ||
+          outermost_variable(environment_.scheme_of(*variable), binding->position) != UINT32_MAX) {
+        not_closed_[variable] = level_;
+      }
+    }
+  }
+}
+
+// Leaves the type's Unknowns to the enclosing binding.
+void Inference::lift(Type* type, Position position) {
+  const auto lift_one = [&](Type* variable) {
+    if (variable->kind == Type::Kind::Unknown) variable->level = std::min(variable->level, level_ - 1);
+  };
+  store_.for_each_variable(type, lift_one, position);
+}
+
+// The least level of a variable that the scheme does not bind. Only MonoLocalBinds has a use for it.
+uint32_t Inference::outermost_variable(const Scheme& scheme, Position position) {
+  uint32_t level = UINT32_MAX;
+  if (!mono_local_binds_) return level;
+  const auto note = [&](const Type* variable) {
+    if (variable->kind != Type::Kind::Bound) level = std::min(level, variable->level);
+  };
+  store_.for_each_variable(scheme.type, note, position);
+  for (const Predicate& predicate : scheme.context) store_.for_each_variable(predicate.type, note, position);
+  return level;
+}
+
+Scheme Inference::noted(Scheme written, Position position) {
+  outermost_use_ = std::min(outermost_use_, outermost_variable(written, position));
+  return written;
 }
 
 void Inference::open_variable(const Entity& variable) {
   Type*& type = open_[&variable].type;
   if (!variable.has_declared_type()) {
     type = hole();
+    if (mono_local_binds_) not_closed_[&variable] = level_;
     environment_.set_scheme(variable, {.type = type});
     return;
   }

@@ -65,10 +65,7 @@ void Inference::want(Predicate predicate, const Expr& use) {
 Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
   size_t next = 0;
   const auto choose = [&](Name /*variable*/) {
-    const syntax::QualifiedType* written =
-        next < use.type_arguments.size() ? use.type_arguments[next] : nullptr;
-    ++next;
-    return written != nullptr ? type_argument(*written) : fresh();
+    return next++ < use.type_arguments.size() ? type_argument(*use.type_arguments[next - 1]) : fresh();
   };
   std::vector<Type*> variables;
   std::ranges::transform(scheme.variables, std::back_inserter(variables), choose);
@@ -86,11 +83,14 @@ Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
 }
 
 Type* Inference::type_argument(const syntax::QualifiedType& written) {
-  const Scheme scheme = environment_.convert(*written.type, module_, {}, type_variables_);
-  if (!scheme.variables.empty()) {
-    fail(written.type->position, "the type variable `{}` is not in scope", scheme.variables[0]);
+  const Position position = written.type->position;
+  const Scheme scheme = noted(environment_.convert(*written.type, module_, {}, type_variables_), position);
+  std::vector<Type*> wildcards;
+  for (const Name name : scheme.variables) {
+    if (name.text() != "_") fail(position, "the type variable `{}` is not in scope", name);
+    wildcards.push_back(fresh());
   }
-  return scheme.type;
+  return store_.substitute(scheme.type, wildcards, position);
 }
 
 Type* Inference::infer(const Expr& expr) {
@@ -104,6 +104,9 @@ Type* Inference::infer(const Expr& expr) {
          expr.entity->name);
   }
   if (const auto open = open_.find(expr.entity); open != open_.end()) open->second.uses.push_back(&expr);
+  if (const auto found = not_closed_.find(expr.entity); found != not_closed_.end()) {
+    outermost_use_ = std::min(outermost_use_, found->second);
+  }
   return instantiate(environment_.scheme_of(*expr.entity), expr);
 }
 
@@ -237,7 +240,7 @@ void Inference::check_guard(const syntax::Statement& guard) {
 }
 
 void Inference::check_annotation(const Expr& expr, Type* expected) {
-  const Scheme scheme = environment_.convert(*expr.type, module_, type_variables_);
+  const Scheme scheme = noted(environment_.convert(*expr.type, module_, type_variables_), expr.position);
   EvidenceList parameters =
       with_signature(scheme, expr.position, [&](Type* type) { check(*expr.items[0], type); });
   if (!parameters.empty()) out_.annotation_parameters[&expr] = std::move(parameters);
@@ -266,6 +269,8 @@ bool Inference::take_polytype(const syntax::Pattern& pattern, Type* polytype) {
 
 void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
   syntax::check_depth(pattern.position);
+  if (mono_local_binds_ && pattern.kind == Kind::Var && pattern.entity->binding == nullptr)
+    not_closed_[pattern.entity] = level_;
   if (is_polytype(expected)) {
     if (take_polytype(pattern, expected)) return;
     pattern = *syntax::Expander(environment_.modules(), pattern.position).through_variable(pattern);
@@ -353,7 +358,7 @@ void Inference::close_existentials(size_t left_open) {
 // A variable that is new here names whatever type it meets.
 Type* Inference::pattern_signature(const syntax::QualifiedType& signature, bool binds) {
   const Position position = signature.type->position;
-  const Scheme scheme = environment_.convert(signature, module_, type_variables_);
+  const Scheme scheme = noted(environment_.convert(signature, module_, type_variables_), position);
   std::vector<Type*> variables;
   for (const Name name : scheme.variables) {
     variables.push_back(fresh());

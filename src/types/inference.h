@@ -55,6 +55,8 @@ class Inference {
   void open_variable(const Entity& variable);
   void check_binding(const syntax::Binding& binding, Type* expected);
   [[nodiscard]] bool is_restricted(const std::vector<syntax::Binding*>& group) const;
+  uint32_t outermost_variable(const Scheme& scheme, Position position);
+  void lift(Type* type, Position position);
   void generalise(const std::vector<syntax::Binding*>& group, const std::vector<Wanted>& wanted);
   EvidenceList with_signature(const Scheme& scheme, Position position, absl::FunctionRef<void(Type*)> body);
   EvidenceList with_context(const Polytype& opened, Position position, absl::FunctionRef<void(Type*)> body,
@@ -79,6 +81,7 @@ class Inference {
   Type* open_existential(const syntax::Pattern& pattern);
   void close_existentials(size_t left_open);
   Type* pattern_signature(const syntax::QualifiedType& signature, bool binds = true);
+  Scheme noted(Scheme written, Position position);
   Type* type_argument(const syntax::QualifiedType& written);
   Type* instantiate(const Scheme& scheme, const syntax::Expr& use);
   void want(Predicate predicate, const syntax::Expr& use);
@@ -101,6 +104,12 @@ class Inference {
   std::vector<Opening> openings_;
   TypeVariables type_variables_;
   absl::flat_hash_map<const Entity*, OpenVariable> open_;
+  // MonoLocalBinds generalises only a group that uses nothing from outside whose type may be open: a
+  // pattern's variable, a type variable, or a binding that uses such a thing in its turn. These have their
+  // levels.
+  absl::flat_hash_map<const Entity*, uint32_t> not_closed_;
+  uint32_t outermost_use_ = UINT32_MAX;  // Of them, by the innermost group.
+  bool mono_local_binds_ = module_.extensions.has(syntax::Extension::MonoLocalBinds);
 };
 
 }  // namespace lazuli::types

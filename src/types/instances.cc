@@ -92,17 +92,23 @@ Instances::Choice Instances::choose(Predicate predicate, Position position,
   }
   Choice best;
   std::vector<const Instance*> matching;
+  bool may_match = false;
+  bool must_wait = false;
   for (const Instance* instance : candidates(predicate, module)) {
     std::vector<Type*> variables(instance->head.variables.size());
     const Match match = store_.match(instance->head.type, predicate.type, variables, position);
-    if (match == Match::Perhaps) return {.is_open = true};
-    if (match == Match::No) continue;
+    may_match |= match == Match::Perhaps;
+    must_wait |= match == Match::Perhaps && !instance->is_incoherent;
+    if (match != Match::Yes) continue;
     matching.push_back(instance);
-    if (best.instance == nullptr || is_as_specific(*instance, *best.instance))
+    if (best.instance == nullptr || is_as_specific(*instance, *best.instance) ||
+        (best.instance->is_incoherent && !is_as_specific(*best.instance, *instance)))
       best = {instance, std::move(variables)};
   }
+  if (best.instance == nullptr ? may_match : must_wait && !best.instance->is_incoherent)
+    return {.is_open = true};
   for (const Instance* other : matching) {
-    if (other == best.instance || is_as_specific(*best.instance, *other)) continue;
+    if (other == best.instance || other->is_incoherent || is_as_specific(*best.instance, *other)) continue;
     fail(position, "the instances at {} and at {} both give `{}`", to_text(best.instance->position),
          to_text(other->position), Printer().show(predicate));
   }
@@ -152,7 +158,8 @@ Instance& Instances::add(Instance instance) {
 }
 
 void Instances::add_declared(const syntax::InstanceDecl& decl, syntax::Module& module) {
-  Instance& added = add({.head = environment_.convert(decl, module),
+  Instance& added = add({.is_incoherent = decl.is_incoherent,
+                         .head = environment_.convert(decl, module),
                          .module = &module,
                          .position = decl.head->type->position,
                          .methods = &decl.methods});
@@ -204,14 +211,28 @@ void Instances::choose_source(Instance& instance, const syntax::Derivation& deri
   if (strategy == Stock) check_derivable(instance);
   if (strategy == Stock || !is_generic(instance)) require_constructors(instance);
   if (instance.type_class->name.text() == "Generic") generic_[instance.type] = &instance;
+  // With a written context, the code for a class of plain types is left to pass the checker or fail it.
+  const bool is_free = strategy == Stock && instance.methods != nullptr &&
+                       instance.type_class->name.text() != "Generic" &&
+                       environment_.kinds().arity_of_last_parameter(*instance.type_class) == 0;
   for (const Entity* constructor : instance.type->members) {
-    if (constructor->constructor->is_existential())
+    if (constructor->constructor->is_existential() && !is_free)
       refuse_derivation(instance, "it has an existential constructor");
   }
   instance.source = Source::Generated;
 }
 
+// Inference::instance_evidence checks that the borrowed methods can be converted.
 void Instances::borrow(Instance& instance, const syntax::TypeExpr* via) {
+  instance.source = Source::Borrowed;
+  if (via != nullptr) {
+    const Scheme other = environment_.convert(*via, *instance.module, instance.head.variables);
+    if (other.variables.size() > instance.head.variables.size()) {
+      refuse_derivation(instance, "the type after `via` has a variable of its own");
+    }
+    instance.borrowed = {instance.type_class, store_.apply(instance.head.type->function, other.type)};
+    return;
+  }
   if (instance.type->kind != Entity::Kind::Newtype) refuse_derivation(instance, "it is not a newtype");
   if (!instance.module->file->is_library()) require_constructors(instance);
   std::vector<Type*> arguments = instance.type_arguments();
@@ -220,22 +241,6 @@ void Instances::borrow(Instance& instance, const syntax::TypeExpr* via) {
     arguments.push_back(store_.rigid({}, 0));
   Type* wrapped = store_.substitute(environment_.field_types(*instance.type->members[0])[0], arguments,
                                     instance.position);
-  instance.source = Source::Borrowed;
-  if (via != nullptr) {
-    const Scheme other = environment_.convert(*via, *instance.module, instance.head.variables);
-    if (other.variables.size() > instance.head.variables.size()) {
-      refuse_derivation(instance, "the type after `via` has a variable of its own");
-    }
-    const syntax::Scope* scope = &instance.module->scope;
-    Type* whole = store_.apply(other.type, std::span(arguments).subspan(kept));
-    if (!instance.module->file->is_library() &&
-        !store_.equal(environment_.representation(whole, scope), environment_.representation(wrapped, scope),
-                      via->position)) {
-      refuse_derivation(instance, "the type after `via` is not represented in the same way");
-    }
-    instance.borrowed = {instance.type_class, store_.apply(instance.head.type->function, other.type)};
-    return;
-  }
   for (size_t i = arguments.size(); i-- > kept; wrapped = wrapped->function) {
     if (wrapped->argument != arguments[i])
       refuse_derivation(instance, "its field does not end in its last parameter");

@@ -28,6 +28,8 @@ struct Instance {
   };
 
   Source source = Source::Written;
+  bool is_incoherent =
+      false;  // No choice waits to see whether it applies, nor does its own wait for another.
   const Entity* type_class = nullptr;
   const Entity* type = nullptr;  // At the head of its last argument, unless a variable is.
   Scheme head;                   // Its type is the predicate that it gives.

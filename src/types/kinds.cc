@@ -122,7 +122,8 @@ Type* Kinds::kind_of(const TypeExpr& type, Context& context) {
     if (entity->kind == Entity::Kind::Class && !context.allows_classes) {
       fail(type.position, "`{}` is a class, not a type", entity->name);
     }
-    return kinds_.at(entity);
+    const bool is_proxy = entity->name.text() == "Proxy" && entity->module->file->is_library();
+    return is_proxy ? store_.function(store_.unknown(0), star_) : kinds_.at(entity);
   }
   if (type.kind == TypeExpr::Kind::App) return apply_kind(kind_of(type.head(), context), type, context);
   check(*type.qualified, context);

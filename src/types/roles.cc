@@ -11,7 +11,7 @@ namespace {
 
 struct Declared {
   std::string_view type;
-  std::string_view roles;  // Nominal or representational, for each parameter.
+  std::string_view roles;  // The first letter of each.
 };
 
 // Keys and indices have their order, a thread its state, and an unboxed element or a narrow integer its
@@ -23,32 +23,37 @@ constexpr auto kDeclared = std::to_array<Declared>({{"Map", "nr"},
                                                     {"STRef", "nr"},
                                                     {"STArray", "nnr"},
                                                     {"STUArray", "nnn"},
-                                                    {"Narrow", "n"}});
+                                                    {"Narrow", "n"},
+                                                    {"Proxy", "p"},
+                                                    {"Const", "rp"}});
 
 }  // namespace
 
 // The least fixed point, over all the types that this one leads to.
-const std::vector<bool>& Roles::nominal(const Entity& type) {
-  const std::vector<bool>& result = so_far(type);
+const std::vector<Role>& Roles::of(const Entity& type) {
+  const std::vector<Role>& result = so_far(type);
   for (bool again = true; again;) {
     again = false;
     for (size_t next = 0; next < unsettled_.size(); ++next) {
-      for (Type* part : unsettled_[next].parts) again |= mark(part, false, *unsettled_[next].roles);
+      for (Type* part : unsettled_[next].parts)
+        again |= mark(part, Role::Representational, *unsettled_[next].roles);
     }
   }
   unsettled_.clear();
   return result;
 }
 
-const std::vector<bool>& Roles::so_far(const Entity& type) {
-  const auto [entry, is_new] =
-      roles_.try_emplace(&type, type.declaration->parameters.size(), type.kind == Entity::Kind::Class);
-  std::vector<bool>& roles = entry->second;
+const std::vector<Role>& Roles::so_far(const Entity& type) {
+  Role least = type.module->file->is_library() ? Role::Representational : Role::Phantom;
+  if (type.kind == Entity::Kind::Class) least = Role::Nominal;
+  const auto [entry, is_new] = roles_.try_emplace(&type, type.declaration->parameters.size(), least);
+  std::vector<Role>& roles = entry->second;
   if (!is_new || type.kind == Entity::Kind::Class) return roles;
   const auto* declared = std::ranges::find(kDeclared, type.name.text(), &Declared::type);
   if (declared != kDeclared.end() && type.module->file->is_library()) {
     LAZULI_CHECK(declared->roles.size() == roles.size());
-    for (size_t i = 0; i < roles.size(); ++i) roles[i] = declared->roles[i] == 'n';
+    for (size_t i = 0; i < roles.size(); ++i)
+      roles[i] = static_cast<Role>(std::string_view("prn").find(declared->roles[i]));
     return roles;
   }
   std::vector<Type*>& parts = unsettled_.emplace_back(Unsettled{&roles}).parts;
@@ -61,18 +66,18 @@ const std::vector<bool>& Roles::so_far(const Entity& type) {
   return roles;
 }
 
-bool Roles::mark(Type* part, bool is_nominal, std::vector<bool>& roles) {
-  if (!part->has_bound) return false;
+bool Roles::mark(Type* part, Role place, std::vector<Role>& roles) {
+  if (!part->has_bound || place == Role::Phantom) return false;
   const Spine spine = spine_of(part);
   const Type& head = *spine.head;
-  bool has_changed =
-      is_nominal && head.kind == Type::Kind::Bound && head.index < roles.size() && !roles[head.index];
-  if (has_changed) roles[head.index] = true;
+  bool has_changed = head.kind == Type::Kind::Bound && head.index < roles.size() && roles[head.index] < place;
+  if (has_changed) roles[head.index] = place;
   for (size_t i = 0; i < spine.arguments.size(); ++i) {
-    const bool is_nominal_place = head.kind == Type::Kind::Con
-                                      ? i >= so_far(*head.constructor).size() || so_far(*head.constructor)[i]
-                                      : head.kind != Type::Kind::Forall;
-    has_changed |= mark(spine.arguments[i], is_nominal || is_nominal_place, roles);
+    Role inner = head.kind == Type::Kind::Forall ? place : Role::Nominal;
+    if (place != Role::Nominal && head.kind == Type::Kind::Con && i < so_far(*head.constructor).size()) {
+      inner = so_far(*head.constructor)[i];
+    }
+    has_changed |= mark(spine.arguments[i], inner, roles);
   }
   return has_changed;
 }

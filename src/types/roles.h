@@ -1,8 +1,10 @@
-// Which parameters of a type `coerce` must leave alone. Not thread-safe.
+// What `coerce` may do to each parameter of a type. Not thread-safe.
 //
 // A parameter is nominal if the type depends on more than its representation: a class is asked about it, it
 // is the argument of a type variable, or it is part of a nominal argument. A few of the library's types have
-// invariants that their fields do not show, and have the roles that GHC's declare. No parameter is phantom.
+// invariants that their fields do not show, and have the roles that GHC's declare. It is phantom if no field
+// uses it, but the library's primitive types do not show what they hold, so only a declared parameter of the
+// library's is.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -14,24 +16,25 @@
 
 namespace lazuli::types {
 
+enum class Role : uint8_t { Phantom, Representational, Nominal };
+
 class Roles {
  public:
   explicit Roles(Environment& environment) : environment_(environment) {}
 
-  // For each parameter of a type or class, whether it is nominal.
-  const std::vector<bool>& nominal(const Entity& type);
+  const std::vector<Role>& of(const Entity& type);  // Or of a class.
 
  private:
   struct Unsettled {
-    std::vector<bool>* roles = nullptr;
+    std::vector<Role>* roles = nullptr;
     std::vector<Type*> parts;  // The fields and contexts of its constructors.
   };
 
-  const std::vector<bool>& so_far(const Entity& type);
-  bool mark(Type* part, bool is_nominal, std::vector<bool>& roles);  // Whether that changes them.
+  const std::vector<Role>& so_far(const Entity& type);
+  bool mark(Type* part, Role place, std::vector<Role>& roles);  // Whether that changes them.
 
   Environment& environment_;
-  absl::node_hash_map<const Entity*, std::vector<bool>> roles_;
+  absl::node_hash_map<const Entity*, std::vector<Role>> roles_;
   std::deque<Unsettled> unsettled_;
 };
 

@@ -94,9 +94,13 @@ std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector
 void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
                     std::vector<Wanted>& out) {
   const auto& [predicate, evidence, position, module] = wanted;
-  if (depth > kMaxInstanceDepth)
-    fail(position, "the search for an instance `{}` does not end", predicate.type_class->name);
-  for (const Wanted& implied : with_dependencies(wanted)) improve(implied, givens);
+  if (depth > kMaxInstanceDepth) refuse_endless(wanted);
+  goals_.resize(depth);
+  goals_.push_back(predicate.type);
+  if (const std::vector<Wanted> implied = with_dependencies(wanted);
+      !implied.empty() && find(givens, predicate, position) == nullptr) {
+    for (const Wanted& one : implied) improve(one, givens);
+  }
   if (const Given* given = find(givens, predicate, position)) {
     *evidence = *given->evidence;
     return;
@@ -139,16 +143,15 @@ std::vector<Type*>& Solver::complete(std::vector<Type*>& variables) {
   return variables;
 }
 
-// Counting those of its superclasses.
-bool Solver::has_dependencies(const Entity& type_class) {
-  if (const auto found = has_dependencies_.find(&type_class); found != has_dependencies_.end())
-    return found->second;
-  const bool result =
-      !type_class.declaration->dependencies.empty() ||
-      std::ranges::any_of(environment_.superclasses(type_class), [&](const Predicate& superclass) {
-        return has_dependencies(*superclass.type_class);
-      });
-  return has_dependencies_[&type_class] = result;
+void Solver::refuse_endless(const Wanted& wanted) {
+  const auto is_same = [&](Type* goal) { return store_.equal(goal, wanted.predicate.type, wanted.position); };
+  if (std::ranges::any_of(goals_, is_same)) {
+    syntax::unsupported(
+        wanted.position,
+        fmt::format("an instance that leads back to itself (`{}`): write one for the very type",
+                    Printer().show(wanted.predicate)));
+  }
+  fail(wanted.position, "the search for an instance `{}` does not end", wanted.predicate.type_class->name);
 }
 
 // Those of the predicate and of all its superclasses that lead to a functional dependency.
@@ -158,7 +161,7 @@ std::vector<Wanted> Solver::with_dependencies(const Wanted& wanted) {
     const auto is_same = [&](const Wanted& known) {
       return store_.equal(known.predicate.type, predicate.type, wanted.position);
     };
-    if (!has_dependencies(*predicate.type_class) || std::ranges::any_of(found, is_same)) return;
+    if (!environment_.has_dependencies(*predicate.type_class) || std::ranges::any_of(found, is_same)) return;
     found.push_back({predicate, nullptr, wanted.position, wanted.module});
   };
   add(wanted.predicate);
@@ -281,8 +284,10 @@ Type* Solver::default_for(const std::vector<const Wanted*>& wanted, const syntax
   bool is_numeric = false;
   for (const Wanted* one : wanted) {
     const Entity& type_class = *one->predicate.type_class;
-    if (!is_standard(type_class)) refuse_ambiguous(*one);
-    is_numeric = is_numeric || environment_.implies(one->predicate, numeric, one->position);
+    const bool is_string = module.extensions.has(syntax::Extension::OverloadedStrings) &&
+                           &type_class == environment_.modules().builtin_value("fromString")->parent;
+    if (!is_standard(type_class) && !is_string) refuse_ambiguous(*one);
+    is_numeric = is_numeric || is_string || environment_.implies(one->predicate, numeric, one->position);
   }
   if (!is_numeric) refuse_ambiguous(*wanted[0]);
   for (Type* candidate : default_types(module)) {

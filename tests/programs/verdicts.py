@@ -6,6 +6,7 @@ Each file in verdicts/ holds many. A program starts with these lines:
     ==== its name
     -- ghc: refuses           or `prints TEXT`, or `fails`. Running this file records them
     -- error: TEXT            only if Lazuli refuses it: a part of its message
+    -- known bug: TEXT        only if Lazuli does not yet do as it should
 
 A line `---- Name` starts another module of the same program.
 """
@@ -28,6 +29,7 @@ class Case:
     name: str
     ghc: str
     error: str | None
+    known_bug: str | None
     source: str
 
     def write(self, folder: Path) -> Path:
@@ -38,11 +40,13 @@ class Case:
         return folder / "Main.hs"
 
     def text(self, ghc: str) -> str:
-        return f"==== {self.name}\n-- ghc: {ghc}\n" + (f"-- error: {self.error}\n" if self.error else "") + self.source
+        fields = {"ghc": ghc, "error": self.error, "known bug": self.known_bug}
+        header = "".join(f"-- {key}: {value}\n" for key, value in fields.items() if value)
+        return f"==== {self.name}\n{header}{self.source}"
 
 
 def read_cases(file: Path) -> list[Case]:
-    pattern = r"(.*)\n(?:-- ghc: (.*)\n)?(?:-- error: (.*)\n)?((?s:.*))"
+    pattern = r"(.*)\n(?:-- ghc: (.*)\n)?(?:-- error: (.*)\n)?(?:-- known bug: (.*)\n)?((?s:.*))"
     texts = re.split(r"^==== ", file.read_text(), flags=re.M)[1:]
     return [Case(*match.groups()) for text in texts if (match := re.fullmatch(pattern, text))]
 
