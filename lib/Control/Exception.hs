@@ -11,7 +11,7 @@ evaluate :: a -> IO a
 evaluate x = action (\token input -> case lazy x of !value -> lazy (Outcome token input value))
 
 -- | It checks, as under GHC without -O.
-assert :: Bool -> a -> a
+assert :: Located => Bool -> a -> a
 assert holds x = if holds then x else error "Assertion failed"
 
 class Show e => Exception e where

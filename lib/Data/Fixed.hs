@@ -1,11 +1,13 @@
 -- | Whole division of fractions.
 module Data.Fixed (div', mod', divMod') where
 
-div' :: (Real a, Integral b) => a -> a -> b
+import Lazuli.Base (Located)
+
+div' :: (Located, Real a, Integral b) => a -> a -> b
 div' n d = floor (toRational n / toRational d)
 
-mod' :: Real a => a -> a -> a
+mod' :: (Located, Real a) => a -> a -> a
 mod' n d = n - fromInteger (div' n d) * d
 
-divMod' :: (Real a, Integral b) => a -> a -> (b, a)
+divMod' :: (Located, Real a, Integral b) => a -> a -> (b, a)
 divMod' n d = let times = div' n d in (times, n - fromIntegral times * d)

@@ -301,8 +301,16 @@ filterWithKey :: (Key -> a -> Bool) -> IntMap a -> IntMap a
 filterWithKey keep m = mapMaybeWithKey (\key x -> if keep key x then Just x else Nothing) m
 
 restrictKeys, withoutKeys :: IntMap a -> IntSet -> IntMap a
-restrictKeys m set = intersection m (fromSet (const ()) set)
-withoutKeys m set = difference m (fromSet (const ()) set)
+restrictKeys m set
+  | m `isSmallerThan` set = filterWithKey (\key _ -> IntSet.member key set) m
+  | otherwise = intersection m (fromSet (const ()) set)
+withoutKeys m set
+  | m `isSmallerThan` set = filterWithKey (\key _ -> not (IntSet.member key set)) m
+  | otherwise = difference m (fromSet (const ()) set)
+
+-- | It takes the time of the smaller.
+isSmallerThan :: IntMap a -> IntSet -> Bool
+isSmallerThan m set = null m || List.map (const ()) (elems m) < List.map (const ()) (IntSet.toAscList set)
 
 partition :: (a -> Bool) -> IntMap a -> (IntMap a, IntMap a)
 partition keep m = partitionWithKey (\_ -> keep) m

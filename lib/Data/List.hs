@@ -31,7 +31,7 @@ module Data.List
 
 import Data.Foldable (find, foldl', maximumBy, minimumBy)
 import Data.Traversable (mapAccumL, mapAccumR)
-import Lazuli.Base (build, oneShot)
+import Lazuli.Base (Located, build, oneShot)
 import Lazuli.List (foldl1', scanl')
 import Lazuli.Sort
 import Lazuli.Zip
@@ -229,7 +229,7 @@ genericSplitAt n xs
   | n > 0, x : rest <- xs = let (front, back) = genericSplitAt (n - 1) rest in (x : front, back)
   | otherwise = ([], xs)
 
-genericIndex :: Integral n => [a] -> n -> a
+genericIndex :: (Located, Integral n) => [a] -> n -> a
 genericIndex xs n
   | n < 0 = error "List.genericIndex: negative index"
   | x : _ <- genericDrop n xs = x

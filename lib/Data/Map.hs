@@ -369,17 +369,18 @@ lookupIndex key m = if member key m then Just $! countWhile (< key) m else Nothi
 findIndex :: (Located, Ord k) => k -> Map k a -> Int
 findIndex key m = fromMaybe missingKey (lookupIndex key m)
 
-elemAt :: Int -> Map k a -> (k, a)
+elemAt :: Located => Int -> Map k a -> (k, a)
 elemAt i (Node _ key x left right) = case compare i (size left) of
   LT -> elemAt i left
   GT -> elemAt (i - size left - 1) right
   EQ -> (key, x)
 elemAt _ Tip = Core.badPosition
 
-updateAt :: (k -> a -> Maybe a) -> Int -> Map k a -> Map k a
+updateAt :: Located => (k -> a -> Maybe a) -> Int -> Map k a -> Map k a
 updateAt f i m = Core.changeAt (\key x -> f key x) i m
 
-deleteAt, take, drop :: Int -> Map k a -> Map k a
+deleteAt :: Located => Int -> Map k a -> Map k a
+take, drop :: Int -> Map k a -> Map k a
 deleteAt i m = updateAt (\_ _ -> Nothing) i m
 take i (Node n key x left right)
   | i >= n = Node n key x left right

@@ -33,6 +33,7 @@ import Data.Foldable (foldl', toList)
 import qualified Data.List as List
 import Data.Maybe (fromMaybe, listToMaybe)
 import Data.Tuple (swap)
+import Lazuli.Base (Located)
 import Lazuli.Fingers
 import Lazuli.Monad (Semigroup (..), stimesMonoid)
 import Lazuli.Prim (Box (..))
@@ -193,10 +194,10 @@ lookup i xs = if has xs i then case itemAt i xs of Box x -> Just x else Nothing
 (!?) :: Seq a -> Int -> Maybe a
 xs !? i = lookup i xs
 
-index :: Seq a -> Int -> a
+index :: Located => Seq a -> Int -> a
 index xs i = fromMaybe (outOfRange i (size xs)) (lookup i xs)
 
-outOfRange :: Int -> Int -> a
+outOfRange :: Located => Int -> Int -> a
 {-# NOINLINE outOfRange #-}
 outOfRange i n = error ("Data.Sequence.index: position " ++ show i ++ " is not in a sequence of " ++ show n)
 

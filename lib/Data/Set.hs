@@ -161,13 +161,14 @@ splitMember x (Set tree) = case Map.splitLookup x tree of
 lookupIndex :: Ord a => a -> Set a -> Maybe Int
 lookupIndex x (Set tree) = Map.lookupIndex x tree
 
-findIndex :: Ord a => a -> Set a -> Int
+findIndex :: (Located, Ord a) => a -> Set a -> Int
 findIndex x (Set tree) = Map.findIndex x tree
 
-elemAt :: Int -> Set a -> a
+elemAt :: Located => Int -> Set a -> a
 elemAt i (Set tree) = fst (Map.elemAt i tree)
 
-deleteAt, take, drop :: Int -> Set a -> Set a
+deleteAt :: Located => Int -> Set a -> Set a
+take, drop :: Int -> Set a -> Set a
 deleteAt i (Set tree) = Set (Map.deleteAt i tree)
 take i (Set tree) = Set (Map.take i tree)
 drop i (Set tree) = Set (Map.drop i tree)

@@ -183,7 +183,8 @@ instance Ix i => Traversable (Array i) where
 instance (IArray a e, Ix i, Eq e) => Eq (Shaped a i e) where
   x == y
     | sizeOf a == 0 = sizeOf b == 0
-    | otherwise = bounds a == bounds b && sizeOf a == sizeOf b && and [itemAt a i == itemAt b i | i <- [0 .. sizeOf a - 1]]
+    | otherwise =
+        bounds a == bounds b && sizeOf a == sizeOf b && and [itemAt a i == itemAt b i | i <- [0 .. sizeOf a - 1]]
     where
       a = unshaped x
       b = unshaped y
@@ -198,7 +199,8 @@ instance (IArray a e, Ix i, Ord e) => Ord (Shaped a i e) where
 
 instance (IArray a e, Ix i, Show i, Show e) => Show (Shaped a i e) where
   showsPrec precedence x =
-    showParen (precedence > (if isPacked (storeOf a) then 9 else 10)) (showString "array " . showsPrec 11 (bounds a) . showChar ' ' . shows (assocs a))
+    showParen (precedence > if isPacked (storeOf a) then 9 else 10) $
+      showString "array " . showsPrec 11 (bounds a) . showChar ' ' . shows (assocs a)
     where
       a = unshaped x
 

@@ -2,12 +2,12 @@
 
 -- | Slices of bytes, and reading and writing them without decoding.
 module Lazuli.ByteString
-  ( ByteString (..), byteAt, slice, whole, fromBytes, concatenate, rawContents, rawLine, rawFile, putRaw, logRaw
+  ( ByteString (..), byteAt, slice, whole, fromBytes, concatenate
+  , rawContents, rawLine, rawFile, putRaw, logRaw
   ) where
 
 import Lazuli.IO
 import Lazuli.Prim
-import Lazuli.Text (packString)
 
 -- | The offset and the length.
 data ByteString = Slice !Bytes !Int !Int
@@ -24,10 +24,12 @@ slice from to (Slice bytes offset _) = Slice bytes (offset + from) (to - from)
 whole :: Bytes -> ByteString
 whole bytes = Slice bytes 0 (bytesLength bytes)
 
-fromBytes :: [Int] -> ByteString
-fromBytes values = let !empty = newBytes (length values) in whole (fill 0 values empty)
+-- | From a list of at most so many, which is read once and so need never be in memory.
+fromBytes :: Int -> [Int] -> ByteString
+{-# NOINLINE fromBytes #-}
+fromBytes most values = let !empty = newBytes most in fill 0 values empty
   where
-    fill !_ [] !bytes = bytes
+    fill !i [] !bytes = Slice bytes 0 i
     fill i (byte : rest) bytes = let !written = writeByte bytes i (andInt byte 0xff) in fill (i + 1) rest written
 
 concatenate :: [ByteString] -> ByteString
@@ -50,32 +52,26 @@ chunksFrom chunk number = case chunk number of
   bytes -> if bytesLength bytes == 0 then [] else whole bytes : chunksFrom chunk (number + 1)
 
 rawContents :: IO ByteString
-rawContents = action $ \token input ->
-  let !contents = case input of
-        Untouched -> concatenate (chunksFrom inputChunk token)
-        Undecoded number bytes at -> concatenate (restOf bytes at : chunksFrom inputChunk (number + 1))
-        _ -> whole (packString (unread token input))
+rawContents = action $ \token input -> atNextByte token input $ \number bytes at ->
+  let later = if bytesLength bytes == 0 then [] else chunksFrom inputChunk (number + 1)
+      !contents = concatenate (restOf bytes at : later)
    in Outcome token Taken contents
 
 restOf :: Bytes -> Int -> ByteString
 restOf bytes at = Slice bytes at (bytesLength bytes - at)
 
 rawLine :: IO ByteString
-rawLine = do
-  ended <- isEOF
-  if ended then error "Data.ByteString.getLine: end of file" else action line
-  where
-    line token (Undecoded first firstBytes start) = search [] first firstBytes start start
-      where
-        search pieces !number !bytes !from !at
-          | at < bytesLength bytes && indexByte bytes at /= 10 = search pieces number bytes from (at + 1)
-          | at < bytesLength bytes = finish (Undecoded number bytes (at + 1))
-          | bytesLength bytes == 0 = finish (Remaining [])
-          | otherwise = search (Slice bytes from (at - from) : pieces) (number + 1) (inputChunk (number + 1)) 0 0
-          where
-            finish input = Outcome token input $! concatenate (reverse (Slice bytes from (at - from) : pieces))
-    line token input = case break (== '\n') (unread token input) of
-      (text, rest) -> Outcome token (Remaining (drop 1 rest)) $! whole (packString text)
+rawLine = action $ \token input ->
+  let search pieces !number !bytes !from !at
+        | at < bytesLength bytes && indexByte bytes at /= 10 = search pieces number bytes from (at + 1)
+        | at < bytesLength bytes = finish (Undecoded number bytes (at + 1))
+        | bytesLength bytes > 0 = search (piece : pieces) (number + 1) (inputChunk (number + 1)) 0 0
+        | null pieces = error "Data.ByteString.getLine: end of file"
+        | otherwise = finish (Undecoded number bytes at)
+        where
+          piece = Slice bytes from (at - from)
+          finish rest = Outcome token rest $! concatenate (reverse (piece : pieces))
+   in atNextByte token input (\number bytes at -> search [] number bytes at at)
 
 rawFile :: FilePath -> IO ByteString
 rawFile path = fileChunks path >>= \first -> pure $! concatenate (chunksFrom fileChunk first)

@@ -119,7 +119,9 @@ coshOf x
   | abs x < 0.3465735912322998 = let t = expMinusOne (abs x); w = 1 + t in 1 + t * t / (w + w)
   | abs x < 22 = let t = through expDouble (abs x) in 0.5 * t + 0.5 / t
   | otherwise = halfExp (abs x)
-tanhOf = oddFunction positive
+tanhOf y
+  | abs y >= 2.7755575615628914e-17 = if y < 0 then negate (positive (negate y)) else positive y
+  | otherwise = y
   where
     positive x
       | x >= 22 = 1

@@ -9,7 +9,7 @@ module Lazuli.IO
   ( IO, IOError, FilePath, runMain, userError, ioError
   , putChar, putStr, putStrLn, print
   , getArgs, getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
-  , Input (..), Outcome (..), action, output, stop, unread, fileChunks
+  , Input (..), Outcome (..), action, output, stop, atNextByte, fileChunks
   ) where
 
 import Lazuli.Base
@@ -27,8 +27,8 @@ newtype IO a = IO (Int -> Input -> Outcome a)
 
 data Outcome a = Outcome !Int Input a
 
--- | 'Undecoded' is a place in a numbered chunk.
-data Input = Untouched | Undecoded !Int !Bytes !Int | Remaining String | Taken
+-- | 'Undecoded' is a place in a numbered chunk. The input stays bytes until it is read, as text or as bytes.
+data Input = Untouched | Undecoded !Int !Bytes !Int | Taken
 
 type FilePath = String
 
@@ -84,7 +84,7 @@ userError = UserError
 ioError :: IOError -> IO a
 ioError problem = stop (failWith problem)
 
--- | An action that fails. As after output, nothing that follows is evaluated early: it might fail otherwise, or not end.
+-- | An action that fails. As after output, nothing that follows is evaluated early: it might fail, or never end.
 stop :: Outcome a -> IO a
 {-# INLINE stop #-}
 stop failure = action (\_ _ -> lazy failure)
@@ -101,7 +101,7 @@ output :: (Int -> Int) -> IO ()
 output emit = action (\token input -> case emit token of !after -> lazy (Outcome after input ()))
 
 putChar :: Char -> IO ()
-putChar c = output (emitChar c)
+putChar c = output (emitText c)
 
 putStr, putStrLn :: String -> IO ()
 putStr text = output (emitString text)
@@ -110,6 +110,14 @@ putStrLn text = putStr text >> putChar '\n'
 print :: Show a => a -> IO ()
 print x = putStrLn (show x)
 
+emitText :: Char -> Int -> Int
+{-# INLINE emitText #-}
+emitText c token = if isSurrogate c then unwritable else emitChar c token
+
+unwritable :: a
+{-# NOINLINE unwritable #-}
+unwritable = error "invalid character: a surrogate cannot be written as UTF-8"
+
 -- | Gathers ASCII characters into a word, since a call to the runtime costs more than a character does.
 emitString :: String -> Int -> Int
 {-# NOINLINE emitString #-}
@@ -117,7 +125,7 @@ emitString text start = go 0 0 text start
   where
     go !gathered !_ [] !token = emitAscii gathered token
     go gathered bits (c : rest) token
-      | not (ltUnsigned (ord c - 1) 127) = go 0 0 rest $! emitChar c $! emitAscii gathered token
+      | not (ltUnsigned (ord c - 1) 127) = go 0 0 rest $! emitText c $! emitAscii gathered token
       | bits == 56 = go 0 0 rest $! emitAscii more token
       | otherwise = go more (bits + 8) rest token
       where
@@ -126,7 +134,7 @@ emitString text start = go 0 0 text start
 -- Input
 
 getArgs :: IO [String]
-getArgs = pure (map (\i -> unpackString (argument i)) (enumFromTo 0 (argumentCount 0 - 1)))
+getArgs = pure (map (\i -> unpackArgument (argument i)) (enumFromTo 0 (argumentCount 0 - 1)))
 
 -- | The token is always 0. It stands for the first chunk's number so that the input is not a constant, which
 -- would stay in memory after it had been read.
@@ -134,27 +142,44 @@ unread :: Int -> Input -> String
 {-# NOINLINE unread #-}
 unread token Untouched = decodeChunks inputChunk token
 unread _ (Undecoded number bytes at) = decodeFrom inputChunk number bytes at
-unread _ (Remaining text) = text
-unread _ Taken = error "standard input has already been taken by getContents"
+unread _ Taken = taken
+
+taken :: a
+{-# NOINLINE taken #-}
+taken = error "standard input has already been taken by getContents"
+
+-- | Gives the function the place of the next byte. Its chunk is empty if there is none.
+atNextByte :: Int -> Input -> (Int -> Bytes -> Int -> r) -> r
+{-# INLINE atNextByte #-}
+atNextByte token input found = case input of
+  Undecoded number bytes at
+    | at < bytesLength bytes || bytesLength bytes == 0 -> found number bytes at
+    | otherwise -> start (number + 1)
+  Untouched -> start token
+  Taken -> taken
+  where
+    start number = let !bytes = inputChunk number in found number bytes 0
 
 getContents :: IO String
 getContents = action $ \token input -> case input of
-  Taken -> unread token input `seq` Outcome token Taken []
+  Taken -> taken
   _ -> Outcome token Taken (unread token input)
 
 getChar :: IO Char
-getChar = action $ \token input -> case unread token input of
-  [] -> error "Prelude.getChar: end of file"
-  c : rest -> Outcome token (Remaining rest) c
+getChar = action $ \token input -> atNextByte token input $ \number bytes at ->
+  if bytesLength bytes == 0
+    then error "Prelude.getChar: end of file"
+    else inputChar inputChunk number bytes at (\ !c n current end -> Outcome token (Undecoded n current end) c)
 
 getLine :: IO String
 getLine = action $ \token input ->
-  let collect line [] = Outcome token (Remaining []) (reverse line)
-      collect line ('\n' : rest) = Outcome token (Remaining rest) (reverse line)
-      collect line (c : rest) = collect (c : line) rest
-   in case unread token input of
-        [] -> error "Prelude.getLine: end of file"
-        text -> collect [] text
+  let collect line place = atNextByte token place $ \number bytes at ->
+        if bytesLength bytes == 0
+          then if null line then error "Prelude.getLine: end of file" else finish line (Undecoded number bytes at)
+          else inputChar inputChunk number bytes at $ \ !c n current end ->
+            if c == '\n' then finish line (Undecoded n current end) else collect (c : line) (Undecoded n current end)
+      finish line place = Outcome token place (reverse line)
+   in collect [] input
 
 interact :: (String -> String) -> IO ()
 interact respond = getContents >>= \text -> putStr (respond text)
@@ -166,11 +191,8 @@ readLn :: Read a => IO a
 readLn = getLine >>= readIO
 
 isEOF :: IO Bool
-isEOF = action $ \token input -> case input of
-  Undecoded number bytes at ->
-    let !ended = at >= bytesLength bytes && bytesLength (inputChunk (number + 1)) == 0 in Outcome token input ended
-  Untouched -> let !bytes = inputChunk token in Outcome token (Undecoded token bytes 0) (bytesLength bytes == 0)
-  _ -> let !text = unread token input in Outcome token input (null text)
+isEOF = action $ \token input -> atNextByte token input $ \number bytes at ->
+  let !ended = bytesLength bytes == 0 in Outcome token (Undecoded number bytes at) ended
 
 -- | The number of an attached file's first chunk. As with 'unread', the token keeps it from being a constant.
 fileChunks :: FilePath -> IO Int

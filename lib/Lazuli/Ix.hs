@@ -5,7 +5,7 @@ module Lazuli.Ix (Ix (..), Grid (..), along, indexBy, within) where
 
 import Lazuli.Base
 import Lazuli.Enum
-import Lazuli.List (decimal, (++))
+import Lazuli.List ((++))
 import Lazuli.Num
 import Lazuli.Ord
 import Lazuli.Prim
@@ -54,9 +54,14 @@ badIndex = error "Ix.index: index out of range"
 
 outOfBounds :: Bytes -> Int -> Int -> Int -> a
 {-# NOINLINE outOfBounds #-}
-outOfBounds place n low high =
+outOfBounds place n low high = integerOutOfBounds place (Small n) (Small low) (Small high)
+
+integerOutOfBounds :: Bytes -> Integer -> Integer -> Integer -> a
+{-# NOINLINE integerOutOfBounds #-}
+integerOutOfBounds place n low high =
   failAt place ("Ix.index: index out of range: " ++ decimal n ++ " is not in " ++ limits)
   where
+    decimal number = unpackString (integerShow number)
     limits = "(" ++ decimal low ++ "," ++ decimal high ++ ")"
 
 -- | How far a number is along a dimension that has this first number and this length.
@@ -69,9 +74,12 @@ within :: Ord a => (a, a) -> a -> Bool
 {-# INLINE within #-}
 within (low, high) i = low <= i && i <= high
 
-indexBy :: (Located, Ord a) => (a -> Int) -> (a, a) -> a -> Int
+indexBy :: (Located, Ix a) => (a -> Int) -> (a, a) -> a -> Int
 {-# INLINE indexBy #-}
-indexBy number bounds@(low, _) i = if within bounds i then number i - number low else badIndex
+indexBy number bounds@(low, high) i
+  | within bounds i = number i - number low
+  | isOrdinal i = outOfBounds site (ordinal i) (ordinal low) (ordinal high)
+  | otherwise = badIndex
 
 instance Ix Int where
   {-# INLINE range #-}
@@ -112,7 +120,8 @@ instance Ix Bool where
 
 instance Ix Integer where
   range (low, high) = enumFromTo low high
-  index bounds i = indexBy lowBits bounds i
+  index bounds@(low, high) i = if within bounds i then lowBits i - lowBits low else integerOutOfBounds site i low high
+  position bounds i = index bounds i
   inRange bounds i = within bounds i
 
 instance Ix Ordering where

@@ -12,8 +12,8 @@ import Lazuli.Text
 
 infixl 7 %
 
-(%) :: Integral a => a -> a -> Ratio a
-n % d = lowestTerms (n * signum d) (abs d)
+(%) :: (Located, Integral a) => a -> a -> Ratio a
+n % d = if d == 0 then zeroDenominator else lowestTerms (n * signum d) (abs d)
 
 -- | The denominator is not negative.
 lowestTerms :: Integral a => a -> a -> Ratio a
@@ -21,7 +21,7 @@ lowestTerms n d
   | d == 0 = zeroDenominator
   | otherwise = let common = gcd n d in (n `quot` common) :% (d `quot` common)
 
-zeroDenominator :: a
+zeroDenominator :: Located => a
 {-# NOINLINE zeroDenominator #-}
 zeroDenominator = error "Ratio has zero denominator"
 

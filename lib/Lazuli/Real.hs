@@ -51,8 +51,8 @@ class (Real a, Enum a) => Integral a where
 
 -- | The last two methods are hidden from programs.
 class Num a => Fractional a where
-  (/) :: a -> a -> a
-  recip :: a -> a
+  (/) :: Located => a -> a -> a
+  recip :: Located => a -> a
   fromRational :: Rational -> a
 
   -- | 'realToFrac' from Double.

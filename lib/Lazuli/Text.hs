@@ -3,7 +3,8 @@
 
 -- | Conversion between strings and UTF-8, and failure with a message.
 module Lazuli.Text
-  ( unpackString, equalStrings, decodeChunks, decodeFrom, packString, failAt, error, errorWithoutStackTrace, undefined
+  ( unpackString, unpackArgument, equalStrings, decodeChunks, decodeFrom, inputChar, isSurrogate, packString
+  , failAt, error, errorWithoutStackTrace, undefined
   ) where
 
 import Lazuli.Base
@@ -11,9 +12,31 @@ import Lazuli.Num
 import Lazuli.Ord
 import Lazuli.Prim
 
+-- | For literals, which may hold surrogates.
 unpackString :: Bytes -> String
 {-# NOINLINE unpackString #-}
-unpackString bytes = decodeFrom (\_ -> newBytes 0) 0 bytes 0
+unpackString bytes = unpackWith (\_ -> True) bytes
+
+-- | As in GHC, a byte that is no part of a character becomes a surrogate, from U+DC80 up.
+unpackArgument :: Bytes -> String
+{-# NOINLINE unpackArgument #-}
+unpackArgument bytes = unpackWith (\c -> not (isSurrogate c)) bytes
+
+unpackWith :: (Char -> Bool) -> Bytes -> String
+{-# INLINE unpackWith #-}
+unpackWith isAllowed bytes = go 0
+  where
+    go !at
+      | at >= bytesLength bytes = []
+      | indexByte bytes at < 0x80 = asciiRun bytes at go
+      | otherwise = decodeChar (\_ -> newBytes 0) 0 bytes at escaped $ \c _ _ end ->
+          if isAllowed c then c : go end else escaped
+      where
+        escaped = unsafeChr (0xdc00 + indexByte bytes at) : go (at + 1)
+
+isSurrogate :: Char -> Bool
+{-# INLINE isSurrogate #-}
+isSurrogate c = ltUnsigned (ord c - 0xd800) 0x800
 
 -- | For string patterns. A copy of the loop for each would make a long list of them slow to compile.
 equalStrings :: String -> String -> Bool
@@ -33,37 +56,50 @@ decodeFrom :: (Int -> Bytes) -> Int -> Bytes -> Int -> String
 {-# NOINLINE decodeFrom #-}
 decodeFrom chunk !number !bytes !at
   | at >= bytesLength bytes = decodeChunks chunk (number + 1)
-  | lead < 0x80 = let !end = asciiEnd (at + 1) in prependAscii (end - 1) (decodeFrom chunk number bytes end)
-  | lead < 0xc2 = malformed
-  | lead < 0xe0 = continue 1 0x80 (andInt lead 0x1f) number bytes (at + 1)
-  | lead < 0xf0 = continue 2 0x800 (andInt lead 0x0f) number bytes (at + 1)
-  | otherwise = continue 3 0x10000 (andInt lead 0x0f) number bytes (at + 1)
-  where
-    lead = indexByte bytes at
+  | indexByte bytes at < 0x80 = asciiRun bytes at (decodeFrom chunk number bytes)
+  | otherwise = inputChar chunk number bytes at (\c n current end -> c : decodeFrom chunk n current end)
 
-    -- A run of ASCII is decoded at once, which saves a thunk for each character.
+-- | A run of ASCII is decoded at once, which saves a thunk for each character. The function is given its end.
+asciiRun :: Bytes -> Int -> (Int -> String) -> String
+{-# INLINE asciiRun #-}
+asciiRun bytes at later = let !end = asciiEnd (at + 1) in prepend (end - 1) (later end)
+  where
     asciiEnd i
       | i < bytesLength bytes && i - at < 256 && indexByte bytes i < 0x80 = asciiEnd (i + 1)
       | otherwise = i
-    prependAscii i rest
+    prepend i rest
       | i < at = rest
-      | otherwise = let !c = unsafeChr (indexByte bytes i) in prependAscii (i - 1) (c : rest)
+      | otherwise = let !c = unsafeChr (indexByte bytes i) in prepend (i - 1) (c : rest)
 
-    continue :: Int -> Int -> Int -> Int -> Bytes -> Int -> String
+-- | As 'decodeChar', but it fails on all that is not UTF-8, surrogates too.
+inputChar :: (Int -> Bytes) -> Int -> Bytes -> Int -> (Char -> Int -> Bytes -> Int -> r) -> r
+{-# INLINE inputChar #-}
+inputChar chunk number bytes at found = decodeChar chunk number bytes at malformed $ \c n current end ->
+  if isSurrogate c then malformed else found c n current end
+
+-- | Gives the character that starts at a byte of a numbered chunk, and the place after it, to the function.
+decodeChar :: (Int -> Bytes) -> Int -> Bytes -> Int -> r -> (Char -> Int -> Bytes -> Int -> r) -> r
+{-# INLINE decodeChar #-}
+decodeChar chunk number bytes at bad found
+  | lead < 0x80 = continue 0 0 lead number bytes (at + 1)
+  | lead < 0xc2 || lead > 0xf4 = bad
+  | lead < 0xe0 = continue 1 0x80 (andInt lead 0x1f) number bytes (at + 1)
+  | lead < 0xf0 = continue 2 0x800 (andInt lead 0x0f) number bytes (at + 1)
+  | otherwise = continue 3 0x10000 (andInt lead 0x07) number bytes (at + 1)
+  where
+    lead = indexByte bytes at
     continue !missing !least !code !n !current !i
-      | missing == 0 =
-          if code < least || code > 0x10ffff then malformed else unsafeChr code : decodeFrom chunk n current i
+      | missing == (0 :: Int) = if code < least || code > 0x10ffff then bad else found (unsafeChr code) n current i
       | i >= bytesLength current =
-          let next = chunk (n + 1)
-           in if bytesLength next == 0 then malformed else continue missing least code (n + 1) next 0
-      | andInt byte 0xc0 /= 0x80 = malformed
+          let next = chunk (n + 1) in if bytesLength next == 0 then bad else continue missing least code (n + 1) next 0
+      | andInt byte 0xc0 /= 0x80 = bad
       | otherwise = continue (missing - 1) least (code * 64 + andInt byte 0x3f) n current (i + 1)
       where
         byte = indexByte current i
 
 malformed :: a
 {-# NOINLINE malformed #-}
-malformed = error "the input or an argument is not valid UTF-8"
+malformed = error "the input is not valid UTF-8"
 
 packString :: String -> Bytes
 {-# NOINLINE packString #-}

@@ -56,7 +56,7 @@ change !key fresh revise tree = go tree
 delete :: Ord k => k -> Map k a -> Map k a
 delete key tree = change key Nothing (\_ _ -> Nothing) tree
 
-changeAt :: (k -> a -> Maybe a) -> Int -> Map k a -> Map k a
+changeAt :: Located => (k -> a -> Maybe a) -> Int -> Map k a -> Map k a
 changeAt revise !i (Node n key x left right) = case compare i (size left) of
   LT -> reviseLeft (changeAt revise i) n key x left right
   GT -> reviseRight (changeAt revise (i - size left - 1)) n key x left right

@@ -6,6 +6,7 @@ module Control.Parallel.Search (minimise) where
 
 import Control.Exception
 import qualified Data.Map as Map
+import GHC.Conc (pseq)
 import System.IO.Unsafe (unsafePerformIO)
 
 data Open node = Unbounded node | Bounded node
@@ -17,7 +18,7 @@ minimise bound isSolution children root = search (Map.singleton (minBound, []) (
     search open = case Map.minViewWithKey open of
       Nothing -> Nothing
       Just (((cost, path), Unbounded node), others) ->
-        search (Map.insert (max cost (now (bound node)), path) (Bounded node) others)
+        let own = max cost (now (bound node)) in own `pseq` search (Map.insert (own, path) (Bounded node) others)
       Just (((cost, path), Bounded node), others)
         | now (isSolution node) -> Just node
         | otherwise -> search (foldr add others (zip [0 :: Int ..] (children node)))

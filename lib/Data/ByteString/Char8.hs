@@ -22,6 +22,8 @@ import Control.DeepSeq (NFData (..))
 import Data.Char (isDigit, ord)
 import qualified Data.List as List
 import Data.Maybe (fromMaybe, isJust)
+import Lazuli.Array (UArray, accumArray, assocs)
+import Lazuli.Base (IsString (..), Located)
 import Lazuli.ByteString
 import Lazuli.Handle
 import Lazuli.Monad (Semigroup (..), stimesMonoid)
@@ -60,6 +62,9 @@ instance Monoid ByteString where
   mempty = empty
   mconcat = concat
 
+instance IsString ByteString where
+  fromString = pack
+
 instance NFData ByteString where
   rnf text = text `seq` ()
 
@@ -78,7 +83,10 @@ singleton :: Char -> ByteString
 singleton c = pack [c]
 
 pack :: String -> ByteString
-pack = fromBytes . List.map ord
+pack text = packUpTo (List.length text) text
+
+packUpTo :: Int -> String -> ByteString
+packUpTo most = fromBytes most . List.map ord
 
 unpack :: ByteString -> String
 {-# INLINE unpack #-}
@@ -102,26 +110,29 @@ intercalate :: ByteString -> [ByteString] -> ByteString
 intercalate separator = concat . List.intersperse separator
 
 replicate :: Int -> Char -> ByteString
-replicate n = pack . List.replicate n
+replicate n = packUpTo (max 0 n) . List.replicate n
 
 map :: (Char -> Char) -> ByteString -> ByteString
-map f = pack . List.map f . unpack
+map f text = packUpTo (length text) (List.map f (unpack text))
 
 filter, takeWhile, dropWhile :: (Char -> Bool) -> ByteString -> ByteString
-filter p = pack . List.filter p . unpack
+filter p text = packUpTo (length text) (List.filter p (unpack text))
 takeWhile p = fst . span p
 dropWhile p = snd . span p
 
-reverse, sort, copy, tail, init, dropSpace, strip :: ByteString -> ByteString
-reverse = pack . List.reverse . unpack
-sort = pack . List.sort . unpack
+reverse, sort, copy, dropSpace, strip :: ByteString -> ByteString
+tail, init :: Located => ByteString -> ByteString
+reverse text = packUpTo (length text) [charAt text i | i <- [length text - 1, length text - 2 .. 0]]
+sort text = packUpTo (length text) [c | (c, times) <- assocs counts, _ <- [1 .. times]]
+  where
+    counts = accumArray (+) 0 ('\0', '\xff') [(c, 1) | c <- unpack text] :: UArray Char Int
 copy text = concat [text, empty]
 tail text = maybe (lacking "tail") snd (uncons text)
 init text = maybe (lacking "init") fst (unsnoc text)
 dropSpace = dropWhile isBlank
 strip = fst . spanEnd isBlank . dropSpace
 
-lacking :: String -> a
+lacking :: Located => String -> a
 {-# NOINLINE lacking #-}
 lacking name = error ("Data.ByteString." ++ name ++ ": empty ByteString")
 
@@ -134,7 +145,7 @@ null text = length text == 0
 length :: ByteString -> Int
 length (Slice _ _ n) = n
 
-head, last :: ByteString -> Char
+head, last :: Located => ByteString -> Char
 head text = maybe (lacking "head") fst (uncons text)
 last text = maybe (lacking "last") snd (unsnoc text)
 
@@ -148,10 +159,10 @@ unsnoc text = if null text then Nothing else let !c = charAt text end in Just (s
   where
     end = length text - 1
 
-index :: ByteString -> Int -> Char
+index :: Located => ByteString -> Int -> Char
 index text i = if 0 <= i && i < length text then charAt text i else outOfRange i (length text)
 
-outOfRange :: Int -> Int -> a
+outOfRange :: Located => Int -> Int -> a
 {-# NOINLINE outOfRange #-}
 outOfRange i n = error ("Data.ByteString.index: position " ++ show i ++ " is not in a string of " ++ show n)
 

@@ -18,6 +18,7 @@ import qualified Data.Foldable as Foldable
 import Data.Function (on)
 import qualified Data.List as List
 import Data.Ord (comparing)
+import Lazuli.Base (Located)
 import Prelude hiding
   ( break, cycle, drop, dropWhile, filter, head, init, iterate, last, length, map, repeat, reverse, scanl, scanl1
   , scanr, scanr1, span, splitAt, tail, take, takeWhile, unzip, zip, zipWith, (!!)
@@ -102,7 +103,7 @@ last = List.last . toList
 length :: NonEmpty a -> Int
 length (_ :| xs) = 1 + List.length xs
 
-(!!) :: NonEmpty a -> Int -> a
+(!!) :: Located => NonEmpty a -> Int -> a
 xs !! i = toList xs List.!! i
 
 take, drop :: Int -> NonEmpty a -> [a]

@@ -26,6 +26,7 @@ import qualified Data.Foldable as Foldable
 import Data.Traversable (mapAccumL, mapAccumR)
 import Lazuli.Balance (Map (Tip))
 import qualified Lazuli.Balance as Core
+import Lazuli.Base (Located)
 import Lazuli.Entry
 import qualified Lazuli.List as List
 import Lazuli.Prim (Box (..))
@@ -190,7 +191,7 @@ mapEitherWithKey f m = (lefts, rights)
     !lefts = mapMaybe (either Just (const Nothing)) results
     !rights = mapMaybe (either (const Nothing) Just) results
 
-updateAt :: (k -> a -> Maybe a) -> Int -> Map k a -> Map k a
+updateAt :: Located => (k -> a -> Maybe a) -> Int -> Map k a -> Map k a
 updateAt f i m = Core.changeAt (\key x -> forced (f key x)) i m
 
 updateMin, updateMax :: (a -> Maybe a) -> Map k a -> Map k a

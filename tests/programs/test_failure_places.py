@@ -1,0 +1,41 @@
+"""library-9: a bad index or a division by zero says where it is."""
+
+import subprocess
+
+import pytest
+from programs import LAZULI
+
+PREAMBLE = """import Control.Exception
+import Data.Array
+import qualified Data.ByteString.Char8 as B
+import Data.Fixed
+import Data.List
+import qualified Data.List.NonEmpty as N
+import qualified Data.Map as M
+import Data.Ratio
+import qualified Data.Sequence as Seq
+import qualified Data.Set as S
+main = getContents >>= \\text -> let n = length text + 5 in
+"""
+
+
+@pytest.mark.parametrize("expression, detail", [
+    ("Seq.index (Seq.singleton 'a') n", "position 5"),
+    ("B.index (B.pack \"a\") n", "position 5"),
+    ("B.head (B.drop n (B.pack \"a\"))", "empty"),
+    ("S.elemAt n (S.singleton 'a')", "out of range"),
+    ("S.findIndex n S.empty", "not in the map"),
+    ("M.deleteAt n (M.singleton 'a' 'b')", "out of range"),
+    ("1 % (n - 5)", "zero denominator"),
+    ("1 / toRational (n - 5)", "zero denominator"),
+    ("mod' 1 (fromIntegral (n - 5) :: Double)", "zero denominator"),
+    ("index (0, 1) n", "5 is not in (0,1)"),
+    ("listArray (0, 1) \"ab\" ! toInteger n", "5 is not in (0,1)"),
+    ("genericIndex \"a\" n", "too large"),
+    ("('a' N.:| []) N.!! n", "too large"),
+    ("assert (n < 0) ()", "Assertion failed"),
+])
+def test_library_9_a_failure_starts_with_its_file_and_line(tmp_path, expression, detail):
+    (tmp_path / "Main.hs").write_text(f"{PREAMBLE}  print ({expression})\n")
+    done = subprocess.run([LAZULI, "eval", tmp_path / "Main.hs"], input="", capture_output=True, text=True, timeout=120)
+    assert (done.returncode, "Main.hs:12: " in done.stderr, detail in done.stderr) == (1, True, True), done.stderr
