@@ -30,7 +30,7 @@ struct Settings {
   std::function<size_t()> resident_bytes;          // Of the process. Likewise.
   size_t machine_cores = SIZE_MAX;                 // Divided by the number of evaluators.
   size_t large_job_nodes = sched::Roster::kLarge;  // Above it, common values go along open links.
-  bool survives_broken_runs = true;                // A simulation stops at one, which a restart would hide.
+  bool survives_broken_runs = false;  // Real nodes do. In a simulation, a restart would hide the bug.
   // These three are 0 except in tests.
   size_t nursery_bytes = 0;
   size_t packet_bytes = 0;

@@ -54,6 +54,7 @@ Settings make_settings(const NodeOptions& options) {
           .free_memory_bytes = FreeMemory{},
           .resident_bytes = [] { return resident_bytes(getpid()); },
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
+          .survives_broken_runs = true,
           .nursery_bytes = bytes_from_environment("LAZULI_NURSERY_BYTES"),
           .packet_bytes = bytes_from_environment("LAZULI_PACKET_BYTES")};
 }
