@@ -67,6 +67,18 @@ TEST_P(Hoard, OutgrowsItsNode) {
   EXPECT_EQ(lab.stats().duplicate_evaluations() + lab.stats().restarts(), 0);
 }
 
+// graph-2. The rows are twice the limit. Those within mutable state may move, but not the state itself.
+class FullNode : public testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Way, FullNode, testing::Values("held", "listed", "beside", "search"));
+
+TEST_P(FullNode, DepositsRowsAndKeepsItsState) {
+  const Program program = Program::compile(
+      std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Full.hs", {GetParam(), "200"});
+  Lab lab(program, 8, 8 * kMiB);
+  EXPECT_EQ(lab.final_answer(), program.evaluate());
+  EXPECT_GT(lab.counter("deposited_bytes"), kMiB);
+}
+
 TEST(Deposits, AHeapTooLargeForAllTheNodesFailsItsJob) {
   const Program program = workload("lifetimes", {"skew", "262144", "99"});
   Lab lab(program, 4, kMiB);
