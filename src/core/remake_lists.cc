@@ -122,7 +122,21 @@ class Remaker {
     for_each_node(list, [&](const Expr* node) {
       if (node->kind == Kind::Prim) ++(info(node->primitive).result == 'b' ? tests : increments);
     });
-    return tests <= kMostRangeTests && increments <= 1;
+    return tests <= kMostRangeTests && increments <= 1 && !suspends_items(list);
+  }
+
+  // Such an item may be sparked, and a spark that its consumer does not share is garbage.
+  static bool suspends_items(const Expr* list) {
+    const Var* cons = list->bindings[0].value->params[0];
+    std::vector<const Var*> thunks;
+    std::vector<const Var*> items;
+    for_each_node(list, [&](const Expr* node) {
+      for (const Binding& binding : node->bindings) {
+        if (is_thunk(binding)) thunks.push_back(binding.var);
+      }
+      if (node->kind == Kind::App && head_of(node) == cons) items.push_back(head_of(node->args[0]));
+    });
+    return std::ranges::find_first_of(items, thunks) != items.end();
   }
 
   Program& program_;
