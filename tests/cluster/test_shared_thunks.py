@@ -49,3 +49,13 @@ def test_graph_3_a_repair_finds_the_variables_of_a_closure(lazuli, make_cluster)
     wait_for(lambda: "compiled" in cluster.ok("log", job), "the sparks to end")
     cluster.kill(min(set(cluster.node_names()) - {cluster.status(job).get("root")}))
     assert cluster.ok("result", "--wait", job) == expected
+
+
+@pytest.mark.parametrize("table", ["array", "map", "trie"])
+def test_crossing_3_entries_that_point_to_shared_data_get_no_copies_of_it(lazuli, make_cluster, table):
+    words = command("ChosenPlans", table, 12000)
+    cluster = make_cluster(3, "--threads", 1, "--node-memory", "40M")
+    job = cluster.submit("--time-limit", 150, *words)
+    assert cluster.ok("result", "--wait", job) == lazuli.ok("eval", "--memory", "16M", *words)
+    # A copy of a plan for each entry would be over 50 MB.
+    assert cluster.status(job)["stats"]["graph_bytes_sent"] < 25_000_000

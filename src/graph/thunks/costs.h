@@ -14,6 +14,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -23,6 +24,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "graph/thunks/small_value.h"
 
 namespace lazuli::graph {
 
@@ -38,9 +40,10 @@ struct Samples {
   uint32_t runs = 0;
   std::array<uint32_t, kLimits.size()> over{};
   Duration cost{};
-  Duration elapsed{};         // With every thunk that they forced.
-  uint32_t results = 0;       // That were looked into.
-  uint32_t told_results = 0;  // That are worth passing on.
+  Duration elapsed{};           // With every thunk that they forced.
+  uint32_t results = 0;         // That were looked into.
+  uint32_t told_results = 0;    // That are worth passing on.
+  int64_t most_made_words = 0;  // Of one of those. See Note [Made and found].
   bool has_sparked = false;
   absl::btree_set<CodeNumber> leaves;
   absl::btree_set<std::pair<CodeNumber, CodeNumber>> siblings;  // Left side by side in one result.
@@ -63,7 +66,13 @@ class Costs {
     bool grows_cheap_tree = false;
     Duration cost{};  // These two are means.
     Duration elapsed{};
+    int64_t most_made_words = 0;
 
+    // Of a value that is passed on, if it takes this long to find.
+    [[nodiscard]] int64_t most_words(Duration time) const {
+      return std::min(words_worth(time), words_allowed(most_made_words));
+    }
+    [[nodiscard]] int64_t most_words() const { return most_words(elapsed); }
     [[nodiscard]] bool is_repeatable() const { return is_cheap && growth != Growth::Stream; }
     [[nodiscard]] bool is_copyable() const { return is_repeatable() && !is_spark; }
   };

@@ -58,7 +58,9 @@ std::optional<Value> Findings::intercept(Value thunk, Header header) {
     return read_small_value(in, tables_.heap);
   }
   ++own.misses;
-  if (key && own.open.size() < kMostOpen) own.open.push_back({thunk, own.open_keys.append(*key).size()});
+  const int64_t most_words = most_words_[std::ranges::find(codes_, header.low()) - codes_.begin()];
+  if (key && own.open.size() < kMostOpen)
+    own.open.push_back({thunk, own.open_keys.append(*key).size(), most_words});
   return std::nullopt;
 }
 
@@ -76,7 +78,7 @@ void Findings::after_run() {
       return false;
     }
     own.value.clear();
-    if (!open.is_gone && value.is_evaluated() && write_small_value(own.value, value, words_worth(cost_))) {
+    if (!open.is_gone && value.is_evaluated() && write_small_value(own.value, value, open.most_words)) {
       own.found.sized(key);
       own.found.sized(own.value.view());
     }
@@ -178,8 +180,10 @@ void Findings::choose_codes(Time now) {
   std::ranges::sort(candidates, std::greater());
   candidates.erase(std::ranges::unique(candidates).begin(), candidates.end());
   Codes codes{};
-  for (size_t i = 0; i < std::min(codes.size(), candidates.size()); ++i)
+  for (size_t i = 0; i < std::min(codes.size(), candidates.size()); ++i) {
     codes[i] = tables_.code.at(candidates[i].second).header.low();
+    most_words_[i] = tables_.costs.verdict(candidates[i].second).most_words(candidates.front().first);
+  }
   if (!candidates.empty()) {
     cost_ = candidates.front().first;
     if (!shards_) shards_ = std::make_unique<decltype(shards_)::element_type>();

@@ -61,6 +61,7 @@ class Findings : private machine::Interceptor, private heap::Roots {
   struct Open {
     Value thunk;  // Weak.
     size_t key_end = 0;
+    int64_t most_words = 0;
     bool is_gone = false;
   };
   struct alignas(128) Finder {
@@ -105,8 +106,9 @@ class Findings : private machine::Interceptor, private heap::Roots {
   size_t bytes_ = 0;
 
   Codes codes_{};
-  Duration cost_{};    // Of the dearest.
-  uint64_t hits_ = 0;  // These two are since the last weighing.
+  std::array<int64_t, std::tuple_size_v<Codes>> most_words_{};  // Of each one's findings.
+  Duration cost_{};                                             // Of the dearest.
+  uint64_t hits_ = 0;                                           // These two are since the last weighing.
   uint64_t handled_ = 0;
   Time rests_until_{};  // Below the root, kNever until it is told otherwise.
   Duration next_rest_;

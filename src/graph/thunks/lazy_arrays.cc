@@ -291,7 +291,7 @@ bool LazyArrays::look_at(Shared& shared, Value array, size_t index) {
   if (!value.is_evaluated()) return false;
   scratch_.clear();
   if (clear_bit(shared.open, index) &&
-      write_small_value(scratch_, value, words_worth(tables_.costs.verdict(shared.code).elapsed)))
+      write_small_value(scratch_, value, tables_.costs.verdict(shared.code).most_words()))
     shared.news.add(index, scratch_.view());
   return true;
 }

@@ -242,6 +242,15 @@ void Sampler::end_frame(Watch& watch, bool has_ended) {
   samples.elapsed += std::min(watch.worked - frame.began, cheap);
 }
 
+// Of a small result: how much the innermost thunk has made, or the thunks that it made.
+int64_t Sampler::made_words(Watch& watch, Value value, const uint64_t* hp) {
+  value = follow(value);
+  if (value.is_immediate() || maker_of(watch, value, hp) != watch.frames.back().maker) return 0;
+  auto words = static_cast<int64_t>(value.header().words());
+  for (const Value field : value.pointers()) words += made_words(watch, field, hp);
+  return words;
+}
+
 // Looks at the first few objects of the result, breadth-first.
 void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
   constexpr size_t kMaxObjects = 64;
@@ -265,8 +274,12 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
   ++samples.results;
   // A table's first cells are often trivial, and must not count against the rest.
   if (is_small_value(result, std::max<int64_t>(words_worth(watch.worked - frame.began), kMaxLeafWords))) {
-    ++samples.told_results;
-    return;
+    const int64_t made = made_words(watch, result, hp);
+    if (is_small_value(result, words_allowed(made))) {
+      ++samples.told_results;
+      samples.most_made_words = std::max(samples.most_made_words, made);
+      return;
+    }
   }
   see(result, false);
   for (size_t next = 0; next < seen.size(); ++next) {

@@ -113,6 +113,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
   void end_event(Watch& watch, const uint64_t* hp);
   static uint32_t maker_of(Watch& watch, Value object, const uint64_t* hp);
   void end_frame(Watch& watch, bool has_ended);
+  static int64_t made_words(Watch& watch, Value value, const uint64_t* hp);
   void note_leaves(Watch& watch, Value result, const uint64_t* hp);
   void take_recipe(Watch& watch, Header header);
   void offer_recipes(Watch& watch);

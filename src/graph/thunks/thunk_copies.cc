@@ -164,7 +164,7 @@ void ThunkCopies::look_at(Copy& copy) {
   scratch_.clear();
   const bool is_news = entry == kNoEntry || directory.has(entry, Flag::Repeated);
   const bool is_told =
-      is_news && write_small_value(scratch_, value, words_worth(tables_.costs.verdict(copy.code).elapsed));
+      is_news && write_small_value(scratch_, value, tables_.costs.verdict(copy.code).most_words());
   if (is_told && copy.holder != kNoPeer) tell(copy.holder, copy.address, scratch_.view());
   if (is_told && entry != kNoEntry) tell_readers(entry, scratch_.view(), copy.holder);
   if (entry != kNoEntry) directory.clear(entry, Flag::Repeated);
