@@ -276,7 +276,8 @@ bool Demands::should_copy(const Demand& demand, Value value) const {
 // The root could not repair a thunk's free variables if this node died, and has no lender to fall back on.
 bool Demands::should_lend(const Demand& demand, Value thunk) const {
   const Header header = thunk.header();
-  if (!header.is_thunk() || tables_.links.peer(demand.peer) == tables_.options.root) return false;
+  if (!header.is_thunk()) return false;
+  if (tables_.links.peer(demand.peer) == tables_.options.root) return false;
   if (!demand.fetch.path.empty()) return false;
   // If it may be a copy here too, it is to overrun here, and so lead to its home.
   if (demand.fetch.is_overrun && tables_.costs.is_repeated(tables_.code.of(header).number)) return false;

@@ -47,18 +47,24 @@ chains kind n = at `pseq` sum (parMap rseq block [0 .. n - 1])
     at = tabulate kind (24 * n) entry
     entry get k
       | k `mod` 24 > 0 = get (k - 1)
-      | otherwise = churn (if k `div` 24 `mod` 5 == 4 then 6000 else 12) k
+      | k `div` 24 `mod` 5 < 4 = churn 12 k
+      | odd (k `div` 24) = churn 6000 k
+      | otherwise = pick 0 [churn 6000 k]
     block b = work 1000 b `pseq` sum [at (24 * c + l) | c <- [b, (b + 1) `mod` n], l <- [23, 11]]
+
+pick :: Int -> [a] -> a
+pick n xs = xs !! n
+{-# NOINLINE pick #-}
 
 -- | Other nodes have copies of a look-up, and enter them while its home is deep in the chain that it found.
 -- (crossing-10)
 lookups :: Int -> [Integer]
-lookups n = [Map.size first `pseq` sum (parMap rseq warm [0 .. 5]), Map.size second `pseq` later `pseq` work 3000 n `pseq` second Map.! 0 `pseq` sum later]
+lookups n = [Map.size first `pseq` sum (parMap rseq warm [0 .. 5]), Map.size second `pseq` later `pseq` work 15000 n `pseq` pick 0 [second Map.! 0] `pseq` sum later]
   where
     first = lasts (Map.fromList [(g, Map.singleton 24 (churn 3 g)) | g <- [0 .. 6 * n]])
     warm b = sum [first Map.! g | g <- [b * n .. b * n + n - 1]] + toInteger (work 2000 b)
     second = lasts (Map.fromList [(g, chain g) | g <- [0 .. 3]])
-    later = parMap rseq (\i -> Map.size second `pseq` work 12000 i `pseq` second Map.! (i `div` 100) + toInteger i) [1 .. 4]
+    later = parMap rseq (\i -> Map.member (i `div` 100) second `pseq` work 25000 i `pseq` second Map.! (i `div` 100) + toInteger i) [1 .. 4]
 
 lasts :: Map.Map Int (Map.Map Int Integer) -> Map.Map Int Integer
 lasts groups = Map.fromList [(g, groups Map.! g Map.! 24) | g <- Map.keys groups]
@@ -66,7 +72,7 @@ lasts groups = Map.fromList [(g, groups Map.! g Map.! 24) | g <- Map.keys groups
 
 chain :: Int -> Map.Map Int Integer
 chain g = work 300 g `pseq` table
-  where table = Map.fromList [(k, if k == 0 then churn (if g == 0 then 20000 else 3) g else table Map.! (k - 1)) | k <- [0 .. 24]]
+  where table = Map.fromList [(k, if k == 0 then churn (if g == 0 then 40000 else 3) g else table Map.! (k - 1)) | k <- [0 .. 24]]
 {-# NOINLINE chain #-}
 
 -- | Some entries work for a while, and then fail with a message that takes long. Their neighbours need them, and
@@ -133,6 +139,18 @@ halves :: Int -> (Int, Int)
 halves i = let !h = work 600 i in (work (if i `mod` 4 == 0 then 5000 else 5) h, work 5 (h + 1))
 {-# NOINLINE halves #-}
 
+-- | A pair and its selector go with one spark, which evaluates the pair alone. Main reads it, and its half long after.
+selectors :: Int -> Int
+selectors n = foldr pseq (foldr pseq (work 40000 n `pseq` sum [a + fst pair | Box a pair <- boxes]) [pair | Box _ pair <- boxes]) begun
+  where
+    boxes = map boxOf [4, 8 .. 4 * n]
+    begun = foldr seq (parMap rseq begin boxes) boxes
+    begin box@(Box _ pair) = pair `pseq` churn 1000 n `pseq` pick 0 [(), box `seq` ()]
+
+boxOf :: Int -> Box
+boxOf i = let pair = halves i in Box (fst pair) pair
+{-# NOINLINE boxOf #-}
+
 -- | Sparks choose among references, which are made before the first spark and after it, and return them.
 references :: Int -> [Int]
 references n = runST $ do
@@ -153,5 +171,6 @@ main = do
     ["diagnoses", kind, needed] -> print (diagnoses kind (needed == "needed"))
     ["rules", how, n] -> print (rules (how == "shared") (read n))
     ["pairs", n] -> print (pairs (read n))
+    ["selectors", n] -> print (selectors (read n))
     ["references", n] -> print (references (read n))
-    _ -> error "usage: idioms chains KIND N|lookups N|diagnoses KIND needed|unneeded|rules shared|returned N|pairs N|references N"
+    _ -> error "usage: idioms chains KIND N|lookups N|diagnoses KIND needed|unneeded|rules shared|returned N|pairs N|selectors N|references N"
