@@ -101,6 +101,7 @@ struct Expr {
   };
   Kind kind = Kind::Var;
   bool has_wildcard = false;  // Record: it ends in `..`.
+  bool only_carries = false;  // Con: it takes the results of a pattern synonym's matcher, of whatever rank.
   char32_t code = 0;
   Position position;
   QualifiedName name;

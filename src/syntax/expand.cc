@@ -95,6 +95,7 @@ Expr* Expander::call(std::string_view builtin, const std::vector<Expr*>& argumen
 
 Expr* Expander::right_section(Expr* op, Expr* operand) {
   Entity* left = fresh("left");
+  if (operand->kind == Kind::Var) return lambda({clause({ref(left)}, apply(op, {ref(left), operand}))});
   Entity* right = fresh("right");
   return case_of({operand},
                  {clause({ref(right)}, lambda({clause({ref(left)}, apply(op, {ref(left), ref(right)}))}))});
@@ -252,8 +253,15 @@ Clause Expander::entry(QualifiedName main) {
   return clause({ref(ignored)}, call("runMain", {action, ref(ignored)}));
 }
 
+Expr* Expander::carrier(std::string_view constructor, const std::vector<Expr*>& arguments) {
+  Expr* function = call(constructor, {});
+  function->only_carries = true;
+  return apply(function, arguments);
+}
+
 Expr* Expander::just(const std::vector<Expr*>& arguments) {
-  return call("Just", {arguments.size() == 1 ? arguments[0] : call(tuple_name(arguments.size()), arguments)});
+  return carrier("Just",
+                 {arguments.size() == 1 ? arguments[0] : carrier(tuple_name(arguments.size()), arguments)});
 }
 
 // With a signature it is `case [v, P a b] of _ -> Just (a, b)`, where the list only makes the types agree.

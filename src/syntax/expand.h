@@ -4,7 +4,7 @@
 //   -e                      =>  negate e
 //   [a, b .. c]             =>  enumFromThenTo a b c
 //   (e op)                  =>  op e
-//   (op e)                  =>  case e of y -> \x -> op x y
+//   (op e)                  =>  case e of y -> \x -> op x y     or, for a variable, \x -> op x e
 //   (e, )                   =>  case e of y -> \x -> (y, x)
 //   "text"                  =>  fromString "text"            under OverloadedStrings
 //   do {e; rest}            =>  e >> do {rest}
@@ -58,6 +58,7 @@ class Expander {
   Clause entry(QualifiedName main);  // x = runMain main x
 
   Expr* matcher_result(const Expr& matched);  // What a pattern synonym's matcher gives.
+  Expr* unmatched() { return carrier("Nothing", {}); }
   Pattern* synonym_pattern(const Pattern& pattern);
   // For a subject of a polymorphic type, which only a use of a variable can instantiate: `(\x -> x) -> p`.
   Pattern* through_variable(const Pattern& resolved);
@@ -65,6 +66,7 @@ class Expander {
   Pattern* equality_pattern(const Expr& constant);
 
  private:
+  Expr* carrier(std::string_view constructor, const std::vector<Expr*>& arguments);
   Expr* just(const std::vector<Expr*>& arguments);
   Expr* node(Expr::Kind kind, std::vector<Expr*> items = {});
   Expr* text(Expr::Kind kind, std::string_view value);

@@ -183,7 +183,7 @@ class Resolver {
         if (expr.entity->signature != nullptr) note_use(expr.entity);
         return expander.matcher_result(expr);
       case Kind::Unmatched:
-        return expander.call("Nothing", {});
+        return expander.unmatched();
       case Kind::String:
         return is_overloaded(expr) ? expander.overloaded_string(expr) : nullptr;
       case Kind::Bang:

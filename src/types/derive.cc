@@ -320,7 +320,7 @@ class Mapper {
     std::vector<std::string> calls;
     for (size_t i = 0; i < fields.size(); ++i) {
       const bool changes = has_parameter(fields[i]);
-      if (changes) calls.push_back(format("({} a{})", function_for(fields[i]), i));
+      if (changes) calls.push_back(passed_through(fields[i], format("a{}", i)));
       if (changes) parameters += format(" b{}", i);
       rebuilt += changes && is_map_ ? " " + calls.back() : format(" {}{}", changes ? 'b' : 'a', i);
     }
@@ -334,6 +334,16 @@ class Mapper {
     return format("fmap (\\{} -> {}) {}", parameters, rebuilt, fmt::join(calls, " <*> "));
   }
 
+  // A function is mapped in place, where its type is known, since it may take a polymorphic argument.
+  std::string passed_through(Type* type, const std::string& value) {
+    if (!has_parameter(type)) return value;
+    if (is_polytype(type)) return passed_through(type->argument, value);
+    if (!is_map_ || !store_.is_function(type)) return format("({} {})", function_for(type), value);
+    const std::vector<Type*> sides = spine_of(type).arguments;
+    return format("(case {} of g -> \\x -> {})", value,
+                  passed_through(sides[1], format("(g {})", passed_through(sides[0], "x"))));
+  }
+
   std::string function_for(Type* type) {
     if (type == parameter_) return "f";
     if (is_polytype(type)) return function_for(type->argument);
@@ -342,10 +352,7 @@ class Mapper {
       return on_tuple(type, right_side(std::string(spine.head->constructor->name.text()), spine.arguments),
                       is_fold_ ? " z" : "");
     }
-    if (is_map_ && store_.is_function(type)) {
-      return format("(\\g x -> {} (g ({} x)))", function_or_identity(spine.arguments[1]),
-                    function_or_identity(spine.arguments[0]));
-    }
+    if (is_map_ && store_.is_function(type)) return format("(\\v -> {})", passed_through(type, "v"));
     if (has_parameter(type->function)) {
       syntax::fail(instance_.position,
                    "cannot derive `{}` for `{}`: its last parameter is not last in a field's type",
@@ -411,10 +418,6 @@ class Mapper {
     const Entity& tuple = *spine_of(type).head->constructor;
     return format("(\\({} {}){} -> {})", tuple.name, for_fields(*tuple.members[0], "a{0}", " "),
                   more_parameters, body);
-  }
-
-  std::string function_or_identity(Type* type) {
-    return has_parameter(type) ? function_for(type) : "(\\x -> x)";
   }
 
   const Instance& instance_;

@@ -65,6 +65,7 @@ void Inference::want(Predicate predicate, const Expr& use) {
 Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
   size_t next = 0;
   const auto choose = [&](Name /*variable*/) {
+    if (use.only_carries) return hole();
     return next++ < use.type_arguments.size() ? type_argument(*use.type_arguments[next - 1]) : fresh();
   };
   std::vector<Type*> variables;
@@ -303,7 +304,7 @@ void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
       check(*pattern.items[0], store_.function(expected, store_.function(expected, builtin("Bool"))));
       break;
     case Kind::View: {
-      Type* result = fresh();
+      Type* result = hole();
       check(*pattern.items[0], store_.function(expected, result));
       check_pattern(*pattern.items[1], result);
       break;
