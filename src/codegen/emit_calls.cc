@@ -141,6 +141,14 @@ void Emitter::update(const Instruction& instruction) {
   give({value});
 }
 
+void Emitter::shorten(const Instruction& instruction) {
+  const Word value = get(instruction.args[0]);
+  side_path(has_no_bits(value, Value::kTagMask), kSometimes, instruction, [&] {
+    const Word is_link = is_indirection(value);
+    set(instruction.results[0], ir_.CreateSelect(is_link, load_in_order(value, offset_of(1, 0)), value));
+  });
+}
+
 void Emitter::evaluate(const Instruction& instruction, Odds odds) {
   const Local local = instruction.results[0];
   const Word value = values_[local];

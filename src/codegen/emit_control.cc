@@ -104,6 +104,8 @@ void Emitter::emit(const Instruction& instruction) {
       return box(instruction);
     case Op::Unbox:
       return unbox(instruction);
+    case Op::Shorten:
+      return shorten(instruction);
     case Op::Evaluate:
       return evaluate(instruction, kSometimes);
     case Op::EvaluateWord:

@@ -151,6 +151,8 @@ Emitter::Word Emitter::object_primitive(const Instruction& instruction) {
         ir_.CreateStore(number(0), address(signal, 0), /*isVolatile=*/true);
       });
       return number(0);
+    case Primitive::IsEvaluated:
+      return ir_.CreateZExt(ir_.CreateNot(has_no_bits(args[0], Value::kTagMask)), ir_.getInt64Ty());
     case Primitive::ChooseIfLess: {
       const Word chosen = ir_.CreateSelect(ir_.CreateICmpSLT(args[0], args[1]), args[2], args[3]);
       if (auto* select = llvm::dyn_cast<llvm::SelectInst>(chosen)) {

@@ -81,6 +81,7 @@ class Emitter {
   void enter(const Instruction& instruction);
   void claim(const Instruction& instruction);
   void update(const Instruction& instruction);
+  void shorten(const Instruction& instruction);
   void evaluate(const Instruction& instruction, Odds odds);
   void evaluate_word(const Instruction& instruction);
   void constant(const Instruction& instruction);

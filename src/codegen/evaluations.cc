@@ -1,6 +1,7 @@
 // Finds the locals that are tagged on every path, and then rewrites:
 //
 //   evaluate x, x tagged     =>  nothing
+//   shorten x, x tagged      =>  nothing
 //   enter x, x tagged        =>  return x
 //   evaluate x; w = unbox x  =>  x, w = evaluate_word x, whose fast path has one test
 //
@@ -25,6 +26,7 @@ bool is_tagged(const Atom& atom, const BitVector& tagged) {
 bool gives_tagged(const Instruction& instruction, size_t result, const BitVector& tagged) {
   switch (instruction.op) {
     case Op::Move:
+    case Op::Shorten:
       return is_tagged(instruction.args[result], tagged);
     case Op::Primitive:
       return info(instruction.primitive).result == 'p';
@@ -44,6 +46,17 @@ void step(const Instruction& instruction, BitVector& tagged) {
   for (size_t i = 0; i < after.size(); ++i) tagged[instruction.results[i]] = after[i];
 }
 
+// If a node ends by asking whether a local is tagged, and takes its second target when it is: that local.
+std::optional<Local> tested_local(const Node& node) {
+  if (node.instructions.size() < 2 || node.last().cases != std::vector<uint64_t>{0}) return std::nullopt;
+  const Instruction& test = node.instructions.end()[-2];
+  if (test.op != Op::Primitive || test.primitive != Primitive::IsEvaluated || !test.args[0].is_local() ||
+      node.last().args[0] != Atom::local(test.results[0])) {
+    return std::nullopt;
+  }
+  return test.args[0].as_local();
+}
+
 std::vector<BitVector> tagged_at_starts(const Procedure& procedure) {
   std::vector<BitVector> starts(procedure.nodes.size(), BitVector(procedure.locals.size(), true));
   starts[0].reset();
@@ -52,7 +65,11 @@ std::vector<BitVector> tagged_at_starts(const Procedure& procedure) {
     for (Label label = 0; label < procedure.nodes.size(); ++label) {
       BitVector tagged = starts[label];
       for (const Instruction& instruction : procedure.nodes[label].instructions) step(instruction, tagged);
-      for (const Label target : procedure.nodes[label].last().targets) {
+      const Instruction& last = procedure.nodes[label].last();
+      const std::optional<Local> tested = tested_local(procedure.nodes[label]);
+      for (size_t i = 0; i < last.targets.size(); ++i) {
+        if (tested && i == 1) tagged.set(*tested);
+        const Label target = last.targets[i];
         again = again || (target <= label && starts[target].test(tagged));
         starts[target] &= tagged;
       }
@@ -64,7 +81,8 @@ std::vector<BitVector> tagged_at_starts(const Procedure& procedure) {
 void rewrite(Node& node, BitVector tagged) {
   std::vector<Instruction> kept;
   for (Instruction& instruction : node.instructions) {
-    if (instruction.op == Op::Evaluate && is_tagged(instruction.args[0], tagged)) continue;
+    const bool evaluates = instruction.op == Op::Evaluate || instruction.op == Op::Shorten;
+    if (evaluates && is_tagged(instruction.args[0], tagged)) continue;
     if (instruction.op == Op::Enter && is_tagged(instruction.args[0], tagged)) instruction.op = Op::Return;
     step(instruction, tagged);
     if (instruction.op == Op::Unbox && !kept.empty() && kept.back().op == Op::Evaluate &&

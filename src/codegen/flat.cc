@@ -13,9 +13,9 @@ namespace lazuli::codegen {
 namespace {
 
 constexpr std::array<std::string_view, static_cast<size_t>(Op::Trap) + 1> kOpNames = {
-    "move",          "primitive", "load",      "allocate", "box",       "unbox",      "evaluate",
-    "evaluate_word", "constant",  "find_code", "call",     "blackhole", "safe_point", "jump",
-    "switch",        "return",    "enter",     "update",   "tail_call", "trap"};
+    "move",     "primitive",     "load",     "allocate",  "box",    "unbox",     "shorten",
+    "evaluate", "evaluate_word", "constant", "find_code", "call",   "blackhole", "safe_point",
+    "jump",     "switch",        "return",   "enter",     "update", "tail_call", "trap"};
 constexpr std::array<std::string_view, 5> kSymbolNames = {"code", "header", "slot", "object", "stub"};
 
 void write_numbers(ByteWriter& out, const auto& numbers) {

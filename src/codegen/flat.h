@@ -69,6 +69,7 @@ enum class Op : uint8_t {
   Allocate,      // results = new objects of `shapes`, whose words are args, which may mention the results
   Box,           // results[0] = constructor 0 with the Word args[0]
   Unbox,         // The reverse, of an evaluated value.
+  Shorten,       // results[0] = args[0], or its value if it is an Indirection
   Evaluate,      // results[0] = args[0], evaluated
   EvaluateWord,  // The same, and results[1] = its Word
   Constant,      // results[0] = the constant with the slot and header in args

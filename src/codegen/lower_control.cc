@@ -177,6 +177,9 @@ void ProcedureLowering::lower_primitive(const Expr* expr, const Destination& to)
   }
   out_.allocate();
   if (expr->primitive == Primitive::InputChunk) shared_.flat.uses_input = true;
+  if (expr->primitive == Primitive::IsEvaluated && args[0].is_local()) {
+    out_.emit({Op::Shorten, {args[0].as_local()}, args});
+  }
   if (most_inline_length(expr->primitive) > 0) return lower_new_array(expr->primitive, args, to);
   if (expr->primitive == Primitive::CellNew) out_.evaluate(args[1]);
   if (uses_cell(expr->primitive)) args[0] = find_cell(args[0]);

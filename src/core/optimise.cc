@@ -71,6 +71,7 @@ class Pipeline {
     run("float-numbers", float_numbers);
     run("float-in", float_in);
     spell_out_strings(program_, kMostStaticCharacters);
+    run("eager-paths", add_eager_paths);
     finish(program_);
     if (options_.after_pass) options_.after_pass("finish", program_);
   }

@@ -38,6 +38,7 @@ void add_action_barriers(Program& program);                        // *
 void split_workers(Program& program);                              // *
 bool specialise_call_patterns(Program& program);                   // * Says whether anything changed.
 void outline_failures(Program& program);                           // *
+void add_eager_paths(Program& program);                            // *
 void spell_out_strings(Program& program, size_t most_characters);  // Takes any Core.
 void finish(Program& program);
 void check_indices(Program& program);  // Takes and gives the front end's Core.

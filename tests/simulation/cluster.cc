@@ -36,7 +36,6 @@ void Cluster::start_node(size_t node) {
   settings.name = fmt::format("node{}", node);
   if (node < options_.evaluators.size()) settings.evaluators = options_.evaluators[node];
   settings.replicas = store_.addresses();
-  settings.survives_broken_runs = false;
   nodes_[node] = &network_.emplace<SimNode>(address(node), std::move(settings), options_.slice, seed_ + node);
 }
 
