@@ -27,7 +27,7 @@ Descriptor claim_folder(const std::filesystem::path& folder) {
   for (std::filesystem::path above = canonical(folder); above.has_relative_path();) {
     above = above.parent_path();
     const Descriptor opened(open(above.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (opened.valid() && fsync(opened.get()) != 0 && errno != EINVAL && errno != EROFS)
+    if (opened.valid() && fsync(opened.get()) != 0 && (errno == EIO || errno == ENOSPC))
       throw Error("cannot sync {}: {}", above.string(), system_reason());
   }
   return claim;

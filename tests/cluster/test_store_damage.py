@@ -51,6 +51,26 @@ def test_store_1_reports_1_old_records_beside_a_new_note_are_caught_up(replicas,
     assert replicas.records(0) >= held
 
 
+def test_store_1_a_flipped_bit_anywhere_in_the_write_ahead_log_loses_nothing(replicas, tmp_path):
+    for text in "ab":
+        replicas.save(text)
+    held = replicas.settle()
+    replicas.stop(0, how=signal.SIGKILL)
+    files = {name: (replicas.data(0) / name).read_bytes() for name in ("store.db", "store.db-wal")}
+    frames = range(32 + 5000, len(files["store.db-wal"]), 24 + PAGE_BYTES)
+    assert frames
+    for at in frames[:12]:
+        shutil.rmtree(replicas.data(0))
+        replicas.data(0).mkdir()
+        log = bytearray(files["store.db-wal"])
+        log[at] ^= 1
+        replicas.file(0).write_bytes(files["store.db"])
+        (replicas.data(0) / "store.db-wal").write_bytes(log)
+        replicas.up(0)
+        assert replicas.records(0) >= held
+        replicas.stop(0, how=signal.SIGKILL)
+
+
 @pytest.mark.parametrize("how", ["restore", "rename"])
 def test_store_3_a_file_that_goes_back_under_a_running_replica_is_caught_up(replicas, tmp_path, how):
     replicas.save("old")
@@ -63,21 +83,25 @@ def test_store_3_a_file_that_goes_back_under_a_running_replica_is_caught_up(repl
     assert replicas.records(0) >= held
 
 
-def test_store_10_operator_9_a_row_whose_number_ends_a_scan_is_damage(replicas):
-    replicas.save("first")
-    replicas.stop(1)
-    # Numbers of two bytes, so that one bit puts a row past the last.
-    sql(replicas.file(1), "UPDATE records SET position = position + 200")
-    replicas.up(1)
-    for text in "abc":
-        replicas.save(text)
+def keep_the_scrubber_busy(replicas, program):
+    replicas.ok("run", program("main = getContents >>= print . length\n"), input=os.urandom(3_000_000).hex().encode())
+
+
+def test_store_10_operator_9_a_row_whose_number_ends_a_scan_is_damage(replicas, program):
+    keep_the_scrubber_busy(replicas, program)
+    replicas.save("later")
     held = replicas.settle()
     replicas.stop(1)
-    [(key,)] = sql(replicas.file(1),
-                   "SELECT key FROM records WHERE substr(key, 1, 1) = x'4f' ORDER BY position LIMIT 1")
+    # Numbers of two bytes, so that one bit puts a row past the last. No search minds that in the last of a leaf.
+    sql(replicas.file(1), "UPDATE records SET position = position + 200")
+    sql(replicas.file(1), "VACUUM")
+    chunks = sql(replicas.file(1), "SELECT key FROM records WHERE substr(key, 1, 1) = x'43' ORDER BY position")
     with bytes_of(replicas.file(1)) as data:
-        cell = max(cell for cell in cells(data, TABLE_LEAF) if cell < place_of(data, key, TABLE_LEAF))
-        data[cell + (2 if data[cell] & 0x80 else 1)] ^= 0x40
+        page = place_of(data, chunks[0][0], TABLE_LEAF) // PAGE_BYTES
+        cell = [cell for cell in cells(data, TABLE_LEAF) if cell // PAGE_BYTES == page][-1]
+        while data[cell] & 0x80:
+            cell += 1
+        data[cell + 1] ^= 0x40
     assert not is_sound(replicas.file(1))
     replicas.up(1)
     assert "is damaged" in replicas.log(1).partition(MERGED)[0]
@@ -85,8 +109,9 @@ def test_store_10_operator_9_a_row_whose_number_ends_a_scan_is_damage(replicas):
 
 
 @pytest.mark.parametrize("byte", [0, 1, 32])
-def test_operator_11_a_flipped_key_in_the_index_is_mended_once(replicas, byte):
-    jobs = sorted(replicas.save(text) for text in "abcd")
+def test_operator_11_a_flipped_key_in_the_index_is_mended_once(replicas, program, byte):
+    keep_the_scrubber_busy(replicas, program)
+    jobs = sorted(replicas.save(text) for text in "ab")
     held = replicas.settle()
     for job in jobs:
         replicas.stop(0)
@@ -95,6 +120,18 @@ def test_operator_11_a_flipped_key_in_the_index_is_mended_once(replicas, byte):
         replicas.up(0)
         assert is_sound(replicas.file(0)) and replicas.records(0) >= held
         assert replicas.log(0).count("is damaged") == 1
+
+
+def test_store_10_a_replica_with_a_damaged_chunk_is_not_merged_until_it_is_mended(replicas, program):
+    keep_the_scrubber_busy(replicas, program)
+    replicas.ok("run", program("main = getContents >>= print . length\n"), input=b"x" * 500_000 + b"precious" * 9)
+    held = replicas.settle()
+    replicas.stop(0)
+    with bytes_of(replicas.file(0)) as data:
+        data[:] = data.replace(b"precious", b"qrecious")
+    replicas.up(0)
+    assert "fails its checksum" in replicas.log(0).partition(MERGED)[0]
+    assert replicas.records(0) >= held
 
 
 def dump_and_restore(folder, then=""):

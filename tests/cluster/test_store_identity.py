@@ -63,7 +63,7 @@ def start_on(replicas, folder):
 def test_operator_5_another_clusters_data_is_refused(replicas, tmp_path, backup):
     with replica_set(tmp_path / "other") as other:
         other.save("foreign")
-        other.settle()
+        foreign = other.settle()
         (tmp_path / "restored").mkdir()
         sql(other.file(0), "VACUUM INTO ?", str(tmp_path / "restored/store.db"))
     replicas.save("ours")
@@ -72,7 +72,7 @@ def test_operator_5_another_clusters_data_is_refused(replicas, tmp_path, backup)
     assert not start_on(replicas, tmp_path / "restored" if backup else other.data(0))
     assert "belongs to another cluster" in replicas.log(0)
     replicas.up(0)
-    assert replicas.settle() == held
+    assert replicas.settle() >= held and not replicas.settle() & foreign
 
 
 def test_operator_5_a_folder_outlives_two_rekeys_and_a_lost_configuration(replicas):

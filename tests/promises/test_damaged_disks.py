@@ -40,46 +40,44 @@ until_true grep -qa 'merged from both peers' $log
 """)
 
 
-# Replica 0 has a machine of its own. Its snapshot is the process itself, stopped, and the machine goes on as a
-# second process at the same address, on a copy of the folder.
+# Each replica has a machine of its own. The snapshot is the first one's process, stopped, and that machine goes on
+# as a later process at the same address, on a copy of the folder.
 SNAPSHOT = """
 ip link add switch type bridge
 ip link set switch up
-for host in 2 3; do ip address add 10.1.0.$host/24 dev switch; done
-declare -A machines
+ip address add 10.1.0.9/24 dev switch
+declare -A pids
 has_its_own() { [ "$(readlink /proc/$1/ns/net)" != "$(readlink /proc/self/ns/net)" ]; }
-on() { nsenter --net=/proc/${machines[$1]}/ns/net "${@:2}"; }
-for name in first later; do
+start() {
   unshare --net sleep infinity &
-  machines[$name]=$!
   until_true has_its_own $!
-  ip link add $name type veth peer name wire address 02:00:00:00:00:01 netns $!
-  ip link set $name master switch
-  on $name sh -c 'ip link set lo up; ip link set wire up; ip address add 10.1.0.1/24 dev wire'
-done
-start_0() { nsenter --net=/proc/${machines[$1]}/ns/net lazuli replica --data $1 --listen 10.1.0.1:7400 2> $1.log & }
+  local enter="nsenter --net=/proc/$!/ns/net"
+  ip link add $1 type veth peer name wire address 02:00:00:00:00:0$2 netns $!
+  ip link set $1 master switch up
+  $enter sh -c "ip link set lo up; ip link set wire up; ip address add 10.1.0.$2/24 dev wire"
+  $enter lazuli replica --data $1 --listen 10.1.0.$2:7400 2> $1.log &
+  pids[$1]=$!
+}
+cut_off() { ip link set $1 nomaster; }
+join() { ip link set $1 master switch; }
 merged() { for name in "$@"; do until_true grep -q 'merged from both peers' $name.log; done; }
 lazuli cluster init lab --replicas 10.1.0.1:7400,10.1.0.2:7400,10.1.0.3:7400
-ip link set first up
-start_0 first; first=$!
-lazuli replica --data second --listen 10.1.0.2:7400 2> second.log & second=$!
-lazuli replica --data third --listen 10.1.0.3:7400 2> third.log & third=$!
+start first 1; start second 2; start third 3
 merged first second third
 
-kill -STOP $first
-ip link set first down
-cp -a first later
-$EARLY && kill -STOP $second
-ip link set later up
-start_0 later; later=$!
-$EARLY || { merged later; kill -STOP $second; }
-until_true grep -q serving later.log
+kill -STOP ${pids[first]}
+cut_off first
+mkdir later
+cp -a first/store.db first/store.db-wal later
+$EARLY && cut_off second
+start later 1
+$EARLY || { merged later; cut_off second; }
 submit_precious() { precious=$(lazuli submit Length.hs); }
 until_true submit_precious
-kill -9 $later $third
-ip link set later down
-ip link set first up
-kill -CONT $first $second
+cut_off later; cut_off third
+kill -9 ${pids[later]} ${pids[third]}
+join first; join second
+kill -CONT ${pids[first]}
 # Only an answer from both counts, and it must not be that there is no such job.
 is_answered() { lazuli status "$precious" 2> error || grep -q -e 'cannot be sure' -e 'no job' error; }
 until_true is_answered
@@ -92,5 +90,5 @@ def test_store_4_a_replica_that_is_resumed_from_a_snapshot_denies_no_job(script)
 
 
 @known_bug("store-4", "a snapshot whose clock ran on cannot be told from a pause by a peer that heard nothing since")
-def test_store_4_nor_does_it_if_the_peer_that_remains_was_paused_throughout(script):  # noqa: F811
+def test_store_4_nor_does_it_if_the_peer_that_remains_was_cut_off_throughout(script):  # noqa: F811
     script("EARLY=true" + SNAPSHOT)

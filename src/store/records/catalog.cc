@@ -22,7 +22,9 @@ struct Tally {
 
 bool is_sound(Table& table, const Record& summary, bool checks_checksums) {
   if (summary.checksum().size() != sizeof(Hash)) return false;
-  if (is_bulky(kind_of(summary.key())) || !checks_checksums) return true;
+  if (!checks_checksums) return true;
+  if (summary.value_bytes() <= Table::kSmallValueBytes) return is_intact(summary);
+  if (is_bulky(kind_of(summary.key()))) return true;
   const std::optional<Record> record = table.get(summary.key());
   if (!record) throw DiskBroken("a record is in the table but not in its index");
   return record->key() == summary.key() && is_intact(*record);

@@ -80,7 +80,7 @@ struct Survey {
 };
 
 // Reads every row in the table's order, and again in its index's, and throws DiskBroken unless the two agree.
-// It checks the checksums of all records but the bulky ones, whose summaries decide nothing.
+// It checks the checksums of all records but large bulky ones, whose summaries decide nothing.
 Survey survey(Table& table, bool checks_checksums);
 
 }  // namespace lazuli::store

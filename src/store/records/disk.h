@@ -37,12 +37,15 @@ class DiskUnusable : public Error {
 // DiskBroken, or another Error for a fault that may pass.
 class Table {
  public:
+  static constexpr size_t kSmallValueBytes = size_t{16} << 10;
+
   virtual ~Table() = default;
 
   virtual std::optional<Record> get(std::string_view key) = 0;
-  // These three give summaries.
   virtual std::optional<Record> summary(std::string_view key) = 0;
+  // From the index, so perhaps with only their keys and positions.
   virtual std::vector<Record> scan(std::string_view prefix, std::string_view after_key, size_t limit) = 0;
+  // From the rows: summaries, with their values if those are small.
   virtual std::vector<Record> log(uint64_t after, uint64_t through, size_t limit) = 0;
   virtual uint64_t last_position() = 0;
   virtual std::string note() = 0;

@@ -33,7 +33,8 @@ Ledger::Ledger(Disk& disk, const Hash& cluster, Executor& executor, std::mt19937
       executor_(executor),
       random_(random),
       broken_(broken),
-      on_stored_(std::move(on_stored)) {
+      on_stored_(std::move(on_stored)),
+      scrub_rest_(executor) {
   open_at_start();
   executor_.spawn(scrub_forever());
 }
@@ -164,8 +165,8 @@ Reply Ledger::log_after(const Cursor& cursor) {
   if (state_ != State::kSound) unavailable("a replica is mending its disk");
   check_file();
   const uint64_t last = catalog_.last_position();
-  const bool is_current = cursor.merged().life() == life_ || broken_ == Rule::kRewindCursors;
-  uint64_t from = is_current ? cursor.merged().position() : 0;
+  const uint64_t start = broken_ == Rule::kRewindCursors ? last : 0;
+  uint64_t from = cursor.merged().life() == life_ ? cursor.merged().position() : start;
   if (!cursor.has_gaps()) shared_position_ = std::max(shared_position_, from);
   if (cursor.digest() == catalog_.digest().view()) from = last;
 

@@ -56,6 +56,9 @@ class Ledger {
 
   [[nodiscard]] uint64_t life() const { return life_; }
   [[nodiscard]] State state() const { return state_; }
+  // Every record has passed its checksum since the start, and since any damage that the scrubber did not
+  // find.
+  [[nodiscard]] bool is_checked() const { return is_checked_; }
   [[nodiscard]] uint64_t damage_count() const { return damage_count_; }
   [[nodiscard]] uint64_t free_bytes() const { return disk_.free_bytes(); }
   [[nodiscard]] bool nearly_full() const { return free_bytes() < kReserveBytes; }
@@ -120,6 +123,7 @@ class Ledger {
   Task<> salvage(uint64_t opening);
   Task<bool> salvage_once(uint64_t opening);
   Task<> scrub_forever();
+  Task<> scrub_once();
   Task<> scrub(std::string key);
 
   Disk& disk_;
@@ -135,6 +139,11 @@ class Ledger {
   Catalog catalog_;
   size_t unsynced_bytes_ = 0;
   uint64_t shared_position_ = 0;
+
+  bool is_checked_ = false;
+  bool is_scrubbing_ = false;  // The read in hand is the scrubber's.
+  uint64_t scrub_pass_ = 0;    // Changes to make it begin again.
+  Future<bool> scrub_rest_;
 
   uint64_t damage_count_ = 0;
   std::set<std::string> suspects_;  // Keys whose reads went wrong.

@@ -18,6 +18,9 @@ constexpr size_t kScrubPageRecords = 256;
 constexpr size_t kScrubSliceBytes = size_t{256} << 10;
 constexpr Duration kScrubPause = 50ms;
 constexpr Duration kScrubRest = 10min;
+// Its first pass reads up to 500 MB a second.
+constexpr size_t kCheckPageRecords = 4096;
+constexpr Duration kCheckPause = 500us;
 
 }  // namespace
 
@@ -46,6 +49,11 @@ void Ledger::on_damage(std::string_view reason) {
   ++damage_count_;
   ++opening_;
   state_ = State::kClosed;
+  if (!is_scrubbing_) {
+    is_checked_ = false;
+    ++scrub_pass_;
+    scrub_rest_.set(true);
+  }
   begin_life();
   executor_.spawn(mend());
 }
@@ -185,30 +193,53 @@ void Ledger::on_merged() {
   state_ = State::kSound;
 }
 
-// By key, so that it keeps its place from one life to the next.
 Task<> Ledger::scrub_forever() {
-  for (std::string key;; co_await executor_.sleep(kScrubPause)) {
-    if (state_ != State::kSound) continue;
-    const std::vector<Record> page = catalog_.scan("", key, kScrubPageRecords);
+  while (true) {
+    const uint64_t pass = scrub_pass_;
+    co_await scrub_once();
+    if (pass != scrub_pass_ || !std::exchange(is_checked_, true)) continue;
+    scrub_rest_ = Future<bool>(executor_);
+    scrub_rest_.set_after(kScrubRest, true);
+    co_await scrub_rest_;
+  }
+}
+
+// By key, so that it keeps its place through the damage that it finds. Until all is checked it hurries, and
+// reads only what the survey did not.
+Task<> Ledger::scrub_once() {
+  const uint64_t pass = scrub_pass_;
+  const Duration pause = is_checked_ ? kScrubPause : kCheckPause;
+  const size_t page_records = is_checked_ ? kScrubPageRecords : kCheckPageRecords;
+  for (std::string key; pass == scrub_pass_;) {
+    if (state_ != State::kSound) {
+      co_await executor_.sleep(kScrubPause);
+      continue;
+    }
+    const std::vector<Record> page = catalog_.scan("", key, page_records);
+    if (page.empty()) co_return;
     size_t bytes = 0;
     for (const Record& summary : page) {
-      if (bytes >= kScrubSliceBytes || state_ != State::kSound) break;
+      if (state_ != State::kSound || pass != scrub_pass_) break;
       key = summary.key();
-      bytes += summary.value_bytes();
+      if (!is_checked_ && summary.value_bytes() <= Table::kSmallValueBytes) continue;
       co_await scrub(key);
+      bytes += summary.value_bytes();
+      if (bytes >= kScrubSliceBytes)
+        co_await executor_.sleep(pause * static_cast<int>(std::exchange(bytes, 0) / kScrubSliceBytes));
     }
-    co_await executor_.sleep(page.empty() ? kScrubRest
-                                          : kScrubPause * static_cast<int>(bytes / kScrubSliceBytes));
-    if (page.empty()) key.clear();
+    if (page.size() == page_records) co_await executor_.sleep(pause);
   }
 }
 
 Task<> Ledger::scrub(std::string key) {
   for (int failed_reads = 0; failed_reads < kMaxFailedReads; ++failed_reads) {
     try {
+      is_scrubbing_ = true;
       get(key);
+      is_scrubbing_ = false;
       co_return;
     } catch (const StoreError& error) {
+      is_scrubbing_ = false;
       if (state_ == State::kClosed) co_return;
       if (failed_reads == 0) spdlog::warn("{}", error.what());
     }

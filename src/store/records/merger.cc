@@ -34,7 +34,7 @@ Standing Merger::standing() const {
   standing.set_life(ledger_.life());
   const bool is_lax = broken_ == Rule::kDenyOnlyWhenMerged;
   standing.set_merged((is_merged(&Source::merged_life) && serving()) || is_lax);
-  standing.set_lacks_bulk(!merged() && !is_lax);
+  standing.set_lacks_bulk(!is_whole() && !is_lax);
   return standing;
 }
 
@@ -110,14 +110,13 @@ Task<> Merger::follow(size_t replica) {
 
 void Merger::note_pull(size_t replica, bool complete) {
   const uint64_t life = ledger_.life();
-  const bool was_merged = merged();
   Source& source = sources_.at(replica);
   source.tried_life = life;
   if (complete) source.read_life = life;
   if (complete && (!source.detour || source.detour->lacks_only_bulk)) source.merged_life = life;
   if (complete && !source.detour) source.whole_life = life;
 
-  if (merged()) ledger_.on_merged();
+  if (is_whole()) ledger_.on_merged();
   if (ledger_.state() != Ledger::State::kSound) return;
 
   const auto tried = [&](size_t peer) { return sources_.at(peer).tried_life == life; };
@@ -127,7 +126,7 @@ void Merger::note_pull(size_t replica, bool complete) {
     serving_life_ = life;
     spdlog::info("serving");
   }
-  if (!was_merged && merged()) spdlog::info("merged from both peers");
+  if (merged() && std::exchange(announced_life_, life) != life) spdlog::info("merged from both peers");
 }
 
 std::vector<std::string> Merger::choose(size_t replica, const Reply& page) {

@@ -35,8 +35,8 @@ class Merger {
   Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Rule broken);
 
   [[nodiscard]] bool serving() const { return serving_life_ == ledger_.life(); }
-  // With nothing left out.
-  [[nodiscard]] bool merged() const { return is_merged(&Source::whole_life); }
+  // With nothing left out, and every record checked: another replica's disk may be replaced.
+  [[nodiscard]] bool merged() const { return is_whole() && ledger_.is_checked(); }
   [[nodiscard]] Standing standing() const;
   [[nodiscard]] uint64_t copied_records() const { return copied_records_; }
   // What a majority of the disks has room for, as last heard.
@@ -82,6 +82,7 @@ class Merger {
   };
 
   [[nodiscard]] bool is_merged(uint64_t Source::* life) const;
+  [[nodiscard]] bool is_whole() const { return is_merged(&Source::whole_life); }
   std::vector<std::string> choose(size_t replica, const Reply& page);
   Task<> follow(size_t replica);
   Task<> pull(size_t replica, Pulled& pulled);
@@ -99,6 +100,7 @@ class Merger {
   const Rule broken_;
   std::array<Source, kReplicas> sources_;
   uint64_t serving_life_ = 0;
+  uint64_t announced_life_ = 0;
   uint64_t copied_records_ = 0;
 };
 

@@ -12,7 +12,7 @@ enum class Rule : uint8_t {
   kReadFromMajority,
   kConfirmLives,        // After two acknowledgements, both replicas must still be in the same life.
   kDenyOnlyWhenMerged,  // Only a replica that has merged from both peers can say that a record is absent.
-  kRewindCursors,       // A cursor into a log that has gone back goes back too.
+  kRewindCursors,       // In a new life of either replica, a cursor goes back to the log's start.
   kVerifyChecksums,
   kWriteBack,            // What a read reports is first written to a majority.
   kRefuseOnlyUnwritten,  // Once a job's record may be written, a failure is "unknown" and not "refused".

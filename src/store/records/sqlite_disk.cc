@@ -173,9 +173,10 @@ void SqliteDisk::drop_ballast() {
   ballast_bytes_ = 0;
 }
 
-void SqliteDisk::tidy(bool has_shrunk) {
-  writer_->checkpoint(has_shrunk);
+bool SqliteDisk::tidy(bool has_shrunk) {
+  const bool is_done = writer_->checkpoint(has_shrunk);
   take_ballast();
+  return is_done;
 }
 
 void SqliteDisk::write_until_closed() {
@@ -186,8 +187,10 @@ void SqliteDisk::write_until_closed() {
     const auto has_work = [&] { return closing_ || may_shrink || !waiting_.empty(); };
     if (!changed_.wait_for(lock, kIdle, has_work)) {
       lock.unlock();
-      tidy(std::exchange(has_shrunk, false));
+      const bool is_tidy = tidy(has_shrunk);
       lock.lock();
+      if (!is_tidy) continue;
+      has_shrunk = false;
       changed_.wait(lock, has_work);
     }
     if (closing_) return;

@@ -50,7 +50,7 @@ class SqliteDisk : public Disk {
   void close();
   void write_until_closed();
   bool shrink();
-  void tidy(bool has_shrunk);
+  bool tidy(bool has_shrunk);
   [[nodiscard]] uint64_t available_bytes() const;
   void take_ballast();
   void drop_ballast();

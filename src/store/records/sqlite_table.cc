@@ -13,6 +13,7 @@ namespace lazuli::store {
 namespace {
 
 constexpr int kBusyTimeoutMs = 10'000;
+constexpr int kCheckpointTimeoutMs = 20;
 // Free pages that are kept for the next writes.
 constexpr uint64_t kSparePages = 32;
 constexpr uint64_t kSynchronousFull = 2;
@@ -60,14 +61,12 @@ class SqliteTable::Query {
     record.set_checksum(bytes(2));
     return record;
   }
-  std::vector<Record> summaries() {
-    std::vector<Record> records;
-    while (next()) {
-      Record& summary = records.emplace_back(header());
-      summary.set_position(number(3));
-      summary.set_value_bytes(number(4));
-    }
-    return records;
+  // And from position and length(value).
+  Record summary() {
+    Record record = header();
+    record.set_position(number(3));
+    record.set_value_bytes(number(4));
+    return record;
   }
 
  private:
@@ -193,9 +192,13 @@ bool SqliteTable::is_in_place() {
   return has_moved == 0;
 }
 
-void SqliteTable::checkpoint(bool cut) {
-  sqlite3_wal_checkpoint_v2(database_.get(), nullptr,
-                            cut ? SQLITE_CHECKPOINT_TRUNCATE : SQLITE_CHECKPOINT_PASSIVE, nullptr, nullptr);
+bool SqliteTable::checkpoint(bool cut) {
+  sqlite3_busy_timeout(database_.get(), kCheckpointTimeoutMs);
+  const int code = sqlite3_wal_checkpoint_v2(database_.get(), nullptr,
+                                             cut ? SQLITE_CHECKPOINT_TRUNCATE : SQLITE_CHECKPOINT_PASSIVE,
+                                             nullptr, nullptr);
+  sqlite3_busy_timeout(database_.get(), kBusyTimeoutMs);
+  return code != SQLITE_BUSY;
 }
 
 void SqliteTable::create_schema() {
@@ -223,29 +226,32 @@ std::optional<Record> SqliteTable::get(std::string_view key) {
 }
 
 std::optional<Record> SqliteTable::summary(std::string_view key) {
-  auto found = query("SELECT key, rank, checksum, position, length(value) FROM records WHERE key = ?", key)
-                   .summaries();
-  if (found.empty()) return std::nullopt;
-  return std::move(found.front());
+  Query row = query("SELECT key, rank, checksum, position, length(value) FROM records WHERE key = ?", key);
+  if (!row.next()) return std::nullopt;
+  return row.summary();
 }
 
 std::vector<Record> SqliteTable::scan(std::string_view prefix, std::string_view after_key, size_t limit) {
   const std::string first = after_key < prefix ? std::string(prefix) : std::string(after_key) + '\0';
-  return query(
-             "SELECT key, rank, checksum, position, length(value) FROM records WHERE key >= ? AND key < ? "
-             "ORDER BY key "
-             "LIMIT ?",
-             first, end_of(prefix), limit)
-      .summaries();
+  const std::string end = end_of(prefix);
+  Query row = query("SELECT key, position FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
+                    first, end, limit);
+  std::vector<Record> entries;
+  while (row.next()) {
+    entries.emplace_back().set_key(row.bytes(0));
+    entries.back().set_position(row.number(1));
+  }
+  return entries;
 }
 
 std::vector<Record> SqliteTable::log(uint64_t after, uint64_t through, size_t limit) {
-  return query(
-             "SELECT key, rank, checksum, position, length(value) FROM records WHERE position > ? AND "
-             "position <= ? "
-             "ORDER BY position LIMIT ?",
-             after, through, limit)
-      .summaries();
+  Query row = query(
+      "SELECT key, rank, checksum, position, length(value), CASE WHEN length(value) <= ? THEN value END "
+      "FROM records WHERE position > ? AND position <= ? ORDER BY position LIMIT ?",
+      kSmallValueBytes, after, through, limit);
+  std::vector<Record> rows;
+  while (row.next()) rows.emplace_back(row.summary()).set_value(row.bytes(5));
+  return rows;
 }
 
 uint64_t SqliteTable::number(std::string_view sql) {

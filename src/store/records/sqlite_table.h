@@ -38,9 +38,10 @@ class SqliteTable : public Table {
   // Gives up to 1 MiB of free pages back to the file system, and returns whether there were any. Small steps
   // delay no commit for long, and need no room that a nearly full disk lacks.
   bool shrink();
-  // Moves the write-ahead log into the database, so that the next commits need no more room. It may fail
-  // silently. `cut` also gives the log's own room back.
-  void checkpoint(bool cut);
+  // Moves the write-ahead log into the database, so that the next commits need no more room. `cut` also
+  // gives the log's own room back. It may fail silently, and returns false if a reader, such as a backup, is
+  // in the way.
+  bool checkpoint(bool cut);
 
  private:
   class Query;

@@ -72,6 +72,7 @@ std::vector<Record> MemoryTable::log(uint64_t after, uint64_t through, size_t li
   for (; next != log_.end() && next->first <= through && next->first != log_end_ && found.size() < limit;
        ++next) {
     found.push_back(summary_at(next->first));
+    if (found.back().value_bytes() <= kSmallValueBytes) found.back().set_value(next->second->value());
   }
   return found;
 }
