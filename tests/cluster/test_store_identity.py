@@ -3,11 +3,15 @@
 import re
 import shutil
 import signal
+import sqlite3
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
 
 import pytest
 from harness import REPOSITORY, Lazuli, wait_for
+from known_bugs import known_bug
 from replica_set import MERGED, replica_set, sql
 
 ALL = (0, 1, 2)
@@ -73,6 +77,16 @@ def test_operator_5_another_clusters_data_is_refused(replicas, tmp_path, backup)
     assert "belongs to another cluster" in replicas.log(0)
     replicas.up(0)
     assert replicas.settle() >= held and not replicas.settle() & foreign
+
+
+@known_bug("operator-5", "a folder from before clusters had names is taken by whichever cluster opens it first")
+def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused(replicas, tmp_path):
+    (tmp_path / "old").mkdir()
+    with closing(sqlite3.connect(tmp_path / "old/store.db")) as database:
+        database.executescript((Path(__file__).with_name("old_stores") / "c0a3d64.sql").read_text())
+    replicas.save("ours")
+    replicas.stop(0)
+    assert not start_on(replicas, tmp_path / "old")
 
 
 def test_operator_5_a_folder_outlives_two_rekeys_and_a_lost_configuration(replicas):
