@@ -7,8 +7,8 @@ Case: node-7, and a test for K4. Found by the tester of nodes, a model.
 **Cause.** Large data that a job's first `par` reaches was [named unread](names-by-birth.md), by its place. But a thunk's variables depended on
 the collector: an eager path skipped cells while they were evaluated, so the same place held `drop 8 xs` in one run and `drop 1 xs` in the next.
 
-**Fix.** No code can ask whether a value is evaluated any more, so the spark's own variables repeat. Apart from that, nothing below any other thunk is named
-unread.
+**Fix.** The eager twins of functions are gone, and an eager path leaves only what entering its thunk would. So the spark's own variables repeat.
+Apart from that, nothing below any other thunk is named unread.
 
 | Named unread | Results of `postings 60000 600 0` recalled |
 | --- | --- |

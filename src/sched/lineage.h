@@ -9,10 +9,10 @@
 // in this one. A shared table is therefore read once, and the results of earlier sparks not at all.
 //
 // Large data has a description of its own, which may be read a part at a time. But up to its first `par` a
-// job is one sequential evaluation, and no program can tell what has been evaluated. So that spark's
-// variables have the same values in every run, and large data that they reach through values alone is pinned
-// unread. Nothing below another thunk is: how far a thunk has got, and so what it holds, may depend on when
-// the collector has run.
+// job is one sequential evaluation, in which timing decides only whether a variable is still a thunk (Note
+// [Eager paths]). So that spark's variables have the same values in every run, and large data that they reach
+// through values alone is pinned unread. Nothing below another thunk is: equal values may be made by thunks
+// that hold different things, as selectors do.
 //
 //     described --------- all that it uses has a name ---------> named
 //     reading ----------- all of it has been read -------------> named
