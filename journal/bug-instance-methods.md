@@ -10,7 +10,7 @@ visible ties, exactly associative monoids, and finite data. The conformance chec
 
 **Fix.** The defaults of `maximum` and `minimum` are GHC's. `foldMap` and `null` are derived, by the shape of the data. `Maybe`, `Either` and `Const`
 derive `Ord`. Comparing 35 `Foldable` and 29 `Ord` types with GHC showed the same in `Tree`, `Complex`, `Compose`, `Identity`, `Dual`, `Sum` and `Product`.
-The containers are in [their own entry](bug-map-shapes.md).
+[`Map`](bug-map-shapes.md) and [`Seq`](bug-seq-shapes.md) have their own entries.
 
 **Tests.** `tests/programs/library/ties.hs`. The conformance check also tries each compared type variable at a type with visible ties.
 

@@ -2,7 +2,7 @@
 {-# LANGUAGE PatternSynonyms #-}
 {-# LANGUAGE ViewPatterns #-}
 
--- | Finite sequences, with quick access to both ends. The items are lazy, and the structure is built at once.
+-- | Finite sequences, with quick access to both ends.
 module Data.Sequence
   ( Seq (Empty, (:<|), (:|>))
     -- * Building
@@ -28,15 +28,16 @@ import Control.Applicative (Alternative ((<|>)))
 import qualified Control.Applicative as Alternative (empty)
 import Control.DeepSeq (NFData (..))
 import Control.Monad (MonadPlus)
-import qualified Control.Monad as Monad
 import Data.Foldable (foldl', toList)
 import qualified Data.List as List
 import Data.Maybe (fromMaybe, listToMaybe)
 import Data.Tuple (swap)
-import Lazuli.Base (Located)
+import Lazuli.Base (IsString (..), Located, Same)
+import Lazuli.FingerCuts
+import Lazuli.FingerMaps
 import Lazuli.Fingers
-import Lazuli.Monad (Semigroup (..), stimesMonoid)
-import Lazuli.Prim (Box (..))
+import Lazuli.Monad (Semigroup (..), liftA2)
+import Lazuli.Prim (Box (..), coerce)
 import Lazuli.Read (readsApplied)
 import Prelude hiding
   ( drop, filter, length, lookup, null, replicate, reverse, scanl, scanl1, scanr, scanr1, splitAt, take, unzip, zip
@@ -60,7 +61,11 @@ pattern xs :|> x <- (viewr -> xs :> x)
     xs :|> x = xs |> x
 
 data ViewL a = EmptyL | a :< Seq a
-  deriving (Eq, Ord, Show, Functor, Foldable, Traversable)
+  deriving (Eq, Ord, Show, Functor, Traversable)
+
+instance Foldable ViewL where
+  foldr _ end EmptyL = end
+  foldr f end (x :< xs) = f x (foldr f end xs)
 
 data ViewR a = EmptyR | Seq a :> a
   deriving (Eq, Ord, Show, Functor, Foldable, Traversable)
@@ -77,28 +82,48 @@ instance Show a => Show (Seq a) where
 instance Read a => Read (Seq a) where
   readsPrec = readsApplied "fromList" fromList
 
+instance Same a Char => IsString (Seq a) where
+  fromString = coerce . fromList
+
 instance Semigroup (Seq a) where
   (<>) = (><)
-  stimes = stimesMonoid
+  stimes n = cycled (fromIntegral n)
 
 instance Monoid (Seq a) where
   mempty = Nil
 
 instance Functor Seq where
-  fmap f = mapItems (const f)
+  fmap f = mapSharing (\_ s -> (s, s)) (const f) ()
+  x <$ xs = replicate (size xs) x
 
 instance Foldable Seq where
+  foldMap f = foldMapItems (const f)
   foldr = foldrItems
+  foldl f start xs = foldrItems (flip f) start (mirror xs)
   foldl' = foldlItems
   length = size
   null = null
 
 instance Traversable Seq where
-  traverse f xs = fromList <$> traverse f (toList xs)
+  traverse f xs = traverseItems f xs
 
 instance Applicative Seq where
   pure = singleton
-  fs <*> xs = fs >>= (<$> xs)
+  Nil <*> _ = Nil
+  (f :<| Nil) <*> xs = fmap f xs
+  _ <*> Nil = Nil
+  fs <*> (x :<| Nil) = fmap ($ x) fs
+  ~(first :<| (inner :|> final)) <*> xs = blocks first inner final xs
+  xs *> ys = cycled (size xs) ys
+  (first :<| (inner :|> final)) <* ys | size ys >= 7 = stretched first inner final (size ys)
+  xs <* ys = liftA2 const xs (replicate (size ys) ())
+
+cycled :: Int -> Seq a -> Seq a
+cycled n xs
+  | n <= 0 = Nil
+  | n == 1 || null xs = xs
+  | x :<| Nil <- xs = replicate n x
+  | otherwise = blocks id (replicate (n - 2) id) id xs
 
 instance Monad Seq where
   xs >>= f = foldl' (\done x -> done >< f x) Nil xs
@@ -131,37 +156,36 @@ xs |> x = pushBack xs (Item x)
 (><) = append
 
 fromList :: [a] -> Seq a
-{-# INLINE fromList #-}
-fromList xs = foldl' (|>) Nil xs
+fromList xs = refill (listShape (List.length xs) (Item ())) xs
 
-viaList :: ([a] -> [b]) -> Seq a -> Seq b
+viaList :: ([a] -> [a]) -> Seq a -> Seq a
 {-# INLINE viaList #-}
-viaList f xs = fromList (f (toList xs))
+viaList f xs = refill (replicate (size xs) ()) (f (toList xs))
 
 counted :: String -> Int -> a -> a
 counted name n x = if n < 0 then error ("Data.Sequence." ++ name ++ ": the length is negative") else x
 
 fromFunction :: Int -> (Int -> a) -> Seq a
-fromFunction n f = counted "fromFunction" n (fromList (map f [0 .. n - 1]))
+fromFunction n f = counted "fromFunction" n (mapItems (\i _ -> f i) (replicate n ()))
 
--- | Halves share their nodes, so the length may be vast.
 replicate :: Int -> a -> Seq a
-replicate n x
-  | n <= 8 = counted "replicate" n (fromList (List.replicate n x))
-  | otherwise = let half = replicate (n `quot` 2) x in if even n then half >< half else (half >< half) |> x
+replicate n x = counted "replicate" n (copies n (Item x))
 
 replicateA, replicateM :: Applicative f => Int -> f a -> f (Seq a)
-replicateA n action = counted "replicateA" n (fromList <$> Monad.replicateM n action)
+replicateA n action = counted "replicateA" n (sequenceA (replicate n action))
 replicateM = replicateA
 
 cycleTaking :: Int -> Seq a -> Seq a
-cycleTaking n = viaList (List.take n . cycle)
+cycleTaking n !xs
+  | n <= 0 = Nil
+  | null xs = error "Data.Sequence.cycleTaking: the sequence is empty"
+  | otherwise = cycled (n `quot` size xs) xs >< take (n `rem` size xs) xs
 
 iterateN :: Int -> (a -> a) -> a -> Seq a
-iterateN n f x = counted "iterateN" n (fromList (List.take n (iterate f x)))
+iterateN n f x = counted "iterateN" n (refill (replicate n ()) (iterate f x))
 
 unfoldr :: (b -> Maybe (a, b)) -> b -> Seq a
-unfoldr f seed = fromList (List.unfoldr f seed)
+unfoldr f seed = foldl' (|>) Nil (List.unfoldr f seed)
 
 unfoldl :: (b -> Maybe (b, a)) -> b -> Seq a
 unfoldl f seed = foldl' (flip (<|)) Nil (List.unfoldr (fmap swap . f) seed)
@@ -210,18 +234,20 @@ adjust' f = alter (\x -> Box $! f x)
 
 update, insertAt :: Int -> a -> Seq a -> Seq a
 update i x = alter (const (Box x)) i
-insertAt i x xs = case splitAt i xs of (before, after) -> (before |> x) >< after
+insertAt i x xs
+  | has xs i = insertBefore x i xs
+  | otherwise = if i <= 0 then x <| xs else xs |> x
 
 take, drop, deleteAt :: Int -> Seq a -> Seq a
 take n = fst . splitAt n
 drop n = snd . splitAt n
-deleteAt i xs = if has xs i then case splitAround i xs of (before, _, after) -> before >< after else xs
+deleteAt i xs = if has xs i then removeAt i xs else xs
 
 splitAt :: Int -> Seq a -> (Seq a, Seq a)
 splitAt n xs
   | n <= 0 = (Nil, xs)
   | n >= size xs = (xs, Nil)
-  | otherwise = case splitAround n xs of (before, x, after) -> (before, pushFront x after)
+  | otherwise = splitBefore n xs
 
 elemIndexL, elemIndexR :: Eq a => a -> Seq a -> Maybe Int
 elemIndexL x = findIndexL (x ==)
@@ -244,14 +270,19 @@ findIndicesR p xs = map (size xs - 1 -) (List.findIndices p (List.unfoldr fromBa
       EmptyR -> Nothing
 
 tails, inits :: Seq a -> Seq (Seq a)
-tails xs = fromFunction (size xs + 1) (`drop` xs)
-inits xs = fromFunction (size xs + 1) (`take` xs)
+tails xs = mapItems (\i _ -> startingAt i xs) xs |> Nil
+inits xs = Nil <| mapItems (\i _ -> endingAt i xs) xs
 
 chunksOf :: Int -> Seq a -> Seq (Seq a)
 chunksOf _ Nil = Nil
 chunksOf n xs
   | n <= 0 = error "Data.Sequence.chunksOf: the length is not positive"
-  | otherwise = fromFunction ((size xs - 1) `quot` n + 1) (\i -> take n (drop (i * n) xs))
+  | n == 1 = fmap singleton xs
+  | otherwise = if null rest then whole else whole |> rest
+  where
+    count = size xs `quot` n
+    (most, rest) = splitAt (count * n) xs
+    whole = mapSharing (\chunks -> splitAt (chunks * n)) const most (replicate count ())
 
 takeWhileL, takeWhileR, dropWhileL, dropWhileR, filter :: (a -> Bool) -> Seq a -> Seq a
 takeWhileL p = fst . spanl p
@@ -283,7 +314,7 @@ numbered :: Seq a -> [(Int, a)]
 numbered = List.zip [0 ..] . toList
 
 foldMapWithIndex :: Monoid m => (Int -> a -> m) -> Seq a -> m
-foldMapWithIndex f = foldMap (uncurry f) . numbered
+foldMapWithIndex f = foldMapItems f
 
 foldlWithIndex :: (b -> Int -> a -> b) -> b -> Seq a -> b
 foldlWithIndex f start = foldl (\acc (i, x) -> f acc i x) start . numbered
@@ -295,41 +326,45 @@ mapWithIndex :: (Int -> a -> b) -> Seq a -> Seq b
 mapWithIndex = mapItems
 
 traverseWithIndex :: Applicative f => (Int -> a -> f b) -> Seq a -> f (Seq b)
-traverseWithIndex f xs = fromList <$> traverse (uncurry f) (numbered xs)
+traverseWithIndex f xs = sequenceA (mapItems f xs)
 
 reverse :: Seq a -> Seq a
 reverse = mirror
 
 intersperse :: a -> Seq a -> Seq a
-intersperse separator = viaList (List.intersperse separator)
+intersperse separator xs = case viewl xs of
+  EmptyL -> Nil
+  x :< rest -> x <| liftA2 (\y f -> f y) rest (const separator <| singleton id)
 
 scanl :: (a -> b -> a) -> a -> Seq b -> Seq a
-scanl f start = viaList (List.scanl f start)
+scanl f start xs = start <| refill xs (List.drop 1 (List.scanl f start (toList xs)))
 
 scanr :: (a -> b -> b) -> b -> Seq a -> Seq b
-scanr f end = viaList (List.scanr f end)
+scanr f end xs = refill xs (List.scanr f end (toList xs)) |> end
 
 scanl1, scanr1 :: (a -> a -> a) -> Seq a -> Seq a
-scanl1 f = viaList (List.scanl1 f)
-scanr1 f = viaList (List.scanr1 f)
+scanl1 f (x :<| rest) = scanl f x rest
+scanl1 _ _ = error "Data.Sequence.scanl1: the sequence is empty"
+scanr1 f (rest :|> x) = scanr f x rest
+scanr1 _ _ = error "Data.Sequence.scanr1: the sequence is empty"
 
 zip :: Seq a -> Seq b -> Seq (a, b)
 zip = zipWith (,)
 
 zipWith :: (a -> b -> c) -> Seq a -> Seq b -> Seq c
-zipWith f xs = viaList (List.zipWith f (toList xs))
+zipWith f xs ys = mapSharing splitAt (\share x -> f x (index share 0)) (take (size xs) ys) (take (size ys) xs)
 
 zip3 :: Seq a -> Seq b -> Seq c -> Seq (a, b, c)
 zip3 = zipWith3 (,,)
 
 zipWith3 :: (a -> b -> c -> d) -> Seq a -> Seq b -> Seq c -> Seq d
-zipWith3 f xs ys = viaList (List.zipWith3 f (toList xs) (toList ys))
+zipWith3 f xs ys zs = zipWith id (zipWith f (take (min (size ys) (size zs)) xs) ys) zs
 
 zip4 :: Seq a -> Seq b -> Seq c -> Seq d -> Seq (a, b, c, d)
 zip4 = zipWith4 (,,,)
 
 zipWith4 :: (a -> b -> c -> d -> e) -> Seq a -> Seq b -> Seq c -> Seq d -> Seq e
-zipWith4 f xs ys zs = viaList (List.zipWith4 f (toList xs) (toList ys) (toList zs))
+zipWith4 f xs ys zs ws = zipWith id (zipWith3 f (take (minimum [size ys, size zs, size ws]) xs) ys zs) ws
 
 unzip :: Seq (a, b) -> (Seq a, Seq b)
 unzip pairs = (fst <$> pairs, snd <$> pairs)

@@ -3,16 +3,17 @@
 -- | The finger tree behind Data.Sequence (Hinze and Paterson 2006), counted by size.
 --
 -- The nodes of one level are all equally deep, and the middle's are one deeper. The types do not say so, since
--- polymorphic recursion would pass dictionaries. All but the items is strict.
-module Lazuli.Fingers
-  ( Seq (..), Node (..), View (..), size, pushFront, pushBack, popFront, popBack, append, splitAround
-  , itemAt, compareItems, alterAt, mapItems, mirror, foldrItems, foldlItems
-  ) where
+-- polymorphic recursion would pass dictionaries. A node's children may be unevaluated, so that a vast sequence is
+-- built only where it is read.
+--
+-- Each operation gives the very shape that GHC's containers 0.6.4.1 gives, since the shape shows in how 'foldMap'
+-- brackets. tests/programs/library/seq_shapes.hs compares them.
+module Lazuli.Fingers where
 
 import Data.List (foldl')
 import Lazuli.Prim (Box (..))
 
-data Node a = Item a | Pair !Int !(Node a) !(Node a) | Triple !Int !(Node a) !(Node a) !(Node a)
+data Node a = Item a | Pair !Int (Node a) (Node a) | Triple !Int (Node a) (Node a) (Node a)
 
 data Digit a
   = One !(Node a)
@@ -49,6 +50,25 @@ digitWeight = foldDigit (\a n -> weight a + n) 0
 nodesOf :: Digit a -> [Node a]
 nodesOf = foldDigit (:) []
 
+digitOf :: [Node a] -> Digit a
+digitOf [a] = One a
+digitOf [a, b] = Two a b
+digitOf [a, b, c] = Three a b c
+digitOf ~[a, b, c, d] = Four a b c d
+
+pair :: Node a -> Node a -> Node a
+pair a b = Pair (weight a + weight b) a b
+
+-- | Two or more nodes in threes, and then in twos if that leaves none alone.
+grouped :: [Node a] -> [Node a]
+grouped [a, b] = [pair a b]
+grouped [a, b, c, d] = [pair a b, pair c d]
+grouped (a : b : c : more) = triple a b c : grouped more
+grouped _ = []
+
+deep :: Digit a -> Seq a -> Digit a -> Seq a
+deep front middle back = Deep (digitWeight front + size middle + digitWeight back) front middle back
+
 triple :: Node a -> Node a -> Node a -> Node a
 triple a b c = Triple (weight a + weight b + weight c) a b c
 
@@ -57,8 +77,12 @@ children (Pair _ a b) = Two a b
 children (Triple _ a b c) = Three a b c
 children item = One item
 
-fromDigit :: Digit a -> Seq a
-fromDigit = foldDigit pushFront Nil
+-- | Up to six, of which the front has the larger half.
+fromNodes :: [Node a] -> Seq a
+fromNodes [] = Nil
+fromNodes [a] = Single a
+fromNodes nodes = case splitAt ((length nodes + 1) `quot` 2) nodes of
+  (front, back) -> deep (digitOf front) Nil (digitOf back)
 
 pushFront :: Node a -> Seq a -> Seq a
 pushFront !x Nil = Single x
@@ -103,13 +127,13 @@ popBack (Deep n front middle back) = case back of
 withoutFront :: Seq a -> Digit a -> Seq a
 {-# NOINLINE withoutFront #-}
 withoutFront middle back = case popFront middle of
-  None -> fromDigit back
+  None -> fromNodes (nodesOf back)
   Some a rest -> Deep (size middle + digitWeight back) (children a) rest back
 
 withoutBack :: Digit a -> Seq a -> Seq a
 {-# NOINLINE withoutBack #-}
 withoutBack front middle = case popBack middle of
-  None -> fromDigit front
+  None -> fromNodes (nodesOf front)
   Some a rest -> Deep (digitWeight front + size middle) front rest (children a)
 
 append :: Seq a -> Seq a -> Seq a
@@ -124,28 +148,6 @@ glue (Deep m front left inner) between (Deep n outer right back) =
   Deep (m + sum (map weight between) + n) front (glue left (grouped (foldDigit (:) rest inner)) right) back
   where
     rest = between ++ nodesOf outer
-    pair a b = Pair (weight a + weight b) a b
-    grouped [a, b] = [pair a b]
-    grouped [a, b, c, d] = [pair a b, pair c d]
-    grouped (a : b : c : more) = triple a b c : grouped more
-    grouped _ = []
-
--- | What comes before the node that holds a position, that node, and what comes after. The position is in range.
-splitAround :: Int -> Seq a -> (Seq a, Node a, Seq a)
-splitAround !i (Deep _ front middle back)
-  | i < inFront = divide i Nil (nodesOf front) (withoutFront middle back)
-  | i < inFront + size middle = case splitAround (i - inFront) middle of
-      (left, node, right) ->
-        divide (i - inFront - size left) (withoutBack front left) (nodesOf (children node)) (withoutFront right back)
-  | otherwise = divide (i - inFront - size middle) (withoutBack front middle) (nodesOf back) Nil
-  where
-    inFront = digitWeight front
-    divide !j !before (a : rest) after
-      | j < weight a = (before, a, foldr pushFront after rest)
-      | otherwise = divide (j - weight a) (pushBack before a) rest after
-    divide _ _ [] _ = error "Data.Sequence: split past the end"
-splitAround _ (Single a) = (Nil, a, Nil)
-splitAround _ Nil = error "Data.Sequence: split of nothing"
 
 -- | The position is in range.
 itemAt :: Int -> Seq a -> Box a
@@ -226,42 +228,18 @@ alterAt f = tree
     tree _ Nil = Nil
 
     digit !i (One a) = One (node i a)
-    digit i (Two a b) = two Two i a b
-    digit i (Three a b c) = three Three i a b c
-    digit i (Four a b c d) = if i < weight a then Four (node i a) b c d else three (Four a) (i - weight a) b c d
+    digit i (Two a b) = two node Two i a b
+    digit i (Three a b c) = three node Three i a b c
+    digit i (Four a b c d) = if i < weight a then Four (node i a) b c d else three node (Four a) (i - weight a) b c d
 
     node !_ (Item x) = case f x of Box y -> Item y
-    node i (Pair n a b) = if i < weight a then Pair n (node i a) b else Pair n a (node (i - weight a) b)
-    node i (Triple n a b c)
-      | i < weight a = Triple n (node i a) b c
-      | i < n - weight c = Triple n a (node (i - weight a) b) c
-      | otherwise = Triple n a b (node (i - n + weight c) c)
+    node i (Pair n a b) = two node (Pair n) i a b
+    node i (Triple n a b c) = three node (Triple n) i a b c
 
-    two make i a b = if i < weight a then make (node i a) b else make a (node (i - weight a) b)
-    three make i a b c = if i < weight a then make (node i a) b c else two (make a) (i - weight a) b c
-
-mapItems :: (Int -> a -> b) -> Seq a -> Seq b
-mapItems f = tree 0
-  where
-    tree !_ Nil = Nil
-    tree i (Single a) = Single (node i a)
-    tree i (Deep n front middle back) =
-      Deep n (digit i front) (tree (i + digitWeight front) middle) (digit (i + n - digitWeight back) back)
-
-    digit !i (One a) = One (node i a)
-    digit i (Two a b) = Two (node i a) (node (i + weight a) b)
-    digit i (Three a b c) = let j = i + weight a in Three (node i a) (node j b) (node (j + weight b) c)
-    digit i (Four a b c d) =
-      let j = i + weight a
-          k = j + weight b
-       in Four (node i a) (node j b) (node k c) (node (k + weight c) d)
-
-    node !i (Item x) = Item (f i x)
-    node i (Pair n a b) = Pair n (node i a) (node (i + weight a) b)
-    node i (Triple n a b c) = Triple n (node i a) (node (i + weight a) b) (node (i + n - weight c) c)
-
-mirror :: Seq a -> Seq a
-mirror = foldlItems (\reversed x -> pushFront (Item x) reversed) Nil
+    {-# INLINE two #-}
+    {-# INLINE three #-}
+    two new make i a b = if i < weight a then (make $! new i a) b else make a $! new (i - weight a) b
+    three new make i a b c = if i < weight a then (make $! new i a) b c else two new (make a) (i - weight a) b c
 
 foldrItems :: (a -> b -> b) -> b -> Seq a -> b
 foldrItems f = flip tree
@@ -290,3 +268,20 @@ foldlItems f = tree
     node !acc (Item x) = f acc x
     node acc (Pair _ a b) = node (node acc a) b
     node acc (Triple _ a b c) = node (node (node acc a) b) c
+
+foldMapItems :: Monoid m => (Int -> a -> m) -> Seq a -> m
+{-# INLINE foldMapItems #-}
+foldMapItems f = tree 0
+  where
+    tree !_ Nil = mempty
+    tree i (Single a) = node i a
+    tree i (Deep n front middle back) =
+      digit i front <> (tree (i + digitWeight front) middle <> digit (i + n - digitWeight back) back)
+
+    digit !i (One a) = node i a
+    digit i (Two a b) = node i a <> node (i + weight a) b
+    digit i (Three a b c) = digit i (Two a b) <> node (i + weight a + weight b) c
+    digit i (Four a b c d) = digit i (Three a b c) <> node (i + weight a + weight b + weight c) d
+
+    node !i (Item x) = f i x
+    node i parent = digit i (children parent)

@@ -85,7 +85,9 @@ main = do
   folds "pair" (\xs -> ((), head xs))
   folds "Array" (\xs -> listArray (1, length xs) xs)
   folds "NonEmpty" (\(x : xs) -> x :| xs)
+  folds "Seq" Seq.fromList
   folds "ViewL" (Seq.viewl . Seq.fromList)
+  folds "ViewR" (Seq.viewr . Seq.fromList)
   folds "Map" (Map.fromList . zip [1 :: Int ..])
   folds "IntMap" (IntMap.fromList . zip [1 ..])
   folds "signed IntMap" (IntMap.fromList . zip [-300, -17, -1, 0, 5, 64, 4000])
