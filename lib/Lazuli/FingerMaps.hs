@@ -2,7 +2,8 @@
 
 -- | Making a whole finger tree from another, or from a length. All but 'traverseItems' and 'refill' build a node only
 -- when it is read.
-module Lazuli.FingerMaps (mapItems, mapSharing, mirror, traverseItems, refill, copies, listShape, blocks, stretched) where
+module Lazuli.FingerMaps
+  (mapItems, mapSharing, mirror, traverseItems, refill, copies, listShape, blocks, stretched) where
 
 import Control.Applicative (liftA2, liftA3)
 import Lazuli.Fingers
