@@ -31,7 +31,7 @@ struct SocketOptions {
   size_t pool_connections = 64;
   LinkEmulation emulation;
   // Raise it with any incompatible change to any message.
-  uint32_t wire_version = 4;
+  uint32_t wire_version = 5;
 };
 
 struct TransportCounters {
