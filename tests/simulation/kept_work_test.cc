@@ -1,6 +1,7 @@
 // What the loss of a node costs a search, in virtual time.
 #include <gtest/gtest.h>
 
+#include "simulation/known_bug.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"
 
@@ -12,12 +13,13 @@ struct Case {
   std::vector<std::string> arguments;
   size_t nodes = 8;
   size_t evaluators = 1;
+  bool is_known_bug = false;
 };
 
 class KeptWorkTest : public testing::TestWithParam<Case> {};
 
 TEST_P(KeptWorkTest, TheRootsDeathCostsLittle) {
-  const auto& [name, arguments, nodes, evaluators] = GetParam();
+  const auto& [name, arguments, nodes, evaluators, is_known_bug] = GetParam();
   const Program program = workload(name, arguments);
   const Duration clean = Trial(program, nodes, 10ms, {}, 1, evaluators).finish();
   Trial trial(program, nodes, 10ms, {}, 1, evaluators);
@@ -26,7 +28,12 @@ TEST_P(KeptWorkTest, TheRootsDeathCostsLittle) {
   const Duration faulty = trial.finish();
   fmt::print("{}: {:.2f} s, and {:.0f}% more\n", name, seconds(clean),
              100 * seconds(faulty - clean) / seconds(clean));
-  EXPECT_LT(seconds(faulty), 1.3 * seconds(clean));
+  const auto check_cost = [&] { EXPECT_LT(seconds(faulty), 1.3 * seconds(clean)); };
+  if (is_known_bug) {
+    KNOWN_BUG(check_cost(), "seconds(faulty)");
+  } else {
+    check_cost();
+  }
   EXPECT_EQ(trial.answer(), program.evaluate());
   EXPECT_EQ(trial.stats().restarts(), 1);
 }
@@ -91,10 +98,11 @@ TEST(RootWork, OutlivesThePartnerAndThenTheRoot) {
   EXPECT_GT(store::counter(trial.stats(), "results_recalled"), 3 * 48);
 }
 
-// Known misses. Single steps take so long that what is under way at a restart counts.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Misses, KeptWorkTest,
-                         testing::Values(Case{"sat", {"130", "554", "2", "12"}},
-                                         Case{"prover", {"1000", "4", "1"}}));
+// K40. Single steps take so long that what is under way at a restart counts.
+INSTANTIATE_TEST_SUITE_P(
+    KnownBugs, KeptWorkTest,
+    testing::Values(Case{.workload = "sat", .arguments = {"130", "554", "2", "12"}, .is_known_bug = true},
+                    Case{.workload = "prover", .arguments = {"1000", "4", "1"}, .is_known_bug = true}));
 
 }  // namespace
 }  // namespace lazuli::simulation

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simulation/known_bug.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -83,6 +84,26 @@ TEST(Deposits, AHeapTooLargeForAllTheNodesFailsItsJob) {
   const Program program = workload("lifetimes", {"skew", "262144", "99"});
   Lab lab(program, 4, kMiB);
   EXPECT_THAT(lab.final_answer().error, HasSubstr("out of memory"));
+}
+
+// scale-9. Late in its life the job makes a list of 1.2 times the limit. Before that, guests come and go.
+Answer answer_after_guests(const Program& program, size_t guests) {
+  Lab lab(program, 3, 4 * kMiB);
+  lab.network().run_for(1s);
+  for (size_t guest = 3; guest < 3 + guests; ++guest) lab.start_node(guest);
+  lab.network().run_for(2s);
+  EXPECT_EQ(lab.heaps(lab.root().value_or(0)).size(), 1) << "the job has ended too soon";
+  for (size_t guest = 3; guest < 3 + guests; ++guest) lab.network().crash(lab.address(guest));
+  return lab.final_answer();
+}
+
+TEST(Deposits, NodesThatHaveLeftDoNotHideTheOthers) {
+  const Program program = Program::compile(
+      std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Late.hs", {"100000000", "210000"});
+  const Answer expected = program.evaluate();
+  EXPECT_EQ(answer_after_guests(program, 20), expected);
+  const Answer answer = answer_after_guests(program, 100);
+  KNOWN_BUG(EXPECT_EQ(answer.error + answer.output, expected.output), "out of memory");
 }
 
 TEST(Deposits, WhatDiesWithItsKeeperIsMadeAgain) {
