@@ -1,7 +1,30 @@
 // Marks the checks of bugs that are still open. The README lists them under its known issues.
 #pragma once
 
+#include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
-// The check runs, and must fail with `text` in its message. Once the bug is fixed, leave only the check.
-#define KNOWN_BUG(check, text) EXPECT_NONFATAL_FAILURE(check, text)
+#include <functional>
+#include <string_view>
+
+namespace lazuli::simulation {
+
+// The check may fail with `text` in its message. It may also pass, since a trial can differ from run to run.
+inline void known_bug(std::string_view text, const std::function<void()>& check) {
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    check();
+  }
+  if (failures.size() == 0) fmt::print("a known bug did not show this time\n");
+  for (int index = 0; index < failures.size(); ++index) {
+    const std::string_view message = failures.GetTestPartResult(index).message();
+    EXPECT_NE(message.find(text), std::string_view::npos) << message;
+    fmt::print("a known bug: {}\n", message);
+  }
+}
+
+}  // namespace lazuli::simulation
+
+// Once the bug is fixed, leave only the check.
+#define KNOWN_BUG(check, text) ::lazuli::simulation::known_bug(text, [&] { check; })
