@@ -16,6 +16,11 @@ Duration timeout_for(const Request& request) {
   return may_compile ? 30min : 1min;
 }
 
+bool is_change(const Request& request) {
+  return request.has_remove() || request.push().version() != 0 || request.add_user().serial() != 0 ||
+         request.revoke_user().serial() != 0;
+}
+
 }  // namespace
 
 ReplicaCaller::ReplicaCaller(Rpc& rpc, std::vector<net::Address> replicas)
@@ -41,6 +46,7 @@ Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* 
   ping.mutable_ping();
   std::optional<Time> failing_since;
   bool may_have_committed = false;
+  bool was_sent = false;
   std::string reason;
   Duration backoff = kMinBackoff;
 
@@ -53,6 +59,7 @@ Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* 
     }
     const bool sent = !failed(reply);
     if (sent) {
+      was_sent = true;
       use(peer.address);
       reply = co_await rpc_.call(peer, request, timeout_for(request));
       if (!failed(reply)) co_return reply;
@@ -73,6 +80,7 @@ Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* 
     const bool tried_all = ++tries >= 2 * replicas_.size();
     if (!error.worth_retrying() || (abandoned != nullptr && *abandoned) ||
         (tried_all && executor.now() - *failing_since >= patience)) {
+      if (was_sent && is_change(request)) reason += ". The change may still take effect: repeat the command to be sure";
       throw StoreError(may_have_committed ? StoreError::Kind::kUnknown : StoreError::Kind::kUnavailable,
                        reason);
     }

@@ -100,12 +100,39 @@ class Rivals {
   World world_;
 };
 
+// The write of the job's record, or of its proposal, is held up while a whole sweep runs.
+class HeldUp : public testing::TestWithParam<char> {};
+
 // history-3, operator-4
-TEST(Agreement, NoJobIsAcknowledgedWithoutItsInputWhileUploadsAreSwept) {
-  Rivals rivals(1, 1, 2);
-  rivals.world().network.run_for(60s);
-  EXPECT_GT(rivals.check(), 20);
+TEST_P(HeldUp, NoJobIsAcknowledgedWithoutItsInput) {
+  World world(1, 0);
+  const Toy toy = with_upload("k");
+  std::vector<std::tuple<net::Address, net::Address, std::string>> held;
+  tap_requests(world, [&](const net::Address& receiver, const net::Message& message, const Request& request) {
+    if (!writes(request, GetParam()) || held.size() == kReplicas) return true;
+    held.emplace_back(message.from.address, receiver, message.bytes);
+    return false;
+  });
+  world.network.at(world.network.now() + 1s, [&] {
+    const auto sweep = [](Session& session) -> Task<> { co_await session.ask(sweep_of({})); };
+    world.spawn(world.admin(), sweep(*world.admin().session));
+  });
+  world.network.at(world.network.now() + 2s, [&] {
+    for (const auto& [sender, receiver, bytes] : held)
+      world.network.transport(sender).send(net::Peer::any_at(receiver), net::Channel::kStore, bytes);
+  });
+  const World::User user = world.connect();
+  const std::string outcome = exit_of([&] { world.submit(toy, user); });
+  EXPECT_EQ(held.size(), kReplicas);
+  EXPECT_EQ(outcome, GetParam() == 'J' ? "0" : "69: the upload was pruned before it had ended");
+  // A try that was refused has not used up its key.
+  const Hash job = world.submit(toy, user);
+  EXPECT_EQ(user.session->receipt().is_repeat, outcome == "0");
+  world.start_node(0);
+  EXPECT_EQ(world.finish(job), toy.output());
 }
+
+INSTANTIATE_TEST_SUITE_P(Agreement, HeldUp, testing::Values('J', 'R'));
 
 // history-7
 TEST(Agreement, OfSimultaneousTriesOneIsTheJobAndTheOthersAreRepeats) {
@@ -114,7 +141,7 @@ TEST(Agreement, OfSimultaneousTriesOneIsTheJobAndTheOthersAreRepeats) {
   EXPECT_GT(rivals.check(), 20);
 }
 
-TEST(Agreement, BothHoldUnderEveryFault) {
+TEST(Agreement, TriesAndSweepsAgreeUnderEveryFault) {
   size_t acknowledged = 0;
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     SCOPED_TRACE(seed);

@@ -192,6 +192,15 @@ TEST(Ordering, AJobWhoseCommitWasHeldUpIsCancelledThoughItsUserHasBeenAddedAgain
   EXPECT_EQ(world.status(folder_of(record.key())).state(), CANCELLED);
 }
 
+TEST(Ordering, AChangeThatMayHaveBeenWrittenSaysSo) {
+  World world;
+  add_ada(world);
+  tap_requests(world, [&](const net::Address& /*receiver*/, const net::Message& /*message*/, const Request& request) {
+    return !writes(request, 'U');
+  });
+  EXPECT_THAT(exit_of([&] { ask(world, change_of("ada", true)); }), HasSubstr("may still take effect"));
+}
+
 TEST(Ordering, ACredentialThatARestoredStoreDoesNotKnowIsRefused) {
   World world;
   std::array<MemoryTable, kReplicas> backups;
