@@ -133,6 +133,19 @@ def test_store_8_the_age_of_a_job_with_one_clocks_stamp_counts_from_the_first_pr
     wait_for(lambda: cluster.ok("prune", "--older-than=0.000001") + cluster.ok("jobs", "--ids") == "", "them to age")
 
 
+def test_record_3_keys_that_were_never_stored_name_their_jobs(make_cluster, program):
+    cluster = make_cluster(1)
+    load(cluster, "store_without_keys.sql")
+    cluster.up()
+    cluster.ok("run", "--user=ada", "--id=nightly", program(HELLO))
+    assert cluster.ok("result", "nightly") == "old answer"
+    cluster.ok("delete", "nightly")
+    assert "there is no job" in cluster.fails(1, "delete", "nightly")
+    assert [job["user"] for job in json.loads(cluster.ok("jobs", "--json"))] == ["ada", "ada"]
+    cluster.ok("run", "--user=ada", "--id=2026", program(HELLO))
+    assert "2 jobs have the key 2026" in cluster.fails(2, "result", "2026")
+
+
 def test_records_of_release_0_3_keep_their_meaning(make_cluster, program, tmp_path, monkeypatch):
     cluster = make_cluster(1)
     load(cluster, "store_release_0_3.sql")

@@ -80,7 +80,8 @@ Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* 
     const bool tried_all = ++tries >= 2 * replicas_.size();
     if (!error.worth_retrying() || (abandoned != nullptr && *abandoned) ||
         (tried_all && executor.now() - *failing_since >= patience)) {
-      if (was_sent && is_change(request)) reason += ". The change may still take effect: repeat the command to be sure";
+      if (was_sent && is_change(request))
+        reason += ". The change may still take effect: repeat the command to be sure";
       throw StoreError(may_have_committed ? StoreError::Kind::kUnknown : StoreError::Kind::kUnavailable,
                        reason);
     }

@@ -88,15 +88,14 @@ Task<Reply> JobService::status(const net::Identity& identity, const GetStatus& r
 
 Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
   Reply reply;
-  if (!page.key().empty()) co_await keys_.prepare();
-  // Nothing may be awaited from here until the page is made: the replica might begin a new life meanwhile.
+  // The page must be made in the life that has caught up.
   reply.set_incomplete(!co_await merger_.catch_up());
   std::vector<Record> summaries;
   if (page.key().empty()) {
     summaries = ledger_.scan(prefix_of(Kind::kJob) + page.id_prefix(), page.after(), kListPageJobs);
     reply.set_more(summaries.size() == kListPageJobs);
   } else {
-    for (Record& summary : keys_.find(page.key())) {
+    for (Record& summary : co_await keys_.find(identity, page.key())) {
       if (kind_of(summary.key()) == Kind::kJob) {
         if (summary.key() > page.after()) summaries.push_back(std::move(summary));
       } else if (const auto deleted = ledger_.get_as<JobRecord>(summary.key());

@@ -20,7 +20,7 @@ class JobService {
         quorum_(quorum),
         dispatcher_(dispatcher),
         shares_(shares),
-        keys_(executor, ledger) {}
+        keys_(executor, ledger, quorum) {}
 
   Task<Reply> status(const net::Identity& identity, const GetStatus& request);
   Task<Reply> list(const net::Identity& identity, const Page& page);

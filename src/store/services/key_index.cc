@@ -7,22 +7,46 @@ namespace lazuli::store {
 namespace {
 
 constexpr size_t kPageRecords = 1024;
+constexpr size_t kPageBytes = size_t{4} << 20;
 constexpr Duration kPagePause = 1ms;
 
+// Returns nothing if the job's program is gone, since its id can then not be worked out.
+Task<std::optional<Commit>> commit_of(Quorum& quorum, const JobRecord& job) {
+  Commit commit;
+  try {
+    *commit.mutable_program() = decode<Program>(co_await read_program(quorum, job));
+  } catch (const StoreError& error) {
+    if (error.worth_retrying()) throw;
+    co_return std::nullopt;
+  }
+  *commit.mutable_arguments() = job.arguments();
+  *commit.mutable_input() = job.input();
+  co_return commit;
+}
+
 }  // namespace
+
+void KeyIndex::add(const std::string& key, const Hash& id) {
+  keyless_.erase(id);
+  if (key.empty()) return;
+  std::vector<Hash>& ids = jobs_[key];
+  if (std::ranges::find(ids, id) == ids.end()) ids.push_back(id);
+}
 
 bool KeyIndex::read_page() {
   if (std::exchange(life_, ledger_.life()) != ledger_.life()) {
     position_ = 0;
     jobs_.clear();
+    keyless_.clear();
   }
   const std::vector<Record> page = ledger_.log(position_, kPageRecords);
   for (const Record& summary : page) {
-    if (kind_of(summary.key()) == Kind::kJob || kind_of(summary.key()) == Kind::kTombstone) {
+    const Kind kind = kind_of(summary.key());
+    if (kind == Kind::kJob || kind == Kind::kTombstone) {
       if (const auto job = ledger_.get_as<JobRecord>(summary.key())) {
-        std::vector<Hash>& ids = jobs_[job->key()];
         const Hash id = folder_of(summary.key());
-        if (!job->key().empty() && std::ranges::find(ids, id) == ids.end()) ids.push_back(id);
+        add(job->key(), id);
+        if (kind == Kind::kJob && job->key().empty()) keyless_[id] = job->user();
       }
     }
     position_ = summary.position();
@@ -30,20 +54,46 @@ bool KeyIndex::read_page() {
   return page.size() == kPageRecords;
 }
 
-Task<> KeyIndex::prepare() {
-  while (read_page()) co_await executor_.sleep(kPagePause);
+Task<> KeyIndex::try_on_keyless(const net::Identity& asker, const std::string& key) {
+  std::vector<Hash> ids;
+  for (const auto& [id, user] : keyless_) {
+    if (asker.is_member() || user == asker.user) ids.push_back(id);
+  }
+  size_t bytes = 0;
+  for (const Hash& id : ids) {
+    const std::optional<Record> record = ledger_.get(key_of(Kind::kJob, id));
+    if (!record) continue;
+    auto job = decode<JobRecord>(record->value());
+    std::optional<Commit> commit = co_await commit_of(quorum_, job);
+    if (!commit) continue;
+    commit->set_key(key);
+    if (job_id(job.user(), *commit) == id) {
+      add(key, id);
+      job.set_key(key);
+      // The look-up must work on full disks too.
+      co_await succeeds(
+          quorum_.write(make_record(record->key(), record->rank() + 1, job.SerializeAsString())));
+    }
+    bytes += commit->ByteSizeLong() + kPageBytes / kPageRecords;
+    if (bytes < kPageBytes) continue;
+    bytes = 0;
+    co_await executor_.sleep(kPagePause);
+  }
 }
 
-std::vector<Record> KeyIndex::find(const std::string& key) {
-  while (read_page()) continue;
+Task<std::vector<Record>> KeyIndex::find(const net::Identity& asker, std::string key) {
+  const uint64_t life = ledger_.life();
+  while (read_page()) co_await executor_.sleep(kPagePause);
+  co_await try_on_keyless(asker, key);
+  if (life != ledger_.life()) unavailable("a replica's disk is damaged");
   std::vector<Record> summaries;
-  if (!jobs_.contains(key)) return summaries;
+  if (!jobs_.contains(key)) co_return summaries;
   for (const Hash& id : jobs_.at(key)) {
     std::optional<Record> summary = ledger_.summary(key_of(Kind::kJob, id));
     if (!summary) summary = ledger_.summary(key_of(Kind::kTombstone, id));
     if (summary) summaries.push_back(std::move(*summary));
   }
-  return summaries;
+  co_return summaries;
 }
 
 }  // namespace lazuli::store

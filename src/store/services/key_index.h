@@ -1,33 +1,41 @@
 // Finds jobs by their --id keys. It follows this replica's log, but only when it is asked. One thread.
+//
+// Releases up to 0.2.0 did not store a job's key. But the id is a hash of the key and of what was stored, so
+// each look-up tries its key on those jobs. A key that fits is added to the job's record.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <string>
 #include <vector>
 
-#include "store/records/ledger.h"
+#include "store/services/job_records.h"
 
 namespace lazuli::store {
 
 class KeyIndex {
  public:
-  KeyIndex(Executor& executor, Ledger& ledger) : executor_(executor), ledger_(ledger) {}
+  KeyIndex(Executor& executor, Ledger& ledger, Quorum& quorum)
+      : executor_(executor), ledger_(ledger), quorum_(quorum) {}
 
-  // Reads most of what is new in the log, without holding up the replica. Both throw StoreError.
-  Task<> prepare();
-  // Summaries of the records, or else the tombstones, of every user's jobs with the key.
-  std::vector<Record> find(const std::string& key);
+  // Summaries of the records, or else the tombstones, of the jobs with the key. They include all of the
+  // asker's that this replica had at the call, and may include others'. Throws StoreError.
+  Task<std::vector<Record>> find(const net::Identity& asker, std::string key);
 
  private:
   // Returns whether more may follow.
   bool read_page();
+  void add(const std::string& key, const Hash& id);
+  Task<> try_on_keyless(const net::Identity& asker, const std::string& key);
 
   Executor& executor_;
   Ledger& ledger_;
+  Quorum& quorum_;
   uint64_t life_ = 0;
   uint64_t position_ = 0;
   absl::flat_hash_map<std::string, std::vector<Hash>> jobs_;  // Some have been deleted.
+  std::map<Hash, std::string> keyless_;                       // With their users.
 };
 
 }  // namespace lazuli::store

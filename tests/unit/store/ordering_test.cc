@@ -195,9 +195,8 @@ TEST(Ordering, AJobWhoseCommitWasHeldUpIsCancelledThoughItsUserHasBeenAddedAgain
 TEST(Ordering, AChangeThatMayHaveBeenWrittenSaysSo) {
   World world;
   add_ada(world);
-  tap_requests(world, [&](const net::Address& /*receiver*/, const net::Message& /*message*/, const Request& request) {
-    return !writes(request, 'U');
-  });
+  tap_requests(world, [&](const net::Address& /*receiver*/, const net::Message& /*message*/,
+                          const Request& request) { return !writes(request, 'U'); });
   EXPECT_THAT(exit_of([&] { ask(world, change_of("ada", true)); }), HasSubstr("may still take effect"));
 }
 
