@@ -57,7 +57,7 @@ def test_history_7_one_job_from_two_files_at_once_runs_once(make_cluster, progra
         assert cluster.ok("result", "--wait", f"k{key}") == "100000"
 
 
-def test_store_5_a_key_is_never_taken_for_another_jobs_id(make_cluster, program):
+def test_store_5_user_7_a_key_is_never_taken_for_another_jobs_id(make_cluster, program):
     cluster = make_cluster(1)
     hello = program(HELLO)
     other = cluster.submit(hello)
