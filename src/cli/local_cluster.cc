@@ -260,7 +260,7 @@ ProcessId LocalCluster::process(const Member& member) const {
 std::optional<fs::path> LocalCluster::other_folder(const Member& member) const {
   for (const std::string& word : ProcessId::load(run_file(member, ".pid")).arguments()) {
     if (!word.starts_with(kClusterOption)) continue;
-    const fs::path started = word.substr(std::strlen(kClusterOption));
+    fs::path started = word.substr(std::strlen(kClusterOption));
     std::error_code missing;
     if (!equivalent(started, folder_, missing)) return started;
   }
