@@ -122,8 +122,11 @@ def stress(shape, nursery, numbers, options):
             list(pool.map(run, numbers))
         # A repair would hide this.
         for name in cluster.members():
+            # A kill may cut a file of kept work short.
+            lines = [line for line in cluster.log(name).splitlines()
+                     if not (options.strikes and "ignoring the rest of" in line)]
             for trouble in ("malformed", "internal error"):
-                if trouble in cluster.log(name):
+                if any(trouble in line for line in lines):
                     report(f"the log of {name} says '{trouble}'")
     finally:
         cluster.down()
