@@ -1,0 +1,40 @@
+/* Faults of the system, for LD_PRELOAD. Each is on while its file exists in the folder $FAULTS. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+static int is_on(const char* fault) {
+  char path[4096];
+  const int saved = errno;
+  snprintf(path, sizeof path, "%s/%s", getenv("FAULTS"), fault);
+  const int found = access(path, F_OK) == 0;
+  errno = saved;
+  return found;
+}
+
+static int stalled(long call, int descriptor) {
+  while (is_on("stall")) usleep(10000);
+  return syscall(call, descriptor);
+}
+
+int fsync(int descriptor) { return stalled(SYS_fsync, descriptor); }
+int fdatasync(int descriptor) { return stalled(SYS_fdatasync, descriptor); }
+
+pid_t fork(void) {
+  if (!is_on("no-fork")) return ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))();
+  errno = EAGAIN;
+  return -1;
+}
+
+/* "leap" is what a process sees after a pause of six minutes. */
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock != CLOCK_MONOTONIC) return result;
+  if (is_on("leap")) time->tv_sec += 360;
+  return result;
+}

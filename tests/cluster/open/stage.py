@@ -1,0 +1,129 @@
+"""What the tests of open bugs share. Only the bug itself may fail such a test by an assertion."""
+
+import functools
+import inspect
+import os
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from harness import wait_for
+from history import History
+from lab import ISOLATE, Lab
+
+PROGRAMS = Path(__file__).with_name("programs")
+JOB = PROGRAMS / "Job.hs"
+ENDLESS = [JOB, "--", "spin", 10**9, "t"]
+SHORT = [JOB, "--", "spin", 1, "t"]
+BUG, NOT_SET_UP = 3, 4
+
+
+@contextmanager
+def setting_up():
+    try:
+        yield
+    except AssertionError as problem:
+        pytest.skip(f"could not set up: {problem}")
+
+
+def comes_true(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not (value := condition()) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return value
+
+
+def state_of(cluster, job):
+    return cluster.status(job)["state"]
+
+
+def has_ended(cluster, job):
+    return state_of(cluster, job) not in ("queued", "running")
+
+
+def final_status(cluster, job):
+    """The job has a time limit."""
+    wait_for(lambda: has_ended(cluster, job), "the job to end", seconds=150)
+    return cluster.status(job)
+
+
+def assert_as_under_eval(cluster, job, command):
+    status = final_status(cluster, job)
+    assert (status["state"], status["error"]) == ("saved", None)
+    assert cluster.ok("result", job) == cluster.ok("eval", "--memory=1G", *command)
+    return status
+
+
+def run_as_under_eval(cluster, name, *arguments, options=(), seconds=30):
+    """Returns the job's status."""
+    command = [PROGRAMS / f"{name}.hs", "--", *arguments]
+    return assert_as_under_eval(cluster, cluster.submit(f"--time-limit={seconds}", *options, *command), command)
+
+
+class Faults:
+    """Those of faults.c, for the processes that have `environment`."""
+
+    def __init__(self, folder):
+        self.folder = folder / "faults"
+        self.folder.mkdir()
+        library = self.folder / "faults.so"
+        subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("faults.c")], check=True)
+        self.environment = {"LD_PRELOAD": str(library), "FAULTS": str(self.folder)}
+
+    @contextmanager
+    def having(self, fault):
+        (self.folder / fault).touch()
+        try:
+            yield
+        finally:
+            (self.folder / fault).unlink()
+
+
+def in_lab(nodes, disk_mb=None):
+    """Runs the test in namespaces of its own, with a Lab of which nothing is started yet."""
+    def decorate(test):
+        if os.environ.get("IN_LAB"):
+            return functools.partial(run_inside, test, nodes, disk_mb)
+
+        def run(tmp_path):
+            if subprocess.run([*ISOLATE, "true"], capture_output=True).returncode != 0:
+                pytest.skip("this machine does not allow namespaces")
+            module = Path(inspect.getfile(test)).stem
+            done = subprocess.run([*ISOLATE, sys.executable, "-c", f"import {module}; {module}.{test.__name__}()"],
+                                  env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path), "IN_LAB": str(tmp_path)},
+                                  capture_output=True, text=True, timeout=600)
+            if done.returncode == NOT_SET_UP:
+                pytest.skip(done.stderr)
+            assert done.returncode != BUG, done.stderr
+            if done.returncode != 0:
+                raise RuntimeError(done.stderr)
+        return run
+    return decorate
+
+
+def run_inside(test, nodes, disk_mb):
+    folder = Path(os.environ["IN_LAB"])
+    try:
+        with setting_up():
+            lab = Lab(folder, nodes, [1], "256M", History(folder / "history.jsonl"))
+            for replica in lab.replicas if disk_mb else []:
+                replica.resize_disk(disk_mb << 20)
+        test(lab)
+    except (AssertionError, pytest.skip.Exception) as problem:
+        sys.excepthook(*sys.exc_info())
+        sys.exit(BUG if isinstance(problem, AssertionError) else NOT_SET_UP)
+
+
+def start(lab):
+    for member in lab.members:
+        member.start()
+    wait_for(lab.is_whole, "the cluster to start")
+
+
+def separate(lab, some, others, verdict="drop"):
+    hosts = [[getattr(member, "host", member) for member in side] for side in (some, others)]
+    lab.cut(*hosts, verdict)
+    lab.cut(*reversed(hosts), verdict)

@@ -1,0 +1,135 @@
+"""Commands and the operator's tools do as the manual says, also when the system refuses something."""
+
+import json
+import os
+import resource
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import TIMEOUT_SECONDS, children_of, metrics_at, wait_for
+from known_bugs import known_bug
+from lab import system
+from programs import LAZULI
+from replica_set import replica_set
+from stage import ENDLESS, JOB, PROGRAMS, SHORT, Faults, comes_true, in_lab, setting_up, start, state_of
+
+
+@pytest.fixture
+def replicas(tmp_path):
+    with replica_set(tmp_path / "replicas") as made:
+        yield made
+
+
+@known_bug("review-8", "the node dies of SIGXFSZ", sometimes=True)
+def test_review_8_a_node_works_under_a_limit_on_the_size_of_files(replicas, program, tmp_path):
+    replicas.stop("node")
+    replicas.launch("node", "node", "--single", "--threads=1", "--node-memory=200M", "--data", tmp_path / "limited",
+                    preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (16384, 16384)))
+    with setting_up():
+        job = replicas.submit("--time-limit=60", program('import Text.Printf\nmain = printf "%f" (1.5 :: Double)\n'))
+    node = replicas.processes["node"]
+    comes_true(lambda: node.poll() is not None or state_of(replicas, job) == "saved", seconds=60)
+    assert (node.poll(), state_of(replicas, job)) == (None, "saved")
+
+
+@known_bug("scale-11", "it stops its other nodes, and exits", sometimes=True)
+def test_scale_11_lazuli_node_outlives_a_fork_that_fails(replicas, tmp_path):
+    faults = Faults(tmp_path)
+    replicas.stop("node")
+    replicas.environment |= faults.environment
+    replicas.launch("parent", "node", "--nodes=3", "--threads=1", "--node-memory=100M", "--listen=127.0.0.1:0",
+                    "--data", tmp_path / "nodes")
+    parent = replicas.processes["parent"]
+    with setting_up():
+        wait_for(lambda: len(replicas.node_names()) == 3, "the nodes to join")
+    with faults.having("no-fork"):
+        os.kill(children_of(parent.pid)[0], signal.SIGKILL)
+        assert not comes_true(lambda: parent.poll() is not None, seconds=8)
+    assert comes_true(lambda: len(children_of(parent.pid)) == 3, seconds=60)
+
+
+@known_bug("client-2", "the cancellation overtakes the commit", sometimes=True)
+def test_client_2_ctrl_c_during_the_commit_leaves_no_job_running(make_cluster, tmp_path):
+    faults = Faults(tmp_path)
+    with setting_up():
+        cluster = make_cluster(1, "--node-memory=256M", **faults.environment)
+        cluster.ok("run", "--time-limit=60", *SHORT)
+    with faults.having("stall"):
+        client = cluster.start("run", "--time-limit=100", *ENDLESS)
+        time.sleep(1)
+        client.send_signal(signal.SIGINT)
+        time.sleep(0.5)
+    client.communicate(timeout=TIMEOUT_SECONDS)
+    time.sleep(3)
+    assert cluster.ok("jobs", "--ids", "--state=queued,running") == ""
+
+
+@known_bug("client-12", "it fails where eval gives the result")
+@pytest.mark.parametrize("trouble", ["full standard error", "vast unread input"])
+def test_client_12_run_gives_what_eval_does(lazuli, program, tmp_path, trouble):
+    source = program('import Debug.Trace\nmain = trace "a note" (putStr "done")\n')
+    with (tmp_path / "input").open("wb") as sparse:
+        sparse.truncate(5 << 30 if "vast" in trouble else 0)
+    for words in (["eval"], ["run", "--nodes=1", "--node-memory=256M", "--time-limit=60"]):
+        with open(tmp_path / "input") as given, open("/dev/full" if "full" in trouble else os.devnull, "w") as log:
+            done = subprocess.run([LAZULI, *words, "--file", source, source], stdin=given, stdout=subprocess.PIPE,
+                                  stderr=log, env=lazuli.environment, timeout=TIMEOUT_SECONDS)
+        assert (words[0], done.returncode, done.stdout) == (words[0], 0, b"done")
+
+
+@known_bug("node-5", "it stays on the nodes' disks", sometimes=True)
+def test_node_5_a_cancelled_jobs_kept_work_is_deleted(make_cluster):
+    def kept():
+        return [path for path in cluster.folder.glob("data/node*/kept/**/*") if path.is_file()]
+    with setting_up():
+        cluster = make_cluster(2, "--threads=1", "--node-memory=1G")
+        job = cluster.submit("--time-limit=100", PROGRAMS / "EndlessSparks.hs", "--", 10**8)
+        wait_for(kept, "work to be kept")
+        cluster.ok("cancel", job)
+        cluster.ok("delete", job)
+    assert comes_true(lambda: not kept(), seconds=15)
+
+
+@known_bug("operator-15", "an input that came with the cluster key is left out", sometimes=True)
+def test_operator_15_the_metrics_count_every_input(replicas):
+    metrics = replicas.addresses[3]
+    with setting_up():
+        replicas.stop(0)
+        replicas.replica(0, "--metrics", metrics)
+        replicas.wait_for_merge(0)
+        replicas.ok("run", "--time-limit=60", JOB, "--", "count", 0, "t", input=os.urandom(2 << 20).hex().encode())
+    assert comes_true(lambda: sum(float(line.split()[-1]) for line in metrics_at(metrics)
+                                  if line.startswith("lazuli_stored_bytes")) > 2 << 20, seconds=5)
+
+
+@known_bug("operator-15", "the error that ends it is plain text")
+def test_operator_15_a_replicas_last_line_is_json_too(replicas, tmp_path):
+    done = replicas.call("replica", "--log-format=json", "--listen", replicas.addresses[0],
+                         "--data", tmp_path / "other")
+    last = done.stderr.decode().splitlines()[-1]
+    assert last.startswith("{") and "in use" in str(json.loads(last))
+
+
+@known_bug("operator-15", "it believes the nodes' old files", sometimes=True)
+def test_operator_15_cluster_up_waits_for_nodes_to_join_restarted_replicas(make_cluster):
+    with setting_up():
+        cluster = make_cluster(2, "--node-memory=256M")
+        cluster.kill("replica0", "replica1", "replica2")
+        time.sleep(2)
+        cluster.up()
+    assert cluster.node_names() == ["node0", "node1"]
+
+
+@known_bug("store-13", "a chunk's minute runs from when it was queued, so it is sent again", sometimes=True)
+@in_lab(nodes=1)
+def test_store_13_a_slow_link_carries_each_byte_of_an_input_once(lab):
+    """Eight chunks need 67 s at this rate."""
+    with setting_up():
+        start(lab)
+        system(*"tc qdisc add dev switch root tbf rate 1mbit burst 16kb latency 100ms".split())
+    size_bytes = 8 << 20
+    lab.operator.submit("--time-limit=60", JOB, "--", "count", 0, "t", input=os.urandom(size_bytes // 2).hex().encode())
+    shown = subprocess.run(["tc", "-s", "-j", "qdisc", "show", "dev", "switch"], capture_output=True, check=True)
+    assert json.loads(shown.stdout)[0]["bytes"] < 1.15 * size_bytes

@@ -1,0 +1,156 @@
+"""A healthy job is neither restarted nor failed by what happens around it, and one that cannot run fails once."""
+
+import signal
+import time
+from pathlib import Path
+
+from harness import children_of, is_running, wait_for
+from known_bugs import known_bug
+from lab import CLIENT_HOST
+from stage import (ENDLESS, JOB, PROGRAMS, SHORT, Faults, comes_true, final_status, in_lab, separate, setting_up, start,
+                   state_of)
+
+REPLICAS = ["replica0", "replica1", "replica2"]
+
+
+def mapped_code_mb(pid):
+    """Blocks lie below 2 GiB."""
+    ranges = [[int(end, 16) for end in line.split()[0].split("-")]
+              for line in Path(f"/proc/{pid}/maps").read_text().splitlines() if line.split()[1].startswith("r")]
+    return sum(end - begin for begin, end in ranges if 0x10010000 <= begin < 0x70000000) >> 20
+
+
+@known_bug("client-16, scale-1", "code is freed only when the node is idle", sometimes=True)
+def test_client_16_scale_1_a_busy_node_frees_the_code_of_deleted_jobs(make_cluster, program):
+    with setting_up():
+        cluster = make_cluster(1, "--threads=2", "--node-memory=200M")
+        cluster.wait_until_running(cluster.submit("--time-limit=100", *ENDLESS))
+        for number in range(5):
+            text = f"{number}{'x' * 4_000_000}"
+            source = program(f'main = getContents >>= \\s -> putStr (take (1 + length s) "{text}")\n')
+            cluster.ok("run", "--time-limit=60", f"--id=key{number}", source)
+            cluster.ok("delete", f"key{number}")
+    pid = cluster.members()["node0"]["pid"]
+    assert comes_true(lambda: mapped_code_mb(pid) < 8, seconds=10), mapped_code_mb(pid)
+
+
+@known_bug("scale-8", "the failure is taken for a repair's, and the job starts again", sometimes=True)
+def test_scale_8_a_job_that_is_too_large_in_a_spark_of_a_spark_fails_once(make_cluster):
+    with setting_up():
+        cluster = make_cluster(8, "--threads=1", "--node-memory=400M", "--link-round-trip=2")
+    for _ in range(3):
+        job = cluster.submit("--memory=30M", "--time-limit=10", PROGRAMS / "NestedSparks.hs", "--", 3)
+        status = final_status(cluster, job)
+        assert (status["stats"]["restarts"], status["error"].split(":")[0]) == (0, "out of memory")
+
+
+def starts_of(lab, job):
+    return sum(node.log().count(f"starting job {job}") for node in lab.nodes)
+
+
+def start_endless_job(lab):
+    with setting_up():
+        start(lab)
+        job = lab.operator.submit("--time-limit=150", *ENDLESS)
+        wait_for(lambda: starts_of(lab, job), "the job to start")
+    time.sleep(1)
+    return job
+
+
+@known_bug("history-1", "that replica takes the job from its root", sometimes=True)
+@in_lab(nodes=3)
+def test_history_1_a_replica_that_cannot_reach_the_nodes_moves_no_job(lab):
+    job = start_endless_job(lab)
+    lab.cut([lab.replicas[0].host], [node.host for node in lab.nodes], "meta l4proto tcp reject with tcp reset")
+    assert not comes_true(lambda: any(f"{job} moves" in replica.log() for replica in lab.replicas), seconds=12)
+
+
+@known_bug("history-12", "the absent replicas store a new lease", sometimes=True)
+@in_lab(nodes=4)
+def test_history_12_a_short_outage_of_two_replicas_restarts_no_job(lab):
+    job = start_endless_job(lab)
+    for _ in range(4):
+        separate(lab, lab.replicas[1:], [lab.replicas[0], *lab.nodes, CLIENT_HOST])
+        time.sleep(5)
+        lab.mend_links()
+        with setting_up():
+            wait_for(lab.is_whole, "the cluster to heal")
+        assert not comes_true(lambda: starts_of(lab, job) > 1, seconds=3)
+
+
+@known_bug("operator-16", "each drain is a strike", sometimes=True)
+def test_operator_16_orderly_drains_fail_no_job(make_cluster):
+    with setting_up():
+        cluster = make_cluster(3, "--threads=1", "--node-memory=256M")
+        job = cluster.submit("--time-limit=150", *ENDLESS)
+    for _ in range(11):
+        time.sleep(0.7)
+        assert cluster.status(job)["error"] is None
+        with setting_up():
+            root = wait_for(lambda: cluster.status(job)["root"], "a root")
+            pid = cluster.members()[root]["pid"]
+            cluster.signal(signal.SIGTERM, root)
+            wait_for(lambda: not is_running(pid), "the node to drain")
+            cluster.up()
+
+
+@known_bug("history-2", "waiting for input from the store counts as running", sometimes=True)
+def test_history_2_an_outage_of_the_store_does_not_count_against_a_time_limit(make_cluster):
+    with setting_up():
+        cluster = make_cluster(1, "--node-memory=256M", "--link-round-trip=20")
+        job = cluster.submit("--time-limit=10", JOB, "--", "count", 0, "t", input=b"0123456789abcde\n" * (60 << 16))
+        wait_for(lambda: f"starting job {job}" in cluster.log("node0"), "the job to start")
+        cluster.kill(*REPLICAS)
+        time.sleep(12)
+        cluster.up()
+    assert final_status(cluster, job)["error"] is None
+
+
+@known_bug("client-5", "two jobs that share a thread are each charged all of it", sometimes=True)
+def test_client_5_each_job_of_a_sweep_gets_its_whole_time_limit(make_cluster):
+    with setting_up():
+        cluster = make_cluster(4, "--threads=1", "--node-memory=256M")
+        jobs = [cluster.submit("--time-limit=5", *ENDLESS) for _ in range(5)]
+    spent = [final_status(cluster, job)["stats"]["cpu_seconds"] for job in jobs]
+    assert min(spent) > 0.75 * max(spent)
+
+
+@known_bug("scale-2", "all go to the first node that joins", sometimes=True)
+def test_scale_2_restarted_jobs_are_spread_over_the_nodes(make_cluster):
+    with setting_up():
+        cluster = make_cluster(4, "--threads=1", "--node-memory=200M")
+        jobs = [cluster.submit("--time-limit=100", *ENDLESS) for _ in range(4)]
+        for job in jobs:
+            cluster.wait_until_running(job)
+        cluster.kill(*cluster.members())
+        for name in (*REPLICAS, "node0"):
+            cluster.restart(name)
+        time.sleep(4)
+        cluster.up()
+    assert comes_true(lambda: len({cluster.status(job)["root"] for job in jobs} - {None}) == 4, seconds=10)
+
+
+@known_bug("record-2", "the compiler's limit counts a pause, and is final", sometimes=True)
+def test_record_2_a_long_pause_while_a_job_is_compiled_again_does_not_fail_it(make_cluster, program, tmp_path):
+    """A leap of the replicas' clocks stands for the pause."""
+    faults = Faults(tmp_path)
+    source = program("".join(f"g{i} x = sum [y * {i} + x | y <- [1 .. x `mod` 7], odd y] + g{i + 1} (x + 1)\n"
+                             for i in range(400)) + "g400 x = x\nmain = getContents >>= print . g0 . length\n")
+    with setting_up():
+        cluster = make_cluster(1, "--node-memory=256M", **faults.environment)
+        cluster.ok("run", "--time-limit=60", *SHORT)
+        cluster.kill("node0")
+        job = cluster.submit("--time-limit=1000", source)
+        cluster.down()
+        for name in REPLICAS:
+            for cached in (cluster.folder / "data" / name / "cache").rglob("*"):
+                if cached.is_file():
+                    cached.unlink()
+        cluster.up()
+        pids = [cluster.members()[name]["pid"] for name in REPLICAS]
+        wait_for(lambda: any(map(children_of, pids)), "a replica to compile", seconds=20)
+    with faults.having("leap"):
+        assert not comes_true(lambda: any("no longer compiles" in cluster.log(name) for name in REPLICAS), seconds=5)
+        cluster.kill(*cluster.members())
+    cluster.up()
+    assert comes_true(lambda: state_of(cluster, job) == "saved", seconds=60)

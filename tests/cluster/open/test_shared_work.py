@@ -1,0 +1,110 @@
+"""What is shared stays shared, is evaluated once, and crosses links in few and bounded steps."""
+
+import time
+
+import pytest
+from harness import wait_for
+from known_bugs import known_bug
+from stage import PROGRAMS, assert_as_under_eval, comes_true, final_status, has_ended, run_as_under_eval, setting_up
+
+
+def kill_the_root_after(cluster, job, results):
+    with setting_up():
+        wait_for(lambda: cluster.status(job)["stats"].get("results_kept", 0) >= results, "results to be kept",
+                 seconds=30)
+        status = cluster.status(job)
+        assert status["state"] == "running"
+        cluster.kill(status["root"])
+        time.sleep(0.1)
+        cluster.up()
+
+
+@known_bug("crossing-5", "each recalled result has its own copy", sometimes=True)
+def test_crossing_5_recalled_results_still_share_their_data(make_cluster):
+    command = [PROGRAMS / "RecalledPlans.hs", "--", 800, 6_000_000, 8000]
+    with setting_up():
+        cluster = make_cluster(1, "--threads=3", "--node-memory=24M")
+        job = cluster.submit("--time-limit=100", *command)
+    kill_the_root_after(cluster, job, results=500)
+    assert_as_under_eval(cluster, job, command)
+
+
+@known_bug("crossing-6", "each recalled result has its own copy", sometimes=True)
+def test_crossing_6_recalled_results_still_share_their_thunks(make_cluster):
+    with setting_up():
+        cluster = make_cluster(1, "--threads=2", "--node-memory=256M")
+        job = cluster.submit("--time-limit=20", PROGRAMS / "RecalledNorm.hs", "--", 1000, 2_000_000)
+    kill_the_root_after(cluster, job, results=300)
+    final_status(cluster, job)
+    assert cluster.ok("log", job).count("computing the norm") <= 2
+
+
+@known_bug("scale-5", "it finishes on every node", sometimes=True)
+def test_scale_5_an_expensive_thunk_that_two_lazy_fields_share_finishes_once(make_cluster):
+    with setting_up():
+        cluster = make_cluster(4, "--threads=1", "--node-memory=200M")
+    for _ in range(3):
+        status = run_as_under_eval(cluster, "HotFields", "trie")
+        assert cluster.ok("log", status["id"]).count("FINISHED") == 1
+
+
+@known_bug("graph-5", "the lists are evaluated and sent far ahead", sometimes=True)
+def test_graph_5_a_peek_at_endless_lists_moves_little(make_cluster):
+    with setting_up():
+        cluster = make_cluster(3, "--threads=1", "--node-memory=1G")
+    assert run_as_under_eval(cluster, "PeekAtLists", "endless")["stats"]["graph_bytes_sent"] < 50e6
+
+
+@known_bug("graph-6", "it costs a round trip a cell", sometimes=True)
+def test_graph_6_a_slow_lazy_list_is_read_in_few_round_trips(make_cluster):
+    with setting_up():
+        cluster = make_cluster(2, "--threads=1", "--node-memory=256M", "--link-round-trip=2")
+    assert run_as_under_eval(cluster, "SlowCells", 60000, seconds=100)["stats"]["fetch_round_trips"] < 2500
+
+
+@known_bug("graph-8", "each element is found again from the list's head", sometimes=True)
+def test_graph_8_a_long_list_is_repaired_in_about_the_time_that_it_took_to_make(make_cluster):
+    command = ["--time-limit=100", PROGRAMS / "CountedCells.hs", "--", 150_000]
+    with setting_up():
+        cluster = make_cluster(2, "--threads=1", "--node-memory=512M")
+        healthy = final_status(cluster, cluster.submit(*command))["stats"]["run_seconds"]
+        job = cluster.submit(*command)
+        wait_for(lambda: "counted" in cluster.ok("log", job), "the list to be counted")
+        cluster.kill(*{"node0", "node1"} - {cluster.status(job)["root"]})
+    assert comes_true(lambda: has_ended(cluster, job), seconds=5 + 3 * healthy)
+
+
+@known_bug("review-6", "it is one message, which no link can queue", sometimes=True)
+def test_review_6_an_array_of_over_a_gibibyte_breaks_no_link(make_cluster):
+    with setting_up():
+        cluster = make_cluster(2, "--threads=1", "--node-memory=2500M", "--log-level=debug")
+        job = cluster.submit("--time-limit=60", "--memory=2500M", PROGRAMS / "HugeArray.hs", "--", 1_080_000_000)
+
+    def has_broken():
+        return any("too much was queued" in cluster.log(name) for name in ("node0", "node1"))
+    comes_true(lambda: has_ended(cluster, job) or has_broken(), seconds=100)
+    assert not has_broken()
+
+
+@known_bug("core-2", "a loser that searches is never overdue", sometimes=True)
+@pytest.mark.parametrize("form", ["nested", "mutual"])
+def test_core_2_a_loser_that_itself_calls_minimise_is_given_up(make_cluster, form):
+    with setting_up():
+        cluster = make_cluster(1, "--threads=1", "--node-memory=200M")
+    run_as_under_eval(cluster, "NestedSearch", form, seconds=10)
+
+
+@known_bug("core-3", "it hangs", sometimes=True)
+def test_core_3_a_cycle_of_waits_through_minimise_is_a_loop(make_cluster):
+    with setting_up():
+        cluster = make_cluster(1, "--threads=1", "--node-memory=200M")
+    job = cluster.submit("--time-limit=5", PROGRAMS / "SearchOfItself.hs", "--", "minimise")
+    assert "<<loop>>" in final_status(cluster, job)["error"]
+
+
+@known_bug("core-4", "main's demand does not reach an attempt that is under way", sometimes=True)
+def test_core_4_a_sparked_search_that_main_needs_is_not_starved(make_cluster):
+    with setting_up():
+        cluster = make_cluster(1, "--threads=2", "--node-memory=200M")
+    for _ in range(4):
+        run_as_under_eval(cluster, "StarvedSearch", "table", 27)
