@@ -2,6 +2,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include <thread>
+
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
@@ -14,6 +16,9 @@ namespace lazuli::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kJoinLimit = 60s;
+constexpr Duration kJoinPollInterval = 10ms;
 
 struct ClusterOptions {
   std::string folder;
@@ -35,6 +40,21 @@ void restart_one(const ClusterOptions& options) {
   cluster.start(*found);
 }
 
+// A node that was running says nothing when it joins replicas that have just started, so the store is asked.
+void wait_until_joined(const LocalCluster& cluster, const std::string& folder) {
+  store::Client client(net::ClusterConfig::load(folder));
+  const Time deadline = now() + kJoinLimit;
+  std::vector<store::NodeState> joined;
+  for (const LocalCluster::Member& member : cluster.members()) {
+    while (member.role == "node" &&
+           std::ranges::find(joined, member.name, &store::NodeState::name) == joined.end()) {
+      if (now() > deadline) throw ExitError(kUnavailable, fmt::format("{} has not joined", member.name));
+      std::this_thread::sleep_for(kJoinPollInterval);
+      joined = client.nodes().nodes;
+    }
+  }
+}
+
 void up(const ClusterOptions& options) {
   continue_in_new_session();
   if (!options.only.empty()) return restart_one(options);
@@ -42,13 +62,14 @@ void up(const ClusterOptions& options) {
       LocalCluster::prepare(options.folder, {options.layout, options.server.arguments()});
   for (const LocalCluster::Member& member : cluster.members()) cluster.start(member);
   cluster.wait_until_ready();
+  wait_until_joined(cluster, options.folder);
   size_t threads = 0;
   for (const LocalCluster::Member& member : cluster.members())
     threads += member.role == "node" ? member.plan.threads : 0;
   const size_t nodes = cluster.members().size() - store::kReplicas;
-  fmt::print(stderr, "{} replicas and {} nodes{} are ready. To use them: export LAZULI_CLUSTER={}\n",
-             store::kReplicas, nodes, threads > nodes ? fmt::format(" with {} threads", threads) : "",
-             fs::canonical(options.folder).string());
+  tell("{} replicas and {} nodes{} are ready. To use them: export LAZULI_CLUSTER={}\n", store::kReplicas,
+       nodes, threads > nodes ? fmt::format(" with {} threads", threads) : "",
+       fs::canonical(options.folder).string());
 }
 
 void ps(const ClusterOptions& options) {
@@ -92,8 +113,7 @@ void init(const ClusterOptions& options) {
   if (exists(file)) throw Error("{} exists, and a new key would lock its cluster's users out", file.string());
   fs::create_directories(options.folder);
   config.save(file);
-  fmt::print(stderr, "Wrote {}. Copy it to each replica's and node's machine, and keep it from users.\n",
-             file.string());
+  tell("Wrote {}. Copy it to each replica's and node's machine, and keep it from users.\n", file.string());
 }
 
 void rekey(const ClusterOptions& options) {
@@ -102,10 +122,10 @@ void rekey(const ClusterOptions& options) {
   if (!config.credential.identity.is_member()) throw Error("{} is a user's connection file", file.string());
   config.credential = net::Credential::generate();
   config.save(file);
-  fmt::print(stderr,
-             "Wrote a new key to {}. The old one works until you copy the file to every machine and restart "
-             "every replica and node. Then add each user again.\n",
-             file.string());
+  tell(
+      "Wrote a new key to {}. The old one works until you copy the file to every machine and restart "
+      "every replica and node. Then add each user again.\n",
+      file.string());
 }
 
 void nodes(const ClusterOptions& options) {
@@ -125,9 +145,7 @@ void nodes(const ClusterOptions& options) {
   }
   options.json ? print_json(json) : print_table(rows);
   for (const std::string& replica : list.absent_replicas)
-    fmt::print(stderr,
-               "Warning: the replica at {} is away. If another stops or restarts, jobs are refused.\n",
-               replica);
+    tell("Warning: the replica at {} is away. If another stops or restarts, jobs are refused.\n", replica);
 }
 
 Command<ClusterOptions> about_folder(CLI::App& group, const std::string& name, const std::string& summary,

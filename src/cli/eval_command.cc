@@ -71,12 +71,12 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
     throw heap::OutOfMemory("{}", code::name_places(error.what(), executable));
   }
   if (!options.stats) return;
-  fmt::print(stderr,
-             "compile_seconds {:.4f}\nrun_seconds {:.4f}\ncollection_seconds {:.4f}\nallocated_bytes {}\n"
-             "promoted_bytes {}\npeak_live_bytes {}\nminor_collections {}\nmajor_collections {}\n",
-             seconds(compiled - start), seconds(now() - compiled), seconds(heap.collection_time),
-             heap.allocated_bytes, heap.promoted_bytes, heap.peak_live_bytes, heap.minor_collections,
-             heap.major_collections);
+  tell(
+      "compile_seconds {:.4f}\nrun_seconds {:.4f}\ncollection_seconds {:.4f}\nallocated_bytes {}\n"
+      "promoted_bytes {}\npeak_live_bytes {}\nminor_collections {}\nmajor_collections {}\n",
+      seconds(compiled - start), seconds(now() - compiled), seconds(heap.collection_time),
+      heap.allocated_bytes, heap.promoted_bytes, heap.peak_live_bytes, heap.minor_collections,
+      heap.major_collections);
 }
 
 }  // namespace

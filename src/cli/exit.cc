@@ -16,11 +16,12 @@ int report(std::string_view message, int code) {
   return code;
 }
 
-int report(const std::exception& error) {
-  if (const auto* exit = dynamic_cast<const ExitError*>(&error)) return report(error.what(), exit->code());
-  if (const auto* store = dynamic_cast<const store::StoreError*>(&error))
-    return report(error.what(), store->exit_code());
-  return report(error.what(), kFailed);
+int exit_code_of(const std::exception& error) {
+  if (const auto* exit = dynamic_cast<const ExitError*>(&error)) return exit->code();
+  if (const auto* store = dynamic_cast<const store::StoreError*>(&error)) return store->exit_code();
+  return kFailed;
 }
+
+int report(const std::exception& error) { return report(error.what(), exit_code_of(error)); }
 
 }  // namespace lazuli::cli

@@ -22,6 +22,8 @@ class ExitError : public Error {
   int code_;
 };
 
+int exit_code_of(const std::exception& error);
+
 // Prints the message, and returns the exit code for it.
 int report(const std::exception& error);
 int report(std::string_view message, int code);

@@ -13,6 +13,7 @@
 #include "cli/exit.h"
 #include "cli/format.h"
 #include "cli/job_names.h"
+#include "cli/streams.h"
 #include "store/encoding.h"
 
 namespace lazuli::cli {
@@ -146,8 +147,8 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
         fmt::format(" --file-as {} {}", shell_word((file.name().starts_with('/') ? "" : "./") + file.name()),
                     script_path(name));
     if (name == file.name()) continue;
-    fmt::print(stderr, "The program reads {}, which was written to {}.\n", printable(file.name()),
-               printable(name.string()));
+    tell("The program reads {}, which was written to {}.\n", printable(file.name()),
+         printable(name.string()));
   }
   parts.emplace_back(input, UINT64_MAX);
   command += R"( "$@" )" + script_path(main);
@@ -172,7 +173,7 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
           id.hex(), command));
   delivery.finish();
   fs::permissions(folder / script, fs::perms::owner_exec, fs::perm_options::add);
-  fmt::print(stderr, "{} runs the job again.\n", (folder / script).string());
+  tell("{} runs the job again.\n", (folder / script).string());
 }
 
 bool could_name_module(std::string_view name) { return !name.empty() && absl::ascii_isupper(name[0]); }
@@ -194,8 +195,7 @@ void get(const GetOptions& options) {
   Delivery delivery(options.folder);
   const fs::path file = delivery.add(path_of(source), source.text());
   delivery.finish();
-  fmt::print(stderr, "Wrote {}={} to {}.\n", source.module(), source.version(),
-             (options.folder / file).string());
+  tell("Wrote {}={} to {}.\n", source.module(), source.version(), (options.folder / file).string());
 }
 
 }  // namespace

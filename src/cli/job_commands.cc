@@ -70,13 +70,12 @@ void watch(store::Client& client, const Hash& job, const Query& /*query*/) {
       },
       [&](const store::JobStatus& status) {
         if (!std::exchange(has_warned, true))
-          fmt::print(stderr,
-                     "This is a preview. Only `lazuli result` prints a result whole or not at all.\n");
+          tell("This is a preview. Only `lazuli result` prints a result whole or not at all.\n");
         if (!store::is_finished(status.state()))
           line.show(progress_line(status, status.stats().run_seconds()));
       });
   line.show("");
-  fmt::print(stderr, "{}", last.stats().log());
+  tell("{}", last.stats().log());
   store::require_saved(last);
 }
 
@@ -88,7 +87,7 @@ void status(store::Client& client, const Hash& job, const Query& query) {
 void cancel(store::Client& client, const Hash& job, const Query& /*query*/) {
   const store::JobState state = client.cancel(job).state();
   if (state != store::CANCELLED)
-    fmt::print(stderr, "Job {} had finished: it is {}.\n", job.hex(), store::state_name(state));
+    tell("Job {} had finished: it is {}.\n", job.hex(), store::state_name(state));
 }
 
 void trace(store::Client& client, const Hash& job, const Query& query) {
@@ -128,8 +127,7 @@ void prune(const PruneOptions& options) {
   store::Client client(options.cluster.load());
   if (options.uploads) client.sweep_uploads({});
   if (!options.days) return;
-  fmt::print(stderr, "Jobs deleted: {}\n",
-             client.prune(std::chrono::duration_cast<Duration>(*options.days * 24h)));
+  tell("Jobs deleted: {}\n", client.prune(std::chrono::duration_cast<Duration>(*options.days * 24h)));
 }
 
 using Action = void (*)(store::Client&, const Hash&, const Query&);
@@ -194,7 +192,7 @@ void tell_of_repeat(store::Client& client, const Hash& job, bool quiet) {
   } catch (const store::StoreError&) {
     text += ", which is not run again";
   }
-  fmt::print(stderr, "{}.\n", text);
+  tell("{}.\n", text);
 }
 
 void add_job_commands(CLI::App& app, const Arguments& arguments) {

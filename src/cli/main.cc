@@ -44,11 +44,24 @@ std::optional<std::string> unknown_option(const CLI::App& app) {
   return std::nullopt;
 }
 
+// In the parser's order. It would give `--label=` the next word for its value.
+std::vector<std::string> for_parser(std::span<const std::string> words) {
+  std::vector<std::string> reversed;
+  for (std::string word : words) {
+    const bool is_empty_value = word.starts_with("--") && word.find('=') == word.size() - 1;
+    if (is_empty_value) word.pop_back();
+    reversed.push_back(std::move(word));
+    if (is_empty_value) reversed.emplace_back();
+  }
+  std::ranges::reverse(reversed);
+  return reversed;
+}
+
 int run(std::vector<std::string> words) {
   // The program's own arguments never reach the parser, which would reinterpret some of them.
   const auto separator = std::ranges::find(words, "--");
   const Arguments arguments(separator == words.end() ? separator : separator + 1, words.end());
-  std::vector<std::string> reversed(std::make_reverse_iterator(separator), words.rend());
+  std::vector<std::string> reversed = for_parser({words.begin(), separator});
 
   CLI::App app("Runs a lazy functional program on many machines.", "lazuli");
   add_commands(app, arguments);

@@ -83,8 +83,9 @@ Metrics metrics_of(const node::NodeCounters& node, const net::TransportCounters&
 
 void save_node_metrics(const fs::path& file, const Metrics& metrics) {
   try {
+    create_directories(file.parent_path());
     replace_file(file, nlohmann::json(metrics).dump());
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     spdlog::debug("{}", error.what());
   }
 }

@@ -8,6 +8,7 @@
 #include "cli/sources.h"
 #include "cli/streams.h"
 #include "machine/input.h"
+#include "net/socket.h"
 #include "store/client.h"
 
 namespace lazuli::cli {
@@ -18,7 +19,7 @@ constexpr int kMaxNodesPerMachine = 4096;
 size_t read_standard_input(std::span<char> buffer) {
   const ssize_t size = read_input(buffer);
   if (size >= 0) return static_cast<size_t>(size);
-  if (errno == EINTR) throw store::Interrupted(std::nullopt);
+  if (errno == EINTR) throw store::Interrupted();
   throw Error("cannot read the input: {}", system_reason());
 }
 
@@ -64,6 +65,7 @@ void ProgramOptions::add_to(CLI::App& parser) {
 }
 
 std::map<std::string, std::shared_ptr<std::FILE>> ProgramOptions::open_files() const {
+  net::allow_many_descriptors();
   std::map<std::string, std::shared_ptr<std::FILE>> opened;
   auto named = renamed_files;
   for (const std::string& path : files) named.emplace_back(path, path);
@@ -147,7 +149,7 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
   for (const auto& [name, stream] : program.open_files()) {
     struct stat status{};
     if (fstat(fileno(stream.get()), &status) != 0) throw Error("cannot read {}: {}", name, system_reason());
-    submission.input_bytes += status.st_size;
+    submission.file_bytes += status.st_size;
     submission.files[name] = [name, stream](std::span<char> buffer) {
       const size_t size = std::fread(buffer.data(), 1, buffer.size(), stream.get());
       if (std::ferror(stream.get()) != 0) throw Error("cannot read {}: {}", name, system_reason());

@@ -57,6 +57,15 @@ class InterruptibleClient : public store::Client {
                   error.what(), job.hex(), key));
 }
 
+store::JobStatus cancel(store::Client& client, const Hash& job) {
+  try {
+    return client.cancel(job);
+  } catch (const store::StoreError& error) {
+    throw ExitError(error.exit_code() == kFailed ? kFailed : kUnknown,
+                    fmt::format("cannot cancel the job {}: {}", job.hex(), error.what()));
+  }
+}
+
 // On a temporary cluster there is nothing to cancel: the job goes with the cluster.
 store::JobStatus submit_and_wait(store::Client& client, const store::Submission& submission, bool temporary,
                                  bool quiet) {
@@ -72,27 +81,21 @@ store::JobStatus submit_and_wait(store::Client& client, const store::Submission&
     return client.wait(*job, [&](const store::JobStatus& status) {
       line.show(progress_line(status, seconds(now() - start)));
     });
-  } catch (const store::Interrupted& interruption) {
-    if (!job) job = interruption.job();
+  } catch (const store::Interrupted&) {
+    if (!job) throw Error("interrupted before the job was submitted");
+    if (temporary) throw Error("the job was cancelled");
+    return cancel(client, *job);
   } catch (const store::StoreError& error) {
     if (!job) throw;
     rethrow_after_submitting(error, *job, client.receipt().key);
-  }
-  if (!job) throw Error("interrupted before the job was submitted");
-  if (temporary) throw Error("the job was cancelled");
-  try {
-    return client.cancel(*job);
-  } catch (const store::StoreError& error) {
-    throw ExitError(error.exit_code() == kFailed ? kFailed : kUnknown,
-                    fmt::format("cannot cancel the job {}: {}", job->hex(), error.what()));
   }
 }
 
 void run(const RunOptions& options, const Arguments& arguments) {
   const store::Submission submission = options.job.submission(arguments);
   if (options.cluster.given() && options.layout.given() && !options.quiet) {
-    fmt::print(stderr, "{} is ignored: the job runs on the cluster {}.\n",
-               options.layout.nodes > 0 ? "--nodes" : "--threads", options.cluster.path);
+    tell("{} is ignored: the job runs on the cluster {}.\n",
+         options.layout.nodes > 0 ? "--nodes" : "--threads", options.cluster.path);
   }
   catch_interruptions();
   std::optional<TemporaryCluster> temporary;
@@ -102,7 +105,7 @@ void run(const RunOptions& options, const Arguments& arguments) {
   InterruptibleClient client(temporary ? temporary->config() : options.cluster.load());
   const store::JobStatus status = submit_and_wait(client, submission, temporary.has_value(), options.quiet);
   const Hash job = Hash::from_bytes(status.id());
-  fmt::print(stderr, "{}", status.stats().log());
+  tell("{}", status.stats().log());
   int trace_code = 0;
   try {
     if (!options.trace_file.empty()) save_file(options.trace_file, client.trace(job));
@@ -117,8 +120,8 @@ void run(const RunOptions& options, const Arguments& arguments) {
   }
   if (trace_code != 0) throw ExitError(trace_code, "");
   if (options.quiet) return;
-  fmt::print(stderr, "{}", summary(status));
-  if (!temporary) fmt::print(stderr, "Saved as job {}\n", job.hex());
+  tell("{}", summary(status));
+  if (!temporary) tell("Saved as job {}\n", job.hex());
 }
 
 }  // namespace

@@ -200,18 +200,30 @@ void run_nodes(const MemberOptions& options) {
   supervise(nodes);
 }
 
+// In a log of JSON, the error that ends the process is JSON too.
+template <void (*kRun)(const MemberOptions&)>
+void logging_errors(const MemberOptions& options) {
+  try {
+    kRun(options);
+  } catch (const std::exception& error) {
+    if (options.server.log_format != "json") throw;
+    spdlog::error("{}", error.what());
+    throw ExitError(exit_code_of(error), "");
+  }
+}
+
 }  // namespace
 
 void add_server_commands(CLI::App& app) {
   const Command<MemberOptions> replica(
       app, "replica", "Run one of the store's three replicas",
-      "  lazuli replica --cluster /etc/lazuli --data /var/lib/lazuli/replica", run_replica);
+      "  lazuli replica --cluster /etc/lazuli --data /var/lib/lazuli/replica", logging_errors<run_replica>);
   replica.options->add_to(replica.parser, "Which replica this is, if the machine's addresses do not tell");
 
   const Command<MemberOptions> node(app, "node", "Run this machine's nodes, and restart any that die",
                                     "  lazuli node --cluster /etc/lazuli --data /var/lib/lazuli/nodes\n"
                                     "  lazuli node --data /tmp/lazuli --nodes 8 --listen 0.0.0.0:7500",
-                                    run_nodes);
+                                    logging_errors<run_nodes>);
   CLI::Option* count = node.options->layout.add_to(node.parser);
   node.options->add_to(node.parser,
                        "The first node's address; the others take the next ports. The default is any");

@@ -1,11 +1,13 @@
 // Standard input and output as callers hand them over: perhaps closed, and perhaps set not to block.
 #pragma once
 
+#include <fmt/format.h>
 #include <sys/types.h>
 
 #include <cstdint>
 #include <cstdio>
 #include <span>
+#include <string>
 #include <string_view>
 
 namespace lazuli::cli {
@@ -19,6 +21,13 @@ ssize_t read_input(std::span<char> buffer);
 uint64_t input_bytes_left();
 // Throws Error.
 void print(std::string_view text);
+
+// Writes to standard error. A remark that cannot be written costs neither a result nor the exit code.
+template <typename... Values>
+void tell(fmt::format_string<Values...> format, Values&&... values) {
+  const std::string text = fmt::format(format, std::forward<Values>(values)...);
+  std::fwrite(text.data(), 1, text.size(), stderr);
+}
 
 // The same, for code that takes a FILE.
 std::FILE* input_file();

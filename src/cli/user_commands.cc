@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
+#include "cli/streams.h"
 #include "store/client.h"
 
 namespace lazuli::cli {
@@ -29,7 +30,7 @@ void add(const UserOptions& options) {
   net::ClusterConfig config = options.cluster.load();
   config.credential = config.credential.for_user(store::Client(config).add_user(options.name));
   config.save(file);
-  fmt::print(stderr, "Wrote {}. Give it to {}, and to nobody else.\n", file.string(), options.name);
+  tell("Wrote {}. Give it to {}, and to nobody else.\n", file.string(), options.name);
 }
 
 void revoke(const UserOptions& options) { store::Client(options.cluster.load()).revoke_user(options.name); }

@@ -142,10 +142,10 @@ void Node::run_root(const store::RootOrder& order, Time now) {
   }
 }
 
-void Node::stop_root(const Hash& job, Time now) {
+void Node::stop_root(const Hash& job, bool has_ended, Time now) {
   const auto found = roots_.find(job);
   if (found == roots_.end()) return;
-  found->second->cancel(now);
+  found->second->cancel(has_ended, now);
   roots_.erase(found);
 }
 
@@ -267,7 +267,7 @@ bool Node::is_drained() const {
 
 void Node::stop(Time now) {
   for (const auto& [id, root] : std::exchange(roots_, {})) {
-    root->cancel(now);
+    root->cancel(/*is_for_good=*/false, now);
     store_.abandon(id);
   }
   for (const auto& [run, job] : jobs_) job->leave();

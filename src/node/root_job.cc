@@ -138,15 +138,19 @@ void RootJob::on_members(std::span<const net::Peer> members) {
   follow_roster({});
 }
 
-void RootJob::cancel(Time now) {
-  if (tree().state() == JobTree::State::kRunning) on_ending({Ending::Kind::kLost}, now);
+void RootJob::cancel(bool is_for_good, Time now) {
+  if (tree().state() == JobTree::State::kRunning) end_run(is_for_good, now);
   ending_.reset();
 }
 
 void RootJob::on_ending(const Ending& ending, Time now) {
   ending_ = ending;
-  tree().end(std::clamp((now - tree().start()) / kPatienceParts, kMinPatience, kMaxPatience),
-             ending.kind != Ending::Kind::kLost, now);
+  end_run(ending.kind != Ending::Kind::kLost, now);
+}
+
+void RootJob::end_run(bool is_for_good, Time now) {
+  tree().end(std::clamp((now - tree().start()) / kPatienceParts, kMinPatience, kMaxPatience), is_for_good,
+             now);
   stop_evaluation();
 }
 

@@ -23,10 +23,11 @@ class RootJob : public Job {
   void on_result_room();
   void on_limit(const std::string& message, Time now);
   void on_trace_wanted();
-  // Ends the run without an outcome.
-  void cancel(Time now);
+  // Ends the run without an outcome. Its kept work is deleted if the job will not run again.
+  void cancel(bool is_for_good, Time now);
 
  private:
+  void end_run(bool is_for_good, Time now);
   void on_loaded() override;
   void on_cannot_load(Time now) override;
   void on_served() override;

@@ -89,9 +89,11 @@ class Client::Impl {
     TaskValue<T> value;
     session_->executor().spawn(finish(std::move(task), value, done));
     try {
-      while (!done) {
-        if (interrupted_.exchange(false)) throw Interrupted(session_->committing());
-        transport_->run_until(*session_, [&] { return done || interrupted_; }, kNever);
+      const auto must_stop = [&] { return done || (interrupted_ && !session_->is_committing()); };
+      while (!must_stop()) transport_->run_until(*session_, must_stop, kNever);
+      if (!done) {
+        interrupted_ = false;
+        throw Interrupted();
       }
     } catch (const StoreError& error) {
       reset();

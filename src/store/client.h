@@ -24,12 +24,7 @@ namespace lazuli::store {
 // Thrown by the call that Client::interrupt ended.
 class Interrupted : public Error {
  public:
-  explicit Interrupted(std::optional<Hash> job) : Error("interrupted"), job_(job) {}
-  // Set if a submission had gone so far that this job may exist.
-  [[nodiscard]] const std::optional<Hash>& job() const { return job_; }
-
- private:
-  std::optional<Hash> job_;
+  Interrupted() : Error("interrupted") {}
 };
 
 // Of a submission that was acknowledged.
@@ -122,6 +117,7 @@ class Client {
   NodeList nodes();
 
   // Makes the current call, or else the next, throw Interrupted. Safe in a signal handler.
+  // A commit that has been sent is awaited, since a cancellation could overtake it.
   void interrupt();
 
  private:

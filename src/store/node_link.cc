@@ -55,7 +55,7 @@ class NodeLink::Impl {
 
   void on_request(const Incoming& incoming);
   void run(const net::Peer& replica, const RootOrder& order);
-  void stop(const Hash& job, bool keeps_remains);
+  void stop(const Hash& job, const Attempt& order);
   void answer_output(const Incoming& incoming);
   void answer_trace(const Incoming& incoming);
   void give_trace(Root& root, std::string trace);
@@ -115,8 +115,7 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
   } else if (request.has_stop_root()) {
     const Hash job = Hash::from_bytes(request.stop_root().job());
     const RootPointer root = running(job);
-    if (root && root->order.attempt() <= request.stop_root().attempt())
-      stop(job, request.stop_root().keeps_remains());
+    if (root && root->order.attempt() <= request.stop_root().attempt()) stop(job, request.stop_root());
   }
 }
 
@@ -185,16 +184,16 @@ void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
   listener_.run_root(order, executor_.now());
 }
 
-void NodeLink::Impl::stop(const Hash& job, bool keeps_remains) {
+void NodeLink::Impl::stop(const Hash& job, const Attempt& order) {
   const RootPointer root = roots_.extract(job).mapped();
-  if (keeps_remains) {
+  if (order.keeps_remains()) {
     root->saving = true;
     ended_[job] = root;
     executor_.spawn(leave_remains(job, root));
   } else {
     give_trace(*root, {});
   }
-  listener_.stop_root(job, executor_.now());
+  listener_.stop_root(job, order.has_ended(), executor_.now());
 }
 
 void NodeLink::Impl::abandon(const Hash& job, News news) {
@@ -374,7 +373,8 @@ void NodeLink::write_result(const Hash& job, std::string_view bytes) {
   const Impl::RootPointer root = impl_->running(job);
   if (!root || !root->result) return;
   if (root->result->size_bytes() + bytes.size() <= kMaxResultBytes) return root->result->append(bytes);
-  impl_->executor_.after({}, [this, job] { impl_->listener_.stop_root(job, impl_->executor_.now()); });
+  impl_->executor_.after(
+      {}, [this, job] { impl_->listener_.stop_root(job, /*has_ended=*/true, impl_->executor_.now()); });
   fail(job, Blame::kCluster, fmt::format("the result is over the limit of {} GiB", kMaxResultBytes >> 30),
        root->stats);
 }

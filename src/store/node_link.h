@@ -49,8 +49,8 @@ class NodeLink {
     virtual void on_members(std::span<const net::Peer> joined, std::span<const net::Peer> left, Time now) = 0;
     // Never for a job that is running here: stop_root comes first.
     virtual void run_root(const RootOrder& order, Time now) = 0;
-    // The job was cancelled, has finished elsewhere, or has a newer root.
-    virtual void stop_root(const Hash& job, Time now) = 0;
+    // The job `has_ended`, being cancelled or finished elsewhere, or else it has a newer root.
+    virtual void stop_root(const Hash& job, bool has_ended, Time now) = 0;
     // The job has passed a limit, and should fail with the message.
     virtual void on_limit(const Hash& job, const std::string& message, Time now) = 0;
     // Answer it with give_trace.

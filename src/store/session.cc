@@ -1,5 +1,7 @@
 #include "store/session.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <deque>
 
@@ -110,6 +112,8 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
     may_have_chunks = !commit.input().chunks().empty();
     const Hash job = job_id(user, commit);
     const std::string key = commit.key();
+    is_committing_ = true;
+    const absl::Cleanup done = [this] { is_committing_ = false; };
     const Reply reply = co_await send_commit(std::move(request), job);
     receipt_ = {key, reply.is_repeat()};
     if (may_have_chunks && reply.is_repeat()) co_await succeeds(discard_upload(nonce));
@@ -124,18 +128,16 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
 
 Task<Reply> Session::send_commit(Request request, Hash job) {
   const std::string key = request.commit().key();
-  committing_ = job;
   Reply reply;
   try {
     reply = co_await ask(std::move(request));
   } catch (const StoreError& error) {
-    committing_.reset();
     if (error.kind() != StoreError::Kind::kUnknown) throw;
     throw StoreError(error.kind(), fmt::format("contact was lost while submitting ({}), so job {} may or may "
                                                "not run: repeat the command with --id {}",
                                                error.what(), job.hex(), key));
   }
-  followed_ = std::exchange(committing_, std::nullopt);
+  followed_ = job;
   co_return reply;
 }
 
@@ -159,7 +161,7 @@ Task<> Session::append(ChunkWriter& writer, const Reader& read) {
 }
 
 Task<Manifest> Session::upload(const Submission& submission, std::string nonce) {
-  check_input_size(submission.input_bytes);
+  check_input_size(submission.file_bytes + (submission.read_input ? submission.input_bytes : 0));
   ChunkWriter writer(executor_, caller_, ChunkWriter::Stream::kInput, std::move(nonce), kTransferPatience);
   std::vector<AttachedFile> files;
   for (const auto& [name, read] : submission.files) {

@@ -23,8 +23,8 @@ class Session : public net::Process {
   Time step(Time now) override { return executor_.run(now); }
 
   [[nodiscard]] Executor& executor() { return executor_; }
-  // Set while a submission may have taken effect and has not been acknowledged.
-  [[nodiscard]] const std::optional<Hash>& committing() const { return committing_; }
+  // True while a submission may have taken effect and its caller has not been told.
+  [[nodiscard]] bool is_committing() const { return is_committing_; }
 
   [[nodiscard]] const Receipt& receipt() const { return receipt_; }
 
@@ -58,11 +58,11 @@ class Session : public net::Process {
   [[nodiscard]] Duration patience_for(const Hash& job, Duration otherwise) const;
   std::string fresh_name();
 
+  bool is_committing_ = false;  // It outlives the executor's tasks.
   Executor executor_;
   Rpc rpc_;
   ReplicaCaller caller_;
   Hash secret_;
-  std::optional<Hash> committing_;
   std::optional<Hash> followed_;
   Receipt receipt_;
   Reply last_saved_;  // The last status that said SAVED, with its manifest.

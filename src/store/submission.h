@@ -28,8 +28,9 @@ struct Submission {
   // Called only if the compiled program can use its input. Unset means an empty input.
   Reader read_input;
   std::map<std::string, Reader> files;  // By name.
-  // Of both, as far as that is known beforehand, so that a refusal need not wait for the upload.
+  // As far as they are known beforehand, so that a refusal need not wait for the upload.
   uint64_t input_bytes = 0;
+  uint64_t file_bytes = 0;
   // The same key, program, arguments and input name the same job. Empty means a fresh key.
   std::string key;
   std::string label;

@@ -134,6 +134,7 @@ void Dispatcher::stop(const net::Peer& node, const Hash& id, uint64_t attempt) {
   request.mutable_stop_root()->set_attempt(attempt);
   const std::optional<Record> outcome = ledger_.summary(key_of(Kind::kOutcome, id));
   request.mutable_stop_root()->set_keeps_remains(outcome && outcome->rank() != Outcome::SAVED);
+  request.mutable_stop_root()->set_has_ended(has_ended(id));
   rpc_.notify(node, request);
 }
 

@@ -50,7 +50,6 @@ def test_scale_11_lazuli_node_outlives_a_fork_that_fails(replicas, tmp_path):
     assert comes_true(lambda: len(children_of(parent.pid)) == 3, seconds=60)
 
 
-@known_bug("client-2", "the cancellation overtakes the commit", sometimes=True)
 def test_client_2_ctrl_c_during_the_commit_leaves_no_job_running(make_cluster, tmp_path):
     faults = Faults(tmp_path)
     with setting_up():
@@ -66,7 +65,6 @@ def test_client_2_ctrl_c_during_the_commit_leaves_no_job_running(make_cluster, t
     assert cluster.ok("jobs", "--ids", "--state=queued,running") == ""
 
 
-@known_bug("client-12", "it fails where eval gives the result")
 @pytest.mark.parametrize("trouble", ["full standard error", "vast unread input"])
 def test_client_12_run_gives_what_eval_does(lazuli, program, tmp_path, trouble):
     source = program('import Debug.Trace\nmain = trace "a note" (putStr "done")\n')
@@ -79,7 +77,6 @@ def test_client_12_run_gives_what_eval_does(lazuli, program, tmp_path, trouble):
         assert (words[0], done.returncode, done.stdout) == (words[0], 0, b"done")
 
 
-@known_bug("node-5", "it stays on the nodes' disks", sometimes=True)
 def test_node_5_a_cancelled_jobs_kept_work_is_deleted(make_cluster):
     def kept():
         return [path for path in cluster.folder.glob("data/node*/kept/**/*") if path.is_file()]
@@ -104,7 +101,6 @@ def test_operator_15_the_metrics_count_every_input(replicas):
                                   if line.startswith("lazuli_stored_bytes")) > 2 << 20, seconds=5)
 
 
-@known_bug("operator-15", "the error that ends it is plain text")
 def test_operator_15_a_replicas_last_line_is_json_too(replicas, tmp_path):
     done = replicas.call("replica", "--log-format=json", "--listen", replicas.addresses[0],
                          "--data", tmp_path / "other")
@@ -112,7 +108,6 @@ def test_operator_15_a_replicas_last_line_is_json_too(replicas, tmp_path):
     assert last.startswith("{") and "in use" in str(json.loads(last))
 
 
-@known_bug("operator-15", "it believes the nodes' old files", sometimes=True)
 def test_operator_15_cluster_up_waits_for_nodes_to_join_restarted_replicas(make_cluster):
     with setting_up():
         cluster = make_cluster(2, "--node-memory=256M")
@@ -133,3 +128,16 @@ def test_store_13_a_slow_link_carries_each_byte_of_an_input_once(lab):
     lab.operator.submit("--time-limit=60", JOB, "--", "count", 0, "t", input=os.urandom(size_bytes // 2).hex().encode())
     shown = subprocess.run(["tc", "-s", "-j", "qdisc", "show", "dev", "switch"], capture_output=True, check=True)
     assert json.loads(shown.stdout)[0]["bytes"] < 1.15 * size_bytes
+
+
+def test_client_12_more_files_are_attached_than_the_soft_limit_on_descriptors(lazuli, program, tmp_path):
+    files = [program(str(number), f"{number}.txt") for number in range(100)]
+    source = program(f'main = readFile "{files[-1]}" >>= putStr\n')
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    assert lazuli.ok("eval", "--memory=100M", *[f"--file={file}" for file in files], source,
+                     preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, hard))) == "99"
+
+
+def test_an_empty_value_does_not_take_the_next_word(lazuli, program):
+    assert lazuli.ok("run", "--nodes=1", "--node-memory=256M", "--time-limit=60", "--label=",
+                     program('main = putStr "done"\n')) == "done"

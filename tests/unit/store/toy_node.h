@@ -135,7 +135,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
   }
   void on_user_breadth(const Hash& job, double breadth) override { log_.breadths[job] = breadth; }
   void on_result_room(const Hash& /*job*/, Time /*now*/) override {}
-  void stop_root(const Hash& job, Time now) override {
+  void stop_root(const Hash& job, bool /*has_ended*/, Time now) override {
     runs_.erase(job);
     on_trace_wanted(job, now);
   }
