@@ -16,6 +16,7 @@ from lab import ISOLATE, Lab
 
 PROGRAMS = Path(__file__).with_name("programs")
 JOB = PROGRAMS / "Job.hs"
+HOLD = PROGRAMS / "Hold.hs"
 ENDLESS = [JOB, "--", "spin", 10**9, "t"]
 SHORT = [JOB, "--", "spin", 1, "t"]
 BUG, NOT_SET_UP = 3, 4
@@ -61,6 +62,13 @@ def run_as_under_eval(cluster, name, *arguments, options=(), seconds=30):
     """Returns the job's status."""
     command = [PROGRAMS / f"{name}.hs", "--", *arguments]
     return assert_as_under_eval(cluster, cluster.submit(f"--time-limit={seconds}", *options, *command), command)
+
+
+def add_nodes(replicas, name, count, threads, memory):
+    before = len(replicas.node_names())
+    replicas.launch(name, "node", f"--nodes={count}", f"--threads={threads}", f"--node-memory={memory}",
+                    f"--name={name}", "--listen=127.0.0.1:0", "--data", replicas.folder / name)
+    wait_for(lambda: len(replicas.node_names()) == before + count, "the nodes to join")
 
 
 class Faults:

@@ -4,11 +4,13 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
 from harness import children_of, is_running, wait_for
 from known_bugs import known_bug
 from lab import CLIENT_HOST
-from stage import (ENDLESS, JOB, PROGRAMS, SHORT, Faults, comes_true, final_status, in_lab, separate, setting_up, start,
-                   state_of)
+from replica_set import replica_set
+from stage import (ENDLESS, HOLD, JOB, PROGRAMS, SHORT, Faults, add_nodes, comes_true, final_status, in_lab, separate,
+                   setting_up, start, state_of)
 
 REPLICAS = ["replica0", "replica1", "replica2"]
 
@@ -154,3 +156,33 @@ def test_record_2_a_long_pause_while_a_job_is_compiled_again_does_not_fail_it(ma
         cluster.kill(*cluster.members())
     cluster.up()
     assert comes_true(lambda: state_of(cluster, job) == "saved", seconds=60)
+
+
+@known_bug("client-8", "it is restarted twenty times, and fails", sometimes=True)
+def test_client_8_a_job_waits_beside_a_deep_recursion(make_cluster):
+    with setting_up():
+        cluster = make_cluster(1, "--threads=2", "--node-memory=400M")
+        neighbour = cluster.submit("--user=bob", "--time-limit=60", PROGRAMS / "DeepRecursion.hs", "--", 4, 100_000)
+        time.sleep(2)
+        job = cluster.submit("--user=ada", "--time-limit=60", HOLD, "--", 300, 10)
+        time.sleep(8)
+        cluster.ok("cancel", neighbour)
+    assert final_status(cluster, job)["error"] is None
+
+
+@pytest.fixture
+def replicas(tmp_path):
+    with replica_set(tmp_path / "replicas") as made:
+        yield made
+
+
+@known_bug("client-15", "they are started on the small node", sometimes=True)
+def test_client_15_jobs_of_a_known_size_start_only_where_they_fit(replicas):
+    with setting_up():
+        replicas.stop("node")
+        wait_for(lambda: not replicas.node_names(), "the node to leave")
+        add_nodes(replicas, "large", 1, 2, "2G")
+        replicas.ok("run", "--time-limit=60", "--memory=300M", HOLD, "--", 200, 150)
+        add_nodes(replicas, "small", 1, 1, "128M")
+    jobs = [replicas.submit("--time-limit=60", "--memory=300M", HOLD, "--", 200, 150) for _ in range(6)]
+    assert [final_status(replicas, job)["error"] for job in jobs] == [None] * 6

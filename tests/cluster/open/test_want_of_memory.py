@@ -7,9 +7,7 @@ import pytest
 from harness import wait_for
 from known_bugs import known_bug
 from replica_set import replica_set
-from stage import PROGRAMS, assert_as_under_eval, final_status, run_as_under_eval, setting_up, state_of
-
-HOLD = PROGRAMS / "Hold.hs"
+from stage import HOLD, PROGRAMS, add_nodes, assert_as_under_eval, final_status, run_as_under_eval, setting_up, state_of
 
 
 def case(name, what, nodes, threads, memory, program, *arguments, options=(), tries=1):
@@ -66,42 +64,12 @@ def test_review_3_a_moment_of_crowding_does_not_fail_a_job_later(make_cluster):
     run_as_under_eval(cluster, "Crowded", "victim", 2 * 10**9, 1_700_000, 1200, options=["--memory=200M"], seconds=80)
 
 
-@known_bug("client-8", "it is restarted twenty times, and fails", sometimes=True)
-def test_client_8_a_job_waits_beside_a_deep_recursion(make_cluster):
-    with setting_up():
-        cluster = make_cluster(1, "--threads=2", "--node-memory=400M")
-        neighbour = cluster.submit("--user=bob", "--time-limit=60", PROGRAMS / "DeepRecursion.hs", "--", 4, 100_000)
-        time.sleep(2)
-        job = cluster.submit("--user=ada", "--time-limit=60", HOLD, "--", 300, 10)
-        time.sleep(8)
-        cluster.ok("cancel", neighbour)
-    assert final_status(cluster, job)["error"] is None
-
-
 @pytest.fixture
 def replicas(tmp_path):
     """With no node."""
     with replica_set(tmp_path / "replicas") as made:
         made.stop("node")
         yield made
-
-
-def add_nodes(replicas, name, count, threads, memory):
-    before = len(replicas.node_names())
-    replicas.launch(name, "node", f"--nodes={count}", f"--threads={threads}", f"--node-memory={memory}",
-                    f"--name={name}", "--listen=127.0.0.1:0", "--data", replicas.folder / name)
-    wait_for(lambda: len(replicas.node_names()) == before + count, "the nodes to join")
-
-
-@known_bug("client-15", "they are started on the small node", sometimes=True)
-def test_client_15_jobs_of_a_known_size_start_only_where_they_fit(replicas):
-    with setting_up():
-        wait_for(lambda: not replicas.node_names(), "the node to leave")
-        add_nodes(replicas, "large", 1, 2, "2G")
-        replicas.ok("run", "--time-limit=60", "--memory=300M", HOLD, "--", 200, 150)
-        add_nodes(replicas, "small", 1, 1, "128M")
-    jobs = [replicas.submit("--time-limit=60", "--memory=300M", HOLD, "--", 200, 150) for _ in range(6)]
-    assert [final_status(replicas, job)["error"] for job in jobs] == [None] * 6
 
 
 @known_bug("scale-9", "only nodes that have left are asked for room", sometimes=True)
