@@ -134,8 +134,9 @@ def test_client_12_more_files_are_attached_than_the_soft_limit_on_descriptors(la
     files = [program(str(number), f"{number}.txt") for number in range(100)]
     source = program(f'main = readFile "{files[-1]}" >>= putStr\n')
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    assert lazuli.ok("eval", "--memory=100M", *[f"--file={file}" for file in files], source,
-                     preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, hard))) == "99"
+    client = lazuli.start("eval", "--memory=100M", *[f"--file={file}" for file in files], source,
+                          preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, hard)))
+    assert client.communicate(timeout=TIMEOUT_SECONDS) == (b"99", b"")
 
 
 def test_an_empty_value_does_not_take_the_next_word(lazuli, program):
