@@ -1,11 +1,11 @@
 #include "machine/primitives.h"
 
-#include <utf8proc.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <charconv>
+
+#include "machine/unicode.h"
 
 namespace lazuli::machine {
 namespace {
@@ -22,15 +22,6 @@ uint64_t shortest_digits(heap::Heap& heap, Real value) {
   const char* end = std::to_chars(text.begin(), text.end(), value, std::chars_format::scientific).ptr;
   return heap.make_bytes({text.data(), end}).bits;
 }
-
-// utf8proc numbers the categories as Haskell does, except that "unassigned" is first instead of last.
-uint64_t general_category(int32_t code_point) {
-  const utf8proc_category_t category = utf8proc_category(code_point);
-  return category == UTF8PROC_CATEGORY_CN ? UTF8PROC_CATEGORY_CO : category - 1;
-}
-
-// utf8proc maps sharp s to the capital that Unicode's simple mappings leave out.
-uint64_t capital(int32_t code_point, int32_t mapped) { return code_point == 0xdf ? code_point : mapped; }
 
 }  // namespace
 
@@ -59,13 +50,13 @@ uint64_t run_primitive(heap::Heap& heap, Primitive primitive, uint64_t a, uint64
     case Primitive::FloatDigits:
       return shortest_digits(heap, std::bit_cast<float>(static_cast<uint32_t>(a)));
     case Primitive::CharCategory:
-      return general_category(code_point);
+      return unicode::category(code_point);
     case Primitive::CharToUpper:
-      return capital(code_point, utf8proc_toupper(code_point));
+      return unicode::to_upper(code_point);
     case Primitive::CharToLower:
-      return utf8proc_tolower(code_point);
+      return unicode::to_lower(code_point);
     case Primitive::CharToTitle:
-      return capital(code_point, utf8proc_totitle(code_point));
+      return unicode::to_title(code_point);
     default:
       return run_integer_primitive(heap, primitive, a, b);
   }
