@@ -6,7 +6,7 @@ Case: reports-11. Found by the tester of other projects' reports, a model.
 
 **Cause.** The primitives asked the shared `libutf8proc`.
 
-**Fix.** The program holds Unicode 12.1's tables, as runs, which GHC prints (`tests/programs/UnicodeTables.hs`). Linking utf8proc statically, with a list of
+**Fix.** The program holds Unicode 12.1's tables, as runs, which GHC prints (`src/machine/UnicodeTables.hs`). Linking utf8proc statically, with a list of
 exceptions, was not built: the exceptions would depend on the version that the build had.
 
 **Test.** `test_unicode.py` compares every code point with GHC's.

@@ -26,6 +26,8 @@ newtype Const a b = Const {getConst :: a}
 
 deriving instance Eq a => Eq (Const a b)
 deriving instance Ord a => Ord (Const a b)
+deriving newtype instance Bounded a => Bounded (Const a b)
+deriving newtype instance Num a => Num (Const a b)
 
 instance Show a => Show (Const a b) where
   showsPrec precedence (Const a) = showApplied "Const" precedence a

@@ -26,6 +26,8 @@ instance Show ErrorCall where
 
 instance Exception ErrorCall
 
+instance Exception IOError
+
 -- | Nothing can catch it, so it fails the job as 'error' does.
 throw :: (Located, Exception e) => e -> a
 throw problem = error (show problem)

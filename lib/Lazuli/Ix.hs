@@ -1,4 +1,5 @@
 {-# LANGUAGE NoImplicitPrelude #-}
+{-# LANGUAGE StandaloneDeriving #-}
 
 -- | The class Ix, with hidden methods that let an array check and locate an index in a few instructions.
 module Lazuli.Ix (Ix (..), Grid (..), along, indexBy, within) where
@@ -185,3 +186,26 @@ instance (Ix a, Ix b, Ix c, Ix d, Ix e) => Ix (a, b, c, d, e) where
     refine (position ((a, b, c, d), (a', b', c', d')) (i, j, k, l)) e e' m
   inRange ((a, b, c, d, e), (a', b', c', d', e')) (i, j, k, l, m) =
     inRange ((a, b, c, d), (a', b', c', d')) (i, j, k, l) && inRange (e, e') m
+
+deriving instance (Ix a, Ix b, Ix c, Ix d, Ix e, Ix f) => Ix (a, b, c, d, e, f)
+deriving instance (Ix a, Ix b, Ix c, Ix d, Ix e, Ix f, Ix g) => Ix (a, b, c, d, e, f, g)
+deriving instance (Ix a, Ix b, Ix c, Ix d, Ix e, Ix f, Ix g, Ix h) => Ix (a, b, c, d, e, f, g, h)
+deriving instance (Ix a, Ix b, Ix c, Ix d, Ix e, Ix f, Ix g, Ix h, Ix i) => Ix (a, b, c, d, e, f, g, h, i)
+deriving instance
+  (Ix a, Ix b, Ix c, Ix d, Ix e, Ix f, Ix g, Ix h, Ix i, Ix j)
+  => Ix (a, b, c, d, e, f, g, h, i, j)
+deriving instance
+  (Ix a, Ix b, Ix c, Ix d, Ix e, Ix f, Ix g, Ix h, Ix i, Ix j, Ix k)
+  => Ix (a, b, c, d, e, f, g, h, i, j, k)
+deriving instance
+  (Ix a, Ix b, Ix c, Ix d, Ix e, Ix f, Ix g, Ix h, Ix i, Ix j, Ix k, Ix l)
+  => Ix (a, b, c, d, e, f, g, h, i, j, k, l)
+deriving instance
+  (Ix a, Ix b, Ix c, Ix d, Ix e, Ix f, Ix g, Ix h, Ix i, Ix j, Ix k, Ix l, Ix m)
+  => Ix (a, b, c, d, e, f, g, h, i, j, k, l, m)
+deriving instance
+  (Ix a, Ix b, Ix c, Ix d, Ix e, Ix f, Ix g, Ix h, Ix i, Ix j, Ix k, Ix l, Ix m, Ix n)
+  => Ix (a, b, c, d, e, f, g, h, i, j, k, l, m, n)
+deriving instance
+  (Ix a, Ix b, Ix c, Ix d, Ix e, Ix f, Ix g, Ix h, Ix i, Ix j, Ix k, Ix l, Ix m, Ix n, Ix o)
+  => Ix (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o)

@@ -129,7 +129,10 @@ integerToDouble n = encodeAsGhc n 0
 
 -- | m * 2^e. GHC 9.0 rounds a number that fits in an Int, but drops the excess bits of a larger one.
 encodeAsGhc :: Integer -> Int -> Double
-encodeAsGhc m@(Small _) e = encodeDouble m e
+encodeAsGhc (Small n) e
+  -- A subnormal result is rounded twice: to 53 bits, and then to those that it has.
+  | ltInt (-1200) e, ltInt e (-1022) = encodeDouble (Small n) (e + 1022) * encodeDouble (Small 1) (-1022)
+  | otherwise = encodeDouble (Small n) e
 encodeAsGhc m e = encodeDouble (integerShift (integerQuot m (integerShift (Small 1) excess)) excess) e
   where
     excess = integerLog2 m - 52

@@ -9,6 +9,7 @@ import Lazuli.Threefold
 newtype RWST r w s m a = RWST {runRWST :: r -> s -> m (a, s, w)}
   deriving (Functor, Applicative, Monad, Alternative, MonadPlus, MonadFail, MonadIO) via Threefold Lazily r w s m
   deriving (MonadState s, MonadReader r, MonadWriter w, MonadRWS r w s, MonadError e) via Threefold Lazily r w s m
+  deriving (MonadCont, MonadFix) via Threefold Lazily r w s m
   deriving (MonadTrans) via Threefold Lazily r w s
 
 type RWS r w s = RWST r w s Identity

@@ -205,3 +205,46 @@ instance (Read a, Read b, Read c, Read d, Read e, Read f) => Read (a, b, c, d, e
 
 instance (Read a, Read b, Read c, Read d, Read e, Read f, Read g) => Read (a, b, c, d, e, f, g) where
   readsPrec _ = readParen True (next (next (next (next (next (next (first (,,,,,,))))))))
+
+instance (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h) => Read (a, b, c, d, e, f, g, h) where
+  readsPrec _ = readParen True . next . next . next . next . next . next . next $ first (,,,,,,,)
+
+instance
+  (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i)
+  => Read (a, b, c, d, e, f, g, h, i) where
+  readsPrec _ = readParen True . next . next . next . next . next . next . next . next $ first (,,,,,,,,)
+
+instance
+  (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i, Read j)
+  => Read (a, b, c, d, e, f, g, h, i, j) where
+  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next $ first (,,,,,,,,,)
+
+instance
+  (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i, Read j, Read k)
+  => Read (a, b, c, d, e, f, g, h, i, j, k) where
+  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next . next $ first (,,,,,,,,,,)
+
+instance
+  (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i, Read j, Read k, Read l)
+  => Read (a, b, c, d, e, f, g, h, i, j, k, l) where
+  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next . next . next $
+    first (,,,,,,,,,,,)
+
+instance
+  (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i, Read j, Read k, Read l, Read m)
+  => Read (a, b, c, d, e, f, g, h, i, j, k, l, m) where
+  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next . next . next . next $
+    first (,,,,,,,,,,,,)
+
+instance
+  (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i, Read j, Read k, Read l, Read m, Read n)
+  => Read (a, b, c, d, e, f, g, h, i, j, k, l, m, n) where
+  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next . next . next . next . next $
+    first (,,,,,,,,,,,,,)
+
+instance
+  (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i,
+   Read j, Read k, Read l, Read m, Read n, Read o)
+  => Read (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o) where
+  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next . next . next . next . next . next $
+    first (,,,,,,,,,,,,,,)

@@ -63,3 +63,9 @@ instance (Manner z, Monoid w, Monad m) => MonadRWS r w s (Threefold z r w s m)
 instance (Manner z, Monoid w, MonadError e m) => MonadError e (Threefold z r w s m) where
   throwError e = lift (throwError e)
   catchError m handler = Threefold (\r s -> run m r s `catchError` \e -> run (handler e) r s)
+
+instance (Manner z, Monoid w, MonadCont m) => MonadCont (Threefold z r w s m) where
+  callCC f = Threefold (\r s -> callCC (\exit -> run (f (\x -> Threefold (\_ now -> exit (x, now, mempty)))) r s))
+
+instance (Manner z, Monoid w, MonadFix m) => MonadFix (Threefold z r w s m) where
+  mfix f = Threefold (\r s -> mfix (\ ~(x, _, _) -> run (f x) r s))

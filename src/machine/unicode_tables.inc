@@ -1,4 +1,4 @@
-// Unicode 12.1's data, as GHC 9.0 has it. Made by `runghc tests/programs/UnicodeTables.hs`.
+// Unicode 12.1's data, as GHC 9.0 has it. Made by `runghc src/machine/UnicodeTables.hs`.
 
 constexpr auto kCategories = std::to_array<Run>({
 {0x0, 25}, {0x20, 22}, {0x21, 17}, {0x24, 19}, {0x25, 17}, {0x28, 13}, {0x29, 14},

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 from programs import LAZULI
 
-MOST_IN_A_THOUSAND = 4  # What docs/library.md allows.
+MOST_IN_A_THOUSAND = 4  # What release 0.3.0 promised.
 OPEN = pytest.mark.xfail(reason="library-5: it is the Double function, rounded", raises=AssertionError, strict=False)
 
 

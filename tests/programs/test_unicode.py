@@ -1,16 +1,15 @@
 """Data.Char gives GHC 9.0's answers for every code point (reports-11)."""
 
 import subprocess
-from pathlib import Path
 
 import pytest
-from programs import LAZULI
+from programs import LAZULI, REPOSITORY
 
-HERE = Path(__file__).parent
+FOLDER = REPOSITORY / "src" / "machine"
 
 
 @pytest.mark.parametrize("command", [["runghc"], [LAZULI, "eval", "--memory=1G"]], ids=["ghc", "lazuli"])
 def test_the_tables_are_what_data_char_gives(command):
-    done = subprocess.run([*command, HERE / "UnicodeTables.hs"], input="", capture_output=True, text=True, timeout=300,
-                          check=True)
-    assert done.stdout == (HERE / "../../src/machine/unicode_tables.inc").read_text()
+    done = subprocess.run([*command, FOLDER / "UnicodeTables.hs"], input="", capture_output=True, text=True,
+                          timeout=300, check=True)
+    assert done.stdout == (FOLDER / "unicode_tables.inc").read_text()

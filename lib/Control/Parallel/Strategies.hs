@@ -19,6 +19,7 @@ module Control.Parallel.Strategies
 
 import Control.DeepSeq (NFData, deepseq)
 import Control.Exception (evaluate)
+import Control.Monad.Fix (MonadFix (..))
 import Control.Parallel
 import Lazuli.Prim (lazy, spark, sparkHere)
 
@@ -42,6 +43,9 @@ instance Applicative Eval where
 instance Monad Eval where
   {-# INLINE (>>=) #-}
   Done x >>= f = lazy (f x)
+
+instance MonadFix Eval where
+  mfix f = let steps = f (runEval steps) in steps
 
 runEval :: Eval a -> a
 {-# INLINE runEval #-}

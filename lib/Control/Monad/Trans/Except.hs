@@ -5,6 +5,7 @@ module Control.Monad.Trans.Except
   ) where
 
 import Lazuli.Effects
+import Lazuli.Show (showApplied)
 
 newtype ExceptT e m a = ExceptT (m (Either e a))
 
@@ -98,3 +99,20 @@ instance MonadState s m => MonadState s (ExceptT e m) where
   get = lift get
   put s = lift (put s)
   state f = lift (state f)
+
+instance MonadFix m => MonadFix (ExceptT e m) where
+  mfix f = ExceptT (mfix (runExceptT . f . result))
+    where
+      result = either (\_ -> error "mfix (ExceptT): inner computation returned Left value") id
+
+deriving instance Eq (m (Either e a)) => Eq (ExceptT e m a)
+deriving instance Ord (m (Either e a)) => Ord (ExceptT e m a)
+
+instance Show (m (Either e a)) => Show (ExceptT e m a) where
+  showsPrec precedence (ExceptT m) = showApplied "ExceptT" precedence m
+
+instance Foldable m => Foldable (ExceptT e m) where
+  foldMap f (ExceptT m) = foldMap (foldMap f) m
+
+instance Traversable m => Traversable (ExceptT e m) where
+  traverse f (ExceptT m) = ExceptT <$> traverse (traverse f) m

@@ -3,6 +3,7 @@ module Control.Monad.Trans.Maybe (MaybeT (..), mapMaybeT, maybeToExceptT, except
 
 import Control.Monad.Trans.Except
 import Lazuli.Effects
+import Lazuli.Show (showApplied)
 
 newtype MaybeT m a = MaybeT {runMaybeT :: m (Maybe a)}
 
@@ -74,3 +75,20 @@ instance MonadState s m => MonadState s (MaybeT m) where
   get = lift get
   put s = lift (put s)
   state f = lift (state f)
+
+instance MonadFix m => MonadFix (MaybeT m) where
+  mfix f = MaybeT (mfix (runMaybeT . f . result))
+    where
+      result = maybe (error "mfix (MaybeT): inner computation returned Nothing") id
+
+deriving instance Eq (m (Maybe a)) => Eq (MaybeT m a)
+deriving instance Ord (m (Maybe a)) => Ord (MaybeT m a)
+
+instance Show (m (Maybe a)) => Show (MaybeT m a) where
+  showsPrec precedence (MaybeT m) = showApplied "MaybeT" precedence m
+
+instance Foldable m => Foldable (MaybeT m) where
+  foldMap f (MaybeT m) = foldMap (foldMap f) m
+
+instance Traversable m => Traversable (MaybeT m) where
+  traverse f (MaybeT m) = MaybeT <$> traverse (traverse f) m

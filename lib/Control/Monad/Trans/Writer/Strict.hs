@@ -6,11 +6,24 @@ module Control.Monad.Trans.Writer.Strict
 
 import Lazuli.Effects hiding (listen, pass, tell, writer)
 import Lazuli.Logging
+import Lazuli.Show (showApplied)
 
 newtype WriterT w m a = WriterT {runWriterT :: m (a, w)}
   deriving (Functor, Applicative, Monad, Alternative, MonadPlus, MonadFail, MonadFix, MonadIO) via Logging Strictly w m
   deriving (MonadState s, MonadReader r, MonadWriter w, MonadError e, MonadCont) via Logging Strictly w m
   deriving (MonadTrans) via Logging Strictly w
+
+deriving instance Eq (m (a, w)) => Eq (WriterT w m a)
+deriving instance Ord (m (a, w)) => Ord (WriterT w m a)
+
+instance Show (m (a, w)) => Show (WriterT w m a) where
+  showsPrec precedence (WriterT m) = showApplied "WriterT" precedence m
+
+instance Foldable m => Foldable (WriterT w m) where
+  foldMap f (WriterT m) = foldMap (\(x, _) -> f x) m
+
+instance Traversable m => Traversable (WriterT w m) where
+  traverse f (WriterT m) = WriterT <$> traverse (\(x, w) -> (\y -> (y, w)) <$> f x) m
 
 type Writer w = WriterT w Identity
 

@@ -16,7 +16,7 @@ table name property = unlines (header : map unwords (rows entries) ++ ["});"])
 
 main :: IO ()
 main = putStr . intercalate "\n" $
-  [ "// Unicode 12.1's data, as GHC 9.0 has it. Made by `runghc tests/programs/UnicodeTables.hs`.\n"
+  [ "// Unicode 12.1's data, as GHC 9.0 has it. Made by `runghc src/machine/UnicodeTables.hs`.\n"
   , table "kCategories" (fromEnum . generalCategory)
   , table "kToUpper" (distance toUpper)
   , table "kToLower" (distance toLower)
