@@ -29,4 +29,4 @@ lent a selector, which might read the field that overran. And `fetch_ahead` no l
 **Tests.** `tests/cluster/test_shared_thunks.py`, `tests/unit/codegen/joints_test.cc`, `Addresses.*` in `tests/unit/graph/names_test.cc`, and
 `simulate --shapes "idioms chains"`.
 
-**Cost.** COST
+**Cost.** A long chain of thunks keeps two more frames. [The costs of correctness](costs-of-correctness.md) has the total.

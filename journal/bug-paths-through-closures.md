@@ -11,13 +11,14 @@ lambda, with its fields in another order.
 
 **Fix.** Two rules, of which either mends the cases:
 
-- No code can ask whether a value is evaluated. The pass is gone, and so is the primitive `IsEvaluated`, with its uses in `splitAt`, `lines` and
-  `words`. Those made only constructors, but they too made a thunk's variables depend on timing.
+- An eager path makes only constructors, and gives only a value, so it cannot be told from entering its thunk at once. Twins are gone, and so are the uses
+  of `IsEvaluated` in `splitAt`, `lines` and `words`, which made a thunk's variables depend on timing.
 - A step out of a function names the function's code, and a mismatch is a miss (`src/graph/repair/paths.h`). Routes from packets, segments and
   sightings, overruns, branches and keys all use it.
 
-Cutting paths at functions was not tried. A closure's variables would have no route, so a death would restart more jobs.
+Removing the whole pass was tried first. A stream whose items follow from each other became a chain of thunks, and programs that had fitted in memory did not,
+so `1b0599e` brought back the sound part. Cutting paths at functions was not tried. A closure's variables would have no route, so a death would restart more jobs.
 
 **Tests.** `tests/cluster/test_shared_thunks.py`, `Paths.*` in `tests/unit/graph/names_test.cc`, and `simulate --shapes "idioms rules"`.
 
-**Cost.** COST
+**Cost.** A stream no longer has a twin for evaluated input. [The costs of correctness](costs-of-correctness.md) has the total.

@@ -21,7 +21,8 @@ Results differ from GHC's in these places:
 
 | Where | Difference |
 | --- | --- |
-| `log`, trigonometric functions | The last bit, for up to 6 arguments in 1,000, and up to 80 for a `Float`. `logBase` may differ by two. GHC's own values depend on its machine's C library |
+| `log`, trigonometric functions | The last bit, for up to 6 arguments in 1,000, or 80 for a `Float` |
+| `logBase` | The last two bits. Here, above and below, GHC's own value depends on its machine's C library |
 | `exp`, `**`, `asinh`, `acosh`, and `cosh` of a `Float` | The last bit, for at most 1 argument in 1,000 |
 | `compare` on `IntSet` | The order of the ascending lists. GHC 9.0 errs for some keys outside 0 to 63 |
 | A strict fold or a test for a submap, over undefined values | The order of evaluation can decide which fails |
