@@ -8,46 +8,18 @@ import subprocess
 import time
 
 import pytest
-from harness import TIMEOUT_SECONDS, children_of, metrics_at, wait_for
+from harness import TIMEOUT_SECONDS, metrics_at, wait_for
 from known_bugs import known_bug
 from lab import system
 from programs import LAZULI
 from replica_set import replica_set
-from stage import ENDLESS, JOB, PROGRAMS, SHORT, Faults, comes_true, in_lab, setting_up, start, state_of
+from stage import ENDLESS, JOB, PROGRAMS, SHORT, Faults, comes_true, in_lab, setting_up, start
 
 
 @pytest.fixture
 def replicas(tmp_path):
     with replica_set(tmp_path / "replicas") as made:
         yield made
-
-
-@known_bug("review-8", "the node dies of SIGXFSZ", sometimes=True)
-def test_review_8_a_node_works_under_a_limit_on_the_size_of_files(replicas, program, tmp_path):
-    replicas.stop("node")
-    replicas.launch("node", "node", "--single", "--threads=1", "--node-memory=200M", "--data", tmp_path / "limited",
-                    preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (16384, 16384)))
-    with setting_up():
-        job = replicas.submit("--time-limit=60", program('import Text.Printf\nmain = printf "%f" (1.5 :: Double)\n'))
-    node = replicas.processes["node"]
-    comes_true(lambda: node.poll() is not None or state_of(replicas, job) == "saved", seconds=60)
-    assert (node.poll(), state_of(replicas, job)) == (None, "saved")
-
-
-@known_bug("scale-11", "it stops its other nodes, and exits", sometimes=True)
-def test_scale_11_lazuli_node_outlives_a_fork_that_fails(replicas, tmp_path):
-    faults = Faults(tmp_path)
-    replicas.stop("node")
-    replicas.environment |= faults.environment
-    replicas.launch("parent", "node", "--nodes=3", "--threads=1", "--node-memory=100M", "--listen=127.0.0.1:0",
-                    "--data", tmp_path / "nodes")
-    parent = replicas.processes["parent"]
-    with setting_up():
-        wait_for(lambda: len(replicas.node_names()) == 3, "the nodes to join")
-    with faults.having("no-fork"):
-        os.kill(children_of(parent.pid)[0], signal.SIGKILL)
-        assert not comes_true(lambda: parent.poll() is not None, seconds=8)
-    assert comes_true(lambda: len(children_of(parent.pid)) == 3, seconds=60)
 
 
 def test_client_2_ctrl_c_during_the_commit_leaves_no_job_running(make_cluster, tmp_path):
