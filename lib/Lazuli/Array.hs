@@ -14,8 +14,14 @@ import Lazuli.Storage
 
 infixl 9 !, //
 
--- | A program cannot name the superclass, so it has no instances but these two, and each is a 'Shaped'.
-class Storage e a => IArray a e where
+-- | A program cannot name this class, so each array is a 'Shaped'. 'Storage' would not do: mutable arrays have it too.
+class Storage e a => Immutable a e
+
+instance Immutable Array e
+
+instance Unboxed e => Immutable UArray e
+
+class Immutable a e => IArray a e where
   bounds :: Ix i => a i e -> (i, i)
   numElements :: Ix i => a i e -> Int
 
