@@ -94,7 +94,8 @@ def in_lab(nodes, disk_mb=None):
     """Runs the test in namespaces of its own, with a Lab of which nothing is started yet."""
     def decorate(test):
         if os.environ.get("IN_LAB"):
-            return functools.partial(run_inside, test, nodes, disk_mb)
+            # A mark takes what has no name for its own argument, and the test would then not run.
+            return functools.wraps(test)(lambda: run_inside(test, nodes, disk_mb))
 
         def run(tmp_path):
             if subprocess.run([*ISOLATE, "true"], capture_output=True).returncode != 0:
