@@ -77,7 +77,14 @@ Expr* Translator::use_method(const Entity& method, const DictionaryList& diction
   }
   if (const Entity* body = checked.methods[method.index]) {
     DictionaryList all = of_class.parts;
-    all.insert(all.end(), own.begin(), own.end());
+    const bool ignores_place = checker_.ignores_place_of_call(*of_class.instance, method);
+    if (ignores_place && own.empty()) {
+      // A method in a dictionary is still given the place.
+      Var* shared = program_.new_var("method");
+      return program_.let(shared, use_binding(*body, all),
+                          program_.lam({program_.new_var("place")}, program_.ref(shared)));
+    }
+    all.insert(all.end(), own.begin() + (ignores_place ? 1 : 0), own.end());
     return use_binding(*body, all);
   }
   if (const Entity* body = checker_.default_of(method)) return use_binding(*body, dictionaries);

@@ -203,6 +203,12 @@ const CheckedInstance& Checker::checked(const Instance& instance) {
   return result;
 }
 
+bool Checker::ignores_place_of_call(const Instance& instance, const Entity& method) {
+  const std::vector<Predicate>& context = environment_.scheme_of(method).context;
+  return instance.source == Instance::Source::Written && !instance.module->file->is_library() &&
+         context.size() > 1 && context[1].type_class == located_;
+}
+
 // The method's scheme, with the instance's types for the class's parameters and its context for the class.
 Scheme Checker::method_scheme(const Instance& instance, const Entity& method) {
   TypeStore& store = environment_.store();
@@ -213,7 +219,7 @@ Scheme Checker::method_scheme(const Instance& instance, const Entity& method) {
     replacements.push_back(store.bound(scheme.variables.size(), general.variables[i]));
     scheme.variables.push_back(general.variables[i]);
   }
-  for (size_t i = 1; i < general.context.size(); ++i) {
+  for (size_t i = ignores_place_of_call(instance, method) ? 2 : 1; i < general.context.size(); ++i) {
     const Predicate& own = general.context[i];
     scheme.context.push_back({own.type_class, store.substitute(own.type, replacements, instance.position)});
   }

@@ -40,6 +40,10 @@ class Checker {
   const CheckedInstance& checked(const Instance& instance);
   // A variable with the method's own scheme, or null if the class has no default.
   const Entity* default_of(const Entity& method) const;
+  // True if the method's own context starts with Located, and the instance's definition goes without it. A
+  // program's definition does: its failures say where they are written, and its work is not done for each
+  // call.
+  bool ignores_place_of_call(const Instance& instance, const Entity& method);
   const std::vector<Predicate>& superclasses(const Entity& type_class) {
     return environment_.superclasses(type_class);
   }
@@ -70,6 +74,7 @@ class Checker {
 
   syntax::ModuleSet& modules_;
   const Entity* coercible_ = modules_.builtin_type("Coercible");
+  const Entity* located_ = modules_.builtin_type("Located");
   Environment environment_;
   Instances instances_;
   Solver solver_;

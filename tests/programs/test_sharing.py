@@ -81,3 +81,19 @@ isPrime n = sieve ! n
 """
     main = f"import {module}\nmain = print (length (filter isPrime [2 .. 1000]), isPrime 7)\n"
     assert times_traced(tmp_path, Main=main, **{module.replace(".", "_"): sieve}) == 1
+
+
+def test_user_9_a_programs_own_recip_builds_its_table_once(tmp_path):
+    assert times_traced(tmp_path, Main="""{-# LANGUAGE ExistentialQuantification #-}
+import Data.Array
+import Debug.Trace
+newtype M = M Int deriving Show
+instance Num M where { M a * M b = M (a * b `mod` 7); fromInteger = M . fromInteger }
+instance Fractional M where
+  recip = \\(M x) -> table ! x where table = trace "work" (listArray (1, 6) [M i ^ 5 | i <- [1 ..]])
+data Some = forall a. (Show a, Fractional a) => Some a
+main = do
+  print (recip (M 2), recip (M 3), M 1 / M 5)
+  text <- getContents
+  mapM_ (\\(Some x) -> print (recip x)) [if c == '1' then Some 2.0 else Some (M 4) | c <- text]
+""") == 1
