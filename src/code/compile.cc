@@ -9,11 +9,13 @@
 #include <array>
 #include <csignal>
 #include <cstdlib>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/descriptor.h"
 #include "base/error.h"
 #include "base/memory.h"
+#include "base/processor_time.h"
 
 namespace lazuli::code {
 
@@ -23,6 +25,9 @@ using Status = CompileResult::Status;
 
 constexpr uint64_t kProtocolVersion = 1;
 constexpr int kCheckIntervalMilliseconds = 20;
+// After a longer one between checks, this process was paused.
+constexpr Duration kLongestGap = 1s;
+constexpr Duration kLongestStall = 60s;
 
 void check_version(ByteReader& in) {
   if (in.varint() != kProtocolVersion) throw Error("lazuli-compile is from another version of Lazuli");
@@ -84,6 +89,11 @@ class Child {
 
   [[nodiscard]] size_t resident_bytes() const { return lazuli::resident_bytes(pid_); }
 
+  [[nodiscard]] Duration processor_time() const {
+    clockid_t clock{};
+    return clock_getcpuclockid(pid_, &clock) == 0 ? read_clock(clock) : Duration{};
+  }
+
   // Returns the signal that ended it, or 0.
   int wait() {
     int status = 0;
@@ -108,14 +118,25 @@ CompileResult ended_by(int signal) {
 }
 
 CompileResult run_child(std::string_view request, const CompileLimits& limits) {
-  const Time start = now();
   Child child(compiler_path());
   std::string reply;
+  // Passing a limit is final, so it must be the program's doing: time counts only while the child computes.
+  Duration spent{};
+  Duration stalled{};
+  Duration processor_time{};
+  Time checked = now();
   while (child.exchange(request, reply)) {
     if (limits.cancel != nullptr && *limits.cancel) return {Status::Unavailable, "compiling was cancelled"};
-    if (now() - start > limits.time) {
+    const Time before = std::exchange(checked, now());
+    const Duration gap = std::min(checked - before, kLongestGap);
+    const Duration computed = std::max(child.processor_time() - processor_time, Duration{});
+    processor_time += computed;
+    spent += std::min(gap, computed);
+    stalled = computed > Duration{} ? Duration{} : stalled + gap;
+    if (spent >= limits.time) {
       return {Status::OverLimit, fmt::format("compiling took more than {:g} seconds", seconds(limits.time))};
     }
+    if (stalled >= kLongestStall) return {Status::Unavailable, "the compiler has stopped working"};
     if (child.resident_bytes() > limits.memory_bytes) {
       return {Status::OverLimit, fmt::format("compiling needed more than {} MiB", limits.memory_bytes >> 20)};
     }

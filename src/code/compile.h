@@ -31,7 +31,7 @@ struct CompileRequest {
 };
 
 struct CompileLimits {
-  Duration time = 300s;
+  Duration time = 300s;  // In which the child has had a processor. A pause of it does not count.
   size_t memory_bytes = size_t{8} << 30;      // Resident.
   const std::atomic<bool>* cancel = nullptr;  // Setting it ends the child, with Status::Unavailable.
 };

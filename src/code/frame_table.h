@@ -30,6 +30,8 @@ inline const abi::Frame& frame_at(uint32_t return_address) {
 
 // Throws Error if its address space cannot be reserved.
 void add_frame(uint32_t image_address, const CallSite& site);
+// Of whole pages of code.
+void drop_frames(uint32_t begin, uint32_t end);
 void clear_frames();
 
 }  // namespace lazuli::code

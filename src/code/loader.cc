@@ -19,6 +19,11 @@ namespace lazuli::code {
 namespace {
 
 constexpr uint32_t kPageBytes = 4096;
+constexpr FreeRanges::Range kAllPages{abi::kBlocksAddress, abi::kBlocksEnd};
+constexpr FreeRanges::Range kAllSlots{0, abi::kMaxConstants};
+
+uint32_t page_below(size_t address) { return address / kPageBytes * kPageBytes; }
+uint32_t page_above(size_t address) { return page_below(address + kPageBytes - 1); }
 
 void* pointer_to(uint32_t address) {
   return reinterpret_cast<void*>(uintptr_t{address});  // NOLINT(performance-no-int-to-ptr)
@@ -47,7 +52,7 @@ Loader& Loader::instance() {
   return loader;
 }
 
-Loader::Loader() : published_end_(abi::kBlocksAddress) {
+Loader::Loader() : free_pages_(kAllPages), free_slots_(kAllSlots) {
   if (!__builtin_cpu_supports("x86-64-v3")) {
     throw Error("this processor is too old: Lazuli needs x86-64-v3 (AVX2 and BMI2)");
   }
@@ -57,16 +62,34 @@ Loader::Loader() : published_end_(abi::kBlocksAddress) {
 void Loader::add(const Hash& hash, std::string_view bytes) { add(std::array{BlockView{hash, bytes}}); }
 
 void Loader::add(std::span<const BlockView> blocks) {
-  const std::scoped_lock lock(mutex_);
+  std::vector<std::vector<Hash>> dependencies;
+  dependencies.reserve(blocks.size());
   size_t most_bytes = kPageBytes;
-  for (const auto& [hash, bytes] : blocks) most_bytes += bytes.size() + kImageAlignment;
-  unpublished_.reserve(most_bytes);
-  try {
-    for (const auto& [hash, bytes] : blocks) hold(hash, bytes);
-  } catch (const Error&) {
-    publish();
-    throw;
+  for (const auto& [hash, bytes] : blocks) {
+    if (Hash::of(bytes) != hash) throw Error("block {} does not match its hash", hash.hex());
+    dependencies.push_back(Block::parse(bytes).dependencies);
+    most_bytes += bytes.size() + kImageAlignment;
   }
+  const std::scoped_lock lock(mutex_);
+  unpublished_.reserve(most_bytes);
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    hold(blocks[i].first, blocks[i].second, std::move(dependencies[i]));
+    map_ready();
+  }
+  publish();
+}
+
+void Loader::release(std::span<const Hash> blocks) {
+  const std::scoped_lock lock(mutex_);
+  for (std::vector<Hash> open(blocks.begin(), blocks.end()); !open.empty();) {
+    const Hash hash = open.back();
+    open.pop_back();
+    if (--uses_.at(hash) > 0) continue;
+    uses_.erase(hash);
+    std::ranges::copy(dependencies(hash), std::back_inserter(open));
+    if (is_held(hash)) forget(hash);
+  }
+  map_ready();
   publish();
 }
 
@@ -76,56 +99,98 @@ Header Loader::load(const Executable& executable) {
   for (const NamedBlock& block : executable.blocks) blocks.emplace_back(block.hash, block.bytes);
   add(blocks);
   const MappedEntry* entry = find(executable.entry);
+  if (entry == nullptr && is_full()) throw Error("this process has no room for more code");
   if (entry == nullptr) throw Error("the compiled program lacks its entry or a block that the entry needs");
   if (std::getenv("LAZULI_PERF_MAP") != nullptr) write_perf_map(executable);
   return entry->header;
 }
 
-void Loader::hold(const Hash& hash, std::string_view bytes) {
-  if (Hash::of(bytes) != hash) throw Error("block {} does not match its hash", hash.hex());
+void Loader::hold(const Hash& hash, std::string_view bytes, std::vector<Hash> dependencies) {
+  ++uses_[hash];
   if (is_held(hash)) return;
-  Held fresh{hash, std::string(bytes), Block::parse(bytes).dependencies};
-  Held& held = blocks_.emplace(hash, std::move(fresh)).first->second;
+  Held& held = blocks_.emplace(hash, Held{hash, std::string(bytes), std::move(dependencies)}).first->second;
   for (const Hash& dependency : held.dependencies) {
+    ++uses_[dependency];
     if (is_mapped(dependency)) continue;
     ++held.unmapped_dependencies;
     waiting_for_[dependency].push_back(&held);
   }
-  if (held.unmapped_dependencies > 0) return;
-  for (std::vector<Held*> ready{&held}; !ready.empty();) {
-    Held& next = *ready.back();
-    ready.pop_back();
-    map(next);
-    const auto waiting = waiting_for_.extract(next.hash);
+  if (held.unmapped_dependencies == 0) ready_.push_back(&held);
+}
+
+void Loader::forget(const Hash& hash) {
+  Held& held = blocks_.at(hash);
+  if (held.address != 0) unmap(held);
+  std::erase(ready_, &held);
+  for (const Hash& dependency : held.dependencies) {
+    const auto waiting = waiting_for_.find(dependency);
+    if (waiting == waiting_for_.end()) continue;
+    std::erase(waiting->second, &held);
+    if (waiting->second.empty()) waiting_for_.erase(waiting);
+  }
+  blocks_.erase(hash);
+}
+
+void Loader::map_ready() {
+  while (!ready_.empty() && map(*ready_.back())) {
+    const auto waiting = waiting_for_.extract(ready_.back()->hash);
+    ready_.pop_back();
     if (waiting.empty()) continue;
     for (Held* user : waiting.mapped()) {
-      if (--user->unmapped_dependencies == 0) ready.push_back(user);
+      if (--user->unmapped_dependencies == 0) ready_.push_back(user);
     }
   }
 }
 
-void Loader::map(Held& held) {
+bool Loader::map(Held& held) {
   Block block = Block::parse(held.bytes);
   block.image.resize((block.image.size() / kImageAlignment + 1) * kImageAlignment, kTrapInstruction);
-  const size_t address = published_end_ + unpublished_.size();
-  const size_t constants = std::ranges::count_if(block.entries, &Entry::is_constant);
-  if (address + block.image.size() > abi::kBlocksEnd || next_slot_ + constants > abi::kMaxConstants) {
-    throw Error("this process has no room for more code");
+  if (unpublished_.size() + block.image.size() > filling_.end - filling_.begin) {
+    if (filling_.end != 0) publish();
+    filling_ = free_pages_.take(block.image.size()).value_or(FreeRanges::Range());
+    if (filling_.end == 0) return false;
   }
+  held.constants = std::ranges::count_if(block.entries, &Entry::is_constant);
+  if (held.constants > 0) {
+    const std::optional<FreeRanges::Range> slots = free_slots_.take(held.constants);
+    if (!slots) return false;
+    held.first_slot = slots->begin;
+    free_slots_.give({slots->begin + held.constants, slots->end});
+  }
+  const uint32_t address = filling_.begin + unpublished_.size();
   for (const CallSite& site : block.call_sites) add_frame(address, site);
   held.address = address;
   held.size = block.image.size();
-  held.first_slot = next_slot_;
   relocate(block, held);
   unpublished_ += block.image;
-  by_address_.push_back(&held);
+  by_address_[address] = &held;
 
   held.entries.reserve(block.entries.size());
+  uint32_t slot = held.first_slot;
   for (const Entry& entry : block.entries) {
     const EntryName name{held.hash, static_cast<uint32_t>(held.entries.size())};
     held.entries.push_back({name, Header{entry.header.bits + address}, entry.is_constant, entry.is_cheap,
-                            entry.is_constant ? next_slot_++ : 0});
+                            entry.is_constant ? slot++ : 0});
   }
+  return true;
+}
+
+// A page goes with the last block on it. It keeps its protection, or the kernel would have a mapping for
+// each.
+void Loader::unmap(const Held& held) {
+  FreeRanges::Range pages{page_below(held.address), page_above(held.address + held.size)};
+  const auto after = by_address_.erase(by_address_.find(held.address));
+  if (after != by_address_.end()) pages.end = std::min(pages.end, page_below(after->first));
+  if (after != by_address_.begin()) {
+    const Held& before = *std::prev(after)->second;
+    pages.begin = std::max(pages.begin, page_above(before.address + before.size));
+  }
+  free_slots_.give({held.first_slot, held.first_slot + held.constants});
+  if (pages.begin >= pages.end) return;
+  madvise(pointer_to(pages.begin), pages.end - pages.begin, MADV_DONTNEED);
+  drop_frames(pages.begin, pages.end);
+  mapped_bytes_ -= pages.end - pages.begin;
+  free_pages_.give(pages);
 }
 
 void Loader::relocate(Block& block, const Held& held) const {
@@ -152,13 +217,16 @@ void Loader::relocate(Block& block, const Held& held) const {
 }
 
 void Loader::publish() {
-  if (unpublished_.empty()) return;
-  unpublished_.resize((unpublished_.size() + kPageBytes - 1) / kPageBytes * kPageBytes, kTrapInstruction);
-  void* const pages = pointer_to(published_end_);
-  LAZULI_CHECK(mprotect(pages, unpublished_.size(), PROT_READ | PROT_WRITE) == 0);
-  std::memcpy(pages, unpublished_.data(), unpublished_.size());
-  LAZULI_CHECK(mprotect(pages, unpublished_.size(), PROT_READ | PROT_EXEC) == 0);
-  published_end_ += unpublished_.size();
+  unpublished_.resize(page_above(unpublished_.size()), kTrapInstruction);
+  if (!unpublished_.empty()) {
+    void* const pages = pointer_to(filling_.begin);
+    LAZULI_CHECK(mprotect(pages, unpublished_.size(), PROT_READ | PROT_WRITE) == 0);
+    std::memcpy(pages, unpublished_.data(), unpublished_.size());
+    LAZULI_CHECK(mprotect(pages, unpublished_.size(), PROT_READ | PROT_EXEC) == 0);
+  }
+  mapped_bytes_ += unpublished_.size();
+  filling_.begin += unpublished_.size();
+  free_pages_.give(std::exchange(filling_, {}));
   std::string().swap(unpublished_);
 }
 
@@ -182,6 +250,11 @@ bool Loader::is_mapped(const Hash& block) const {
   const std::scoped_lock lock(mutex_);
   const auto found = blocks_.find(block);
   return found != blocks_.end() && found->second.address != 0;
+}
+
+bool Loader::is_full() const {
+  const std::scoped_lock lock(mutex_);
+  return !ready_.empty();
 }
 
 std::vector<Hash> Loader::missing(const Hash& block) const {
@@ -219,16 +292,16 @@ const MappedEntry* Loader::find(const EntryName& name) const {
 
 std::optional<CodeLocation> Loader::locate(uint32_t address) const {
   const std::scoped_lock lock(mutex_);
-  const auto after = std::ranges::upper_bound(by_address_, address, {}, &Held::address);
+  const auto after = by_address_.upper_bound(address);
   if (after == by_address_.begin()) return std::nullopt;
-  const Held& held = **std::prev(after);
+  const Held& held = *std::prev(after)->second;
   if (address - held.address >= held.size) return std::nullopt;
   return CodeLocation{held.hash, address - held.address};
 }
 
 size_t Loader::mapped_bytes() const {
   const std::scoped_lock lock(mutex_);
-  return published_end_ - abi::kBlocksAddress;
+  return mapped_bytes_;
 }
 
 void Loader::clear() {
@@ -238,8 +311,11 @@ void Loader::clear() {
   by_address_.clear();
   waiting_for_.clear();
   blocks_.clear();
-  published_end_ = abi::kBlocksAddress;
-  next_slot_ = 0;
+  uses_.clear();
+  ready_.clear();
+  free_pages_ = FreeRanges(kAllPages);
+  free_slots_ = FreeRanges(kAllSlots);
+  mapped_bytes_ = 0;
 }
 
 }  // namespace lazuli::code

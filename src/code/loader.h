@@ -3,7 +3,12 @@
 // Thread-safe, also while other threads run generated code, except for clear(). No page is ever writable and
 // executable at once, so each call of add() starts on a fresh page.
 //
-//   unknown --add, if the hash matches--> held --its dependencies are all mapped--> mapped
+//   unknown --add, if the hash matches--> held --its dependencies are mapped, and there is room--> mapped
+//      ^                                    |                                                        |
+//      +------------------------------------+------------- its last use ends ------------------------+
+//
+// Each add() of a block is a use, until release(). So is each held block that depends on it. The addresses
+// and slots of a block that has gone are given to others.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,6 +16,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -22,6 +28,7 @@
 #include "base/hash.h"
 #include "code/block.h"
 #include "code/executable.h"
+#include "code/free_ranges.h"
 #include "code/object.h"
 
 namespace lazuli::code {
@@ -49,24 +56,28 @@ class Loader {
   Loader(const Loader&) = delete;
   Loader& operator=(const Loader&) = delete;
 
-  // Holds a block, and maps it and whatever waited for it as soon as possible. Adding one again does nothing.
+  // Holds a block, and maps it and whatever waited for it as soon as possible.
   // Throws Error, and keeps nothing, if the hash does not match or the block is malformed.
   void add(const Hash& hash, std::string_view bytes);
-  // The same for many, at a fraction of the cost. If it throws, it has kept those before the bad one.
+  // The same for many, at a fraction of the cost. If it throws, it has kept none.
   void add(std::span<const BlockView> blocks);
+  // Undoes one add() of each. No heap or stack that refers to a block may be used after its last use.
+  void release(std::span<const Hash> blocks);
   // Adds every block and returns the entry's header. If LAZULI_PERF_MAP is set, also names the functions in
   // /tmp/perf-PID.map. Throws Error.
   Header load(const Executable& executable);
 
   [[nodiscard]] bool is_held(const Hash& block) const;  // Mapped or not.
   [[nodiscard]] bool is_mapped(const Hash& block) const;
+  // Whether any block waits for addresses or slots.
+  [[nodiscard]] bool is_full() const;
   // What must still be added, as far as is known, before `block` is mapped: itself, if it is not held.
   [[nodiscard]] std::vector<Hash> missing(const Hash& block) const;
-  // Both are empty unless the block is held, and stay valid until clear().
+  // Both are empty unless the block is held, and stay valid while it is.
   [[nodiscard]] std::string_view bytes(const Hash& block) const;
   [[nodiscard]] std::span<const Hash> dependencies(const Hash& block) const;
 
-  // Null unless the block is mapped and has that entry. Valid until clear().
+  // Null unless the block is mapped and has that entry. Valid while it is.
   [[nodiscard]] const MappedEntry* find(const EntryName& name) const;
   // Where any address of code or constant data lies.
   [[nodiscard]] std::optional<CodeLocation> locate(uint32_t address) const;
@@ -84,12 +95,17 @@ class Loader {
     uint32_t address = 0;  // 0 until it is mapped.
     uint32_t size = 0;
     uint32_t first_slot = 0;
+    uint32_t constants = 0;
     std::vector<MappedEntry> entries;
   };
 
   Loader();
-  void hold(const Hash& hash, std::string_view bytes);
-  void map(Held& held);
+  void hold(const Hash& hash, std::string_view bytes, std::vector<Hash> dependencies);
+  void forget(const Hash& hash);
+  void map_ready();
+  // Returns whether there was room.
+  bool map(Held& held);
+  void unmap(const Held& held);
   void relocate(Block& block, const Held& held) const;
   void publish();
   void write_perf_map(const Executable& executable) const;
@@ -97,11 +113,14 @@ class Loader {
   mutable std::recursive_mutex mutex_;
   absl::node_hash_map<Hash, Held> blocks_;
   absl::flat_hash_map<Hash, std::vector<Held*>> waiting_for_;
-  std::vector<const Held*> by_address_;
-  std::string
-      unpublished_;  // Images that have their addresses, from published_end_ on, but are not there yet.
-  uint32_t published_end_;
-  uint32_t next_slot_ = 0;
+  absl::flat_hash_map<Hash, size_t> uses_;  // Also of dependencies that are not held yet.
+  std::vector<Held*> ready_;                // They lack nothing but room.
+  std::map<uint32_t, const Held*> by_address_;
+  FreeRanges free_pages_;
+  FreeRanges free_slots_;
+  FreeRanges::Range filling_;  // The pages from which `unpublished_` has its addresses.
+  std::string unpublished_;    // Images that are not there yet.
+  size_t mapped_bytes_ = 0;
 };
 
 }  // namespace lazuli::code

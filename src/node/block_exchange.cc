@@ -10,8 +10,6 @@
 namespace lazuli::node {
 namespace {
 
-// Beyond this, a node without jobs forgets its code.
-constexpr size_t kMaxMappedBytes = size_t{256} << 20;
 constexpr size_t kMaxSourcesTried = 24;
 
 }  // namespace
@@ -22,9 +20,11 @@ BlockExchange::BlockExchange(net::Transport& transport, store::NodeLink& store,
 
 void BlockExchange::open(RunId id, const Hash& job, std::vector<Hash> blocks, uint64_t depth,
                          std::deque<net::Peer> sources) {
-  std::erase_if(blocks, [&](const Hash& hash) { return held_.contains(hash); });
-  cache_.read(blocks, [&](std::span<const code::BlockView> found) { return accept(found); });
-  runs_[id] = {job, State::kFetching, std::move(blocks), depth, std::move(sources)};
+  held_.use(blocks);
+  std::vector<Hash> missing = blocks;
+  std::erase_if(missing, [&](const Hash& hash) { return held_.contains(hash); });
+  cache_.read(missing, [&](std::span<const code::BlockView> found) { return accept(found); });
+  runs_[id] = {job, State::kFetching, std::move(missing), depth, std::move(sources), std::move(blocks)};
   advance_all();
 }
 
@@ -32,22 +32,18 @@ void BlockExchange::close(RunId id) {
   const auto found = runs_.find(id);
   if (found == runs_.end()) return;
   for (const Request& request : found->second.waiting) refuse(id, request.from, {});
+  held_.retire(std::move(found->second.program));
   runs_.erase(found);
   advance_all();
-  if (runs_.empty() && code::Loader::instance().mapped_bytes() > kMaxMappedBytes) {
-    code::Loader::instance().clear();
-    held_.clear();
-  }
 }
 
 bool BlockExchange::accept(std::span<const code::BlockView> blocks) {
   try {
-    code::Loader::instance().add(blocks);
+    held_.add(blocks);
   } catch (const Error& error) {
     spdlog::warn("refusing a block: {}", error.what());
     return false;
   }
-  for (const auto& [hash, bytes] : blocks) held_.insert(hash);
   return true;
 }
 

@@ -25,6 +25,7 @@
 #include "net/transport.h"
 #include "node/block_cache.h"
 #include "node/envelope.h"
+#include "node/held_blocks.h"
 #include "node/node.pb.h"
 #include "store/node_link.h"
 
@@ -47,8 +48,10 @@ class BlockExchange {
   // `depth` is this node's in the job's tree. `sources` are asked in order.
   void open(RunId run, const Hash& job, std::vector<Hash> blocks, uint64_t depth,
             std::deque<net::Peer> sources);
+  // Nothing may refer to its code any more.
   void close(RunId run);
 
+  [[nodiscard]] size_t open_runs() const { return runs_.size(); }
   [[nodiscard]] State state(RunId run) const { return runs_.at(run).state; }
   [[nodiscard]] const Counters& counters(RunId run) const { return runs_.at(run).counters; }
 
@@ -68,6 +71,7 @@ class BlockExchange {
     std::vector<Hash> missing;
     uint64_t depth = 0;
     std::deque<net::Peer> sources;
+    std::vector<Hash> program;
     std::vector<net::Peer> tried;
     std::vector<Hash> asked;          // Empty unless an answer is due.
     std::optional<net::Peer> source;  // Of that answer, unless it is the store.
@@ -95,8 +99,7 @@ class BlockExchange {
   net::Transport& transport_;
   store::NodeLink& store_;
   BlockCache cache_;
-  // The loader has the bytes, but the nodes of a simulation share one loader.
-  absl::flat_hash_set<Hash> held_;
+  HeldBlocks held_;
   std::map<RunId, Run> runs_;
 };
 

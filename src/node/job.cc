@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxEarlyMessages = 256;
 constexpr Duration kBoardNewsInterval = 2ms;
+constexpr Duration kLongestWaitForEnd = 5s;
 // For all the timelines of a job together, and for one.
 constexpr size_t kTimelineIntervals = 8192;
 constexpr size_t kMaxTimelineIntervals = 512;
@@ -117,9 +118,10 @@ Time Job::serve(Time& now) {
   Time next = evaluation_ ? evaluation_->serve(now) : kNever;
   if (evaluation_) on_served();
   if (evaluation_ && evaluation_->ending()) on_ending(*evaluation_->ending(), now);
+  if (now >= leaves_at_ && !is_over_ && tree_.state() == JobTree::State::kRunning) leave();
   if (is_over_) return kNever;
   if (tree_.state() == JobTree::State::kRunning)
-    next = std::min({next, kept_.step(now), root_work_.step(now), spread_board_news(now)});
+    next = std::min({next, leaves_at_, kept_.step(now), root_work_.step(now), spread_board_news(now)});
   if (tree_.take_silence(now)) tree_.report(own_tally());
   next = std::min(next, tree_.step(now));
   if (tree_.state() == JobTree::State::kEnded) on_tree_ended(now);
@@ -190,12 +192,13 @@ void Job::follow_roster(const std::optional<net::Peer>& first_victim) {
   evaluation_->set_roster(roster, first_victim);
 }
 
-void Job::on_ending(const Ending& ending, Time /*now*/) {
+void Job::on_ending(const Ending& ending, Time now) {
   wire::Control control;
   control.mutable_abort()->set_reason(ending.message);
   control.mutable_abort()->set_crowded_bytes(crowded_bytes_);
   send(tree_.roster().root(), control);
-  leave();
+  stop_evaluation();
+  leaves_at_ = now + kLongestWaitForEnd;
 }
 
 void Job::break_off(const std::exception& error, Time now) {
@@ -224,8 +227,8 @@ bool Job::is_idle() const {
 void Job::leave() {
   wire::Control control;
   control.mutable_gone();
-  if (evaluation_) {
-    for (const net::Peer& peer : evaluation_->contacts()) send(peer, control);
+  if (const Evaluation* last = leaves_at_ == kNever ? evaluation_.get() : stopped_.get()) {
+    for (const net::Peer& peer : last->contacts()) send(peer, control);
   }
   for (const net::Peer& peer : tree_.relatives()) send(peer, control);
   stop_evaluation();

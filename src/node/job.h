@@ -4,6 +4,9 @@
 //                        its blocks are mapped             the tree ends, or the evaluation does
 //     (joined) loading -------------------------> running ----------------------------------> ending --> over
 //
+// A part that fails tells the root, and then waits for the run's end like any other. If it left at once, its
+// peers would repair its work, and the root would take those repairs for the cause of the failure.
+//
 // RootJob adds what only the root does.
 #pragma once
 
@@ -106,6 +109,7 @@ class Job {
   std::vector<net::Message> early_;  // What came while it was loading.
   std::optional<net::Peer> first_parent_;
   Time next_board_news_;
+  Time leaves_at_ = kNever;  // After a failure, in case the root does not hear of it.
   uint64_t roster_version_ = 0;
   wire::Tally tally_;
   Duration evaluated_at_last_tally_{};
