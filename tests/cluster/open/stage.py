@@ -117,7 +117,7 @@ def run_inside(test, nodes, disk_mb):
     folder = Path(os.environ["IN_LAB"])
     try:
         with setting_up():
-            lab = Lab(folder, nodes, [1], "256M", History(folder / "history.jsonl"))
+            lab = Lab(folder, nodes, ["1"], "256M", History(folder / "history.jsonl"))
             for replica in lab.replicas if disk_mb else []:
                 replica.resize_disk(disk_mb << 20)
         test(lab)
