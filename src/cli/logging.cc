@@ -6,6 +6,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/log_writer.h"
+
 namespace lazuli::cli {
 namespace {
 
@@ -23,19 +25,28 @@ class Quoted : public spdlog::custom_flag_formatter {
   }
 };
 
-}  // namespace
-
-void start_logging(const std::string& process, const std::string& level, const std::string& format) {
+void start_log(const std::string& process, const std::string& level, const std::string& format,
+               spdlog::sink_ptr sink) {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<Quoted<&spdlog::details::log_msg::payload>>('*');
   formatter->add_flag<Quoted<&spdlog::details::log_msg::logger_name>>('~');
   formatter->set_pattern(format == "json"
                              ? R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l","process":%~,"message":%*})"
                              : "%Y-%m-%dT%T.%fZ %n %l: %v");
-  auto logger = std::make_shared<spdlog::logger>(process, std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  auto logger = std::make_shared<spdlog::logger>(process, std::move(sink));
   logger->set_formatter(std::move(formatter));
   logger->set_level(spdlog::level::from_str(level));
   spdlog::set_default_logger(std::move(logger));
+}
+
+}  // namespace
+
+void start_command_log() {
+  start_log("lazuli", "warn", "text", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+}
+
+void start_server_log(const std::string& process, const std::string& level, const std::string& format) {
+  start_log(process, level, format, std::make_shared<LogWriter>());
 }
 
 }  // namespace lazuli::cli

@@ -2,6 +2,7 @@
 #include <openssl/crypto.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 
 #include "cli/commands.h"
@@ -99,12 +100,14 @@ int run(std::vector<std::string> words) {
 int main(int argc, char** argv) {
   namespace cli = lazuli::cli;
   cli::reserve_standard_streams();
+  // A limit on file size then fails the write, as a full disk does.
+  std::signal(SIGXFSZ, SIG_IGN);
   // Listing OpenSSL's algorithms by their old names, and freeing its tables, would only add to every
   // command's time.
   OPENSSL_init_crypto(
       OPENSSL_INIT_NO_ATEXIT | OPENSSL_INIT_NO_ADD_ALL_CIPHERS | OPENSSL_INIT_NO_ADD_ALL_DIGESTS, nullptr);
   try {
-    cli::start_logging("lazuli", "warn", "text");
+    cli::start_command_log();
     return cli::run({argv + 1, argv + argc});
   } catch (const std::exception& error) {
     return cli::report(error);

@@ -43,7 +43,7 @@ struct MemberOptions {
 
   // Starts the log, and returns the configuration.
   [[nodiscard]] net::ClusterConfig begin() const {
-    start_logging(name, server.log_level, server.log_format);
+    start_server_log(name, server.log_level, server.log_format);
     std::signal(SIGPIPE, SIG_IGN);
     net::ClusterConfig config = cluster.load();
     if (!config.credential.identity.is_member()) {

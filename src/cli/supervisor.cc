@@ -52,10 +52,7 @@ class Supervisor {
       int status = 0;
       while (Child* child = reap(status)) plan_restart(*child, status);
       for (Child& child : children_) {
-        if (child.pid != 0 || child.start > now()) continue;
-        child.pid = launch({.arguments = child.spec->arguments, .signal_when_orphaned = SIGTERM});
-        child.start = now();
-        ++child.runs;
+        if (child.pid == 0 && child.start <= now()) start(child);
       }
     } while (!asks_to_stop(next_signal()));
   }
@@ -78,12 +75,27 @@ class Supervisor {
     return nullptr;
   }
 
+  static Duration longer(Duration delay) { return std::clamp(2 * delay, kFirstDelay, kLongestDelay); }
+
+  // A refusal, as at a limit on processes, may pass, and is no reason to stop the other children.
+  static void start(Child& child) {
+    child.start = now();
+    try {
+      child.pid = launch({.arguments = child.spec->arguments, .signal_when_orphaned = SIGTERM});
+      ++child.runs;
+    } catch (const Error& error) {
+      spdlog::warn("{} will be tried again: {}", child.spec->name, error.what());
+      child.delay = longer(child.delay);
+      child.start += child.delay;
+    }
+  }
+
   static void plan_restart(Child& child, int status) {
     const bool young = now() - child.start < kYouth;
     if (young && child.runs == 1 && WIFEXITED(status) && WEXITSTATUS(status) != 0) {
       throw ExitError(WEXITSTATUS(status), fmt::format("{} could not start", child.spec->name));
     }
-    child.delay = young ? std::clamp(2 * child.delay, kFirstDelay, kLongestDelay) : 0s;
+    child.delay = young ? longer(child.delay) : 0s;
     child.start = now() + child.delay;
     spdlog::warn("{} ended with {} {}, and will be started again", child.spec->name,
                  WIFEXITED(status) ? "exit code" : "signal",

@@ -44,12 +44,14 @@ constexpr size_t kReadBytes = size_t{64} << 10;
 
 class SideThread : public SideWork {
  public:
-  explicit SideThread(Compute compute) try {
-    std::packaged_task<std::string()> task(std::move(compute));
-    bytes_ = task.get_future();
-    std::thread(std::move(task)).detach();
-  } catch (const std::system_error& error) {
-    throw heap::OutOfMemory("cannot start a thread for a long operation: {}", error.what());
+  explicit SideThread(Compute compute) {
+    const auto task = std::make_shared<std::packaged_task<std::string()>>(std::move(compute));
+    bytes_ = task->get_future();
+    try {
+      std::thread([task] { (*task)(); }).detach();
+    } catch (const std::system_error&) {
+      (*task)();
+    }
   }
 
  private:
@@ -62,6 +64,7 @@ class SideThread : public SideWork {
 
 class SideProcess : public SideWork {
  public:
+  // Throws std::system_error.
   explicit SideProcess(const Compute& compute);
   SideProcess(const SideProcess&) = delete;
   SideProcess& operator=(const SideProcess&) = delete;
@@ -82,7 +85,7 @@ SideProcess::SideProcess(const Compute& compute) {
   const Descriptor other_end(ends[1]);
   const pid_t parent = getpid();
   pid_ = has_pipe ? fork() : -1;
-  if (pid_ < 0) throw heap::OutOfMemory("cannot start a process for a long operation: {}", system_reason());
+  if (pid_ < 0) throw std::system_error(errno, std::system_category());
   if (pid_ == 0) serve(compute, parent, other_end.get());
 }
 
@@ -115,7 +118,11 @@ std::unique_ptr<SideWork> SideWork::in_thread(Compute compute) {
 }
 
 std::unique_ptr<SideWork> SideWork::in_process(const Compute& compute) {
-  return std::make_unique<SideProcess>(compute);
+  try {
+    return std::make_unique<SideProcess>(compute);
+  } catch (const std::system_error&) {
+    return in_thread(compute);
+  }
 }
 
 std::optional<std::string> SideWork::wait(Duration limit) {

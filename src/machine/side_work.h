@@ -16,10 +16,11 @@ class SideWork {
  public:
   using Compute = std::function<std::string()>;
 
-  // On a thread, which is cheap to start but runs to its end even if nobody wants the bytes.
+  // On a thread, which is cheap to start but runs to its end even if nobody wants the bytes. If the system
+  // refuses a thread, the caller does the work, and holds up whatever needs it meanwhile.
   static std::unique_ptr<SideWork> in_thread(Compute compute);
   // In a forked copy of this process, without its other threads, its files and its heaps, which ends with the
-  // object. Both throw heap::OutOfMemory.
+  // object. If the system refuses a process, it is in_thread().
   static std::unique_ptr<SideWork> in_process(const Compute& compute);
   virtual ~SideWork() = default;
 

@@ -4,7 +4,8 @@
 // kernel tells it of an arrival by a signal, which interrupts the step, and it reads between steps.
 //
 // The I/O thread has the timers. It takes the sockets over only while there is a backlog to write, when a
-// tick finds that the process has not come round since the last, and between runs.
+// tick finds that the process has not come round since the last, and between runs. It must not vouch for a
+// process that will never answer, so it does nothing while that is stuck.
 #include "net/socket_transport.h"
 
 #include <absl/cleanup/cleanup.h>
@@ -23,6 +24,7 @@
 #include "base/processor_time.h"
 #include "net/arrival_signal.h"
 #include "net/switchboard.h"
+#include "net/watchdog.h"
 
 namespace lazuli::net {
 namespace {
@@ -103,7 +105,8 @@ class CoreWait {
 
 class Sockets final : public SocketTransport {
  public:
-  explicit Sockets(SocketOptions options) : board_(std::move(options)) {
+  explicit Sockets(const SocketOptions& options) : board_(options) {
+    if (options.stuck_after > 0ns) watchdog_.emplace(options.stuck_after);
     if (!timer_.valid() || !bell_.valid()) throw Error("cannot start the transport: {}", system_reason());
     io_poller_.add(board_.descriptor(), EPOLLIN, nullptr);
     io_poller_.add(timer_, EPOLLIN, &timer_);
@@ -145,6 +148,9 @@ class Sockets final : public SocketTransport {
   }
   [[nodiscard]] LinkEstimate estimate(const Peer& peer) const override {
     return ask(&Switchboard::estimate, peer);
+  }
+  [[nodiscard]] bool is_refused_at(const Address& address) const override {
+    return ask(&Switchboard::is_refused_at, address);
   }
   [[nodiscard]] std::string last_failure(const Address& address) const override {
     return ask(&Switchboard::last_failure, address);
@@ -243,6 +249,7 @@ class Sockets final : public SocketTransport {
     ask_for_short_slices();
     std::array<epoll_event, 2> buffer{};
     for (;;) {
+      if (watchdog_ && watchdog_->is_stuck()) stay_silent(*watchdog_);
       const std::span<epoll_event> events = io_poller_.wait(buffer, -1);
       const Access access(*this);
       if (closing_) return;
@@ -256,6 +263,17 @@ class Sockets final : public SocketTransport {
     }
   }
 
+  void stay_silent(Watchdog& watchdog) {
+    spdlog::warn("this process is stuck, perhaps on its disk, so the others will take it for paused");
+    while (watchdog.is_stuck()) {
+      std::this_thread::sleep_for(Watchdog::kLookInterval);
+      watchdog.look(now());
+      const std::lock_guard lock(mutex_);
+      if (came_round_ || closing_) watchdog.on_round();
+    }
+    spdlog::info("this process is no longer stuck");
+  }
+
   void on_timer() {
     uint64_t expirations = 0;
     if (read(timer_.get(), &expirations, sizeof expirations) < 0) return;
@@ -264,7 +282,9 @@ class Sockets final : public SocketTransport {
     if (time >= next_tick_) {
       // Ticks stop when one finds the process asleep.
       overdue_ = !waiting_ && !std::exchange(came_round_, false);
-      next_tick_ = waiting_ || !running_ ? kNever : time + tick_ * (overdue_ ? kOverdueTicks : 1);
+      const Duration interval = overdue_ ? std::min(tick_ * kOverdueTicks, Watchdog::kLookInterval) : tick_;
+      next_tick_ = waiting_ || (!running_ && !watchdog_) ? kNever : time + interval;
+      if (watchdog_) overdue_ ? watchdog_->look(time) : watchdog_->on_round();
       if (stepping_ && ticks_interrupt_) interrupt_();
     }
     board_.run_timers(time);
@@ -381,6 +401,7 @@ class Sockets final : public SocketTransport {
   Time last_activity_{};
   Time no_spin_before_{};
   CoreWait core_wait_;
+  std::optional<Watchdog> watchdog_;  // The I/O thread's.
   Time next_tick_ = kNever;
   Time timer_due_ = kNever;
   bool running_ = false;
@@ -399,8 +420,8 @@ class Sockets final : public SocketTransport {
 
 }  // namespace
 
-std::unique_ptr<SocketTransport> SocketTransport::open(SocketOptions options) {
-  return std::make_unique<Sockets>(std::move(options));
+std::unique_ptr<SocketTransport> SocketTransport::open(const SocketOptions& options) {
+  return std::make_unique<Sockets>(options);
 }
 
 }  // namespace lazuli::net

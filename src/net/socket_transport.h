@@ -21,6 +21,8 @@ struct LinkEmulation {
   double bytes_per_second = 0;  // For all that this process sends. 0 is unlimited.
 };
 
+inline constexpr Duration kServerStuckAfter = 5s;
+
 struct SocketOptions {
   Credential credential;
   // Unset for a client. Port 0 picks a free port, which self() then gives.
@@ -30,6 +32,9 @@ struct SocketOptions {
   // Idle connections beyond this many are closed. Those in use, watched or from clients are not.
   size_t pool_connections = 64;
   LinkEmulation emulation;
+  // Once the thread that opened the transport has made no progress for this long (see watchdog.h), the I/O
+  // thread stops too, so that peers take the process for paused. 0 is never: a client may wait for its input.
+  Duration stuck_after{};
   // Raise it with any incompatible change to any message.
   uint32_t wire_version = 5;
 };
@@ -47,7 +52,7 @@ struct TransportCounters {
 class SocketTransport : public Transport {
  public:
   // Throws Error if it cannot listen.
-  static std::unique_ptr<SocketTransport> open(SocketOptions options);
+  static std::unique_ptr<SocketTransport> open(const SocketOptions& options);
 
   // While Process::step runs, `interrupt` is called when a message may be waiting, when wake() is called, and
   // every `tick` (0 for never). It runs on any thread or in a signal handler, so it must only set a flag that

@@ -154,6 +154,11 @@ LinkEstimate Switchboard::estimate(const Peer& peer) const {
   return shaper_.apply(link == nullptr ? LinkEstimate{} : link->meter.estimate());
 }
 
+bool Switchboard::is_refused_at(const Address& address) const {
+  const auto found = history_.find(address);
+  return found != history_.end() && found->second.is_refusal;
+}
+
 std::string Switchboard::last_failure(const Address& address) const {
   const auto found = history_.find(address);
   return found == history_.end() ? "" : found->second.failure;

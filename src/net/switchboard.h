@@ -72,6 +72,7 @@ class Switchboard final : Connection::Owner {
   [[nodiscard]] size_t queued_bytes(const Peer& peer) const;
   [[nodiscard]] bool all_sent() const;
   [[nodiscard]] LinkEstimate estimate(const Peer& peer) const;
+  [[nodiscard]] bool is_refused_at(const Address& address) const;
   [[nodiscard]] std::string last_failure(const Address& address) const;
   [[nodiscard]] TransportCounters counters() const;
 
@@ -85,6 +86,7 @@ class Switchboard final : Connection::Owner {
     std::string failure;
     int failures = 0;  // In a row.
     Time epoch_began{};
+    bool is_refusal = false;
   };
   using Release = std::pair<Time, Peer>;
 
@@ -108,9 +110,9 @@ class Switchboard final : Connection::Owner {
   void serve(Line& line, bool readable);
   void transmit(Line& line);
   void finish(Line& line);
-  void fail(Line& line, const std::string& reason);
+  void fail(Line& line, const std::string& reason, bool is_refusal = false);
   void hang_up(Line& line);
-  void break_link(Link& link, const std::string& reason);
+  void break_link(Link& link, const std::string& reason, bool is_refusal = false);
   void forget_traffic(Link& link);
 
   // switchboard_upkeep.cc: timers.

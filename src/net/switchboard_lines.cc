@@ -92,7 +92,7 @@ void Switchboard::on_hello(Connection& connection, std::string_view bytes) {
   Line& line = line_of(connection);
   const Hello hello = Hello::decode(bytes, options_.wire_version);
   if (hello.wire_version != options_.wire_version) {
-    throw Error(
+    throw Refusal(
         "it speaks wire version {}, and this program speaks version {}: install the same release on both",
         hello.wire_version, options_.wire_version);
   }
@@ -156,6 +156,8 @@ void Switchboard::serve(Line& line, bool readable) {
   try {
     if (readable) more_to_read_ |= line.receive(now_);
     if (!line.finished()) return transmit(line);
+  } catch (const Refusal& refusal) {
+    return fail(line, refusal.what(), /*is_refusal=*/true);
   } catch (const Error& error) {
     return fail(line, error.what());
   }
@@ -195,8 +197,8 @@ void Switchboard::finish(Line& line) {
   serve(**heir, /*readable=*/false);
 }
 
-void Switchboard::fail(Line& line, const std::string& reason) {
-  if (line.link != nullptr) return break_link(*line.link, reason);
+void Switchboard::fail(Line& line, const std::string& reason, bool is_refusal) {
+  if (line.link != nullptr) return break_link(*line.link, reason, is_refusal);
   ++counters_.refused_connections;
   if (now_ - last_warning_ > kWarningInterval) {
     last_warning_ = now_;
@@ -219,7 +221,7 @@ void Switchboard::hang_up(Line& line) {
   upkeep_by(now_ + kUpkeepInterval);
 }
 
-void Switchboard::break_link(Link& link, const std::string& reason) {
+void Switchboard::break_link(Link& link, const std::string& reason, bool is_refusal) {
   spdlog::debug("the link to {} broke: {}", link.key.address.str(), reason);
   while (!link.lines.empty()) hang_up(*link.lines.back());
   forget_traffic(link);
@@ -230,7 +232,7 @@ void Switchboard::break_link(Link& link, const std::string& reason) {
     absl::erase_if(history_, [&](const auto& entry) { return !links_.contains(Peer::any_at(entry.first)); });
   }
   History& past = history_[link.key.address];
-  past = {past.epoch + 1, reason, past.failures + 1, now_};
+  past = {past.epoch + 1, reason, past.failures + 1, now_, is_refusal};
 }
 
 void Switchboard::forget_traffic(Link& link) {

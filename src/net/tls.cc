@@ -130,7 +130,7 @@ bool TlsSession::handshake() {
     throw_unless_waiting(result);
     return false;
   }
-  if (SSL_session_reused(ssl_.get()) != 1) throw Error("it did not use the cluster's key");
+  if (SSL_session_reused(ssl_.get()) != 1) throw Refusal("it did not use the cluster's key");
   return true;
 }
 
@@ -158,9 +158,9 @@ void TlsSession::throw_unless_waiting(int result) {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
   const char* reason = ERR_reason_error_string(ERR_peek_error());
   ERR_clear_error();
-  throw Error("{} (TLS: {})",
-              SSL_is_init_finished(ssl_.get()) == 1 ? "the stream was damaged" : "the key was not accepted",
-              reason != nullptr ? reason : "closed");
+  if (reason == nullptr) reason = "closed";
+  if (SSL_is_init_finished(ssl_.get()) == 1) throw Error("the stream was damaged (TLS: {})", reason);
+  throw Refusal("the key was not accepted (TLS: {})", reason);
 }
 
 }  // namespace lazuli::net

@@ -22,6 +22,12 @@ inline constexpr size_t kTlsRecordBytes = 16384;
 // Each side then changes the key that it sends with. AES-GCM is safe for about 2^24 records under one.
 inline constexpr size_t kTlsRecordsPerKey = size_t{1} << 16;
 
+// The two ends differ in key or in wire version.
+class Refusal : public Error {
+ public:
+  using Error::Error;
+};
+
 class TlsContext {
  public:
   TlsContext(Credential credential, bool accept_users);

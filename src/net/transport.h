@@ -76,6 +76,10 @@ class Transport {
   [[nodiscard]] bool congested(const Peer& peer) const { return queued_bytes(peer) >= kCongestedBytes; }
   [[nodiscard]] virtual LinkEstimate estimate(const Peer& peer) const = 0;
 
+  // Whether the last attempt to connect there failed on the key or the wire version. Only an operator can
+  // mend that.
+  [[nodiscard]] virtual bool is_refused_at(const Address& /*address*/) const { return false; }
+
   // Has Process::step called soon. Safe on any thread and in a signal handler.
   virtual void wake() = 0;
 };

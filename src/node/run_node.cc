@@ -72,8 +72,10 @@ NodeCounters counters_of(const Node& node) {
 }  // namespace
 
 void run_node(const NodeOptions& options) {
-  const auto transport = net::SocketTransport::open(
-      {.credential = options.config.credential, .listen = options.listen, .emulation = options.emulation});
+  const auto transport = net::SocketTransport::open({.credential = options.config.credential,
+                                                     .listen = options.listen,
+                                                     .emulation = options.emulation,
+                                                     .stuck_after = net::kServerStuckAfter});
   transport->set_interrupt([] { machine::Machine::interrupt(); }, Rota::kTick);
   const net::StopSignals signals(*transport);
   sched::RealClock clock;

@@ -4,8 +4,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
-#include <csignal>
-
 #include "base/descriptor.h"
 #include "net/stop_signals.h"
 #include "replica/child_compiler.h"
@@ -36,13 +34,12 @@ Descriptor claim_folder(const std::filesystem::path& folder) {
 }  // namespace
 
 void run_replica(const ReplicaOptions& options) {
-  // A limit on file size then fails the write, as a full disk does.
-  std::signal(SIGXFSZ, SIG_IGN);
   const Descriptor claim = claim_folder(options.data_dir);
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
                                                      .accept_users = true,
-                                                     .emulation = options.emulation});
+                                                     .emulation = options.emulation,
+                                                     .stuck_after = net::kServerStuckAfter});
   const net::StopSignals stop(*transport);
   const auto wake = [&transport] { transport->wake(); };
   store::SqliteDisk disk(options.data_dir, wake);

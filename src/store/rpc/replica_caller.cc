@@ -9,6 +9,7 @@ constexpr Duration kFirstPingTimeout = 100ms;
 constexpr Duration kLaterPingTimeout = 1s;
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 250ms;
+constexpr Duration kTurnedAwayPatience = 3s;
 
 // A dead replica is noticed long before this, by the transport.
 Duration timeout_for(const Request& request) {
@@ -38,6 +39,15 @@ void ReplicaCaller::use(const net::Address& replica) {
   if (found == replicas_.end()) return;
   current_ = found - replicas_.begin();
   answering_ = true;
+}
+
+// A replica that accepts the key is then without a majority. A node waits even so: it may hold a result, and
+// the operator is sure to notice it.
+bool ReplicaCaller::is_turned_away() const {
+  const net::Transport& transport = rpc_.transport();
+  const size_t refusals = std::ranges::count_if(
+      replicas_, [&](const net::Address& replica) { return transport.is_refused_at(replica); });
+  return transport.self().is_client() && 2 * refusals > replicas_.size();
 }
 
 Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* abandoned) {
@@ -78,8 +88,9 @@ Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* 
     if (replica == current_) answering_ = false;
     failing_since = failing_since.value_or(executor.now());
     const bool tried_all = ++tries >= 2 * replicas_.size();
+    const Duration limit = is_turned_away() ? std::min(patience, kTurnedAwayPatience) : patience;
     if (!error.worth_retrying() || (abandoned != nullptr && *abandoned) ||
-        (tried_all && executor.now() - *failing_since >= patience)) {
+        (tried_all && executor.now() - *failing_since >= limit)) {
       if (was_sent && is_change(request))
         reason += ". The change may still take effect: repeat the command to be sure";
       throw StoreError(may_have_committed ? StoreError::Kind::kUnknown : StoreError::Kind::kUnavailable,

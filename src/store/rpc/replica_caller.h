@@ -25,11 +25,14 @@ class ReplicaCaller {
 
   // Tries every replica, and goes on until `patience` has passed since the first failure or `*abandoned` is
   // set. Throws StoreError. The error is kUnknown if, and only if, a Commit may have taken effect.
+  // A client does not wait long for a store that has turned it away.
   Task<Reply> call(Request request, Duration patience, const bool* abandoned = nullptr);
 
   [[nodiscard]] const std::vector<net::Address>& replicas() const { return replicas_; }
 
  private:
+  [[nodiscard]] bool is_turned_away() const;
+
   Rpc& rpc_;
   const std::vector<net::Address> replicas_;
   size_t current_ = 0;

@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -25,8 +26,19 @@ static int stalled(long call, int descriptor) {
 int fsync(int descriptor) { return stalled(SYS_fsync, descriptor); }
 int fdatasync(int descriptor) { return stalled(SYS_fdatasync, descriptor); }
 
+/* A node renames each file of its block cache, on its loop's thread. */
+int rename(const char* from, const char* to) {
+  while (is_on("freeze")) usleep(100000);
+  return syscall(SYS_rename, from, to);
+}
+
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*run)(void*), void* argument) {
+  if (is_on("no-thread")) return EAGAIN;
+  return ((typeof(&pthread_create))dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, run, argument);
+}
+
 pid_t fork(void) {
-  if (!is_on("no-fork")) return ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))();
+  if (!is_on("no-fork") && !is_on("no-thread")) return ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))();
   errno = EAGAIN;
   return -1;
 }

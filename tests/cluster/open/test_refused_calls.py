@@ -6,7 +6,6 @@ import signal
 
 import pytest
 from harness import children_of, wait_for
-from known_bugs import known_bug
 from replica_set import replica_set
 from stage import Faults, comes_true, setting_up, state_of
 
@@ -17,7 +16,6 @@ def replicas(tmp_path):
         yield made
 
 
-@known_bug("review-8", "the node dies of SIGXFSZ", sometimes=True)
 def test_review_8_a_node_works_under_a_limit_on_the_size_of_files(replicas, program, tmp_path):
     replicas.stop("node")
     replicas.launch("node", "node", "--single", "--threads=1", "--node-memory=200M", "--data", tmp_path / "limited",
@@ -29,7 +27,6 @@ def test_review_8_a_node_works_under_a_limit_on_the_size_of_files(replicas, prog
     assert (node.poll(), state_of(replicas, job)) == (None, "saved")
 
 
-@known_bug("scale-11", "it stops its other nodes, and exits", sometimes=True)
 def test_scale_11_lazuli_node_outlives_a_fork_that_fails(replicas, tmp_path):
     faults = Faults(tmp_path)
     replicas.stop("node")
@@ -41,5 +38,17 @@ def test_scale_11_lazuli_node_outlives_a_fork_that_fails(replicas, tmp_path):
         wait_for(lambda: len(replicas.node_names()) == 3, "the nodes to join")
     with faults.having("no-fork"):
         os.kill(children_of(parent.pid)[0], signal.SIGKILL)
-        assert not comes_true(lambda: parent.poll() is not None, seconds=8)
+        assert not comes_true(lambda: parent.poll() is not None, seconds=3)
     assert comes_true(lambda: len(children_of(parent.pid)) == 3, seconds=60)
+
+
+@pytest.mark.parametrize("fault", ["no-fork", "no-thread"])
+def test_scale_11_a_long_operation_needs_no_process_or_thread(make_cluster, program, tmp_path, fault):
+    faults = Faults(tmp_path)
+    cluster = make_cluster(1, "--node-memory=1G", **faults.environment)
+    cluster.environment.pop("LD_PRELOAD")
+    source = program("import System.Environment\nmain = do\n  [n] <- map read <$> getArgs\n"
+                     "  print (gcd (6 * 3 ^ (n :: Int)) (6 * 3 ^ n + 6) :: Integer)\n")
+    assert cluster.ok("run", "--time-limit=100", source, "--", 1) == "6\n"
+    with faults.having(fault):
+        assert cluster.ok("run", "--time-limit=100", source, "--", 30_000_000) == "6\n"

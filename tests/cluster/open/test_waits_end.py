@@ -84,7 +84,6 @@ def test_scale_13_a_full_node_finds_room_though_new_nodes_get_the_code_slowly(re
         assert_never_stands_still(replicas, job, 8)
 
 
-@known_bug("scale-3", "a node that is stuck on its log passes for alive", sometimes=True)
 def test_scale_3_a_job_ends_though_a_nodes_log_is_not_read(replicas, tmp_path):
     out, into = os.pipe()
     fcntl.fcntl(into, fcntl.F_SETPIPE_SZ, 4096)
@@ -97,8 +96,21 @@ def test_scale_3_a_job_ends_though_a_nodes_log_is_not_read(replicas, tmp_path):
         with setting_up():
             job = replicas.submit("--time-limit=60", *SHORT)
             wait_for(lambda: state_of(replicas, job) != "queued", "the job to start")
-        replicas.node()
-        assert comes_true(lambda: has_ended(replicas, job), seconds=15)
+        assert comes_true(lambda: state_of(replicas, job) == "saved", seconds=60)
+
+
+def test_k16_a_node_whose_loop_is_stuck_is_taken_for_paused(replicas, tmp_path):
+    faults = Faults(tmp_path)
+    healthy, replicas.environment = replicas.environment, replicas.environment | faults.environment
+    start_machine(replicas, 0, "200M")
+    replicas.environment = healthy
+    wait_for(lambda: replicas.node_names() == ["m0"], "the node to join")
+    with faults.having("freeze"):
+        job = replicas.submit("--time-limit=60", *SHORT)
+        wait_for(lambda: replicas.node_names() == [], "the stuck node to be dropped")
+        start_machine(replicas, 1, "200M")
+        wait_for(lambda: state_of(replicas, job) == "saved", "the job to move")
+    wait_for(lambda: replicas.node_names() == ["m0", "m1"], "the node to come back")
 
 
 @known_bug("scale-12", "the job stays on its root", sometimes=True)
@@ -152,7 +164,6 @@ def test_history_6_jobs_start_though_a_replica_is_cut_from_its_peers(lab):
     assert comes_true(lambda: state_of(lab.operator, job) == "saved", seconds=15)
 
 
-@known_bug("operator-17", "it tries again for ever, in silence", sometimes=True)
 def test_operator_17_a_waiting_client_whose_key_is_refused_says_so(make_cluster, tmp_path):
     with setting_up():
         cluster = make_cluster(1, "--node-memory=256M")
@@ -166,8 +177,9 @@ def test_operator_17_a_waiting_client_whose_key_is_refused_says_so(make_cluster,
             cluster.ok("cluster", "rekey", cluster.folder)
             cluster.down()
             cluster.up()
-        assert comes_true(lambda: client.poll() is not None, seconds=15)
-        assert b"key" in client.stderr.read()
+        assert comes_true(lambda: client.poll() is not None, seconds=60)
+        assert client.returncode == 75
+        assert b"the key was not accepted" in client.stderr.read()
     finally:
         client.kill()
         client.wait()

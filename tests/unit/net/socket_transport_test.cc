@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "base/awaiting.h"
 #include "net/socket.h"
 #include "unit/net/recorder.h"
 
@@ -24,7 +25,7 @@ const Credential& cluster_key() {
 SocketOptions member() { return {cluster_key(), Address::loopback(0)}; }
 
 struct Station : Recorder {
-  explicit Station(SocketOptions options = member()) : Station(SocketTransport::open(std::move(options))) {}
+  explicit Station(const SocketOptions& options = member()) : Station(SocketTransport::open(options)) {}
   explicit Station(std::unique_ptr<SocketTransport> opened) : Recorder(*opened), sockets(std::move(opened)) {}
 
   void run_briefly() {
@@ -91,15 +92,16 @@ TEST(Sockets, AUserIsNamedAndGetsRepliesOverItsOwnConnection) {
   EXPECT_EQ(client.messages[0].from, replica.peer());
 }
 
-std::string refusal(SocketOptions dialler, bool accept_users) {
+std::string refusal(const SocketOptions& dialler, bool accept_users) {
   SocketOptions options = member();
   options.accept_users = accept_users;
   Station server(options);
-  Station client(std::move(dialler));
+  Station client(dialler);
   const Watch watch(client.transport, server.anyone());
   client.say(server.anyone(), "let me in");
   EXPECT_TRUE(run_until({&server, &client}, [&] { return !client.lost.empty(); }));
   EXPECT_THAT(server.messages, IsEmpty());
+  EXPECT_TRUE(client.transport.is_refused_at(server.peer().address));
   return client.sockets->last_failure(server.peer().address);
 }
 
@@ -267,12 +269,52 @@ TEST(Sockets, AProcessThatIsBusyOrFarBehindIsNotSuspected) {
   EXPECT_THAT(a.lost, IsEmpty());
 }
 
+// Whether a watcher suspects a process during a step that calls `work` until `limit` has passed.
+bool is_suspected_during(const std::function<void()>& work, Duration limit) {
+  struct Worker : Station {
+    using Station::Station;
+    Time step(Time /*now*/) override {
+      on_step();
+      return kNever;
+    }
+    std::function<void()> on_step;
+  };
+  SocketOptions options = member();
+  options.stuck_after = 600ms;
+  Worker worker(options);
+  Station watcher;
+  const Watch watch(watcher.transport, worker.peer());
+  const auto is_suspected = [&] { return watcher.sockets->counters().suspicions > 0; };
+  worker.on_step = [&] {
+    for (const Time end = now() + limit; now() < end && !is_suspected();) work();
+  };
+  worker.sockets->run_until(worker, [] { return true; }, kNever);
+  return is_suspected();
+}
+
+TEST(Sockets, AProcessThatIsStuckIsSuspected) {
+  EXPECT_TRUE(is_suspected_during([] { std::this_thread::sleep_for(500ms); }, 60s));
+}
+
+TEST(Sockets, AProcessThatComputesOrAwaitsItsThreadsIsNotStuck) {
+  const auto compute = [] {
+    for (const Time end = now() + 500ms; now() < end;) continue;
+  };
+  const auto await_thread = [&] {
+    const AwaitingThreads awaiting;
+    std::thread(compute).join();
+  };
+  EXPECT_FALSE(is_suspected_during(compute, 4s));
+  EXPECT_FALSE(is_suspected_during(await_thread, 4s));
+}
+
 TEST(Sockets, ASilentPeerIsSuspected) {
   const Descriptor mute = listen_at(Address::loopback(0));
   Station a;
   const Watch watch(a.transport, Peer::any_at(bound_address(mute)));
   ASSERT_TRUE(run_until({&a}, [&] { return !a.lost.empty(); }));
   EXPECT_EQ(a.sockets->last_failure(bound_address(mute)), "it did not answer");
+  EXPECT_FALSE(a.transport.is_refused_at(bound_address(mute)));
 }
 
 TEST(Sockets, ABusyStepIsInterruptedByAMessageAndByTicks) {
