@@ -14,11 +14,6 @@ namespace lazuli::core {
 
 namespace {
 
-bool runs_action(const Expr* expr) {
-  return expr->kind == Kind::Case && !expr->alts.empty() && expr->alts[0].kind == Alt::Kind::Con &&
-         expr->alts[0].constructor->type->is_outcome;
-}
-
 class Barriers {
  public:
   explicit Barriers(Program& program) : program_(program) {}

@@ -136,7 +136,10 @@ class ResultAnalyser {
   }
 
   Shape constructed(const Expr* expr) {
-    if (is_optional(expr->constructor) && expr->args.empty()) return {};
+    // A Nothing is a Just with no field's value. It must show its type: in a field of existential type,
+    // another path may give a value of any other.
+    if (is_optional(expr->constructor) && expr->args.empty())
+      return {other_constructor(expr->constructor), {Shape{}}};
     if (!is_product(expr->constructor) && !is_optional(expr->constructor)) return kOpaque;
     Shape shape{expr->constructor};
     for (const Expr* arg : expr->args) shape.fields.push_back(analyse(arg));

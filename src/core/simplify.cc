@@ -323,10 +323,18 @@ void Simplifier::record(Var* var, const Expr* value) {
   facts.can_inline = is_open && value->kind == Kind::Lam;
 }
 
-// Whether `expr` is seen to end in an error, without a search of its branches.
+// Whether `expr` is seen to end in an error, without a search of its branches. An error behind a barrier or
+// an action does not count: the job may end before it, and nothing may be evaluated early on its account.
 bool Simplifier::diverges(const Expr* expr) {
-  while (is_let(expr) || expr->alts.size() == 1) expr = is_let(expr) ? expr->body : expr->alts[0].body;
-  if (expr->kind == Kind::Case) return expr->alts.empty();
+  while (is_let(expr) || expr->kind == Kind::Case) {
+    if (is_let(expr)) {
+      expr = expr->body;
+      continue;
+    }
+    if (is_barrier(expr->body) || runs_action(expr)) return false;
+    if (expr->alts.size() != 1) return expr->alts.empty();
+    expr = expr->alts[0].body;
+  }
   if (expr->kind == Kind::Prim) return expr->primitive == Primitive::Raise;
   const Var* head = head_of(expr);
   if (head == nullptr || !facts_[head].diverges) return false;

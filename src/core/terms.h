@@ -69,6 +69,12 @@ inline bool is_barrier(const Expr* expr) {
          (expr->primitive == Primitive::Lazy || expr->primitive == Primitive::Spark);
 }
 
+// A case whose scrutinee is an IO action.
+inline bool runs_action(const Expr* expr) {
+  return expr->kind == Kind::Case && !expr->alts.empty() && expr->alts[0].kind == Alt::Kind::Con &&
+         expr->alts[0].constructor->type->is_outcome;
+}
+
 // A primitive that need not run if its result is unused.
 bool is_droppable(const Expr* expr);
 

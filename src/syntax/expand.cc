@@ -264,10 +264,9 @@ Expr* Expander::just(const std::vector<Expr*>& arguments) {
                  {arguments.size() == 1 ? arguments[0] : carrier(tuple_name(arguments.size()), arguments)});
 }
 
-// With a signature it is `case [v, P a b] of _ -> Just (a, b)`, where the list only makes the types agree.
+// It is `case [v, P a b] of _ -> Just (a, b)`, where the list only makes the types agree.
 Expr* Expander::matcher_result(const Expr& matched) {
   const std::vector<Expr*> arguments(matched.items.begin() + 1, matched.items.end());
-  if (matched.entity->signature == nullptr) return just(arguments);
   std::vector<Expr*> copies;
   copies.reserve(arguments.size());
   for (const Expr* argument : arguments) copies.push_back(modules_.arena().add(*argument));

@@ -4,8 +4,8 @@
 //                                             P' v@p = Just (a, b); P' _ = Nothing
 //   pattern P a b = p                         the same, with p for e
 //
-// and the resolver makes the pattern `P x y` a view: `(P' -> Just (x, y))`. A signature is P's, and holds
-// for P' too, since the resolver then gives `v` the type of `P a b`.
+// and the resolver makes the pattern `P x y` a view: `(P' -> Just (x, y))`. It gives `v` the type of `P a b`,
+// so P's signature holds for P' too, and without one they are inferred together.
 #include "syntax/parser.h"
 
 namespace lazuli::syntax {

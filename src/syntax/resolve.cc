@@ -180,7 +180,9 @@ class Resolver {
         return expr.items[0]->kind == Kind::Con ? expander.record_construction(expr)
                                                 : expander.record_update(expr);
       case Kind::Matched:
-        if (expr.entity->signature != nullptr) note_use(expr.entity);
+        note_use(expr.entity);
+        // Without a signature the two are inferred together, so that the builder has the pattern's type.
+        if (expr.entity->signature == nullptr) expr.entity->binding->uses.push_back(expr.entity->matcher);
         return expander.matcher_result(expr);
       case Kind::Unmatched:
         return expander.unmatched();

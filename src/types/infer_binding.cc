@@ -264,11 +264,12 @@ void Inference::check_binding(const Binding& binding, Type* expected) {
   type_variables_.resize(outer_variables);
 }
 
-// The monomorphism restriction.
+// The monomorphism restriction, which spares pattern synonyms.
 bool Inference::is_restricted(const std::vector<Binding*>& group) const {
   const bool is_lifted = module_.extensions.has(syntax::Extension::NoMonomorphismRestriction);
   return std::ranges::any_of(group, [&](const Binding* binding) {
-    return binding->pattern != nullptr || (!binding->is_function() && !is_lifted);
+    return binding->pattern != nullptr ||
+           (!binding->is_function() && !is_lifted && binding->variables[0]->matcher == nullptr);
   });
 }
 
