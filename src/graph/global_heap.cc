@@ -286,6 +286,11 @@ void GlobalHeap::supply(Value remote, Value value) {
   if (Placeholder* record = placeholders.of(remote)) placeholders.resolve(*record, value);
 }
 
+void GlobalHeap::look_at(Value remote) {
+  if (Tripwire::is(remote)) return parts_->tables.machine.resolve(remote, Tripwire::value(remote));
+  parts_->fetcher.look_at(parts_->tables.placeholders.of(remote));
+}
+
 bool GlobalHeap::is_begun(Value remote) const {
   const Placeholder* record = parts_->tables.placeholders.of(remote);
   return record != nullptr &&

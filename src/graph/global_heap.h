@@ -54,6 +54,8 @@ class GlobalHeap {
   void on_blocked(Value remote, bool demanded, uint64_t task = 0);
   // Gives a Remote a value that was found some other way, and cancels its fetch or loan.
   void supply(Value remote, Value value);
+  // Fetches a Remote if its source has the value. It evaluates nothing, there or here, and may bring nothing.
+  void look_at(Value remote);
   // Whether fetching a Remote would start no evaluation: it is a value, or went to a node that asked for it.
   [[nodiscard]] bool is_begun(Value remote) const;
   // For machine::Host::constant. Any evaluator may call it, even during stream().

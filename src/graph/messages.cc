@@ -39,12 +39,13 @@ Path read_path(ByteReader& in) {
 void Fetch::write(Links& links, PeerId to) const {
   ByteWriter& out = links.add(to, Item::Fetch);
   out.varint(request);
-  write_flags(out,
-              {is_demanded, is_constant, is_ahead, is_repair, goes_on, is_first, was_dropped, is_overrun});
+  write_flags(out, {is_demanded, is_constant, is_ahead, is_repair, goes_on, is_first, was_dropped, is_overrun,
+                    only_looks});
   out.byte(static_cast<uint8_t>(serving));
   links.write_address(out, address, to);
   write_path(out, path);
   out.varint(budget_bytes);
+  out.varint(read_bytes);
   out.byte(static_cast<uint8_t>(order));
   out.varint(sure_extras);
   links.write_addresses(out, extras, to);
@@ -53,12 +54,13 @@ void Fetch::write(Links& links, PeerId to) const {
 Fetch Fetch::read(ByteReader& in, Links& links, PeerId from) {
   Fetch fetch{.request = in.varint()};
   read_flags(in, {&fetch.is_demanded, &fetch.is_constant, &fetch.is_ahead, &fetch.is_repair, &fetch.goes_on,
-                  &fetch.is_first, &fetch.was_dropped, &fetch.is_overrun});
+                  &fetch.is_first, &fetch.was_dropped, &fetch.is_overrun, &fetch.only_looks});
   fetch.serving = static_cast<Serving>(in.byte());
   if (fetch.serving > Serving::Relay) throw Error("malformed graph message: an unknown way to serve a fetch");
   fetch.address = links.read_address(in, from);
   fetch.path = read_path(in);
   fetch.budget_bytes = in.varint();
+  fetch.read_bytes = in.varint();
   fetch.order = read_order(in);
   fetch.sure_extras = in.varint();
   fetch.extras = links.read_addresses(in, from);

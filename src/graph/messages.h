@@ -27,6 +27,7 @@ struct Fetch {
   Address address;
   Path path;
   size_t budget_bytes = 0;
+  size_t read_bytes = 0;  // Of the packet that the asker has read through to come here. See Note [Guesses].
   Order order = Order::DepthFirst;
   size_t sure_extras = 0;       // So many may go beyond the budget.
   std::vector<Address> extras;  // Also wanted, if they are ready and there is room.
@@ -34,6 +35,7 @@ struct Fetch {
   bool is_demanded = false;
   bool is_constant = false;  // The address's slot is the number of its code.
   bool is_ahead = false;     // Nobody waits yet. It is declined unless it is quick to answer.
+  bool only_looks = false;   // Likewise, and nothing is to be evaluated for it.
   bool is_repair = false;    // Only an evaluated answer will do.
   bool goes_on = false;      // The extras continue a scan.
   bool was_dropped = false;  // The asker no longer has what it was sent.

@@ -9,6 +9,7 @@
 
 #include "graph/code_table.h"
 #include "graph/collection/copies.h"
+#include "graph/fetching/guesses.h"
 #include "graph/host.h"
 #include "graph/links.h"
 #include "graph/repair/reruns.h"
@@ -79,6 +80,7 @@ struct Tables {
   PeerId parent = kNoPeer;  // In the job's tree, if the job is large. See Note [Common values].
   CodeTable code{options.code};
   Costs costs{options.code.size()};
+  Guesses guesses{heap};
   Updates updates;
   TreeRecipes trees{*this};
   Branches branches{*this};

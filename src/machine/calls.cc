@@ -54,8 +54,9 @@ void Machine::enter(Evaluator& self, Task& task) {
     if (!chunk) return;
     value = *chunk;
   }
-  if (task.operation) {
-    const std::optional<uint64_t> result = await_operation(self, task);
+  if (task.operation || state == Task::State::Allocating) {
+    const std::optional<uint64_t> result =
+        task.operation ? await_operation(self, task) : allocate_now(self, task);
     if (!result) return;
     value = *result;
   }
@@ -219,6 +220,8 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
     case number(Primitive::FileChunk):
       return read_input(self, a);
     default:
+      if (self.goals != nullptr && puts_off(self, static_cast<Primitive>(call), a, b))
+        return self.stop(Outcome::Kind::Yielded, self.task->allocation.operand);
       try {
         return run_primitive(heap_, static_cast<Primitive>(call), a, b);
       } catch (LongOperation& operation) {
@@ -226,6 +229,23 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
         self.task->finish_operation = operation.finish;
         return self.stop(Outcome::Kind::Yielded, Value::small_word(0));
       }
+  }
+}
+
+bool Machine::puts_off(Evaluator& self, Primitive primitive, uint64_t a, uint64_t b) {
+  const std::optional<Allocation> allocation = Allocation::of(primitive, a, b);
+  if (!allocation || self.goals->may_allocate(allocation->bytes)) return false;
+  self.task->allocation = *allocation;
+  self.task->state.store(Task::State::Allocating, std::memory_order_relaxed);
+  return true;
+}
+
+std::optional<uint64_t> Machine::allocate_now(Evaluator& self, Task& task) {
+  task.allocation.operand = task.value;
+  try {
+    return task.allocation.make(heap_);
+  } catch (const heap::OutOfMemory& error) {
+    return self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Memory, error.what()));
   }
 }
 

@@ -29,17 +29,36 @@ Value Cells::find(Value key) {
 
 void Cells::trace(heap::Collector& collector) {
   if (collector.is_major()) {
-    first_young_ = 0;
-    for (Entry& entry : entries_) collector.trace(entry.region, heap::Ageing::AtOnce);
-    std::erase_if(entries_, [](const Entry& entry) { return has_ended(entry.region); });
+    for (Entry& entry : entries_) undecided_.push_back(&entry);
+    return;
   }
   for (size_t i = first_young_; i < entries_.size(); ++i) {
     Entry& entry = entries_[i];
     collector.trace(entry.cell, heap::Ageing::AtOnce);
-    if (!collector.is_major()) collector.trace(entry.region, heap::Ageing::AtOnce);
+    collector.trace(entry.region, heap::Ageing::AtOnce);
     if (i == first_young_ && !collector.is_young(entry.cell) && !collector.is_young(entry.region))
       ++first_young_;
   }
+}
+
+// A `runST` holds its region, since it has yet to write there.
+bool Cells::trace_dependents(heap::Collector& collector) {
+  std::vector<Entry*> reached;
+  std::erase_if(undecided_, [&](Entry* entry) {
+    const bool has_region = collector.survives(entry->region);
+    entry->is_kept = has_region && !has_ended(entry->region);
+    if (entry->is_kept) reached.push_back(entry);
+    return has_region;
+  });
+  for (Entry* entry : reached) collector.trace(entry->cell, heap::Ageing::AtOnce);
+  return !reached.empty();
+}
+
+void Cells::sweep(heap::Collector& collector) {
+  if (!collector.is_major()) return;
+  first_young_ = 0;
+  undecided_ = {};
+  std::erase_if(entries_, [](const Entry& entry) { return !entry.is_kept; });
 }
 
 }  // namespace lazuli::machine

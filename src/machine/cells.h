@@ -11,9 +11,10 @@
 //   pointer 0   the contents
 //   pointer 1   its region, which is Bytes whose first byte says that the `runST` has ended; or its key
 //
-// A Cell that has a key is kept until its region has ended. A key means something only to the run and the
-// node that gave it out. So it has a form that no other value has, and nothing that outlives a run may hold
-// one.
+// A key cannot be traced, so its Cell is kept while its `runST` may go on: until the region has ended, or is
+// garbage. Whoever only reads a value, and passes none of it on, should give out no key. A key means
+// something only to the run and the node that gave it out. So it has a form that no other value has, and
+// nothing that outlives a run may hold one.
 #pragma once
 
 #include <cstdint>
@@ -39,17 +40,22 @@ class Cells {
  public:
   Value key_of(Value cell);
   Value find(Value key);
+  // As in heap::Roots.
   void trace(heap::Collector& collector);
+  bool trace_dependents(heap::Collector& collector);
+  void sweep(heap::Collector& collector);
 
  private:
   struct Entry {
     int64_t key = 0;
     Value cell;
     Value region;
+    bool is_kept = false;  // In the major collection under way.
   };
 
   std::mutex mutex_;
-  std::vector<Entry> entries_;  // By key.
+  std::vector<Entry> entries_;     // By key.
+  std::vector<Entry*> undecided_;  // During one.
   size_t first_young_ = 0;
   int64_t last_key_ = kSpentKey;
 };

@@ -25,6 +25,8 @@ class Goals {
  public:
   virtual ~Goals() = default;
   virtual std::optional<Value> next_goal() = 0;
+  // Before an Allocation. If not, the task yields, and makes it when it is next run.
+  virtual bool may_allocate(size_t /*bytes*/) { return true; }
 };
 
 struct Outcome {

@@ -219,9 +219,10 @@ bool Machine::trace_dependents(heap::Collector& collector) {
   constexpr size_t kTasksWorthSharing = 3;
   std::vector<TaskId> reached = std::exchange(collector.reached_tasks(), {});
   std::erase_if(reached, [&](TaskId id) { return std::exchange(tasks_[id].is_reached, true); });
+  if (reached.empty()) return cells_.trace_dependents(collector);
   if (reached.size() < kTasksWorthSharing) {
     for (const TaskId id : reached) trace_task(self(), id, collector);
-    return !reached.empty();
+    return true;
   }
   for (const TaskId id : reached) evaluators_[tasks_[id].last_evaluator]->traced.push_back(id);
   collector.for_each_part([&](heap::Collector& own, size_t evaluator) {
@@ -246,6 +247,7 @@ void Machine::sweep_part(const heap::Collector& collector, size_t evaluator) {
 
 void Machine::sweep(heap::Collector& collector) {
   remote_watches_.sweep(collector);
+  cells_.sweep(collector);
   if (!collector.is_major()) return;
   for (TaskId id = 0; id < tasks_.size(); ++id) {
     Task& task = tasks_[id];

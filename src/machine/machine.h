@@ -146,6 +146,8 @@ class Machine : private heap::Roots {
   // Follows indirections, and gives the Failure for a failed task's blackhole, and the key for a Cell. What
   // remains was evaluated, or was a thunk, a live task's blackhole (header().task()), a Remote or a Failure.
   [[nodiscard]] Value inspect(Value value) const;
+  // Likewise, but every Cell gives kSpentKey. It is for those who pass nothing on: see Note [Cells].
+  [[nodiscard]] Value peek(Value value) const;
   // An object that blocks whoever enters it. The caller fills pointer(i) and raw(i); header().extra() is
   // `subkind`.
   Value make_remote(uint32_t pointers, uint32_t raws, uint8_t subkind = 0);
@@ -188,6 +190,8 @@ class Machine : private heap::Roots {
   uint64_t claim_slowly(Evaluator& self, Value thunk);
   std::optional<uint64_t> read_input(Evaluator& self, uint64_t index);
   std::optional<uint64_t> await_operation(Evaluator& self, Task& task);
+  bool puts_off(Evaluator& self, Primitive primitive, uint64_t a, uint64_t b);
+  std::optional<uint64_t> allocate_now(Evaluator& self, Task& task);
   uint64_t constant(uint64_t slot, Header header);
   void drain_logs(Evaluator& self, uintptr_t stack_base);
 

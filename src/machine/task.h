@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "code/abi.h"
 #include "code/object.h"
+#include "machine/allocation.h"
 #include "machine/primitives.h"
 #include "machine/side_work.h"
 #include "machine/stack.h"
@@ -44,6 +45,7 @@ struct alignas(64) Task {
     Yielded,     // Or running.
     Blocked,     // On `value`.
     NeedsInput,  // `value.payload()` is the chunk.
+    Allocating,  // It has yielded before `allocation`, whose operand is `value`.
     Attempting,  // Until it runs again. Its verdict replaces `value`, so it cannot be split.
     Failed,      // With `value`. The record stays while any of its blackholes does.
     Abandoned,
@@ -69,6 +71,7 @@ struct alignas(64) Task {
   // The long operation whose result a yielded task waits for.
   std::unique_ptr<SideWork> operation;
   LongOperation::Finish finish_operation = nullptr;
+  Allocation allocation;
   // Its share of the collections that followed its runs: an estimate of the heap that it has built.
   uint64_t promoted_bytes = 0;
 

@@ -54,6 +54,11 @@ Value Machine::inspect(Value value) const {
   return value;
 }
 
+Value Machine::peek(Value value) const {
+  value = follow(value);
+  return !value.is_immediate() && is_state(value) ? Value::nullary(kSpentKey) : inspect(value);
+}
+
 std::optional<Value> Machine::awaited(TaskId id) const {
   const Value object = tasks_[id].awaited;
   return object.is_immediate() ? std::nullopt : std::optional(inspect(object));

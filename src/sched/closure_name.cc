@@ -52,7 +52,7 @@ Namer::Result Namer::name(Value value, size_t most_words) {
 
 void Namer::visit(Value value, bool is_in_data, Result& result) {
   ++result.words_read;
-  value = machine_.inspect(value);
+  value = machine_.peek(value);
   if (value.is_immediate()) {
     words_.insert(words_.end(), {kImmediate, value.bits});
     return;

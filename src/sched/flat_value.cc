@@ -3,8 +3,9 @@
 //   Constructor                  index, pointers, raws, the raw words, the pointers' values
 //   Function, Thunk, Selector    the code's number, the raw words, the pointers' values
 //   Array                        length, the elements
-//   Alias                        an array of small words: length, bytes for each, those of each,
-//   little-endian Bytes                        sized bytes
+//   Alias                        an array of small words: length, bytes for each, those of each, lowest first
+//   Bytes                        sized bytes
+//   Blackhole                    the number of the thunk that follows: see recorded_values.h
 #include "sched/flat_value.h"
 
 #include <absl/container/inlined_vector.h>
@@ -129,10 +130,17 @@ Value read_object(ByteReader& in, heap::Heap& heap, const CodeNumbers& code, Kin
   return object;
 }
 
-enum class Thunks : uint8_t { kCopied, kRefused };
+// A thunk's number only sets its bytes apart from those of others.
+Kind read_kind(ByteReader& in) {
+  const auto kind = static_cast<Kind>(in.byte());
+  if (kind != Kind::Blackhole) return kind;
+  in.varint();
+  return static_cast<Kind>(in.byte());
+}
 
+// Without `numbers`, it refuses thunks.
 bool write_value(ByteWriter& writer, const machine::Machine& machine, const CodeNumbers& code, Value value,
-                 Thunks thunks, size_t limit_bytes) {
+                 const ThunkNumbers* numbers, size_t limit_bytes) {
   const size_t end = writer.size() + limit_bytes;
   Buffer out(writer);
   absl::InlinedVector<std::span<const Value>, 16> outer;
@@ -147,9 +155,12 @@ bool write_value(ByteWriter& writer, const machine::Machine& machine, const Code
     } else if (const Header header = next.header(); header.kind() != Kind::Array ||
                                                     header.words() > limit_bytes ||
                                                     !write_words(out, next.pointers())) {
-      if ((!next.is_evaluated() && thunks == Thunks::kRefused) || header.words() > limit_bytes ||
-          !write_object(out, code, next, header))
-        return false;
+      if (!next.is_evaluated()) {
+        if (numbers == nullptr || !header.is_thunk()) return false;
+        out.varint(static_cast<uint8_t>(Kind::Blackhole));
+        out.varint((*numbers)(next));
+      }
+      if (header.words() > limit_bytes || !write_object(out, code, next, header)) return false;
       if (header.pointer_count() > 0) {
         if (!rest.empty()) outer.push_back(rest);
         rest = next.pointers();
@@ -166,34 +177,56 @@ bool write_value(ByteWriter& writer, const machine::Machine& machine, const Code
 
 }  // namespace
 
-std::optional<std::string> flatten(const machine::Machine& machine, const CodeNumbers& code, Value value) {
+std::optional<std::string> flatten(const machine::Machine& machine, const CodeNumbers& code, Value value,
+                                   ThunkNumbers numbers) {
   ByteWriter out;
-  if (!write_value(out, machine, code, value, Thunks::kCopied, kMaxFlatBytes)) return std::nullopt;
+  if (!write_value(out, machine, code, value, &numbers, kMaxFlatBytes)) return std::nullopt;
   return out.take();
 }
 
 bool write_closed(ByteWriter& out, const machine::Machine& machine, const CodeNumbers& code, Value value,
                   size_t limit_bytes) {
-  return write_value(out, machine, code, value, Thunks::kRefused, limit_bytes);
+  return write_value(out, machine, code, value, nullptr, limit_bytes);
 }
 
-Value unflatten(heap::Heap& heap, const CodeNumbers& code, std::string_view bytes) {
-  ByteReader in(bytes);
-  return read_flat(in, heap, code);
+FlatObject skip_flat_object(ByteReader& in, const CodeNumbers& code) {
+  const Kind kind = read_kind(in);
+  if (kind == Kind::Forwarded) {
+    in.signed_varint();
+    return {};
+  }
+  if (kind == Kind::Bytes) return {.words = 1 + in.sized().size() / sizeof(Value)};
+  if (kind == Kind::Alias) {
+    const size_t length = in.count();
+    in.raw(length * in.byte());
+    return {.words = 1 + length};
+  }
+  const Header header = read_header(in, code, kind);
+  for (size_t i = 0; i < header.raws(); ++i) in.signed_varint();
+  return {header.pointer_count(), header.words(), header.is_thunk()};
 }
 
-Value read_flat(ByteReader& in, heap::Heap& heap, const CodeNumbers& code) {
+FlatStep read_flat_object(ByteReader& in, heap::Heap& heap, const CodeNumbers& code) {
+  const Kind kind = read_kind(in);
+  const Value value = read_object(in, heap, code, kind);
+  return {value, value.is_immediate() || kind == Kind::Alias};
+}
+
+Value build_flat(absl::FunctionRef<FlatStep()> step) {
   Value value;
   for (absl::InlinedVector<Value*, 16> slots{&value}; !slots.empty();) {
-    Value& slot = *slots.back();
+    const auto [object, is_whole] = step();
+    *slots.back() = object;
     slots.pop_back();
-    const auto kind = static_cast<Kind>(in.byte());
-    slot = read_object(in, heap, code, kind);
-    if (slot.is_immediate() || kind == Kind::Alias) continue;
-    for (size_t i = slot.pointers().size(); i > 0; --i) slots.push_back(&slot.pointer(i - 1));
+    for (size_t i = is_whole ? 0 : object.pointers().size(); i > 0; --i)
+      slots.push_back(&object.pointer(i - 1));
   }
   if (!value.is_evaluated()) throw Error("malformed value: it is not evaluated");
   return value;
+}
+
+Value read_flat(ByteReader& in, heap::Heap& heap, const CodeNumbers& code) {
+  return build_flat([&] { return read_flat_object(in, heap, code); });
 }
 
 }  // namespace lazuli::sched

@@ -51,10 +51,9 @@ constexpr size_t kMaxResultBytes = size_t{1} << 20;
 
 constexpr int kMaxTooLarge = 2;
 // A younger job is not worth the fetches.
-constexpr Duration kAgeBeforeEvaluating = 50ms;
-// At once. What stands in the way may be the job's real work, and a task that has it cannot be stolen.
-constexpr size_t kMaxEvaluating = 8;
-// Between attempts to evaluate what stands in the way. It grows, in case that never ends.
+constexpr Duration kAgeBeforeFetching = 50ms;
+constexpr size_t kMaxFetches = 8;  // At once.
+// Between attempts to fetch what stands in the way. It grows, in case that never ends.
 constexpr Duration kLeastPause = 500us;
 
 // An idle thief takes a spark before it can be named. Its lender then calls the loan off.
@@ -114,7 +113,7 @@ Namer::Result Keeper::name(Value thunk, Time now) {
   Troubles& troubles = troubles_[thunk.header().low()];
   if (troubles.too_large >= kMaxTooLarge) return {Result::Kind::kTooLarge};
   const auto is_under_way = [&](Value variable) {
-    const Value value = machine_.inspect(variable);
+    const Value value = machine_.peek(variable);
     return !value.is_evaluated() && value.header().is_blackhole();
   };
   busy_until_ = std::max(busy_until_, now - kCredit);
@@ -133,34 +132,31 @@ Namer::Result Keeper::name(Value thunk, Time now) {
       scheduler_.ballast().has_placed() && !is_recovering_ &&
       std::ranges::any_of(result.open, [](Value value) { return value.kind() == Kind::Remote; });
   if (stays_open) return result;
-  if (result.kind == Result::Kind::kOpen) evaluate_input(thunk, result.open, now);
+  if (result.kind == Result::Kind::kOpen) fetch_input(thunk, result.open, now);
   if (result.kind != Result::Kind::kTooLarge) return result;
   if (most_words == Namer::kMaxWords) ++troubles.too_large;
   troubles.words_needed = std::min(4 * most_words, Namer::kMaxWords);
   return {Result::Kind::kOpen};
 }
 
-void Keeper::evaluate_input(Value thunk, std::vector<Value> open, Time now) {
+// Naming evaluates nothing: the program may never need what stands in the way.
+void Keeper::fetch_input(Value thunk, std::vector<Value> open, Time now) {
   const uint32_t address = thunk.header().low();
   // Its input is best left where it is.
   if (scheduler_.ballast().follows_data(address)) return;
   Troubles& troubles = troubles_[address];
-  // Such inputs have been evaluated before, so they are likely to end, and there is work to be saved.
+  // There is work to be saved.
   const bool is_awaited = is_recovering_ && kept_.has_any_of(code_.number_of(address));
-  if ((!is_awaited && now - job_start_ < kAgeBeforeEvaluating) || now < troubles.next_evaluation) return;
-  std::erase_if(open, [&](Value value) { return !is_awaited && !obstacles_.is_shared(value); });
+  if ((!is_awaited && now - job_start_ < kAgeBeforeFetching) || now < troubles.next_fetch) return;
+  std::erase_if(open, [&](Value value) {
+    return value.kind() != Kind::Remote || (!is_awaited && !obstacles_.is_shared(value));
+  });
   if (open.empty()) return;
   troubles.pause = troubles.pause / 8 * 9 + kLeastPause;
-  troubles.next_evaluation = now + troubles.pause;
-  std::erase_if(evaluating_, [&](Value value) {
-    const Value state = machine_.inspect(value);
-    return state.is_evaluated() || state.kind() == Kind::Failure;
-  });
+  troubles.next_fetch = now + troubles.pause;
+  open.resize(std::min(open.size(), kMaxFetches));
   for (const Value value : open) {
-    if (evaluating_.size() >= kMaxEvaluating) return;
-    if (std::ranges::count(evaluating_, value, follow) > 0) continue;
-    evaluating_.push_back(value);
-    scheduler_.tasks().start(value, Rank::awaited(), is_awaited ? Urgency::kAwaited : Urgency::kSpeculative);
+    if (value.kind() == Kind::Remote) global_heap_.look_at(value);
   }
 }
 
@@ -201,7 +197,7 @@ bool Keeper::resolve(const Watched& spark) {
   if (!is_recovering_ || thunk.is_evaluated()) return false;
   const std::optional<std::string_view> result = kept_.find(spark.name);
   if (!result || !can_resolve(thunk)) return false;
-  const Value value = unflatten(machine_.heap(), code_, *result);
+  const Value value = values_.read(*result);
   thunk.kind() == Kind::Remote ? global_heap_.supply(thunk, value) : machine_.resolve(thunk, value);
   ++results_recalled_;
   scheduler_.on_recalled();
@@ -262,7 +258,7 @@ int64_t Keeper::worth_bytes(uint32_t address) const {
 
 // A large result must be fully evaluated, and worth its room.
 void Keeper::keep(const Watched& spark, Value result, Time now) {
-  std::optional<std::string> flat = flatten(machine_, code_, result);
+  std::optional<std::string> flat = values_.write(result);
   if (!flat) {
     const uint32_t address = code_.header(spark.code).low();
     busy_until_ = std::max(busy_until_, now - kCredit);
@@ -343,9 +339,6 @@ void Keeper::trace(heap::Collector& collector) {
 }
 
 void Keeper::sweep(heap::Collector& collector) {
-  for (Value& value : evaluating_) {
-    if (!collector.survives(value)) value = {};
-  }
   std::vector<Unnamed> unnamed = std::exchange(unnamed_, {});
   for (Unnamed& one : unnamed) {
     if (collector.survives(one.spark.thunk)) unnamed_.push_back(one);

@@ -12,7 +12,7 @@
 //      '--> unnamed ----'   '---garbage, failed, large value--> forgotten
 //
 // A spark is unnamed while its input is not all there. A copy of it is tried again, and shared data that
-// stands in the way is evaluated or fetched, within bounds. A copy would pin all of a lazy input that its
+// stands in the way is fetched, but never evaluated. A copy would pin all of a lazy input that its
 // spark unfolds, so it is dropped when the spark starts, if such copies have been held in vain.
 #pragma once
 
@@ -25,6 +25,7 @@
 #include "sched/closure_name.h"
 #include "sched/kept_work.h"
 #include "sched/obstacles.h"
+#include "sched/recorded_values.h"
 #include "sched/scheduler.h"
 
 namespace lazuli::sched {
@@ -80,7 +81,7 @@ class Keeper : private heap::Roots {
     int too_large = 0;
     size_t words_needed = 0;
     Duration pause{};
-    Time next_evaluation;
+    Time next_fetch;
 
     void distrust();
   };
@@ -93,7 +94,7 @@ class Keeper : private heap::Roots {
   [[nodiscard]] Duration price_of_word() const;
   Namer::Result hash(Value value, size_t most_words, Time now);
   Namer::Result name(Value thunk, Time now);
-  void evaluate_input(Value thunk, std::vector<Value> open, Time now);
+  void fetch_input(Value thunk, std::vector<Value> open, Time now);
   Outcome consider(Value thunk, Value unentered, Size size, Time now);
   // These two return whether they have resolved the thunk.
   bool watch(const Watched& spark);
@@ -121,13 +122,13 @@ class Keeper : private heap::Roots {
   const Clock& clock_;
   Namer namer_;
   Obstacles obstacles_;
+  RecordedValues values_{machine_, code_};
   Time job_start_;
   Time next_step_;
   Time next_try_ = kNever;  // The earliest of unnamed_.
   Time busy_until_;         // Naming has used its share of the time up to here.
   Duration word_time_;      // That naming has lately taken.
   std::vector<Unnamed> unnamed_;
-  std::vector<Value> evaluating_;  // For the sake of names. Weak.
   std::vector<Watched> watched_;
   size_t old_watched_ = 0;  // This many of watched_ hold nothing young.
   absl::flat_hash_map<uint32_t, Troubles> troubles_;

@@ -31,12 +31,14 @@ bool always() { return true; }
 }  // namespace
 
 KeptTables::KeptTables(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap,
-                       const CodeNumbers& code, const Lineage& lineage, KeptWork& kept)
+                       const CodeNumbers& code, const Lineage& lineage, RecordedValues& values,
+                       KeptWork& kept)
     : machine_(machine),
       scheduler_(scheduler),
       global_heap_(global_heap),
       code_(code),
       lineage_(lineage),
+      values_(values),
       kept_(kept) {
   machine_.heap().add_roots(this);
 }
@@ -58,10 +60,10 @@ bool KeptTables::recall(const Part& entry) {
     scheduler_.tasks().start(thunk, Rank::awaited(), Urgency::kAwaited);
     forced_.add(entry);
   } else if (thunk.kind() == Kind::Remote) {
-    global_heap_.supply(thunk, unflatten(machine_.heap(), code_, *record));
+    global_heap_.supply(thunk, values_.read(*record));
     ++counts_.recalled;
   } else if (thunk.header().is_thunk()) {
-    machine_.resolve(thunk, unflatten(machine_.heap(), code_, *record));
+    machine_.resolve(thunk, values_.read(*record));
     ++counts_.recalled;
   }
   return true;

@@ -25,6 +25,7 @@
 #include "graph/global_heap.h"
 #include "sched/kept_work.h"
 #include "sched/lineage.h"
+#include "sched/recorded_values.h"
 #include "sched/scheduler.h"
 #include "sched/weak_list.h"
 
@@ -39,7 +40,7 @@ class KeptTables : private heap::Roots {
   };
 
   KeptTables(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap,
-             const CodeNumbers& code, const Lineage& lineage, KeptWork& kept);
+             const CodeNumbers& code, const Lineage& lineage, RecordedValues& values, KeptWork& kept);
   KeptTables(const KeptTables&) = delete;
   KeptTables& operator=(const KeptTables&) = delete;
   ~KeptTables() override;
@@ -101,6 +102,7 @@ class KeptTables : private heap::Roots {
   graph::GlobalHeap& global_heap_;
   const CodeNumbers& code_;
   const Lineage& lineage_;
+  RecordedValues& values_;
   KeptWork& kept_;
   WeakList<Part> added_;
   WeakList<Part> unwalked_;

@@ -167,7 +167,7 @@ Lineage::Met Lineage::meet(Value value, uint64_t before_serial) {
     if (header.is_link()) {
       value = value.pointer(0);
     } else if (header.kind() == Kind::Cell) {
-      return {machine_.inspect(value)};
+      return {machine_.peek(value)};
     } else if (header.kind() == Kind::Selector && ++selectors <= kMaxSelectors) {
       // The collector might have run it.
       const std::optional<Value> field = selected_by(value, header);

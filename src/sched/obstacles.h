@@ -1,5 +1,5 @@
 // Tells which of the unevaluated objects that stand in the way of names are shared by many sparks. Only those
-// are worth evaluating for a name: a spark's own lazy input may be endless. Not thread-safe.
+// are worth fetching for a name: a spark's own lazy input may be endless. Not thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -72,7 +72,7 @@ RootKeeper::RootKeeper(machine::Machine& machine, Scheduler& scheduler, graph::G
       kept_(kept),
       clock_(clock),
       lineage_(machine, code),
-      tables_(machine, scheduler, global_heap, code, lineage_, kept),
+      tables_(machine, scheduler, global_heap, code, lineage_, values_, kept),
       naming_(kFirstNamingCredit, kMostCredit, job_start),
       keeping_(kFirstKeepingCredit, kMostCredit, job_start),
       job_start_(job_start),
@@ -190,7 +190,7 @@ bool RootKeeper::recall(const Lineage::PinPointer& pin, bool may_supply) {
   if (!record || record->empty()) return false;
   const Value thunk = follow(pin->object.value_or(Value{}));
   if (thunk.is_evaluated()) return false;
-  const Value value = unflatten(machine_.heap(), code_, *record);
+  const Value value = values_.read(*record);
   if (machine_.try_claim(thunk)) {
     machine_.resolve(thunk, value);
   } else if (may_supply && thunk.kind() == Kind::Remote) {
@@ -219,7 +219,7 @@ void RootKeeper::adopt_tables() {
     const std::optional<Name> name = lineage_.name_of(*pin);
     if (name && pin->object) tables_.add(*pin->object, *name);
     if (name && !pin->number.empty()) {
-      if (const auto flat = flatten(machine_, code_, lineage_.number_of(*pin))) kept_.add(0, *name, *flat);
+      if (const auto flat = values_.write(lineage_.number_of(*pin))) kept_.add(0, *name, *flat);
     }
     return name.has_value();
   });
@@ -286,7 +286,7 @@ bool RootKeeper::look_at(Watched& spark, Time now) {
   ByteWriter out;
   const bool is_closed = write_closed(out, machine_, code_, result, most_bytes);
   own_effort_ += 16 + out.size() / 4;
-  if (const std::optional<std::string> flat = is_closed ? out.take() : flatten(machine_, code_, result)) {
+  if (const std::optional<std::string> flat = is_closed ? out.take() : values_.write(result)) {
     results_kept_ += kept_.add(code_.number_of(spark.address), *name, *flat) ? 1 : 0;
     results.gathered += spark.tries > 0 ? 1 : 0;
     return true;
@@ -317,9 +317,9 @@ bool RootKeeper::gather(Value result, size_t most_bytes) {
     rest.insert(rest.end(), value.pointers().begin(), value.pointers().end());
   }
   share_->charge(kTimePerFetch * std::ssize(absent));
-  // A task that waited for it would make the node seem stalled. One fetch may resolve another.
+  // The program may never need what is still lazy. One fetch may resolve another.
   for (const Value value : absent) {
-    if (value.kind() == Kind::Remote) global_heap_.on_blocked(value, /*demanded=*/false);
+    if (value.kind() == Kind::Remote) global_heap_.look_at(value);
   }
   return true;
 }

@@ -24,6 +24,7 @@
 #include "sched/kept_tables.h"
 #include "sched/kept_work.h"
 #include "sched/lineage.h"
+#include "sched/recorded_values.h"
 #include "sched/scheduler.h"
 #include "sched/time_share.h"
 #include "sched/weak_list.h"
@@ -104,6 +105,7 @@ class RootKeeper : private heap::Roots {
   KeptWork& kept_;
   const Clock& clock_;
   Lineage lineage_;
+  RecordedValues values_{machine_, code_};
   KeptTables tables_;
   TimeShare naming_;
   TimeShare keeping_;

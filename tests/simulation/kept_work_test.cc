@@ -61,8 +61,10 @@ INSTANTIATE_TEST_SUITE_P(Tables, KeptWorkTest,
                          testing::Values(Case{"share", {"table", "1", "2000", "2000"}, 8, 4},
                                          Case{"closeness", {"300"}}));
 
+// Evaluating ahead takes no virtual time. So an entry is long enough to overrun there, or else one packet
+// could finish the table before the second death.
 TEST(KeptTables, TheEntriesOfALazyTableOutliveTwoRoots) {
-  const Program program = workload("share", {"table", "1", "2000", "2000"});
+  const Program program = workload("share", {"table", "1", "2000", "12000"});
   Trial trial(program, 4, 10ms, {}, 1, 2);
   const auto count = [&](const char* name) {
     node::wire::Tally tally;

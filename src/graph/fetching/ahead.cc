@@ -18,6 +18,12 @@ constexpr int kMaxYields = 16;
 constexpr uint64_t kJudgingRuns = 64;
 // Reading the clock costs more than a trivial thunk, so of those only some are timed.
 constexpr uint32_t kTimedOneIn = 32;
+// What a packet may be filled with beyond the allowance. See Note [Guesses].
+constexpr size_t kFewCellsBytes = 128;
+constexpr size_t kBytesPerByteRead = 2;
+constexpr size_t kBytesPerSureExtra = 16;
+// An attempt's time lets it allocate more than this in small objects.
+constexpr size_t kSmallObjectBytes = size_t{32} << 10;
 
 }  // namespace
 
@@ -49,11 +55,15 @@ bool Ahead::run() {
       return true;
     }
     const Time start = tables_.host.now();
-    const auto [outcome, awaited] = tables_.machine.run(*task_, this);
+    tables_.machine.safe_point();
+    charged_top_ = tables_.heap.top();
+    const auto [outcome, awaited] = tables_.machine.run_slice(*task_, this);
+    charge_nursery();
+    charged_top_ = nullptr;
     tables_.counters.ahead_time += tables_.host.now() - start;
     stop_clock();
     const bool has_yielded = outcome == Outcome::Yielded;
-    const bool has_overrun = has_yielded && (attempt_.spent > attempt_.limit ||
+    const bool has_overrun = has_yielded && (attempt_.is_too_large || attempt_.spent > attempt_.limit ||
                                              ++attempt_.yields > kMaxYields * (attempt_.limit / kThunkTime));
     if (!has_yielded || has_overrun) {
       if (outcome != Outcome::Finished && outcome != Outcome::Failed) park();
@@ -69,6 +79,7 @@ bool Ahead::run() {
 }
 
 std::optional<Value> Ahead::next_goal() {
+  if (charged_top_ != nullptr) charge_nursery();
   if (attempt_.code != nullptr) end_attempt(false);
   while (const std::optional<Value> next = take()) {
     const Value value = look(tables_.machine, *next);
@@ -76,6 +87,28 @@ std::optional<Value> Ahead::next_goal() {
     visit(value);
   }
   return std::nullopt;
+}
+
+bool Ahead::may_allocate(size_t bytes) {
+  charge_nursery();
+  attempt_.is_too_large = bytes > std::max({tables_.guesses.room_bytes(), earned_bytes(), kSmallObjectBytes});
+  if (!attempt_.is_too_large) tables_.guesses.charge(bytes);
+  return !attempt_.is_too_large;
+}
+
+void Ahead::charge_nursery() {
+  const uint64_t* top = tables_.heap.top();
+  tables_.guesses.charge((top - std::exchange(charged_top_, top)) * sizeof *top);
+}
+
+size_t Ahead::earned_bytes() const {
+  return kFewCellsBytes + kBytesPerByteRead * plan_.read_bytes +
+         kBytesPerSureExtra * std::min(extras_.size(), plan_.sure_extras);
+}
+
+bool Ahead::may_guess() {
+  return tables_.heap.old_bytes() <= tables_.heap.limit_bytes() / 2 &&
+         (bytes_ < earned_bytes() || tables_.guesses.room_bytes() > 0);
 }
 
 inline std::optional<Value> Ahead::take() {
@@ -91,8 +124,8 @@ inline std::optional<Value> Ahead::take() {
 }
 
 bool Ahead::begin_attempt(Value thunk) {
-  const bool is_full = tables_.heap.old_bytes() > tables_.heap.limit_bytes() / 2;
-  if (!is_at_root_ && (nesting_ > kMaxNesting || is_full)) time_left_ = 0ns;
+  if ((!is_at_root_ || extras_taken_ > 0) && !may_guess()) return false;
+  if (!is_at_root_ && nesting_ > kMaxNesting) time_left_ = 0ns;
   CodeTable::Code& code = tables_.code.of(thunk.header());
   if (code.runs < kTimedOneIn) tables_.code.note_chain(thunk);
   if (is_at_root_ && extras_taken_ == 0) ++code.asked;

@@ -4,8 +4,9 @@
 // One that is better copied is left alone: see Note [Cheap thunks]. One whose code has yet to be judged is
 // evaluated for the sampler's sake. In a spark's result, only codes that readers have wanted are evaluated.
 //
-// Nobody may ever demand these thunks, so each has a budget. One that fails leaves its failure for whoever
-// demands it. One that blocks or overruns is parked with the host, and counts against its code.
+// Nobody may ever demand these thunks, so each has a budget of time, and all have one of memory: see Note
+// [Guesses]. One that fails leaves its failure for whoever demands it. One that blocks or overruns is parked
+// with the host, and counts against its code.
 #pragma once
 
 #include <cstddef>
@@ -47,9 +48,14 @@ class Ahead : private heap::Roots, private machine::Goals {
     Duration spent{};
     Duration limit{};
     int yields = 0;
+    bool is_too_large = false;
   };
 
   std::optional<Value> next_goal() override;
+  bool may_allocate(size_t bytes) override;
+  void charge_nursery();
+  [[nodiscard]] size_t earned_bytes() const;
+  bool may_guess();
   bool begin_attempt(Value thunk);
   bool should_try(Value thunk, CodeTable::Code& code);
   void stop_clock();
@@ -80,6 +86,7 @@ class Ahead : private heap::Roots, private machine::Goals {
   size_t limit_bytes_ = plan_.budget_bytes;
   size_t root_bytes_ = 0;
   std::optional<machine::TaskId> task_;
+  const uint64_t* charged_top_ = nullptr;  // Of the nursery, during a run.
   Attempt attempt_;
 };
 

@@ -182,6 +182,10 @@ bool Demands::advance(Id id) {
       reply(id, value, Plan::Roots::Loans);
       return true;
     }
+    if (demand.fetch.only_looks) {
+      wait(id, value);
+      return true;
+    }
     if (value.header().is_thunk() && !demand.is_spark &&
         !(demand.fetch.is_overrun && demand.fetch.path.empty()) && !std::exchange(demand.was_tried, true)) {
       demand.ahead = std::make_unique<Ahead>(
@@ -219,7 +223,7 @@ bool Demands::answer(Id id, Value value) {
                                            value);
     if (!demand.ahead->run()) return false;
   }
-  if (!demand.ahead && !demand.is_spark && demand.plan.budget_bytes > 0 &&
+  if (!demand.ahead && !demand.is_spark && !demand.fetch.only_looks && demand.plan.budget_bytes > 0 &&
       (lazy_packets_ > 0 || demand.was_tried || tables_.arrays.is_lazy(value, demand.peer))) {
     demand.ahead = std::make_unique<Ahead>(tables_, demand.plan, value, std::move(demand.fetch.extras));
     if (!demand.ahead->run()) return false;

@@ -72,13 +72,21 @@ void Fetcher::enter(Value remote, bool demanded, uint64_t task) {
   want(remote, demanded, task);
 }
 
-void Fetcher::fetch_ahead(Placeholder* record, bool grows) {
+bool Fetcher::may_ask_unwanted(const Placeholder* record) {
   // The others have no address to ask for, and a link that led to a value may lead to one of them by now.
-  if (record == nullptr || (record->role != Role::Value && !record->is_lent())) return;
-  if (record->asked != kNoPeer || record->failures > 0 || tables_.links.is_suspected(record->source) ||
-      intakes_.awaits_whole(*record)) {
-    return;
-  }
+  if (record == nullptr || (record->role != Role::Value && !record->is_lent())) return false;
+  return record->asked == kNoPeer && record->failures == 0 && !tables_.links.is_suspected(record->source) &&
+         !intakes_.awaits_whole(*record);
+}
+
+void Fetcher::look_at(Placeholder* record) {
+  if (!may_ask_unwanted(record)) return;
+  note_miss(tables_.placeholders, *record);
+  send(*record, record->source, {.address = record->address, .is_ahead = true, .only_looks = true});
+}
+
+void Fetcher::fetch_ahead(Placeholder* record, bool grows) {
+  if (!may_ask_unwanted(record)) return;
   if (grows) note_miss(tables_.placeholders, *record);
   send(*record, record->source, {.address = record->address, .is_ahead = true});
 }
@@ -380,7 +388,7 @@ void Fetcher::on_redirect(ByteReader& in, PeerId from) {
   change_source(*record, source);
   record->relay = is_relay ? Relay::Given : Relay::None;
   if (is_relay) follow_relay(*record);
-  record->is_wanted() ? ask(*record) : fetch_ahead(record, false);
+  record->is_wanted() ? ask(*record) : look_at(record);
 }
 
 void Fetcher::on_moved(ByteReader& in, PeerId from) {

@@ -45,6 +45,8 @@ class Fetcher {
   void enter(Value remote, bool demanded, uint64_t task);
   // Nothing waits for it yet, so the source declines unless it is quick to answer. Null is ignored.
   void fetch_ahead(Placeholder* record, bool grows);
+  // Likewise, and the source declines unless it has the value.
+  void look_at(Placeholder* record);
   // Gives up on the open request, and tries the next way.
   void fail_over(Placeholder& record);
 
@@ -74,6 +76,7 @@ class Fetcher {
     Tripwire::Sample sample;
   };
 
+  bool may_ask_unwanted(const Placeholder* record);
   Placeholder* open_record(Id request, PeerId peer);
   Reply read_reply(ByteReader& in, PeerId from, const Placeholder& asked, Value route);
   std::shared_ptr<Structure> structure_below(const Placeholder& asked, PeerId sender, Value value);

@@ -33,6 +33,7 @@ Plan Planner::plan(PeerId asker, const Fetch& fetch, Entry entry) {
   }
   plan.order = fetch.order;
   plan.goes_on = fetch.goes_on;
+  plan.read_bytes = std::min(fetch.read_bytes, kMaxPacketBytes);
   plan.sure_extras = fetch.sure_extras;
   set_budgets(plan, fetch, entry);
   // The neighbours of a thunk are likely to be thunks too, and small.

@@ -51,11 +51,13 @@ void note_miss(Placeholders& placeholders, Placeholder& record) {
     record.wish = {
         .budget_bytes = bytes, .extras = extras, .order = is_probe ? Order::BreadthFirst : Order::DepthFirst};
   }
+  if (is_in_order || record.wish.order == Order::Spine) record.wish.read_bytes = frontier.bytes;
 }
 
 void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fetch) {
   const Wish& wish = record.wish;
   fetch.budget_bytes = wish.budget_bytes != 0 ? wish.budget_bytes : kFirstPacketBytes;
+  fetch.read_bytes = wish.read_bytes;
   fetch.order = wish.order;
   fetch.goes_on = wish.goes_on;
   // A part of a sheet brings no neighbours, and its few readers need no relay.

@@ -91,7 +91,6 @@ Tripwire::Sample Sheets::on_reply(const Placeholder& asked, std::span<const Id> 
   if (asked.role == Placeholder::Role::Spark) label_result(asked, left);
   if (asked.role != Placeholder::Role::Value || !sheets_.contains(asked.part.sheet)) return {};
   Sheet& sheet = sheets_[asked.part.sheet];
-  if (asked.is_lazy) sheet.lazy_bytes = bytes;
   // Or an endless list that gives a few bytes at a time would keep its maker evaluating on one credit.
   const size_t price_bytes = std::max(bytes, asked.is_lazy ? kFirstPacketBytes : 0);
   earn(asked.part.sheet, 0);
@@ -99,7 +98,7 @@ Tripwire::Sample Sheets::on_reply(const Placeholder& asked, std::span<const Id> 
   for (const Id id : left.size() <= kMostLeft ? left : std::span<const Id>()) {
     Placeholder* record = tables_.placeholders.find(id);
     if (record == nullptr || record->part.sheet != 0 || record->source != asked.source ||
-        record->length > 0 || record->was_dropped || (record->is_lazy && left.size() > 1))
+        record->length > 0 || record->was_dropped || record->is_lazy)
       continue;
     record->part = asked.part;
     record->part.bytes = static_cast<uint32_t>(bytes / left.size());
@@ -238,10 +237,11 @@ void Sheets::earn(uint32_t number, size_t bytes) {
 
 // It pays for what it expects, and the reply settles the difference.
 void Sheets::set_wish(Sheet& sheet, Placeholder& record) {
-  if (record.part.bytes == 0)
-    record.part.bytes = static_cast<uint32_t>(std::max(sheet.lazy_bytes, kFirstPacketBytes));
+  if (record.part.bytes == 0) record.part.bytes = kFirstPacketBytes;
   sheet.credit_bytes -= record.part.bytes;
-  record.wish = {.budget_bytes = std::max<size_t>(4 * record.part.bytes, kLargePacketBytes), .goes_on = true};
+  // A lazy part may have no end. Its rest is no part, and comes only as it is read.
+  const size_t budget_bytes = std::max<size_t>(4 * record.part.bytes, kLargePacketBytes);
+  record.wish = {.budget_bytes = record.is_lazy ? kFirstPacketBytes : budget_bytes, .goes_on = true};
 }
 
 std::vector<Id> Sheets::take_purchases() {

@@ -92,8 +92,7 @@ class Sheets {
     int64_t credit_bytes = 0;
     size_t grown_bytes = 0;  // What uses have earned beyond their size.
     size_t unsampled_bytes = 0;
-    size_t lazy_bytes = 0;  // What the last part that was not evaluated came to.
-    size_t listed = 0;      // Since it was last pruned.
+    size_t listed = 0;  // Since it was last pruned.
     size_t prune_at = 0;
   };
   // Of the sparks of one code that this node lends.

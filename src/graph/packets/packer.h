@@ -37,6 +37,7 @@ struct Plan {
   size_t budget_bytes = 0;  // For the roots.
   size_t total_bytes = 0;   // With the extras.
   size_t sure_extras = 0;
+  size_t read_bytes = 0;   // As in Fetch.
   size_t spare_bytes = 0;  // The other extras must fit in this.
   // If not 0: all that the roots reach goes if it fits in this, or else their private objects if those do, or
   // else little.

@@ -76,6 +76,7 @@ struct Wish {
   size_t extras = 0;
   Order order = Order::DepthFirst;
   bool goes_on = false;
+  size_t read_bytes = 0;
 };
 
 struct Placeholder {

@@ -1,41 +1,8 @@
 """What is shared stays shared, is evaluated once, and crosses links in few and bounded steps."""
 
-import time
-
 from harness import wait_for
 from known_bugs import known_bug
-from stage import PROGRAMS, assert_as_under_eval, comes_true, final_status, has_ended, run_as_under_eval, setting_up
-
-
-def kill_the_root_after(cluster, job, results):
-    with setting_up():
-        wait_for(lambda: cluster.status(job)["stats"].get("results_kept", 0) >= results, "results to be kept",
-                 seconds=30)
-        status = cluster.status(job)
-        assert status["state"] == "running"
-        cluster.kill(status["root"])
-        time.sleep(0.1)
-        cluster.up()
-
-
-@known_bug("crossing-5", "each recalled result has its own copy", sometimes=True)
-def test_crossing_5_recalled_results_still_share_their_data(make_cluster):
-    command = [PROGRAMS / "RecalledPlans.hs", "--", 800, 6_000_000, 8000]
-    with setting_up():
-        cluster = make_cluster(1, "--threads=3", "--node-memory=24M")
-        job = cluster.submit("--time-limit=100", *command)
-    kill_the_root_after(cluster, job, results=500)
-    assert_as_under_eval(cluster, job, command)
-
-
-@known_bug("crossing-6", "each recalled result has its own copy", sometimes=True)
-def test_crossing_6_recalled_results_still_share_their_thunks(make_cluster):
-    with setting_up():
-        cluster = make_cluster(1, "--threads=2", "--node-memory=256M")
-        job = cluster.submit("--time-limit=20", PROGRAMS / "RecalledNorm.hs", "--", 1000, 2_000_000)
-    kill_the_root_after(cluster, job, results=300)
-    final_status(cluster, job)
-    assert cluster.ok("log", job).count("computing the norm") <= 2
+from stage import PROGRAMS, comes_true, final_status, has_ended, run_as_under_eval, setting_up
 
 
 @known_bug("scale-5", "it finishes on every node", sometimes=True)
@@ -45,13 +12,6 @@ def test_scale_5_an_expensive_thunk_that_two_lazy_fields_share_finishes_once(mak
     for _ in range(3):
         status = run_as_under_eval(cluster, "HotFields", "trie")
         assert cluster.ok("log", status["id"]).count("FINISHED") == 1
-
-
-@known_bug("graph-5", "the lists are evaluated and sent far ahead", sometimes=True)
-def test_graph_5_a_peek_at_endless_lists_moves_little(make_cluster):
-    with setting_up():
-        cluster = make_cluster(3, "--threads=1", "--node-memory=1G")
-    assert run_as_under_eval(cluster, "PeekAtLists", "endless")["stats"]["graph_bytes_sent"] < 50e6
 
 
 @known_bug("graph-6", "it costs a round trip a cell", sometimes=True)

@@ -24,15 +24,6 @@ def case(name, what, nodes, threads, memory, program, *arguments, options=(), tr
     case("core-1", "a loser's claim on a lazy field is never withdrawn", 1, 1, "100M", "LazyLoser", "field", 3 * 10**9),
     case("core-5", "an undemanded search is never stopped", 1, 2, "100M", "SparkedSearch", "minimise", 3 * 10**9),
     case("core-6", "each spark resets its maker's record", 1, 2, "100M", "SparkedMap", "parMap", 3 * 10**9),
-    case("graph-7", "a field is evaluated ahead", 3, 1, "256M", "UnusedField", 4000, tries=3),
-    case("scale-10", "endless lists are evaluated far ahead", 4, 1, "32M", "PeekInRounds", 1500, 0, tries=3),
-    case("crossing-4", "naming a spark evaluates entries", 1, 2, "256M", "UnusedEntries", 300, 2500, tries=4),
-    case("crossing-12", "keeping a result evaluates fields", 3, 1, "64M", "UnreadFields", 400, 1_500_000, tries=4),
-    case("crossing-3", "values that are passed on lose their sharing", 3, 1, "128M",
-         "PassedPlans", 30000, 70000, 400, tries=3),
-    case("graph-4", "a garbage spark's mutable state is never freed", 2, 2, "64M",
-         "GarbageTables", "holds", 200, tries=2),
-    case("node-4", "a spark makes a mutable array immortal", 1, 2, "256M", "SparksInRegions", 1, 1000),
 ])
 def test_a_job_that_needs_little_is_saved(make_cluster, layout, name, arguments, options, tries):
     with setting_up():

@@ -93,12 +93,12 @@ TEST_F(ClosureNameTest, AFlatValueMeansTheSameOnAnotherNode) {
   const Value bytes = here_.machine.heap().make_bytes("some text");
   const Value value =
       here_.pair(here_.list(20), here_.pair(bytes, here_.machine.heap().make_word(INT64_MIN)));
-  const std::string flat = flatten(here_.machine, here_.code, value).value_or("");
-  EXPECT_EQ(there_.name(unflatten(there_.machine.heap(), there_.code, flat)), here_.name(value));
-  EXPECT_THROW(unflatten(there_.machine.heap(), there_.code, flat.substr(0, flat.size() - 1)), Error);
+  const std::string flat = here_.values.write(value).value_or("");
+  EXPECT_EQ(there_.name(there_.values.read(flat)), here_.name(value));
+  EXPECT_THROW(there_.values.read(flat.substr(0, flat.size() - 1)), Error);
 
-  EXPECT_FALSE(flatten(here_.machine, here_.code, here_.list(kMaxFlatBytes)));
-  EXPECT_FALSE(flatten(here_.machine, here_.code, here_.pair({}, here_.machine.make_remote(0, 0))));
+  EXPECT_FALSE(here_.values.write(here_.list(kMaxFlatBytes)));
+  EXPECT_FALSE(here_.values.write(here_.pair({}, here_.machine.make_remote(0, 0))));
 }
 
 TEST_F(ClosureNameTest, AnArrayOfWordsIsFlatAtEveryWidth) {
@@ -107,9 +107,9 @@ TEST_F(ClosureNameTest, AnArrayOfWordsIsFlatAtEveryWidth) {
     std::ranges::fill(array.pointers(), Value::small_word(-1));
     array.pointer(8) = Value::small_word(bits % 2 == 0 ? ~(int64_t{1} << bits) : int64_t{1} << bits);
     if (bits == 0) array.pointer(3) = Value::nullary(2);
-    const std::string flat = flatten(here_.machine, here_.code, array).value_or("");
-    EXPECT_EQ(there_.name(unflatten(there_.machine.heap(), there_.code, flat)), here_.name(array));
-    EXPECT_THROW(unflatten(there_.machine.heap(), there_.code, flat.substr(0, flat.size() - 1)), Error);
+    const std::string flat = here_.values.write(array).value_or("");
+    EXPECT_EQ(there_.name(there_.values.read(flat)), here_.name(array));
+    EXPECT_THROW(there_.values.read(flat.substr(0, flat.size() - 1)), Error);
   }
 }
 

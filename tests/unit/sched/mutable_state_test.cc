@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sched/flat_value.h"
+#include "sched/lineage.h"
 #include "unit/sched/site.h"
 
 namespace lazuli::sched {
@@ -21,10 +22,34 @@ TEST(MutableState, NoFlatValueHoldsACellOrItsKey) {
   for (const Value state : {cell, site.machine.inspect(cell)}) {
     ByteWriter out;
     EXPECT_FALSE(write_closed(out, site.machine, site.code, site.pair({}, state), kMaxFlatBytes));
-    EXPECT_FALSE(flatten(site.machine, site.code, site.pair(site.thunk(0, state), {})));
+    EXPECT_FALSE(site.values.write(site.pair(site.thunk(0, state), {})));
   }
-  EXPECT_TRUE(
-      flatten(site.machine, site.code, site.pair(Value::nullary(1), Value::small_word(int64_t{1} << 33))));
+  EXPECT_TRUE(site.values.write(site.pair(Value::nullary(1), Value::small_word(int64_t{1} << 33))));
+}
+
+// node-4
+TEST(MutableState, NamingGivesOutNoKey) {
+  Site site(0x1000);
+  const Value cell = make_cell(site);
+  Lineage(site.machine, site.code).describe(site.thunk(0, cell));
+  EXPECT_EQ(Namer(site.machine, site.code).name(site.thunk(0, cell)).kind, Namer::Result::Kind::kNamed);
+  EXPECT_FALSE(cell.pointer(1).is_immediate());
+}
+
+// graph-4
+TEST(MutableState, ACellWithAKeyLivesAsLongAsItsRegion) {
+  constexpr size_t kBytes = 1 << 20;
+  Site site(0x1000);
+  heap::Heap& heap = site.machine.heap();
+  const Value cell = make_cell(site);
+  cell.pointer(0) = heap.make_bytes(std::string(kBytes, 'x'));
+  heap::Handle region(heap, cell.pointer(1));
+  EXPECT_TRUE(machine::is_state(site.machine.inspect(cell)));
+  for (const bool is_major : {false, true, false, true}) heap.collect(is_major);
+  EXPECT_GT(heap.statistics().live_bytes, kBytes);
+  region.set({});
+  heap.collect(true);
+  EXPECT_LT(heap.statistics().live_bytes, kBytes);
 }
 
 // K12

@@ -3,6 +3,7 @@
 
 #include "machine/machine.h"
 #include "sched/code_numbers.h"
+#include "sched/recorded_values.h"
 
 namespace lazuli::sched {
 
@@ -31,6 +32,7 @@ struct Site : machine::Host {
 
   CodeNumbers code;
   machine::Machine machine{{.heap = {.limit_bytes = 256 << 20}}, *this};
+  RecordedValues values{machine, code};
 };
 
 }  // namespace lazuli::sched
