@@ -38,7 +38,7 @@ enum class Flag : uint8_t {
   Settled,   // A thunk that is to be evaluated here.
   Repeated,  // A thunk that other nodes have too. See Note [Copies of thunks].
   Spent,     // A thunk whose value has been here, or a selector that has been run. See spend_thunks().
-  Selector,  // Bound to one.
+  Selector,  // Bound to one, now or before.
   Joint,     // Made for a joint, and not for a thunk that has become one. See Note [Joints].
   Partial,   // A result that was written back in part.
   Part,      // Of a result of this node, and sent only when it is asked for. See Note [Sheets].
@@ -93,11 +93,15 @@ class Directory {
     if (number == 0) number = add_page(address);
     const Entry entry = number * kPageEntries + address.slot % kPageEntries;
     Page& found = page(entry);
+    // The recipe of a lent selector may have become its field by now. See spend_if_selected().
+    const bool is_stand_in = has(entry, Flag::Selector) && !object.is_evaluated() &&
+                             object.kind() != Kind::Remote && object != value(entry);
+    if (is_stand_in) set(entry, Flag::Spent);
     found.mask(Flag::Bound) |= bit(entry);
     if (object.is_evaluated()) found.mask(Flag::Copy) |= bit(entry);
-    assign(entry, Flag::Selector, !object.is_evaluated() && object.kind() == Kind::Selector);
+    if (!object.is_evaluated() && object.kind() == Kind::Selector) set(entry, Flag::Selector);
     found.values[entry % kPageEntries] = object;
-    if (!object.is_immediate()) index_.set(object, entry);
+    if (!object.is_immediate() && !is_stand_in) index_.set(object, entry);
     if (!object.is_immediate() && can_mark(object)) set_mark(object, Mark::Named);
     if (heap_.is_young(object)) young_.push_back(entry);
     return entry;

@@ -92,5 +92,22 @@ TEST(Addresses, AFieldDoesNotGoByThatOfItsSelector) {
   EXPECT_NE(follow(heaps[0].force(pair.get()).pointer(0)), selector.get());
 }
 
+// core-7. The borrower still has the selector, which would come to read itself.
+TEST(Addresses, NorAfterTheSelectorsLoanIsRepaired) {
+  Heaps heaps(2, 0, code());
+  const heap::Handle pair = heaps[0].keep(heaps[0].spark({}));
+  ASSERT_TRUE(heaps[0].machine.try_claim(pair.get()));
+  const heap::Handle selector = heaps[0].keep(heaps[0].make(kFirst, {pair.get()}));
+  const heap::Handle there_selector = heaps.lend(0, 1, selector.get());
+  const heap::Handle field = heaps[0].keep(heaps[0].spark({}));
+  heaps[0].machine.resolve(pair.get(), heaps[0].pair(field.get(), {}));
+  heaps[0].machine.heap().collect(true);
+  ASSERT_TRUE(heaps[0].graph.take_back(Heaps::peer(1)));
+  ASSERT_EQ(follow(selector.get()), field.get());
+
+  const Value there_pair = heaps[1].force(there_selector.get().pointer(0));
+  EXPECT_NE(follow(there_pair.pointer(0)), there_selector.get());
+}
+
 }  // namespace
 }  // namespace lazuli::graph
