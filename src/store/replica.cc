@@ -27,7 +27,8 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       vetting_(
           rpc_, peers_, ledger_, random_,
           settings.fresh_now ? settings.fresh_now : [this] { return executor_.now(); }),
-      merger_(rpc_, peers_, vetting_, ledger_, settings.broken),
+      merger_(rpc_, peers_, vetting_, ledger_, settings.broken,
+              [this](const Record& record) { dispatcher_.on_stored(record); }),
       quorum_(rpc_, peers_, vetting_, ledger_, merger_, settings.broken),
       shares_(executor_, ledger_, merger_),
       roster_(rpc_, peers_),

@@ -62,7 +62,10 @@ lazuli cluster up lab
 lazuli result first | cmp - expected
 lazuli submit Length.hs || [ $? = 69 ]
 lazuli delete first
-until_true has_free 0 30
+# The start has not given the ballast away, so its 16 MiB are not among those that the deletion frees.
+[ "$(du -m lab/data/replica0/ballast | cut -f1)" -ge 15 ]
+has_free_or_held() {{ has_free 0 $((30 - $(du -m lab/data/replica0/ballast | cut -f1))); }}
+until_true has_free_or_held
 fill
 lazuli result second | cmp - expected
 lazuli delete second

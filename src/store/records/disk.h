@@ -72,6 +72,7 @@ class Salvage {
 class Disk {
  public:
   enum class Result : uint8_t { kSynced, kFailed, kBroken };
+  enum class Structure : uint8_t { kUnchecked, kChecking, kSound, kBroken, kUnreadable };
   using Change = std::function<void(Table&)>;
 
   virtual ~Disk() = default;
@@ -84,6 +85,11 @@ class Disk {
   // When to poll next. A real disk wakes the transport instead.
   [[nodiscard]] virtual Time next_poll() const { return kNever; }
   virtual uint64_t free_bytes() = 0;
+
+  // What the latest check has found of all that later writes will rely on. One begins whenever the table is
+  // opened, and judges it as it was before any write.
+  virtual Structure structure() { return Structure::kSound; }
+  virtual void check_structure() {}
 
   // Drops all that it has cached, and makes an empty table if there is none. Writes that are waiting fail. If
   // it throws, so does synced(), and every write fails, until it succeeds.

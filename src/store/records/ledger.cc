@@ -52,8 +52,12 @@ Room Ledger::room() const {
                                                                                  : Room::kPlenty;
 }
 
-const Catalog& Ledger::catalog() const {
+void Ledger::require_open() const {
   if (state_ == State::kClosed) unavailable("a replica is mending its disk");
+}
+
+const Catalog& Ledger::catalog() const {
+  require_open();
   return catalog_;
 }
 
@@ -92,6 +96,18 @@ std::optional<Record> Ledger::get(const std::string& key) {
   });
 }
 
+std::vector<Record> Ledger::get_together(const std::vector<std::string>& keys) {
+  // It ends, since only the writes that are already waiting can move the catalog.
+  while (true) {
+    const uint64_t position = catalog().last_position();
+    std::vector<Record> records;
+    for (const std::string& key : keys) {
+      if (std::optional<Record> record = get(key)) records.push_back(std::move(*record));
+    }
+    if (position == catalog().last_position()) return records;
+  }
+}
+
 void Ledger::check_file() {
   const std::optional<Record> newest = catalog().newest();
   reading(newest.value_or(Record()).key(), [&](Table& table) {
@@ -118,8 +134,24 @@ Future<Disk::Result> Ledger::write(Disk::Change change, std::function<void()> on
   return ended;
 }
 
+Future<Disk::Result> Ledger::write_part(const Batch& batch, std::span<const Record> part) {
+  return write(
+      [batch, part, newest = catalog_.newest()](Table& table) {
+        if (has_gone_back(table, newest)) throw Error("{}", kGoneBack);
+        for (const Record& record : part) {
+          if (!merge_into(table, record)) require_sound_winner(table, record);
+        }
+      },
+      [this, batch, part] {
+        for (const Record& record : part) {
+          merge_into(catalog_, record);
+          unannounced_.insert(record.key());
+        }
+      });
+}
+
 Task<> Ledger::store(std::vector<Record> records) {
-  const std::optional<Record> newest = catalog().newest();
+  require_open();
   std::erase_if(records, [this](const Record& record) { return !lacks(record); });
   if (records.empty()) co_return;
   for (const Record& record : records) {
@@ -131,31 +163,31 @@ Task<> Ledger::store(std::vector<Record> records) {
 
   size_t bytes = 0;
   for (const Record& record : records) bytes += record.ByteSizeLong();
-  const auto batch = std::make_shared<const std::vector<Record>>(std::move(records));
+  // A change needs room for all the pages that it touches, before it frees any. So where that may be lacking,
+  // each record is a change of its own, and the disk commits as many at once as fit.
+  const auto deletes = [](const Record& record) { return kind_of(record.key()) == Kind::kTombstone; };
+  const size_t part_size =
+      room() != Room::kPlenty || std::ranges::any_of(records, deletes) ? 1 : records.size();
+  const Batch batch = std::make_shared<const std::vector<Record>>(std::move(records));
   const uint64_t life = life_;
   unsynced_bytes_ += bytes;
-  const Future<Disk::Result> ended = write(
-      [batch, newest](Table& table) {
-        if (has_gone_back(table, newest)) throw Error("{}", kGoneBack);
-        for (const Record& record : *batch) {
-          if (!merge_into(table, record)) require_sound_winner(table, record);
-        }
-      },
-      [this, batch] {
-        for (const Record& record : *batch) {
-          merge_into(catalog_, record);
-          unannounced_.insert(record.key());
-        }
-      });
-  const Disk::Result result = co_await ended;
+  std::vector<Future<Disk::Result>> ends;
+  for (size_t first = 0; first < batch->size(); first += part_size)
+    ends.push_back(write_part(batch, std::span(*batch).subspan(first, part_size)));
+  std::vector<bool> synced;
+  for (const Future<Disk::Result>& ended : ends) {
+    const Disk::Result result = co_await ended;
+    synced.insert(synced.end(), part_size, result == Disk::Result::kSynced);
+  }
   unsynced_bytes_ -= bytes;
-  if (result != Disk::Result::kSynced) {
+  for (size_t i = 0; i < batch->size(); ++i) {
+    if (!synced[i]) continue;
+    on_stored_((*batch)[i]);
+    unannounced_.erase((*batch)[i].key());
+  }
+  if (std::ranges::count(synced, false) > 0) {
     check_file();
     unavailable("a replica cannot write to its disk, which may be full");
-  }
-  for (const Record& record : *batch) {
-    on_stored_(record);
-    unannounced_.erase(record.key());
   }
   if (life != life_) unavailable("a replica's disk is damaged");
 }

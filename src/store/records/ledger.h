@@ -28,6 +28,7 @@
 #include <optional>
 #include <random>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "store/encoding.h"
@@ -56,8 +57,8 @@ class Ledger {
 
   [[nodiscard]] uint64_t life() const { return life_; }
   [[nodiscard]] State state() const { return state_; }
-  // Every record has passed its checksum since the start, and since any damage that the scrubber did not
-  // find.
+  // Every record has passed its checksum, and the disk's structure its check, since the start, and since
+  // damage was last found.
   [[nodiscard]] bool is_checked() const { return is_checked_; }
   [[nodiscard]] uint64_t damage_count() const { return damage_count_; }
   [[nodiscard]] uint64_t free_bytes() const { return disk_.free_bytes(); }
@@ -65,6 +66,8 @@ class Ledger {
   [[nodiscard]] Room room() const;
 
   std::optional<Record> get(const std::string& key);
+  // Those that it holds of them, all at one moment. One get() may learn of a deletion that the last had not.
+  std::vector<Record> get_together(const std::vector<std::string>& keys);
   template <typename Message>
   std::optional<Message> get_as(const std::string& key) {
     const std::optional<Record> record = get(key);
@@ -87,7 +90,7 @@ class Ledger {
   bool lacks(const Record& record) { return is_key(record.key()) && is_news(catalog(), record); }
 
   // Returns once they are synced, in the life that it was called in. Throws StoreError (kUnavailable), also
-  // if there is no room for one.
+  // if there is no room for one. Some of them may then have been stored.
   Task<> store(std::vector<Record> records);
 
   // For a peer: a page of the log after its cursor.
@@ -105,12 +108,15 @@ class Ledger {
 
  private:
   // In ledger.cc.
+  void require_open() const;
   [[nodiscard]] const Catalog& catalog() const;
   template <typename Read>
   auto reading(const std::string& key, const Read& read);
   [[nodiscard]] bool is_sound(const std::optional<Record>& record, const std::string& key) const;
   void check_file();
   Future<Disk::Result> write(Disk::Change change, std::function<void()> on_synced = {});
+  using Batch = std::shared_ptr<const std::vector<Record>>;
+  Future<Disk::Result> write_part(const Batch& batch, std::span<const Record> part);
 
   // In ledger_mend.cc.
   void open_at_start();
@@ -125,6 +131,7 @@ class Ledger {
   Task<> scrub_forever();
   Task<> scrub_once();
   Task<> scrub(std::string key);
+  Task<> await_sound_structure();
 
   Disk& disk_;
   const Hash cluster_;

@@ -21,6 +21,7 @@ constexpr Duration kScrubRest = 10min;
 // Its first pass reads up to 500 MB a second.
 constexpr size_t kCheckPageRecords = 4096;
 constexpr Duration kCheckPause = 500us;
+constexpr Duration kVerdictPause = 10ms;
 
 }  // namespace
 
@@ -49,8 +50,10 @@ void Ledger::on_damage(std::string_view reason) {
   ++damage_count_;
   ++opening_;
   state_ = State::kClosed;
+  // Damage seldom comes alone. The scrubber keeps its place after what it has found itself, or each damaged
+  // record would cost a pass. It then makes another.
+  is_checked_ = false;
   if (!is_scrubbing_) {
-    is_checked_ = false;
     ++scrub_pass_;
     scrub_rest_.set(true);
   }
@@ -195,9 +198,11 @@ void Ledger::on_merged() {
 
 Task<> Ledger::scrub_forever() {
   while (true) {
-    const uint64_t pass = scrub_pass_;
+    const uint64_t opening = opening_;
+    if (is_checked_) disk_.check_structure();
     co_await scrub_once();
-    if (pass != scrub_pass_ || !std::exchange(is_checked_, true)) continue;
+    co_await await_sound_structure();
+    if (opening != opening_ || !std::exchange(is_checked_, true)) continue;
     scrub_rest_ = Future<bool>(executor_);
     scrub_rest_.set_after(kScrubRest, true);
     co_await scrub_rest_;
@@ -208,13 +213,13 @@ Task<> Ledger::scrub_forever() {
 // reads only what the survey did not.
 Task<> Ledger::scrub_once() {
   const uint64_t pass = scrub_pass_;
-  const Duration pause = is_checked_ ? kScrubPause : kCheckPause;
-  const size_t page_records = is_checked_ ? kScrubPageRecords : kCheckPageRecords;
   for (std::string key; pass == scrub_pass_;) {
     if (state_ != State::kSound) {
       co_await executor_.sleep(kScrubPause);
       continue;
     }
+    const Duration pause = is_checked_ ? kScrubPause : kCheckPause;
+    const size_t page_records = is_checked_ ? kScrubPageRecords : kCheckPageRecords;
     const std::vector<Record> page = catalog_.scan("", key, page_records);
     if (page.empty()) co_return;
     size_t bytes = 0;
@@ -228,6 +233,25 @@ Task<> Ledger::scrub_once() {
         co_await executor_.sleep(pause * static_cast<int>(std::exchange(bytes, 0) / kScrubSliceBytes));
     }
     if (page.size() == page_records) co_await executor_.sleep(pause);
+  }
+}
+
+// Returns at once, too, when the scrubber must begin again.
+Task<> Ledger::await_sound_structure() {
+  const uint64_t pass = scrub_pass_;
+  for (int failed_reads = 0; pass == scrub_pass_;) {
+    const Disk::Structure found = state_ == State::kClosed ? Disk::Structure::kChecking : disk_.structure();
+    if (found == Disk::Structure::kSound) co_return;
+    if (found == Disk::Structure::kChecking) {
+      co_await executor_.sleep(kVerdictPause);
+    } else if (found == Disk::Structure::kBroken ||
+               (found == Disk::Structure::kUnreadable && ++failed_reads >= kMaxFailedReads)) {
+      must_set_aside_ = true;
+      on_damage("its structure fails SQLite's check");
+    } else {
+      co_await executor_.sleep(kRetryDelay);
+      if (pass == scrub_pass_) disk_.check_structure();
+    }
   }
 }
 

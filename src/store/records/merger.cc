@@ -8,16 +8,31 @@ namespace lazuli::store {
 namespace {
 
 constexpr Duration kMergeInterval = 250ms;
+// While it has no room for outcomes, only merging tells a replica that a job has ended.
+constexpr Duration kFullMergeInterval = 20ms;
 // What was left out may have been deleted since.
 constexpr Duration kDetourLife = 10s;
 constexpr Duration kCompareInterval = 10min;
 constexpr Duration kCallTimeout = 20s;
 constexpr size_t kCopyBytes = size_t{4} << 20;
+// Short of room, it takes so few at once that they cannot use up what deleting needs.
+constexpr size_t kScarceCopyRecords = 32;
+constexpr size_t kMaxListedDebts = 512;
+
+bool is_about_a_run(Kind kind) {
+  return kind == Kind::kJob || kind == Kind::kLease || kind == Kind::kOutcome;
+}
 
 }  // namespace
 
-Merger::Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Rule broken)
-    : rpc_(rpc), peers_(peers), vetting_(vetting), ledger_(ledger), broken_(broken) {
+Merger::Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Rule broken,
+               std::function<void(const Record&)> on_left_out)
+    : rpc_(rpc),
+      peers_(peers),
+      vetting_(vetting),
+      ledger_(ledger),
+      broken_(broken),
+      on_left_out_(std::move(on_left_out)) {
   for (const size_t replica : peers_.others()) {
     rpc_.executor().spawn(follow(replica));
     rpc_.executor().spawn(compare_forever(replica));
@@ -29,13 +44,26 @@ bool Merger::is_merged(uint64_t Source::* life) const {
                              [&](size_t peer) { return sources_.at(peer).*life == ledger_.life(); });
 }
 
-Standing Merger::standing() const {
+Standing Merger::standing_but_for(const std::vector<Record>& debts) const {
   Standing standing;
   standing.set_life(ledger_.life());
-  const bool is_lax = broken_ == Rule::kDenyOnlyWhenMerged;
-  standing.set_merged((is_merged(&Source::merged_life) && serving()) || is_lax);
-  standing.set_lacks_bulk(!is_whole() && !is_lax);
+  standing.set_merged((is_merged(&Source::read_life) && serving()) || broken_ == Rule::kDenyOnlyWhenMerged);
+  standing.mutable_debts()->Assign(debts.begin(), debts.end());
   return standing;
+}
+
+Standing Merger::standing() {
+  Standing standing = standing_but_for({});
+  if (!debts_.small(1).empty()) standing.set_merged(false);
+  return standing;
+}
+
+Standing Merger::standing_for(const Keys& keys) {
+  std::vector<Record> debts;
+  for (const std::string& key : keys.keys()) {
+    if (std::optional<Record> debt = debts_.find(key)) debts.push_back(std::move(*debt));
+  }
+  return standing_but_for(debts);
 }
 
 uint64_t Merger::free_bytes() const {
@@ -74,7 +102,10 @@ Task<bool> Merger::catch_up() {
   hurry();
   const Pulled best = co_await race->best;
   if (!best || life != ledger_.life()) unavailable("a majority of the replicas is unreachable");
-  co_return best == true && standing().merged();
+  if (best == true && standing().merged()) co_return true;
+  // Another replica can do better.
+  if (ledger_.room() == Room::kLast) unavailable("{}", kFullMessage);
+  co_return false;
 }
 
 Task<bool> Merger::catch_up_with_both() {
@@ -101,9 +132,11 @@ Task<> Merger::follow(size_t replica) {
       co_await succeeds(pull(replica, pulled));
       if (life == ledger_.life()) note_pull(replica, pulled.has_value());
     }
-    if ((source.detour && !source.detour->lacks_only_bulk) || !vetting_.counts(replica)) pulled.reset();
+    const bool has_answered = pulled.has_value();
+    if ((source.detour && source.detour->lacks_small) || !vetting_.counts(replica)) pulled.reset();
     for (const auto& tell : waiting) tell(pulled);
-    rest.set_after(kMergeInterval, true);
+    const bool is_full = source.detour && source.detour->room == Room::kLast;
+    rest.set_after(is_full && has_answered ? kFullMergeInterval : kMergeInterval, true);
     co_await rest;
   }
 }
@@ -113,10 +146,12 @@ void Merger::note_pull(size_t replica, bool complete) {
   Source& source = sources_.at(replica);
   source.tried_life = life;
   if (complete) source.read_life = life;
-  if (complete && (!source.detour || source.detour->lacks_only_bulk)) source.merged_life = life;
   if (complete && !source.detour) source.whole_life = life;
 
-  if (is_whole()) ledger_.on_merged();
+  if (is_whole()) {
+    debts_.clear();
+    ledger_.on_merged();
+  }
   if (ledger_.state() != Ledger::State::kSound) return;
 
   const auto tried = [&](size_t peer) { return sources_.at(peer).tried_life == life; };
@@ -129,23 +164,44 @@ void Merger::note_pull(size_t replica, bool complete) {
   if (merged() && std::exchange(announced_life_, life) != life) spdlog::info("merged from both peers");
 }
 
-std::vector<std::string> Merger::choose(size_t replica, const Reply& page) {
-  if (page.records().empty()) return {};
-  std::optional<Detour>& detour = sources_.at(replica).detour;
+void Merger::leave_out(Source& source, const Record& summary, Room room) {
+  const Kind kind = kind_of(summary.key());
+  if (!source.detour) source.detour = {source.cursor, ledger_.life(), rpc_.executor().now()};
+  Detour& detour = *source.detour;
+  detour.cursor.set_has_gaps(true);
+  detour.room = std::min(detour.room, room);
+  detour.lacks_small = detour.lacks_small || !(is_bulky(kind) || is_hint(kind));
+  if (source.read_life != ledger_.life()) debts_.add(summary);
+}
+
+Task<> Merger::merge_page(size_t replica, const Reply& page) {
+  if (page.records().empty()) co_return;
+  Source& source = sources_.at(replica);
+  if (source.heard.life() != page.reached().life()) source.heard.Clear();
   const Room room = ledger_.room();
-  std::vector<std::string> wanted;
+  std::vector<std::string> to_store;
+  std::vector<std::string> to_tell;
   for (const Record& summary : page.records()) {
     if (!ledger_.lacks(summary)) continue;
     if (room_needed(summary) <= room) {
-      wanted.push_back(summary.key());
+      to_store.push_back(summary.key());
       continue;
     }
-    if (!detour) detour = {sources_.at(replica).cursor, ledger_.life(), rpc_.executor().now()};
-    detour->cursor.set_has_gaps(true);
-    detour->room = std::min(detour->room, room);
-    detour->lacks_only_bulk = detour->lacks_only_bulk && is_bulky(kind_of(summary.key()));
+    leave_out(source, summary, room);
+    if (is_about_a_run(kind_of(summary.key())) && summary.position() > source.heard.position())
+      to_tell.push_back(summary.key());
   }
-  return wanted;
+  while (!to_store.empty()) {
+    std::vector<Record> records = co_await copy_some(replica, to_store, page.standing());
+    copied_records_ += records.size();
+    co_await ledger_.store(std::move(records));
+  }
+  while (!to_tell.empty()) {
+    const std::vector<Record> records = co_await copy_some(replica, to_tell, page.standing());
+    for (const Record& record : records) on_left_out_(record);
+  }
+  if (room == Room::kLast && page.reached().position() > source.heard.position())
+    source.heard = page.reached();
 }
 
 Task<> Merger::pull(size_t replica, Pulled& pulled) {
@@ -161,11 +217,12 @@ Task<> Merger::pull(size_t replica, Pulled& pulled) {
     const Reply page = co_await ask_for_page(replica, detour ? detour->cursor : source.cursor);
     if (life != ledger_.life()) co_return;
     source.free_bytes = page.standing().free_bytes();
-    co_await copy(replica, choose(replica, page), page.standing());
+    co_await merge_page(replica, page);
     if (life != ledger_.life()) co_return;
     *(detour ? detour->cursor : source.cursor).mutable_merged() = page.reached();
     if (page.more()) continue;
-    pulled = page.standing().merged();
+    const auto is_lacking = [this](const Record& debt) { return ledger_.lacks(debt); };
+    pulled = page.standing().merged() && std::ranges::none_of(page.standing().debts(), is_lacking);
     co_return;
   }
 }
@@ -204,19 +261,20 @@ Task<Reply> Merger::ask_for_page(size_t replica, const Cursor& cursor) {
   return ask(replica, std::move(request));
 }
 
-Task<> Merger::copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in) {
-  while (!keys.empty()) {
-    Request request;
-    request.mutable_copy()->mutable_keys()->Assign(keys.begin(), keys.end());
-    Reply reply = co_await ask(replica, request);
-    if (reply.standing().life() != listed_in.life()) unavailable("the peer started again during a merge");
-    auto& records = *reply.mutable_records();
-    const auto answered = reply.more() ? std::ranges::find(keys, records.rbegin()->key()) + 1 : keys.end();
-    keys.erase(keys.begin(), answered);
-    copied_records_ += records.size();
-    co_await ledger_.store(
-        {std::make_move_iterator(records.begin()), std::make_move_iterator(records.end())});
-  }
+// Takes the keys that it has had an answer for off the list.
+Task<std::vector<Record>> Merger::copy_some(size_t replica, std::vector<std::string>& keys,
+                                            const Standing& listed_in) {
+  const size_t count =
+      ledger_.room() == Room::kPlenty ? keys.size() : std::min(keys.size(), kScarceCopyRecords);
+  const auto asked = keys.begin() + static_cast<std::ptrdiff_t>(count);
+  Request request;
+  request.mutable_copy()->mutable_keys()->Assign(keys.begin(), asked);
+  Reply reply = co_await ask(replica, request);
+  if (reply.standing().life() != listed_in.life()) unavailable("the peer started again during a merge");
+  auto& records = *reply.mutable_records();
+  keys.erase(keys.begin(), reply.more() ? std::ranges::find(keys, records.rbegin()->key()) + 1 : asked);
+  co_return std::vector<Record>(std::make_move_iterator(records.begin()),
+                                std::make_move_iterator(records.end()));
 }
 
 Task<Reply> Merger::ask(size_t replica, Request request) {
@@ -228,7 +286,8 @@ Task<Reply> Merger::ask(size_t replica, Request request) {
 
 Reply Merger::answer_merge(const Cursor& cursor) {
   Reply page = ledger_.log_after(cursor);
-  *page.mutable_standing() = standing();
+  const std::vector<Record> debts = debts_.small(kMaxListedDebts);
+  *page.mutable_standing() = debts.size() < kMaxListedDebts ? standing_but_for(debts) : standing();
   page.mutable_standing()->set_free_bytes(ledger_.free_bytes());
   return page;
 }

@@ -16,13 +16,15 @@
 //
 // A replica that is short of room leaves out what it has no room for, and reads on with a second cursor that
 // it does not store. So it still hears of deletions. It goes back for the rest when it has more room.
-// Meanwhile it may serve, and counts as merged for the kinds of record of which it has left none out.
+// Meanwhile it may serve, and counts as merged but for its debts: see Note [Debts]. It still reads what it
+// cannot keep about jobs, since it must know which of them run.
 #pragma once
 
 #include <array>
 #include <optional>
 #include <vector>
 
+#include "store/records/debts.h"
 #include "store/records/ledger.h"
 #include "store/records/peers.h"
 #include "store/records/vetting.h"
@@ -32,12 +34,18 @@ namespace lazuli::store {
 
 class Merger {
  public:
-  Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Rule broken);
+  // `on_left_out` is called for a job's record, lease or outcome that a peer has stored, and there is no room
+  // for.
+  Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Rule broken,
+         std::function<void(const Record&)> on_left_out);
 
   [[nodiscard]] bool serving() const { return serving_life_ == ledger_.life(); }
   // With nothing left out, and every record checked: another replica's disk may be replaced.
   [[nodiscard]] bool merged() const { return is_whole() && ledger_.is_checked(); }
-  [[nodiscard]] Standing standing() const;
+  // Never merged while it has debts, but for bulky ones.
+  Standing standing();
+  // For an answer about only those keys.
+  Standing standing_for(const Keys& keys);
   [[nodiscard]] uint64_t copied_records() const { return copied_records_; }
   // What a majority of the disks has room for, as last heard.
   [[nodiscard]] uint64_t free_bytes() const;
@@ -65,17 +73,17 @@ class Merger {
     uint64_t life = 0;
     Time began;
     Room room = Room::kPlenty;  // The least that there was for a record that was left out.
-    bool lacks_only_bulk = true;
+    bool lacks_small = false;   // A record that is neither bulky nor a hint.
   };
   struct Source {
-    // The last lives in which a pull was tried; reached the log's end; left out only bulk; left out nothing.
+    // The last lives in which a pull was tried; reached the log's end; left out nothing.
     uint64_t tried_life = 0;
     uint64_t read_life = 0;
-    uint64_t merged_life = 0;
     uint64_t whole_life = 0;
     Cursor cursor;
     uint64_t cursor_life = 0;  // This replica's.
     std::optional<Detour> detour;
+    LogPosition heard;  // How far `on_left_out` has been told.
     uint64_t free_bytes = 0;
     std::optional<Future<bool>> resting;
     std::vector<std::function<void(Pulled)>> waiting;  // At most one for each request in hand.
@@ -83,13 +91,16 @@ class Merger {
 
   [[nodiscard]] bool is_merged(uint64_t Source::* life) const;
   [[nodiscard]] bool is_whole() const { return is_merged(&Source::whole_life); }
-  std::vector<std::string> choose(size_t replica, const Reply& page);
+  Standing standing_but_for(const std::vector<Record>& debts) const;
+  void leave_out(Source& source, const Record& summary, Room room);
+  Task<> merge_page(size_t replica, const Reply& page);
   Task<> follow(size_t replica);
   Task<> pull(size_t replica, Pulled& pulled);
   Task<> compare_forever(size_t replica);
   Task<> compare(size_t replica);
   Task<Reply> ask_for_page(size_t replica, const Cursor& cursor);
-  Task<> copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in);
+  Task<std::vector<Record>> copy_some(size_t replica, std::vector<std::string>& keys,
+                                      const Standing& listed_in);
   Task<Reply> ask(size_t replica, Request request);
   void note_pull(size_t replica, bool complete);
 
@@ -98,6 +109,8 @@ class Merger {
   Vetting& vetting_;
   Ledger& ledger_;
   const Rule broken_;
+  const std::function<void(const Record&)> on_left_out_;
+  Debts debts_{ledger_};
   std::array<Source, kReplicas> sources_;
   uint64_t serving_life_ = 0;
   uint64_t announced_life_ = 0;

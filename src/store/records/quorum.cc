@@ -19,9 +19,34 @@ const Record* View::find(Kind kind, const Hash& folder) const {
   return found == records.end() ? nullptr : &found->second;
 }
 
+void View::add(Record record) {
+  const auto [best, fresh] = records.try_emplace(record.key());
+  if (fresh || supersedes(record, best->second)) best->second = std::move(record);
+}
+
+View View::without(size_t answer) const {
+  View rest{.shared = shared};
+  for (size_t each = 0; each < held.size(); ++each) {
+    for (const Record& record : held[each]) {
+      if (each != answer || is_hint(kind_of(record.key()))) rest.add(record);
+    }
+    if (each == answer) continue;
+    rest.answers.push_back(answers.at(each));
+    rest.held.push_back(held[each]);
+  }
+  return rest;
+}
+
+bool View::has_full_disk() const { return std::ranges::any_of(answers, &Standing::nearly_full); }
+
 bool View::certain(const google::protobuf::RepeatedField<uint64_t>& witnesses) const {
+  const auto is_seen = [this](const Record& debt) {
+    const auto found = records.find(debt.key());
+    return found != records.end() && !supersedes(debt, found->second);
+  };
   return std::ranges::count_if(answers, [&](const Standing& answer) {
-           return answer.merged() || std::ranges::find(witnesses, answer.life()) != witnesses.end();
+           return (answer.merged() && std::ranges::all_of(answer.debts(), is_seen)) ||
+                  std::ranges::find(witnesses, answer.life()) != witnesses.end();
          }) >= std::ptrdiff_t{kMajority};
 }
 
@@ -133,8 +158,8 @@ Task<> Quorum::confirm(std::shared_ptr<Write> write, size_t replica, uint32_t ro
 Task<> Quorum::write_back(const View& view) {
   std::vector<Record> records;
   for (const auto& [key, record] : view.records) {
-    // A lease is only a hint.
-    if (kind_of(key) != Kind::kLease) records.push_back(record);
+    const bool may_rest = view.has_full_disk() && view.shared.contains(record.checksum());
+    if (!is_hint(kind_of(key)) && !may_rest) records.push_back(record);
   }
   if (!records.empty() && broken_ != Rule::kWriteBack) co_await write(std::move(records));
 }
@@ -168,9 +193,11 @@ Task<> Quorum::await_records(std::shared_ptr<Read> read, Task<Reply> answer) {
   } else {
     view.answers.resize(view.answers.size() + (broken_ == Rule::kReadFromMajority ? kMajority : 1),
                         reply.standing());
+    view.shared.insert(reply.shared().begin(), reply.shared().end());
+    std::vector<Record>& held = view.held.emplace_back();
     for (Record& record : *reply.mutable_records()) {
-      const auto [best, fresh] = view.records.try_emplace(record.key());
-      if (fresh || supersedes(record, best->second)) best->second = std::move(record);
+      if (!is_bulky(kind_of(record.key()))) held.push_back(record);
+      view.add(std::move(record));
     }
   }
 
@@ -183,8 +210,7 @@ Task<> Quorum::await_records(std::shared_ptr<Read> read, Task<Reply> answer) {
 
   if (read->failures >= kMajority) co_return read->done.set(false);
   if (view.answers.size() < kMajority) co_return;
-  const bool roomy = std::ranges::none_of(view.answers, &Standing::nearly_full);
-  if ((view.certain() && roomy) || view.answers.size() + read->failures >= kReplicas) {
+  if ((view.certain() && !view.has_full_disk()) || view.answers.size() + read->failures >= kReplicas) {
     read->done.set(true);
   } else {
     read->done.set_after(kThirdAnswerWait, true);
@@ -195,8 +221,6 @@ Task<std::optional<Record>> Quorum::fetch(std::string key) {
   if (std::optional<Record> record = ledger_.get(key)) co_return record;
   View view = co_await read({key});
   if (view.records.contains(key)) co_return std::move(view.records.at(key));
-  if (is_bulky(kind_of(key)))
-    std::erase_if(view.answers, [](const Standing& answer) { return answer.lacks_bulk(); });
   view.require_certain();
   co_return std::nullopt;
 }
@@ -213,10 +237,11 @@ Task<Reply> Quorum::answer_write(Records& records) {
 Reply Quorum::answer_read(const Keys& keys) {
   merger_.require_serving();
   Reply reply;
-  for (const std::string& key : keys.keys()) {
-    if (std::optional<Record> record = ledger_.get(key)) *reply.add_records() = std::move(*record);
+  for (Record& record : ledger_.get_together({keys.keys().begin(), keys.keys().end()})) {
+    if (ledger_.is_shared(record.key())) reply.add_shared(record.checksum());
+    *reply.add_records() = std::move(record);
   }
-  *reply.mutable_standing() = merger_.standing();
+  *reply.mutable_standing() = merger_.standing_for(keys);
   reply.mutable_standing()->set_nearly_full(ledger_.nearly_full());
   return reply;
 }

@@ -11,6 +11,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "store/records/merger.h"
@@ -21,6 +22,15 @@ namespace lazuli::store {
 struct View {
   std::map<std::string, Record> records;
   std::vector<Standing> answers;
+  // For each answer, the records in it, but for bulky ones.
+  std::vector<std::vector<Record>> held;
+  // The checksums of those that are known to have been on two replicas at once.
+  std::set<std::string> shared;
+
+  void add(Record record);
+  // What the read would have seen if that answer had been too late. It keeps the hints.
+  [[nodiscard]] View without(size_t answer) const;
+  [[nodiscard]] bool has_full_disk() const;
 
   [[nodiscard]] const Record* find(Kind kind, const Hash& folder) const;
   template <typename Message>
@@ -40,13 +50,14 @@ struct View {
 
 class Quorum {
  public:
-  Quorum(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, const Merger& merger, Rule broken)
+  Quorum(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Merger& merger, Rule broken)
       : rpc_(rpc), peers_(peers), vetting_(vetting), ledger_(ledger), merger_(merger), broken_(broken) {}
 
   // Throws StoreError (kUnknown): the records may be on any of the replicas, and may yet spread.
   Task<> write(std::vector<Record> records);
   Task<> write(Record record);
-  // Makes what a read saw safe to report. It costs no fsync where it is stored already.
+  // Makes what a read saw safe to report. It costs no fsync where it is stored already. Beside a full disk,
+  // it leaves out what has been at a majority before.
   Task<> write_back(const View& view);
   // Throws StoreError (kUnavailable).
   Task<View> read(std::vector<std::string> keys);
@@ -74,7 +85,7 @@ class Quorum {
   const Peers& peers_;
   Vetting& vetting_;
   Ledger& ledger_;
-  const Merger& merger_;
+  Merger& merger_;
   const Rule broken_;
 };
 

@@ -55,6 +55,9 @@ inline bool is_bulky(Kind kind) {
   return kind == Kind::kChunk || kind == Kind::kProgram || kind == Kind::kTrace || kind == Kind::kPreview;
 }
 
+// No answer is wrong for want of it.
+inline bool is_hint(Kind kind) { return kind == Kind::kLease; }
+
 Record make_record(std::string key, uint64_t rank, std::string value);
 inline Record tombstone(const Hash& folder) { return make_record(key_of(Kind::kTombstone, folder), 0, {}); }
 bool is_intact(const Record& record);

@@ -15,8 +15,7 @@ namespace lazuli::store {
 namespace {
 
 constexpr std::string_view kFileName = "store.db";
-constexpr std::string_view kBallastName = "ballast";
-constexpr uint64_t kBallastBytes = kReserveBytes / 4;
+constexpr uint64_t kOpeningBytes = uint64_t{1} << 20;
 constexpr Duration kIdle = 300ms;
 constexpr std::string_view kSalvagingName = "salvaging";
 constexpr std::array<std::string_view, 3> kSuffixes = {"-shm", "-wal", ""};
@@ -51,13 +50,23 @@ void sync_folder(const fs::path& folder) {
   if (fsync(opened.get()) != 0) throw Error("cannot sync {}: {}", folder.string(), system_reason());
 }
 
+Disk::Result result_of(const std::function<void()>& change, std::string& reason) {
+  try {
+    change();
+    return Disk::Result::kSynced;
+  } catch (const DiskBroken& error) {
+    reason = error.what();
+    return Disk::Result::kBroken;
+  } catch (const Error& error) {
+    reason = error.what();
+    return Disk::Result::kFailed;
+  }
+}
+
 }  // namespace
 
 SqliteDisk::SqliteDisk(const std::filesystem::path& folder, std::function<void()> wake)
-    : folder_(folder), wake_(std::move(wake)) {
-  std::error_code absent;
-  if (const uint64_t bytes = std::filesystem::file_size(folder_ / kBallastName, absent); !absent)
-    ballast_bytes_ = bytes;
+    : folder_(folder), wake_(std::move(wake)), room_(folder / kFileName) {
   try {
     try {
       SqliteDisk::reopen();
@@ -75,7 +84,7 @@ SqliteDisk::SqliteDisk(const std::filesystem::path& folder, std::function<void()
 
 SqliteDisk::~SqliteDisk() {
   close();
-  take_ballast();
+  room_.take();
 }
 
 Table& SqliteDisk::synced() {
@@ -85,13 +94,28 @@ Table& SqliteDisk::synced() {
 
 void SqliteDisk::reopen() {
   close();
-  if (available_bytes() < kLastReserveBytes) drop_ballast();
-  auto writer = std::make_unique<SqliteTable>(folder_ / kFileName);
-  writer->make_shrinkable();
-  reader_ = std::make_unique<SqliteTable>(folder_ / kFileName);
-  writer_ = std::move(writer);
+  if (room_.available_bytes() < kOpeningBytes) room_.give(kOpeningBytes);
+  try {
+    open_table();
+  } catch (const DiskUnusable&) {
+    throw;
+  } catch (const Error&) {
+    room_.take();
+    throw;
+  }
+  room_.take();
   closing_ = false;
   thread_ = std::thread([this] { write_until_closed(); });
+}
+
+void SqliteDisk::open_table() {
+  auto writer = std::make_unique<SqliteTable>(folder_ / kFileName);
+  writer->make_shrinkable();
+  auto check = std::make_unique<StructureCheck>(folder_ / kFileName);
+  reader_ = std::make_unique<SqliteTable>(folder_ / kFileName);
+  writer_ = std::move(writer);
+  check_ = std::move(check);
+  check_->begin();
 }
 
 void SqliteDisk::close() {
@@ -103,6 +127,7 @@ void SqliteDisk::close() {
   if (thread_.joinable()) thread_.join();
   std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(finished_));
   if (!finished_.empty()) wake_();
+  check_.reset();
   reader_.reset();
   writer_.reset();
 }
@@ -153,29 +178,18 @@ void SqliteDisk::poll(Time /*now*/) {
   for (const Write& write : finished) write.done(write.result);
 }
 
-uint64_t SqliteDisk::free_bytes() { return available_bytes() + ballast_bytes_; }
+uint64_t SqliteDisk::free_bytes() { return room_.free_bytes(); }
 
-uint64_t SqliteDisk::available_bytes() const {
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(folder_, error);
-  return error ? 0 : space.available;
-}
+Disk::Structure SqliteDisk::structure() { return check_ ? check_->verdict() : Structure::kUnchecked; }
 
-void SqliteDisk::take_ballast() {
-  if (ballast_bytes_ == kBallastBytes || available_bytes() < kReserveBytes) return;
-  const Descriptor file(::open((folder_ / kBallastName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  if (posix_fallocate(file.get(), 0, kBallastBytes) == 0) ballast_bytes_ = kBallastBytes;
-}
-
-void SqliteDisk::drop_ballast() {
-  std::error_code ignored;
-  std::filesystem::remove(folder_ / kBallastName, ignored);
-  ballast_bytes_ = 0;
+void SqliteDisk::check_structure() {
+  if (check_) check_->begin();
 }
 
 bool SqliteDisk::tidy(bool has_shrunk) {
-  const bool is_done = writer_->checkpoint(has_shrunk);
-  take_ballast();
+  const bool cuts = (has_shrunk || !room_.is_whole()) && room_.log_has_more_than_its_room();
+  const bool is_done = writer_->checkpoint(cuts);
+  room_.take();
   return is_done;
 }
 
@@ -204,40 +218,58 @@ void SqliteDisk::write_until_closed() {
     may_shrink = true;
     std::vector<Write> group = std::exchange(waiting_, {});
     lock.unlock();
-    Result result = commit(group);
-    if (result == Result::kFailed && available_bytes() < kReserveBytes) {
-      drop_ballast();
-      writer_->checkpoint(false);
-      result = commit(group);
-    }
+    commit(group);
     lock.lock();
-    for (Write& write : group) finished_.push_back({nullptr, std::move(write.done), result});
+    for (Write& write : group) finished_.push_back({nullptr, std::move(write.done), write.result});
     wake_();
   }
 }
 
-bool SqliteDisk::shrink() {
-  try {
-    return writer_->shrink();
-  } catch (const Error& error) {
-    spdlog::warn("cannot shrink the database: {}", error.what());
-    return false;
-  }
+bool SqliteDisk::may_lack_room(Result result) const {
+  return result == Result::kFailed && room_.available_bytes() < kReserveBytes;
 }
 
-Disk::Result SqliteDisk::commit(const std::vector<Write>& group) {
-  try {
-    writer_->transact([&](Table& table) {
-      for (const Write& write : group) write.change(table);
-    });
-    return Result::kSynced;
-  } catch (const DiskBroken& error) {
-    spdlog::error("{}", error.what());
-    return Result::kBroken;
-  } catch (const Error& error) {
-    spdlog::warn("cannot write: {}", error.what());
-    return Result::kFailed;
+// For an attempt that has failed. The log can be used again once the database has had room for what it holds.
+Disk::Result SqliteDisk::insist(const std::function<Result()>& attempt) {
+  check_->interrupt();
+  Result result = Result::kFailed;
+  do {
+    writer_->checkpoint(false);
+    result = attempt();
+  } while (may_lack_room(result) && room_.give());
+  tidy(false);
+  return result;
+}
+
+bool SqliteDisk::shrink() {
+  bool has_shrunk = false;
+  std::string reason;
+  const auto attempt = [&] { return result_of([&] { has_shrunk = writer_->shrink(); }, reason); };
+  Result result = attempt();
+  if (may_lack_room(result)) result = insist(attempt);
+  if (result != Result::kSynced) spdlog::warn("cannot shrink the database: {}", reason);
+  if (has_shrunk && !room_.is_whole()) room_.take();
+  return has_shrunk;
+}
+
+void SqliteDisk::commit(std::span<Write> group) {
+  const Disk::Change change = [&](Table& table) {
+    for (const Write& write : group) write.change(table);
+  };
+  std::string reason;
+  const auto attempt = [&] { return result_of([&] { writer_->transact(change); }, reason); };
+  Result result = attempt();
+  if (may_lack_room(result) && group.size() > 1) {
+    for (const std::span<Write> half : {group.first(group.size() / 2), group.subspan(group.size() / 2)}) {
+      writer_->checkpoint(false);
+      commit(half);
+    }
+    return;
   }
+  if (may_lack_room(result)) result = insist(attempt);
+  if (result == Result::kBroken) spdlog::error("{}", reason);
+  if (result == Result::kFailed) spdlog::warn("cannot write: {}", reason);
+  for (Write& write : group) write.result = result;
 }
 
 }  // namespace lazuli::store

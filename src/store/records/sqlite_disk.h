@@ -4,23 +4,25 @@
 // all the changes that are waiting in one transaction, so they share one fsync. When none is waiting, it
 // gives the space of erased records back to the file system.
 //
-// Something else may fill the disk. So a part of the reserve is held in a file, the ballast, which is deleted
-// when a commit or a start has no other room.
+// Something else may fill the disk. Changes that fail for want of room are committed fewer at a time, and one
+// that fails alone gets some of the room that the replica holds: see held_room.h.
 //
 // A database that is set aside becomes damaged-store.db. The empty file `salvaging` is made first, and stays
 // until end_salvage(). While it is there, a further one becomes damaged-2-store.db, and so on.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <vector>
 
 #include "store/records/disk.h"
+#include "store/records/held_room.h"
 #include "store/records/sqlite_table.h"
+#include "store/records/structure_check.h"
 
 namespace lazuli::store {
 
@@ -35,6 +37,8 @@ class SqliteDisk : public Disk {
   void write(Change change, std::function<void(Result)> done) override;
   void poll(Time now) override;
   uint64_t free_bytes() override;
+  Structure structure() override;
+  void check_structure() override;
   void reopen() override;
   void set_aside() override;
   std::unique_ptr<Salvage> salvage() override;
@@ -47,21 +51,22 @@ class SqliteDisk : public Disk {
     Result result = Result::kFailed;
   };
 
+  void open_table();
   void close();
   void write_until_closed();
   bool shrink();
   bool tidy(bool has_shrunk);
-  [[nodiscard]] uint64_t available_bytes() const;
-  void take_ballast();
-  void drop_ballast();
-  Result commit(const std::vector<Write>& group);
+  [[nodiscard]] bool may_lack_room(Result result) const;
+  Result insist(const std::function<Result()>& attempt);
+  void commit(std::span<Write> group);
 
   const std::filesystem::path folder_;
   const std::function<void()> wake_;
+  HeldRoom room_;
   std::unique_ptr<SqliteTable> writer_;
   std::unique_ptr<SqliteTable> reader_;
+  std::unique_ptr<StructureCheck> check_;
   std::thread thread_;
-  std::atomic<uint64_t> ballast_bytes_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;

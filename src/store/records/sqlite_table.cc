@@ -194,12 +194,38 @@ bool SqliteTable::is_in_place() {
 
 bool SqliteTable::checkpoint(bool cut) {
   sqlite3_busy_timeout(database_.get(), kCheckpointTimeoutMs);
+  int frames = 0;
+  int moved = 0;
   const int code = sqlite3_wal_checkpoint_v2(database_.get(), nullptr,
                                              cut ? SQLITE_CHECKPOINT_TRUNCATE : SQLITE_CHECKPOINT_PASSIVE,
-                                             nullptr, nullptr);
+                                             &frames, &moved);
   sqlite3_busy_timeout(database_.get(), kBusyTimeoutMs);
-  return code != SQLITE_BUSY;
+  return code != SQLITE_BUSY && (code != SQLITE_OK || moved == frames);
 }
+
+void SqliteTable::take_snapshot() {
+  sqlite3_exec(database_.get(), "BEGIN; PRAGMA user_version", nullptr, nullptr, nullptr);
+}
+
+void SqliteTable::drop_snapshot() {
+  // An interruption may meet this too.
+  while (sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr) == SQLITE_INTERRUPT) {
+  }
+  sqlite3_db_release_memory(database_.get());
+}
+
+void SqliteTable::check_structure() {
+  Query findings = query("PRAGMA quick_check(1)");
+  const bool has_row = findings.next();
+  // SQLite lists a page that the system failed to read among its findings.
+  const int failure = errno;
+  const std::string finding = has_row ? findings.bytes(0) : std::string();
+  if (finding == "ok") return;
+  if (failure != 0) throw DiskUnreadable("{}: {}", file_.string(), system_reason(failure));
+  throw DiskBroken("{}: {}", file_.string(), finding.substr(finding.find('\n') + 1));
+}
+
+void SqliteTable::interrupt() { sqlite3_interrupt(database_.get()); }
 
 void SqliteTable::create_schema() {
   const std::string schema = fmt::format(R"(

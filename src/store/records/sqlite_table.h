@@ -43,6 +43,14 @@ class SqliteTable : public Table {
   // in the way.
   bool checkpoint(bool cut);
 
+  // Between these two, it sees no commits. If the first fails, the next read takes a snapshot of its own.
+  void take_snapshot();
+  void drop_snapshot();
+  // Reads every page. Throws as any other call does.
+  void check_structure();
+  // Makes the call in hand throw Error. It may be called on any thread.
+  void interrupt();
+
  private:
   class Query;
   struct Close {

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "store/services/job_records.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -27,7 +29,13 @@ void DiskShares::require_room(const std::string& user) {
 void DiskShares::require_room_for_job(const Hash& job) {
   read_page();
   const auto found = folders_.find(job);
-  if (found != folders_.end() && found->second.owner != nullptr) check(*found->second.owner);
+  if (found == folders_.end() || found->second.owner == nullptr) return;
+  try {
+    check(*found->second.owner);
+  } catch (const StoreError&) {
+    if (merger_.free_bytes() < kReserveBytes) unavailable("{}", kFullMessage);
+    throw;
+  }
 }
 
 void DiskShares::check(const Account& account) const {
@@ -75,16 +83,24 @@ void DiskShares::count(const Record& summary) {
     if (!gone.empty() && gone.mapped().owner != nullptr) gone.mapped().owner->second -= gone.mapped().bytes;
     return;
   }
-  Folder& folder = folders_[id];
-  if (folder.owner == nullptr) {
-    if (const std::string user = owner_named_by(summary); !user.empty()) {
-      folder.owner = &*users_.try_emplace(user).first;
-      folder.owner->second += folder.bytes;
-    }
+  // An upload that came with the cluster key may have been for a user.
+  if (kind_of(summary.key()) == Kind::kJob) {
+    const auto job = ledger_.get_as<JobRecord>(summary.key());
+    if (const std::optional<Hash> upload = job ? upload_of(*job) : std::nullopt)
+      set_owner(folders_[*upload], job->user());
   }
+  Folder& folder = folders_[id];
+  if (folder.owner == nullptr) set_owner(folder, owner_named_by(summary));
   const uint64_t bytes = summary.value_bytes() + kRecordOverheadBytes;
   folder.bytes += bytes;
   if (folder.owner != nullptr) folder.owner->second += bytes;
+}
+
+void DiskShares::set_owner(Folder& folder, const std::string& user) {
+  if (user.empty()) return;
+  if (folder.owner != nullptr) folder.owner->second -= folder.bytes;
+  folder.owner = &*users_.try_emplace(user).first;
+  folder.owner->second += folder.bytes;
 }
 
 std::string DiskShares::owner_named_by(const Record& summary) {
@@ -92,8 +108,10 @@ std::string DiskShares::owner_named_by(const Record& summary) {
     case Kind::kJob:
     case Kind::kJobProposal:
       return ledger_.get_as<JobRecord>(summary.key()).value_or(JobRecord()).user();
-    case Kind::kUpload:
-      return ledger_.get_as<Upload>(summary.key()).value_or(Upload()).user();
+    case Kind::kUpload: {
+      const std::string user = ledger_.get_as<Upload>(summary.key()).value_or(Upload()).user();
+      return user.empty() ? std::string(kOperator) : user;
+    }
     case Kind::kModule:
       return ledger_.get_as<ModuleRecord>(summary.key()).value_or(ModuleRecord()).version().owner();
     default:

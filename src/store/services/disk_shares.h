@@ -17,8 +17,10 @@ class DiskShares {
  public:
   DiskShares(Executor& executor, Ledger& ledger, const Merger& merger);
 
-  // These throw StoreError: kRefused if there is no room. The second is for the owner of a job.
+  // Throws StoreError: kRefused if there is no room.
   void require_room(const std::string& user);
+  // Likewise for the owner of a job. But full disks take nobody's result, whoever has filled them, and give
+  // no measure of a share. It is then kUnavailable, so that the result waits.
   void require_room_for_job(const Hash& job);
 
   // Has the log read soon.
@@ -39,6 +41,7 @@ class DiskShares {
   bool read_page();
   void check(const Account& account) const;
   void count(const Record& summary);
+  void set_owner(Folder& folder, const std::string& user);
   std::string owner_named_by(const Record& summary);
 
   Executor& executor_;

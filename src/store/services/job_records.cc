@@ -1,6 +1,19 @@
 #include "store/services/job_records.h"
 
 namespace lazuli::store {
+namespace {
+
+JobView job_in(View view, const Hash& job) {
+  JobView seen{std::move(view)};
+  seen.deleted = seen.view.find(Kind::kTombstone, job) != nullptr;
+  if (seen.deleted) return seen;
+  seen.job = seen.view.get<JobRecord>(Kind::kJob, job);
+  seen.lease = seen.view.get<Lease>(Kind::kLease, job);
+  seen.outcome = seen.view.get<Outcome>(Kind::kOutcome, job);
+  return seen;
+}
+
+}  // namespace
 
 Record chunk_record(const Hash& folder, std::string data) {
   if (data.size() > kChunkBytes) refuse("a chunk has more than {} bytes", kChunkBytes);
@@ -17,19 +30,33 @@ Task<std::string> read_program(Quorum& quorum, const JobRecord& job) {
 }
 
 Task<JobView> read_job(Quorum& quorum, Hash job) {
-  JobView seen{co_await quorum.read({key_of(Kind::kTombstone, job), key_of(Kind::kJob, job),
-                                     key_of(Kind::kLease, job), key_of(Kind::kOutcome, job)})};
-  seen.deleted = seen.view.find(Kind::kTombstone, job) != nullptr;
-  if (seen.deleted) co_return seen;
-  seen.job = seen.view.get<JobRecord>(Kind::kJob, job);
-  seen.lease = seen.view.get<Lease>(Kind::kLease, job);
-  seen.outcome = seen.view.get<Outcome>(Kind::kOutcome, job);
-  co_return seen;
+  View view = co_await quorum.read({key_of(Kind::kTombstone, job), key_of(Kind::kJob, job),
+                                    key_of(Kind::kLease, job), key_of(Kind::kOutcome, job)});
+  co_return job_in(std::move(view), job);
+}
+
+Task<> write_back(Quorum& quorum, Hash job, JobView& seen) {
+  std::exception_ptr failure;
+  try {
+    co_return co_await quorum.write_back(seen.view);
+  } catch (const StoreError&) {
+    if (seen.deleted || !seen.view.has_full_disk()) throw;
+    failure = std::current_exception();
+  }
+  const auto witnesses = seen.job.value_or(JobRecord()).witnesses();
+  for (size_t answer = 0; answer < seen.view.answers.size(); ++answer) {
+    View rest = seen.view.without(answer);
+    if (!rest.certain(witnesses) || !co_await succeeds(quorum.write_back(rest))) continue;
+    seen = job_in(std::move(rest), job);
+    co_return;
+  }
+  std::rethrow_exception(failure);
 }
 
 Task<> settle(Quorum& quorum, Hash job, Outcome outcome) {
-  const JobView seen = co_await read_job(quorum, job);
-  if (seen.deleted || seen.outcome) co_return co_await quorum.write_back(seen.view);
+  JobView seen = co_await read_job(quorum, job);
+  if (seen.deleted || seen.outcome) co_await write_back(quorum, job, seen);
+  if (seen.deleted || seen.outcome) co_return;
   if (outcome.root().empty() && seen.lease) outcome.set_root(seen.lease->node_name());
   co_await quorum.write(
       make_record(key_of(Kind::kOutcome, job), outcome.kind(), outcome.SerializeAsString()));

@@ -30,6 +30,11 @@ Task<std::string> read_program(Quorum& quorum, const JobRecord& job);
 // Does not write back.
 Task<JobView> read_job(Quorum& quorum, Hash job);
 
+// Makes what was seen safe to report. Full disks may have no room for what only the third replica holds.
+// Nobody has been told of that yet, and a read that the third had answered too late would not have seen it.
+// So `seen` then becomes what such a read would have seen, if that is certain.
+Task<> write_back(Quorum& quorum, Hash job, JobView& seen);
+
 // Stores the outcome at a majority, unless the job is seen to have one: then that is stored there instead.
 // Two that race are both stored, and the higher rank stays.
 Task<> settle(Quorum& quorum, Hash job, Outcome outcome);

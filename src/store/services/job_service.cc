@@ -26,12 +26,18 @@ bool JobService::may_show(const View& view, const JobRecord& job) const {
   return view.certain(job.witnesses()) || quorum_.broken() == Rule::kShowWhenCertain;
 }
 
-Task<JobView> JobService::look_up(const net::Identity& identity, Hash id, bool followed) {
+Task<JobView> JobService::read_for(const net::Identity& identity, Hash id, bool followed) {
   JobView seen = co_await read_job(quorum_, id);
   if (!seen.job && !seen.deleted) seen.view.require_certain();
   if (seen.job && !may_see(identity, *seen.job)) no_such_job(id);
   if (seen.job && !followed && !may_show(seen.view, *seen.job)) throw_uncertain();
-  co_await quorum_.write_back(seen.view);
+  co_return seen;
+}
+
+Task<JobView> JobService::look_up(const net::Identity& identity, Hash id, bool followed) {
+  JobView seen = co_await read_for(identity, id, followed);
+  co_await write_back(quorum_, id, seen);
+  if (seen.job && !may_see(identity, *seen.job)) no_such_job(id);
   if (seen.deleted) deleted_job(id);
   if (!seen.job) no_such_job(id);
   co_return seen;
@@ -82,6 +88,11 @@ Reply JobService::report(const Hash& id, const JobView& seen, bool waiting) cons
 
 Task<Reply> JobService::status(const net::Identity& identity, const GetStatus& request) {
   const Hash id = Hash::from_bytes(request.job());
+  // The job may have ended without this replica having room to note it.
+  if (request.linger() && ledger_.room() == Room::kLast) {
+    const JobView seen = co_await look_up(identity, id, request.followed());
+    if (seen.outcome) co_return report(id, seen, true);
+  }
   if (request.linger()) co_await dispatcher_.await_end(id, kLinger);
   co_return report(id, co_await look_up(identity, id, request.followed()), request.linger());
 }
@@ -119,14 +130,37 @@ Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
     const std::optional<Record> stored = ledger_.get(key_of(Kind::kOutcome, id));
     std::optional<Outcome> outcome;
     if (stored) outcome = decode<Outcome>(stored->value());
+    const auto lease = ledger_.get_as<Lease>(key_of(Kind::kLease, id));
+    // Those reads may have met its deletion.
+    if (ledger_.has(Kind::kTombstone, id)) continue;
     if (stored && !ledger_.is_shared(stored->key())) unshared.push_back(*stored);
-    *reply.add_jobs() = status_of(id, *job, ledger_.get_as<Lease>(key_of(Kind::kLease, id)), outcome);
+    *reply.add_jobs() = status_of(id, *job, lease, outcome);
     reply.mutable_jobs()->rbegin()->mutable_stats()->clear_log();
     bytes += reply.jobs().rbegin()->ByteSizeLong();
   }
-  if (!unshared.empty()) co_await quorum_.write(std::move(unshared));
+  if (!unshared.empty()) co_await share_outcomes(reply, std::move(unshared));
   if (reply.incomplete()) co_await drop_uncertain(reply);
   co_return reply;
+}
+
+// Where full disks have no room for one, its job is shown as a look-up would, or else is left out.
+Task<> JobService::share_outcomes(Reply& page, std::vector<Record> unshared) {
+  if (co_await succeeds(quorum_.write(unshared))) co_return;
+  for (const Record& outcome : unshared) {
+    const Hash id = folder_of(outcome.key());
+    JobView seen = co_await read_job(quorum_, id);
+    const bool is_safe = co_await succeeds(write_back(quorum_, id, seen));
+    if (!is_safe && !seen.view.has_full_disk()) unavailable("a majority of the replicas is unreachable");
+    auto& jobs = *page.mutable_jobs();
+    const auto listed = std::ranges::find(jobs, id.view(), &JobStatus::id);
+    if (is_safe && seen.job && seen.view.certain(seen.job->witnesses())) {
+      *listed = status_of(id, *seen.job, seen.lease, seen.outcome);
+      listed->mutable_stats()->clear_log();
+    } else {
+      jobs.erase(listed);
+      if (!seen.deleted) page.set_incomplete(true);
+    }
+  }
 }
 
 Task<> JobService::drop_uncertain(Reply& page) {
@@ -307,7 +341,9 @@ Task<> JobService::remove(const net::Identity& identity, const Remove& request) 
     if (const JobView before = co_await read_job(quorum_, id); before.deleted)
       co_return co_await quorum_.write_back(before.view);
   }
-  const JobView seen = co_await look_up(identity, id);
+  // The records that are about to go need no second copy, for which there may be no room.
+  JobView seen = co_await read_for(identity, id);
+  if (!seen.job || !seen.outcome) seen = co_await look_up(identity, id);
   if (!seen.outcome) reject("job {} has not finished: cancel it first", id.hex());
   // The key stays, so that it is never taken for the start of another job's id.
   JobRecord remains;

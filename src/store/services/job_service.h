@@ -40,11 +40,14 @@ class JobService {
   Task<> put_remains(const Attempt& remains);
 
  private:
+  // Throws if the asker may not be told what is returned.
+  Task<JobView> read_for(const net::Identity& identity, Hash id, bool followed = false);
   // The job exists and is the asker's, and what is returned is at a majority.
   Task<JobView> look_up(const net::Identity& identity, Hash id, bool followed = false);
   [[nodiscard]] Reply report(const Hash& id, const JobView& seen, bool waiting) const;
   [[nodiscard]] bool may_show(const View& view, const JobRecord& job) const;
   Task<Reply> unsaved_output(const JobView& seen, const GetOutput& request);
+  Task<> share_outcomes(Reply& page, std::vector<Record> unshared);
   Task<> drop_uncertain(Reply& page);
   Task<JobRecord> fetch_job(const net::Identity& identity, Hash id);
   Task<std::optional<std::string>> find_chunk(const Manifest& manifest, uint64_t index);

@@ -136,11 +136,13 @@ Disk::Result SimDisk::apply(const Write& write) {
 
 void SimDisk::poll(Time now) {
   now_ = now;
-  if (!syncing_.empty() && now >= synced_at_) {
+  if (!syncing_.empty() && results_.empty() && now >= synced_at_) {
+    for (const Write& write : syncing_) results_.push_back(apply(write));
+    synced_at_ = now + news_delay;
+  }
+  if (!results_.empty() && now >= synced_at_) {
     const std::vector<Write> group = std::exchange(syncing_, {});
-    std::vector<Result> results;
-    results.reserve(group.size());
-    for (const Write& write : group) results.push_back(apply(write));
+    const std::vector<Result> results = std::exchange(results_, {});
     for (size_t i = 0; i < group.size(); ++i) group[i].done(results[i]);
   }
   if (syncing_.empty() && !waiting_.empty()) {
@@ -184,6 +186,7 @@ void SimDisk::crash() {
     for (const Write& write : syncing_) apply(write);
   }
   syncing_.clear();
+  results_.clear();
   waiting_.clear();
 }
 

@@ -70,6 +70,8 @@ class SimDisk : public Disk {
   Room room = Room::kPlenty;
   uint64_t plenty_bytes = uint64_t{1} << 40;
   Duration max_sync_time = 1ms;
+  // How long a commit can be read before its `done` is called.
+  Duration news_delay{};
 
  private:
   struct Write {
@@ -84,6 +86,7 @@ class SimDisk : public Disk {
   std::vector<MemoryTable> aside_;
   std::vector<Write> waiting_;
   std::vector<Write> syncing_;
+  std::vector<Result> results_;  // Of `syncing_`, once it is applied.
   Time now_;
   Time synced_at_;
 };

@@ -18,7 +18,8 @@ net::SimOptions network_for(uint64_t seed) {
 
 class Chaos {
  public:
-  Chaos(uint64_t seed, Rule broken) : world_(seed, 3, broken, network_for(seed)), nemesis_(world_) {}
+  Chaos(uint64_t seed, Rule broken, Faults faults)
+      : faults_(faults), world_(seed, 3, broken, network_for(seed)), nemesis_(world_) {}
 
   ChaosReport run() {
     try {
@@ -65,7 +66,7 @@ class Chaos {
     }
     const Time end = world_.network.now() + kFaultsFor;
     for (; world_.network.now() < end && report_.violation.empty(); ++report_.faults) {
-      world_.network.run_for(nemesis_.strike());
+      world_.network.run_for(faults_ == Faults::kOfMemory ? nemesis_.strike_memory() : nemesis_.strike());
       for (const Job& job : jobs_) check_copies(job);
     }
     nemesis_.heal_all();
@@ -298,6 +299,7 @@ class Chaos {
             "a module's version has two texts");
   }
 
+  const Faults faults_;
   ChaosReport report_;
   std::list<Job> jobs_;
   std::vector<const Job*> deleted_;
@@ -310,6 +312,6 @@ class Chaos {
 
 }  // namespace
 
-ChaosReport run_chaos(uint64_t seed, Rule broken) { return Chaos(seed, broken).run(); }
+ChaosReport run_chaos(uint64_t seed, Rule broken, Faults faults) { return Chaos(seed, broken, faults).run(); }
 
 }  // namespace lazuli::store

@@ -18,6 +18,9 @@ struct ChaosReport {
   uint64_t fingerprint = 0;
 };
 
-ChaosReport run_chaos(uint64_t seed, Rule broken = Rule::kNone);
+// With the second, one replica after another misses writes, and is left with one that has lost them.
+enum class Faults : uint8_t { kOfAllKinds, kOfMemory };
+
+ChaosReport run_chaos(uint64_t seed, Rule broken = Rule::kNone, Faults faults = Faults::kOfAllKinds);
 
 }  // namespace lazuli::store

@@ -37,17 +37,17 @@ TEST(Chaos, ASeedRepeatsExactly) { EXPECT_EQ(run_chaos(7).fingerprint, run_chaos
 struct NamedRule {
   Rule rule;
   const char* name;
-  uint64_t first_seed = 1;  // Only to shorten the search.
+  Faults faults = Faults::kOfAllKinds;  // Only to shorten the search.
 };
 
 class BrokenRule : public testing::TestWithParam<NamedRule> {};
 
 TEST_P(BrokenRule, IsCaught) {
-  for (uint64_t seed = GetParam().first_seed; seed <= 3000; ++seed) {
-    const std::string violation = run_chaos(seed, GetParam().rule).violation;
+  for (uint64_t seed = 1; seed <= 3000; ++seed) {
+    const std::string violation = run_chaos(seed, GetParam().rule, GetParam().faults).violation;
     if (violation.empty()) continue;
     fmt::print("seed {}: {}\n", seed, violation);
-    EXPECT_EQ(run_chaos(seed).violation, "");
+    EXPECT_EQ(run_chaos(seed, Rule::kNone, GetParam().faults).violation, "");
     return;
   }
   FAIL() << "no seed noticed";
@@ -58,14 +58,15 @@ INSTANTIATE_TEST_SUITE_P(Chaos, BrokenRule,
                                          NamedRule{Rule::kReadFromMajority, "ReadFromMajority"},
                                          NamedRule{Rule::kConfirmLives, "ConfirmLives"},
                                          NamedRule{Rule::kDenyOnlyWhenMerged, "DenyOnlyWhenMerged"},
-                                         NamedRule{Rule::kRewindCursors, "RewindCursors", 177},
+                                         NamedRule{Rule::kRewindCursors, "RewindCursors", Faults::kOfMemory},
                                          NamedRule{Rule::kVerifyChecksums, "VerifyChecksums"},
                                          NamedRule{Rule::kWriteBack, "WriteBack"},
                                          NamedRule{Rule::kRefuseOnlyUnwritten, "RefuseOnlyUnwritten"},
                                          NamedRule{Rule::kCheckBallots, "CheckBallots"},
                                          NamedRule{Rule::kAdmitWhenCertain, "AdmitWhenCertain"},
                                          NamedRule{Rule::kAdmitFromMajority, "AdmitFromMajority"},
-                                         NamedRule{Rule::kShowWhenCertain, "ShowWhenCertain"}),
+                                         NamedRule{Rule::kShowWhenCertain, "ShowWhenCertain",
+                                                   Faults::kOfMemory}),
                          [](const auto& test) { return test.param.name; });
 
 }  // namespace

@@ -104,6 +104,47 @@ TEST(Damage, AKeyThatVanishesUnderARunningReplicaIsNeverDeniedAndIsMendedOnce) {
     EXPECT_EQ(world.store.replica(replica).counters().damaged_records, 1);
 }
 
+// record-7
+TEST(Damage, AfterTheScrubberHasFoundSomeMergedMeansThatItHasFoundAll) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    World world(seed);
+    world.wait(world.submit({.output_bytes = 8 * kChunkBytes}));
+    world.network.run_for(1min);
+    const std::set<std::string> held = held_by(world, 0);
+    MemoryTable& table = world.store.disk(0).table();
+    const std::vector<Record> chunks = table.scan(prefix_of(Kind::kChunk), "", Ledger::kEveryRecord);
+    const auto has_found = [&](uint64_t count) {
+      return world.network.run_until(
+          [&] { return world.store.replica(0).counters().damaged_records >= count; },
+          world.network.now() + 11min);
+    };
+    table.change_rank(chunks.at(2).key(), 1);
+    table.change_rank(chunks.back().key(), 1);
+    ASSERT_TRUE(has_found(1));
+    // It has passed this one.
+    if (seed % 2 == 1) table.change_rank(chunks.front().key(), 1);
+    await_merge(world, 0);
+    EXPECT_TRUE(held_by(world, 0) == held) << "seed " << seed;
+  }
+}
+
+// record-5
+TEST(Damage, ADiskThatIsAheadOfItsNewsShowsAJobWholeOrDeleted) {
+  for (const bool lists : {false, true}) {
+    World world;
+    const Hash job = save(world);
+    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.disk(replica).news_delay = 1s;
+    const World::User other = world.connect();
+    world.spawn(other, other.session->remove(job));
+    world.network.run_for(500ms);
+    if (lists) {
+      EXPECT_TRUE(world.run(world.admin(), world.admin().session->list({})).jobs.empty());
+    } else {
+      EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("has been deleted"));
+    }
+  }
+}
+
 // store-2
 TEST(Damage, FailedReadsAreTriedAgainAndThrowNothingAway) {
   for (const int failures : {1, 10}) {

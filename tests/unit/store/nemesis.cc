@@ -139,6 +139,16 @@ Duration Nemesis::strike() {
   return Duration(below(2 * mean_gap_.count()));
 }
 
+Duration Nemesis::strike_memory() {
+  heal_all();
+  world_.network.run_for(300ms);
+  const size_t behind = below(kReplicas);
+  const size_t forgetful = (behind + 1) % kReplicas;
+  backups_.at(forgetful) = {world_.store.disk(forgetful).table()};
+  leave_the_forgetful(behind);
+  return 300ms;
+}
+
 void Nemesis::heal_all() {
   world_.network.heal();
   resume_all();

@@ -17,6 +17,8 @@ class Nemesis {
 
   // Injects one fault or ends one, and returns how long to wait for the next.
   Duration strike();
+  // Likewise, but always the rare fault that takes the most steps: see leave_the_forgetful.
+  Duration strike_memory();
   void heal_all();
   // Whether some replica is missing what it once held.
   bool has_amnesiac();

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <fstream>
 #include <semaphore>
 #include <set>
 
@@ -40,6 +41,10 @@ class SqliteDiskTest : public testing::Test {
       disk->poll({});
     }
     return *result;
+  }
+  Disk::Structure verdict() {
+    while (disk->structure() == Disk::Structure::kChecking) std::this_thread::sleep_for(1ms);
+    return disk->structure();
   }
   static Record chunk(int folder_number, size_t bytes) {
     return make_record(key_of(Kind::kChunk, Hash::of(std::to_string(folder_number))), 0,
@@ -139,13 +144,35 @@ TEST_F(SqliteDiskTest, AReadThatTheSystemFailsIsNoDamage) {
     fails_with = 0;
     EXPECT_FALSE(std::filesystem::exists(folder / "damaged-store.db"));
     reopen();
+    EXPECT_EQ(verdict(), Disk::Structure::kSound);
     fails_with = failure;
+    disk->check_structure();
+    EXPECT_EQ(verdict(), Disk::Structure::kUnreadable);
     EXPECT_THROW(disk->synced().get(chunk(1, 0).key()), DiskUnreadable);
     fails_with = 0;
     EXPECT_TRUE(is_intact(disk->synced().get(chunk(1, 0).key()).value()));
     disk.reset();
     vfs->xSetSystemCall(vfs, "pread64", nullptr);
   }
+}
+
+// record-6
+TEST_F(SqliteDiskTest, AFlippedBitInTheListOfFreePagesIsFoundAtAStartAndLater) {
+  write([](Table& table) { table.put(chunk(1, 200'000)); });
+  write([](Table& table) { table.put(chunk(2, 200'000)); });
+  write([](Table& table) { table.erase(chunk(1, 0).key()); });
+  constexpr size_t kLastByteOfFirstTrunk = 35;
+  constexpr size_t kLastByteOfFirstLeaf = 11;
+  const size_t at = (closed_file()[kLastByteOfFirstTrunk] - 1) * kPageBytes + kLastByteOfFirstLeaf;
+  reopen();
+  EXPECT_EQ(verdict(), Disk::Structure::kSound);
+  std::fstream file(folder / "store.db");
+  const int byte = file.seekg(static_cast<std::streamoff>(at)).get();
+  file.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(byte ^ 1)).flush();
+  disk->check_structure();
+  EXPECT_EQ(verdict(), Disk::Structure::kBroken);
+  reopen();
+  EXPECT_EQ(verdict(), Disk::Structure::kBroken);
 }
 
 TEST_F(SqliteDiskTest, EveryRecordIsSalvagedWhateverItsSizeAndRank) {

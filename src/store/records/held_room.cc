@@ -1,0 +1,59 @@
+#include "store/records/held_room.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/descriptor.h"
+
+namespace lazuli::store {
+namespace {
+
+uint64_t size_of(const std::filesystem::path& file) {
+  std::error_code absent;
+  const uint64_t bytes = std::filesystem::file_size(file, absent);
+  return absent ? 0 : bytes;
+}
+
+}  // namespace
+
+HeldRoom::HeldRoom(const std::filesystem::path& database)
+    : ballast_(database.parent_path() / "ballast"), log_(database.string() + "-wal") {
+  measure();
+}
+
+uint64_t HeldRoom::available_bytes() const {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(ballast_.parent_path(), error);
+  return error ? 0 : space.available;
+}
+
+bool HeldRoom::log_has_more_than_its_room() const { return size_of(log_) > kLogBytes; }
+
+void HeldRoom::measure() { ballast_bytes_ = std::min(size_of(ballast_), kBallastBytes); }
+
+void HeldRoom::take() {
+  // The log's length stays, and SQLite has no lock on that file for closing it to drop.
+  if (const Descriptor log(open(log_.c_str(), O_WRONLY | O_CLOEXEC)); log.valid())
+    fallocate(log.get(), FALLOC_FL_KEEP_SIZE, 0, kLogBytes);
+  measure();
+  const uint64_t bytes = std::min(kBallastBytes, free_bytes() / kStepBytes * kStepBytes);
+  if (bytes <= ballast_bytes_) return;
+  const Descriptor ballast(open(ballast_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  posix_fallocate(ballast.get(), 0, static_cast<off_t>(bytes));
+  measure();
+}
+
+bool HeldRoom::give(uint64_t bytes) {
+  measure();
+  const uint64_t before = ballast_bytes_;
+  if (before == 0) return false;
+  std::error_code error;
+  std::filesystem::resize_file(ballast_, before - std::min(before, bytes), error);
+  // Some file systems need room to shorten a file.
+  if (error) std::filesystem::remove(ballast_, error);
+  measure();
+  return ballast_bytes_ < before;
+}
+
+}  // namespace lazuli::store

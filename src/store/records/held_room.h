@@ -1,0 +1,48 @@
+// The room that a replica holds on its disk, so that it can go on when something else has filled that.
+//
+// Room that is merely free belongs to whoever writes first. So the replica keeps some in two places:
+//   - The file `ballast`. It is given up a step at a time, only to a write that has failed without it, and
+//     what that write leaves, or a deletion frees, is taken back at once.
+//   - The start of the write-ahead log, which every commit can use again. It is never handed over, so a
+//     program that takes all room as soon as it appears cannot stop a deletion.
+//
+// Thread safety: free_bytes() may be called on any thread, and the rest on one at a time.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+
+#include "store/limits.h"
+
+namespace lazuli::store {
+
+class HeldRoom {
+ public:
+  static constexpr uint64_t kBallastBytes = kReserveBytes / 4;
+  static constexpr uint64_t kLogBytes = uint64_t{2} << 20;
+  static constexpr uint64_t kStepBytes = uint64_t{256} << 10;
+
+  explicit HeldRoom(const std::filesystem::path& database);
+
+  // What any program may take.
+  [[nodiscard]] uint64_t available_bytes() const;
+  // That, and the ballast.
+  [[nodiscard]] uint64_t free_bytes() const { return available_bytes() + ballast_bytes_; }
+  [[nodiscard]] bool is_whole() const { return ballast_bytes_ == kBallastBytes; }
+  [[nodiscard]] bool log_has_more_than_its_room() const;
+
+  // As much of what is missing as is available.
+  void take();
+  // From the ballast. Returns whether it had any.
+  bool give(uint64_t bytes = kStepBytes);
+
+ private:
+  void measure();
+
+  const std::filesystem::path ballast_;
+  const std::filesystem::path log_;
+  std::atomic<uint64_t> ballast_bytes_ = 0;
+};
+
+}  // namespace lazuli::store

@@ -1,0 +1,173 @@
+// Disks that have no room for anything but deletions.
+#include <gmock/gmock.h>
+
+#include "unit/store/world.h"
+
+namespace lazuli::store {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class FullDisks : public testing::Test {
+ protected:
+  void set_room(std::initializer_list<size_t> replicas, SimDisk::Room room) {
+    for (const size_t replica : replicas) world.store.disk(replica).room = room;
+  }
+  void restart(size_t replica) {
+    world.store.kill(replica);
+    world.store.start(replica);
+    world.network.run_for(1s);
+  }
+  World::User add_user(const std::string& name) {
+    Request request;
+    request.mutable_add_user()->set_name(name);
+    const User user = world.run(world.admin(), world.admin().session->ask(request)).users(0);
+    return world.connect({user.name(), user.serial()});
+  }
+  Hash save(const Toy& toy = {}) {
+    const Hash job = world.submit(toy);
+    world.wait(job);
+    world.network.run_for(1s);
+    return job;
+  }
+  // Its outcome is on replica 0 alone.
+  Hash end_beside_two_full_disks() {
+    const Hash job = world.submit({.run_ms = 2000});
+    world.network.run_for(1s);
+    set_room({1, 2}, SimDisk::Room::kLast);
+    world.network.run_for(5s);
+    EXPECT_TRUE(world.store.disk(0).table().summary(key_of(Kind::kOutcome, job)));
+    return job;
+  }
+  std::string remove(const Hash& job) {
+    return exit_of([&] { world.run(world.admin(), world.admin().session->remove(job)); });
+  }
+  // Whichever replica is asked first.
+  void expect_listed(size_t count) {
+    for (uint64_t user = 0; user < 12; ++user) {
+      const World::User asker = world.connect();
+      const JobList list = world.run(asker, asker.session->list({}));
+      EXPECT_TRUE(list.complete);
+      EXPECT_EQ(list.jobs.size(), count);
+    }
+  }
+
+  World world;
+};
+
+// history-4, operator-14
+TEST_F(FullDisks, AResultThatOnlyOneReplicaHoldsWaits) {
+  const Hash job = end_beside_two_full_disks();
+  EXPECT_EQ(world.status(job).state(), RUNNING);
+  expect_listed(1);
+  set_room({1}, SimDisk::Room::kPlenty);
+  EXPECT_EQ(world.finish(job), Toy().output());
+  EXPECT_EQ(world.log.starts[job], 1);
+}
+
+TEST_F(FullDisks, SuchAJobCanBeCancelledAndDeleted) {
+  const Hash job = end_beside_two_full_disks();
+  EXPECT_EQ(world.run(world.admin(), world.admin().session->cancel(job)).state(), CANCELLED);
+  EXPECT_EQ(remove(job), "0");
+  EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("deleted"));
+}
+
+// history-11
+TEST_F(FullDisks, TwoThatRestartWithoutALeaseAndAnOutcomeStillAdmitReadAndDelete) {
+  const Hash old = save();
+  const World::User ann = add_user("ann");
+  const Hash running = world.submit({.text = "forever"}, ann);
+  const Hash ended = end_beside_two_full_disks();
+  restart(1);
+  restart(2);
+  EXPECT_EQ(world.run(ann, ann.session->status(running)).state(), RUNNING);
+  EXPECT_EQ(world.result(old), Toy().output());
+  // Either may have forgotten that outcome, so nothing can be said of that job but by deleting it.
+  EXPECT_THAT(exit_of([&] { world.status(ended); }), StartsWith("69"));
+  const JobList list = world.run(world.admin(), world.admin().session->list({}));
+  EXPECT_FALSE(list.complete);
+  EXPECT_EQ(list.jobs.size(), 2);
+  EXPECT_EQ(remove(ended), "0");
+  expect_listed(2);
+  EXPECT_EQ(world.run(world.admin(), world.admin().session->prune({})), 1);
+}
+
+// store-14
+TEST_F(FullDisks, AJobThatWasAtAMajorityIsReadWithOneOfThoseDown) {
+  set_room({2}, SimDisk::Room::kLast);
+  const Hash job = save();
+  world.store.kill(0);
+  EXPECT_EQ(world.status(job).state(), SAVED);
+  EXPECT_EQ(world.result(job), Toy().output());
+  EXPECT_EQ(remove(job), "0");
+}
+
+TEST_F(FullDisks, AnOutcomeThatNeverWasIsNotReportedAsSaved) {
+  const Hash job = end_beside_two_full_disks();
+  world.store.kill(1);
+  EXPECT_THAT(exit_of([&] { world.status(job); }), StartsWith("69"));
+}
+
+TEST_F(FullDisks, AReplicaThatHasNoRoomForWhatItForgotDeniesNone) {
+  const MemoryTable empty = world.store.disk(1).table();
+  const Hash ended = world.submit({.run_ms = 2000});
+  world.network.run_for(1s);
+  const MemoryTable running = world.store.disk(1).table();
+  set_room({2}, SimDisk::Room::kLast);
+  world.wait(ended);
+  const Hash newer = save();
+  for (const MemoryTable& backup : {running, empty}) {
+    world.store.kill(1);
+    world.store.disk(1).table() = backup;
+    set_room({1}, SimDisk::Room::kLast);
+    world.store.start(0);
+    world.store.start(1);
+    world.network.run_for(2s);
+    for (const bool is_alone : {false, true}) {
+      if (is_alone) world.store.kill(0);
+      for (const Hash& job : {ended, newer}) {
+        EXPECT_THAT(exit_of([&] { EXPECT_EQ(world.status(job).state(), SAVED); }),
+                    testing::AnyOf("0", StartsWith("69")));
+      }
+      const std::string listing = exit_of([&] {
+        const JobList list = world.run(world.admin(), world.admin().session->list({}));
+        EXPECT_TRUE(!list.complete || list.jobs.size() == 2);
+      });
+      EXPECT_THAT(listing, testing::AnyOf("0", StartsWith("69")));
+    }
+  }
+}
+
+// client-13
+TEST_F(FullDisks, TheResultOfAUserWhoKeepsMuchWaitsLikeAnyOther) {
+  const World::User ann = add_user("ann");
+  world.wait(world.submit({.output_bytes = kReserveBytes + 2 * kChunkBytes}, ann));
+  const Toy toy{.output_bytes = kChunkBytes, .run_ms = 2000};
+  const Hash job = world.submit(toy, ann);
+  set_room({1, 2}, SimDisk::Room::kNearlyFull);
+  world.network.run_for(10s);
+  EXPECT_EQ(world.status(job).state(), RUNNING);
+  set_room({1, 2}, SimDisk::Room::kPlenty);
+  EXPECT_TRUE(world.finish(job) == toy.output());
+}
+
+// record-4
+TEST_F(FullDisks, WhicheverIsFullLearnsThatJobsHaveEnded) {
+  for (size_t full = 0; full < kReplicas; ++full) {
+    set_room({full}, SimDisk::Room::kLast);
+    const Time began = world.network.now();
+    std::vector<Hash> jobs(60);
+    for (Hash& job : jobs) job = world.submit({.run_ms = 50});
+    for (const Hash& job : jobs) world.wait(job);
+    world.network.run_for(100ms);
+    EXPECT_EQ(world.store.replica(full).counters().unfinished_jobs, 0);
+    EXPECT_LT(world.network.now() - began, 5s);
+    for (const Hash& job : jobs) EXPECT_EQ(world.log.starts[job], 1);
+    set_room({full}, SimDisk::Room::kPlenty);
+    world.network.run_for(2s);
+  }
+}
+
+}  // namespace
+}  // namespace lazuli::store
