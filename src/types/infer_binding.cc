@@ -70,8 +70,10 @@ void Inference::local_bindings(const syntax::Declarations& declarations) {
     for (const Entity* variable : binding->variables) {
       if (variable->signature == nullptr) continue;
       const Scheme scheme =
-          noted(environment_.convert(*variable->signature, module_, type_variables_), variable->position);
-      if (outermost_variable(scheme, variable->position) != UINT32_MAX) not_closed_[variable] = level_;
+          noted(*variable->signature, environment_.convert(*variable->signature, module_, type_variables_));
+      if (outermost_variable(scheme, variable->position) != UINT32_MAX ||
+          outermost_pattern_variable(*variable->signature) != UINT32_MAX)
+        not_closed_[variable] = level_;
       environment_.set_scheme(*variable, scheme);
     }
   }
@@ -236,9 +238,33 @@ uint32_t Inference::outermost_variable(const Scheme& scheme, Position position) 
   return level;
 }
 
-Scheme Inference::noted(Scheme written, Position position) {
-  outermost_use_ = std::min(outermost_use_, outermost_variable(written, position));
-  return written;
+// The level of the outermost type variable that a pattern has bound, among those that are written.
+uint32_t Inference::outermost_pattern_variable(const syntax::QualifiedType& written,
+                                               std::vector<Name> hidden) const {
+  uint32_t level = UINT32_MAX;
+  if (bound_by_patterns_.empty()) return level;
+  hidden.insert(hidden.end(), written.variables.begin(), written.variables.end());
+  std::vector<const syntax::TypeExpr*> parts = written.context;
+  parts.push_back(written.type);
+  while (!parts.empty()) {
+    const syntax::TypeExpr& part = *parts.back();
+    parts.pop_back();
+    parts.insert(parts.end(), part.items.begin(), part.items.end());
+    if (part.qualified != nullptr)
+      level = std::min(level, outermost_pattern_variable(*part.qualified, hidden));
+    if (part.kind != syntax::TypeExpr::Kind::Var || std::ranges::count(hidden, part.name.name) > 0) continue;
+    const auto named = std::find_if(type_variables_.rbegin(), type_variables_.rend(),
+                                    [&](const auto& variable) { return variable.first == part.name.name; });
+    if (named != type_variables_.rend() && bound_by_patterns_.contains(named->second))
+      level = std::min(level, bound_by_patterns_.at(named->second));
+  }
+  return level;
+}
+
+Scheme Inference::noted(const syntax::QualifiedType& written, Scheme scheme) {
+  outermost_use_ = std::min({outermost_use_, outermost_variable(scheme, written.type->position),
+                             outermost_pattern_variable(written)});
+  return scheme;
 }
 
 void Inference::open_variable(const Entity& variable) {

@@ -85,7 +85,7 @@ Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
 
 Type* Inference::type_argument(const syntax::QualifiedType& written) {
   const Position position = written.type->position;
-  const Scheme scheme = noted(environment_.convert(*written.type, module_, {}, type_variables_), position);
+  const Scheme scheme = noted(written, environment_.convert(*written.type, module_, {}, type_variables_));
   std::vector<Type*> wildcards;
   for (const Name name : scheme.variables) {
     if (name.text() != "_") fail(position, "the type variable `{}` is not in scope", name);
@@ -241,7 +241,7 @@ void Inference::check_guard(const syntax::Statement& guard) {
 }
 
 void Inference::check_annotation(const Expr& expr, Type* expected) {
-  const Scheme scheme = noted(environment_.convert(*expr.type, module_, type_variables_), expr.position);
+  const Scheme scheme = noted(*expr.type, environment_.convert(*expr.type, module_, type_variables_));
   EvidenceList parameters =
       with_signature(scheme, expr.position, [&](Type* type) { check(*expr.items[0], type); });
   if (!parameters.empty()) out_.annotation_parameters[&expr] = std::move(parameters);
@@ -359,11 +359,12 @@ void Inference::close_existentials(size_t left_open) {
 // A variable that is new here names whatever type it meets.
 Type* Inference::pattern_signature(const syntax::QualifiedType& signature, bool binds) {
   const Position position = signature.type->position;
-  const Scheme scheme = noted(environment_.convert(signature, module_, type_variables_), position);
+  const Scheme scheme = noted(signature, environment_.convert(signature, module_, type_variables_));
   std::vector<Type*> variables;
   for (const Name name : scheme.variables) {
     variables.push_back(fresh());
     if (binds) type_variables_.emplace_back(name, variables.back());
+    if (binds && mono_local_binds_) bound_by_patterns_[variables.back()] = level_;
   }
   return store_.substitute(scheme.type, variables, position);
 }

@@ -81,7 +81,9 @@ class Inference {
   Type* open_existential(const syntax::Pattern& pattern);
   void close_existentials(size_t left_open);
   Type* pattern_signature(const syntax::QualifiedType& signature, bool binds = true);
-  Scheme noted(Scheme written, Position position);
+  Scheme noted(const syntax::QualifiedType& written, Scheme scheme);
+  uint32_t outermost_pattern_variable(const syntax::QualifiedType& written,
+                                      std::vector<Name> hidden = {}) const;
   Type* type_argument(const syntax::QualifiedType& written);
   Type* instantiate(const Scheme& scheme, const syntax::Expr& use);
   void want(Predicate predicate, const syntax::Expr& use);
@@ -108,7 +110,8 @@ class Inference {
   // pattern's variable, a type variable, or a binding that uses such a thing in its turn. These have their
   // levels.
   absl::flat_hash_map<const Entity*, uint32_t> not_closed_;
-  uint32_t outermost_use_ = UINT32_MAX;  // Of them, by the innermost group.
+  absl::flat_hash_map<const Type*, uint32_t> bound_by_patterns_;  // Type variables, whatever they stand for.
+  uint32_t outermost_use_ = UINT32_MAX;                           // Of them, by the innermost group.
   bool mono_local_binds_ = module_.extensions.has(syntax::Extension::MonoLocalBinds);
 };
 
