@@ -348,7 +348,7 @@ Time GlobalHeap::step(Time now) {
   next = std::min(next, parts.findings.step(now));
   // A portion must not take in an unfinished object.
   if (parts.deposits.has_offer()) parts.intakes.shed();
-  parts.intakes.step();
+  next = std::min(next, parts.intakes.step());
   next = std::min(next, parts.outlets.step(now));
   parts.fetcher.fetch_deferred();
   next = std::min(next, parts.cycles.step(now));

@@ -94,6 +94,7 @@ bool Intakes::defers(const Placeholder& record, Wait wait, bool is_scan) {
   if (earns && !is_ordered && !record.is_lazy) accounts_.earn(key, record.length);
   const Id id = Placeholders::id(record);
   if (const auto found = requests_.find(key); found != requests_.end()) {
+    if (record.length == 0 && tables_.host.now() >= found->second.overdue_at) return false;
     if (is_new) found->second.awaited.push_back(id);
     return is_new || std::ranges::count(found->second.awaited, id) > 0;
   }
@@ -157,6 +158,7 @@ bool Intakes::ask(Accounts::Key key, Request& request) {
 void Intakes::send_ask(Accounts::Key key, Request& request, std::span<const Address> roots,
                        size_t allowance_bytes, Want want) {
   request.has_gained = false;
+  request.overdue_at = tables_.host.now() + kPatience;
   request.served = request.awaited.size();
   open(last_id_ += kIdsPerRequest, key, key.source);
   ByteWriter& out = write_step(tables_.links, key.source, Step::Ask);
@@ -196,6 +198,27 @@ void Intakes::end_requests() {
     awaited_.insert(awaited_.end(), request.awaited.begin(), request.awaited.end());
     place = requests_.erase(place);
   }
+}
+
+Time Intakes::release_overdue() {
+  Time next = kNever;
+  for (auto& [key, request] : requests_) {
+    if (tables_.host.now() < request.overdue_at) {
+      next = std::min(next, request.overdue_at);
+      continue;
+    }
+    size_t place = 0;
+    const size_t served = request.served;
+    std::erase_if(request.awaited, [&](Id id) {
+      const bool was_served = place++ < served;
+      const Placeholder* record = tables_.placeholders.find(id);
+      if (record != nullptr && record->length > 0) return false;
+      awaited_.push_back(id);
+      request.served -= was_served ? 1 : 0;
+      return true;
+    });
+  }
+  return next;
 }
 
 void Intakes::shed() {

@@ -11,6 +11,8 @@
 //
 // There is one request at a time for each account. Meanwhile the account's placeholders are not fetched,
 // since the segment probably brings them. Those that one ask for them does not bring are fetched afterwards.
+// A segment is bounded in bytes, but not in time: it may queue behind others, or come from a starved node. So
+// once an ask is overdue, it goes on, but only long arrays wait for it: a fetch of one would be as large.
 //
 // Note [Whole structures]
 // Sparks that keep missing in an input that they share will read most of it, on every node. Pieces would cost
@@ -46,6 +48,8 @@ namespace lazuli::graph {
 
 class Intakes {
  public:
+  static constexpr Duration kPatience = 2s;
+
   enum class Wait : uint8_t {
     Old,    // Something waited for the placeholder already.
     Early,  // For an input, and one look-up may be all that its task needs.
@@ -79,8 +83,8 @@ class Intakes {
   [[nodiscard]] bool has_chunks() const;
   // It needs only Access. Returns whether step() has something new to do.
   bool unpack_chunk();
-  // Finishes the segments that have been unpacked, and asks for more.
-  void step();
+  // Finishes the segments that have been unpacked, and asks for more. Returns when to call it again.
+  Time step();
   // Gives up every request, so that no unfinished object is left.
   void shed();
 
@@ -88,8 +92,9 @@ class Intakes {
   struct Request {
     uint64_t lineage = 0;
     std::vector<Id> awaited;
-    size_t served = 0;   // So many of the first of those were there at the last ask.
-    size_t intakes = 0;  // That are open.
+    size_t served = 0;         // So many of the first of those were there at the last ask.
+    size_t intakes = 0;        // That are open.
+    Time overdue_at = kNever;  // Of the last ask.
     bool has_gained = false;
     std::shared_ptr<Structure> whole;  // What the open ask is for.
     std::vector<std::shared_ptr<Structure>> next_wholes;
@@ -127,6 +132,7 @@ class Intakes {
   void close(Intake& intake, bool has_segment);
   void release_served(Request& request);
   void end_requests();
+  Time release_overdue();
 
   Tables& tables_;
   Segments& segments_;

@@ -128,7 +128,7 @@ bool Intakes::unpack_chunk() {
   return intake.has_end && !intake.has_chunks();
 }
 
-void Intakes::step() {
+Time Intakes::step() {
   for (auto place = intakes_.begin(); place != intakes_.end();) {
     Intake& intake = place++->second;
     try {
@@ -138,6 +138,7 @@ void Intakes::step() {
     }
   }
   end_requests();
+  return release_overdue();
 }
 
 void Intakes::refuse(Intake& intake, const Error& error) {

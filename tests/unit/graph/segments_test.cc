@@ -172,6 +172,20 @@ TEST(Segments, TheWaitForAWholeEndsWithItsSource) {
   EXPECT_TRUE(machine::is_failure(heaps[2].force(awaited.get())));
 }
 
+TEST(Segments, NoLookUpWaitsLongForOneThatDoesNotCome) {
+  Heaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
+  heaps.pass(100ms);
+  heaps[0].is_sealing_held = true;
+  int stuck = 0;
+  while (probe(heaps[1], shared.value.get(), stuck).is_evaluated()) ++stuck;
+  heaps.pass(3s);
+  probe_often(heaps[1], shared.value);
+  heaps[0].is_sealing_held = false;
+  heaps.settle();
+  EXPECT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
+}
+
 TEST(Segments, ANewVersionCostsItsChangesAlsoAfterCollections) {
   Heaps heaps(2);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
