@@ -64,6 +64,7 @@ bool JobTree::on_pulse(const net::Peer& from, const wire::Pulse& pulse, Time now
   if (parent_ != from) parent_watch_ = net::Watch(transport_, from);
   parent_ = from;
   silent_at_ = now + kOrphanLife;
+  orphaned_at_ = kNever;
   sequence_ = pulse.sequence();
   if (state_ == State::kEnding) return false;
   deadline_ = pulse.is_last() ? now + std::min(Duration(pulse.patience_ns()), kOrphanLife) : kNever;
@@ -129,6 +130,8 @@ void JobTree::report(const wire::Tally& own) {
   *report.mutable_below() = below();
   report.set_is_last(state_ == State::kEnded);
   send_in_run(transport_, *parent_, net::Channel::kJobs, run_, message.SerializeAsString());
+  if (orphaned_at_ != kNever && state_ == State::kRunning && parent_ != roster_.root())
+    send_in_run(transport_, roster_.root(), net::Channel::kJobs, run_, message.SerializeAsString());
 }
 
 JobTree::Child* JobTree::find_child(const net::Peer& peer) {
@@ -154,7 +157,7 @@ void JobTree::on_report(const net::Peer& from, wire::Report report, Time now) {
 }
 
 void JobTree::on_peer_lost(const net::Peer& peer, Time now) {
-  if (peer == parent_ && state_ == State::kRunning) deadline_ = std::min(deadline_, now + kOrphanLife);
+  if (peer == parent_ && state_ == State::kRunning) orphaned_at_ = std::min(orphaned_at_, now);
   Child* child = find_child(peer);
   if (child == nullptr || child->is_lost || child->has_ended) return;
   child->is_lost = true;
@@ -164,7 +167,13 @@ void JobTree::on_peer_lost(const net::Peer& peer, Time now) {
   pass_on(now);
 }
 
-Time JobTree::step(Time now) {
+void JobTree::on_gone(const net::Peer& peer) { is_root_gone_ = is_root_gone_ || peer == roster_.root(); }
+
+Time JobTree::step(Time now, bool root_may_live) {
+  if (orphaned_at_ != kNever && state_ == State::kRunning) {
+    deadline_ = root_may_live ? kNever : std::min(deadline_, now + kOrphanLife);
+    if (is_root_gone_) deadline_ = orphaned_at_ + kOrphanLife;
+  }
   const auto is_done = [](const auto& entry) { return entry.second.is_lost || entry.second.has_ended; };
   if (now >= deadline_ || (state_ == State::kEnding && std::ranges::all_of(children_, is_done))) {
     state_ = State::kEnded;

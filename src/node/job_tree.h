@@ -10,7 +10,10 @@
 //     (none) ----------> running -----------> ending -------------------------------------------> ended
 //                         |    ^                                                                    ^
 //             parent lost v    | Pulse from anyone                                                  |
-//                        orphaned ------------------------------ kOrphanLife -----------------------'
+//                        orphaned ---------- kOrphanLife, with the root gone or unlisted ------------'
+//
+// A node that leaves can never join the run again, so silence alone is no reason to: it may be this node that
+// is cut off, or all of them. An orphan asks the root now and then whether the run still exists.
 #pragma once
 
 #include <cstdint>
@@ -50,8 +53,10 @@ class JobTree {
   void report(const wire::Tally& own);
   void on_report(const net::Peer& from, wire::Report report, Time now);
   void on_peer_lost(const net::Peer& peer, Time now);
-  // Returns when to call it again.
-  Time step(Time now);
+  // The peer has said that it has left the run. Call on_peer_lost too.
+  void on_gone(const net::Peer& peer);
+  // Returns when to call it again. `root_may_live` unless the store is known to have dropped the root's node.
+  Time step(Time now, bool root_may_live = false);
   // True now and then while no pulse comes. The last one may have been lost before this node watched its
   // parent, which then answers a report with "gone".
   bool take_silence(Time now);
@@ -103,6 +108,8 @@ class JobTree {
   net::Watch parent_watch_;
   std::map<size_t, Child> children_;  // By place, the adopted ones too.
   Time silent_at_ = kNever;
+  Time orphaned_at_ = kNever;
+  bool is_root_gone_ = false;
   Time deadline_ = kNever;  // Of an orphan, or of the last reports.
 };
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "node/early_messages.h"
+
 namespace lazuli::node {
 namespace {
 
@@ -62,7 +64,7 @@ void Node::on_unknown_run(RunId run, net::Message message, Time now) {
         return join(run, message.from, control, std::move(*roster), now);
       reply.mutable_report()->set_lacks_spec(true);
     }
-  } else if (message.channel == net::Channel::kSched && may_join) {
+  } else if (may_join && is_hint(message)) {
     early_.emplace_back(run, std::move(message));
     if (early_.size() > kMaxEarlyMessages) early_.pop_front();
     return;

@@ -26,6 +26,12 @@ class Member : public net::Process {
     bytes += message.bytes.size();
     take_run_id(message.bytes);
     const auto control = parse<wire::Control>(message.bytes);
+    if (control.has_gone()) return tree->on_gone(message.from);
+    if (has_ended && tree->is_root() && !control.report().is_last()) {
+      wire::Control reply;
+      reply.mutable_gone();
+      return send_in_run(transport_, message.from, message.channel, kRun, reply.SerializeAsString());
+    }
     if (control.has_report()) return tree->on_report(message.from, control.report(), now);
     if (!tree) {
       if (auto roster = JobTree::announced(control.pulse(), members))
@@ -45,7 +51,8 @@ class Member : public net::Process {
       tree->pulse(now);
       next_pulse_ = now + JobTree::kPulseInterval;
     }
-    const Time next = tree->step(now);
+    if (tree->take_silence(now)) tree->report(own_);
+    const Time next = tree->step(now, root_may_live);
     has_ended = tree->state() == JobTree::State::kEnded;
     if (has_ended) tree->report(own_);
     return next_pulse_ > now ? std::min(next, next_pulse_) : next;
@@ -53,6 +60,7 @@ class Member : public net::Process {
 
   std::optional<JobTree> tree;
   bool has_ended = false;
+  bool root_may_live = false;
   int messages = 0;
   size_t bytes = 0;
   sched::Members members;
@@ -156,6 +164,34 @@ TEST_F(JobTreeTest, EveryNodeGivesUpAfterTheRootDies) {
   network_.crash(address(0));
   network_.run_for(JobTree::kOrphanLife + 2s);
   for (size_t place = 1; place < members_.size(); ++place) EXPECT_TRUE(members_[place]->has_ended);
+}
+
+TEST_F(JobTreeTest, EveryNodeStaysThroughALongOutage) {
+  add_members(50);
+  for (Member* member : members_) member->root_may_live = true;
+  start();
+  network_.run_for(1s);
+  for (size_t place = 0; place < members_.size(); ++place) network_.isolate(address(place));
+  network_.run_for(6 * JobTree::kOrphanLife);
+  network_.heal();
+  network_.run_for(3s);
+  EXPECT_EQ(end(), 50);
+}
+
+TEST_F(JobTreeTest, AnOrphanThatMissedTheEndLearnsOfItFromTheRoot) {
+  add_members(50);
+  Member& leaf = *members_.back();
+  leaf.root_may_live = true;
+  start();
+  network_.run_for(1s);
+  network_.isolate(address(members_.size() - 1));
+  network_.run_for(3s);
+  end();
+  network_.run_for(3 * JobTree::kOrphanLife);
+  EXPECT_FALSE(leaf.has_ended);
+  network_.heal();
+  network_.run_for(JobTree::kOrphanLife + 2s);
+  EXPECT_TRUE(leaf.has_ended);
 }
 
 }  // namespace

@@ -1,0 +1,47 @@
+#include "node/early_messages.h"
+
+#include <set>
+#include <utility>
+
+#include "sched/steal.pb.h"
+
+namespace lazuli::node {
+namespace {
+
+size_t weight(const net::Message& message) { return sizeof message + message.bytes.size(); }
+
+}  // namespace
+
+bool is_hint(const net::Message& message) {
+  sched::wire::Steal steal;
+  return message.channel == net::Channel::kSched && steal.ParseFromString(message.bytes) &&
+         !steal.has_grant() && !steal.has_answer() && !steal.has_claim();
+}
+
+bool EarlyMessages::keep(net::Message message) {
+  if (is_hint(message)) {
+    if (hints_++ < kMaxHints) messages_.push_back(std::move(message));
+    return true;
+  }
+  if (bytes_ + weight(message) <= kMaxBytes) {
+    bytes_ += weight(messages_.emplace_back(std::move(message)));
+    return true;
+  }
+  std::erase_if(messages_, [&](const net::Message& kept) {
+    if (kept.from == message.from && !is_hint(kept)) bytes_ -= weight(kept);
+    return kept.from == message.from;
+  });
+  return false;
+}
+
+std::vector<net::Message> EarlyMessages::take() { return std::exchange(*this, {}).messages_; }
+
+std::vector<net::Peer> EarlyMessages::senders() const {
+  std::set<net::Peer> peers;
+  for (const net::Message& message : messages_) {
+    if (!is_hint(message)) peers.insert(message.from);
+  }
+  return {peers.begin(), peers.end()};
+}
+
+}  // namespace lazuli::node

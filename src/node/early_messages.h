@@ -1,0 +1,35 @@
+// The messages that come while a node gets a run's code. Not thread-safe.
+//
+// Their links do not break, so nobody asks again: one that somebody may wait for is either kept, or its
+// sender is told. Only hints about stealing may be dropped in silence, and they never take the others' room.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "net/transport.h"
+
+namespace lazuli::node {
+
+// Whether it is about stealing, and carries no sparks or results.
+bool is_hint(const net::Message& message);
+
+class EarlyMessages {
+ public:
+  static constexpr size_t kMaxHints = 256;
+  static constexpr size_t kMaxBytes = size_t{16} << 20;  // Of the others.
+
+  // Returns false if there is no room. Nothing of the sender's is then left, and it must be told.
+  [[nodiscard]] bool keep(net::Message message);
+  // In the order in which they came.
+  std::vector<net::Message> take();
+  // Those who may wait for an answer.
+  [[nodiscard]] std::vector<net::Peer> senders() const;
+
+ private:
+  std::vector<net::Message> messages_;
+  size_t hints_ = 0;
+  size_t bytes_ = 0;
+};
+
+}  // namespace lazuli::node
