@@ -48,7 +48,7 @@ class (RealFrac a, Floating a) => RealFloat a where
   atan2 y x
     | x > 0 = atan (y / x)
     | isNaN x || isNaN y = x + y
-    | y < 0 || isNegativeZero y = negate (atan2 (negate y) x)
+    | y < 0 || isNegativeZero y && (x < 0 || isNegativeZero x) = negate (atan2 (negate y) x)
     | y > 0 = if x == 0 then pi / 2 else pi + atan (y / x)
     | otherwise = if x < 0 || isNegativeZero x then pi else y
 

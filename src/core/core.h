@@ -150,6 +150,7 @@ class Program {
 
   const Constructor* word_box = nullptr;    // Int, Word, Word64 and Char.
   const Constructor* double_box = nullptr;  // Double, and Float in the low half of one.
+  const Constructor* cons = nullptr;        // The library's `:`. The front end sets it.
 
   DataType* new_type(std::string name);
   const Constructor* add_constructor(DataType* type, std::string name, std::vector<Field> fields);

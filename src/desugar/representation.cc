@@ -26,6 +26,7 @@ Representation::Representation(syntax::ModuleSet& modules, types::Checker& check
   for (const char* name : {"Int", "Word", "Word64", "Char"})
     machine_types_[modules.builtin_type(name)] = Rep::Word;
   for (const char* name : {"Double", "Float"}) machine_types_[modules.builtin_type(name)] = Rep::Double;
+  program.cons = builtin(":");
 }
 
 Rep Representation::rep_of(const Entity* type) const {

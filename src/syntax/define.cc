@@ -91,6 +91,9 @@ class Definer {
 
  private:
   Entity* define(Kind kind, Name name, Position position) {
+    const bool is_syntax = name.text() == ":" || name.text() == "->" || name.text().find_first_of("([") == 0;
+    if (is_syntax && !position.file->is_library())
+      fail(position, "`{}` is built-in syntax, and cannot be defined", name);
     Entity* entity = arena_.add(Entity{.kind = kind, .name = name, .position = position, .module = module_});
     const auto [entry, is_new] = by_name_.emplace(std::pair(entity->space(), name), entity);
     if (!is_new) {

@@ -31,6 +31,10 @@ void Parser::pattern_declaration(Module& module) {
   }
   std::vector<Pattern*> arguments;
   const Name name = split_synonym(left, arguments);
+  for (const Pattern* argument : arguments) {
+    if (argument->kind != Form::Var || argument->name.qualifier)
+      fail(argument->position, "the arguments of the pattern `{}` must be variables", name);
+  }
   const bool is_two_way = in_.accept("=");
   if (!is_two_way) in_.expect("<-");
   Pattern* pattern = with_view(expression());

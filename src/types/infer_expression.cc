@@ -63,6 +63,8 @@ void Inference::want(Predicate predicate, const Expr& use) {
 }
 
 Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
+  // A node with two parents would be passed its dictionaries twice.
+  LAZULI_CHECK(!out_.arguments.contains(&use));
   size_t next = 0;
   const auto choose = [&](Name /*variable*/) {
     if (use.only_carries) return hole();
@@ -264,7 +266,9 @@ bool Inference::take_polytype(const syntax::Pattern& pattern, Type* polytype) {
     return true;
   }
   if (pattern.kind != Kind::Wildcard && pattern.kind != Kind::As && pattern.kind != Kind::Bang) return false;
-  for (syntax::Pattern* part : pattern.items) check_pattern(*part, polytype);
+  // The name of an as-pattern must stay a variable.
+  if (pattern.kind == Kind::As && !take_polytype(*pattern.items[0], polytype)) return false;
+  if (pattern.kind != Kind::Wildcard) check_pattern(*pattern.items.back(), polytype);
   return true;
 }
 
