@@ -13,6 +13,8 @@ constexpr Duration kFullMergeInterval = 20ms;
 // What was left out may have been deleted since.
 constexpr Duration kDetourLife = 10s;
 constexpr Duration kCompareInterval = 10min;
+// A pull waits for this replica's disk, for any time. A request waits only so long, and then goes to another.
+constexpr Duration kPullPatience = 5s;
 constexpr Duration kCallTimeout = 20s;
 constexpr size_t kCopyBytes = size_t{4} << 20;
 // Short of room, it takes so few at once that they cannot use up what deleting needs.
@@ -94,13 +96,15 @@ Task<bool> Merger::catch_up() {
   const uint64_t life = ledger_.life();
   const auto race = std::make_shared<Race>(Race{Future<Pulled>(rpc_.executor())});
   for (const size_t peer : peers_.others()) {
-    sources_.at(peer).waiting.emplace_back([race](Pulled pulled) {
+    await_pull(peer, [race](Pulled pulled) {
       race->so_far = std::max(race->so_far, pulled);
       if (--race->unfinished == 0 || pulled == true) race->best.set(race->so_far);
     });
   }
   hurry();
   const Pulled best = co_await race->best;
+  if (!best && std::ranges::any_of(sources_, &Source::is_overdue))
+    unavailable("a replica is behind its peers, since its disk or its link is slow");
   if (!best || life != ledger_.life()) unavailable("a majority of the replicas is unreachable");
   if (best == true && standing().merged()) co_return true;
   // Another replica can do better.
@@ -112,8 +116,7 @@ Task<bool> Merger::catch_up_with_both() {
   const uint64_t life = ledger_.life();
   std::vector<Future<Pulled>> pulls;
   for (const size_t peer : peers_.others()) {
-    sources_.at(peer).waiting.emplace_back(
-        [pull = pulls.emplace_back(rpc_.executor())](Pulled pulled) { pull.set(pulled); });
+    await_pull(peer, [pull = pulls.emplace_back(rpc_.executor())](Pulled pulled) { pull.set(pulled); });
   }
   hurry();
   bool has_both = true;
@@ -121,17 +124,31 @@ Task<bool> Merger::catch_up_with_both() {
   co_return has_both&& life == ledger_.life();
 }
 
+void Merger::await_pull(size_t replica, std::function<void(Pulled)> tell) {
+  Source& source = sources_.at(replica);
+  if (source.is_overdue) return tell(std::nullopt);
+  source.waiting.push_back(std::move(tell));
+}
+
 Task<> Merger::follow(size_t replica) {
   Source& source = sources_.at(replica);
   while (true) {
     const Future<bool> rest = source.resting.emplace(rpc_.executor());
-    const auto waiting = std::exchange(source.waiting, {});
+    auto waiting = std::exchange(source.waiting, {});
+    const Executor::TimerId alarm = rpc_.executor().after(kPullPatience, [&source, &waiting] {
+      source.is_overdue = true;
+      for (auto* tells : {&waiting, &source.waiting}) {
+        for (const auto& tell : std::exchange(*tells, {})) tell(std::nullopt);
+      }
+    });
     const uint64_t life = ledger_.life();
     Pulled pulled;
     if (ledger_.state() >= Ledger::State::kPatchy) {
       co_await succeeds(pull(replica, pulled));
       if (life == ledger_.life()) note_pull(replica, pulled.has_value());
     }
+    rpc_.executor().cancel(alarm);
+    source.is_overdue = false;
     const bool has_answered = pulled.has_value();
     if ((source.detour && source.detour->lacks_small) || !vetting_.counts(replica)) pulled.reset();
     for (const auto& tell : waiting) tell(pulled);

@@ -85,6 +85,7 @@ class Merger {
     std::optional<Detour> detour;
     LogPosition heard;  // How far `on_left_out` has been told.
     uint64_t free_bytes = 0;
+    bool is_overdue = false;  // The pull in hand.
     std::optional<Future<bool>> resting;
     std::vector<std::function<void(Pulled)>> waiting;  // At most one for each request in hand.
   };
@@ -94,6 +95,7 @@ class Merger {
   Standing standing_but_for(const std::vector<Record>& debts) const;
   void leave_out(Source& source, const Record& summary, Room room);
   Task<> merge_page(size_t replica, const Reply& page);
+  void await_pull(size_t replica, std::function<void(Pulled)> tell);
   Task<> follow(size_t replica);
   Task<> pull(size_t replica, Pulled& pulled);
   Task<> compare_forever(size_t replica);

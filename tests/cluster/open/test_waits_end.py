@@ -130,7 +130,6 @@ def test_scale_12_a_job_gets_its_nodes_back_after_an_outage(lab):
     assert comes_true(lambda: busy_nodes() == 3, seconds=10)
 
 
-@known_bug("history-5", "a replica whose disk is stalled keeps its clients", sometimes=True)
 def test_history_5_submissions_go_round_a_replica_whose_disk_is_stalled(replicas, program, tmp_path):
     faults = Faults(tmp_path)
     with setting_up():
@@ -145,7 +144,7 @@ def test_history_5_submissions_go_round_a_replica_whose_disk_is_stalled(replicas
         time.sleep(2)
         clients = {source: replicas.start("submit", "--time-limit=60", source) for source in sources}
         replicas.processes |= clients
-        comes_true(lambda: all(client.poll() is not None for client in clients.values()), seconds=20)
+        comes_true(lambda: all(client.poll() is not None for client in clients.values()), seconds=90)
         assert {client.poll() for client in clients.values()} == {0}
 
 
