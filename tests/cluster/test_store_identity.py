@@ -79,6 +79,27 @@ def test_operator_5_another_clusters_data_is_refused(replicas, tmp_path, backup)
     assert replicas.settle() >= held and not replicas.settle() & foreign
 
 
+@pytest.mark.parametrize("place", ["header", "name"])
+def test_record_8_another_clusters_data_is_refused_with_a_flipped_bit_too(replicas, tmp_path, place):
+    backup = tmp_path / "restored/store.db"
+    backup.parent.mkdir()
+    with replica_set(tmp_path / "other") as other:
+        other.save("foreign")
+        foreign = other.settle()
+        sql(other.file(0), "VACUUM INTO ?", str(backup))
+        [(note,)] = sql(other.file(0), "SELECT value FROM note")
+    data = bytearray(backup.read_bytes())
+    data[0 if place == "header" else data.index(note) + len(note) - 1] ^= 1
+    backup.write_bytes(data)
+    replicas.save("ours")
+    replicas.stop(0)
+    for _ in range(2):
+        assert not start_on(replicas, backup.parent)
+        assert "belongs to another cluster" in replicas.log(0)
+    replicas.up(0)
+    assert not replicas.settle() & foreign
+
+
 @known_bug("operator-5", "a folder from before clusters had names is taken by whichever cluster opens it first")
 def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused(replicas, tmp_path):
     (tmp_path / "old").mkdir()

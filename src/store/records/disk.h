@@ -63,6 +63,8 @@ class Salvage {
  public:
   virtual ~Salvage() = default;
 
+  // Whatever may be their notes.
+  virtual std::vector<std::string> notes() { return {}; }
   // Some more records that pass their checksums, perhaps none, or nothing at the end.
   virtual std::optional<std::vector<Record>> next() = 0;
   // Whether it has passed over a part that the system failed to read.

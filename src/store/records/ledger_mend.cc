@@ -28,7 +28,7 @@ constexpr Duration kVerdictPause = 10ms;
 void Ledger::open_at_start() {
   begin_life();
   try {
-    const bool is_named = names_cluster(disk_.synced(), cluster_);
+    const bool is_named = names_cluster(disk_.synced().note(), cluster_);
     Survey found = survey(disk_.synced(), broken_ != Rule::kVerifyChecksums);
     if (!found.damaged.empty()) throw DiskBroken("a stored record fails its checksum");
     if (!is_named) write([](Table&) {});
@@ -98,7 +98,7 @@ Task<> Ledger::mend() {
 
 Survey Ledger::survey_again() {
   Table& table = disk_.synced();
-  names_cluster(table, cluster_);
+  names_cluster(table.note(), cluster_);
   Survey found = survey(table, broken_ != Rule::kVerifyChecksums);
   for (const std::string& key : suspects_) {
     if (!found.catalog.summary(key)) continue;
@@ -137,7 +137,15 @@ Task<> Ledger::load() {
 }
 
 void Ledger::adopt(Catalog catalog) {
-  has_set_aside_ = disk_.salvage() != nullptr;
+  const std::unique_ptr<Salvage> aside = disk_.salvage();
+  // A record's checksum does not say whose it is.
+  try {
+    for (const std::string& note : aside ? aside->notes() : std::vector<std::string>())
+      names_cluster(note, cluster_);
+  } catch (const DiskUnusable& error) {
+    throw DiskUnusable("a damaged database was set aside as damaged-store.db, and {}", error.what());
+  }
+  has_set_aside_ = aside != nullptr;
   catalog_ = std::move(catalog);
   begin_life();
   state_ = has_set_aside_ ? State::kSalvaging : State::kSound;

@@ -1,21 +1,49 @@
 #include "store/records/note.h"
 
+#include <climits>
+
 #include "store/encoding.h"
 
 namespace lazuli::store {
+namespace {
 
-std::optional<DiskNote> read_note(Table& table) {
-  const std::string stored = table.note();
-  if (stored.size() < sizeof(Hash)) return std::nullopt;
-  const std::string_view body = std::string_view(stored).substr(sizeof(Hash));
-  if (!stored.starts_with(Hash::of(body).view())) return std::nullopt;
-  auto note = decode<DiskNote>(body);
+constexpr size_t kMaxMendedBytes = 128;
+
+bool passes_checksum(std::string_view stored) {
+  return stored.starts_with(Hash::of(stored.substr(sizeof(Hash))).view());
+}
+
+// No peer has a copy, and a folder that had lost its name would be taken by any cluster.
+bool mend_one_bit(std::string& stored) {
+  if (stored.size() > kMaxMendedBytes) return false;
+  for (char& byte : stored) {
+    const char found = byte;
+    for (int bit = 0; bit < CHAR_BIT; ++bit) {
+      byte = static_cast<char>(found ^ (1 << bit));
+      if (passes_checksum(stored)) return true;
+    }
+    byte = found;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<DiskNote> read_note(std::string stored) {
+  if (stored.size() < sizeof(Hash) || !(passes_checksum(stored) || mend_one_bit(stored))) return std::nullopt;
+  auto note = decode<DiskNote>(std::string_view(stored).substr(sizeof(Hash)));
   if (note.format() == 0) note.set_format(1);
   return note;
 }
 
-bool names_cluster(Table& table, const Hash& cluster) {
-  const std::string named = read_note(table).value_or(DiskNote()).cluster();
+bool names_cluster(const std::string& stored, const Hash& cluster) {
+  const std::optional<DiskNote> note = read_note(stored);
+  if (!note) return false;
+  if (note->format() != kStoreFormatVersion) {
+    throw DiskUnusable("the data has format version {}, and this program reads version {}", note->format(),
+                       kStoreFormatVersion);
+  }
+  const std::string& named = note->cluster();
   if (named.empty()) return false;
   if (named == cluster.view()) return true;
   throw DiskUnusable(
@@ -25,7 +53,8 @@ bool names_cluster(Table& table, const Hash& cluster) {
 }
 
 void name_cluster(Table& table, const Hash& cluster) {
-  if (names_cluster(table, cluster)) return;
+  const std::string stored = table.note();
+  if (names_cluster(stored, cluster) && passes_checksum(stored)) return;
   DiskNote note;
   note.set_format(kStoreFormatVersion);
   note.set_cluster(bytes_of(cluster));

@@ -10,11 +10,11 @@ namespace lazuli::store {
 
 inline constexpr uint32_t kStoreFormatVersion = 1;
 
-// Nothing if there is none, or it fails its checksum.
-std::optional<DiskNote> read_note(Table& table);
+// Nothing if there is none, or more than one bit of it is wrong.
+std::optional<DiskNote> read_note(std::string stored);
 
-// Whether the note names the cluster. Throws DiskUnusable if it names another.
-bool names_cluster(Table& table, const Hash& cluster);
+// Whether the note names the cluster. Throws DiskUnusable if it names another, or another format.
+bool names_cluster(const std::string& stored, const Hash& cluster);
 // Makes it so, or throws likewise.
 void name_cluster(Table& table, const Hash& cluster);
 

@@ -17,6 +17,8 @@ namespace {
 
 constexpr uint64_t kSliceBytes = uint64_t{4} << 20;
 constexpr uint64_t kMaxRowBytes = 2 * kMaxTraceBytes;
+// A table of one row is one page: among the first of a file, or the last of a restored dump.
+constexpr uint64_t kNotePages = 16;
 
 // The rest are from SQLite's file format.
 constexpr uint64_t kDefaultPageBytes = 4096;  // A dump is restored with these.
@@ -73,6 +75,32 @@ Record record_of(std::string_view row) {
   return record;
 }
 
+std::vector<std::string_view> cells_of(std::string_view leaf) {
+  std::vector<std::string_view> cells;
+  if (leaf.size() < 8 || leaf.front() != kTableLeaf) return cells;
+  const size_t end = std::min<size_t>(8 + 2 * big_endian(leaf.substr(3, 2)), leaf.size());
+  for (size_t pointer = 8; pointer < end; pointer += 2)
+    cells.push_back(leaf.substr(std::min<size_t>(big_endian(leaf.substr(pointer, 2)), leaf.size())));
+  return cells;
+}
+
+// The columns are the row's number, which takes no bytes, and the note.
+std::optional<std::string> note_in(std::string_view cell) {
+  try {
+    ByteReader in(cell);
+    const uint64_t row_bytes = sqlite_varint(in);
+    sqlite_varint(in);
+    ByteReader row(in.raw(row_bytes));
+    sqlite_varint(row);
+    if (sqlite_varint(row) != 0) return std::nullopt;
+    const uint64_t type = sqlite_varint(row);
+    const std::string_view value = row.rest();
+    return type == 12 + 2 * value.size() ? std::optional(std::string(value)) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 class SqliteSalvage::Reader {
@@ -100,16 +128,27 @@ class SqliteSalvage::Reader {
 
   void read_leaf(const Layout& layout, uint64_t number, std::vector<Record>& records, bool with_log) {
     const std::string leaf = page(layout, number, with_log);
-    if (leaf.size() < 8 || leaf.front() != kTableLeaf) return;
-    const std::string_view bytes = leaf;
-    const size_t end = std::min<size_t>(8 + 2 * big_endian(bytes.substr(3, 2)), bytes.size());
-    for (size_t pointer = 8; pointer < end; pointer += 2) {
-      const std::string_view cell =
-          bytes.substr(std::min<size_t>(big_endian(bytes.substr(pointer, 2)), bytes.size()));
+    for (const std::string_view cell : cells_of(leaf)) {
       std::optional<Record> record = read_cell(layout, cell, with_log);
       // The leaf may be older than the log, and the rest of its row may not.
       if (!record && !layout.logged.empty()) record = read_cell(layout, cell, !with_log);
       if (record) records.push_back(std::move(*record));
+    }
+  }
+
+  void read_notes(std::vector<std::string>& notes) {
+    const Layout found = layout();
+    const auto look_at = [&](uint64_t number) {
+      for (const bool with_log : {false, true}) {
+        const std::string leaf = page(found, number, with_log);
+        for (const std::string_view cell : cells_of(leaf)) {
+          if (std::optional<std::string> note = note_in(cell)) notes.push_back(std::move(*note));
+        }
+      }
+    };
+    for (uint64_t index = 0; index < kNotePages; ++index) {
+      look_at(1 + index);
+      if (found.pages > kNotePages + index) look_at(found.pages - index);
     }
   }
 
@@ -169,6 +208,12 @@ class SqliteSalvage::Reader {
   const Descriptor log_;
   uint64_t bytes_read_ = 0;
 };
+
+std::vector<std::string> SqliteSalvage::notes() {
+  std::vector<std::string> notes;
+  for (const std::filesystem::path& file : files_) Reader(file, has_skipped_).read_notes(notes);
+  return notes;
+}
 
 std::optional<std::vector<Record>> SqliteSalvage::next() {
   if (files_.empty()) return std::nullopt;

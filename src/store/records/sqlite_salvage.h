@@ -17,6 +17,7 @@ class SqliteSalvage : public Salvage {
  public:
   explicit SqliteSalvage(std::vector<std::filesystem::path> files) : files_(std::move(files)) {}
 
+  std::vector<std::string> notes() override;
   std::optional<std::vector<Record>> next() override;
   [[nodiscard]] bool has_skipped() const override { return has_skipped_; }
 

@@ -162,7 +162,7 @@ void SqliteTable::check_version() {
   if (version == kStoreFormatVersion) return;
   if (version == 0 && number("SELECT count(*) FROM sqlite_schema") == 0) return create_schema();
   std::optional<DiskNote> noted;
-  if (number("SELECT count(*) FROM sqlite_schema WHERE name = 'note'") != 0) noted = read_note(*this);
+  if (number("SELECT count(*) FROM sqlite_schema WHERE name = 'note'") != 0) noted = read_note(note());
   const bool looks_damaged = version > kMaxVersion || std::popcount(version ^ kStoreFormatVersion) == 1;
   if (noted ? noted->format() != kStoreFormatVersion || !looks_damaged : version != 0) {
     throw DiskUnusable("{} has format version {}, and this program reads version {}", file_.string(),
@@ -288,7 +288,7 @@ uint64_t SqliteTable::number(std::string_view sql) {
 uint64_t SqliteTable::last_position() { return number("SELECT max(position) FROM records"); }
 
 std::string SqliteTable::note() {
-  Query row = query("SELECT value FROM note WHERE id = 1");
+  Query row = query("SELECT value FROM note ORDER BY id != 1");
   return row.next() ? row.bytes(0) : std::string();
 }
 
