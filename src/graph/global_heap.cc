@@ -140,6 +140,12 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return read_segment_step(in, from);
     case Item::Recall:
       return recalls.on_item(in, from);
+    case Item::Piece:
+      if (const std::optional<std::string> message = tables.links.on_piece(in, from))
+        read_message(from, *message);
+      return;
+    case Item::PieceTaken:
+      return tables.links.on_piece_taken(from);
     case Item::Compressed:
       break;
     case Item::Census:

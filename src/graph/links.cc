@@ -109,7 +109,32 @@ void Links::send_bulk(PeerId to, Item item, std::string_view head, std::string_v
   flush(to);
   std::string message{static_cast<char>(kWireVersion), static_cast<char>(item)};
   message.reserve(head.size() + packet.size() + kEnvelopeBytes);
-  send(to, std::move(message.append(head).append(packet)), net::Priority::kBulk);
+  message.append(head).append(packet);
+  if (!links_[to].pieces.takes(message.size())) return send(to, std::move(message), net::Priority::kBulk);
+  links_[to].pieces.add(std::move(message));
+  send_pieces(to);
+}
+
+void Links::send_pieces(PeerId to) {
+  const std::string head{static_cast<char>(kWireVersion), static_cast<char>(Item::Piece)};
+  // It stays watched while its pieces are busy.
+  watch(to);
+  while (std::optional<std::string> bytes = links_[to].pieces.next(head))
+    send(to, std::move(*bytes), net::Priority::kBulk);
+  unwatch(to);
+}
+
+std::optional<std::string> Links::on_piece(ByteReader& in, PeerId from) {
+  watch(from);
+  unwatch(from);
+  add(from, Item::PieceTaken);
+  flush(from);
+  return links_[from].pieces.join(in);
+}
+
+void Links::on_piece_taken(PeerId from) {
+  links_[from].pieces.on_answer();
+  send_pieces(from);
 }
 
 void Links::send(PeerId to, std::string bytes, net::Priority priority) {
@@ -158,7 +183,7 @@ void Links::unwatch_idle() {
   unwatch_at_ = kNever;
   std::erase_if(watched_, [&](PeerId id) {
     Link& link = links_[id];
-    if (std::exchange(link.was_used, false) || link.uses > 0) return false;
+    if (std::exchange(link.was_used, false) || link.uses > 0 || link.pieces.is_busy()) return false;
     link.is_watched = false;
     host_.unwatch(link.peer);
     return true;
@@ -168,6 +193,7 @@ void Links::unwatch_idle() {
 void Links::suspect(PeerId id) {
   links_[id].suspected_until = host_.now() + kSuspicion;
   links_[id].outbox.take();
+  links_[id].pieces = {};
 }
 
 bool Links::is_suspected(PeerId id) const {

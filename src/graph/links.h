@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "base/bytes.h"
 #include "graph/address.h"
 #include "graph/host.h"
+#include "graph/pieces.h"
 
 namespace lazuli::graph {
 
@@ -42,6 +44,8 @@ enum class Item : uint8_t {
   Value,
   Elements,
   Findings,
+  Piece,  // Of a large message.
+  PieceTaken,
 };
 
 class Links {
@@ -66,6 +70,9 @@ class Links {
   ByteWriter& add(PeerId to, Item item);
   // Sends a whole item that urgent ones may overtake. Its body is `head` and then `packet`.
   void send_bulk(PeerId to, Item item, std::string_view head, std::string_view packet = {});
+  // Gives the message that a piece completes. Throws Error.
+  std::optional<std::string> on_piece(ByteReader& in, PeerId from);
+  void on_piece_taken(PeerId from);
   void flush(PeerId to);
   // Sends all that has been added, except that holds, releases and acknowledgements alone wait a little for
   // company.
@@ -86,6 +93,7 @@ class Links {
   struct Link {
     net::Peer peer;
     ByteWriter outbox;
+    Pieces pieces;
     Time suspected_until{};
     mutable PeerId last_written = kNoPeer;  // Of the other peers that the outbox names.
     uint32_t uses = 0;
@@ -95,6 +103,7 @@ class Links {
   };
 
   void send(PeerId to, std::string bytes, net::Priority priority);
+  void send_pieces(PeerId to);
   void unwatch_idle();
 
   Host& host_;

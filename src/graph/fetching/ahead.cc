@@ -22,6 +22,9 @@ constexpr uint32_t kTimedOneIn = 32;
 constexpr size_t kFewCellsBytes = 128;
 constexpr size_t kBytesPerByteRead = 2;
 constexpr size_t kBytesPerSureExtra = 16;
+constexpr int64_t kAsksOfScan = 16;
+constexpr size_t kBytesReadPerDearAttempt = 4;
+constexpr int kRoundTripsPerPacket = 8;
 // An attempt's time lets it allocate more than this in small objects.
 constexpr size_t kSmallObjectBytes = size_t{32} << 10;
 
@@ -133,7 +136,10 @@ bool Ahead::begin_attempt(Value thunk) {
   if (is_at_root_ && extras_taken_ > 0) --code.left;
   if (!plan_.is_result) tables_.code.note_wanted(code);
   attempt_ = {thunk, &code, tables_.machine.sparks().created(), tables_.heap.top()};
-  attempt_.limit = tables_.costs.verdict(code.number).is_judged ? kThunkTime : 2 * tables_.costs.cheap();
+  attempt_.is_dear = is_scanned_by_root(code);
+  dear_attempts_ += attempt_.is_dear ? 1 : 0;
+  const bool is_judged = tables_.costs.verdict(code.number).is_judged;
+  attempt_.limit = is_judged && !attempt_.is_dear ? kThunkTime : 2 * tables_.costs.cheap();
   has_evaluated_ = true;
   ++code.runs;
   if (code.runs % kTimedOneIn == 0 || code.runs < kTimedOneIn || code.cost >= CodeTable::kTrivial / 2) {
@@ -159,7 +165,17 @@ bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
     return false;
   // A tree may have no end, so its readers must first show that they want more than one way down.
   if (is_tree && !is_scan_ && !code.is_read_whole() && !(is_at_root_ && extras_taken_ == 0)) return false;
+  if (is_scanned_by_root(code)) return code.should_try(tables_.costs.cheap());
   return time_left_ > 0ns && code.should_try(may_be_lent ? CodeTable::kTrivial : CodeTable::kCheap);
+}
+
+// The root is lent nothing, so it would pay a round trip for each dear cell of a list. Once it has asked for
+// many, it gets those that cost less than a round trip, in proportion to what it has just read.
+bool Ahead::is_scanned_by_root(const CodeTable::Code& code) const {
+  return code.cost >= CodeTable::kCheap / 2 && code.asked >= kAsksOfScan && code.is_read_whole() &&
+         dear_attempts_ < plan_.read_bytes / kBytesReadPerDearAttempt && nesting_ <= kMaxNesting &&
+         dear_time_ < kRoundTripsPerPacket * tables_.costs.cheap() && plan_.reader != kSelf &&
+         tables_.links.peer(plan_.reader) == tables_.options.root;
 }
 
 void Ahead::stop_clock() {
@@ -175,6 +191,7 @@ void Ahead::end_attempt(bool has_overrun) {
   const bool is_forgiven = has_overrun && code.waits < 0;
   if (is_forgiven) code.waits += kWaitsPerOverrun;
   if (!is_forgiven && (attempt_.spent > 0ns || has_overrun)) code.measure(attempt_.spent, has_overrun);
+  if (attempt_.is_dear) dear_time_ += attempt_.spent;
   time_left_ -= attempt_.spent > 0ns ? attempt_.spent : code.cost;
   const Value value = look(tables_.machine, std::exchange(attempt_.thunk, {}));
   if (value.is_evaluated()) code.waits = std::max(std::min<int64_t>(code.waits, 0) - 1, -kMaxWaitCredit);

@@ -49,6 +49,7 @@ class Ahead : private heap::Roots, private machine::Goals {
     Duration limit{};
     int yields = 0;
     bool is_too_large = false;
+    bool is_dear = false;  // See is_scanned_by_root().
   };
 
   std::optional<Value> next_goal() override;
@@ -58,6 +59,7 @@ class Ahead : private heap::Roots, private machine::Goals {
   bool may_guess();
   bool begin_attempt(Value thunk);
   bool should_try(Value thunk, CodeTable::Code& code);
+  [[nodiscard]] bool is_scanned_by_root(const CodeTable::Code& code) const;
   void stop_clock();
   void end_attempt(bool has_overrun);
   std::optional<Value> take();
@@ -73,6 +75,8 @@ class Ahead : private heap::Roots, private machine::Goals {
   Tables& tables_;
   Plan plan_;
   Duration time_left_;
+  size_t dear_attempts_ = 0;
+  Duration dear_time_{};
   std::vector<Address> extras_;
   size_t extras_taken_ = 0;
   Walk walk_;

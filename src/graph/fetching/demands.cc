@@ -256,7 +256,9 @@ bool Demands::awaits_verdict(Id id) {
 Value Demands::walk_path(Demand& demand) {
   Path& path = demand.fetch.path;
   Value value = look(tables_.machine, demand.value.get());
-  while (value.is_evaluated() && !path.empty()) {
+  for (size_t runs = 0; value.is_evaluated() && !path.empty();) {
+    if (std::exchange(runs, path.size()) != path.size() && !value.is_immediate())
+      value = milestones_.skip(value, path.back());
     const std::optional<Value> field = take_step(value, path.back().field, tables_.code);
     if (!field) {
       value = make_lost(tables_.heap);

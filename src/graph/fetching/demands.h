@@ -26,6 +26,7 @@
 #include "graph/fetching/redirects.h"
 #include "graph/messages.h"
 #include "graph/packets/packer.h"
+#include "graph/repair/milestones.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
@@ -109,6 +110,7 @@ class Demands {
   bool lends_constants_ = tables_.options.self != tables_.options.root;
   Redirects redirects_{tables_};
   Planner planner_{tables_};
+  Milestones milestones_{tables_};
 };
 
 }  // namespace lazuli::graph

@@ -1,5 +1,6 @@
 #include <random>
 
+#include "graph/pieces.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {
@@ -38,6 +39,29 @@ TEST_P(AnyPacketSize, ADagIsNotUnfolded) {
     fork = left;
   }
   EXPECT_EQ(depth, 2000);
+}
+
+// review-6
+TEST(Packets, NoMessageIsAsLargeAsAHugeObject) {
+  Heaps heaps(2);
+  std::string text(5 * Pieces::kBytes + 3, 'x');
+  for (size_t i = 0; i < text.size(); i += 1000) text[i] = static_cast<char>(i / 1000);
+  const auto shared = heaps.share(0, 1, heaps[0].machine.heap().make_bytes(text));
+  EXPECT_TRUE(heaps[1].force(shared.value.get()).bytes() == text);
+  EXPECT_LT(heaps[0].largest_message_bytes, Pieces::kBytes + 64);
+}
+
+TEST(Packets, FewPiecesAreUnderWayAndLaterMessagesWait) {
+  Pieces pieces;
+  pieces.add(std::string(4 * Pieces::kBytes + 1, 'x'));
+  ASSERT_TRUE(pieces.takes(5));
+  pieces.add("later");
+  for (int sent = 0; sent < 4; ++sent) EXPECT_TRUE(pieces.next(""));
+  EXPECT_FALSE(pieces.next(""));
+  pieces.on_answer();
+  pieces.on_answer();
+  EXPECT_TRUE(pieces.next("").value_or("").ends_with('x'));
+  EXPECT_EQ(pieces.next(""), "later");
 }
 
 TEST_P(AnyPacketSize, ArraysBytesAndFailuresCross) {

@@ -1,0 +1,29 @@
+# Work that nothing needed filled the nodes
+
+Cases: graph-7, graph-5, scale-10, crossing-4, crossing-12. Found by the testers of the global heap, of scale and of crossing mechanisms, all models.
+
+**How it showed.** With no fault, jobs that `eval` runs in 4 to 16 MB failed for memory on a cluster, or moved hundreds of megabytes that nothing read.
+
+| Cause | Fix |
+| --- | --- |
+| Evaluating ahead was bounded by time alone, and one allocation takes none | A task that evaluates ahead asks before it makes an array, bytes or a shifted `Integer`. If refused, it is parked before the call |
+| It was bounded for each packet, but not in sum | All of it shares 1/64 of the limit on a node: Note [Guesses]. Beyond that a fetch gets a few cells, and twice what its reader has read |
+| A sheet bought each lazy part as a scan of 32 kB, and then its rest | It buys 2 kB. The rest is an ordinary scan |
+| The keeper evaluated whatever stood in the way of a name | It only fetches what is evaluated |
+| The root fetched a result's lazy fields for its record, and a fetch evaluates | Both keepers use a fetch that only looks, and is declined for a thunk |
+
+What a guess makes cannot be taken back, and nobody knows later whether it was read. So the account is an upper bound, which only a collection lowers.
+With 1/32 for the allowance, scale-10 held 47 MB on a node of 256 MB, since a reader has copies of what every node has guessed.
+
+**Tests.** `tests/cluster/open/test_undemanded_work.py`.
+
+`KeptTables.TheEntriesOfALazyTableOutliveTwoRoots` had relied on the keeper's evaluations. Evaluating ahead takes no virtual time, and without them one packet finished
+1,461 entries at once, so the job ended before its second fault. Its entries are now six times as long, which makes them overrun. Its assertions are the same.
+
+**Cost.**
+
+- A spark whose input holds a shared thunk has no name until the program evaluates that. In single simulated runs of `KeptWorkTest`, the root's death adds 19% to `semigroups` with
+  threads, where it added 5%. The other searches moved by up to 2 points.
+- A result with a lazy field that is still at its maker is not kept.
+- A long lazy result takes a few more round trips, since it starts at 2 kB.
+- A job whose live data is over 1/64 of its limit may use up the allowance for good. Its lazy tables then move in smaller steps.
