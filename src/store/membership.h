@@ -4,6 +4,9 @@
 //     joining a replica ----------------------> joined, and told of changes
 //        ^       | lost, or no list                | lost
 //        +-------+---------------------------------+   (the next replica)
+//
+// A replica that reaches neither peer cannot start jobs, and its peers drop its nodes. So a node leaves it
+// for any other that serves. While none does, the node stays.
 #pragma once
 
 #include <functional>
@@ -24,12 +27,20 @@ class Membership {
              Changed changed);
 
   [[nodiscard]] const std::vector<net::Peer>& members() const { return members_; }
+  // Whether the list comes from a replica that is in touch with this node and with a peer.
+  [[nodiscard]] bool is_current() const { return state_ == State::kJoined; }
   void on_changes(const net::Peer& from, const MemberChanges& changes);
   void on_peer_lost(const net::Peer& peer);
   void leave();
 
  private:
+  enum class State : uint8_t { kJoining, kJoined, kJoinedToLoneReplica, kLost };
+
   Task<> stay_joined();
+  // Returns the replica to try next.
+  Task<size_t> stay_with(size_t replica);
+  Task<bool> serves(size_t replica);
+  void send_leave(const net::Peer& replica);
   Task<> keep_measuring();
 
   Rpc& rpc_;
@@ -37,10 +48,12 @@ class Membership {
   const std::function<NodeState()> measure_;
   const Changed changed_;
   std::vector<net::Peer> members_;
-  NodeState state_;
+  NodeState measured_;
   net::Peer replica_;
-  Future<bool> lost_;
-  bool joined_ = false;
+  net::Peer lister_;  // The last replica that sent a whole list.
+  State state_ = State::kJoining;
+  Future<bool> news_;      // Of a change of the state. It says whether to look for another replica now.
+  bool has_list_ = false;  // From replica_.
   bool leaving_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cmath>
 #include <map>
 
@@ -350,6 +351,10 @@ void NodeLink::on_peer_lost(const net::Peer& peer, Time now) {
 Time NodeLink::step(Time now) { return impl_->executor_.run(now); }
 
 const std::vector<net::Peer>& NodeLink::members() const { return impl_->membership_.members(); }
+
+bool NodeLink::may_be_listed(const net::Peer& node) const {
+  return !impl_->membership_.is_current() || std::ranges::binary_search(members(), node);
+}
 
 void NodeLink::leave() {
   impl_->leaving_ = true;

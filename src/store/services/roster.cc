@@ -1,5 +1,7 @@
 #include "store/services/roster.h"
 
+#include <algorithm>
+
 namespace lazuli::store {
 namespace {
 
@@ -34,6 +36,7 @@ void Roster::update(const net::Peer& node, const NodeState& state) {
 }
 
 void Roster::remove(const net::Peer& node) {
+  if (is_alone() != was_alone_) publish_soon();
   if (own_.erase(node) == 0) return;
   own_changed_ = true;
   publish_soon();
@@ -44,6 +47,7 @@ void Roster::on_members(const net::Peer& replica, const Members& members) {
   if (!index) return;
   Reported& reported = reported_.at(*index);
   reported.heard = rpc_.executor().now();
+  if (is_alone() != was_alone_) publish_soon();
   if (reported.members.SerializeAsString() == members.SerializeAsString()) return;
   for (const Member& member : members.members()) net::Peer::from_bytes(member.peer());
   reported.members = members;
@@ -59,6 +63,10 @@ void Roster::tell_peers() {
     *member.mutable_state() = own.state;
   }
   for (const size_t peer : peers_.others()) rpc_.notify(peers_.peer(peer), request);
+}
+
+bool Roster::is_alone() const {
+  return std::ranges::none_of(peers_.others(), [this](size_t peer) { return peers_.up(peer); });
 }
 
 Task<> Roster::repeat() {
@@ -95,7 +103,10 @@ void Roster::publish() {
   Request changes;
   changes.mutable_member_changes()->set_joined(packed_difference(all, all_));
   changes.mutable_member_changes()->set_left(packed_difference(all_, all));
-  const bool changed = changes.member_changes().ByteSizeLong() > 0;
+  const bool changed =
+      std::exchange(was_alone_, is_alone()) != is_alone() || changes.member_changes().ByteSizeLong() > 0;
+  whole.mutable_member_changes()->set_is_alone(was_alone_);
+  changes.mutable_member_changes()->set_is_alone(was_alone_);
   all_ = std::move(all);
 
   for (auto& [node, own] : own_) {

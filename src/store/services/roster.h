@@ -4,6 +4,8 @@
 // each tells its own nodes how the union has changed. So an idle node costs one connection and no messages
 // but heartbeats, and a busy one a message a second with its load. Changes are gathered for longer in a
 // larger cluster.
+//
+// A replica that reaches neither peer tells its nodes so, and they look for another: see membership.h.
 #pragma once
 
 #include <array>
@@ -25,7 +27,7 @@ class Roster {
 
   void join(const net::Peer& node, const NodeState& state);
   void update(const net::Peer& node, const NodeState& state);
-  // It was lost, or asked to leave.
+  // It was lost, or asked to leave. It may be a replica.
   void remove(const net::Peer& node);
   void on_members(const net::Peer& replica, const Members& members);
   void tell_peers();
@@ -41,6 +43,7 @@ class Roster {
     Time heard;
   };
 
+  [[nodiscard]] bool is_alone() const;
   Task<> repeat();
   void publish_soon();
   void publish();
@@ -49,7 +52,8 @@ class Roster {
   const Peers& peers_;
   std::map<net::Peer, Own> own_;
   std::array<Reported, kReplicas> reported_;
-  Nodes all_;  // As last published.
+  Nodes all_;              // As last published.
+  bool was_alone_ = true;  // Likewise.
   bool own_changed_ = false;
   bool publishing_ = false;
 };

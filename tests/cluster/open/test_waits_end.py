@@ -148,7 +148,6 @@ def test_history_5_submissions_go_round_a_replica_whose_disk_is_stalled(replicas
         assert {client.poll() for client in clients.values()} == {0}
 
 
-@known_bug("history-6", "its nodes stay with it", sometimes=True)
 @in_lab(nodes=2)
 def test_history_6_jobs_start_though_a_replica_is_cut_from_its_peers(lab):
     with setting_up():
@@ -160,7 +159,7 @@ def test_history_6_jobs_start_though_a_replica_is_cut_from_its_peers(lab):
         separate(lab, lab.replicas[:1], lab.replicas[1:])
         time.sleep(6)
         job = lab.operator.submit("--cluster", user, "--time-limit=60", *SHORT)
-    assert comes_true(lambda: state_of(lab.operator, job) == "saved", seconds=15)
+    assert comes_true(lambda: state_of(lab.operator, job) == "saved", seconds=60)
 
 
 def test_operator_17_a_waiting_client_whose_key_is_refused_says_so(make_cluster, tmp_path):

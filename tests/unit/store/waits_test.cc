@@ -6,6 +6,54 @@
 namespace lazuli::store {
 namespace {
 
+constexpr size_t kNodes = 12;
+
+void cut_from_peers(World& world, size_t replica) {
+  for (const net::Address& other : world.store.addresses()) {
+    if (other != world.store.addresses()[replica]) world.network.cut(world.store.addresses()[replica], other);
+  }
+}
+
+TEST(LoneReplica, ItsNodesMoveWithTheirJobsAndAreNeverUnlisted) {
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    World world(1, kNodes);
+    const Toy slow{.run_ms = 20'000};
+    const Hash job = world.submit(slow);
+    world.root_of(job);
+    cut_from_peers(world, replica);
+    const auto lacks_one = [&] {
+      return world.store.replica((replica + 1) % kReplicas).counters().nodes != kNodes ||
+             std::ranges::any_of(world.nodes, [](const auto& node) {
+               return node.second->link().members().size() != kNodes;
+             });
+    };
+    EXPECT_FALSE(world.network.run_until(lacks_one, world.network.now() + 10s));
+    EXPECT_EQ(world.finish(job), slow.output());
+    EXPECT_EQ(world.log.starts[job], 1);
+  }
+}
+
+TEST(LoneReplica, NodesStayWithItWhileThereIsNoOther) {
+  World world(1, kNodes);
+  world.store.kill(1);
+  world.store.power_off(2);
+  world.network.run_for(10s);
+  const auto lacks_one = [&] { return world.store.replica(0).counters().nodes != kNodes; };
+  EXPECT_FALSE(world.network.run_until(lacks_one, world.network.now() + 10s));
+}
+
+TEST(LoneReplica, NodesFindTheMajorityAfterAllThreeWereAlone) {
+  World world(1, kNodes);
+  cut_from_peers(world, 0);
+  cut_from_peers(world, 1);
+  world.network.run_for(10s);
+  world.network.heal();
+  cut_from_peers(world, 1);
+  world.network.run_for(10s);
+  EXPECT_EQ(world.store.replica(0).counters().nodes, kNodes);
+  EXPECT_EQ(world.store.replica(1).counters().nodes, 0);
+}
+
 TEST(StalledDisk, ClientsGoRoundItsReplica) {
   World world;
   world.store.disk(0).max_sync_time = 1000h;
