@@ -106,6 +106,7 @@ struct ServerOptions {
   std::vector<const CLI::Option*> options;
 };
 
+CLI::Validator number_between(double least, double most);
 CLI::Option* add_size_option(CLI::App& parser, const std::string& name, uint64_t& bytes,
                              const std::string& help);
 CLI::Option* add_node_count_option(CLI::App& parser, size_t& count, const std::string& help);

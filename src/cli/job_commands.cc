@@ -249,7 +249,7 @@ void add_job_commands(CLI::App& app, const Arguments& arguments) {
                                       "  lazuli prune --older-than 30", prune);
   pruning.parser.add_option("--older-than", pruning.options->days, "The least age of a job to delete")
       ->type_name("DAYS")
-      ->check(CLI::Range(0.0, 36500.0).description(""));
+      ->check(number_between(0.0, 36500.0));
   pruning.parser.add_flag("--uploads", pruning.options->uploads,
                           "Delete the inputs of all unfinished submissions");
   pruning.options->cluster.add_to(pruning.parser);

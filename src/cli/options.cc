@@ -1,6 +1,8 @@
 #include <absl/strings/numbers.h>
 #include <sys/stat.h>
 
+#include <cmath>
+
 #include "base/descriptor.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
@@ -125,13 +127,13 @@ void JobOptions::add_to(CLI::App& parser) {
       .add_option("--time-limit", seconds,
                   "Fail the job if it runs for longer than this, not counting the queue")
       ->type_name("SECONDS")
-      ->check(CLI::Range(0.001, 1e9).description(""))
+      ->check(number_between(0.001, 1e9))
       ->take_last();
   parser
       .add_option("--cpu-limit", cpu_seconds,
                   "Fail the job if it evaluates for longer than this on all nodes")
       ->type_name("SECONDS")
-      ->check(CLI::Range(0.001, 1e12).description(""))
+      ->check(number_between(0.001, 1e12))
       ->take_last();
   parser.add_option("--user", user, "With the cluster key: whose job it is")->type_name("NAME");
 }
@@ -171,11 +173,11 @@ void ServerOptions::add_to(CLI::App& parser) {
   options.push_back(
       parser.add_option("--link-round-trip", round_trip_ms, "For benchmarks: add this to every round trip")
           ->type_name("MS")
-          ->check(CLI::Range(0.0, 1e4).description("")));
+          ->check(number_between(0.0, 1e4)));
   options.push_back(
       parser.add_option("--link-rate", megabytes_per_second, "For benchmarks: the most that a process sends")
           ->type_name("MB/S")
-          ->check(CLI::Range(0.0, 1e6).description("")));
+          ->check(number_between(0.0, 1e6)));
 }
 
 void ServerOptions::add_memory_to(CLI::App& parser) {
@@ -193,6 +195,14 @@ std::vector<std::string> ServerOptions::arguments() const {
     if (!option->empty()) arguments.push_back(option->get_name() + "=" + option->results().back());
   }
   return arguments;
+}
+
+CLI::Validator number_between(double least, double most) {
+  // A range alone lets NaN through.
+  const auto refuse_nan = [](const std::string& text) {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? text + " is not a number" : "";
+  };
+  return (CLI::Range(least, most) & CLI::Validator(refuse_nan, "")).description("");
 }
 
 CLI::Option* add_size_option(CLI::App& parser, const std::string& name, uint64_t& bytes,

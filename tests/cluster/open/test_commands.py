@@ -114,3 +114,9 @@ def test_client_12_more_files_are_attached_than_the_soft_limit_on_descriptors(la
 def test_an_empty_value_does_not_take_the_next_word(lazuli, program):
     assert lazuli.ok("run", "--nodes=1", "--node-memory=256M", "--time-limit=60", "--label=",
                      program('main = putStr "done"\n')) == "done"
+
+
+@pytest.mark.parametrize("words", [["prune", "--older-than=nan"], ["prune", "--older-than="],
+                                   ["submit", "--time-limit=-NaN", JOB]])
+def test_what_is_no_number_is_wrong_usage(lazuli, words):
+    assert words[1].partition("=")[0] in lazuli.fails(2, *words, "--cluster=none")
