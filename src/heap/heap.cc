@@ -32,6 +32,7 @@ Value Heap::allocate(Header header) {
   const Value value = Value::of(object);
   if (!is_young) {
     born_old_bytes_.fetch_add(words * kWordBytes, std::memory_order_relaxed);
+    own.born_old_bytes += words * kWordBytes;
     if (header.pointer_count() > 0) own.born_old.push_back(value);
   }
   return value;

@@ -178,6 +178,8 @@ class Heap {
   [[nodiscard]] size_t copied_words(size_t evaluator) const {
     return spaces_.allocators[evaluator].copied_words;
   }
+  // All that allocate() has ever made old for the calling evaluator.
+  [[nodiscard]] uint64_t own_born_old_bytes() const { return allocator().born_old_bytes; }
   [[nodiscard]] size_t limit_bytes() const { return options_.limit_bytes; }
   [[nodiscard]] const Statistics& statistics() const { return statistics_; }
 

@@ -27,6 +27,7 @@ struct alignas(kCacheLineBytes) Allocator {
   // Slots of old objects that may point to young ones. A collection fills one list, and empties the other.
   std::array<std::vector<Value*>, 2> remembered;
   std::vector<Value> born_old;  // Allocated in the old space since the last collection.
+  uint64_t born_old_bytes = 0;  // Ever.
   OldSpace::Buffer old;
   size_t uncounted_words = 0;  // In `old`, but not yet in the old space's count.
 };

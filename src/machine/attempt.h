@@ -3,6 +3,10 @@
 // task stops, and whoever runs it starts another for the goal. The first goes on when the second has ended or
 // is overdue, with a verdict. An overdue task stays, in case something needs a thunk that it has entered.
 //
+// An attempt is *stuck* if more time would not help, and yet the fault may not be its goal's: memory has run
+// out, or it waits for its own attempter. The search goes on without that node, and evaluates it with no
+// attempt only once it has proved that the answer depends on it.
+//
 // A runner that knows nothing of this just runs the first task again, and its attempt is then overdue.
 #pragma once
 
@@ -14,12 +18,16 @@ namespace lazuli::machine {
 
 inline constexpr Value kAttemptFailed = Value::small_word(-1);
 inline constexpr Value kAttemptOverdue = Value::small_word(-2);
+inline constexpr Value kAttemptStuck = Value::small_word(-3);
 
-// The cluster's failures are not the program's to judge: it meets them when it demands the goal.
+// A lost value is not the program's to judge: it meets that failure when it demands the goal.
 inline Value verdict(const Outcome& end, Duration ran) {
-  const bool has_failed = end.kind == Outcome::Kind::Failed &&
-                          (reason_of(end.value) == Reason::Error || reason_of(end.value) == Reason::Loop);
-  return has_failed ? kAttemptFailed : Value::small_word(ran / 1us);
+  if (end.kind == Outcome::Kind::Failed) {
+    const Reason reason = reason_of(end.value);
+    if (reason == Reason::Error || reason == Reason::Loop) return kAttemptFailed;
+    if (reason == Reason::Memory) return kAttemptStuck;
+  }
+  return Value::small_word(ran / 1us);
 }
 
 }  // namespace lazuli::machine

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "machine/attempt.h"
+#include "machine/eviction.h"
 
 namespace lazuli::machine {
 
@@ -17,7 +18,9 @@ TaskId Sequence::choose() {
     if (awaited->is_evaluated() || !awaited->header().is_blackhole()) break;
     id = awaited->header().task();
   }
-  attempts_.erase(std::ranges::find(attempts_, id, &Attempt::waiter), attempts_.end());
+  const auto stuck = std::ranges::find(attempts_, id, &Attempt::waiter);
+  if (stuck != attempts_.end()) machine_.give_verdict(id, kAttemptStuck);
+  attempts_.erase(stuck, attempts_.end());
   return id;
 }
 
@@ -25,17 +28,45 @@ Outcome Sequence::run() {
   machine_.safe_point();
   const TaskId id = choose();
   const Outcome outcome = machine_.run_slice(id);
-  machine_.take_abandoned();
+  forget_abandoned();
   if (outcome.kind == Outcome::Kind::Attempting) {
     attempts_.push_back({id, machine_.spawn(outcome.value), now(), machine_.task(id).patience});
     machine_.set_weak(attempts_.back().task, true);
+    others_.insert(attempts_.back().task);
   }
   if (id == root_ || (outcome.kind != Outcome::Kind::Finished && outcome.kind != Outcome::Kind::Failed))
     return outcome;
+  on_ended(id, outcome);
+  return {};
+}
+
+void Sequence::forget_abandoned() {
+  for (const TaskId id : machine_.take_abandoned()) others_.erase(id);
+}
+
+void Sequence::on_ended(TaskId id, const Outcome& outcome) {
+  others_.erase(id);
   const auto ended = std::ranges::find(attempts_, id, &Attempt::task);
   if (ended != attempts_.end()) machine_.give_verdict(ended->waiter, verdict(outcome, now() - ended->start));
   attempts_.erase(ended, attempts_.end());
-  return {};
+}
+
+bool Sequence::make_room(size_t limit_bytes) {
+  heap::Heap& heap = machine_.heap();
+  const auto fits = [&] { return heap.statistics().live_bytes + machine_.stack_bytes() <= limit_bytes; };
+  for (int round = 0; !fits() && !others_.empty(); ++round) {
+    const Value failure =
+        make_failure(heap, Reason::Memory,
+                     fmt::format("out of memory: the program holds more than {} MiB", limit_bytes >> 20));
+    for (const TaskId id : std::exchange(others_, {})) {
+      if (const std::optional<TaskId> inner = spare_inner_frames(machine_, id, round)) others_.insert(*inner);
+      machine_.fail(id, failure);
+      on_ended(id, {Outcome::Kind::Failed, failure});
+    }
+    heap.collect(true);
+    forget_abandoned();
+  }
+  return fits();
 }
 
 }  // namespace lazuli::machine

@@ -2,6 +2,7 @@
 // [Attempts]. Not thread-safe.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "machine/machine.h"
@@ -14,6 +15,8 @@ class Sequence {
 
   // One run of the task that is next. Only the root's end is Finished or Failed.
   Outcome run();
+  // Ends other tasks than the root, as in Note [Eviction], until the machine fits. Returns whether it does.
+  bool make_room(size_t limit_bytes);
   // Where the root task has got to.
   [[nodiscard]] uint32_t code_address() const { return machine_.task(root_).stack.code_address(); }
 
@@ -26,9 +29,12 @@ class Sequence {
   };
 
   TaskId choose();
+  void forget_abandoned();
+  void on_ended(TaskId id, const Outcome& outcome);
 
   Machine& machine_;
   TaskId root_;
+  std::set<TaskId> others_;
   std::vector<Attempt> attempts_;  // The innermost last.
 };
 

@@ -103,7 +103,7 @@ heap::Statistics evaluate(Header entry, Options options, const Streams& streams)
         throw heap::OutOfMemory("{}", message_of(outcome.value));
       throw Error("{}", message_of(outcome.value));
     }
-    if (machine.heap().statistics().live_bytes + machine.stack_bytes() > limit_bytes) {
+    if (!sequence.make_room(limit_bytes)) {
       throw heap::OutOfMemory("out of memory: the program holds more than {} MiB{}", limit_bytes >> 20,
                               summarise_heap(machine, sequence.code_address()));
     }

@@ -1,6 +1,6 @@
 // The part of Tasks that serves attempts: see Note [Attempts]. An attempt has its attempter's rank and
-// urgency, and its time counts as the attempter's. It is overdue once it has run, or has been blocked, for as
-// long as its patience; waiting for its turn does not count.
+// urgency, and its time counts as the attempter's. It is overdue once it has run for as long as its patience,
+// or has waited that long for a value or for attempts of its own; waiting for its turn does not count.
 #include <mutex>
 
 #include "machine/attempt.h"
@@ -10,10 +10,10 @@ namespace lazuli::sched {
 
 using machine::Outcome;
 
-void Tasks::begin_attempt(const Outcome& outcome, Duration took, bool made_sparks) {
+void Tasks::begin_attempt(const Outcome& outcome, Duration took, bool made_sparks, Time now) {
   TaskRecord& attempter = *held();
   add_time(attempter, took, made_sparks);
-  TaskRecord& task = spawn(outcome.value, attempter.turn_rank(), urgency(attempter));
+  TaskRecord& task = spawn(outcome.value, attempter.turn_rank(), Urgency::kSpeculative);
   task.attempter = &attempter;
   task.may_sleep.store(true, std::memory_order_relaxed);
   task.patience = machine_.task(attempter.id).patience;
@@ -24,6 +24,8 @@ void Tasks::begin_attempt(const Outcome& outcome, Duration took, bool made_spark
   ++blocked_;
   task.state = State::kHeld;
   seat().held = &task;
+  renew_claim(attempter);
+  if (attempter.attempter != nullptr) set_deadline(attempter, now);
 }
 
 TaskRecord& Tasks::conclude(TaskRecord& task, Value verdict) {
@@ -46,30 +48,42 @@ void Tasks::end_attempt(const Outcome& outcome, Duration took) {
   seat().held = &attempter;
 }
 
-void Tasks::give_up(TaskRecord& task) {
-  enqueue(conclude(task, machine::kAttemptOverdue), /*is_fresh=*/true);
-  task.own_urgency = Urgency::kSpeculative;
+void Tasks::give_up(TaskRecord& task, Value verdict) {
+  enqueue(conclude(task, verdict), /*is_fresh=*/true);
   // The global heap watches without making a claim.
-  if (machine_.task(task.id).watches.empty()) task.aside = Aside::kDormant;
-  if (task.state == State::kBlocked) return;
+  if (machine_.task(task.id).watches.empty() && task.aside != Aside::kParked) task.aside = Aside::kDormant;
+  if (task.state == State::kBlocked) return renew_claim(task);
   detach(task);
   enqueue(task, /*is_fresh=*/false);
 }
 
 void Tasks::account_attempt(const Outcome& outcome, Duration took, bool made_sparks, Time now) {
   TaskRecord& task = *held();
-  const Duration left = task.patience - task.ran.load() - took;
-  if (outcome.kind == Outcome::Kind::Yielded && left <= Duration{}) {
+  if (outcome.kind == Outcome::Kind::Yielded && task.ran.load() + took >= task.patience) {
     add_time(task, took, made_sparks);
     const std::scoped_lock guard(lock_);
-    return give_up(task);
+    return give_up(task, machine::kAttemptOverdue);
   }
   const Stamp blocked = stamp(task);
   account(outcome, took, made_sparks);
   if (outcome.kind == Outcome::Kind::Yielded) return;
   const std::scoped_lock guard(lock_);
-  overdue_at_.emplace(now + left, blocked);
+  if (task.state == State::kBlocked && task.serial == blocked.serial) set_deadline(task, now);
+}
+
+void Tasks::set_deadline(TaskRecord& task, Time now) {
+  if (std::exchange(task.timed_serial, task.serial) == task.serial) return;
+  overdue_at_.emplace(now + task.patience - task.ran.load(), stamp(task));
   next_overdue_ = overdue_at_.begin()->first;
+}
+
+bool Tasks::waits_for_itself(const TaskRecord& task) const {
+  const TaskRecord* at = &task;
+  for (size_t steps = blocked(); steps > 0 && at != nullptr && at->state == State::kBlocked; --steps) {
+    at = at->attempt != nullptr ? at->attempt : at->blocker;
+    if (at == &task) return true;
+  }
+  return false;
 }
 
 void Tasks::give_up_overdue(Time now) {
@@ -78,9 +92,10 @@ void Tasks::give_up_overdue(Time now) {
   while (!overdue_at_.empty() && overdue_at_.begin()->first <= now) {
     const Stamp blocked = overdue_at_.extract(overdue_at_.begin()).mapped();
     TaskRecord* task = find(blocked.task);
-    if (task != nullptr && task->state == State::kBlocked && task->serial == blocked.serial &&
-        task->attempter != nullptr)
-      give_up(*task);
+    if (task == nullptr || task->serial != blocked.serial) continue;
+    task->timed_serial = 0;
+    if (task->state == State::kBlocked && task->attempter != nullptr)
+      give_up(*task, waits_for_itself(*task) ? machine::kAttemptStuck : machine::kAttemptOverdue);
   }
   next_overdue_ = overdue_at_.empty() ? kNever : overdue_at_.begin()->first;
 }

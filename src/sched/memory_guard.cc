@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "machine/eviction.h"
 #include "machine/heap_summary.h"
 
 namespace lazuli::sched {
@@ -41,12 +42,15 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
   global_heap_.set_nodes_per_core(nodes_per_core_);
   random_.seed(self.incarnation);
   others_.clear();
+  // A roster keeps the places of nodes that have left, so the candidates are spread over the rest.
   const size_t own = roster.place_of(self).value_or(0);
-  const size_t count = std::min(roster.size() - 1, kCandidates);
-  for (size_t i = 1; i <= count; ++i) {
-    const size_t place = (own + i * roster.size() / (count + 1)) % roster.size();
-    if (roster.is_present(place)) others_.push_back(roster.at(place));
+  std::vector<size_t> present;
+  for (size_t step = 1; step < roster.size(); ++step) {
+    if (const size_t place = (own + step) % roster.size(); roster.is_present(place)) present.push_back(place);
   }
+  const size_t count = std::min(present.size(), kCandidates);
+  for (size_t i = 1; i <= count; ++i)
+    others_.push_back(roster.at(present[i * (present.size() + 1) / (count + 1) - 1]));
 }
 
 size_t MemoryGuard::held_bytes() const {
@@ -97,6 +101,7 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   scheduler_.settle(now);
   park_hoarders(limit_bytes);
   relieve(limit_bytes, now);
+  if (!is_waiting() && used_bytes() > limit_bytes / 8 * 7) park_all();
   scheduler_.set_full(used_bytes() > full_bytes(limit_bytes));
   collections_ = heap.statistics().major_collections;
   held_bytes_ = held_bytes();
@@ -124,6 +129,14 @@ void MemoryGuard::park_hoarders(size_t limit_bytes) {
   if (total_bytes <= std::min(limit_bytes / 4, machine_.evaluators() * budget_bytes))
     std::erase_if(hoarders, [&](const TaskRecord* task) { return tasks.hoard_bytes(*task) <= budget_bytes; });
   for (TaskRecord* task : hoarders) tasks.set_aside(*task, Aside::kParked);
+}
+
+// Whoever holds the memory, what is left of it is for the work that is needed.
+void MemoryGuard::park_all() {
+  Tasks& tasks = scheduler_.tasks();
+  for (TaskRecord* task : tasks.hoarders()) {
+    if (Tasks::urgency(*task) == Urgency::kSpeculative) tasks.set_aside(*task, Aside::kParked);
+  }
 }
 
 void MemoryGuard::relieve(size_t limit_bytes, Time now) {
@@ -156,19 +169,21 @@ void MemoryGuard::make_room(size_t limit_bytes, Time now) {
   collect(now);
   if (used_bytes() <= limit_bytes) return;
   Tasks& tasks = scheduler_.tasks();
-  const std::vector<TaskRecord*> suspects = tasks.hoarders();
+  const uint64_t large_bytes = limit_bytes / 32;
+  const std::vector<TaskRecord*> suspects = tasks.victims(large_bytes);
   const uint32_t running = suspects.empty() ? scheduler_.code_address().value_or(0)
                                             : machine_.task(suspects.front()->id).stack.code_address();
   const std::string message = fmt::format(
       "out of memory: the job needs more than its limit of {:.0f} MiB on one node{}",
       static_cast<double>(limit_bytes) / kBytesPerMiB, machine::summarise_heap(machine_, running));
   scheduler_.settle(now);  // The summary has collected.
-  while (used_bytes() > limit_bytes) {
-    const std::vector<TaskRecord*> hoarders = tasks.hoarders();
-    if (hoarders.empty() || tasks.hoard_bytes(*hoarders.front()) < limit_bytes / 32) {
-      throw heap::OutOfMemory("{}", message);
-    }
-    tasks.fail(*hoarders.front(), machine::make_failure(machine_.heap(), machine::Reason::Memory, message));
+  for (int round = 0; used_bytes() > limit_bytes; ++round) {
+    std::vector<TaskRecord*> victims = tasks.victims(large_bytes);
+    if (victims.empty() || round == machine::kEvictionRounds) throw heap::OutOfMemory("{}", message);
+    if (round + 1 < machine::kEvictionRounds) victims.resize(std::min(victims.size(), size_t{1} << round));
+    const Value failure = machine::make_failure(machine_.heap(), machine::Reason::Memory, message);
+    for (TaskRecord* task : victims) tasks.evict(*task, failure, round);
+    evictions_ += victims.size();
     collect(now);
   }
 }

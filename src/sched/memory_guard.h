@@ -5,8 +5,9 @@
 //   speculation holds a quarter   the tasks that hold most are parked until they are demanded
 //   over three quarters           copies are shed, and no spark starts. If that is not enough, no task runs
 //                                 until a census has ended, and data has gone to nodes under five eighths
-//   over the limit                speculative tasks that hold much are ended; if that is not enough,
-//                                 the job is
+//   over seven eighths            every speculative task is parked
+//   over the limit                attempts that hold much, and tasks that are not demanded, are ended: see
+//                                 Note [Eviction]. If that is not enough, the run is
 #pragma once
 
 #include <cstddef>
@@ -40,6 +41,7 @@ class MemoryGuard {
   [[nodiscard]] bool is_waiting() const { return awaits_census_ || deposit_from_bytes_; }
   // Live data as of the last major collection, and stacks.
   [[nodiscard]] size_t used_bytes() const;
+  [[nodiscard]] uint64_t evictions() const { return evictions_; }
 
  private:
   // Outside the heap.
@@ -47,6 +49,7 @@ class MemoryGuard {
   [[nodiscard]] bool has_outgrown(size_t limit_bytes) const;
   [[nodiscard]] bool may_hold_waste(Time now) const;
   void park_hoarders(size_t limit_bytes);
+  void park_all();
   void relieve(size_t limit_bytes, Time now);
   void deposit(size_t limit_bytes);
   void make_room(size_t limit_bytes, Time now);
@@ -62,6 +65,7 @@ class MemoryGuard {
   bool awaits_census_ = false;
   size_t stuck_at_bytes_ = 0;  // What was used after the last one, if it did not help.
   uint64_t collections_ = 0;
+  uint64_t evictions_ = 0;
   size_t held_bytes_ = 0;   // At the last check.
   size_t spark_bytes_ = 0;  // At the last step.
   size_t surge_bytes_ =

@@ -46,7 +46,9 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   // Choosing it was no work.
   if (!std::exchange(self.is_in_batch, false)) now = clock_.read(now);
   const uint64_t created = machine_.sparks().created();
+  const uint64_t born_old_bytes = machine_.heap().own_born_old_bytes();
   const Outcome outcome = machine_.run_slice(task.id);
+  task.born_old_bytes += machine_.heap().own_born_old_bytes() - born_old_bytes;
   if (task.is_root) root_sparks_ += machine_.sparks().created() - created;
   if (task.is_root && machine_.sparks().created() != created) {
     if (root_shows_ > 0) --root_shows_;
@@ -71,7 +73,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
     tasks_.lose();
     call_loop();
   } else if (outcome.kind == Outcome::Kind::Attempting) {
-    tasks_.begin_attempt(outcome, took, made_sparks);
+    tasks_.begin_attempt(outcome, took, made_sparks, now);
   } else {
     // Another task has entered its spark first, so it has no work of its own to time or to waste.
     if (outcome.kind == Outcome::Kind::Blocked && outcome.value == goal) task.grain.reset();

@@ -106,7 +106,7 @@ TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
   task.grain.reset();
   task.began_at = {};
   task.is_root = task.has_blocked = false;
-  task.sparks_made = 0;
+  task.sparks_made = task.born_old_bytes = 0;
   task.ran.store({}, std::memory_order_relaxed);
   task.ran_on_copies = task.ran_this_turn = task.ran_alone = {};
   task.serial.store(++seat().started << kEvaluatorBits | heap::this_evaluator(), std::memory_order_relaxed);
@@ -204,7 +204,7 @@ void Tasks::drop_abandoned() {
 }
 
 void Tasks::remove(TaskRecord& task) {
-  if (task.attempt != nullptr) give_up(*task.attempt);
+  if (task.attempt != nullptr) give_up(*task.attempt, machine::kAttemptOverdue);
   if (task.attempter != nullptr) enqueue(conclude(task, machine::kAttemptOverdue), /*is_fresh=*/true);
   detach(task);
   task.state = State::kEnded;
@@ -231,7 +231,7 @@ void Tasks::detach(TaskRecord& task) {
       --blocked_;
       if (task.blocker != nullptr) --std::exchange(task.blocker, nullptr)->waiters;
       if (task.wait == Wait::kInputAsLeaf) --counts_.stalled;
-      return;
+      return pass_on_urgency(replace_claim(task, {}));
     case State::kAside:
       --counts_.aside;
       return;
@@ -273,6 +273,7 @@ void Tasks::add_time(TaskRecord& task, Duration took, bool made_sparks) {
   task.ran_alone += took;
   if (made_sparks) {
     task.ran_alone = {};
+    task.born_old_bytes = 0;
     task.lent_rank.reset();
   }
   if (made_sparks || is_first_run) {
@@ -331,13 +332,7 @@ void Tasks::block(TaskRecord& task, const Outcome& outcome) {
   ++blocked_;
   task.state = State::kBlocked;
   if (!is_watched) return;
-  if (owner != nullptr) {
-    hurry(outcome.value, *owner, task);
-  } else if (header.is_blackhole()) {
-    // Its owner evaluates ahead of a packet, and may yet become dormant.
-    const std::scoped_lock guard(lock_);
-    lend_urgency(outcome.value, std::max(urgency(task), Urgency::kAwaited));
-  }
+  if (header.is_blackhole()) hurry(outcome.value, owner, task);
   if (header.kind() == Kind::Remote) {
     const std::scoped_lock guard(lock_);
     note_remote_wait(task);
@@ -358,33 +353,31 @@ void Tasks::classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote) {
   stall_address_.store(machine_.task(task.id).stack.code_address(), std::memory_order_relaxed);
 }
 
-void Tasks::hurry(Value blackhole, TaskRecord& owner, const TaskRecord& waiter) {
-  const Urgency level =
-      std::max(urgency(waiter), owner.may_sleep ? Urgency::kAwaited : Urgency::kSpeculative);
-  if (level == Urgency::kSpeculative && owner.state == State::kHeld) return;
+void Tasks::hurry(Value blackhole, TaskRecord* owner, TaskRecord& waiter) {
+  if (urgency(waiter) == Urgency::kSpeculative && owner != nullptr && !owner->may_sleep &&
+      owner->state == State::kHeld)
+    return;
   const std::scoped_lock guard(lock_);
-  if (owner.state == State::kReady && owner.band == Band::kRanked &&
-      waiter.rank.is_before(owner.turn_rank())) {
-    detach(owner);
-    owner.lent_rank = waiter.rank;
-    enqueue(owner, /*is_fresh=*/true);
+  if (owner != nullptr && owner->state == State::kReady && owner->band == Band::kRanked &&
+      waiter.rank.is_before(owner->turn_rank())) {
+    detach(*owner);
+    owner->lent_rank = waiter.rank;
+    enqueue(*owner, /*is_fresh=*/true);
   }
-  lend_urgency(blackhole, level);
+  if (!waiter.is_root && waiter.own_urgency != Urgency::kSpeculative)
+    claim_for_peer(blackhole, waiter.own_urgency);
+  renew_claim(waiter);
 }
 
-void Tasks::lend_urgency(Value blackhole, Urgency level) {
-  while (level != Urgency::kSpeculative) {
-    const Header header = blackhole.header();
-    if (!header.is_blackhole() || header.task() == machine::kClaimant) return;
-    TaskRecord* owner = &make_record(header.task());
-    const bool is_first = owner->claims[index(level)]++ == 0;
-    const bool rises = is_first && owner->state == State::kBlocked && owner->own_urgency < level;
-    machine_.watch(blackhole, make_token(header.task(), level, owner->epoch));
-    requeue(*owner);
-    blackhole = rises ? machine_.awaited(header.task()).value_or(Value{}) : Value{};
-    if (blackhole.is_evaluated()) return;
-    if (blackhole.kind() == Kind::Remote && level == Urgency::kDemanded) note_remote_wait(*owner);
-  }
+// A task that only waits on another node's behalf is garbage, so this claim lasts until the update instead.
+void Tasks::claim_for_peer(Value blackhole, Urgency level) {
+  const Header header = blackhole.header();
+  if (!header.is_blackhole() || header.task() == machine::kClaimant) return;
+  TaskRecord& owner = make_record(header.task());
+  const bool rises = urgency(owner) < level;
+  ++owner.claims[index(level)];
+  machine_.watch(blackhole, make_token(header.task(), level, owner.epoch));
+  if (rises) pass_on_urgency(&owner);
 }
 
 void Tasks::note_remote_wait(const TaskRecord& task) {
@@ -429,8 +422,9 @@ void Tasks::on_token(uint64_t token, bool takes_one) {
   const uint64_t epoch = task.epoch + (action == Urgency::kSpeculative ? task.interruptions : 0);
   if (epoch != token >> (kIdBits + kActionBits)) return;
   if (action != Urgency::kSpeculative) {
+    const Urgency before = urgency(task);
     --task.claims[index(action)];
-    return requeue(task);
+    return pass_on_urgency(urgency(task) == before ? nullptr : &task);
   }
   detach(task);
   if (!takes_one || held() != nullptr || task.aside != Aside::kNo) return enqueue(task, /*is_fresh=*/true);
@@ -445,24 +439,6 @@ std::optional<Time> Tasks::first_start() const {
     if (task->grain) first = std::min(first.value_or(kNever), task->began_at);
   }
   return first;
-}
-
-uint64_t Tasks::hoard_bytes(const TaskRecord& task) const {
-  const machine::Task& state = machine_.task(task.id);
-  if (task.ran.load() == Duration{}) return state.stack.bytes();
-  const uint64_t live_bytes = machine_.heap().statistics().live_bytes;
-  const uint64_t growth_bytes = live_bytes - std::min(live_bytes, task.live_before_bytes);
-  return std::min(state.promoted_bytes - task.promoted_before_bytes, growth_bytes) + state.stack.bytes();
-}
-
-std::vector<TaskRecord*> Tasks::hoarders() const {
-  std::vector<TaskRecord*> found = all();
-  std::erase_if(found, [](const TaskRecord* task) {
-    return urgency(*task) == Urgency::kDemanded || task->attempter != nullptr;
-  });
-  std::ranges::sort(found, std::greater{},
-                    [&](const TaskRecord* task) { return std::pair(hoard_bytes(*task), task->id); });
-  return found;
 }
 
 }  // namespace lazuli::sched

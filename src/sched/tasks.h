@@ -6,8 +6,9 @@
 //
 // Note [Urgency]
 // The root is demanded. A task that evaluates something for another node is awaited, or demanded if the asker
-// is. Any other task is speculative. A task that blocks on a blackhole lends its urgency to the owner, until
-// that blackhole is updated, and its rank too if the owner is waiting for its turn. There are three bands:
+// is. Any other task is speculative. A task that waits for another's blackhole, or for its own attempt, has a
+// *claim* on that task, which lends it the waiter's urgency as it is now, for as long as the wait lasts. It
+// lends its rank too, if the owner of the blackhole is waiting for its turn. There are three bands:
 //
 //   urgent    demanded or awaited. They take turns, and one that wakes goes first
 //   ranked    speculative, earliest first (see Note [Ranks])
@@ -59,6 +60,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   Duration ran_this_turn{};
   // Since it started or last made a spark, and the memory at that time.
   Duration ran_alone{};
+  uint64_t born_old_bytes = 0;  // In objects too large for the nursery, which no collection promotes.
   uint64_t promoted_before_bytes = 0;
   uint64_t live_before_bytes = 0;
 
@@ -70,6 +72,11 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   enum class State : uint8_t { kEnded, kHeld, kReady, kBlocked, kAside };
   // What it is blocked on in the end. An input is on another node, or is a task that many wait for.
   enum class Wait : uint8_t { kTask, kInput, kInputAsLeaf };
+  struct Claim {
+    TaskRecord* owner = nullptr;
+    Urgency level = Urgency::kSpeculative;
+    uint64_t epoch = 0;  // The owner's.
+  };
 
   std::atomic<State> state = State::kEnded;
   std::atomic<uint64_t> serial = 0;  // No other task has had it.
@@ -85,6 +92,8 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   std::atomic<Wait> wait = Wait::kTask;
   TaskRecord* blocker = nullptr;
   TaskRecord* attempt = nullptr;
+  Claim claim;                        // The one that it has made, while it is blocked.
+  uint64_t timed_serial = 0;          // That of the last attempt with this id, while overdue_at_ has it.
   std::atomic<uint32_t> waiters = 0;  // Those whose blocker this is. It belongs to the id.
   Band band = Band::kRanked;          // These two while it is ready.
   int64_t turn = 0;
@@ -133,7 +142,7 @@ class Tasks {
   // Sets the held task aside, until the loop calls resume_paused().
   void pause();
   // See Note [Attempts]. The held task waits for a new one, which the evaluator holds instead.
-  void begin_attempt(const machine::Outcome& outcome, Duration took, bool made_sparks);
+  void begin_attempt(const machine::Outcome& outcome, Duration took, bool made_sparks, Time now);
   // These two take the place of end() and account() for a task that has an attempter.
   void end_attempt(const machine::Outcome& outcome, Duration took);
   void account_attempt(const machine::Outcome& outcome, Duration took, bool made_sparks, Time now);
@@ -179,6 +188,8 @@ class Tasks {
   void adopt_dormant(machine::TaskId id);
   void set_aside(TaskRecord& task, Aside aside);
   void fail(TaskRecord& task, Value failure);
+  // One round of Note [Eviction]. What it spares is dormant.
+  void evict(TaskRecord& task, Value failure, int round);
   // Takes a blackhole from its task, as Machine::detach does, if that is starved. See Note [Starved tasks].
   // Gives the blackhole that the evaluation so far would update.
   std::optional<Value> abandon(Value blackhole, Duration least_age, Time now);
@@ -198,10 +209,14 @@ class Tasks {
   [[nodiscard]] uint64_t hoard_bytes(const TaskRecord& task) const;
   // Those that are not demanded, the largest hoard first.
   [[nodiscard]] std::vector<TaskRecord*> hoarders() const;
+  // Those that `main` may be able to do without, in the order in which to end them: first those whose hoards
+  // are large, and of those the ones that are not demanded.
+  [[nodiscard]] std::vector<TaskRecord*> victims(uint64_t large_bytes) const;
 
  private:
   using State = TaskRecord::State;
   using Wait = TaskRecord::Wait;
+  using Claim = TaskRecord::Claim;
 
   struct alignas(heap::kCacheLineBytes) Seat {
     std::atomic<TaskRecord*> held = nullptr;
@@ -238,17 +253,22 @@ class Tasks {
 
   void add_time(TaskRecord& task, Duration took, bool made_sparks);
 
+  // Since it last made a spark, whether it is still live or not.
+  [[nodiscard]] uint64_t made_bytes(const TaskRecord& task) const;
+
   [[nodiscard]] bool is_starved(const TaskRecord& task, Duration least_age, Time now) const;
 
   void block(TaskRecord& task, const machine::Outcome& outcome);
   void classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote);
-  void hurry(Value blackhole, TaskRecord& owner, const TaskRecord& waiter);
+  void hurry(Value blackhole, TaskRecord* owner, TaskRecord& waiter);
 
   // These are called under the lock.
   TaskRecord& make_record(machine::TaskId id);
   // Gives the task's attempter its verdict, and returns it detached.
   TaskRecord& conclude(TaskRecord& task, Value verdict);
-  void give_up(TaskRecord& task);
+  void give_up(TaskRecord& task, Value verdict);
+  void set_deadline(TaskRecord& task, Time now);
+  [[nodiscard]] bool waits_for_itself(const TaskRecord& task) const;
   void remove(TaskRecord& task);
   // Takes it out of wherever it is counted.
   void detach(TaskRecord& task);
@@ -256,7 +276,13 @@ class Tasks {
   void enqueue(TaskRecord& task, bool is_fresh);
   // After its urgency or its rank has changed.
   void requeue(TaskRecord& task);
-  void lend_urgency(Value blackhole, Urgency urgency);
+  Claim claim_due(const TaskRecord& task);
+  // Gives the task whose urgency this has changed, if any.
+  static TaskRecord* replace_claim(TaskRecord& task, Claim claim);
+  void renew_claim(TaskRecord& task);
+  // After the task's urgency has changed. It may be null.
+  void pass_on_urgency(TaskRecord* task);
+  void claim_for_peer(Value blackhole, Urgency level);
   void on_token(uint64_t token, bool takes_one);
   void note_remote_wait(const TaskRecord& task);
 
@@ -272,7 +298,7 @@ class Tasks {
   int64_t turns_ = 0;
   News news_;
   std::vector<TaskRecord*> paused_;
-  std::multimap<Time, Stamp> overdue_at_;  // Attempts that have blocked.
+  std::multimap<Time, Stamp> overdue_at_;  // Attempts that have blocked, or made attempts.
   std::atomic<Time> next_overdue_ = kNever;
   std::vector<std::vector<TaskRecord>> storage_;
   std::atomic<uint32_t> stall_address_ = 0;

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "simulation/known_bug.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -102,8 +101,7 @@ TEST(Deposits, NodesThatHaveLeftDoNotHideTheOthers) {
       std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Late.hs", {"100000000", "210000"});
   const Answer expected = program.evaluate();
   EXPECT_EQ(answer_after_guests(program, 20), expected);
-  const Answer answer = answer_after_guests(program, 100);
-  KNOWN_BUG(EXPECT_EQ(answer.error + answer.output, expected.output), "out of memory");
+  EXPECT_EQ(answer_after_guests(program, 100), expected);
 }
 
 TEST(Deposits, WhatDiesWithItsKeeperIsMadeAgain) {

@@ -18,13 +18,15 @@ import Lazuli.Search.Pass
 minimise :: (node -> Int) -> (node -> Bool) -> (node -> [node]) -> node -> Maybe node
 {-# INLINE minimise #-}
 minimise bound isSolution children root =
-  solve (Problem bound isSolution children (dive bound isSolution children) root)
+  solve (Problem bound isSolution children (dive bound isSolution children) root [])
 
 solve :: Problem node -> Maybe node
 {-# NOINLINE solve #-}
 solve problem = case openBoard problem of
   !board -> case rounds problem board of
-    !winner -> closeBoard board winner `pseq` (winner >>= replay problem)
+    !winner -> closeBoard board winner `pseq` case winner of
+      Just key | isDoubtful key -> solve problem {needed = key : needed problem}
+      _ -> winner >>= replay problem
 
 -- | Finds the winner again from its path. If it won by failing, this fails as it did. A node that failed only in the
 -- search may have won at too low a cost, and must not pass for the answer.

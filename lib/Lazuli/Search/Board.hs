@@ -3,7 +3,7 @@
 -- | What a search asks of the runtime. All of it depends on timing, and none of it may decide the answer.
 module Lazuli.Search.Board
   ( Board, Key (..), Verdict (..), openBoard, closeBoard, shareBest, shareTime, attempt, packWords, unpackWords
-  , keyWords, wordsKey
+  , keyWords, wordsKey, doubtful, isDoubtful
   ) where
 
 import Data.Word (byteSwap64)
@@ -15,6 +15,13 @@ newtype Board = Board Int
 -- | A solution's cost and its path, which begins with the root's 0. The least wins.
 data Key = Key !Int [Int]
   deriving (Eq, Ord)
+
+-- | A node whose attempt is stuck counts as a solution, with a mark. If that wins, the node is needed after all.
+doubtful :: Key -> Key
+doubtful (Key cost path) = Key cost (path ++ [-1])
+
+isDoubtful :: Key -> Bool
+isDoubtful (Key _ path) = last path < 0
 
 -- | The argument is the whole problem, so the optimiser can share a board only between equal searches.
 openBoard :: problem -> Board
@@ -36,8 +43,9 @@ shareTime :: Board -> Int -> Int -> Int
 {-# INLINE shareTime #-}
 shareTime (Board board) turn micros = boardTurn board (shiftLeft turn 48 + micros)
 
--- | What became of an attempt. 'Ended' has its running time, in microseconds.
-data Verdict a = Ended !Int !a | Failed | Overdue
+-- | What became of an attempt. 'Ended' has its running time, in microseconds. One that is 'Stuck' has run out of
+-- memory, or waits for the search itself.
+data Verdict a = Ended !Int !a | Failed | Overdue | Stuck
 
 -- | Evaluates in a task of its own, which is given up after so many microseconds.
 attempt :: Int -> a -> Verdict a
@@ -45,6 +53,7 @@ attempt :: Int -> a -> Verdict a
 attempt micros x = case attemptFor x micros of
   -1 -> Failed
   -2 -> Overdue
+  -3 -> Stuck
   took -> Ended took (lazy x)
 
 keyWords :: Maybe Key -> [Int]

@@ -11,6 +11,7 @@ data Problem node = Problem
   , childrenOf :: node -> [node]
   , diveOf :: Limits -> Int -> Int -> Int -> [node] -> Dive node
   , rootOf :: node
+  , needed :: [Key] -- ^ Doubtful keys that have won. No solution comes before them, so their nodes need no attempt.
   }
 
 -- | What is left to search among one node's children.

@@ -90,25 +90,35 @@ visit this@(Pass problem (Turn board number turnMicros maxDepth) top) before ind
   | depth scene > maxDepth = shareTime board number 0 `pseq` left {isTroubled = True}
   | microsLeft scene == 0 = left
   | otherwise = case attempt patience (diveOf problem (Limits limit top) (fuel scene) (parentCost scene) index nodes) of
-      Ended _ (Closed spare cut) -> (closed current) {effort = fuel scene - spare, uncut = cut}
-      Ended took (Stopped spare cut found todos) ->
-        let used = fuel scene - spare
-            paced = max 1 (min (4 * fuel scene) (used * diveMicros `quot` max 1 took))
-            next = if spare > 0 && took < diveMicros then fuel scene else paced
-         in (closed Nothing) {effort = used, uncut = cut} <> continue found next (halved todos)
+      Ended took result -> dived took result
       _ | fuel scene > 1 -> visit this scene {fuel = 1} index count nodes
-      Overdue -> stuck
-      Failed -> case attempt patience (boundOf problem (head nodes)) of
-        Ended _ own -> continue (Just (Key (max (parentCost scene) own) [index])) 1 siblings
-        Failed -> continue (Just (Key (parentCost scene) [index])) 1 siblings
-        Overdue -> stuck
+      Overdue -> postponed
+      Failed -> withCost (\cost -> solution (Key cost [index]))
+      Stuck -> withCost $ \cost ->
+        doubt cost (dived diveMicros (diveOf problem (Limits limit top) 1 (parentCost scene) index nodes))
   where
     !current = shareBest board (known before)
     !scene = before {known = current, microsLeft = shareTime board number (microsLeft before)}
     left = (closed current) {open = [Fresh index count []]}
     siblings = fresh (index + 1) (drop 1 nodes)
-    stuck = (closed current) {isTroubled = True, open = [Fresh index 1 []]} <> continue Nothing 1 siblings
+    postponed = (closed current) {isTroubled = True, open = [Fresh index 1 []]} <> continue Nothing 1 siblings
     patience = if fuel scene > 1 then patienceMicros else max patienceMicros turnMicros
+
+    dived _ (Closed spare cut) = (closed current) {effort = fuel scene - spare, uncut = cut}
+    dived took (Stopped spare cut found todos) =
+      let used = fuel scene - spare
+          paced = max 1 (min (4 * fuel scene) (used * diveMicros `quot` max 1 took))
+          next = if spare > 0 && took < diveMicros then fuel scene else paced
+       in (closed Nothing) {effort = used, uncut = cut} <> continue found next (halved todos)
+
+    -- The bound alone may be what went wrong.
+    withCost use = case attempt patience (boundOf problem (head nodes)) of
+      Ended _ own -> use (max (parentCost scene) own)
+      Failed -> solution (Key (parentCost scene) [index])
+      Overdue -> postponed
+      Stuck -> doubt (parentCost scene) (use (max (parentCost scene) (boundOf problem (nodes !! 0))))
+    solution key = continue (Just key) 1 siblings
+    doubt cost anyway = let key = doubtful (Key cost [index]) in if whole key `elem` needed problem then anyway else solution key
 
     -- A tie with the best solution can win only on its left, or above it.
     isRightOf path = reverse (index : trail scene) > path

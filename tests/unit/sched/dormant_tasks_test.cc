@@ -50,7 +50,7 @@ TEST_F(DormantTasks, OneThatIsEndedDuringAnAttemptLeavesItsFailure) {
   TaskRecord& task = tasks_.begin(machine_.make_remote(0, 0), Rank::awaited());
   const Value thunk = blackhole_of(task.id);
   ASSERT_EQ(machine_.run_slice(task.id).kind, machine::Outcome::Kind::Blocked);
-  tasks_.begin_attempt({machine::Outcome::Kind::Attempting, Value::small_word(1)}, {}, false);
+  tasks_.begin_attempt({machine::Outcome::Kind::Attempting, Value::small_word(1)}, {}, false, {});
   const Value failure = machine::make_failure(machine_.heap(), machine::Reason::Memory, "out of memory");
   tasks_.fail(task, failure);
   EXPECT_EQ(machine_.inspect(thunk), failure);

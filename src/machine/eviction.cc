@@ -1,0 +1,28 @@
+#include "machine/eviction.h"
+
+#include <algorithm>
+
+#include "machine/joint.h"
+
+namespace lazuli::machine {
+
+std::optional<TaskId> spare_inner_frames(Machine& machine, TaskId id, int round) {
+  if (round + 1 >= kEvictionRounds) return std::nullopt;
+  const Stack& stack = machine.task(id).stack;
+  size_t thunks = 0;
+  stack.for_each_thunk(SIZE_MAX, [&](Value /*thunk*/, uint32_t /*address*/) { return ++thunks > 0; });
+  size_t spared = thunks - std::min(size_t{1} << 2 * round, (thunks + 1) / 2);
+  if (spared == 0) return std::nullopt;
+  std::optional<Value> outermost;
+  stack.for_each_thunk(SIZE_MAX, [&](Value thunk, uint32_t /*address*/) {
+    if (thunk.header().is_blackhole() && !is_joint(thunk)) outermost = thunk;
+    return --spared > 0;
+  });
+  const std::optional<Machine::Detached> inner = outermost ? machine.detach(id, *outermost) : std::nullopt;
+  if (!inner || !outermost) return std::nullopt;
+  machine.resolve(*outermost, inner->blackhole);
+  machine.set_weak(inner->task, true);
+  return inner->task;
+}
+
+}  // namespace lazuli::machine

@@ -1,0 +1,66 @@
+// The part of Tasks that says which tasks hold memory, and ends them. MemoryGuard says when.
+#include <algorithm>
+#include <mutex>
+#include <tuple>
+#include <utility>
+
+#include "machine/attempt.h"
+#include "machine/eviction.h"
+#include "sched/tasks.h"
+
+namespace lazuli::sched {
+
+uint64_t Tasks::made_bytes(const TaskRecord& task) const {
+  return machine_.task(task.id).promoted_bytes - task.promoted_before_bytes + task.born_old_bytes;
+}
+
+uint64_t Tasks::hoard_bytes(const TaskRecord& task) const {
+  const uint64_t stack_bytes = machine_.task(task.id).stack.bytes();
+  if (task.ran.load() == Duration{}) return stack_bytes;
+  const uint64_t live_bytes = machine_.heap().statistics().live_bytes;
+  const uint64_t growth_bytes = live_bytes - std::min(live_bytes, task.live_before_bytes);
+  return std::min(made_bytes(task), growth_bytes) + stack_bytes;
+}
+
+std::vector<TaskRecord*> Tasks::hoarders() const {
+  std::vector<TaskRecord*> found = all();
+  std::erase_if(found, [](const TaskRecord* task) { return urgency(*task) == Urgency::kDemanded; });
+  std::ranges::sort(found, std::greater{},
+                    [&](const TaskRecord* task) { return std::pair(hoard_bytes(*task), task->id); });
+  return found;
+}
+
+// A task may hold what its sparks have made, which no count shows. So a small hoard only puts it later, and
+// there the one that has run longest is first. A demanded task that may sleep is, or was, an attempt.
+std::vector<TaskRecord*> Tasks::victims(uint64_t large_bytes) const {
+  std::vector<TaskRecord*> found = all();
+  const auto is_demanded = [](const TaskRecord* task) { return urgency(*task) == Urgency::kDemanded; };
+  std::erase_if(found, [&](const TaskRecord* task) {
+    return is_demanded(task) && (!task->may_sleep || hoard_bytes(*task) < large_bytes);
+  });
+  std::ranges::sort(found, std::greater{}, [&](const TaskRecord* task) {
+    const uint64_t bytes = hoard_bytes(*task);
+    const bool is_large = bytes >= large_bytes;
+    return std::tuple(is_large, !is_demanded(task), is_large ? bytes : 0, task->ran.load(), task->id);
+  });
+  return found;
+}
+
+void Tasks::evict(TaskRecord& task, Value failure, int round) {
+  if (const std::optional<machine::TaskId> id = machine::spare_inner_frames(machine_, task.id, round)) {
+    adopt_dormant(*id);
+    TaskRecord& inner = *find(*id);
+    inner.began_at = task.began_at;
+    inner.ran = task.ran.load();
+    inner.born_old_bytes = made_bytes(task);
+    inner.promoted_before_bytes = 0;
+    inner.live_before_bytes = task.live_before_bytes;
+  }
+  if (task.attempter != nullptr) {
+    const std::scoped_lock guard(lock_);
+    enqueue(conclude(task, machine::kAttemptStuck), /*is_fresh=*/true);
+  }
+  fail(task, failure);
+}
+
+}  // namespace lazuli::sched
