@@ -67,7 +67,11 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       root_keeper_(machine_, scheduler_, global_heap_, code_, root_work, context.clock, timeline.start()),
       top_sparks_(machine_.heap()),
       is_root_(root == context.transport.self()) {
-  if (spec.is_restart()) {
+  if (spec.is_frugal()) {
+    scheduler_.drop_sparks();
+    if (is_root_)
+      log_.append("lazuli: the job ran out of memory, and has started again without its sparks\n");
+  } else if (spec.is_restart()) {
     keeper_.on_loss();
     root_keeper_.on_restart();
   }
@@ -143,7 +147,7 @@ void Evaluation::on_root_ended(const machine::Outcome& outcome) {
     case machine::Reason::Exit:
       break;
     case machine::Reason::Memory:
-      ending_->kind = Ending::Kind::kClusterError;
+      ending_->kind = Ending::Kind::kOutOfMemory;
       break;
   }
 }

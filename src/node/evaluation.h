@@ -38,9 +38,10 @@ namespace lazuli::node {
 struct Ending {
   enum class Kind : uint8_t {
     kFinished,      // The rest of the output is all there is.
-    kProgramError,  // These three happen only at the root.
+    kProgramError,  // These two happen only at the root.
     kLost,
     kClusterError,
+    kOutOfMemory,
   };
   Kind kind = Kind::kFinished;
   std::string message;
@@ -87,6 +88,8 @@ class Evaluation : public Rota::Work,
 
   [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
   [[nodiscard]] size_t used_bytes() const { return used_bytes_; }
+  // Of tasks, for want of memory.
+  [[nodiscard]] uint64_t evictions() const { return guard_.evictions(); }
   machine::Board& board() { return machine_.board(); }
   // These two are for tests, in which evaluators take turns.
   sched::Scheduler& scheduler() { return scheduler_; }

@@ -24,7 +24,7 @@ void Evaluation::perform(Activity activity, Time& now, const Work& work) {
     work();
     if (!ending_) scheduler_.settle(now_);
   } catch (const heap::OutOfMemory& error) {
-    end({Ending::Kind::kClusterError, error.what()});
+    end({Ending::Kind::kOutOfMemory, error.what()});
   }
   now = now_ = context_.clock.read(now_);
   const Duration collected =
@@ -91,7 +91,7 @@ bool Evaluation::stream(Time& now) {
     }
     if (machine_.heap().wants_pages()) context_.rota.summon_all();
   } catch (const heap::OutOfMemory& error) {
-    end({Ending::Kind::kClusterError, error.what()});
+    end({Ending::Kind::kOutOfMemory, error.what()});
   }
   now = context_.clock.read(now);
   scheduler_.on_streamed(now - start);

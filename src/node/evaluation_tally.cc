@@ -43,6 +43,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("steal_requests", stealing.requests);
   more("steals", stealing.grants);
   more("steals_of_earlier_work", stealing.earlier_grants);
+  more("tasks_evicted", guard_.evictions());
   more("sparks_wasted", scheduler_.wasted());
   const sched::ResultSamples::Counts samples = scheduler_.result_samples();
   more("results_sampled", samples.sampled);

@@ -89,7 +89,10 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
     case wire::Control::kAbort:
       if (!tree_.is_root() || !evaluation_) return;
       crowded_bytes_ = control.abort().crowded_bytes();
-      return on_ending({Ending::Kind::kClusterError, control.abort().reason()}, now);
+      return on_ending(
+          {control.abort().is_out_of_memory() ? Ending::Kind::kOutOfMemory : Ending::Kind::kClusterError,
+           control.abort().reason()},
+          now);
     case wire::Control::BODY_NOT_SET:
       throw Error("empty message about a job");
   }
@@ -196,6 +199,7 @@ void Job::on_ending(const Ending& ending, Time now) {
   wire::Control control;
   control.mutable_abort()->set_reason(ending.message);
   control.mutable_abort()->set_crowded_bytes(crowded_bytes_);
+  control.mutable_abort()->set_is_out_of_memory(ending.kind == Ending::Kind::kOutOfMemory);
   send(tree_.roster().root(), control);
   stop_evaluation();
   leaves_at_ = now + kLongestWaitForEnd;
@@ -212,6 +216,13 @@ void Job::on_tree_ended(Time /*now*/) {
   tree_.report(own_tally());
   has_ended_everywhere_ = true;
   is_over_ = true;
+}
+
+// `main` may meet the failure of an ended task long after the crowd has gone, so the run stays crowded.
+void Job::set_crowded_bytes(size_t bytes) {
+  const uint64_t evictions = evaluation_ ? evaluation_->evictions() : evictions_seen_;
+  if (std::exchange(evictions_seen_, evictions) != evictions) evicted_at_bytes_ = crowded_bytes_;
+  crowded_bytes_ = std::max(bytes, evicted_at_bytes_);
 }
 
 void Job::drain() {

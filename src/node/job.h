@@ -44,7 +44,7 @@ class Job {
   virtual Time serve(Time& now);
 
   // Its room on this node if other jobs hold much of the memory, and otherwise 0.
-  void set_crowded_bytes(size_t bytes) { crowded_bytes_ = bytes; }
+  void set_crowded_bytes(size_t bytes);
 
   // Takes no more work from other nodes.
   void drain();
@@ -116,6 +116,8 @@ class Job {
   Duration processor_time_at_last_tally_;
   Duration node_busy_at_last_tally_;
   size_t crowded_bytes_ = 0;
+  size_t evicted_at_bytes_ = 0;  // What that was when a task was last ended in a crowd.
+  uint64_t evictions_seen_ = 0;
   bool is_loading_ = true;
   bool is_draining_ = false;
   bool is_over_ = false;

@@ -31,6 +31,7 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   spec.set_job(order.job());
   spec.set_attempt(order.attempt());
   spec.set_is_restart(order.earlier_starts() > 0);
+  spec.set_is_frugal(order.is_frugal());
   spec.set_user(order.user());
   *spec.mutable_arguments() = order.arguments();
   *spec.mutable_limits() = order.limits();
@@ -57,7 +58,7 @@ void RootJob::on_loaded() {
   const code::MappedEntry* entry = code::Loader::instance().find(executable_.entry);
   if (entry == nullptr) throw Error("the compiled program lacks its entry");
   evaluation()->start_root(entry->header);
-  awaits_kept_work_ = spec().is_restart();
+  awaits_kept_work_ = spec().is_restart() && !spec().is_frugal();
   evaluation()->hold_root(awaits_kept_work_);
 }
 
@@ -171,6 +172,7 @@ void RootJob::on_tree_ended(Time now) {
       return store.fail(job_, store::Blame::kProgram, ending_->message, stats,
                         render_trace(tally, executable_));
     case Ending::Kind::kClusterError:
+    case Ending::Kind::kOutOfMemory:
       if (tally.progress().crowded_bytes() > 0 && !is_past_limit_)
         return store.abandon_crowded(job_, stats, tally.progress());
       // A repair can need more memory than the program does, as when it makes a stream again.

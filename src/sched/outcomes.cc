@@ -60,6 +60,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
 
   self.worked.store(self.worked.load(std::memory_order_relaxed) + took, std::memory_order_relaxed);
   share_with_long(Tasks::band(task), took);
+  if (drops_sparks_) machine_.sparks().clear();
   const bool made_sparks = machine_.sparks().size() > 0;
   const bool awaits_loop = made_sparks && publish_sparks(task, took, now);
   if (made_sparks && shows_nodes)

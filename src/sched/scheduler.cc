@@ -335,7 +335,8 @@ void Scheduler::note_start(Value thunk, Duration expected, Notes::Page& page) {
 // The node has nothing to run or to give, and could make more sparks.
 void Scheduler::start_scout(Time now) {
   const bool is_wanted = has_sleepers_ || (evaluators_.size() > 1 && allowance_.may_show_sparks(now));
-  if (!is_wanted || is_full_ || machine_.heap().statistics().live_bytes >= kMaxScoutingBytes) return;
+  if (!is_wanted || is_full_ || drops_sparks_ || machine_.heap().statistics().live_bytes >= kMaxScoutingBytes)
+    return;
   if (const std::optional<Value> scout = machine_.sparks().scout()) tasks_.begin(*scout, Rank::last());
 }
 

@@ -131,6 +131,8 @@ class Scheduler {
   void settle(Time now);
   // While it is full, the node starts no spark.
   void set_full(bool is_full) { is_full_ = is_full; }
+  // Before any task has run. Every spark is then dropped as soon as it is made.
+  void drop_sparks() { drops_sparks_ = true; }
   // From now on every new spark is offered to Listener::recall.
   void set_recovering() { is_recovering_ = true; }
   // The root does not wait for a recalled spark, so it would enter the next before that had been seen and
@@ -265,6 +267,7 @@ class Scheduler {
   std::atomic<Time> calm_since_;  // The job's start, or the last waste.
   std::atomic<Time> wasteful_until_{};
   std::atomic<bool> is_full_ = false;
+  bool drops_sparks_ = false;
   std::atomic<bool> is_recovering_ = false;
   Time next_root_show_;              // For the evaluator that runs the root.
   std::atomic<int> root_shows_ = 0;  // That are left. See on_recalled().

@@ -31,6 +31,7 @@ void Scheduler::add_returned(Value thunk, Time now) { sparks_.add(Rank::awaited(
 void Scheduler::settle(Time now) {
   needs_settling_ = false;
   if (root_end_) listener_.on_root_ended({*std::exchange(root_end_, std::nullopt), root_value_.get()});
+  if (drops_sparks_) machine_.sparks().clear();
   if (machine_.sparks().size() > 0) {
     sparks_.add_made(machine_.sparks().all(), Rank::awaited(), sparks_made_, {now, {}});
     note_sparks(machine_.sparks().all(), Rank::awaited(), sparks_made_);

@@ -205,6 +205,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease = old.lease;
     lease.clear_revision();
     lease.clear_is_over();
+    if (old.report.progress().needs_frugal_run()) lease.set_is_frugal(true);
     if (old.never_began) lease.set_starts(lease.starts() - 1);
     if (!old.lease.is_over()) add_spending(lease, old.report);
     if (old.lost && old.seen_alive && !old.lease.is_over()) {
@@ -232,6 +233,7 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   *order.mutable_files() = job.record.input().files();
   order.set_input_bytes(job.record.input().size_bytes());
   order.set_earlier_starts(lease.starts() - 1);
+  order.set_is_frugal(lease.is_frugal());
   order.set_earlier_seconds(lease.earlier_seconds());
   *order.mutable_spent() = lease.spent();
   order.set_compile_seconds(job.record.compile_seconds());
