@@ -27,6 +27,7 @@ size_t times(double factor, size_t bytes) { return static_cast<size_t>(factor * 
 Pacing::Pacing(size_t nursery_bytes, size_t limit_bytes, size_t evaluators)
     : is_nursery_fixed_(nursery_bytes != 0),
       limit_bytes_(limit_bytes),
+      evaluators_(evaluators),
       nursery_bytes_(is_nursery_fixed_ ? std::min(nursery_bytes, kMaxNurseryBytes) : kMinNurseryBytes),
       lone_bytes_(kMinNurseryBytes),
       most_shared_bytes_(std::clamp(std::bit_floor(limit_bytes / kLimitPerNurseries / evaluators),
@@ -84,7 +85,15 @@ void Pacing::note(const Collection::Plan& plan, const Collection::Result& result
   }
   if (is_nursery_fixed_) return;
   plan.has_helpers ? resize_shared_nursery(timing) : resize_lone_nursery();
-  nursery_bytes_ = plan.has_helpers ? shared_bytes_ : lone_bytes_;
+  nursery_bytes_ = std::min(plan.has_helpers ? shared_bytes_ : lone_bytes_, fitting_bytes(plan));
+}
+
+// The limit does not count the nurseries, so they give way as live data and stacks come near it.
+size_t Pacing::fitting_bytes(const Collection::Plan& plan) const {
+  constexpr size_t kRoomPerNurseries = 4;
+  const size_t room_bytes = less(limit_bytes_, live_bytes_ + root_bytes_);
+  const size_t nurseries = plan.has_helpers ? evaluators_ : 1;
+  return std::max(kMinNurseryBytes, std::bit_floor(room_bytes / kRoomPerNurseries / nurseries));
 }
 
 // The old space may grow to about two and a half times the live data, holes included, but less as it nears

@@ -30,6 +30,7 @@ class Pacing {
     return std::min(threshold_bytes_ + lasting_bytes_.load(std::memory_order_relaxed),
                     std::max(threshold_bytes_, limit_bytes_));
   }
+  [[nodiscard]] bool is_near_limit() const { return live_bytes_ + root_bytes_ > limit_bytes_ / 4 * 3; }
   [[nodiscard]] size_t lasting_bytes() const { return lasting_bytes_.load(std::memory_order_relaxed); }
   void note_lasting(size_t bytes) { lasting_bytes_.fetch_add(bytes, std::memory_order_relaxed); }
   // The free pages that are worth keeping after a major collection.
@@ -44,11 +45,13 @@ class Pacing {
   [[nodiscard]] bool is_worth_tidying(size_t old_bytes) const;
   void plan_next_major(const Collection::Result& result, size_t old_before_bytes);
   void update_major_credit(size_t garbage_bytes);
+  [[nodiscard]] size_t fitting_bytes(const Collection::Plan& plan) const;
   void resize_lone_nursery();
   void resize_shared_nursery(const Timing& timing);
 
   const bool is_nursery_fixed_;
   const size_t limit_bytes_;
+  const size_t evaluators_;
   size_t nursery_bytes_;
   size_t lone_bytes_;  // What it is while one thread runs.
   const size_t most_shared_bytes_;

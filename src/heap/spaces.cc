@@ -63,4 +63,12 @@ size_t Spaces::empty_nursery(size_t evaluator) {
   return words;
 }
 
+void Spaces::trim_nurseries() const {
+  for (size_t evaluator = 0; evaluator < allocators.size(); ++evaluator) {
+    const size_t start_words = warm(nurseries(), evaluator) - young.begin();
+    young.release((start_words + round_up(nursery_words + kSlackWords, kHugePageWords)) * kWordBytes,
+                  (start_words + stride_words) * kWordBytes);
+  }
+}
+
 }  // namespace lazuli::heap

@@ -30,18 +30,15 @@ std::vector<TaskRecord*> Tasks::hoarders() const {
   return found;
 }
 
-// A task may hold what its sparks have made, which no count shows. So a small hoard only puts it later, and
-// there the one that has run longest is first. A demanded task that may sleep is, or was, an attempt.
-std::vector<TaskRecord*> Tasks::victims(uint64_t large_bytes) const {
+// A demanded task that may sleep is an attempt, or was one.
+std::vector<TaskRecord*> Tasks::victims(uint64_t least_bytes) const {
   std::vector<TaskRecord*> found = all();
   const auto is_demanded = [](const TaskRecord* task) { return urgency(*task) == Urgency::kDemanded; };
   std::erase_if(found, [&](const TaskRecord* task) {
-    return is_demanded(task) && (!task->may_sleep || hoard_bytes(*task) < large_bytes);
+    return hoard_bytes(*task) < least_bytes || (is_demanded(task) && !task->may_sleep);
   });
   std::ranges::sort(found, std::greater{}, [&](const TaskRecord* task) {
-    const uint64_t bytes = hoard_bytes(*task);
-    const bool is_large = bytes >= large_bytes;
-    return std::tuple(is_large, !is_demanded(task), is_large ? bytes : 0, task->ran.load(), task->id);
+    return std::tuple(!is_demanded(task), hoard_bytes(*task), task->id);
   });
   return found;
 }

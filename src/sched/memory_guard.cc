@@ -64,9 +64,10 @@ size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().liv
 bool MemoryGuard::has_outgrown(size_t limit_bytes) const {
   const size_t old_bytes = machine_.heap().old_bytes();
   const size_t live_bytes = machine_.heap().statistics().live_bytes;
-  const size_t room_bytes = limit_bytes - std::min(limit_bytes, live_bytes);
+  const size_t room_bytes = limit_bytes - std::min(limit_bytes, live_bytes + held_bytes_);
+  const size_t step_bytes = std::min(std::max(room_bytes / 8, limit_bytes / 32), room_bytes / 2);
   return old_bytes + held_bytes_ > full_bytes(limit_bytes) &&
-         old_bytes > live_bytes + std::clamp(room_bytes / 8, limit_bytes / 32, limit_bytes / 8);
+         old_bytes > live_bytes + std::max(step_bytes, limit_bytes / 128);
 }
 
 bool MemoryGuard::is_pressed(size_t limit_bytes) const {
@@ -170,7 +171,8 @@ void MemoryGuard::make_room(size_t limit_bytes, Time now) {
   if (used_bytes() <= limit_bytes) return;
   Tasks& tasks = scheduler_.tasks();
   const uint64_t large_bytes = limit_bytes / 32;
-  const std::vector<TaskRecord*> suspects = tasks.victims(large_bytes);
+  std::vector<TaskRecord*> suspects = tasks.victims(large_bytes);
+  if (suspects.empty()) suspects = tasks.hoarders();
   const uint32_t running = suspects.empty() ? scheduler_.code_address().value_or(0)
                                             : machine_.task(suspects.front()->id).stack.code_address();
   const std::string message = fmt::format(

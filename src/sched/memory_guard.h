@@ -6,7 +6,7 @@
 //   over three quarters           copies are shed, and no spark starts. If that is not enough, no task runs
 //                                 until a census has ended, and data has gone to nodes under five eighths
 //   over seven eighths            every speculative task is parked
-//   over the limit                attempts that hold much, and tasks that are not demanded, are ended: see
+//   over the limit                attempts and undemanded tasks that hold much are ended: see
 //                                 Note [Eviction]. If that is not enough, the run is
 #pragma once
 

@@ -209,9 +209,8 @@ class Tasks {
   [[nodiscard]] uint64_t hoard_bytes(const TaskRecord& task) const;
   // Those that are not demanded, the largest hoard first.
   [[nodiscard]] std::vector<TaskRecord*> hoarders() const;
-  // Those that `main` may be able to do without, in the order in which to end them: first those whose hoards
-  // are large, and of those the ones that are not demanded.
-  [[nodiscard]] std::vector<TaskRecord*> victims(uint64_t large_bytes) const;
+  // Those with such a hoard that `main` may do without, in the order in which to end them.
+  [[nodiscard]] std::vector<TaskRecord*> victims(uint64_t least_bytes) const;
 
  private:
   using State = TaskRecord::State;
