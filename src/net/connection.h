@@ -62,6 +62,7 @@ class Connection : FrameReader::Sink {
   [[nodiscard]] bool finished() const { return finished_; }
   // The socket would not take all that was written.
   [[nodiscard]] bool blocked() const { return !ciphertext_.empty(); }
+  [[nodiscard]] bool is_receiving_message() const { return reader_ && reader_->inside_message(); }
   [[nodiscard]] Time last_used() const { return last_used_; }
   [[nodiscard]] const Identity& identity() const { return tls_.peer_identity(); }
   [[nodiscard]] const Descriptor& socket() const { return socket_; }

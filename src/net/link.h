@@ -45,6 +45,7 @@ struct Link {
   // Breaks that the process has not been told of. Until it is, what it sends belongs to the old link.
   int unreported_breaks = 0;
   LinkMeter meter;
+  Time last_transfer = Time::min();
   Time retry_at = kNever;
 };
 

@@ -26,6 +26,7 @@ struct Pipe {
   size_t bytes = 0;
   bool congested = false;
   Time urgent_sent{}, bulk_sent{}, urgent_arrives{}, bulk_arrives{};
+  Time transfer_ends = Time::min();
 };
 
 }  // namespace
@@ -56,6 +57,15 @@ class SimNetwork::World {
     }
     [[nodiscard]] LinkEstimate estimate(const Peer& /*other*/) const override {
       return {world.options_.min_delay + world.options_.max_delay, world.options_.bytes_per_second};
+    }
+    [[nodiscard]] Time last_transfer(const Peer& other) const override {
+      const Host* target = world.find(other);
+      if (target == nullptr) return Time::min();
+      const auto end_of = [](const Host& from, const Host& to) {
+        const auto found = from.pipes.find(to.peer);
+        return found == from.pipes.end() ? Time::min() : found->second.transfer_ends;
+      };
+      return std::min(world.now_, std::max(end_of(*this, *target), end_of(*target, *this)));
     }
     void wake() override { world.step_at(*this, world.now_); }
 
@@ -229,6 +239,7 @@ class SimNetwork::World {
     }
     pipe.bulk_sent = std::max(pipe.bulk_sent, now_) + transfer;
     if (priority == Priority::kBulk) {
+      pipe.transfer_ends = pipe.bulk_sent;
       return pipe.bulk_arrives = std::max({pipe.bulk_arrives, pipe.urgent_arrives, pipe.bulk_sent + delay});
     }
     pipe.urgent_sent = std::max(pipe.urgent_sent, now_) + transfer;

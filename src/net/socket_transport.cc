@@ -149,6 +149,9 @@ class Sockets final : public SocketTransport {
   [[nodiscard]] LinkEstimate estimate(const Peer& peer) const override {
     return ask(&Switchboard::estimate, peer);
   }
+  [[nodiscard]] Time last_transfer(const Peer& peer) const override {
+    return ask(&Switchboard::last_transfer, peer);
+  }
   [[nodiscard]] bool is_refused_at(const Address& address) const override {
     return ask(&Switchboard::is_refused_at, address);
   }

@@ -154,6 +154,11 @@ LinkEstimate Switchboard::estimate(const Peer& peer) const {
   return shaper_.apply(link == nullptr ? LinkEstimate{} : link->meter.estimate());
 }
 
+Time Switchboard::last_transfer(const Peer& peer) const {
+  const Link* link = find(peer);
+  return link == nullptr ? Time::min() : link->last_transfer;
+}
+
 bool Switchboard::is_refused_at(const Address& address) const {
   const auto found = history_.find(address);
   return found != history_.end() && found->second.is_refusal;

@@ -72,6 +72,7 @@ class Switchboard final : Connection::Owner {
   [[nodiscard]] size_t queued_bytes(const Peer& peer) const;
   [[nodiscard]] bool all_sent() const;
   [[nodiscard]] LinkEstimate estimate(const Peer& peer) const;
+  [[nodiscard]] Time last_transfer(const Peer& peer) const;
   [[nodiscard]] bool is_refused_at(const Address& address) const;
   [[nodiscard]] std::string last_failure(const Address& address) const;
   [[nodiscard]] TransportCounters counters() const;

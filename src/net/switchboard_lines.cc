@@ -155,6 +155,7 @@ void Switchboard::on_round_trip(Connection& connection, Duration sample) {
 void Switchboard::serve(Line& line, bool readable) {
   try {
     if (readable) more_to_read_ |= line.receive(now_);
+    if (readable && line.link != nullptr && line.is_receiving_message()) line.link->last_transfer = now_;
     if (!line.finished()) return transmit(line);
   } catch (const Refusal& refusal) {
     return fail(line, refusal.what(), /*is_refusal=*/true);
@@ -172,6 +173,7 @@ void Switchboard::transmit(Line& line) {
   if (link != nullptr) {
     backlog |= link->outbox.inside_message() || (line.open() && link->outbox.has_due(now_));
     link->meter.record_write(written, backlog, now_);
+    if (written > 0 && link->outbox.inside_message()) link->last_transfer = now_;
     if (link->congested && link->outbox.bytes() < kCongestedBytes / 2) {
       link->congested = false;
       post({Event::Kind::kDrained, {link->remote()}});

@@ -75,6 +75,9 @@ class Transport {
   [[nodiscard]] virtual size_t queued_bytes(const Peer& peer) const = 0;
   [[nodiscard]] bool congested(const Peer& peer) const { return queued_bytes(peer) >= kCongestedBytes; }
   [[nodiscard]] virtual LinkEstimate estimate(const Peer& peer) const = 0;
+  // When a part of a long message last went to the peer or came from it, or Time::min(). It tells a slow link
+  // from a peer that does not answer.
+  [[nodiscard]] virtual Time last_transfer(const Peer& peer) const = 0;
 
   // Whether the last attempt to connect there failed on the key or the wire version. Only an operator can
   // mend that.

@@ -54,12 +54,22 @@ Task<bool> succeeds(Task<> task) {
 Future<Reply> Rpc::call(const net::Peer& to, const Request& request, Duration timeout) {
   const uint64_t call = ++last_call_;
   Future<Reply> reply(executor_);
-  const Executor::TimerId timer = executor_.after(timeout, [this, call, to] {
-    finish(call, failure_reply(StoreError::Kind::kUnknown, to.address.str() + " did not answer in time"));
-  });
+  const Executor::TimerId timer =
+      executor_.after(timeout, [this, call, timeout] { time_out(call, timeout); });
   calls_.emplace(call, Call{to, net::Watch(transport_, to), timer, reply});
   send_by_size(transport_, to, frame(Type::kRequest, call, request));
   return reply;
+}
+
+void Rpc::time_out(uint64_t call, Duration timeout) {
+  Call& waiting = calls_.at(call);
+  const Time moved = transport_.last_transfer(waiting.to);
+  if (moved <= executor_.now() - timeout) {
+    return finish(call, failure_reply(StoreError::Kind::kUnknown,
+                                      waiting.to.address.str() + " did not answer in time"));
+  }
+  waiting.timeout =
+      executor_.after(moved + timeout - executor_.now(), [this, call, timeout] { time_out(call, timeout); });
 }
 
 void Rpc::notify(const net::Peer& to, const Request& request) {

@@ -34,7 +34,8 @@ class Rpc {
   Rpc(net::Transport& transport, Executor& executor, uint64_t first_call = 0)
       : transport_(transport), executor_(executor), last_call_(first_call) {}
 
-  // Sends at once. If the link breaks or the time runs out, the reply is a kUnknown failure.
+  // Sends at once. If the link breaks or the time runs out, the reply is a kUnknown failure. The time starts
+  // again whenever a long message moves on that link, since the request or its reply may be it, or behind it.
   Future<Reply> call(const net::Peer& to, const Request& request, Duration timeout);
   // Wants no reply. Notices to one peer arrive in order.
   void notify(const net::Peer& to, const Request& request);
@@ -55,6 +56,7 @@ class Rpc {
     Future<Reply> reply;
   };
 
+  void time_out(uint64_t call, Duration timeout);
   void finish(uint64_t call, Reply reply);
 
   net::Transport& transport_;

@@ -9,7 +9,6 @@ import time
 
 import pytest
 from harness import TIMEOUT_SECONDS, metrics_at, wait_for
-from known_bugs import known_bug
 from lab import system
 from programs import LAZULI
 from replica_set import replica_set
@@ -61,16 +60,21 @@ def test_node_5_a_cancelled_jobs_kept_work_is_deleted(make_cluster):
     assert comes_true(lambda: not kept(), seconds=15)
 
 
-@known_bug("operator-15", "an input that came with the cluster key is left out", sometimes=True)
 def test_operator_15_the_metrics_count_every_input(replicas):
     metrics = replicas.addresses[3]
-    with setting_up():
-        replicas.stop(0)
-        replicas.replica(0, "--metrics", metrics)
-        replicas.wait_for_merge(0)
-        replicas.ok("run", "--time-limit=60", JOB, "--", "count", 0, "t", input=os.urandom(2 << 20).hex().encode())
-    assert comes_true(lambda: sum(float(line.split()[-1]) for line in metrics_at(metrics)
-                                  if line.startswith("lazuli_stored_bytes")) > 2 << 20, seconds=5)
+    replicas.stop(0)
+    replicas.replica(0, "--metrics", metrics)
+    replicas.wait_for_merge(0)
+
+    def stored(user):
+        return sum(float(line.split()[-1]) for line in metrics_at(metrics)
+                   if line.startswith("lazuli_stored_bytes") and f'"{user}"' in line)
+
+    for user, options in (("operator", []), ("ada", ["--user=ada"])):
+        replicas.ok("run", "--time-limit=60", *options, JOB, "--", "count", 0, "t",
+                    input=os.urandom(2 << 20).hex().encode())
+        wait_for(lambda: stored(user) > 4 << 20, "the input to be counted")
+    assert stored("operator") < 5 << 20
 
 
 def test_operator_15_a_replicas_last_line_is_json_too(replicas, tmp_path):
@@ -89,13 +93,11 @@ def test_operator_15_cluster_up_waits_for_nodes_to_join_restarted_replicas(make_
     assert cluster.node_names() == ["node0", "node1"]
 
 
-@known_bug("store-13", "a chunk's minute runs from when it was queued, so it is sent again", sometimes=True)
 @in_lab(nodes=1)
 def test_store_13_a_slow_link_carries_each_byte_of_an_input_once(lab):
-    """Eight chunks need 67 s at this rate."""
-    with setting_up():
-        start(lab)
-        system(*"tc qdisc add dev switch root tbf rate 1mbit burst 16kb latency 100ms".split())
+    """Eight chunks need 67 s at this rate, which is more than a request's minute."""
+    start(lab)
+    system(*"tc qdisc add dev switch root tbf rate 1mbit burst 16kb latency 100ms".split())
     size_bytes = 8 << 20
     lab.operator.submit("--time-limit=60", JOB, "--", "count", 0, "t", input=os.urandom(size_bytes // 2).hex().encode())
     shown = subprocess.run(["tc", "-s", "-j", "qdisc", "show", "dev", "switch"], capture_output=True, check=True)
