@@ -59,6 +59,9 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   [[nodiscard]] net::LinkEstimate estimate(const net::Peer& peer) const override {
     return network_.estimate(peer);
   }
+  [[nodiscard]] Time last_transfer(const net::Peer& peer) const override {
+    return network_.last_transfer(peer);
+  }
   void wake() override;
 
   bool summon_one() override;
