@@ -22,6 +22,8 @@ void handle(int /*number*/) {
   errno = saved;
 }
 
+}  // namespace
+
 // The stack lasts as long as the process, since a signal may still be on its way.
 void ensure_signal_stack() {
   stack_t stack{};
@@ -31,8 +33,6 @@ void ensure_signal_stack() {
            kSignalStackBytes};
   LAZULI_CHECK(stack.ss_sp != MAP_FAILED && sigaltstack(&stack, nullptr) == 0);
 }
-
-}  // namespace
 
 ArrivalSignal::ArrivalSignal(std::function<void()> action) : action_(std::move(action)), thread_(gettid()) {
   ensure_signal_stack();

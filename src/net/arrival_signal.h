@@ -30,6 +30,9 @@ class ArrivalSignal {
   pid_t thread_;
 };
 
+// Gives the calling thread a stack for handlers, unless it has one.
+void ensure_signal_stack();
+
 // Throws Error.
 void request_arrival_signal(const Descriptor& socket, pid_t thread);
 

@@ -31,6 +31,7 @@ struct Settings {
   size_t machine_cores = SIZE_MAX;                 // Divided by the number of evaluators.
   size_t large_job_nodes = sched::Roster::kLarge;  // Above it, common values go along open links.
   bool survives_broken_runs = false;  // Real nodes do. In a simulation, a restart would hide the bug.
+  store::Crash previous_crash;
   // These three are 0 except in tests.
   size_t nursery_bytes = 0;
   size_t packet_bytes = 0;

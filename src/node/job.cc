@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "code/loader.h"
+#include "node/crash_record.h"
 #include "node/tally.h"
 
 namespace lazuli::node {
@@ -48,15 +50,17 @@ Job::Job(const Context& context, RunId run, wire::Spec spec, sched::Roster roste
       run_(run),
       spec_(std::move(spec)),
       tree_(context.transport, run, spec_, std::move(roster), start),
+      root_of_(tree_.is_root() ? std::optional(Hash::from_bytes(spec_.job())) : std::nullopt),
       timeline_(start, timeline_intervals(tree_.roster().size() * context.settings.evaluators),
                 context.settings.evaluators),
       kept_(context.kept.open(Hash::of(spec_.job() + spec_.blocks())), tree_, spec_.is_restart(),
             std::bind_front(&Job::send_kept_work, this)),
       root_work_(context.kept.open(Hash::of(spec_.job() + spec_.blocks() + "root")), tree_,
                  spec_.is_restart(), std::bind_front(&Job::send_root_work, this)),
+      last_tally_(context.clock.read(start)),
       processor_time_at_last_tally_(context.clock.process_time()),
       node_busy_at_last_tally_(context.rota.busy()) {
-  context.rota.add(run, spec_.user());
+  context.rota.add(run, spec_.user(), root_of_);
 }
 
 Job::~Job() {
@@ -99,6 +103,7 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
 }
 
 void Job::on_message(net::Message message, Time now) {
+  const CrashRecord::Blame blame(root_of_);
   if (evaluation_) return evaluation_->on_message(message, now);
   if (is_loading_ && early_.size() < kMaxEarlyMessages) early_.push_back(std::move(message));
 }
@@ -116,6 +121,7 @@ void Job::forget(const net::Peer& peer, Time now) {
 }
 
 Time Job::serve(Time& now) {
+  const CrashRecord::Blame blame(root_of_);
   if (is_over_) return kNever;
   if (is_loading_) load(now);
   Time next = evaluation_ ? evaluation_->serve(now) : kNever;
@@ -159,8 +165,10 @@ void Job::load(Time now) {
     context_.rota.open(run_, *evaluation_);
     for (const net::Message& message : std::exchange(early_, {})) evaluation_->on_message(message, now);
   } catch (const Error& error) {
-    spdlog::warn("cannot take part in job {}: {}", Hash::from_bytes(spec_.job()).hex(), error.what());
-    on_cannot_load(now);
+    const std::string reason =
+        code::Loader::instance().is_full() ? "the node has no room for more code" : error.what();
+    spdlog::warn("cannot take part in job {}: {}", Hash::from_bytes(spec_.job()).hex(), reason);
+    on_cannot_load(reason, now);
   }
 }
 
@@ -280,10 +288,25 @@ const wire::Tally& Job::own_tally() {
   more["waiting_for_turn_seconds"] = seconds(totals[Activity::kWaitingForTurn]);
   tally_.mutable_progress()->set_nodes_working(lately > Duration{} ? 1 : 0);
   tally_.mutable_progress()->set_crowded_bytes(crowded_bytes_);
+  tally_.mutable_progress()->set_waits_for_store(context_.store.is_awaited(Hash::from_bytes(spec_.job())));
+  note_turns(lately);
   tally_.clear_timelines();
   if (stats.nodes_used() > 0 && (tree_.wants_timelines() || tree_.state() != JobTree::State::kRunning))
     timeline_.encode(context_.settings.name, tally_);
   return tally_;
+}
+
+// Other users' turns slow the user's jobs alike, so the part that is lost is one of what those turns leave.
+void Job::note_turns(Duration evaluated) {
+  const Time now = context_.clock.read(last_tally_);
+  if (now <= last_tally_) return;
+  const double span = seconds(now - std::exchange(last_tally_, now));
+  const Rota::Turns turns = context_.rota.take_turns(run_);
+  const double own = seconds(turns.of_own_user);
+  const double others = seconds(turns.of_other_users);
+  const double demand = std::min(1.0, (seconds(evaluated) + own + others) / span);
+  tally_.mutable_progress()->set_demand(demand);
+  tally_.mutable_progress()->set_lost_to_own_jobs(own > 0 ? demand * own / std::max(own, span - others) : 0);
 }
 
 void Job::send(const net::Peer& to, const wire::Control& control, net::Priority priority) {

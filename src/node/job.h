@@ -59,6 +59,8 @@ class Job {
   [[nodiscard]] bool has_ended_everywhere() const { return has_ended_everywhere_; }
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] bool is_root() const { return tree_.is_root(); }
+  // The job's id, if this is its root.
+  [[nodiscard]] const std::optional<Hash>& root_of() const { return root_of_; }
   [[nodiscard]] const wire::Spec& spec() const { return spec_; }
   [[nodiscard]] Time start() const { return tree_.start(); }
   // Of all evaluators, and of the loop alone.
@@ -71,7 +73,7 @@ class Job {
  protected:
   // It may throw Error.
   virtual void on_loaded();
-  virtual void on_cannot_load(Time /*now*/) { leave(); }
+  virtual void on_cannot_load(const std::string& /*reason*/, Time /*now*/) { leave(); }
   // Its evaluation has been served, and may have ended.
   virtual void on_served() {}
   virtual void on_ending(const Ending& ending, Time now);
@@ -92,6 +94,7 @@ class Job {
 
  private:
   void load(Time now);
+  void note_turns(Duration evaluated);
   Time spread_board_news(Time now);
   void forget(const net::Peer& peer, Time now);
   void send_kept_work(const net::Peer& to, std::string_view records);
@@ -101,6 +104,7 @@ class Job {
   RunId run_;
   wire::Spec spec_;
   JobTree tree_;
+  std::optional<Hash> root_of_;
   Timeline timeline_;
   KeptExchange kept_;
   RootWorkExchange root_work_;
@@ -112,6 +116,7 @@ class Job {
   Time leaves_at_ = kNever;  // After a failure, in case the root does not hear of it.
   uint64_t roster_version_ = 0;
   wire::Tally tally_;
+  Time last_tally_;
   Duration evaluated_at_last_tally_{};
   Duration processor_time_at_last_tally_;
   Duration node_busy_at_last_tally_;

@@ -140,7 +140,7 @@ void Node::run_root(const store::RootOrder& order, Time now) {
     rota_.set_breadth(run, order.user_breadth());
   } catch (const Error& error) {
     spdlog::warn("cannot start job {}: {}", id.hex(), error.what());
-    store_.abandon(id);
+    store_.abandon(id, error.what());
   }
 }
 
@@ -163,7 +163,8 @@ store::NodeUse Node::use() const {
   store::NodeUse use{.threads = settings_.evaluators,
                      .busy = busy_in_ended_jobs_,
                      .memory_limit_bytes = settings_.memory_limit_bytes,
-                     .resident_bytes = settings_.resident_bytes ? settings_.resident_bytes() : 0};
+                     .resident_bytes = settings_.resident_bytes ? settings_.resident_bytes() : 0,
+                     .crash = settings_.previous_crash};
   for (const auto& [run, job] : jobs_) {
     use.busy += job->busy_time();
     use.live_bytes += job->used_bytes();

@@ -48,6 +48,7 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
     : Job(context, run, make_spec(order, executable), {context.transport.self(), context.members}, now),
       job_(Hash::from_bytes(order.job())),
       executable_(std::move(executable)),
+      largest_node_bytes_(order.largest_node_bytes()),
       lost_(std::chrono::duration_cast<Duration>(order.earlier_seconds() * 1s)),
       last_pulse_(now),
       pulse_interval_(kFirstPulse) {
@@ -62,7 +63,13 @@ void RootJob::on_loaded() {
   evaluation()->hold_root(awaits_kept_work_);
 }
 
-void RootJob::on_cannot_load(Time now) { on_ending({Ending::Kind::kLost}, now); }
+void RootJob::on_cannot_load(const std::string& reason, Time now) {
+  // What other jobs have taken of the node comes back in time.
+  const BlockExchange& blocks = context().blocks;
+  if (blocks.open_runs() == 1 || blocks.state(run_id()) == BlockExchange::State::kUnavailable)
+    obstacle_ = reason;
+  on_ending({Ending::Kind::kLost}, now);
+}
 
 Time RootJob::serve(Time& now) {
   if (evaluation() != nullptr && !tree().has_spread()) {
@@ -173,14 +180,20 @@ void RootJob::on_tree_ended(Time now) {
                         render_trace(tally, executable_));
     case Ending::Kind::kClusterError:
     case Ending::Kind::kOutOfMemory:
-      if (tally.progress().crowded_bytes() > 0 && !is_past_limit_)
-        return store.abandon_crowded(job_, stats, tally.progress());
+      if (ending_->kind == Ending::Kind::kOutOfMemory) {
+        // It might have had more beside fewer jobs, or with its root on a larger node.
+        const size_t node_bytes = context().settings.memory_limit_bytes;
+        if (tally.progress().crowded_bytes() == 0 &&
+            node_bytes < store::uncrowded_bytes(largest_node_bytes_, spec().limits().memory_bytes()))
+          tally.mutable_progress()->set_crowded_bytes(node_bytes);
+        if (tally.progress().crowded_bytes() > 0) return store.abandon_crowded(job_, stats, tally.progress());
+      }
       // A repair can need more memory than the program does, as when it makes a stream again.
       if (stats.repairs() > 0 && !is_past_limit_) return store.abandon(job_);
       return store.fail(job_, store::Blame::kCluster, code::name_places(ending_->message, executable_), stats,
                         render_trace(tally, executable_));
     case Ending::Kind::kLost:
-      return store.abandon(job_);
+      return store.abandon(job_, obstacle_);
   }
 }
 

@@ -29,7 +29,7 @@ class RootJob : public Job {
  private:
   void end_run(bool is_for_good, Time now);
   void on_loaded() override;
-  void on_cannot_load(Time now) override;
+  void on_cannot_load(const std::string& reason, Time now) override;
   void on_served() override;
   void on_ending(const Ending& ending, Time now) override;
   void on_tree_ended(Time now) override;
@@ -43,6 +43,8 @@ class RootJob : public Job {
   Hash job_;
   code::Executable executable_;
 
+  uint64_t largest_node_bytes_;
+  std::string obstacle_;
   Duration lost_;  // What the earlier runs took.
   Time last_pulse_;
   Duration pulse_interval_;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "machine/machine.h"
+#include "node/crash_record.h"
 
 namespace lazuli::node {
 namespace {
@@ -25,10 +26,10 @@ Rota::Post* Rota::find(const Posts& posts, Key job) {
   return found == posts.end() ? nullptr : found->get();
 }
 
-void Rota::add(Key job, const std::string& user) {
+void Rota::add(Key job, const std::string& user, const std::optional<Hash>& root_of) {
   const std::scoped_lock lock(lock_);
   shares_.add(job, user);
-  posts_.push_back(std::make_shared<Post>(job));
+  posts_.push_back(std::make_shared<Post>(job, user, root_of));
   ++version_;
 }
 
@@ -63,8 +64,28 @@ void Rota::set_breadth(Key job, double breadth) {
 void Rota::charge(Key job, Duration time) {
   if (time == Duration{}) return;
   seats_[0].busy = seats_[0].busy.load() + time;
+  if (time >= kTick) note_turn(seats_[0], job, time);
   const std::scoped_lock lock(lock_);
   shares_.charge(job, time / seats_.size());
+}
+
+void Rota::note_turn(const Seat& seat, Key job, Duration time) {
+  const Post* const running = find(seat.posts, job);
+  if (running == nullptr) return;
+  // Both lists are in the same order.
+  auto ready = seat.ready.begin();
+  for (const auto& post : seat.posts) {
+    if (ready == seat.ready.end()) return;
+    if (post->key != *ready || *ready++ == job) continue;
+    (post->user == running->user ? post->own_turns_ns : post->other_turns_ns) += time.count();
+  }
+}
+
+Rota::Turns Rota::take_turns(Key job) {
+  Post& post = *find(posts_, job);
+  const auto evaluators = static_cast<int64_t>(seats_.size());
+  return {Duration(post.own_turns_ns.exchange(0) / evaluators),
+          Duration(post.other_turns_ns.exchange(0) / evaluators)};
 }
 
 Duration Rota::busy() const {
@@ -115,6 +136,7 @@ void Rota::visit(Seat& seat, const Post* post, const Action& action) {
   seat.visiting = post;
   // Even after an exception, or remove() would wait for ever.
   const absl::Cleanup leave = [&] { seat.visiting.store(nullptr, std::memory_order_release); };
+  const CrashRecord::Blame blame(post->root_of);
   if (Work* work = post->work) action(*work);
 }
 
@@ -157,6 +179,7 @@ bool Rota::run(Time& now) {
   seat.is_running.store(false, std::memory_order_release);
   seat.unbilled += now - start;
   seat.busy.store(seat.busy.load() + (now - start), std::memory_order_relaxed);
+  if (seat.ready.size() > 1) note_turn(seat, job, now - start);
   for (const Key other : seat.ready) {
     if (other != job)
       visit(seat, find(seat.posts, other), [&](Work& work) { work.on_passed_over(start, now); });

@@ -20,6 +20,7 @@
 #include <string>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/spin_lock.h"
 #include "base/time.h"
 #include "heap/signal.h"
@@ -57,13 +58,20 @@ class Rota {
     virtual void summon_all() = 0;
   };
 
+  // For how long other jobs ran while one had work, as a mean over the evaluators.
+  struct Turns {
+    Duration of_own_user{};
+    Duration of_other_users{};
+  };
+
   Rota(size_t evaluators, std::function<void()> wake_loop);
 
   // While no other evaluator runs. Null is none.
   void set_crew(Crew* crew) { crew_ = crew; }
   [[nodiscard]] size_t evaluators() const { return seats_.size(); }
 
-  void add(Key job, const std::string& user);
+  // A crash in one of its slices is blamed on `root_of`.
+  void add(Key job, const std::string& user, const std::optional<Hash>& root_of = {});
   void open(Key job, Work& work);
   void close(Key job);
   [[nodiscard]] bool is_vacated(Key job) const;
@@ -72,6 +80,8 @@ class Rota {
   void set_breadth(Key job, double breadth);
   // Time that the loop has spent on a job outside run().
   void charge(Key job, Duration time);
+  // Since the last call.
+  Turns take_turns(Key job);
   // For how long the evaluators have been at work on any job, summed.
   [[nodiscard]] Duration busy() const;
   // Interrupts the other evaluators now and then. Returns when to call it again.
@@ -89,7 +99,12 @@ class Rota {
  private:
   struct Post {
     Key key = 0;
+    std::string user;
+    std::optional<Hash> root_of;
     std::atomic<Work*> work = nullptr;
+    // As in Turns, but summed.
+    alignas(heap::kCacheLineBytes) std::atomic<int64_t> own_turns_ns = 0;
+    std::atomic<int64_t> other_turns_ns = 0;
   };
   using Posts = std::vector<std::shared_ptr<Post>>;
 
@@ -109,6 +124,7 @@ class Rota {
   // Calls `action` with the job's work, if it is open.
   template <typename Action>
   static void visit(Seat& seat, const Post* post, const Action& action);
+  static void note_turn(const Seat& seat, Key job, Duration time);
   Seat& own_seat();
   Key choose(Seat& seat);
 

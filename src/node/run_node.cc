@@ -4,11 +4,13 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cstdlib>
 
 #include "base/memory.h"
 #include "net/stop_signals.h"
+#include "node/crash_record.h"
 #include "node/node.h"
 #include "node/workers.h"
 
@@ -17,6 +19,7 @@ namespace {
 
 constexpr Duration kDrainTime = 2s;
 constexpr Duration kFarewellTime = 200ms;
+constexpr size_t kLeastBlamedBytes = size_t{32} << 20;
 
 size_t bytes_from_environment(const char* name) {
   const char* value = std::getenv(name);
@@ -44,7 +47,7 @@ class FreeMemory {
   size_t bytes_ = 0;
 };
 
-Settings make_settings(const NodeOptions& options) {
+Settings make_settings(const NodeOptions& options, const store::Crash& previous_crash) {
   const size_t machine_bytes = SystemMemory().limit_bytes();
   return {.name = options.name,
           .replicas = options.config.replicas,
@@ -55,8 +58,17 @@ Settings make_settings(const NodeOptions& options) {
           .resident_bytes = [] { return resident_bytes(getpid()); },
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
           .survives_broken_runs = true,
+          .previous_crash = previous_crash,
           .nursery_bytes = bytes_from_environment("LAZULI_NURSERY_BYTES"),
           .packet_bytes = bytes_from_environment("LAZULI_PACKET_BYTES")};
+}
+
+// Nothing, unless it is large and this is its root.
+std::optional<Hash> largest_job(const Node& node) {
+  const auto bytes_of = [](const auto& entry) { return entry.second->used_bytes(); };
+  const auto largest = std::ranges::max_element(node.jobs(), {}, bytes_of);
+  if (largest == node.jobs().end() || bytes_of(*largest) < kLeastBlamedBytes) return std::nullopt;
+  return largest->second->root_of();
 }
 
 NodeCounters counters_of(const Node& node) {
@@ -79,7 +91,9 @@ void run_node(const NodeOptions& options) {
   transport->set_interrupt([] { machine::Machine::interrupt(); }, Rota::kTick);
   const net::StopSignals signals(*transport);
   sched::RealClock clock;
-  Node node(*transport, make_settings(options), clock);
+  CrashRecord crashes(options.data_dir.empty() ? std::filesystem::path() : options.data_dir / "crash",
+                      transport->self().incarnation);
+  Node node(*transport, make_settings(options, crashes.previous()), clock);
   const Workers workers(node.rota());
   // An exception may leave the loop during a pause, and the workers could then never be joined.
   const absl::Cleanup close = [&] { node.close(); };
@@ -88,10 +102,13 @@ void run_node(const NodeOptions& options) {
   if (net::StopSignals::is_raised()) return;
   spdlog::info("node {} has joined, at {}", options.name, transport->self().address.str());
   if (options.on_ready) options.on_ready(transport->self().address);
+  const auto should_stop = [&] {
+    crashes.set_largest_job(largest_job(node), now());
+    return net::StopSignals::is_raised();
+  };
   do {
     if (options.on_counters) options.on_counters(counters_of(node), transport->counters());
-  } while (
-      !transport->run_until(node, &net::StopSignals::is_raised, options.on_counters ? now() + 1s : kNever));
+  } while (!transport->run_until(node, should_stop, options.on_counters ? now() + 1s : kNever));
 
   spdlog::info("draining");
   node.drain();

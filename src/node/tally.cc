@@ -39,6 +39,9 @@ void add_to(store::Progress& total, const store::Progress& part) {
   total.set_sparks_waiting(total.sparks_waiting() + part.sparks_waiting());
   total.set_live_bytes(total.live_bytes() + part.live_bytes());
   total.set_crowded_bytes(std::max(total.crowded_bytes(), part.crowded_bytes()));
+  total.set_demand(total.demand() + part.demand());
+  total.set_lost_to_own_jobs(total.lost_to_own_jobs() + part.lost_to_own_jobs());
+  total.set_waits_for_store(total.waits_for_store() || part.waits_for_store());
   total.set_result_bytes(total.result_bytes() + part.result_bytes());
 }
 

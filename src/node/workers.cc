@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "machine/machine.h"
+#include "node/crash_record.h"
 
 namespace lazuli::node {
 namespace {
@@ -55,6 +56,7 @@ void Workers::stop() {
 void Workers::work(Worker& self, size_t evaluator) {
   pthread_setname_np(pthread_self(), "lazuli-worker");
   heap::set_this_evaluator(evaluator);
+  CrashRecord::watch_this_thread();
   while (!is_stopping_) {
     if (Time time = now(); rota_.run(time)) continue;
     ++searching_;

@@ -18,13 +18,14 @@ JobMeter::JobMeter(const RootOrder& order, Time now)
     : limits_(order.limits()),
       earlier_cpu_seconds_(order.spent().cpu_seconds()),
       spent_(order.spent()),
-      pace_(order.pace()),
       counted_until_(now) {}
 
-void JobMeter::advance(Time now, double cpu_seconds, bool could_run) {
+void JobMeter::advance(Time now, double cpu_seconds, const Progress& progress, bool could_run) {
   const Duration gap = std::clamp(now - counted_until_, Duration{}, kLongestGap);
   counted_until_ = std::max(counted_until_, now);
-  if (could_run) spent_.set_seconds(spent_.seconds() + pace_ * seconds(gap));
+  const double lost = progress.demand() > 0 ? progress.lost_to_own_jobs() / progress.demand() : 0;
+  if (could_run && !progress.waits_for_store())
+    spent_.set_seconds(spent_.seconds() + (1 - lost) * seconds(gap));
   spent_.set_cpu_seconds(std::max(spent_.cpu_seconds(), earlier_cpu_seconds_ + cpu_seconds));
 }
 

@@ -1,7 +1,8 @@
 // Counts what a job has spent against its limits, at its root. One thread.
 //
 // The time limit counts only time in which the job could run. So it leaves out a stop of this process, and a
-// wait for the store to take the result. While the owner's jobs take turns, it counts this job's part.
+// wait for the store to give code or input or to take the result. It also leaves out the turns that the
+// owner's other jobs take, as measured by the nodes on which this one has work.
 #pragma once
 
 #include <optional>
@@ -17,8 +18,7 @@ class JobMeter {
   JobMeter(const RootOrder& order, Time now);
 
   // Counts the time since the last call. `cpu_seconds` is this attempt's total.
-  void advance(Time now, double cpu_seconds, bool could_run);
-  void set_pace(double pace) { pace_ = pace; }
+  void advance(Time now, double cpu_seconds, const Progress& progress, bool could_run);
 
   [[nodiscard]] const Spent& spent() const { return spent_; }
   // A message for the user, once a limit has been reached.
@@ -30,7 +30,6 @@ class JobMeter {
   const JobLimits limits_;
   const double earlier_cpu_seconds_;
   Spent spent_;
-  double pace_;
   Time counted_until_;
 };
 

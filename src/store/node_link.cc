@@ -20,6 +20,8 @@ constexpr Duration kLongestSilence = 400ms;
 constexpr Duration kRemainsPatience = 10s;
 // For the last timelines of a job that has been stopped.
 constexpr Duration kTracePatience = 3s;
+// A store that is there answers sooner, and input is read ahead.
+constexpr Duration kLateAnswer = 250ms;
 constexpr Duration kPollInterval = 10ms;
 
 }  // namespace
@@ -50,6 +52,7 @@ class NodeLink::Impl {
     bool saving = false;
     std::optional<std::string> last_trace;
     std::vector<Incoming> wanting_trace;
+    std::string obstacle;
   };
   enum class News : uint8_t { kRunning, kAbandoned, kCrowded };
   using RootPointer = std::shared_ptr<Root>;
@@ -74,7 +77,8 @@ class NodeLink::Impl {
   Task<> store_outcome(const Hash& job, Root& root, Outcome outcome);
   Task<> leave_remains(Hash job, RootPointer root);
   Task<> store_remains(const Hash& job, const Root& root);
-  Task<> fetch(Request request, std::function<void(std::optional<std::vector<std::string>>)> done);
+  [[nodiscard]] bool is_awaited(const Hash& job) const;
+  Task<> fetch(Hash job, Request request, std::function<void(std::optional<std::vector<std::string>>)> done);
 
   const std::string name_;
   Listener& listener_;
@@ -83,7 +87,8 @@ class NodeLink::Impl {
   ReplicaCaller caller_;
   Membership membership_;
   std::map<Hash, RootPointer> roots_;
-  std::map<Hash, RootPointer> ended_;  // Until their remains are stored.
+  std::map<Hash, RootPointer> ended_;   // Until their remains are stored.
+  std::multimap<Hash, Time> fetching_;  // By job, since when.
   Time measured_at_;
   Duration busy_at_measure_{};
   size_t deliveries_ = 0;
@@ -105,10 +110,7 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
     rpc_.reply(incoming, reply);
   } else if (request.has_update_root()) {
     const Hash job = Hash::from_bytes(request.update_root().job());
-    if (const RootPointer root = running(job)) {
-      root->meter.set_pace(request.update_root().pace());
-      listener_.on_user_breadth(job, request.update_root().user_breadth());
-    }
+    if (running(job)) listener_.on_user_breadth(job, request.update_root().user_breadth());
   } else if (request.has_peek_output()) {
     answer_output(incoming);
   } else if (request.has_peek_trace()) {
@@ -161,6 +163,7 @@ NodeState NodeLink::Impl::measure() {
     state.set_busy_threads(std::round(kSteps * seconds(busy) / seconds(span)) / kSteps);
   state.set_memory_bytes(use.memory_limit_bytes);
   state.set_live_bytes(use.live_bytes);
+  if (!use.crash.job().empty()) *state.mutable_crash() = use.crash;
   state.set_resident_bytes(use.resident_bytes / kStepBytes * kStepBytes);
   return state;
 }
@@ -171,7 +174,10 @@ void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
   if (const auto found = roots_.find(job); found != roots_.end()) {
     // The job has come back to a root that was wrongly suspected, which carries on.
     RootOrder& current = found->second->order;
-    current.set_attempt(std::max(current.attempt(), order.attempt()));
+    if (order.attempt() > current.attempt()) {
+      current.set_attempt(order.attempt());
+      current.set_lease(order.lease());
+    }
     return;
   }
   const Time now = executor_.now();
@@ -224,7 +230,8 @@ Stats NodeLink::Impl::totals(const Root& root) const {
 }
 
 void NodeLink::Impl::meter(const Hash& job, Root& root) {
-  root.meter.advance(executor_.now(), root.stats.cpu_seconds(), root.result && root.result->has_room());
+  root.meter.advance(executor_.now(), root.stats.cpu_seconds(), root.progress,
+                     root.result && root.result->has_room() && !is_awaited(job));
   if (const auto excess = root.meter.excess(); excess && running(job))
     listener_.on_limit(job, *excess, executor_.now());
 }
@@ -245,6 +252,8 @@ void NodeLink::Impl::report(const Hash& job, Root& root, News news) {
   Attempt& attempt = *request.mutable_report();
   attempt.set_job(bytes_of(job));
   attempt.set_attempt(root.order.attempt());
+  attempt.set_lease(root.order.lease());
+  attempt.set_obstacle(root.obstacle);
   attempt.set_is_abandoned(news != News::kRunning);
   attempt.set_is_crowded(news == News::kCrowded);
   *attempt.mutable_spent() = root.meter.spent();
@@ -316,9 +325,15 @@ Task<> NodeLink::Impl::store_remains(const Hash& job, const Root& root) {
   co_await caller_.call(std::move(request), kRemainsPatience);
 }
 
-Task<> NodeLink::Impl::fetch(Request request,
+bool NodeLink::Impl::is_awaited(const Hash& job) const {
+  const auto oldest = fetching_.lower_bound(job);
+  return oldest != fetching_.end() && oldest->first == job && executor_.now() - oldest->second >= kLateAnswer;
+}
+
+Task<> NodeLink::Impl::fetch(Hash job, Request request,
                              std::function<void(std::optional<std::vector<std::string>>)> done) {
   std::optional<std::vector<std::string>> data;
+  const auto entry = fetching_.emplace(job, executor_.now());
   try {
     Reply reply = co_await caller_.call(std::move(request), ReplicaCaller::kForever);
     data.emplace(std::make_move_iterator(reply.mutable_data()->begin()),
@@ -326,6 +341,7 @@ Task<> NodeLink::Impl::fetch(Request request,
   } catch (const StoreError& error) {
     spdlog::info("{}", error.what());
   }
+  fetching_.erase(entry);
   done(std::move(data));
 }
 
@@ -399,7 +415,10 @@ void NodeLink::fail(const Hash& job, Blame blame, std::string_view message, cons
   impl_->conclude(job, kind, message, stats, std::move(trace));
 }
 
-void NodeLink::abandon(const Hash& job) { impl_->abandon(job, Impl::News::kAbandoned); }
+void NodeLink::abandon(const Hash& job, std::string obstacle) {
+  if (const Impl::RootPointer root = impl_->running(job)) root->obstacle = std::move(obstacle);
+  impl_->abandon(job, Impl::News::kAbandoned);
+}
 
 void NodeLink::abandon_crowded(const Hash& job, const Stats& stats, const Progress& progress) {
   report(job, stats, progress);
@@ -413,12 +432,14 @@ void NodeLink::give_trace(const Hash& job, std::string trace) {
 
 bool NodeLink::saving() const { return impl_->deliveries_ > 0; }
 
+bool NodeLink::is_awaited(const Hash& job) const { return impl_->is_awaited(job); }
+
 void NodeLink::read_input(const Hash& job, uint64_t index,
                           std::function<void(std::optional<std::string>)> done) {
   Request request;
   request.mutable_get_input()->set_job(bytes_of(job));
   request.mutable_get_input()->set_index(index);
-  impl_->executor_.spawn(impl_->fetch(std::move(request), [done = std::move(done)](auto data) {
+  impl_->executor_.spawn(impl_->fetch(job, std::move(request), [done = std::move(done)](auto data) {
     done(data ? std::optional(std::move(data->at(0))) : std::nullopt);
   }));
 }
@@ -428,7 +449,7 @@ void NodeLink::fetch_blocks(const Hash& job, const std::vector<Hash>& hashes,
   Request request;
   request.mutable_get_blocks()->set_job(bytes_of(job));
   for (const Hash& hash : hashes) request.mutable_get_blocks()->add_hashes(bytes_of(hash));
-  impl_->executor_.spawn(impl_->fetch(std::move(request), std::move(done)));
+  impl_->executor_.spawn(impl_->fetch(job, std::move(request), std::move(done)));
 }
 
 }  // namespace lazuli::store

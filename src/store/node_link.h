@@ -37,6 +37,7 @@ struct NodeUse {
   size_t memory_limit_bytes = 0;
   size_t resident_bytes = 0;
   size_t live_bytes = 0;
+  Crash crash;
 };
 
 class NodeLink {
@@ -90,8 +91,9 @@ class NodeLink {
   void save(const Hash& job, const Stats& stats, std::string trace = {});
   void fail(const Hash& job, Blame blame, std::string_view message, const Stats& stats,
             std::string trace = {});
-  // Gives the job back, for another node to begin again.
-  void abandon(const Hash& job);
+  // Gives the job back, for another node to begin again. An `obstacle` is why it could not start, if that is
+  // the job's own matter: a job that keeps meeting one fails with it.
+  void abandon(const Hash& job, std::string obstacle = {});
   // Gives it back, to wait until a node has more room than `progress.crowded_bytes`.
   void abandon_crowded(const Hash& job, const Stats& stats, const Progress& progress);
   // The timeline so far. Call it also after stop_root.
@@ -99,6 +101,8 @@ class NodeLink {
   // Whether any outcome is still on its way. Wait a little for this before exiting.
   [[nodiscard]] bool saving() const;
 
+  // Whether the store is late with code or input for the job.
+  [[nodiscard]] bool is_awaited(const Hash& job) const;
   // These two work on any node, and give nothing only if the job or the data no longer exists.
   // Bytes [index * kChunkBytes, (index + 1) * kChunkBytes) of the input: fewer, or none, at its end.
   void read_input(const Hash& job, uint64_t index, std::function<void(std::optional<std::string>)> done);

@@ -176,6 +176,8 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
     case Request::kReport:
       dispatcher_.on_report(from, request.report());
       break;
+    case Request::kProbeRoot:
+      co_return co_await dispatcher_.witness(request.probe_root());
     case Request::kMembers:
       roster_.on_members(from, request.members());
       break;

@@ -16,8 +16,6 @@ from history import REFUSED, UNKNOWN, Event, read
 
 # The most by which two machines' clocks may differ.
 SKEW_SECONDS = 0.25
-# The store may give a job up when it has lost this many roots. The last loss leads to no move.
-ROOT_DEATHS = 10
 # How long after a fault has been undone its victims may still be unavailable.
 RECOVERY_SECONDS = 5
 MOST_BLOCK_SENDS = 8
@@ -28,14 +26,14 @@ TELLING_COUNTERS = ("repairs", "restarts", "results_recalled", "entries_recalled
 # For the store, for memory and for a segment. The manual calls any other standstill a defect.
 WAITS_THAT_END = ("needs input from the store", "is set aside", "is to come in a segment")
 SUBMITTING = ("submit", "run")
-ENDS = ("saved", "failed", "cancelled", "deleted", "given up")
+ENDS = ("saved", "failed", "cancelled", "deleted")
 READING = ("result", "run", "watch")
 EXIT_CODES = {kind: {0, 1, REFUSED} for kind in ("result", "status", "cancel", "delete", "watch", "get")} | {
     "submit": {0, REFUSED, UNKNOWN}, "run": {0, 1, REFUSED, UNKNOWN}, "push": {0, REFUSED, UNKNOWN},
     "jobs": {0, REFUSED}}
 # What `result`, `status` and the others mean by exit code 1. Any other message is the job's own error.
 MESSAGES = {"there is no job": "absent", "has been deleted": "deleted", "was deleted": "deleted",
-            "was cancelled": "cancelled", "has no result yet": "unfinished", "was given up": "given up"}
+            "was cancelled": "cancelled", "has no result yet": "unfinished"}
 
 
 @dataclass(frozen=True)
@@ -144,14 +142,6 @@ def right_answer(record):
                 yield event, f"{story.first.key} failed, but must not"
             elif event.key and right_error not in (event.error or event.message):
                 yield event, f"the error must be '{right_error}'"
-
-
-def given_up_only_after_ten_roots(record):
-    moves = Counter(event.job for event in record.of("moved"))
-    for story in record.stories:
-        if (lost := sum(moves[job] for job in story.ids) + 1) < ROOT_DEATHS:
-            for event in story.shown("given up"):
-                yield event, f"{story.first.key} lost at most {lost} roots"
 
 
 def no_partial_result(record):
@@ -308,7 +298,7 @@ def no_process_dies_unless_killed(record):
         yield event, "it died"
 
 
-RULES = [right_answer, given_up_only_after_ten_roots, no_partial_result, preview_is_a_prefix, get_gives_what_was_sent,
+RULES = [right_answer, no_partial_result, preview_is_a_prefix, get_gives_what_was_sent,
          acknowledged_job_is_never_denied, outcome_is_never_lost, one_key_names_one_job, refused_job_never_runs,
          refusal_without_a_majority, two_replicas_suffice, no_repair_without_a_fault, users_are_kept_apart,
          cancellation_holds, deletion_holds, pushed_version_is_never_lost, commands_end_as_documented,

@@ -9,7 +9,7 @@ from dataclasses import asdict, dataclass, field
 
 REFUSED = 69
 UNKNOWN = 75
-LOG_LINES = {"started": r"starting job (\w{64})", "moved": r"job (\w{64}) moves from"}
+LOG_LINES = {"started": r"starting job (\w{64})"}
 
 
 def digest(data):
@@ -27,7 +27,6 @@ class Event:
     cut      some links were cut throughout
     death    `member` ended without being killed
     started  a node's log says that it ran `job`
-    moved    a replica's log says that `job` lost its root
     stood    a node's log says that a job stood still, and `message` what it waited for
     """
 

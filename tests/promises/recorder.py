@@ -44,11 +44,6 @@ class Job:
     finished: bool = False
 
 
-def state_of(status):
-    """A failure of the cluster counts as a state of its own, unless the job had asked for it."""
-    return "given up" if status["cluster_failure"] and "--cpu-limit" not in status["error"] else status["state"]
-
-
 def name_of(job):
     return job.key if random.random() < BY_KEY_CHANCE else job.id
 
@@ -149,7 +144,7 @@ class Recorder:
     def status(self, job):
         def parse(output):
             status = json.loads(output)
-            return {"state": state_of(status), "error": status["error"] or "", "counters": status["stats"]}
+            return {"state": status["state"], "error": status["error"] or "", "counters": status["stats"]}
 
         event = self.record("status", ["--json", name_of(job)], job, parse=parse)
         job.finished |= event.code != REFUSED and event.state not in UNFINISHED
@@ -162,7 +157,7 @@ class Recorder:
 
     def jobs(self):
         self.record("jobs", ["--json"],
-                    parse=lambda output: {"listed": {job["id"]: state_of(job) for job in json.loads(output)}})
+                    parse=lambda output: {"listed": {job["id"]: job["state"] for job in json.loads(output)}})
 
     def push(self, name, text):
         """Returns the version, or 0."""

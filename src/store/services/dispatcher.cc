@@ -80,15 +80,32 @@ void Dispatcher::start(const Hash& id, const JobRecord& record) {
 void Dispatcher::adopt(Job& job, const Lease& lease) {
   if (job.ended) return;
   if (job.root && rank_of(job.root->lease) >= rank_of(lease)) return;
-  if (job.root && job.root->lease.attempt() == lease.attempt()) {
-    job.root->lease = lease;
+  const bool is_new = !job.root || job.root->lease.attempt() != lease.attempt();
+  if (!is_new) {
+    job.root.value().lease = lease;
   } else {
     const net::Peer node = net::Peer::from_bytes(lease.node());
     job.root = Root{lease, node, net::Watch(rpc_.transport(), node), now(), now()};
     job.needy_since.reset();
-    queue_.on_start(job.id, lease, now());
   }
-  if (lease.is_over()) queue_.on_crowded(job.id, lease.needed_bytes());
+  job.crashes.insert(lease.crashes().begin(), lease.crashes().end());
+  if (is_new || lease.is_over()) tell_queue(job);
+}
+
+void Dispatcher::tell_queue(const Job& job) {
+  if (job.root) queue_.on_start(job.id, job.root->lease, now());
+  if (!job.root || job.root->lease.is_over())
+    queue_.put_back(job.id, job.root ? job.root->lease.needed_bytes() : 0);
+}
+
+// The lease's root has been heard to run. It replaces any earlier one.
+void Dispatcher::begin(Job& job, const Lease& lease) {
+  if (job.root && job.root->lease.attempt() >= lease.attempt()) return;
+  if (job.root && job.root->lease.node() != lease.node())
+    stop(job.root->node, job.id, job.root->lease.attempt());
+  adopt(job, lease);
+  job.root.value().seen_alive = true;
+  store_lease(job, lease);
 }
 
 // What it loses was not its own doing, and does not count against its limits.
@@ -97,8 +114,7 @@ void Dispatcher::requeue(Job& job, uint64_t room_bytes) {
   lease.set_is_over(true);
   lease.clear_earlier_seconds();
   lease.clear_spent();
-  lease.set_crowdings(lease.crowdings() + 1);
-  lease.set_needed_bytes(2 * std::max(room_bytes, lease.needed_bytes()));
+  lease.set_needed_bytes(2 * std::min(std::max(room_bytes, lease.needed_bytes()), UINT64_MAX / 4));
   adopt(job, lease);
   store_lease(job, lease);
 }
@@ -146,12 +162,15 @@ void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
     return;
   }
   std::optional<Root>& root = found->second->root;
-  if (!root || report.attempt() > root->lease.attempt()) return;
-  if (report.attempt() < root->lease.attempt()) return stop(node, id, report.attempt());
+  // The replica that ordered it may have died, or lost patience, before it stored the lease.
+  if (!root || report.attempt() > root->lease.attempt()) begin(*found->second, decode<Lease>(report.lease()));
+  if (report.attempt() < root.value().lease.attempt()) return stop(node, id, report.attempt());
+  if (!root || node != root->node) return;
   root->heard = now();
   root->lost = false;
   root->seen_alive = true;
-  root->never_began = false;
+  root->was_out_of_reach = false;
+  root->is_displaced = false;
   root->report = report;
   queue_.on_report(id, report.stats(), report.progress());
   if (report.is_crowded()) requeue(*found->second, report.progress().crowded_bytes());
@@ -162,13 +181,15 @@ void Dispatcher::note_if_alone() {
     alone_at_ = now();
 }
 
+void Dispatcher::shun(const net::Peer& node) { shunned_until_[node] = now() + kShunFor; }
+
 void Dispatcher::on_peer_lost(const net::Peer& peer) {
   note_if_alone();
   // The loss of a replica may make it this one's turn.
   bool matters = peers_.index_of(peer.address).has_value();
   for (const auto& [id, job] : jobs_) {
     if (!job->root || job->root->node != peer) continue;
-    shunned_until_[peer] = now() + kShunFor;
+    shun(peer);
     if (!std::exchange(job->root->lost, true)) matters = true;
   }
   if (matters) resting_.set(true);
@@ -190,7 +211,7 @@ void Dispatcher::describe(const Hash& id, JobStatus& status) const {
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) return;
   const std::optional<Root>& root = found->second->root;
-  if (!root || queue_.is_waiting(id) || (root->lost && roster_.nodes().empty())) {
+  if (!root || queue_.is_waiting(id) || (root->lost && (root->is_displaced || roster_.nodes().empty()))) {
     // The lease that the caller read may be newer than this replica's.
     if (!root && status.state() == RUNNING) return;
     status.set_state(QUEUED);
@@ -202,17 +223,16 @@ void Dispatcher::describe(const Hash& id, JobStatus& status) const {
   }
 }
 
-void Dispatcher::tell_load(Job& job, const JobQueue::Load& load) {
-  const auto differs = [](double value, double told) { return std::abs(value - told) >= kTolerance * value; };
+void Dispatcher::tell_breadth(Job& job, double breadth) {
   Root& root = job.root.value();
   // Nobody competes with a user who is alone.
-  const bool has_new_breadth = queue_.user_count() > 1 && differs(load.breadth, root.told.breadth);
-  if (!root.seen_alive || !(has_new_breadth || differs(load.pace, root.told.pace))) return;
-  root.told = load;
+  if (!root.seen_alive || queue_.user_count() < 2 ||
+      std::abs(breadth - root.told_breadth) < kTolerance * breadth)
+    return;
+  root.told_breadth = breadth;
   Request request;
   request.mutable_update_root()->set_job(bytes_of(job.id));
-  request.mutable_update_root()->set_user_breadth(load.breadth);
-  request.mutable_update_root()->set_pace(load.pace);
+  request.mutable_update_root()->set_user_breadth(breadth);
   rpc_.notify(root.node, request);
 }
 

@@ -6,15 +6,17 @@
 // efficiency: two roots compute the same bytes, and the one with the lower attempt is stopped when it
 // reports.
 //
-//                 assign                  link broken, or no reports
-//     no root -------------> running <-------------------------------> suspected
-//        ^                      |          a report, or it answers         | it does not answer a probe,
-//        |                      | an outcome is stored                     | or no longer has the job
-//        |                      v                                          |
-//        |                  finished <-------- too many strikes -----------+
-//        +-----------------------------------------------------------------+
+//            a node accepts an order            link broken, or no reports
+//     no root ----------------------> running <----------------------------> suspected
+//        ^                             |   |     any replica reaches it          |
+//        |    an outcome is stored     |   | it gives the job back               | its node no longer has the
+//        job, |    finished <---------------+   |                                     | or no replica reaches
+//        that
+//        +---------------------------------+-------------------------------------+
 //
-// A replica reassigns only after reading from a majority, so one that is cut off disturbs nothing.
+// A lease exists only once its root has begun. So a live root is stopped only at its own request, or for a
+// successor that runs, and a replica that is cut off from its peers or from the nodes disturbs nothing.
+// restart_rules.h says when a job is given up.
 #pragma once
 
 #include <map>
@@ -26,17 +28,11 @@
 #include "store/services/code_service.h"
 #include "store/services/job_queue.h"
 #include "store/services/job_records.h"
+#include "store/services/restart_rules.h"
 #include "store/services/roster.h"
 #include "store/services/user_records.h"
 
 namespace lazuli::store {
-
-// A job fails once its dead roots have earned this many strikes: ten that died young, or a hundred in all.
-inline constexpr uint64_t kMaxStrikes = 100;
-inline constexpr uint64_t kStrikesForYoungRoot = 10;
-inline constexpr Duration kYoungRoot = 60s;
-// Or once it has had to give way to other jobs' memory this often.
-inline constexpr uint32_t kMaxCrowdings = 20;
 
 inline uint64_t rank_of(const Lease& lease) {
   constexpr int kRevisionBits = 24;
@@ -52,6 +48,8 @@ class Dispatcher {
   void start(const Hash& id, const JobRecord& record);
   void on_stored(const Record& record);
   void on_report(const net::Peer& node, const Attempt& report);
+  // Tells a peer whether a root that it suspects seems to be running, from here.
+  Task<Reply> witness(Attempt probe);
   void on_peer_lost(const net::Peer& peer);
 
   // Returns once every job that the revocation covers has ended. Throws StoreError.
@@ -66,6 +64,10 @@ class Dispatcher {
   [[nodiscard]] uint64_t assignments() const { return assignments_; }
 
  private:
+  // A root that keeps its link but does not report is asked whether it still has the job.
+  static constexpr Duration kQuietRoot = 1500ms;
+  static constexpr Duration kOrderTimeout = 10s;
+
   struct Root {
     Lease lease;
     net::Peer node;
@@ -73,16 +75,20 @@ class Dispatcher {
     Time since;
     Time heard;
     bool lost = false;
-    bool seen_alive = false;  // By this process. The death of any other is not held against the job.
-    bool never_began = false;
+    bool seen_alive = false;        // By this process.
+    bool was_out_of_reach = false;  // So were all other nodes, and it has not been heard since.
+    bool is_displaced = false;      // The cluster had no nodes, likewise.
     Attempt report;
-    JobQueue::Load told;
+    double told_breadth = 0;
   };
   struct Job {
     Hash id;
     JobRecord record;
     std::optional<Root> root;
     std::optional<Time> needy_since;
+    uint64_t last_order = 0;  // Its attempt, which a slow node may yet begin.
+    std::set<uint64_t> crashes;
+    std::string last_crash;
     bool tending = false;
     bool ended = false;
   };
@@ -92,16 +98,21 @@ class Dispatcher {
   JobPointer track(const Hash& id, const JobRecord& record);
   void note_user(const Hash& folder);
   void adopt(Job& job, const Lease& lease);
+  void begin(Job& job, const Lease& lease);
+  void tell_queue(const Job& job);
   void requeue(Job& job, uint64_t room_bytes);
   void end(const Hash& id, const std::optional<Stats>& saved = {});
   bool has_ended(const Hash& id);
   void stop(const net::Peer& node, const Hash& id, uint64_t attempt);
 
-  void tell_load(Job& job, const JobQueue::Load& load);
+  void tell_breadth(Job& job, double breadth);
   void store_lease(const Job& job, const Lease& lease);
   void save_spending(Job& job);
 
   void note_if_alone();
+  static void note_out_of_reach(Root& root) { root.was_out_of_reach = root.seen_alive; }
+  void follow_roster();
+  void shun(const net::Peer& node);
   std::set<Hash> jobs_to_visit();
   Task<> patrol();
   [[nodiscard]] bool is_needy(const Job& job) const;
@@ -111,12 +122,15 @@ class Dispatcher {
   Task<> cancel_if_revoked(Job& job);
   Task<> cancel(JobPointer job);
   Task<> rescue(Job& job);
-  Task<bool> root_is_fine(Job& job);
+  Task<bool> reaches_a_node(Job& job);
+  Task<bool> root_is_gone(Job& job);
+  std::optional<net::Peer> choose_node(Job& job);
   Task<> assign(Job& job);
+  Task<> order_root(Job& job, Lease lease, CodeService::Code code);
   [[nodiscard]] Lease next_lease(const Job& job) const;
   [[nodiscard]] RootOrder order_for(const Job& job, const Lease& lease, const Bundle& bundle) const;
   Task<> give_up(Job& job, std::string reason);
-  Task<> await_start(JobPointer job, uint64_t attempt, Future<Reply> call);
+  Task<> give_up_after_crashes(Job& job);
   [[nodiscard]] Time now() const { return rpc_.executor().now(); }
 
   Rpc& rpc_;
@@ -134,6 +148,10 @@ class Dispatcher {
   std::map<net::Peer, Time> shunned_until_;  // Lost roots, which the roster may still list.
   Time alone_at_ = Time::min();              // When both peers were last seen to be down.
   std::map<std::string, User> revoked_;      // Those who have ever been.
+  // After a time without nodes, those that had roots come back one by one. For a while, displaced jobs wait
+  // for them rather than share a thread.
+  std::set<std::string> awaited_nodes_;
+  Time awaits_nodes_until_ = Time::min();
   bool is_loaded_ = false;
   Future<bool> resting_;
   uint64_t assignments_ = 0;

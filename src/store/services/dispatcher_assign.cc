@@ -9,13 +9,8 @@ namespace {
 constexpr Duration kPatrolInterval = 50ms;
 constexpr Duration kIdlePatrolInterval = 10s;
 constexpr Duration kTurn = 1s;
-// A root that keeps its link but does not report is asked whether it still has the job.
-constexpr Duration kQuietRoot = 1500ms;
-// A link can break with both ends alive, as when this replica was paused. The root gets this long to say so.
-constexpr Duration kProbeTimeout = 300ms;
-// A root that gives up is replaced at once, unless it has only just begun.
-constexpr Duration kLeastRestartInterval = 250ms;
-constexpr Duration kOrderTimeout = 10s;
+constexpr Duration kRestWithoutNode = 250ms;
+constexpr Duration kLongestWaitForNodes = 30s;
 // What a job has spent is stored once it has grown by this much, so a restart of everything forgets little.
 constexpr double kLeastUnsavedSeconds = 5;
 constexpr double kLeastUnsavedPart = 0.02;
@@ -43,6 +38,27 @@ std::set<Hash> Dispatcher::jobs_to_visit() {
   return ids;
 }
 
+void Dispatcher::follow_roster() {
+  if (now() >= awaits_nodes_until_) awaited_nodes_.clear();
+  for (const auto& [node, state] : roster_.nodes()) {
+    awaited_nodes_.erase(state.name());
+    const Crash& crash = state.crash();
+    const auto found =
+        crash.job().size() == sizeof(Hash) ? jobs_.find(Hash::from_bytes(crash.job())) : jobs_.end();
+    if (found != jobs_.end() && found->second->crashes.insert(crash.incarnation()).second)
+      found->second->last_crash = fmt::format("{} {}", state.name(), crash.cause());
+  }
+  if (!roster_.nodes().empty()) return;
+  for (const Hash& id : queue_.active()) {
+    std::optional<Root>& root = jobs_.at(id)->root;
+    if (!root) continue;
+    note_out_of_reach(*root);
+    root->is_displaced = true;
+    awaited_nodes_.insert(root->lease.node_name());
+    awaits_nodes_until_ = now() + kLongestWaitForNodes;
+  }
+}
+
 Task<> Dispatcher::patrol() {
   while (!co_await succeeds(load())) co_await rpc_.executor().sleep(kPatrolInterval);
   while (true) {
@@ -50,14 +66,18 @@ Task<> Dispatcher::patrol() {
     note_if_alone();
     std::erase_if(shunned_until_, [this](const auto& entry) { return entry.second <= now(); });
     queue_.plan(now());
-    std::map<std::string_view, JobQueue::Load> loads;
+    follow_roster();
+    std::map<std::string_view, double> breadths;
     for (const Hash& id : jobs_to_visit()) {
       const JobPointer job = jobs_.at(id);
-      if (!queue_.is_waiting(id)) {
-        const auto [load, is_new] = loads.try_emplace(job->record.user());
-        if (is_new) load->second = queue_.load(job->record.user());
-        tell_load(*job, load->second);
+      if (!queue_.is_waiting(id) && job->root && !job->tending) {
+        const auto [breadth, is_new] = breadths.try_emplace(job->record.user());
+        if (is_new) breadth->second = queue_.breadth(job->record.user());
+        tell_breadth(*job, breadth->second);
         save_spending(*job);
+      }
+      if (merger_.serving() && job->crashes.size() >= kMaxCrashes && !std::exchange(job->tending, true)) {
+        rpc_.executor().spawn(tend(job, &Dispatcher::give_up_after_crashes));
       }
       if (merger_.serving() && seems_revoked(*job) && !std::exchange(job->tending, true)) {
         rpc_.executor().spawn(tend(job, &Dispatcher::cancel_if_revoked));
@@ -96,6 +116,7 @@ void Dispatcher::save_spending(Job& job) {
 
 bool Dispatcher::is_needy(const Job& job) const {
   if (job.ended) return false;
+  if (job.root && now() - job.root->since < restart_interval(job.root->lease)) return false;
   if (queue_.is_waiting(job.id)) return queue_.may_start(job.id);
   // A replica that was cut off itself has lost every root, and gives them time to be heard again.
   if (job.root && job.root->seen_alive && job.root->since <= alone_at_ && now() < alone_at_ + kQuietRoot)
@@ -107,7 +128,9 @@ bool Dispatcher::is_needy(const Job& job) const {
 
 Duration Dispatcher::wait_for_turn(const Job& job) const {
   Duration wait{};
-  const uint64_t first = job.root ? job.root->lease.attempt() : job.record.coordinator();
+  uint64_t first = job.root ? job.root->lease.attempt() : job.record.coordinator();
+  // These all need a root at the same moment, and three replicas would give them the same nodes.
+  if (job.root && job.root->is_displaced) first = 0;
   for (uint64_t turn = first; turn % kReplicas != peers_.self(); ++turn) {
     if (peers_.up(turn % kReplicas)) wait += kTurn;
   }
@@ -117,23 +140,6 @@ Duration Dispatcher::wait_for_turn(const Job& job) const {
 Task<> Dispatcher::tend(JobPointer job, Task<> (Dispatcher::*care)(Job&)) {
   co_await succeeds((this->*care)(*job));
   job->tending = false;
-}
-
-Task<bool> Dispatcher::root_is_fine(Job& job) {
-  if (!job.root) co_return false;
-  const uint64_t attempt = job.root->lease.attempt();
-  Request request;
-  request.mutable_probe_root()->set_job(bytes_of(job.id));
-  request.mutable_probe_root()->set_attempt(attempt);
-  const Reply reply = co_await rpc_.call(job.root->node, request, kProbeTimeout);
-  if (!job.root || job.root->lease.attempt() != attempt || !is_needy(job)) co_return true;
-  Root& root = *job.root;
-  // A node whose link is up and that does not answer is only busy.
-  if (failed(reply)) co_return !root.lost;
-  root.lost = false;
-  shunned_until_.erase(root.node);
-  if (reply.running()) root.heard = now();
-  co_return reply.running();
 }
 
 Task<> Dispatcher::rescue(Job& job) {
@@ -150,7 +156,15 @@ Task<> Dispatcher::rescue(Job& job) {
     adopt(job, *seen.lease);
     if (newer) co_return;
   }
-  if (is_needy(job) && !co_await root_is_fine(job)) co_await assign(job);
+  if (is_needy(job) && co_await root_is_gone(job)) co_await assign(job);
+}
+
+std::optional<net::Peer> Dispatcher::choose_node(Job& job) {
+  const bool waits_for_thread = job.root && job.root->is_displaced && !awaited_nodes_.empty();
+  const std::optional<net::Peer> node = queue_.choose_node(
+      job.id, waits_for_thread, [this](const net::Peer& peer) { return shunned_until_.contains(peer); });
+  if (!node) job.needy_since = now() + kRestWithoutNode;
+  return node;
 }
 
 Task<> Dispatcher::assign(Job& job) {
@@ -168,34 +182,37 @@ Task<> Dispatcher::assign(Job& job) {
   if (!code) co_return co_await give_up(job, "the job no longer compiles:\n" + compile_error);
 
   Lease lease = next_lease(job);
-  if (job.root && lease.strikes() >= kMaxStrikes) {
+  if (job.root && lease.failed_starts() >= kMaxFailedStarts) {
     co_return co_await give_up(
-        job, fmt::format("the job was given up because the nodes that ran it kept dying, most recently {}. "
-                         "It may be what kills them: see their logs",
-                         job.root->lease.node_name()));
+        job, fmt::format("the job was given up because it cannot start, most recently on {}: {}",
+                         job.root->lease.node_name(), job.root->report.obstacle()));
   }
-  if (lease.crowdings() >= kMaxCrowdings) {
-    co_return co_await give_up(
-        job, fmt::format("out of memory: the job ran short {} times beside other jobs", lease.crowdings()));
-  }
-  const std::optional<net::Peer> node =
-      queue_.choose_node(job.id, [this](const net::Peer& peer) { return shunned_until_.contains(peer); });
+  const std::optional<net::Peer> node = choose_node(job);
   if (!node) co_return;
   lease.set_node(node->bytes());
   lease.set_node_name(roster_.nodes().at(*node).name());
-  if (job.root) {
-    spdlog::info("job {} moves from {} to {}", job.id.hex(), job.root->lease.node_name(), lease.node_name());
-    if (job.root->node != *node) stop(job.root->node, job.id, replaced);
-  }
+  co_await order_root(job, std::move(lease), std::move(code));
+}
 
-  adopt(job, lease);
+// An order that is refused or not delivered leaves everything as it was.
+Task<> Dispatcher::order_root(Job& job, Lease lease, CodeService::Code code) {
+  const net::Peer node = net::Peer::from_bytes(lease.node());
+  const std::string last_node = job.root ? job.root->lease.node_name() : "";
+  job.last_order = lease.attempt();
+  queue_.on_start(job.id, lease, now());
   Request request;
   *request.mutable_run_root() = order_for(job, lease, code->bundle);
-  job.root.value().told = {request.run_root().user_breadth(), request.run_root().pace()};
-  rpc_.executor().spawn(
-      await_start(jobs_.at(job.id), lease.attempt(), rpc_.call(*node, request, kOrderTimeout)));
-  store_lease(job, lease);
-  ++assignments_;
+  const bool has_begun = (co_await rpc_.call(node, request, kOrderTimeout)).running();
+  if (job.ended) co_return stop(node, job.id, lease.attempt());
+  if (has_begun) {
+    if (!last_node.empty())
+      spdlog::info("job {} moves from {} to {}", job.id.hex(), last_node, lease.node_name());
+    begin(job, lease);
+    ++assignments_;
+  } else {
+    shun(node);
+  }
+  if (!job.root || job.root->lease.attempt() != lease.attempt()) tell_queue(job);
 }
 
 Lease Dispatcher::next_lease(const Job& job) const {
@@ -206,17 +223,14 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease.clear_revision();
     lease.clear_is_over();
     if (old.report.progress().needs_frugal_run()) lease.set_is_frugal(true);
-    if (old.never_began) lease.set_starts(lease.starts() - 1);
     if (!old.lease.is_over()) add_spending(lease, old.report);
-    if (old.lost && old.seen_alive && !old.lease.is_over()) {
-      lease.set_strikes(lease.strikes() + (old.heard - old.since < kYoungRoot ? kStrikesForYoungRoot : 1));
-    } else if (old.never_began) {
-      // An order may kill a node before it can answer.
-      lease.set_strikes(lease.strikes() + 1);
-    }
+    if (old.seen_alive)
+      lease.set_quick_restarts(old.heard - old.since < kYoungRoot ? lease.quick_restarts() + 1 : 0);
+    lease.set_failed_starts(old.report.obstacle().empty() ? 0 : lease.failed_starts() + 1);
   }
+  lease.mutable_crashes()->Assign(job.crashes.begin(), job.crashes.end());
   lease.set_starts(lease.starts() + 1);
-  uint64_t attempt = lease.attempt() + 1;
+  uint64_t attempt = std::max(lease.attempt(), job.last_order) + 1;
   while (attempt % kReplicas != peers_.self()) ++attempt;
   lease.set_attempt(attempt);
   return lease;
@@ -237,18 +251,16 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_earlier_seconds(lease.earlier_seconds());
   *order.mutable_spent() = lease.spent();
   order.set_compile_seconds(job.record.compile_seconds());
-  const JobQueue::Load load = queue_.load(job.record.user());
-  order.set_user_breadth(load.breadth);
-  order.set_pace(load.pace);
+  order.set_user_breadth(queue_.breadth(job.record.user()));
+  order.set_lease(lease.SerializeAsString());
+  order.set_largest_node_bytes(queue_.largest_node_bytes());
   return order;
 }
 
-Task<> Dispatcher::await_start(JobPointer job, uint64_t attempt, Future<Reply> call) {
-  const Reply reply = co_await call;
-  std::optional<Root>& root = job->root;
-  if (!root || root->lease.attempt() != attempt || root->seen_alive) co_return;
-  root->seen_alive = reply.running();
-  root->never_began = !reply.running();
+Task<> Dispatcher::give_up_after_crashes(Job& job) {
+  std::string reason = "the job was given up because the nodes that ran it kept dying of it";
+  if (!job.last_crash.empty()) reason += ". Most recently, " + job.last_crash;
+  co_await give_up(job, std::move(reason));
 }
 
 Task<> Dispatcher::give_up(Job& job, std::string reason) {

@@ -141,7 +141,7 @@ void JobQueue::on_report(const Hash& id, const Stats& stats, const Progress& pro
   start.wanted_seconds = wanted_seconds(stats);
 }
 
-void JobQueue::on_crowded(const Hash& id, uint64_t needed_bytes) {
+void JobQueue::put_back(const Hash& id, uint64_t needed_bytes) {
   Job& job = jobs_.at(id);
   if (!job.start) return;
   job.needed_bytes = needed_bytes;
@@ -230,27 +230,44 @@ JobQueue::Tenancy JobQueue::tenancy() const {
   return tenancy;
 }
 
-bool JobQueue::fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const {
-  const uint64_t limit_bytes = nodes_.at(node).memory_bytes();
+// Whether other jobs leave it as much of the node as it could use.
+bool JobQueue::has_room(const Job& job, const net::Peer& node, const Tenancy& tenancy) const {
+  const NodeState& state = nodes_.at(node);
+  const uint64_t limit_bytes = state.memory_bytes();
   const uint64_t bytes = std::min(bytes_of(job), uncrowded_bytes(limit_bytes, job.asked_bytes));
   // A small job makes no difference to the others.
   if (job.needed_bytes == 0 && bytes <= limit_bytes - uncrowded_bytes(limit_bytes, 0)) return true;
   const auto found = tenancy.nodes.find(node);
-  return tenancy.bytes_on_all + (found == tenancy.nodes.end() ? 0 : found->second.bytes) + bytes <=
-         limit_bytes;
+  const uint64_t taken_bytes =
+      tenancy.bytes_on_all + (found == tenancy.nodes.end() ? 0 : found->second.bytes);
+  // One that has run short goes by the count that made it so, which is the node's own and includes stacks.
+  return std::max(taken_bytes, job.needed_bytes > 0 ? state.live_bytes() : 0) + bytes <= limit_bytes;
+}
+
+// A job that seems too large for every node goes to the largest.
+bool JobQueue::fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const {
+  const uint64_t bytes = std::min(std::max(job.needed_bytes, guess_for(job).node_bytes),
+                                  uncrowded_bytes(largest_node_bytes_, job.asked_bytes));
+  return bytes <= nodes_.at(node).memory_bytes() && has_room(job, node, tenancy);
 }
 
 bool JobQueue::fits(const Job& job, const Tenancy& tenancy) const {
   if (bytes_of(job) == 0) return true;
-  const auto fits_on = [&](const auto& entry) { return fits(job, entry.first, tenancy); };
-  return guess_for(job).spreads ? std::ranges::all_of(nodes_, fits_on) : std::ranges::any_of(nodes_, fits_on);
+  if (guess_for(job).spreads)
+    return std::ranges::all_of(nodes_,
+                               [&](const auto& entry) { return has_room(job, entry.first, tenancy); });
+  return std::ranges::any_of(nodes_, [&](const auto& entry) { return fits(job, entry.first, tenancy); });
 }
 
 void JobQueue::plan(Time now) {
   admitted_.clear();
   std::erase_if(recent_roots_, [now](const auto& entry) { return entry.second + kRecentRoot <= now; });
   uint64_t threads = 0;
-  for (const auto& [node, state] : nodes_) threads += state.threads();
+  largest_node_bytes_ = 0;
+  for (const auto& [node, state] : nodes_) {
+    threads += state.threads();
+    largest_node_bytes_ = std::max(largest_node_bytes_, state.memory_bytes());
+  }
   threads_ = std::max(1.0, static_cast<double>(threads));
   share_ = fair_share();
   if (nodes_.empty() || !has_waiting()) return;
@@ -331,18 +348,17 @@ size_t JobQueue::size(const std::string& user) const {
   return found == users_.end() ? 0 : found->second.waiting.size() + found->second.started.size();
 }
 
-JobQueue::Load JobQueue::load(const std::string& user) const {
+double JobQueue::breadth(const std::string& user) const {
   uint64_t nodes = 0;
   for (const Hash& id : users_.at(user).started) nodes += jobs_.at(id).start.value().nodes_working;
-  const double breadth = static_cast<double>(nodes) / std::max(1.0, static_cast<double>(nodes_.size()));
-  return {std::min(1.0, breadth), share_ / std::max(share_, weight_of(users_.at(user)))};
+  return std::min(1.0, static_cast<double>(nodes) / std::max(1.0, static_cast<double>(nodes_.size())));
 }
 
 // A node with room and a free thread. Among those, the one with the fewest roots, and then the same one for
 // the same program, which has its blocks. But each node shares its time by itself, so among other users' jobs
 // a user's roots go round the nodes.
 std::optional<net::Peer> JobQueue::choose_node(
-    const Hash& id, const std::function<bool(const net::Peer&)>& is_shunned) const {
+    const Hash& id, bool waits_for_thread, const std::function<bool(const net::Peer&)>& is_shunned) const {
   const Job& job = jobs_.at(id);
   const Tenancy taken = tenancy();
   std::optional<std::tuple<bool, size_t, Time, double, uint64_t, net::Peer>> best;
@@ -351,6 +367,7 @@ std::optional<net::Peer> JobQueue::choose_node(
     const auto found = taken.nodes.find(node);
     const Tenancy::Node use = found == taken.nodes.end() ? Tenancy::Node() : found->second;
     const size_t threads = std::max<size_t>(1, state.threads());
+    if (waits_for_thread && use.roots >= threads) continue;
     const auto recent = users_.size() > 1 ? recent_roots_.find({job.user, node}) : recent_roots_.end();
     const std::tuple candidate{!fits(job, node, taken),
                                use.narrow_roots / threads,
@@ -360,7 +377,7 @@ std::optional<net::Peer> JobQueue::choose_node(
                                node};
     if (!best || candidate < *best) best = candidate;
   }
-  if (!best || (std::get<bool>(*best) && !job.start)) return std::nullopt;
+  if (!best || (std::get<bool>(*best) && (!job.start || waits_for_thread))) return std::nullopt;
   return std::get<net::Peer>(*best);
 }
 

@@ -20,9 +20,6 @@
 //
 // A job that looks short may pass those, a few at a time. It does unless the last job of its program and
 // arguments, or failing that of its program in the same burst of submissions, turned out to be long.
-//
-// Jobs that together are wider than the share take turns. Their *pace* is the part of the time that each
-// gets.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -43,19 +40,13 @@ namespace lazuli::store {
 
 class JobQueue {
  public:
-  // What a user's roots are told: see RootOrder.
-  struct Load {
-    double breadth = 0;
-    double pace = 1;
-  };
-
   explicit JobQueue(const Roster::Nodes& nodes) : nodes_(nodes) {}
 
   void add(const Hash& id, const JobRecord& record);
   void on_start(const Hash& id, const Lease& lease, Time now);
   void on_report(const Hash& id, const Stats& stats, const Progress& progress);
-  // It has shown, by running short, that it needs this much on a node.
-  void on_crowded(const Hash& id, uint64_t needed_bytes);
+  // It waits again. It has shown, by running short, that it needs this much on a node, unless that is 0.
+  void put_back(const Hash& id, uint64_t needed_bytes);
   // `saved` has the counters of a job that ran to its end.
   void remove(const Hash& id, const std::optional<Stats>& saved);
 
@@ -72,10 +63,12 @@ class JobQueue {
   [[nodiscard]] size_t place_of(const Hash& id) const;
   [[nodiscard]] size_t size(const std::string& user) const;
   [[nodiscard]] size_t user_count() const { return users_.size(); }
-  [[nodiscard]] Load load(const std::string& user) const;
-  // Gives nothing if the job is waiting and fits nowhere.
+  // As in RootOrder.
+  [[nodiscard]] double breadth(const std::string& user) const;
+  [[nodiscard]] uint64_t largest_node_bytes() const { return largest_node_bytes_; }
+  // Gives nothing if the job is waiting and fits nowhere, or if it can wait for a thread and none is free.
   [[nodiscard]] std::optional<net::Peer> choose_node(
-      const Hash& id, const std::function<bool(const net::Peer&)>& is_shunned) const;
+      const Hash& id, bool waits_for_thread, const std::function<bool(const net::Peer&)>& is_shunned) const;
 
  private:
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();
@@ -135,6 +128,7 @@ class JobQueue {
   [[nodiscard]] uint64_t bytes_of(const Job& job) const;
   [[nodiscard]] double fair_share() const;
   [[nodiscard]] Tenancy tenancy() const;
+  [[nodiscard]] bool has_room(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
   [[nodiscard]] bool fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
   [[nodiscard]] bool fits(const Job& job, const Tenancy& tenancy) const;
   void enqueue(const Hash& id);
@@ -150,9 +144,10 @@ class JobQueue {
   absl::flat_hash_map<Hash, Guess> guesses_;                        // By program.
   absl::flat_hash_map<Hash, bool> was_long_;                        // By burst, and by command.
   std::map<std::pair<std::string, net::Peer>, Time> recent_roots_;  // By user and node.
-  std::set<Hash> admitted_;                                         // These three are as of the last plan.
+  std::set<Hash> admitted_;                                         // These four are as of the last plan.
   double threads_ = 1;
   double share_ = 1;
+  uint64_t largest_node_bytes_ = 0;
 };
 
 }  // namespace lazuli::store

@@ -1,17 +1,17 @@
 """A healthy job is neither restarted nor failed by what happens around it, and one that cannot run fails once."""
 
 import re
+import resource
 import signal
 import time
 from pathlib import Path
 
 import pytest
 from harness import children_of, is_running, wait_for
-from known_bugs import known_bug
 from lab import CLIENT_HOST
 from replica_set import replica_set
-from stage import (ENDLESS, HOLD, JOB, PROGRAMS, SHORT, Faults, add_nodes, comes_true, final_status, in_lab, separate,
-                   setting_up, start, state_of)
+from stage import (ENDLESS, HOLD, JOB, PROGRAMS, SHORT, Faults, add_nodes, comes_true, final_status, has_ended, in_lab,
+                   separate, setting_up, start, state_of)
 
 REPLICAS = ["replica0", "replica1", "replica2"]
 
@@ -57,7 +57,6 @@ def start_endless_job(lab):
     return job
 
 
-@known_bug("history-1", "that replica takes the job from its root", sometimes=True)
 @in_lab(nodes=3)
 def test_history_1_a_replica_that_cannot_reach_the_nodes_moves_no_job(lab):
     job = start_endless_job(lab)
@@ -65,7 +64,6 @@ def test_history_1_a_replica_that_cannot_reach_the_nodes_moves_no_job(lab):
     assert not comes_true(lambda: any(f"{job} moves" in replica.log() for replica in lab.replicas), seconds=12)
 
 
-@known_bug("history-12", "the absent replicas store a new lease", sometimes=True)
 @in_lab(nodes=4)
 def test_history_12_a_short_outage_of_two_replicas_restarts_no_job(lab):
     job = start_endless_job(lab)
@@ -78,7 +76,6 @@ def test_history_12_a_short_outage_of_two_replicas_restarts_no_job(lab):
         assert not comes_true(lambda: starts_of(lab, job) > 1, seconds=3)
 
 
-@known_bug("operator-16", "each drain is a strike", sometimes=True)
 def test_operator_16_orderly_drains_fail_no_job(make_cluster):
     with setting_up():
         cluster = make_cluster(3, "--threads=1", "--node-memory=256M")
@@ -94,7 +91,24 @@ def test_operator_16_orderly_drains_fail_no_job(make_cluster):
             cluster.up()
 
 
-@known_bug("history-2", "waiting for input from the store counts as running", sometimes=True)
+def test_k33_a_job_is_given_up_only_for_crashes(make_cluster):
+    """A signal from outside stands for a crash, which no known program causes."""
+    cluster = make_cluster(1, "--threads=1", "--node-memory=256M")
+    job = cluster.submit("--time-limit=150", *ENDLESS)
+    starts = 0
+    while not has_ended(cluster, job):
+        assert starts < 16
+        starts += 1
+        wait_for(lambda: has_ended(cluster, job) or (
+            (stats := cluster.status(job)["stats"])["restarts"] >= starts - 1 and stats["cpu_seconds"]), "a root")
+        pid = cluster.members()["node0"]["pid"]
+        resource.prlimit(pid, resource.RLIMIT_CORE, (0, 0))
+        cluster.signal(signal.SIGKILL if starts <= 2 else signal.SIGSEGV, "node0")
+        wait_for(lambda: not is_running(pid), "the node to end")
+        cluster.up()
+    assert starts >= 12 and "node0 crashed with signal 11" in cluster.status(job)["error"]
+
+
 def test_history_2_an_outage_of_the_store_does_not_count_against_a_time_limit(make_cluster):
     with setting_up():
         cluster = make_cluster(1, "--node-memory=256M", "--link-round-trip=20")
@@ -106,16 +120,14 @@ def test_history_2_an_outage_of_the_store_does_not_count_against_a_time_limit(ma
     assert final_status(cluster, job)["error"] is None
 
 
-@known_bug("client-5", "two jobs that share a thread are each charged all of it", sometimes=True)
 def test_client_5_each_job_of_a_sweep_gets_its_whole_time_limit(make_cluster):
     with setting_up():
         cluster = make_cluster(4, "--threads=1", "--node-memory=256M")
         jobs = [cluster.submit("--time-limit=5", *ENDLESS) for _ in range(5)]
-    spent = [final_status(cluster, job)["stats"]["cpu_seconds"] for job in jobs]
-    assert min(spent) > 0.75 * max(spent)
+    for stats in (final_status(cluster, job)["stats"] for job in jobs):
+        assert stats["run_seconds"] - stats["waiting_for_turn_seconds"] > 0.8 * 5
 
 
-@known_bug("scale-2", "all go to the first node that joins", sometimes=True)
 def test_scale_2_restarted_jobs_are_spread_over_the_nodes(make_cluster):
     with setting_up():
         cluster = make_cluster(4, "--threads=1", "--node-memory=200M")
@@ -127,7 +139,8 @@ def test_scale_2_restarted_jobs_are_spread_over_the_nodes(make_cluster):
             cluster.restart(name)
         time.sleep(4)
         cluster.up()
-    assert comes_true(lambda: len({cluster.status(job)["root"] for job in jobs} - {None}) == 4, seconds=10)
+    wait_for(lambda: all(cluster.status(job)["stats"]["restarts"] == 1 for job in jobs), "the jobs to start again")
+    assert len({cluster.status(job)["root"] for job in jobs}) == 4
 
 
 def test_record_2_a_long_pause_while_a_job_is_compiled_again_does_not_fail_it(make_cluster, program, tmp_path):
@@ -155,7 +168,6 @@ def test_record_2_a_long_pause_while_a_job_is_compiled_again_does_not_fail_it(ma
     assert comes_true(lambda: state_of(cluster, job) == "saved", seconds=60)
 
 
-@known_bug("client-8", "it is restarted twenty times, and fails", sometimes=True)
 def test_client_8_a_job_waits_beside_a_deep_recursion(make_cluster):
     with setting_up():
         cluster = make_cluster(1, "--threads=2", "--node-memory=400M")
@@ -173,7 +185,6 @@ def replicas(tmp_path):
         yield made
 
 
-@known_bug("client-15", "they are started on the small node", sometimes=True)
 def test_client_15_jobs_of_a_known_size_start_only_where_they_fit(replicas):
     with setting_up():
         replicas.stop("node")
@@ -183,3 +194,12 @@ def test_client_15_jobs_of_a_known_size_start_only_where_they_fit(replicas):
         add_nodes(replicas, "small", 1, 1, "128M")
     jobs = [replicas.submit("--time-limit=60", "--memory=300M", HOLD, "--", 200, 150) for _ in range(6)]
     assert [final_status(replicas, job)["error"] for job in jobs] == [None] * 6
+
+
+def test_client_15_a_job_of_unknown_size_moves_from_a_node_that_is_too_small(replicas):
+    replicas.stop("node")
+    wait_for(lambda: not replicas.node_names(), "the node to leave")
+    add_nodes(replicas, "large", 1, 1, "2G")
+    add_nodes(replicas, "small", 1, 2, "128M")
+    status = final_status(replicas, replicas.submit("--time-limit=60", HOLD, "--", 200, 150))
+    assert (status["error"], status["stats"]["restarts"]) == (None, 1)

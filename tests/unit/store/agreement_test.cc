@@ -43,7 +43,6 @@ class Rivals {
       EXPECT_LE(job.firsts.size(), 1);
       for (const std::string& label : job.firsts) EXPECT_EQ(status.label(), label);
       for (const std::string& label : job.labels_shown) EXPECT_EQ(status.label(), label);
-      if (says(status.error(), "kept dying")) continue;
       EXPECT_EQ(exit_of([&] { EXPECT_EQ(world_.result(id), job.output); }), "0");
     }
     for (const JobStatus& job : world_.run(world_.admin(), world_.admin().session->list()).jobs)

@@ -87,11 +87,87 @@ TEST(Roots, AJobOutlivesManyRestartsOfTheWholeCluster) {
 TEST(Roots, AJobThatKillsEveryRootFailsAfterTenTries) {
   World world;
   const Hash job = world.submit(kSlow);
-  for (int deaths = 0; deaths < 10; ++deaths) world.start_node(world.root_of(job));
+  for (int deaths = 0; deaths < 10; ++deaths) {
+    const size_t root = world.root_of(job);
+    Crash crash;
+    crash.set_job(bytes_of(job));
+    crash.set_incarnation(world.network.transport(World::node_address(root)).self().incarnation);
+    crash.set_cause("crashed");
+    world.nodes[root] = &world.network.emplace<ToyNode>(World::node_address(root), world.store.addresses(),
+                                                        std::to_string(root), world.log, crash);
+    world.network.run_for(100ms);
+    ASSERT_EQ(world.status(job).state() == FAILED, deaths == 9);
+  }
   const JobStatus status = world.wait(job);
   EXPECT_THAT(status.error(), HasSubstr("kept dying"));
   EXPECT_TRUE(status.cluster_failure());
-  EXPECT_EQ(world.log.starts[job], 10);
+  // The tenth root is replaced before its node is back to tell why it died.
+  EXPECT_LE(world.log.starts[job], 11);
+}
+
+TEST(Roots, K33AHealthyJobOutlivesAnyNumberOfKilledRootsAndItsRestartsArePaced) {
+  World world;
+  const Hash job = world.submit(kSlow);
+  Duration last_wait{};
+  for (int deaths = 1; deaths <= 120; ++deaths) {
+    world.start_node(world.root_of(job));
+    last_wait = time_until_started(world, job, deaths + 1);
+    ASSERT_LT(last_wait, 10s);
+  }
+  EXPECT_GT(last_wait, 5s);
+  EXPECT_EQ(world.finish(job), kSlow.output());
+  EXPECT_EQ(world.status(job).stats().restarts(), 120);
+}
+
+TEST(Roots, AJobThatCannotStartFailsWithItsObstacle) {
+  World world;
+  const Hash job = world.submit(kSlow);
+  for (int starts = 1; std::cmp_less_equal(starts, kMaxFailedStarts); ++starts) {
+    ASSERT_LT(time_until_started(world, job, starts), 10s);
+    for (const auto& [number, node] : world.nodes) node->give_back(job, "it has no code");
+  }
+  EXPECT_THAT(world.wait(job).error(), HasSubstr("it has no code"));
+  EXPECT_EQ(world.log.starts[job], kMaxFailedStarts);
+}
+
+// history-1 has one such replica, and history-12 two or three.
+TEST(Roots, ReplicasThatLoseTheNodesForAnyTimeRestartNothing) {
+  for (size_t cut_off = 1; cut_off < 1 << kReplicas; ++cut_off) {
+    World world(cut_off);
+    const Hash job = world.submit({"forever"});
+    world.root_of(job);
+    for (Duration outage = 300ms; outage < 12s; outage += 700ms) {
+      for (size_t replica = 0; replica < kReplicas; ++replica) {
+        if ((cut_off >> replica & 1) == 0) continue;
+        for (const auto& [number, node] : world.nodes)
+          world.network.cut(world.store.addresses()[replica], World::node_address(number));
+      }
+      world.network.run_for(outage);
+      world.network.heal();
+      world.network.run_for(5s);
+      ASSERT_EQ(world.log.starts[job], 1) << cut_off << ", " << seconds(outage);
+    }
+    EXPECT_EQ(world.status(job).stats().restarts(), 0);
+  }
+}
+
+TEST(Roots, AJobMovesFromARootThatNoReplicaReaches) {
+  World world;
+  const Hash job = world.submit(kSlow);
+  const size_t root = world.root_of(job);
+  for (const net::Address& replica : world.store.addresses())
+    world.network.cut(replica, World::node_address(root));
+  EXPECT_LT(time_until_started(world, job, 2), 3s);
+  EXPECT_EQ(world.finish(job), kSlow.output());
+}
+
+TEST(Roots, AReplicaThatLosesTheNodesLeavesNewJobsToItsPeers) {
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    World world;
+    for (const auto& [number, node] : world.nodes)
+      world.network.cut(world.store.addresses()[replica], World::node_address(number));
+    for (int i = 0; i < 5; ++i) EXPECT_EQ(world.wait(world.submit({})).state(), SAVED);
+  }
 }
 
 TEST(Roots, ALongJobOutlivesManyRoots) {

@@ -104,6 +104,22 @@ TEST_F(Queue, AJobThatAnotherUsersCrowdsOutIsQueuedAgain) {
   EXPECT_EQ(world.wait(job).state(), SAVED);
 }
 
+TEST_F(Queue, K26AJobIsNeverFailedForBeingCrowdedOut) {
+  const Hash job = submit(1, {.run_ms = 30'000}).front();
+  for (int starts = 1; starts <= 30; ++starts) {
+    ASSERT_TRUE(
+        world.network.run_until([&] { return world.log.starts[job] == starts; }, world.network.now() + 1min));
+    world.network.run_for(10ms);
+    Progress progress;
+    progress.set_crowded_bytes(1);
+    for (const auto& [number, node] : world.nodes) {
+      node->link().abandon_crowded(job, {}, progress);
+      node->give_back(job, {});
+    }
+  }
+  EXPECT_EQ(world.wait(job).state(), SAVED);
+}
+
 TEST_F(Queue, ItOutlivesTheReplicaThatTookItsJobs) {
   const std::vector<Hash> jobs = submit(10, {.text = "wide", .run_ms = 500});
   for (size_t replica = 0; replica < kReplicas; ++replica) {

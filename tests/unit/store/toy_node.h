@@ -78,13 +78,15 @@ struct ToyLog {
   size_t threads = 0;
   size_t running = 0;
   size_t running_wide = 0;
+  std::map<std::string, size_t> users_running_wide;
   size_t most_running = 0;
 };
 
 class ToyNode : public net::Process, NodeLink::Listener {
  public:
-  ToyNode(net::Transport& transport, std::vector<net::Address> replicas, std::string name, ToyLog& log)
-      : link_(transport, std::move(replicas), std::move(name), *this), log_(log) {}
+  ToyNode(net::Transport& transport, std::vector<net::Address> replicas, std::string name, ToyLog& log,
+          Crash crash = {})
+      : link_(transport, std::move(replicas), std::move(name), *this), log_(log), crash_(std::move(crash)) {}
 
   void on_message(net::Message message, Time now) override { link_.on_message(message, now); }
   void on_peer_lost(const net::Peer& peer, Time now) override { link_.on_peer_lost(peer, now); }
@@ -102,6 +104,10 @@ class ToyNode : public net::Process, NodeLink::Listener {
     return std::min(next, link_.step(now));
   }
 
+  void give_back(const Hash& job, std::string obstacle) {
+    runs_.erase(job);
+    link_.abandon(job, std::move(obstacle));
+  }
   NodeLink& link() { return link_; }
   [[nodiscard]] size_t roots() const { return runs_.size(); }
 
@@ -122,8 +128,10 @@ class ToyNode : public net::Process, NodeLink::Listener {
     Duration left;
     Time reports;
     Stats stats;
+    Progress progress;
     std::shared_ptr<size_t> running;
     std::shared_ptr<size_t> wide;
+    std::shared_ptr<size_t> wide_of_user;
     std::string block;
     std::string input;
     bool loaded = false;
@@ -144,7 +152,9 @@ class ToyNode : public net::Process, NodeLink::Listener {
     link_.fail(job, Blame::kCluster, message, runs_.at(job).stats);
     runs_.erase(job);
   }
-  [[nodiscard]] NodeUse use() const override { return {.memory_limit_bytes = kToyNodeBytes}; }
+  [[nodiscard]] NodeUse use() const override {
+    return {.memory_limit_bytes = kToyNodeBytes, .crash = crash_};
+  }
 
   void run_root(const RootOrder& order, Time now) override {
     const Hash job = Hash::from_bytes(order.job());
@@ -165,6 +175,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
       log_.blocks_run.insert(run->block);
       if (says(run->block, "forever")) run->left = Duration::max();
       if (says(run->block, "wide")) run->wide = counted_in(log_.running_wide);
+      if (run->wide) run->wide_of_user = counted_in(log_.users_running_wide[order.user()]);
       read_input(job, *run);
     });
   }
@@ -182,11 +193,20 @@ class ToyNode : public net::Process, NodeLink::Listener {
     (*run.stats.mutable_more())["waiting_for_turn_seconds"] += wanted - used;
     (*run.stats.mutable_more())["max_node_live_bytes"] = says(run.block, "large") ? kLargeBytes : 0;
     run.stats.set_sparks_created(run.wide ? 1000 : 0);
+    const auto own_turns = run.wide ? log_.users_running_wide[run.order.user()] : narrow_of(run.order.user());
+    run.progress.set_demand(run.progress.demand() + seconds(span));
+    run.progress.set_lost_to_own_jobs(run.progress.lost_to_own_jobs() +
+                                      seconds(span) * (1 - 1 / static_cast<double>(own_turns)));
     if (now < run.reports) return;
     run.reports = now + 250ms;
-    Progress progress;
+    Progress progress = std::exchange(run.progress, {});
     progress.set_live_bytes(says(run.block, "large") ? kLargeBytes : 0);
     link_.report(job, run.stats, progress);
+  }
+
+  [[nodiscard]] size_t narrow_of(const std::string& user) const {
+    return std::ranges::count_if(
+        runs_, [&](const auto& entry) { return !entry.second.wide && entry.second.order.user() == user; });
   }
 
   bool give_way(const Hash& job, const Run& run) {
@@ -238,6 +258,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
 
   NodeLink link_;
   ToyLog& log_;
+  Crash crash_;
   std::map<Hash, Run> runs_;
 };
 

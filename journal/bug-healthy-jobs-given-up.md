@@ -1,0 +1,19 @@
+# Healthy jobs were given up
+
+Cases: operator-16, K33. Found by the tester of the operator's tools, a model, and by the campaign of faults.
+
+**How it showed.** Ten drains or kills of a job's young roots failed it: "the nodes that ran it kept dying".
+
+**Cause.** Every lost root was a strike. From outside, a crash looks like a kill, a drain or a loss of power.
+
+**Fix.** Only the node knows how it ended, so it keeps a record (`src/node/crash_record.h`) and tells the store in its next life. A fatal signal blames the job
+that the thread was working for, and a kill by the kernel for memory blames the largest. Ten such ends of its roots fail a job. Every other restart is
+only counted, and paced from the eleventh young root in a row (`restart_rules.h`).
+
+**What is left.** A node that is never started again on its folder tells nothing, so a job can end all such nodes, one every 8 s.
+
+**Tests.** `test_operator_16_orderly_drains_fail_no_job`, `Roots.K33*`, `CrashRecordDeathTest.*` and `test_k33_a_job_is_given_up_only_for_crashes`.
+The campaign's checker no longer excuses a job that lost ten roots. `Roots.AJobThatKillsEveryRootFailsAfterTenTries` killed nodes from outside and expected the
+job to fail, which was the bug: its nodes now report crashes.
+
+**Cost.** A job that really ends its nodes may start an eleventh time before the tenth node is back.
