@@ -89,6 +89,24 @@ def test_store_4_a_replica_that_is_resumed_from_a_snapshot_denies_no_job(script)
     script("EARLY=false" + SNAPSHOT)
 
 
+RESTART = """
+restart() {
+  exec {machine}< /proc/${pids[$1]}/ns/net
+  kill -9 ${pids[$1]}; wait ${pids[$1]} || true
+  : > $1.log
+  nsenter --net=/proc/self/fd/$machine lazuli replica --data $1 --listen 10.1.0.$2:7400 2> $1.log &
+  pids[$1]=$!
+  merged $1
+}
+"""
+
+
+@pytest.mark.parametrize("steps", ["for _ in {1..20}; do restart later 1; done", "restart second 2"],
+                         ids=["twenty_starts", "peer_restarted"])
+def test_record_9_nor_does_it_if_the_peer_that_remains_has_forgotten_its_old_run(script, steps):  # noqa: F811
+    script("EARLY=false" + RESTART + SNAPSHOT.replace("merged later;", f"merged later; {steps};"))
+
+
 @known_bug("store-4", "a snapshot whose clock ran on cannot be told from a pause by a peer that heard nothing since")
 def test_store_4_nor_does_it_if_the_peer_that_remains_was_cut_off_throughout(script):  # noqa: F811
     script("EARLY=true" + SNAPSHOT)

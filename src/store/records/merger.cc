@@ -296,7 +296,7 @@ Task<std::vector<Record>> Merger::copy_some(size_t replica, std::vector<std::str
 
 Task<Reply> Merger::ask(size_t replica, Request request) {
   Reply reply = co_await vetting_.call(replica, request, kCallTimeout);
-  vetting_.hear(replica, reply);
+  if (!vetting_.hear(replica, reply)) unavailable("{}", kEndedRunMessage);
   if (failed(reply)) throw error_of(reply);
   co_return reply;
 }

@@ -139,7 +139,8 @@ Task<> Quorum::await_sync(std::shared_ptr<Write> write, size_t replica, Future<R
 
 Task<Reply> Quorum::call(size_t replica, Request request) {
   Reply reply = co_await vetting_.call(replica, request, kReadTimeout);
-  vetting_.hear(replica, reply);
+  if (!vetting_.hear(replica, reply))
+    co_return failure_reply(StoreError::Kind::kUnavailable, kEndedRunMessage);
   if (!vetting_.counts(replica)) co_return failure_reply(StoreError::Kind::kUnavailable, kDisputedMessage);
   co_return reply;
 }

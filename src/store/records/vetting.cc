@@ -40,8 +40,8 @@ Future<Reply> Vetting::call(size_t replica, Request& request, Duration timeout) 
   return rpc_.call(peers_.peer(replica), request, timeout);
 }
 
-void Vetting::hear(size_t replica, const Reply& reply) {
-  if (reply.has_greeting()) hear(replica, reply.greeting());
+bool Vetting::hear(size_t replica, const Reply& reply) {
+  return !reply.has_greeting() || hear(replica, reply.greeting());
 }
 
 std::optional<size_t> Vetting::admit(const net::Peer& from, const Request& request) {
@@ -69,13 +69,14 @@ Greeting Vetting::greeting_for(size_t replica) const {
   greeting.set_age_ms(milliseconds_in(now - began_));
   for (size_t each = 0; each < kReplicas; ++each) greeting.add_replicas(peers_.peer(each).address.str());
   greeting.set_your_run(sighting.run);
+  greeting.set_is_known(sighting.known_run == run_);
   if (sighting.run != 0) greeting.set_your_least_age_ms(milliseconds_in(sighting.least_age(now)));
   greeting.mutable_your_ended_runs()->Assign(sighting.ended_runs.begin(), sighting.ended_runs.end());
   return greeting;
 }
 
-void Vetting::hear(size_t replica, const Greeting& greeting) {
-  if (replica == peers_.self()) return;
+bool Vetting::hear(size_t replica, const Greeting& greeting) {
+  if (replica == peers_.self()) return true;
   const Time now = now_();
   const bool has_lost_time =
       greeting.your_run() == run_ && milliseconds_in(now - began_ + kSlack) < greeting.your_least_age_ms();
@@ -87,15 +88,20 @@ void Vetting::hear(size_t replica, const Greeting& greeting) {
   }
 
   Sighting& sighting = sightings_.at(replica);
-  if (std::ranges::count(sighting.ended_runs, greeting.run()) != 0) return;
+  if (greeting.your_run() == run_) sighting.known_run = run_;
+  if (std::ranges::count(sighting.ended_runs, greeting.run()) != 0) return false;
+  if (greeting.run() != sighting.run && sighting.run != 0) {
+    sighting.ended_runs.push_back(greeting.is_known() ? greeting.run() : sighting.run);
+    if (sighting.ended_runs.size() > kRememberedRuns) sighting.ended_runs.pop_front();
+    if (greeting.is_known()) return false;
+  }
   const Duration age = std::chrono::milliseconds(greeting.age_ms());
-  if (greeting.run() != sighting.run && sighting.run != 0) sighting.ended_runs.push_back(sighting.run);
-  if (sighting.ended_runs.size() > kRememberedRuns) sighting.ended_runs.pop_front();
   if (std::exchange(sighting.run, greeting.run()) != greeting.run() || age > sighting.least_age(now)) {
     sighting.age = age;
     sighting.when = now;
   }
   compare_lists(replica, greeting);
+  return true;
 }
 
 void Vetting::compare_lists(size_t replica, const Greeting& greeting) {

@@ -10,6 +10,9 @@
 // is merged. Its peers can tell: they have since heard from a later run of it, or more time has passed for
 // them than for it. A greeting says both, and the receiver begins a new life if it does not fit. Delay only
 // makes the receiver older, and a false alarm costs what a restart does.
+//
+// A peer may have forgotten the old run, as when it has restarted itself. But a merged run has been known to
+// both peers, and says so. One that says so to a peer whose newest is another has therefore come back.
 #pragma once
 
 #include <array>
@@ -24,6 +27,7 @@
 namespace lazuli::store {
 
 inline constexpr std::string_view kDisputedMessage = "the replicas' lists of replicas differ";
+inline constexpr std::string_view kEndedRunMessage = "a replica has started again since its answer";
 
 class Vetting {
  public:
@@ -34,7 +38,8 @@ class Vetting {
 
   // Sends at once, with a greeting. Give the reply to hear().
   Future<Reply> call(size_t replica, Request& request, Duration timeout);
-  void hear(size_t replica, const Reply& reply);
+  // Returns false if it comes from a run that has ended, and so must not count.
+  [[nodiscard]] bool hear(size_t replica, const Reply& reply);
 
   // For a request between replicas. Returns its sender, or nothing for a holder of the key that listens
   // nowhere, and so is no replica of any list. Throws StoreError (kUnavailable).
@@ -48,13 +53,14 @@ class Vetting {
     Duration age{};
     Time when;
     std::deque<uint64_t> ended_runs;
+    uint64_t known_run = 0;               // This replica's, when the peer last had it right.
     std::array<bool, kReplicas> omits{};  // Those of this replica's list that are not in the peer's.
 
     [[nodiscard]] Duration least_age(Time now) const;
   };
 
   void begin_run();
-  void hear(size_t replica, const Greeting& greeting);
+  bool hear(size_t replica, const Greeting& greeting);
   void compare_lists(size_t replica, const Greeting& greeting);
 
   Rpc& rpc_;
