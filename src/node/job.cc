@@ -13,7 +13,6 @@
 namespace lazuli::node {
 namespace {
 
-constexpr size_t kMaxEarlyMessages = 256;
 constexpr Duration kBoardNewsInterval = 2ms;
 constexpr Duration kLongestWaitForEnd = 5s;
 // For all the timelines of a job together, and for one.
@@ -89,6 +88,7 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
       if (evaluation_) evaluation_->board().hear(control.board_news());
       return;
     case wire::Control::kGone:
+      tree_.on_gone(from);
       return forget(from, now);
     case wire::Control::kAbort:
       if (!tree_.is_root() || !evaluation_) return;
@@ -104,8 +104,10 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
 
 void Job::on_message(net::Message message, Time now) {
   const CrashRecord::Blame blame(root_of_);
-  if (evaluation_) return evaluation_->on_message(message, now);
-  if (is_loading_ && early_.size() < kMaxEarlyMessages) early_.push_back(std::move(message));
+  if (evaluation_ && !evaluation_->ending()) return evaluation_->on_message(message, now);
+  // Once the run is ending, the sender hears of that. Until then it gets an answer, or is told by leave().
+  if (tree_.state() != JobTree::State::kRunning) return;
+  if (const net::Peer from = message.from; !early_.keep(std::move(message))) send_gone(from);
 }
 
 void Job::on_peer_lost(const net::Peer& peer, Time now) {
@@ -132,7 +134,7 @@ Time Job::serve(Time& now) {
   if (tree_.state() == JobTree::State::kRunning)
     next = std::min({next, leaves_at_, kept_.step(now), root_work_.step(now), spread_board_news(now)});
   if (tree_.take_silence(now)) tree_.report(own_tally());
-  next = std::min(next, tree_.step(now));
+  next = std::min(next, tree_.step(now, context_.store.may_be_listed(tree_.roster().root())));
   if (tree_.state() == JobTree::State::kEnded) on_tree_ended(now);
   return next;
 }
@@ -163,7 +165,7 @@ void Job::load(Time now) {
     if (is_draining_) drain();
     on_loaded();
     context_.rota.open(run_, *evaluation_);
-    for (const net::Message& message : std::exchange(early_, {})) evaluation_->on_message(message, now);
+    for (net::Message& message : early_.take()) on_message(std::move(message), now);
   } catch (const Error& error) {
     const std::string reason =
         code::Loader::instance().is_full() ? "the node has no room for more code" : error.what();
@@ -243,13 +245,18 @@ bool Job::is_idle() const {
   return evaluation_->is_idle();
 }
 
-void Job::leave() {
+void Job::send_gone(const net::Peer& to) {
   wire::Control control;
   control.mutable_gone();
+  send(to, control);
+}
+
+void Job::leave() {
+  for (const net::Peer& peer : early_.senders()) send_gone(peer);
   if (const Evaluation* last = leaves_at_ == kNever ? evaluation_.get() : stopped_.get()) {
-    for (const net::Peer& peer : last->contacts()) send(peer, control);
+    for (const net::Peer& peer : last->contacts()) send_gone(peer);
   }
-  for (const net::Peer& peer : tree_.relatives()) send(peer, control);
+  for (const net::Peer& peer : tree_.relatives()) send_gone(peer);
   stop_evaluation();
   has_ended_everywhere_ = false;
   is_over_ = true;

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "node/context.h"
+#include "node/early_messages.h"
 #include "node/evaluation.h"
 #include "node/job_tree.h"
 #include "node/kept_exchange.h"
@@ -94,6 +95,7 @@ class Job {
 
  private:
   void load(Time now);
+  void send_gone(const net::Peer& to);
   void note_turns(Duration evaluated);
   Time spread_board_news(Time now);
   void forget(const net::Peer& peer, Time now);
@@ -110,7 +112,7 @@ class Job {
   RootWorkExchange root_work_;
   std::unique_ptr<Evaluation> evaluation_;
   std::unique_ptr<Evaluation> stopped_;
-  std::vector<net::Message> early_;  // What came while it was loading.
+  EarlyMessages early_;
   std::optional<net::Peer> first_parent_;
   Time next_board_news_;
   Time leaves_at_ = kNever;  // After a failure, in case the root does not hear of it.
