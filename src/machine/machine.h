@@ -117,6 +117,7 @@ class Machine : private heap::Roots {
   // yields.
   std::vector<TaskId> take_abandoned();
   [[nodiscard]] const Task& task(TaskId id) const { return tasks_[id]; }
+  [[nodiscard]] TaskId task_ids() const { return tasks_.size(); }  // Every id is below this.
   // What a task is blocked on, inspected. The answer may be out of date at once.
   [[nodiscard]] std::optional<Value> awaited(TaskId id) const;
   [[nodiscard]] size_t stack_bytes() const;  // Of all tasks, when they last stopped.

@@ -17,6 +17,8 @@ constexpr int kCheapTimesPerOverrun = 4;
 constexpr Duration kMostBlame = 1ms;
 // A search visits an object for so much blame, which takes about a tenth as long.
 constexpr Duration kBlamePerObject = 400ns;
+// Each costs a search, so blame passes through no more in one task.
+constexpr int kMostNameless = 4;
 
 // Whether it is still being evaluated, in a frame of its own.
 bool can_overrun(Value thunk) {
@@ -51,34 +53,85 @@ void Overruns::look(machine::TaskId task, Duration worked) {
         if (!code || !can_overrun(thunk)) return true;
         const std::scoped_lock lock(mutex_);
         std::erase_if(suspects_, [](const Suspect& suspect) { return !can_overrun(suspect.thunk); });
-        auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
-        if (found == suspects_.end() || found->due != Duration::max()) {
+        const size_t known = suspects_.size();
+        Suspect& suspect = suspect_of(thunk);
+        if (suspect.due != Duration::max() && !suspect.is_nameless) {
           if (!tables_.costs.is_pooled(*code)) blamed_ += worked;
           tables_.host.on_cheap_work(task, worked);
         }
-        if (found == suspects_.end()) {
-          suspects_.push_back({.thunk = thunk, .due = kCheapTimesPerOverrun * tables_.costs.cheap()});
-          return false;
-        }
-        found->blame += std::min(worked, kMostBlame);
-        if (found->blame >= found->due) is_due_ = true;
+        if (suspects_.size() == known) suspect.blame += std::min(worked, kMostBlame);
+        if (suspect.blame >= suspect.due) is_due_ = true;
         return false;
       });
+}
+
+Overruns::Suspect& Overruns::suspect_of(Value thunk) {
+  const auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
+  if (found != suspects_.end()) return *found;
+  return suspects_.emplace_back(
+      Suspect{.thunk = thunk, .due = kCheapTimesPerOverrun * tables_.costs.cheap()});
 }
 
 void Overruns::step() {
   if (!is_due_.exchange(false)) return;
   const heap::Heap::Exclusive exclusive(tables_.heap);
-  for (Suspect& suspect : suspects_) {
-    if (suspect.blame >= suspect.due && can_overrun(suspect.thunk)) try_to_stop(suspect);
+  // More may be added meanwhile.
+  for (size_t index = 0, count = suspects_.size(); index < count; ++index) {
+    Suspect& suspect = suspects_[index];
+    if (suspect.blame < suspect.due || !can_overrun(suspect.thunk)) continue;
+    if (!suspect.is_nameless) try_to_stop(suspect);
+    if (!suspect.is_nameless) continue;
+    suspect.due = suspect.blame + kCheapTimesPerOverrun * tables_.costs.cheap();
+    pass_on_blame(suspect.thunk, suspect.blame);
   }
+}
+
+void Overruns::pass_on_blame(Value thunk, Duration blame) {
+  const machine::Machine& machine = tables_.machine;
+  std::vector<machine::TaskId> tasks{thunk.header().task()};
+  for (machine::TaskId id = 0; id < machine.task_ids(); ++id) {
+    if (machine.task(id).state == machine::Task::State::Blocked && machine.awaited(id) == thunk)
+      tasks.push_back(id);
+  }
+  for (const machine::TaskId task : tasks) blame_innermost(task, blame);
+}
+
+void Overruns::blame_innermost(machine::TaskId task, Duration blame) {
+  Suspect* found = nullptr;
+  int nameless = 0;
+  tables_.machine.task(task).stack.for_each_thunk(machine::Stack::kInnerFrames,
+                                                  [&](Value thunk, uint32_t return_address) {
+                                                    if (!repeated_code(return_address) || !can_overrun(thunk))
+                                                      return true;
+                                                    Suspect& suspect = suspect_of(thunk);
+                                                    if (!suspect.is_nameless) found = &suspect;
+                                                    return suspect.is_nameless && ++nameless < kMostNameless;
+                                                  });
+  if (found == nullptr) return;
+  found->blame = std::max(found->blame, blame);
+  if (found->blame >= found->due) try_to_stop(*found);
+}
+
+std::optional<Value> Overruns::set_aside(Value thunk) {
+  machine::Machine& machine = tables_.machine;
+  const machine::TaskId task = thunk.header().task();
+  // Only the host can end a wait.
+  if (machine.task(task).state == machine::Task::State::Blocked) return tables_.host.abandon(thunk, {});
+  const std::optional<machine::Machine::Detached> detached = machine.detach(task, thunk);
+  if (!detached) return std::nullopt;
+  machine.set_weak(detached->task, true);
+  tables_.host.park(detached->task);
+  return detached->blackhole;
 }
 
 void Overruns::try_to_stop(Suspect& suspect) {
   machine::Machine& machine = tables_.machine;
   const Value thunk = suspect.thunk;
   const machine::TaskId task = thunk.header().task();
-  if (machine.task(task).state != machine::Task::State::Yielded || machine.task(task).operation) return;
+  const bool is_blocked = machine.task(task).state == machine::Task::State::Blocked;
+  if ((!is_blocked && machine.task(task).state != machine::Task::State::Yielded) ||
+      machine.task(task).operation)
+    return;
 
   // What has an address and is no copy is the one that others ask for.
   const Entry entry = tables_.directory.find(thunk);
@@ -92,25 +145,24 @@ void Overruns::try_to_stop(Suspect& suspect) {
     name = {*copy};
   } else if (!is_named) {
     name = search(suspect);
+    suspect.is_nameless = !name && suspect.due == Duration::max();
   }
   spdlog::debug("{}: a thunk has overrun for {} us, and {}", tables_.options.self.address.str(),
                 suspect.blame / 1us, name ? "is stopped" : "has no known home");
   if (!name) return;
   const PeerId holder = name->copy.holder;
-  const std::optional<machine::Machine::Detached> detached = machine.detach(task, thunk);
-  if (!detached) {
+  const std::optional<Value> begun = set_aside(thunk);
+  if (!begun) {
     if (copy) tables_.thunks.keep_grown(*copy, /*is_new=*/true);
+    if (is_blocked) suspect.due = suspect.blame + suspect.blame / 2;
     return;
   }
-  machine.set_weak(detached->task, true);
-  tables_.host.park(detached->task);
 
   Routes& routes = tables_.routes;
   Value route = routes.through_peer(holder, name->copy.address, {});
   for (const Run& run : name->path | std::views::reverse) route = routes.extend(route, run);
-  Placeholder& record =
-      tables_.placeholders.make({.source = holder, .role = Placeholder::Role::Overrun},
-                                routes.either(routes.from_recipe(detached->blackhole), route));
+  Placeholder& record = tables_.placeholders.make({.source = holder, .role = Placeholder::Role::Overrun},
+                                                  routes.either(routes.from_recipe(*begun), route));
   if (name->path.empty()) tables_.placeholders.set_hold(record, holder, name->copy.address);
   machine.resolve(thunk, record.remote);
   if (entry != kNoEntry) tables_.directory.bind(tables_.directory.address(entry), record.remote);
