@@ -17,5 +17,8 @@ one side, restarted running jobs when it was mended.
 **Tests.** `Roots.ReplicasThatLoseTheNodesForAnyTimeRestartNothing` cuts every set of replicas for 17 lengths of time. `test_history_1_*` and
 `test_history_12_*` do it to real processes. `Roots.AJobMovesFromARootThatNoReplicaReaches` checks the other side.
 
-**Cost.** Replacing a root takes two more round trips, and 1.5 s more if no node was left. A node that takes over a second to answer a job's first order may
-see a second replica start the job elsewhere; one of the two is stopped at its first report.
+**Tried and mended.** At first the order went straight to the chosen node. One that was paused found it on resuming, and took the job from the root that another
+replica had given it meanwhile. A node must now answer a probe first (`Roots.ANodeThatWasPausedWhenItWasChosen*`).
+
+**Cost.** Starting a job takes one more round trip, and replacing a root three more, with 1.5 s if no node was left. A node that stalls for over a second between the probe
+and the order may see a second replica start the job elsewhere; one of the two is stopped at its first report.

@@ -76,7 +76,9 @@ void Rota::note_turn(const Seat& seat, Key job, Duration time) {
   auto ready = seat.ready.begin();
   for (const auto& post : seat.posts) {
     if (ready == seat.ready.end()) return;
-    if (post->key != *ready || *ready++ == job) continue;
+    if (post->key != *ready) continue;
+    ++ready;
+    if (post->key == job) continue;
     (post->user == running->user ? post->own_turns_ns : post->other_turns_ns) += time.count();
   }
 }

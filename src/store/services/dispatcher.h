@@ -122,6 +122,7 @@ class Dispatcher {
   Task<> cancel_if_revoked(Job& job);
   Task<> cancel(JobPointer job);
   Task<> rescue(Job& job);
+  Task<bool> answers(const Job& job, net::Peer node);
   Task<bool> reaches_a_node(Job& job);
   Task<bool> root_is_gone(Job& job);
   std::optional<net::Peer> choose_node(Job& job);

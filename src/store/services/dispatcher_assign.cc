@@ -198,8 +198,16 @@ Task<> Dispatcher::assign(Job& job) {
 Task<> Dispatcher::order_root(Job& job, Lease lease, CodeService::Code code) {
   const net::Peer node = net::Peer::from_bytes(lease.node());
   const std::string last_node = job.root ? job.root->lease.node_name() : "";
-  job.last_order = lease.attempt();
+  const uint64_t replaced = job.root ? job.root->lease.attempt() : 0;
   queue_.on_start(job.id, lease, now());
+  // A paused node would find the order when it resumed, and take the job from the root that it had by then.
+  const bool is_there = co_await answers(job, node);
+  if (job.ended) co_return;
+  const bool is_wanted =
+      !job.root || (job.root->lease.attempt() == replaced && (job.root->lease.is_over() || is_needy(job)));
+  if (!is_there || !is_wanted) co_return tell_queue(job);
+
+  job.last_order = lease.attempt();
   Request request;
   *request.mutable_run_root() = order_for(job, lease, code->bundle);
   const bool has_begun = (co_await rpc_.call(node, request, kOrderTimeout)).running();

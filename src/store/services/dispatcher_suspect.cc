@@ -20,16 +20,19 @@ Request probe_of(const Hash& job, const net::Peer& root) {
 
 }  // namespace
 
+Task<bool> Dispatcher::answers(const Job& job, net::Peer node) {
+  const Reply reply = co_await rpc_.call(node, probe_of(job.id, node), kOrderTimeout);
+  if (failed(reply)) shun(node);
+  co_return !failed(reply);
+}
+
 // Links come back one by one after an outage, so it then gives the root time to be heard again.
 Task<bool> Dispatcher::reaches_a_node(Job& job) {
   const Time start = now();
   for (int tries = 0; tries < kNodesTried && !job.ended; ++tries) {
     const std::optional<net::Peer> node = choose_node(job);
     if (!node) break;
-    if (failed(co_await rpc_.call(*node, probe_of(job.id, *node), kOrderTimeout))) {
-      shun(*node);
-      continue;
-    }
+    if (!co_await answers(job, *node)) continue;
     if (std::exchange(job.root.value().was_out_of_reach, false) || now() - start > kProbeTimeout)
       co_await rpc_.executor().sleep(kQuietRoot);
     co_return true;

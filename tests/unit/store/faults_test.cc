@@ -151,6 +151,19 @@ TEST(Roots, ReplicasThatLoseTheNodesForAnyTimeRestartNothing) {
   }
 }
 
+TEST(Roots, ANodeThatWasPausedWhenItWasChosenTakesNoJobFromItsRootLater) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    World world(seed, 2);
+    world.network.pause(World::node_address(0));
+    const Hash job = world.submit({"forever"});
+    world.network.run_for(30s);
+    world.network.resume(World::node_address(0));
+    world.network.run_for(5s);
+    EXPECT_EQ(world.root_of(job), 1);
+    EXPECT_EQ(world.log.starts[job], 1);
+  }
+}
+
 TEST(Roots, AJobMovesFromARootThatNoReplicaReaches) {
   World world;
   const Hash job = world.submit(kSlow);
