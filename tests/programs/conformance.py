@@ -31,7 +31,7 @@ NOT_PROBED = re.compile(
 )
 # docs/library.md says how these differ. The samples of sortBy's argument are not orders.
 DIFFERENT = re.compile(
-    r"Data.Sequence (sortBy|unstableSort(By|On)?) .*|Data.Int(Map|Set).* splitRoot .*"
+    r"Data.Sequence (sortBy|unstableSort(By|On| Seq Tie)) .*|Data.Int(Map|Set).* splitRoot .*"
     r"|.* (floatToDigits|(getN|n)umCapabilities) .*"
 )
 MOST_ARGUMENTS = 4

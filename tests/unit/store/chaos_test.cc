@@ -32,6 +32,13 @@ TEST(Chaos, ThePromisesHold) {
   EXPECT_GT(total.acknowledged, seeds);
 }
 
+// A broken rule that only these faults show is guarded only if they also run with no rule broken.
+TEST(Chaos, ThePromisesHoldWhileReplicasForget) {
+  const uint64_t first = setting("LAZULI_STORE_FIRST_SEED", 1);
+  for (uint64_t seed = first; seed < first + setting("LAZULI_STORE_SEEDS", 12); ++seed)
+    EXPECT_EQ(run_chaos(seed, Rule::kNone, Faults::kOfMemory).violation, "") << "seed " << seed;
+}
+
 TEST(Chaos, ASeedRepeatsExactly) { EXPECT_EQ(run_chaos(7).fingerprint, run_chaos(7).fingerprint); }
 
 struct NamedRule {
