@@ -25,6 +25,7 @@ def command(name, *arguments):
     pytest.param(3, 2, command("ForwardingChains", 30000, 40, 1000000), id="crossing-9"),
     pytest.param(3, 1, command("CopiedLookup", 3000, 40), id="crossing-10"),
     pytest.param(3, 1, command("SearchOverChains", 60000, 40, 1000000, 1), id="crossing-11"),
+    pytest.param(3, 2, command("BranchesOfInput", 30), id="core-8"),
 ])
 def test_the_answer_is_that_of_eval(lazuli, make_cluster, nodes, jobs, words):
     expected = lazuli.ok("eval", "--memory", "1G", *words)

@@ -31,6 +31,8 @@ std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   return roots_;
 }
 
+// Until the end, an object may be reachable while its pointers are unwritten. So nothing here may read a
+// field of any object, however old, before the last steps.
 void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   const uint64_t number = in.varint();
   const size_t size = in.rest().size();
@@ -39,6 +41,7 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   numbered_.clear();
   lazy_arrays_.clear();
   recipes_.clear();
+  branches_.clear();
   yield_ = {.frontier = {.order = read_order(in)}};
   // What comes in bulk would be promoted anyway, since an old placeholder leads to it.
   reader_.start(sender, size >= kLargePacketBytes);
@@ -52,6 +55,7 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   for (const auto& [array, address, image] : lazy_arrays_)
     tables_.arrays.receive(array, address, image, sender);
   for (const auto& [thunk, address] : recipes_) tables_.trees.receive(thunk, address, sender);
+  for (const auto& [name, stand_in] : branches_) tables_.branches.take(name, stand_in);
   if (number != 0) tables_.links.add(sender, Item::Acknowledge).varint(number);
 }
 
@@ -316,7 +320,10 @@ Value Unpacker::read_branch(Place place) {
   const uint32_t position = positions_.add(Header{}, place.parent, place.field);
   positions_.set_route(position, {});
   const Entry entry = mentions_.take_reference({tree.address, sender_, sender_, true}, {position}).entry;
-  return tables_.branches.take({entry, std::move(path)});
+  Branches::Name name{entry, std::move(path)};
+  const Value stand_in = tables_.branches.stand_in(name);
+  branches_.emplace_back(std::move(name), stand_in);
+  return stand_in;
 }
 
 // Until its variables have been read, its elements are lost.

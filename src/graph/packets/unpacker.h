@@ -75,6 +75,7 @@ class Unpacker {
   std::vector<Value> roots_;
   std::vector<std::tuple<Value, Address, LazyArrays::Image>> lazy_arrays_;
   std::vector<std::pair<Value, Address>> recipes_;
+  std::vector<std::pair<Branches::Name, Value>> branches_;
   Yield yield_;
 };
 

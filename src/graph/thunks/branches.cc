@@ -72,7 +72,17 @@ std::optional<Branches::Name> Branches::find(Value variable, CodeTable::Code& co
   return Name{visits_[number].field, std::move(path)};
 }
 
-Value Branches::take(Name name) {
+Value Branches::stand_in(const Name& name) {
+  const Address address = tables_.directory.address(name.tree);
+  Value route = tables_.routes.through_peer(kSelf, address, {});
+  for (const Run& run : name.path | std::views::reverse) route = tables_.routes.extend(route, run);
+  Placeholder& record = tables_.placeholders.make({.role = Placeholder::Role::Branch}, route);
+  tables_.holds.add(kSelf, name.tree);
+  tables_.placeholders.set_hold(record, kSelf, address);
+  return record.remote;
+}
+
+void Branches::take(const Name& name, Value stand_in) {
   Value value = tables_.directory.value(name.tree);
   const auto descend = [&](Run run) {
     for (; run.count > 0; --run.count) {
@@ -82,16 +92,10 @@ Value Branches::take(Name name) {
     }
     return true;
   };
-  if (std::ranges::all_of(name.path | std::views::reverse, descend)) return value;
-
-  const Address address = tables_.directory.address(name.tree);
-  Value route = tables_.routes.through_peer(kSelf, address, {});
-  for (const Run& run : name.path | std::views::reverse) route = tables_.routes.extend(route, run);
-  Placeholder& record = tables_.placeholders.make({.role = Placeholder::Role::Branch}, route);
+  Placeholder* record = tables_.placeholders.of(stand_in);
+  if (record != nullptr && std::ranges::all_of(name.path | std::views::reverse, descend) && value != stand_in)
+    return tables_.placeholders.resolve(*record, value);
   has_placeholders_ = true;
-  tables_.holds.add(kSelf, name.tree);
-  tables_.placeholders.set_hold(record, kSelf, address);
-  return record.remote;
 }
 
 }  // namespace lazuli::graph

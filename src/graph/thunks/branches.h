@@ -36,8 +36,11 @@ class Branches {
   void start_packet();
   // For a variable of a thunk of this code, which is being lent.
   std::optional<Name> find(Value variable, CodeTable::Code& code);
-  // The branch, or a placeholder that grows the path when it is entered.
-  Value take(Name name);
+  // A placeholder that grows the path when it is entered.
+  Value stand_in(const Name& name);
+  // Puts the branch in its place, if that is grown. Not while a packet is being read: the path may lead
+  // through an object whose fields are still to come.
+  void take(const Name& name, Value stand_in);
 
  private:
   struct Visit {
