@@ -10,6 +10,10 @@ constexpr uint64_t kCondemned = 1;
 // An upload's fate is this, or the id of the job that keeps it.
 constexpr const char* kSwept = "swept";
 
+bool is_as_old_as(const Upload& upload, std::chrono::milliseconds age, uint64_t now_ms) {
+  return upload.begun_unix_ms() + age.count() <= now_ms;
+}
+
 }  // namespace
 
 Hash upload_folder(const net::Identity& identity, std::string_view nonce) {
@@ -67,9 +71,16 @@ Task<> Uploads::finish_commit(Hash id, JobRecord proposal) {
   co_await decider_.decide(question_of(id), proposal.SerializeAsString());
 }
 
-Task<bool> Uploads::leave_out_used(std::map<Hash, Record>& uploads) {
-  if (uploads.empty()) co_return true;
-  if (!co_await merger_.catch_up_with_both() || !merger_.standing().merged()) co_return false;
+Task<> Uploads::leave_out_used(std::map<Hash, Record>& uploads, uint64_t now_ms) {
+  if (uploads.empty()) co_return;
+  if (!co_await merger_.catch_up_with_both() || !merger_.standing().merged()) {
+    std::erase_if(uploads, [&](const auto& entry) {
+      const auto upload = decode<Upload>(entry.second.value());
+      return upload.witnesses().empty() || !is_as_old_as(upload, kAbandonedUploadAge, now_ms);
+    });
+    if (uploads.empty()) co_return;
+    if (!co_await merger_.catch_up()) throw_uncertain();
+  }
   std::set<Hash> jobs;
   std::map<Hash, JobRecord> unfinished;
   for (const Kind kind : {Kind::kJob, Kind::kJobProposal}) {
@@ -85,7 +96,6 @@ Task<bool> Uploads::leave_out_used(std::map<Hash, Record>& uploads) {
   // A commit that was cut short may have chosen its proposal. Only with a job can that upload ever be
   // deleted.
   for (const auto& [id, proposal] : unfinished) co_await succeeds(finish_commit(id, proposal));
-  co_return true;
 }
 
 Task<bool> Uploads::may_delete(Hash folder) {
@@ -105,13 +115,13 @@ Task<> Uploads::sweep(const net::Identity& identity, std::chrono::milliseconds l
   for (const Record& summary : ledger_.scan(prefix_of(Kind::kUpload))) {
     const auto upload = ledger_.get_as<Upload>(summary.key());
     if (!upload || !(identity.is_member() || upload->user() == identity.user)) continue;
-    if (upload->begun_unix_ms() + least_age.count() <= now_ms)
+    if (is_as_old_as(*upload, least_age, now_ms))
       abandoned[folder_of(summary.key())] =
           make_record(summary.key(), kCondemned, upload->SerializeAsString());
   }
-  if (!co_await leave_out_used(abandoned)) co_return;
+  co_await leave_out_used(abandoned, now_ms);
   for (const auto& [folder, condemned] : abandoned) co_await quorum_.write(condemned);
-  if (!co_await leave_out_used(abandoned)) co_return;
+  co_await leave_out_used(abandoned, now_ms);
   for (const auto& [folder, condemned] : abandoned) {
     if (co_await may_delete(folder)) co_await quorum_.write(tombstone(folder));
   }

@@ -3,9 +3,11 @@
 //
 // Note [Sweeping]
 // A commit proposes the job's record, and then looks whether its upload is condemned. A sweep condemns, and
-// then looks for records and proposals on all three replicas. So at least one sees the other. A sweep that
+// then looks for records and proposals at a majority. So at least one sees the other. A sweep that
 // sees the job leaves the upload. Otherwise the sweep, like a commit that sees the mark, puts the upload's
 // fate to a decision, and obeys it. A proposal whose upload was swept does not stand: it never becomes a job.
+// Up to release 0.3.0 a job had no proposal, and its record may be on one replica alone. So an upload of that
+// time, which has no witnesses, is swept only after looking at all three.
 //
 //              a sweep               decided for the sweep
 //     open ------------> condemned --------------------------> deleted
@@ -36,13 +38,12 @@ class Uploads {
   // What the job's record is. Only an answer whose upload is kept stands.
   Question question_of(const Hash& job);
   // Deletes the asker's uploads that no job has, and that were begun at least that long ago, or a day ago.
-  // Does nothing unless all three replicas are there.
+  // Those under a day old stay unless all three replicas are there.
   Task<> sweep(const net::Identity& identity, std::chrono::milliseconds least_age);
 
  private:
   Task<bool> is_kept(Hash id, std::string proposal);
-  // Returns whether all three replicas could be asked.
-  Task<bool> leave_out_used(std::map<Hash, Record>& uploads);
+  Task<> leave_out_used(std::map<Hash, Record>& uploads, uint64_t now_ms);
   Task<> finish_commit(Hash id, JobRecord proposal);
   Task<bool> may_delete(Hash folder);
 

@@ -218,6 +218,20 @@ TEST_P(CutShort, WithoutARepeatItsUploadCanStillBeDeleted) {
 
 INSTANTIATE_TEST_SUITE_P(Agreement, CutShort, testing::Values('J', 'R'));
 
+// record-10
+TEST(Agreement, AnUploadThatIsADayOldIsSweptWithAReplicaAway) {
+  World world;
+  Request put;
+  put.mutable_put_input()->set_data("never committed");
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.set_clock(replica, {});
+  ask(world, put);
+  world.network.run_for(1s);
+  world.store.kill(2);
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.set_clock(replica, 48h);
+  ask(world, sweep_of(30 * 24h));
+  EXPECT_TRUE(world.store.disk(0).table().scan(prefix_of(Kind::kChunk), "", 10).empty());
+}
+
 // client-10
 TEST(Agreement, ADeletionWhoseAnswerWasLostSucceeds) {
   World world;
