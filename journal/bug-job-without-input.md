@@ -12,7 +12,7 @@ away, a sweep deleted uploads whose record was on that replica.
 
 **Fix.** The record is a Paxos decision, so it is written only once it is agreed, and only once its upload is certain to stay
 (Note [Sweeping] in `src/store/services/uploads.h`). Whoever finds a record may therefore acknowledge it. A sweep does nothing unless it has merged
-from all three replicas. A repeat of an older release's job whose input is gone is refused.
+from all three replicas ([since narrowed](bug-uploads-with-one-away.md)). A repeat of an older release's job whose input is gone is refused.
 
 | Option | Synced rounds: fresh key, `--id` | Verdict |
 | --- | --- | --- |
