@@ -4,7 +4,7 @@ Cases: user-15, user-16. Found by the tester of the compiler's guards, a model.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| `pattern P [f x] <- x`, with a signature, ended every node | [The fix for signatures](bug-synonym-signature.md) copies each argument's top node. An expression's inner nodes then had two parents, were checked twice, and were passed two sets of dictionaries | A synonym's arguments must be variables, as in GHC. The checker stops if any use is given dictionaries twice |
+| `pattern P [f x] <- x`, with a signature, ended every node | [The first fix for signatures](bug-synonym-signature.md) copied each argument's top node. An expression's inner nodes then had two parents, were checked twice, and were passed two sets of dictionaries | A synonym's arguments must be variables, as in GHC. The checker stops if any use is given dictionaries twice |
 | `N f@_ = N 3`, over a polymorphic field, crashed the compiler | [The fix for polymorphic types](bug-polymorphic-type-variables.md) made the name of the as-pattern a view | The whole pattern becomes the view |
 
 **Tests.** `user-15` and `user-16` in `tests/programs/verdicts`.

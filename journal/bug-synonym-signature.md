@@ -1,16 +1,20 @@
-# A pattern synonym's signature did not hold where it was matched
+# A pattern synonym's builder and its pattern had unrelated types
 
-Cases: compiler-4, user-12. Found by two testers of the compiler, models.
+Cases: compiler-4, user-12, user-17, user-18. Found by three testers of the compiler, models.
 
-**How it showed.** `pattern Byte :: Word8 -> Int` matched 300 as the `Integer` 300, where GHC gives 44.
+**How it showed.** `pattern Byte :: Word8 -> Int` matched 300 as the `Integer` 300, where GHC gives 44. Without a signature, `pattern Limit = 1000000`
+stayed an `Int` after one use, so `Limit ^ 4` wrapped round. A polymorphic argument silently took one type.
 
-**Cause.** Only the builder had the signature.
+**Cause.** A synonym is two functions, and each had its type from its own body.
 
-**Fix.** The matcher gives the matched value the type of the builder applied to the results. That needs no
-syntax for `Maybe`, and sees through type synonyms. Without a signature the two are inferred as one group, which the monomorphism restriction spares.
+**Fix.** One's type is made from the other's (`src/types/pattern_synonyms.h`): the matcher's from the signature, or else the builder's from the matcher, which is
+inferred alone, as in GHC. A polymorphic argument is refused by name, since `Maybe` cannot hold it.
 
-**What failed.** The first fix tied the two only if there was a signature. `pattern Limit = 1000000` then stayed an `Int` after one use, so `Limit ^ 4` wrapped round (user-12).
+| Tried | What was wrong |
+| --- | --- |
+| With a signature, the matcher applies the builder in dead code, so that their types agree | It did nothing without a signature (user-12), and [copied expressions](bug-checked-twice.md) |
+| Without one, the two are inferred as a group (`e85997b`) | Every helper that the builder calls and that matches the synonym joined the group, and lost its polymorphism (user-17) |
 
-**Tests.** `tests/programs/language/synonym_signatures.hs` and `synonyms_inferred.hs`.
+**Tests.** `tests/programs/language/synonym_signatures.hs` and `synonyms_inferred.hs`, and the cases in `tests/programs/verdicts/extensions.txt`.
 
-**Cost.** None.
+**Cost.** The refusal.

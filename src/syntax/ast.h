@@ -95,13 +95,14 @@ struct Expr {
     Range,          // name is the method, such as enumFromTo, and items are its arguments
     Do,             // statements
     Comprehension,  // [items[0] | statements | items[1]'s statements | ...]
-    Matched,        // The results of the synonym `entity`'s matcher for items[0]: Just the other items,
+    Matched,        // The results of the synonym `entity`'s matcher: Just the items,
     Unmatched,      // or Nothing.
     Record,         // items[0] {items[1] = items[2], ...}: construction, update or pattern
   };
   Kind kind = Kind::Var;
   bool has_wildcard = false;  // Record: it ends in `..`.
-  bool only_carries = false;  // Con: it takes the results of a pattern synonym's matcher, of whatever rank.
+  bool only_carries =
+      false;  // Con or Var: it holds results of a pattern synonym's matcher, of whatever rank.
   char32_t code = 0;
   Position position;
   QualifiedName name;

@@ -77,7 +77,9 @@ class Definer {
   void synonym(const PatternSynonym& decl) {
     Entity* entity = by_name_.at(std::pair(Namespace::Value, decl.name));
     entity->matcher = by_name_.at(std::pair(Namespace::Value, decl.matcher));
+    entity->matcher->builder = entity;
     entity->matcher->inlining = Inlining::Always;
+    entity->binding->uses.push_back(entity->matcher);
     entity->index = decl.arity;
     decl.matched->entity = entity;
   }

@@ -43,11 +43,18 @@ struct Entity {
   Name primitive;
 
   // A pattern synonym is a Variable, which builds its values. `matcher` gives Just its arguments, or Nothing.
+  // The type of one follows from the other's: from the synonym's signature, or else from the matcher's
+  // pattern.
   Entity* matcher = nullptr;
+  Entity* builder = nullptr;      // Of a matcher.
   std::vector<Entity*> synonyms;  // Of a type: those that an export list has bundled with it.
 
   [[nodiscard]] Namespace space() const { return kind >= Kind::Data ? Namespace::Type : Namespace::Value; }
-  [[nodiscard]] bool has_declared_type() const { return signature != nullptr || kind != Kind::Variable; }
+  [[nodiscard]] bool has_declared_type() const {
+    return signature != nullptr || kind != Kind::Variable || matcher != nullptr ||
+           (builder != nullptr && builder->signature != nullptr);
+  }
+  [[nodiscard]] bool has_type_of_pattern() const { return matcher != nullptr && signature == nullptr; }
   [[nodiscard]] bool is_hidden_field() const;  // Its type is existential, so it has no selector.
 };
 

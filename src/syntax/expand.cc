@@ -264,14 +264,10 @@ Expr* Expander::just(const std::vector<Expr*>& arguments) {
                  {arguments.size() == 1 ? arguments[0] : carrier(tuple_name(arguments.size()), arguments)});
 }
 
-// It is `case [v, P a b] of _ -> Just (a, b)`, where the list only makes the types agree.
+// Without a signature, each argument has just its variable's type.
 Expr* Expander::matcher_result(const Expr& matched) {
-  const std::vector<Expr*> arguments(matched.items.begin() + 1, matched.items.end());
-  std::vector<Expr*> copies;
-  copies.reserve(arguments.size());
-  for (const Expr* argument : arguments) copies.push_back(modules_.arena().add(*argument));
-  Expr* agreement = node(Kind::List, {matched.items[0], apply(ref(matched.entity), copies)});
-  return case_of({agreement}, {clause({node(Kind::Wildcard)}, just(arguments))});
+  for (Expr* argument : matched.items) argument->only_carries = matched.entity->signature == nullptr;
+  return just(matched.items);
 }
 
 Pattern* Expander::synonym_pattern(const Pattern& pattern) {

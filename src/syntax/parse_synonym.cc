@@ -1,11 +1,11 @@
 // A pattern synonym becomes two functions:
 //
 //   pattern P a b <- p where P a b = e   =>   P a b = e
-//                                             P' v@p = Just (a, b); P' _ = Nothing
+//                                             P' p = Just (a, b); P' _ = Nothing
 //   pattern P a b = p                         the same, with p for e
 //
-// and the resolver makes the pattern `P x y` a view: `(P' -> Just (x, y))`. It gives `v` the type of `P a b`,
-// so P's signature holds for P' too, and without one they are inferred together.
+// and the resolver makes the pattern `P x y` a view: `(P' -> Just (x, y))`. P's signature gives the type of
+// P', and without one the type of P' gives P's.
 #include "syntax/parser.h"
 
 namespace lazuli::syntax {
@@ -56,10 +56,8 @@ void Parser::pattern_declaration(Module& module) {
     builder.push_back({.position = left->position, .patterns = arguments, .bodies = {{.body = body}}});
   }
 
-  const auto whole = [&] {
-    return named(Form::Var, left->position, {.name = arena_.intern("matched value")});
-  };
-  std::vector<Expr*> results = {whole()};
+  std::vector<Expr*> results;
+  results.reserve(arguments.size());
   for (const Pattern* argument : arguments) results.push_back(copy(*argument));
   Expr* found = node(Form::Matched, left->position, std::move(results));
   const Name matcher = arena_.intern(fmt::format("match {}", name));
@@ -68,7 +66,7 @@ void Parser::pattern_declaration(Module& module) {
       left->position,
       matcher,
       nullptr,
-      {matcher_clause(node(Form::As, pattern->position, {whole(), pattern}), found),
+      {matcher_clause(pattern, found),
        matcher_clause(node(Form::Wildcard, left->position), node(Form::Unmatched, left->position))}}));
   module.pattern_synonyms.push_back({name, matcher, static_cast<uint32_t>(arguments.size()), found});
 }

@@ -105,6 +105,7 @@ class Resolver {
     name.entity = scope_.resolve(Namespace::Value, name.name, name.position,
                                  is_missing ? modules_.exporter_of(name.name.name) : "");
     note_use(name.entity);
+    if (name.entity->matcher != nullptr) note_use(name.entity->matcher);
   }
 
   void note_use(Entity* global) {
@@ -180,9 +181,6 @@ class Resolver {
         return expr.items[0]->kind == Kind::Con ? expander.record_construction(expr)
                                                 : expander.record_update(expr);
       case Kind::Matched:
-        note_use(expr.entity);
-        // Without a signature the two are inferred together, so that the builder has the pattern's type.
-        if (expr.entity->signature == nullptr) expr.entity->binding->uses.push_back(expr.entity->matcher);
         return expander.matcher_result(expr);
       case Kind::Unmatched:
         return expander.unmatched();
@@ -345,7 +343,6 @@ class Resolver {
       case Kind::Con:
         check_arity(node);
         if (node.entity->matcher == nullptr) return nullptr;
-        note_use(node.entity->matcher);
         return expander.synonym_pattern(node);
       case Kind::List:
         return expander.list_pattern(node.items);

@@ -62,7 +62,7 @@ void Checker::check_declaration(const Entity& entity) {
   if (entity.kind == Entity::Kind::Class) {
     environment_.superclasses(entity);
   } else if (entity.kind != Entity::Kind::Data && entity.kind != Entity::Kind::Newtype &&
-             entity.has_declared_type() && !entity.is_hidden_field()) {
+             entity.has_declared_type() && !entity.is_hidden_field() && !entity.has_type_of_pattern()) {
     environment_.scheme_of(entity);
   }
 }

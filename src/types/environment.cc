@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "types/pattern_synonyms.h"
 #include "types/printer.h"
 
 namespace lazuli::types {
@@ -238,6 +239,8 @@ Scheme Environment::declared_scheme(const Entity& entity) {
     for (size_t i = fields.size(); i-- > 0;) scheme.type = store_.function(fields[i], scheme.type);
     return scheme;
   }
+  if (entity.builder != nullptr) return matcher_scheme(*this, *entity.builder);
+  if (entity.has_type_of_pattern()) return builder_scheme(*this, entity);
   LAZULI_CHECK(entity.module != nullptr && entity.signature != nullptr);
   return convert(*entity.signature, *entity.module, {});
 }

@@ -71,9 +71,7 @@ void Inference::local_bindings(const syntax::Declarations& declarations) {
       if (variable->signature == nullptr) continue;
       const Scheme scheme =
           noted(*variable->signature, environment_.convert(*variable->signature, module_, type_variables_));
-      if (outermost_variable(scheme, variable->position) != UINT32_MAX ||
-          outermost_pattern_variable(*variable->signature) != UINT32_MAX)
-        not_closed_[variable] = level_;
+      if (outermost_variable(scheme, variable->position) != UINT32_MAX) not_closed_[variable] = level_;
       environment_.set_scheme(*variable, scheme);
     }
   }
@@ -290,12 +288,11 @@ void Inference::check_binding(const Binding& binding, Type* expected) {
   type_variables_.resize(outer_variables);
 }
 
-// The monomorphism restriction, which spares pattern synonyms.
+// The monomorphism restriction.
 bool Inference::is_restricted(const std::vector<Binding*>& group) const {
   const bool is_lifted = module_.extensions.has(syntax::Extension::NoMonomorphismRestriction);
   return std::ranges::any_of(group, [&](const Binding* binding) {
-    return binding->pattern != nullptr ||
-           (!binding->is_function() && !is_lifted && binding->variables[0]->matcher == nullptr);
+    return binding->pattern != nullptr || (!binding->is_function() && !is_lifted);
   });
 }
 

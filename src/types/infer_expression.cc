@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "syntax/expand.h"
 #include "types/inference.h"
+#include "types/pattern_synonyms.h"
 #include "types/printer.h"
 
 namespace lazuli::types {
@@ -76,6 +77,7 @@ Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
     want(store_.substitute(predicate, variables, use.position), use);
   Type* type = store_.substitute(scheme.type, variables, use.position);
   if (use.kind == Kind::Var && scheme.context.empty() && is_polytype(type)) {
+    if (use.only_carries) refuse_polymorphic_argument(use.position);
     const Polytype opened = store_.open(type, choose, use.position);
     for (const Predicate& predicate : opened.context) want(predicate, use);
     type = opened.type;
@@ -106,6 +108,9 @@ Type* Inference::infer(const Expr& expr) {
     fail(expr.position, "the field `{}` has an existential type, so only a pattern can select it",
          expr.entity->name);
   }
+  if (expr.entity->has_type_of_pattern() && open_.contains(expr.entity->matcher))
+    fail(expr.position, "the pattern `{}` is defined in terms of itself: give it a signature",
+         expr.entity->name);
   if (const auto open = open_.find(expr.entity); open != open_.end()) open->second.uses.push_back(&expr);
   if (const auto found = not_closed_.find(expr.entity); found != not_closed_.end()) {
     outermost_use_ = std::min(outermost_use_, found->second);
