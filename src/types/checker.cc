@@ -234,15 +234,6 @@ std::string Checker::describe_type(const Entity& value) {
   return text + Printer().show(scheme.type);
 }
 
-bool Checker::vouches_for_representation(const Entity& type_class) {
-  const auto vouches = [&](const Predicate& superclass) {
-    return vouches_for_representation(*superclass.type_class);
-  };
-  return type_class.module->file->is_library() &&
-         (is_coercible(type_class) || type_class.name.text() == "Storage" ||
-          std::ranges::any_of(superclasses(type_class), vouches));
-}
-
 std::vector<const Entity*> Checker::field_representations(const Entity& constructor) {
   std::vector<const Entity*> representations;
   for (Type* type : environment_.field_types(constructor)) {

@@ -48,9 +48,9 @@ class Checker {
     return environment_.superclasses(type_class);
   }
 
-  // Whether the library takes the class as proof of how a type is represented, and converts values on its
-  // word.
-  bool vouches_for_representation(const Entity& type_class);
+  bool vouches_for_representation(const Entity& type_class) {
+    return environment_.vouches_for_representation(type_class);
+  }
   bool is_coercible(const Entity& type_class) const { return &type_class == coercible_; }
 
   // For each field, the data type of its values once newtypes are erased. Null if that depends on a

@@ -227,6 +227,15 @@ const Scheme& Environment::scheme_of(const Entity& entity) {
   return schemes_[&entity] = std::move(scheme);
 }
 
+bool Environment::vouches_for_representation(const Entity& type_class) {
+  const auto vouches = [&](const Predicate& superclass) {
+    return vouches_for_representation(*superclass.type_class);
+  };
+  return type_class.module->file->is_library() &&
+         (&type_class == modules_.builtin_type("Coercible") || type_class.name.text() == "Storage" ||
+          std::ranges::any_of(superclasses(type_class), vouches));
+}
+
 Scheme Environment::declared_scheme(const Entity& entity) {
   if (entity.kind == Entity::Kind::Synonym) return synonym_scheme(entity);
   if (entity.kind == Entity::Kind::Method) return method_scheme(entity);

@@ -33,6 +33,10 @@ class Environment {
   const Scheme& scheme_of(const Entity& entity);
   void set_scheme(const Entity& entity, Scheme scheme) { schemes_[&entity] = std::move(scheme); }
 
+  // Whether the library takes the class as proof of how a type is represented, and converts values on its
+  // word.
+  bool vouches_for_representation(const Entity& type_class);
+
   // Quantifies the signature's variables that are not among `outer`.
   Scheme convert(const syntax::QualifiedType& signature, const syntax::Module& module,
                  const TypeVariables& outer);

@@ -137,10 +137,9 @@ Instance& Instances::add(Instance instance) {
   if (instance.type_class == nullptr || instance.type_class->kind != Entity::Kind::Class) {
     fail(instance.position, "`{}` is a type, not a class", Printer().show(spine_of(instance.head.type).head));
   }
-  if (instance.type_class == environment_.modules().builtin_type("Coercible") &&
-      !instance.module->file->is_library()) {
-    fail(instance.position, "a program cannot have instances of `Coercible`");
-  }
+  // Values are converted on the word of these, which only the library may give.
+  if (!instance.module->file->is_library() && environment_.vouches_for_representation(*instance.type_class))
+    fail(instance.position, "a program cannot have instances of `{}`", instance.type_class->name);
   if (const Type* head = last_head(instance.head.type)) instance.type = head->constructor;
   if (instance.module->extensions.has(syntax::Extension::ScopedTypeVariables)) {
     instance.head.scoped = instance.head.variables.size();
