@@ -124,7 +124,10 @@ class Client::Impl {
   }
 
   // Drops whatever the last call left unfinished.
-  void reset() { session_.emplace(*transport_, config_.replicas, random_hash()); }
+  void reset() {
+    session_.emplace(*transport_, config_.replicas, random_hash(),
+                     [] { return Duration(std::chrono::system_clock::now().time_since_epoch()); });
+  }
 
   [[nodiscard]] std::string explain(const StoreError& error) const {
     if (error.kind() != StoreError::Kind::kUnavailable) return error.what();

@@ -36,8 +36,12 @@ Prepare with_pins(const Program& program, const Versions& versions) {
 
 }  // namespace
 
-Session::Session(net::Transport& transport, std::vector<net::Address> replicas, const Hash& secret)
-    : rpc_(transport, executor_, secret.prefix() / 2), caller_(rpc_, std::move(replicas)), secret_(secret) {}
+Session::Session(net::Transport& transport, std::vector<net::Address> replicas, const Hash& secret,
+                 std::function<Duration()> date)
+    : rpc_(transport, executor_, secret.prefix() / 2),
+      caller_(rpc_, std::move(replicas)),
+      secret_(secret),
+      date_(std::move(date)) {}
 
 void Session::on_message(net::Message message, Time now) {
   executor_.set_now(now);
@@ -112,6 +116,7 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
     may_have_chunks = !commit.input().chunks().empty();
     const Hash job = job_id(user, commit);
     const std::string key = commit.key();
+    commit.set_unix_ms(date_() / 1ms);
     is_committing_ = true;
     const absl::Cleanup done = [this] { is_committing_ = false; };
     const Reply reply = co_await send_commit(std::move(request), job);
@@ -303,13 +308,14 @@ Task<size_t> Session::prune(Duration age) {
   Request request;
   request.mutable_read_clocks();
   const Reply clocks = co_await ask(std::move(request));
-  const auto latest = std::chrono::milliseconds(clocks.standing().unix_ms()) - age;
+  const uint64_t now_ms = std::min<uint64_t>(clocks.standing().unix_ms(), date_() / 1ms);
   size_t removed = 0;
   const JobList listed = co_await list();
   for (const JobStatus& job : listed.jobs) {
-    uint64_t since_ms = job.aged_from_unix_ms();
-    if (since_ms == 0 && age > Duration{}) since_ms = clocks.epoch_unix_ms();
-    if (!is_finished(job.state()) || std::chrono::milliseconds(since_ms) > latest) continue;
+    const uint64_t since_ms = job.aged_from_unix_ms() != 0 ? job.aged_from_unix_ms() : clocks.epoch_unix_ms();
+    const bool is_old =
+        age == Duration{} || (since_ms <= now_ms && now_ms - since_ms >= static_cast<uint64_t>(age / 1ms));
+    if (!is_finished(job.state()) || !is_old) continue;
     const Hash id = Hash::from_bytes(job.id());
     try {
       co_await remove(id);

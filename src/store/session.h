@@ -14,8 +14,9 @@ namespace lazuli::store {
 
 class Session : public net::Process {
  public:
-  // Makes fresh keys from `secret`, which must differ between sessions.
-  Session(net::Transport& transport, std::vector<net::Address> replicas, const Hash& secret);
+  // Makes fresh keys from `secret`, which must differ between sessions. `date` gives the time since 1970.
+  Session(net::Transport& transport, std::vector<net::Address> replicas, const Hash& secret,
+          std::function<Duration()> date);
   ~Session() override { executor_.clear(); }
 
   void on_message(net::Message message, Time now) override;
@@ -63,6 +64,7 @@ class Session : public net::Process {
   Rpc rpc_;
   ReplicaCaller caller_;
   Hash secret_;
+  std::function<Duration()> date_;
   std::optional<Hash> followed_;
   Receipt receipt_;
   Reply last_saved_;  // The last status that said SAVED, with its manifest.

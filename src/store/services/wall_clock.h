@@ -3,8 +3,9 @@
 // Note [Clocks]
 // Any one machine's clock may be wrong, or be set while it runs. So one clock's reading is only shown to
 // people. Whatever is deleted for its age is stamped with the latest of a majority's clocks, and is judged by
-// the earliest of a majority's: one wrong clock can then only make it stay longer. Time limits count
-// durations, which no clock's setting affects.
+// the earliest of a majority's: one wrong clock can then only make it stay longer. For a job, the client's
+// clock counts too, both times, so the same holds for any two. Time limits count durations, which no clock's
+// setting affects.
 //
 // Jobs of release 0.2.0 or before have only one clock's stamp. Their ages count from the epoch, which is
 // stamped by the first `prune` that finds none.

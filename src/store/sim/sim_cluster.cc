@@ -84,7 +84,10 @@ Session& SimCluster::connect(const net::Identity& identity) {
   const Hash secret = Hash::of(std::to_string(network_.random()()));
   return static_cast<Session&>(network_.start(
       last_client(),
-      [&](net::Transport& transport) { return std::make_unique<Session>(transport, addresses(), secret); },
+      [&](net::Transport& transport) {
+        return std::make_unique<Session>(transport, addresses(), secret,
+                                         [this] { return kAge + network_.now().time_since_epoch(); });
+      },
       identity));
 }
 

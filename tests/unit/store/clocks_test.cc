@@ -64,6 +64,26 @@ INSTANTIATE_TEST_SUITE_P(Clocks, WrongClock,
                          testing::Combine(testing::Range(size_t{0}, kReplicas),
                                           testing::Values(-kYear, kYear)));
 
+// K2
+TEST(Clocks, TwoWrongOnesPruneNoYoungJob) {
+  for (const bool is_behind_at_first : {false, true}) {
+    World world;
+    const auto set_clocks = [&](Duration skew) {
+      for (size_t replica = 0; replica < 2; ++replica) world.store.set_clock(replica, skew);
+    };
+    const auto prune = [&](Duration age) {
+      return world.run(world.admin(), world.admin().session->prune(age));
+    };
+    world.store.kill(2);
+    set_clocks(is_behind_at_first ? -kYear : Duration{});
+    world.wait(world.submit({}));
+    set_clocks(is_behind_at_first ? Duration{} : kYear);
+    EXPECT_EQ(prune(1h), 0);
+    world.network.run_for(1min);
+    EXPECT_EQ(prune(30s), 1);
+  }
+}
+
 TEST(Clocks, AJobWhoseUploadWasSweptIsRefused) {
   World world;
   const auto ask = [&](const Request& request) {

@@ -1,0 +1,13 @@
+# Two wrong clocks let `prune` delete young results
+
+Case: K2, which was on record as a limit of the design.
+
+**Cause.** A job's age ran from the latest to the earliest of a majority's clocks, and both of a majority could be wrong.
+
+**Fix.** The client's clock is a third witness, at submission and at `prune`. An age is then too great only if all three of one occasion are wrong.
+
+Asking all three replicas was not built: a job is submitted while one is away. Jobs that earlier releases stamped keep their stamps.
+
+**Test.** `Clocks.TwoWrongOnesPruneNoYoungJob`.
+
+**Cost.** A job from a client whose clock is ahead stays that much longer, until it is deleted by name or by `--older-than 0`.
