@@ -255,7 +255,9 @@ void Collector::mark(Value value, Header header) {
 }
 
 void Collector::note_reached(Header header) {
-  if (header.is_blackhole()) reached_tasks_.push_back(header.task());
+  // A deep recursion has millions.
+  if (header.is_blackhole() && (reached_tasks_.empty() || reached_tasks_.back() != header.task()))
+    reached_tasks_.push_back(header.task());
   if (const Surveyor* surveyor = collection_.surveyor()) (*surveyor)(header);
 }
 

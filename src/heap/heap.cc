@@ -96,8 +96,12 @@ Words Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
     ++statistics_.major_collections;
     statistics_.live_bytes = old_bytes() + tally.survivor_words * kWordBytes;
     statistics_.peak_live_bytes = std::max(statistics_.peak_live_bytes, statistics_.live_bytes);
-    spaces_.old.trim(pacing_.spare_bytes() + (plan.has_helpers ? spaces_.old.stock_bytes() : 0));
-    if (pacing_.is_near_limit()) spaces_.trim_nurseries();
+    spaces_.old.set_tight(pacing_.is_near_limit());
+    if (pacing_.is_near_limit()) {
+      spaces_.give_back_slack();
+    } else {
+      spaces_.old.trim(pacing_.spare_bytes() + (plan.has_helpers ? spaces_.old.stock_bytes() : 0));
+    }
   } else {
     ++statistics_.minor_collections;
     statistics_.promoted_bytes += tally.promoted_words * kWordBytes;

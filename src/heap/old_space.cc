@@ -42,7 +42,7 @@ Words OldSpace::take(size_t words, Words* spare) {
     const bool is_small = owned_.words() + whole <= small_pages_words_;
     fresh = arena_.take(whole, is_small ? Arena::Pages::Small : Arena::Pages::Huge);
     owned_.add(fresh);
-    if (is_small || stock_bytes_ == 0) spare = nullptr;
+    if (is_small || stock_bytes_ == 0 || is_tight_) spare = nullptr;
   }
   spare != nullptr ? static_cast<void>(*spare = fresh.subspan(words)) : free_.add(fresh.subspan(words));
   return fresh.first(words);
@@ -63,8 +63,12 @@ void OldSpace::refill(Buffer& buffer) {
   buffer.end = buffer.top + kChunkWords - kSmallWords;
 }
 
+void OldSpace::take_back_spare(Buffer& buffer) {
+  if (!buffer.spare.empty()) free_.add(std::exchange(buffer.spare, {}));
+}
+
 bool OldSpace::is_running_out() const {
-  return stock_bytes_ > 0 && owned_.words() >= small_pages_words_ &&
+  return stock_bytes_ > 0 && !is_tight_ && owned_.words() >= small_pages_words_ &&
          free_.words() < evaluators_ * kChunkWords / 2;
 }
 

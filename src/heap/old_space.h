@@ -48,6 +48,9 @@ class OldSpace {
   [[nodiscard]] bool is_running_out() const;
   void stock_page();
   [[nodiscard]] size_t stock_bytes() const { return stock_bytes_; }
+  // While memory is tight, no page is stocked and no buffer gets a spare. Both only during a collection.
+  void set_tight(bool is_tight) { is_tight_ = is_tight; }
+  void take_back_spare(Buffer& buffer);
 
   // Likewise for one thread that will fill so many bytes, while others touch the pages. Only the touching may
   // go on during a collection. It gives no page if none is wanted any more.
@@ -101,6 +104,7 @@ class OldSpace {
   const size_t small_pages_words_;
   const size_t most_bytes_;
   const size_t stock_bytes_;  // A huge page for each evaluator, or none under a small limit.
+  bool is_tight_ = false;
   std::mutex mutex_;
   Ranges owned_;
   Ranges free_;

@@ -63,12 +63,14 @@ size_t Spaces::empty_nursery(size_t evaluator) {
   return words;
 }
 
-void Spaces::trim_nurseries() const {
+void Spaces::give_back_slack() {
   for (size_t evaluator = 0; evaluator < allocators.size(); ++evaluator) {
     const size_t start_words = warm(nurseries(), evaluator) - young.begin();
     young.release((start_words + round_up(nursery_words + kSlackWords, kHugePageWords)) * kWordBytes,
                   (start_words + stride_words) * kWordBytes);
+    old.take_back_spare(allocators[evaluator].old);
   }
+  old.trim(0);
 }
 
 }  // namespace lazuli::heap

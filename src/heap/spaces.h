@@ -48,8 +48,9 @@ struct Spaces {
   void note_survivors(size_t words);
   // Returns the words that it held.
   size_t empty_nursery(size_t evaluator);
-  // Gives back the pages that the nurseries had when they were larger. They must be empty.
-  void trim_nurseries() const;
+  // Gives the system the free old pages, and those that the nurseries had when they were larger. They must be
+  // empty.
+  void give_back_slack();
 
   // The warm slice of any of the three parts.
   [[nodiscard]] uint64_t* warm(uint64_t* part, size_t evaluator) const;

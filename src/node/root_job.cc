@@ -190,6 +190,13 @@ void RootJob::on_tree_ended(Time now) {
       }
       // A repair can need more memory than the program does, as when it makes a stream again.
       if (stats.repairs() > 0 && !is_past_limit_) return store.abandon(job_);
+      // So can sparks, even those that have ended. Only a run without them shows what the job needs.
+      if (ending_->kind == Ending::Kind::kOutOfMemory && stats.sparks_created() > 0 && !spec().is_frugal() &&
+          !is_past_limit_) {
+        tally.mutable_progress()->set_needs_frugal_run(true);
+        store.report(job_, stats, tally.progress());
+        return store.abandon(job_);
+      }
       return store.fail(job_, store::Blame::kCluster, code::name_places(ending_->message, executable_), stats,
                         render_trace(tally, executable_));
     case Ending::Kind::kLost:

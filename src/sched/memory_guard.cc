@@ -1,5 +1,6 @@
 #include "sched/memory_guard.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@ namespace lazuli::sched {
 namespace {
 
 constexpr size_t kMaxHoardBytes = size_t{512} << 20;
+constexpr size_t kLeastTrimmedBytes = size_t{64} << 20;
 // For deposits. They are always the same, so a leak on one node fills no more than these before it fails.
 constexpr size_t kCandidates = 32;
 
@@ -77,6 +79,7 @@ bool MemoryGuard::is_pressed(size_t limit_bytes) const {
 // The sum reads every evaluator's count, so it is taken only by one that has many.
 bool MemoryGuard::is_flooded(size_t limit_bytes) const {
   constexpr size_t kLeastGrowthParts = 64;
+  if (has_outgrown(limit_bytes)) return true;
   const Sparks& sparks = scheduler_.sparks();
   return sparks.bytes_of(heap::this_evaluator()) > limit_bytes / 4 / machine_.evaluators() &&
          sparks.bytes() > spark_bytes_ + limit_bytes / kLeastGrowthParts;
@@ -103,6 +106,8 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   park_hoarders(limit_bytes);
   relieve(limit_bytes, now);
   if (!is_waiting() && used_bytes() > limit_bytes / 8 * 7) park_all();
+  // Queues and tables that have grown leave their old copies with the allocator, and nothing counts those.
+  if (used_bytes() > std::max(full_bytes(limit_bytes), kLeastTrimmedBytes)) malloc_trim(0);
   scheduler_.set_full(used_bytes() > full_bytes(limit_bytes));
   collections_ = heap.statistics().major_collections;
   held_bytes_ = held_bytes();

@@ -31,7 +31,8 @@ class MemoryGuard {
 
   // Whether step() should come at once. For any evaluator, under Access.
   [[nodiscard]] bool is_pressed(size_t limit_bytes) const;
-  // Likewise, for sparks, which can take ten times the memory of their thunks. No task should run until then.
+  // Whether no task should run until then, however late the loop is: the heap has grown near the limit, or
+  // the sparks have, which can take ten times the memory of their thunks.
   [[nodiscard]] bool is_flooded(size_t limit_bytes) const;
   // Call it after slices of work, and settle the scheduler afterwards. It may collect. Throws
   // heap::OutOfMemory if the job cannot go on.

@@ -41,7 +41,8 @@ def test_scale_8_a_job_that_is_too_large_in_a_spark_of_a_spark_fails_once(make_c
     for _ in range(3):
         job = cluster.submit("--memory=30M", "--time-limit=10", PROGRAMS / "NestedSparks.hs", "--", 3)
         status = final_status(cluster, job)
-        assert (status["stats"]["restarts"], status["error"].split(":")[0]) == (0, "out of memory")
+        assert (status["stats"]["restarts"], status["error"].split(":")[0]) == (1, "out of memory")
+        assert "without its sparks" in cluster.ok("log", job)  # That is the one restart.
 
 
 def starts_of(lab, job):

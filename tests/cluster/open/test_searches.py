@@ -1,29 +1,31 @@
 """A search ends if its winner does, whatever its losers do."""
 
 import pytest
-from known_bugs import known_bug
-from stage import PROGRAMS, final_status, run_as_under_eval, setting_up
+from stage import PROGRAMS, final_status, run_as_under_eval
 
 
-@known_bug("core-2", "a loser that searches is never overdue", sometimes=True)
+@pytest.fixture
+def node(make_cluster):
+    return make_cluster(1, "--threads=1", "--node-memory=64M")
+
+
 @pytest.mark.parametrize("form", ["nested", "mutual"])
-def test_core_2_a_loser_that_itself_calls_minimise_is_given_up(make_cluster, form):
-    with setting_up():
-        cluster = make_cluster(1, "--threads=1", "--node-memory=200M")
-    run_as_under_eval(cluster, "NestedSearch", form, seconds=10)
+def test_core_2_a_loser_that_itself_calls_minimise_is_given_up(node, form):
+    run_as_under_eval(node, "NestedSearch", form)
 
 
-@known_bug("core-3", "it hangs", sometimes=True)
-def test_core_3_a_cycle_of_waits_through_minimise_is_a_loop(make_cluster):
-    with setting_up():
-        cluster = make_cluster(1, "--threads=1", "--node-memory=200M")
-    job = cluster.submit("--time-limit=5", PROGRAMS / "SearchOfItself.hs", "--", "minimise")
-    assert "<<loop>>" in final_status(cluster, job)["error"]
+def test_core_3_a_cycle_of_waits_through_minimise_is_a_loop(node):
+    command = [PROGRAMS / "SearchOfItself.hs", "--", "minimise"]
+    assert "<<loop>>" in final_status(node, node.submit("--time-limit=30", *command))["error"]
+    assert "<<loop>>" in node.fails(1, "eval", *command)
 
 
-@known_bug("core-4", "main's demand does not reach an attempt that is under way", sometimes=True)
 def test_core_4_a_sparked_search_that_main_needs_is_not_starved(make_cluster):
-    with setting_up():
-        cluster = make_cluster(1, "--threads=2", "--node-memory=200M")
-    for _ in range(4):
-        run_as_under_eval(cluster, "StarvedSearch", "table", 27)
+    cluster = make_cluster(1, "--threads=2", "--node-memory=200M")
+    command = ["--time-limit=100", PROGRAMS / "StarvedSearch.hs", "--", "table", 27]
+    assert len({cluster.ok("run", *command) for _ in range(4)}) == 1
+
+
+@pytest.mark.parametrize("command", ["run", "eval"])
+def test_a_node_that_is_needed_and_does_not_fit_fails_the_search(node, command):
+    assert "out of memory" in node.fails(1, command, "--memory=64M", PROGRAMS / "NeededNode.hs", "--", 10**9)

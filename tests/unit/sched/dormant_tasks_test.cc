@@ -56,6 +56,32 @@ TEST_F(DormantTasks, OneThatIsEndedDuringAnAttemptLeavesItsFailure) {
   EXPECT_EQ(machine_.inspect(thunk), failure);
 }
 
+// core-4
+TEST_F(DormantTasks, DemandReachesAnAttemptThatIsUnderWay) {
+  const TaskRecord& search = tasks_.begin({}, Rank::awaited());
+  tasks_.begin_attempt({machine::Outcome::Kind::Attempting, Value::small_word(1)}, {}, false, {});
+  const TaskRecord& attempt = *tasks_.held();
+  EXPECT_EQ(Tasks::urgency(attempt), Urgency::kSpeculative);
+  tasks_.start_root(blackhole_of(search.id));
+  run(tasks_.take(Band::kUrgent));
+  EXPECT_EQ(tasks_.take(Band::kUrgent), &attempt);
+  EXPECT_EQ(Tasks::urgency(attempt), Urgency::kDemanded);
+}
+
+// core-1
+TEST_F(DormantTasks, OneThatOnlyAnOverdueAttemptWaitsForSleepsAgain) {
+  const machine::TaskId loser = machine_.spawn({});
+  tasks_.adopt_dormant(loser);
+  const TaskRecord& root = tasks_.start_root({});
+  tasks_.take(Band::kUrgent);
+  tasks_.begin_attempt({machine::Outcome::Kind::Attempting, blackhole_of(loser)}, {}, false, {});
+  tasks_.account_attempt(machine_.run(tasks_.held()->id), {}, false, {});
+  EXPECT_EQ(Tasks::urgency(*tasks_.find(loser)), Urgency::kDemanded);
+  tasks_.give_up_overdue(Time{} + 1s);
+  EXPECT_EQ(tasks_.take(Band::kUrgent), &root);
+  EXPECT_EQ(tasks_.waiting(), 0);
+}
+
 // A task that only waits on another node's behalf has no thunk of its own, so a major collection drops it.
 TEST_F(DormantTasks, SoDoesOneWhoseWaiterHasBeenCollected) {
   const machine::TaskId ahead = machine_.spawn({});

@@ -1,0 +1,17 @@
+# A process grew well past its limit of memory
+
+Case: K25, which is **still open**, though smaller. It got worse when a search without a base case began to be repeated without its sparks,
+as one deep recursion: that took a node of 512 MiB to 651 MiB on one thread, and 684 on eight.
+
+| Cause | Fix | Peak afterwards, on one thread and on eight |
+| --- | --- | --- |
+| The guard's steps ignored stacks, and the nursery stayed at 16 MB | Steps and nurseries shrink with the room that is left | 628, 633 |
+| The C allocator kept freed queues | It is trimmed near the limit | 604 on one |
+| A major collection listed a task once for each of its millions of blackholes | It skips repeats | 552, up to 575 on a busy machine |
+| Each thread had a spare huge page, and ran on until the loop came | Spare pages go back, and tasks stop at once | 551, 554 |
+
+**Left.** The process's own 16 MiB, the survivor spaces and the tables of marks are outside the limit. `test_k25_a_node_stays_within_its_limit`
+is expected to fail. `test_a_search_without_a_base_case_fails_alone_and_its_memory_goes_back` holds the bound that is reached.
+
+**Cost.** A job with over three quarters of its limit live collects more often, and takes new pages from the system after each major collection.
+That has not been timed.
