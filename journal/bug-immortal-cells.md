@@ -11,7 +11,8 @@ to every Cell in it, so a long `runST` kept every array that any spark had menti
 
 **Tests.** `MutableState.NamingGivesOutNoKey`, `MutableState.ACellWithAKeyLivesAsLongAsItsRegion`, and `test_mutable_state_that_nothing_can_use_is_freed`.
 
-**Still open.** A Cell whose key has really gone to another node lives until its `runST` ends, since a key is a number that no collection traces. Sending a Cell as a placeholder would
+**Still open.** A Cell whose key has really gone to another node lives until its `runST` ends, since a key is a number that no collection traces. So node-4 still runs out of memory once its sparks
+are long enough to be lent: `test_node_4_an_array_that_a_lent_spark_mentioned_is_freed` is expected to fail. Sending a Cell as a placeholder would
 let holds free it. That was not built: a repair could then lead to a Cell of another evaluation.
 
 **Cost.** None was measured.

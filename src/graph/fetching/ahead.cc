@@ -110,8 +110,9 @@ size_t Ahead::earned_bytes() const {
 }
 
 bool Ahead::may_guess() {
-  return tables_.heap.old_bytes() <= tables_.heap.limit_bytes() / 2 &&
-         (bytes_ < earned_bytes() || tables_.guesses.room_bytes() > 0);
+  const bool is_earned = bytes_ < earned_bytes();
+  if (tables_.heap.old_bytes() > tables_.heap.limit_bytes() / 2) return is_earned && is_at_root_;
+  return is_earned || tables_.guesses.room_bytes() > 0;
 }
 
 inline std::optional<Value> Ahead::take() {

@@ -2,7 +2,8 @@
 
 import pytest
 from harness import is_running, wait_for
-from stage import PROGRAMS, assert_as_under_eval, has_ended, run_as_under_eval
+from known_bugs import known_bug
+from stage import PROGRAMS, assert_as_under_eval, has_ended, run_as_under_eval, setting_up
 
 MIB = 1 << 20
 
@@ -67,8 +68,16 @@ def test_crossing_6_recalled_results_share_their_thunks(make_cluster):
 
 
 @pytest.mark.parametrize("name, arguments", [pytest.param("GarbageTables", ["holds", 200], id="graph-4"),
-                                             pytest.param("SparksInRegions", [1, 1000], id="node-4")])
+                                             pytest.param("SparksInRegions", [200_000, 1000], id="node-4")])
 def test_mutable_state_that_nothing_can_use_is_freed(make_cluster, name, arguments):
     cluster = make_cluster(1, "--threads=3", "--node-memory=64M")
     status = run_as_under_eval(cluster, name, *arguments, seconds=140)
+    assert status["stats"].get("restarts", 0) == 0
+
+
+@known_bug("node-4", "an array whose key has gone to another node lives until its `runST` ends", sometimes=True)
+def test_node_4_an_array_that_a_lent_spark_mentioned_is_freed(make_cluster):
+    with setting_up():
+        cluster = make_cluster(2, "--threads=1", "--node-memory=24M")
+    status = run_as_under_eval(cluster, "SparksInRegions", 10_000_000, 60, seconds=140)
     assert status["stats"].get("restarts", 0) == 0
