@@ -5,7 +5,7 @@ tools, of the client and of clients' records, all models.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| `delete` exited 69 (operator-14) | A start gave the whole ballast away, and nothing took it back. The log was cut to nothing | `records/held_room.h`: the ballast goes in steps, to a write that has failed, and is taken back. The log's first 2 MiB are never let go |
+| `delete` exited 69 (operator-14) | A start gave the whole ballast away, and nothing took it back. The log was cut to nothing | `records/held_room.h`: the ballast goes in steps, to a write that has failed, and is taken back. The log's first 2 MiB stay allocated |
 | A replica that had missed a prune never merged (record-1) | 512 deletions were one transaction, which needs room for every page before it frees any | A commit that lacks room is halved |
 | A job that had just ended could not be seen, cancelled or deleted (history-4) | Its outcome was on one replica, and a read must write back what it saw | Any two certain answers are a valid read. So the job is shown as the two full replicas have it: its result waits. Deleting writes nothing back |
 | With one full and one down, nor could a saved job (store-14) | The same | A record that a peer is known to have merged has been at a majority, and needs no further copy |

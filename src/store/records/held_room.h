@@ -3,8 +3,8 @@
 // Room that is merely free belongs to whoever writes first. So the replica keeps some in two places:
 //   - The file `ballast`. It is given up a step at a time, only to a write that has failed without it, and
 //     what that write leaves, or a deletion frees, is taken back at once.
-//   - The start of the write-ahead log, which every commit can use again. It is never handed over, so a
-//     program that takes all room as soon as it appears cannot stop a deletion.
+//   - The start of the write-ahead log, which every commit can use again. It is let go only for the moment in
+//     which a longer log is cut, so even a program that takes all room as soon as it appears seldom gets it.
 //
 // Thread safety: free_bytes() may be called on any thread, and the rest on one at a time.
 #pragma once

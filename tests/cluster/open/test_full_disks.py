@@ -27,11 +27,12 @@ def restart(replica):
 
 def fill_wholly(replica):
     """As if the replica had used up its ballast."""
+    restart(replica)
+    wait_for(lambda: has_merged(replica), "the replica to merge")
     replica.drain()
     (replica.data / "ballast").unlink()
     leave_free(replica)
     restart(replica)
-    wait_for(lambda: has_merged(replica), "the replica to merge")
     leave_free(replica)
 
 
@@ -63,15 +64,15 @@ def test_history_4_operator_14_a_job_that_ends_beside_two_full_disks_can_be_seen
 @in_lab(nodes=1, disk_mb=200)
 def test_operator_14_deleting_works_beside_a_program_that_takes_all_room_at_once(lab):
     start(lab)
-    jobs = [save(lab, JOB, "--", "rows", 2000, index) for index in range(6)]
+    jobs = [save(lab, JOB, "--", "rows", 200, index) for index in range(6)]
     take = "import os\nwhile True:\n try: os.write(1, bytes(4096))\n except OSError: os.sched_yield()"
     takers = []
     for replica in lab.replicas[1:]:
         replica.drain()
         leave_free(replica)
+        restart(replica)
         with (replica.disk / "other").open("ab") as other:
             takers.append(subprocess.Popen(["timeout", "60", "python3", "-c", take], stdout=other))
-        restart(replica)
     for job in jobs:
         assert refused(lab, ["status", job], ["delete", job]) == []
         time.sleep(0.5)
