@@ -10,6 +10,9 @@ Case: scale-12. Found by the tester of scale, a model.
 listed the root for 10 s, in which case the job gets a new run anyway. It asks the root every 10 s. The protocols already let a node be away for
 any time, since a pause does that.
 
+**What failed.** At first a draining node went by its last list, which no replica updates, and never let go of a job whose root had died. `simulate` found
+that in 3 seeds of 600. Such a node now leaves after 10 s, as before.
+
 **Rejected without building.** Starting a new run once most nodes have left loses unfinished work, and repeated outages would keep a long job from ending.
 Joining again under new addresses would touch every table of the global heap.
 

@@ -75,7 +75,8 @@ class NodeLink {
 
   // Every node, this one too, sorted: so those of one machine are adjacent.
   [[nodiscard]] const std::vector<net::Peer>& members() const;
-  // False only if a replica that is in touch with this node, and has a majority, does not list it.
+  // False only if a replica that is in touch with this node, and has a majority, does not list it. Or if
+  // this node has left, since it then hears of no more changes.
   [[nodiscard]] bool may_be_listed(const net::Peer& node) const;
   // Leaves the list, and so gets no more roots.
   void leave();
