@@ -54,6 +54,10 @@ class Quantifier {
   std::vector<Name> variables_;
 };
 
+bool is_matcher(const Binding& binding) {
+  return binding.pattern == nullptr && binding.variables[0]->builder != nullptr;
+}
+
 }  // namespace
 
 Inference::Inference(Environment& environment, Solver& solver, Overloading& out, const syntax::Module& module)
@@ -191,7 +195,8 @@ void Inference::inferred_group(const std::vector<Binding*>& group) {
     check_binding(*binding, binding->pattern == nullptr ? open_.at(binding->variables[0]).type : hole());
   }
   std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_);
-  const bool is_monomorphic = mono_local_binds_ && outermost_use_ < level_;
+  // A pattern synonym is always generalised.
+  const bool is_monomorphic = mono_local_binds_ && outermost_use_ < level_ && !is_matcher(*group[0]);
   outermost_use_ = std::min(outermost_use_, outer_use);
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) {
