@@ -11,7 +11,7 @@ foreach(program simulate predict)
 endforeach()
 
 add_test(NAME simulation COMMAND simulate --seeds 600)
-add_test(NAME simulation_idioms COMMAND simulate --seeds 330 --shapes idioms)
+add_test(NAME simulation_idioms COMMAND simulate --seeds 360 --shapes idioms)
 
 foreach(subject kept_work scheduling memory delivery search lone_node)
   add_executable(${subject}_test ${subject}_test.cc)

@@ -9,10 +9,7 @@
 namespace lazuli::simulation {
 namespace {
 
-constexpr int kDepth = 3;
 constexpr size_t kFields = 24;
-constexpr int64_t kObjectsPerEvent = 40;
-constexpr size_t kWordsPerObject = 16;
 
 // All the nodes of a simulation map code at the same addresses, so headers can be compared.
 uint64_t head_of(Value value) {
@@ -33,20 +30,24 @@ std::optional<std::string> repeated_entry(std::string_view log) {
 }
 
 bool Observer::on_event() {
-  credit_ += kObjectsPerEvent;
-  if (credit_ > 0) {
-    for (size_t node = 0; node < cluster_.size(); ++node) look_at(node);
-    credit_ = std::min(credit_, -kObjectsPerEvent);
+  for (Gaze& gaze : gazes_) {
+    gaze.credit += gaze.objects_per_event;
+    if (gaze.credit <= 0) continue;
+    for (size_t node = 0; node < cluster_.size(); ++node) look_at(node, gaze);
+    gaze.credit = std::min(gaze.credit, -gaze.objects_per_event);
   }
   return disagreement_.empty();
 }
 
-void Observer::look_at(size_t node) {
+void Observer::look_at(size_t node, Gaze& gaze) {
   if (cluster_.node(node) == nullptr) return;
   for (const auto& [run, job] : cluster_.node(node)->node().jobs()) {
     if (job->evaluation() == nullptr) continue;
     job->evaluation()->global_heap().observe([&](const net::Peer& origin, uint64_t slot, Value value) {
-      if (see(absl::HashOf(run, origin, slot), value, kDepth) || !disagreement_.empty()) return;
+      objects_left_ = gaze.objects_per_value;
+      const bool agrees = see(absl::HashOf(run, origin, slot), value, gaze.depth);
+      gaze.credit -= gaze.objects_per_value - objects_left_;
+      if (agrees || !disagreement_.empty()) return;
       disagreement_ = fmt::format("{} has another value than was seen before for slot {} of {}",
                                   cluster_.address(node).str(), slot, origin.address.str());
     });
@@ -54,10 +55,10 @@ void Observer::look_at(size_t node) {
 }
 
 bool Observer::see(uint64_t place, Value value, int depth) {
-  --credit_;
+  if (objects_left_ == 0) return true;
+  --objects_left_;
   value = follow(value);
   if (!value.is_evaluated()) return true;
-  if (!value.is_immediate()) credit_ -= static_cast<int64_t>(value.header().words() / kWordsPerObject);
   const uint64_t head = head_of(value);
   if (heads_.try_emplace(place, head).first->second != head) return false;
   if (value.is_immediate() || depth == 0) return true;

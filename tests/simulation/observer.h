@@ -1,10 +1,11 @@
 // Checks the promise that a value, once seen, is the same wherever it is seen again. Now and then it reads
 // the top of every value that has an address, on every node, and compares that with all that it has read
-// before. It evaluates nothing, so it does not change the run.
+// before. Less often it reads deep into each. It evaluates nothing, so it does not change the run.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstdint>
 #include <string>
 
@@ -25,13 +26,23 @@ class Observer {
   [[nodiscard]] const std::string& disagreement() const { return disagreement_; }
 
  private:
-  void look_at(size_t node);
+  // A way of looking, with a pace of its own.
+  struct Gaze {
+    int depth = 0;
+    int64_t objects_per_value = INT64_MAX;
+    int64_t objects_per_event = 0;
+    int64_t credit = 0;  // In objects that it may read.
+  };
+
+  void look_at(size_t node, Gaze& gaze);
   // `place` is a hash of an address and of a path from it. Returns whether the value agrees.
   bool see(uint64_t place, Value value, int depth);
 
   Cluster& cluster_;
   absl::flat_hash_map<uint64_t, uint64_t> heads_;  // By place.
-  int64_t credit_ = 0;                             // In objects that it may read.
+  std::array<Gaze, 2> gazes_{Gaze{.depth = 3, .objects_per_event = 40},
+                             Gaze{.depth = 64, .objects_per_value = 256, .objects_per_event = 10}};
+  int64_t objects_left_ = 0;  // Of the value that is being read.
   std::string disagreement_;
 };
 

@@ -104,6 +104,7 @@ constexpr std::array kIdioms{
     Line{"idioms", "diagnoses trie needed", 8}, Line{"idioms", "rules shared 300", 8},
     Line{"idioms", "rules returned 8", 4},      Line{"idioms", "pairs 12", 4},
     Line{"idioms", "selectors 6", 4},           Line{"idioms", "references 8", 4},
+    Line{"idioms", "lookalikes 3", 4},
 };
 
 std::filesystem::path main_file(std::string_view folder) {

@@ -162,6 +162,17 @@ references n = runST $ do
     readSTRef late >>= modifySTRef' (head early) . (+)
   mapM readSTRef early
 
+-- | Sparks return dear thunks over a list that stays with them, and other sparks borrow those. A thunk's value has
+-- lists where the thunk has its variables, so a path that took the one for the other would still lead somewhere.
+lookalikes :: Int -> Int
+lookalikes n = sum (parMap rseq group [1 .. n])
+  where
+    group g = work 1500 g `pseq` sum [sum a - 2 * sum b | (a, b) <- concat (parMap rseq (thunks . (+ g)) [1 .. 3])]
+    thunks i =
+      let cells = map (work 2) [i .. i + 600]
+          scaled k = work 8000 k `pseq` sum cells `pseq` (map (+ k) cells, map (* k) cells)
+       in work 1500 i `pseq` sum cells `pseq` map scaled [2 .. 4]
+
 main :: IO ()
 main = do
   args <- getArgs
@@ -173,4 +184,5 @@ main = do
     ["pairs", n] -> print (pairs (read n))
     ["selectors", n] -> print (selectors (read n))
     ["references", n] -> print (references (read n))
-    _ -> error "usage: idioms chains KIND N|lookups N|diagnoses KIND needed|unneeded|rules shared|returned N|pairs N|selectors N|references N"
+    ["lookalikes", n] -> print (lookalikes (read n))
+    _ -> error "usage: idioms chains KIND N|lookups N|diagnoses KIND needed|unneeded|rules shared|returned N|pairs N|selectors N|references N|lookalikes N"
