@@ -231,6 +231,7 @@ void Tasks::detach(TaskRecord& task) {
       --blocked_;
       if (task.blocker != nullptr) --std::exchange(task.blocker, nullptr)->waiters;
       if (task.wait == Wait::kInputAsLeaf) --counts_.stalled;
+      task.state = State::kHeld;  // Or a cycle of waits could renew its claim.
       return pass_on_urgency(replace_claim(task, {}));
     case State::kAside:
       --counts_.aside;

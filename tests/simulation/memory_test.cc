@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simulation/known_bug.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -65,6 +66,14 @@ TEST_P(Hoard, OutgrowsItsNode) {
   EXPECT_EQ(lab.final_answer(), program.evaluate());
   EXPECT_GT(lab.counter("deposited_bytes"), kMiB);
   EXPECT_EQ(lab.stats().duplicate_evaluations() + lab.stats().restarts(), 0);
+}
+
+// K34. Data with many thunks cannot be deposited.
+TEST(Deposits, ALazyHoardOutgrowsItsNode) {
+  const Program program = workload("lifetimes", {"hoard", "100000", "3"});
+  Lab lab(program, 20, kMiB);
+  const Answer answer = lab.final_answer();
+  KNOWN_BUG(EXPECT_EQ(answer.error + answer.output, program.evaluate().output), "out of memory");
 }
 
 // graph-2. The rows are twice the limit. Those within mutable state may move, but not the state itself.

@@ -9,9 +9,10 @@ def node(make_cluster):
     return make_cluster(1, "--threads=1", "--node-memory=64M")
 
 
-@pytest.mark.parametrize("form", ["nested", "mutual"])
+@pytest.mark.parametrize("form", ["nested", "mutual", "needed"])
 def test_core_2_a_loser_that_itself_calls_minimise_is_given_up(node, form):
-    run_as_under_eval(node, "NestedSearch", form)
+    status = run_as_under_eval(node, "NestedSearch", form)
+    assert node.ok("result", status["id"]) == "Just 1\n"
 
 
 def test_core_3_a_cycle_of_waits_through_minimise_is_a_loop(node):

@@ -18,3 +18,4 @@ main = do
     "plain" -> search collatz                                            -- The loser's test is a loop.
     "nested" -> search (\z -> isJust (minimise id collatz (const []) z)) -- The same loop, inside another search.
     "mutual" -> a `seq` b
+    "needed" -> b -- Its root is stuck at first, and is needed.
