@@ -66,3 +66,114 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Lost wake-ups](lost-wake-ups.md) | A hang's cause, and stricter checks in the simulator |
 | [What peers cost the collector](collection-tax.md) | Forced major collections, and the pace of censuses |
 | [Sharing one heap well](one-heap-tuning.md) | Indirections in lazy tables, keeping suspended work young, and whether the locks show |
+
+## Bugs
+
+One entry for each bug, with its cases. [The costs of correctness](costs-of-correctness.md) has what the fixes cost together.
+
+- [Programs read and wrote outside arrays](bug-array-bounds.md)
+- [One attached file silently stood for another](bug-attached-through-link.md)
+- [`ByteString` input went through a `String`](bug-bytes-after-text.md)
+- [`B.map` and its like held a list of the whole string](bug-bytestring-lists.md)
+- [Two fixes of the type checker broke its tree](bug-checked-twice.md)
+- [An instance proved its own superclass](bug-circular-superclasses.md)
+- [Two corners of the type checker differed from GHC's](bug-closed-and-nominal.md)
+- [A busy node never freed code](bug-code-never-freed.md)
+- [`coerce` ignored kinds and roles](bug-coerce-kinds-and-roles.md)
+- [The optimiser moved a conversion out of the match that allowed it](bug-conversion-outside-its-proof.md)
+- [A copy of a running local cluster's folder passed for a cluster](bug-copied-local-cluster.md)
+- [Values that were passed on lost their sharing](bug-copies-of-found-data.md)
+- [Ctrl-C during the commit left the job running](bug-ctrl-c-during-commit.md)
+- [Another cluster's database was taken if it was damaged](bug-damaged-foreign-database.md)
+- [`main` read a lazy list one cell a round trip](bug-dear-cells.md)
+- [A full node offered its data only to nodes that had left](bug-deposits-on-absent-nodes.md)
+- [Intact databases were thrown away, and a full disk made that fatal](bug-discarded-databases.md)
+- [A node that was getting its code dropped requests](bug-dropped-early-messages.md)
+- [An argument was evaluated before an exit](bug-early-exits.md)
+- [`eval` skipped 64 KiB of its input](bug-eval-skips-input.md)
+- [An exception left a node alive and doing nothing](bug-exception-in-a-pause.md)
+- [A job that was too large started again and again](bug-failure-caused-its-own-repairs.md)
+- [A task that was ended inside `minimise` left -2 as its value](bug-failure-overwritten.md)
+- [Some bad indices and divisions did not say where](bug-failures-without-place.md)
+- [`Float` trigonometry differs from GHC's more often than the manual said](bug-float-last-bit.md)
+- [A snapshot went unnoticed at a peer that had forgotten its run](bug-forgotten-runs.md)
+- [A thunk that could not return was missing from its stack](bug-frameless-thunks.md)
+- [Full disks stopped reading and deleting](bug-full-disks.md)
+- [The `run.sh` of `get` failed, or gave another answer](bug-get-runs-again.md)
+- [The `minimise` for GHC passed over a bound that fails](bug-ghc-minimise-lazy-bound.md)
+- [A read that met a deletion saw half a job](bug-half-a-job.md)
+- [A branch's path led through an object that was half unpacked](bug-half-unpacked.md)
+- [Healthy jobs were given up](bug-healthy-jobs-given-up.md)
+- [An array of over 1 GiB broke its link](bug-huge-message.md)
+- [Pragmas were misread or ignored](bug-ignored-pragmas.md)
+- [Mutable arrays were never freed](bug-immortal-cells.md)
+- [Instances defined other methods than GHC's](bug-instance-methods.md)
+- [An acknowledged job lost its input, or its record](bug-job-without-input.md)
+- [Jobs were started where they could not run](bug-jobs-placed-badly.md)
+- [A cancelled job's kept work stayed on the nodes](bug-kept-after-cancel.md)
+- [A key named another job](bug-key-named-another-job.md)
+- [References of `ST` were recalled in another run](bug-keys-in-records.md)
+- [A late request, or one clock, undid a newer push or credential](bug-late-requests.md)
+- [The optimiser knew the library by its names](bug-library-by-name.md)
+- [Corners of the library gave other results than GHC's](bug-library-corners.md)
+- [Programs reached the library's insides](bug-library-insides.md)
+- [Two lost disks, and a restart while one replica is away](bug-limits-of-three.md)
+- [One replica that was of no use kept its nodes and clients](bug-lone-replica.md)
+- [Losers of `minimise` exhausted memory, hung the search, or starved others](bug-losers-of-minimise.md)
+- [A `Map` had another shape than GHC's, and the shape shows](bug-map-shapes.md)
+- [Merged frames gave a false `<<loop>>`](bug-merged-frames.md)
+- [A replica said `merged` with damage that it had not looked for](bug-merged-unchecked.md)
+- [Listed types lacked instances of listed classes](bug-missing-instances.md)
+- [A full node gave away its mutable arrays](bug-mutable-arrays-deposited.md)
+- [A mutable array passed for an immutable one](bug-mutable-as-immutable.md)
+- [`delete '[1,2]'` deleted the jobs `1` and `2`](bug-names-in-brackets.md)
+- [A `Nothing` was taken apart as a pair](bug-nothing-unboxed.md)
+- [Old records were ordered and aged by one clock](bug-old-stamps.md)
+- [One replica's index decided what to list, delete and compile](bug-one-index-decided.md)
+- [A log and `cluster up` were untrue](bug-operators-untruths.md)
+- [After an outage a job ran on its root alone](bug-orphans-after-an-outage.md)
+- [An expensive thunk that two lazy fields shared finished on every node](bug-overrun-behind-thunks.md)
+- [A program's own `:` passed for the list's](bug-own-cons.md)
+- [The padding of a `Nothing` was unboxed](bug-padding-unboxed.md)
+- [Two variables of a closure changed places](bug-paths-through-closures.md)
+- [A pause of a replica failed a job that it was compiling](bug-pause-counted-as-compiling.md)
+- [A type variable could stand for a polymorphic type](bug-polymorphic-type-variables.md)
+- [A process grew well past its limit of memory](bug-process-past-its-limit.md)
+- [A deletion by someone else stopped `prune`](bug-prune-stopped-half-way.md)
+- [A pushed module came before the user's file](bug-pushed-module-before-file.md)
+- [Repairing a list's elements took quadratic time](bug-quadratic-repair.md)
+- [Recalled results lost their sharing](bug-recalled-copies.md)
+- [A record pattern was matched in its declaration's order](bug-record-pattern-order.md)
+- [A waiting client whose key was refused hung in silence](bug-refused-clients.md)
+- [One refused system call ended whole processes](bug-refused-system-calls.md)
+- [A repair gave a selector's address to its field](bug-repaired-selector.md)
+- [`repeat` computed its element again for each cell](bug-repeat-shared.md)
+- [A replica that could not reach the nodes stopped healthy jobs](bug-replica-took-live-roots.md)
+- [`IntMap.withoutKeys` copied its whole set](bug-restrict-keys.md)
+- [`user revoke` returned before it had taken effect](bug-revocation-returned-early.md)
+- [`run` gave no result where `eval` did](bug-run-without-result.md)
+- [An inferred type was copied before solving had ended](bug-scheme-before-solving.md)
+- [A segment carried the wrong half of a lazy pair](bug-selector-read-twice.md)
+- [A `Seq` had another shape than GHC's, and was built at once](bug-seq-shapes.md)
+- [A slow link carried no large input or result](bug-slow-links.md)
+- [`tanh` of a small number differed from GHC's](bug-small-tanh.md)
+- [Sparking half of a pair ended a node](bug-sparked-selector.md)
+- [A retired, foreign or rolled-back replica was counted](bug-strange-replicas.md)
+- [Under `Strict`, `(~x)` was strict](bug-strict-parentheses.md)
+- [A process whose loop was stuck passed for alive](bug-stuck-loops.md)
+- [Surrogates passed as UTF-8](bug-surrogates.md)
+- [A pattern synonym's builder and its pattern had unrelated types](bug-synonym-signature.md)
+- [The compiler copied a shared constant into every item of a table](bug-tables-unfolded.md)
+- [The time limit counted outages, and the owner's other jobs](bug-time-limit-counted-waits.md)
+- [A replica believed its cursors, its index and the end of a scan](bug-trusted-disks.md)
+- [Two wrong clocks let `prune` delete young results](bug-two-wrong-clocks.md)
+- [Work that nothing needed filled the nodes](bug-unbounded-guesses.md)
+- [Inputs that came with the cluster key were counted for nobody](bug-uncounted-inputs.md)
+- [`Data.Char` followed the machine's Unicode](bug-unicode-version.md)
+- [The first `par` gave two lists one name](bug-unread-below-a-thunk.md)
+- [With one replica away, no abandoned upload was pruned](bug-uploads-with-one-away.md)
+- [Valid uses of listed extensions were refused](bug-valid-types-refused.md)
+- [A view could not see an earlier lazy pattern](bug-view-after-lazy-pattern.md)
+- [A wait for a segment had no bound in time](bug-waits-for-segments.md)
+- [Want of memory was kept as a value, and failed jobs that fit](bug-want-of-memory.md)
+- [Work that had moved past one argument was repeated at the next](bug-work-past-one-shot.md)
