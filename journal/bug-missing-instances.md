@@ -1,6 +1,6 @@
 # Listed types lacked instances of listed classes
 
-Case: reports-9. Found by the tester of other projects' reports, a model.
+Cases: reports-9, user-22. Found by the testers of other projects' reports and of the compiler, models.
 
 **How it showed.** Valid programs were refused, such as one with an array of six dimensions.
 
@@ -8,6 +8,8 @@ Case: reports-9. Found by the tester of other projects' reports, a model.
 
 **Fix.** The library has `Ix`, `Read` and `Bounded` for tuples up to 15; `MonadCont` and `MonadFix` for `RWST`; `MonadFix` for `ExceptT`, `MaybeT` and `Eval`;
 `Eq`, `Ord`, `Show`, `Foldable` and `Traversable` for `ExceptT`, `MaybeT` and `WriterT`; `Num` and `Bounded` for `Const`; and `Exception IOError`.
+
+The first `Ord` instances derived every operator, where GHC defines only `compare`, and so differed for NaN (user-22, `transformer_order.hs`).
 
 **Left**, each with a test that is expected to fail:
 

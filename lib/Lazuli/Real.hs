@@ -120,11 +120,11 @@ bySquaring :: Integral b => (a -> a -> a) -> a -> b -> a
 bySquaring times base count = start base count
   where
     start x n
-      | even n = start (times x x) (n `div` 2)
-      | otherwise = collect x x (n `div` 2)
+      | even n = start (times x x) (n `quot` 2)
+      | otherwise = collect x x (n `quot` 2)
     collect acc x n
       | n == 0 = acc
-      | otherwise = let square = times x x in collect (if even n then acc else times square acc) square (n `div` 2)
+      | otherwise = let square = times x x in collect (if even n then acc else times square acc) square (n `quot` 2)
 
 (^^) :: (Fractional a, Integral b) => a -> b -> a
 x ^^ n = if n >= 0 then x ^ n else recip (x ^ negate n)

@@ -106,7 +106,9 @@ instance MonadFix m => MonadFix (ExceptT e m) where
       result = either (\_ -> error "mfix (ExceptT): inner computation returned Left value") id
 
 deriving instance Eq (m (Either e a)) => Eq (ExceptT e m a)
-deriving instance Ord (m (Either e a)) => Ord (ExceptT e m a)
+
+instance Ord (m (Either e a)) => Ord (ExceptT e m a) where
+  compare (ExceptT a) (ExceptT b) = compare a b
 
 instance Show (m (Either e a)) => Show (ExceptT e m a) where
   showsPrec precedence (ExceptT m) = showApplied "ExceptT" precedence m

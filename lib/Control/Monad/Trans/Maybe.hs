@@ -82,7 +82,9 @@ instance MonadFix m => MonadFix (MaybeT m) where
       result = maybe (error "mfix (MaybeT): inner computation returned Nothing") id
 
 deriving instance Eq (m (Maybe a)) => Eq (MaybeT m a)
-deriving instance Ord (m (Maybe a)) => Ord (MaybeT m a)
+
+instance Ord (m (Maybe a)) => Ord (MaybeT m a) where
+  compare (MaybeT a) (MaybeT b) = compare a b
 
 instance Show (m (Maybe a)) => Show (MaybeT m a) where
   showsPrec precedence (MaybeT m) = showApplied "MaybeT" precedence m

@@ -14,7 +14,9 @@ newtype WriterT w m a = WriterT {runWriterT :: m (a, w)}
   deriving (MonadTrans) via Logging Lazily w
 
 deriving instance Eq (m (a, w)) => Eq (WriterT w m a)
-deriving instance Ord (m (a, w)) => Ord (WriterT w m a)
+
+instance Ord (m (a, w)) => Ord (WriterT w m a) where
+  compare (WriterT a) (WriterT b) = compare a b
 
 instance Show (m (a, w)) => Show (WriterT w m a) where
   showsPrec precedence (WriterT m) = showApplied "WriterT" precedence m
