@@ -6,6 +6,7 @@ tools, of the client and of clients' records, all models.
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | `delete` exited 69 (operator-14) | A start gave the whole ballast away, and nothing took it back. The log was cut to nothing | `records/held_room.h`: the ballast goes in steps, to a write that has failed, and is taken back. The log's first 2 MiB stay allocated |
+| The same, after a backup. Found while fixing these | A reader keeps the log out of the database. If there is no room to move it in afterwards, the log can never be used again | A commit first makes the database as long as its checkpoint will need |
 | A replica that had missed a prune never merged (record-1) | 512 deletions were one transaction, which needs room for every page before it frees any | A commit that lacks room is halved |
 | A job that had just ended could not be seen, cancelled or deleted (history-4) | Its outcome was on one replica, and a read must write back what it saw | Any two certain answers are a valid read. So the job is shown as the two full replicas have it: its result waits. Deleting writes nothing back |
 | With one full and one down, nor could a saved job (store-14) | The same | A record that a peer is known to have merged has been at a majority, and needs no further copy |
@@ -20,7 +21,7 @@ The first fix alone would have moved the cases' trigger: with its ballast, a rep
 | Let a full replica take every small record | With one disk full the cluster goes on taking jobs, which would use up what deleting needs |
 | Report an outcome that one replica holds | A `saved` result could then be lost with one disk |
 | Tell the dispatcher of a write that was refused | If nobody stores it, all three forget the job |
-| Preallocate beyond the database's end | SQLite truncates that file at every checkpoint |
+| Keep the reserve beyond the database's end | SQLite truncates that file at every checkpoint |
 
 **What remains.** If both full replicas restart without an outcome that the third holds, either may have acknowledged it and forgotten. That job gives exit 69 until it is
 deleted or there is room, and `jobs` leaves it out and says so. One deletion is still one transaction. By the size of a chunk's row it needs about 2 kB for each
@@ -29,5 +30,5 @@ MiB, so a replica with only its last 4 MiB can delete about 2.5 GiB at once. Tha
 **Tests.** `FullDisks.*`, and `tests/cluster/open/test_full_disks.py`, one of which runs a program that takes all room as soon as it appears.
 `test_replicas_start_read_and_delete_...` counted the ballast among what was free after a start. It now counts it where it is.
 
-**Cost.** 2 MiB more of each disk. The ballast is taken even from a disk that has no more. A replica without room merges every 20 ms, and keeps a summary of each
+**Cost.** A commit that adds pages also extends the database. 2 MiB more of each disk. The ballast is taken even from a disk that has no more. A replica without room merges every 20 ms, and keeps a summary of each
 record that it left out at its start. Short of room, a commit may be tried several times.

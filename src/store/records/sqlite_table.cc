@@ -315,10 +315,22 @@ bool SqliteTable::shrink() {
   return number("PRAGMA freelist_count") < free_pages;
 }
 
+// The log can be used again only once all of it is in the database, and a reader may put that off for long.
+// If there were no room for it by then, not even a deletion could be committed.
+void SqliteTable::hold_room_for_pages() {
+  auto page_bytes = static_cast<int>(number("PRAGMA page_size"));
+  auto bytes = static_cast<sqlite3_int64>(number("PRAGMA page_count")) * page_bytes;
+  // SQLite takes the hint only for a file that grows in chunks.
+  sqlite3_file_control(database_.get(), nullptr, SQLITE_FCNTL_CHUNK_SIZE, &page_bytes);
+  if (sqlite3_file_control(database_.get(), nullptr, SQLITE_FCNTL_SIZE_HINT, &bytes) != SQLITE_OK)
+    throw Error("{} cannot grow: the disk may be full", file_.string());
+}
+
 void SqliteTable::transact(const Disk::Change& change) {
   query("BEGIN IMMEDIATE").run();
   try {
     change(*this);
+    hold_room_for_pages();
     query("COMMIT").run();
   } catch (const Error&) {
     // Some errors have already rolled the transaction back.

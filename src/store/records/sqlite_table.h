@@ -33,7 +33,8 @@ class SqliteTable : public Table {
 
   // Gives a database that cannot shrink the means to, if there is room to write it again.
   void make_shrinkable();
-  // Applies the change and syncs it, or undoes it and throws.
+  // Applies the change and syncs it, or undoes it and throws. It takes the room that its checkpoint will
+  // need.
   void transact(const Disk::Change& change);
   // Gives up to 1 MiB of free pages back to the file system, and returns whether there were any. Small steps
   // delay no commit for long, and need no room that a nearly full disk lacks.
@@ -61,6 +62,7 @@ class SqliteTable : public Table {
   template <typename... Parameters>
   Query query(std::string_view sql, const Parameters&... parameters);
   uint64_t number(std::string_view sql);
+  void hold_room_for_pages();
   void create_schema();
   void check_version();
   void check(int code) const;

@@ -1,9 +1,11 @@
 """Full disks make results wait, and stop neither reading nor deleting. `FullDisks.*` in store_test has more."""
 
 import os
+import sqlite3
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 
 from harness import wait_for
 from lab import has_merged
@@ -138,3 +140,18 @@ def test_record_1_a_full_replica_that_missed_a_prune_serves_again(lab):
     lab.operator.ok("prune", "--older-than=0")
     restart(away)
     wait_for(lambda: has_merged(away), "the replica to merge")
+
+
+@in_lab(nodes=1, disk_mb=200)
+def test_deleting_works_after_a_backup_has_kept_a_long_log_from_the_database(lab):
+    start(lab)
+    old = save(lab, JOB, "--", "rows", 10000, "old")
+    with ExitStack() as backups:
+        for replica in lab.replicas:
+            backup = backups.enter_context(closing(sqlite3.connect(replica.data / "store.db")))
+            backup.execute("BEGIN")
+            backup.execute("SELECT count(*) FROM records").fetchall()
+        save(lab, JOB, "--", "rows", 40000, "new")
+        for replica in lab.replicas:
+            leave_free(replica)
+    assert refused(lab, ["delete", old]) == []
