@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 from harness import wait_for
+from known_bugs import known_bug
 from lab import has_merged
 from stage import ENDLESS, JOB, SHORT, comes_true, final_status, in_lab, start, state_of
 
@@ -63,23 +64,36 @@ def test_history_4_operator_14_a_job_that_ends_beside_two_full_disks_can_be_seen
     assert final_status(lab.operator, job)["state"] == "saved"
 
 
-@in_lab(nodes=1, disk_mb=200)
-def test_operator_14_deleting_works_beside_a_program_that_takes_all_room_at_once(lab):
+def delete_beside_takers(lab, rows, starts_first):
     start(lab)
-    jobs = [save(lab, JOB, "--", "rows", 200, index) for index in range(6)]
+    jobs = [save(lab, JOB, "--", "rows", rows, index) for index in range(6)]
     take = "import os\nwhile True:\n try: os.write(1, bytes(4096))\n except OSError: os.sched_yield()"
     takers = []
     for replica in lab.replicas[1:]:
         replica.drain()
         leave_free(replica)
-        restart(replica)
+        if starts_first:
+            restart(replica)
         with (replica.disk / "other").open("ab") as other:
             takers.append(subprocess.Popen(["timeout", "60", "python3", "-c", take], stdout=other))
+        if not starts_first:
+            restart(replica)
     for job in jobs:
         assert refused(lab, ["status", job], ["delete", job]) == []
         time.sleep(0.5)
     for taker in takers:
         taker.terminate()
+
+
+@in_lab(nodes=1, disk_mb=200)
+def test_operator_14_deleting_works_beside_a_program_that_takes_all_room_at_once(lab):
+    delete_beside_takers(lab, rows=200, starts_first=True)
+
+
+@known_bug("operator-14", "the program may get the room that a starting replica hands to itself", sometimes=True)
+@in_lab(nodes=1, disk_mb=200)
+def test_operator_14_deleting_works_after_a_start_beside_that_program(lab):
+    delete_beside_takers(lab, rows=2000, starts_first=False)
 
 
 @in_lab(nodes=1, disk_mb=300)
