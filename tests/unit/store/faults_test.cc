@@ -1,6 +1,7 @@
 // One named fault at a time. chaos_test.cc mixes them.
 #include <gmock/gmock.h>
 
+#include "simulation/known_bug.h"
 #include "unit/store/nemesis.h"
 
 namespace lazuli::store {
@@ -103,6 +104,7 @@ TEST(Roots, AJobThatKillsEveryRootFailsAfterTenTries) {
   EXPECT_TRUE(status.cluster_failure());
   // The tenth root is replaced before its node is back to tell why it died.
   EXPECT_LE(world.log.starts[job], 11);
+  KNOWN_BUG(EXPECT_EQ(world.log.starts[job], 10), "11");
 }
 
 TEST(Roots, K33AHealthyJobOutlivesAnyNumberOfKilledRootsAndItsRestartsArePaced) {
