@@ -124,6 +124,23 @@ The simulator then found a false `<<loop>>` at `07e04e8`, in one seed of 40,000.
 | The shape `cells` lost a table that nothing needed; the limits of `Sheet.*` and `costs_test.cc` followed their rules | As strict | |
 | No excuse after shedding, no detours, a larger map in the shape `index`, the peak of an endless search, and the expected failure of later walks | Stricter | |
 
+## Checks that were restored
+
+A model that had written none of the changes restored these, and read the tests that this round's fixes had changed.
+
+| Check | Was | Now |
+| --- | --- | --- |
+| The broken rule `thunk` | Seen in one seed of 400, or in none: a path through the thunk's value mostly led nowhere, and another way was tried | The idiom `lookalikes` gives the value the shape of the variables. One single kill in 50 shows it |
+| Standstills | Any wait for a segment, memory or the store was excused | None without a fault, by the counter and by the log's time |
+| The observer | Looked less often in runs with large objects, and to depth three | As often as at first, and also deep. The simulator takes about 13% more processor time |
+| A refusal, or exit 75 without a majority | Any cut link excused it | The history names the links. Only those between the client and the replicas that were needed excuse it |
+| A waiting command is timed from the healing; a deleted job's key is "no such job" | | Kept. The rests bound the first, and the second still needs a deletion |
+
+Four campaigns with the new rules had 8,552 jobs under 356 faults, and no violation.
+
+A job that crashes its roots now starts eleven times, and not ten, since the tenth crash is known only when its node is back. The old limit
+stays in `Roots.AJobThatKillsEveryRootFailsAfterTenTries`, as expected to fail.
+
 ## Wrong guesses
 
 - Kept work was the first suspect for the wrong answer. Recording every counter cleared it: one wrong job had kept and

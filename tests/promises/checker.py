@@ -12,18 +12,19 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from history import REFUSED, UNKNOWN, Event, read
+from history import CLIENT, REFUSED, UNKNOWN, Event, read
 
 # The most by which two machines' clocks may differ.
 SKEW_SECONDS = 0.25
 # How long after a fault has been undone its victims may still be unavailable.
 RECOVERY_SECONDS = 5
+REPLICAS = {"replica0", "replica1", "replica2"}
 MOST_BLOCK_SENDS = 8
 TRIVIAL_NAME = "mirror-2"
 TELLING_COUNTERS = ("repairs", "restarts", "results_recalled", "entries_recalled", "segments", "wholes_asked",
                     "parts_bought", "trees_sent", "findings_read", "thunks_copied", "abandoned_copies",
                     "loans_recalled", "abandoned_loans", "loans_taken_back", "standstills")
-# For the store, for memory and for a segment. The manual calls any other standstill a defect.
+# For the store, for memory and for a segment. A fault excuses these standstills, and no other.
 WAITS_THAT_END = ("needs input from the store", "is set aside", "is to come in a segment")
 SUBMITTING = ("submit", "run")
 ENDS = ("saved", "failed", "cancelled", "deleted")
@@ -62,6 +63,11 @@ def overlap(first, second):
 
 def within(inner, outer):
     return outer.start + gap(inner, outer) < inner.start and inner.end + gap(inner, outer) < outer.end
+
+
+def is_cut(ends, troubles):
+    """Whether a link between two of them was."""
+    return any(set(link) <= set(ends) for trouble in troubles for link in trouble.links)
 
 
 def plain(state):
@@ -114,6 +120,7 @@ class Record:
         self.events = sorted(events, key=lambda event: event.start)
         self.commands = self.of(*EXIT_CODES)
         self.listings = [event for event in self.of("jobs") if event.code == 0]
+        self.troubles = [replace(event, end=event.end + RECOVERY_SECONDS) for event in self.of("fault", "cut")]
         by_key = defaultdict(list)
         for event in self.commands:
             if event.key:
@@ -122,6 +129,9 @@ class Record:
 
     def of(self, *kinds):
         return [event for event in self.events if event.kind in kinds]
+
+    def troubles_near(self, event):
+        return [trouble for trouble in self.troubles if overlap(event, trouble)]
 
     def submissions_without_a_majority(self):
         absences = self.of("away")
@@ -204,20 +214,21 @@ def refused_job_never_runs(record):
 def refusal_without_a_majority(record):
     """The outcome may be unknown only if the client may have lost the last replica too, before it could refuse."""
     for event in record.submissions_without_a_majority():
-        losses = record.of("cut") + [away for away in record.of("away") if not within(event, away)]
-        if event.code != REFUSED and not (event.code == UNKNOWN and any(overlap(event, loss) for loss in losses)):
+        losses = [loss for loss in record.of("cut", "away") if overlap(event, loss)]
+        last = REPLICAS - {away.member for away in record.of("away") if within(event, away)}
+        is_lost = not last or is_cut({CLIENT, *last}, losses) or any(loss.member in last for loss in losses)
+        if event.code != REFUSED and not (event.code == UNKNOWN and is_lost):
             yield event, "two replicas were away throughout"
 
 
 def two_replicas_suffice(record):
-    """Cut links excuse a failed submission, and so do faults upon two replicas."""
-    troubles = [replace(event, end=event.end + RECOVERY_SECONDS) for event in record.of("fault", "cut")]
+    """A submission must succeed if two replicas were spared, and they and the client reached each other."""
     for event in record.of(*SUBMITTING):
         if event.code in (REFUSED, UNKNOWN) and "deleted" not in event.message:
-            near = [trouble for trouble in troubles if overlap(event, trouble)]
-            replicas = {name for trouble in near for name in trouble.member.split() if name.startswith("replica")}
-            if len(replicas) < 2 and not any(trouble.kind == "cut" for trouble in near):
-                yield event, f"faults were upon {sorted(replicas)} only"
+            near = record.troubles_near(event)
+            spared = REPLICAS - {name for trouble in near for name in trouble.member.split()}
+            if any(not is_cut({CLIENT, *pair}, near) for pair in itertools.combinations(spared, 2)):
+                yield event, f"no fault was upon {sorted(spared)}"
 
 
 def no_repair_without_a_fault(record):
@@ -225,7 +236,7 @@ def no_repair_without_a_fault(record):
     first_fault = min(record.of("fault"), key=lambda fault: fault.start, default=None)
     for event in record.of("status"):
         if (not first_fault or before(event, first_fault)) and not event.counters.get("peers_lost"):
-            for counter, most in (("repairs", 0), ("restarts", 0), ("duplicate_evaluations", 0),
+            for counter, most in (("repairs", 0), ("restarts", 0), ("duplicate_evaluations", 0), ("standstills", 0),
                                   ("max_block_sends", MOST_BLOCK_SENDS)):
                 if event.counters.get(counter, 0) > most:
                     yield event, f"{counter} is {event.counters[counter]}"
@@ -289,7 +300,9 @@ def progress_after_healing(record):
 
 def no_wait_is_forgotten(record):
     for event in record.of("stood"):
-        if not any(words in event.message for words in WAITS_THAT_END):
+        if not record.troubles_near(event):
+            yield event, "a job stood still with no fault"
+        elif not any(words in event.message for words in WAITS_THAT_END):
             yield event, "a job stood still"
 
 

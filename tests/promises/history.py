@@ -6,9 +6,13 @@ import re
 import socket
 import threading
 from dataclasses import asdict, dataclass, field
+from datetime import datetime
 
 REFUSED = 69
 UNKNOWN = 75
+CLIENT = "client"  # As an end of a link.
+STANDSTILL = re.compile(r"(\d{4}-\d\d-\d\dT[\d:.]+Z) .*stands still: (.*)")
+STANDSTILL_SECONDS = 10  # Before a node reports it.
 LOG_LINES = {"started": r"starting job (\w{64})"}
 
 
@@ -24,10 +28,10 @@ class Event:
     errand   the trespasser submitted `job`, to delete it, and was not refused
     fault    the fault named in `message` was upon the `member`s, and had been undone by the end
     away     the replica `member` was dead, paused or wholly cut off throughout
-    cut      some links were cut throughout
+    cut      the `links` were cut, each for some of the time
     death    `member` ended without being killed
     started  a node's log says that it ran `job`
-    stood    a node's log says that a job stood still, and `message` what it waited for
+    stood    a node's log says that a job stood still until `end`, and `message` what it waited for
     """
 
     kind: str
@@ -35,6 +39,7 @@ class Event:
     end: float = 0
     host: str = field(default_factory=socket.gethostname)
     member: str = ""
+    links: list = field(default_factory=list)  # Each names a sender and a receiver.
     healed: bool = False  # Every fault had ended.
 
     # Sent.
@@ -79,7 +84,10 @@ def read_log(path):
     text = path.read_text(errors="replace")
     events = [Event(kind, member=path.stem, job=job) for kind, pattern in LOG_LINES.items()
               for job in re.findall(pattern, text)]
-    return events + [Event("stood", member=path.stem, message=wait) for wait in re.findall("stands still: (.*)", text)]
+    for stamp, wait in STANDSTILL.findall(text):
+        end = datetime.fromisoformat(stamp).timestamp()
+        events.append(Event("stood", end - STANDSTILL_SECONDS, end, member=path.stem, message=wait))
+    return events
 
 
 def read_history(path):

@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from harness import Lazuli, wait_for
-from history import Event
+from history import CLIENT, Event
 from programs import LAZULI
 
 ISOLATE = ["unshare", "--user", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
@@ -141,6 +141,7 @@ class Lab:
         self.folder, self.history = folder, history
         self.operator = Lazuli(LAZULI_CLUSTER=folder)
         self.cut_since = None
+        self.cut_links = set()
         system("ip", "link", "add", "switch", "type", "bridge")
         system("ip", "address", "add", f"{CLIENT_HOST}/24", "dev", "switch")
         system("ip", "link", "set", "switch", "up")
@@ -157,6 +158,9 @@ class Lab:
     def cut(self, sources, targets, verdict="drop"):
         """Stops what the first hosts send to the second, and not the reverse."""
         self.cut_since = self.cut_since or time.time()
+        names = {member.host: member.name for member in self.members} | {CLIENT_HOST: CLIENT}
+        self.cut_links |= {(names[source], names[target]) for source, target in itertools.product(sources, targets)
+                           if source != target}
         for target in targets:
             if others := ",".join(source for source in sources if source != target):
                 system(*self.entrances[target], "nft", f"add rule ip cuts in ip saddr {{ {others} }} {verdict}")
@@ -165,8 +169,9 @@ class Lab:
         for enter in self.entrances.values():
             system(*enter, "nft", "flush chain ip cuts in")
         if self.cut_since:
-            self.history.add(Event("cut", self.cut_since, time.time()))
+            self.history.add(Event("cut", self.cut_since, time.time(), links=sorted(self.cut_links)))
         self.cut_since = None
+        self.cut_links = set()
 
     def is_whole(self):
         """Whether every node has joined, and every replica has merged since it last started."""

@@ -4,12 +4,13 @@ from dataclasses import replace
 
 import pytest
 from checker import RULES, Record, violations
-from history import Event
+from history import Event, read
 
 NO_JOB = "lazuli: there is no job A"
 DELETED = "lazuli: job A has been deleted"
 CANCELLED = "lazuli: job A was cancelled"
 UNFINISHED = "lazuli: job A is running, and has no result yet"
+FOR_STORE = "main waits for a task that needs input from the store"
 
 
 def at(start, kind, **fields):
@@ -24,6 +25,10 @@ def about(key, start, kind, **fields):
 
 def away(member, start, end):
     return Event("away", start, end, host="one", member=member)
+
+
+def cut(start, *links):
+    return at(start, "cut", links=[link.split() for link in links])
 
 
 READ = {"output_digest": "right", "output_bytes": 5}
@@ -68,7 +73,9 @@ HARMLESS = {
     "a result that beats a cancellation": [about("u", 60, "cancel"), about("u", 62, "status", state="cancelled")],
     "a cancellation that seemed to fail": [about("u", 60, "cancel", code=69),
                                            about("u", 62, "status", state="cancelled")],
-    "refused while links are cut": [about("a", 70, "submit", code=69), at(69, "cut")],
+    "unknown when the last replica is cut off": [about("a", 24, "submit", code=75), cut(24, "replica2 client")],
+    "refused while links are cut": [about("a", 70, "submit", code=69), cut(69, "client replica0", "replica1 replica2")],
+    "a wait for the store during a fault": [at(30, "stood", message=FOR_STORE)],
     "a repair after a fault": [about("a", 70, "status", state="saved", counters={"repairs": 1})],
     "a repair after a lost link": [about("a", 4, "status", state="running", counters={"repairs": 1, "peers_lost": 1})],
     "a trespasser who is turned away": [at(50, "trespass", code=69), at(50, "trespass", code=1)],
@@ -110,7 +117,10 @@ BROKEN = {
     "refused for no reason": ("two_replicas_suffice", about("a", 70, "submit", code=69)),
     "a repair for no reason": ("no_repair_without_a_fault",
                                about("a", 4, "status", state="running", counters={"repairs": 1})),
-    "a lost wake-up": ("no_wait_is_forgotten", at(0, "stood", message="main waits for a value that is there")),
+    "a lost wake-up": ("no_wait_is_forgotten", at(30, "stood", message="main waits for a value that is there")),
+    "a long wait with no fault": ("no_wait_is_forgotten", at(70, "stood", message=FOR_STORE)),
+    "a standstill for no reason": ("no_repair_without_a_fault",
+                                   about("a", 4, "status", state="running", counters={"standstills": 1})),
     "a trespasser who is served": ("users_are_kept_apart", at(50, "trespass")),
     "a stranger's job in a list": ("users_are_kept_apart", at(50, "jobs", user="v", listed={"A": "saved"})),
     "cancelled by nobody": ("cancellation_holds", about("a", 4, "status", state="cancelled")),
@@ -150,6 +160,22 @@ def test_a_stale_answer_from_another_machine_is_caught_beyond_the_clocks_error()
 def test_one_lost_replica_excuses_no_refusal():
     refusal = [at(70, "fault", member="replica2 node0 node1"), about("a", 70, "submit", code=69)]
     assert rules_broken(SOUND + refusal) == {"two_replicas_suffice"}
+
+
+@pytest.mark.parametrize("links", [["node0 replica0", "node0 replica1"], ["replica0 client", "replica0 replica1"]])
+def test_a_cut_that_spares_two_replicas_excuses_no_refusal(links):
+    assert rules_broken([*SOUND, cut(69, *links), about("a", 70, "submit", code=69)]) == {"two_replicas_suffice"}
+
+
+def test_a_cut_that_spares_the_last_replica_excuses_no_unknown_outcome():
+    unknown = [cut(24, "replica0 client", "replica1 replica2"), about("a", 24, "submit", code=75)]
+    assert rules_broken(SOUND + unknown) == {"refusal_without_a_majority"}
+
+
+def test_a_standstill_is_timed_by_its_log(tmp_path):
+    log = tmp_path / "node0.log"
+    log.write_text(f"1970-01-01T00:01:20.500000Z node0 warning: the job stands still: {FOR_STORE}\n")
+    assert [(event.start, event.end, event.message) for event in read(log)] == [(70.5, 80.5, FOR_STORE)]
 
 
 def test_every_rule_is_shown_to_fire():
