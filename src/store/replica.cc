@@ -28,7 +28,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
           rpc_, peers_, ledger_, random_,
           settings.fresh_now ? settings.fresh_now : [this] { return executor_.now(); }),
       merger_(rpc_, peers_, vetting_, ledger_, settings.broken,
-              [this](const Record& record) { dispatcher_.on_stored(record); }),
+              [this](const Record& record) { dispatcher_.on_left_out(record); }),
       quorum_(rpc_, peers_, vetting_, ledger_, merger_, settings.broken),
       shares_(executor_, ledger_, merger_),
       roster_(rpc_, peers_),

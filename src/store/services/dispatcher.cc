@@ -132,6 +132,11 @@ void Dispatcher::on_stored(const Record& record) {
   }
 }
 
+void Dispatcher::on_left_out(const Record& record) {
+  has_unstored_ends_ = has_unstored_ends_ || kind_of(record.key()) == Kind::kOutcome;
+  on_stored(record);
+}
+
 void Dispatcher::end(const Hash& id, const std::optional<Stats>& saved) {
   const auto [first, last] = awaiting_end_.equal_range(id);
   for (auto waiter = first; waiter != last; ++waiter) waiter->second.set(true);

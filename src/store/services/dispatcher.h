@@ -47,6 +47,8 @@ class Dispatcher {
   // A job that this replica has just committed.
   void start(const Hash& id, const JobRecord& record);
   void on_stored(const Record& record);
+  // A peer has it, and this replica has no room for it.
+  void on_left_out(const Record& record);
   void on_report(const net::Peer& node, const Attempt& report);
   // Tells a peer whether a root that it suspects seems to be running, from here.
   Task<Reply> witness(Attempt probe);
@@ -154,6 +156,9 @@ class Dispatcher {
   std::set<std::string> awaited_nodes_;
   Time awaits_nodes_until_ = Time::min();
   bool is_loaded_ = false;
+  // A job is dropped for good only for an end that this replica holds, since another's may be the only copy.
+  // The others are loaded again once there is room to end them.
+  bool has_unstored_ends_ = false;
   Future<bool> resting_;
   uint64_t assignments_ = 0;
 };

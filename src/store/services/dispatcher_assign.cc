@@ -62,6 +62,7 @@ void Dispatcher::follow_roster() {
 Task<> Dispatcher::patrol() {
   while (!co_await succeeds(load())) co_await rpc_.executor().sleep(kPatrolInterval);
   while (true) {
+    if (has_unstored_ends_ && ledger_.room() > Room::kLast) has_unstored_ends_ = !co_await succeeds(load());
     resting_ = Future<bool>(rpc_.executor());
     note_if_alone();
     std::erase_if(shunned_until_, [this](const auto& entry) { return entry.second <= now(); });
@@ -145,6 +146,7 @@ Task<> Dispatcher::tend(JobPointer job, Task<> (Dispatcher::*care)(Job&)) {
 Task<> Dispatcher::rescue(Job& job) {
   const JobView seen = co_await read_job(quorum_, job.id);
   co_await quorum_.write_back(seen.view);
+  if (seen.outcome && ledger_.room() == Room::kLast) has_unstored_ends_ = true;
   if (seen.deleted || seen.outcome) co_return end(job.id);
   // The record of a submission that was cut short may be here alone, and a root must find it at any replica.
   if (!seen.job)

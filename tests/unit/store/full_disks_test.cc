@@ -66,6 +66,17 @@ TEST_F(FullDisks, AResultThatOnlyOneReplicaHoldsWaits) {
   EXPECT_EQ(world.log.starts[job], 1);
 }
 
+// record-11
+TEST_F(FullDisks, SuchAJobRunsAgainIfThatReplicaAndItsRootGoDown) {
+  const Hash job = end_beside_two_full_disks();
+  world.store.kill(0);
+  world.network.crash(World::node_address(world.root_of(job)));
+  world.network.run_for(5s);
+  set_room({1, 2}, SimDisk::Room::kPlenty);
+  world.network.run_for(30s);
+  EXPECT_EQ(world.status(job).state(), SAVED);
+}
+
 TEST_F(FullDisks, SuchAJobCanBeCancelledAndDeleted) {
   const Hash job = end_beside_two_full_disks();
   EXPECT_EQ(world.run(world.admin(), world.admin().session->cancel(job)).state(), CANCELLED);
