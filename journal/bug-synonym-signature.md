@@ -1,6 +1,6 @@
 # A pattern synonym's builder and its pattern had unrelated types
 
-Cases: compiler-4, user-12, user-17, user-18, user-21. Found by three testers of the compiler, models.
+Cases: compiler-4, user-12, user-17, user-18, user-21, user-23, user-24. Found by four testers of the compiler, models.
 
 **How it showed.** `pattern Byte :: Word8 -> Int` matched 300 as the `Integer` 300, where GHC gives 44. Without a signature, `pattern Limit = 1000000`
 stayed an `Int` after one use, so `Limit ^ 4` wrapped round. A polymorphic argument silently took one type.
@@ -8,7 +8,8 @@ stayed an `Int` after one use, so `Limit ^ 4` wrapped round. A polymorphic argum
 **Cause.** A synonym is two functions, and each had its type from its own body.
 
 **Fix.** One's type is made from the other's (`src/types/pattern_synonyms.h`): the matcher's from the signature, or else the builder's from the matcher, which is
-inferred alone and generalised even under `MonoLocalBinds`, as in GHC. A polymorphic argument is refused by name, since `Maybe` cannot hold it.
+inferred alone and generalised even under `MonoLocalBinds`, as in GHC. The builder also takes the contexts of the constructors that the pattern matches.
+A polymorphic argument is refused by name, since `Maybe` cannot hold it.
 
 | Tried | What was wrong |
 | --- | --- |

@@ -249,7 +249,6 @@ Scheme Environment::declared_scheme(const Entity& entity) {
     return scheme;
   }
   if (entity.builder != nullptr) return matcher_scheme(*this, *entity.builder);
-  if (entity.has_type_of_pattern()) return builder_scheme(*this, entity);
   LAZULI_CHECK(entity.module != nullptr && entity.signature != nullptr);
   return convert(*entity.signature, *entity.module, {});
 }

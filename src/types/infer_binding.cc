@@ -4,6 +4,7 @@
 
 #include "syntax/groups.h"
 #include "types/inference.h"
+#include "types/pattern_synonyms.h"
 #include "types/printer.h"
 
 namespace lazuli::types {
@@ -187,6 +188,7 @@ EvidenceList Inference::with_context(const Polytype& opened, Position position,
 void Inference::inferred_group(const std::vector<Binding*>& group) {
   std::vector<Wanted> outer_wanted = std::exchange(wanted_, {});
   const uint32_t outer_use = std::exchange(outermost_use_, UINT32_MAX);
+  if (level_ == 0) provided_.clear();
   ++level_;
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) open_variable(*variable);
@@ -213,6 +215,7 @@ void Inference::inferred_group(const std::vector<Binding*>& group) {
     for (const Entity* variable : binding->variables) {
       if (variable->has_declared_type()) continue;
       not_closed_.erase(variable);
+      if (is_matcher(*binding)) continue;
       if (is_monomorphic ||
           outermost_variable(environment_.scheme_of(*variable), binding->position) != UINT32_MAX) {
         not_closed_[variable] = level_;
@@ -334,6 +337,17 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
   for (const auto& [variable, open] : variables) {
     environment_.set_scheme(*variable,
                             {.variables = quantifier.variables(), .context = context, .type = open.type});
+    if (variable->builder != nullptr) {
+      // Building takes what the pattern's constructors provide to a match, unless that is about another type.
+      Scheme scheme = builder_scheme(environment_, *variable->builder);
+      for (const Predicate& provided : provided_) {
+        Quantifier trial = quantifier;
+        Type* type = trial.quantify(provided.type, position);
+        if (trial.variables().size() == scheme.variables.size())
+          scheme.context.push_back({provided.type_class, type});
+      }
+      environment_.set_scheme(*variable->builder, std::move(scheme));
+    }
     if (parameters.empty()) continue;
     out_.binding_parameters[variable->binding] = parameters;
     for (const syntax::Expr* use : open.uses) out_.arguments[use] = parameters;

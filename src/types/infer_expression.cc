@@ -350,6 +350,7 @@ Type* Inference::open_existential(const syntax::Pattern& pattern) {
   ++level_;
   std::vector<Predicate> context = scheme.context;
   for (Predicate& predicate : context) predicate = store_.substitute(predicate, variables, pattern.position);
+  provided_.insert(provided_.end(), context.begin(), context.end());
   const std::vector<Given> own =
       solver_.assume(context, out_.annotation_parameters[&pattern], pattern.position);
   givens_.insert(givens_.begin(), own.begin(), own.end());

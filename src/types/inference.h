@@ -104,6 +104,7 @@ class Inference {
   std::vector<Wanted> wanted_;  // By the innermost binding.
   std::vector<Given> givens_;   // By all the enclosing ones.
   std::vector<Opening> openings_;
+  std::vector<Predicate> provided_;  // By the constructors that this top-level group has matched.
   TypeVariables type_variables_;
   absl::flat_hash_map<const Entity*, OpenVariable> open_;
   // MonoLocalBinds generalises only a group that uses nothing from outside whose type may be open: a
