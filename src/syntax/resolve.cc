@@ -181,6 +181,11 @@ class Resolver {
         return expr.items[0]->kind == Kind::Con ? expander.record_construction(expr)
                                                 : expander.record_update(expr);
       case Kind::Matched:
+        for (Expr* argument : expr.items) {
+          argument->entity = locals_.use(argument->name.name);
+          if (argument->entity == nullptr)
+            fail(argument->position, "the pattern does not bind the argument `{}`", argument->name.name);
+        }
         return expander.matcher_result(expr);
       case Kind::Unmatched:
         return expander.unmatched();

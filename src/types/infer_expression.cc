@@ -68,7 +68,7 @@ Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
   LAZULI_CHECK(!out_.arguments.contains(&use));
   size_t next = 0;
   const auto choose = [&](Name /*variable*/) {
-    if (use.only_carries) return hole();
+    if (use.only_carries && use.kind == Kind::Con) return hole();
     return next++ < use.type_arguments.size() ? type_argument(*use.type_arguments[next - 1]) : fresh();
   };
   std::vector<Type*> variables;

@@ -77,6 +77,10 @@ class TypeStore::Walk {
     pattern = step(pattern);
     type = follow(type);
     if (pattern->kind == Kind::Bound && !for_bound.empty()) {
+      // As in unification, no variable stands for a polytype, or for a piece of one.
+      bool has_forall = false;
+      for_each_leaf(type, [&](Type* leaf) { has_forall |= leaf->kind == Kind::Forall; });
+      if (has_forall) return Match::No;
       Type*& found = for_bound[pattern->index];
       if (found == nullptr) found = type;
       return found == type ? Match::Yes : match(found, type, {});
