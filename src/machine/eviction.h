@@ -6,6 +6,7 @@
 // job whose `main` meets it starts again. So as few thunks as possible should fail. A hoarder is often inside
 // some small shared thunk at the moment, and only its outer frames hold the hoard. So it is ended in rounds,
 // from the outside in, and the frames that are spared go on as a task of their own if anything needs them.
+// The largest goes through all its rounds before the next is touched, which may be a search's winner.
 #pragma once
 
 #include <optional>
@@ -16,6 +17,8 @@ namespace lazuli::machine {
 
 // The last spares nothing. A major collection follows each.
 inline constexpr int kEvictionRounds = 8;
+// If ending so many in turn has not made room, the rest go together, to bound the collections.
+inline constexpr int kLoneVictims = 3;
 
 // Moves the frames that this round spares to a new weak task, if it spares any. The caller then fails the old
 // one. Neither may be running.

@@ -69,6 +69,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       is_root_(root == context.transport.self()) {
   if (spec.is_frugal()) {
     scheduler_.drop_sparks();
+    guard_.stop_deposits();
     if (is_root_)
       log_.append("lazuli: the job ran out of memory, and has started again without its sparks\n");
   } else if (spec.is_restart()) {

@@ -30,20 +30,26 @@ std::vector<TaskRecord*> Tasks::hoarders() const {
   return found;
 }
 
-// A demanded task that may sleep is an attempt, or was one.
+// A demanded task that may sleep is an attempt, or was one. Which of those is demanded just now says nothing
+// of which will win, so they go by size alone, after the sparks. The heap's growth is no bound on theirs: the
+// attempt before may have left as much garbage.
 std::vector<TaskRecord*> Tasks::victims(uint64_t least_bytes) const {
   std::vector<TaskRecord*> found = all();
-  const auto is_demanded = [](const TaskRecord* task) { return urgency(*task) == Urgency::kDemanded; };
+  const auto bytes = [&](const TaskRecord* task) {
+    if (!task->may_sleep || task->ran.load() == Duration{}) return hoard_bytes(*task);
+    return made_bytes(*task) + machine_.task(task->id).stack.bytes();
+  };
   std::erase_if(found, [&](const TaskRecord* task) {
-    return hoard_bytes(*task) < least_bytes || (is_demanded(task) && !task->may_sleep);
+    return bytes(task) < least_bytes || (urgency(*task) == Urgency::kDemanded && !task->may_sleep);
   });
   std::ranges::sort(found, std::greater{}, [&](const TaskRecord* task) {
-    return std::tuple(!is_demanded(task), hoard_bytes(*task), task->id);
+    return std::tuple(!task->may_sleep, bytes(task), task->id);
   });
   return found;
 }
 
-void Tasks::evict(TaskRecord& task, Value failure, int round) {
+std::optional<Stamp> Tasks::evict(TaskRecord& task, Value failure, int round) {
+  std::optional<Stamp> spared;
   if (const std::optional<machine::TaskId> id = machine::spare_inner_frames(machine_, task.id, round)) {
     adopt_dormant(*id);
     TaskRecord& inner = *find(*id);
@@ -52,12 +58,14 @@ void Tasks::evict(TaskRecord& task, Value failure, int round) {
     inner.born_old_bytes = made_bytes(task);
     inner.promoted_before_bytes = 0;
     inner.live_before_bytes = task.live_before_bytes;
+    spared = stamp(inner);
   }
   if (task.attempter != nullptr) {
     const std::scoped_lock guard(lock_);
     enqueue(conclude(task, machine::kAttemptStuck), /*is_fresh=*/true);
   }
   fail(task, failure);
+  return spared;
 }
 
 }  // namespace lazuli::sched

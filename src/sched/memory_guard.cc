@@ -165,6 +165,7 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
 
 // Each deposit costs a few collections, so it makes room for much.
 void MemoryGuard::deposit(size_t limit_bytes) {
+  if (!may_deposit_) return;
   std::ranges::shuffle(others_, random_);
   global_heap_.deposit(used_bytes() - limit_bytes / 4, others_);
   if (global_heap_.is_depositing()) deposit_from_bytes_ = used_bytes();
@@ -184,15 +185,36 @@ void MemoryGuard::make_room(size_t limit_bytes, Time now) {
       "out of memory: the job needs more than its limit of {:.0f} MiB on one node{}",
       static_cast<double>(limit_bytes) / kBytesPerMiB, machine::summarise_heap(machine_, running));
   scheduler_.settle(now);  // The summary has collected.
-  for (int round = 0; used_bytes() > limit_bytes; ++round) {
+  const uint64_t evictions_before = evictions_;
+  for (int turn = 0; turn <= machine::kLoneVictims && used_bytes() > limit_bytes; ++turn) {
     std::vector<TaskRecord*> victims = tasks.victims(large_bytes);
-    if (victims.empty() || round == machine::kEvictionRounds) throw heap::OutOfMemory("{}", message);
-    if (round + 1 < machine::kEvictionRounds) victims.resize(std::min(victims.size(), size_t{1} << round));
-    const Value failure = machine::make_failure(machine_.heap(), machine::Reason::Memory, message);
-    for (TaskRecord* task : victims) tasks.evict(*task, failure, round);
-    evictions_ += victims.size();
-    collect(now);
+    if (turn < machine::kLoneVictims && !victims.empty()) victims.resize(1);
+    for (int round = 0; !victims.empty() && used_bytes() > limit_bytes; ++round)
+      victims = evict(victims, message, round, now);
   }
+  if (used_bytes() <= limit_bytes) return;
+  // A hoard of which a part was deposited is garbage now, but other nodes still have holds on it.
+  if (evictions_ > evictions_before) global_heap_.begin_census();
+  awaits_census_ = evictions_ > evictions_before && global_heap_.is_in_census();
+  if (!awaits_census_) throw heap::OutOfMemory("{}", message);
+}
+
+std::vector<TaskRecord*> MemoryGuard::evict(const std::vector<TaskRecord*>& victims,
+                                            const std::string& message, int round, Time now) {
+  Tasks& tasks = scheduler_.tasks();
+  const Value failure = machine::make_failure(machine_.heap(), machine::Reason::Memory, message);
+  std::vector<Stamp> spared;
+  for (TaskRecord* task : victims) {
+    if (const std::optional<Stamp> inner = tasks.evict(*task, failure, round)) spared.push_back(*inner);
+  }
+  evictions_ += victims.size();
+  collect(now);
+  std::vector<TaskRecord*> left;
+  for (const Stamp& inner : spared) {
+    TaskRecord* task = tasks.find(inner.task);
+    if (task != nullptr && Tasks::stamp(*task).serial == inner.serial) left.push_back(task);
+  }
+  return left;
 }
 
 void MemoryGuard::collect(Time now) {

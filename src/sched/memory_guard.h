@@ -14,6 +14,7 @@
 #include <cstdint>
 #include <optional>
 #include <random>
+#include <string>
 #include <vector>
 
 #include "graph/global_heap.h"
@@ -28,6 +29,8 @@ class MemoryGuard {
   MemoryGuard(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap);
 
   void set_roster(const Roster& roster, const net::Peer& self, size_t cores);
+  // For a run without sparks, which must fit wherever `eval` would: a deposit can keep garbage alive.
+  void stop_deposits() { may_deposit_ = false; }
 
   // Whether step() should come at once. For any evaluator, under Access.
   [[nodiscard]] bool is_pressed(size_t limit_bytes) const;
@@ -54,6 +57,9 @@ class MemoryGuard {
   void relieve(size_t limit_bytes, Time now);
   void deposit(size_t limit_bytes);
   void make_room(size_t limit_bytes, Time now);
+  // One round. Gives the tasks that are left of them, after a collection.
+  std::vector<TaskRecord*> evict(const std::vector<TaskRecord*>& victims, const std::string& message,
+                                 int round, Time now);
   void collect(Time now);
 
   machine::Machine& machine_;
@@ -63,6 +69,7 @@ class MemoryGuard {
   std::minstd_rand random_;
   int64_t nodes_per_core_ = 1;
   std::optional<size_t> deposit_from_bytes_;  // What was used when the deposit under way began.
+  bool may_deposit_ = true;
   bool awaits_census_ = false;
   size_t stuck_at_bytes_ = 0;  // What was used after the last one, if it did not help.
   uint64_t collections_ = 0;

@@ -188,8 +188,8 @@ class Tasks {
   void adopt_dormant(machine::TaskId id);
   void set_aside(TaskRecord& task, Aside aside);
   void fail(TaskRecord& task, Value failure);
-  // One round of Note [Eviction]. What it spares is dormant.
-  void evict(TaskRecord& task, Value failure, int round);
+  // One round of Note [Eviction]. Gives what it spares, which is dormant.
+  std::optional<Stamp> evict(TaskRecord& task, Value failure, int round);
   // Takes a blackhole from its task, as Machine::detach does, if that is starved. See Note [Starved tasks].
   // Gives the blackhole that the evaluation so far would update.
   std::optional<Value> abandon(Value blackhole, Duration least_age, Time now);

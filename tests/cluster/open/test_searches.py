@@ -1,6 +1,7 @@
 """A search ends if its winner does, whatever its losers do."""
 
 import pytest
+from known_bugs import known_bug
 from stage import PROGRAMS, final_status, run_as_under_eval
 
 
@@ -30,3 +31,21 @@ def test_core_4_a_sparked_search_that_main_needs_is_not_starved(make_cluster):
 @pytest.mark.parametrize("command", ["run", "eval"])
 def test_a_node_that_is_needed_and_does_not_fit_fails_the_search(node, command):
     assert "out of memory" in node.fails(1, command, "--memory=64M", PROGRAMS / "NeededNode.hs", "--", 10**9)
+
+
+def test_core_10_ending_a_loser_spares_the_table_that_the_winner_is_making(node):
+    command = [PROGRAMS / "WinnersTable.hs", "--", "grows", 100_000, 4000]
+    assert node.ok("eval", "--memory=64M", *command) == 'Just "good"\n[0,1]\n'
+    status = final_status(node, node.submit("--time-limit=140", *command))
+    assert (status["state"], status["stats"]["restarts"]) == ("saved", 0)
+    assert node.ok("result", status["id"]) == 'Just "good"\n[0,1]\n'
+
+
+def test_core_12_a_loser_whose_hoard_is_deposited_does_not_fail_the_job(make_cluster):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=40M")
+    run_as_under_eval(cluster, "DepositedLoser", 1, 200_000_000, 16, seconds=140)
+
+
+@known_bug("core-11", "what a loser has added to shared data is never freed", sometimes=True)
+def test_core_11_a_loser_that_reads_a_shared_list_without_end_has_no_effect(node):
+    assert node.ok("eval", "--memory=32M", PROGRAMS / "SharedList.hs", "--", "shared", 300_000_000) == "Just 1\n"
