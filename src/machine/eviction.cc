@@ -6,6 +6,10 @@
 
 namespace lazuli::machine {
 
+uint64_t held_bytes(const Machine& machine, TaskId id) {
+  return machine.task(id).held_bytes + machine.task(id).stack.bytes();
+}
+
 std::optional<TaskId> spare_inner_frames(Machine& machine, TaskId id, int round) {
   if (round + 1 >= kEvictionRounds) return std::nullopt;
   const Stack& stack = machine.task(id).stack;
@@ -22,6 +26,7 @@ std::optional<TaskId> spare_inner_frames(Machine& machine, TaskId id, int round)
   if (!inner || !outermost) return std::nullopt;
   machine.resolve(*outermost, inner->blackhole);
   machine.set_weak(inner->task, true);
+  machine.pass_on_hoard(id, inner->task);
   return inner->task;
 }
 

@@ -20,6 +20,9 @@ inline constexpr int kEvictionRounds = 8;
 // If ending so many in turn has not made room, the rest go together, to bound the collections.
 inline constexpr int kLoneVictims = 3;
 
+// An estimate, to say which task is the largest. It is as of the major collection before the last collection.
+uint64_t held_bytes(const Machine& machine, TaskId id);
+
 // Moves the frames that this round spares to a new weak task, if it spares any. The caller then fails the old
 // one. Neither may be running.
 std::optional<TaskId> spare_inner_frames(Machine& machine, TaskId id, int round);

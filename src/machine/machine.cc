@@ -34,7 +34,7 @@ TaskId Machine::spawn(Value goal) {
   task.state.store(Task::State::Fresh, std::memory_order_relaxed);
   task.is_weak.store(false, std::memory_order_relaxed);
   task.value = goal;
-  task.promoted_bytes = 0;
+  task.promoted_bytes = task.held_bytes = task.added_bytes = task.added_before_bytes = 0;
   task.is_promoter = false;
   task.stack.start();
   self.stack_bytes += task.stack.bytes();
@@ -59,7 +59,9 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
   task.last_evaluator = heap::this_evaluator();
   mark_dirty(self, id);
   const size_t bytes_before = task.stack.bytes();
+  const uint64_t born_old_bytes = heap_.own_born_old_bytes();
   enter(self, task);
+  task.added_bytes += heap_.own_born_old_bytes() - born_old_bytes;
   task.stack.merge_updates(heap_);
   self.stack_bytes += task.stack.bytes() - bytes_before;
   if (const size_t most_bytes = std::min(heap_.limit_bytes(), Stack::kMaxBytes);
@@ -169,8 +171,10 @@ void Machine::credit_promotions() {
   for (const Promoter& promoter : promoters_) weights += weight(promoter);
   for (const Promoter& promoter : promoters_) {
     Task& task = tasks_[promoter.id];
-    if (std::exchange(task.is_promoter, false))
-      task.promoted_bytes += static_cast<uint64_t>(bytes * weight(promoter) / weights);
+    if (!std::exchange(task.is_promoter, false)) continue;
+    const auto share_bytes = static_cast<uint64_t>(bytes * weight(promoter) / weights);
+    task.promoted_bytes += share_bytes;
+    task.added_bytes += share_bytes;
   }
   promoters_.clear();
   for (size_t index = 0; index < evaluators_.size(); ++index) {
@@ -180,8 +184,35 @@ void Machine::credit_promotions() {
   }
 }
 
+// Likewise what the last major collection found live. The change is shared out by what each task had added
+// since the one before, so a task that only makes garbage holds nothing, however long it runs.
+void Machine::credit_growth(bool is_major) {
+  const heap::Statistics& now = heap_.statistics();
+  if (const uint64_t weight = std::exchange(weight_, 0); weight > 0) {
+    const double growth = static_cast<double>(now.live_bytes) - static_cast<double>(before_major_.live_bytes);
+    for (TaskId id = 0; id < tasks_.size(); ++id) {
+      Task& task = tasks_[id];
+      const double share =
+          growth * static_cast<double>(task.added_before_bytes) / static_cast<double>(weight);
+      task.held_bytes = static_cast<uint64_t>(std::max(static_cast<double>(task.held_bytes) + share, 0.0));
+    }
+  }
+  if (!is_major) return;
+  for (TaskId id = 0; id < tasks_.size(); ++id)
+    weight_ += tasks_[id].added_before_bytes = std::exchange(tasks_[id].added_bytes, 0);
+  // Tasks that have ended had a part too.
+  weight_ = std::max(weight_, now.promoted_bytes - before_major_.promoted_bytes);
+  before_major_ = now;
+}
+
+void Machine::pass_on_hoard(TaskId from, TaskId to) {
+  tasks_[to].held_bytes = tasks_[from].held_bytes;
+  tasks_[to].added_bytes = 1;
+}
+
 void Machine::trace(heap::Collector& collector) {
   credit_promotions();
+  credit_growth(collector.is_major());
   cells_.trace(collector);
   if (std::exchange(has_young_constants_, false) || collector.is_major()) {
     for (const uint32_t slot : constant_slots_) {

@@ -103,6 +103,8 @@ class Machine : private heap::Roots {
   }
   // Ends a task from outside, with a Failure.
   void fail(TaskId id, Value failure);
+  // The second counts as holding what the first did, less what a major collection that follows at once frees.
+  void pass_on_hoard(TaskId from, TaskId to);
   // Takes the evaluation of one of its blackholes away from a task that has stopped, and gives it to a new
   // task, which would update a new blackhole. The old one is left as try_claim() leaves a thunk, and the old
   // task goes on by entering it. Gives nothing if the task has no frame for it.
@@ -211,6 +213,7 @@ class Machine : private heap::Roots {
   void empty_task(Evaluator& self, Task& task);
   void free_task(TaskId id);
   void credit_promotions();
+  void credit_growth(bool is_major);
 
   void trace(heap::Collector& collector) override;
   void trace_part(heap::Collector& collector, size_t evaluator) override;
@@ -232,6 +235,8 @@ class Machine : private heap::Roots {
   heap::Region constants_;
   mutable Cells cells_;
   uint64_t credited_bytes_ = 0;
+  heap::Statistics before_major_;  // As the last major collection began.
+  uint64_t weight_ = 0;            // What was added before it, until its growth has been credited.
   std::vector<Promoter> promoters_;
   std::atomic<bool> has_output_ = false;
 

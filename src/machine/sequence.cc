@@ -27,14 +27,12 @@ TaskId Sequence::choose() {
 Outcome Sequence::run() {
   machine_.safe_point();
   const TaskId id = choose();
-  const uint64_t born_old_bytes = machine_.heap().own_born_old_bytes();
   const Outcome outcome = machine_.run_slice(id);
-  if (id != root_) others_[id] += machine_.heap().own_born_old_bytes() - born_old_bytes;
   forget_abandoned();
   if (outcome.kind == Outcome::Kind::Attempting) {
     attempts_.push_back({id, machine_.spawn(outcome.value), now(), machine_.task(id).patience});
     machine_.set_weak(attempts_.back().task, true);
-    others_[attempts_.back().task] = 0;
+    others_.insert(attempts_.back().task);
   }
   if (id == root_ || (outcome.kind != Outcome::Kind::Finished && outcome.kind != Outcome::Kind::Failed))
     return outcome;
@@ -53,20 +51,14 @@ void Sequence::on_ended(TaskId id, const Outcome& outcome) {
   attempts_.erase(ended, attempts_.end());
 }
 
-uint64_t Sequence::hoard_bytes(TaskId id) const {
-  const Task& task = machine_.task(id);
-  return task.promoted_bytes + others_.at(id) + task.stack.bytes();
-}
-
 std::vector<TaskId> Sequence::evict(const std::vector<TaskId>& victims, size_t limit_bytes, int round) {
   const Value failure =
       make_failure(machine_.heap(), Reason::Memory,
                    fmt::format("out of memory: the program holds more than {} MiB", limit_bytes >> 20));
   std::vector<TaskId> left;
   for (const TaskId id : victims) {
-    const uint64_t made_bytes = machine_.task(id).promoted_bytes + others_.at(id);
     if (const std::optional<TaskId> inner = spare_inner_frames(machine_, id, round)) {
-      others_[*inner] = made_bytes;
+      others_.insert(*inner);
       left.push_back(*inner);
     }
     machine_.fail(id, failure);
@@ -79,12 +71,14 @@ std::vector<TaskId> Sequence::evict(const std::vector<TaskId>& victims, size_t l
 }
 
 bool Sequence::make_room(size_t limit_bytes) {
-  const heap::Heap& heap = machine_.heap();
+  heap::Heap& heap = machine_.heap();
   const auto fits = [&] { return heap.statistics().live_bytes + machine_.stack_bytes() <= limit_bytes; };
+  if (fits() || others_.empty()) return fits();
+  heap.collect(true);
+  forget_abandoned();
   for (int turn = 0; !fits() && !others_.empty(); ++turn) {
-    std::vector<TaskId> victims;
-    for (const auto& other : others_) victims.push_back(other.first);
-    std::ranges::sort(victims, std::greater{}, [&](TaskId id) { return hoard_bytes(id); });
+    std::vector<TaskId> victims(others_.begin(), others_.end());
+    std::ranges::sort(victims, std::greater{}, [&](TaskId id) { return held_bytes(machine_, id); });
     if (turn < kLoneVictims) victims.resize(1);
     for (int round = 0; !fits() && !victims.empty(); ++round) victims = evict(victims, limit_bytes, round);
   }

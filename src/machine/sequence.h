@@ -2,7 +2,7 @@
 // [Attempts]. Not thread-safe.
 #pragma once
 
-#include <map>
+#include <set>
 #include <vector>
 
 #include "machine/machine.h"
@@ -30,15 +30,13 @@ class Sequence {
 
   TaskId choose();
   void forget_abandoned();
-  // An upper bound on the memory that another task than the root has filled.
-  [[nodiscard]] uint64_t hoard_bytes(TaskId id) const;
   // One round. Gives the tasks that are left of them, after a collection.
   std::vector<TaskId> evict(const std::vector<TaskId>& victims, size_t limit_bytes, int round);
   void on_ended(TaskId id, const Outcome& outcome);
 
   Machine& machine_;
   TaskId root_;
-  std::map<TaskId, uint64_t> others_;  // With the bytes that each has made and no collection has promoted.
+  std::set<TaskId> others_;
   std::vector<Attempt> attempts_;  // The innermost last.
 };
 

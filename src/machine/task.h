@@ -74,6 +74,11 @@ struct alignas(64) Task {
   Allocation allocation;
   // Its share of the collections that followed its runs: an estimate of the heap that it has built.
   uint64_t promoted_bytes = 0;
+  // Its share of what the live data has grown and shrunk by: an estimate of the heap that it holds.
+  uint64_t held_bytes = 0;
+  // What it has added to the old space since the last major collection, and between the last two.
+  uint64_t added_bytes = 0;
+  uint64_t added_before_bytes = 0;
 
   uint16_t last_evaluator = 0;
   bool is_dirty = false;

@@ -43,7 +43,8 @@ std::vector<TaskRecord*> Tasks::victims(uint64_t least_bytes) const {
     return bytes(task) < least_bytes || (urgency(*task) == Urgency::kDemanded && !task->may_sleep);
   });
   std::ranges::sort(found, std::greater{}, [&](const TaskRecord* task) {
-    return std::tuple(!task->may_sleep, bytes(task), task->id);
+    const uint64_t size = task->may_sleep ? machine::held_bytes(machine_, task->id) : bytes(task);
+    return std::tuple(!task->may_sleep, size, task->id);
   });
   return found;
 }

@@ -41,6 +41,14 @@ def test_core_10_ending_a_loser_spares_the_table_that_the_winner_is_making(node)
     assert node.ok("result", status["id"]) == 'Just "good"\n[0,1]\n'
 
 
+def test_core_10_a_winner_that_has_made_much_garbage_is_not_taken_for_the_hoarder(node):
+    command = ["--memory=32M", PROGRAMS / "BusyWinner.hs", "--", 1, 100_000, 10_000_000]
+    job = node.submit("--time-limit=140", *command)
+    assert node.ok("eval", *command) == "Just 1\n(100000,[1])\n"
+    assert final_status(node, job)["state"] == "saved"
+    assert node.ok("result", job) == "Just 1\n(100000,[1])\n"
+
+
 def test_core_12_a_loser_whose_hoard_is_deposited_does_not_fail_the_job(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=40M")
     run_as_under_eval(cluster, "DepositedLoser", 1, 200_000_000, 16, seconds=140)
