@@ -14,7 +14,7 @@ ends. So the client tries the next replica.
 **Rejected without building.** Dropping the nodes of a lone replica would empty the list whenever two replicas are down. Silencing a replica whose disk is
 stalled would stop a cluster whose three disks are all slow, though its writes would still have finished.
 
-**Not covered.** With only one of the three links between replicas cut, its two ends do not list each other's nodes. Jobs run, on fewer nodes.
+A single cut link is in [another entry](bug-one-cut-link.md).
 
 **Tests.** `tests/unit/store/waits_test.cc`, and `test_history_5_*` and `test_history_6_*` in `tests/cluster/open/test_waits_end.py`.
 

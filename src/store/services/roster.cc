@@ -6,6 +6,8 @@ namespace lazuli::store {
 namespace {
 
 constexpr Duration kRepeatInterval = 1s;
+// Short enough that the other peer can pass on its nodes within the grace.
+constexpr Duration kLongestSilence = 1500ms;
 // A silent replica's nodes stay listed for this long, while they join another.
 constexpr Duration kGrace = 3s;
 constexpr Duration kGatherForEachNode = 200us;
@@ -50,19 +52,32 @@ void Roster::on_members(const net::Peer& replica, const Members& members) {
   if (is_alone() != was_alone_) publish_soon();
   if (reported.members.SerializeAsString() == members.SerializeAsString()) return;
   for (const Member& member : members.members()) net::Peer::from_bytes(member.peer());
+  const bool begins_to_lack = members.lacks_third() && !reported.members.lacks_third();
   reported.members = members;
+  if (begins_to_lack) tell_peers();
   publish_soon();
 }
 
 void Roster::tell_peers() {
-  Request request;
-  Members& members = *request.mutable_members();
+  Members members;
   for (const auto& [node, own] : own_) {
     Member& member = *members.add_members();
     member.set_peer(node.bytes());
     *member.mutable_state() = own.state;
   }
-  for (const size_t peer : peers_.others()) rpc_.notify(peers_.peer(peer), request);
+  const auto [first, second] = peers_.others();
+  for (const auto& [peer, third] : {std::pair(first, second), std::pair(second, first)}) {
+    Request request;
+    Members& told = *request.mutable_members() = members;
+    told.set_lacks_third(!hears(third));
+    if (reported_.at(peer).members.lacks_third() && hears(peer) && hears(third))
+      told.mutable_members()->MergeFrom(reported_.at(third).members.members());
+    rpc_.notify(peers_.peer(peer), request);
+  }
+}
+
+bool Roster::hears(size_t replica) const {
+  return rpc_.executor().now() - reported_.at(replica).heard < kLongestSilence;
 }
 
 bool Roster::is_alone() const {
@@ -70,6 +85,7 @@ bool Roster::is_alone() const {
 }
 
 Task<> Roster::repeat() {
+  for (Reported& reported : reported_) reported.heard = rpc_.executor().now();
   while (true) {
     co_await rpc_.executor().sleep(kRepeatInterval);
     tell_peers();

@@ -5,6 +5,10 @@
 // but heartbeats, and a busy one a message a second with its load. Changes are gathered for longer in a
 // larger cluster.
 //
+// A replica that does not hear one peer says so to the other, which then adds that peer's nodes to its own
+// list. Only one that hears both does that, and it asks for nothing itself, so no list goes round in a
+// circle.
+//
 // A replica that reaches neither peer tells its nodes so, and they look for another: see membership.h.
 #pragma once
 
@@ -44,6 +48,7 @@ class Roster {
   };
 
   [[nodiscard]] bool is_alone() const;
+  [[nodiscard]] bool hears(size_t replica) const;
   Task<> repeat();
   void publish_soon();
   void publish();

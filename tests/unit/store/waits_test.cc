@@ -54,6 +54,29 @@ TEST(LoneReplica, NodesFindTheMajorityAfterAllThreeWereAlone) {
   EXPECT_EQ(world.store.replica(1).counters().nodes, 0);
 }
 
+bool all_are_listed(World& world, size_t count) {
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    if (world.store.replica(replica).counters().nodes != count) return false;
+  }
+  return std::ranges::all_of(world.nodes,
+                             [&](const auto& node) { return node.second->link().members().size() == count; });
+}
+
+TEST(OneCutLink, BothEndsListEveryNodeAndNoDeadOne) {
+  for (size_t end = 0; end < kReplicas; ++end) {
+    World world(1, kNodes);
+    world.network.cut(world.store.addresses()[end], world.store.addresses()[(end + 1) % kReplicas]);
+    const auto lacks_one = [&] { return !all_are_listed(world, kNodes); };
+    EXPECT_FALSE(world.network.run_until(lacks_one, world.network.now() + 20s));
+    while (world.nodes.size() > 1) {
+      world.network.crash(World::node_address(world.nodes.size() - 1));
+      world.nodes.erase(world.nodes.size() - 1);
+      world.network.run_for(2s);
+      EXPECT_TRUE(all_are_listed(world, world.nodes.size()));
+    }
+  }
+}
+
 TEST(StalledDisk, ClientsGoRoundItsReplica) {
   World world;
   world.store.disk(0).max_sync_time = 1000h;
