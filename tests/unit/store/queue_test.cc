@@ -1,6 +1,8 @@
 // The queue, and the limits on a job's time.
 #include <gmock/gmock.h>
 
+#include "simulation/known_bug.h"
+#include "store/services/job_queue.h"
 #include "unit/store/world.h"
 
 namespace lazuli::store {
@@ -118,6 +120,49 @@ TEST_F(Queue, K26AJobIsNeverFailedForBeingCrowdedOut) {
     }
   }
   EXPECT_EQ(world.wait(job).state(), SAVED);
+}
+
+// K26. Ann's later jobs overlap, and each holds a fifth of the only node. No room is kept for Bob's.
+TEST(WholeNode, AJobThatNeedsOneIsNotPassedForEver) {
+  const net::Peer node = net::Peer::any_at(World::node_address(0));
+  Roster::Nodes nodes;
+  nodes[node].set_threads(8);
+  nodes[node].set_memory_bytes(kToyNodeBytes);
+  Lease lease;
+  lease.set_node(node.bytes());
+  Stats stats;
+  (*stats.mutable_more())["max_node_live_bytes"] = kToyNodeBytes / 5.0;
+  JobQueue queue(nodes);
+  Time now{};
+  const auto add = [&](const std::string& user) {
+    now += 10s;
+    JobRecord record;
+    record.set_user(user);
+    record.set_submitted_unix_ms((now - Time{}) / 1ms);
+    const Hash id = Hash::of(std::to_string(record.submitted_unix_ms()));
+    queue.add(id, record);
+    return id;
+  };
+  const auto start = [&](const Hash& id) {
+    queue.on_start(id, lease, now);
+    queue.on_report(id, stats, {});
+    return id;
+  };
+
+  Hash running = start(add("ann"));
+  const Hash large = start(add("bob"));
+  queue.put_back(large, kToyNodeBytes / 10 * 9);
+  for (int passed = 0; passed < 1000 && !queue.may_start(large); ++passed) {
+    const Hash next = add("ann");
+    queue.plan(now);
+    queue.remove(std::exchange(running, queue.may_start(next) ? start(next) : next), std::nullopt);
+    queue.plan(now);
+  }
+  KNOWN_BUG(EXPECT_TRUE(queue.may_start(large)), "may_start");
+
+  queue.remove(running, std::nullopt);
+  queue.plan(now);
+  EXPECT_TRUE(queue.may_start(large));
 }
 
 TEST_F(Queue, ItOutlivesTheReplicaThatTookItsJobs) {
