@@ -209,6 +209,7 @@ void Job::on_ending(const Ending& ending, Time now) {
   wire::Control control;
   control.mutable_abort()->set_reason(ending.message);
   control.mutable_abort()->set_crowded_bytes(crowded_bytes_);
+  ran_short_at_bytes_ = crowded_bytes_;
   control.mutable_abort()->set_is_out_of_memory(ending.kind == Ending::Kind::kOutOfMemory);
   send(tree_.roster().root(), control);
   stop_evaluation();
@@ -231,8 +232,8 @@ void Job::on_tree_ended(Time /*now*/) {
 // `main` may meet the failure of an ended task long after the crowd has gone, so the run stays crowded.
 void Job::set_crowded_bytes(size_t bytes) {
   const uint64_t evictions = evaluation_ ? evaluation_->evictions() : evictions_seen_;
-  if (std::exchange(evictions_seen_, evictions) != evictions) evicted_at_bytes_ = crowded_bytes_;
-  crowded_bytes_ = std::max(bytes, evicted_at_bytes_);
+  if (std::exchange(evictions_seen_, evictions) != evictions) ran_short_at_bytes_ = crowded_bytes_;
+  crowded_bytes_ = std::max(bytes, ran_short_at_bytes_);
 }
 
 void Job::drain() {
@@ -294,7 +295,8 @@ const wire::Tally& Job::own_tally() {
   more["waiting_for_data_seconds"] = seconds(totals[Activity::kWaitingForData]);
   more["waiting_for_turn_seconds"] = seconds(totals[Activity::kWaitingForTurn]);
   tally_.mutable_progress()->set_nodes_working(lately > Duration{} ? 1 : 0);
-  tally_.mutable_progress()->set_crowded_bytes(crowded_bytes_);
+  // A crowd on another node excuses a run only if something of the run was ended there.
+  tally_.mutable_progress()->set_crowded_bytes(tree_.is_root() ? crowded_bytes_ : ran_short_at_bytes_);
   tally_.mutable_progress()->set_waits_for_store(context_.store.is_awaited(Hash::from_bytes(spec_.job())));
   note_turns(lately);
   tally_.clear_timelines();

@@ -1,5 +1,6 @@
 """A healthy job is neither restarted nor failed by what happens around it, and one that cannot run fails once."""
 
+import json
 import re
 import resource
 import signal
@@ -178,6 +179,21 @@ def test_client_8_a_job_waits_beside_a_deep_recursion(make_cluster):
         time.sleep(8)
         cluster.ok("cancel", neighbour)
     assert final_status(cluster, job)["error"] is None
+
+
+def test_record_12_a_neighbour_on_another_node_does_not_excuse_a_job_that_grows_for_ever(make_cluster):
+    source = PROGRAMS / "Walker.hs"
+    cluster = make_cluster(2, "--threads=1", "--node-memory=128M")
+    neighbour = cluster.submit("--user=ada", "--time-limit=170", source, "--", 1_200_000, 10**9, 0)
+    wait_for(lambda: any(node["live_bytes"] > 9 << 20 for node in json.loads(cluster.ok("cluster", "nodes", "--json"))),
+             "the neighbour to grow")
+    job = cluster.submit("--user=bob", "--time-limit=100", source, "--", 0, 1, 1)
+    comes_true(lambda: has_ended(cluster, job) or cluster.status(job)["stats"]["restarts"] > 3, seconds=90)
+    status = cluster.status(job)
+    assert status["stats"]["restarts"] <= 3
+    # If the neighbour's node has stolen its one spark, it really was crowded, and waits.
+    assert status["state"] == "queued" or "out of memory" in status["error"]
+    assert state_of(cluster, neighbour) == "running"
 
 
 @pytest.fixture
