@@ -10,4 +10,6 @@ Case: compiler-14. Found by the compiler's tester, a model.
 
 **Test.** `tests/programs/language/strict_parentheses.hs`.
 
+**The same elsewhere** (user-27, found by a later tester of the compiler, a model). `Strict` did not reach a pattern synonym's pattern or its builder's arguments. It does now.
+
 **Cost.** None.

@@ -56,6 +56,10 @@ void Parser::pattern_declaration(Module& module) {
     builder.push_back({.position = left->position, .patterns = arguments, .bodies = {{.body = body}}});
   }
 
+  for (Clause& clause : builder) {
+    for (Pattern*& argument : clause.patterns) argument = strict_if_asked(argument);
+  }
+
   std::vector<Expr*> results;
   results.reserve(arguments.size());
   for (const Pattern* argument : arguments) results.push_back(copy(*argument));
@@ -66,7 +70,7 @@ void Parser::pattern_declaration(Module& module) {
       left->position,
       matcher,
       nullptr,
-      {matcher_clause(pattern, found),
+      {matcher_clause(strict_if_asked(pattern), found),
        matcher_clause(node(Form::Wildcard, left->position), node(Form::Unmatched, left->position))}}));
   module.pattern_synonyms.push_back({name, matcher, static_cast<uint32_t>(arguments.size()), found});
 }
