@@ -1,6 +1,7 @@
 // Disks that have no room for anything but deletions.
 #include <gmock/gmock.h>
 
+#include "simulation/known_bug.h"
 #include "unit/store/world.h"
 
 namespace lazuli::store {
@@ -112,6 +113,16 @@ TEST_F(FullDisks, AJobThatWasAtAMajorityIsReadWithOneOfThoseDown) {
   EXPECT_EQ(world.status(job).state(), SAVED);
   EXPECT_EQ(world.result(job), Toy().output());
   EXPECT_EQ(remove(job), "0");
+}
+
+// record-13
+TEST_F(FullDisks, OneThatHasMissedManyJobsAndRestartedStillVouchesForAList) {
+  set_room({2}, SimDisk::Room::kLast);
+  for (int job = 0; job < 250; ++job) world.wait(world.submit({}));
+  restart(2);
+  world.network.run_for(5s);
+  world.store.kill(0);
+  KNOWN_BUG(EXPECT_TRUE(world.run(world.admin(), world.admin().session->list({})).complete), "complete");
 }
 
 TEST_F(FullDisks, AnOutcomeThatNeverWasIsNotReportedAsSaved) {
