@@ -16,6 +16,8 @@ std::optional<TaskId> spare_inner_frames(Machine& machine, TaskId id, int round)
   size_t thunks = 0;
   stack.for_each_thunk(SIZE_MAX, [&](Value /*thunk*/, uint32_t /*address*/) { return ++thunks > 0; });
   size_t spared = thunks - std::min(size_t{1} << 2 * round, (thunks + 1) / 2);
+  // The hoard may be the recursion itself, so the later rounds come down to the innermost thunk at any depth.
+  if (round >= 2) spared = std::min(spared, size_t{1} << 3 * (kEvictionRounds - 2 - round));
   if (spared == 0) return std::nullopt;
   std::optional<Value> outermost;
   stack.for_each_thunk(SIZE_MAX, [&](Value thunk, uint32_t /*address*/) {

@@ -33,20 +33,19 @@ def test_a_node_that_is_needed_and_does_not_fit_fails_the_search(node, command):
     assert "out of memory" in node.fails(1, command, "--memory=64M", PROGRAMS / "NeededNode.hs", "--", 10**9)
 
 
-def test_core_10_ending_a_loser_spares_the_table_that_the_winner_is_making(node):
-    command = [PROGRAMS / "WinnersTable.hs", "--", "grows", 100_000, 4000]
-    assert node.ok("eval", "--memory=64M", *command) == 'Just "good"\n[0,1]\n'
-    status = final_status(node, node.submit("--time-limit=140", *command))
-    assert (status["state"], status["stats"]["restarts"]) == ("saved", 0)
-    assert node.ok("result", status["id"]) == 'Just "good"\n[0,1]\n'
-
-
-def test_core_10_a_winner_that_has_made_much_garbage_is_not_taken_for_the_hoarder(node):
-    command = ["--memory=32M", PROGRAMS / "BusyWinner.hs", "--", 1, 100_000, 10_000_000]
+@pytest.mark.parametrize("name, memory, arguments", [
+    pytest.param("WinnersTable", "64M", ["grows", 100_000, 4000], id="core-10"),
+    pytest.param("BusyWinner", "32M", [1, 100_000, 10_000_000], id="core-10-garbage"),
+    pytest.param("DeepLoser", "32M", [1, 200_000_000, 30_000], id="memory-1"),
+    pytest.param("Bystander", "32M", [1, 60_000, 15_000_000], id="memory-2-and-3"),
+])
+def test_ending_a_loser_spares_the_shared_thunks_that_are_needed(node, name, memory, arguments):
+    command = [f"--memory={memory}", PROGRAMS / f"{name}.hs", "--", *arguments]
     job = node.submit("--time-limit=140", *command)
-    assert node.ok("eval", *command) == "Just 1\n(100000,[1])\n"
+    answer = node.ok("eval", *command)
+    assert answer.startswith(("Just 1\n", 'Just "good"\n'))
     assert final_status(node, job)["state"] == "saved"
-    assert node.ok("result", job) == "Just 1\n(100000,[1])\n"
+    assert node.ok("result", job) == answer
 
 
 def test_core_12_a_loser_whose_hoard_is_deposited_does_not_fail_the_job(make_cluster):

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from harness import Lazuli, wait_for
 from known_bugs import known_bug
-from stage import HOLD, PROGRAMS, assert_as_under_eval, has_ended, run_as_under_eval
+from stage import HOLD, PROGRAMS, assert_as_under_eval, comes_true, has_ended, run_as_under_eval
 
 CROWDED = PROGRAMS / "Crowded.hs"
 # `main` walks the first for some seconds, while a spark walks the second.
@@ -59,6 +59,18 @@ def test_review_3_a_job_that_fits_outlives_the_peak_of_an_earlier_one(make_clust
     cluster.ok("run", PROGRAMS / "TwoTables.hs", "--", "(1,1)")
     cluster.submit(CROWDED, "--", "neighbour", 200_000_000, 2_200_000, 50)
     assert_outlives_the_crowd(cluster, cluster.submit("--time-limit=140", *TABLES))
+
+
+@known_bug("core-13", "data is deposited again and again, though it comes straight back", sometimes=True)
+def test_core_13_a_job_that_fits_on_one_node_does_not_thrash_on_four(make_cluster):
+    cluster = make_cluster(4, "--threads=1", "--node-memory=24M")
+    job = cluster.submit("--time-limit=25", PROGRAMS / "NearlyFull.hs", "--", 16, 345_000)
+
+    def thrashes():
+        return cluster.status(job)["stats"].get("deposited_bytes", 0) > 100e6
+
+    comes_true(lambda: thrashes() or has_ended(cluster, job), 30)
+    assert not thrashes() and cluster.status(job)["state"] == "saved"
 
 
 @known_bug("K25", "the limit counts neither the process itself nor its nurseries", sometimes=True)
