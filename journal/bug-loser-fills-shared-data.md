@@ -1,6 +1,6 @@
 # A loser that reads a shared lazy list without end fails the job (open)
 
-Case: core-11, found by the core tester, a model. It is what is left of K22.
+Cases: core-11 and memory-4, found by the core and memory testers, both models. It is what is left of K22.
 
 **How it shows.** The nodes of a search look for a number in one shared list, and a loser looks for one that is not there. `eval` and jobs fail
 with "out of memory". The answer is never wrong.
