@@ -56,3 +56,9 @@ def test_core_12_a_loser_whose_hoard_is_deposited_does_not_fail_the_job(make_clu
 @known_bug("core-11", "what a loser has added to shared data is never freed", sometimes=True)
 def test_core_11_a_loser_that_reads_a_shared_list_without_end_has_no_effect(node):
     assert node.ok("eval", "--memory=32M", PROGRAMS / "SharedList.hs", "--", "shared", 300_000_000) == "Just 1\n"
+
+
+@known_bug("memory-5", "overdue attempts keep their memory, and ending one loses its node's field", sometimes=True)
+def test_memory_5_a_search_fits_if_its_nodes_do_one_at_a_time(node):
+    command = [PROGRAMS / "TwoNodes.hs", "--", "minimise", 2_400_000, 200_000_000]
+    assert node.ok("eval", "--memory=32M", *command) == "Just 2\n"
