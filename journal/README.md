@@ -83,9 +83,11 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [The optimiser moved a conversion out of the match that allowed it](bug-conversion-outside-its-proof.md)
 - [A copy of a running local cluster's folder passed for a cluster](bug-copied-local-cluster.md)
 - [Values that were passed on lost their sharing](bug-copies-of-found-data.md)
+- [A crowd on another node restarted a job for ever](bug-crowd-elsewhere.md)
 - [Ctrl-C during the commit left the job running](bug-ctrl-c-during-commit.md)
 - [Another cluster's database was taken if it was damaged](bug-damaged-foreign-database.md)
 - [`main` read a lazy list one cell a round trip](bug-dear-cells.md)
+- [A job that fits on one node thrashes on four (half fixed)](bug-deposits-come-back.md)
 - [A full node offered its data only to nodes that had left](bug-deposits-on-absent-nodes.md)
 - [Intact databases were thrown away, and a full disk made that fatal](bug-discarded-databases.md)
 - [A node that was getting its code dropped requests](bug-dropped-early-messages.md)
@@ -96,6 +98,8 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A task that was ended inside `minimise` left -2 as its value](bug-failure-overwritten.md)
 - [Some bad indices and divisions did not say where](bug-failures-without-place.md)
 - [`Float` trigonometry differs from GHC's more often than the manual said](bug-float-last-bit.md)
+- [An instance's head took a `forall` apart](bug-forall-taken-apart.md)
+- [Full replicas forgot a job that had not been saved](bug-forgotten-by-full-replicas.md)
 - [A snapshot went unnoticed at a peer that had forgotten its run](bug-forgotten-runs.md)
 - [A thunk that could not return was missing from its stack](bug-frameless-thunks.md)
 - [Full disks stopped reading and deleting](bug-full-disks.md)
@@ -119,7 +123,9 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Programs reached the library's insides](bug-library-insides.md)
 - [Two lost disks, and a restart while one replica is away](bug-limits-of-three.md)
 - [One replica that was of no use kept its nodes and clients](bug-lone-replica.md)
+- [A loser that reads a shared lazy list without end fails the job (open)](bug-loser-fills-shared-data.md)
 - [Losers of `minimise` exhausted memory, hung the search, or starved others](bug-losers-of-minimise.md)
+- [A full replica that has missed many jobs vouches for no list](bug-many-debts.md)
 - [A `Map` had another shape than GHC's, and the shape shows](bug-map-shapes.md)
 - [Merged frames gave a false `<<loop>>`](bug-merged-frames.md)
 - [A replica said `merged` with damage that it had not looked for](bug-merged-unchecked.md)
@@ -129,9 +135,12 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [`delete '[1,2]'` deleted the jobs `1` and `2`](bug-names-in-brackets.md)
 - [A `Nothing` was taken apart as a pair](bug-nothing-unboxed.md)
 - [Old records were ordered and aged by one clock](bug-old-stamps.md)
+- [One cut link between replicas hid a third of the nodes](bug-one-cut-link.md)
 - [One replica's index decided what to list, delete and compile](bug-one-index-decided.md)
 - [A log and `cluster up` were untrue](bug-operators-untruths.md)
+- [Ending a hoarding loser failed the search after all](bug-order-of-eviction.md)
 - [After an outage a job ran on its root alone](bug-orphans-after-an-outage.md)
+- [A search whose nodes each fit fails for memory (open)](bug-overdue-nodes-add-up.md)
 - [An expensive thunk that two lazy fields shared finished on every node](bug-overrun-behind-thunks.md)
 - [A program's own `:` passed for the list's](bug-own-cons.md)
 - [The padding of a `Nothing` was unboxed](bug-padding-unboxed.md)
