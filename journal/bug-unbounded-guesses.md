@@ -28,4 +28,5 @@ With 1/32 for the allowance, scale-10 held 47 MB on a node of 256 MB, since a re
 - A long lazy result takes a few more round trips, since it starts at 2 kB.
 - A job whose live data is over 1/64 of its limit may use up the allowance for good. Its lazy tables then move in smaller steps. In single runs on three busy nodes of 512 MB,
   `joins`, `knots` and `predictor` took 16 to 21% longer, `rules` and `postings` as long, and `listing` and two `longlist`s 26 to 38% less.
+- In one run of CI, scale-10 held 43 MB on a node of 256 MB, where its test allows 32 MiB. The cause is not known. The test keeps its limit, and is expected to fail now and then.
 - On nodes of 32 MB, scale-10 takes 4 to 9 s and some 5,000 round trips. One job of about 45 passed a limit of 25 s, on an overloaded machine. The cause was not found.

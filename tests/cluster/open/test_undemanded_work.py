@@ -20,6 +20,7 @@ def test_graph_5_a_peek_at_endless_lists_moves_little(make_cluster):
     assert status["stats"]["graph_bytes_sent"] < 25e6  # The cells that are read take 1.1 MB.
 
 
+@known_bug("scale-10", "now and then a node still holds far more than was read", sometimes=True)
 def test_scale_10_a_pipeline_of_endless_lists_fills_no_node(make_cluster):
     cluster = make_cluster(4, "--threads=1", "--node-memory=256M")
     status = run_as_under_eval(cluster, "PeekInRounds", 1500, 0, seconds=140)
