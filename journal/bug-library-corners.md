@@ -18,11 +18,15 @@ Each has its own small cause.
 | `snd (quotRem minBound (-1))` | Strict in the quotient | Lazy for -1 |
 | `showsPrec 10` of an `Array` | `UArray`'s rule | Each its own |
 | `Integer`'s `.&.`, `.\|.`, `setBit`, `clearBit`; `toIntegralSized`; `span`, `break`, `breakSubstring` | Stricter than GHC's | As lazy |
+| `shift x minBound` on a type of fixed size | It failed, since the count has no negation | `x`, as in GHC when the count is not a constant |
+| `encodeFloat` of a long mantissa, with an exponent past 32 bits | GHC wraps the exponent round | The same |
 
 **Rejected without building.** Sorting the parses of `reads` by the length of what remains is quadratic for a long list, and never ends on a stream.
 
+**Not shown.** A tester saw `Seq.cycleTaking` bracket a fold otherwise than GHC's. In 71,200 cases, on sequences of up to 2,800 items that were built in many ways, none differs.
+
 **Left.** `seq` on an `Eval` still takes its steps. GHC's is a function inside, which here would let a step, and so a spark, run twice.
 
-**Tests.** `tests/programs/library/odd_corners.hs`, `failing/natural_from_enum.hs`, and the conformance check, which no longer excuses these names.
+**Tests.** `tests/programs/library/odd_corners.hs`, `extreme_counts.hs`, `failing/natural_from_enum.hs`, and the conformance check, which no longer excuses these names.
 
 **Cost.** None measured.

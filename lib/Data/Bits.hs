@@ -89,6 +89,14 @@ shiftDown !x n = byCount n (shiftRight x n) (shiftRight x 63)
 shiftDownUnsigned !x n = byCount n (shiftRightUnsigned x n) 0
 rotateWord x n = shiftLeft x (n .&. 63) .|. shiftRightUnsigned x (negate n .&. 63)
 
+-- | For a type of fixed size. The least count has no negation, and GHC's machine code then leaves the value alone.
+shiftFixed :: Bits a => a -> Int -> a
+{-# INLINE shiftFixed #-}
+shiftFixed x n
+  | n >= 0 = shiftL x n
+  | n == minBound = x
+  | otherwise = shiftR x (negate n)
+
 testWord :: Int -> Int -> Bool
 {-# INLINE testWord #-}
 testWord !x n = byCount n (shiftRight x n .&. 1 /= 0) False
@@ -98,6 +106,7 @@ instance Bits Int where
   (.|.) = orInt
   xor = xorInt
   complement x = x `xor` (-1)
+  shift = shiftFixed
   shiftL = shiftUp
   shiftR = shiftDown
   unsafeShiftL x n = shiftLeft x (n .&. 63)
@@ -120,6 +129,7 @@ instance Bits Word where
   (.|.) = coerce orInt
   xor = coerce xorInt
   complement x = x `xor` (-1)
+  shift = shiftFixed
   shiftL = coerce shiftUp
   shiftR = coerce shiftDownUnsigned
   unsafeShiftL x n = coerce shiftLeft x (n .&. 63)
@@ -142,6 +152,7 @@ instance Bits Word64 where
   (.|.) = coerce orInt
   xor = coerce xorInt
   complement x = x `xor` (-1)
+  shift = shiftFixed
   shiftL = coerce shiftUp
   shiftR = coerce shiftDownUnsigned
   unsafeShiftL x n = coerce shiftLeft x (n .&. 63)

@@ -132,6 +132,7 @@ instance Width w => Integral (Narrow w) where
   toNum (Narrow a) = fromInt a
 
 instance Width w => Bits (Narrow w) where
+  {-# INLINE shift #-}
   {-# INLINE shiftL #-}
   {-# INLINE shiftR #-}
   {-# INLINE testBit #-}
@@ -139,6 +140,7 @@ instance Width w => Bits (Narrow w) where
   Narrow a .|. Narrow b = Narrow (a .|. b)
   xor (Narrow a) (Narrow b) = Narrow (xor a b)
   complement (Narrow a) = wrap (complement a)
+  shift (Narrow a) n = wrap (shift a n)
   shiftL (Narrow a) n = wrap (shiftL a n)
   shiftR (Narrow a) n = Narrow (shiftR a n)
   unsafeShiftL (Narrow a) n = wrap (unsafeShiftL a n)

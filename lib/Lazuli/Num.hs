@@ -133,9 +133,12 @@ encodeAsGhc (Small n) e
   -- A subnormal result is rounded twice: to 53 bits, and then to those that it has.
   | ltInt (-1200) e, ltInt e (-1022) = encodeDouble (Small n) (e + 1022) * encodeDouble (Small 1) (-1022)
   | otherwise = encodeDouble (Small n) e
-encodeAsGhc m e = encodeDouble (integerShift (integerQuot m (integerShift (Small 1) excess)) excess) e
+encodeAsGhc m e = encodeDouble (integerShift (integerQuot m (integerShift (Small 1) excess)) excess) (top - bits)
   where
-    excess = integerLog2 m - 52
+    bits = integerLog2 m + 1
+    excess = bits - 53
+    -- For such a number, GHC keeps only 32 bits of the result's exponent.
+    top = shiftRight (shiftLeft (bits + e) 32) 32
 
 -- | Halves a word of 2^63 or more, keeping its last bit so that rounding is unchanged, and doubles the result.
 convertUnsigned :: Num a => Word -> a
