@@ -21,18 +21,26 @@ def are_alive(cluster, *but):
     return all(member["pid"] for name, member in cluster.members().items() if name not in but)
 
 
-@pytest.mark.parametrize("counters", [10_000, 100_000], ids=["node-1,graph-1", "node-2"])
-def test_no_reference_is_recalled_after_the_roots_death(make_cluster, counters):
+# A key of the first run names another counter if the second has given out as many, and otherwise none.
+@pytest.mark.parametrize("counters, kept", [(10_000, 120), (100_000, 60)], ids=["node-1,graph-1", "node-2"])
+def test_no_reference_is_recalled_after_the_roots_death(make_cluster, counters, kept):
     cluster = make_cluster(3, "--threads=1", "--node-memory=1G")
     command = [PROGRAMS / "Counters.hs", "--", counters, 600, 1_000_000]
-    job = cluster.submit("--time-limit=150", *command)
-    victims = [status["root"] for status in [wait_until_kept(cluster, job, 60)] if status["state"] == "running"]
-    cluster.kill(*victims)
     expected = cluster.ok("eval", *command)
-    wait_for(lambda: cluster.status(job)["state"] in ("saved", "failed") or not are_alive(cluster, *victims),
-             "the job to end", seconds=150)
-    assert are_alive(cluster, *victims)
-    assert cluster.ok("result", job) == expected
+
+    def recalls_after_a_kill():
+        """The job may end before the kill, which shows nothing."""
+        cluster.up()
+        job = cluster.submit("--time-limit=150", *command)
+        victims = [status["root"] for status in [wait_until_kept(cluster, job, kept)] if status["state"] == "running"]
+        cluster.kill(*victims)
+        wait_for(lambda: cluster.status(job)["state"] in ("saved", "failed") or not are_alive(cluster, *victims),
+                 "the job to end", seconds=150)
+        assert are_alive(cluster, *victims)
+        assert cluster.ok("result", job) == expected
+        return cluster.status(job)["stats"].get("results_recalled", 0) > 0
+
+    wait_for(recalls_after_a_kill, "a run that recalls results", seconds=150)
 
 
 @pytest.mark.parametrize("cells", ["first", "all"])

@@ -6,6 +6,7 @@ import shutil
 import signal
 import sqlite3
 import subprocess
+import time
 from contextlib import closing
 
 import pytest
@@ -23,16 +24,16 @@ def replicas(tmp_path):
         yield made
 
 
-def restart(replicas, *numbers):
-    replicas.stop(*numbers)
-    replicas.up(*numbers)
-
-
 def is_sound(file):
     try:
         return sql(file, "PRAGMA integrity_check") == [("ok",)]
     except sqlite3.DatabaseError:
         return False
+
+
+def let_rest():
+    """Until each replica has polled its peers, noted whatever it notes of that, and made its idle checkpoint."""
+    time.sleep(1.5)
 
 
 def test_store_1_reports_1_old_records_beside_a_new_note_are_caught_up(replicas, tmp_path):
@@ -42,7 +43,7 @@ def test_store_1_reports_1_old_records_beside_a_new_note_are_caught_up(replicas,
     copy_database(replicas.file(0), tmp_path / "backup.db")
     replicas.save("new")
     held = replicas.settle()
-    restart(replicas, 0)
+    let_rest()
     replicas.stop(0)
     [(note,)] = sql(replicas.file(0), "SELECT value FROM note")
     copy_database(tmp_path / "backup.db", replicas.file(0))
@@ -52,14 +53,18 @@ def test_store_1_reports_1_old_records_beside_a_new_note_are_caught_up(replicas,
 
 
 def test_store_1_a_flipped_bit_anywhere_in_the_write_ahead_log_loses_nothing(replicas, tmp_path):
-    for text in "ab":
-        replicas.save(text)
+    doomed = replicas.save("doomed")
+    let_rest()
+    replicas.ok("delete", doomed)
+    job = replicas.save("precious")
     held = replicas.settle()
+    let_rest()
     replicas.stop(0, how=signal.SIGKILL)
     files = {name: (replicas.data(0) / name).read_bytes() for name in ("store.db", "store.db-wal")}
-    frames = range(32 + 5000, len(files["store.db-wal"]), 24 + PAGE_BYTES)
+    wal = files["store.db-wal"]
+    frames = [at + 5000 for at in range(32, len(wal), 24 + PAGE_BYTES) if wal[at + 8:at + 16] == wal[16:24]]
     assert frames
-    for at in frames[:12]:
+    for at in frames:
         shutil.rmtree(replicas.data(0))
         replicas.data(0).mkdir()
         log = bytearray(files["store.db-wal"])
@@ -68,6 +73,7 @@ def test_store_1_a_flipped_bit_anywhere_in_the_write_ahead_log_loses_nothing(rep
         (replicas.data(0) / "store.db-wal").write_bytes(log)
         replicas.up(0)
         assert replicas.records(0) >= held
+        assert replicas.ok("jobs", "--ids").split() == [job]
         replicas.stop(0, how=signal.SIGKILL)
 
 
