@@ -141,6 +141,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Ending a hoarding loser failed the search after all](bug-order-of-eviction.md)
 - [After an outage a job ran on its root alone](bug-orphans-after-an-outage.md)
 - [A search whose nodes each fit fails for memory (open)](bug-overdue-nodes-add-up.md)
+- [A strict binding or a pattern's variable was never overloaded](bug-overloaded-patterns.md)
 - [An expensive thunk that two lazy fields shared finished on every node](bug-overrun-behind-thunks.md)
 - [A program's own `:` passed for the list's](bug-own-cons.md)
 - [The padding of a `Nothing` was unboxed](bug-padding-unboxed.md)
@@ -162,6 +163,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [`user revoke` returned before it had taken effect](bug-revocation-returned-early.md)
 - [`run` gave no result where `eval` did](bug-run-without-result.md)
 - [An inferred type was copied before solving had ended](bug-scheme-before-solving.md)
+- [A left section and a failed pattern differed from GHC's](bug-sections-and-fail.md)
 - [A segment carried the wrong half of a lazy pair](bug-selector-read-twice.md)
 - [A `Seq` had another shape than GHC's, and was built at once](bug-seq-shapes.md)
 - [A slow link carried no large input or result](bug-slow-links.md)

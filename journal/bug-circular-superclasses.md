@@ -10,7 +10,7 @@ Cases: types-3, reports-5, reports-8. Found by the tester of the compiler's type
 `superclass_loops.cc` unfolds every superclass of every instance, and refuses one that does not end. GHC's rule alone would have refused sound programs that GHC accepts,
 since it excepts `Coercible`.
 
-Dictionaries stay finite trees, so an instance that leads back to itself (reports-8) is refused by name.
+An instance that leads back to itself (reports-8) has [a cyclic dictionary](bug-valid-types-refused.md).
 
 **Tests.** `tests/programs/verdicts/classes.txt` and `extensions.txt`.
 

@@ -13,10 +13,12 @@ Cases: compiler-17, reports-10, and parts of reports-9 and user-6. Found by the 
 | A dependency from a superclass, in a signature | The check for ambiguity follows superclasses |
 | `@(Maybe _)`; an argument after a block; a builder with fewer arguments | The parser takes them |
 | `Proxy Maybe`; a phantom parameter in `coerce`; a default for strings; a field of a qualified constructor | As in GHC |
+| An instance that leads back to itself, such as `Show (Fix f)` | A goal that recurs is given the dictionary that is being made. That is a `letrec`, and never counts as known, so a `Coercible` that is taken from it loops and converts nothing |
+| An overloaded pattern binding, or local constant under `Strict` | [It is generalised](bug-overloaded-patterns.md) |
 
-**Open.** Two programs of compiler-17. An overloaded pattern binding needs generic copies of pattern bindings, and `Show (Fix f)` needs dictionaries that are cyclic.
-Both are errors at compile time.
+**Open.** A polymorphic `let` in a parallel comprehension (user-6). A branch's variables travel in tuples, which cannot hold a polymorphic type. Nor can the `Maybe` of
+a pattern synonym's matcher hold an existential one, or over 15 arguments: those two errors now name the limit.
 
 **Tests.** `tests/programs/verdicts/extensions.txt`.
 
-**Cost.** None.
+**Cost.** A cyclic dictionary is passed at run time.

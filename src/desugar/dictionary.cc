@@ -61,6 +61,14 @@ DictionaryList Dictionaries::evaluate(const types::EvidenceList& evidence, const
 
 const Dictionary* Dictionaries::evaluate(const types::Evidence& evidence, const Substitution& substitution) {
   if (evidence.kind == types::Evidence::Kind::Parameter) return substitution.at(evidence.parameter);
+  if (evidence.kind == types::Evidence::Kind::Again) return cycles_.at(evidence.parameter);
+  if (evidence.is_cyclic) {
+    Dictionary& cycle = all_.emplace_back(Dictionary{.type_class = evidence.type_class, .is_cycle = true});
+    const Dictionary* outer = std::exchange(cycles_[&evidence], &cycle);
+    cycle.parts = {of_instance(*evidence.instance, evaluate(evidence.parts, substitution))};
+    cycles_[&evidence] = outer;
+    return &cycle;
+  }
   DictionaryList parts = evaluate(evidence.parts, substitution);
   if (evidence.kind == types::Evidence::Kind::Instance && checker_.is_coercible(*evidence.type_class)) {
     std::erase_if(parts, [](const Dictionary* part) { return part->is_closed; });

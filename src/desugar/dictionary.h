@@ -18,14 +18,16 @@ namespace lazuli::desugar {
 struct Dictionary;
 using DictionaryList = std::vector<const Dictionary*>;
 
-// One of three: an instance applied to parts, a parameter, or superclass `index` of parts[0]. The parts
-// of the instance of Coercible are the assumptions that it rests on.
+// One of four: an instance applied to parts, a parameter, superclass `index` of parts[0], or a cycle. That is
+// parts[0], in which it occurs itself, and is never closed. The parts of the instance of Coercible are the
+// assumptions that it rests on.
 struct Dictionary {
   const syntax::Entity* type_class = nullptr;
   const types::Instance* instance = nullptr;
   core::Var* parameter = nullptr;
   uint32_t index = 0;
   DictionaryList parts;
+  bool is_cycle = false;
   bool is_closed = false;
   uint32_t depth = 1;
 };
@@ -50,6 +52,7 @@ class Dictionaries {
   types::Checker& checker_;
   std::deque<Dictionary> all_;
   absl::flat_hash_map<std::pair<const types::Instance*, DictionaryList>, const Dictionary*> by_instance_;
+  absl::flat_hash_map<const types::Evidence*, const Dictionary*> cycles_;  // That are being evaluated.
 };
 
 void substitute(const types::EvidenceList& parameters, const DictionaryList& dictionaries, Substitution& out);

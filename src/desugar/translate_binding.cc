@@ -91,17 +91,37 @@ void Translator::translate_queue(std::deque<Copy>& queue, std::vector<core::Bind
 std::vector<core::Binding> Translator::translate_copy(const Copy& copy) {
   Binding& binding = *copy.binding;
   const types::EvidenceList& parameters = checker_.parameters(binding);
-  if (binding.pattern != nullptr) {
-    Var* whole = copy.variables.back();
-    std::vector<core::Binding> result = {{whole, right_side(binding)}};
-    Matcher(*this).destructure(*binding.pattern, whole, binding.variables, copy.variables, result);
+  std::vector<core::Binding> result;
+  if (copy.dictionaries.size() != parameters.size()) {
+    for (size_t i = 0; i < binding.variables.size(); ++i)
+      result.push_back({copy.variables[i], generic_value(binding, *binding.variables[i])});
     return result;
   }
-  DictionaryList dictionaries = copy.dictionaries;
-  std::vector<Var*> dictionary_vars;
-  if (dictionaries.empty()) dictionary_vars = dictionary_parameters(parameters, dictionaries);
+  substitute(parameters, copy.dictionaries, substitution_);
+  Var* whole = copy.variables.back();
+  result.push_back({whole, right_side(binding)});
+  if (binding.pattern != nullptr)
+    Matcher(*this).destructure(*binding.pattern, whole, binding.variables, copy.variables, result);
+  return result;
+}
+
+// A function of the dictionaries. So each variable of a pattern has the right side to itself.
+Expr* Translator::generic_value(Binding& binding, const Entity& variable) {
+  const types::EvidenceList& parameters = checker_.parameters(binding);
+  DictionaryList dictionaries;
+  std::vector<Var*> variables = dictionary_parameters(parameters, dictionaries);
   substitute(parameters, dictionaries, substitution_);
-  return {{copy.variables[0], program_.lam(dictionary_vars, right_side(binding))}};
+  Expr* value = right_side(binding);
+  if (binding.pattern != nullptr) {
+    value = Matcher(*this).strict_binding(*binding.pattern, value,
+                                          [&] { return program_.ref(value_of(variable)); });
+  }
+  return program_.lam(std::move(variables), value);
+}
+
+// One that takes dictionaries is a function of them, so there is nothing to evaluate.
+bool Translator::is_forced(Binding& binding) {
+  return binding.is_strict() && checker_.parameters(binding).empty();
 }
 
 Expr* Translator::right_side(const Binding& binding) {
@@ -117,9 +137,9 @@ Expr* Translator::with_declarations(const syntax::Declarations* declarations, Bo
 Expr* Translator::with_groups(std::span<const syntax::BindingGroup> groups, Body body) {
   if (groups.empty()) return body();
   const auto rest = [&] { return with_groups(groups.subspan(1), body); };
-  const Binding& first = *groups[0].bindings[0];
+  Binding& first = *groups[0].bindings[0];
   syntax::check_depth(first.position);
-  if (!first.is_strict() || groups[0].is_recursive) return with_group(groups[0], rest);
+  if (!is_forced(first) || groups[0].is_recursive) return with_group(groups[0], rest);
   return Matcher(*this).strict_binding(*first.pattern, right_side(first), rest);
 }
 
@@ -138,7 +158,7 @@ Expr* Translator::with_group(const syntax::BindingGroup& group, Body body) {
 }
 
 Expr* Translator::after_forcing(std::span<Binding* const> bindings, Body body) {
-  const auto strict = std::ranges::find_if(bindings, &Binding::is_strict);
+  const auto strict = std::ranges::find_if(bindings, [&](Binding* binding) { return is_forced(*binding); });
   if (strict == bindings.end()) return body();
   Expr* whole = program_.ref(request_copy(**strict, {}).back());
   return Matcher(*this).strict_binding(*(*strict)->pattern, whole,

@@ -16,6 +16,11 @@ namespace {
 
 constexpr size_t kMaxTerms = 2000000;
 
+bool takes_two_arguments(const syntax::Expr& variable) {
+  const syntax::Binding* binding = variable.entity->binding;
+  return binding != nullptr && binding->clauses[0].patterns.size() >= 2;
+}
+
 }  // namespace
 
 void Translator::count_term(syntax::Position position) {
@@ -92,7 +97,14 @@ Expr* Translator::application(const syntax::Expr& expr) {
   const syntax::Expr& function = *expr.items[0];
   std::vector<Expr*> arguments = expressions(std::span(expr.items).subspan(1));
   if (function.kind == Kind::Con) return construct(function, std::move(arguments));
-  return program_.app(expression(function), std::move(arguments));
+  Expr* call = program_.app(expression(function), std::move(arguments));
+  if (!expr.is_section || takes_two_arguments(function)) return call;
+  // A section is a lambda, so `seq` does not call its operator. What that does with one operand is still
+  // shared.
+  Var* partial = program_.new_var("section");
+  Var* right = program_.new_var("right");
+  return program_.let(partial, call,
+                      program_.lam({right}, program_.app(program_.ref(partial), {program_.ref(right)})));
 }
 
 Expr* Translator::construct(const syntax::Expr& constructor, std::vector<Expr*> arguments) {

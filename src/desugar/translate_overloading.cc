@@ -29,8 +29,10 @@ Expr* Translator::use(const Entity& variable, const DictionaryList& dictionaries
   if (variable.kind == Entity::Kind::Method) return use_method(variable, dictionaries);
   if (variable.primitive) return primitive(variable);
   const bool is_matched = variable.module == nullptr && !copies_.contains(variable.binding);
-  return is_matched ? pass(program_.ref(value_of(variable)), dictionaries)
-                    : use_binding(variable, dictionaries);
+  if (is_matched) return pass(program_.ref(value_of(variable)), dictionaries);
+  const types::EvidenceList& supplied = checker_.supplied(variable);
+  return use_binding(variable,
+                     supplied.empty() ? dictionaries : dictionaries_.evaluate(supplied, substitution_));
 }
 
 Expr* Translator::use_binding(const Entity& variable, const DictionaryList& dictionaries) {
@@ -135,6 +137,7 @@ Expr* Translator::on_the_word_of(std::span<const Dictionary* const> dictionaries
 Expr* Translator::materialise(const Dictionary& dictionary) {
   count_term(current_global_->position);
   if (dictionary.parameter != nullptr) return program_.ref(dictionary.parameter);
+  if (dictionary.is_cycle) return materialise_cycle(dictionary);
   if (dictionary.instance != nullptr) {
     Expr* function = program_.ref(instance_function(*dictionary.instance));
     return checker_.is_coercible(*dictionary.type_class) ? on_the_word_of(dictionary.parts, function)
@@ -143,6 +146,14 @@ Expr* Translator::materialise(const Dictionary& dictionary) {
   const Dictionary& subclass = *dictionary.parts[0];
   return representation_.select(materialise(subclass), representation_.dictionary(*subclass.type_class),
                                 dictionary.index);
+}
+
+Expr* Translator::materialise_cycle(const Dictionary& cycle) {
+  if (const auto found = cycles_.find(&cycle); found != cycles_.end()) return program_.ref(found->second);
+  Var* var = cycles_[&cycle] = program_.new_var("cycle");
+  Expr* value = materialise(*cycle.parts[0]);
+  cycles_.erase(&cycle);
+  return program_.let_rec({{var, value}}, program_.ref(var));
 }
 
 Var* Translator::instance_function(const types::Instance& instance) {

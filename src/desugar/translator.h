@@ -81,6 +81,8 @@ class Translator {
   const std::vector<core::Var*>& request_copy(syntax::Binding& binding, const DictionaryList& dictionaries);
   void translate_queue(std::deque<Copy>& queue, std::vector<core::Binding>& out);
   std::vector<core::Binding> translate_copy(const Copy& copy);
+  core::Expr* generic_value(syntax::Binding& binding, const syntax::Entity& variable);
+  bool is_forced(syntax::Binding& binding);
   core::Expr* right_side(const syntax::Binding& binding);
   core::Var* new_global(std::string name, const syntax::Module& module);
   core::Expr* primitive(const syntax::Entity& entity);
@@ -93,6 +95,7 @@ class Translator {
   core::Expr* pass(core::Expr* function, std::span<const Dictionary* const> dictionaries);
   core::Expr* on_the_word_of(std::span<const Dictionary* const> dictionaries, core::Expr* value);
   core::Expr* materialise(const Dictionary& dictionary);
+  core::Expr* materialise_cycle(const Dictionary& cycle);
   core::Var* instance_function(const types::Instance& instance);
   DictionaryList dictionaries_for(const syntax::Expr& use);
 
@@ -117,6 +120,7 @@ class Translator {
   absl::flat_hash_map<const syntax::Entity*, core::Var*> values_;  // Of patterns' variables, and primitives.
   absl::node_hash_map<const syntax::Binding*, Copies> copies_;
   Substitution substitution_;
+  absl::flat_hash_map<const Dictionary*, core::Var*> cycles_;  // That are being materialised.
 
   std::deque<Copy> global_queue_;
   absl::flat_hash_map<const types::Instance*, core::Var*> instance_functions_;

@@ -42,6 +42,7 @@ struct QualifiedType {
 struct Statement {
   Position position;
   Pattern* pattern = nullptr;
+  Name span;  // Of the pattern, for the message that `fail` is given.
   Expr* value = nullptr;
   Declarations* declarations = nullptr;
 };
@@ -101,6 +102,8 @@ struct Expr {
   };
   Kind kind = Kind::Var;
   bool has_wildcard = false;  // Record: it ends in `..`.
+  bool is_expansion = false;  // The Expander made it.
+  bool is_section = false;    // App: a left section, which is a function whatever its operator is.
   bool only_carries =
       false;  // Con or Var: it holds results of a pattern synonym's matcher, of whatever rank.
   char32_t code = 0;
@@ -130,11 +133,16 @@ struct Binding {
   Pattern* pattern = nullptr;
   std::vector<Clause> clauses;
 
-  std::vector<Entity*> variables;  // What it defines.
-  std::vector<Entity*> uses;       // The variables that it mentions from its own Declarations.
+  std::vector<Entity*> variables;      // What it defines.
+  std::vector<Entity*> uses;           // The variables that it mentions from its own Declarations.
+  bool has_pattern_signature = false;  // Anywhere in it. Only a top-level binding or a method says so.
 
   [[nodiscard]] bool is_function() const { return !clauses[0].patterns.empty(); }
   [[nodiscard]] bool is_strict() const { return pattern != nullptr && pattern->kind == Expr::Kind::Bang; }
+  // It defines a function or a variable, as `!x = e` does too. Its pattern must be resolved.
+  [[nodiscard]] bool is_simple() const {
+    return pattern == nullptr || (is_strict() && pattern->items[0]->kind == Expr::Kind::Var);
+  }
 };
 
 struct Fixity {

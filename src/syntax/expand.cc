@@ -33,7 +33,8 @@ std::vector<Expr*> by_position(const Expr& record) {
 }  // namespace
 
 Expr* Expander::node(Kind kind, std::vector<Expr*> items) {
-  return modules_.arena().add(Expr{.kind = kind, .position = position_, .items = std::move(items)});
+  return modules_.arena().add(
+      Expr{.kind = kind, .is_expansion = true, .position = position_, .items = std::move(items)});
 }
 
 Expr* Expander::text(Kind kind, std::string_view value) {
@@ -130,8 +131,10 @@ Expr* Expander::do_block(const std::vector<Statement>& statements) {
     } else if (statement.pattern == nullptr) {
       rest = call(">>", {statement.value, rest});
     } else {
-      Expr* failure =
-          call("fail", {text(Kind::String, place_of(position_) + "Pattern match failure in do expression")});
+      std::string message = "Pattern match failure in do expression";
+      if (!position_.file->is_library())
+        message += fmt::format(" at {}:{}", position_.file->base_name(), statement.span);
+      Expr* failure = call("fail", {text(Kind::String, message)});
       rest = call(">>=", {statement.value, lambda({clause({statement.pattern}, rest),
                                                    fallback({node(Kind::Wildcard)}, failure)})});
     }
@@ -164,8 +167,9 @@ Statement Expander::zipped(const Branch& left, const Branch& right) {
     return parts.back();
   };
   const auto list = [&](const Branch& branch) { return comprehension(tuple(branch), branch.qualifiers); };
-  return {position_, call(tuple_name(2), {tuple(left), tuple(right)}),
-          call("zip", {list(left), list(right)})};
+  return {.position = position_,
+          .pattern = call(tuple_name(2), {tuple(left), tuple(right)}),
+          .value = call("zip", {list(left), list(right)})};
 }
 
 Expr* Expander::qualify(const Statement& qualifier, Entity* rest, Entity* inner_rest, Expr* inner) {

@@ -35,7 +35,8 @@ constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
                                                          "Strict",
                                                          "ParallelListComp",
                                                          "UnicodeSyntax",
-                                                         "MonoLocalBinds"});
+                                                         "MonoLocalBinds",
+                                                         "PostfixOperators"});
 
 constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>({
     {"ScopedTypeVariables", Extension::ExplicitForAll},
@@ -76,7 +77,6 @@ constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
                                                                  "DeriveFoldable",
                                                                  "DeriveTraversable",
                                                                  "DeriveGeneric",
-                                                                 "PostfixOperators",
                                                                  "NondecreasingIndentation"});
 constexpr auto kRefusedAtUse = std::to_array<std::string_view>(
     {"GADTs", "TypeFamilies", "TypeOperators", "DataKinds", "DeriveDataTypeable", "DefaultSignatures",

@@ -37,6 +37,7 @@ enum class Extension : uint8_t {
   ParallelListComp,
   UnicodeSyntax,
   MonoLocalBinds,
+  PostfixOperators,
 };
 
 class Extensions {

@@ -86,7 +86,8 @@ class Lexer {
                                                   .name = names_.intern(name)});
     move_to(end);
     starts_line_ = false;
-    last_token_end_ = end;
+    last_token_end_ = token.end_offset = end;
+    token.end_column = column_;
     return token;
   }
 

@@ -37,6 +37,8 @@ struct Token {
   bool starts_line = false;
   uint32_t column = 0;
   uint32_t offset = 0;
+  uint32_t end_column = 0;  // Just after it.
+  uint32_t end_offset = 0;
   char32_t code = 0;
   Name qualifier;
   Name name;

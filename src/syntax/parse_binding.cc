@@ -161,8 +161,12 @@ Statement Parser::statement() {
     }
     return result;
   }
+  const Token& first = in_.peek();
   result.value = expression();
-  if (in_.accept("<-")) result.pattern = strict_if_asked(std::exchange(result.value, expression()));
+  if (!in_.peek().is("<-")) return result;
+  result.span = arena_.intern(in_.span_from(first));
+  in_.take();
+  result.pattern = strict_if_asked(std::exchange(result.value, expression()));
   return result;
 }
 

@@ -6,6 +6,7 @@
 //
 // and the resolver makes the pattern `P x y` a view: `(P' -> Just (x, y))`. P's signature gives the type of
 // P', and without one the type of P' gives P's.
+#include "syntax/limits.h"
 #include "syntax/parser.h"
 
 namespace lazuli::syntax {
@@ -35,6 +36,8 @@ void Parser::pattern_declaration(Module& module) {
     if (argument->kind != Form::Var || argument->name.qualifier)
       fail(argument->position, "the arguments of the pattern `{}` must be variables", name);
   }
+  if (arguments.size() > kMaxTupleSize)
+    fail(left->position, "the pattern `{}` has too many arguments: the limit is {}", name, kMaxTupleSize);
   const bool is_two_way = in_.accept("=");
   if (!is_two_way) in_.expect("<-");
   Pattern* pattern = with_view(expression());

@@ -162,8 +162,12 @@ class Resolver {
         return expander.call("negate", expr.items);
       case Kind::Parenthesised:
         return expr.items[0];
-      case Kind::LeftSection:
-        return expander.apply(expr.items[1], {section_operand(expr.items[1], expr.items[0], true)});
+      case Kind::LeftSection: {
+        Expr* call = expander.apply(expr.items[1], {section_operand(expr.items[1], expr.items[0], true)});
+        call->is_section =
+            !expr.position.file->is_library() && !module_.extensions.has(Extension::PostfixOperators);
+        return call;
+      }
       case Kind::RightSection:
         return expander.right_section(expr.items[0], section_operand(expr.items[0], expr.items[1], false));
       case Kind::TupleSection:
@@ -313,7 +317,10 @@ class Resolver {
         !extensions.has(Extension::EmptyCase)) {
       extensions.require(Extension::BangPatterns, node.position);
     }
-    if (node.kind == Kind::Typed) module_.extensions.require(Extension::ScopedTypeVariables, node.position);
+    if (node.kind == Kind::Typed) {
+      extensions.require(Extension::ScopedTypeVariables, node.position);
+      if (top_ != nullptr) top_->has_pattern_signature = true;
+    }
     for (size_t n = 0; n < node.items.size(); ++n) pattern(*node.items[node.index_of_written(n)]);
   }
 

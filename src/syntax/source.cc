@@ -105,8 +105,7 @@ std::string to_text(Position position) {
 
 std::string place_of(Position position) {
   if (position.file->is_library()) return "";
-  const std::string_view path = position.file->name();
-  return fmt::format("{}:{}: ", path.substr(path.rfind('/') + 1), position.file->line_of(position.offset));
+  return fmt::format("{}:{}: ", position.file->base_name(), position.file->line_of(position.offset));
 }
 
 void throw_compile_error(Position position, std::string_view cause) {

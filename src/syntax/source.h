@@ -25,6 +25,10 @@ class SourceFile {
   SourceFile(std::string name, std::string_view text, Origin origin);
 
   [[nodiscard]] const std::string& name() const { return name_; }
+  // Without the folder, so that code does not depend on where it was compiled.
+  [[nodiscard]] std::string_view base_name() const {
+    return std::string_view(name_).substr(name_.rfind('/') + 1);
+  }
   [[nodiscard]] std::string_view text() const { return text_; }
   [[nodiscard]] bool is_library() const { return origin_ == Origin::Library; }
   [[nodiscard]] size_t line_of(uint32_t offset) const;  // From 1.
@@ -52,8 +56,7 @@ inline uint32_t column_after(char byte, uint32_t column) {
 
 std::string to_text(Position position);  // "file:line:column"
 
-// How a message at run time starts: "Main.hs:12: ", or nothing in the library. It leaves out the folder, so
-// that code does not depend on where it was compiled.
+// How a message at run time starts: "Main.hs:12: ", or nothing in the library.
 std::string place_of(Position position);
 
 [[noreturn]] void throw_compile_error(Position position, std::string_view cause);

@@ -43,6 +43,16 @@ const Token& TokenStream::peek_without_layout(size_t ahead) const {
   return tokens_.tokens[std::min(next_ + ahead, tokens_.tokens.size() - 1)];
 }
 
+std::string TokenStream::span_from(const Token& first) const {
+  const Token& last = tokens_.tokens[next_ - 1];
+  const size_t line = file_.line_of(first.offset);
+  const size_t last_line = file_.line_of(last.end_offset);
+  const uint32_t last_column = last.end_column - 1;
+  if (line != last_line) return fmt::format("({},{})-({},{})", line, first.column, last_line, last_column);
+  if (first.column == last_column) return fmt::format("{}:{}", line, first.column);
+  return fmt::format("{}:{}-{}", line, first.column, last_column);
+}
+
 const Token& TokenStream::take() {
   const Token& token = peek();
   if (token.kind == Kind::NewLine) {

@@ -30,6 +30,9 @@ class TokenStream {
   [[nodiscard]] Position position() const { return {&file_, tokens_.tokens[next_].offset}; }
   [[nodiscard]] const Extensions& extensions() const { return tokens_.extensions; }
 
+  // From `first` to the last token that was taken, as GHC writes it: "3:5-9".
+  [[nodiscard]] std::string span_from(const Token& first) const;
+
   const Token& take();
   bool accept(std::string_view reserved);
   bool accept_word(std::string_view word);

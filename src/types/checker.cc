@@ -110,6 +110,10 @@ const EvidenceList& Checker::arguments(const syntax::Expr& use) const {
   return find_or_none(overloading_.arguments, &use);
 }
 
+const EvidenceList& Checker::supplied(const Entity& variable) const {
+  return find_or_none(overloading_.supplied, &variable);
+}
+
 // Gives a variable, or null, for each method of the class. Each is named after `owner` and the method.
 std::vector<const Entity*> Checker::define_methods(const Entity& type_class,
                                                    const syntax::Declarations& bodies, syntax::Module& module,

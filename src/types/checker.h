@@ -36,6 +36,7 @@ class Checker {
   const EvidenceList& parameters(const syntax::Expr& annotated) const;
   const EvidenceList& polytype_parameters(const syntax::Expr& expr) const;
   const EvidenceList& arguments(const syntax::Expr& use) const;
+  const EvidenceList& supplied(const Entity& variable) const;
 
   const CheckedInstance& checked(const Instance& instance);
   // A variable with the method's own scheme, or null if the class has no default.

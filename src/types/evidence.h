@@ -18,8 +18,10 @@ struct Evidence {
     Parameter,   // It is given: the user of a binding, an annotated expression or an instance supplies it.
     Instance,    // `instance`, with parts for its context.
     Superclass,  // Superclass `index` of parts[0].
+    Again,       // `parameter`, an Instance that this is a part of. So its dictionary is cyclic.
   };
   Kind kind = Kind::Parameter;
+  bool is_cyclic = false;  // An Again leads back to it.
   uint32_t index = 0;
   const syntax::Entity* type_class = nullptr;
   const Instance* instance = nullptr;
@@ -34,6 +36,8 @@ struct Overloading {
   // Of a Var, a number, or a Typed expression with a context.
   absl::node_hash_map<const syntax::Expr*, EvidenceList> arguments;
   absl::node_hash_map<const syntax::Binding*, EvidenceList> binding_parameters;
+  // Of a variable with a signature, in an overloaded pattern binding: the arguments for that binding.
+  absl::node_hash_map<const syntax::Entity*, EvidenceList> supplied;
   // Of a Typed expression, or of a pattern whose constructor has a context.
   absl::node_hash_map<const syntax::Expr*, EvidenceList> annotation_parameters;
   // Of an expression that stands where a polytype with a context is expected. It takes them at run time.

@@ -86,7 +86,7 @@ void Inference::local_bindings(const syntax::Declarations& declarations) {
 void Inference::bindings(const std::vector<Binding*>& list) {
   for (const syntax::BindingGroup& group : binding_groups(list, syntax::Follow::UsesWithoutSignature)) {
     const Binding& first = *group.bindings[0];
-    if (first.pattern == nullptr && first.variables[0]->has_declared_type()) {
+    if (first.is_simple() && first.variables[0]->has_declared_type()) {
       declared_binding(first, environment_.scheme_of(*first.variables[0]));
     } else {
       inferred_group(group.bindings);
@@ -194,7 +194,7 @@ void Inference::inferred_group(const std::vector<Binding*>& group) {
     for (const Entity* variable : binding->variables) open_variable(*variable);
   }
   for (const Binding* binding : group) {
-    check_binding(*binding, binding->pattern == nullptr ? open_.at(binding->variables[0]).type : hole());
+    check_binding(*binding, binding->is_simple() ? open_.at(binding->variables[0]).type : hole());
   }
   std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_);
   // A pattern synonym is always generalised.
@@ -291,17 +291,18 @@ void Inference::open_variable(const Entity& variable) {
 
 void Inference::check_binding(const Binding& binding, Type* expected) {
   const size_t outer_variables = type_variables_.size();
-  if (binding.pattern != nullptr) check_lazy_pattern(*binding.pattern, expected);
+  const bool outer_order = follows_ghc_order_;
+  follows_ghc_order_ |= mono_local_binds_ && binding.has_pattern_signature;
+  if (!binding.is_simple()) check_lazy_pattern(*binding.pattern, expected);
   check_function(binding.clauses, expected, binding.position);
+  follows_ghc_order_ = outer_order;
   type_variables_.resize(outer_variables);
 }
 
 // The monomorphism restriction.
 bool Inference::is_restricted(const std::vector<Binding*>& group) const {
-  const bool is_lifted = module_.extensions.has(syntax::Extension::NoMonomorphismRestriction);
-  return std::ranges::any_of(group, [&](const Binding* binding) {
-    return binding->pattern != nullptr || (!binding->is_function() && !is_lifted);
-  });
+  return !module_.extensions.has(syntax::Extension::NoMonomorphismRestriction) &&
+         !std::ranges::all_of(group, &Binding::is_function);
 }
 
 // All the bindings of a group get the same variables and context, and pass their dictionaries on to each
@@ -320,6 +321,13 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
     std::vector<Given> givens = solver_.assume(context, parameters, position);
     givens.insert(givens.end(), givens_.begin(), givens_.end());
     defer(solver_.solve(wanted, givens, level_, module_));
+    for (const Binding* binding : group) {
+      if (parameters.empty()) break;
+      out_.binding_parameters[binding] = parameters;
+      for (const Entity* variable : binding->variables) {
+        if (variable->has_declared_type()) supply_context(*variable, context);
+      }
+    }
   }
 
   // Solving unifies, so nothing may be copied into a scheme before it has ended.
@@ -349,9 +357,29 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
       environment_.set_scheme(*variable->builder, std::move(scheme));
     }
     if (parameters.empty()) continue;
-    out_.binding_parameters[variable->binding] = parameters;
-    for (const syntax::Expr* use : open.uses) out_.arguments[use] = parameters;
+    for (const syntax::Expr* use : open.uses) {
+      EvidenceList& arguments = out_.arguments[use];
+      arguments.insert(arguments.begin(), parameters.begin(), parameters.end());
+    }
   }
+}
+
+// A pattern's variable that has a signature takes no dictionaries. So it gets those of its binding by
+// defaulting, at any types that agree with that signature: its variables are rigid, and stay.
+void Inference::supply_context(const Entity& variable, const std::vector<Predicate>& context) {
+  absl::flat_hash_map<const Type*, Type*> copies;
+  const auto copy = [&](Type* part) {
+    if (part->kind != Type::Kind::Unknown || part->level < level_) return part;
+    Type*& entry = copies[part];
+    return entry != nullptr ? entry : entry = fresh();
+  };
+  std::vector<Wanted> wanted;
+  for (Predicate predicate : context) {
+    predicate.type = store_.map_variables(predicate.type, copy, variable.position);
+    out_.supplied[&variable].push_back(
+        wanted.emplace_back(solver_.want(predicate, variable.position, module_)).evidence);
+  }
+  defer(solver_.solve(wanted, givens_, level_, module_));
 }
 
 }  // namespace lazuli::types

@@ -76,7 +76,7 @@ Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
   for (const Predicate& predicate : scheme.context)
     want(store_.substitute(predicate, variables, use.position), use);
   Type* type = store_.substitute(scheme.type, variables, use.position);
-  if (use.kind == Kind::Var && scheme.context.empty() && is_polytype(type)) {
+  if (use.kind == Kind::Var && is_polytype(type)) {
     if (use.only_carries) refuse_polymorphic_argument(use.position);
     const Polytype opened = store_.open(type, choose, use.position);
     for (const Predicate& predicate : opened.context) want(predicate, use);
@@ -187,6 +187,8 @@ void Inference::check_polymorphic(const Expr& expr, Type* expected) {
 void Inference::check_application(const Expr& expr, Type* expected) {
   const std::vector<const Expr*> parts = parts_of_call(expr);
   const Expr& function = *parts[0];
+  if (function.only_carries)
+    std::ranges::for_each(parts, [&](const Expr* part) { refuse_if_existential(*part); });
   Type* const whole = infer(function);
   Type* result = whole;
   std::vector<Type*> parameters(parts.size());
@@ -196,6 +198,15 @@ void Inference::check_application(const Expr& expr, Type* expected) {
          function.entity == nullptr ? "this" : fmt::format("`{}`", to_text(function.name)),
          Printer().show(whole), parts.size() - 1, parts.size() == 2 ? "" : "s");
   }
+  Type* from = nullptr;
+  Type* to = nullptr;
+  if (expr.is_section && !store_.split_function(result, from, to, expr.position))
+    fail(expr.position, "this section is no function: it needs {{-# LANGUAGE PostfixOperators #-}}");
+  const bool is_tuple = function.kind == Kind::Con && function.entity->name.text().starts_with('(');
+  if (follows_ghc_order_ && !expr.is_expansion && !is_tuple) {
+    for (size_t i = 1; i < parts.size(); ++i) check(*parts[i], parameters[i]);
+    return unify(expected, result, expr.position);
+  }
   unify(expected, result, expr.position);
   // Lambdas go last, when the other arguments have said what they are applied to.
   for (const bool lambdas : {false, true}) {
@@ -203,6 +214,16 @@ void Inference::check_application(const Expr& expr, Type* expected) {
       if ((parts[i]->kind == Kind::Lambda) == lambdas) check(*parts[i], parameters[i]);
     }
   }
+}
+
+// For a result of a pattern synonym's matcher. That is at level 1, so only its pattern makes a deeper Rigid.
+void Inference::refuse_if_existential(const Expr& result) {
+  if (result.kind != Kind::Var) return;
+  const auto refuse = [&](const Type* variable) {
+    if (variable->kind == Type::Kind::Rigid && variable->level > 1)
+      syntax::unsupported(result.position, "a pattern synonym with an argument of existential type");
+  };
+  store_.for_each_variable(environment_.scheme_of(*result.entity).type, refuse, result.position);
 }
 
 void Inference::check_function(const std::vector<syntax::Clause>& clauses, Type* expected,

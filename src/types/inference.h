@@ -58,6 +58,7 @@ class Inference {
   uint32_t outermost_variable(const Scheme& scheme, Position position);
   void lift(Type* type, Position position);
   void generalise(const std::vector<syntax::Binding*>& group, const std::vector<Wanted>& wanted);
+  void supply_context(const Entity& variable, const std::vector<Predicate>& context);
   EvidenceList with_signature(const Scheme& scheme, Position position, absl::FunctionRef<void(Type*)> body);
   EvidenceList with_context(const Polytype& opened, Position position, absl::FunctionRef<void(Type*)> body,
                             size_t size_limit = SIZE_MAX);
@@ -70,6 +71,7 @@ class Inference {
   void check(const syntax::Expr& expr, Type* expected);
   void check_polymorphic(const syntax::Expr& expr, Type* expected);
   void check_application(const syntax::Expr& expr, Type* expected);
+  void refuse_if_existential(const syntax::Expr& result);
   void check_function(const std::vector<syntax::Clause>& clauses, Type* expected, Position position);
   void check_clauses(const std::vector<syntax::Clause>& clauses, std::span<Type* const> arguments,
                      Type* result);
@@ -114,6 +116,9 @@ class Inference {
   absl::flat_hash_map<const Type*, uint32_t> bound_by_patterns_;  // Type variables, whatever they stand for.
   uint32_t outermost_use_ = UINT32_MAX;                           // Of them, by the innermost group.
   bool mono_local_binds_ = module_.extensions.has(syntax::Extension::MonoLocalBinds);
+  // Whether a signature with a pattern's type variable is closed depends on what is known of that by then. So
+  // a binding that may have one learns its types in GHC's order.
+  bool follows_ghc_order_ = false;
 };
 
 }  // namespace lazuli::types

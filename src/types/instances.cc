@@ -267,6 +267,10 @@ bool Instances::grow_context(Instance& instance) {
 }
 
 void Instances::require(Instance& instance, Predicate predicate, Position position, size_t depth) {
+  goals_.resize(depth);
+  const auto is_same = [&](Type* goal) { return store_.equal(goal, predicate.type, position); };
+  if (std::ranges::any_of(goals_, is_same)) return;
+  goals_.push_back(predicate.type);
   std::vector<Predicate>& context = instance.head.context;
   Choice choice = choose(predicate, position, *instance.module);
   std::ranges::replace(choice.variables, nullptr, store_.rigid({}, 0));

@@ -86,6 +86,7 @@ class Instances {
   absl::flat_hash_map<const Entity*, const Instance*> generic_;  // By type: the derived instances of Generic.
   // The derived instances whose contexts were worked out from an instance's, as it is now.
   absl::flat_hash_map<const Instance*, std::vector<Instance*>> readers_;
+  std::vector<Type*> goals_;  // That led to the one which is being required, by depth.
   std::deque<Instance> sites_;
   const Instance* library_site_ = nullptr;
 };

@@ -94,9 +94,9 @@ std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector
 void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
                     std::vector<Wanted>& out) {
   const auto& [predicate, evidence, position, module] = wanted;
-  if (depth > kMaxInstanceDepth) refuse_endless(wanted);
+  if (depth > kMaxInstanceDepth)
+    fail(position, "the search for an instance `{}` does not end", predicate.type_class->name);
   goals_.resize(depth);
-  goals_.push_back(predicate.type);
   if (const std::vector<Wanted> implied = with_dependencies(wanted);
       !implied.empty() && find(givens, predicate, position) == nullptr) {
     for (const Wanted& one : implied) improve(one, givens);
@@ -105,6 +105,8 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
     *evidence = *given->evidence;
     return;
   }
+  if (leads_back(wanted)) return;
+  goals_.push_back(wanted);
   if (predicate.type_class == coercible_) return reduce_coercion(wanted, givens, care, depth, out);
   const auto may_be_it = [&](const Given& given) {
     return store_.match(given.predicate.type, predicate.type, {}, position) != TypeStore::Match::No;
@@ -143,15 +145,19 @@ std::vector<Type*>& Solver::complete(std::vector<Type*>& variables) {
   return variables;
 }
 
-void Solver::refuse_endless(const Wanted& wanted) {
-  const auto is_same = [&](Type* goal) { return store_.equal(goal, wanted.predicate.type, wanted.position); };
-  if (std::ranges::any_of(goals_, is_same)) {
-    syntax::unsupported(
-        wanted.position,
-        fmt::format("an instance that leads back to itself (`{}`): write one for the very type",
-                    Printer().show(wanted.predicate)));
-  }
-  fail(wanted.position, "the search for an instance `{}` does not end", wanted.predicate.type_class->name);
+// A goal that is needed for its own proof is given the dictionary that is being made. That is sound for
+// methods, which at worst loop. No class that vouches for a representation is proved so.
+bool Solver::leads_back(const Wanted& wanted) {
+  const auto goal = std::ranges::find_if(goals_, [&](const Wanted& earlier) {
+    return earlier.predicate.type_class == wanted.predicate.type_class &&
+           store_.equal(earlier.predicate.type, wanted.predicate.type, wanted.position);
+  });
+  if (goal == goals_.end() || environment_.vouches_for_representation(*wanted.predicate.type_class))
+    return false;
+  goal->evidence->is_cyclic = true;
+  wanted.evidence->kind = Evidence::Kind::Again;
+  wanted.evidence->parameter = goal->evidence;
+  return true;
 }
 
 // Those of the predicate and of all its superclasses that lead to a functional dependency.

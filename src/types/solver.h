@@ -68,7 +68,7 @@ class Solver {
                       size_t depth);
   void refuse_if_hopeless(const Wanted& wanted);
   std::vector<Type*>& complete(std::vector<Type*>& variables);
-  [[noreturn]] void refuse_endless(const Wanted& wanted);
+  bool leads_back(const Wanted& wanted);
   std::vector<Wanted> with_dependencies(const Wanted& wanted);
   void improve(const Wanted& wanted, const std::vector<Given>& givens);
   void improve_each_other(const std::vector<Wanted>& wanted);
@@ -85,7 +85,7 @@ class Solver {
   const Entity* located_ = environment_.modules().builtin_type("Located");
   const Entity* coercible_ = environment_.modules().builtin_type("Coercible");
   Roles roles_{environment_};
-  std::vector<Type*> goals_;  // That led to the one which is being reduced, by depth.
+  std::vector<Wanted> goals_;  // That led to the one which is being reduced, by depth.
   std::deque<Evidence> evidence_;
   size_t improvements_ = 0;  // By functional dependencies.
 };

@@ -13,8 +13,8 @@ namespace {
 
 constexpr size_t kMaxSelections = 100000;
 
-// An instance applied to parts. Null stands for anything that comes from the context. Equal ones are one
-// object.
+// An instance applied to parts. Null stands for anything that comes from the context, or from a cycle: both
+// are selected from at run time. Equal ones are one object.
 struct Proof {
   const Instance* instance = nullptr;
   std::vector<const Proof*> parts;
@@ -63,6 +63,7 @@ class Unfolder {
 
   const Proof* evaluate(const Evidence& evidence, const Proof& within, size_t depth) {
     syntax::check_depth(instance_.position);
+    if (evidence.kind == Evidence::Kind::Again) return nullptr;
     if (evidence.kind == Evidence::Kind::Parameter) {
       const EvidenceList& parameters = checker_.checked(*within.instance).parameters;
       return within.parts.at(std::ranges::find(parameters, evidence.parameter) - parameters.begin());
