@@ -28,5 +28,21 @@ With 1/32 for the allowance, scale-10 held 47 MB on a node of 256 MB, since a re
 - A long lazy result takes a few more round trips, since it starts at 2 kB.
 - A job whose live data is over 1/64 of its limit may use up the allowance for good. Its lazy tables then move in smaller steps. In single runs on three busy nodes of 512 MB,
   `joins`, `knots` and `predictor` took 16 to 21% longer, `rules` and `postings` as long, and `listing` and two `longlist`s 26 to 38% less.
-- In one run of CI, scale-10 held 43 MB on a node of 256 MB, where its test allows 32 MiB. The cause is not known. The test keeps its limit, and is expected to fail now and then.
 - On nodes of 32 MB, scale-10 takes 4 to 9 s and some 5,000 round trips. One job of about 45 passed a limit of 25 s, on an overloaded machine. The cause was not found.
+
+## scale-10 again
+
+About one run in ten held over 30 MB on a node of 256 MB, and one held 57. A log of each evaluation ahead showed 58 to 104 MB of guesses in those runs.
+
+| Cause | Fix |
+| --- | --- |
+| A packet brought 64 cells with lazy elements. Whoever entered the first element was taken to have read the whole packet | It has read what comes before that placeholder |
+| The fetch listed 64 neighbours, and each earned 16 bytes. They used two, and the last, the list's tail, took the rest: 730 cells. Only the limit on time cut it short, so an idle machine did worst | What a neighbour leaves goes to no other |
+| Every node had an allowance, and the root had copies of all their guesses | The nodes other than the root share one |
+| A node that had sent its guess away found it dead, and was credited | What is sent beyond a reader's earnings stays charged |
+
+With the first two alone, six runs held 13 to 26 MB. With all four, 45 runs held 7 to 20 MB, and took a second where they had taken five.
+
+**Test.** `Guesses.APipelineOfEndlessListsFillsNoNode`, and the real one with its old bound.
+
+**Cost.** A long job, or one on many nodes, uses up its allowance for good. Each lazy value that is longer than a few cells then takes a few more round trips.

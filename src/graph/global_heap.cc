@@ -386,6 +386,11 @@ bool GlobalHeap::stream() {
 
 void GlobalHeap::set_nodes_per_core(int64_t count) { parts_->collection.set_nodes_per_core(count); }
 
+void GlobalHeap::set_nodes(size_t count) {
+  Tables& tables = parts_->tables;
+  tables.guesses.set_sharers(tables.options.self == tables.options.root ? 1 : count - 1);
+}
+
 void GlobalHeap::shed() {
   parts_->intakes.shed();
   parts_->outlets.shed();

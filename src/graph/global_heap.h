@@ -85,6 +85,8 @@ class GlobalHeap {
 
   // Collections that only look for garbage take a share of the processor, not of the clock.
   void set_nodes_per_core(int64_t count);
+  // How many the job has now. See Note [Guesses].
+  void set_nodes(size_t count);
   // Near the memory limit: turns copies back into placeholders, and gives up large recipes.
   void shed();
   // Looks for garbage cycles now. That also happens by itself. See Note [Census].

@@ -50,6 +50,7 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
   for (size_t step = 1; step < roster.size(); ++step) {
     if (const size_t place = (own + step) % roster.size(); roster.is_present(place)) present.push_back(place);
   }
+  global_heap_.set_nodes(present.size() + 1);
   const size_t count = std::min(present.size(), kCandidates);
   for (size_t i = 1; i <= count; ++i)
     others_.push_back(roster.at(present[i * (present.size() + 1) / (count + 1) - 1]));

@@ -43,6 +43,16 @@ TEST(Garbage, CyclesAcrossNodesDoNotFillThem) {
   EXPECT_EQ(lab.stats().repairs() + lab.stats().restarts(), 0);
 }
 
+// scale-10. Evaluating ahead takes no virtual time, so only its bounds in bytes stop it.
+TEST(Guesses, APipelineOfEndlessListsFillsNoNode) {
+  const Program program = Program::compile(
+      std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/cluster/open/programs/PeekInRounds.hs", {"500", "0"});
+  Lab lab(program, 4, 64 * kMiB);
+  EXPECT_EQ(lab.final_answer(), program.evaluate());
+  EXPECT_LE(lab.counter("max_node_live_bytes"), 12 * kMiB);
+  EXPECT_EQ(lab.stats().restarts(), 0);
+}
+
 // The tree is 8 MiB.
 class SkewedHeap : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Percent, SkewedHeap, testing::Values("0", "50", "99"));

@@ -22,6 +22,8 @@ constexpr uint32_t kTimedOneIn = 32;
 constexpr size_t kFewCellsBytes = 128;
 constexpr size_t kBytesPerByteRead = 2;
 constexpr size_t kBytesPerSureExtra = 16;
+// What a byte of a packet can come to in its reader's heap.
+constexpr size_t kHeapBytesPerByte = 32;
 constexpr int64_t kAsksOfScan = 16;
 constexpr size_t kBytesReadPerDearAttempt = 4;
 constexpr int kRoundTripsPerPacket = 8;
@@ -43,6 +45,8 @@ Ahead::Ahead(Tables& tables, Plan plan, Value root, std::vector<Address> extras)
 
 Ahead::~Ahead() {
   if (task_) park();
+  const size_t unearned_bytes = bytes_ - std::min(bytes_, earned_bytes());
+  tables_.guesses.note_sent(std::min(charged_bytes_, unearned_bytes * kHeapBytesPerByte));
   tables_.heap.remove_roots(this);
 }
 
@@ -95,18 +99,22 @@ std::optional<Value> Ahead::next_goal() {
 bool Ahead::may_allocate(size_t bytes) {
   charge_nursery();
   attempt_.is_too_large = bytes > std::max({tables_.guesses.room_bytes(), earned_bytes(), kSmallObjectBytes});
-  if (!attempt_.is_too_large) tables_.guesses.charge(bytes);
+  if (!attempt_.is_too_large) charge(bytes);
   return !attempt_.is_too_large;
+}
+
+void Ahead::charge(size_t bytes) {
+  charged_bytes_ += bytes;
+  tables_.guesses.charge(bytes);
 }
 
 void Ahead::charge_nursery() {
   const uint64_t* top = tables_.heap.top();
-  tables_.guesses.charge((top - std::exchange(charged_top_, top)) * sizeof *top);
+  charge((top - std::exchange(charged_top_, top)) * sizeof *top);
 }
 
 size_t Ahead::earned_bytes() const {
-  return kFewCellsBytes + kBytesPerByteRead * plan_.read_bytes +
-         kBytesPerSureExtra * std::min(extras_.size(), plan_.sure_extras);
+  return kFewCellsBytes + kBytesPerByteRead * plan_.read_bytes + earned_by_extras_bytes_;
 }
 
 bool Ahead::may_guess() {
@@ -218,9 +226,16 @@ bool Ahead::has_built(Value value) const {
 bool Ahead::take_extra() {
   const Directory& directory = tables_.directory;
   if (extras_taken_ == 0) root_bytes_ = bytes_;
+  // What an extra leaves of its share goes to no other. The last is often the tail of an endless list.
+  earned_by_extras_bytes_ -= share_ends_ - std::min(share_ends_, bytes_);
+  share_ends_ = 0;
   while (extras_taken_ < extras_.size() && bytes_ < plan_.end_of_extra(extras_taken_)) {
     const Entry entry = directory.find(extras_[extras_taken_++]);
     if (plan_.skips(directory, entry)) continue;
+    if (extras_taken_ <= plan_.sure_extras) {
+      earned_by_extras_bytes_ += kBytesPerSureExtra;
+      share_ends_ = bytes_ + kBytesPerSureExtra;
+    }
     is_at_root_ = true;
     limit_bytes_ = plan_.goes_on ? plan_.total_bytes : bytes_ + plan_.extra_bytes(root_bytes_);
     walk_.start(plan_.order);

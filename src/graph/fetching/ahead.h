@@ -54,6 +54,7 @@ class Ahead : private heap::Roots, private machine::Goals {
 
   std::optional<Value> next_goal() override;
   bool may_allocate(size_t bytes) override;
+  void charge(size_t bytes);
   void charge_nursery();
   [[nodiscard]] size_t earned_bytes() const;
   bool may_guess();
@@ -89,6 +90,9 @@ class Ahead : private heap::Roots, private machine::Goals {
   size_t bytes_ = 0;
   size_t limit_bytes_ = plan_.budget_bytes;
   size_t root_bytes_ = 0;
+  size_t earned_by_extras_bytes_ = 0;
+  size_t share_ends_ = 0;  // The bytes at which the extra in hand has used its own.
+  size_t charged_bytes_ = 0;
   std::optional<machine::TaskId> task_;
   const uint64_t* charged_top_ = nullptr;  // Of the nursery, during a run.
   Attempt attempt_;

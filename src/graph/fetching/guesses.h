@@ -2,10 +2,12 @@
 //
 // Note [Guesses]
 // What a guess has made belongs to the program's own data, so no collection takes it back, and nobody can
-// tell later whether it was read. So all the guesses of a job on a node share one allowance, a small part of
-// the memory limit. They are charged what they allocate, and a large object before it is made. They are
-// credited only what a collection proves to be gone. Beyond the allowance, a fetch is given a few cells, and
-// a multiple of what its reader has just read. So a long list still takes few round trips.
+// tell later whether it was read. And one reader may come to hold a copy of what every node has guessed. So
+// the root has one allowance, a small part of the memory limit, and the job's other nodes share a second.
+// Guesses are charged what they allocate, and a large object before it is made. They are credited only what a
+// collection proves to be gone, which it cannot for what was sent away. Beyond the allowance, a fetch is
+// given a few cells, and a multiple of what its reader has just read. So a long list still takes few round
+// trips.
 #pragma once
 
 #include <algorithm>
@@ -20,6 +22,10 @@ class Guesses {
  public:
   explicit Guesses(const heap::Heap& heap) : heap_(heap) {}
 
+  // How many nodes share this one's allowance.
+  void set_sharers(size_t count) { sharers_ = std::max<size_t>(count, 1); }
+  // So much of what was charged goes to a reader who has not earned it.
+  void note_sent(size_t bytes) { sent_bytes_ += bytes; }
   void charge(size_t bytes) {
     notice_collections();
     fresh_bytes_ += bytes;
@@ -27,8 +33,8 @@ class Guesses {
   // What is left of the allowance.
   size_t room_bytes() {
     notice_collections();
-    const size_t allowance_bytes = heap_.limit_bytes() / kLimitPerAllowance;
-    return allowance_bytes - std::min(allowance_bytes, survived_bytes_ + fresh_bytes_);
+    const size_t allowance_bytes = heap_.limit_bytes() / kLimitPerAllowance / sharers_;
+    return allowance_bytes - std::min(allowance_bytes, std::max(survived_bytes_ + fresh_bytes_, sent_bytes_));
   }
 
  private:
@@ -50,6 +56,8 @@ class Guesses {
   }
 
   const heap::Heap& heap_;
+  size_t sharers_ = 1;
+  size_t sent_bytes_ = 0;
   size_t fresh_bytes_ = 0;     // Allocated since the last collection.
   size_t survived_bytes_ = 0;  // At most so much of the rest is live.
   heap::Statistics seen_;

@@ -26,6 +26,12 @@ bool is_next(Placeholders& placeholders, Frontier& frontier, size_t index) {
   return std::exchange(frontier.cursor, index + 1) == index;
 }
 
+// To come to the first element of a list whose elements are all thunks is to have read none of its cells.
+size_t bytes_before(const Frontier& frontier, size_t index) {
+  return frontier.offsets.empty() ? frontier.bytes
+                                  : std::min<size_t>(frontier.bytes, frontier.offsets[index]);
+}
+
 }  // namespace
 
 void note_miss(Placeholders& placeholders, Placeholder& record) {
@@ -51,7 +57,8 @@ void note_miss(Placeholders& placeholders, Placeholder& record) {
     record.wish = {
         .budget_bytes = bytes, .extras = extras, .order = is_probe ? Order::BreadthFirst : Order::DepthFirst};
   }
-  if (is_in_order || record.wish.order == Order::Spine) record.wish.read_bytes = frontier.bytes;
+  if (is_in_order || record.wish.order == Order::Spine)
+    record.wish.read_bytes = bytes_before(frontier, record.index);
 }
 
 void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fetch) {

@@ -35,7 +35,7 @@ std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
 // field of any object, however old, before the last steps.
 void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   const uint64_t number = in.varint();
-  const size_t size = in.rest().size();
+  packet_bytes_ = in.rest().size();
   in_ = &in;
   sender_ = sender;
   numbered_.clear();
@@ -44,12 +44,12 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   branches_.clear();
   yield_ = {.frontier = {.order = read_order(in)}};
   // What comes in bulk would be promoted anyway, since an old placeholder leads to it.
-  reader_.start(sender, size >= kLargePacketBytes);
+  reader_.start(sender, packet_bytes_ >= kLargePacketBytes);
 
   positions_.start(route);
   roots_.assign(in.count(), {});
   read_roots(roots_);
-  yield_.frontier.bytes = size - in.rest().size();
+  yield_.frontier.bytes = packet_bytes_ - in.rest().size();
   while (in.byte() != 0) read_extra();
   read_names();
   for (const auto& [array, address, image] : lazy_arrays_)
@@ -364,6 +364,7 @@ Value Unpacker::read_reference(uint8_t op, Place place) {
     Frontier& frontier = yield_.frontier;
     if (place.is_spine && !frontier.members.empty()) frontier.spine = made;
     frontier.members.push_back(made);
+    frontier.offsets.push_back(static_cast<uint32_t>(packet_bytes_ - in_->rest().size()));
     yield_.is_partial = yield_.is_partial || (source == sender_ && !is_known);
   }
   const Value value = tables_.directory.value(entry);

@@ -64,6 +64,7 @@ class Unpacker {
 
   Tables& tables_;
   ByteReader* in_ = nullptr;
+  size_t packet_bytes_ = 0;
   PeerId sender_ = kNoPeer;
   bool has_sparks_ = false;
   std::vector<Address> variables_;  // Of those sparks.

@@ -55,6 +55,8 @@ struct Frontier {
   std::vector<Id> members;  // In the packet's order.
   Id spine = 0;             // The one that last pointers lead to, unless it is the first.
   size_t bytes = 0;         // What a reader has used to come here. 0 for a loan or a write-back.
+  // How far into the packet each member comes. Empty if no packet left them.
+  std::vector<uint32_t> offsets;
   Order order = Order::BreadthFirst;
   bool is_input = false;   // Of a loan, or of a constant.
   bool is_common = false;  // An input, or reached from one.
