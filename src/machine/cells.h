@@ -15,6 +15,10 @@
 // garbage. Whoever only reads a value, and passes none of it on, should give out no key. A key means
 // something only to the run and the node that gave it out. So it has a form that no other value has, and
 // nothing that outlives a run may hold one.
+//
+// Most keys never come back, and nothing can prove that. So a run that would otherwise end for memory lets go
+// of the Cells that only their keys keep, the longest unused first. If such a key does come back, that is the
+// want of memory after all, and the job starts again without its sparks.
 #pragma once
 
 #include <cstdint>
@@ -39,7 +43,11 @@ inline bool is_state(Value value) {
 class Cells {
  public:
   Value key_of(Value cell);
+  // Throws heap::OutOfMemory if the Cell was let go.
   Value find(Value key);
+  // The next major collection frees those of the older `percent` that nothing else reaches. Returns whether
+  // there are any.
+  bool let_go(size_t percent);
   // As in heap::Roots.
   void trace(heap::Collector& collector);
   bool trace_dependents(heap::Collector& collector);
@@ -50,14 +58,17 @@ class Cells {
     int64_t key = 0;
     Value cell;
     Value region;
-    bool is_kept = false;  // In the major collection under way.
+    uint64_t last_use = 0;  // 0 if it is let go.
+    bool is_kept = false;   // In the major collection under way.
   };
 
   std::mutex mutex_;
   std::vector<Entry> entries_;     // By key.
   std::vector<Entry*> undecided_;  // During one.
   size_t first_young_ = 0;
+  uint64_t uses_ = 0;
   int64_t last_key_ = kSpentKey;
+  int64_t last_let_go_ = kSpentKey;  // The greatest such key.
 };
 
 }  // namespace lazuli::machine

@@ -70,6 +70,7 @@ class Machine : private heap::Roots {
 
   heap::Heap& heap() { return heap_; }
   Board& board() { return board_; }
+  Cells& cells() { return cells_; }
   [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
   SparkPool& sparks() { return self().sparks; }
   SparkPool& sparks(size_t evaluator) { return evaluators_[evaluator]->sparks; }

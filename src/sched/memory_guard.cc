@@ -197,7 +197,11 @@ void MemoryGuard::make_room(size_t limit_bytes, Time now) {
   // A hoard of which a part was deposited is garbage now, but other nodes still have holds on it.
   if (evictions_ > evictions_before) global_heap_.begin_census();
   awaits_census_ = evictions_ > evictions_before && global_heap_.is_in_census();
-  if (!awaits_census_) throw heap::OutOfMemory("{}", message);
+  if (awaits_census_) return;
+  for (const size_t percent : {50, 75, 100}) {
+    if (used_bytes() > limit_bytes && machine_.cells().let_go(percent)) collect(now);
+  }
+  if (used_bytes() > limit_bytes) throw heap::OutOfMemory("{}", message);
 }
 
 std::vector<TaskRecord*> MemoryGuard::evict(const std::vector<TaskRecord*>& victims,

@@ -7,7 +7,8 @@
 //                                 until a census has ended, and data has gone to nodes under five eighths
 //   over seven eighths            every speculative task is parked
 //   over the limit                attempts and undemanded tasks that hold much are ended: see
-//                                 Note [Eviction]. If that is not enough, the run is
+//                                 Note [Eviction]. Then Cells that only keys keep are freed: see Note
+//                                 [Cells]. If that is not enough, the run is ended
 #pragma once
 
 #include <cstddef>

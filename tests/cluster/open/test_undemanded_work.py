@@ -2,8 +2,7 @@
 
 import pytest
 from harness import is_running, wait_for
-from known_bugs import known_bug
-from stage import PROGRAMS, assert_as_under_eval, has_ended, run_as_under_eval, setting_up
+from stage import PROGRAMS, assert_as_under_eval, has_ended, run_as_under_eval
 
 MIB = 1 << 20
 
@@ -20,7 +19,6 @@ def test_graph_5_a_peek_at_endless_lists_moves_little(make_cluster):
     assert status["stats"]["graph_bytes_sent"] < 25e6  # The cells that are read take 1.1 MB.
 
 
-@known_bug("scale-10", "now and then a node still holds far more than was read", sometimes=True)
 def test_scale_10_a_pipeline_of_endless_lists_fills_no_node(make_cluster):
     cluster = make_cluster(4, "--threads=1", "--node-memory=256M")
     status = run_as_under_eval(cluster, "PeekInRounds", 1500, 0, seconds=140)
@@ -76,9 +74,7 @@ def test_mutable_state_that_nothing_can_use_is_freed(make_cluster, name, argumen
     assert status["stats"].get("restarts", 0) == 0
 
 
-@known_bug("node-4", "an array whose key has gone to another node lives until its `runST` ends", sometimes=True)
 def test_node_4_an_array_that_a_lent_spark_mentioned_is_freed(make_cluster):
-    with setting_up():
-        cluster = make_cluster(2, "--threads=1", "--node-memory=24M")
+    cluster = make_cluster(2, "--threads=1", "--node-memory=24M")
     status = run_as_under_eval(cluster, "SparksInRegions", 10_000_000, 60, seconds=140)
     assert status["stats"].get("restarts", 0) == 0

@@ -52,6 +52,28 @@ TEST(MutableState, ACellWithAKeyLivesAsLongAsItsRegion) {
   EXPECT_LT(heap.statistics().live_bytes, kBytes);
 }
 
+// node-4
+TEST(MutableState, TheCellsThatOnlyKeysKeepAreLetGoLongestUnusedFirst) {
+  Site site(0x1000);
+  heap::Heap& heap = site.machine.heap();
+  machine::Cells& cells = site.machine.cells();
+  const heap::Handle held(heap, make_cell(site));
+  const heap::Handle region(heap, held.get().pointer(1));
+  std::vector<Value> keys{cells.key_of(held.get())};
+  for (int i = 0; i < 3; ++i) {
+    const Value cell = make_cell(site);
+    cell.pointer(1) = region.get();
+    keys.push_back(cells.key_of(cell));
+  }
+  cells.find(keys[1]);
+  EXPECT_TRUE(cells.let_go(50));
+  for (const bool is_major : {false, true, false, true}) heap.collect(is_major);
+  EXPECT_EQ(cells.find(keys[0]), held.get());
+  EXPECT_EQ(cells.find(keys[1]).pointer(1), keys[1]);
+  EXPECT_THROW(cells.find(keys[2]), heap::OutOfMemory);
+  EXPECT_EQ(cells.find(keys[3]).pointer(1), keys[3]);
+}
+
 // K12
 TEST(MutableState, AKeyThatWasNeverGivenOutThrows) {
   Site site(0x1000);
