@@ -1,4 +1,6 @@
 // lazuli eval
+#include <algorithm>
+
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/streams.h"
@@ -50,6 +52,14 @@ code::Executable build(const EvalOptions& options) {
                   result.error);
 }
 
+bool may_search(const code::Executable& executable) {
+  return std::ranges::any_of(executable.blocks, [](const code::NamedBlock& block) {
+    return std::ranges::any_of(block.symbols, [](const code::Symbol& symbol) {
+      return symbol.name.find("Lazuli.Search.") != std::string::npos;
+    });
+  });
+}
+
 void evaluate(const EvalOptions& options, const Arguments& arguments) {
   const Time start = now();
   const code::Executable executable = build(options);
@@ -58,7 +68,8 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
   machine::Options settings{.arguments = arguments};
   settings.heap.nursery_bytes = options.nursery_bytes;
   settings.heap.limit_bytes = options.memory_bytes;
-  machine::Streams streams{input_file(), output_file()};
+  machine::Streams streams{
+      .input = input_file(), .output = output_file(), .keeps_input = may_search(executable)};
   const auto files = options.program.open_files();
   for (const auto& [name, stream] : files) {
     settings.files.push_back(name);

@@ -8,6 +8,12 @@
 // attempt only once it has proved that the answer depends on it.
 //
 // A runner that knows nothing of this just runs the first task again, and its attempt is then overdue.
+//
+// Note [Searching in order]
+// Attempts can take memory that no eviction gives back: a loser may extend shared data, and overdue nodes
+// that are all needed hold theirs side by side. So a run that has searched and ends for memory proves
+// nothing. It is repeated, and each search then takes its nodes in the order of the definition, with no
+// attempt. That touches no loser. It comes last, because it keeps every open node and uses one thread.
 #pragma once
 
 #include "base/time.h"

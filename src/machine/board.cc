@@ -44,8 +44,10 @@ void Board::announce(Search& search) {
 }
 
 uint64_t Board::open() {
+  if (options_.is_in_order) return 0;
   const std::scoped_lock guard(lock_);
-  find(++next_id_).is_shared = false;
+  if (++next_id_ == 0) ++next_id_;
+  find(next_id_).is_shared = false;
   return next_id_;
 }
 

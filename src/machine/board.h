@@ -23,10 +23,12 @@ class Board {
     std::optional<uint64_t> seed;
     std::function<Time()> clock = &now;
     std::function<void()> on_news;  // From any evaluator: take_news() has something.
+    bool is_in_order = false;       // See Note [Searching in order].
   };
 
   explicit Board(Options options);
 
+  // Gives 0 if the search is to go in order, and needs no board.
   uint64_t open();
   // Whether any search has begun.
   [[nodiscard]] bool has_been_used();

@@ -12,60 +12,11 @@
 #include "base/error.h"
 #include "base/memory.h"
 #include "machine/heap_summary.h"
-#include "machine/input.h"
 #include "machine/sequence.h"
+#include "machine/streamed_input.h"
 
 namespace lazuli::machine {
 namespace {
-
-// Reads the input as it is demanded. Standard input cannot be read twice, and the library only ever asks for
-// its next piece, or for the last one again. So that one is kept apart from the pieces of attached files.
-class StreamedInput : public Host {
- public:
-  explicit StreamedInput(const Streams& streams) : streams_(streams) {}
-
-  void log(std::string_view text) override { std::fwrite(text.data(), 1, text.size(), streams_.log); }
-
-  std::optional<std::string_view> input_chunk(uint64_t number) override {
-    const Chunk& chunk = InputPiece(number).file == 0 ? of_input_ : of_file_;
-    if (number != chunk.number) return std::nullopt;
-    return chunk.bytes;
-  }
-
-  void read(uint64_t number) {
-    const InputPiece piece(number);
-    if (piece.file == 0) {
-      LAZULI_CHECK(number == (of_input_.number ? *of_input_.number + 1 : 0));
-      return fill(of_input_, number, streams_.input);
-    }
-    std::FILE* file = streams_.files.at(piece.file - 1);
-    if (std::fseek(file, static_cast<long>(piece.index * kChunkBytes), SEEK_SET) != 0) fail_to_read();
-    fill(of_file_, number, file);
-  }
-
- private:
-  static constexpr size_t kChunkBytes = size_t{64} << 10;
-
-  struct Chunk {
-    std::optional<uint64_t> number;
-    std::string bytes;
-  };
-
-  [[noreturn]] static void fail_to_read() {
-    throw Error("cannot read the input: {}", std::generic_category().message(errno));
-  }
-
-  static void fill(Chunk& chunk, uint64_t number, std::FILE* file) {
-    chunk.bytes.resize(kChunkBytes);
-    chunk.bytes.resize(std::fread(chunk.bytes.data(), 1, kChunkBytes, file));
-    if (std::ferror(file) != 0) fail_to_read();
-    chunk.number = number;
-  }
-
-  const Streams& streams_;
-  Chunk of_input_;
-  Chunk of_file_;
-};
 
 // Recursion can fill memory without allocating, so only a timer gives a chance to check the limit.
 void interrupt_regularly(const std::stop_token& stop) {
@@ -75,28 +26,36 @@ void interrupt_regularly(const std::stop_token& stop) {
   while (!never.wait_for(lock, stop, 20ms, [&] { return stop.stop_requested(); })) Machine::interrupt();
 }
 
-void write_output(std::string_view text, std::FILE* output) {
-  if (!text.empty() &&
-      (std::fwrite(text.data(), 1, text.size(), output) != text.size() || std::fflush(output) != 0)) {
-    throw Error("cannot write the output: {}", std::generic_category().message(errno));
+// A second run prints what the first did, and then perhaps more.
+class Output {
+ public:
+  explicit Output(std::FILE* file) : file_(file) {}
+
+  void write(std::string_view text) {
+    const size_t old_bytes = std::min<uint64_t>(text.size(), written_bytes_ - made_bytes_);
+    made_bytes_ += text.size();
+    text.remove_prefix(old_bytes);
+    written_bytes_ += text.size();
+    if (!text.empty() &&
+        (std::fwrite(text.data(), 1, text.size(), file_) != text.size() || std::fflush(file_) != 0))
+      throw Error("cannot write the output: {}", std::generic_category().message(errno));
   }
-}
+  void rewind() { made_bytes_ = 0; }
 
-}  // namespace
+ private:
+  std::FILE* file_;
+  uint64_t made_bytes_ = 0;  // By this run.
+  uint64_t written_bytes_ = 0;
+};
 
-heap::Statistics evaluate(Header entry, Options options, const Streams& streams) {
-  // A major collection needs room for a second copy.
-  const size_t limit_bytes = options.heap.limit_bytes =
-      std::min(options.heap.limit_bytes, SystemMemory().limit_bytes() / 3);
-  StreamedInput host(streams);
-  Machine machine(std::move(options), host);
-  const std::jthread timer(interrupt_regularly);
+heap::Statistics run(Machine& machine, Header entry, size_t limit_bytes, StreamedInput& input,
+                     Output& output) {
   Sequence sequence(machine, machine.heap().allocate(entry));
   for (;;) {
     const Outcome outcome = sequence.run();
-    write_output(machine.take_output(), streams.output);
+    output.write(machine.take_output());
     if (outcome.kind == Outcome::Kind::Finished) return machine.heap().statistics();
-    if (outcome.kind == Outcome::Kind::NeedsInput) host.read(outcome.value.payload());
+    if (outcome.kind == Outcome::Kind::NeedsInput) input.read(outcome.value.payload());
     if (outcome.kind == Outcome::Kind::Failed) {
       if (reason_of(outcome.value) == Reason::Exit) return machine.heap().statistics();
       if (reason_of(outcome.value) == Reason::Memory)
@@ -107,6 +66,28 @@ heap::Statistics evaluate(Header entry, Options options, const Streams& streams)
       throw heap::OutOfMemory("out of memory: the program holds more than {} MiB{}", limit_bytes >> 20,
                               summarise_heap(machine, sequence.code_address()));
     }
+  }
+}
+
+}  // namespace
+
+heap::Statistics evaluate(Header entry, Options options, const Streams& streams) {
+  // A major collection needs room for a second copy.
+  options.heap.limit_bytes = std::min(options.heap.limit_bytes, SystemMemory().limit_bytes() / 3);
+  StreamedInput input(streams);
+  Output output(streams.output);
+  for (;;) {
+    Machine machine(options, input);
+    const std::jthread timer(interrupt_regularly);
+    try {
+      return run(machine, entry, options.heap.limit_bytes, input, output);
+    } catch (const heap::OutOfMemory&) {
+      // See Note [Searching in order]. Such a run uses no board.
+      if (!machine.board().has_been_used() || !input.rewind()) throw;
+    }
+    input.log("lazuli: the program ran out of memory, and has started again, to search in order\n");
+    output.rewind();
+    options.board.is_in_order = true;
   }
 }
 

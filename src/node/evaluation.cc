@@ -52,7 +52,8 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
                                               now.time_since_epoch().count()))
                              .prefix(),
                  .clock = [this] { return context_.clock.read({}); },
-                 .on_news = [this] { context_.transport.wake(); }}},
+                 .on_news = [this] { context_.transport.wake(); },
+                 .is_in_order = spec.is_in_order()}},
                *this),
       scheduler_(machine_, context.clock, *this, now),
       global_heap_({.self = context.transport.self(),
@@ -70,8 +71,11 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
   if (spec.is_frugal()) {
     scheduler_.drop_sparks();
     guard_.stop_deposits();
-    if (is_root_)
-      log_.append("lazuli: the job ran out of memory, and has started again without its sparks\n");
+    if (is_root_) {
+      log_.append(
+          fmt::format("lazuli: the job ran out of memory, and has started again without its sparks{}\n",
+                      spec.is_in_order() ? ", to search in order" : ""));
+    }
   } else if (spec.is_restart()) {
     keeper_.on_loss();
     root_keeper_.on_restart();

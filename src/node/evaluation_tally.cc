@@ -39,6 +39,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("pauses", pauses_.count());
   more("major_collections", heap.major_collections);
   more("max_node_live_bytes", stats.peak_live_bytes());
+  more("nodes_searching", machine_.board().has_been_used() ? 1 : 0);
   more("max_node_contacts", contacts_.size());
   more("steal_requests", stealing.requests);
   more("steals", stealing.grants);

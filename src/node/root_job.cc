@@ -32,6 +32,7 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   spec.set_attempt(order.attempt());
   spec.set_is_restart(order.earlier_starts() > 0);
   spec.set_is_frugal(order.is_frugal());
+  spec.set_is_in_order(order.is_in_order());
   spec.set_user(order.user());
   *spec.mutable_arguments() = order.arguments();
   *spec.mutable_limits() = order.limits();
@@ -39,6 +40,18 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   spec.set_input_bytes(order.input_bytes());
   for (const code::NamedBlock& block : executable.blocks) spec.mutable_blocks()->append(block.hash.view());
   return spec;
+}
+
+// Sparks can need more memory than the program does, even those that have ended, and so can the attempts of a
+// search. Only a run without them shows what the job needs. Returns false if this was one.
+bool ask_for_leaner_run(const wire::Spec& spec, wire::Tally& tally) {
+  const bool has_sparked = tally.stats().sparks_created() > 0 && !spec.is_frugal();
+  const auto searched = tally.stats().more().find("nodes_searching");
+  const bool has_searched = searched != tally.stats().more().end() && searched->second > 0;
+  if (!has_sparked && (!has_searched || spec.is_in_order())) return false;
+  tally.mutable_progress()->set_needs_frugal_run(true);
+  tally.mutable_progress()->set_needs_run_in_order(!has_sparked);
+  return true;
 }
 
 }  // namespace
@@ -190,10 +203,8 @@ void RootJob::on_tree_ended(Time now) {
       }
       // A repair can need more memory than the program does, as when it makes a stream again.
       if (stats.repairs() > 0 && !is_past_limit_) return store.abandon(job_);
-      // So can sparks, even those that have ended. Only a run without them shows what the job needs.
-      if (ending_->kind == Ending::Kind::kOutOfMemory && stats.sparks_created() > 0 && !spec().is_frugal() &&
-          !is_past_limit_) {
-        tally.mutable_progress()->set_needs_frugal_run(true);
+      if (ending_->kind == Ending::Kind::kOutOfMemory && !is_past_limit_ &&
+          ask_for_leaner_run(spec(), tally)) {
         store.report(job_, stats, tally.progress());
         return store.abandon(job_);
       }

@@ -32,14 +32,15 @@ Program Program::compile(const std::filesystem::path& main_file, std::vector<std
   return {std::move(source), compiled[main_file], std::move(arguments)};
 }
 
-Answer Program::evaluate() const {
+Answer Program::evaluate(bool searches_in_order) const {
   char* buffer = nullptr;
   size_t size = 0;
   std::FILE* output = open_memstream(&buffer, &size);
   std::FILE* log = std::fopen("/dev/null", "w");
   Answer answer;
   try {
-    machine::evaluate(code::Loader::instance().load(executable), {.arguments = arguments},
+    machine::evaluate(code::Loader::instance().load(executable),
+                      {.arguments = arguments, .board = {.is_in_order = searches_in_order}},
                       {stdin, output, log});
   } catch (const Error& error) {
     answer.error = error.what();

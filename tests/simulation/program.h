@@ -20,8 +20,8 @@ struct Answer {
 struct Program {
   // Throws Error.
   static Program compile(const std::filesystem::path& main_file, std::vector<std::string> arguments);
-  // As `lazuli eval` would.
-  [[nodiscard]] Answer evaluate() const;
+  // As `lazuli eval` would, perhaps in its second run.
+  [[nodiscard]] Answer evaluate(bool searches_in_order = false) const;
 
   store::Program source;
   code::Executable executable;

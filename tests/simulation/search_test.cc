@@ -75,6 +75,16 @@ TEST(Search, ANodeThatFailsAndWinsFailsTheJobWithItsMessage) {
   EXPECT_THAT(answer_under_faults(program, 4).error, testing::HasSubstr("the bound of bb"));
 }
 
+// core-11, memory-5. See Note [Searching in order].
+TEST(Search, GivesTheSameAnswersInOrder) {
+  for (const Program& program :
+       {Program::compile(LAZULI_SOURCE_DIR "/tests/programs/library/search.hs", {"100", "60", "13", "1"}),
+        Program::compile(LAZULI_SOURCE_DIR "/tests/programs/library/failing/search_winner.hs", {}),
+        workload("tsp", {"11", "1"})}) {
+    EXPECT_EQ(program.evaluate(/*searches_in_order=*/true), program.evaluate());
+  }
+}
+
 TEST(Search, NodesShareTheBound) {
   const Program program = workload("tsp", {"12", "1"});
   const Duration alone = Trial(program, 1, 1ms).finish();

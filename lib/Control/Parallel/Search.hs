@@ -11,6 +11,7 @@ import Control.Parallel (pseq)
 import Data.Maybe (isNothing)
 import Lazuli.Search.Board
 import Lazuli.Search.Dive
+import Lazuli.Search.InOrder
 import Lazuli.Search.Pass
 
 -- | From a lower bound, a test for a solution, a node's children and the root: the leftmost solution of least cost,
@@ -23,6 +24,7 @@ minimise bound isSolution children root =
 solve :: Problem node -> Maybe node
 {-# NOINLINE solve #-}
 solve problem = case openBoard problem of
+  board | isInOrder board -> inOrder problem
   !board -> case rounds problem board of
     !winner -> closeBoard board winner `pseq` case winner of
       Just key | isDoubtful key -> solve problem {needed = key : needed problem}

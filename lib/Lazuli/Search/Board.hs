@@ -2,7 +2,7 @@
 
 -- | What a search asks of the runtime. All of it depends on timing, and none of it may decide the answer.
 module Lazuli.Search.Board
-  ( Board, Key (..), Verdict (..), openBoard, closeBoard, shareBest, shareTime, attempt, packWords, unpackWords
+  ( Board, Key (..), Verdict (..), openBoard, isInOrder, closeBoard, shareBest, shareTime, attempt, packWords, unpackWords
   , keyWords, wordsKey, doubtful, isDoubtful
   ) where
 
@@ -27,6 +27,10 @@ isDoubtful (Key _ path) = last path < 0
 openBoard :: problem -> Board
 {-# NOINLINE openBoard #-}
 openBoard problem = Board (boardOpen problem)
+
+-- | Whether this run is to make no attempts: see Note [Searching in order] in the runtime.
+isInOrder :: Board -> Bool
+isInOrder (Board board) = board == 0
 
 -- | The second argument keeps it after the search.
 closeBoard :: Board -> a -> Int

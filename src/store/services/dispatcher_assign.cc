@@ -233,6 +233,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease.clear_revision();
     lease.clear_is_over();
     if (old.report.progress().needs_frugal_run()) lease.set_is_frugal(true);
+    if (old.report.progress().needs_run_in_order()) lease.set_is_in_order(true);
     if (!old.lease.is_over()) add_spending(lease, old.report);
     if (old.seen_alive)
       lease.set_quick_restarts(old.heard - old.since < kYoungRoot ? lease.quick_restarts() + 1 : 0);
@@ -258,6 +259,7 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_input_bytes(job.record.input().size_bytes());
   order.set_earlier_starts(lease.starts() - 1);
   order.set_is_frugal(lease.is_frugal());
+  order.set_is_in_order(lease.is_in_order());
   order.set_earlier_seconds(lease.earlier_seconds());
   *order.mutable_spent() = lease.spent();
   order.set_compile_seconds(job.record.compile_seconds());

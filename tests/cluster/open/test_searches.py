@@ -1,7 +1,6 @@
 """A search ends if its winner does, whatever its losers do."""
 
 import pytest
-from known_bugs import known_bug
 from stage import PROGRAMS, final_status, run_as_under_eval
 
 
@@ -42,23 +41,32 @@ def test_a_node_that_is_needed_and_does_not_fit_fails_the_search(node, command):
 def test_ending_a_loser_spares_the_shared_thunks_that_are_needed(node, name, memory, arguments):
     command = [f"--memory={memory}", PROGRAMS / f"{name}.hs", "--", *arguments]
     job = node.submit("--time-limit=140", *command)
-    answer = node.ok("eval", *command)
+    done = node.call("eval", *command)
+    answer = done.stdout.decode()
+    assert (done.returncode, done.stderr) == (0, b"")
     assert answer.startswith(("Just 1\n", 'Just "good"\n'))
     assert final_status(node, job)["state"] == "saved"
     assert node.ok("result", job) == answer
+    assert "in order" not in node.ok("log", job)
 
 
 def test_core_12_a_loser_whose_hoard_is_deposited_does_not_fail_the_job(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=40M")
-    run_as_under_eval(cluster, "DepositedLoser", 1, 200_000_000, 16, seconds=140)
+    status = run_as_under_eval(cluster, "DepositedLoser", 1, 200_000_000, 16, seconds=140)
+    assert "in order" not in cluster.ok("log", status["id"])
 
 
-@known_bug("core-11", "what a loser has added to shared data is never freed", sometimes=True)
-def test_core_11_a_loser_that_reads_a_shared_list_without_end_has_no_effect(node):
-    assert node.ok("eval", "--memory=32M", PROGRAMS / "SharedList.hs", "--", "shared", 300_000_000) == "Just 1\n"
+@pytest.mark.parametrize("name, arguments, answer", [
+    pytest.param("SharedList", ["shared", 300_000_000], "Just 1\n", id="core-11"),
+    pytest.param("TwoNodes", ["minimise", 2_400_000, 200_000_000], "Just 2\n", id="memory-5"),
+])
+@pytest.mark.parametrize("command", ["run", "eval"])
+def test_a_search_fits_if_it_does_in_order(node, command, name, arguments, answer):
+    assert node.ok(command, "--memory=32M", PROGRAMS / f"{name}.hs", "--", *arguments) == answer
 
 
-@known_bug("memory-5", "overdue attempts keep their memory, and ending one loses its node's field", sometimes=True)
-def test_memory_5_a_search_fits_if_its_nodes_do_one_at_a_time(node):
-    command = [PROGRAMS / "TwoNodes.hs", "--", "minimise", 2_400_000, 200_000_000]
-    assert node.ok("eval", "--memory=32M", *command) == "Just 2\n"
+def test_core_11_eval_reads_its_input_again_and_prints_nothing_twice(lazuli):
+    numbers = "".join(f"{n}\n" for n in range(60_000)).encode()
+    done = lazuli.call("eval", "--memory=32M", PROGRAMS / "SearchAmidInput.hs", input=numbers)
+    assert done.stdout.decode().splitlines() == [str(sum(range(30_000))), "Just 1", str(sum(range(30_000, 60_000)))]
+    assert (done.returncode, done.stderr.count(b"to search in order")) == (0, 1)
