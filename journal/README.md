@@ -123,7 +123,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Programs reached the library's insides](bug-library-insides.md)
 - [Two lost disks, and a restart while one replica is away](bug-limits-of-three.md)
 - [One replica that was of no use kept its nodes and clients](bug-lone-replica.md)
-- [A loser that reads a shared lazy list without end fails the job (open)](bug-loser-fills-shared-data.md)
+- [A loser that reads a shared lazy list without end fails the job](bug-loser-fills-shared-data.md)
 - [Losers of `minimise` exhausted memory, hung the search, or starved others](bug-losers-of-minimise.md)
 - [A full replica that has missed many jobs vouches for no list](bug-many-debts.md)
 - [A `Map` had another shape than GHC's, and the shape shows](bug-map-shapes.md)
@@ -140,7 +140,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A log and `cluster up` were untrue](bug-operators-untruths.md)
 - [Ending a hoarding loser failed the search after all](bug-order-of-eviction.md)
 - [After an outage a job ran on its root alone](bug-orphans-after-an-outage.md)
-- [A search whose nodes each fit fails for memory (open)](bug-overdue-nodes-add-up.md)
+- [A search whose nodes each fit fails for memory](bug-overdue-nodes-add-up.md)
 - [A strict binding or a pattern's variable was never overloaded](bug-overloaded-patterns.md)
 - [An expensive thunk that two lazy fields shared finished on every node](bug-overrun-behind-thunks.md)
 - [A program's own `:` passed for the list's](bug-own-cons.md)
