@@ -170,6 +170,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [`tanh` of a small number differed from GHC's](bug-small-tanh.md)
 - [Sparking half of a pair ended a node](bug-sparked-selector.md)
 - [A retired, foreign or rolled-back replica was counted](bug-strange-replicas.md)
+- [A loop over a literal list kept a top-level stream](bug-stream-in-a-loop.md)
 - [Under `Strict`, `(~x)` was strict](bug-strict-parentheses.md)
 - [A process whose loop was stuck passed for alive](bug-stuck-loops.md)
 - [Surrogates passed as UTF-8](bug-surrogates.md)

@@ -21,9 +21,7 @@ bool is_function(const Binding& binding) { return binding.value->kind == Kind::L
 class Localiser {
  public:
   explicit Localiser(Program& program)
-      : program_(program),
-        groups_(dependency_groups(program.globals)),
-        could_leak_(find_passing_streams(program, groups_)) {}
+      : program_(program), groups_(dependency_groups(program.globals)), streams_(program, groups_) {}
 
   void run() {
     for (size_t i = groups_.size(); i-- > 0;) note_uses(groups_[i]);
@@ -81,7 +79,7 @@ class Localiser {
     const bool is_free = may_move(group);
     return std::ranges::any_of(group.bindings, [&](const Binding& binding) {
       const bool may_grow = !is_value(binding.value) && unpacked_literal(binding.value) == nullptr;
-      return could_leak_[binding.var] || (is_free && may_grow) ||
+      return streams_.could_leak(binding.var) || (is_free && may_grow) ||
              std::ranges::any_of(globals_used(binding.value),
                                  [&](const Var* used) { return is_moved_[used]; });
     });
@@ -89,7 +87,7 @@ class Localiser {
 
   Program& program_;
   std::vector<BindingGroup> groups_;
-  VarTable<bool> could_leak_;
+  Streams streams_;
   VarTable<bool> is_pinned_;  // A loop, or a global that stays, mentions it.
   VarTable<bool> is_moved_;
 };

@@ -55,6 +55,7 @@ class Pipeline {
     settle(Phase::Main, 4);
     if (run_if_useful("static-arguments", transform_static_arguments)) settle(Phase::Main, 3);
     if (run_if_useful("precompute", precompute_constants)) simplify_once(Phase::Main);
+    if (run_if_useful("unroll", unroll_readers)) simplify_once(Phase::Main);
     run("localise", localise_constants);
   }
 

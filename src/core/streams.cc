@@ -84,14 +84,17 @@ size_t count_mentions(const Expr* expr, const auto& matches) {
 
 class LastMentions {
  public:
-  LastMentions(const Program& program, const std::vector<BindingGroup>& groups) {
-    may_be_last_[program.entry] = true;
+  // Among those that `start` leads to.
+  LastMentions(const Expr* start, const std::vector<BindingGroup>& groups) {
+    visit(start);
     for (size_t i = groups.size(); i-- > 0;) visit_group(groups[i].bindings, groups[i].is_recursive);
   }
 
-  bool has(const Var* var) { return may_be_last_[var]; }
+  VarTable<bool> take() && { return std::move(may_be_last_); }
 
  private:
+  bool has(const Var* var) { return may_be_last_[var]; }
+
   // Its scope has been visited.
   void visit_group(const std::vector<Binding>& group, bool is_recursive) {
     if (std::ranges::none_of(group, [&](const Binding& each) { return has(each.var); })) return;
@@ -142,17 +145,23 @@ class LastMentions {
 
 }  // namespace
 
-VarTable<bool> find_passing_streams(const Program& program, const std::vector<BindingGroup>& groups) {
-  VarTable<bool> streams;
-  if (std::ranges::none_of(program.globals, may_grow)) return streams;
-  LastMentions last(program, groups);
+Streams::Streams(const Program& program, const std::vector<BindingGroup>& groups) : groups_(groups) {
+  if (std::ranges::none_of(program.globals, may_grow)) return;
+  const Expr entry{.var = program.entry};
+  may_be_last_ = LastMentions(&entry, groups).take();
   Origins origins(program);
   for (const Binding& global : program.globals) {
-    if (!may_grow(global) || !last.has(global.var)) continue;
+    if (!may_grow(global)) continue;
     const DataType* type = origins.type_of(global.value);
-    streams[global.var] = type == nullptr || std::ranges::any_of(type->constructors, ends_in_lazy_field);
+    if (type != nullptr && std::ranges::none_of(type->constructors, ends_in_lazy_field)) continue;
+    is_stream_[global.var] = true;
+    streams_.push_back(global.var);
   }
-  return streams;
+}
+
+bool Streams::may_be_read_last_by(const Expr* code) const {
+  VarTable<bool> last = LastMentions(code, groups_).take();
+  return std::ranges::any_of(streams_, [&](const Var* stream) { return last[stream]; });
 }
 
 }  // namespace lazuli::core

@@ -158,15 +158,16 @@ class Environment::Converter {
       if (inner_[i]->name == name) return inner_[i];
     }
     std::vector<Name>& variables = scheme_.variables;
-    const size_t index =
-        name.text() == "_" ? variables.size() : std::ranges::find(variables, name) - variables.begin();
-    if (index < variables.size()) return store_.bound(index, name);
+    // A method's own `forall` comes after the class's parameters, and hides them.
+    for (size_t i = variables.size(); name.text() != "_" && i-- > 0;) {
+      if (variables[i] == name) return store_.bound(i, name);
+    }
     for (size_t i = outer_ == nullptr ? 0 : outer_->size(); i-- > 0;) {
       if ((*outer_)[i].first == name) return (*outer_)[i].second;
     }
     if (!quantifies_) fail(written.position, "the type variable `{}` is not in scope", name);
     variables.push_back(name);
-    return store_.bound(index, name);
+    return store_.bound(variables.size() - 1, name);
   }
 
   // A Quantified is known by its address, so each use of a synonym needs its own: one may be inside another.

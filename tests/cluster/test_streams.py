@@ -18,3 +18,23 @@ def test_a_stream_of_480_mb_fits_in_64(lazuli, cluster, program, reader):
     expected = f"{pow(3, COUNT, 1000003)}\n"
     assert lazuli.ok("eval", "--memory=64M", source) == expected
     assert cluster.ok("run", "--memory=64M", source) == expected
+
+
+LITERAL_LOOPS = {
+    "forM_": ("forM_ [10, 100, n] (print . total)", "143\n36749239\n2500144502994\n"),
+    "map": ("print (map total [10, n])", "[143,2500144502994]\n"),
+    "sum": ("print (sum (map total [10, n]))", "2500144503137\n"),
+    "after another": ("forM_ [1, 10] (print . total) >> forM_ [1, n] (print . total)", "1\n143\n1\n2500144502994\n"),
+}
+
+
+@pytest.mark.parametrize("loop", LITERAL_LOOPS)
+def test_k23_a_stream_is_freed_in_the_last_turn_of_a_loop_over_a_literal_list(lazuli, program, loop):
+    action, expected = LITERAL_LOOPS[loop]
+    source = program(
+        "import Control.Monad\nimport Data.List\nimport System.Environment\nstream :: [Int]\n"
+        "stream = 1 : 1 : zipWith (\\a b -> (a + b) `mod` 1000003) stream (tail stream)\n"
+        "total k = foldl' (+) 0 (take k stream)\n"
+        f"main = getArgs >>= \\[text] -> let n = read text in {action}\n"
+    )
+    assert lazuli.ok("eval", "--memory=32M", source, "--", 5_000_000) == expected

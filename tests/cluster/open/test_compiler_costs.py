@@ -1,17 +1,10 @@
-"""The compiler takes time in proportion to a program, and its code keeps no more alive than GHC's."""
+"""The compiler takes time in proportion to a program."""
 
 from pathlib import Path
 
 import compile_time
 from known_bugs import known_bug
 from programs import LAZULI
-from stage import PROGRAMS
-
-
-@known_bug("K23", "a top-level stream that only a loop reads lives as long as the job")
-def test_k23_a_stream_is_freed_in_the_last_turn_of_a_loop_over_a_literal_list(lazuli):
-    output = lazuli.ok("eval", "--memory=32M", PROGRAMS / "StreamInLoop.hs", "--", 5_000_000)
-    assert output == "143\n36749239\n2500144502994\n"
 
 
 @known_bug("K27", "a definition is not cut where many variables are live", sometimes=True)
