@@ -17,9 +17,12 @@ time would hide a stuck loop behind another job's evaluators. Polling the pipe b
 other nodes that share the pipe. A log that never waits for its thread would lose the last lines before a crash, so a caller waits up to 100 ms
 unless the log is already behind.
 
-**Not covered.** A loop that spins for ever looks like work.
+**A loop that spins** looked like work. A round may now compute for 50 s, and 50 s more for each resident GiB. A round that passes that and ends doubles the
+allowance, so honest work that is slower than we thought costs each node a few restarts, and not its end. Marks of progress in the collector were
+rejected without building: every other long step would need them too, and one that was missed would restart its job for ever. No program is known to cause a
+spin. With one injected into `rename`, a real node was dropped after 55 s, its job moved, and it came back afterwards.
 
-**Tests.** `test_scale_3_*` and `test_k16_*` in `tests/cluster/open/test_waits_end.py`, `Sockets.AProcessThatIsStuckIsSuspected`, and
+**Tests.** `test_scale_3_*` and `test_k16_*` in `tests/cluster/open/test_waits_end.py`, `Watchdog.*`, `Sockets.K16*`, `Sockets.AProcessThatIsStuckIsSuspected`, and
 `Sockets.AProcessThatComputesOrAwaitsItsThreadsIsNotStuck`.
 
 **Cost.** One more thread in each server, and a switch to it for each line. A node that waits over 6 s for its disk now loses its jobs to other

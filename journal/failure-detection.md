@@ -69,5 +69,5 @@ older than the process is not reported (8b8b897): 0 in the same runs.
 
 ## Not covered
 
-A process whose evaluator hangs while its I/O thread lives is never suspected. That is deliberate, because a long
-collection looks the same.
+A process whose evaluator hangs while its I/O thread lives was never suspected, because a long collection looks the same.
+[That is mended.](bug-stuck-loops.md)

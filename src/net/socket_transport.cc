@@ -131,8 +131,8 @@ class Sockets final : public SocketTransport {
 
   void send(const Peer& to, Channel channel, std::string bytes, Priority priority) override {
     const Access access(*this);
-    last_activity_ = now();
-    board_.send(to, channel, std::move(bytes), priority, last_activity_);
+    const Time time = last_activity_ = now();
+    board_.send(to, channel, std::move(bytes), priority, time);
   }
   void watch(const Peer& peer) override {
     const Access access(*this);
@@ -267,7 +267,8 @@ class Sockets final : public SocketTransport {
   }
 
   void stay_silent(Watchdog& watchdog) {
-    spdlog::warn("this process is stuck, perhaps on its disk, so the others will take it for paused");
+    spdlog::warn("this process is stuck, {}, so the others will take it for paused",
+                 watchdog.is_spinning() ? "though it computes" : "perhaps on its disk");
     while (watchdog.is_stuck()) {
       std::this_thread::sleep_for(Watchdog::kLookInterval);
       watchdog.look(now());
@@ -331,7 +332,7 @@ class Sockets final : public SocketTransport {
     const absl::Cleanup release = [this] {
       if (arrivals_) ArrivalSignal::hold_back(false);
     };
-    if (spin_on(watched, std::min(deadline, last_activity_ + kReplySpin))) return;
+    if (spin_on(watched, std::min(deadline, last_activity_.load() + kReplySpin))) return;
     const timespec timeout = to_timespec(deadline - now());
     ppoll(watched.data(), watched.size(), deadline == kNever ? nullptr : &timeout, nullptr);
   }
@@ -401,7 +402,7 @@ class Sockets final : public SocketTransport {
   std::function<void()> interrupt_;
   Duration tick_ = kDefaultTick;
   bool ticks_interrupt_ = false;
-  Time last_activity_{};
+  std::atomic<Time> last_activity_{};
   Time no_spin_before_{};
   CoreWait core_wait_;
   std::optional<Watchdog> watchdog_;  // The I/O thread's.

@@ -11,6 +11,7 @@
 
 #include "base/awaiting.h"
 #include "base/error.h"
+#include "base/memory.h"
 #include "base/processor_time.h"
 
 namespace lazuli::net {
@@ -21,6 +22,8 @@ namespace fs = std::filesystem;
 constexpr const char* kThreads = "/proc/self/task";
 // A blocked thread still runs its signal handlers, which take less than one part in so many of its time.
 constexpr int kLeastBusyParts = 20;
+// For a round, and as much again for each GiB. One thread collects a GiB in a few seconds.
+constexpr int kPatiencesPerAllowance = 10;
 
 fs::path folder_of(pid_t thread) { return fs::path(kThreads) / std::to_string(thread); }
 
@@ -42,28 +45,41 @@ bool is_another_runnable() {
 }  // namespace
 
 Watchdog::Watchdog(Duration patience)
-    : patience_(patience), thread_(gettid()), awaits_threads_(AwaitingThreads::flag()) {
+    : patience_(patience),
+      thread_(gettid()),
+      awaits_threads_(AwaitingThreads::flag()),
+      least_allowance_(kPatiencesPerAllowance * patience) {
   LAZULI_CHECK(pthread_getcpuclockid(pthread_self(), &clock_) == 0);
 }
 
 void Watchdog::on_round() {
+  if (std::exchange(is_spinning_, false)) least_allowance_ = 2 * computed_;
   last_.reset();
-  without_progress_ = {};
+  without_progress_ = computed_ = {};
+  peak_bytes_ = 0;
 }
 
 void Watchdog::look(Time now) {
   const Reading after{now, read_clock(clock_), process_processor_time() - thread_processor_time()};
   const std::optional<Reading> before = std::exchange(last_, after);
   if (!before) return;
+  const bool awaits_threads = awaits_threads_;
+  const Duration span = now - before->when;
+  const Duration computed =
+      awaits_threads ? after.others_time - before->others_time : after.loop_time - before->loop_time;
+  const bool has_progressed = computed >= span / kLeastBusyParts ||
+                              (awaits_threads ? is_another_runnable() : is_runnable(folder_of(thread_)));
   // A longer gap was a pause of the whole process.
-  const Duration gap = std::min(now - before->when, 2 * kLookInterval);
-  without_progress_ = has_progressed(*before, after) ? Duration{} : without_progress_ + gap;
+  const Duration gap = std::min(span, 2 * kLookInterval);
+  without_progress_ = has_progressed ? Duration{} : without_progress_ + gap;
+  if (has_progressed) charge(std::min(computed, gap));
 }
 
-bool Watchdog::has_progressed(const Reading& before, const Reading& after) const {
-  const Duration least = (after.when - before.when) / kLeastBusyParts;
-  if (awaits_threads_) return after.others_time - before.others_time >= least || is_another_runnable();
-  return after.loop_time - before.loop_time >= least || is_runnable(folder_of(thread_));
+void Watchdog::charge(Duration computed) {
+  computed_ += computed;
+  peak_bytes_ = std::max(peak_bytes_, resident_bytes(getpid()));
+  const double gibibytes = static_cast<double>(peak_bytes_) / (1 << 30);
+  if (computed_ > least_allowance_ + gibibytes * kPatiencesPerAllowance * patience_) is_spinning_ = true;
 }
 
 }  // namespace lazuli::net

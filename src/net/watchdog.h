@@ -2,8 +2,12 @@
 // other.
 //
 // A loop that does not come round still makes progress while it has a core or waits for one, and while it
-// awaits other threads that do. So a collection may take any time. A loop that is blocked on a file or a lock
-// makes none.
+// awaits other threads that do. A loop that is blocked on a file or a lock makes none.
+//
+// Nor does one that spins. Honest work, such as a collection, is bounded by the memory that it goes through.
+// So each round has an allowance of computing, which grows with what the process holds. If a round passes
+// that and yet ends, the allowance was too small, and becomes twice what the round took. So work that ends is
+// never taken for a spin for ever, wherever it is begun again.
 #pragma once
 
 #include <sys/types.h>
@@ -25,7 +29,8 @@ class Watchdog {
   void on_round();
   // Call it about every kLookInterval while the loop does not come round.
   void look(Time now);
-  [[nodiscard]] bool is_stuck() const { return without_progress_ >= patience_; }
+  [[nodiscard]] bool is_stuck() const { return without_progress_ >= patience_ || is_spinning_; }
+  [[nodiscard]] bool is_spinning() const { return is_spinning_; }
 
  private:
   struct Reading {
@@ -34,7 +39,7 @@ class Watchdog {
     Duration others_time;  // Of all threads but the caller's.
   };
 
-  [[nodiscard]] bool has_progressed(const Reading& before, const Reading& after) const;
+  void charge(Duration computed);
 
   const Duration patience_;
   const pid_t thread_;
@@ -42,6 +47,11 @@ class Watchdog {
   clockid_t clock_{};
   std::optional<Reading> last_;
   Duration without_progress_{};
+  Duration least_allowance_;
+  // These three are of the current round.
+  Duration computed_{};
+  size_t peak_bytes_ = 0;
+  bool is_spinning_ = false;
 };
 
 }  // namespace lazuli::net

@@ -296,6 +296,10 @@ TEST(Sockets, AProcessThatIsStuckIsSuspected) {
   EXPECT_TRUE(is_suspected_during([] { std::this_thread::sleep_for(500ms); }, 60s));
 }
 
+TEST(Sockets, K16AProcessThatSpinsIsSuspected) {
+  EXPECT_TRUE(is_suspected_during([] {}, 300s));
+}
+
 TEST(Sockets, AProcessThatComputesOrAwaitsItsThreadsIsNotStuck) {
   const auto compute = [] {
     for (const Time end = now() + 500ms; now() < end;) continue;
