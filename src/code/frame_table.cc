@@ -37,9 +37,13 @@ void* reserve(size_t bytes) {
 
 }  // namespace
 
-void add_frame(uint32_t image_address, const CallSite& site) {
+void reserve_frames() {
   if (frames == nullptr) frames = static_cast<abi::Frame*>(reserve(kFramesBytes));
   if (shadow == nullptr) shadow = static_cast<uint32_t*>(reserve(kShadowBytes));
+}
+
+void add_frame(uint32_t image_address, const CallSite& site) {
+  reserve_frames();
   const uint16_t thunk = site.thunk.value_or(abi::kNoThunk);
   const auto [found, is_new] = numbers().try_emplace(
       Shape{site.frame_words, site.only_updates, thunk, site.roots}, numbers().size() + 1);

@@ -57,6 +57,7 @@ Loader::Loader() : free_pages_(kAllPages), free_slots_(kAllSlots) {
     throw Error("this processor is too old: Lazuli needs x86-64-v3 (AVX2 and BMI2)");
   }
   reserve_addresses(MAP_FIXED_NOREPLACE);
+  reserve_frames();
 }
 
 void Loader::add(const Hash& hash, std::string_view bytes) { add(std::array{BlockView{hash, bytes}}); }

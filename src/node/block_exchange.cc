@@ -23,7 +23,7 @@ void BlockExchange::open(RunId id, const Hash& job, std::vector<Hash> blocks, ui
   held_.use(blocks);
   std::vector<Hash> missing = blocks;
   std::erase_if(missing, [&](const Hash& hash) { return held_.contains(hash); });
-  cache_.read(missing, [&](std::span<const code::BlockView> found) { return accept(found); });
+  cache_.read(missing, [&](std::span<const code::BlockView> found) { return accept(found).empty(); });
   runs_[id] = {job, State::kFetching, std::move(missing), depth, std::move(sources), std::move(blocks)};
   advance_all();
 }
@@ -37,23 +37,28 @@ void BlockExchange::close(RunId id) {
   advance_all();
 }
 
-bool BlockExchange::accept(std::span<const code::BlockView> blocks) {
+std::string BlockExchange::accept(std::span<const code::BlockView> blocks) {
   try {
     held_.add(blocks);
   } catch (const Error& error) {
     spdlog::warn("refusing a block: {}", error.what());
-    return false;
+    return fmt::format("its code cannot be loaded: {}", error.what());
   }
-  return true;
+  return {};
 }
 
 void BlockExchange::accept_answer(Run& run, std::span<const code::BlockView> blocks) {
-  const bool is_good = std::ranges::equal(blocks, run.asked, {}, &code::BlockView::first) && accept(blocks);
+  const bool is_all = std::ranges::equal(blocks, run.asked, {}, &code::BlockView::first);
+  const std::string obstacle = is_all ? accept(blocks) : "nobody has its code";
+  if (!obstacle.empty() && !run.source) {
+    run.state = State::kUnavailable;
+    run.obstacle = obstacle;
+  }
   run.asked.clear();
   run.source.reset();
   run.watch = {};
   advance_all();
-  if (is_good) cache_.write(blocks);
+  if (obstacle.empty()) cache_.write(blocks);
 }
 
 void BlockExchange::advance_all() {
@@ -99,14 +104,11 @@ void BlockExchange::ask_store(RunId id, Run& run) {
   store_.fetch_blocks(run.job, run.asked, [this, id](const std::optional<std::vector<std::string>>& blocks) {
     const auto found = runs_.find(id);
     if (found == runs_.end()) return;
-    Run& asker = found->second;
     std::vector<code::BlockView> views;
     if (blocks) {
       for (const std::string& bytes : *blocks) views.emplace_back(Hash::of(bytes), bytes);
     }
-    if (!std::ranges::equal(views, asker.asked, {}, &code::BlockView::first))
-      asker.state = State::kUnavailable;
-    accept_answer(asker, views);
+    accept_answer(found->second, views);
   });
 }
 

@@ -10,6 +10,7 @@
 //                               ^     | refusal, bad block, lost peer
 //                               '-----'        (the next source; the store comes last)
 //
+// Each source is asked once, the store too: if its answer is of no use, the run's code is unavailable.
 // A block that is on its way for one run is not asked for again for another.
 #pragma once
 
@@ -20,6 +21,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "net/transport.h"
@@ -53,6 +55,8 @@ class BlockExchange {
 
   [[nodiscard]] size_t open_runs() const { return runs_.size(); }
   [[nodiscard]] State state(RunId run) const { return runs_.at(run).state; }
+  // Why its code is unavailable.
+  [[nodiscard]] const std::string& obstacle(RunId run) const { return runs_.at(run).obstacle; }
   [[nodiscard]] const Counters& counters(RunId run) const { return runs_.at(run).counters; }
 
   // Throws Error on a malformed message.
@@ -80,10 +84,11 @@ class BlockExchange {
     std::vector<net::Peer> served;  // They count against kMaxCopies, and so do those waiting.
     absl::flat_hash_map<Hash, uint64_t> sends;
     Counters counters;
+    std::string obstacle;
   };
 
-  // All or none.
-  bool accept(std::span<const code::BlockView> blocks);
+  // Takes all or none. Returns why not, or nothing.
+  std::string accept(std::span<const code::BlockView> blocks);
   void accept_answer(Run& run, std::span<const code::BlockView> blocks);
   void advance_all();
   void advance(RunId id, Run& run);

@@ -154,7 +154,7 @@ void Job::load(Time now) {
   const BlockExchange::State state = context_.blocks.state(run_);
   if (state == BlockExchange::State::kFetching) return;
   try {
-    if (state == BlockExchange::State::kUnavailable) throw Error("nobody has its code");
+    if (state == BlockExchange::State::kUnavailable) throw Error("{}", context_.blocks.obstacle(run_));
     is_loading_ = false;
     auto& more = *tally_.mutable_stats()->mutable_more();
     more["nodes_with_code"] = 1;
@@ -167,8 +167,8 @@ void Job::load(Time now) {
     context_.rota.open(run_, *evaluation_);
     for (net::Message& message : early_.take()) on_message(std::move(message), now);
   } catch (const Error& error) {
-    const std::string reason =
-        code::Loader::instance().is_full() ? "the node has no room for more code" : error.what();
+    const bool lacks_room = state == BlockExchange::State::kMapped && code::Loader::instance().is_full();
+    const std::string reason = lacks_room ? "the node has no room for more code" : error.what();
     spdlog::warn("cannot take part in job {}: {}", Hash::from_bytes(spec_.job()).hex(), reason);
     on_cannot_load(reason, now);
   }

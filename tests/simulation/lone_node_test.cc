@@ -1,5 +1,5 @@
 // One node of several evaluators, which is the default on a machine. The seeded scenarios always have peers.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "simulation/shapes.h"
 #include "simulation/trial.h"
@@ -25,6 +25,16 @@ TEST(LoneNode, KeepsItsEvaluatorsBusyAndSeldomStopsThem) {
   EXPECT_LT(4 * together, alone);
   EXPECT_EQ(trial.stats().more().at("threads_used"), 8);
   EXPECT_LT(trial.stats().more().at("pauses"), 20 + together / 1ms);
+}
+
+// The block matches its hash, so the store would give the same bytes however often it was asked.
+TEST(LoneNode, FailsAJobWhoseCodeItCannotLoadAndSaysWhy) {
+  Program program = workload("queens", {"4", "1"});
+  program.executable.blocks.push_back({Hash::of("not a block"), "not a block"});
+  Trial trial(program, 1);
+  ASSERT_TRUE(trial.run_until_answered(trial.network().now() + 60s));
+  EXPECT_THAT(trial.answer().error, testing::HasSubstr("its code cannot be loaded"));
+  EXPECT_EQ(trial.stats().restarts(), 15);
 }
 
 }  // namespace
