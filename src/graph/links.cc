@@ -110,7 +110,10 @@ void Links::send_bulk(PeerId to, Item item, std::string_view head, std::string_v
   std::string message{static_cast<char>(kWireVersion), static_cast<char>(item)};
   message.reserve(head.size() + packet.size() + kEnvelopeBytes);
   message.append(head).append(packet);
-  if (!links_[to].pieces.takes(message.size())) return send(to, std::move(message), net::Priority::kBulk);
+  if (!links_[to].pieces.takes(message.size())) {
+    links_[to].pieces.on_sent_whole(message.size());
+    return send(to, std::move(message), net::Priority::kBulk);
+  }
   links_[to].pieces.add(std::move(message));
   send_pieces(to);
 }

@@ -2,7 +2,7 @@
 //
 // Thread safety: the thread that calls run or run_until is the process's thread. An I/O thread keeps
 // connections and heartbeats going while that thread is busy. stop() and wake() may be called from any thread
-// and from a signal handler.
+// and from a signal handler. send() and flush() may be called from any thread.
 #pragma once
 
 #include <functional>
@@ -36,7 +36,7 @@ struct SocketOptions {
   // thread stops too, so that peers take the process for paused. 0 is never: a client may wait for its input.
   Duration stuck_after{};
   // Raise it with any incompatible change to any message.
-  uint32_t wire_version = 5;
+  uint32_t wire_version = 6;
 };
 
 struct TransportCounters {

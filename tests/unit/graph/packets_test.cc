@@ -64,6 +64,22 @@ TEST(Packets, FewPiecesAreUnderWayAndLaterMessagesWait) {
   EXPECT_EQ(pieces.next(""), "later");
 }
 
+TEST(Packets, SmallMessagesDoNotOverfillALinkThatNobodyReads) {
+  const std::string chunk(size_t{1} << 20, 'x');
+  Pieces sender;
+  Pieces reader;
+  size_t sent_bytes = 0;
+  for (;; sent_bytes += chunk.size()) {
+    ASSERT_LT(sent_bytes, net::kMaxQueuedBytes / 4);
+    sender.add(chunk);
+    const std::optional<std::string> bytes = sender.next("");
+    if (!bytes) break;
+    if (ByteReader in(*bytes); *bytes != chunk) ASSERT_TRUE(reader.join(in) == chunk);
+  }
+  sender.on_answer();
+  EXPECT_TRUE(sender.next("") == chunk);
+}
+
 TEST_P(AnyPacketSize, ArraysBytesAndFailuresCross) {
   Heaps heaps(2, GetParam());
   heap::Heap& heap = heaps[0].machine.heap();
