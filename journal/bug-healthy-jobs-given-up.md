@@ -10,7 +10,10 @@ Cases: operator-16, K33. Found by the tester of the operator's tools, a model, a
 that the thread was working for, and a kill by the kernel for memory blames the largest. Ten such ends of its roots fail a job. Every other restart is
 only counted, and paced from the eleventh young root in a row (`restart_rules.h`).
 
-**What is left.** A node that is never started again on its folder tells nothing, so a job can end all such nodes, one every 8 s.
+A node that is never started again on its folder told nothing, so a job could end all such nodes, one every 8 s. So the handler of a fatal signal now also wakes a thread
+that tells the replicas, and waits up to half a second for it. The handler cannot send by itself, since TLS and the transport's lock are not safe there.
+
+**What is left.** A kill by the kernel runs no handler, and a crash that holds the transport's or the allocator's lock sends nothing. Those count only if the node comes back on its folder.
 
 **Tests.** `test_operator_16_orderly_drains_fail_no_job`, `Roots.K33*`, `CrashRecordDeathTest.*` and `test_k33_a_job_is_given_up_only_for_crashes`.
 The campaign's checker no longer excuses a job that lost ten roots. `Roots.AJobThatKillsEveryRootFailsAfterTenTries` killed nodes from outside and expected the

@@ -50,8 +50,11 @@ struct MemberOptions {
       throw ExitError(kUnavailable,
                       "a node or a replica needs the cluster's key, not a user's connection file");
     }
-    if (fs::create_directories(data_dir)) fs::permissions(data_dir, fs::perms::owner_all);
     return config;
+  }
+
+  void make_data_folder() const {
+    if (fs::create_directories(data_dir)) fs::permissions(data_dir, fs::perms::owner_all);
   }
 
   [[nodiscard]] std::function<void(net::Address)> announcer() const {
@@ -107,6 +110,7 @@ void run_replica(const MemberOptions& options) {
                                   .data_dir = options.data_dir,
                                   .emulation = options.server.emulation(),
                                   .on_ready = options.announcer()};
+  options.make_data_folder();
   replica.listen =
       options.listen.empty() ? own_replica_address(replica.config) : parse_address(options.listen);
   if (options.metrics.empty()) return replica::run_replica(replica);
@@ -138,12 +142,25 @@ net::Address first_node_address(const MemberOptions& options, const net::Cluster
   return address;
 }
 
-void run_one_node(const MemberOptions& options, const net::ClusterConfig& config, net::Address address) {
+// A node needs nothing on its disk, so a full one must not keep it from starting. Empty for no folder.
+fs::path node_folder(const MemberOptions& options) {
+  try {
+    options.make_data_folder();
+  } catch (const fs::filesystem_error& error) {
+    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) throw;
+    spdlog::warn("there is no room for {}, so nothing is kept on the disk", options.data_dir);
+    return {};
+  }
+  return options.data_dir;
+}
+
+void run_one_node(const MemberOptions& options, const net::ClusterConfig& config, net::Address address,
+                  const fs::path& folder) {
   const Processors processors;
   if (options.region) processors.keep_to(*options.region);
   node::NodeOptions node{.config = config,
                          .name = options.name,
-                         .data_dir = options.data_dir,
+                         .data_dir = folder,
                          .listen = address,
                          .emulation = options.server.emulation(),
                          .threads = std::max<size_t>(options.layout.threads, 1),
@@ -184,9 +201,10 @@ std::vector<Supervised> plan_nodes(const MemberOptions& options, net::Address ad
 
 void run_nodes(const MemberOptions& options) {
   const net::ClusterConfig config = options.begin();
+  const fs::path folder = node_folder(options);
   require_address_space();
   const net::Address address = first_node_address(options, config);
-  if (options.single) return run_one_node(options, config, address);
+  if (options.single) return run_one_node(options, config, address, folder);
   const std::vector<Supervised> nodes = plan_nodes(options, address);
   if (options.metrics.empty()) return supervise(nodes);
   const MetricsServer server(parse_address(options.metrics), [&] {

@@ -10,6 +10,7 @@
 
 #include "net/transport.h"
 #include "node/block_exchange.h"
+#include "node/free_memory.h"
 #include "node/kept_shelf.h"
 #include "node/rota.h"
 #include "sched/clock.h"
@@ -25,8 +26,8 @@ struct Settings {
   std::filesystem::path data_dir;  // Empty for none.
   size_t evaluators = 1;
   size_t memory_limit_bytes = size_t{1} << 30;
-  // What the machine could still give, since other processes share it. Unset if it is not known.
-  std::function<size_t()> free_memory_bytes;
+  // Other processes share the machine. Unset if it is not known.
+  std::function<FreeMemory()> free_memory;
   std::function<size_t()> resident_bytes;          // Of the process. Likewise.
   size_t machine_cores = SIZE_MAX;                 // Divided by the number of evaluators.
   size_t large_job_nodes = sched::Roster::kLarge;  // Above it, common values go along open links.

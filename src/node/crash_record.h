@@ -1,5 +1,6 @@
-// Lets a node tell the store, in its next life, that a job whose root it was has ended it. Nothing else
-// counts against a job: from outside, a crash looks like a kill or a loss of power.
+// Lets a node tell the store that a job whose root it was has ended it. Nothing else counts against a job:
+// from outside, a crash looks like a kill or a loss of power. It tells in its next life, from a file. It may
+// have no next life, so after a fatal signal it also tries to tell at once.
 //
 //   - A fatal signal blames the job that its thread was working for.
 //   - Any other sudden end blames the node's largest job, if the kernel has meanwhile killed for want of
@@ -11,7 +12,9 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
+#include <thread>
 
 #include "base/descriptor.h"
 #include "base/hash.h"
@@ -43,6 +46,10 @@ class CrashRecord {
   // Lets fatal signals be handled on the calling thread, whatever stack it is on.
   static void watch_this_thread();
 
+  // Has `tell` called, on a thread of its own, when a fatal signal blames a job. The process waits for it
+  // only briefly, since it may need a lock that the crashed thread holds. Call this at most once.
+  void set_last_words(std::function<void(const store::Crash&)> tell);
+
   // Its job is empty if none was to blame.
   [[nodiscard]] const store::Crash& previous() const { return previous_; }
   // Call it often.
@@ -57,6 +64,7 @@ class CrashRecord {
   store::Crash previous_;
   std::optional<Hash> largest_;
   Time written_at_;
+  std::thread messenger_;
 };
 
 }  // namespace lazuli::node

@@ -233,14 +233,20 @@ size_t Node::room_for(Job& job) const {
   }
   const size_t user_bytes =
       std::max(limit_bytes - std::min(limit_bytes, others_bytes), limit_bytes / (1 + others.size()));
-  const size_t room_bytes = std::max(user_bytes - std::min(user_bytes, earlier_bytes),
-                                     limit_bytes / kLeastRoomParts / jobs_.size());
-  const uint64_t asked_bytes = job.spec().limits().memory_bytes();
-  const bool is_crowded = room_bytes < store::uncrowded_bytes(limit_bytes, asked_bytes);
+  size_t room_bytes = std::max(user_bytes - std::min(user_bytes, earlier_bytes),
+                               limit_bytes / kLeastRoomParts / jobs_.size());
+  const uint64_t uncrowded_bytes = store::uncrowded_bytes(limit_bytes, job.spec().limits().memory_bytes());
+  bool is_crowded = room_bytes < uncrowded_bytes;
+  if (job.used_bytes() >= kSmallJobBytes && settings_.free_memory) {
+    const FreeMemory free = settings_.free_memory();
+    // A major collection needs as much again as is live.
+    room_bytes = std::min(room_bytes, (job.used_bytes() + free.bytes()) / 2);
+    // A run that has sent graph elsewhere may itself be what fills the machine, on its other nodes.
+    const bool is_alone = job.is_root() && job.evaluation()->global_heap().counters().bytes_sent == 0;
+    is_crowded = is_crowded || (room_bytes < uncrowded_bytes && free.is_short() && is_alone);
+  }
   job.set_crowded_bytes(is_crowded ? room_bytes : 0);
-  if (job.used_bytes() < kSmallJobBytes || !settings_.free_memory_bytes) return room_bytes;
-  // A major collection needs as much again as is live.
-  return std::min(room_bytes, (job.used_bytes() + settings_.free_memory_bytes()) / 2);
+  return room_bytes;
 }
 
 void Node::remove_finished_jobs() {

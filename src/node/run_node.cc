@@ -9,10 +9,12 @@
 #include <cstdlib>
 
 #include "base/memory.h"
+#include "code/loader.h"
 #include "net/stop_signals.h"
 #include "node/crash_record.h"
 #include "node/node.h"
 #include "node/workers.h"
+#include "store/rpc/rpc.h"
 
 namespace lazuli::node {
 namespace {
@@ -33,18 +35,24 @@ size_t bytes_from_environment(const char* name) {
 }
 
 // The kernel's estimate, read now and then.
-class FreeMemory {
+class MemoryGauge {
  public:
-  size_t operator()() {
-    if (now() < next_reading_) return bytes_;
-    next_reading_ = now() + 20ms;
-    return bytes_ = memory_.free_bytes();
+  MemoryGauge() { read(); }
+
+  FreeMemory operator()() {
+    if (now() >= next_reading_) read();
+    return free_;
   }
 
  private:
+  void read() {
+    next_reading_ = now() + 20ms;
+    free_.note(memory_.free_bytes(), resident_bytes(getpid()), now());
+  }
+
   SystemMemory memory_;
   Time next_reading_;
-  size_t bytes_ = 0;
+  FreeMemory free_;
 };
 
 Settings make_settings(const NodeOptions& options, const store::Crash& previous_crash) {
@@ -54,7 +62,7 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
           .data_dir = options.data_dir,
           .evaluators = options.threads,
           .memory_limit_bytes = options.memory_limit_bytes == 0 ? machine_bytes : options.memory_limit_bytes,
-          .free_memory_bytes = FreeMemory{},
+          .free_memory = MemoryGauge{},
           .resident_bytes = [] { return resident_bytes(getpid()); },
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
           .survives_broken_runs = true,
@@ -71,6 +79,18 @@ std::optional<Hash> largest_job(const Node& node) {
   return largest->second->root_of();
 }
 
+// The node's own link to the store belongs to the loop, which may be what has crashed.
+void tell_of_crash(net::SocketTransport& transport, const std::vector<net::Address>& replicas,
+                   const store::Crash& crash) {
+  store::Request request;
+  request.mutable_report()->set_job(crash.job());
+  *request.mutable_report()->mutable_crash() = crash;
+  store::Executor executor;
+  store::Rpc rpc(transport, executor);
+  for (const net::Address& replica : replicas) rpc.notify(net::Peer::any_at(replica), request);
+  transport.flush(kFarewellTime);
+}
+
 NodeCounters counters_of(const Node& node) {
   NodeCounters counters;
   for (const auto& [run, job] : node.jobs()) {
@@ -84,6 +104,8 @@ NodeCounters counters_of(const Node& node) {
 }  // namespace
 
 void run_node(const NodeOptions& options) {
+  // A node that could map no code must say so, and not join.
+  code::Loader::instance();
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
                                                      .emulation = options.emulation,
@@ -93,6 +115,8 @@ void run_node(const NodeOptions& options) {
   sched::RealClock clock;
   CrashRecord crashes(options.data_dir.empty() ? std::filesystem::path() : options.data_dir / "crash",
                       transport->self().incarnation);
+  crashes.set_last_words(
+      [&](const store::Crash& crash) { tell_of_crash(*transport, options.config.replicas, crash); });
   Node node(*transport, make_settings(options, crashes.previous()), clock);
   const Workers workers(node.rota());
   // An exception may leave the loop during a pause, and the workers could then never be joined.

@@ -102,3 +102,34 @@ ip address add 10.2.0.1/24 dev first
 lazuli replica --data replica1 --listen 10.2.0.1:7400 &
 [ "$(until_true lazuli run -q Length.hs)" = 0 ]
 """)
+
+
+@pytest.mark.parametrize("layout", ["--single", "--nodes 1 --listen 127.0.0.1:0"])
+def test_a_node_starts_on_a_disk_that_has_no_room_for_its_folder(script, layout):
+    script(f"""
+lazuli cluster init lab --replicas 127.0.0.1:7400,127.0.0.2:7400,127.0.0.3:7400
+for i in 1 2 3; do lazuli replica --data replica$i --listen 127.0.0.$i:7400 & done
+mkdir full
+mount -t tmpfs -o size=4k,nr_inodes=1 none full
+lazuli node {layout} --threads 1 --node-memory 256M --data full/node 2> node.log &
+node=$!
+has_joined() {{ kill -0 $node || exit 1; grep -q 'has joined' node.log; }}
+until_true has_joined
+works() {{ [ "$(echo abc | lazuli run -q --time-limit 60 Length.hs)" = 4 ]; }}
+until_true works
+""")
+
+
+def test_a_job_waits_while_another_program_holds_the_machines_memory(script):
+    script(f"""
+available() {{ printf 'MemTotal: 2000000 kB\\nMemAvailable: %7d kB\\n' $1 1<> meminfo; }}
+available 2000000
+mount --bind meminfo /proc/meminfo
+lazuli cluster up lab --nodes 1 --node-memory 1G
+available 20000
+job=$(lazuli submit --time-limit 60 {REPOSITORY}/tests/cluster/open/programs/Walker.hs -- 3000000 3 0)
+waits() {{ ! lazuli status $job | grep 'out of memory' || exit 1; grep -q 'attempt [1-9][0-9]' lab/logs/node0.log; }}
+until_true waits
+available 2000000
+lazuli result --wait $job
+""")

@@ -167,6 +167,13 @@ void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
     return;
   }
   std::optional<Root>& root = found->second->root;
+  if (report.has_crash()) {
+    const auto listed = roster_.nodes().find(node);
+    const std::string name = listed == roster_.nodes().end() ? node.address.str() : listed->second.name();
+    if (found->second->crashes.insert(report.crash().incarnation()).second)
+      found->second->last_crash = fmt::format("{} {}", name, report.crash().cause());
+    return;
+  }
   // The replica that ordered it may have died, or lost patience, before it stored the lease.
   if (!root || report.attempt() > root->lease.attempt()) begin(*found->second, decode<Lease>(report.lease()));
   if (report.attempt() < root.value().lease.attempt()) return stop(node, id, report.attempt());

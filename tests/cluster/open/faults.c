@@ -5,6 +5,7 @@
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -41,6 +42,14 @@ pid_t fork(void) {
   if (!is_on("no-fork") && !is_on("no-thread")) return ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))();
   errno = EAGAIN;
   return -1;
+}
+
+/* Only code needs fixed addresses. */
+void* mmap(void* at, size_t bytes, int protection, int flags, int file, off_t offset) {
+  if ((flags & MAP_FIXED_NOREPLACE) == 0 || !is_on("no-code"))
+    return (void*)syscall(SYS_mmap, at, bytes, protection, flags, file, offset);
+  errno = EEXIST;
+  return MAP_FAILED;
 }
 
 /* "leap" is what a process sees after a pause of six minutes. */

@@ -52,3 +52,14 @@ def test_scale_11_a_long_operation_needs_no_process_or_thread(make_cluster, prog
     assert cluster.ok("run", "--time-limit=100", source, "--", 1) == "6\n"
     with faults.having(fault):
         assert cluster.ok("run", "--time-limit=100", source, "--", 30_000_000) == "6\n"
+
+
+def test_a_node_that_can_map_no_code_says_so_and_takes_no_job(replicas, tmp_path):
+    faults = Faults(tmp_path)
+    replicas.stop("node")
+    replicas.environment |= faults.environment
+    with faults.having("no-code"):
+        replicas.node()
+        wait_for(lambda: replicas.processes["node"].poll() is not None or "joined" in replicas.log("node"), "the node")
+    assert replicas.processes["node"].poll() == 1
+    assert "cannot reserve the addresses for code" in replicas.log("node")

@@ -3,6 +3,7 @@
 import json
 import re
 import resource
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -93,7 +94,8 @@ def test_operator_16_orderly_drains_fail_no_job(make_cluster):
             cluster.up()
 
 
-def test_k33_a_job_is_given_up_only_for_crashes(make_cluster):
+@pytest.mark.parametrize("keeps_folder", [True, False])
+def test_k33_a_job_is_given_up_only_for_crashes(make_cluster, keeps_folder):
     """A signal from outside stands for a crash, which no known program causes."""
     cluster = make_cluster(1, "--threads=1", "--node-memory=256M")
     job = cluster.submit("--time-limit=150", *ENDLESS)
@@ -107,6 +109,8 @@ def test_k33_a_job_is_given_up_only_for_crashes(make_cluster):
         resource.prlimit(pid, resource.RLIMIT_CORE, (0, 0))
         cluster.signal(signal.SIGKILL if starts <= 2 else signal.SIGSEGV, "node0")
         wait_for(lambda: not is_running(pid), "the node to end")
+        if not keeps_folder:
+            shutil.rmtree(cluster.folder / "data/node0")
         cluster.up()
     assert starts >= 12 and "node0 crashed with signal 11" in cluster.status(job)["error"]
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdio>
 #include <cstdlib>
 #include <thread>
 
@@ -55,6 +56,19 @@ TEST_F(CrashRecordDeathTest, ACrashBlamesTheJobOfItsThreadOnce) {
   EXPECT_EQ(crash.job(), Hash::of("job").view());
   EXPECT_EQ(crash.incarnation(), 7);
   EXPECT_THAT(in_next_life().job(), IsEmpty());
+}
+
+TEST_F(CrashRecordDeathTest, LastWordsAreSaidAndCannotHoldUpTheEnd) {
+  const auto crash = [&] {
+    CrashRecord record(file, 7, root);
+    record.set_last_words([](const store::Crash& words) {
+      std::fputs(words.cause().c_str(), stderr);
+      for (;;) pause();
+    });
+    const CrashRecord::Blame blame(job);
+    std::abort();
+  };
+  EXPECT_EXIT(crash(), testing::KilledBySignal(SIGABRT), "crashed with signal 6");
 }
 
 TEST_F(CrashRecordDeathTest, ACrashOutsideAnyRootBlamesNobody) {
