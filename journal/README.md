@@ -166,6 +166,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A left section and a failed pattern differed from GHC's](bug-sections-and-fail.md)
 - [A segment carried the wrong half of a lazy pair](bug-selector-read-twice.md)
 - [A `Seq` had another shape than GHC's, and was built at once](bug-seq-shapes.md)
+- [A machine that was short of memory or disk failed jobs and nodes](bug-short-machines.md)
 - [A slow link carried no large input or result](bug-slow-links.md)
 - [`tanh` of a small number differed from GHC's](bug-small-tanh.md)
 - [Sparking half of a pair ended a node](bug-sparked-selector.md)
@@ -182,6 +183,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Work that nothing needed filled the nodes](bug-unbounded-guesses.md)
 - [Inputs that came with the cluster key were counted for nobody](bug-uncounted-inputs.md)
 - [`Data.Char` followed the machine's Unicode](bug-unicode-version.md)
+- [A node asked for ever for code that it could not load](bug-unloadable-code.md)
 - [The first `par` gave two lists one name](bug-unread-below-a-thunk.md)
 - [With one replica away, no abandoned upload was pruned](bug-uploads-with-one-away.md)
 - [Valid uses of listed extensions were refused](bug-valid-types-refused.md)
