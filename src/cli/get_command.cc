@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <climits>
 #include <deque>
 #include <fstream>
 #include <set>
@@ -27,10 +28,13 @@ struct GetOptions {
   std::string folder;
 };
 
-// Names come from whoever submitted the job.
-bool stays_inside(const fs::path& path) {
+// Names come from whoever submitted the job. One must stay inside the folder, and leave room for its path.
+bool is_safe(const fs::path& path) {
+  const auto is_unsafe = [](const fs::path& part) {
+    return part == ".." || part == "." || part.native().size() > NAME_MAX;
+  };
   return path.is_relative() && path.has_filename() && path.native().find('\0') == std::string::npos &&
-         std::ranges::none_of(path, [](const fs::path& part) { return part == ".." || part == "."; });
+         path.native().size() <= PATH_MAX / 4 && std::ranges::none_of(path, is_unsafe);
 }
 
 bool have_same_bytes(const fs::path& one, const fs::path& other) {
@@ -56,8 +60,9 @@ class Delivery {
 
   // Begins a file, and returns its name: the one wanted, if that is safe and free.
   fs::path add(fs::path name) {
-    if (!stays_inside(name)) name = stays_inside(name.filename()) ? name.filename() : "file";
-    while (!is_free(name)) name = "_" + name.string();
+    if (!is_safe(name)) name = name.filename();
+    while (is_safe(name) && !is_free(name)) name = "_" + name.string();
+    for (size_t number = 1; !is_safe(name) || !is_free(name); ++number) name = fmt::format("file{}", number);
     names_.insert(name);
     fs::create_directories((aside_ / name).parent_path());
     append(name, {});
@@ -143,9 +148,9 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
     const bool could_be_imported = file.name().ends_with(".hs") || file.name().ends_with(".lhs");
     const fs::path wanted = file.name() + (could_be_imported ? ".txt" : "");
     const fs::path& name = parts.emplace_back(delivery.add(wanted), file.size_bytes()).first;
-    command +=
-        fmt::format(" --file-as {} {}", shell_word((file.name().starts_with('/') ? "" : "./") + file.name()),
-                    script_path(name));
+    const bool is_relative = !file.name().empty() && !file.name().starts_with('/');
+    command += fmt::format(" --file-as {} {}", shell_word((is_relative ? "./" : "") + file.name()),
+                           script_path(name));
     if (name == file.name()) continue;
     tell("The program reads {}, which was written to {}.\n", printable(file.name()),
          printable(name.string()));

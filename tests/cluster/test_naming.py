@@ -81,6 +81,19 @@ def test_client_3_get_gives_a_job_that_runs_again_with_the_same_answer(small_clu
     assert small_cluster.status("second")["label"] == "second"
 
 
+@pytest.mark.parametrize("name", ["", "n" * 300, "d" * 300 + "/x", "d/" * 2100 + "x", "n" * 253 + ".hs"],
+                         ids=["empty", "long", "long folder", "deep", "long with suffix"])
+def test_get_gives_a_job_whose_attached_name_no_file_can_have(small_cluster, program, tmp_path, name):
+    job = small_cluster.submit("--time-limit=60", "--file-as", name, program("attached", "a.txt"), program(CAT),
+                               "--", name)
+    assert small_cluster.ok("result", "--wait", job) == "attached"
+    small_cluster.ok("get", job, tmp_path / "again")
+    environment = small_cluster.environment | {"PATH": f"{LAZULI.parent}:{os.environ['PATH']}"}
+    done = subprocess.run([tmp_path / "again/run.sh"], env=environment, capture_output=True, text=True,
+                          timeout=TIMEOUT_SECONDS)
+    assert (done.returncode, done.stdout) == (0, "attached"), done.stderr
+
+
 def test_user_4_one_attached_file_never_stands_for_another(lazuli, program, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "runs/monday").mkdir(parents=True)
