@@ -12,6 +12,7 @@ that may not be written is opened for reading without a word. Nothing was saved 
 **Fix.** See Note [Mending] in `src/store/records/ledger.h`.
 
 - `errno` tells a failed read from damage. `sqlite3_system_errno` does not: SQLite changes the code before it would set that.
+- A read that fails is at once tried again (`patient_reads.h`). Without that, one failure in fifty reads ended every pass over a large file, and thirty such passes were taken for a bad sector.
 - A missing version, and `auto_vacuum`, are put back. The note has the version too, under a checksum, so a damaged header is mended (K15).
 - A file that may not be written stops the start.
 - A file that is set aside is read leaf by leaf, with its write-ahead log, and each record that passes its checksum is stored again. SQL would not do: it reads
@@ -22,7 +23,7 @@ that may not be written is opened for reading without a word. Nothing was saved 
   A checkpoint gives way to such a long reader, where it held up commits for ten seconds.
 
 **Tests.** `tests/cluster/test_store_damage.py`, `test_store_9_...` in `test_store_identity.py`, `tests/promises/test_damaged_disks.py`,
-`SqliteDiskTest.AReadThatTheSystemFailsIsNoDamage` and `Damage.*`. `test_store_upgrade.py` opens stores that cb4f119 and c0a3d64 wrote.
+`SqliteDiskTest.AReadThatTheSystemFailsIsNoDamage`, `SqliteDiskTest.ReadsThatFailNowAndThen*` and `Damage.*`. `test_store_upgrade.py` opens stores that cb4f119 and c0a3d64 wrote.
 
 **Cost.** A replica with a broken file is away until it has read it, and needs room for a second copy, or an operator who deletes the first. A replica no longer
 serves from a read-only disk. A restored dump is written once more at its first start.

@@ -45,9 +45,13 @@ std::vector<fs::path> files_set_aside(const fs::path& folder) {
   return files;
 }
 
-void sync_folder(const fs::path& folder) {
-  const Descriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (fsync(opened.get()) != 0) throw Error("cannot sync {}: {}", folder.string(), system_reason());
+// A file or a folder. Closing a database's descriptor drops SQLite's locks, so it must not be open.
+void sync_path(const fs::path& path) {
+  const Descriptor opened(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // SQLite makes the one, and says what is wrong with the other.
+  if (!opened.valid() && (errno == ENOENT || errno == EACCES)) return;
+  if (!opened.valid() || fsync(opened.get()) != 0)
+    throw Error("cannot sync {}: {}", path.string(), system_reason());
 }
 
 Disk::Result result_of(const std::function<void()>& change, std::string& reason) {
@@ -109,6 +113,9 @@ void SqliteDisk::reopen() {
 }
 
 void SqliteDisk::open_table() {
+  // A backup that has just been copied here is not on the disk yet, and a commit syncs only the log.
+  for (const std::string_view suffix : kSuffixes) sync_path((folder_ / kFileName).string().append(suffix));
+  sync_path(folder_);
   auto writer = std::make_unique<SqliteTable>(folder_ / kFileName);
   writer->make_shrinkable();
   auto check = std::make_unique<StructureCheck>(folder_ / kFileName);
@@ -142,7 +149,7 @@ void SqliteDisk::set_aside() {
     if (!Descriptor(open(marker.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)).valid())
       throw Error("cannot make {}: {}", marker.string(), system_reason());
   }
-  sync_folder(folder_);
+  sync_path(folder_);
   const std::vector<fs::path> taken = files_set_aside(folder_);
   size_t number = 1;
   while (std::ranges::count(taken, folder_ / aside_name(number)) != 0) ++number;
@@ -152,7 +159,7 @@ void SqliteDisk::set_aside() {
     if (rename(from.c_str(), to.c_str()) != 0 && errno != ENOENT)
       throw Error("cannot rename {}: {}", from, system_reason());
   }
-  sync_folder(folder_);
+  sync_path(folder_);
 }
 
 std::unique_ptr<Salvage> SqliteDisk::salvage() {

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -11,8 +13,19 @@
 #include <set>
 
 #include "base/file.h"
+#include "store/records/catalog.h"
 #include "store/records/record.h"
 #include "store/sim/sim_disk.h"
+
+namespace {
+thread_local std::set<ino_t> synced_files;
+}  // namespace
+
+// Takes the place of the C library's.
+extern "C" int fsync(int descriptor) {
+  if (struct stat file{}; fstat(descriptor, &file) == 0) synced_files.insert(file.st_ino);
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
+}
 
 namespace lazuli::store {
 namespace {
@@ -87,6 +100,18 @@ TEST_F(SqliteDiskTest, ARestoredBackupHasAWriteAheadLogAgain) {
   EXPECT_EQ(mode(), 2);
 }
 
+// record-14
+TEST_F(SqliteDiskTest, FilesThatWereCopiedIntoPlaceAreSyncedBeforeAnythingRestsOnThem) {
+  disk.reset();
+  synced_files.clear();
+  reopen();
+  for (const char* name : {"store.db", "store.db-wal", "."}) {
+    struct stat file{};
+    ASSERT_EQ(stat((folder / name).c_str(), &file), 0);
+    EXPECT_TRUE(synced_files.contains(file.st_ino)) << name;
+  }
+}
+
 TEST_F(SqliteDiskTest, BehavesAsTheSimulatedDiskDoesAcrossReopening) {
   MemoryTable model;
   std::mt19937_64 random(1);
@@ -154,6 +179,27 @@ TEST_F(SqliteDiskTest, AReadThatTheSystemFailsIsNoDamage) {
     disk.reset();
     vfs->xSetSystemCall(vfs, "pread64", nullptr);
   }
+}
+
+// A replica takes thirty failed passes for a bad sector, so a pass over a large file must outlast these.
+TEST_F(SqliteDiskTest, ReadsThatFailNowAndThenFailNoPassOverTheFile) {
+  write([](Table& table) {
+    for (int i = 0; i < 200; ++i) table.put(chunk(i, 10'000));
+  });
+  disk.reset();
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  const auto failing = +[](int file, void* bytes, size_t size, off_t at) -> ssize_t {
+    thread_local int reads = 0;
+    if (++reads % 50 != 0) return pread(file, bytes, size, at);
+    errno = EIO;
+    return -1;
+  };
+  ASSERT_EQ(vfs->xSetSystemCall(vfs, "pread64", reinterpret_cast<sqlite3_syscall_ptr>(failing)), SQLITE_OK);
+  reopen();
+  EXPECT_EQ(verdict(), Disk::Structure::kSound);
+  EXPECT_NO_THROW(EXPECT_EQ(survey(disk->synced(), true).catalog.size(), 200));
+  disk.reset();
+  vfs->xSetSystemCall(vfs, "pread64", nullptr);
 }
 
 // record-6

@@ -1,0 +1,68 @@
+#include "store/records/patient_reads.h"
+
+#include <sqlite3.h>
+
+#include <cerrno>
+#include <map>
+#include <mutex>
+
+#include "base/time.h"
+
+namespace lazuli::store {
+namespace {
+
+constexpr int kMaxTries = 16;
+// A drive may take seconds over each read of a bad sector.
+constexpr Duration kPatience = 1s;
+
+struct Methods {
+  sqlite3_io_methods patient;  // First, so that a file leads to the rest.
+  const sqlite3_io_methods* usual;
+};
+
+sqlite3_vfs* usual_vfs() {
+  static sqlite3_vfs* const vfs = sqlite3_vfs_find(nullptr);
+  return vfs;
+}
+
+int read_patiently(sqlite3_file* file, void* bytes, int size, sqlite3_int64 offset) {
+  const auto read = reinterpret_cast<const Methods*>(file->pMethods)->usual->xRead;
+  const int earlier_failure = errno;
+  const Time deadline = now() + kPatience;
+  for (int tries = 1;; ++tries) {
+    const int code = read(file, bytes, size, offset);
+    if (code == SQLITE_OK || code == SQLITE_IOERR_SHORT_READ) {
+      // SqliteTable tells failed reads from damage by it.
+      errno = earlier_failure;
+      return code;
+    }
+    if (tries == kMaxTries || now() >= deadline) return code;
+  }
+}
+
+int open_patiently(sqlite3_vfs* /*vfs*/, const char* name, sqlite3_file* file, int flags, int* flags_used) {
+  static std::mutex mutex;
+  static std::map<const sqlite3_io_methods*, Methods> known;
+  const int code = usual_vfs()->xOpen(usual_vfs(), name, file, flags, flags_used);
+  if (code != SQLITE_OK) return code;
+  const std::scoped_lock lock(mutex);
+  const auto [entry, is_new] = known.try_emplace(file->pMethods, *file->pMethods, file->pMethods);
+  if (is_new) entry->second.patient.xRead = &read_patiently;
+  file->pMethods = &entry->second.patient;
+  return code;
+}
+
+}  // namespace
+
+const char* vfs_with_patient_reads() {
+  static const char* const name = [] {
+    static sqlite3_vfs vfs = *usual_vfs();
+    vfs.zName = "lazuli";
+    vfs.xOpen = &open_patiently;
+    sqlite3_vfs_register(&vfs, 0);
+    return vfs.zName;
+  }();
+  return name;
+}
+
+}  // namespace lazuli::store
