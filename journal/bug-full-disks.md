@@ -24,7 +24,8 @@ The first fix alone would have moved the cases' trigger: with its ballast, a rep
 | Keep the reserve beyond the database's end | SQLite truncates that file at every checkpoint |
 
 **What remains.** If both full replicas restart without an outcome that the third holds, either may have acknowledged it and forgotten. That job gives exit 69 until it is
-deleted or there is room, and `jobs` leaves it out and says so. One deletion is still one transaction. By the size of a chunk's row it needs about 2 kB for each
+deleted or there is room, and `jobs` leaves it out and says so. No other answer is safe: `saved` would rest on one disk, and `running` could deny a saved result
+(`FullDisks.AnOutcomeThatTwoRestartedOnesLackIsShown`, which is expected to fail). One deletion is still one transaction. By the size of a chunk's row it needs about 2 kB for each
 MiB, so a replica with only its last 4 MiB can delete about 2.5 GiB at once. That was not tested. And a starting replica hands 1 MiB of its ballast to SQLite,
 which a program that takes all room at once could get first, at each of 16 tries. That was never seen, but its test is allowed to fail.
 

@@ -1,11 +1,13 @@
-# A full replica that has missed many jobs vouches for no list
+# A full replica that had missed many jobs vouched for no list
 
-Case: record-13. Found by the tester of the store's fixes, a model. **It is open.**
+Case: record-13. Found by the tester of the store's fixes, a model.
 
-**How it shows.** A replica with no room misses about 170 jobs, and restarts. If another then stops, `jobs`, `modules`, `user list` and look-ups by key exit 69. No answer is wrong.
+**How it showed.** A replica with no room missed about 170 jobs, and restarted. If another then stopped, `jobs`, `modules`, `user list` and look-ups by key exited 69.
 
-**Cause.** The replica lists what it has left out in each page that it gives a peer, but only up to 512 records, and otherwise says that it is not merged.
+**Cause.** The replica listed what it had left out in each page that it gave a peer, but only up to 512 records, and otherwise said that it was not merged.
 
-**No fix has been tried.** The list could be sent in pages.
+**Fix.** The list comes in pages, and the peer says how far it holds them: see Note [Debts] in `src/store/records/debts.h`.
 
-**Test.** `FullDisks.OneThatHasMissedManyJobsAndRestartedStillVouchesForAList`, which is expected to fail.
+**Test.** `FullDisks.OneThatHasMissedManyJobsAndRestartedStillVouchesForAList`.
+
+**Cost.** None. A debt that the peer holds is no longer sent again with every merge.

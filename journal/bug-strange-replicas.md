@@ -13,13 +13,16 @@ resumed from a snapshot admitted a revoked credential and denied a saved job.
   and waits for each to merge. So an address that the third replica omits is merged from, but counts in no read or write.
 - The note names the cluster. The name is in `cluster.toml`, so the check is local and stops the start. Agreeing on a name among the replicas was not built:
   two empty folders after a rekey could agree on a new one, and lock out the third with the data.
+- A folder from before names existed is compared with both peers before anything is copied either way (`kinship.h`). Tombstones and chunks prove no kinship, since two
+  clusters that ran one `--id` have the same. Three such folders that agree, or one beside two empty ones, are taken whoever wrote them: that is an upgrade, or a restore.
+  So is one that is also too damaged to open, since its records are saved into a new, named file.
 - Replicas tell each other which of the receiver's starts they have seen end, and how old its present one must be by their own clocks. One that does not
   fit begins a new life, before it answers or counts an answer.
 
 **What cannot be told.** Take two histories. In the first, A is paused for a minute, and C is down. In the second, A is snapshotted, B is cut off, A and C
 acknowledge a write, C goes down, and A is resumed from the snapshot with a steady clock that ran on. A's memory, disk and clock are the same in both, and so is all
 that B has seen. So they answer alike: either the second gives a stale answer, or no read outlives one pause with one replica down, which is promised.
-Likewise, a folder from before names existed cannot be told from a foreign one of that age. And if the old machine runs during a move while the two that stay
+And if the old machine runs during a move while the two that stay
 cannot hear each other, neither learns that their lists differ: the manual says to stop it first.
 
 **Tests.** `tests/cluster/test_store_identity.py`, `Snapshots.*` for the clocks, and `test_store_4_...` in `tests/promises/test_damaged_disks.py`. The
@@ -27,3 +30,5 @@ history above is its second test, which is expected to fail.
 
 **Cost.** 100 to 250 bytes on each read, confirmation and merge between replicas. A machine whose steady clock stood still, as in a suspension, counts as restarted.
 A `cluster.toml` that is made anew, or whose key is edited by hand, needs an `id` line for old data.
+An unnamed folder serves only once a peer has answered. One of this cluster's own is refused if all that it shares with the peers has been deleted and it holds
+a record that neither has. The message then gives a command that names it.

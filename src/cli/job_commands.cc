@@ -117,8 +117,7 @@ void list(const ListOptions& query) {
   } else {
     print_table(jobs_table(found.jobs));
   }
-  if (!found.complete)
-    throw ExitError(kUnavailable, "older jobs are left out until the third replica is back");
+  if (!found.complete) throw ExitError(kUnavailable, std::string(store::kIncompleteListMessage));
 }
 
 void prune(const PruneOptions& options) {

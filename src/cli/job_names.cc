@@ -25,9 +25,8 @@ bool is_start_of_id(const std::string& name) {
 store::JobList list_all(store::Client& client, const store::JobFilter& filter) {
   store::JobList list = client.list(filter);
   if (!list.complete)
-    throw ExitError(
-        kUnavailable,
-        "older jobs cannot be looked up until the third replica is back, so only a whole id can name a job");
+    throw ExitError(kUnavailable,
+                    fmt::format("{}, so only a whole id can name a job", store::kIncompleteListMessage));
   return list;
 }
 

@@ -123,10 +123,12 @@ class Client::Impl {
     done = true;
   }
 
-  // Drops whatever the last call left unfinished.
+  // Drops whatever the last call left unfinished. A command that follows a job goes on doing so.
   void reset() {
-    session_.emplace(*transport_, config_.replicas, random_hash(),
-                     [] { return Duration(std::chrono::system_clock::now().time_since_epoch()); });
+    const std::optional<Hash> followed = session_ ? session_->followed() : std::nullopt;
+    session_.emplace(
+        *transport_, config_.replicas, random_hash(),
+        [] { return Duration(std::chrono::system_clock::now().time_since_epoch()); }, followed);
   }
 
   [[nodiscard]] std::string explain(const StoreError& error) const {

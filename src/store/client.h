@@ -43,6 +43,9 @@ struct NodeList {
   std::vector<std::string> absent_replicas;  // Their addresses.
 };
 
+inline constexpr std::string_view kIncompleteListMessage =
+    "some jobs are left out until the third replica is back, or full disks have room";
+
 struct JobList {
   std::vector<JobStatus> jobs;  // Oldest first.
   // False while a restarted replica has not heard from both of its peers: jobs may then be missing.

@@ -27,6 +27,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       vetting_(
           rpc_, peers_, ledger_, random_,
           settings.fresh_now ? settings.fresh_now : [this] { return executor_.now(); }),
+      kinship_(executor_, peers_, vetting_, ledger_, settings.cluster),
       merger_(rpc_, peers_, vetting_, ledger_, settings.broken,
               [this](const Record& record) { dispatcher_.on_left_out(record); }),
       quorum_(rpc_, peers_, vetting_, ledger_, merger_, settings.broken),
@@ -69,6 +70,7 @@ Time Replica::step(Time now) {
   disk_.poll(now);
   compiler_.poll(now);
   const Time next = executor_.run(now);
+  kinship_.require_own_folder();
   return std::min({next, disk_.next_poll(), compiler_.next_poll()});
 }
 
@@ -144,7 +146,7 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
     case Request::kCancel:
       co_return co_await jobs_.cancel(identity, Hash::from_bytes(request.cancel().job()));
     case Request::kGetTrace:
-      co_return co_await jobs_.trace(identity, Hash::from_bytes(request.get_trace().job()));
+      co_return co_await jobs_.trace(identity, request.get_trace());
     case Request::kRemove:
       co_await jobs_.remove(identity, request.remove());
       break;
@@ -195,6 +197,8 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
       break;
     case Request::kMerge:
       co_return merger_.answer_merge(request.merge());
+    case Request::kRecognise:
+      co_return kinship_.answer(request.recognise());
     case Request::kCopy:
       co_return merger_.answer_copy(request.copy());
     default:

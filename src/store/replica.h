@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "store/records/kinship.h"
 #include "store/replica_counters.h"
 #include "store/services/job_service.h"
 #include "store/services/submit_service.h"
@@ -49,6 +50,7 @@ class Replica : public net::Process {
   Peers peers_;
   Ledger ledger_;
   Vetting vetting_;
+  Kinship kinship_;
   Merger merger_;
   Quorum quorum_;
   DiskShares shares_;

@@ -16,6 +16,7 @@ constexpr Duration kPatience = 3s;
 // In the middle of a transfer there is more to lose.
 constexpr Duration kTransferPatience = 10s;
 constexpr Duration kWatchInterval = 200ms;
+constexpr Duration kListRetryDelay = 100ms;
 constexpr size_t kChunksAhead = 8;
 constexpr size_t kFreshNameDigits = 24;
 
@@ -37,11 +38,12 @@ Prepare with_pins(const Program& program, const Versions& versions) {
 }  // namespace
 
 Session::Session(net::Transport& transport, std::vector<net::Address> replicas, const Hash& secret,
-                 std::function<Duration()> date)
+                 std::function<Duration()> date, std::optional<Hash> followed)
     : rpc_(transport, executor_, secret.prefix() / 2),
       caller_(rpc_, std::move(replicas)),
       secret_(secret),
-      date_(std::move(date)) {}
+      date_(std::move(date)),
+      followed_(followed) {}
 
 void Session::on_message(net::Message message, Time now) {
   executor_.set_now(now);
@@ -271,6 +273,7 @@ Task<JobStatus> Session::watch(Hash job, Client::Sink sink, Client::Observer obs
 Task<std::string> Session::trace(Hash job) {
   Request request;
   request.mutable_get_trace()->set_job(bytes_of(job));
+  request.mutable_get_trace()->set_followed(followed_ == job);
   co_return (co_await caller_.call(std::move(request), kTransferPatience)).data(0);
 }
 
@@ -280,7 +283,14 @@ Task<JobList> Session::list(JobFilter filter) {
   request.mutable_list_jobs()->set_id_prefix(filter.id_prefix);
   request.mutable_list_jobs()->set_key(filter.key);
   for (bool more = true; more;) {
-    const Reply page = co_await ask(request);
+    Reply page = co_await ask(request);
+    // As for any other answer that a replica cannot be sure of: another may be, or this one in a moment.
+    for (const Time end = executor_.now() + kPatience;
+         list.complete && page.incomplete() && executor_.now() < end;) {
+      co_await executor_.sleep(kListRetryDelay);
+      caller_.move_on();
+      page = co_await ask(request);
+    }
     list.jobs.insert(list.jobs.end(), page.jobs().begin(), page.jobs().end());
     list.complete = list.complete && !page.incomplete();
     list.users_of_deleted.insert(page.users_of_deleted().begin(), page.users_of_deleted().end());
@@ -326,6 +336,7 @@ Task<size_t> Session::prune(Duration age) {
     }
   }
   co_await sweep_uploads(age);
+  if (!listed.complete) unavailable("{} jobs were deleted, but {}", removed, kIncompleteListMessage);
   co_return removed;
 }
 

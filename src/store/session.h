@@ -16,7 +16,7 @@ class Session : public net::Process {
  public:
   // Makes fresh keys from `secret`, which must differ between sessions. `date` gives the time since 1970.
   Session(net::Transport& transport, std::vector<net::Address> replicas, const Hash& secret,
-          std::function<Duration()> date);
+          std::function<Duration()> date, std::optional<Hash> followed = {});
   ~Session() override { executor_.clear(); }
 
   void on_message(net::Message message, Time now) override;
@@ -28,6 +28,8 @@ class Session : public net::Process {
   [[nodiscard]] bool is_committing() const { return is_committing_; }
 
   [[nodiscard]] const Receipt& receipt() const { return receipt_; }
+  // The job that it has been told exists, and for which it waits through outages.
+  [[nodiscard]] std::optional<Hash> followed() const { return followed_; }
 
   // `user` is the credential's, and is empty for the cluster key.
   Task<Hash> submit(Submission submission, std::string user);

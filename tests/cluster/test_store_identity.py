@@ -11,8 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import REPOSITORY, Lazuli, wait_for
-from known_bugs import known_bug
-from replica_set import MERGED, replica_set, sql
+from replica_set import MERGED, ReplicaSet, replica_set, sql
 
 ALL = (0, 1, 2)
 
@@ -100,14 +99,47 @@ def test_record_8_another_clusters_data_is_refused_with_a_flipped_bit_too(replic
     assert not replicas.settle() & foreign
 
 
-@known_bug("operator-5", "a folder from before clusters had names is taken by whichever cluster opens it first")
+def load_old_store(folder, commit="c0a3d64"):
+    folder.mkdir()
+    with closing(sqlite3.connect(folder / "store.db")) as database:
+        database.executescript((Path(__file__).with_name("old_stores") / f"{commit}.sql").read_text())
+
+
 def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused(replicas, tmp_path):
-    (tmp_path / "old").mkdir()
-    with closing(sqlite3.connect(tmp_path / "old/store.db")) as database:
-        database.executescript((Path(__file__).with_name("old_stores") / "c0a3d64.sql").read_text())
+    load_old_store(tmp_path / "old")
     replicas.save("ours")
+    held = replicas.settle()
     replicas.stop(0)
-    assert not start_on(replicas, tmp_path / "old")
+    for _ in range(2):
+        assert not start_on(replicas, tmp_path / "old")
+        assert "belongs to another cluster" in replicas.log(0)
+    assert replicas.records(1) == replicas.records(2) == held
+
+    sql(tmp_path / "old/store.db", re.search('"(INSERT .*)"', replicas.log(0))[1])
+    assert start_on(replicas, tmp_path / "old")
+
+
+@pytest.mark.parametrize("others", ["same", "empty", "foreign"])
+def test_operator_5_unnamed_folders_are_told_apart_in_an_upgrade(tmp_path, others):
+    replicas = ReplicaSet(tmp_path)
+    load_old_store(replicas.data(0))
+    held = replicas.records(0)
+    if others != "empty":
+        for number in (1, 2):
+            load_old_store(replicas.data(number), "c0a3d64" if others == "same" else "cb4f119")
+    theirs = replicas.records(1)
+    try:
+        for number in ALL:
+            replicas.replica(number)
+        if others == "foreign":
+            assert replicas.processes[0].wait(timeout=60) == 1
+            wait_for(lambda: "serving" in replicas.log(1), "the others to serve")
+            assert replicas.records(1) == replicas.records(2) == theirs
+        else:
+            replicas.wait_for_merge(*ALL)
+            assert replicas.settle() == held
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
 
 def test_operator_5_a_folder_outlives_two_rekeys_and_a_lost_configuration(replicas):
@@ -174,3 +206,19 @@ def test_store_9_backups_of_a_busy_cluster_restore_one_replica_and_all_three(rep
     replicas.node()
     assert {job: replicas.ok("result", job).strip() for job in before} == before
     replicas.save("afterwards")
+
+
+def test_record_15_a_run_gets_its_timeline_and_result_with_one_replica_away_and_another_restarted(replicas, tmp_path):
+    replicas.stop("node")
+    run = replicas.start("run", "--time-limit=60", "--trace", tmp_path / "t.json", tmp_path / "Echo.hs", "--", "x")
+    try:
+        wait_for(lambda: replicas.ok("jobs", "--ids"), "the job")
+        replicas.settle()
+        replicas.stop(0, 1)
+        replicas.replica(1)
+        replicas.node()
+        output, message = run.communicate(timeout=60)
+    finally:
+        run.kill()
+    assert (run.returncode, output) == (0, b"x\n"), message
+    assert "traceEvents" in (tmp_path / "t.json").read_text()

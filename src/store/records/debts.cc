@@ -29,10 +29,10 @@ std::optional<Record> Debts::find(const std::string& key) {
   return found->second;
 }
 
-std::vector<Record> Debts::small(size_t limit) {
+std::vector<Record> Debts::small(size_t limit, const std::string& after_key) {
   Summaries& owed = summaries(false);
   std::vector<Record> found;
-  for (auto next = owed.begin(); next != owed.end() && found.size() < limit;) {
+  for (auto next = owed.upper_bound(after_key); next != owed.end() && found.size() < limit;) {
     if (ledger_.lacks(next->second)) {
       found.push_back((next++)->second);
     } else {

@@ -5,6 +5,9 @@
 // has them, so once it has read both logs it either holds each or has its summary here. It can then vouch for
 // every other key, and for these to a reader who has got the record elsewhere. What it leaves out later it
 // has never acknowledged, and is no debt. Nor is a lease, which is only a hint.
+//
+// For a list, the reader must hold them all. It checks them page by page, and each only once: when both logs
+// have been read debts only shrink, and in one life the reader forgets nothing.
 #pragma once
 
 #include <map>
@@ -23,8 +26,8 @@ class Debts {
   void add(const Record& summary);
   // The summary of what is still owed for the key.
   std::optional<Record> find(const std::string& key);
-  // Up to `limit` of those that are still owed, but for bulky ones.
-  std::vector<Record> small(size_t limit);
+  // Up to `limit` of those that are still owed, by key, but for bulky ones.
+  std::vector<Record> small(size_t limit, const std::string& after_key = {});
   void clear();
 
  private:

@@ -54,6 +54,18 @@ Room Ledger::room() const {
 
 void Ledger::require_open() const {
   if (state_ == State::kClosed) unavailable("a replica is mending its disk");
+  if (state_ == State::kUnnamed)
+    unavailable("a replica does not know yet whether its data is this cluster's");
+}
+
+const Catalog& Ledger::contents() const {
+  if (state_ == State::kClosed || state_ == State::kSalvaging) unavailable("a replica is mending its disk");
+  return catalog_;
+}
+
+void Ledger::take_name() {
+  state_ = State::kSound;
+  write([](Table&) {});
 }
 
 const Catalog& Ledger::catalog() const {
@@ -118,8 +130,8 @@ void Ledger::check_file() {
 Future<Disk::Result> Ledger::write(Disk::Change change, std::function<void()> on_synced) {
   const Future<Disk::Result> ended(executor_);
   disk_.write(
-      [cluster = cluster_, change = std::move(change)](Table& table) {
-        name_cluster(table, cluster);
+      [cluster = cluster_, is_own = state_ != State::kClosed, change = std::move(change)](Table& table) {
+        if (is_own) name_cluster(table, cluster);
         change(table);
       },
       [this, ended, opening = opening_, on_synced = std::move(on_synced)](Disk::Result result) {

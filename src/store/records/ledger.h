@@ -19,9 +19,10 @@
 //                             | some reads failed          all was read at last,    |
 //                             +--------------> patchy -----or both peers are merged-+
 //
+// A folder with records and no name is unnamed between closed and sound: see kinship.h.
 // Damage leads from any state to closed. A step that fails, as on a full disk, is tried again for ever.
 //
-// Every read throws StoreError (kUnavailable) while it is closed, or if the disk fails it.
+// Every read throws StoreError (kUnavailable) while it is closed or unnamed, or if the disk fails it.
 #pragma once
 
 #include <functional>
@@ -48,7 +49,7 @@ class Ledger {
  public:
   static constexpr size_t kEveryRecord = size_t{1} << 40;
 
-  enum class State : uint8_t { kClosed, kSalvaging, kPatchy, kSound };
+  enum class State : uint8_t { kClosed, kUnnamed, kSalvaging, kPatchy, kSound };
 
   // `on_stored` is called for each record that has been synced, even if it lost to one already there. Throws
   // DiskUnusable if the disk is another cluster's.
@@ -100,6 +101,10 @@ class Ledger {
     const std::optional<Record> record = summary(key);
     return record && record->position() <= shared_position_;
   }
+
+  // These two are for kinship.h. The first works while it is unnamed, and not while some may be set aside.
+  [[nodiscard]] const Catalog& contents() const;
+  void take_name();
 
   // For when the replica may have forgotten something, though its disk is sound.
   void begin_life();

@@ -28,10 +28,9 @@ constexpr Duration kVerdictPause = 10ms;
 void Ledger::open_at_start() {
   begin_life();
   try {
-    const bool is_named = names_cluster(disk_.synced().note(), cluster_);
+    names_cluster(disk_.synced().note(), cluster_);
     Survey found = survey(disk_.synced(), broken_ != Rule::kVerifyChecksums);
     if (!found.damaged.empty()) throw DiskBroken("a stored record fails its checksum");
-    if (!is_named) write([](Table&) {});
     return adopt(std::move(found.catalog));
   } catch (const DiskUnusable&) {
     throw;
@@ -137,6 +136,7 @@ Task<> Ledger::load() {
 }
 
 void Ledger::adopt(Catalog catalog) {
+  const bool is_named = names_cluster(disk_.synced().note(), cluster_);
   const std::unique_ptr<Salvage> aside = disk_.salvage();
   // A record's checksum does not say whose it is.
   try {
@@ -148,8 +148,12 @@ void Ledger::adopt(Catalog catalog) {
   has_set_aside_ = aside != nullptr;
   catalog_ = std::move(catalog);
   begin_life();
-  state_ = has_set_aside_ ? State::kSalvaging : State::kSound;
-  if (!has_set_aside_) return;
+  if (!has_set_aside_) {
+    state_ = is_named ? State::kSound : State::kUnnamed;
+    if (!is_named && catalog_.size() == 0) take_name();
+    return;
+  }
+  state_ = State::kSalvaging;
   damage_count_ = std::max<uint64_t>(damage_count_, 1);
   executor_.spawn(salvage(opening_));
 }

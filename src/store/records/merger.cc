@@ -19,7 +19,7 @@ constexpr Duration kCallTimeout = 20s;
 constexpr size_t kCopyBytes = size_t{4} << 20;
 // Short of room, it takes so few at once that they cannot use up what deleting needs.
 constexpr size_t kScarceCopyRecords = 32;
-constexpr size_t kMaxListedDebts = 512;
+constexpr size_t kPageDebts = 512;
 
 bool is_about_a_run(Kind kind) {
   return kind == Kind::kJob || kind == Kind::kLease || kind == Kind::kOutcome;
@@ -224,24 +224,41 @@ Task<> Merger::merge_page(size_t replica, const Reply& page) {
 Task<> Merger::pull(size_t replica, Pulled& pulled) {
   const uint64_t life = ledger_.life();
   Source& source = sources_.at(replica);
-  if (std::exchange(source.cursor_life, life) != life) source.cursor.Clear();
+  if (std::exchange(source.cursor_life, life) != life) {
+    source.cursor.Clear();
+    source.debts_held.Clear();
+  }
   std::optional<Detour>& detour = source.detour;
   if (detour && (detour->life != life || ledger_.room() > detour->room ||
                  rpc_.executor().now() > detour->began + kDetourLife)) {
     detour.reset();
   }
   while (true) {
-    const Reply page = co_await ask_for_page(replica, detour ? detour->cursor : source.cursor);
+    Cursor cursor = detour ? detour->cursor : source.cursor;
+    *cursor.mutable_debts_held() = source.debts_held;
+    const Reply page = co_await ask_for_page(replica, cursor);
     if (life != ledger_.life()) co_return;
     source.free_bytes = page.standing().free_bytes();
     co_await merge_page(replica, page);
     if (life != ledger_.life()) co_return;
     *(detour ? detour->cursor : source.cursor).mutable_merged() = page.reached();
     if (page.more()) continue;
-    const auto is_lacking = [this](const Record& debt) { return ledger_.lacks(debt); };
-    pulled = page.standing().merged() && std::ranges::none_of(page.standing().debts(), is_lacking);
+    const bool vouches = holds_debts(source, page.standing());
+    if (vouches && page.standing().has_more_debts()) continue;
+    pulled = vouches;
     co_return;
   }
+}
+
+// Whether the peer is merged but for debts, and this replica holds those on this page.
+bool Merger::holds_debts(Source& source, const Standing& peer) {
+  if (!peer.merged() && !peer.has_more_debts()) return false;
+  for (const Record& debt : peer.debts()) {
+    if (ledger_.lacks(debt)) return false;
+    source.debts_held.set_life(peer.life());
+    source.debts_held.set_through_key(debt.key());
+  }
+  return true;
 }
 
 Task<> Merger::compare_forever(size_t replica) {
@@ -303,9 +320,15 @@ Task<Reply> Merger::ask(size_t replica, Request request) {
 
 Reply Merger::answer_merge(const Cursor& cursor) {
   Reply page = ledger_.log_after(cursor);
-  const std::vector<Record> debts = debts_.small(kMaxListedDebts);
-  *page.mutable_standing() = debts.size() < kMaxListedDebts ? standing_but_for(debts) : standing();
-  page.mutable_standing()->set_free_bytes(ledger_.free_bytes());
+  const DebtsHeld& held = cursor.debts_held();
+  const std::vector<Record> debts =
+      debts_.small(kPageDebts, held.life() == ledger_.life() ? held.through_key() : std::string());
+  Standing& standing = *page.mutable_standing() = standing_but_for(debts);
+  if (standing.merged() && debts.size() == kPageDebts) {
+    standing.set_merged(false);
+    standing.set_has_more_debts(true);
+  }
+  standing.set_free_bytes(ledger_.free_bytes());
   return page;
 }
 

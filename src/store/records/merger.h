@@ -81,7 +81,8 @@ class Merger {
     uint64_t read_life = 0;
     uint64_t whole_life = 0;
     Cursor cursor;
-    uint64_t cursor_life = 0;  // This replica's.
+    DebtsHeld debts_held;
+    uint64_t cursor_life = 0;  // This replica's, for those two.
     std::optional<Detour> detour;
     LogPosition heard;  // How far `on_left_out` has been told.
     uint64_t free_bytes = 0;
@@ -98,6 +99,7 @@ class Merger {
   void await_pull(size_t replica, std::function<void(Pulled)> tell);
   Task<> follow(size_t replica);
   Task<> pull(size_t replica, Pulled& pulled);
+  bool holds_debts(Source& source, const Standing& peer);
   Task<> compare_forever(size_t replica);
   Task<> compare(size_t replica);
   Task<Reply> ask_for_page(size_t replica, const Cursor& cursor);

@@ -13,7 +13,7 @@ bool passes_checksum(std::string_view stored) {
   return stored.starts_with(Hash::of(stored.substr(sizeof(Hash))).view());
 }
 
-// No peer has a copy, and a folder that had lost its name would be taken by any cluster.
+// No peer has a copy, and a folder that has lost its name must wait for its peers to know it.
 bool mend_one_bit(std::string& stored) {
   if (stored.size() > kMaxMendedBytes) return false;
   for (char& byte : stored) {
@@ -52,14 +52,17 @@ bool names_cluster(const std::string& stored, const Hash& cluster) {
       Hash::from_bytes(named).hex());
 }
 
-void name_cluster(Table& table, const Hash& cluster) {
-  const std::string stored = table.note();
-  if (names_cluster(stored, cluster) && passes_checksum(stored)) return;
+std::string note_naming(const Hash& cluster) {
   DiskNote note;
   note.set_format(kStoreFormatVersion);
   note.set_cluster(bytes_of(cluster));
   const std::string body = note.SerializeAsString();
-  table.set_note(bytes_of(Hash::of(body)) + body);
+  return bytes_of(Hash::of(body)) + body;
+}
+
+void name_cluster(Table& table, const Hash& cluster) {
+  const std::string stored = table.note();
+  if (!names_cluster(stored, cluster) || !passes_checksum(stored)) table.set_note(note_naming(cluster));
 }
 
 }  // namespace lazuli::store

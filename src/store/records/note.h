@@ -12,6 +12,8 @@ inline constexpr uint32_t kStoreFormatVersion = 1;
 
 // Nothing if there is none, or more than one bit of it is wrong.
 std::optional<DiskNote> read_note(std::string stored);
+// As it is stored.
+std::string note_naming(const Hash& cluster);
 
 // Whether the note names the cluster. Throws DiskUnusable if it names another, or another format.
 bool names_cluster(const std::string& stored, const Hash& cluster);

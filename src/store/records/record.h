@@ -24,7 +24,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kPreview = 'V',         // job                               size in bytes   Manifest, of an unsaved result
   kChunk = 'C',           // job or upload   the chunk's hash  0               bytes
   kUpload = 'I',          // upload                            condemned       Upload
-  kTombstone = 'D',       // job or upload                     0               A job's user and key
+  kTombstone = 'D',       // job or upload                     0               A job's user, key, upload
   kModule = 'M',          // module's name   a hash            version         ModuleRecord
   kPush = 'N',            // user's name     a hash            1 once ended    ModuleRecord, until then
   kPromise = 'B',         // question or job                   ballot

@@ -41,6 +41,11 @@ void ReplicaCaller::use(const net::Address& replica) {
   answering_ = true;
 }
 
+void ReplicaCaller::move_on() {
+  current_ = (current_ + 1) % replicas_.size();
+  answering_ = false;
+}
+
 // A replica that accepts the key is then without a majority. A node waits even so: it may hold a result, and
 // the operator is sure to notice it.
 bool ReplicaCaller::is_turned_away() const {

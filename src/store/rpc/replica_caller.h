@@ -22,6 +22,8 @@ class ReplicaCaller {
   void prefer(uint64_t choice);
   // The replica has just been heard from.
   void use(const net::Address& replica);
+  // The next call tries another replica first.
+  void move_on();
 
   // Tries every replica, and goes on until `patience` has passed since the first failure or `*abandoned` is
   // set. Throws StoreError. The error is kUnknown if, and only if, a Commit may have taken effect.

@@ -69,6 +69,9 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
     status.set_root(lease->node_name());
     status.mutable_stats()->set_restarts(lease->starts() - 1);
   }
+  if (const std::optional<Record> preview = ledger_.summary(key_of(Kind::kPreview, id));
+      preview && outcome && outcome->kind() != Outcome::SAVED)
+    status.mutable_progress()->set_result_bytes(preview->rank());
   if (!outcome) dispatcher_.describe(id, status);
   status.mutable_stats()->set_compile_seconds(job.compile_seconds());
   return status;
@@ -298,8 +301,9 @@ Task<Reply> JobService::submitted(const net::Identity& identity, Hash id) {
   co_return reply;
 }
 
-Task<Reply> JobService::trace(const net::Identity& identity, Hash id) {
-  const JobView seen = co_await look_up(identity, id);
+Task<Reply> JobService::trace(const net::Identity& identity, const JobId& wanted) {
+  const Hash id = Hash::from_bytes(wanted.job());
+  const JobView seen = co_await look_up(identity, id, wanted.followed());
   const std::string key = key_of(Kind::kTrace, id);
   if (seen.lease && !ledger_.summary(key)) {
     Request request;
@@ -337,22 +341,29 @@ Task<Reply> JobService::read_clocks() {
 
 Task<> JobService::remove(const net::Identity& identity, const Remove& request) {
   const Hash id = Hash::from_bytes(request.job());
-  if (request.is_retry()) {
-    if (const JobView before = co_await read_job(quorum_, id); before.deleted)
-      co_return co_await quorum_.write_back(before.view);
-  }
   // The records that are about to go need no second copy, for which there may be no room.
   JobView seen = co_await read_for(identity, id);
+  if (const auto remains = seen.view.get<JobRecord>(Kind::kTombstone, id)) {
+    co_await quorum_.write_back(seen.view);
+    co_await remove_upload(*remains);
+    if (request.is_retry()) co_return;
+    deleted_job(id);
+  }
   if (!seen.job || !seen.outcome) seen = co_await look_up(identity, id);
   if (!seen.outcome) reject("job {} has not finished: cancel it first", id.hex());
   // The key stays, so that it is never taken for the start of another job's id.
   JobRecord remains;
   remains.set_user(seen.job.value().user());
   remains.set_key(seen.job->key());
-  std::vector<Record> tombstones = {
-      make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString())};
-  if (const std::optional<Hash> upload = upload_of(*seen.job)) tombstones.push_back(tombstone(*upload));
-  co_await quorum_.write(std::move(tombstones));
+  if (const std::optional<Hash> upload = upload_of(*seen.job))
+    remains.mutable_input()->set_folder(bytes_of(*upload));
+  co_await quorum_.write(make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString()));
+  co_await remove_upload(remains);
+}
+
+// Only once the job's tombstone is at a majority: of two records in one write, either may be stored alone.
+Task<> JobService::remove_upload(const JobRecord& remains) {
+  if (remains.has_input()) co_await quorum_.write(tombstone(Hash::from_bytes(remains.input().folder())));
 }
 
 }  // namespace lazuli::store

@@ -28,7 +28,7 @@ class JobService {
   // The job's status, and some of what it has printed after the offset. `more` means that some is on its way.
   Task<Reply> output(const net::Identity& identity, const GetOutput& request);
   Task<Reply> submitted(const net::Identity& identity, Hash id);
-  Task<Reply> trace(const net::Identity& identity, Hash id);
+  Task<Reply> trace(const net::Identity& identity, const JobId& wanted);
   Task<Reply> cancel(const net::Identity& identity, Hash id);
   Task<> remove(const net::Identity& identity, const Remove& request);
   // What `prune` judges ages by: see Note [Clocks].
@@ -49,6 +49,7 @@ class JobService {
   Task<Reply> unsaved_output(const JobView& seen, const GetOutput& request);
   Task<> share_outcomes(Reply& page, std::vector<Record> unshared);
   Task<> drop_uncertain(Reply& page);
+  Task<> remove_upload(const JobRecord& remains);
   Task<JobRecord> fetch_job(const net::Identity& identity, Hash id);
   Task<std::optional<std::string>> find_chunk(const Manifest& manifest, uint64_t index);
   Task<Reply> chunk_of(const Manifest& manifest, uint64_t index);

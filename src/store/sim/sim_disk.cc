@@ -78,6 +78,7 @@ std::vector<Record> MemoryTable::log(uint64_t after, uint64_t through, size_t li
 }
 
 void MemoryTable::put(const Record& record) {
+  if (record.key() == unwritable_key) throw Error("the disk is full");
   const uint64_t position = last_position() + 1;
   log_.erase(std::exchange(positions_[record.key()], position));
   log_[position] = std::make_shared<const Record>(record);

@@ -33,7 +33,8 @@ class MemoryTable : public Table {
   void end_log_at(const std::string& key) { log_end_ = positions_.at(key); }
   [[nodiscard]] std::vector<Record> intact_rows() const;
 
-  int failing_reads = 0;  // This many of the next calls of get() throw DiskUnreadable.
+  int failing_reads = 0;       // This many of the next calls of get() throw DiskUnreadable.
+  std::string unwritable_key;  // To put it throws, as for want of room.
 
  private:
   [[nodiscard]] Record summary_at(uint64_t position) const;

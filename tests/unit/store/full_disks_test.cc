@@ -105,6 +105,59 @@ TEST_F(FullDisks, TwoThatRestartWithoutALeaseAndAnOutcomeStillAdmitReadAndDelete
   EXPECT_EQ(world.run(world.admin(), world.admin().session->prune({})), 1);
 }
 
+// To show it as saved would rest on one disk, and to show it as running could deny a saved result.
+TEST_F(FullDisks, AnOutcomeThatTwoRestartedOnesLackIsShown) {
+  const Hash job = end_beside_two_full_disks();
+  restart(1);
+  restart(2);
+  KNOWN_BUG(EXPECT_EQ(exit_of([&] { world.status(job); }), "0"), "69");
+}
+
+TEST_F(FullDisks, APruneThatCouldNotSeeEveryJobDeletesTheRestAndSaysSo) {
+  const Hash old = save();
+  end_beside_two_full_disks();
+  restart(1);
+  restart(2);
+  EXPECT_THAT(exit_of([&] { world.run(world.admin(), world.admin().session->prune({})); }), StartsWith("69"));
+  EXPECT_THAT(exit_of([&] { world.status(old); }), HasSubstr("deleted"));
+}
+
+TEST_F(FullDisks, ADeletionThatFailsLeavesTheJobItsInput) {
+  const Hash job = save({.text = "input", .input = toy_bytes("input", 2 * kChunkBytes)});
+  const auto chunks = [&] { return world.store.disk(0).table().scan(prefix_of(Kind::kChunk), "", 9).size(); };
+  for (size_t replica = 0; replica < kReplicas; ++replica)
+    world.store.disk(replica).table().unwritable_key = key_of(Kind::kTombstone, job);
+  EXPECT_THAT(remove(job), StartsWith("69"));
+  EXPECT_EQ(world.status(job).state(), SAVED);
+  EXPECT_EQ(chunks(), 2);
+}
+
+TEST_F(FullDisks, ADeletionThatLeftTheInputFreesItWhenRepeated) {
+  const Hash job = save({.text = "input", .input = toy_bytes("input", 2 * kChunkBytes)});
+  const auto chunks = [&] { return world.store.disk(0).table().scan(prefix_of(Kind::kChunk), "", 9); };
+  const auto refuse_key = [&](const std::string& key) {
+    for (size_t replica = 0; replica < kReplicas; ++replica)
+      world.store.disk(replica).table().unwritable_key = key;
+  };
+  refuse_key(key_of(Kind::kTombstone, folder_of(chunks().at(0).key())));
+  EXPECT_THAT(remove(job), StartsWith("69"));
+  refuse_key({});
+  EXPECT_THAT(remove(job), HasSubstr("deleted"));
+  world.network.run_for(1s);
+  EXPECT_TRUE(chunks().empty());
+}
+
+TEST_F(FullDisks, AListWaitsForReplicasThatAreJustStarting) {
+  save();
+  world.store.kill(1);
+  world.store.kill(2);
+  set_room({1, 2}, SimDisk::Room::kLast);
+  world.store.start(1);
+  world.network.run_for(1s);
+  world.network.at(world.network.now() + 1s, [this] { world.store.start(2); });
+  expect_listed(1);
+}
+
 // store-14
 TEST_F(FullDisks, AJobThatWasAtAMajorityIsReadWithOneOfThoseDown) {
   set_room({2}, SimDisk::Room::kLast);
@@ -122,7 +175,7 @@ TEST_F(FullDisks, OneThatHasMissedManyJobsAndRestartedStillVouchesForAList) {
   restart(2);
   world.network.run_for(5s);
   world.store.kill(0);
-  KNOWN_BUG(EXPECT_TRUE(world.run(world.admin(), world.admin().session->list({})).complete), "complete");
+  expect_listed(250);
 }
 
 TEST_F(FullDisks, AnOutcomeThatNeverWasIsNotReportedAsSaved) {

@@ -1,0 +1,97 @@
+#include "store/records/kinship.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "store/records/note.h"
+
+namespace lazuli::store {
+namespace {
+
+constexpr Duration kInterval = 250ms;
+constexpr Duration kCallTimeout = 10s;
+constexpr size_t kPageRecords = 4096;
+
+// Two clusters can have the same tombstone or chunk, from the same --id.
+bool is_unique_to_a_cluster(Kind kind) {
+  return kind == Kind::kJob || kind == Kind::kUser || kind == Kind::kModule;
+}
+
+}  // namespace
+
+Kinship::Kinship(Executor& executor, const Peers& peers, Vetting& vetting, Ledger& ledger,
+                 const Hash& cluster)
+    : executor_(executor), peers_(peers), vetting_(vetting), ledger_(ledger), cluster_(cluster) {
+  executor_.spawn(watch());
+}
+
+void Kinship::require_own_folder() const {
+  if (!is_foreign_) return;
+  throw DiskUnusable(
+      "the data folder belongs to another cluster, it seems: it names none, and has no job, user or module "
+      "in "
+      "common with either peer. Use this cluster's folder, or an empty one. Only if it is this cluster's "
+      "after "
+      "all, run sqlite3 store.db \"INSERT OR REPLACE INTO note VALUES (1, x'{}')\"",
+      absl::BytesToHexString(note_naming(cluster_)));
+}
+
+Task<> Kinship::watch() {
+  for (uint64_t told_life = 0; !is_foreign_; co_await executor_.sleep(kInterval)) {
+    if (ledger_.state() != Ledger::State::kUnnamed) continue;
+    const uint64_t life = ledger_.life();
+    if (std::exchange(told_life, life) != life)
+      spdlog::info("the data folder names no cluster, so it waits for its peers to know it");
+    const Verdict verdict = co_await judge();
+    if (life != ledger_.life()) continue;
+    if (verdict == Verdict::kOwn) ledger_.take_name();
+    is_foreign_ = verdict == Verdict::kForeign;
+  }
+}
+
+Task<Kinship::Verdict> Kinship::judge() {
+  std::vector<size_t> answering;
+  for (const size_t peer : peers_.others()) answering.push_back(peer);
+  bool are_empty = true;
+  bool has_news = false;
+  for (std::string key; !answering.empty() && ledger_.state() == Ledger::State::kUnnamed;) {
+    const std::vector<Record> page = ledger_.contents().scan("", key, kPageRecords);
+    if (page.empty() && !has_news) co_return Verdict::kOwn;
+    if (page.empty() && answering.size() == kReplicas - 1)
+      co_return are_empty ? Verdict::kOwn : Verdict::kForeign;
+    if (page.empty()) break;
+    key = page.back().key();
+    Request request;
+    request.mutable_recognise()->mutable_records()->Assign(page.begin(), page.end());
+    std::map<std::string, size_t> lacking_peers;
+    for (const size_t peer : std::exchange(answering, {})) {
+      const Reply reply = co_await vetting_.call(peer, request, kCallTimeout);
+      if (!vetting_.hear(peer, reply) || failed(reply)) continue;
+      if (reply.is_kin()) co_return Verdict::kOwn;
+      answering.push_back(peer);
+      are_empty = are_empty && reply.is_empty();
+      for (const Record& summary : reply.records()) ++lacking_peers[summary.key()];
+    }
+    for (const auto& [lacked, count] : lacking_peers) has_news = has_news || count == answering.size();
+  }
+  co_return Verdict::kUnknown;
+}
+
+Reply Kinship::answer(const Records& summaries) const {
+  const Catalog& held = ledger_.contents();
+  Reply reply;
+  reply.set_is_empty(held.size() == 0);
+  for (const Record& summary : summaries.records()) {
+    if (!is_key(summary.key())) refuse("a record is malformed");
+    const std::optional<Record> own = held.summary(summary.key());
+    if (own && own->checksum() == summary.checksum() && is_unique_to_a_cluster(kind_of(own->key())))
+      reply.set_is_kin(true);
+    if (is_news(held, summary)) *reply.add_records() = summary;
+  }
+  return reply;
+}
+
+}  // namespace lazuli::store

@@ -1,0 +1,42 @@
+// Finds out whether a folder that names no cluster is this cluster's, by asking the peers about its records.
+// Such a folder is from release 0.3.0 or before, or has lost its note. One thread.
+//
+// Until it is known, the ledger is unnamed, and nothing is copied to it or from it. The folder is taken if
+//
+//   - a peer has the very same record of a job, a user or a module. Those carry random numbers or times;
+//   - or each of its records is no news to some peer, so that it changes nothing;
+//   - or both peers are empty, as when one backup is all that is left.
+//
+// Otherwise, once both have answered, it is refused. Whatever this cluster had acknowledged from it would be
+// on a peer too.
+#pragma once
+
+#include "store/records/ledger.h"
+#include "store/records/vetting.h"
+
+namespace lazuli::store {
+
+class Kinship {
+ public:
+  Kinship(Executor& executor, const Peers& peers, Vetting& vetting, Ledger& ledger, const Hash& cluster);
+
+  // Throws DiskUnusable once the folder has been found to be another cluster's.
+  void require_own_folder() const;
+  // Throws StoreError (kUnavailable).
+  [[nodiscard]] Reply answer(const Records& summaries) const;
+
+ private:
+  enum class Verdict : uint8_t { kUnknown, kOwn, kForeign };
+
+  Task<> watch();
+  Task<Verdict> judge();
+
+  Executor& executor_;
+  const Peers& peers_;
+  Vetting& vetting_;
+  Ledger& ledger_;
+  const Hash cluster_;
+  bool is_foreign_ = false;
+};
+
+}  // namespace lazuli::store
