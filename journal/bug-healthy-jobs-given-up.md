@@ -19,4 +19,5 @@ that tells the replicas, and waits up to half a second for it. The handler canno
 The campaign's checker no longer excuses a job that lost ten roots. `Roots.AJobThatKillsEveryRootFailsAfterTenTries` killed nodes from outside and expected the
 job to fail, which was the bug: its nodes now report crashes.
 
-**Cost.** A job that really ends its nodes may start an eleventh time before the tenth node is back.
+**Cost.** A job that really ended its nodes started an eleventh time before the tenth node was back to say so. So from its tenth start on, a job with a crash against it waits
+up to 8 s for a dead root's node.

@@ -35,6 +35,8 @@ ChunkWriter::~ChunkWriter() { queue_->abandoned = true; }
 
 bool ChunkWriter::has_room() const { return queue_->unstored < kWindowChunks; }
 
+const std::optional<StoreError>& ChunkWriter::error() const { return queue_->error; }
+
 bool ChunkWriter::is_sending() const { return queue_->senders > 0; }
 
 Manifest ChunkWriter::so_far() const {

@@ -27,6 +27,8 @@ class ChunkWriter {
   // Appending only while there is room bounds the queue.
   [[nodiscard]] bool has_room() const;
   [[nodiscard]] bool is_sending() const;
+  // Once a chunk has failed for good, no more are sent.
+  [[nodiscard]] const std::optional<StoreError>& error() const;
   // All that has been appended. Its last chunks may not be stored yet, and its tail may be as long as a
   // chunk.
   [[nodiscard]] Manifest so_far() const;

@@ -31,6 +31,10 @@ inline constexpr double kSubmissionBurst = 1000;
 inline constexpr size_t kMaxUnfinishedJobs = 1000;
 inline constexpr size_t kCompilationsForEachUser = 2;  // At once. Further ones wait.
 
+// Each takes 12 GiB of the 128 TiB of a node's addresses, and some of the kernel's mappings. Further ones
+// wait.
+inline constexpr size_t kMaxJobsOnNode = 3000;
+
 // A job that runs out of memory with this much room on a node fails. With less, it waits for its neighbours.
 inline constexpr uint64_t uncrowded_bytes(uint64_t node_bytes, uint64_t asked_bytes) {
   return std::min(node_bytes / 16 * 15, asked_bytes == 0 ? node_bytes : asked_bytes);

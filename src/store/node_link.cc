@@ -240,6 +240,12 @@ Task<> NodeLink::Impl::keep_reporting(Hash job, std::weak_ptr<Root> weak_root) {
   for (Duration pause{};; co_await executor_.sleep(pause)) {
     const RootPointer root = weak_root.lock();
     if (!root || !roots_.contains(job) || roots_.at(job) != root) co_return;
+    if (!root->saving && root->result && root->result->error()) {
+      // It would wait for room for ever.
+      root->obstacle = fmt::format("the store refused its output: {}", root->result->error().value().what());
+      abandon(job, News::kAbandoned);
+      co_return listener_.stop_root(job, /*has_ended=*/false, executor_.now());
+    }
     if (pause != Duration{}) meter(job, *root);
     if (executor_.now() - root->reported >= kLongestSilence) report(job, *root, News::kRunning);
     pause = root->meter.time_left(kReportInterval);

@@ -67,7 +67,7 @@ void CodeService::finish(const Hash& key, Compiler::Result result) {
     for (const size_t peer : peers_.others()) rpc_.call(peers_.peer(peer), request, kShareTimeout);
   }
   const Code code = remember(key, std::move(result));
-  compiling_.erase(key);
+  compiling_.extract(key).mapped()->leave();
   for (const Wait& wait : waits_) {
     if (wait.key == key) wait.code.set(code);
   }
@@ -100,13 +100,14 @@ Task<CodeService::Code> CodeService::compile(const Program& program, Compiler::G
                                        Future<Code>(rpc_.executor())});
   if (needs_turn) co_await turns.enter();
   if (Code known = find(key)) wait->code.set(known);
-  if (!wait->code.ready() && compiling_.insert(key).second) {
+  if (!wait->code.ready() && compiling_.emplace(key, &turns).second) {
     compiler_.compile(key, program, goal,
                       [this, key](Compiler::Result result) { finish(key, std::move(result)); });
+  } else if (needs_turn) {
+    turns.leave();
   }
   Code code = co_await wait->code;
   waits_.erase(wait);
-  if (needs_turn) turns.leave();
   if (!code) unavailable("contact was lost while compiling");
   if (code->bundle.transient()) unavailable("{}", code->bundle.error());
   if (!code->bundle.error().empty()) reject("{}", code->bundle.error());

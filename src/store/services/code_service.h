@@ -9,7 +9,6 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <set>
 
 #include "store/records/quorum.h"
 #include "store/rpc/turnstile.h"
@@ -72,7 +71,7 @@ class CodeService {
   const Peers& peers_;
   Quorum& quorum_;
   Compiler& compiler_;
-  std::set<Hash> compiling_;
+  std::map<Hash, Turnstile*> compiling_;  // Each holds a turn until it ends, whoever has gone meanwhile.
   std::list<Wait> waits_;
   std::map<std::string, Turnstile> turns_;  // By user.
   absl::flat_hash_map<Hash, Entry> cache_;

@@ -117,6 +117,7 @@ class Dispatcher {
   void shun(const net::Peer& node);
   std::set<Hash> jobs_to_visit();
   Task<> patrol();
+  [[nodiscard]] bool awaits_evidence(const Job& job) const;
   [[nodiscard]] bool is_needy(const Job& job) const;
   [[nodiscard]] Duration wait_for_turn(const Job& job) const;
   Task<> tend(JobPointer job, Task<> (Dispatcher::*care)(Job&));

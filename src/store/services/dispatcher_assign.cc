@@ -115,8 +115,17 @@ void Dispatcher::save_spending(Job& job) {
   store_lease(job, root.lease);
 }
 
+bool Dispatcher::awaits_evidence(const Job& job) const {
+  if (job.crashes.empty() || !job.root || !job.root->lost) return false;
+  const Root& root = *job.root;
+  if (root.lease.starts() < kMaxCrashes || now() - root.heard >= kLongestWaitForEvidence) return false;
+  return std::ranges::none_of(roster_.nodes(), [&](const auto& entry) {
+    return entry.first != root.node && entry.second.name() == root.lease.node_name();
+  });
+}
+
 bool Dispatcher::is_needy(const Job& job) const {
-  if (job.ended) return false;
+  if (job.ended || job.crashes.size() >= kMaxCrashes || awaits_evidence(job)) return false;
   if (job.root && now() - job.root->since < restart_interval(job.root->lease)) return false;
   if (queue_.is_waiting(job.id)) return queue_.may_start(job.id);
   // A replica that was cut off itself has lost every root, and gives them time to be heard again.
@@ -163,8 +172,9 @@ Task<> Dispatcher::rescue(Job& job) {
 
 std::optional<net::Peer> Dispatcher::choose_node(Job& job) {
   const bool waits_for_thread = job.root && job.root->is_displaced && !awaited_nodes_.empty();
-  const std::optional<net::Peer> node = queue_.choose_node(
-      job.id, waits_for_thread, [this](const net::Peer& peer) { return shunned_until_.contains(peer); });
+  const std::optional<net::Peer> node =
+      queue_.choose_node(job.id, waits_for_thread, next_lease(job).failed_on(),
+                         [this](const net::Peer& peer) { return shunned_until_.contains(peer); });
   if (!node) job.needy_since = now() + kRestWithoutNode;
   return node;
 }
@@ -238,6 +248,8 @@ Lease Dispatcher::next_lease(const Job& job) const {
     if (old.seen_alive)
       lease.set_quick_restarts(old.heard - old.since < kYoungRoot ? lease.quick_restarts() + 1 : 0);
     lease.set_failed_starts(old.report.obstacle().empty() ? 0 : lease.failed_starts() + 1);
+    lease.add_failed_on(old.node.incarnation);
+    if (lease.failed_starts() == 0) lease.clear_failed_on();
   }
   lease.mutable_crashes()->Assign(job.crashes.begin(), job.crashes.end());
   lease.set_starts(lease.starts() + 1);

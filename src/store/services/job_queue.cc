@@ -32,6 +32,8 @@ constexpr double kMeasuredSeconds = 0.9;
 constexpr double kMemoryMargin = 1.25;
 // After this, a job counts for the memory that it holds, and not for what it may come to or once held.
 constexpr double kGrownSeconds = 60;
+// Beside a guarded job, so many small ones must together make no difference.
+constexpr uint64_t kJobsInSpareRoom = 16;
 constexpr size_t kMaxGuesses = 1 << 16;
 // About how long a busy node takes to restore the credit that a user's short job has spent there.
 constexpr Duration kRecentRoot = 10s;
@@ -190,10 +192,10 @@ double JobQueue::weight_of(const User& user, Time started_after) const {
   return weight;
 }
 
-// A guess never holds back a user's only job.
+// A guess holds back a user's only job only for the sake of a guarded one.
 uint64_t JobQueue::bytes_of(const Job& job) const {
-  if (job.start && job.start->held_bytes) return *job.start->held_bytes;
-  const bool is_guessed = !users_.at(job.user).started.empty();
+  if (job.start && job.start->held_bytes && !job.start->is_guarded) return *job.start->held_bytes;
+  const bool is_guessed = has_guarded_ || !users_.at(job.user).started.empty();
   return std::max(job.needed_bytes, is_guessed ? guess_for(job).node_bytes : 0);
 }
 
@@ -216,7 +218,7 @@ double JobQueue::fair_share() const {
   return std::max(1.0, left / static_cast<double>(std::max<size_t>(users, 1)));
 }
 
-JobQueue::Tenancy JobQueue::tenancy() const {
+JobQueue::Tenancy JobQueue::tenancy(Time started_by) const {
   Tenancy tenancy;
   for (const auto& [name, user] : users_) {
     for (const Hash& id : user.started) {
@@ -224,7 +226,9 @@ JobQueue::Tenancy JobQueue::tenancy() const {
       Tenancy::Node& node = tenancy.nodes[job.start.value().root];
       ++node.roots;
       if (width_of(job) < 2) ++node.narrow_roots;
-      (guess_for(job).spreads ? tenancy.bytes_on_all : node.bytes) += bytes_of(job);
+      Tenancy::Node& holder = guess_for(job).spreads ? tenancy.on_all : node;
+      ++holder.jobs;
+      (job.start->at <= started_by ? holder.bytes : holder.ignored_bytes) += bytes_of(job);
     }
   }
   return tenancy;
@@ -235,13 +239,17 @@ bool JobQueue::has_room(const Job& job, const net::Peer& node, const Tenancy& te
   const NodeState& state = nodes_.at(node);
   const uint64_t limit_bytes = state.memory_bytes();
   const uint64_t bytes = std::min(bytes_of(job), uncrowded_bytes(limit_bytes, job.asked_bytes));
-  // A small job makes no difference to the others.
-  if (job.needed_bytes == 0 && bytes <= limit_bytes - uncrowded_bytes(limit_bytes, 0)) return true;
   const auto found = tenancy.nodes.find(node);
-  const uint64_t taken_bytes =
-      tenancy.bytes_on_all + (found == tenancy.nodes.end() ? 0 : found->second.bytes);
+  const Tenancy::Node use = found == tenancy.nodes.end() ? Tenancy::Node() : found->second;
+  if (!job.start && tenancy.on_all.jobs + use.jobs >= kMaxJobsOnNode) return false;
+  // A small job makes no difference to the others.
+  const uint64_t spare_bytes = limit_bytes - uncrowded_bytes(limit_bytes, 0);
+  if (job.needed_bytes == 0 && bytes <= spare_bytes / (has_guarded_ ? kJobsInSpareRoom : 1)) return true;
+  const uint64_t live_bytes =
+      state.live_bytes() - std::min(state.live_bytes(), tenancy.on_all.ignored_bytes + use.ignored_bytes);
   // One that has run short goes by the count that made it so, which is the node's own and includes stacks.
-  return std::max(taken_bytes, job.needed_bytes > 0 ? state.live_bytes() : 0) + bytes <= limit_bytes;
+  return std::max(tenancy.on_all.bytes + use.bytes, job.needed_bytes > 0 ? live_bytes : 0) + bytes <=
+         limit_bytes;
 }
 
 // A job that seems too large for every node goes to the largest.
@@ -270,29 +278,36 @@ void JobQueue::plan(Time now) {
   }
   threads_ = std::max(1.0, static_cast<double>(threads));
   share_ = fair_share();
+  guard(now);
   if (nodes_.empty() || !has_waiting()) return;
   const Tenancy taken = tenancy();
+  std::vector<Hash> crowded;
   for (auto& [name, user] : users_) {
     if (user.waiting.empty()) continue;
-    admit(user, taken, now);
+    admit(user, taken, now, crowded);
     admit_short(user, taken);
   }
+  keep_room(crowded, now);
 }
 
-void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now) {
+// Adds to `crowded` those whose turn has come, and that have run short and do not fit.
+void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now, std::vector<Hash>& crowded) {
   const double started = weight_of(user);
   const double shares = std::min(std::floor(started / (kOverlap * share_)), kMostAgeGrowths);
   const auto old_age = std::chrono::duration_cast<Duration>(kFirstOldAge * std::pow(kAgeGrowth, shares - 1));
   double room =
       shares == 0 ? kOverlap * share_ - started : kYoungPart * share_ - weight_of(user, now - old_age);
   for (const auto& [submitted, id] : user.waiting) {
-    const Job& job = jobs_.at(id);
+    Job& job = jobs_.at(id);
     if (room <= 0) return;
+    if (job.needed_bytes > 0) job.short_since = job.short_since.value_or(now);
     if (fits(job, tenancy)) {
       admitted_.insert(id);
       room -= weight_of(job);
     } else if (job.needed_bytes == 0) {
       return;
+    } else {
+      crowded.push_back(id);
     }
   }
 }
@@ -354,14 +369,15 @@ double JobQueue::breadth(const std::string& user) const {
   return std::min(1.0, static_cast<double>(nodes) / std::max(1.0, static_cast<double>(nodes_.size())));
 }
 
-// A node with room and a free thread. Among those, the one with the fewest roots, and then the same one for
-// the same program, which has its blocks. But each node shares its time by itself, so among other users' jobs
-// a user's roots go round the nodes.
+// A node with room, where it has failed to start least often, and with a free thread. Among those, the one
+// with the fewest roots, and then the same one for the same program, which has its blocks. But each node
+// shares its time by itself, so among other users' jobs a user's roots go round the nodes.
 std::optional<net::Peer> JobQueue::choose_node(
-    const Hash& id, bool waits_for_thread, const std::function<bool(const net::Peer&)>& is_shunned) const {
+    const Hash& id, bool waits_for_thread, const google::protobuf::RepeatedField<uint64_t>& failed_on,
+    const std::function<bool(const net::Peer&)>& is_shunned) const {
   const Job& job = jobs_.at(id);
   const Tenancy taken = tenancy();
-  std::optional<std::tuple<bool, size_t, Time, double, uint64_t, net::Peer>> best;
+  std::optional<std::tuple<bool, ptrdiff_t, size_t, Time, double, uint64_t, net::Peer>> best;
   for (const auto& [node, state] : nodes_) {
     if (is_shunned(node)) continue;
     const auto found = taken.nodes.find(node);
@@ -370,6 +386,7 @@ std::optional<net::Peer> JobQueue::choose_node(
     if (waits_for_thread && use.roots >= threads) continue;
     const auto recent = users_.size() > 1 ? recent_roots_.find({job.user, node}) : recent_roots_.end();
     const std::tuple candidate{!fits(job, node, taken),
+                               std::ranges::count(failed_on, node.incarnation),
                                use.narrow_roots / threads,
                                recent == recent_roots_.end() ? Time::min() : recent->second,
                                static_cast<double>(use.roots + 1) / static_cast<double>(threads),

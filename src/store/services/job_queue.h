@@ -20,6 +20,16 @@
 //
 // A job that looks short may pass those, a few at a time. It does unless the last job of its program and
 // arguments, or failing that of its program in the same burst of submissions, turned out to be long.
+//
+// Note [Keeping room]
+// Jobs that overlap could keep a large one out for ever. But to keep room for it could hold up all others
+// behind a neighbour that never ends. So a job that has run short is patient for as long as it has waited:
+//
+//   - Other jobs are held back only while it would fit without those that have run for under half of its
+//   wait.
+//     So a hold ends: either they do, or they grow old. And if jobs end at all, some hold is long enough.
+//   - Meanwhile jobs that look short still start, one by one, while together they hold next to nothing.
+//   - Once it has started, and for as long again as it had waited, no job is let in beside it on a chance.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -67,8 +77,10 @@ class JobQueue {
   [[nodiscard]] double breadth(const std::string& user) const;
   [[nodiscard]] uint64_t largest_node_bytes() const { return largest_node_bytes_; }
   // Gives nothing if the job is waiting and fits nowhere, or if it can wait for a thread and none is free.
+  // `failed_on` is as in Lease.
   [[nodiscard]] std::optional<net::Peer> choose_node(
-      const Hash& id, bool waits_for_thread, const std::function<bool(const net::Peer&)>& is_shunned) const;
+      const Hash& id, bool waits_for_thread, const google::protobuf::RepeatedField<uint64_t>& failed_on,
+      const std::function<bool(const net::Peer&)>& is_shunned) const;
 
  private:
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();
@@ -86,6 +98,7 @@ class JobQueue {
     Guess seen;
     uint64_t nodes_working = 1;
     bool is_long = false;
+    bool is_guarded = false;  // See Note [Keeping room].
     std::optional<uint64_t> held_bytes;
     // The counters when the width was last measured.
     double run_seconds = 0;
@@ -99,6 +112,7 @@ class JobQueue {
     uint64_t submitted_unix_ms = 0;
     uint64_t asked_bytes = 0;
     uint64_t needed_bytes = 0;
+    std::optional<Time> short_since;  // Its first turn after it had run short.
     std::optional<Start> start;
   };
   using Place = std::pair<uint64_t, Hash>;
@@ -114,10 +128,17 @@ class JobQueue {
     struct Node {
       size_t roots = 0;
       size_t narrow_roots = 0;
+      size_t jobs = 0;  // From here on, a job that spreads counts in `on_all` instead.
       uint64_t bytes = 0;
+      uint64_t ignored_bytes = 0;  // Of jobs that are taken to have ended.
     };
     absl::flat_hash_map<net::Peer, Node> nodes;
-    uint64_t bytes_on_all = 0;
+    Node on_all;
+  };
+  struct Hold {
+    Hash id;
+    Time began;
+    Time ends;
   };
 
   [[nodiscard]] Guess guess_for(const Job& job) const;
@@ -127,13 +148,17 @@ class JobQueue {
   [[nodiscard]] double weight_of(const User& user, Time started_after = Time::min()) const;
   [[nodiscard]] uint64_t bytes_of(const Job& job) const;
   [[nodiscard]] double fair_share() const;
-  [[nodiscard]] Tenancy tenancy() const;
+  [[nodiscard]] Tenancy tenancy(Time started_by = kNever) const;
   [[nodiscard]] bool has_room(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
   [[nodiscard]] bool fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
   [[nodiscard]] bool fits(const Job& job, const Tenancy& tenancy) const;
   void enqueue(const Hash& id);
-  void admit(const User& user, const Tenancy& tenancy, Time now);
+  void admit(const User& user, const Tenancy& tenancy, Time now, std::vector<Hash>& crowded);
   void admit_short(User& user, const Tenancy& tenancy);
+  // These three are in job_queue_room.cc.
+  void guard(Time now);
+  void keep_room(const std::vector<Hash>& crowded, Time now);
+  [[nodiscard]] bool lets_one_pass(const Hold& hold) const;
   [[nodiscard]] bool looks_short(const Job& job) const;
   void learn_length(const Job& job, bool is_long);
   Guess& learn(const Job& job);
@@ -144,7 +169,9 @@ class JobQueue {
   absl::flat_hash_map<Hash, Guess> guesses_;                        // By program.
   absl::flat_hash_map<Hash, bool> was_long_;                        // By burst, and by command.
   std::map<std::pair<std::string, net::Peer>, Time> recent_roots_;  // By user and node.
-  std::set<Hash> admitted_;                                         // These four are as of the last plan.
+  std::optional<Hold> hold_;
+  std::set<Hash> admitted_;  // These five are as of the last plan.
+  bool has_guarded_ = false;
   double threads_ = 1;
   double share_ = 1;
   uint64_t largest_node_bytes_ = 0;

@@ -1,7 +1,7 @@
 // One named fault at a time. chaos_test.cc mixes them.
 #include <gmock/gmock.h>
 
-#include "simulation/known_bug.h"
+#include "base/bytes.h"
 #include "unit/store/nemesis.h"
 
 namespace lazuli::store {
@@ -102,9 +102,7 @@ TEST(Roots, AJobThatKillsEveryRootFailsAfterTenTries) {
   const JobStatus status = world.wait(job);
   EXPECT_THAT(status.error(), HasSubstr("kept dying"));
   EXPECT_TRUE(status.cluster_failure());
-  // The tenth root is replaced before its node is back to tell why it died.
-  EXPECT_LE(world.log.starts[job], 11);
-  KNOWN_BUG(EXPECT_EQ(world.log.starts[job], 10), "11");
+  EXPECT_EQ(world.log.starts[job], 10);
 }
 
 TEST(Roots, K33AHealthyJobOutlivesAnyNumberOfKilledRootsAndItsRestartsArePaced) {
@@ -130,6 +128,43 @@ TEST(Roots, AJobThatCannotStartFailsWithItsObstacle) {
   }
   EXPECT_THAT(world.wait(job).error(), HasSubstr("it has no code"));
   EXPECT_EQ(world.log.starts[job], kMaxFailedStarts);
+}
+
+// It has the fewest roots, so it seems the best place.
+TEST(Roots, ANodeOnWhichNothingCanStartFailsNoJob) {
+  World world;
+  std::vector<Hash> jobs;
+  for (int user = 0; user < 9; ++user) {
+    Submission submission = Toy{"forever"}.submission();
+    submission.user = fmt::format("user{}", user);
+    jobs.push_back(world.run(world.admin(), world.admin().session->submit(submission, "")));
+  }
+  for (int turn = 0; turn < 1500; ++turn) {
+    for (const Hash& job : jobs) world.nodes[0]->give_back(job, "it has no room for code");
+    world.network.run_for(100ms);
+  }
+  for (const Hash& job : jobs) {
+    EXPECT_EQ(world.status(job).state(), RUNNING);
+    EXPECT_LE(world.log.starts[job], 2);
+  }
+}
+
+TEST(Roots, AJobWhoseOutputIsRefusedForGoodDoesNotWaitForEver) {
+  World world;
+  const Toy toy{.output_bytes = 40 * kChunkBytes};
+  bool has_struck = false;
+  world.network.set_tap([&](const net::Address&, net::Message& message) {
+    ByteReader in(message.bytes);
+    if (has_struck || in.byte() != 1) return;
+    in.varint();
+    const std::string head = message.bytes.substr(0, message.bytes.size() - in.rest().size());
+    auto request = decode<Request>(std::string_view(message.bytes).substr(head.size()));
+    if (!request.has_put_result()) return;
+    has_struck = true;
+    request.mutable_put_result()->mutable_data()->push_back('?');
+    message.bytes = head + request.SerializeAsString();
+  });
+  EXPECT_TRUE(world.finish(world.submit(toy)) == toy.output());
 }
 
 // history-1 has one such replica, and history-12 two or three.

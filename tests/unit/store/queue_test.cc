@@ -1,7 +1,8 @@
 // The queue, and the limits on a job's time.
 #include <gmock/gmock.h>
 
-#include "simulation/known_bug.h"
+#include <deque>
+
 #include "store/services/job_queue.h"
 #include "unit/store/world.h"
 
@@ -122,7 +123,7 @@ TEST_F(Queue, K26AJobIsNeverFailedForBeingCrowdedOut) {
   EXPECT_EQ(world.wait(job).state(), SAVED);
 }
 
-// K26. Ann's later jobs overlap, and each holds a fifth of the only node. No room is kept for Bob's.
+// K26. Ann's later jobs overlap, and each holds a fifth of the only node.
 TEST(WholeNode, AJobThatNeedsOneIsNotPassedForEver) {
   const net::Peer node = net::Peer::any_at(World::node_address(0));
   Roster::Nodes nodes;
@@ -158,11 +159,120 @@ TEST(WholeNode, AJobThatNeedsOneIsNotPassedForEver) {
     queue.remove(std::exchange(running, queue.may_start(next) ? start(next) : next), std::nullopt);
     queue.plan(now);
   }
-  KNOWN_BUG(EXPECT_TRUE(queue.may_start(large)), "may_start");
+  EXPECT_TRUE(queue.may_start(large));
 
   queue.remove(running, std::nullopt);
   queue.plan(now);
   EXPECT_TRUE(queue.may_start(large));
+}
+
+// One node with threads to spare, and jobs that each hold a fifth of it unless they are said to be large.
+class KeepingRoom : public testing::Test {
+ protected:
+  KeepingRoom() {
+    nodes[node].set_threads(64);
+    nodes[node].set_memory_bytes(kToyNodeBytes);
+    lease.set_node(node.bytes());
+  }
+
+  Hash add(const std::string& user) {
+    JobRecord record;
+    record.set_user(user);
+    record.set_submitted_unix_ms(++submissions);
+    const Hash id = Hash::of(std::to_string(submissions));
+    queue.add(id, record);
+    return id;
+  }
+  Hash start(const Hash& id, double bytes = kToyNodeBytes / 5.0) {
+    Stats stats;
+    stats.set_run_seconds(2);
+    stats.set_cpu_seconds(2);
+    (*stats.mutable_more())["max_node_live_bytes"] = bytes;
+    queue.on_start(id, lease, now);
+    queue.on_report(id, stats, {});
+    return id;
+  }
+  Hash add_large() {
+    const Hash id = start(add("bob"));
+    queue.put_back(id, kToyNodeBytes / 10 * 9);
+    queue.plan(now);
+    return id;
+  }
+  // Whether it may start within the time.
+  bool is_let_in(const Hash& id, Duration limit) {
+    for (const Time end = now + limit; now <= end; now += 500ms) {
+      queue.plan(now);
+      if (queue.may_start(id)) return true;
+    }
+    return false;
+  }
+
+  const net::Peer node = net::Peer::any_at(World::node_address(0));
+  Roster::Nodes nodes;
+  JobQueue queue{nodes};
+  Lease lease;
+  Time now{};
+  uint64_t submissions = 0;
+};
+
+TEST_F(KeepingRoom, ASweepOfAnyLengthMakesWayAndStaysOutWhileTheLargeJobRuns) {
+  constexpr Duration kLength = 100s;
+  std::deque<std::pair<Time, Hash>> running{{now, start(add("ann"))}};
+  const Hash large = add_large();
+  Hash next = add("ann");
+  while (!is_let_in(large, {})) {
+    ASSERT_LT(now, Time{} + 5 * kLength);
+    if (queue.may_start(next) && (running.empty() || now - running.back().first > kLength / 3))
+      running.emplace_back(now, start(std::exchange(next, add("ann"))));
+    if (running.empty() || now - running.front().first < kLength) continue;
+    queue.remove(running.front().second, std::nullopt);
+    running.pop_front();
+  }
+  EXPECT_FALSE(queue.may_start(next));
+  start(large, kToyNodeBytes * 0.7);
+  EXPECT_FALSE(is_let_in(next, kLength));
+  EXPECT_TRUE(is_let_in(next, 5 * kLength));
+}
+
+TEST_F(KeepingRoom, NobodyWaitsBehindAnOlderJobThatNeverEnds) {
+  start(add("ann"));
+  add_large();
+  for (int i = 0; i < 10; ++i, now += 1h) {
+    const Hash later = add("ann");
+    ASSERT_TRUE(is_let_in(later, {}));
+    queue.remove(start(later), std::nullopt);
+  }
+}
+
+TEST_F(KeepingRoom, BehindALaterOneOthersWaitNoLongerThanTheLargeJobHadAndShortOnesNotAtAll) {
+  const Hash first = start(add("ann"));
+  add_large();
+  now += 100s;
+  start(add("ann"));
+  queue.remove(first, std::nullopt);
+  now += 1s;
+  const Hash later = add("ann");
+  EXPECT_FALSE(is_let_in(later, 10s));
+  for (const std::string user : {"cat", "dan"}) {
+    const Hash trial = add(user);
+    EXPECT_TRUE(is_let_in(trial, {}));
+    start(trial, 1000);
+  }
+  EXPECT_TRUE(is_let_in(later, 100s));
+}
+
+// K11
+TEST_F(KeepingRoom, ANodeIsGivenNoMoreJobsThanItHasAddressesFor) {
+  Hash last;
+  for (size_t user = 0; user < kMaxJobsOnNode; ++user) last = start(add(std::to_string(user)), 0);
+  const Hash next = add("ann");
+  const auto has_place = [&] {
+    queue.plan(now);
+    return queue.choose_node(next, false, {}, [](const net::Peer&) { return false; }).has_value();
+  };
+  EXPECT_FALSE(has_place());
+  queue.remove(last, std::nullopt);
+  EXPECT_TRUE(has_place());
 }
 
 TEST_F(Queue, ItOutlivesTheReplicaThatTookItsJobs) {

@@ -333,6 +333,37 @@ TEST_F(Sharing, AUsersCompilationsTakeTurnsAndHoldUpNobodyElse) {
   EXPECT_EQ(acknowledged, kPrograms);
 }
 
+// The simulated compiler does not stop, like one that another client still waits for.
+TEST_F(Sharing, ATurnLastsAsLongAsItsCompilationThoughItsClientIsKilled) {
+  const auto submit_one = [](Session& session, Toy toy) -> Task<> {
+    co_await session.submit(toy.submission(), "ann");
+  };
+  Request request;
+  request.mutable_list_users();
+  const User user = world.run(world.admin(), world.admin().session->ask(request)).users(0);
+  for (int i = 0; i < 6; ++i) {
+    const World::User client = world.connect({user.name(), user.serial()});
+    world.spawn(client, submit_one(*client.session, {.text = std::to_string(i)}));
+    world.network.run_for(3ms);
+    world.network.crash(client.address);
+  }
+  world.network.run_for(1s);
+  uint64_t compilations = 0;
+  for (size_t replica = 0; replica < kReplicas; ++replica)
+    compilations += world.store.replica(replica).counters().compilations;
+  EXPECT_EQ(compilations, kCompilationsForEachUser);
+}
+
+TEST_F(Sharing, AJobThatEndedUnsavedShowsHowMuchOutputItKeeps) {
+  const Hash job = world.submit({.text = "forever"}, ann);
+  world.nodes[world.root_of(job)]->link().write_result(job, toy_bytes("output", 3 * kChunkBytes));
+  world.run(ann, ann.session->cancel(job));
+  world.network.run_for(2s);
+  const JobStatus listed = world.run(ann, ann.session->list({})).jobs.at(0);
+  EXPECT_EQ(listed.progress().result_bytes(), 3 * kChunkBytes);
+  EXPECT_EQ(listed.result_bytes(), 0);
+}
+
 TEST_F(Sharing, ARootIsToldOnHowManyNodesItsUserHasWork) {
   const Hash first = world.submit({.text = "forever"}, ann);
   world.submit({.text = "forever"}, bob);
