@@ -87,6 +87,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Ctrl-C during the commit left the job running](bug-ctrl-c-during-commit.md)
 - [Another cluster's database was taken if it was damaged](bug-damaged-foreign-database.md)
 - [`main` read a lazy list one cell a round trip](bug-dear-cells.md)
+- [`prune` and `delete` did part of their work](bug-deletions-half-done.md)
 - [A job that fits on one node thrashes on four (half fixed)](bug-deposits-come-back.md)
 - [A full node offered its data only to nodes that had left](bug-deposits-on-absent-nodes.md)
 - [Intact databases were thrown away, and a full disk made that fatal](bug-discarded-databases.md)
@@ -125,7 +126,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [One replica that was of no use kept its nodes and clients](bug-lone-replica.md)
 - [A loser that reads a shared lazy list without end fails the job](bug-loser-fills-shared-data.md)
 - [Losers of `minimise` exhausted memory, hung the search, or starved others](bug-losers-of-minimise.md)
-- [A full replica that has missed many jobs vouches for no list](bug-many-debts.md)
+- [A full replica that had missed many jobs vouched for no list](bug-many-debts.md)
 - [A `Map` had another shape than GHC's, and the shape shows](bug-map-shapes.md)
 - [Merged frames gave a false `<<loop>>`](bug-merged-frames.md)
 - [A replica said `merged` with damage that it had not looked for](bug-merged-unchecked.md)
@@ -159,8 +160,10 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A repair gave a selector's address to its field](bug-repaired-selector.md)
 - [`repeat` computed its element again for each cell](bug-repeat-shared.md)
 - [A replica that could not reach the nodes stopped healthy jobs](bug-replica-took-live-roots.md)
+- [A restored database was never synced](bug-restored-and-unsynced.md)
 - [`IntMap.withoutKeys` copied its whole set](bug-restrict-keys.md)
 - [`user revoke` returned before it had taken effect](bug-revocation-returned-early.md)
+- [`run --trace` gave up on a job that `run` waited for](bug-run-stopped-following.md)
 - [`run` gave no result where `eval` did](bug-run-without-result.md)
 - [An inferred type was copied before solving had ended](bug-scheme-before-solving.md)
 - [A left section and a failed pattern differed from GHC's](bug-sections-and-fail.md)
@@ -179,6 +182,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [The compiler copied a shared constant into every item of a table](bug-tables-unfolded.md)
 - [The time limit counted outages, and the owner's other jobs](bug-time-limit-counted-waits.md)
 - [A replica believed its cursors, its index and the end of a scan](bug-trusted-disks.md)
+- [A killed client freed its compiler's turn, and refused output held a root](bug-turns-and-refused-output.md)
 - [Two wrong clocks let `prune` delete young results](bug-two-wrong-clocks.md)
 - [Work that nothing needed filled the nodes](bug-unbounded-guesses.md)
 - [Inputs that came with the cluster key were counted for nobody](bug-uncounted-inputs.md)

@@ -118,6 +118,7 @@ void Dispatcher::save_spending(Job& job) {
 bool Dispatcher::awaits_evidence(const Job& job) const {
   if (job.crashes.empty() || !job.root || !job.root->lost) return false;
   const Root& root = *job.root;
+  if (job.crashes.contains(root.node.incarnation)) return false;
   if (root.lease.starts() < kMaxCrashes || now() - root.heard >= kLongestWaitForEvidence) return false;
   return std::ranges::none_of(roster_.nodes(), [&](const auto& entry) {
     return entry.first != root.node && entry.second.name() == root.lease.node_name();

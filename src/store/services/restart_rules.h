@@ -16,7 +16,7 @@ namespace lazuli::store {
 
 // Of nodes that were running its `main`: see node/crash_record.h.
 inline constexpr size_t kMaxCrashes = 10;
-// A node tells of its crash only once it is back. A start that could be one too many waits so long for that.
+// A node may tell of its end only once it is back. A start that could be one too many waits so long for that.
 inline constexpr Duration kLongestWaitForEvidence = 8s;
 // In a row, and each for a reason that its root gave. Each is tried where the fewest have failed.
 inline constexpr uint32_t kMaxFailedStarts = 16;
