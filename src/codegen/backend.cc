@@ -2,6 +2,7 @@
 
 #include <llvm/Analysis/TargetTransformInfo.h>
 #include <llvm/IR/BuiltinGCs.h>
+#include <llvm/IR/Constants.h>
 #include <llvm/IR/LegacyPassManager.h>
 #include <llvm/IR/Module.h>
 #include <llvm/IR/PassTimingInfo.h>
@@ -14,6 +15,7 @@
 #include <llvm/Transforms/Scalar.h>
 
 #include <array>
+#include <ranges>
 
 #include "base/error.h"
 #include "codegen/emit.h"
@@ -52,6 +54,26 @@ void verify(const llvm::Module& module) {
   if (llvm::verifyModule(module, &out)) throw Error("the compiler made invalid LLVM IR: {}", problems);
 }
 
+// Several of LLVM's passes take more than quadratic time in one basic block. It does not join the pieces
+// again before them, since their addresses are taken.
+void cut_long_blocks(llvm::Function& function) {
+  constexpr size_t kMostInstructions = 2048;
+  constexpr size_t kPieceInstructions = 256;
+  std::vector<llvm::Instruction*> cuts;
+  for (llvm::BasicBlock& block : function) {
+    if (block.size() <= kMostInstructions) continue;
+    size_t length = 0;
+    for (llvm::Instruction& instruction : block) {
+      if (++length < kPieceInstructions || !instruction.isBinaryOp()) continue;
+      cuts.push_back(&instruction);
+      length = 0;
+    }
+  }
+  // From the end, so that each instruction moves once.
+  for (llvm::Instruction* first : cuts | std::views::reverse)
+    llvm::BlockAddress::get(first->getParent()->splitBasicBlock(first));
+}
+
 }  // namespace
 
 Backend::Backend() : context_(std::make_unique<llvm::LLVMContext>()) {
@@ -81,6 +103,7 @@ std::unique_ptr<llvm::Module> Backend::build(Batch procedures) {
   passes.add(llvm::createInstructionCombiningPass());
   passes.add(llvm::createCFGSimplificationPass());
   passes.run(*module);
+  for (llvm::Function& function : *module) cut_long_blocks(function);
   return module;
 }
 
