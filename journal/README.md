@@ -124,6 +124,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Programs reached the library's insides](bug-library-insides.md)
 - [Two lost disks, and a restart while one replica is away](bug-limits-of-three.md)
 - [One replica that was of no use kept its nodes and clients](bug-lone-replica.md)
+- [Many live locals took minutes to compile (half fixed)](bug-long-blocks.md)
 - [A loser that reads a shared lazy list without end fails the job](bug-loser-fills-shared-data.md)
 - [Losers of `minimise` exhausted memory, hung the search, or starved others](bug-losers-of-minimise.md)
 - [A full replica that had missed many jobs vouched for no list](bug-many-debts.md)
@@ -145,6 +146,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A strict binding or a pattern's variable was never overloaded](bug-overloaded-patterns.md)
 - [An expensive thunk that two lazy fields shared finished on every node](bug-overrun-behind-thunks.md)
 - [A program's own `:` passed for the list's](bug-own-cons.md)
+- [Fusion went through a program's own `foldr`](bug-own-foldr.md)
 - [The padding of a `Nothing` was unboxed](bug-padding-unboxed.md)
 - [Two variables of a closure changed places](bug-paths-through-closures.md)
 - [A pause of a replica failed a job that it was compiling](bug-pause-counted-as-compiling.md)
@@ -157,6 +159,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A record pattern was matched in its declaration's order](bug-record-pattern-order.md)
 - [A waiting client whose key was refused hung in silence](bug-refused-clients.md)
 - [One refused system call ended whole processes](bug-refused-system-calls.md)
+- [A repeated action computes a named list again (open)](bug-repeated-action.md)
 - [A repair gave a selector's address to its field](bug-repaired-selector.md)
 - [`repeat` computed its element again for each cell](bug-repeat-shared.md)
 - [A replica that could not reach the nodes stopped healthy jobs](bug-replica-took-live-roots.md)

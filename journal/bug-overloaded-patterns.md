@@ -1,6 +1,6 @@
 # A strict binding or a pattern's variable was never overloaded
 
-Cases: parts of compiler-17 and user-6. Found by the testers of the compiler and of the language, models.
+Cases: parts of compiler-17, user-6 and user-33. Found by the testers of the compiler and of the language, models.
 
 **How it showed.** Valid programs were refused. Worse, under `NoMonomorphismRestriction` one use of `!n = 2 ^ 64` or `(n, _) = ...` fixed the type of the others,
 which printed 0 where GHC prints the `Integer`.

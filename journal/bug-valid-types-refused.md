@@ -1,6 +1,6 @@
 # Valid uses of listed extensions were refused
 
-Cases: compiler-17, reports-10, and parts of reports-9 and user-6. Found by the testers of the compiler and of the language, and by the one who read other compilers' bug reports, models.
+Cases: compiler-17, reports-10, user-33, user-34, and parts of reports-9 and user-6. Found by the testers of the compiler and of the language, and by the one who read other compilers' bug reports, models.
 
 **How it showed.** Each got an ordinary error, where GHC runs it. Each had its own cause.
 
@@ -15,10 +15,12 @@ Cases: compiler-17, reports-10, and parts of reports-9 and user-6. Found by the 
 | `Proxy Maybe`; a phantom parameter in `coerce`; a default for strings; a field of a qualified constructor | As in GHC |
 | An instance that leads back to itself, such as `Show (Fix f)` | A goal that recurs is given the dictionary that is being made. That is a `letrec`, and never counts as known, so a `Coercible` that is taken from it loops and converts nothing |
 | An overloaded pattern binding, or local constant under `Strict` | [It is generalised](bug-overloaded-patterns.md) |
+| A polymorphic `let` in a parallel comprehension. Where its uses agreed it silently took one type (user-33) | It leaves its branch uninstantiated, and the variable that receives it gets its scheme. On the way its type is made of the scheme's free variables, so none escapes |
+| A local function whose state only an outer monad fixes (user-34) | A variable that outer types determine by a dependency is left to the outer binding, and not defaulted |
 
-**Open.** A polymorphic `let` in a parallel comprehension (user-6). A branch's variables travel in tuples, which cannot hold a polymorphic type. Nor can the `Maybe` of
-a pattern synonym's matcher hold an existential one, or over 15 arguments: those two errors now name the limit.
+**Open.** A variable of existential type cannot leave its branch. Nor can the `Maybe` of a pattern synonym's matcher hold one, or over 15 arguments: those two errors
+name the limit.
 
 **Tests.** `tests/programs/verdicts/extensions.txt`.
 
-**Cost.** A cyclic dictionary is passed at run time.
+**Cost.** A cyclic dictionary is passed at run time, and so are those of an overloaded `let` that leaves its branch.

@@ -46,7 +46,8 @@ class Foldable t where
   foldl' f start xs = foldr (\x next -> oneShot (\acc -> next $! f acc x)) id xs start
   foldr1 f xs = List.foldr1 f (toList xs)
   foldl1 f xs = List.foldl1 f (toList xs)
-  toList xs = build (\cons nil -> foldr cons nil xs)
+  -- Not by 'build': a program's own foldr may evaluate what it is given for the rest of the list.
+  toList xs = foldr (:) [] xs
   null xs = foldr (\_ _ -> False) True xs
   length xs = foldl' (\n _ -> n + 1) 0 xs
   elem x xs = any (x ==) xs

@@ -32,7 +32,7 @@ import Data.Foldable (foldl', toList)
 import qualified Data.List as List
 import Data.Maybe (fromMaybe, listToMaybe)
 import Data.Tuple (swap)
-import Lazuli.Base (IsString (..), Located, Same)
+import Lazuli.Base (IsString (..), Located, Same, build)
 import Lazuli.FingerCuts
 import Lazuli.FingerMaps
 import Lazuli.Fingers
@@ -97,10 +97,12 @@ instance Functor Seq where
   x <$ xs = replicate (size xs) x
 
 instance Foldable Seq where
+  {-# INLINE toList #-}
   foldMap f = foldMapItems (const f)
   foldr = foldrItems
   foldl f start xs = foldrItems (flip f) start (mirror xs)
   foldl' = foldlItems
+  toList xs = build (\cons nil -> foldrItems cons nil xs)
   length = size
   null = null
 

@@ -38,11 +38,13 @@ instance Foldable Set where
   {-# INLINE foldr #-}
   {-# INLINE foldl' #-}
   {-# INLINE foldr' #-}
+  {-# INLINE toList #-}
   foldr f end (Set tree) = Tree.foldAscending (\x _ -> f x) end tree
   foldl f start (Set tree) = Tree.foldDescending (\x _ acc -> f acc x) start tree
   foldl' f start (Set tree) = Tree.foldStrictly (\acc x _ -> f acc x) start tree
   foldr' f end (Set tree) = Tree.foldBackStrictly (\acc x _ -> f x acc) end tree
   foldMap f (Set tree) = Tree.foldMapWithKey (\x _ -> f x) tree
+  toList set = toAscList set
   length (Set tree) = size tree
   null (Set tree) = null tree
   minimum (Set tree) = least tree Tree.noEntry const

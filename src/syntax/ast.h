@@ -101,15 +101,17 @@ struct Expr {
     Record,         // items[0] {items[1] = items[2], ...}: construction, update or pattern
   };
   Kind kind = Kind::Var;
-  bool has_wildcard = false;  // Record: it ends in `..`.
-  bool is_expansion = false;  // The Expander made it.
-  bool is_section = false;    // App: a left section, which is a function whatever its operator is.
+  bool has_wildcard = false;   // Record: it ends in `..`.
+  bool is_expansion = false;   // The Expander made it.
+  bool is_section = false;     // App: a left section, which is a function whatever its operator is.
+  bool leaves_branch = false;  // Var: of a parallel comprehension's branch, on its way to the others.
   bool only_carries =
       false;  // Con or Var: it holds results of a pattern synonym's matcher, of whatever rank.
   char32_t code = 0;
   Position position;
   QualifiedName name;
   Entity* entity = nullptr;
+  const Expr* source = nullptr;  // A pattern's Var: the one that left a branch, and which it receives.
   std::vector<Expr*> items;
   std::vector<Clause> clauses;
   std::vector<Statement> statements;

@@ -158,18 +158,25 @@ Expr* Expander::comprehension(Expr* element, const std::vector<Statement>& quali
 
 Statement Expander::zipped(const Branch& left, const Branch& right) {
   // A balanced tree of pairs, since tuples and nesting both have limits.
-  const auto tuple = [&](const Branch& branch) {
-    std::vector<Expr*> parts;
-    for (const Name name : branch.variables) parts.push_back(text(Kind::Var, name.text()));
+  const auto tuple = [&](std::vector<Expr*> parts) {
     if (parts.empty()) return call(tuple_name(0), {});
     for (size_t i = 0; i + 1 < parts.size(); i += 2)
       parts.push_back(call(tuple_name(2), {parts[i], parts[i + 1]}));
     return parts.back();
   };
-  const auto list = [&](const Branch& branch) { return comprehension(tuple(branch), branch.qualifiers); };
-  return {.position = position_,
-          .pattern = call(tuple_name(2), {tuple(left), tuple(right)}),
-          .value = call("zip", {list(left), list(right)})};
+  std::vector<Expr*> lists;
+  std::vector<Pattern*> patterns;
+  for (const Branch* branch : {&left, &right}) {
+    std::vector<Expr*> sources;
+    std::vector<Pattern*> receivers;
+    for (const Name name : branch->variables) {
+      sources.emplace_back(text(Kind::Var, name.text()))->leaves_branch = true;
+      receivers.emplace_back(text(Kind::Var, name.text()))->source = sources.back();
+    }
+    lists.push_back(comprehension(tuple(sources), branch->qualifiers));
+    patterns.push_back(tuple(receivers));
+  }
+  return {.position = position_, .pattern = call(tuple_name(2), patterns), .value = call("zip", lists)};
 }
 
 Expr* Expander::qualify(const Statement& qualifier, Entity* rest, Entity* inner_rest, Expr* inner) {

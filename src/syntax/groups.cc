@@ -15,8 +15,9 @@ std::vector<BindingGroup> binding_groups(const std::vector<Binding*>& bindings, 
   std::vector<std::vector<uint32_t>> edges(bindings.size());
   for (size_t i = 0; i < bindings.size(); ++i) {
     for (const Entity* used : bindings[i]->uses) {
-      if (follow == Follow::AllUses || !used->has_declared_type())
-        edges[i].push_back(index_of.at(used->binding));
+      const auto found = index_of.find(used->binding);
+      if (found != index_of.end() && (follow == Follow::AllUses || !used->has_declared_type()))
+        edges[i].push_back(found->second);
     }
   }
 

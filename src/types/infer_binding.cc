@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "syntax/groups.h"
+#include "syntax/traverse.h"
 #include "types/inference.h"
 #include "types/pattern_synonyms.h"
 #include "types/printer.h"
@@ -84,12 +85,28 @@ void Inference::local_bindings(const syntax::Declarations& declarations) {
 }
 
 void Inference::bindings(const std::vector<Binding*>& list) {
+  if (!mono_local_binds_) return split_at_signatures(list, UINT32_MAX);
+  // As in GHC, a whole recursive group is closed or not, before signatures split it.
+  for (const syntax::BindingGroup& group : binding_groups(list, syntax::Follow::AllUses)) {
+    uint32_t outermost = UINT32_MAX;
+    const auto note = [&](const syntax::Expr& expr) {
+      if (const auto found = not_closed_.find(expr.entity); found != not_closed_.end())
+        outermost = std::min(outermost, found->second);
+    };
+    for (const Binding* binding : group.bindings) {
+      if (group.bindings.size() > 1) for_each_expression(*binding, note);
+    }
+    split_at_signatures(group.bindings, outermost);
+  }
+}
+
+void Inference::split_at_signatures(const std::vector<Binding*>& list, uint32_t outermost_use) {
   for (const syntax::BindingGroup& group : binding_groups(list, syntax::Follow::UsesWithoutSignature)) {
     const Binding& first = *group.bindings[0];
     if (first.is_simple() && first.variables[0]->has_declared_type()) {
       declared_binding(first, environment_.scheme_of(*first.variables[0]));
     } else {
-      inferred_group(group.bindings);
+      inferred_group(group.bindings, outermost_use);
     }
   }
 }
@@ -185,9 +202,9 @@ EvidenceList Inference::with_context(const Polytype& opened, Position position,
   return parameters;
 }
 
-void Inference::inferred_group(const std::vector<Binding*>& group) {
+void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t outermost_use) {
   std::vector<Wanted> outer_wanted = std::exchange(wanted_, {});
-  const uint32_t outer_use = std::exchange(outermost_use_, UINT32_MAX);
+  const uint32_t outer_use = std::exchange(outermost_use_, outermost_use);
   if (level_ == 0) provided_.clear();
   ++level_;
   for (const Binding* binding : group) {
@@ -209,6 +226,7 @@ void Inference::inferred_group(const std::vector<Binding*>& group) {
     for (const Wanted& one : wanted) lift(one.predicate.type, one.position);
     defer(solver_.solve(std::exchange(wanted, {}), givens_, level_, module_));
   }
+  solver_.lift_determined(wanted, level_);
   generalise(group, wanted);
   --level_;
   for (const Binding* binding : group) {

@@ -33,6 +33,10 @@ std::vector<const Expr*> parts_of_call(const Expr& call) {
   return {reversed.rbegin(), reversed.rend()};
 }
 
+bool is_polymorphic(const Scheme& scheme) {
+  return !scheme.variables.empty() || !scheme.context.empty() || is_polytype(scheme.type);
+}
+
 }  // namespace
 
 void Inference::unify(Type* expected, Type* actual, Position position) {
@@ -115,7 +119,22 @@ Type* Inference::infer(const Expr& expr) {
   if (const auto found = not_closed_.find(expr.entity); found != not_closed_.end()) {
     outermost_use_ = std::min(outermost_use_, found->second);
   }
-  return instantiate(environment_.scheme_of(*expr.entity), expr);
+  const Scheme& scheme = environment_.scheme_of(*expr.entity);
+  return expr.leaves_branch && is_polymorphic(scheme) ? stand_in(scheme, expr.position)
+                                                      : instantiate(scheme, expr);
+}
+
+// A polymorphic variable leaves its branch as it is, and the one that receives it gets its scheme. Only
+// tuples and `zip` hold it on the way, at a type with the scheme's free variables, so that none of them
+// escapes.
+Type* Inference::stand_in(const Scheme& scheme, Position position) {
+  Type* type = builtin("()");
+  const auto add = [&](Type* variable) {
+    if (variable->kind != Type::Kind::Bound) type = store_.function(variable, type);
+  };
+  store_.for_each_variable(scheme.type, add, position);
+  for (const Predicate& predicate : scheme.context) store_.for_each_variable(predicate.type, add, position);
+  return type;
 }
 
 void Inference::check(const Expr& expr, Type* expected) {
@@ -308,7 +327,9 @@ void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
   }
   switch (pattern.kind) {
     case Kind::Var:
-      if (pattern.entity->binding == nullptr) {
+      if (pattern.source != nullptr && is_polymorphic(environment_.scheme_of(*pattern.source->entity))) {
+        environment_.set_scheme(*pattern.entity, environment_.scheme_of(*pattern.source->entity));
+      } else if (pattern.entity->binding == nullptr) {
         environment_.set_scheme(*pattern.entity, {.type = expected});
       } else {
         unify(open_.at(pattern.entity).type, expected, pattern.position);

@@ -51,7 +51,8 @@ class Inference {
   };
 
   void local_bindings(const syntax::Declarations& declarations);
-  void inferred_group(const std::vector<syntax::Binding*>& group);
+  void split_at_signatures(const std::vector<syntax::Binding*>& list, uint32_t outermost_use);
+  void inferred_group(const std::vector<syntax::Binding*>& group, uint32_t outermost_use);
   void open_variable(const Entity& variable);
   void check_binding(const syntax::Binding& binding, Type* expected);
   [[nodiscard]] bool is_restricted(const std::vector<syntax::Binding*>& group) const;
@@ -87,6 +88,7 @@ class Inference {
   uint32_t outermost_pattern_variable(const syntax::QualifiedType& written,
                                       std::vector<Name> hidden = {}) const;
   Type* type_argument(const syntax::QualifiedType& written);
+  Type* stand_in(const Scheme& scheme, Position position);
   Type* instantiate(const Scheme& scheme, const syntax::Expr& use);
   void want(Predicate predicate, const syntax::Expr& use);
   void unify(Type* expected, Type* actual, Position position);

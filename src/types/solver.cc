@@ -221,6 +221,27 @@ void Solver::improve(const Wanted& wanted, Type* other, size_t other_variables) 
   }
 }
 
+void Solver::lift_determined(const std::vector<Wanted>& wanted, uint32_t level) {
+  std::vector<Wanted> dependent;
+  for (const Wanted& one : wanted) std::ranges::copy(with_dependencies(one), std::back_inserter(dependent));
+  for (bool again = level > 0; std::exchange(again, false);) {
+    for (const Wanted& one : dependent) {
+      const std::vector<Type*> arguments = spine_of(one.predicate.type).arguments;
+      for (const syntax::Dependency& dependency : one.predicate.type_class->declaration->dependencies) {
+        bool is_outer = true;
+        const auto note = [&](const Type* variable) { is_outer &= variable->level < level; };
+        for (const size_t i : dependency.from) store_.for_each_variable(arguments[i], note, one.position);
+        const auto lift = [&](Type* variable) {
+          if (!is_outer || variable->kind != Type::Kind::Unknown || variable->level < level) return;
+          variable->level = level - 1;
+          again = true;
+        };
+        for (const size_t i : dependency.to) store_.for_each_variable(arguments[i], lift, one.position);
+      }
+    }
+  }
+}
+
 std::vector<Predicate> Solver::minimal_context(const std::vector<Wanted>& wanted) {
   std::vector<Predicate> context;
   for (const Wanted& one : wanted) {
@@ -240,6 +261,7 @@ std::vector<Wanted> Solver::solve(const std::vector<Wanted>& wanted, const std::
   std::vector<Wanted> deferred;
   std::vector<Wanted> ambiguous;
   std::vector<Wanted> left = reduce(wanted, givens);
+  lift_determined(left, level);
   const auto is_own = [&](const Wanted& one) {
     bool found = false;
     store_.for_each_variable(

@@ -46,6 +46,9 @@ class Solver {
   // Goes as far as it can. `givens` are all that are in scope.
   std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens);
 
+  // An Unknown that types from outside `level` determine, by a dependency, belongs outside too.
+  void lift_determined(const std::vector<Wanted>& wanted, uint32_t level);
+
   // The fewest predicates that imply these, which are reduced.
   std::vector<Predicate> minimal_context(const std::vector<Wanted>& wanted);
 
