@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""Breaks each rule of the protocols in turn, in a copy of the tree, and checks that the simulator notices.
+"""Breaks each rule of the protocols in turn, in a copy of the tree, and checks that the simulator or a test notices.
 
 examples:
   tests/simulation/break_rules.py
   tests/simulation/break_rules.py rejoin loop --scratch /tmp/broken
 
-The patches are in broken_rules.toml. Each rule's seeds must pass unpatched and fail patched.
+The patches are in broken_rules.toml. Each rule's seeds, or its test, must pass unpatched and fail patched.
 """
 
 import argparse
@@ -60,25 +60,32 @@ class Tree:
         finally:
             path.write_text(text)
 
-    def complaint(self, arguments: str) -> str | None:
-        """Gives what the simulator says if it fails."""
-        self.call("ninja", "-C", "build", f"-j{self.jobs}", "simulate")
-        done = subprocess.run(["build/bin/simulate", "--stop", f"--workers={self.jobs}", *shlex.split(arguments)],
-                              cwd=self.folder, capture_output=True, text=True)
+    def command_of(self, rule: Rule) -> tuple[str, ...]:
+        if "simulate" in rule:
+            return "simulate", "--stop", f"--workers={self.jobs}", *shlex.split(rule["simulate"])
+        program, name = rule["test"].split()
+        return program, f"--gtest_filter={name}"
+
+    def complaint(self, command: tuple[str, ...]) -> str | None:
+        """Gives what the program says if it fails."""
+        self.call("ninja", "-C", "build", f"-j{self.jobs}", command[0])
+        done = subprocess.run([f"build/bin/{command[0]}", *command[1:]], cwd=self.folder, capture_output=True,
+                              text=True, errors="replace")
         if done.returncode == 0:
             return None
         lines = done.stdout.splitlines()
-        return next((line for line in lines if line.startswith("seed ")), lines[-1]).split(" after ")[0][:100]
+        first = next((line for line in lines if line.startswith(("seed ", "[  FAILED"))), lines[-1])
+        return first.split(" after ")[0][:100]
 
 
 def check(tree: Tree, rules: list[Rule]) -> bool:
-    for arguments in sorted({rule["simulate"] for rule in rules}):
-        if complaint := tree.complaint(arguments):
-            sys.exit(f"simulate {arguments} fails with no rule broken: {complaint}")
+    for command in sorted(set(map(tree.command_of, rules))):
+        if complaint := tree.complaint(command):
+            sys.exit(f"{shlex.join(command)} fails with no rule broken: {complaint}")
     missed = 0
     for rule in rules:
         with tree.patched(rule):
-            complaint = tree.complaint(rule["simulate"])
+            complaint = tree.complaint(tree.command_of(rule))
         print(f"| {rule['rule']} | {complaint or 'NOT CAUGHT'} |", flush=True)
         missed += complaint is None
     print(f"{len(rules) - missed} of {len(rules)} caught")

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/file.h"
+#include "code/block.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -167,6 +168,29 @@ TEST(Code, HoweverDeepItCostsOneRoundTripAndNoBlockGoesTwice) {
   ASSERT_EQ(loaded_at.size(), kFewNodes);
   for (const auto& [node, time] : loaded_at) EXPECT_LT(time - joined_at[node], kRoundTrip * 5 / 4) << node;
   EXPECT_EQ(cluster.status().stats().code_bytes_sent(), (kFewNodes - 1) * code_bytes);
+}
+
+// A changed block that ran could go unnoticed, so what shows its refusal is that the store is asked.
+TEST(Code, ABlockThatAPeerHasChangedIsRefused) {
+  spdlog::set_level(spdlog::level::off);
+  constexpr size_t kFewNodes = 4;
+  const Program program = chain_of_calls(1);
+  const std::string& block = program.executable.blocks.back().bytes;
+  const std::string image = code::Block::parse(block).image;
+  Cluster cluster(1, {.nodes = kFewNodes, .settings = {.safe_points_per_run = 500}, .slice = 1ms}, program);
+  size_t changed = 0;
+  cluster.network().set_tap([&](const net::Address& /*receiver*/, net::Message& message) {
+    const size_t at = message.bytes.find(block);
+    if (message.channel != net::Channel::kCode || at == std::string::npos) return;
+    message.bytes[at + block.find(image)] ^= 1;
+    ++changed;
+  });
+  cluster.submit();
+  ASSERT_TRUE(cluster.run_until_answered(cluster.network().now() + 60s));
+  EXPECT_EQ(cluster.answer(), program.evaluate());
+  EXPECT_GE(changed, kFewNodes - 1);
+  EXPECT_EQ(cluster.status().stats().more().at("nodes_with_code"), kFewNodes);
+  EXPECT_EQ(cluster.status().stats().more().at("code_requests_to_store"), kFewNodes);
 }
 
 }  // namespace

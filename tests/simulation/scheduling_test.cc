@@ -39,6 +39,8 @@ TEST(Scheduling, ASearchForTheFirstSolutionScales) {
   for (uint64_t seed = 1; seed <= 31; ++seed) times.push_back(Trial(program, 16, 200us, {}, seed).finish());
   std::ranges::sort(times);
   EXPECT_LT(times[times.size() / 2], alone / 8);
+  // K44: nor may the median hide a run that kept to its branches.
+  EXPECT_LT(times.back(), alone / 6);
 }
 
 // Every leaf runs for so long that it might be endless. A node that started one after another would hold

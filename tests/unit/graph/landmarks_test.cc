@@ -62,6 +62,27 @@ TEST(Landmarks, FewObjectsOfATreeGetAnAddress) {
   EXPECT_LT(addresses(heaps[1]), kLeaves / 20);
 }
 
+// K45
+TEST(Landmarks, TheSpinesOfResultsComeWithoutTheirElements) {
+  constexpr int kRows = 20;
+  constexpr int kColumns = 100;
+  Heaps heaps(2);
+  std::vector<heap::Handle> rows;
+  for (int i = 0; i < kRows; ++i) {
+    rows.push_back(heaps[0].keep(heaps[0].spark({})));
+    const heap::Handle borrowed = heaps.lend(0, 1, rows.back().get());
+    Value row = Value::nullary(0);
+    for (int j = 0; j < kColumns; ++j) row = heaps[1].pair(tree(heaps[1], 9), row);
+    heaps[1].machine.resolve(borrowed.get(), row);
+    heaps.settle();
+  }
+  for (int j = 0; j < kColumns; ++j) {
+    for (heap::Handle& row : rows) row.set(heaps[0].force(row.get()).pointer(1));
+  }
+  EXPECT_LE(heaps[0].graph.counters().fetch_round_trips, 1);
+  EXPECT_LT(bytes_sent(heaps[1]), kRows * 1024);
+}
+
 TEST(Landmarks, PackingLeavesTheObjectsAsTheyWere) {
   Heaps heaps(2);
   const Value array = heaps[0].machine.heap().allocate(Header::make(Kind::Array, 3));
