@@ -141,6 +141,19 @@ Four campaigns with the new rules had 8,552 jobs under 356 faults, and no violat
 A job that crashes its roots now starts eleven times, and not ten, since the tenth crash is known only when its node is back. The old limit
 stays in `Roots.AJobThatKillsEveryRootFailsAfterTenTries`, as expected to fail.
 
+## Scripts that the fixes outran
+
+Four cases' scripts can no longer set up or judge. A model that had written none of the fixes ran their replacements on `c0a3d64`. All four bugs are gone, but two tests were weaker.
+
+| Case | Its test was | Now |
+| --- | --- | --- |
+| compiler-16, operator-2 | As strict | |
+| store-1 | Both passed on the old code: they stopped the replica before it had noted its cursors | They let it rest, flip a bit in every frame, and list the jobs. Both fail there |
+| node-1 | It failed on the old code by node-2's abort, and passed if the job ended before the kill | It shows the wrong answer there, and must recall results |
+
+Of the 40 broken rules, `sealed` was missed by 1,000 seeds of all shapes. The tangles show it at seed 57. Nine more rules are caught by named tests.
+The test of spines is back, within its old limits.
+
 ## Wrong guesses
 
 - Kept work was the first suspect for the wrong answer. Recording every counter cleared it: one wrong job had kept and

@@ -94,7 +94,8 @@ The test's figures differed between two checkouts of one commit. A module's file
 the root and moved every message. The simulator now gives only the last part of the name.
 
 The searches now repeat. `share rounds` still varies by about 2% between runs of one build, also with the root's keeping and the randomising of
-addresses switched off. The cause is not known.
+addresses switched off. There are two causes. The heap times its collections by the real clock, and `Audit` subtracts that from virtual time. With that
+set to zero, runs still part after 20,000 equal messages, in when a node answers or releases. That cause is not known.
 
 ## The cost of being ready
 

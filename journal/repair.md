@@ -79,7 +79,6 @@ Some rules of the starting design have no patch.
 | --- | --- |
 | Placeholders with different routes are not merged; separate loans share no pointers; a node's own address stays a placeholder | We merge. The rules that stand in their place are patched: no route is lost, a cycle gives way, and the root is lent no thunk that it fetches |
 | The first write-back wins | All write-backs are equal, and a placeholder's record ends with the first, so there is nothing to overwrite |
-| A block is checked against its hash | Simulated nodes share one loader, which has the good block already. `code_test` and the promises' campaign cover it |
 | The store's rules | `Chaos/BrokenRule` in `store_test` breaks nine, and the Spin model four |
 
 ## A hang that the simulator missed

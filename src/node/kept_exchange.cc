@@ -49,7 +49,7 @@ KeptExchange::~KeptExchange() {
 
 void KeptExchange::on_records(std::string_view records, Time now) {
   const size_t before = work().records().size();
-  work().merge(records, sched::KeptWork::kMaxBytes / 2);  // The rest is for its own.
+  work().merge(records, work().capacity_bytes() / 2);  // The rest is for its own.
   if (work().records().size() > before) last_arrival_ = now;
 }
 

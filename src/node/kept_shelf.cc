@@ -17,7 +17,8 @@ constexpr auto kShelfLife = std::chrono::days(7);
 
 }  // namespace
 
-KeptFile::KeptFile(fs::path path) : path_(std::move(path)) {
+KeptFile::KeptFile(fs::path path, std::shared_ptr<sched::KeptRoom> room)
+    : path_(std::move(path)), work_(std::move(room)) {
   std::error_code ignored;
   if (path_.empty() || !fs::exists(path_, ignored)) return;
   try {
@@ -59,7 +60,8 @@ void KeptFile::remove() {
   path_.clear();
 }
 
-KeptShelf::KeptShelf(fs::path folder) : folder_(std::move(folder)) {
+KeptShelf::KeptShelf(fs::path folder, size_t room_bytes)
+    : folder_(std::move(folder)), room_(std::make_shared<sched::KeptRoom>(room_bytes)) {
   if (folder_.empty()) return;
   std::error_code ignored;
   fs::create_directories(folder_, ignored);
@@ -73,7 +75,7 @@ std::shared_ptr<KeptFile> KeptShelf::open(const Hash& key) {
   std::erase_if(open_, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<KeptFile> file = open_[key].lock();
   if (!file)
-    open_[key] = file = std::make_shared<KeptFile>(folder_.empty() ? fs::path{} : folder_ / key.hex());
+    open_[key] = file = std::make_shared<KeptFile>(folder_.empty() ? fs::path{} : folder_ / key.hex(), room_);
   return file;
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -19,7 +20,7 @@ namespace lazuli::node {
 class KeptFile {
  public:
   // An empty path keeps the work in memory alone.
-  explicit KeptFile(std::filesystem::path path);
+  KeptFile(std::filesystem::path path, std::shared_ptr<sched::KeptRoom> room);
 
   sched::KeptWork& work() { return work_; }
   // Appends the records that have been added since the last call.
@@ -38,14 +39,15 @@ class KeptFile {
 
 class KeptShelf {
  public:
-  // Removes the files that have not been written for a week.
-  explicit KeptShelf(std::filesystem::path folder);
+  // Removes the files that have not been written for a week. Open ones hold `room_bytes` of memory at most.
+  explicit KeptShelf(std::filesystem::path folder, size_t room_bytes = SIZE_MAX);
 
   // The key names the job and its code.
   std::shared_ptr<KeptFile> open(const Hash& key);
 
  private:
   std::filesystem::path folder_;
+  std::shared_ptr<sched::KeptRoom> room_;
   std::map<Hash, std::weak_ptr<KeptFile>> open_;
 };
 

@@ -13,6 +13,9 @@ namespace {
 constexpr size_t kEndedRunsKept = 4096;
 constexpr size_t kSmallJobBytes = size_t{32} << 20;
 constexpr size_t kLeastRoomParts = 4;
+// For the kept work of all jobs. It is outside the limit, since no job should fail for what it does not need.
+constexpr size_t kLimitPerKept = 8;
+constexpr size_t kLeastKeptBytes = size_t{32} << 20;
 constexpr size_t kMaxEarlyMessages = 512;
 
 std::filesystem::path folder(const Settings& settings, const char* name) {
@@ -26,7 +29,8 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock)
       transport_(transport),
       store_(transport, settings_.replicas, settings_.name, *this),
       blocks_(transport, store_, folder(settings_, "blocks")),
-      kept_(folder(settings_, "kept")),
+      kept_(folder(settings_, "kept"),
+            std::max(kLeastKeptBytes, settings_.memory_limit_bytes / kLimitPerKept)),
       rota_(settings_.evaluators, [&transport] { transport.wake(); }),
       context_{settings_, transport, store_,
                members_,  blocks_,   kept_,

@@ -17,7 +17,7 @@ constexpr Duration kLongestStep = 10s;
 constexpr size_t kMaxWatched = 8192;
 // A shorter spark is not worth its record. This doubles as the records fill their room.
 constexpr Duration kShortestKept = 100us;
-constexpr size_t kBytesPerDoubling = KeptWork::kMaxBytes / 32;
+constexpr size_t kDoublingsUntilFull = 32;
 
 // Naming and flattening stop every evaluator, and are held to a hundredth of the time, or a tenth after a
 // loss. A look-up that succeeds is free. A word takes from 4 ns to 100 ns, if another core wrote it, so it is
@@ -207,7 +207,8 @@ bool Keeper::resolve(const Watched& spark) {
 Time Keeper::due() const { return std::min(next_try_, watched_.empty() || !has_news_ ? kNever : next_step_); }
 
 Duration Keeper::shortest_kept() const {
-  return kShortestKept * (int64_t{1} << kept_.records().size() / kBytesPerDoubling);
+  return kShortestKept *
+         (int64_t{1} << kDoublingsUntilFull * kept_.records().size() / kept_.capacity_bytes());
 }
 
 void Keeper::step(size_t nodes, Time now) {

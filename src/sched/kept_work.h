@@ -1,6 +1,9 @@
 // The results of one job's finished sparks, by name (see closure_name.h). It outlives the job's runs.
 // A node has its own and some of others'. Records are only appended, up to a bound.
 //
+// All the kept work of a node shares one room, of which each may hold as much as is still free. One that is
+// full stays so, since a record may refer to earlier ones, and must not follow a gap.
+//
 // It is the loop's. Only copy(), has_any_of() and size() may be called from other threads meanwhile.
 //
 // A record is the number of the spark's code, its name, and its result as in flat_value.h.
@@ -12,6 +15,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -24,14 +28,24 @@
 
 namespace lazuli::sched {
 
+struct KeptRoom {
+  size_t limit_bytes = SIZE_MAX;
+  size_t used_bytes = 0;
+};
+
 class KeptWork {
  public:
   static constexpr size_t kMaxBytes = size_t{128} << 20;
 
+  explicit KeptWork(std::shared_ptr<KeptRoom> room = std::make_shared<KeptRoom>()) : room_(std::move(room)) {}
+  KeptWork(const KeptWork&) = delete;
+  KeptWork& operator=(const KeptWork&) = delete;
+  ~KeptWork() { room_->used_bytes -= held_bytes_; }
+
   // A result of this node's. Returns whether it is new.
   bool add(uint32_t code, const Name& name, std::string_view result) {
     const size_t start = records_.size();
-    if (is_full() || !insert(code, name, result)) return false;
+    if (!insert(code, name, result)) return false;
     own_.push_back(size() - 1);
     bytes_added_ += records_.size() - start;
     return true;
@@ -82,11 +96,24 @@ class KeptWork {
   }
   [[nodiscard]] size_t bytes_added() const { return bytes_added_; }
   [[nodiscard]] size_t bytes_merged() const { return records_.size() - bytes_added_; }
-  [[nodiscard]] bool is_full() const { return records_.size() >= kMaxBytes; }
+  [[nodiscard]] bool is_full() const { return lacks_room_ || records_.size() >= kMaxBytes; }
+  // What it could hold if it were alone.
+  [[nodiscard]] size_t capacity_bytes() const { return std::min(kMaxBytes, room_->limit_bytes / 2); }
 
  private:
+  // Its name, and its part of the tables.
+  static constexpr size_t kBytesPerRecord = 64;
+
+  bool take_room(size_t bytes) {
+    lacks_room_ = held_bytes_ + 2 * bytes > room_->limit_bytes - room_->used_bytes;
+    if (lacks_room_) return false;
+    held_bytes_ += bytes;
+    room_->used_bytes += bytes;
+    return true;
+  }
+
   bool insert(uint32_t code, const Name& name, std::string_view result) {
-    if (offsets_.contains(name)) return false;
+    if (is_full() || offsets_.contains(name) || !take_room(kBytesPerRecord + result.size())) return false;
     const std::scoped_lock guard(lock_);
     // Growing would copy it again and again. Pages that are never written cost nothing.
     if (records_.size() > kMaxBytes / 128) records_.reserve(kMaxBytes + kMaxBytes / 8);
@@ -100,6 +127,9 @@ class KeptWork {
     return true;
   }
 
+  std::shared_ptr<KeptRoom> room_;
+  size_t held_bytes_ = 0;
+  bool lacks_room_ = false;
   mutable std::mutex lock_;
   ByteWriter records_;
   std::vector<uint32_t> starts_;

@@ -43,7 +43,7 @@ constexpr int kStrictReads = 8;
 constexpr size_t kMaxWatched = size_t{1} << 17;
 // A shorter spark is not worth its record. This doubles as the records fill their room.
 constexpr Duration kShortestKept = 40us;
-constexpr size_t kBytesPerDoubling = KeptWork::kMaxBytes / 8;
+constexpr size_t kDoublingsUntilFull = 8;
 constexpr Duration kUnknownSparkTime = 4ms;
 constexpr size_t kBytesPerShortest = 256;
 constexpr size_t kMaxResultBytes = size_t{1} << 20;
@@ -58,7 +58,7 @@ constexpr size_t kRoomForResultsBytes = size_t{64} << 20;
 constexpr uint64_t kConstant = ~uint64_t{0};
 
 Duration shortest_kept(const KeptWork& kept) {
-  return kShortestKept * (int64_t{1} << kept.records().size() / kBytesPerDoubling);
+  return kShortestKept * (int64_t{1} << kDoublingsUntilFull * kept.records().size() / kept.capacity_bytes());
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ main = getContents >>= \\bytes -> case foldl' step (Digest 0 0) bytes of Digest 
 REPEAT = f"""
 import qualified Data.ByteString.Char8 as B
 import Text.Printf
-main = B.getContents >>= \\block -> mapM_ (\\i -> printf "%04d" i >> B.putStr (B.drop 4 block)) [0 .. {BLOCKS} - 1 :: Int]
+main = B.getContents >>= \\block ->
+  mapM_ (\\i -> printf "%04d" i >> B.putStr (B.drop 4 block)) [0 .. {BLOCKS} - 1 :: Int]
 """
 
 

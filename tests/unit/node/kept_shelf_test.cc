@@ -34,6 +34,27 @@ class KeptShelfTest : public testing::Test {
   fs::path file_ = folder_ / key_.hex();
 };
 
+TEST(KeptShelf, Core17AllJobsShareOneRoomAndNoRecordFollowsAGap) {
+  constexpr size_t kRoomBytes = 1 << 20;
+  const std::string result(2000, 'x');
+  KeptShelf shelf({}, kRoomBytes);
+  std::vector<std::shared_ptr<KeptFile>> files;
+  const auto fill_another = [&] {
+    sched::KeptWork& work = files.emplace_back(shelf.open(Hash::of(std::to_string(files.size()))))->work();
+    for (uint64_t name = 0; name < 1000; ++name) work.add(0, {name}, result);
+    return work.records().size();
+  };
+  size_t bytes = 0;
+  for (int job = 0; job < 5; ++job) bytes += fill_another();
+  EXPECT_LE(bytes, kRoomBytes);
+  const std::shared_ptr<KeptFile> last = files.back();
+  EXPECT_GT(last->work().size(), 0);
+
+  files.clear();
+  EXPECT_FALSE(last->work().add(0, {5000}, result));
+  EXPECT_GT(fill_another(), kRoomBytes / 3);
+}
+
 TEST_F(KeptShelfTest, WorkOutlivesRestarts) {
   EXPECT_EQ(find(1), "first");
   EXPECT_EQ(find(2), "second");
