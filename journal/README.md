@@ -116,6 +116,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [An acknowledged job lost its input, or its record](bug-job-without-input.md)
 - [Jobs were started where they could not run](bug-jobs-placed-badly.md)
 - [A cancelled job's kept work stayed on the nodes](bug-kept-after-cancel.md)
+- [Kept work filled a node many times over](bug-kept-work-unbounded.md)
 - [A key named another job](bug-key-named-another-job.md)
 - [References of `ST` were recalled in another run](bug-keys-in-records.md)
 - [A late request, or one clock, undid a newer push or credential](bug-late-requests.md)
