@@ -1,16 +1,24 @@
-# A job that fits on one node thrashes on four (half fixed)
+# A job that fits on one node thrashed on several
 
-Case: core-13, found by the core tester, a model.
+Cases: core-13 and core-16, found by the core's testers, both models.
 
 **How it showed.** After a small `parMap`, `main` builds a map with random keys that fills 79 to 88% of the limit. One node takes 2 s. Four took
-83 s, deposited 550 MB in each of two runs, and failed with "out of memory".
+83 s, deposited 550 MB in each of two runs, and failed with "out of memory". Look-ups in a map of that size, which nothing changed, took over two minutes.
 
-**Cause.** Over three quarters a node deposits, however well the job would fit. Inserts fetch it all back and replace the cells on their paths, which
-are deposited in turn, until some node passes its limit. The run without sparks deposited too.
+**Cause.** Over three quarters a node deposited, and dropped all its copies, however well the job would fit. Its tasks fetched it all back. The run without sparks deposited too.
 
-**Fixed.** A run without sparks deposits nothing, so the job now gives its answer: in one run, after 62 s and a restart.
+**Fix.** A node deposits only at its limit. Until then it keeps its copies too, if its own tasks reach half the limit. A run without sparks deposits nothing.
+The two jobs take 1.3 s and 3 to 5 s.
 
-**Open.** The first run still thrashes. Depositing only at the limit would cure it, but a node starts no spark over three quarters, so parallel
-jobs would run on one thread in between. That was not tried.
+| Tried | Why not |
+| --- | --- |
+| Depositing at fifteen sixteenths | The tables of addresses took core-16 past that |
+| Waiting until the limit is passed | The heap grows between two steps, so `SkewedHeap` passed it by 2 to 10% |
+| Keeping every copy until the limit | Those that only garbage cycles held kept nodes over three quarters, and they started no spark |
 
-**Test.** `test_core_13_*` in `tests/cluster/open/test_want_of_memory.py`, expected to fail. It shows the thrashing. No test waits for the second run.
+**Cost.** A node starts no spark over three quarters, and suspends speculation over seven eighths. A job that outgrows a node now spends the last quarter so, as it would on one node.
+One that stays at that size has a single thread there.
+
+**Left.** A task that keeps going over more than fits on its node is still slow. So is one whose data fits only without the tables.
+
+**Tests.** `test_core_13_*` and `test_core_16_*` in `tests/cluster/open/test_want_of_memory.py`.

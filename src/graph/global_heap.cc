@@ -391,7 +391,7 @@ void GlobalHeap::set_nodes(size_t count) {
   tables.guesses.set_sharers(tables.options.self == tables.options.root ? 1 : count - 1);
 }
 
-void GlobalHeap::shed() {
+void GlobalHeap::shed(bool is_overfull) {
   parts_->intakes.shed();
   parts_->outlets.shed();
   parts_->findings.shed();
@@ -399,6 +399,7 @@ void GlobalHeap::shed() {
   parts_->tables.directory.drop_cache();
   parts_->tables.routes.yield_large();
   parts_->tables.directory.spend_thunks();
+  if (!is_overfull && parts_->collection.task_bytes() > parts_->tables.heap.limit_bytes() / 2) return;
   absl::flat_hash_set<uint64_t> spared = parts_->tables.holds.known_in_flight();
   parts_->collection.remains().spare(spared);
   // A fetch could overtake the portion that it asks for.
@@ -406,14 +407,16 @@ void GlobalHeap::shed() {
   parts_->census.on_eviction();
 }
 
-void GlobalHeap::deposit(size_t bytes, std::span<const net::Peer> candidates) {
+void GlobalHeap::deposit(size_t bytes, std::span<const net::Peer> candidates, bool insists) {
   std::vector<PeerId> peers;
   for (const net::Peer& peer : candidates) peers.push_back(parts_->tables.links.id_of(peer));
   parts_->own_results.forget();
-  parts_->deposits.start(bytes, std::move(peers));
+  parts_->deposits.start(bytes, std::move(peers), insists);
 }
 
 bool GlobalHeap::is_depositing() const { return !parts_->deposits.is_idle(); }
+
+bool GlobalHeap::has_deposit_missed_peer() const { return parts_->deposits.has_missed_peer(); }
 
 void GlobalHeap::accept_deposits(size_t ceiling_bytes) { parts_->deposits.set_ceiling(ceiling_bytes); }
 

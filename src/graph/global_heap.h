@@ -87,16 +87,18 @@ class GlobalHeap {
   void set_nodes_per_core(int64_t count);
   // How many the job has now. See Note [Guesses].
   void set_nodes(size_t count);
-  // Near the memory limit: turns copies back into placeholders, and gives up large recipes.
-  void shed();
+  // Near the memory limit: turns copies back into placeholders, and gives up large recipes. If this
+  // node's tasks reach much, they would fetch the copies again, so those stay until it `is_overfull`.
+  void shed(bool is_overfull = true);
   // Looks for garbage cycles now. That also happens by itself. See Note [Census].
   void begin_census();
   [[nodiscard]] bool is_census_due() const;
   [[nodiscard]] bool is_in_census() const;
   // Sends up to `bytes` of this node's own data to the first of the candidates that has room. Once
   // is_depositing() is false again, what went is a copy, for shed() to drop.
-  void deposit(size_t bytes, std::span<const net::Peer> candidates);
+  void deposit(size_t bytes, std::span<const net::Peer> candidates, bool insists = false);
   [[nodiscard]] bool is_depositing() const;
+  [[nodiscard]] bool has_deposit_missed_peer() const;
   // Until the heap is so large.
   void accept_deposits(size_t ceiling_bytes);
   // What the job waits for, if it stands still because of this node. The root's node gives its task, at least

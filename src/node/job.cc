@@ -230,9 +230,12 @@ void Job::on_tree_ended(Time /*now*/) {
 }
 
 // `main` may meet the failure of an ended task long after the crowd has gone, so the run stays crowded.
+// Likewise if the crowd has kept another node's data out.
 void Job::set_crowded_bytes(size_t bytes) {
-  const uint64_t evictions = evaluation_ ? evaluation_->evictions() : evictions_seen_;
-  if (std::exchange(evictions_seen_, evictions) != evictions) ran_short_at_bytes_ = crowded_bytes_;
+  const uint64_t shortages =
+      evaluation_ ? evaluation_->evictions() + evaluation_->global_heap().counters().short_offers
+                  : shortages_seen_;
+  if (std::exchange(shortages_seen_, shortages) != shortages) ran_short_at_bytes_ = crowded_bytes_;
   crowded_bytes_ = std::max(bytes, ran_short_at_bytes_);
 }
 

@@ -124,7 +124,7 @@ class Job {
   Duration node_busy_at_last_tally_;
   size_t crowded_bytes_ = 0;
   size_t ran_short_at_bytes_ = 0;  // What that was when a task or the run last ended here.
-  uint64_t evictions_seen_ = 0;
+  uint64_t shortages_seen_ = 0;
   bool is_loading_ = true;
   bool is_draining_ = false;
   bool is_over_ = false;

@@ -16,6 +16,8 @@ constexpr size_t kMaxHoardBytes = size_t{512} << 20;
 constexpr size_t kLeastTrimmedBytes = size_t{64} << 20;
 // For deposits. They are always the same, so a leak on one node fills no more than these before it fails.
 constexpr size_t kCandidates = 32;
+// For one that is a member and does not answer. A cut link can last, and the job may fit in some other way.
+constexpr Duration kPatienceWithCandidates = 30s;
 
 size_t full_bytes(size_t limit_bytes) { return limit_bytes / 4 * 3; }
 
@@ -61,6 +63,14 @@ size_t MemoryGuard::held_bytes() const {
 }
 
 size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
+
+// Data that is in use comes straight back, so none leaves a node on which it fits. The heap itself must stay
+// within the limit, and grows between two steps.
+bool MemoryGuard::is_overfull(size_t limit_bytes) const {
+  constexpr size_t kLeastStepBytes = size_t{192} << 10;
+  const size_t step_bytes = std::max(limit_bytes / 32, kLeastStepBytes);
+  return used_bytes() > limit_bytes || machine_.heap().statistics().live_bytes + step_bytes > limit_bytes;
+}
 
 // Speculation must be stopped before it has passed the limit. Young objects and packets come on top of what
 // this sees, so the steps shorten as the limit nears.
@@ -150,7 +160,7 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   constexpr size_t kLeastGainParts = 64;
   constexpr size_t kRetryParts = 16;
   const std::optional<size_t> before_bytes = std::exchange(deposit_from_bytes_, std::nullopt);
-  if (used_bytes() > full_bytes(limit_bytes)) global_heap_.shed();
+  if (used_bytes() > full_bytes(limit_bytes)) global_heap_.shed(before_bytes || is_overfull(limit_bytes));
   if (before_bytes) spdlog::debug("a deposit took a node from {} to {} bytes", *before_bytes, used_bytes());
   if (!std::exchange(awaits_census_, false) && !before_bytes && used_bytes() > full_bytes(limit_bytes)) {
     if (used_bytes() > limit_bytes || global_heap_.is_census_due()) global_heap_.begin_census();
@@ -159,16 +169,25 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   }
   const bool is_stuck = before_bytes && used_bytes() + limit_bytes / kLeastGainParts > *before_bytes;
   if (before_bytes) stuck_at_bytes_ = is_stuck ? used_bytes() : 0;
+  if (before_bytes && !is_stuck) patient_until_.reset();
   const size_t retry_bytes = std::min(stuck_at_bytes_ + limit_bytes / kRetryParts, limit_bytes);
-  if (!is_stuck && used_bytes() > std::max(full_bytes(limit_bytes), retry_bytes)) deposit(limit_bytes);
+  if (!is_stuck && is_overfull(limit_bytes) && used_bytes() > retry_bytes) deposit(limit_bytes, false);
+  if (!is_waiting() && used_bytes() > limit_bytes && awaits_candidate(now)) deposit(limit_bytes, true);
   if (!is_waiting() && used_bytes() > limit_bytes) make_room(limit_bytes, now);
 }
 
+// A peer that is away for a moment may cost time, but not the run.
+bool MemoryGuard::awaits_candidate(Time now) {
+  if (!global_heap_.has_deposit_missed_peer()) return false;
+  if (!patient_until_) patient_until_ = now + kPatienceWithCandidates;
+  return now < *patient_until_;
+}
+
 // Each deposit costs a few collections, so it makes room for much.
-void MemoryGuard::deposit(size_t limit_bytes) {
+void MemoryGuard::deposit(size_t limit_bytes, bool insists) {
   if (!may_deposit_) return;
   std::ranges::shuffle(others_, random_);
-  global_heap_.deposit(used_bytes() - limit_bytes / 4, others_);
+  global_heap_.deposit(used_bytes() - limit_bytes / 4, others_, insists);
   if (global_heap_.is_depositing()) deposit_from_bytes_ = used_bytes();
 }
 

@@ -3,10 +3,11 @@
 //
 //   live data and stacks          what happens
 //   speculation holds a quarter   the tasks that hold most are parked until they are demanded
-//   over three quarters           copies are shed, and no spark starts. If that is not enough, no task runs
-//                                 until a census has ended, and data has gone to nodes under five eighths
+//   over three quarters           no spark starts, caches are shed, and so are copies unless tasks reach much
 //   over seven eighths            every speculative task is parked
-//   over the limit                attempts and undemanded tasks that hold much are ended: see
+//   at the limit                  all copies are shed. If that is not enough, no task runs until a census has
+//                                 ended, and data has gone to nodes under five eighths
+//   over it still                 attempts and undemanded tasks that hold much are ended: see
 //                                 Note [Eviction]. Then Cells that only keys keep are freed: see Note
 //                                 [Cells]. If that is not enough, the run is ended
 #pragma once
@@ -51,12 +52,14 @@ class MemoryGuard {
  private:
   // Outside the heap.
   [[nodiscard]] size_t held_bytes() const;
+  [[nodiscard]] bool is_overfull(size_t limit_bytes) const;
   [[nodiscard]] bool has_outgrown(size_t limit_bytes) const;
   [[nodiscard]] bool may_hold_waste(Time now) const;
   void park_hoarders(size_t limit_bytes);
   void park_all();
   void relieve(size_t limit_bytes, Time now);
-  void deposit(size_t limit_bytes);
+  bool awaits_candidate(Time now);
+  void deposit(size_t limit_bytes, bool insists);
   void make_room(size_t limit_bytes, Time now);
   // One round. Gives the tasks that are left of them, after a collection.
   std::vector<TaskRecord*> evict(const std::vector<TaskRecord*>& victims, const std::string& message,
@@ -70,6 +73,7 @@ class MemoryGuard {
   std::minstd_rand random_;
   int64_t nodes_per_core_ = 1;
   std::optional<size_t> deposit_from_bytes_;  // What was used when the deposit under way began.
+  std::optional<Time> patient_until_;         // With candidates that do not answer. Until a deposit helps.
   bool may_deposit_ = true;
   bool awaits_census_ = false;
   size_t stuck_at_bytes_ = 0;  // What was used after the last one, if it did not help.

@@ -123,6 +123,25 @@ TEST(Deposits, NodesThatHaveLeftDoNotHideTheOthers) {
   EXPECT_EQ(answer_after_guests(program, 100), expected);
 }
 
+// core-14. Once its sparks have ended, nothing tells the root that its peers are back.
+TEST(Deposits, PeersThatWereAwayForAMomentTakeThem) {
+  const Program program = Program::compile(
+      std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Late.hs", {"100000000", "210000"});
+  const Answer expected = program.evaluate();
+  for (const Duration outage : {2500ms, 20000ms}) {
+    Lab lab(program, 3, 4 * kMiB);
+    lab.network().run_for(1s);
+    const size_t root = lab.root().value_or(0);
+    for (size_t node = 0; node < lab.size(); ++node) {
+      if (node != root) lab.network().cut(lab.address(root), lab.address(node));
+    }
+    lab.network().run_for(outage);
+    lab.network().heal();
+    EXPECT_EQ(lab.final_answer(), expected);
+    EXPECT_EQ(lab.stats().restarts(), 0);
+  }
+}
+
 TEST(Deposits, WhatDiesWithItsKeeperIsMadeAgain) {
   const Program program = workload("lifetimes", {"skew", "131072", "99"});
   Lab lab(program, 20, kMiB);

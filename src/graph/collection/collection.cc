@@ -99,6 +99,7 @@ bool Collection::trace_dependents(heap::Collector& collector) {
   const size_t before = collector.is_major() ? collector.kept_bytes() : 0;
   switch (phase_) {
     case Phase::Roots:
+      if (collector.is_major()) task_bytes_ = before;
       if (is_for_census) {
         tables_.holds.trace_undoubted(collector);
         held_bytes_ = collector.kept_bytes() - before;

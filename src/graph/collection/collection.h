@@ -28,6 +28,8 @@ class Collection : private heap::Roots {
   void set_nodes_per_core(int64_t count) { nodes_per_core_ = count; }
   // The start of the old space, which the last major collection filled before it came to the recipes.
   [[nodiscard]] size_t needed_bytes() const { return needed_bytes_; }
+  // Of those, what this node's own tasks reach.
+  [[nodiscard]] size_t task_bytes() const { return task_bytes_; }
   [[nodiscard]] const Remains& remains() const { return remains_; }
   void note_release() { has_releases_ = true; }
   // Other nodes wait for this one to find its garbage, so it collects even if it has room, for a small share
@@ -51,6 +53,7 @@ class Collection : private heap::Roots {
   size_t held_bytes_ = 0;
   size_t used_bytes_ = 0;  // Without what only the cache and the recipes keep.
   size_t needed_bytes_ = 0;
+  size_t task_bytes_ = 0;
   bool is_mostly_spare_ = false;
   Duration last_cost_{};
   Growth cache_growth_;

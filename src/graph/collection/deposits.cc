@@ -19,17 +19,25 @@ ByteWriter& Deposits::write(PeerId to, Kind kind) {
   return out;
 }
 
-void Deposits::start(size_t bytes, std::vector<PeerId> candidates) {
+void Deposits::start(size_t bytes, std::vector<PeerId> candidates, bool insists) {
   if (!is_idle()) return;
+  insists_ = insists;
+  has_missed_peer_ = false;
   wanted_bytes_ = bytes;
   candidates_ = std::move(candidates);
+  std::erase(candidates_, kSelf);
   std::ranges::reverse(candidates_);
   ask_next();
 }
 
 void Deposits::ask_next() {
   let_peer_go();
-  std::erase_if(candidates_, [&](PeerId peer) { return peer == kSelf || tables_.links.is_suspected(peer); });
+  const auto is_suspected = [&](PeerId peer) { return tables_.links.is_suspected(peer); };
+  if (insists_) {
+    std::ranges::stable_partition(candidates_, is_suspected);
+  } else if (std::erase_if(candidates_, is_suspected) > 0) {
+    has_missed_peer_ = true;
+  }
   if (candidates_.empty()) return;
   peer_ = candidates_.back();
   candidates_.pop_back();
@@ -68,6 +76,7 @@ void Deposits::on_ask(PeerId from, size_t bytes) {
   for (const auto& [peer, promised] : promised_bytes_) room_bytes -= std::min(room_bytes, promised);
   const size_t offer_bytes = room_bytes < bytes / kLeastOfferParts ? 0 : std::min(room_bytes, bytes);
   write(from, Kind::Offer).varint(offer_bytes);
+  if (offer_bytes < bytes) ++tables_.counters.short_offers;
   if (offer_bytes == 0) return;
   promised_bytes_[from] = offer_bytes;
   tables_.links.watch(from);
@@ -87,7 +96,9 @@ void Deposits::on_portion(ByteReader& in, PeerId from) {
 
 void Deposits::on_peer_lost(PeerId peer) {
   end_promise(peer);
-  if (peer == peer_) ask_next();
+  if (peer != peer_) return;
+  has_missed_peer_ = true;
+  ask_next();
 }
 
 void Deposits::step() {

@@ -29,8 +29,12 @@ class Deposits {
   Deposits(Tables& tables, Packer& packer, Unpacker& unpacker, const Collection& collection)
       : tables_(tables), packer_(packer), unpacker_(unpacker), collection_(collection) {}
 
-  // Moves up to `bytes` to the first of the candidates that has room. Does nothing unless it is idle.
-  void start(size_t bytes, std::vector<PeerId> candidates);
+  // Moves up to `bytes` to the first of the candidates that has room. Does nothing unless it is idle. If it
+  // `insists`, it asks those that are suspected too, last. A peer that is back, and idle, gives no other
+  // sign.
+  void start(size_t bytes, std::vector<PeerId> candidates, bool insists);
+  // Whether the last deposit went without some candidate's answer.
+  [[nodiscard]] bool has_missed_peer() const { return has_missed_peer_; }
   [[nodiscard]] bool is_idle() const { return peer_ == kNoPeer; }
   // The next step chooses portions.
   [[nodiscard]] bool has_offer() const { return offered_bytes_ > 0; }
@@ -62,6 +66,8 @@ class Deposits {
 
   PeerId peer_ = kNoPeer;  // It is watched.
   std::vector<PeerId> candidates_;
+  bool insists_ = false;
+  bool has_missed_peer_ = false;
   size_t wanted_bytes_ = 0;
   size_t offered_bytes_ = 0;  // Until the portions are sent.
 

@@ -127,7 +127,7 @@ void JobQueue::on_report(const Hash& id, const Stats& stats, const Progress& pro
   Guess& guess = learn(job);
   start.nodes_working = std::max<uint64_t>(1, progress.nodes_working());
   guess.sparks = start.seen.sparks = static_cast<double>(stats.sparks_created());
-  guess.spreads = start.seen.spreads = stats.nodes_used() > 1;
+  guess.spreads = start.seen.spreads = stats.nodes_used() > 1 || counter(stats, "short_offers") > 0;
   start.seen.node_bytes = node_bytes(stats);
   guess.node_bytes = std::max(guess.node_bytes, start.seen.node_bytes);
   if (stats.run_seconds() > kGrownSeconds) {

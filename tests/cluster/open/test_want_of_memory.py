@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 from harness import Lazuli, wait_for
 from known_bugs import known_bug
-from stage import HOLD, PROGRAMS, assert_as_under_eval, comes_true, has_ended, run_as_under_eval
+from programs import REPOSITORY
+from stage import HOLD, PROGRAMS, assert_as_under_eval, comes_true, has_ended, run_as_under_eval, state_of
 
 CROWDED = PROGRAMS / "Crowded.hs"
 # `main` walks the first for some seconds, while a spark walks the second.
@@ -61,16 +62,30 @@ def test_review_3_a_job_that_fits_outlives_the_peak_of_an_earlier_one(make_clust
     assert_outlives_the_crowd(cluster, cluster.submit("--time-limit=140", *TABLES))
 
 
-@known_bug("core-13", "data is deposited again and again, though it comes straight back", sometimes=True)
+def test_core_15_a_job_that_needs_two_nodes_waits_for_room_on_both(make_cluster, tmp_path):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=32M")
+    cluster.ok("user", "add", "bob", "--output", tmp_path / "bob.toml")
+    bob = Lazuli(LAZULI_CLUSTER=tmp_path / "bob.toml")
+    neighbour = bob.submit("--time-limit=140", HOLD, "--", 20, 10**6)
+    wait_for(lambda: bob.status(neighbour)["stats"].get("live_bytes", 0) > 20e6, "the neighbour to grow")
+    command = [REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 1_850_000]
+    job = cluster.submit("--time-limit=140", *command)
+    comes_true(lambda: state_of(cluster, job) != "queued", 10)  # A slow poll can miss the whole run.
+    wait_for(lambda: state_of(cluster, job) != "running", "the job to run short", seconds=140)
+    bob.ok("cancel", neighbour)
+    assert_as_under_eval(cluster, job, command)
+
+
 def test_core_13_a_job_that_fits_on_one_node_does_not_thrash_on_four(make_cluster):
     cluster = make_cluster(4, "--threads=1", "--node-memory=24M")
-    job = cluster.submit("--time-limit=25", PROGRAMS / "NearlyFull.hs", "--", 16, 345_000)
+    status = run_as_under_eval(cluster, "NearlyFull", 16, 345_000, seconds=140)
+    assert status["stats"]["deposited_bytes"] == 0
 
-    def thrashes():
-        return cluster.status(job)["stats"].get("deposited_bytes", 0) > 100e6
 
-    comes_true(lambda: thrashes() or has_ended(cluster, job), 30)
-    assert not thrashes() and cluster.status(job)["state"] == "saved"
+def test_core_16_a_map_that_fits_is_not_fetched_again_and_again(make_cluster):
+    cluster = make_cluster(3, "--threads=1", "--node-memory=32M")
+    status = run_as_under_eval(cluster, "Lookups", 32_000, 20_000, seconds=140)
+    assert status["stats"]["graph_bytes_sent"] < 100e6  # The map takes 6 MB to send.
 
 
 @known_bug("K25", "the limit counts neither the process itself nor its nurseries", sometimes=True)
