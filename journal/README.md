@@ -88,8 +88,9 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Another cluster's database was taken if it was damaged](bug-damaged-foreign-database.md)
 - [`main` read a lazy list one cell a round trip](bug-dear-cells.md)
 - [`prune` and `delete` did part of their work](bug-deletions-half-done.md)
-- [A job that fits on one node thrashes on four (half fixed)](bug-deposits-come-back.md)
+- [A job that fits on one node thrashed on several](bug-deposits-come-back.md)
 - [A full node offered its data only to nodes that had left](bug-deposits-on-absent-nodes.md)
+- [A pause or a neighbour failed a job that needs several nodes](bug-deposits-refused.md)
 - [Intact databases were thrown away, and a full disk made that fatal](bug-discarded-databases.md)
 - [A node that was getting its code dropped requests](bug-dropped-early-messages.md)
 - [An argument was evaluated before an exit](bug-early-exits.md)
