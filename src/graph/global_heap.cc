@@ -426,6 +426,8 @@ bool GlobalHeap::is_census_due() const { return parts_->census.is_due(); }
 
 bool GlobalHeap::is_in_census() const { return parts_->census.is_open(); }
 
+void GlobalHeap::set_wait_for_turns(Duration total) { parts_->cycles.set_wait_for_turns(total); }
+
 std::string GlobalHeap::standstill(std::optional<machine::TaskId> root) {
   return parts_->cycles.standstill(root);
 }

@@ -104,6 +104,8 @@ class GlobalHeap {
   // What the job waits for, if it stands still because of this node. The root's node gives its task, at least
   // once a second. The text has markers for code::name_places. See Note [Standstills].
   std::string standstill(std::optional<machine::TaskId> root);
+  // How long other jobs have kept this run from its turn so far. Tell it every second or so.
+  void set_wait_for_turns(Duration total);
   // For tests: makes a major collection.
   void collect();
   // For tests: forgets about one in `one_in` of the references that other nodes hold, as if collected early.

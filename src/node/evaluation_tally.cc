@@ -16,6 +16,7 @@ void Evaluation::count(wire::Tally& tally) {
   store::Stats& stats = *tally.mutable_stats();
   stats.set_log(log_.text());
   stats.clear_notes();
+  global_heap_.set_wait_for_turns(timeline_.totals()[Activity::kWaitingForTurn]);
   const sched::TaskRecord* root = scheduler_.tasks().root();
   if (std::string note = global_heap_.standstill(root == nullptr ? std::nullopt : std::optional(root->id));
       !note.empty())

@@ -34,6 +34,7 @@ class Cycles {
   Time step(Time now);
   // As in GlobalHeap.
   std::string standstill(std::optional<machine::TaskId> root);
+  void set_wait_for_turns(Duration total) { standstill_.set_wait_for_turns(total); }
 
  private:
   struct Timer {

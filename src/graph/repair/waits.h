@@ -33,6 +33,10 @@ class Standstill {
   // A demanded chain of waits goes no further than this node. Without an end, the node does not know the
   // request that `asker` waits for. The asker of `main` is kSelf.
   void on_end(PeerId asker, Id request, const std::optional<WaitsEnd>& end);
+  // The run's total so far. One that other jobs have kept from its turn has work, and does not stand still.
+  void set_wait_for_turns(Duration total) {
+    if (std::exchange(wait_for_turns_, total) != total) seen_at_ = Time::min();
+  }
   // Empty unless the job stands still here.
   [[nodiscard]] std::string report() const { return is_over() ? "" : report_; }
 
@@ -46,6 +50,7 @@ class Standstill {
   uint64_t runs_ = 0;           // Of the machine, when it began.
   Time began_at_{};
   Time seen_at_ = Time::min();
+  Duration wait_for_turns_{};
   std::string report_;
 };
 

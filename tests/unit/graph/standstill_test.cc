@@ -24,5 +24,23 @@ TEST(Standstill, IsReportedWhereTheChainOfWaitsEnds) {
   EXPECT_EQ(heaps[2].graph.counters().standstills, 1);
 }
 
+TEST(Standstill, AJobThatWaitsForItsTurnDoesNotStandStill) {
+  Heaps heaps(2);
+  const heap::Handle home = heaps[0].keep(heaps[0].spark({}));
+  const heap::Handle lent = heaps.lend(0, 1, home.get());
+  heaps[0].graph.on_blocked(home.get(), true);
+  for (Duration waited = 1s; waited <= 30s; waited += 1s) {
+    heaps.pass(1s);
+    heaps[1].graph.set_wait_for_turns(waited);
+  }
+  EXPECT_EQ(heaps[1].graph.counters().standstills, 0);
+
+  for (int second = 0; second < 15; ++second) {
+    heaps.pass(1s);
+    heaps[1].graph.set_wait_for_turns(30s);
+  }
+  EXPECT_EQ(heaps[1].graph.counters().standstills, 1);
+}
+
 }  // namespace
 }  // namespace lazuli::graph
