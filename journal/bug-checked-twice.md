@@ -9,4 +9,8 @@ Cases: user-15, user-16. Found by the tester of the compiler's guards, a model.
 
 **Tests.** `user-15` and `user-16` in `tests/programs/verdicts`.
 
-**Cost.** None.
+**A second line of defence.** Every program's final Core is now checked for scope, arity and representation, as only tests did before. Core has no types, so this
+catches a mistake of the compiler's own, and not a program that the type checker should have refused. Its test is in `tests/unit/core/optimise_test.cc`.
+In 2,260 generated programs with existential types, given coercions and polymorphic recursion, the optimiser changed no output.
+
+**Cost.** That check takes 1 ms for `prover`.

@@ -1,5 +1,6 @@
 #include "core/optimise.h"
 
+#include "core/check.h"
 #include "core/dependencies.h"
 #include "core/occurrences.h"
 #include "core/passes.h"
@@ -135,6 +136,9 @@ void optimise(Program& program, const Options& options) {
   if (options.enabled) Pipeline(program, options).run();
   check_indices(program);
   if (options.after_pass) options.after_pass("check-indices", program);
+  // Code that is made from invalid Core could end a node, so a mistake of any earlier step ends here.
+  check(program);
+  if (options.after_pass) options.after_pass("check", program);
 }
 
 }  // namespace lazuli::core

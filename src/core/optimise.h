@@ -14,6 +14,7 @@ struct Options {
 };
 
 // The same program always gives the same result. Afterwards `globals` holds only what the entry reaches.
+// Throws Error, rather than give Core that is not valid.
 // Recursion is as deep as the program's expressions, so call it on a large stack.
 void optimise(Program& program, const Options& options = {});
 

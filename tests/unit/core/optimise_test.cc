@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "compiler/pipeline.h"
 #include "core/check.h"
+#include "core/optimise.h"
 #include "core/print.h"
 #include "core/terms.h"
 #include "core/traverse.h"
@@ -386,6 +387,17 @@ TEST(Optimise, StopsInliningAChainThatDoubles) {
                         i - 1);
   }
   EXPECT_LT(total_size(text), 40000U);
+}
+
+TEST(Optimise, GivesNoCoreInWhichAPointerPassesForANumber) {
+  Program program;
+  program.entry = program.new_var("entry");
+  program.entry->is_global = true;
+  Var* pointer = program.new_var("pointer");
+  program.globals = {
+      {program.entry, program.lam({pointer}, program.con(program.word_box, {program.ref(pointer)}))}};
+  EXPECT_THAT([&] { optimise(program, {.enabled = false}); },
+              testing::ThrowsMessage<Error>(HasSubstr("wrong rep")));
 }
 
 }  // namespace
