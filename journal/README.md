@@ -159,6 +159,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Repairing a list's elements took quadratic time](bug-quadratic-repair.md)
 - [Recalled results lost their sharing](bug-recalled-copies.md)
 - [A record pattern was matched in its declaration's order](bug-record-pattern-order.md)
+- [While many jobs saved large results, everyone else was refused](bug-refused-behind-large-transfers.md)
 - [A waiting client whose key was refused hung in silence](bug-refused-clients.md)
 - [One refused system call ended whole processes](bug-refused-system-calls.md)
 - [A repeated action computes a named list again (open)](bug-repeated-action.md)
@@ -191,6 +192,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Two wrong clocks let `prune` delete young results](bug-two-wrong-clocks.md)
 - [Work that nothing needed filled the nodes](bug-unbounded-guesses.md)
 - [Inputs that came with the cluster key were counted for nobody](bug-uncounted-inputs.md)
+- [An absent replica counted as a full disk, and failed healthy jobs](bug-unheard-disk.md)
 - [`Data.Char` followed the machine's Unicode](bug-unicode-version.md)
 - [A node asked for ever for code that it could not load](bug-unloadable-code.md)
 - [The first `par` gave two lists one name](bug-unread-below-a-thunk.md)

@@ -11,3 +11,6 @@ Asking all three replicas was not built: a job is submitted while one is away. J
 **Test.** `Clocks.TwoWrongOnesPruneNoYoungJob`.
 
 **Cost.** A job from a client whose clock is ahead stays that much longer, until it is deleted by name or by `--older-than 0`.
+
+**Of the same kind** (record-17, found by the tester of clients' records, a model). An upload that one clock had stamped a year ahead outlived `prune --uploads`, which compared
+the stamp even with an age of 0. It now asks no clock, as for jobs. The test is `Clocks.AnUploadThatWasStampedAhead*`.

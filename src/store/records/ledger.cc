@@ -169,9 +169,11 @@ Task<> Ledger::store(std::vector<Record> records) {
   for (const Record& record : records) {
     if (record.checksum().size() != sizeof(Hash)) refuse("a record is malformed");
   }
-  if (unsynced_bytes_ > kMaxUnsyncedBytes) unavailable("a replica's disk is too far behind");
-  if (room_needed(*std::ranges::max_element(records, {}, room_needed)) > room())
-    unavailable("{}", kFullMessage);
+  const Room needed = room_needed(*std::ranges::max_element(records, {}, room_needed));
+  // Bulky records leave some of the backlog to the others.
+  if (unsynced_bytes_ > (needed == Room::kPlenty ? 1 : 2) * kMaxUnsyncedBytes)
+    unavailable("a replica's disk is too far behind");
+  if (needed > room()) unavailable("{}", kFullMessage);
 
   size_t bytes = 0;
   for (const Record& record : records) bytes += record.ByteSizeLong();

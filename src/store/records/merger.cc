@@ -13,8 +13,6 @@ constexpr Duration kFullMergeInterval = 20ms;
 // What was left out may have been deleted since.
 constexpr Duration kDetourLife = 10s;
 constexpr Duration kCompareInterval = 10min;
-// A pull waits for this replica's disk, for any time. A request waits only so long, and then goes to another.
-constexpr Duration kPullPatience = 5s;
 constexpr Duration kCallTimeout = 20s;
 constexpr size_t kCopyBytes = size_t{4} << 20;
 // Short of room, it takes so few at once that they cannot use up what deleting needs.
@@ -68,9 +66,10 @@ Standing Merger::standing_for(const Keys& keys) {
   return standing_but_for(debts);
 }
 
-uint64_t Merger::free_bytes() const {
+uint64_t Merger::free_bytes(uint64_t unheard_bytes) const {
   std::array<uint64_t, kReplicas> disks{};
-  std::ranges::transform(sources_, disks.begin(), &Source::free_bytes);
+  std::ranges::transform(sources_, disks.begin(),
+                         [&](const Source& source) { return source.free_bytes.value_or(unheard_bytes); });
   disks.at(peers_.self()) = ledger_.free_bytes();
   std::ranges::sort(disks);
   return disks[kReplicas - kMajority];
@@ -87,71 +86,16 @@ void Merger::hurry() {
   }
 }
 
-Task<bool> Merger::catch_up() {
-  struct Race {
-    Future<Pulled> best;
-    Pulled so_far;
-    size_t unfinished = kReplicas - 1;
-  };
-  const uint64_t life = ledger_.life();
-  const auto race = std::make_shared<Race>(Race{Future<Pulled>(rpc_.executor())});
-  for (const size_t peer : peers_.others()) {
-    await_pull(peer, [race](Pulled pulled) {
-      race->so_far = std::max(race->so_far, pulled);
-      if (--race->unfinished == 0 || pulled == true) race->best.set(race->so_far);
-    });
-  }
-  hurry();
-  const Pulled best = co_await race->best;
-  if (!best && std::ranges::any_of(sources_, &Source::is_overdue))
-    unavailable("a replica is behind its peers, since its disk or its link is slow");
-  if (!best || life != ledger_.life()) unavailable("a majority of the replicas is unreachable");
-  if (best == true && standing().merged()) co_return true;
-  // Another replica can do better.
-  if (ledger_.room() == Room::kLast) unavailable("{}", kFullMessage);
-  co_return false;
-}
-
-Task<bool> Merger::catch_up_with_both() {
-  const uint64_t life = ledger_.life();
-  std::vector<Future<Pulled>> pulls;
-  for (const size_t peer : peers_.others()) {
-    await_pull(peer, [pull = pulls.emplace_back(rpc_.executor())](Pulled pulled) { pull.set(pulled); });
-  }
-  hurry();
-  bool has_both = true;
-  for (const Future<Pulled>& pull : pulls) has_both = (co_await pull).has_value() && has_both;
-  co_return has_both&& life == ledger_.life();
-}
-
-void Merger::await_pull(size_t replica, std::function<void(Pulled)> tell) {
-  Source& source = sources_.at(replica);
-  if (source.is_overdue) return tell(std::nullopt);
-  source.waiting.push_back(std::move(tell));
-}
-
 Task<> Merger::follow(size_t replica) {
   Source& source = sources_.at(replica);
   while (true) {
     const Future<bool> rest = source.resting.emplace(rpc_.executor());
-    auto waiting = std::exchange(source.waiting, {});
-    const Executor::TimerId alarm = rpc_.executor().after(kPullPatience, [&source, &waiting] {
-      source.is_overdue = true;
-      for (auto* tells : {&waiting, &source.waiting}) {
-        for (const auto& tell : std::exchange(*tells, {})) tell(std::nullopt);
-      }
-    });
     const uint64_t life = ledger_.life();
-    Pulled pulled;
+    bool has_answered = false;
     if (ledger_.state() >= Ledger::State::kPatchy) {
-      co_await succeeds(pull(replica, pulled));
-      if (life == ledger_.life()) note_pull(replica, pulled.has_value());
+      co_await succeeds(pull(replica, has_answered));
+      if (life == ledger_.life()) note_pull(replica, has_answered);
     }
-    rpc_.executor().cancel(alarm);
-    source.is_overdue = false;
-    const bool has_answered = pulled.has_value();
-    if ((source.detour && source.detour->lacks_small) || !vetting_.counts(replica)) pulled.reset();
-    for (const auto& tell : waiting) tell(pulled);
     const bool is_full = source.detour && source.detour->room == Room::kLast;
     rest.set_after(is_full && has_answered ? kFullMergeInterval : kMergeInterval, true);
     co_await rest;
@@ -182,12 +126,10 @@ void Merger::note_pull(size_t replica, bool complete) {
 }
 
 void Merger::leave_out(Source& source, const Record& summary, Room room) {
-  const Kind kind = kind_of(summary.key());
   if (!source.detour) source.detour = {source.cursor, ledger_.life(), rpc_.executor().now()};
   Detour& detour = *source.detour;
   detour.cursor.set_has_gaps(true);
   detour.room = std::min(detour.room, room);
-  detour.lacks_small = detour.lacks_small || !(is_bulky(kind) || is_hint(kind));
   if (source.read_life != ledger_.life()) debts_.add(summary);
 }
 
@@ -208,11 +150,7 @@ Task<> Merger::merge_page(size_t replica, const Reply& page) {
     if (is_about_a_run(kind_of(summary.key())) && summary.position() > source.heard.position())
       to_tell.push_back(summary.key());
   }
-  while (!to_store.empty()) {
-    std::vector<Record> records = co_await copy_some(replica, to_store, page.standing());
-    copied_records_ += records.size();
-    co_await ledger_.store(std::move(records));
-  }
+  co_await copy(replica, std::move(to_store), page.standing());
   while (!to_tell.empty()) {
     const std::vector<Record> records = co_await copy_some(replica, to_tell, page.standing());
     for (const Record& record : records) on_left_out_(record);
@@ -221,44 +159,26 @@ Task<> Merger::merge_page(size_t replica, const Reply& page) {
     source.heard = page.reached();
 }
 
-Task<> Merger::pull(size_t replica, Pulled& pulled) {
+Task<> Merger::pull(size_t replica, bool& is_complete) {
   const uint64_t life = ledger_.life();
   Source& source = sources_.at(replica);
-  if (std::exchange(source.cursor_life, life) != life) {
-    source.cursor.Clear();
-    source.debts_held.Clear();
-  }
+  if (std::exchange(source.cursor_life, life) != life) source.cursor.Clear();
   std::optional<Detour>& detour = source.detour;
   if (detour && (detour->life != life || ledger_.room() > detour->room ||
                  rpc_.executor().now() > detour->began + kDetourLife)) {
     detour.reset();
   }
   while (true) {
-    Cursor cursor = detour ? detour->cursor : source.cursor;
-    *cursor.mutable_debts_held() = source.debts_held;
-    const Reply page = co_await ask_for_page(replica, cursor);
+    const Reply page = co_await ask_for_page(replica, detour ? detour->cursor : source.cursor);
     if (life != ledger_.life()) co_return;
     source.free_bytes = page.standing().free_bytes();
     co_await merge_page(replica, page);
     if (life != ledger_.life()) co_return;
     *(detour ? detour->cursor : source.cursor).mutable_merged() = page.reached();
     if (page.more()) continue;
-    const bool vouches = holds_debts(source, page.standing());
-    if (vouches && page.standing().has_more_debts()) continue;
-    pulled = vouches;
+    is_complete = true;
     co_return;
   }
-}
-
-// Whether the peer is merged but for debts, and this replica holds those on this page.
-bool Merger::holds_debts(Source& source, const Standing& peer) {
-  if (!peer.merged() && !peer.has_more_debts()) return false;
-  for (const Record& debt : peer.debts()) {
-    if (ledger_.lacks(debt)) return false;
-    source.debts_held.set_life(peer.life());
-    source.debts_held.set_through_key(debt.key());
-  }
-  return true;
 }
 
 Task<> Merger::compare_forever(size_t replica) {
@@ -293,6 +213,14 @@ Task<Reply> Merger::ask_for_page(size_t replica, const Cursor& cursor) {
   *request.mutable_merge() = cursor;
   request.mutable_merge()->set_digest(bytes_of(ledger_.digest()));
   return ask(replica, std::move(request));
+}
+
+Task<> Merger::copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in) {
+  while (!keys.empty()) {
+    std::vector<Record> records = co_await copy_some(replica, keys, listed_in);
+    copied_records_ += records.size();
+    co_await ledger_.store(std::move(records));
+  }
 }
 
 // Takes the keys that it has had an answer for off the list.

@@ -18,6 +18,11 @@
 // it does not store. So it still hears of deletions. It goes back for the rest when it has more room.
 // Meanwhile it may serve, and counts as merged but for its debts: see Note [Debts]. It still reads what it
 // cannot keep about jobs, since it must know which of them run.
+//
+// Note [Catching up]
+// A request that lists or looks up must first have every record that a peer has, but for bulky ones. Those
+// may be gigabytes behind, so requests share a pull of their own, which passes over them. It changes no state
+// above.
 #pragma once
 
 #include <array>
@@ -47,13 +52,14 @@ class Merger {
   // For an answer about only those keys.
   Standing standing_for(const Keys& keys);
   [[nodiscard]] uint64_t copied_records() const { return copied_records_; }
-  // What a majority of the disks has room for, as last heard.
-  [[nodiscard]] uint64_t free_bytes() const;
+  // What a majority of the disks has room for, as last heard. A peer that has not been heard since the start
+  // is taken to have `unheard_bytes`.
+  [[nodiscard]] uint64_t free_bytes(uint64_t unheard_bytes) const;
   // Throws StoreError (kUnavailable) unless serving.
   void require_serving() const;
 
-  // Brings the ledger up to what a majority holds now. Returns whether that is certain to include every
-  // acknowledged write. Throws StoreError (kUnavailable).
+  // Brings the ledger up to what a majority holds now, but for bulky records. Returns whether that is certain
+  // to include every acknowledged write. Throws StoreError (kUnavailable).
   Task<bool> catch_up();
   // Likewise up to what all three hold, which includes writes that were never acknowledged. Returns whether
   // it could.
@@ -73,7 +79,6 @@ class Merger {
     uint64_t life = 0;
     Time began;
     Room room = Room::kPlenty;  // The least that there was for a record that was left out.
-    bool lacks_small = false;   // A record that is neither bulky nor a hint.
   };
   struct Source {
     // The last lives in which a pull was tried; reached the log's end; left out nothing.
@@ -81,13 +86,17 @@ class Merger {
     uint64_t read_life = 0;
     uint64_t whole_life = 0;
     Cursor cursor;
-    DebtsHeld debts_held;
-    uint64_t cursor_life = 0;  // This replica's, for those two.
+    uint64_t cursor_life = 0;  // This replica's.
     std::optional<Detour> detour;
     LogPosition heard;  // How far `on_left_out` has been told.
-    uint64_t free_bytes = 0;
-    bool is_overdue = false;  // The pull in hand.
+    std::optional<uint64_t> free_bytes;
     std::optional<Future<bool>> resting;
+  };
+  struct Shortcut {
+    Cursor cursor;
+    uint64_t life = 0;  // This replica's.
+    bool is_in_use = false;
+    bool is_overdue = false;                           // The pull in hand.
     std::vector<std::function<void(Pulled)>> waiting;  // At most one for each request in hand.
   };
 
@@ -96,17 +105,22 @@ class Merger {
   Standing standing_but_for(const std::vector<Record>& debts) const;
   void leave_out(Source& source, const Record& summary, Room room);
   Task<> merge_page(size_t replica, const Reply& page);
-  void await_pull(size_t replica, std::function<void(Pulled)> tell);
   Task<> follow(size_t replica);
-  Task<> pull(size_t replica, Pulled& pulled);
-  bool holds_debts(Source& source, const Standing& peer);
+  Task<> pull(size_t replica, bool& is_complete);
   Task<> compare_forever(size_t replica);
   Task<> compare(size_t replica);
   Task<Reply> ask_for_page(size_t replica, const Cursor& cursor);
+  Task<> copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in);
   Task<std::vector<Record>> copy_some(size_t replica, std::vector<std::string>& keys,
                                       const Standing& listed_in);
   Task<Reply> ask(size_t replica, Request request);
   void note_pull(size_t replica, bool complete);
+
+  // In merger_catch_up.cc.
+  void await_pull(size_t replica, std::function<void(Pulled)> tell);
+  Task<> pull_for_waiting(size_t replica);
+  Task<> pull_small(size_t replica, Pulled& pulled);
+  bool holds_debts(DebtsHeld& held, const Standing& peer);
 
   Rpc& rpc_;
   const Peers& peers_;
@@ -116,6 +130,7 @@ class Merger {
   const std::function<void(const Record&)> on_left_out_;
   Debts debts_{ledger_};
   std::array<Source, kReplicas> sources_;
+  std::array<Shortcut, kReplicas> shortcuts_;
   uint64_t serving_life_ = 0;
   uint64_t announced_life_ = 0;
   uint64_t copied_records_ = 0;

@@ -9,8 +9,10 @@ constexpr Duration kWriteTimeout = 30s;
 constexpr Duration kReadTimeout = 10s;
 // How long a read that has two answers, but is not certain, waits for the third.
 constexpr Duration kThirdAnswerWait = 200ms;
-// A peer this far behind is skipped, and merges the records later.
-constexpr size_t kMaxBacklogBytes = size_t{64} << 20;
+// A peer this far behind is skipped, and merges the records later. Chunks never fill the second.
+constexpr size_t kMaxChunkBacklogBytes = size_t{64} << 20;
+constexpr size_t kMaxBacklogBytes = 4 * kMaxChunkBacklogBytes;
+constexpr Duration kBacklogPause = 2ms;
 
 }  // namespace
 
@@ -98,6 +100,23 @@ struct Quorum::Write {
   }
 };
 
+// A write needs a peer, so chunks wait in turn until one has room. That slows their senders, each of which
+// has only a few under way. A link that stands still breaks, and its queue is dropped.
+Task<> Quorum::await_room_for_chunk() {
+  const auto must_wait = [this] {
+    bool is_behind = false;
+    for (const size_t peer : peers_.others()) {
+      if (!peers_.up(peer)) continue;
+      is_behind = rpc_.transport().queued_bytes(peers_.peer(peer)) > kMaxChunkBacklogBytes;
+      if (!is_behind) break;
+    }
+    return is_behind;
+  };
+  co_await chunk_turns_.enter();
+  while (must_wait()) co_await rpc_.executor().sleep(kBacklogPause);
+  chunk_turns_.leave();
+}
+
 Task<> Quorum::write(Record record) {
   std::vector<Record> records;
   records.push_back(std::move(record));
@@ -105,13 +124,16 @@ Task<> Quorum::write(Record record) {
 }
 
 Task<> Quorum::write(std::vector<Record> records) {
+  const bool has_chunk = std::ranges::any_of(
+      records, [](const Record& record) { return kind_of(record.key()) == Kind::kChunk; });
+  if (has_chunk) co_await await_room_for_chunk();
   const auto write = std::make_shared<Write>(Write{Future<bool>(rpc_.executor())});
   {
     Request request;
     for (Record& record : records) *request.mutable_write()->add_records() = std::move(record);
     for (size_t replica = 0; replica < kReplicas; ++replica) {
       const net::Peer peer = peers_.peer(replica);
-      if (rpc_.transport().queued_bytes(peer) > kMaxBacklogBytes) {
+      if (rpc_.transport().queued_bytes(peer) > (has_chunk ? kMaxChunkBacklogBytes : kMaxBacklogBytes)) {
         write->fail(replica, peer.address.str() + " is too far behind");
       } else {
         rpc_.executor().spawn(await_sync(write, replica, rpc_.call(peer, request, kWriteTimeout)));

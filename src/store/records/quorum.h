@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "store/records/merger.h"
+#include "store/rpc/turnstile.h"
 
 namespace lazuli::store {
 
@@ -77,6 +78,7 @@ class Quorum {
   struct Write;
   struct Read;
 
+  Task<> await_room_for_chunk();
   Task<> await_sync(std::shared_ptr<Write> write, size_t replica, Future<Reply> call);
   Task<> confirm(std::shared_ptr<Write> write, size_t replica, uint32_t round);
   Task<> await_records(std::shared_ptr<Read> read, Task<Reply> answer);
@@ -87,6 +89,7 @@ class Quorum {
   Ledger& ledger_;
   Merger& merger_;
   const Rule broken_;
+  Turnstile chunk_turns_{rpc_.executor(), 1};
 };
 
 }  // namespace lazuli::store

@@ -33,7 +33,7 @@ void DiskShares::require_room_for_job(const Hash& job) {
   try {
     check(*found->second.owner);
   } catch (const StoreError&) {
-    if (merger_.free_bytes() < kReserveBytes) unavailable("{}", kFullMessage);
+    if (merger_.free_bytes(0) < kReserveBytes) unavailable("{}", kFullMessage);
     throw;
   }
 }
@@ -41,7 +41,8 @@ void DiskShares::require_room_for_job(const Hash& job) {
 void DiskShares::check(const Account& account) const {
   const auto& [user, bytes] = account;
   if (user == kOperator || bytes <= kReserveBytes) return;
-  if (const uint64_t free_bytes = merger_.free_bytes(); bytes > free_bytes) {
+  // A refusal is final, so it must hold whatever room an absent peer has.
+  if (const uint64_t free_bytes = merger_.free_bytes(UINT64_MAX); bytes > free_bytes) {
     refuse(
         "{} keeps {} MiB in the store, and no user may keep more than is free, which is {} MiB: delete old "
         "jobs",

@@ -10,8 +10,9 @@ constexpr uint64_t kCondemned = 1;
 // An upload's fate is this, or the id of the job that keeps it.
 constexpr const char* kSwept = "swept";
 
+// No clock is asked about an age of 0, since the stamp may lie ahead.
 bool is_as_old_as(const Upload& upload, std::chrono::milliseconds age, uint64_t now_ms) {
-  return upload.begun_unix_ms() + age.count() <= now_ms;
+  return age.count() == 0 || upload.begun_unix_ms() + age.count() <= now_ms;
 }
 
 }  // namespace

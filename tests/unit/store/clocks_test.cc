@@ -108,5 +108,19 @@ TEST(Clocks, AJobWhoseUploadWasSweptIsRefused) {
   EXPECT_EQ(ask(request), "69: the upload was pruned before it had ended");
 }
 
+// record-17
+TEST(Clocks, AnUploadThatWasStampedAheadIsSweptWhenNoAgeIsAsked) {
+  World world;
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.set_clock(replica, 24h * 365);
+  Request request;
+  request.mutable_put_input()->set_folder("nonce");
+  request.mutable_put_input()->set_data("abandoned");
+  world.run(world.admin(), world.admin().session->ask(request));
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.set_clock(replica, {});
+  world.run(world.admin(), world.admin().session->sweep_uploads({}));
+  world.network.run_for(1s);
+  EXPECT_TRUE(world.store.disk(0).table().scan(prefix_of(Kind::kChunk), "", 1).empty());
+}
+
 }  // namespace
 }  // namespace lazuli::store

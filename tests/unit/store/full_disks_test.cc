@@ -227,6 +227,21 @@ TEST_F(FullDisks, TheResultOfAUserWhoKeepsMuchWaitsLikeAnyOther) {
   EXPECT_TRUE(world.finish(job) == toy.output());
 }
 
+// record-18
+TEST_F(FullDisks, APeerThatHasNotBeenHeardSinceTheStartCountsAsNoFullDisk) {
+  const World::User ann = add_user("ann");
+  world.wait(world.submit({.output_bytes = kReserveBytes + 8 * kChunkBytes}, ann));
+  const Toy toy{.output_bytes = kChunkBytes, .run_ms = 5000};
+  const Hash job = world.submit(toy, ann);
+  world.network.run_for(1s);
+  world.store.disk(0).plenty_bytes = kReserveBytes + kChunkBytes / 2;
+  world.store.kill(2);
+  restart(0);
+  restart(1);
+  world.network.run_for(20s);
+  EXPECT_EQ(world.store.disk(0).table().summary(key_of(Kind::kOutcome, job)).value().rank(), Outcome::SAVED);
+}
+
 // record-4
 TEST_F(FullDisks, WhicheverIsFullLearnsThatJobsHaveEnded) {
   for (size_t full = 0; full < kReplicas; ++full) {
