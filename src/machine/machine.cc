@@ -85,7 +85,7 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
 void Machine::end_run(Evaluator& self, Task& task) {
   const Outcome::Kind kind = self.outcome.kind;
   task.value = kind == Outcome::Kind::Attempting ? kAttemptOverdue : self.outcome.value;
-  if (kind != Outcome::Kind::Finished && kind != Outcome::Kind::Failed) task.stack.set_aside();
+  if (kind != Outcome::Kind::Finished && kind != Outcome::Kind::Failed) task.stack.set_aside(evaluators());
   if (kind == Outcome::Kind::Blocked) task.state.store(Task::State::Blocked, std::memory_order_release);
   if (kind == Outcome::Kind::NeedsInput) task.state.store(Task::State::NeedsInput, std::memory_order_release);
   if (kind == Outcome::Kind::Attempting) task.state.store(Task::State::Attempting, std::memory_order_release);

@@ -19,8 +19,9 @@ namespace {
 constexpr size_t kWordBytes = sizeof(uint64_t);
 constexpr size_t kSlotBytes = 2 * Stack::kMaxBytes;        // The lowest pages are a guard.
 constexpr size_t kSmallPagesBytes = heap::kHugePageBytes;  // At the top of a slot.
-constexpr size_t kWarmBytes = size_t{8} << 20;             // They stay committed while the slot is pooled.
+constexpr size_t kWarmBytes = size_t{8} << 20;             // They stay committed while the slot is at hand.
 constexpr size_t kShallowBytes = size_t{16} << 10;
+constexpr size_t kSmallGrainBytes = size_t{64} << 10;
 // Beyond so many, deep stacks are copied out too. Those beyond the small pages may keep as many again.
 constexpr size_t kMaxKeptSlots = 64;
 constexpr size_t kMaxIdleSlots = 32;
@@ -28,6 +29,12 @@ constexpr size_t kBarrierFrames = 48;
 constexpr size_t kMinMergeFrames = 16;
 
 using Slot = std::unique_ptr<heap::Region>;
+
+// Whatever a task was seen to use: a recursion may come and go within one run.
+void release_beyond(heap::Region& slot, size_t depth_bytes) {
+  const size_t grain_bytes = depth_bytes < kSmallPagesBytes ? kSmallGrainBytes : heap::kHugePageBytes;
+  slot.release(0, kSlotBytes - (depth_bytes / grain_bytes + 1) * grain_bytes);
+}
 
 class SlotPool {
  public:
@@ -47,6 +54,7 @@ class SlotPool {
   void give(Slot slot) {
     slot.reset(at_hand().exchange(slot.release()));
     if (!slot) return;
+    release_beyond(*slot, 0);
     const std::scoped_lock lock(mutex_);
     if (idle_.size() < kMaxIdleSlots) idle_.push_back(std::move(slot));
   }
@@ -107,6 +115,7 @@ uint64_t* Stack::resume(abi::Registers& registers) {
     const uint64_t* saved = base() - depth_words_;
     slot_ = slots().take();
     std::memcpy(base() - depth_words_, saved, bytes());
+    if (saved_.capacity() * kWordBytes > kShallowBytes) saved_ = std::vector<uint64_t>();
   }
   has_run_ = true;
   registers.barrier = reinterpret_cast<uint64_t>(barriers_.data() + barriers_.size());
@@ -119,14 +128,19 @@ void Stack::suspend(const abi::Registers& registers) {
   barriers_.resize((registers.barrier - reinterpret_cast<uint64_t>(barriers_.data())) / sizeof(Barrier));
 }
 
-void Stack::set_aside() {
+void Stack::set_aside(size_t evaluators) {
   if (!slot_) return;
+  if (barriers_.capacity() * sizeof(Barrier) > std::max(bytes(), kShallowBytes / 4))
+    barriers_.shrink_to_fit();
   if (bytes() > kShallowBytes &&
       (is_kept_ || slots().kept < kMaxKeptSlots * (bytes() > kSmallPagesBytes ? 2 : 1))) {
     if (!std::exchange(is_kept_, true)) ++slots().kept;
-    // Only its depth counts against the job's limit.
-    if (const size_t needed_bytes = (2 * bytes() / kWarmBytes + 1) * kWarmBytes;
-        peak_words_ * kWordBytes > 2 * needed_bytes) {
+    // Only its depth counts against the job's limit, so no more stacks keep room to grow than can be running.
+    if (slots().kept > evaluators) {
+      release_beyond(*slot_, bytes());
+      peak_words_ = depth_words_;
+    } else if (const size_t needed_bytes = (2 * bytes() / kWarmBytes + 1) * kWarmBytes;
+               peak_words_ * kWordBytes > 2 * needed_bytes) {
       slot_->release(0, kSlotBytes - needed_bytes);
       peak_words_ = needed_bytes / kWordBytes;
     }

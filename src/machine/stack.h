@@ -45,7 +45,7 @@ class Stack {
   uint64_t* resume(abi::Registers& registers);
   void suspend(const abi::Registers& registers);
   // Gives up the slot, unless the stack is deep.
-  void set_aside();
+  void set_aside(size_t evaluators);
   void clear();
 
   // Merges runs of frames that only update thunks: see Note [Joints]. It starts once trace() has seen such

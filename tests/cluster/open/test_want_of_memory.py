@@ -88,9 +88,19 @@ def test_core_16_a_map_that_fits_is_not_fetched_again_and_again(make_cluster):
     assert status["stats"]["graph_bytes_sent"] < 100e6  # The map takes 6 MB to send.
 
 
+def peak_bytes(cluster):
+    status = Path(f"/proc/{cluster.members()['node0']['pid']}/status")
+    return int(re.search(r"VmHWM:\s*(\d+)", status.read_text())[1]) << 10
+
+
+def test_core_18_waiting_sparks_keep_only_the_stack_that_they_use(make_cluster):
+    cluster = make_cluster(1, "--threads=2", "--node-memory=64M")
+    run_as_under_eval(cluster, "DeepThenBlocked", 450_000, 3000, 500_000_000, seconds=140)
+    assert peak_bytes(cluster) < 256 << 20  # Each of 200 sparks has had a stack of 10 MB.
+
+
 @known_bug("K25", "the limit counts neither the process itself nor its nurseries", sometimes=True)
 def test_k25_a_node_stays_within_its_limit(make_cluster):
     cluster = make_cluster(1, "--threads=8", "--node-memory=64M")
-    status = Path(f"/proc/{cluster.members()['node0']['pid']}/status")
     cluster.call("run", "--time-limit=60", CROWDED, "--", "neighbour", 1, 10**8, 1)
-    assert int(re.search(r"VmHWM:\s*(\d+)", status.read_text())[1]) <= 64 << 10
+    assert peak_bytes(cluster) <= 64 << 20
