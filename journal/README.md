@@ -179,6 +179,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A slow link carried no large input or result](bug-slow-links.md)
 - [`tanh` of a small number differed from GHC's](bug-small-tanh.md)
 - [Sparking half of a pair ended a node](bug-sparked-selector.md)
+- [Waiting sparks kept the stack that they had once used](bug-stacks-kept-their-pages.md)
 - [A retired, foreign or rolled-back replica was counted](bug-strange-replicas.md)
 - [A loop over a literal list kept a top-level stream](bug-stream-in-a-loop.md)
 - [Under `Strict`, `(~x)` was strict](bug-strict-parentheses.md)
