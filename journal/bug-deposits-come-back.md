@@ -17,7 +17,7 @@ The two jobs take 1.3 s and 3 to 5 s.
 | Keeping every copy until the limit | Those that only garbage cycles held kept nodes over three quarters, and they started no spark |
 
 **Cost.** A node starts no spark over three quarters, and suspends speculation over seven eighths. A job that outgrows a node now spends the last quarter so, as it would on one node.
-One that stays at that size has a single thread there.
+One that stays at that size has a single thread there. A node of 64M that deposits peaks at 170 MB resident, where it took 152.
 
 **Left.** A task that keeps going over more than fits on its node is still slow. So is one whose data fits only without the tables.
 
