@@ -11,6 +11,7 @@ Case: K27. Found by a model, with `bench/compile_time.py`. Half fixed.
 **What failed.** Turning off that pass's rescheduling, or using the basic allocator, left over 20 s for 5,000.
 
 **Open.** With `Integer`s each step has a call, and each call saves all the live pointers, so the code itself is quadratic: 500 bindings make 2 MB in 19 s.
+A function of all 255 fields of a constructor has that shape too: their sum takes 10 s, and a derived `Ix` or `Traversable` over 40 s.
 That needs the variables kept in one record or frame across calls, which has not been tried.
 
 **Tests.** `tests/programs/test_compile_time.py`, and for the open half `tests/cluster/open/test_compiler_costs.py`.
