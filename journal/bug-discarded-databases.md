@@ -12,7 +12,7 @@ that may not be written is opened for reading without a word. Nothing was saved 
 **Fix.** See Note [Mending] in `src/store/records/ledger.h`.
 
 - `errno` tells a failed read from damage. `sqlite3_system_errno` does not: SQLite changes the code before it would set that.
-- A read that fails is at once tried again (`patient_reads.h`). Without that, one failure in fifty reads ended every pass over a large file, and thirty such passes were taken for a bad sector.
+- A read that fails is at once tried again (`sqlite_files.h`). Without that, one failure in fifty reads ended every pass over a large file, and thirty such passes were taken for a bad sector.
 - A missing version, and `auto_vacuum`, are put back. The note has the version too, under a checksum, so a damaged header is mended (K15).
 - A file that may not be written stops the start.
 - A file that is set aside is read leaf by leaf, with its write-ahead log, and each record that passes its checksum is stored again. SQL would not do: it reads

@@ -6,7 +6,8 @@ tools, of the client and of clients' records, all models.
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | `delete` exited 69 (operator-14) | A start gave the whole ballast away, and nothing took it back. The log was cut to nothing | `records/held_room.h`: the ballast goes in steps, to a write that has failed, and is taken back. The log's first 2 MiB stay allocated |
-| The same, after a backup. Found while fixing these | A reader keeps the log out of the database. If there is no room to move it in afterwards, the log can never be used again | A commit first makes the database as long as its checkpoint will need |
+| A start beside a program that takes all room lost 1 MiB of ballast each time (operator-14) | It was handed over in advance, because SQLite cuts the log's index and makes it again | The index is cleared in place (`sqlite_files.h`), and room is given only to an opening that has failed |
+| `delete` exited 69 after a backup. Found while fixing these | A reader keeps the log out of the database. If there is no room to move it in afterwards, the log can never be used again | A commit first makes the database as long as its checkpoint will need |
 | A replica that had missed a prune never merged (record-1) | 512 deletions were one transaction, which needs room for every page before it frees any | A commit that lacks room is halved |
 | A job that had just ended could not be seen, cancelled or deleted (history-4) | Its outcome was on one replica, and a read must write back what it saw | Any two certain answers are a valid read. So the job is shown as the two full replicas have it: its result waits. Deleting writes nothing back |
 | With one full and one down, nor could a saved job (store-14) | The same | A record that a peer is known to have merged has been at a majority, and needs no further copy |
@@ -26,8 +27,7 @@ The first fix alone would have moved the cases' trigger: with its ballast, a rep
 **What remains.** If both full replicas restart without an outcome that the third holds, either may have acknowledged it and forgotten. That job gives exit 69 until it is
 deleted or there is room, and `jobs` leaves it out and says so. No other answer is safe: `saved` would rest on one disk, and `running` could deny a saved result
 (`FullDisks.AnOutcomeThatTwoRestartedOnesLackIsShown`, which is expected to fail). One deletion is still one transaction. By the size of a chunk's row it needs about 2 kB for each
-MiB, so a replica with only its last 4 MiB can delete about 2.5 GiB at once. That was not tested. And a starting replica hands 1 MiB of its ballast to SQLite,
-which a program that takes all room at once could get first, at each of 16 tries. That was never seen, but its test is allowed to fail.
+MiB, so a replica with only its last 4 MiB can delete about 2.5 GiB at once. That was not tested. A write that needs some of the ballast can still lose each step of it to a program that takes all room at once.
 
 **Tests.** `FullDisks.*`, and `tests/cluster/open/test_full_disks.py`, one of which runs a program that takes all room as soon as it appears.
 `test_replicas_start_read_and_delete_...` counted the ballast among what was free after a start. It now counts it where it is.

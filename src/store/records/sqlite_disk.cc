@@ -98,9 +98,8 @@ Table& SqliteDisk::synced() {
 
 void SqliteDisk::reopen() {
   close();
-  if (room_.available_bytes() < kOpeningBytes) room_.give(kOpeningBytes);
   try {
-    open_table();
+    open_with_room();
   } catch (const DiskUnusable&) {
     throw;
   } catch (const Error&) {
@@ -110,6 +109,18 @@ void SqliteDisk::reopen() {
   room_.take();
   closing_ = false;
   thread_ = std::thread([this] { write_until_closed(); });
+}
+
+// Files that were opened before need no room. Whatever is given, another program may get first.
+void SqliteDisk::open_with_room() {
+  try {
+    return open_table();
+  } catch (const DiskUnusable&) {
+    throw;
+  } catch (const Error&) {
+    if (room_.available_bytes() >= kOpeningBytes || !room_.give(kOpeningBytes)) throw;
+  }
+  open_table();
 }
 
 void SqliteDisk::open_table() {

@@ -51,6 +51,7 @@ class SqliteDisk : public Disk {
     Result result = Result::kFailed;
   };
 
+  void open_with_room();
   void open_table();
   void close();
   void write_until_closed();

@@ -8,7 +8,7 @@
 
 #include "base/descriptor.h"
 #include "store/records/note.h"
-#include "store/records/patient_reads.h"
+#include "store/records/sqlite_files.h"
 
 namespace lazuli::store {
 namespace {
@@ -129,9 +129,8 @@ SqliteTable::SqliteTable(const std::filesystem::path& file) : file_(file) {
   }
   sqlite3* opened = nullptr;
   errno = 0;
-  const int code =
-      sqlite3_open_v2(file.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX,
-                      vfs_with_patient_reads());
+  const int code = sqlite3_open_v2(
+      file.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, replica_vfs());
   database_.reset(opened);
   check(code);
   if (sqlite3_db_readonly(opened, "main") != 0) throw DiskUnusable("cannot write to {}", file.string());

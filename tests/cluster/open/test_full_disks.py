@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 from harness import wait_for
-from known_bugs import known_bug
 from lab import has_merged
 from stage import ENDLESS, JOB, SHORT, comes_true, final_status, in_lab, start, state_of
 
@@ -77,7 +76,12 @@ def delete_beside_takers(lab, rows, starts_first):
         with (replica.disk / "other").open("ab") as other:
             takers.append(subprocess.Popen(["timeout", "60", "python3", "-c", take], stdout=other))
         if not starts_first:
+            # At the first start it may have records to copy.
             restart(replica)
+            ballast_bytes = (replica.data / "ballast").stat().st_size
+            for _ in range(4):
+                restart(replica)
+            assert (replica.data / "ballast").stat().st_size >= ballast_bytes
     for job in jobs:
         assert refused(lab, ["status", job], ["delete", job]) == []
         time.sleep(0.5)
@@ -90,7 +94,6 @@ def test_operator_14_deleting_works_beside_a_program_that_takes_all_room_at_once
     delete_beside_takers(lab, rows=200, starts_first=True)
 
 
-@known_bug("operator-14", "the program may get the room that a starting replica hands to itself", sometimes=True)
 @in_lab(nodes=1, disk_mb=200)
 def test_operator_14_deleting_works_after_a_start_beside_that_program(lab):
     delete_beside_takers(lab, rows=2000, starts_first=False)

@@ -1,10 +1,13 @@
-#include "store/records/patient_reads.h"
+#include "store/records/sqlite_files.h"
 
 #include <sqlite3.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <map>
 #include <mutex>
+#include <string>
 
 #include "base/time.h"
 
@@ -52,13 +55,26 @@ int open_patiently(sqlite3_vfs* /*vfs*/, const char* name, sqlite3_file* file, i
   return code;
 }
 
+// The first to open a database clears the log's index by cutting it to three bytes, a size that no other of
+// SQLite's files is given. Zeros say the same.
+int truncate_or_clear(int descriptor, off_t size) {
+  constexpr off_t kClearedIndexBytes = 3;
+  if (struct stat file{};
+      size == kClearedIndexBytes && fstat(descriptor, &file) == 0 && file.st_size > size) {
+    const std::string zeros(file.st_size, '\0');
+    if (pwrite(descriptor, zeros.data(), zeros.size(), 0) == file.st_size) return 0;
+  }
+  return ftruncate(descriptor, size);
+}
+
 }  // namespace
 
-const char* vfs_with_patient_reads() {
+const char* replica_vfs() {
   static const char* const name = [] {
     static sqlite3_vfs vfs = *usual_vfs();
     vfs.zName = "lazuli";
     vfs.xOpen = &open_patiently;
+    vfs.xSetSystemCall(&vfs, "ftruncate", reinterpret_cast<sqlite3_syscall_ptr>(&truncate_or_clear));
     sqlite3_vfs_register(&vfs, 0);
     return vfs.zName;
   }();
