@@ -12,6 +12,7 @@ user's job held half of one. It deposited nothing, started again without its spa
 
 **Cost.** A job that really leaks takes 30 s longer to fail while a member is out of reach. Beside a large neighbour on any node that it has asked for room, it waits in the queue and does not fail.
 
-**Left.** A node that is away for long enough leaves the cluster. If the job does not fit on the rest, it fails.
+**Left.** A node that is away for long enough leaves the cluster. If the job does not fit on the rest, it fails:
+`Deposits.AJobWaitsForPeersThatArePausedForLong` is expected to fail. Nothing tells such a node from one that is gone for good.
 
 **Tests.** `Deposits.PeersThatWereAwayForAMomentTakeThem`, and `test_core_15_*` in `tests/cluster/open/test_want_of_memory.py`.

@@ -142,6 +142,22 @@ TEST(Deposits, PeersThatWereAwayForAMomentTakeThem) {
   }
 }
 
+// What is left of core-14. The peers have left the cluster by the time that the root is full.
+TEST(Deposits, AJobWaitsForPeersThatArePausedForLong) {
+  const Program program = Program::compile(
+      std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Late.hs", {"100000000", "210000"});
+  Lab lab(program, 3, 4 * kMiB);
+  lab.network().run_for(1s);
+  std::vector<net::Address> others;
+  for (size_t node = 0; node < lab.size(); ++node) {
+    if (node != lab.root()) others.push_back(lab.address(node));
+  }
+  for (const net::Address& other : others) lab.network().pause(other);
+  lab.network().run_for(90s);
+  for (const net::Address& other : others) lab.network().resume(other);
+  KNOWN_BUG(EXPECT_EQ(lab.final_answer().error, ""), "out of memory");
+}
+
 TEST(Deposits, WhatDiesWithItsKeeperIsMadeAgain) {
   const Program program = workload("lifetimes", {"skew", "131072", "99"});
   Lab lab(program, 20, kMiB);
