@@ -11,7 +11,8 @@ from pathlib import Path
 
 import pytest
 from harness import REPOSITORY, Lazuli, wait_for
-from replica_set import MERGED, ReplicaSet, replica_set, sql
+from known_bugs import known_bug
+from replica_set import MERGED, ReplicaSet, bytes_of, replica_set, sql
 
 ALL = (0, 1, 2)
 
@@ -117,6 +118,16 @@ def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused(replicas, tm
 
     sql(tmp_path / "old/store.db", re.search('"(INSERT .*)"', replicas.log(0))[1])
     assert start_on(replicas, tmp_path / "old")
+
+
+@known_bug("operator-5", "records that are saved from a damaged file go into a new one, which is named")
+def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_though_it_is_damaged(replicas, tmp_path):
+    load_old_store(tmp_path / "old")
+    with bytes_of(tmp_path / "old/store.db") as data:
+        data[0] ^= 1
+    replicas.save("ours")
+    replicas.stop(0)
+    assert not start_on(replicas, tmp_path / "old")
 
 
 @pytest.mark.parametrize("others", ["same", "empty", "foreign"])
