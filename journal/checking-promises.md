@@ -151,7 +151,7 @@ Four cases' scripts can no longer set up or judge. A model that had written none
 | store-1 | Both passed on the old code: they stopped the replica before it had noted its cursors | They let it rest, flip a bit in every frame, and list the jobs. Both fail there |
 | node-1 | It failed on the old code by node-2's abort, and passed if the job ended before the kill | It shows the wrong answer there, and must recall results |
 
-Of the 40 broken rules, `sealed` was missed by 1,000 seeds of all shapes. The tangles show it at seed 57. Nine more rules are caught by named tests.
+Of the 40 broken rules, `sealed` was missed by 1,000 seeds of all shapes. The tangles show it, in about one seed of 200. Nine more rules are caught by named tests, and one whole run caught all 49.
 The test of spines is back, within its old limits.
 
 ## Wrong guesses
