@@ -149,6 +149,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [An expensive thunk that two lazy fields shared finished on every node](bug-overrun-behind-thunks.md)
 - [A program's own `:` passed for the list's](bug-own-cons.md)
 - [Fusion went through a program's own `foldr`](bug-own-foldr.md)
+- [The library called other methods of a program's instances than GHC's does](bug-own-instances.md)
 - [The padding of a `Nothing` was unboxed](bug-padding-unboxed.md)
 - [Two variables of a closure changed places](bug-paths-through-closures.md)
 - [A pause of a replica failed a job that it was compiling](bug-pause-counted-as-compiling.md)

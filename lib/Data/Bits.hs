@@ -177,7 +177,11 @@ instance Bits Integer where
   a .|. b = smallOrBig (\_ _ -> False) orInt integerOr a b
   xor a b = smallOrBig (\_ _ -> False) xorInt integerXor a b
   complement x = -1 - x
-  shift x n = if n >= 0 then shiftL x n else shiftR x (negate n)
+  shift x n
+    | n >= 0 = shiftL x n
+    | n /= minBound = shiftR x (negate n)
+    | Small _ <- x = x -- As for an Int.
+    | otherwise = shiftR x maxBound
   shiftL (Small x) n | ltUnsigned n 64 && shiftRight (shiftLeft x n) n == x = Small (shiftLeft x n)
   shiftL x n = if n < 0 then negativeShift else integerShift x n
   shiftR (Small x) n = Small (shiftDown x n)

@@ -133,7 +133,7 @@ alter :: Ord k => (Maybe a -> Maybe a) -> k -> Map k a -> Map k a
 {-# INLINE alter #-}
 alter f key m = Core.change key (f Nothing) (\_ x -> f (Just x)) m
 
-alterF :: (Ord k, Functor f) => (Maybe a -> f (Maybe a)) -> k -> Map k a -> f (Map k a)
+alterF :: (Functor f, Ord k) => (Maybe a -> f (Maybe a)) -> k -> Map k a -> f (Map k a)
 alterF f key m = fmap (\result -> alter (const result) key m) (f (lookup key m))
 
 -- Querying

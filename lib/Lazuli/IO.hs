@@ -197,7 +197,7 @@ isEOF = action $ \token input -> atNextByte token input $ \number bytes at ->
 -- | The number of an attached file's first chunk. As with 'unread', the token keeps it from being a constant.
 fileChunks :: FilePath -> IO Int
 {-# NOINLINE fileChunks #-}
-fileChunks path = action $ \token input -> case fileNumber (packString path) of
+fileChunks path = action $ \token input -> case fileNumber (packPath path) of
   0 -> error ("readFile: " ++ path ++ " is not attached to the job: give it with --file")
   number -> let !first = shiftLeft number 32 + token in Outcome token input first
 

@@ -25,7 +25,9 @@ instance (Manner z, Monoid w, Alternative m) => Alternative (Logging z w m) wher
   empty = Logging empty
   a <|> b = Logging (run a <|> run b)
 
-instance (Manner z, Monoid w, MonadPlus m) => MonadPlus (Logging z w m)
+instance (Manner z, Monoid w, MonadPlus m) => MonadPlus (Logging z w m) where
+  mzero = Logging mzero
+  mplus a b = Logging (run a `mplus` run b)
 
 instance (Manner z, Monoid w, MonadFix m) => MonadFix (Logging z w m) where
   mfix f = Logging (mfix (\ ~(x, _) -> run (f x)))

@@ -92,7 +92,7 @@ realToFrac x = toFractional x
 even, odd :: Integral a => a -> Bool
 {-# INLINE even #-}
 {-# INLINE odd #-}
-even n = n `mod` 2 == 0
+even n = n `rem` 2 == 0
 odd n = not (even n)
 
 gcd, lcm :: Integral a => a -> a -> a

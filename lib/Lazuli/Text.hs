@@ -4,7 +4,7 @@
 -- | Conversion between strings and UTF-8, and failure with a message.
 module Lazuli.Text
   ( unpackString, unpackArgument, equalStrings, decodeChunks, decodeFrom, inputChar, isSurrogate, packString
-  , failAt, error, errorWithoutStackTrace, undefined
+  , packPath, failAt, error, errorWithoutStackTrace, undefined
   ) where
 
 import Lazuli.Base
@@ -103,10 +103,17 @@ malformed = error "the input is not valid UTF-8"
 
 packString :: String -> Bytes
 {-# NOINLINE packString #-}
-packString string = let !empty = newBytes (count 0 encoded) in fill 0 encoded empty
-  where
-    encoded = foldr (\c rest -> encode (ord c) rest) [] string
+packString string = packBytes (foldr (\c rest -> encode (ord c) rest) [] string)
 
+-- | Undoes 'unpackArgument'.
+packPath :: String -> Bytes
+packPath path = packBytes (foldr (\c rest -> escapeOrEncode (ord c) rest) [] path)
+  where
+    escapeOrEncode code rest = if ltUnsigned (code - 0xdc80) 0x80 then code - 0xdc00 : rest else encode code rest
+
+packBytes :: [Int] -> Bytes
+packBytes encoded = let !empty = newBytes (count 0 encoded) in fill 0 encoded empty
+  where
     count :: Int -> [Int] -> Int
     count !n [] = n
     count n (_ : rest) = count (n + 1) rest

@@ -10,10 +10,10 @@ PREAMBLE = "import qualified Data.ByteString.Char8 as B\nimport Data.Char\nimpor
 
 @pytest.fixture
 def evaluate(tmp_path):
-    def run(main, *arguments, input=b""):
+    def run(main, *arguments, input=b"", options=()):
         (tmp_path / "Main.hs").write_text(f"{PREAMBLE}main = {main}\n")
-        done = subprocess.run([LAZULI, "eval", "--memory=64M", tmp_path / "Main.hs", "--", *arguments], input=input,
-                              capture_output=True, timeout=120)
+        done = subprocess.run([LAZULI, "eval", "--memory=64M", *options, tmp_path / "Main.hs", "--", *arguments],
+                              input=input, capture_output=True, timeout=120)
         return done.returncode, (done.stdout + done.stderr).decode(errors="replace")
     return run
 
@@ -56,3 +56,10 @@ def test_library_10_a_surrogate_is_not_written(evaluate, main):
 def test_library_10_an_argument_may_hold_any_bytes(evaluate):
     assert evaluate('getArgs >>= print . ("\\xD800" :)', b"caf\xe9", b"\xed\xa0\x80\xc3\xa9") == (
         0, '["\\55296","caf\\56553","\\56557\\56480\\56448\\233"]\n')
+
+
+def test_user_32_an_attached_files_name_may_hold_any_bytes(evaluate, tmp_path):
+    path = bytes(tmp_path) + b"/caf\xe9 \xc3\xa9"
+    with open(path, "w") as file:
+        file.write("hello")
+    assert evaluate("getArgs >>= readFile . head >>= putStr", path, options=["--file", path]) == (0, "hello")

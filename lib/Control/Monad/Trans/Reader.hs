@@ -69,7 +69,10 @@ instance Alternative m => Alternative (ReaderT r m) where
   empty = ReaderT (\_ -> empty)
   a <|> b = ReaderT (\r -> runReaderT a r <|> runReaderT b r)
 
-instance MonadPlus m => MonadPlus (ReaderT r m)
+instance MonadPlus m => MonadPlus (ReaderT r m) where
+  {-# INLINE mplus #-}
+  mzero = ReaderT (\_ -> mzero)
+  mplus a b = ReaderT (\r -> runReaderT a r `mplus` runReaderT b r)
 
 instance MonadFix m => MonadFix (ReaderT r m) where
   mfix f = ReaderT (\r -> mfix (\x -> runReaderT (f x) r))

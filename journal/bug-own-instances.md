@@ -1,0 +1,17 @@
+# The library called other methods of a program's instances than GHC's does
+
+Cases: user-28, user-31, user-32. Found by the compiler's tester, a model.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| For Peano numbers, `even 4` was false and `2 ^ 4` was 128 (user-28) | `even` used `mod`, whose default needs negation | It uses `rem` |
+| `mplus` of `ReaderT` and `WriterT` lost solutions (user-31) | It was the inner monad's `<\|>` | It is the inner `mplus`, and `mzero` likewise |
+| `readFile` did not find an attached file whose name is not UTF-8 (user-32) | The escapes of `getArgs` were not undone | They are |
+| `alterF @[]` was refused, and `shift` of an `Integer` by `minBound` failed (user-32) | The order of the context; a count with no negation | As in GHC |
+
+**Open.** Neither has been tried. `round` of a `Double` breaks a tie as an `Int`, where GHC asks the result type's `even`. `Seq.sortBy` is the list's sort, and GHC's is a
+pairing heap, which shows only with an order that is not lawful.
+
+**Tests.** The cases in `tests/programs/verdicts/library.txt`, and `test_user_32_*` in `tests/programs/test_text_and_bytes.py`.
+
+**Cost.** None that shows in Collatz loops on `Int` and `Integer`: 0.55 s before and after.
