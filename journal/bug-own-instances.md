@@ -8,9 +8,9 @@ Cases: user-28, user-31, user-32. Found by the compiler's tester, a model.
 | `mplus` of `ReaderT` and `WriterT` lost solutions (user-31) | It was the inner monad's `<\|>` | It is the inner `mplus`, and `mzero` likewise |
 | `readFile` did not find an attached file whose name is not UTF-8 (user-32) | The escapes of `getArgs` were not undone | They are |
 | `alterF @[]` was refused, and `shift` of an `Integer` by `minBound` failed (user-32) | The order of the context; a count with no negation | As in GHC |
+| `round 9.5` differed for a modular type (user-28) | The tie was broken as an `Int` | The result type's `even` decides |
 
-**Open.** Neither has been tried. `round` of a `Double` breaks a tie as an `Int`, where GHC asks the result type's `even`. `Seq.sortBy` is the list's sort, and GHC's is a
-pairing heap, which shows only with an order that is not lawful.
+**Open, and not tried.** `Seq.sortBy` is the list's sort, and GHC's is a pairing heap, which shows only with an order that is not lawful.
 
 **Tests.** The cases in `tests/programs/verdicts/library.txt`, and `test_user_32_*` in `tests/programs/test_text_and_bytes.py`.
 

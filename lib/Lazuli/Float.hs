@@ -107,11 +107,15 @@ instance RealFrac Double where
   truncate x = roundWith (\n _ -> n) x
   floor x = roundWith (\n part -> if part < 0 then n - 1 else n) x
   ceiling x = roundWith (\n part -> if part > 0 then n + 1 else n) x
-  round x = roundWith toEven x
+  round x
+    | mayHaveFraction x && abs (x - intToDouble (doubleToInt x)) == 0.5 = breakTie (fromInt (doubleToInt x))
+    | otherwise = roundWith (\n part -> if abs part < 0.5 then n else away n) x
     where
-      toEven n part
-        | abs (part + part) < 1 || abs (part + part) == 1 && even n = n
-        | otherwise = if part < 0 then n - 1 else n + 1
+      -- The result's type says what is even.
+      breakTie n = if even n then n else away n
+
+      away :: Num n => n -> n
+      away n = if x < 0 then n - 1 else n + 1
 
 instance RealFrac Float where
   properFraction x = case properFraction (finiteFloat x) of (n, part) -> (n, narrow part)
