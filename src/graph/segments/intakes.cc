@@ -94,7 +94,7 @@ bool Intakes::defers(const Placeholder& record, Wait wait, bool is_scan) {
   if (earns && !is_ordered && !record.is_lazy) accounts_.earn(key, record.length);
   const Id id = Placeholders::id(record);
   if (const auto found = requests_.find(key); found != requests_.end()) {
-    if (record.length == 0 && tables_.host.now() >= found->second.overdue_at) return false;
+    if (tables_.host.now() >= found->second.deadline(record)) return false;
     if (is_new) found->second.awaited.push_back(id);
     return is_new || std::ranges::count(found->second.awaited, id) > 0;
   }
@@ -212,7 +212,10 @@ Time Intakes::release_overdue() {
     std::erase_if(request.awaited, [&](Id id) {
       const bool was_served = place++ < served;
       const Placeholder* record = tables_.placeholders.find(id);
-      if (record != nullptr && record->length > 0) return false;
+      if (record != nullptr && tables_.host.now() < request.deadline(*record)) {
+        next = std::min(next, request.deadline(*record));
+        return false;
+      }
       awaited_.push_back(id);
       request.served -= was_served ? 1 : 0;
       return true;

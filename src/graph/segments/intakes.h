@@ -12,7 +12,8 @@
 // There is one request at a time for each account. Meanwhile the account's placeholders are not fetched,
 // since the segment probably brings them. Those that one ask for them does not bring are fetched afterwards.
 // A segment is bounded in bytes, but not in time: it may queue behind others, or come from a starved node. So
-// once an ask is overdue, it goes on, but only long arrays wait for it: a fetch of one would be as large.
+// once an ask is overdue, it goes on, but nothing waits for it. A long array gives it longer, in proportion
+// to its size, since a fetch of it is as large as the segment.
 //
 // Note [Whole structures]
 // Sparks that keep missing in an input that they share will read most of it, on every node. Pieces would cost
@@ -49,6 +50,7 @@ namespace lazuli::graph {
 class Intakes {
  public:
   static constexpr Duration kPatience = 2s;
+  static constexpr Duration kPatiencePerWord = 2us;  // A link of 4 MB/s.
 
   enum class Wait : uint8_t {
     Old,    // Something waited for the placeholder already.
@@ -101,6 +103,10 @@ class Intakes {
 
     [[nodiscard]] bool has(const std::shared_ptr<Structure>& structure) const {
       return whole == structure || std::ranges::count(next_wholes, structure) > 0;
+    }
+    // When a placeholder stops waiting for the last ask.
+    [[nodiscard]] Time deadline(const Placeholder& record) const {
+      return overdue_at == kNever ? kNever : overdue_at + record.length * kPatiencePerWord;
     }
   };
   // Of one segment.

@@ -186,6 +186,25 @@ TEST(Segments, NoLookUpWaitsLongForOneThatDoesNotCome) {
   EXPECT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
 }
 
+// K17.
+TEST(Segments, NorDoesALongArray) {
+  constexpr uint32_t kLength = 500'000;
+  Heaps heaps(2);
+  const Value array = heaps[0].machine.heap().allocate(Header::make(Kind::Array, kLength));
+  std::ranges::fill(array.pointers(), Value::small_word(1));
+  const auto shared = heaps.share(0, 1, array);
+  heaps[0].is_sealing_held = true;
+  heaps[1].force(shared.value.get());
+  heaps.pass(2500ms);
+  EXPECT_FALSE(shared.value.get().is_evaluated());
+  heaps.pass(1s);
+  ASSERT_TRUE(shared.value.get().is_evaluated());
+  heaps[0].is_sealing_held = false;
+  heaps.settle();
+  heaps.collect_everywhere();
+  EXPECT_EQ(std::ranges::count(shared.value.get().pointers(), Value::small_word(1)), kLength);
+}
+
 TEST(Segments, ANewVersionCostsItsChangesAlsoAfterCollections) {
   Heaps heaps(2);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
