@@ -44,6 +44,10 @@ class Host {
   // If the blackhole's task has done little but wait, for `least_age` or more, the host detaches it and parks
   // the evaluation so far. It gives the new blackhole, as in Machine::detach.
   virtual std::optional<Value> abandon(Value /*blackhole*/, Duration /*least_age*/) { return std::nullopt; }
+  // The attempt that a task waits for. See Note [Attempts].
+  virtual std::optional<machine::TaskId> attempt_of(machine::TaskId /*task*/) { return std::nullopt; }
+  // That attempt, which is blocked, waits for its own attempter.
+  virtual void give_up_stuck(machine::TaskId /*attempt*/) {}
 };
 
 struct Options {

@@ -56,10 +56,12 @@ struct Probe {
   uint64_t marked_try = 0;  // Placeholder::requests, since one id serves every try.
   uint64_t hops = 0;
   uint64_t next_mark = 0;
-  bool passed_task = false;  // These three are since the mark.
+  bool passed_task = false;  // These four are since the mark.
+  bool passed_attempt = false;
   bool passed_repair = false;
   bool passed_shortcut = false;
   bool ends_shortcut = false;  // The next one that it meets.
+  bool ends_attempt = false;   // Likewise.
 
   void write(Links& links, PeerId to) const;
   static Probe read(ByteReader& in, Links& links, PeerId from);

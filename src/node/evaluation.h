@@ -136,6 +136,10 @@ class Evaluation : public Rota::Work,
   std::optional<Value> abandon(Value blackhole, Duration least_age) override {
     return scheduler_.tasks().abandon(blackhole, least_age, now_);
   }
+  std::optional<machine::TaskId> attempt_of(machine::TaskId task) override {
+    return scheduler_.tasks().attempt_of(task);
+  }
+  void give_up_stuck(machine::TaskId attempt) override { scheduler_.tasks().give_up_stuck(attempt); }
 
   void on_blocked(Value remote, bool demanded, uint64_t task) override;
   void on_woken(uint64_t token) override;

@@ -86,6 +86,18 @@ bool Tasks::waits_for_itself(const TaskRecord& task) const {
   return false;
 }
 
+std::optional<machine::TaskId> Tasks::attempt_of(machine::TaskId id) const {
+  const TaskRecord* task = find(id);
+  return task != nullptr && task->attempt != nullptr ? std::optional(task->attempt->id) : std::nullopt;
+}
+
+void Tasks::give_up_stuck(machine::TaskId attempt) {
+  const std::scoped_lock guard(lock_);
+  TaskRecord* task = find(attempt);
+  if (task != nullptr && task->state == State::kBlocked && task->attempter != nullptr)
+    give_up(*task, machine::kAttemptStuck);
+}
+
 void Tasks::give_up_overdue(Time now) {
   if (now < next_overdue()) return;
   const std::scoped_lock guard(lock_);

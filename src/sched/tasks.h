@@ -195,6 +195,9 @@ class Tasks {
   std::optional<Value> abandon(Value blackhole, Duration least_age, Time now);
   // For how long those tasks had run.
   [[nodiscard]] Duration abandoned_time() const { return abandoned_time_; }
+  // As in graph::Host.
+  [[nodiscard]] std::optional<machine::TaskId> attempt_of(machine::TaskId id) const;
+  void give_up_stuck(machine::TaskId attempt);
   // After a major collection.
   void drop_abandoned();
   void wake_readers_of_input();

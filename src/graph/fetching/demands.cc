@@ -256,6 +256,7 @@ bool Demands::awaits_verdict(Id id) {
 Value Demands::walk_path(Demand& demand) {
   Path& path = demand.fetch.path;
   Value value = look(tables_.machine, demand.value.get());
+  if (value.is_evaluated() && !value.is_immediate()) value = milestones_.skip(value, path);
   for (size_t runs = 0; value.is_evaluated() && !path.empty();) {
     if (std::exchange(runs, path.size()) != path.size() && !value.is_immediate())
       value = milestones_.skip(value, path.back());

@@ -36,7 +36,7 @@ Time Cycles::step(Time now) {
     if (record->asked != kNoPeer) pass_on(*record, {});
     timer.interval = std::min(2 * timer.interval, kLongestInterval);
     timer.at = now + timer.interval;
-    timers_.push(timer);
+    if (!timer.is_extra || timer.interval < kLongestInterval) timers_.push(timer);
   }
   return kNever;
 }
@@ -44,10 +44,12 @@ Time Cycles::step(Time now) {
 void Cycles::on_probe(PeerId from, Probe probe) {
   const std::optional<Value> awaited = demands_.awaited(from, probe.request);
   if (!awaited) return standstill_.on_end(from, probe.request, std::nullopt);
-  const WaitsEnd end = follow_waits(tables_.machine, *awaited);
+  const WaitsEnd end = follow_waits(tables_, *awaited);
   Placeholder* record = request_at(from, probe.request, end);
   if (record == nullptr) return;
+  if (probe.ends_attempt && end.attempt) return end_attempt(*end.attempt, *record);
   probe.passed_task = probe.passed_task || end.task;
+  probe.passed_attempt = probe.passed_attempt || end.attempt;
   if (probe.marked == kSelf && probe.marked_request == Placeholders::id(*record) &&
       probe.marked_try == record->requests)
     return end_cycle(*record, probe);
@@ -55,7 +57,7 @@ void Cycles::on_probe(PeerId from, Probe probe) {
 }
 
 std::string Cycles::standstill(std::optional<machine::TaskId> root) {
-  if (root) request_at(kSelf, 0, follow_waits(tables_.machine, *root));
+  if (root) request_at(kSelf, 0, follow_waits(tables_, *root));
   return standstill_.report();
 }
 
@@ -64,6 +66,15 @@ Placeholder* Cycles::request_at(PeerId asker, Id request, const WaitsEnd& end) {
   if (record != nullptr && record->asked != kNoPeer) return record;
   standstill_.on_end(asker, request, end);
   return nullptr;
+}
+
+// The search's next attempt may wait for the same request, whose probes have become rare.
+void Cycles::end_attempt(machine::TaskId attempt, const Placeholder& record) {
+  tables_.host.give_up_stuck(attempt);
+  timers_.push({.at = tables_.host.now() + kFirstProbe,
+                .interval = kFirstProbe,
+                .request = Placeholders::id(record),
+                .is_extra = true});
 }
 
 void Cycles::pass_on(Placeholder& record, Probe probe) {
@@ -77,7 +88,8 @@ void Cycles::pass_on(Placeholder& record, Probe probe) {
              .marked_try = record.requests,
              .hops = probe.hops,
              .next_mark = 2 * probe.hops,
-             .ends_shortcut = probe.ends_shortcut};
+             .ends_shortcut = probe.ends_shortcut,
+             .ends_attempt = probe.ends_attempt};
   }
   probe.passed_repair = probe.passed_repair || record.is_detour();
   probe.passed_shortcut = probe.passed_shortcut || record.takes_shortcut();
@@ -87,6 +99,7 @@ void Cycles::pass_on(Placeholder& record, Probe probe) {
 void Cycles::end_cycle(Placeholder& record, const Probe& probe) {
   spdlog::debug("a cycle of waits, through a task: {}, through a repair: {}", probe.passed_task,
                 probe.passed_repair);
+  if (probe.passed_attempt) return pass_on(record, {.ends_attempt = true});
   if (probe.passed_task && !probe.passed_repair) {
     return tables_.placeholders.resolve(
         record, machine::make_failure(tables_.heap, machine::Reason::Loop, machine::kLoopMessage));

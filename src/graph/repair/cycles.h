@@ -9,6 +9,10 @@
 // those with a task in it is a value that needs itself, whenever each part was seen: <<loop>>. A repair's
 // wait means neither, so a cycle through one only shows that some route in it is useless. One repair gives
 // way and tries its next, and comes back to this one later, since the fault may have been another's.
+//
+// Nor does a search need what its attempt waits for. So in a cycle through an attempt, that gives way before
+// anything else: it is stuck (see Note [Attempts]). If the search needs that node after all, the cycle forms
+// again with no attempt in it.
 #pragma once
 
 #include <optional>
@@ -42,6 +46,7 @@ class Cycles {
     Duration interval;
     Id request;
     std::optional<uint32_t> repair_try;  // It ends with that try.
+    bool is_extra = false;               // The request has another, so it ends at the longest interval.
 
     bool operator<(const Timer& other) const {
       return std::pair(at, request) > std::pair(other.at, other.request);
@@ -50,6 +55,7 @@ class Cycles {
 
   // The open request by which a chain of waits leaves this node, or null.
   Placeholder* request_at(PeerId asker, Id request, const WaitsEnd& end);
+  void end_attempt(machine::TaskId attempt, const Placeholder& record);
   void pass_on(Placeholder& record, Probe probe);
   void end_cycle(Placeholder& record, const Probe& probe);
 

@@ -1,9 +1,16 @@
 // Remembers places along the long runs of paths. Each element of a lost list has a path from the list's head,
-// and walking every one from there would take quadratic time. Not thread-safe. Its references are weak.
+// and walking every one from there would take quadratic time. A list with several constructors has paths of
+// many runs, so it also remembers where each leg of a few runs has led. Not thread-safe. Its references are
+// weak.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <array>
 #include <cstdint>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "graph/repair/paths.h"
@@ -20,19 +27,31 @@ class Milestones : private heap::Roots {
 
   // Takes some of a run's steps through evaluated objects, and counts them off. It leaves at least one.
   Value skip(Value start, Run& run);
+  // Likewise some of a path's runs.
+  Value skip(Value start, Path& path);
 
  private:
+  static constexpr size_t kRunsPerLeg = 8;
+
+  using Leg = std::array<std::pair<uint64_t, uint64_t>, kRunsPerLeg>;  // Steps and counts, in order.
+
   // Where one step, taken again and again, leads. The first stone is where it starts.
   struct Road {
     uint64_t step = 0;
     std::vector<Value> stones;
   };
 
+  // These give nothing unless they come to an evaluated object.
+  [[nodiscard]] std::optional<Value> next(Value value, uint64_t step) const;
+  std::optional<Value> walk(Value start, const Leg& leg);
+
   Road& road_from(Value start, uint64_t step);
+  void sweep_legs(heap::Collector& collector);
   void sweep(heap::Collector& collector) override;
 
   Tables& tables_;
-  std::vector<Road> roads_;  // The last was used last.
+  std::vector<Road> roads_;                                    // The last was used last.
+  absl::flat_hash_map<std::pair<uint64_t, Leg>, Value> legs_;  // By the bits of their start.
 };
 
 }  // namespace lazuli::graph

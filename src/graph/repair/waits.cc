@@ -15,17 +15,24 @@ constexpr Duration kForgetAfter = 5s;
 
 }  // namespace
 
-WaitsEnd follow_waits(const machine::Machine& machine, Value value) {
-  value = machine.inspect(value);
+WaitsEnd follow_waits(const Tables& tables, Value value) {
+  value = tables.machine.inspect(value);
   const bool is_blackhole = !value.is_evaluated() && value.header().is_blackhole();
-  return is_blackhole ? follow_waits(machine, value.header().task()) : WaitsEnd{value};
+  return is_blackhole ? follow_waits(tables, value.header().task()) : WaitsEnd{value};
 }
 
-WaitsEnd follow_waits(const machine::Machine& machine, machine::TaskId task) {
-  for (size_t waits = 0; machine.task(task).state == machine::Task::State::Blocked && waits < kMaxLocalWaits;
-       ++waits) {
+WaitsEnd follow_waits(const Tables& tables, machine::TaskId task) {
+  const machine::Machine& machine = tables.machine;
+  std::optional<machine::TaskId> last_attempt;
+  for (size_t waits = 0; waits < kMaxLocalWaits; ++waits) {
+    if (const std::optional<machine::TaskId> attempt = tables.host.attempt_of(task)) {
+      last_attempt = task = *attempt;
+      continue;
+    }
+    if (machine.task(task).state != machine::Task::State::Blocked) break;
     const Value value = machine.inspect(machine.task(task).value);
-    if (value.is_evaluated() || !value.header().is_blackhole()) return {value, task};
+    if (value.is_evaluated() || !value.header().is_blackhole())
+      return {.value = value, .task = task, .attempt = last_attempt};
     task = value.header().task();
   }
   return {.task = task, .is_blocked = false};

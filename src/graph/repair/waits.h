@@ -19,12 +19,13 @@ namespace lazuli::graph {
 
 struct WaitsEnd {
   Value value;  // Inspected. Unless it is a blackhole, it is what the last task waits for.
-  std::optional<machine::TaskId> task;  // The last one on the way.
-  bool is_blocked = true;               // That task.
+  std::optional<machine::TaskId> task;     // The last one on the way.
+  bool is_blocked = true;                  // That task.
+  std::optional<machine::TaskId> attempt;  // The last one that the way has entered from its attempter.
 };
 
-WaitsEnd follow_waits(const machine::Machine& machine, Value value);
-WaitsEnd follow_waits(const machine::Machine& machine, machine::TaskId task);
+WaitsEnd follow_waits(const Tables& tables, Value value);
+WaitsEnd follow_waits(const Tables& tables, machine::TaskId task);
 
 class Standstill {
  public:

@@ -1,0 +1,68 @@
+#include "graph/repair/milestones.h"
+
+#include "unit/graph/heaps.h"
+
+namespace lazuli::graph {
+namespace {
+
+// core-9. Cell n holds n, and every third has its tail in another field.
+class MixedList : public testing::Test {
+ protected:
+  static constexpr int64_t kLength = 600;
+
+  MixedList() {
+    for (int64_t index = kLength - 1; index >= 0; --index) {
+      const Value number = Value::small_word(index);
+      head_.set(tail_of(index) == 1
+                    ? node_.pair(number, head_.get())
+                    : node_.make(Header::make(Kind::Constructor, 2, 3), {number, {}, head_.get()}));
+    }
+  }
+
+  static uint64_t tail_of(int64_t index) { return index % 3 == 2 ? 2 : 1; }
+
+  static Path path_to(int64_t cell) {
+    Path path;
+    while (--cell >= 0) {
+      if (path.empty() || path.back().field != tail_of(cell)) path.push_back({tail_of(cell), 0});
+      ++path.back().count;
+    }
+    return path;
+  }
+
+  void expect_short_walk_to(int64_t cell) {
+    Path path = path_to(cell);
+    const Value reached = milestones_.skip(head_.get(), path);
+    int64_t left = 0;
+    for (const graph::Run& run : path) left += static_cast<int64_t>(run.count);
+    EXPECT_LT(left, 32);
+    EXPECT_EQ(reached.pointer(0), Value::small_word(cell - left));
+  }
+
+  Heaps heaps_{1};
+  Heaps::Node& node_ = heaps_[0];
+  Tables tables_{{.self = Heaps::peer(0), .root = Heaps::peer(0)}, node_.machine, node_};
+  Milestones milestones_{tables_};
+  heap::Handle head_ = node_.keep(Value::nullary(0));
+};
+
+TEST_F(MixedList, IsWalkedOnlyOnceAlsoAfterCollections) {
+  expect_short_walk_to(kLength - 1);
+  // No walk from the head can get past this.
+  const heap::Handle rest = node_.keep(std::exchange(head_.get().pointer(1), Value::nullary(0)));
+  for (const bool is_major : {false, true}) {
+    node_.machine.heap().collect(is_major);
+    for (int64_t cell = 0; cell < kLength; ++cell) expect_short_walk_to(cell * 7 % kLength);
+  }
+}
+
+TEST_F(MixedList, APathThatLeadsNowhereIsLeftWhole) {
+  Path path = path_to(kLength - 1);
+  const size_t runs = path.size();
+  path[runs - 3].field = 5;
+  EXPECT_EQ(milestones_.skip(head_.get(), path), head_.get());
+  EXPECT_EQ(path.size(), runs);
+}
+
+}  // namespace
+}  // namespace lazuli::graph
