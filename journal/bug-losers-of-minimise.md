@@ -17,13 +17,15 @@ attempt (`src/sched/claims.cc`). Attempts are parked and ended like other tasks,
 An attempt that is out of memory, or waits for itself, is *stuck*. Its node counts as a solution with a mark. If that key wins, no solution
 comes before the node, so the search is repeated and evaluates it with no attempt. It then fails, or turns out to fit.
 
+Across nodes, a probe follows a task into its attempt. In a cycle through an attempt, that attempt is stuck, and only a cycle with none is `<<loop>>`
+(`src/graph/repair/cycles.h`).
+
 Counting such an attempt as overdue would never end if the node is needed. Counting it as failed would fail the job when the shortage was
 another task's doing, or when the cycle ran through another search's loser.
 
-**Tests.** `tests/cluster/open/test_searches.py` and `test_want_of_memory.py`; `DormantTasks.DemandReachesAnAttemptThatIsUnderWay` and
+**Tests.** `tests/cluster/open/test_searches.py` and `test_want_of_memory.py`; `tests/cluster/test_cycles_through_searches.py`; `DormantTasks.DemandReachesAnAttemptThatIsUnderWay` and
 `OneThatOnlyAnOverdueAttemptWaitsForSleepsAgain`.
 
 **Cost.** A search is repeated for each stuck node that it needs.
 
-**Left.** A demand that has gone to another node is not withdrawn, so a loser there can cost time, or a run without sparks. A cycle of waits
-through an attempt is seen only on one node.
+**Left.** A demand that has gone to another node is not withdrawn, so a loser there can cost time, or a run without sparks.

@@ -8,10 +8,12 @@ Cases: graph-8, core-9. Found by the testers of the global heap and of the core,
 
 **Fix.** The node that walks remembers every 256th cell of a long run (`src/graph/repair/milestones.h`), so elements may be repaired in any order. In one run with 150,000 cells the death added 0.4 s.
 
-**Test.** `test_graph_8_a_long_list_is_repaired_in_about_the_time_that_it_took_to_make`.
+A list with two constructors, whose tails are different fields, has a path of many short runs (core-9). So the node also remembers where each leg of
+eight runs has led. With 350,000 cells and one odd cell in 300, the job takes 23 s, where it passed its limit of 140 s.
+
+**Tests.** `test_core_9_*`, `tests/unit/graph/milestones_test.cc` and `test_graph_8_a_long_list_is_repaired_in_about_the_time_that_it_took_to_make`.
 
 **Cost.** Each collection visits those cells while the list lives.
 
-**Still open.** If the anchor is on another node, each element costs a round trip. And a list with two constructors, whose tails are different fields, has a path of
-many short runs for each element, which is built and walked from the head (core-9; `test_core_9_*` is expected to fail). With one odd cell in 300, the death added 19 s for 100,000 cells.
-No fix has been tried: routes would have to share their prefixes with the node that walks them.
+**Still open.** If the anchor is on another node, each element costs a round trip. With two constructors, each element still builds and sends a path of up to 4,096 runs.
+So the test that allows such a list three times a plain one's time is marked as expected to fail, though it can pass.

@@ -1,7 +1,8 @@
 """What is shared stays shared, is evaluated once, and crosses links in few and bounded steps."""
 
 from harness import wait_for
-from stage import PROGRAMS, assert_as_under_eval, run_as_under_eval
+from known_bugs import known_bug
+from stage import PROGRAMS, assert_as_under_eval, final_status, run_as_under_eval, setting_up
 
 
 def test_scale_5_an_expensive_thunk_that_two_lazy_fields_share_finishes_once(make_cluster):
@@ -32,3 +33,16 @@ def test_graph_8_a_long_list_is_repaired_in_about_the_time_that_it_took_to_make(
 
 def test_core_9_so_is_one_with_two_constructors(make_cluster):
     assert_list_is_repaired(make_cluster, [PROGRAMS / "MixedCells.hs", "--", 300, 350_000])
+
+
+@known_bug("core-9", "each element's path has two runs for each odd cell, and is built and sent whole", sometimes=True)
+def test_core_9_and_in_about_the_time_of_one_with_one(make_cluster):
+    def repaired(odd_one_in, seconds):
+        with setting_up():
+            cluster = make_cluster(2, "--threads=1", "--node-memory=1G")
+            job = cluster.submit(f"--time-limit={seconds}", PROGRAMS / "MixedCells.hs", "--", odd_one_in, 200_000)
+            wait_for(lambda: "counted" in cluster.ok("log", job), "the list to be counted")
+            cluster.kill(*{"node0", "node1"} - {cluster.status(job)["root"]})
+            return final_status(cluster, job)
+    plain = repaired(10**9, seconds=60)
+    assert repaired(300, seconds=min(60, 3 * plain["stats"]["run_seconds"]))["state"] == "saved"

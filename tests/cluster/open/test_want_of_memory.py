@@ -78,7 +78,7 @@ def test_core_15_a_job_that_needs_two_nodes_waits_for_room_on_both(make_cluster,
 
 def test_core_13_a_job_that_fits_on_one_node_does_not_thrash_on_four(make_cluster):
     cluster = make_cluster(4, "--threads=1", "--node-memory=24M")
-    status = run_as_under_eval(cluster, "NearlyFull", 16, 345_000, seconds=140)
+    status = run_as_under_eval(cluster, "NearlyFull", 16, 345_000, seconds=25)
     assert status["stats"]["deposited_bytes"] == 0
 
 
