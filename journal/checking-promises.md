@@ -152,7 +152,7 @@ Four cases' scripts can no longer set up or judge. A model that had written none
 | node-1 | It failed on the old code by node-2's abort, and passed if the job ended before the kill | It shows the wrong answer there, and must recall results |
 
 Of the 40 broken rules, `sealed` was missed by 1,000 seeds of all shapes. The tangles show it, in about one seed of 200. Nine more rules are caught by named tests, and one whole run caught all 49.
-The test of spines is back, within its old limits.
+The test of spines is back, with its old bound on bytes. It allows at most one round trip, where it demanded exactly one.
 
 ## Wrong guesses
 

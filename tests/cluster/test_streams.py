@@ -1,5 +1,7 @@
 """A top-level stream is freed behind its last reader, alone and on a cluster."""
 
+from pathlib import Path
+
 import pytest
 
 COUNT = 20_000_000
@@ -38,3 +40,8 @@ def test_k23_a_stream_is_freed_in_the_last_turn_of_a_loop_over_a_literal_list(la
         f"main = getArgs >>= \\[text] -> let n = read text in {action}\n"
     )
     assert lazuli.ok("eval", "--memory=32M", source, "--", 5_000_000) == expected
+
+
+def test_k23_so_is_one_that_the_loops_own_lambda_reads(lazuli):
+    source = Path(__file__).with_name("programs") / "StreamInLoop.hs"
+    assert lazuli.ok("eval", "--memory=32M", source, "--", 5_000_000) == "143\n36749239\n2500144502994\n"

@@ -63,7 +63,7 @@ def test_history_4_operator_14_a_job_that_ends_beside_two_full_disks_can_be_seen
     assert final_status(lab.operator, job)["state"] == "saved"
 
 
-def delete_beside_takers(lab, rows, starts_first):
+def delete_beside_takers(lab, rows, starts_first, more_starts=0):
     start(lab)
     jobs = [save(lab, JOB, "--", "rows", rows, index) for index in range(6)]
     take = "import os\nwhile True:\n try: os.write(1, bytes(4096))\n except OSError: os.sched_yield()"
@@ -79,7 +79,7 @@ def delete_beside_takers(lab, rows, starts_first):
             # At the first start it may have records to copy.
             restart(replica)
             ballast_bytes = (replica.data / "ballast").stat().st_size
-            for _ in range(4):
+            for _ in range(more_starts):
                 restart(replica)
             assert (replica.data / "ballast").stat().st_size >= ballast_bytes
     for job in jobs:
@@ -97,6 +97,11 @@ def test_operator_14_deleting_works_beside_a_program_that_takes_all_room_at_once
 @in_lab(nodes=1, disk_mb=200)
 def test_operator_14_deleting_works_after_a_start_beside_that_program(lab):
     delete_beside_takers(lab, rows=2000, starts_first=False)
+
+
+@in_lab(nodes=1, disk_mb=200)
+def test_operator_14_more_starts_beside_that_program_give_no_room_away(lab):
+    delete_beside_takers(lab, rows=2000, starts_first=False, more_starts=4)
 
 
 @in_lab(nodes=1, disk_mb=300)
