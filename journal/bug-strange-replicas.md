@@ -14,7 +14,9 @@ resumed from a snapshot admitted a revoked credential and denied a saved job.
 - The note names the cluster. The name is in `cluster.toml`, so the check is local and stops the start. Agreeing on a name among the replicas was not built:
   two empty folders after a rekey could agree on a new one, and lock out the third with the data.
 - A folder from before names existed is compared with both peers before anything is copied either way (`kinship.h`). Tombstones and chunks prove no kinship, since two
-  clusters that ran one `--id` have the same. Three such folders that agree, or one beside two empty ones, are taken whoever wrote them: that is an upgrade, or a restore.
+  clusters that ran one `--id` have the same. Three such folders that agree, or one beside a peer that began empty and is not yet merged, are taken whoever wrote them: that is an upgrade, or a restore.
+  The first rule wanted both peers empty, and so refused a folder with the only copy of a result, beside a laggard and a replaced disk (record-19, found by
+  the store's tester, a model; `test_record_19_*`). It can still be refused if the replaced replica is started twice before it; nothing is deleted.
   So is one that is also too damaged to open, since its records are saved into a new, named file. Comparing those too was not tried: it could lock a replica out of its own damaged data.
 - Replicas tell each other which of the receiver's starts they have seen end, and how old its present one must be by their own clocks. One that does not
   fit begins a new life, before it answers or counts an answer.

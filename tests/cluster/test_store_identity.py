@@ -153,6 +153,22 @@ def test_operator_5_unnamed_folders_are_told_apart_in_an_upgrade(tmp_path, other
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
 
+def test_record_19_a_peer_that_lost_its_data_is_no_witness_against_a_folder(tmp_path):
+    """The second stands for a replica that lagged so far that it has nothing in common with the first."""
+    replicas = ReplicaSet(tmp_path)
+    load_old_store(replicas.data(0))
+    load_old_store(replicas.data(1), "cb4f119")
+    held = replicas.records(0)
+    try:
+        replicas.replica(1)
+        replicas.replica(2)
+        replicas.replica(0)
+        replicas.wait_for_merge(*ALL)
+        assert replicas.settle() & held
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
+
+
 def test_operator_5_a_folder_outlives_two_rekeys_and_a_lost_configuration(replicas):
     job = replicas.save("precious")
     configuration = replicas.folder / "conf"

@@ -32,10 +32,8 @@ void Kinship::require_own_folder() const {
   if (!is_foreign_) return;
   throw DiskUnusable(
       "the data folder belongs to another cluster, it seems: it names none, and has no job, user or module "
-      "in "
-      "common with either peer. Use this cluster's folder, or an empty one. Only if it is this cluster's "
-      "after "
-      "all, run sqlite3 store.db \"INSERT OR REPLACE INTO note VALUES (1, x'{}')\"",
+      "in common with either peer. Use this cluster's folder, and keep this one. Only if it is this "
+      "cluster's after all, run sqlite3 store.db \"INSERT OR REPLACE INTO note VALUES (1, x'{}')\"",
       absl::BytesToHexString(note_naming(cluster_)));
 }
 
@@ -55,13 +53,13 @@ Task<> Kinship::watch() {
 Task<Kinship::Verdict> Kinship::judge() {
   std::vector<size_t> answering;
   for (const size_t peer : peers_.others()) answering.push_back(peer);
-  bool are_empty = true;
+  bool has_empty_peer = false;
   bool has_news = false;
   for (std::string key; !answering.empty() && ledger_.state() == Ledger::State::kUnnamed;) {
     const std::vector<Record> page = ledger_.contents().scan("", key, kPageRecords);
     if (page.empty() && !has_news) co_return Verdict::kOwn;
     if (page.empty() && answering.size() == kReplicas - 1)
-      co_return are_empty ? Verdict::kOwn : Verdict::kForeign;
+      co_return has_empty_peer ? Verdict::kOwn : Verdict::kForeign;
     if (page.empty()) break;
     key = page.back().key();
     Request request;
@@ -72,7 +70,7 @@ Task<Kinship::Verdict> Kinship::judge() {
       if (!vetting_.hear(peer, reply) || failed(reply)) continue;
       if (reply.is_kin()) co_return Verdict::kOwn;
       answering.push_back(peer);
-      are_empty = are_empty && reply.is_empty();
+      has_empty_peer = has_empty_peer || reply.is_empty();
       for (const Record& summary : reply.records()) ++lacking_peers[summary.key()];
     }
     for (const auto& [lacked, count] : lacking_peers) has_news = has_news || count == answering.size();
@@ -83,7 +81,7 @@ Task<Kinship::Verdict> Kinship::judge() {
 Reply Kinship::answer(const Records& summaries) const {
   const Catalog& held = ledger_.contents();
   Reply reply;
-  reply.set_is_empty(held.size() == 0);
+  reply.set_is_empty(held.size() == 0 || ledger_.is_refilling());
   for (const Record& summary : summaries.records()) {
     if (!is_key(summary.key())) refuse("a record is malformed");
     const std::optional<Record> own = held.summary(summary.key());

@@ -5,7 +5,7 @@
 //
 //   - a peer has the very same record of a job, a user or a module. Those carry random numbers or times;
 //   - or each of its records is no news to some peer, so that it changes nothing;
-//   - or both peers are empty, as when one backup is all that is left.
+//   - or a peer has lost its data, since it may have held the second copy.
 //
 // Otherwise, once both have answered, it is refused. Whatever this cluster had acknowledged from it would be
 // on a peer too.

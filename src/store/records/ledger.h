@@ -105,6 +105,8 @@ class Ledger {
   // These two are for kinship.h. The first works while it is unnamed, and not while some may be set aside.
   [[nodiscard]] const Catalog& contents() const;
   void take_name();
+  // It began with no records, and has not been merged from both peers since.
+  [[nodiscard]] bool is_refilling() const { return is_refilling_; }
 
   // For when the replica may have forgotten something, though its disk is sound.
   void begin_life();
@@ -153,6 +155,7 @@ class Ledger {
   uint64_t shared_position_ = 0;
 
   bool is_checked_ = false;
+  bool is_refilling_ = false;
   bool is_scrubbing_ = false;  // The read in hand is the scrubber's.
   uint64_t scrub_pass_ = 0;    // Changes to make it begin again.
   Future<bool> scrub_rest_;

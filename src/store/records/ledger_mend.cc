@@ -136,6 +136,7 @@ Task<> Ledger::load() {
 }
 
 void Ledger::adopt(Catalog catalog) {
+  is_refilling_ = is_refilling_ || catalog.size() == 0;
   const bool is_named = names_cluster(disk_.synced().note(), cluster_);
   const std::unique_ptr<Salvage> aside = disk_.salvage();
   // A record's checksum does not say whose it is.
@@ -204,6 +205,7 @@ Task<bool> Ledger::salvage_once(uint64_t opening) {
 }
 
 void Ledger::on_merged() {
+  is_refilling_ = false;
   if (std::exchange(has_set_aside_, false)) disk_.end_salvage();
   state_ = State::kSound;
 }
