@@ -16,9 +16,12 @@ Cases: compiler-17, reports-10, user-33, user-34, and parts of reports-9 and use
 | An instance that leads back to itself, such as `Show (Fix f)` | A goal that recurs is given the dictionary that is being made. That is a `letrec`, and never counts as known, so a `Coercible` that is taken from it loops and converts nothing |
 | An overloaded pattern binding, or local constant under `Strict` | [It is generalised](bug-overloaded-patterns.md) |
 | A polymorphic `let` in a parallel comprehension. Where its uses agreed it silently took one type (user-33) | It leaves its branch uninstantiated, and the variable that receives it gets its scheme. On the way its type is made of the scheme's free variables, so none escapes |
+| A name that left a branch lost its fixity and closedness, and silently gave other numbers (user-35) | The variable that receives it takes both |
 | A local function whose state only an outer monad fixes (user-34) | A variable that outer types determine by a dependency is left to the outer binding, and not defaulted |
 
-**Open.** A variable of existential type cannot leave its branch. Nor can the `Maybe` of a pattern synonym's matcher hold one, or over 15 arguments: those two errors
+**Open.** The fix for user-34 refuses a function that must be generalised over a dependency's result (user-36). GHC quantifies over it, and keeps the constraint.
+The fix stays, since user-34 is plain `mtl` code and this needs a higher rank or an unused helper. No better rule has been tried.
+A variable of existential type cannot leave its branch. Nor can the `Maybe` of a pattern synonym's matcher hold one, or over 15 arguments: those two errors
 name the limit.
 
 **Tests.** `tests/programs/verdicts/extensions.txt`.

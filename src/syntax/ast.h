@@ -45,6 +45,7 @@ struct Statement {
   Name span;  // Of the pattern, for the message that `fail` is given.
   Expr* value = nullptr;
   Declarations* declarations = nullptr;
+  bool joins_branches = false;  // Its pattern receives the variables that leave them.
 };
 
 struct GuardedBody {
@@ -101,10 +102,11 @@ struct Expr {
     Record,         // items[0] {items[1] = items[2], ...}: construction, update or pattern
   };
   Kind kind = Kind::Var;
-  bool has_wildcard = false;   // Record: it ends in `..`.
-  bool is_expansion = false;   // The Expander made it.
-  bool is_section = false;     // App: a left section, which is a function whatever its operator is.
-  bool leaves_branch = false;  // Var: of a parallel comprehension's branch, on its way to the others.
+  bool has_wildcard = false;    // Record: it ends in `..`.
+  bool is_expansion = false;    // The Expander made it.
+  bool is_section = false;      // App: a left section, which is a function whatever its operator is.
+  bool leaves_branch = false;   // Var: of a parallel comprehension's branch, on its way to the others.
+  bool joins_branches = false;  // App: its last argument has the sources of an earlier one's variables.
   bool only_carries =
       false;  // Con or Var: it holds results of a pattern synonym's matcher, of whatever rank.
   char32_t code = 0;

@@ -176,7 +176,10 @@ Statement Expander::zipped(const Branch& left, const Branch& right) {
     lists.push_back(comprehension(tuple(sources), branch->qualifiers));
     patterns.push_back(tuple(receivers));
   }
-  return {.position = position_, .pattern = call(tuple_name(2), patterns), .value = call("zip", lists)};
+  return {.position = position_,
+          .pattern = call(tuple_name(2), patterns),
+          .value = call("zip", lists),
+          .joins_branches = true};
 }
 
 Expr* Expander::qualify(const Statement& qualifier, Entity* rest, Entity* inner_rest, Expr* inner) {
@@ -185,7 +188,9 @@ Expr* Expander::qualify(const Statement& qualifier, Entity* rest, Entity* inner_
   Entity* skipped = fresh("rest");
   Expr* step = lambda({clause({qualifier.pattern, ref(inner_rest)}, inner),
                        fallback({node(Kind::Wildcard), ref(skipped)}, ref(skipped))});
-  return call("foldr", {step, ref(rest), qualifier.value});
+  Expr* fold = call("foldr", {step, ref(rest), qualifier.value});
+  fold->joins_branches = qualifier.joins_branches;
+  return fold;
 }
 
 Expr* Expander::record_construction(const Expr& record) {

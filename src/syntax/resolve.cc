@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "syntax/define.h"
@@ -92,7 +93,9 @@ class Resolver {
     if (expr.kind == Kind::Con && expr.entity->matcher != nullptr) expr.kind = Kind::Var;
     const size_t depth = locals_.depth();
     if (expr.declarations != nullptr) declarations(*expr.declarations);
-    for (Expr* item : expr.items) expression(*item);
+    if (expr.joins_branches) expression(*expr.items.back());
+    for (Expr* item : std::span(expr.items).first(expr.items.size() - (expr.joins_branches ? 1 : 0)))
+      expression(*item);
     clauses(expr.clauses);
     locals_.close_frames(depth);
   }
@@ -329,6 +332,8 @@ class Resolver {
       fail(node.position, "a pattern cannot bind the qualified name `{}`", to_text(node.name));
     if (node.entity != nullptr) return;
     node.entity = modules_.arena().add(Entity{.name = node.name.name, .position = node.position});
+    // A name that leaves a branch is the same name outside it.
+    if (node.source != nullptr) node.entity->fixity = node.source->entity->fixity;
     locals_.add(node.entity);
   }
 

@@ -319,7 +319,9 @@ bool Inference::take_polytype(const syntax::Pattern& pattern, Type* polytype) {
 
 void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
   syntax::check_depth(pattern.position);
-  if (mono_local_binds_ && pattern.kind == Kind::Var && pattern.entity->binding == nullptr)
+  // A name that leaves a branch is as closed as it was there.
+  const bool is_closed = pattern.source != nullptr && !not_closed_.contains(pattern.source->entity);
+  if (mono_local_binds_ && pattern.kind == Kind::Var && pattern.entity->binding == nullptr && !is_closed)
     not_closed_[pattern.entity] = level_;
   if (is_polytype(expected)) {
     if (take_polytype(pattern, expected)) return;
