@@ -206,3 +206,4 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Want of memory was kept as a value, and failed jobs that fit](bug-want-of-memory.md)
 - [Work that had moved past one argument was repeated at the next](bug-work-past-one-shot.md)
 - [Seeds of the simulator that pass its limit of processor time](bug-slow-seeds.md)
+- [A node of several threads repairs a list while mostly idle](bug-idle-repairs.md)
