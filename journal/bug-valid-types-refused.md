@@ -17,6 +17,7 @@ Cases: compiler-17, reports-10, user-33, user-34, and parts of reports-9 and use
 | An overloaded pattern binding, or local constant under `Strict` | [It is generalised](bug-overloaded-patterns.md) |
 | A polymorphic `let` in a parallel comprehension. Where its uses agreed it silently took one type (user-33) | It leaves its branch uninstantiated, and the variable that receives it gets its scheme. On the way its type is made of the scheme's free variables, so none escapes |
 | A name that left a branch lost its fixity and closedness, and silently gave other numbers (user-35) | The variable that receives it takes both |
+| A method's own `forall` did not reach its default's body, which was refused or silently printed `1` for `1.0` (user-37) | It is in scope there, after the class's parameters |
 | A local function whose state only an outer monad fixes (user-34) | A variable that outer types determine by a dependency is left to the outer binding, and not defaulted |
 
 **Open.** The fix for user-34 refuses a function that must be generalised over a dependency's result (user-36). GHC quantifies over it, and keeps the constraint.

@@ -144,9 +144,9 @@ void Checker::define_defaults(const Entity& type_class) {
     const Entity* body = defaults_[method] = bodies[method->index];
     if (body == nullptr) continue;
     Scheme scheme = environment_.scheme_of(*method);
-    scheme.scoped = module.extensions.has(syntax::Extension::ScopedTypeVariables)
-                        ? type_class.declaration->parameters.size()
-                        : 0;
+    // A default sees the class's parameters, and then the variables of the method's own `forall`.
+    if (module.extensions.has(syntax::Extension::ScopedTypeVariables))
+      scheme.scoped = std::max(scheme.scoped, type_class.declaration->parameters.size());
     environment_.set_scheme(*body, std::move(scheme));
   }
 }
