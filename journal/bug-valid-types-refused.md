@@ -1,6 +1,6 @@
 # Valid uses of listed extensions were refused
 
-Cases: compiler-17, reports-10, user-33, user-34, and parts of reports-9 and user-6. Found by the testers of the compiler and of the language, and by the one who read other compilers' bug reports, models.
+Cases: compiler-17, reports-10, user-33, user-34, user-36, and parts of reports-9 and user-6. Found by the testers of the compiler and of the language, and by the one who read other compilers' bug reports, models.
 
 **How it showed.** Each got an ordinary error, where GHC runs it. Each had its own cause.
 
@@ -19,10 +19,9 @@ Cases: compiler-17, reports-10, user-33, user-34, and parts of reports-9 and use
 | A name that left a branch lost its fixity and closedness, and silently gave other numbers (user-35) | The variable that receives it takes both |
 | A method's own `forall` did not reach its default's body, which was refused or silently printed `1` for `1.0` (user-37) | It is in scope there, after the class's parameters |
 | A local function whose state only an outer monad fixes (user-34) | A variable that outer types determine by a dependency is left to the outer binding, and not defaulted |
+| The first fix for that lifted such a variable before generalising, which refused functions that 0.3.0 ran (user-36) | As in GHC, outer variables also connect a constraint to a function's type, and it is generalised over. Only what is left is lifted |
 
-**Open.** The fix for user-34 refuses a function that must be generalised over a dependency's result (user-36). GHC quantifies over it, and keeps the constraint.
-The fix stays, since user-34 is plain `mtl` code and this needs a higher rank or an unused helper. No better rule has been tried.
-A variable of existential type cannot leave its branch. Nor can the `Maybe` of a pattern synonym's matcher hold one, or over 15 arguments: those two errors
+**Open.** A variable of existential type cannot leave its branch. Nor can the `Maybe` of a pattern synonym's matcher hold one, or over 15 arguments: those two errors
 name the limit.
 
 **Tests.** `tests/programs/verdicts/extensions.txt`.

@@ -1,4 +1,6 @@
 // Binding groups, signatures and generalisation.
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -34,27 +36,37 @@ class Quantifier {
     return store_.map_variables(type, replace, position);
   }
 
-  // The predicates that mention a variable quantified so far. Their other variables are quantified too.
-  std::vector<Wanted> take_connected(std::vector<Wanted> wanted) {
-    std::vector<Wanted> connected;
-    const auto take = [&](const Wanted& one) {
-      bool is_connected = false;
-      const auto note = [&](const Type* variable) { is_connected |= bound_.contains(variable); };
-      store_.for_each_variable(one.predicate.type, note, one.position);
-      if (is_connected) quantify(connected.emplace_back(one).predicate.type, one.position);
-      return is_connected;
-    };
-    for (size_t known = 0; std::exchange(known, variables_.size()) != variables_.size();)
-      std::erase_if(wanted, take);
-    return connected;
-  }
-
  private:
   TypeStore& store_;
   uint32_t level_;
   absl::flat_hash_map<const Type*, Type*> bound_;
   std::vector<Name> variables_;
 };
+
+// The predicates that a group of these types is generalised over. As in GHC, they are those that have a
+// variable of `level` or deeper, and that shared variables connect to the types. Outer variables connect too:
+// in `MonadState s m => a -> m a`, an outer `m` is all that leads to `s`.
+std::vector<Wanted> connected_to(TypeStore& store, const std::vector<Type*>& types,
+                                 std::vector<Wanted> wanted, uint32_t level, Position position) {
+  absl::flat_hash_set<const Type*> reached;
+  const auto reach = [&](const Type* variable) { reached.insert(variable); };
+  for (Type* type : types) store.for_each_variable(type, reach, position);
+  std::vector<Wanted> connected;
+  const auto take = [&](const Wanted& one) {
+    bool is_connected = false;
+    bool is_own = false;
+    const auto note = [&](const Type* variable) {
+      is_connected |= reached.contains(variable);
+      is_own |= variable->level >= level;
+    };
+    store.for_each_variable(one.predicate.type, note, one.position);
+    if (is_connected) store.for_each_variable(one.predicate.type, reach, one.position);
+    if (is_connected && is_own) connected.push_back(one);
+    return is_connected;
+  };
+  for (size_t known = 0; std::exchange(known, reached.size()) != reached.size();) std::erase_if(wanted, take);
+  return connected;
+}
 
 bool is_matcher(const Binding& binding) {
   return binding.pattern == nullptr && binding.variables[0]->builder != nullptr;
@@ -226,7 +238,6 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
     for (const Wanted& one : wanted) lift(one.predicate.type, one.position);
     defer(solver_.solve(std::exchange(wanted, {}), givens_, level_, module_));
   }
-  solver_.lift_determined(wanted, level_);
   generalise(group, wanted);
   --level_;
   for (const Binding* binding : group) {
@@ -330,12 +341,11 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
   std::vector<Predicate> context;
   EvidenceList parameters;
   if (!wanted.empty()) {
-    Quantifier trial(store_, level_);
+    std::vector<Type*> types;
     for (const Binding* binding : group) {
-      for (const Entity* variable : binding->variables)
-        trial.quantify(open_.at(variable).type, binding->position);
+      for (const Entity* variable : binding->variables) types.push_back(open_.at(variable).type);
     }
-    context = solver_.minimal_context(trial.take_connected(wanted));
+    context = solver_.minimal_context(connected_to(store_, types, wanted, level_, position));
     std::vector<Given> givens = solver_.assume(context, parameters, position);
     givens.insert(givens.end(), givens_.begin(), givens_.end());
     defer(solver_.solve(wanted, givens, level_, module_));

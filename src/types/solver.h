@@ -46,9 +46,6 @@ class Solver {
   // Goes as far as it can. `givens` are all that are in scope.
   std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens);
 
-  // An Unknown that types from outside `level` determine, by a dependency, belongs outside too.
-  void lift_determined(const std::vector<Wanted>& wanted, uint32_t level);
-
   // The fewest predicates that imply these, which are reduced.
   std::vector<Predicate> minimal_context(const std::vector<Wanted>& wanted);
 
@@ -76,6 +73,8 @@ class Solver {
   void improve(const Wanted& wanted, const std::vector<Given>& givens);
   void improve_each_other(const std::vector<Wanted>& wanted);
   void improve(const Wanted& wanted, Type* other, size_t other_variables);
+  // An Unknown that types from outside `level` determine, by a dependency, belongs outside too.
+  void lift_determined(const std::vector<Wanted>& wanted, uint32_t level);
   const Given* find(const std::vector<Given>& givens, Predicate predicate, Position position);
   void apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Given>& givens,
                       const syntax::Module& module);
