@@ -79,7 +79,7 @@ TEST(Landmarks, TheSpinesOfResultsComeWithoutTheirElements) {
   for (int j = 0; j < kColumns; ++j) {
     for (heap::Handle& row : rows) row.set(heaps[0].force(row.get()).pointer(1));
   }
-  EXPECT_LE(heaps[0].graph.counters().fetch_round_trips, 1);
+  EXPECT_EQ(heaps[0].graph.counters().fetch_round_trips, 0);  // They come with the results.
   EXPECT_LT(bytes_sent(heaps[1]), kRows * 1024);
 }
 
