@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kWriteBackDelay = 8ms;
 // In a search that may stop early, one of them may make all that work useless.
 constexpr Duration kOrderedWriteBackDelay = 500us;
+// A timer may be put off to a routine pause, but a step that is due at once may not: a task can be waiting
+// for it, as for each of the messages that a node sends itself in a repair.
+constexpr Time kAtOnce{};
 
 }  // namespace
 
@@ -45,7 +48,7 @@ void Evaluation::on_message(const net::Message& message, Time now) {
       next_graph_step_ = std::min(next_graph_step_, now_ + kWriteBackDelay);
       return stealing_.on_message(message.from, message.bytes, now_);
     }
-    next_graph_step_ = {};
+    next_graph_step_ = kAtOnce;
     contacts_.try_emplace(message.from);
     stealing_.on_data_received(message.bytes.size());
     global_heap_.on_message(message.from, message.bytes);
@@ -54,7 +57,7 @@ void Evaluation::on_message(const net::Message& message, Time now) {
 
 void Evaluation::on_peer_lost(const net::Peer& peer, Time now) {
   perform(Activity::kCommunicating, now, [&] {
-    next_graph_step_ = {};
+    next_graph_step_ = kAtOnce;
     if (contacts_.contains(peer)) keeper_.on_loss();
     stealing_.on_peer_lost(peer);
     global_heap_.on_peer_lost(peer);
@@ -87,7 +90,7 @@ bool Evaluation::stream(Time& now) {
     const heap::Heap::Access access(machine_.heap());
     if (machine_.evaluators() > 1) scheduler_.release();
     for (int chunks = 0; chunks < kChunksPerTurn && global_heap_.is_streaming(); ++chunks) {
-      if (global_heap_.stream()) next_graph_step_ = {};
+      if (global_heap_.stream()) next_graph_step_ = kAtOnce;
     }
     if (machine_.heap().wants_pages()) context_.rota.summon_all();
   } catch (const heap::OutOfMemory& error) {
@@ -102,7 +105,7 @@ bool Evaluation::stream(Time& now) {
 Time Evaluation::due() const {
   using Haste = Pauses::Haste;
   const uint8_t news = news_;
-  if ((news & kAttention) != 0 || input_.has_arrivals()) return {};
+  if ((news & kAttention) != 0 || input_.has_arrivals() || next_graph_step_ == kAtOnce) return kAtOnce;
   const Time routine = pauses_.earliest(Haste::kRoutine);
   const Time timer = std::min(next_graph_step_, next_timer_);
   const Time next = std::min(scheduler_.are_peers_at_work() ? timer : std::max(timer, routine),
@@ -129,10 +132,11 @@ void Evaluation::attend(Time& now) {
   if (now >= next_graph_step_) {
     perform(Activity::kCommunicating, now, [&] {
       next_graph_step_ = global_heap_.step(now_);
+      if (next_graph_step_ <= now_) next_graph_step_ = kAtOnce;
       scheduler_.settle(now_);
       const bool was_waiting = guard_.is_waiting();
       guard_.step(room_bytes_, now_);
-      if (guard_.is_waiting() && !was_waiting) next_graph_step_ = now_;
+      if (guard_.is_waiting() && !was_waiting) next_graph_step_ = kAtOnce;
     });
   }
   if (ending_) return;
@@ -208,12 +212,12 @@ net::LinkEstimate Evaluation::estimate(const net::Peer& peer) const {
 }
 
 void Evaluation::on_blocked(Value remote, bool demanded, uint64_t task) {
-  next_graph_step_ = {};
+  next_graph_step_ = kAtOnce;
   global_heap_.on_blocked(remote, demanded, task);
 }
 
 void Evaluation::on_woken(uint64_t token) {
-  next_graph_step_ = {};
+  next_graph_step_ = kAtOnce;
   global_heap_.on_woken(token);
 }
 
