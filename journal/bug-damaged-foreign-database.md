@@ -9,6 +9,6 @@ in the name itself made the folder unnamed, which any cluster takes.
 
 **Fix.** The note is looked for in the pages of the files that were set aside, before any record is saved. A note with one wrong bit is mended, by trying each against its checksum.
 
-**What remains.** A file whose note is destroyed, or cannot be found, is like one from before names existed. Refusing those would stop a replica from mending its own.
+A file whose note is destroyed, or cannot be found, is like one from before names existed: [the peers must know its records](bug-strange-replicas.md).
 
 **Test.** `test_record_8_...` in `tests/cluster/test_store_identity.py`. **Cost.** None.

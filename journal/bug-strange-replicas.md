@@ -14,14 +14,20 @@ resumed from a snapshot admitted a revoked credential and denied a saved job.
 - The note names the cluster. The name is in `cluster.toml`, so the check is local and stops the start. Agreeing on a name among the replicas was not built:
   two empty folders after a rekey could agree on a new one, and lock out the third with the data.
 - A folder from before names existed is compared with both peers before anything is copied either way (`kinship.h`). Tombstones and chunks prove no kinship, since two
-  clusters that ran one `--id` have the same. Three such folders that agree, or one beside a peer that began empty and is not yet merged, are taken whoever wrote them: that is an upgrade, or a restore.
-  The first rule wanted both peers empty, and so refused a folder with the only copy of a result, beside a laggard and a replaced disk (record-19, found by
-  the store's tester, a model; `test_record_19_*`). It can still be refused if the replaced replica is started twice before it; nothing is deleted.
-  So is one that is also too damaged to open, since its records are saved into a new, named file. Comparing those too was not tried: it could lock a replica out of its own damaged data.
+  clusters that ran one `--id` have the same. Three such folders that agree, or one beside two peers that hold nothing, are taken whoever wrote them: that is an upgrade, or a restore.
+- A peer that began empty may have held the second copy of what only the folder has now. The first rule forgot that, and refused a folder with the only copy of a result, beside a laggard and
+  a replaced disk (record-19, found by the store's tester, a model; `test_record_19_*`). The second took any folder beside such a peer. The note now says whether its folder is refilling or has
+  ever been merged. Only named folders answer merges, so a peer that has been merged holds all that an unnamed folder of this cluster had, and its word is enough to refuse one.
+- The records of a damaged file went into a new file, which had the name. They now have only the name that the damaged file had, and without one they are compared like any others.
+  A replica's own file passes if one job, user or module is left of it, or if what is left is no news. So only a write that no peer has, among ruins that include the note, gets it refused.
 - Replicas tell each other which of the receiver's starts they have seen end, and how old its present one must be by their own clocks. One that does not
   fit begins a new life, before it answers or counts an answer.
 
-**What cannot be told.** Take two histories. In the first, A is paused for a minute, and C is down. In the second, A is snapshotted, B is cut off, A and C
+**Which folder cannot be told.** At the first start of 0.4.0, let one folder be empty, and the other two have nothing in common. They may be a laggard and the only copy of a result, which is one loss and must be borne.
+Or one is another cluster's, which makes two losses at once. Nothing that 0.3.0 stored depends on the cluster or its key, so the same bytes can be either, and both are taken.
+The test of record-19 and one that is expected to fail have the same three folders.
+
+**Which snapshot cannot be told.** Take two histories. In the first, A is paused for a minute, and C is down. In the second, A is snapshotted, B is cut off, A and C
 acknowledge a write, C goes down, and A is resumed from the snapshot with a steady clock that ran on. A's memory, disk and clock are the same in both, and so is all
 that B has seen. So they answer alike: either the second gives a stale answer, or no read outlives one pause with one replica down, which is promised.
 And if the old machine runs during a move while the two that stay

@@ -259,6 +259,21 @@ def test_store_2_a_file_that_was_set_aside_is_kept_until_both_peers_are_merged(r
     assert replicas.ok("result", job) == "precious\n"
 
 
+def test_k1_a_job_that_the_third_replica_knows_runs_again_if_both_copies_of_its_result_are_lost(replicas):
+    replicas.stop("node")
+    job = replicas.submit("--time-limit", 60, replicas.folder / "Echo.hs", "--", "precious")
+    replicas.settle()
+    replicas.stop(2)
+    replicas.node()
+    assert replicas.ok("result", "--wait", job) == "precious\n"
+    replicas.stop("node", 0, 1)
+    for folder in (replicas.data(0), replicas.data(1), replicas.folder / "node"):
+        shutil.rmtree(folder)
+    replicas.up(*ALL)
+    replicas.node()
+    assert replicas.ok("result", "--wait", job) == "precious\n"
+
+
 @known_bug("K1", "a result whose only two copies are both destroyed is gone")
 def test_k1_a_result_outlives_the_loss_of_both_disks_that_hold_it(replicas):
     replicas.stop(2)

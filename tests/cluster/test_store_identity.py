@@ -120,14 +120,54 @@ def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused(replicas, tm
     assert start_on(replicas, tmp_path / "old")
 
 
-@known_bug("operator-5", "records that are saved from a damaged file go into a new one, which is named")
 def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_though_it_is_damaged(replicas, tmp_path):
     load_old_store(tmp_path / "old")
     with bytes_of(tmp_path / "old/store.db") as data:
         data[0] ^= 1
     replicas.save("ours")
+    held = replicas.settle()
     replicas.stop(0)
+    for _ in range(2):
+        assert not start_on(replicas, tmp_path / "old")
+        assert "belongs to another cluster" in replicas.log(0)
+    assert replicas.records(1) == replicas.records(2) == held
+
+
+def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_beside_a_new_disk(replicas, tmp_path):
+    load_old_store(tmp_path / "old")
+    replicas.save("ours")
+    held = replicas.settle()
+    replicas.stop(*ALL)
+    shutil.rmtree(replicas.data(1))
+    replicas.replica(1)
+    replicas.replica(2)
     assert not start_on(replicas, tmp_path / "old")
+    assert "belongs to another cluster" in replicas.log(0)
+    replicas.replica(0)
+    assert replicas.settle() == held
+
+
+def test_operator_5_an_old_backup_is_taken_by_a_cluster_that_holds_nothing(replicas, tmp_path):
+    load_old_store(tmp_path / "old")
+    replicas.stop(0)
+    assert start_on(replicas, tmp_path / "old")
+    wait_for(lambda: replicas.records(1), "a peer to copy it")
+
+
+@pytest.mark.parametrize("damaged", [(0,), ALL], ids=["one", "all"])
+def test_operator_5_a_clusters_own_damaged_folders_are_taken_in_an_upgrade(tmp_path, damaged):
+    replicas = ReplicaSet(tmp_path)
+    for number in ALL:
+        load_old_store(replicas.data(number))
+    held = replicas.records(0)
+    for number in damaged:
+        with bytes_of(replicas.file(number)) as data:
+            data[0] ^= 1
+    try:
+        replicas.up(*ALL)
+        assert replicas.settle() == held
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
 
 @pytest.mark.parametrize("others", ["same", "empty", "foreign"])
@@ -165,6 +205,19 @@ def test_record_19_a_peer_that_lost_its_data_is_no_witness_against_a_folder(tmp_
         replicas.replica(0)
         replicas.wait_for_merge(*ALL)
         assert replicas.settle() & held
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
+
+
+@known_bug("operator-5", "these are the very folders of the test above, where the first must be taken")
+def test_operator_5_another_clusters_folder_is_refused_in_an_upgrade_that_also_has_an_empty_disk(tmp_path):
+    replicas = ReplicaSet(tmp_path)
+    load_old_store(replicas.data(0))
+    load_old_store(replicas.data(1), "cb4f119")
+    try:
+        replicas.replica(1)
+        replicas.replica(2)
+        assert not start_on(replicas, replicas.data(0))
     finally:
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 

@@ -53,13 +53,16 @@ Task<> Kinship::watch() {
 Task<Kinship::Verdict> Kinship::judge() {
   std::vector<size_t> answering;
   for (const size_t peer : peers_.others()) answering.push_back(peer);
-  bool has_empty_peer = false;
+  bool has_refilling_peer = false;
+  bool has_merged_peer = false;
+  bool are_peers_empty = true;
   bool has_news = false;
   for (std::string key; !answering.empty() && ledger_.state() == Ledger::State::kUnnamed;) {
     const std::vector<Record> page = ledger_.contents().scan("", key, kPageRecords);
     if (page.empty() && !has_news) co_return Verdict::kOwn;
     if (page.empty() && answering.size() == kReplicas - 1)
-      co_return has_empty_peer ? Verdict::kOwn : Verdict::kForeign;
+      co_return are_peers_empty || (has_refilling_peer && !has_merged_peer) ? Verdict::kOwn
+                                                                            : Verdict::kForeign;
     if (page.empty()) break;
     key = page.back().key();
     Request request;
@@ -70,7 +73,9 @@ Task<Kinship::Verdict> Kinship::judge() {
       if (!vetting_.hear(peer, reply) || failed(reply)) continue;
       if (reply.is_kin()) co_return Verdict::kOwn;
       answering.push_back(peer);
-      has_empty_peer = has_empty_peer || reply.is_empty();
+      has_refilling_peer = has_refilling_peer || reply.past() == DiskNote::REFILLING;
+      has_merged_peer = has_merged_peer || reply.past() == DiskNote::MERGED;
+      are_peers_empty = are_peers_empty && reply.is_empty();
       for (const Record& summary : reply.records()) ++lacking_peers[summary.key()];
     }
     for (const auto& [lacked, count] : lacking_peers) has_news = has_news || count == answering.size();
@@ -81,7 +86,8 @@ Task<Kinship::Verdict> Kinship::judge() {
 Reply Kinship::answer(const Records& summaries) const {
   const Catalog& held = ledger_.contents();
   Reply reply;
-  reply.set_is_empty(held.size() == 0 || ledger_.is_refilling());
+  reply.set_is_empty(held.size() == 0);
+  reply.set_past(ledger_.past());
   for (const Record& summary : summaries.records()) {
     if (!is_key(summary.key())) refuse("a record is malformed");
     const std::optional<Record> own = held.summary(summary.key());

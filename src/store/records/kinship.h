@@ -5,10 +5,12 @@
 //
 //   - a peer has the very same record of a job, a user or a module. Those carry random numbers or times;
 //   - or each of its records is no news to some peer, so that it changes nothing;
-//   - or a peer has lost its data, since it may have held the second copy.
+//   - or neither peer holds anything that it could spoil;
+//   - or a peer is refilling, and so may have held the second copy, and neither has ever been merged.
 //
-// Otherwise, once both have answered, it is refused. Whatever this cluster had acknowledged from it would be
-// on a peer too.
+// Otherwise, once both have answered, it is refused. If neither has lost its data, whatever this cluster had
+// acknowledged from the folder would be on a peer too. And one that has been merged has copied all that was
+// at this address, from a folder that had the name by then.
 #pragma once
 
 #include "store/records/ledger.h"

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxUnsyncedBytes = size_t{128} << 20;
 constexpr size_t kLogPageRecords = 512;
 constexpr std::string_view kGoneBack = "the file has gone back, or has been replaced";
+constexpr std::string_view kUnnamedMessage = "a replica does not know yet whether its data is this cluster's";
 
 // A file that has gone back lacks the record that was stored last.
 bool has_gone_back(Table& table, const std::optional<Record>& newest) {
@@ -54,8 +55,7 @@ Room Ledger::room() const {
 
 void Ledger::require_open() const {
   if (state_ == State::kClosed) unavailable("a replica is mending its disk");
-  if (state_ == State::kUnnamed)
-    unavailable("a replica does not know yet whether its data is this cluster's");
+  if (state_ == State::kUnnamed) unavailable("{}", kUnnamedMessage);
 }
 
 const Catalog& Ledger::contents() const {
@@ -64,7 +64,12 @@ const Catalog& Ledger::contents() const {
 }
 
 void Ledger::take_name() {
-  state_ = State::kSound;
+  is_named_ = true;
+  state_ = has_unread_parts_ ? State::kPatchy : State::kSound;
+  write_note();
+}
+
+void Ledger::write_note() {
   write([](Table&) {});
 }
 
@@ -130,8 +135,9 @@ void Ledger::check_file() {
 Future<Disk::Result> Ledger::write(Disk::Change change, std::function<void()> on_synced) {
   const Future<Disk::Result> ended(executor_);
   disk_.write(
-      [cluster = cluster_, is_own = state_ != State::kClosed, change = std::move(change)](Table& table) {
-        if (is_own) name_cluster(table, cluster);
+      [cluster = cluster_, past = past_, is_own = is_named_ && state_ != State::kClosed,
+       change = std::move(change)](Table& table) {
+        if (is_own) name_cluster(table, cluster, past);
         change(table);
       },
       [this, ended, opening = opening_, on_synced = std::move(on_synced)](Disk::Result result) {
@@ -164,6 +170,11 @@ Future<Disk::Result> Ledger::write_part(const Batch& batch, std::span<const Reco
 
 Task<> Ledger::store(std::vector<Record> records) {
   require_open();
+  if (!is_named_) unavailable("{}", kUnnamedMessage);
+  co_await store_named_or_not(std::move(records));
+}
+
+Task<> Ledger::store_named_or_not(std::vector<Record> records) {
   std::erase_if(records, [this](const Record& record) { return !lacks(record); });
   if (records.empty()) co_return;
   for (const Record& record : records) {

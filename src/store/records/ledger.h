@@ -19,7 +19,8 @@
 //                             | some reads failed          all was read at last,    |
 //                             +--------------> patchy -----or both peers are merged-+
 //
-// A folder with records and no name is unnamed between closed and sound: see kinship.h.
+// A folder with records and no name is unnamed before it is sound or patchy: see kinship.h. Records that are
+// saved from a file with no name have none either, and nothing else is stored beside them until they do.
 // Damage leads from any state to closed. A step that fails, as on a full disk, is tried again for ever.
 //
 // Every read throws StoreError (kUnavailable) while it is closed or unnamed, or if the disk fails it.
@@ -102,11 +103,10 @@ class Ledger {
     return record && record->position() <= shared_position_;
   }
 
-  // These two are for kinship.h. The first works while it is unnamed, and not while some may be set aside.
+  // These three are for kinship.h. The first works while it is unnamed, and not while some may be set aside.
   [[nodiscard]] const Catalog& contents() const;
   void take_name();
-  // It began with no records, and has not been merged from both peers since.
-  [[nodiscard]] bool is_refilling() const { return is_refilling_; }
+  [[nodiscard]] DiskNote::Past past() const { return past_; }
 
   // For when the replica may have forgotten something, though its disk is sound.
   void begin_life();
@@ -121,6 +121,8 @@ class Ledger {
   auto reading(const std::string& key, const Read& read);
   [[nodiscard]] bool is_sound(const std::optional<Record>& record, const std::string& key) const;
   void check_file();
+  Task<> store_named_or_not(std::vector<Record> records);
+  void write_note();
   Future<Disk::Result> write(Disk::Change change, std::function<void()> on_synced = {});
   using Batch = std::shared_ptr<const std::vector<Record>>;
   Future<Disk::Result> write_part(const Batch& batch, std::span<const Record> part);
@@ -148,6 +150,8 @@ class Ledger {
   const std::function<void(const Record&)> on_stored_;
 
   State state_ = State::kClosed;
+  bool is_named_ = false;  // Its records are known to be this cluster's, and each write sees to the note.
+  DiskNote::Past past_ = DiskNote::UNKNOWN;
   uint64_t life_ = 0;
   uint64_t opening_ = 0;  // Changes whenever it closes.
   Catalog catalog_;
@@ -155,7 +159,6 @@ class Ledger {
   uint64_t shared_position_ = 0;
 
   bool is_checked_ = false;
-  bool is_refilling_ = false;
   bool is_scrubbing_ = false;  // The read in hand is the scrubber's.
   uint64_t scrub_pass_ = 0;    // Changes to make it begin again.
   Future<bool> scrub_rest_;
@@ -164,6 +167,7 @@ class Ledger {
   std::set<std::string> suspects_;  // Keys whose reads went wrong.
   bool must_set_aside_ = false;
   bool has_set_aside_ = false;         // And has not merged from both peers since.
+  bool has_unread_parts_ = false;      // Of what was set aside.
   std::set<std::string> unannounced_;  // Keys that on_stored_ has yet to hear of.
 };
 

@@ -23,6 +23,17 @@ constexpr size_t kCheckPageRecords = 4096;
 constexpr Duration kCheckPause = 500us;
 constexpr Duration kVerdictPause = 10ms;
 
+// A record's checksum does not say whose it is.
+bool has_name_of(Salvage& aside, const Hash& cluster) {
+  bool is_named = false;
+  try {
+    for (const std::string& note : aside.notes()) is_named = names_cluster(note, cluster) || is_named;
+  } catch (const DiskUnusable& error) {
+    throw DiskUnusable("a damaged database was set aside as damaged-store.db, and {}", error.what());
+  }
+  return is_named;
+}
+
 }  // namespace
 
 void Ledger::open_at_start() {
@@ -136,22 +147,20 @@ Task<> Ledger::load() {
 }
 
 void Ledger::adopt(Catalog catalog) {
-  is_refilling_ = is_refilling_ || catalog.size() == 0;
-  const bool is_named = names_cluster(disk_.synced().note(), cluster_);
+  const std::string note = disk_.synced().note();
+  const bool is_named = names_cluster(note, cluster_);
   const std::unique_ptr<Salvage> aside = disk_.salvage();
-  // A record's checksum does not say whose it is.
-  try {
-    for (const std::string& note : aside ? aside->notes() : std::vector<std::string>())
-      names_cluster(note, cluster_);
-  } catch (const DiskUnusable& error) {
-    throw DiskUnusable("a damaged database was set aside as damaged-store.db, and {}", error.what());
-  }
+  const bool has_unnamed_aside = aside && !has_name_of(*aside, cluster_);
+  is_named_ = is_named || (catalog.size() == 0 && !has_unnamed_aside);
   has_set_aside_ = aside != nullptr;
+  has_unread_parts_ = false;
+  if (catalog.size() == 0 || has_set_aside_) past_ = DiskNote::REFILLING;
+  if (past_ != DiskNote::REFILLING) past_ = read_note(note).value_or(DiskNote()).past();
   catalog_ = std::move(catalog);
   begin_life();
   if (!has_set_aside_) {
-    state_ = is_named ? State::kSound : State::kUnnamed;
-    if (!is_named && catalog_.size() == 0) take_name();
+    state_ = is_named_ ? State::kSound : State::kUnnamed;
+    if (is_named_ && !is_named) write_note();
     return;
   }
   state_ = State::kSalvaging;
@@ -170,12 +179,20 @@ Task<> Ledger::announce() {
 }
 
 Task<> Ledger::salvage(uint64_t opening) {
-  while (true) {
+  for (int tries = 1;; ++tries) {
     const bool has_all = co_await salvage_once(opening);
     if (opening != opening_ || state_ == State::kSound) co_return;
-    state_ = has_all ? State::kSound : State::kPatchy;
+    has_unread_parts_ = !has_all;
+    if (is_named_) {
+      state_ = has_all ? State::kSound : State::kPatchy;
+    } else if (has_all || tries >= kMaxFailedReads) {
+      // No sooner, or the peers would vouch for a part of the file, and the rest would follow.
+      state_ = State::kUnnamed;
+    }
     if (has_all) co_return;
-    co_await executor_.sleep(kRetryDelay);
+    do {
+      co_await executor_.sleep(kRetryDelay);
+    } while (opening == opening_ && state_ == State::kUnnamed);
   }
 }
 
@@ -191,7 +208,7 @@ Task<bool> Ledger::salvage_once(uint64_t opening) {
   if (!source) co_return true;
   bool has_warned = false;
   for (std::optional<std::vector<Record>> records; is_wanted() && (records = source->next());) {
-    while (is_wanted() && !co_await succeeds(store(*records))) {
+    while (is_wanted() && !co_await succeeds(store_named_or_not(*records))) {
       if (is_wanted() && !std::exchange(has_warned, true)) {
         spdlog::warn(
             "no room to save the records of damaged-store.db. Make some, or delete that file if both peers "
@@ -205,7 +222,7 @@ Task<bool> Ledger::salvage_once(uint64_t opening) {
 }
 
 void Ledger::on_merged() {
-  is_refilling_ = false;
+  if (std::exchange(past_, DiskNote::MERGED) != DiskNote::MERGED) write_note();
   if (std::exchange(has_set_aside_, false)) disk_.end_salvage();
   state_ = State::kSound;
 }

@@ -52,17 +52,19 @@ bool names_cluster(const std::string& stored, const Hash& cluster) {
       Hash::from_bytes(named).hex());
 }
 
-std::string note_naming(const Hash& cluster) {
+std::string note_naming(const Hash& cluster, DiskNote::Past past) {
   DiskNote note;
   note.set_format(kStoreFormatVersion);
   note.set_cluster(bytes_of(cluster));
+  note.set_past(past);
   const std::string body = note.SerializeAsString();
   return bytes_of(Hash::of(body)) + body;
 }
 
-void name_cluster(Table& table, const Hash& cluster) {
+void name_cluster(Table& table, const Hash& cluster, DiskNote::Past past) {
   const std::string stored = table.note();
-  if (!names_cluster(stored, cluster) || !passes_checksum(stored)) table.set_note(note_naming(cluster));
+  const std::string wanted = note_naming(cluster, past);
+  if (!names_cluster(stored, cluster) || stored != wanted) table.set_note(wanted);
 }
 
 }  // namespace lazuli::store

@@ -12,8 +12,10 @@ namespace {
 
 class SimSalvage : public Salvage {
  public:
-  explicit SimSalvage(std::vector<Record> records) : records_(std::move(records)) {}
+  SimSalvage(std::vector<std::string> notes, std::vector<Record> records)
+      : notes_(std::move(notes)), records_(std::move(records)) {}
 
+  std::vector<std::string> notes() override { return notes_; }
   std::optional<std::vector<Record>> next() override {
     if (records_.empty()) return std::nullopt;
     // Half of what is left, so that a kill can come between.
@@ -25,6 +27,7 @@ class SimSalvage : public Salvage {
   [[nodiscard]] bool has_skipped() const override { return false; }
 
  private:
+  std::vector<std::string> notes_;
   std::vector<Record> records_;
 };
 
@@ -166,9 +169,13 @@ void SimDisk::set_aside() { aside_.push_back(std::exchange(table_, {})); }
 
 std::unique_ptr<Salvage> SimDisk::salvage() {
   if (aside_.empty()) return nullptr;
+  std::vector<std::string> notes;
   std::vector<Record> records;
-  for (const MemoryTable& table : aside_) std::ranges::move(table.intact_rows(), std::back_inserter(records));
-  return std::make_unique<SimSalvage>(std::move(records));
+  for (MemoryTable& table : aside_) {
+    notes.push_back(table.note());
+    std::ranges::move(table.intact_rows(), std::back_inserter(records));
+  }
+  return std::make_unique<SimSalvage>(std::move(notes), std::move(records));
 }
 
 void SimDisk::wipe() {
