@@ -7,7 +7,8 @@ module Lazuli.Builtin
   , Num (..), Fractional (..), Monad (..), MonadFail (..)
   , build, augment, foldr, oneShot, map, zip, error, otherwise, not, (&&), (.), seq
   , showParen, showString, readsDerived, readsField, afterLexemes, applyAll
-  , Maybe (..), Functor (fmap), Monoid (mempty, mappend), Applicative (pure, (<*>)), Located, Coercible, fromString
+  , Maybe (..), Functor (fmap), Monoid (mempty, mappend), Applicative (pure, (<*>), liftA2), Located
+  , Coercible, coerce, fromString
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger
   ) where
 

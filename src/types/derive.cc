@@ -9,6 +9,7 @@
 #include <map>
 
 #include "syntax/characters.h"
+#include "types/roles.h"
 
 namespace lazuli::types {
 
@@ -287,6 +288,7 @@ class Mapper {
     std::string text;
     std::string fold_maps;
     std::string nulls;
+    std::string replacements;
     std::vector<Type*> arguments = instance_.type_arguments();
     arguments.push_back(parameter_);
     for (const Entity* constructor : instance_.type->members) {
@@ -294,11 +296,12 @@ class Mapper {
       for (Type*& field : fields) field = store_.substitute(field, arguments, instance_.position);
       text += format("{} f{} {} = {}\n", method(), is_fold_ ? " z" : "", applied(*constructor, 'a'),
                      right_side(derived_constructor_name(*constructor), fields));
+      if (is_map_) replacements += replacement(*constructor, fields);
       if (!is_fold_) continue;
       fold_maps += format("foldMap f {} = {}\n", applied(*constructor, 'a'), mapped_together(fields));
       nulls += format("null {} = {}\n", applied(*constructor, 'a'), all_null(fields));
     }
-    return text + fold_maps + nulls;
+    return text + replacements + fold_maps + nulls;
   }
 
   std::vector<std::pair<Type*, Position>> containers;  // That the methods go through.
@@ -311,6 +314,14 @@ class Mapper {
     store_.for_each_variable(
         type, [&](const Type* variable) { found |= variable == parameter_; }, instance_.position);
     return found;
+  }
+
+  // As in GHC, `<$` calls that of each innermost container.
+  std::string replacement(const Entity& constructor, const std::vector<Type*>& fields) {
+    replaces_ = true;
+    const std::string body = right_side(derived_constructor_name(constructor), fields);
+    replaces_ = false;
+    return format("z <$ {} = let f _ = z in {}\n", applied(constructor, 'a'), body);
   }
 
   // For fields named a0, a1 and so on. A fold ends in z.
@@ -331,7 +342,9 @@ class Mapper {
       return folded;
     }
     if (calls.empty()) return format("pure ({})", rebuilt);
-    return format("fmap (\\{} -> {}) {}", parameters, rebuilt, fmt::join(calls, " <*> "));
+    if (calls.size() == 1) return format("fmap (\\{} -> {}) {}", parameters, rebuilt, calls[0]);
+    return format("liftA2 (\\{} -> {}) {} {}", parameters, rebuilt, calls[0],
+                  fmt::join(calls.begin() + 1, calls.end(), " <*> "));
   }
 
   // A function is mapped in place, where its type is known, since it may take a polymorphic argument.
@@ -359,6 +372,7 @@ class Mapper {
                    instance_.type_class->name, instance_.type->name);
     }
     containers.emplace_back(type->function, instance_.position);
+    if (replaces_ && type->argument == parameter_) return "(z <$)";
     const std::string inner = function_for(type->argument);
     return is_fold_ ? format("(\\x z -> foldr {} z x)", inner) : format("({} {})", method(), inner);
   }
@@ -425,11 +439,12 @@ class Mapper {
   TypeStore& store_;
   bool is_map_;
   bool is_fold_;
+  bool replaces_ = false;  // `<$` is being written.
   Type* parameter_ = store_.rigid({}, 0);
 };
 
 enum class Shape : uint8_t { Any, Container, Enumeration, EnumerationOrProduct };
-enum class Use : uint8_t { Stock, AlsoForNewtypes, GenericDefault };
+enum class Use : uint8_t { Stock, AlsoForNewtypes, AlwaysBorrowed, GenericDefault };
 
 struct Rule {
   std::string_view class_name;
@@ -445,7 +460,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"Read", Use::AlsoForNewtypes, Shape::Any, derive_read},
     {"Enum", Use::Stock, Shape::Enumeration, derive_enum},
     {"Bounded", Use::Stock, Shape::EnumerationOrProduct, derive_bounded},
-    {"Ix", Use::Stock, Shape::EnumerationOrProduct, derive_ix},
+    {"Ix", Use::AlwaysBorrowed, Shape::EnumerationOrProduct, derive_ix},
     {"Functor", Use::Stock, Shape::Container},
     {"Foldable", Use::Stock, Shape::Container},
     {"Traversable", Use::AlsoForNewtypes, Shape::Container},
@@ -458,13 +473,22 @@ const Rule* rule_for(const Instance& instance) {
   return found != kRules.end() && instance.type_class->module->file->is_library() ? found : nullptr;
 }
 
+// As in GHC, these neither look at the value nor use the instances of its fields. Nothing for another class.
+// This `coerce` is the primitive, which checks nothing.
+std::string_view methods_for_phantom(const Instance& instance) {
+  const std::string_view name = instance.type_class->name.text();
+  if (name == "Functor") return "fmap _ a = coerce a\n";
+  if (name == "Foldable") return "foldMap _ _ = mempty\nfoldr _ z _ = z\n";
+  return name == "Traversable" ? "traverse _ a = pure (coerce a)\n" : "";
+}
+
 // Nothing, for a class that needs a constructor.
 std::string_view methods_for_empty_type(const Instance& instance) {
   const std::string_view name = instance.type_class->name.text();
   if (name == "Eq") return "_ == _ = True\n";
   if (name == "Ord") return "compare _ _ = EQ\n";
   if (name == "Read") return "readsPrec _ _ = []\n";
-  return name == "Show" ? "showsPrec d a = a `seq` showsPrec d a\n" : "";
+  return name == "Show" ? "showsPrec d a = a `seq` showsPrec d a\n" : methods_for_phantom(instance);
 }
 
 }  // namespace
@@ -473,14 +497,21 @@ bool is_stock(const Instance& instance) {
   return rule_for(instance) != nullptr && rule_for(instance)->use != Use::GenericDefault;
 }
 
-// A newtype of anything but an application can only have a Functor or a Foldable of its own.
-bool is_better_generated(const Instance& instance) {
-  if (!is_stock(instance)) return false;
-  if (rule_for(instance)->shape != Shape::Container) return rule_for(instance)->use == Use::AlsoForNewtypes;
+bool is_borrowed_by_default(const Instance& instance) {
+  if (instance.type->kind != Entity::Kind::Newtype) return false;
+  const syntax::Extensions& extensions = instance.module->extensions;
+  const Rule* rule = is_stock(instance) ? rule_for(instance) : nullptr;
+  if (rule != nullptr && rule->use == Use::AlwaysBorrowed) return true;
+  if (!extensions.has(syntax::Extension::GeneralizedNewtypeDeriving)) return false;
+  if (rule == nullptr) return true;
+  if (rule->use == Use::AlsoForNewtypes) return false;
+  if (rule->shape != Shape::Container) return true;
+  // With both extensions, GHC prefers its own rule wherever that applies.
+  if (extensions.has(syntax::Extension::DeriveAnyClass)) return false;
+  // Only a field that ends in the parameter has a Functor or a Foldable to lend.
   const syntax::TypeExpr& field = *instance.type->members[0]->constructor->fields[0].type;
-  return rule_for(instance)->use == Use::AlsoForNewtypes || field.items.empty() ||
-         field.items.back()->kind != syntax::TypeExpr::Kind::Var ||
-         field.head().name.name.text().starts_with('(');
+  return !field.items.empty() && field.items.back()->kind == syntax::TypeExpr::Kind::Var &&
+         !field.head().name.name.text().starts_with('(');
 }
 
 bool has_generic_default(const Instance& instance) {
@@ -529,8 +560,10 @@ std::vector<std::pair<Type*, Position>> types_in_class(const Instance& instance,
 std::string derived_methods(const Instance& instance, Environment& environment) {
   if (instance.type->members.empty()) return std::string(methods_for_empty_type(instance));
   const Rule& rule = *rule_for(instance);
-  if (rule.shape == Shape::Container) return Mapper(instance, environment).methods();
-  return rule.methods != nullptr ? rule.methods(*instance.type) : "";
+  if (rule.shape != Shape::Container) return rule.methods != nullptr ? rule.methods(*instance.type) : "";
+  if (Roles(environment).of(*instance.type).back() == Role::Phantom)
+    return std::string(methods_for_phantom(instance));
+  return Mapper(instance, environment).methods();
 }
 
 std::string derived_constructor_name(const Entity& constructor) { return format("K{}", constructor.index); }

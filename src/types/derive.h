@@ -11,9 +11,9 @@
 
 namespace lazuli::types {
 
-bool is_stock(const Instance& instance);             // GHC has a rule of its own for the class.
-bool is_better_generated(const Instance& instance);  // That rule is used for a newtype too.
-bool has_generic_default(const Instance& instance);  // GHC would find its methods by way of Generic.
+bool is_stock(const Instance& instance);                // GHC has a rule of its own for the class.
+bool is_borrowed_by_default(const Instance& instance);  // From what a newtype wraps.
+bool has_generic_default(const Instance& instance);     // GHC would find its methods by way of Generic.
 
 // Refuses a class that is not stock, or cannot be derived for this type.
 void check_derivable(const Instance& instance);

@@ -45,7 +45,8 @@ class Quantifier {
 
 // The predicates that a group of these types is generalised over. As in GHC, they are those that have a
 // variable of `level` or deeper, and that shared variables connect to the types. Outer variables connect too:
-// in `MonadState s m => a -> m a`, an outer `m` is all that leads to `s`.
+// in `MonadState s m => a -> m a`, an outer `m` is all that leads to `s`. One that has the variable of an
+// inner signature or existential type cannot be part of a context.
 std::vector<Wanted> connected_to(TypeStore& store, const std::vector<Type*>& types,
                                  std::vector<Wanted> wanted, uint32_t level, Position position) {
   absl::flat_hash_set<const Type*> reached;
@@ -55,11 +56,14 @@ std::vector<Wanted> connected_to(TypeStore& store, const std::vector<Type*>& typ
   const auto take = [&](const Wanted& one) {
     bool is_connected = false;
     bool is_own = false;
+    bool is_inner = false;
     const auto note = [&](const Type* variable) {
+      is_inner |= variable->kind == Type::Kind::Rigid && variable->level > level;
       is_connected |= reached.contains(variable);
       is_own |= variable->level >= level;
     };
     store.for_each_variable(one.predicate.type, note, one.position);
+    if (is_inner) return true;
     if (is_connected) store.for_each_variable(one.predicate.type, reach, one.position);
     if (is_connected && is_own) connected.push_back(one);
     return is_connected;
@@ -225,10 +229,12 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
   for (const Binding* binding : group) {
     check_binding(*binding, binding->is_simple() ? open_.at(binding->variables[0]).type : hole());
   }
-  std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_);
   // A pattern synonym is always generalised.
   const bool is_monomorphic = mono_local_binds_ && outermost_use_ < level_ && !is_matcher(*group[0]);
   outermost_use_ = std::min(outermost_use_, outer_use);
+  // As in GHC, inferring a type chooses incoherent instances by what is known so far.
+  std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_,
+                                              is_monomorphic ? UINT32_MAX : 0);
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) {
       if (is_monomorphic) lift(open_.at(variable).type, binding->position);

@@ -107,6 +107,7 @@ Instances::Choice Instances::choose(Predicate predicate, Position position,
   }
   if (best.instance == nullptr ? may_match : must_wait && !best.instance->is_incoherent)
     return {.is_open = true};
+  best.is_hasty = may_match;
   for (const Instance* other : matching) {
     if (other == best.instance || other->is_incoherent || is_as_specific(*best.instance, *other)) continue;
     fail(position, "the instances at {} and at {} both give `{}`", to_text(best.instance->position),
@@ -198,12 +199,10 @@ void Instances::choose_source(Instance& instance, const syntax::Derivation& deri
   using enum syntax::Derivation::Strategy;
   if (instance.type == nullptr) refuse_derivation(instance, "it is not a data type");
   const syntax::Extensions& extensions = instance.module->extensions;
-  const bool may_borrow = instance.type->kind == Entity::Kind::Newtype &&
-                          extensions.has(syntax::Extension::GeneralizedNewtypeDeriving);
   syntax::Derivation::Strategy strategy = derivation.strategy;
   if (strategy == Unstated) {
     const bool is_any_class = extensions.has(syntax::Extension::DeriveAnyClass) && !is_stock(instance);
-    strategy = is_any_class ? AnyClass : may_borrow && !is_better_generated(instance) ? Newtype : Stock;
+    strategy = is_any_class ? AnyClass : is_borrowed_by_default(instance) ? Newtype : Stock;
   }
   if (strategy == Newtype || strategy == Via) return borrow(instance, derivation.via);
   if (strategy == AnyClass && !has_generic_default(instance)) return;

@@ -52,6 +52,7 @@ class Instances {
     const Instance* instance = nullptr;
     std::vector<Type*> variables;  // The instance's. Null for one that only its context mentions.
     bool is_open = false;          // There is none yet, but there may be once more is known.
+    bool is_hasty = false;         // It is incoherent: there may be another once more is known.
   };
 
   explicit Instances(Environment& environment);

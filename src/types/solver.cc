@@ -22,6 +22,11 @@ bool is_standard(const Entity& type_class) {
   return type_class.module->file->is_library() && std::ranges::count(kStandard, type_class.name.text()) > 0;
 }
 
+[[noreturn]] void refuse_not_given(const Wanted& wanted) {
+  fail(wanted.position, "this needs `{}`, which the declared context does not give; add it to the context",
+       Printer().show(wanted.predicate));
+}
+
 [[noreturn]] void refuse_ambiguous(const Wanted& wanted) {
   fail(wanted.position, "ambiguous type: nothing says which instance `{}` is meant; add a type annotation",
        Printer().show(wanted.predicate));
@@ -35,7 +40,8 @@ Wanted Solver::want(Predicate predicate, Position position, const syntax::Module
 }
 
 Wanted Solver::want_part(const Wanted& whole, Predicate part) {
-  const Wanted result = want(part, whole.position, *whole.module);
+  Wanted result = want(part, whole.position, *whole.module);
+  result.left_behind = whole.left_behind;
   whole.evidence->parts.push_back(result.evidence);
   return result;
 }
@@ -72,7 +78,26 @@ const Given* Solver::find(const std::vector<Given>& givens, Predicate predicate,
   return found == givens.end() ? nullptr : &*found;
 }
 
-std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens) {
+const Given* Solver::given_for(const Wanted& wanted, const std::vector<Given>& givens) {
+  const Given* inner =
+      wanted.left_behind != nullptr ? find(*wanted.left_behind, wanted.predicate, wanted.position) : nullptr;
+  return inner != nullptr ? inner : find(givens, wanted.predicate, wanted.position);
+}
+
+// Whether it has Unknowns, and only the bindings outside `level` can find them.
+bool Solver::waits_for_outside(const Wanted& wanted, uint32_t level) {
+  bool has_outer = false;
+  bool has_own = false;
+  const auto note = [&](const Type* variable) {
+    if (variable->kind == Type::Kind::Unknown) (variable->level < level ? has_outer : has_own) = true;
+  };
+  store_.for_each_variable(wanted.predicate.type, note, wanted.position);
+  return has_outer && !has_own;
+}
+
+std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens,
+                                   uint32_t level) {
+  level_ = level;
   return reduce(std::move(wanted), givens, Care::WaitForGivens);
 }
 
@@ -93,15 +118,15 @@ std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector
 
 void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
                     std::vector<Wanted>& out) {
-  const auto& [predicate, evidence, position, module] = wanted;
+  const auto& [predicate, evidence, position, module, left_behind] = wanted;
   if (depth > kMaxInstanceDepth)
     fail(position, "the search for an instance `{}` does not end", predicate.type_class->name);
   goals_.resize(depth);
   if (const std::vector<Wanted> implied = with_dependencies(wanted);
-      !implied.empty() && find(givens, predicate, position) == nullptr) {
+      !implied.empty() && given_for(wanted, givens) == nullptr) {
     for (const Wanted& one : implied) improve(one, givens);
   }
-  if (const Given* given = find(givens, predicate, position)) {
+  if (const Given* given = given_for(wanted, givens)) {
     *evidence = *given->evidence;
     return;
   }
@@ -115,7 +140,8 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
   Instances::Choice choice = instances_.choose(predicate, position, *module);
   if (predicate.type_class == located_) choice = {&instances_.site(*located_, position)};
   if (choice.instance == nullptr && !choice.is_open && !may_be_given) refuse_if_hopeless(wanted);
-  if (choice.instance == nullptr || (may_be_given && care == Care::WaitForGivens))
+  if (choice.instance == nullptr || (may_be_given && care == Care::WaitForGivens) ||
+      (choice.is_hasty && waits_for_outside(wanted, level_)))
     return out.push_back(wanted);
 
   evidence->kind = Evidence::Kind::Instance;
@@ -260,7 +286,7 @@ std::vector<Wanted> Solver::solve(const std::vector<Wanted>& wanted, const std::
                                   uint32_t level, const syntax::Module& module) {
   std::vector<Wanted> deferred;
   std::vector<Wanted> ambiguous;
-  std::vector<Wanted> left = reduce(wanted, givens);
+  std::vector<Wanted> left = reduce(wanted, givens, level);
   lift_determined(left, level);
   const auto is_own = [&](const Wanted& one) {
     bool found = false;
@@ -277,13 +303,16 @@ std::vector<Wanted> Solver::solve(const std::vector<Wanted>& wanted, const std::
       if (variable->level >= level) (variable->kind == Type::Kind::Rigid ? has_rigid : has_unknown) = true;
     };
     store_.for_each_variable(one.predicate.type, note, one.position);
-    if (has_rigid && !has_unknown) {
-      fail(one.position, "this needs `{}`, which the declared context does not give; add it to the context",
-           Printer().show(one.predicate));
-    }
+    if (has_rigid && !has_unknown && !waits_for_outside(one, level)) refuse_not_given(one);
     (has_unknown ? ambiguous : deferred).push_back(one);
   }
   apply_defaults(std::move(ambiguous), givens, module);
+  if (!deferred.empty() && !givens.empty()) {
+    const std::vector<Given>& kept = left_behind_.emplace_back(givens);
+    for (Wanted& one : deferred) {
+      if (one.left_behind == nullptr) one.left_behind = &kept;
+    }
+  }
   return deferred;
 }
 
@@ -295,6 +324,7 @@ void Solver::apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Giv
     const bool is_unary = type->kind == Type::Kind::App && type->function->kind == Type::Kind::Con;
     return is_unary && follow(type->argument)->kind == Type::Kind::Unknown ? follow(type->argument) : nullptr;
   };
+  level_ = 0;  // Nothing is deferred from here.
   while (!ambiguous.empty()) {
     absl::flat_hash_map<const Type*, std::vector<const Wanted*>> by_unknown;
     for (const Wanted& one : ambiguous) by_unknown[lone_variable(one)].push_back(&one);

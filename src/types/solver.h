@@ -3,7 +3,7 @@
 // A wanted predicate is solved by a given one, perhaps through superclasses, or else reduced by an instance.
 // Functional dependencies unify its arguments with those of instances, and of other predicates. When the
 // binding that it arose in ends, what is left is
-//   deferred    to the enclosing binding, if all its variables belong there;
+//   deferred    to the enclosing binding, if all its variables belong there, or it has Unknowns and they do;
 //   defaulted   if it is on an unknown type that nothing outside can determine (section 4.3.4 of the Report);
 //   refused     otherwise.
 // The methods for Coercible are in coercion.cc.
@@ -18,16 +18,17 @@
 
 namespace lazuli::types {
 
+struct Given {
+  Predicate predicate;
+  const Evidence* evidence = nullptr;
+};
+
 struct Wanted {
   Predicate predicate;
   Evidence* evidence = nullptr;
   Position position;
-  const syntax::Module* module = nullptr;  // Which says what instances and constructors can be seen.
-};
-
-struct Given {
-  Predicate predicate;
-  const Evidence* evidence = nullptr;
+  const syntax::Module* module = nullptr;           // Which says what instances and constructors can be seen.
+  const std::vector<Given>* left_behind = nullptr;  // Once it is deferred: the givens where it arose.
 };
 
 class Solver {
@@ -43,8 +44,9 @@ class Solver {
   std::vector<Given> assume(const std::vector<Predicate>& context, EvidenceList& parameters,
                             Position position, size_t size_limit = SIZE_MAX);
 
-  // Goes as far as it can. `givens` are all that are in scope.
-  std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens);
+  // Goes as far as it can. `givens` are all that are in scope. No incoherent instance is chosen for a
+  // predicate whose Unknowns are all from outside `level`.
+  std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, uint32_t level);
 
   // The fewest predicates that imply these, which are reduced.
   std::vector<Predicate> minimal_context(const std::vector<Wanted>& wanted);
@@ -76,6 +78,8 @@ class Solver {
   // An Unknown that types from outside `level` determine, by a dependency, belongs outside too.
   void lift_determined(const std::vector<Wanted>& wanted, uint32_t level);
   const Given* find(const std::vector<Given>& givens, Predicate predicate, Position position);
+  const Given* given_for(const Wanted& wanted, const std::vector<Given>& givens);
+  bool waits_for_outside(const Wanted& wanted, uint32_t level);
   void apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Given>& givens,
                       const syntax::Module& module);
   Type* default_for(const std::vector<const Wanted*>& wanted, const syntax::Module& module);
@@ -88,7 +92,9 @@ class Solver {
   const Entity* coercible_ = environment_.modules().builtin_type("Coercible");
   Roles roles_{environment_};
   std::vector<Wanted> goals_;  // That led to the one which is being reduced, by depth.
+  uint32_t level_ = 0;         // As `reduce` was last given it.
   std::deque<Evidence> evidence_;
+  std::deque<std::vector<Given>> left_behind_;
   size_t improvements_ = 0;  // By functional dependencies.
 };
 
