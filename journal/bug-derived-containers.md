@@ -8,6 +8,7 @@ Case: lang-3. Found by the compiler's maintainer, a model, from a tester's leads
 | --- | --- |
 | `Functor`, `Foldable` or `Traversable` over a phantom parameter, or of an empty type | The value is converted, or ignored |
 | `Functor` or `Foldable` of a newtype, with both `DeriveAnyClass` and newtype deriving on | It is generated, not borrowed |
+| The same of a newtype of a pair, with only newtype deriving on | It is borrowed |
 | `Ix` of a newtype | It is always borrowed |
 | `<$` | It calls that of each innermost container |
 | `traverse` | Its first two fields are joined by `liftA2` |

@@ -9,13 +9,14 @@ stayed an `Int` after one use, so `Limit ^ 4` wrapped round. A polymorphic argum
 
 **Fix.** One's type is made from the other's (`src/types/pattern_synonyms.h`): the matcher's from the signature, or else the builder's from the matcher, which is
 inferred alone and generalised even under `MonoLocalBinds`, as in GHC. The builder also takes the contexts of the constructors that the pattern matches.
-A polymorphic argument is refused by name, since `Maybe` cannot hold it.
+The matcher's `Maybe` and tuple hold a polymorphic argument as it is: they take their types from what is expected of them, and no type variable stands for it.
 
 | Tried | What was wrong |
 | --- | --- |
 | With a signature, the matcher applies the builder in dead code, so that their types agree | It did nothing without a signature (user-12), and [copied expressions](bug-checked-twice.md) |
 | Without one, the two are inferred as a group (`e85997b`) | Every helper that the builder calls and that matches the synonym joined the group, and lost its polymorphism (user-17) |
+| A polymorphic argument is refused by name | 0.3.0 ran the programs that used it at one type |
 
-**Tests.** `tests/programs/language/synonym_signatures.hs` and `synonyms_inferred.hs`, and the cases in `tests/programs/verdicts/extensions.txt`.
+**Tests.** `tests/programs/language/synonym_signatures.hs` and `synonyms_inferred.hs`, and the cases in `tests/programs/verdicts/extensions.txt` and `polytypes.txt`.
 
-**Cost.** The refusal.
+**Cost.** None.

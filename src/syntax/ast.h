@@ -107,8 +107,7 @@ struct Expr {
   bool is_section = false;      // App: a left section, which is a function whatever its operator is.
   bool leaves_branch = false;   // Var: of a parallel comprehension's branch, on its way to the others.
   bool joins_branches = false;  // App: its last argument has the sources of an earlier one's variables.
-  bool only_carries =
-      false;  // Con or Var: it holds results of a pattern synonym's matcher, of whatever rank.
+  bool only_carries = false;    // Con: it holds results of a pattern synonym's matcher, of whatever rank.
   char32_t code = 0;
   Position position;
   QualifiedName name;

@@ -280,12 +280,6 @@ Expr* Expander::just(const std::vector<Expr*>& arguments) {
                  {arguments.size() == 1 ? arguments[0] : carrier(tuple_name(arguments.size()), arguments)});
 }
 
-// Without a signature, each argument has just its variable's type.
-Expr* Expander::matcher_result(const Expr& matched) {
-  for (Expr* argument : matched.items) argument->only_carries = matched.entity->signature == nullptr;
-  return just(matched.items);
-}
-
 Pattern* Expander::synonym_pattern(const Pattern& pattern) {
   return node(Kind::View, {ref(pattern.entity->matcher), just(pattern.items)});
 }

@@ -57,7 +57,9 @@ class Expander {
 
   Clause entry(QualifiedName main);  // x = runMain main x
 
-  Expr* matcher_result(const Expr& matched);  // What a pattern synonym's matcher gives.
+  Expr* matcher_result(const Expr& matched) {
+    return just(matched.items);
+  }  // What a pattern synonym's matcher gives.
   Expr* unmatched() { return carrier("Nothing", {}); }
   Pattern* synonym_pattern(const Pattern& pattern);
   // For a subject of a polymorphic type, which only a use of a variable can instantiate: `(\x -> x) -> p`.

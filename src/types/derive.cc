@@ -473,6 +473,12 @@ const Rule* rule_for(const Instance& instance) {
   return found != kRules.end() && instance.type_class->module->file->is_library() ? found : nullptr;
 }
 
+bool mentions(const syntax::TypeExpr& type, Name variable) {
+  return type.name.name == variable || std::ranges::any_of(type.items, [&](const syntax::TypeExpr* item) {
+           return mentions(*item, variable);
+         });
+}
+
 // As in GHC, these neither look at the value nor use the instances of its fields. Nothing for another class.
 // This `coerce` is the primitive, which checks nothing.
 std::string_view methods_for_phantom(const Instance& instance) {
@@ -508,10 +514,15 @@ bool is_borrowed_by_default(const Instance& instance) {
   if (rule->shape != Shape::Container) return true;
   // With both extensions, GHC prefers its own rule wherever that applies.
   if (extensions.has(syntax::Extension::DeriveAnyClass)) return false;
-  // Only a field that ends in the parameter has a Functor or a Foldable to lend.
+  // Only a field that ends in the parameter has a Functor or a Foldable to lend. Of tuples and functions, a
+  // pair lends it, unless the parameter is in its first part too.
   const syntax::TypeExpr& field = *instance.type->members[0]->constructor->fields[0].type;
-  return !field.items.empty() && field.items.back()->kind == syntax::TypeExpr::Kind::Var &&
-         !field.head().name.name.text().starts_with('(');
+  if (field.items.empty() || field.items.back()->kind != syntax::TypeExpr::Kind::Var) return false;
+  const std::string_view head = field.head().name.name.text();
+  const Name parameter = instance.type->declaration->parameters.back();
+  return !head.starts_with('(') ||
+         (head == "(,)" && field.items.size() == 3 && field.items[2]->name.name == parameter &&
+          !mentions(*field.items[1], parameter));
 }
 
 bool has_generic_default(const Instance& instance) {

@@ -4,7 +4,6 @@
 #include "base/error.h"
 #include "syntax/expand.h"
 #include "types/inference.h"
-#include "types/pattern_synonyms.h"
 #include "types/printer.h"
 
 namespace lazuli::types {
@@ -72,7 +71,6 @@ Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
   LAZULI_CHECK(!out_.arguments.contains(&use));
   size_t next = 0;
   const auto choose = [&](Name /*variable*/) {
-    if (use.only_carries && use.kind == Kind::Con) return hole();
     return next++ < use.type_arguments.size() ? type_argument(*use.type_arguments[next - 1]) : fresh();
   };
   std::vector<Type*> variables;
@@ -81,7 +79,6 @@ Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
     want(store_.substitute(predicate, variables, use.position), use);
   Type* type = store_.substitute(scheme.type, variables, use.position);
   if (use.kind == Kind::Var && is_polytype(type)) {
-    if (use.only_carries) refuse_polymorphic_argument(use.position);
     const Polytype opened = store_.open(type, choose, use.position);
     for (const Predicate& predicate : opened.context) want(predicate, use);
     type = opened.type;
@@ -143,7 +140,7 @@ void Inference::check(const Expr& expr, Type* expected) {
   switch (expr.kind) {
     case Kind::Var:
     case Kind::Con:
-      unify(expected, infer(expr), expr.position);
+      unify(expected, expr.only_carries ? carrier_type(expr, expected) : infer(expr), expr.position);
       break;
     case Kind::Integer:
     case Kind::Fraction:
@@ -206,9 +203,8 @@ void Inference::check_polymorphic(const Expr& expr, Type* expected) {
 void Inference::check_application(const Expr& expr, Type* expected) {
   const std::vector<const Expr*> parts = parts_of_call(expr);
   const Expr& function = *parts[0];
-  if (function.only_carries)
-    std::ranges::for_each(parts, [&](const Expr* part) { refuse_if_existential(*part); });
-  Type* const whole = infer(function);
+  Type* const whole =
+      function.only_carries ? carrier_type(function, expected, std::span(parts).subspan(1)) : infer(function);
   Type* result = whole;
   std::vector<Type*> parameters(parts.size());
   for (size_t i = 1; i < parts.size(); ++i) {
@@ -233,6 +229,23 @@ void Inference::check_application(const Expr& expr, Type* expected) {
       if ((parts[i]->kind == Kind::Lambda) == lambdas) check(*parts[i], parameters[i]);
     }
   }
+}
+
+// A carrier holds what is expected of it. If that is not yet known, a polymorphic result stays so.
+Type* Inference::carrier_type(const Expr& carrier, Type* expected, std::span<const Expr* const> results) {
+  for (const Expr* result : results) refuse_if_existential(*result);
+  const Scheme& scheme = environment_.scheme_of(*carrier.entity);
+  const Spine spine = spine_of(expected);
+  std::vector<Type*> held = spine.arguments;
+  if (spine.head->constructor != carrier.entity->parent || held.size() != scheme.variables.size()) {
+    held.resize(scheme.variables.size());
+    for (size_t i = 0; i < held.size(); ++i) {
+      const bool is_variable = i < results.size() && results[i]->kind == Kind::Var;
+      Type* own = is_variable ? environment_.scheme_of(*results[i]->entity).type : nullptr;
+      held[i] = is_variable && is_polytype(own) ? own : hole();
+    }
+  }
+  return store_.substitute(scheme.type, held, carrier.position);
 }
 
 // For a result of a pattern synonym's matcher. That is at level 1, so only its pattern makes a deeper Rigid.
@@ -338,8 +351,9 @@ void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
       }
       break;
     case Kind::Con: {
-      Type* result =
-          pattern.entity->constructor->is_existential() ? open_existential(pattern) : infer(pattern);
+      Type* result = pattern.only_carries                            ? carrier_type(pattern, expected)
+                     : pattern.entity->constructor->is_existential() ? open_existential(pattern)
+                                                                     : infer(pattern);
       std::vector<Type*> fields(pattern.items.size());
       for (Type*& field : fields) store_.split_function(result, field, result, pattern.position);
       unify(expected, result, pattern.position);

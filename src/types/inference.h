@@ -72,6 +72,8 @@ class Inference {
   void check(const syntax::Expr& expr, Type* expected);
   void check_polymorphic(const syntax::Expr& expr, Type* expected);
   void check_application(const syntax::Expr& expr, Type* expected);
+  Type* carrier_type(const syntax::Expr& carrier, Type* expected,
+                     std::span<const syntax::Expr* const> results = {});
   void refuse_if_existential(const syntax::Expr& result);
   void check_function(const std::vector<syntax::Clause>& clauses, Type* expected, Position position);
   void check_clauses(const std::vector<syntax::Clause>& clauses, std::span<Type* const> arguments,

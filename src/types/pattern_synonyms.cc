@@ -4,10 +4,6 @@
 
 namespace lazuli::types {
 
-void refuse_polymorphic_argument(Position position) {
-  syntax::unsupported(position, "a pattern synonym with a polymorphic argument");
-}
-
 Scheme matcher_scheme(Environment& environment, const Entity& synonym) {
   TypeStore& store = environment.store();
   const auto builtin = [&](std::string_view name, std::span<Type* const> arguments) {
@@ -19,7 +15,6 @@ Scheme matcher_scheme(Environment& environment, const Entity& synonym) {
     if (!store.is_function(scheme.type))
       syntax::fail(synonym.position, "the pattern `{}` has more arguments than its signature", synonym.name);
     store.split_function(scheme.type, argument, scheme.type, synonym.position);
-    if (is_polytype(argument)) refuse_polymorphic_argument(synonym.position);
   }
   Type* results =
       arguments.size() == 1 ? arguments[0] : builtin(syntax::tuple_name(arguments.size()), arguments);
