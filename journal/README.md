@@ -207,3 +207,5 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Work that had moved past one argument was repeated at the next](bug-work-past-one-shot.md)
 - [Seeds of the simulator that pass its limit of processor time](bug-slow-seeds.md)
 - [A node of several threads repairs a list while mostly idle](bug-idle-repairs.md)
+- [Derived instances took other ways than GHC's](bug-derived-containers.md)
+- [An instance was chosen before its type was known](bug-early-instance-choice.md)
