@@ -125,6 +125,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Corners of the library gave other results than GHC's](bug-library-corners.md)
 - [Programs reached the library's insides](bug-library-insides.md)
 - [Two lost disks, and a restart while one replica is away](bug-limits-of-three.md)
+- [A list showed what only one replica held, or half of a deleted job](bug-lone-records.md)
 - [One replica that was of no use kept its nodes and clients](bug-lone-replica.md)
 - [Many live locals took minutes to compile (half fixed)](bug-long-blocks.md)
 - [A loser that reads a shared lazy list without end fails the job](bug-loser-fills-shared-data.md)

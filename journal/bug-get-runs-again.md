@@ -14,3 +14,4 @@ cannot be given in any other way. An attached `.hs` file gets another suffix, so
 
 **Of the same kind,** found by reading. With an empty `--file-as` name, `run.sh` attached the file as `.`. With a name that no file can have, such as one of 300 bytes, `get` exited 1.
 Such a file is now written as `file1`, and attached under its own name. The test is `test_get_gives_a_job_whose_attached_name_no_file_can_have`.
+A pushed module whose file ended in `.LHS` was written as `.hs`, and so was literate no more (`test_get_keeps_a_pushed_module_literate_*`).

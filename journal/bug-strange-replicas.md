@@ -18,6 +18,8 @@ resumed from a snapshot admitted a revoked credential and denied a saved job.
 - A peer that began empty may have held the second copy of what only the folder has now. The first rule forgot that, and refused a folder with the only copy of a result, beside a laggard and
   a replaced disk (record-19, found by the store's tester, a model; `test_record_19_*`). The second took any folder beside such a peer. The note now says whether its folder is refilling or has
   ever been merged. Only named folders answer merges, so a peer that has been merged holds all that an unnamed folder of this cluster had, and its word is enough to refuse one.
+- A peer on an old backup may have lost the second copy too, and nothing shows that (record-20, found by the tester of clients' records, a model; `test_record_20_*`). So until a peer has been merged, a tombstone
+  for one of its jobs is kinship if that job's key is of the kind that clients make up. With only `--id` jobs the folder is still refused, and the message gives both choices alike.
 - The records of a damaged file went into a new file, which had the name. They now have only the name that the damaged file had, and without one they are compared like any others.
   A replica's own file passes if one job, user or module is left of it, or if what is left is no news. So only a write that no peer has, among ruins that include the note, gets it refused.
 - Replicas tell each other which of the receiver's starts they have seen end, and how old its present one must be by their own clocks. One that does not

@@ -14,3 +14,10 @@ Asking all three replicas was not built: a job is submitted while one is away. J
 
 **Of the same kind** (record-17, found by the tester of clients' records, a model). An upload that one clock had stamped a year ahead outlived `prune --uploads`, which compared
 the stamp even with an age of 0. It now asks no clock, as for jobs. The test is `Clocks.AnUploadThatWasStampedAhead*`.
+
+The same tester found two more.
+
+| Case | How it showed | Cause and fix | Test |
+| --- | --- | --- | --- |
+| record-22 | Two slow clocks at the first `prune` made a later one delete young results of 0.2.0 | The epoch, from which their ages count, did not ask the client's clock. It does now | `OldRecords.TwoSlowClocks*` |
+| record-21 | One wrong clock reordered a user's queue, and `jobs` | The order came from the clock of the replica that took the job. It now comes from the client's, held between the earliest and the latest of a majority's | `WrongClock.JobsKeepTheOrder*` |

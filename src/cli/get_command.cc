@@ -1,5 +1,6 @@
 // lazuli get
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 
@@ -107,7 +108,7 @@ class Delivery {
 
 fs::path path_of(const store::Source& source) {
   return absl::StrReplaceAll(source.module(), {{".", "/"}}) +
-         (source.file_name().ends_with(".lhs") ? ".lhs" : ".hs");
+         (absl::EndsWithIgnoreCase(source.file_name(), ".lhs") ? ".lhs" : ".hs");
 }
 
 std::string shell_word(std::string_view text) {

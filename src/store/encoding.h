@@ -12,6 +12,8 @@ namespace lazuli::store {
 
 // Whose jobs those of the cluster key's holders are, unless they name a user.
 inline constexpr std::string_view kOperator = "operator";
+// A key that the client makes up, for want of an --id, has this many random hexadecimal digits.
+inline constexpr size_t kFreshNameDigits = 24;
 
 template <typename Message>
 Message decode(std::string_view bytes) {

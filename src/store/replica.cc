@@ -35,11 +35,11 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       roster_(rpc_, peers_),
       code_(rpc_, peers_, quorum_, compiler),
       dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_),
-      modules_(ledger_, merger_, compiler),
+      modules_(ledger_, merger_, quorum_, compiler),
       pushes_(ledger_, quorum_, {quorum_, executor_, random_}, code_, modules_, clock_),
       users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_),
       submissions_(peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
-                   modules_, shares_, clock_),
+                   modules_, shares_),
       jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_) {}
 
 void Replica::on_message(net::Message message, Time now) {
@@ -123,7 +123,7 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
       co_return reply;
     }
     case Request::kReadClocks:
-      co_return co_await jobs_.read_clocks();
+      co_return co_await jobs_.read_clocks(request.read_clocks());
     case Request::kSweepUploads:
       co_await submissions_.sweep_uploads(identity,
                                           std::chrono::milliseconds(request.sweep_uploads().least_age_ms()));

@@ -18,7 +18,6 @@ constexpr Duration kTransferPatience = 10s;
 constexpr Duration kWatchInterval = 200ms;
 constexpr Duration kListRetryDelay = 100ms;
 constexpr size_t kChunksAhead = 8;
-constexpr size_t kFreshNameDigits = 24;
 
 void check_input_size(uint64_t bytes) {
   if (bytes > kMaxInputBytes) refuse("the input is over the limit of {} GiB", kMaxInputBytes >> 30);
@@ -316,7 +315,7 @@ Task<> Session::remove(Hash job) {
 
 Task<size_t> Session::prune(Duration age) {
   Request request;
-  request.mutable_read_clocks();
+  request.mutable_read_clocks()->set_unix_ms(date_() / 1ms);
   const Reply clocks = co_await ask(std::move(request));
   const uint64_t now_ms = std::min<uint64_t>(clocks.standing().unix_ms(), date_() / 1ms);
   size_t removed = 0;

@@ -94,6 +94,14 @@ def test_get_gives_a_job_whose_attached_name_no_file_can_have(small_cluster, pro
     assert (done.returncode, done.stdout) == (0, "attached"), done.stderr
 
 
+def test_get_keeps_a_pushed_module_literate_whatever_the_case_of_its_suffix(small_cluster, program, tmp_path):
+    small_cluster.ok("push", program("Prose.\n\n> module Shout where\n> loud = 7\n", "pushed/Shout.LHS"))
+    small_cluster.ok("get", "Shout", tmp_path / "again")
+    main = program("import Shout\nmain = print loud\n", "again/Main.hs")
+    assert small_cluster.ok("eval", main) == "7\n"
+    assert (tmp_path / "again/Shout.lhs").exists()
+
+
 def test_user_4_one_attached_file_never_stands_for_another(lazuli, program, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "runs/monday").mkdir(parents=True)

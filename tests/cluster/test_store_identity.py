@@ -222,6 +222,50 @@ def test_operator_5_another_clusters_folder_is_refused_in_an_upgrade_that_also_h
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
 
+def forget_name(replicas, *numbers):
+    for number in numbers:
+        sql(replicas.file(number), "DELETE FROM note")
+
+
+@pytest.mark.parametrize("key", [[], ["--id", "tuesday"]], ids=["random", "chosen"])
+def test_record_20_the_deletion_of_a_job_with_a_random_key_shows_whose_a_folder_is(replicas, tmp_path, key):
+    """Beside a laggard and an old disk. Two clusters may well have run one --id."""
+    first = replicas.submit(*key, "--time-limit", 60, tmp_path / "Echo.hs")
+    replicas.ok("result", "--wait", first)
+    replicas.settle()
+    sql(replicas.file(1), "VACUUM INTO ?", str(tmp_path / "store.db"))
+    replicas.stop(2)
+    precious = replicas.save("precious")
+    replicas.ok("delete", first)
+    replicas.stop(0, 1)
+    shutil.rmtree(replicas.data(1))
+    replicas.data(1).mkdir()
+    shutil.copy(tmp_path / "store.db", replicas.file(1))
+    forget_name(replicas, *ALL)
+    replicas.replica(1)
+    replicas.replica(2)
+    assert start_on(replicas, replicas.data(0)) == (not key)
+    if key:
+        sql(replicas.file(0), re.search('"(INSERT .*)"', replicas.log(0))[1])
+        replicas.up(0)
+    assert replicas.ok("result", precious) == "precious\n"
+
+
+def test_record_20_two_new_disks_are_no_witnesses_though_they_took_a_job_and_started_again(tmp_path):
+    replicas = ReplicaSet(tmp_path)
+    load_old_store(replicas.data(0))
+    try:
+        for start in range(2):
+            replicas.stop(*replicas.processes)
+            for number in (1, 2):
+                replicas.replica(number)
+            wait_for(lambda: all("serving" in replicas.log(number) for number in (1, 2)), "the two to serve")
+            replicas.submit("--time-limit", 60, tmp_path / "Echo.hs", "--", start)
+        assert start_on(replicas, replicas.data(0))
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
+
+
 def test_operator_5_a_folder_outlives_two_rekeys_and_a_lost_configuration(replicas):
     job = replicas.save("precious")
     configuration = replicas.folder / "conf"

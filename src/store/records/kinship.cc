@@ -1,5 +1,6 @@
 #include "store/records/kinship.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
@@ -32,8 +33,9 @@ void Kinship::require_own_folder() const {
   if (!is_foreign_) return;
   throw DiskUnusable(
       "the data folder belongs to another cluster, it seems: it names none, and has no job, user or module "
-      "in common with either peer. Use this cluster's folder, and keep this one. Only if it is this "
-      "cluster's after all, run sqlite3 store.db \"INSERT OR REPLACE INTO note VALUES (1, x'{}')\"",
+      "in common with either peer. Keep it. If it is another's, use this cluster's folder. If it is this "
+      "cluster's, as it may be beside an old disk, it may hold the only copy of a result: then run "
+      "sqlite3 store.db \"INSERT OR REPLACE INTO note VALUES (1, x'{}')\"",
       absl::BytesToHexString(note_naming(cluster_)));
 }
 
@@ -83,6 +85,15 @@ Task<Kinship::Verdict> Kinship::judge() {
   co_return Verdict::kUnknown;
 }
 
+// An --id may look random too, so this counts only until the replica has been merged, as in an upgrade.
+bool Kinship::holds_job_of_random_key(const Hash& id) const {
+  if (ledger_.past() == DiskNote::MERGED) return false;
+  const std::optional<Record> job = ledger_.peek(key_of(Kind::kJob, id));
+  if (!job) return false;
+  const std::string key = decode<JobRecord>(job->value()).key();
+  return key.size() == kFreshNameDigits && std::ranges::all_of(key, absl::ascii_isxdigit);
+}
+
 Reply Kinship::answer(const Records& summaries) const {
   const Catalog& held = ledger_.contents();
   Reply reply;
@@ -92,6 +103,8 @@ Reply Kinship::answer(const Records& summaries) const {
     if (!is_key(summary.key())) refuse("a record is malformed");
     const std::optional<Record> own = held.summary(summary.key());
     if (own && own->checksum() == summary.checksum() && is_unique_to_a_cluster(kind_of(own->key())))
+      reply.set_is_kin(true);
+    if (kind_of(summary.key()) == Kind::kTombstone && holds_job_of_random_key(folder_of(summary.key())))
       reply.set_is_kin(true);
     if (is_news(held, summary)) *reply.add_records() = summary;
   }

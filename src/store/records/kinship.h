@@ -4,6 +4,7 @@
 // Until it is known, the ledger is unnamed, and nothing is copied to it or from it. The folder is taken if
 //
 //   - a peer has the very same record of a job, a user or a module. Those carry random numbers or times;
+//   - or it has deleted a job that a peer holds, and whose key was random;
 //   - or each of its records is no news to some peer, so that it changes nothing;
 //   - or neither peer holds anything that it could spoil;
 //   - or a peer is refilling, and so may have held the second copy, and neither has ever been merged.
@@ -30,6 +31,7 @@ class Kinship {
  private:
   enum class Verdict : uint8_t { kUnknown, kOwn, kForeign };
 
+  [[nodiscard]] bool holds_job_of_random_key(const Hash& id) const;
   Task<> watch();
   Task<Verdict> judge();
 

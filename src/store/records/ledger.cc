@@ -113,6 +113,12 @@ std::optional<Record> Ledger::get(const std::string& key) {
   });
 }
 
+std::optional<Record> Ledger::peek(const std::string& key) {
+  if (!contents().summary(key)) return std::nullopt;
+  std::optional<Record> record = reading(key, [&](Table& table) { return table.get(key); });
+  return is_sound(record, key) ? record : std::nullopt;
+}
+
 std::vector<Record> Ledger::get_together(const std::vector<std::string>& keys) {
   // It ends, since only the writes that are already waiting can move the catalog.
   while (true) {

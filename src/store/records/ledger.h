@@ -103,8 +103,10 @@ class Ledger {
     return record && record->position() <= shared_position_;
   }
 
-  // These three are for kinship.h. The first works while it is unnamed, and not while some may be set aside.
+  // These four are for kinship.h. The first two work while it is unnamed, and not while some may be set
+  // aside.
   [[nodiscard]] const Catalog& contents() const;
+  std::optional<Record> peek(const std::string& key);
   void take_name();
   [[nodiscard]] DiskNote::Past past() const { return past_; }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 namespace lazuli::store {
 namespace {
@@ -263,14 +264,21 @@ Reply Merger::answer_merge(const Cursor& cursor) {
 Reply Merger::answer_copy(const Keys& keys) {
   Reply reply;
   size_t bytes = 0;
+  std::set<std::string> buried;
   for (const std::string& key : keys.keys()) {
     if (bytes >= kCopyBytes) {
       reply.set_more(true);
       break;
     }
+    if (!is_key(key)) refuse("a key is malformed");
     if (std::optional<Record> record = ledger_.get(key)) {
       bytes += record->value().size();
       *reply.add_records() = std::move(*record);
+    } else if (const std::string grave = key_of(Kind::kTombstone, folder_of(key));
+               buried.insert(grave).second) {
+      // It was deleted after it was listed. With neither record, the asker would take a saved job for
+      // running.
+      if (std::optional<Record> deletion = ledger_.get(grave)) *reply.add_records() = std::move(*deletion);
     }
   }
   *reply.mutable_standing() = standing();

@@ -187,6 +187,15 @@ Task<> Quorum::write_back(const View& view) {
   if (!records.empty() && broken_ != Rule::kWriteBack) co_await write(std::move(records));
 }
 
+Task<> Quorum::write_back(const std::vector<Record>& summaries) {
+  std::vector<Record> records;
+  for (const Record& summary : summaries) {
+    if (ledger_.is_shared(summary.key())) continue;
+    if (std::optional<Record> record = ledger_.get(summary.key())) records.push_back(std::move(*record));
+  }
+  if (!records.empty()) co_await write(std::move(records));
+}
+
 struct Quorum::Read {
   Future<bool> done;
   uint64_t life = 0;

@@ -60,6 +60,8 @@ class Quorum {
   // Makes what a read saw safe to report. It costs no fsync where it is stored already. Beside a full disk,
   // it leaves out what has been at a majority before.
   Task<> write_back(const View& view);
+  // Likewise for this replica's own records, after catching up: a failed write may have left one here alone.
+  Task<> write_back(const std::vector<Record>& summaries);
   // Throws StoreError (kUnavailable).
   Task<View> read(std::vector<std::string> keys);
   // For a write-once record: any intact copy, this replica's if it has one. Nothing means that it is

@@ -328,13 +328,13 @@ Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
   co_return report(id, co_await look_up(identity, id), false);
 }
 
-Task<Reply> JobService::read_clocks() {
+Task<Reply> JobService::read_clocks(const Clock& client) {
   const std::string key = key_of(Kind::kEpoch, Hash());
   const View view = co_await quorum_.read({key});
   Reply reply;
   reply.mutable_standing()->set_unix_ms(earliest_clock(view));
   const Record* epoch = view.find(Kind::kEpoch, Hash());
-  reply.set_epoch_unix_ms(epoch == nullptr ? latest_clock(view) : epoch->rank());
+  reply.set_epoch_unix_ms(epoch == nullptr ? std::max(latest_clock(view), client.unix_ms()) : epoch->rank());
   if (epoch == nullptr) co_await succeeds(quorum_.write(make_record(key, reply.epoch_unix_ms(), {})));
   co_return reply;
 }

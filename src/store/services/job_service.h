@@ -32,7 +32,7 @@ class JobService {
   Task<Reply> cancel(const net::Identity& identity, Hash id);
   Task<> remove(const net::Identity& identity, const Remove& request);
   // What `prune` judges ages by: see Note [Clocks].
-  Task<Reply> read_clocks();
+  Task<Reply> read_clocks(const Clock& client);
 
   Task<Reply> input_chunk(const GetChunk& request);
   // Fails the job instead, if its user has no room.

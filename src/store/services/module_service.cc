@@ -117,6 +117,7 @@ ModuleService::Demands ModuleService::demands_of(const Pins& pins) {
 
 Task<std::vector<std::string>> ModuleService::resolve(Prepare& request) {
   Program& program = *request.mutable_program();
+  const int own_sources = program.sources_size();
   const Pins& pins = request.versions();
   if (pins.size() > static_cast<int>(kMaxModules)) refuse("there are more than {} pins", kMaxModules);
   bool caught_up = !pins.empty();
@@ -158,6 +159,10 @@ Task<std::vector<std::string>> ModuleService::resolve(Prepare& request) {
     if (!seen.contains(pin.module()))
       reject("{} is pinned, but the program does not import it", pin.module());
   }
+  std::vector<Record> used;
+  for (int i = own_sources; i < program.sources_size(); ++i)
+    used.push_back(summary_of(program.sources(i).module(), program.sources(i).version()));
+  co_await quorum_.write_back(used);
   co_return wanted;
 }
 
@@ -165,28 +170,34 @@ Task<Reply> ModuleService::get(const std::string& name, uint64_t version) {
   co_await catch_up();
   const std::vector<Record> versions = versions_of(name);
   if (versions.empty()) reject("there is no job or pushed module {}", name);
+  const std::vector<Record> wanted{version == 0 ? versions.back() : summary_of(name, version)};
   Reply reply;
-  *reply.add_pushed_sources() = (version == 0 ? load(versions.back()) : load(name, version)).source();
+  *reply.add_pushed_sources() = load(wanted.front()).source();
+  co_await quorum_.write_back(wanted);
   co_return reply;
 }
 
 Task<Reply> ModuleService::list(const std::string& name) {
   co_await catch_up();
+  const std::vector<Record> listed = name.empty() ? newest_versions() : versions_of(name);
+  if (!name.empty() && listed.empty()) reject("no module {} has been pushed", name);
   Reply reply;
-  if (!name.empty()) {
-    for (const Record& summary : versions_of(name)) *reply.add_modules() = load(summary).version();
-    if (reply.modules().empty()) reject("no module {} has been pushed", name);
-    co_return reply;
-  }
+  for (const Record& summary : listed) *reply.add_modules() = load(summary).version();
+  std::ranges::stable_sort(*reply.mutable_modules(), {},
+                           [](const ModuleVersion& version) { return version.module(); });
+  co_await quorum_.write_back(listed);
+  co_return reply;
+}
+
+std::vector<Record> ModuleService::newest_versions() {
   std::map<Hash, Record> highest;
   for (const Record& summary : ledger_.scan(prefix_of(Kind::kModule))) {
     Record& best = highest[folder_of(summary.key())];
     if (supersedes(summary, best)) best = summary;
   }
-  for (const auto& [folder, summary] : highest) *reply.add_modules() = load(summary).version();
-  std::ranges::sort(*reply.mutable_modules(), {},
-                    [](const ModuleVersion& version) { return version.module(); });
-  co_return reply;
+  std::vector<Record> summaries;
+  for (const auto& [folder, summary] : highest) summaries.push_back(summary);
+  return summaries;
 }
 
 }  // namespace lazuli::store

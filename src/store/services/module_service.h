@@ -2,7 +2,7 @@
 //
 // A version is a write-once record of one text, ranked by its number, and the newest is the highest that a
 // majority holds. A name's owner, and each number's text, are decided once. A job copies the texts that it
-// resolved, so no later push can change it.
+// resolved, so no later push can change it. A version is written back before it is shown or imported.
 //
 // A version also records the versions that it imported when it was pushed. A pin fixes those too, so a pinned
 // module means the same for ever. A program has one module of each name, so pins can conflict.
@@ -22,8 +22,8 @@ class ModuleService {
  public:
   using Pins = google::protobuf::RepeatedPtrField<ModuleVersion>;
 
-  ModuleService(Ledger& ledger, Merger& merger, const Compiler& compiler)
-      : ledger_(ledger), merger_(merger), compiler_(compiler) {}
+  ModuleService(Ledger& ledger, Merger& merger, Quorum& quorum, const Compiler& compiler)
+      : ledger_(ledger), merger_(merger), quorum_(quorum), compiler_(compiler) {}
 
   // Appends the pushed modules that the program needs. One that is nowhere is left for the compiler to
   // report. The client's files come before all but pins, so this stops and returns the modules that pushed
@@ -54,10 +54,13 @@ class ModuleService {
   Record summary_of(const std::string& name, uint64_t version);
   // Summaries, oldest first.
   std::vector<Record> versions_of(const std::string& name);
+  // A summary for each module.
+  std::vector<Record> newest_versions();
   ModuleRecord load(const Record& summary);
 
   Ledger& ledger_;
   Merger& merger_;
+  Quorum& quorum_;
   const Compiler& compiler_;
 };
 

@@ -50,7 +50,8 @@ JobRecord SubmitService::describe(const net::Identity& identity, const Commit& r
   *job.mutable_input() = request.input();
   job.mutable_input()->set_folder(bytes_of(upload_folder(identity, request.input().folder())));
   *job.mutable_limits() = request.limits();
-  job.set_submitted_unix_ms(clock_.unix_ms());
+  job.set_submitted_unix_ms(
+      std::clamp(request.unix_ms(), earliest_clock(seen.view), latest_clock(seen.view)));
   job.set_aged_from_unix_ms(std::max(latest_clock(seen.view), request.unix_ms()));
   job.set_compile_seconds(request.compile_seconds());
   job.set_main_file(request.program().sources(0).file_name());

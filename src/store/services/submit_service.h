@@ -25,8 +25,7 @@ namespace lazuli::store {
 class SubmitService {
  public:
   SubmitService(const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum, Decider decider,
-                CodeService& code, Dispatcher& dispatcher, ModuleService& modules, DiskShares& shares,
-                WallClock clock)
+                CodeService& code, Dispatcher& dispatcher, ModuleService& modules, DiskShares& shares)
       : peers_(peers),
         quorum_(quorum),
         decider_(decider),
@@ -34,8 +33,7 @@ class SubmitService {
         code_(code),
         dispatcher_(dispatcher),
         modules_(modules),
-        shares_(shares),
-        clock_(std::move(clock)) {}
+        shares_(shares) {}
 
   // Appends the pushed modules that the program needs, and returns them, unless the client must look for
   // files first.
@@ -62,7 +60,6 @@ class SubmitService {
   Dispatcher& dispatcher_;
   ModuleService& modules_;
   DiskShares& shares_;
-  const WallClock clock_;
 };
 
 }  // namespace lazuli::store

@@ -83,10 +83,12 @@ Task<Reply> UserService::set_user(const SetUser& request, bool revoked) {
 Task<Reply> UserService::list() {
   if (!co_await merger_.catch_up()) throw_uncertain();
   Reply reply;
-  for (const Record& summary : ledger_.scan(prefix_of(Kind::kUser))) {
+  const std::vector<Record> listed = ledger_.scan(prefix_of(Kind::kUser));
+  for (const Record& summary : listed) {
     if (const auto user = ledger_.get_as<User>(summary.key())) *reply.add_users() = *user;
   }
   std::ranges::sort(*reply.mutable_users(), {}, [](const User& user) { return user.name(); });
+  co_await quorum_.write_back(listed);
   co_return reply;
 }
 

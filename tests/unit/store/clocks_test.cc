@@ -60,6 +60,21 @@ TEST_P(WrongClock, ARestartedJobIsChargedOnlyTheTimeThatItRan) {
   EXPECT_THAT(stats.run_seconds(), testing::AllOf(testing::Gt(6), testing::Lt(10.5)));
 }
 
+// record-21
+TEST_P(WrongClock, JobsKeepTheOrderOfTheirSubmission) {
+  std::vector<std::string> submitted;
+  for (size_t turn = 0; turn < 2 * kReplicas; ++turn) {
+    const World::User user = world.connect();
+    for (const size_t other : {1, 2})
+      world.network.cut(user.address, world.store.addresses()[(turn + other) % kReplicas]);
+    submitted.push_back(bytes_of(world.submit({}, user)));
+  }
+  std::vector<std::string> listed;
+  for (const JobStatus& job : world.run(world.admin(), world.admin().session->list({})).jobs)
+    listed.push_back(job.id());
+  EXPECT_TRUE(listed == submitted);
+}
+
 INSTANTIATE_TEST_SUITE_P(Clocks, WrongClock,
                          testing::Combine(testing::Range(size_t{0}, kReplicas),
                                           testing::Values(-kYear, kYear)));

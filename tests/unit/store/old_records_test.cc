@@ -63,6 +63,26 @@ TEST_F(OldRecords, ASerialFromAClockFarAheadWorksUntilItIsRevoked) {
   EXPECT_EQ(world.wait(job).state(), CANCELLED);
 }
 
+// record-22
+TEST_F(OldRecords, TwoSlowClocksAtTheFirstPruneMakeNoJobOld) {
+  const Hash id = Hash::of("unstamped");
+  Outcome outcome;
+  outcome.set_kind(Outcome::SAVED);
+  plant(world, make_record(key_of(Kind::kOutcome, id), outcome.kind(), outcome.SerializeAsString()));
+  JobRecord job;
+  job.mutable_input()->set_folder(bytes_of(Hash::of("upload")));
+  plant(world, make_record(key_of(Kind::kJob, id), 0, job.SerializeAsString()));
+  world.store.kill(2);
+  const auto prune = [&](Duration skew, Duration age) {
+    for (const size_t replica : {0, 1}) world.store.set_clock(replica, skew);
+    return world.run(world.admin(), world.admin().session->prune(age));
+  };
+  EXPECT_EQ(prune(-48h, 24h), 0);
+  EXPECT_EQ(prune({}, 24h), 0);
+  world.network.run_for(1min);
+  EXPECT_EQ(prune({}, 30s), 1);
+}
+
 // store-6
 TEST_F(OldRecords, ARepeatOfAJobThatHasLostItsInputIsRefused) {
   const Toy toy{.text = "input forever", .input = toy_bytes("in", kChunkBytes), .key = "k"};
