@@ -99,7 +99,8 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A job that was too large started again and again](bug-failure-caused-its-own-repairs.md)
 - [A task that was ended inside `minimise` left -2 as its value](bug-failure-overwritten.md)
 - [Some bad indices and divisions did not say where](bug-failures-without-place.md)
-- [`Float` trigonometry differs from GHC's more often than the manual said](bug-float-last-bit.md)
+- [The last bit of elementary functions differed from GHC's more often than the manual said](bug-float-last-bit.md)
+- [A `Ratio` that had wrapped round gave other values than GHC's](bug-wrapped-ratios.md)
 - [An instance's head took a `forall` apart](bug-forall-taken-apart.md)
 - [Full replicas forgot a job that had not been saved](bug-forgotten-by-full-replicas.md)
 - [A snapshot went unnoticed at a peer that had forgotten its run](bug-forgotten-runs.md)

@@ -1,12 +1,29 @@
-# `Float` trigonometry differs from GHC's more often than the manual said
+# The last bit of elementary functions differed from GHC's more often than the manual said
 
-Case: library-5. Found by the library's tester, a model. **It is open.**
+Case: library-5, and part of K5. Found by the library's tester, a model.
 
-**How it shows.** The last bit differs for 20 to 80 arguments in 1,000. The manual said 4.
+**How it showed.** The manual allowed 4 arguments in 1,000. A `Float`'s trigonometric functions differed for 20 to 80, a `Double`'s `tan` for 6, and `logBase` in two bits.
 
-**Cause.** A `Float` function is the `Double` one, rounded, which is nearly always the nearest value. GHC calls the C library's `asinf` and the like, which are less exact.
+**Cause.** Ours gave nearly always the nearest number. GHC calls the C library, which is less exact. Calling it too would let a result depend on the nodes that ran the job.
 
-**Why it stays.** GHC's answer is that of its machine's C library, so there is no one value to match. Calling that library would let a job's result depend on
-the nodes that ran it. The manual now gives the measured figure.
+**Fix.** The library rounds at the same steps as the GNU C library 2.36, using exactly rounded operations only. The methods and coefficients were recalled from memory, and checked
+only by their results. `x ** 2` is no longer `x * x`, which differed for 1 argument in 1,200.
 
-**Test.** `test_float_digits.py`, which holds the old bound and is expected to fail.
+Two of that library's tables follow no rule, and were found from its results:
+
+| Table | Candidates for an entry | Test |
+| --- | --- | --- |
+| `log`, 128 entries | The Doubles near the reciprocal of the interval's middle whose logarithm is within 2^-64 of a multiple of 2^-43 | One candidate gives the same bits at 30,000 arguments |
+| `tan`, 186 entries | The angles near (j + 16) / 256 whose tangent and cotangent are both within 2^-10 last places of a Double | Likewise |
+
+**Checked.** No difference from GHC in 36 million arguments for each of 18 functions of a `Double`, nor in one `Float` in 1,001 for each of 25 functions.
+
+**What failed.** An exact reduction of the angle: the C library's is less exact below 25, which shows in `tan (3 * pi)`. A logarithm for `**` that was merely as precise: it decided
+near ties such as `(2 ^ 52 + 1) ** 0.5` otherwise. Fusing the last step of a tiny `exp`.
+
+**Left.** `asin`, `acos` and `atan` of a `Double` differ for at most 2.5 arguments in 1,000, as the manual has always allowed. The C library fits a polynomial to each entry of their tables.
+GHC has no one answer on all machines: with fused multiplication turned off by `GLIBC_TUNABLES`, its own results change for up to 2 arguments in 1,000.
+
+**Tests.** `tests/programs/library/last_bits.hs`, and `test_float_digits.py`.
+
+**Cost.** `x ** 2` is as slow as any other power, as under GHC: some 25 ns. The other functions changed by less than a crowded machine could show.

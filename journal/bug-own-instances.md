@@ -9,9 +9,8 @@ Cases: user-28, user-31, user-32. Found by the compiler's tester, a model.
 | `readFile` did not find an attached file whose name is not UTF-8 (user-32) | The escapes of `getArgs` were not undone | They are |
 | `alterF @[]` was refused, and `shift` of an `Integer` by `minBound` failed (user-32) | The order of the context; a count with no negation | As in GHC |
 | `round 9.5` differed for a modular type (user-28) | The tie was broken as an `Int` | The result type's `even` decides |
+| `Seq.sortBy` left ties elsewhere under an order that never says `EQ`, and so did the unstable sorts (user-32) | It was the list's sort | A pairing heap that compares the pairs that GHC's does |
 
-**Open, and not tried.** `Seq.sortBy` is the list's sort, and GHC's is a pairing heap, which shows only with an order that is not lawful.
+**Tests.** The cases in `tests/programs/verdicts/library.txt`, `tests/programs/library/seq_sorts.hs`, and `test_user_32_*` in `tests/programs/test_text_and_bytes.py`.
 
-**Tests.** The cases in `tests/programs/verdicts/library.txt`, and `test_user_32_*` in `tests/programs/test_text_and_bytes.py`.
-
-**Cost.** None that shows in Collatz loops on `Int` and `Integer`: 0.55 s before and after.
+**Cost.** None that shows in Collatz loops on `Int` and `Integer`: 0.55 s before and after. Sorting a `Seq` of a million takes about 1.5 times as long.

@@ -36,6 +36,7 @@ import Lazuli.Base (IsString (..), Located, Same, build)
 import Lazuli.FingerCuts
 import Lazuli.FingerMaps
 import Lazuli.Fingers
+import Lazuli.FingerSorts
 import Lazuli.Monad (Semigroup (..), liftA2)
 import Lazuli.Prim (Box (..), coerce)
 import Lazuli.Read (readsApplied)
@@ -159,10 +160,6 @@ xs |> x = pushBack xs (Item x)
 
 fromList :: [a] -> Seq a
 fromList xs = refill (listShape (List.length xs) (Item ())) xs
-
-viaList :: ([a] -> [a]) -> Seq a -> Seq a
-{-# INLINE viaList #-}
-viaList f xs = refill (replicate (size xs) ()) (f (toList xs))
 
 counted :: String -> Int -> a -> a
 counted name n x = if n < 0 then error ("Data.Sequence." ++ name ++ ": the length is negative") else x
@@ -301,16 +298,26 @@ breakr p xs = swap (splitAt (maybe 0 (+ 1) (findIndexR p xs)) xs)
 partition p = foldl' (\(!yes, !no) x -> if p x then (yes |> x, no) else (yes, no |> x)) (Nil, Nil)
 
 sort, unstableSort :: Ord a => Seq a -> Seq a
-sort = viaList List.sort
-unstableSort = sort
+sort = sortBy compare
+unstableSort = unstableSortBy compare
 
 sortBy, unstableSortBy :: (a -> a -> Ordering) -> Seq a -> Seq a
-sortBy order = viaList (List.sortBy order)
-unstableSortBy = sortBy
+{-# INLINE sortBy #-}
+{-# INLINE unstableSortBy #-}
+sortBy order = sortedBy (\i a j b -> case order a b of LT -> True; EQ -> i <= j; GT -> False)
+unstableSortBy order = sortedBy (\_ a _ b -> order a b /= GT)
 
 sortOn, unstableSortOn :: Ord b => (a -> b) -> Seq a -> Seq a
-sortOn key = viaList (List.sortOn key)
-unstableSortOn = sortOn
+sortOn = byKey sortBy
+unstableSortOn = byKey unstableSortBy
+
+sortedBy :: (Int -> a -> Int -> a -> Bool) -> Seq a -> Seq a
+{-# INLINE sortedBy #-}
+sortedBy before xs = refill (replicate (size xs) ()) (heapSorted before xs)
+
+byKey :: Ord b => (((b, a) -> (b, a) -> Ordering) -> Seq (b, a) -> Seq (b, a)) -> (a -> b) -> Seq a -> Seq a
+{-# INLINE byKey #-}
+byKey sorter key xs = snd <$> sorter (\(a, _) (b, _) -> compare a b) (fmap (\x -> (key x, x)) xs)
 
 numbered :: Seq a -> [(Int, a)]
 numbered = List.zip [0 ..] . toList

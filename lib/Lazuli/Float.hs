@@ -29,6 +29,7 @@ nearest :: Int -> Int -> Rational -> Double
 nearest bits least (n :% d)
   | n == 0 = 0
   | n < 0 = negate (nearest bits least (negate n :% d))
+  | d < 0 = overflowed (integerLog2 n - bits + 1)
   | otherwise = encodeDouble (if roundsUp then q + 1 else q) e
   where
     estimate = integerLog2 n - integerLog2 d
@@ -36,6 +37,10 @@ nearest bits least (n :% d)
     e = max least (top - bits + 1)
     (q, half) = divideAt e
     roundsUp = half == GT || half == EQ && odd q
+
+    -- A ratio of bounded numbers can wrap round to a negative denominator. GHC then keeps no bit that is below the
+    -- numerator's, and always rounds up.
+    overflowed k = encodeDouble (fst (divideAt k) + 1) k
 
     -- The whole part of the ratio over 2^k, and how the rest compares with a half.
     divideAt k =
@@ -51,7 +56,7 @@ fitsBits bits n = ltUnsigned (n + shiftLeft 1 bits) (shiftLeft 2 bits)
 instance Fractional Double where
   {-# INLINE fromRational #-}
   (/) = divDouble
-  fromRational (Small n :% Small d) | fitsBits 53 n && fitsBits 53 d = divDouble (intToDouble n) (intToDouble d)
+  fromRational (Small n :% Small d) | d > 0 && fitsBits 53 n && fitsBits 53 d = intToDouble n / intToDouble d
   fromRational ratio = nearest 53 (negate 1074) ratio
   fromDouble x = x
   fromFloat x _ = x
@@ -59,7 +64,7 @@ instance Fractional Double where
 instance Fractional Float where
   {-# INLINE fromRational #-}
   (/) = divFloat
-  fromRational (Small n :% Small d) | fitsBits 24 n && fitsBits 24 d = intToFloat n / intToFloat d
+  fromRational (Small n :% Small d) | d > 0 && fitsBits 24 n && fitsBits 24 d = intToFloat n / intToFloat d
   fromRational ratio = narrow (nearest 24 (negate 149) ratio)
   fromDouble = narrow
   fromFloat x _ = narrow x

@@ -1,16 +1,21 @@
 {-# LANGUAGE NoImplicitPrelude #-}
 
--- | The classes Floating and RealFloat. Most of a Float's functions are the Double's, rounded.
+-- | The classes Floating and RealFloat.
 module Lazuli.Floating (Floating (..), RealFloat (..)) where
 
 import Lazuli.Base
+import Lazuli.Elementary
 import Lazuli.Exponential
 import Lazuli.Float
+import Lazuli.FloatExponential
+import Lazuli.FloatTrigonometric
 import Lazuli.Hyperbolic
+import Lazuli.Logarithm
 import Lazuli.Num
 import Lazuli.Ord
 import Lazuli.Prim
 import Lazuli.Real
+import Lazuli.Tangent
 import Lazuli.Trigonometric
 
 infixr 8 **
@@ -77,16 +82,16 @@ single f x = narrow (f (widen x))
 
 instance Floating Float where
   pi = narrow pi
-  exp = single exp
-  log = single log
+  exp = expFloat
+  log = logFloat
   sqrt = single sqrt
-  x ** y = narrow (widen x ** widen y)
-  sin = single sin
-  cos = single cos
-  tan = single tan
-  asin = single asin
-  acos = single acos
-  atan = single atan
+  (**) = powFloat
+  sin = sinFloat
+  cos = cosFloat
+  tan = tanFloat
+  asin = asinFloat
+  acos = acosFloat
+  atan = atanFloat
   sinh = sinhOf
   cosh = coshOf
   tanh = tanhOf

@@ -6,8 +6,11 @@
 module Lazuli.Hyperbolic (sinhOf, coshOf, tanhOf, asinhOf, acoshOf, atanhOf) where
 
 import Lazuli.Base
+import Lazuli.Elementary
 import Lazuli.Exponential
 import Lazuli.Float
+import Lazuli.FloatExponential
+import Lazuli.Logarithm
 import Lazuli.Num
 import Lazuli.Ord
 import Lazuli.Prim
@@ -16,6 +19,7 @@ import Lazuli.Real
 -- | What differs between Double and Float.
 class (Ord a, Fractional a) => Precision a where
   toDouble :: a -> Double
+  exponential, logarithm :: a -> a
 
   -- | a * b + c, which is rounded once for a Double and twice for a Float.
   mulAdd :: a -> a -> a -> a
@@ -30,11 +34,19 @@ class (Ord a, Fractional a) => Precision a where
   -- | From this power of two on, 'expMinusOne' subtracts its one before it adds the leading term.
   earlyOne :: a
 
-  -- | Beyond this, the one under the root of 'asinhOf' is left out.
+  -- | Beyond this, the one under the root of 'asinhOf' is left out. Below its reciprocal, so is the square.
   largeArea :: a
+
+  -- | Up to this, 'halfExp' takes the whole exponential.
+  largestExponent :: a
+
+  -- | What a bound is compared with: of a Double, only the high half.
+  leading :: a -> a
 
 instance Precision Double where
   toDouble x = x
+  exponential = expDouble
+  logarithm = logDouble
   mulAdd = fmaDouble
   log2Parts = (6.93147180369123816490e-1, 1.90821492927058770002e-10)
   quintic c0 c1 c2 c3 c4 c5 x =
@@ -45,15 +57,21 @@ instance Precision Double where
      in mulAdd (y * y * y) (mulAdd x c7 c6) (mulAdd (y * y) (mulAdd x c5 c4) low)
   earlyOne = 20
   largeArea = 268435456
+  largestExponent = 709.7822265624999
+  leading x = bitsToDouble (andInt (doubleToBits x) (shiftLeft (-1) 32))
 
 instance Precision Float where
   toDouble = widen
+  exponential = expFloat
+  logarithm = logFloat
   mulAdd a b c = a * b + c
   log2Parts = (6.9313812256e-1, 9.0580006145e-6)
   quintic c0 c1 c2 c3 c4 c5 x = c0 + x * (c1 + x * (c2 + x * (c3 + x * (c4 + x * c5))))
   septic c1 c2 c3 c4 c5 c6 c7 x = x * (c1 + x * (c2 + x * (c3 + x * (c4 + x * (c5 + x * (c6 + x * c7))))))
   earlyOne = 23
-  largeArea = 16384
+  largeArea = 32768
+  largestExponent = 88.72167205810547
+  leading x = x
 
 through :: Precision a => (Double -> Double) -> a -> a
 {-# INLINE through #-}
@@ -104,10 +122,8 @@ logOnePlus x
 -- | Half of e^x, even where e^x itself is too large.
 halfExp :: Precision a => a -> a
 halfExp x
-  | isFinite (toDouble whole) = 0.5 * whole
-  | otherwise = let root = through expDouble (0.5 * x) in 0.5 * root * root
-  where
-    whole = through expDouble x
+  | x <= largestExponent = 0.5 * exponential x
+  | otherwise = let root = exponential (0.5 * x) in 0.5 * root * root
 
 sinhOf, coshOf, tanhOf, asinhOf, acoshOf, atanhOf :: Precision a => a -> a
 sinhOf = oddFunction positive
@@ -117,7 +133,7 @@ sinhOf = oddFunction positive
       | otherwise = let t = expMinusOne x in 0.5 * (if x < 1 then 2 * t - t * t / (t + 1) else t + t / (t + 1))
 coshOf x
   | abs x < 0.3465735912322998 = let t = expMinusOne (abs x); w = 1 + t in 1 + t * t / (w + w)
-  | abs x < 22 = let t = through expDouble (abs x) in 0.5 * t + 0.5 / t
+  | abs x < 22 = let t = exponential (abs x) in 0.5 * t + 0.5 / t
   | otherwise = halfExp (abs x)
 tanhOf y
   | abs y >= 2.7755575615628914e-17 = if y < 0 then negate (positive (negate y)) else positive y
@@ -130,12 +146,13 @@ tanhOf y
 asinhOf = oddFunction positive
   where
     positive x
-      | x > largeArea = logOfTwice x
-      | x > 2 = through logDouble (2 * x + 1 / (through sqrtDouble (x * x + 1) + x))
+      | x < recip largeArea = x
+      | leading x > largeArea = logOfTwice x
+      | leading x > 2 = logarithm (2 * x + 1 / (through sqrtDouble (x * x + 1) + x))
       | otherwise = logOnePlus (x + x * x / (1 + through sqrtDouble (1 + x * x)))
 acoshOf x
   | x >= 268435456 = logOfTwice x
-  | x > 2 = through logDouble (2 * x - 1 / (x + through sqrtDouble (x * x - 1)))
+  | leading x > 2 = logarithm (2 * x - 1 / (x + through sqrtDouble (x * x - 1)))
   | x >= 1 = let t = x - 1 in logOnePlus (t + through sqrtDouble (2 * t + t * t))
   | otherwise = fromDouble notANumber
 atanhOf = oddFunction positive
@@ -146,4 +163,4 @@ atanhOf = oddFunction positive
       | otherwise = fromDouble (if x == 1 then infinity else notANumber)
 
 logOfTwice :: Precision a => a -> a
-logOfTwice x = through logDouble x + 0.6931471805599453
+logOfTwice x = logarithm x + 0.6931471805599453

@@ -57,6 +57,13 @@ instance Integral a => Real (Ratio a) where
 instance Integral a => RealFrac (Ratio a) where
   properFraction (a :% b) = case quotRem a b of (q, r) -> (fromIntegral q, r :% b)
 
+  -- These comparisons are GHC's, which matters once a bounded type has wrapped round.
+  round x = case properFraction x of
+    (whole, part) -> case compare (abs part) 0.5 of
+      LT -> whole
+      EQ | even whole -> whole
+      _ -> whole + (if x < 0 then -1 else 1)
+
 instance Integral a => Enum (Ratio a) where
   succ x = x + 1
   pred x = x - 1

@@ -74,10 +74,11 @@ class (Real a, Fractional a) => RealFrac a where
   round x = case properFraction x of
     (whole, part) ->
       let away = if part < 0 then whole - 1 else whole + 1
-       in case compare (abs part * 2) 1 of
-            LT -> whole
-            EQ -> if even whole then whole else away
-            GT -> away
+       in case signum (abs part - 0.5) of
+            -1 -> whole
+            0 -> if even whole then whole else away
+            1 -> away
+            _ -> error "round: the fractional part is not a number"
   ceiling x = case properFraction x of (whole, part) -> if part > 0 then whole + 1 else whole
   floor x = case properFraction x of (whole, part) -> if part < 0 then whole - 1 else whole
 

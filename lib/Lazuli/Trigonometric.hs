@@ -1,12 +1,15 @@
 {-# LANGUAGE BangPatterns #-}
 {-# LANGUAGE NoImplicitPrelude #-}
 
--- | The trigonometric functions and their inverses, from exactly rounded operations only.
--- Each reduces its argument to a short interval and sums a Taylor series.
-module Lazuli.Trigonometric (sinDouble, cosDouble, tanDouble, asinDouble, acosDouble, atanDouble) where
+-- | Sines, cosines and the inverse trigonometric functions of a Double. Each reduces its argument to a short interval
+-- and sums a series. The inverses are nearly always the nearest Double, and do not follow the C library's steps.
+module Lazuli.Trigonometric
+  ( sinDouble, cosDouble, asinDouble, acosDouble, atanDouble
+  , Angle (..), rightAngles, reduceAngle, Point (..), circlePoint
+  ) where
 
 import Lazuli.Base
-import Lazuli.Exponential
+import Lazuli.Elementary
 import Lazuli.Float
 import Lazuli.Num
 import Lazuli.Ord
@@ -21,15 +24,30 @@ halfPi = Wide 1.5707963267948966 6.123233995736766e-17
 -- | A number of right angles, and a remainder of at most half of one.
 data Angle = Angle !Int !Double !Double
 
--- | Subtracts pi / 2 in three parts. The first two steps are exact.
+-- | Gives about how many right angles there are in an angle below 2^27, and the angle less so many times the first 55
+-- bits of one, which is exact.
+rightAngles :: Double -> (Double -> Double -> a) -> a
+{-# INLINE rightAngles #-}
+rightAngles x finish = finish k (fmaDouble k 1.3909067564377153e-08 (fmaDouble k (-1.5707963407039642) x))
+  where
+    !k = fmaDouble x 0.6366197723675814 6755399441055744 - 6755399441055744
+
+-- | Subtracts pi / 2 in parts. A small angle has the steps of the GNU C library, and a larger one is exact to 106 bits.
 reduceAngle :: Double -> Angle
 reduceAngle x
-  | abs x < 0.785 = Angle 0 x 0
+  | abs x < 105414336 = rightAngles x $ \k left ->
+      let less part a = let !b = fmaDouble k part a in Wide b (fmaDouble k part (a - b))
+          !(Wide r r') = less 4.97899623147991e-17 left
+          !(Wide s s') = less 1.9034889620193266e-25 r
+       in Angle (doubleToInt k) s (r' + s')
   | abs x < 1e12 =
-      let !k = nearestWhole (x * 0.6366197723675814)
+      let !rough = nearestWhole (x * 0.6366197723675814)
+          left = fmaDouble rough (-6.123233995736766e-17) (fmaDouble rough (-1.5707963267948966) x)
+          !k = rough + nearestWhole (left * 0.6366197723675814)
           !(Wide p p') = exactProduct k (-6.123233995736766e-17)
           !(Wide r r') = exactSum (fmaDouble k (-1.5707963267948966) x) p
-       in Angle (doubleToInt k) r (r' + fmaDouble k 1.4973849048591698e-33 p')
+          !(Wide s s') = orderedSum r (r' + fmaDouble k 1.4973849048591698e-33 p')
+       in Angle (doubleToInt k) s s'
   | isFinite x = reduceHuge x
   | otherwise = Angle 0 (x - x) 0
 
@@ -64,35 +82,69 @@ alternating z a b c d rest = fmaDouble (y * y) rest (fmaDouble y (fmaDouble z (n
   where
     y = z * z
 
-sinSeries, cosSeries :: Double -> Double -> Wide
-sinSeries r r' = case exactProduct r r * wide r * Wide 0.16666666666666666 9.25185853854297e-18 of
-  Wide c c' -> case orderedSum r (negate c) of
-    Wide s s' -> orderedSum s (s' - c' + r' * (1 - z * (0.5 - z * (1 / 24))) + r * z * z * series)
-  where
-    z = r * r
-    series = alternating z (1 / 120) (1 / 5040) (1 / 362880) (1 / 39916800) end
-    end = 1 / 6227020800 - z * (1 / 1307674368000 - z * (1 / 355687428096000))
-cosSeries r r' = case exactProduct r r of
-  Wide z z' -> case orderedSum 1 (negate 0.5 * z) of
-    Wide c c' ->
-      let series = alternating z (1 / 24) (1 / 720) (1 / 40320) (1 / 3628800) end
-          end = alternating z (1 / 479001600) (1 / 87178291200) (1 / 20922789888000) (1 / 6402373705728000) 0
-       in orderedSum c (c' - (0.5 * z' + r * r') * (1 - z * (1 / 6)) + z * z * series)
+-- | A sine and a cosine.
+data Point = Point !Wide !Wide
 
--- | The sine of an angle that is so many right angles further on.
-sineAfter :: Int -> Angle -> Double
-sineAfter extra (Angle turns r r') = if andInt quadrant 2 == 0 then size else negate size
+-- | To all the bits of a 'Wide', for an angle below 1. It is too slow for any use but a table.
+circlePoint :: Double -> Point
+circlePoint x = Point (0 + wide x * series 2) (series 1)
   where
-    quadrant = turns + extra
-    size = rounded (if even quadrant then sinSeries r r' else cosSeries r r')
+    series n = if n > 28 then 1 else 1 - exactProduct x x * series (n + 2) / wide (n * (n + 1))
 
-sinDouble, cosDouble, tanDouble :: Double -> Double
-sinDouble = oddFunction (\x -> sineAfter 0 (reduceAngle x))
-cosDouble x = sineAfter 1 (reduceAngle x)
-tanDouble = oddFunction $ \x -> case reduceAngle x of
-  Angle turns r r'
-    | even turns -> rounded (sinSeries r r' / cosSeries r r')
-    | otherwise -> negate (rounded (cosSeries r r' / sinSeries r r'))
+-- | For j / 128.
+points :: Items Point
+{-# NOINLINE points #-}
+points = tabulate 111 (\j -> circlePoint (j / 128))
+
+-- | Gives the nearest point of the table to a positive angle, and how far the angle is beyond it.
+nearPoint :: Double -> (Point -> Double -> Double) -> Double
+{-# INLINE nearPoint #-}
+nearPoint x finish = case indexItem points (doubleToInt j) of Box point -> finish point (x - j / 128)
+  where
+    !j = nearestWhole (128 * x)
+
+-- | (sin d - d) / d^3 and (1 - cos d) / d^2, given the square of a d that is at most 1 / 256.
+sineRest, cosineRest :: Double -> Double
+sineRest z = fmaDouble z 8.333332142857223e-3 (-0.16666666666666488)
+cosineRest z = fmaDouble z (fmaDouble z 1.3888887400793761e-3 (-4.166666666666644e-2)) 0.5
+
+-- | Of a sum of at most 0.86 either way.
+sine, cosine :: Double -> Double -> Double
+sine r r'
+  | r < 0 = negate (sine (negate r) (negate r'))
+  | r < 0.126 = r + fmaDouble (fmaDouble series r (-0.5 * r')) (r * r) r'
+  | otherwise = nearPoint r $ \(Point (Wide s s') (Wide c c')) d ->
+      let rise = d + fmaDouble (d * (d * d)) (sineRest (d * d)) r'
+          fall = fmaDouble d r' (d * d * cosineRest (d * d))
+       in s + fmaDouble c rise (fmaDouble (negate s) fall (fmaDouble rise c' s'))
+  where
+    series = term (-0.16666666666666666) $ term 0.008333333333332329 $ term (-0.00019841269834414642) $
+      term 2.755729806860771e-06 (-2.5022014848318398e-08)
+    term a rest = fmaDouble (r * r) rest a
+cosine r r'
+  | r < 0 = cosine (negate r) (negate r')
+  | otherwise = nearPoint r $ \(Point (Wide s s') (Wide c c')) beyond ->
+      let d = beyond + r'
+          rise = fmaDouble (d * (d * d)) (sineRest (d * d)) d
+          fall = d * d * cosineRest (d * d)
+       in c + fmaDouble (negate s) rise (fmaDouble (negate c) fall (fmaDouble (negate rise) s' c'))
+
+-- | The sine of an angle that is so many right angles further on. The angle is not negative.
+sineAfter :: Int -> Double -> Double
+sineAfter extra x
+  | x < 0.85546875 = if extra == 0 then sine x 0 else cosine x 0
+  | x < 2.4262638092041016 = case halfPi of
+      Wide right right'
+        | extra == 0 -> cosine (right - x) right'
+        | Wide r r' <- orderedSum (right - x) right' -> sine r r'
+  | not (isFinite x) = notANumber
+  | Angle turns r r' <- reduceAngle x =
+      let size = if even (turns + extra) then sine r r' else cosine r r'
+       in if andInt (turns + extra) 2 == 0 then size else negate size
+
+sinDouble, cosDouble :: Double -> Double
+sinDouble = oddFunction (sineAfter 0)
+cosDouble x = sineAfter 1 (abs x)
 
 -- | The angle of a right triangle, from its opposite and adjacent sides.
 angleOf :: Wide -> Wide -> Wide

@@ -29,11 +29,8 @@ NOT_PROBED = re.compile(
     r"forever|until|m?fix|some|many|iterateUntil|unfold(r|l|Tree|Forest).*|from.*(Asc|Desc)List.*"
     r"|.*(Monotonic|Antitone)|mergeWithKey|unsafe.*|trace.*"
 )
-# docs/library.md says how these differ. The samples of sortBy's argument are not orders.
-DIFFERENT = re.compile(
-    r"Data.Sequence (sortBy|unstableSort(By|On| Seq Tie)) .*|Data.Int(Map|Set).* splitRoot .*"
-    r"|.* (floatToDigits|(getN|n)umCapabilities) .*"
-)
+# docs/library.md says how these differ.
+DIFFERENT = re.compile(r"Data.Int(Map|Set).* splitRoot .*|.* (floatToDigits|(getN|n)umCapabilities) .*")
 MOST_ARGUMENTS = 4
 VARIABLE = re.compile(r"(?<![\w'])(?!forall)[a-z_][\w']*")
 

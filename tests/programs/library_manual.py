@@ -21,13 +21,11 @@ Results differ from GHC's in these places:
 
 | Where | Difference |
 | --- | --- |
-| `log`, trigonometric functions | The last bit, for up to 6 arguments in 1,000, or 80 for a `Float` |
-| `logBase` | The last two bits. Here, above and below, GHC's own value depends on its machine's C library |
-| `exp`, `**`, `asinh`, `acosh`, and `cosh` of a `Float` | The last bit, for at most 1 argument in 1,000 |
+| `asin`, `acos`, `atan` and `atan2` of a `Double` | The last bit, for at most 4 arguments in 1,000 |
+| The other functions of `Floating` | None from GHC with the GNU C library 2.36 on x86-64-v3. On other machines GHC's own last bit differs |
 | `compare` on `IntSet` | The order of the ascending lists. GHC 9.0 errs for some keys outside 0 to 63 |
 | A strict fold or a test for a submap, over undefined values | The order of evaluation can decide which fails |
 | `seq` on an `Eval` | Takes its steps |
-| `unstableSortBy`, `unstableSortOn` | Stable |
 | `floatToDigits` | Base 10 only |
 | `unsafeAt`, `unsafeRead`, `unsafeWrite`; `unsafeFreeze`, `unsafeThaw` | Check the index; copy |
 | `splitRoot` on `IntMap` and `IntSet` | The same entries in the same order, but it may cut elsewhere |

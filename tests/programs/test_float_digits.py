@@ -7,10 +7,9 @@ import pytest
 from programs import LAZULI
 
 MOST_IN_A_THOUSAND = 4  # What release 0.3.0 promised.
-OPEN = pytest.mark.xfail(reason="library-5: it is the Double function, rounded", raises=AssertionError, strict=False)
 
 
-@pytest.mark.parametrize("name", ["sqrt", *(pytest.param(name, marks=OPEN) for name in ("sin", "tan", "asin", "atan"))])
+@pytest.mark.parametrize("name", ["sqrt", "sin", "tan", "asin", "atan"])
 def test_library_5_few_results_differ_from_the_c_librarys(tmp_path, name):
     (tmp_path / "Main.hs").write_text(
         f"main = mapM_ (\\i -> print (realToFrac ({name} (i / 1024 :: Float)) :: Double)) [1 .. 1000]\n")
