@@ -1,6 +1,6 @@
 # Derived instances took other ways than GHC's
 
-Case: lang-3. Found by the compiler's maintainer, a model, from a tester's leads.
+Cases: lang-3, user-40. Found by the language's testers and the compiler's maintainer, models.
 
 **How it showed.** Each gave another value than GHC where a field's instance was lawless, or failed on a value that GHC does not look at.
 
@@ -9,6 +9,7 @@ Case: lang-3. Found by the compiler's maintainer, a model, from a tester's leads
 | `Functor`, `Foldable` or `Traversable` over a phantom parameter, or of an empty type | The value is converted, or ignored |
 | `Functor` or `Foldable` of a newtype, with both `DeriveAnyClass` and newtype deriving on | It is generated, not borrowed |
 | The same of a newtype of a pair, with only newtype deriving on | It is borrowed |
+| The same of a newtype such as `Cont`, whose field does not end in the parameter. It was refused (user-40), since the written field was judged, not its type | It is generated |
 | `Ix` of a newtype | It is always borrowed |
 | `<$` | It calls that of each innermost container |
 | `traverse` | Its first two fields are joined by `liftA2` |

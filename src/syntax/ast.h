@@ -102,12 +102,13 @@ struct Expr {
     Record,         // items[0] {items[1] = items[2], ...}: construction, update or pattern
   };
   Kind kind = Kind::Var;
-  bool has_wildcard = false;    // Record: it ends in `..`.
-  bool is_expansion = false;    // The Expander made it.
-  bool is_section = false;      // App: a left section, which is a function whatever its operator is.
-  bool leaves_branch = false;   // Var: of a parallel comprehension's branch, on its way to the others.
-  bool joins_branches = false;  // App: its last argument has the sources of an earlier one's variables.
-  bool only_carries = false;    // Con: it holds results of a pattern synonym's matcher, of whatever rank.
+  bool has_wildcard = false;         // Record: it ends in `..`.
+  bool is_expansion = false;         // The Expander made it.
+  bool is_section = false;           // App: a left section, which is a function whatever its operator is.
+  bool leaves_branch = false;        // Var: of a parallel comprehension's branch, on its way to the others.
+  bool joins_branches = false;       // App: its last argument has the sources of an earlier one's variables.
+  bool only_carries = false;         // Con: it holds the results of a generated view, of whatever rank.
+  bool is_synonym_argument = false;  // Var: it is a result of a pattern synonym's matcher.
   char32_t code = 0;
   Position position;
   QualifiedName name;

@@ -292,6 +292,13 @@ Pattern* Expander::through_variable(const Pattern& resolved) {
                            is_view ? resolved.items[1] : modules_.arena().add(resolved)});
 }
 
+Pattern* Expander::through_carrier(Pattern* resolved) {
+  Entity* subject = fresh("subject");
+  Pattern* found = carrier("Just", {});
+  found->items = {resolved};
+  return node(Kind::View, {lambda({clause({ref(subject)}, just({ref(subject)}))}), found});
+}
+
 Pattern* Expander::list_pattern(const std::vector<Pattern*>& elements) {
   Pattern* rest = call("[]", {});
   for (size_t i = elements.size(); i-- > 0;) rest = call(":", {elements[i], rest});

@@ -64,6 +64,8 @@ class Expander {
   Pattern* synonym_pattern(const Pattern& pattern);
   // For a subject of a polymorphic type, which only a use of a variable can instantiate: `(\x -> x) -> p`.
   Pattern* through_variable(const Pattern& resolved);
+  // For a pattern whose type, which may be polymorphic, is not its subject's: `(\x -> Just x) -> Just p`.
+  Pattern* through_carrier(Pattern* resolved);
   Pattern* list_pattern(const std::vector<Pattern*>& elements);
   Pattern* equality_pattern(const Expr& constant);
 

@@ -473,12 +473,6 @@ const Rule* rule_for(const Instance& instance) {
   return found != kRules.end() && instance.type_class->module->file->is_library() ? found : nullptr;
 }
 
-bool mentions(const syntax::TypeExpr& type, Name variable) {
-  return type.name.name == variable || std::ranges::any_of(type.items, [&](const syntax::TypeExpr* item) {
-           return mentions(*item, variable);
-         });
-}
-
 // As in GHC, these neither look at the value nor use the instances of its fields. Nothing for another class.
 // This `coerce` is the primitive, which checks nothing.
 std::string_view methods_for_phantom(const Instance& instance) {
@@ -503,8 +497,7 @@ bool is_stock(const Instance& instance) {
   return rule_for(instance) != nullptr && rule_for(instance)->use != Use::GenericDefault;
 }
 
-bool is_borrowed_by_default(const Instance& instance) {
-  if (instance.type->kind != Entity::Kind::Newtype) return false;
+bool is_borrowed_by_default(const Instance& instance, Type* wrapped) {
   const syntax::Extensions& extensions = instance.module->extensions;
   const Rule* rule = is_stock(instance) ? rule_for(instance) : nullptr;
   if (rule != nullptr && rule->use == Use::AlwaysBorrowed) return true;
@@ -512,17 +505,10 @@ bool is_borrowed_by_default(const Instance& instance) {
   if (rule == nullptr) return true;
   if (rule->use == Use::AlsoForNewtypes) return false;
   if (rule->shape != Shape::Container) return true;
-  // With both extensions, GHC prefers its own rule wherever that applies.
-  if (extensions.has(syntax::Extension::DeriveAnyClass)) return false;
-  // Only a field that ends in the parameter has a Functor or a Foldable to lend. Of tuples and functions, a
-  // pair lends it, unless the parameter is in its first part too.
-  const syntax::TypeExpr& field = *instance.type->members[0]->constructor->fields[0].type;
-  if (field.items.empty() || field.items.back()->kind != syntax::TypeExpr::Kind::Var) return false;
-  const std::string_view head = field.head().name.name.text();
-  const Name parameter = instance.type->declaration->parameters.back();
-  return !head.starts_with('(') ||
-         (head == "(,)" && field.items.size() == 3 && field.items[2]->name.name == parameter &&
-          !mentions(*field.items[1], parameter));
+  // GHC falls back on its own rule, and prefers it if both extensions are on.
+  if (wrapped == nullptr || extensions.has(syntax::Extension::DeriveAnyClass)) return false;
+  const Entity* head = spine_of(wrapped).head->constructor;
+  return head == nullptr || !head->name.text().starts_with("(,,");  // Few long tuples have instances.
 }
 
 bool has_generic_default(const Instance& instance) {

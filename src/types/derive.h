@@ -11,9 +11,12 @@
 
 namespace lazuli::types {
 
-bool is_stock(const Instance& instance);                // GHC has a rule of its own for the class.
-bool is_borrowed_by_default(const Instance& instance);  // From what a newtype wraps.
-bool has_generic_default(const Instance& instance);     // GHC would find its methods by way of Generic.
+bool is_stock(const Instance& instance);             // GHC has a rule of its own for the class.
+bool has_generic_default(const Instance& instance);  // GHC would find its methods by way of Generic.
+
+// Whether a newtype takes the instance of `wrapped`, if no strategy is stated. That is its field's type
+// without the parameters that the class supplies, or null if they cannot be left off.
+bool is_borrowed_by_default(const Instance& instance, Type* wrapped);
 
 // Refuses a class that is not stock, or cannot be derived for this type.
 void check_derivable(const Instance& instance);

@@ -298,6 +298,17 @@ Scheme Environment::convert(const syntax::QualifiedType& signature, const syntax
   return Converter(*this, module, {}, &outer).signature(signature);
 }
 
+Scheme Environment::convert_in_pattern(const syntax::QualifiedType& signature, const syntax::Module& module,
+                                       const TypeVariables& outer) {
+  kinds_.check_signature(signature, module);
+  Converter converter(*this, module, {}, &outer);
+  converter.quantify_new_variables(true);
+  const Position position = signature.type->position;
+  const bool is_plain = !signature.has_forall && signature.context.empty();
+  const TypeExpr whole{.kind = TypeExpr::Kind::Qualified, .position = position, .qualified = &signature};
+  return converter.finish(converter.gather(converter.type(is_plain ? *signature.type : whole), position));
+}
+
 Scheme Environment::convert(const TypeExpr& type, const syntax::Module& module,
                             const std::vector<Name>& variables, const TypeVariables& outer) {
   Converter converter(*this, module, variables, &outer);

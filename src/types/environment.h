@@ -40,6 +40,9 @@ class Environment {
   // Quantifies the signature's variables that are not among `outer`.
   Scheme convert(const syntax::QualifiedType& signature, const syntax::Module& module,
                  const TypeVariables& outer);
+  // Likewise, but what the signature's own `forall` and context say stays inside the type.
+  Scheme convert_in_pattern(const syntax::QualifiedType& signature, const syntax::Module& module,
+                            const TypeVariables& outer);
   // A type of any kind without a `forall`, or a class with some of its arguments. Its other variables follow
   // `variables`.
   Scheme convert(const syntax::TypeExpr& type, const syntax::Module& module,

@@ -132,7 +132,9 @@ void Inference::declared_binding(const Binding& binding, const Scheme& scheme) {
     // The signature of an instance's method may only name its type's parts.
     const Entity& variable = *binding.variables[0];
     if (variable.is_instance_method && variable.signature != nullptr) {
-      unify(type, pattern_signature(*variable.signature, variable.signature->has_forall), binding.position);
+      const Scheme own = environment_.convert(*variable.signature, module_, type_variables_);
+      unify(type, name_parts(noted(*variable.signature, own), variable.signature->type->position),
+            binding.position);
     }
     check_binding(binding, type);
   });
@@ -227,7 +229,9 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
     for (const Entity* variable : binding->variables) open_variable(*variable);
   }
   for (const Binding* binding : group) {
-    check_binding(*binding, binding->is_simple() ? open_.at(binding->variables[0]).type : hole());
+    Type* type =
+        binding->is_simple() ? open_.at(binding->variables[0]).type : declared_polytype(*binding->pattern);
+    check_binding(*binding, type != nullptr ? type : hole());
   }
   // A pattern synonym is always generalised.
   const bool is_monomorphic = mono_local_binds_ && outermost_use_ < level_ && !is_matcher(*group[0]);

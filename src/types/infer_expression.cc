@@ -203,6 +203,8 @@ void Inference::check_polymorphic(const Expr& expr, Type* expected) {
 void Inference::check_application(const Expr& expr, Type* expected) {
   const std::vector<const Expr*> parts = parts_of_call(expr);
   const Expr& function = *parts[0];
+  if (function.only_carries)
+    std::ranges::for_each(parts, [&](const Expr* part) { refuse_if_existential(*part); });
   Type* const whole =
       function.only_carries ? carrier_type(function, expected, std::span(parts).subspan(1)) : infer(function);
   Type* result = whole;
@@ -233,7 +235,6 @@ void Inference::check_application(const Expr& expr, Type* expected) {
 
 // A carrier holds what is expected of it. If that is not yet known, a polymorphic result stays so.
 Type* Inference::carrier_type(const Expr& carrier, Type* expected, std::span<const Expr* const> results) {
-  for (const Expr* result : results) refuse_if_existential(*result);
   const Scheme& scheme = environment_.scheme_of(*carrier.entity);
   const Spine spine = spine_of(expected);
   std::vector<Type*> held = spine.arguments;
@@ -250,7 +251,7 @@ Type* Inference::carrier_type(const Expr& carrier, Type* expected, std::span<con
 
 // For a result of a pattern synonym's matcher. That is at level 1, so only its pattern makes a deeper Rigid.
 void Inference::refuse_if_existential(const Expr& result) {
-  if (result.kind != Kind::Var) return;
+  if (!result.is_synonym_argument) return;
   const auto refuse = [&](const Type* variable) {
     if (variable->kind == Type::Kind::Rigid && variable->level > 1)
       syntax::unsupported(result.position, "a pattern synonym with an argument of existential type");
@@ -262,8 +263,11 @@ void Inference::check_function(const std::vector<syntax::Clause>& clauses, Type*
                                Position position) {
   std::vector<Type*> arguments(clauses[0].patterns.size());
   Type* result = expected;
-  for (Type*& argument : arguments) {
-    if (store_.split_function(result, argument, result, position)) continue;
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    // Only a pattern's signature makes an inferred function take a polymorphic argument.
+    Type* declared = follow(result)->is_hole ? declared_polytype(*clauses[0].patterns[i]) : nullptr;
+    if (declared != nullptr) unify(result, store_.function(declared, hole()), position);
+    if (store_.split_function(result, arguments[i], result, position)) continue;
     fail(position, "type mismatch: expected `{}`, but this is a function of {} argument{}",
          Printer().show(expected), arguments.size(), arguments.size() == 1 ? "" : "s");
   }
@@ -336,6 +340,7 @@ void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
   const bool is_closed = pattern.source != nullptr && !not_closed_.contains(pattern.source->entity);
   if (mono_local_binds_ && pattern.kind == Kind::Var && pattern.entity->binding == nullptr && !is_closed)
     not_closed_[pattern.entity] = level_;
+  if (pattern.kind == Kind::Typed) return check_typed_pattern(pattern, expected);
   if (is_polytype(expected)) {
     if (take_polytype(pattern, expected)) return;
     pattern = *syntax::Expander(environment_.modules(), pattern.position).through_variable(pattern);
@@ -379,12 +384,6 @@ void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
     case Kind::Lazy:
       check_lazy_pattern(*pattern.items[0], expected);
       break;
-    case Kind::Typed:
-      if (pattern.type->has_forall || !pattern.type->context.empty()) {
-        syntax::unsupported(pattern.position, "a polymorphic type in a pattern");
-      }
-      unify(expected, pattern_signature(*pattern.type), pattern.position);
-      [[fallthrough]];
     default:
       for (syntax::Pattern* part : pattern.items) check_pattern(*part, expected);
   }
@@ -424,15 +423,44 @@ void Inference::close_existentials(size_t left_open) {
   }
 }
 
+// The subject must be at least as polymorphic as the signature, which is the type of what is inside.
+void Inference::check_typed_pattern(syntax::Pattern& pattern, Type* expected) {
+  Type* declared = pattern_signature(*pattern.type);
+  if (!is_polytype(declared) && !is_polytype(expected)) {
+    unify(expected, declared, pattern.position);
+    return check_pattern(*pattern.items[0], expected);
+  }
+  pattern = *syntax::Expander(environment_.modules(), pattern.position).through_carrier(pattern.items[0]);
+  Type* held = store_.apply(builtin("Maybe"), declared);
+  check(*pattern.items[0], store_.function(expected, held));
+  check_pattern(*pattern.items[1], held);
+}
+
+// Null, unless the pattern's own signature has a `forall` or a context.
+Type* Inference::declared_polytype(const syntax::Pattern& pattern) {
+  if (pattern.kind == Kind::Bang || pattern.kind == Kind::Lazy) return declared_polytype(*pattern.items[0]);
+  if (pattern.kind != Kind::Typed) return nullptr;
+  const size_t outer_variables = type_variables_.size();
+  Type* declared = pattern_signature(*pattern.type);
+  type_variables_.resize(outer_variables);
+  return declared->has_forall ? declared : nullptr;
+}
+
 // A variable that is new here names whatever type it meets.
-Type* Inference::pattern_signature(const syntax::QualifiedType& signature, bool binds) {
-  const Position position = signature.type->position;
-  const Scheme scheme = noted(signature, environment_.convert(signature, module_, type_variables_));
+Type* Inference::pattern_signature(const syntax::QualifiedType& signature) {
+  Scheme scheme = noted(signature, environment_.convert_in_pattern(signature, module_, type_variables_));
+  scheme.scoped = scheme.variables.size();
+  return name_parts(scheme, signature.type->position);
+}
+
+// Its type, with an Unknown for each variable. The scoped ones come into scope as names for those.
+Type* Inference::name_parts(const Scheme& scheme, Position position) {
   std::vector<Type*> variables;
   for (const Name name : scheme.variables) {
     variables.push_back(fresh());
-    if (binds) type_variables_.emplace_back(name, variables.back());
-    if (binds && mono_local_binds_) bound_by_patterns_[variables.back()] = level_;
+    if (variables.size() > scheme.scoped) continue;
+    type_variables_.emplace_back(name, variables.back());
+    if (mono_local_binds_) bound_by_patterns_[variables.back()] = level_;
   }
   return store_.substitute(scheme.type, variables, position);
 }

@@ -85,7 +85,10 @@ class Inference {
   void check_lazy_pattern(syntax::Pattern& pattern, Type* expected);
   Type* open_existential(const syntax::Pattern& pattern);
   void close_existentials(size_t left_open);
-  Type* pattern_signature(const syntax::QualifiedType& signature, bool binds = true);
+  void check_typed_pattern(syntax::Pattern& pattern, Type* expected);
+  Type* declared_polytype(const syntax::Pattern& pattern);
+  Type* pattern_signature(const syntax::QualifiedType& signature);
+  Type* name_parts(const Scheme& scheme, Position position);
   Scheme noted(const syntax::QualifiedType& written, Scheme scheme);
   uint32_t outermost_pattern_variable(const syntax::QualifiedType& written,
                                       std::vector<Name> hidden = {}) const;

@@ -202,7 +202,9 @@ void Instances::choose_source(Instance& instance, const syntax::Derivation& deri
   syntax::Derivation::Strategy strategy = derivation.strategy;
   if (strategy == Unstated) {
     const bool is_any_class = extensions.has(syntax::Extension::DeriveAnyClass) && !is_stock(instance);
-    strategy = is_any_class ? AnyClass : is_borrowed_by_default(instance) ? Newtype : Stock;
+    const bool borrows = instance.type->kind == Entity::Kind::Newtype &&
+                         is_borrowed_by_default(instance, wrapped_type(instance));
+    strategy = is_any_class ? AnyClass : borrows ? Newtype : Stock;
   }
   if (strategy == Newtype || strategy == Via) return borrow(instance, derivation.via);
   if (strategy == AnyClass && !has_generic_default(instance)) return;
@@ -233,6 +235,14 @@ void Instances::borrow(Instance& instance, const syntax::TypeExpr* via) {
   }
   if (instance.type->kind != Entity::Kind::Newtype) refuse_derivation(instance, "it is not a newtype");
   if (!instance.module->file->is_library()) require_constructors(instance);
+  Type* wrapped = wrapped_type(instance);
+  if (wrapped == nullptr)
+    refuse_derivation(instance, "its field must end in its last parameter, and not have it twice");
+  instance.borrowed = {instance.type_class, store_.apply(instance.head.type->function, wrapped)};
+}
+
+// A newtype's field, without the parameters that the instance's head leaves off. Null if that cannot be done.
+Type* Instances::wrapped_type(const Instance& instance) {
   std::vector<Type*> arguments = instance.type_arguments();
   const size_t kept = arguments.size();
   while (arguments.size() < instance.type->declaration->parameters.size())
@@ -240,15 +250,13 @@ void Instances::borrow(Instance& instance, const syntax::TypeExpr* via) {
   Type* wrapped = store_.substitute(environment_.field_types(*instance.type->members[0])[0], arguments,
                                     instance.position);
   for (size_t i = arguments.size(); i-- > kept; wrapped = wrapped->function) {
-    if (wrapped->argument != arguments[i])
-      refuse_derivation(instance, "its field does not end in its last parameter");
+    if (wrapped->argument != arguments[i] || wrapped->has_forall) return nullptr;
   }
-  const auto refuse_rigid = [&](const Type* variable) {
-    if (variable->kind == Type::Kind::Rigid)
-      refuse_derivation(instance, "its field has its last parameter twice");
-  };
-  store_.for_each_variable(wrapped, refuse_rigid, instance.position);
-  instance.borrowed = {instance.type_class, store_.apply(instance.head.type->function, wrapped)};
+  bool has_left_off = false;
+  store_.for_each_variable(
+      wrapped, [&](const Type* variable) { has_left_off |= variable->kind == Type::Kind::Rigid; },
+      instance.position);
+  return has_left_off ? nullptr : wrapped;
 }
 
 bool Instances::grow_context(Instance& instance) {
