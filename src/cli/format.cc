@@ -62,6 +62,7 @@ std::string count_of(uint64_t count, std::string_view noun) {
 std::string progress_of(const store::JobStatus& status) {
   const store::Progress& progress = status.progress();
   if (status.state() != store::RUNNING) {
+    if (progress.awaits_nodes()) return "queued, out of memory until the nodes that are away return";
     if (progress.jobs_ahead() == 0) return "queued, until a node has room";
     return fmt::format("queued, behind {} of yours", count_of(progress.jobs_ahead(), "job"));
   }

@@ -70,7 +70,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       is_root_(root == context.transport.self()) {
   if (spec.is_frugal()) {
     scheduler_.drop_sparks();
-    guard_.stop_deposits();
+    guard_.put_off_deposits();
     if (is_root_) {
       log_.append(
           fmt::format("lazuli: the job ran out of memory, and has started again without its sparks{}\n",

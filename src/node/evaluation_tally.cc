@@ -76,6 +76,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("census_collections", graph.census_collections);
   more("deposited_bytes", graph.deposited_bytes);
   more("short_offers", graph.short_offers);
+  more("unanswered_deposits", guard_.unanswered_deposits());
   more("holds_dropped", graph.holds_dropped);
   const graph::Sizes sizes = global_heap_.sizes();
   more("live_bytes", live_bytes);

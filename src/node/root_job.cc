@@ -8,6 +8,7 @@
 #include "node/diagnosis.h"
 #include "node/tally.h"
 #include "node/trace.h"
+#include "store/encoding.h"
 
 namespace lazuli::node {
 namespace {
@@ -25,6 +26,9 @@ constexpr Duration kLongestWaitForKeptWork = 5s;
 constexpr Duration kFirstPulse = 50ms;
 // Each pulse brings the timelines one level up the tree.
 constexpr int kPulsesForTrace = 10;
+// Behind a cut link a node stays a member, so the store cannot tell for how long it has been away. Between
+// two of these waits, two runs have waited 30 s for it, which comes to as long as the store would wait.
+constexpr uint32_t kMostWaitsForLinks = 5;
 
 wire::Spec make_spec(const store::RootOrder& order, const code::Executable& executable) {
   wire::Spec spec;
@@ -62,10 +66,15 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       job_(Hash::from_bytes(order.job())),
       executable_(std::move(executable)),
       largest_node_bytes_(order.largest_node_bytes()),
+      usual_(order.usual()),
+      waits_for_nodes_(order.waits_for_nodes()),
+      earlier_run_lacked_nodes_(order.lacked_nodes()),
+      was_narrow_(order.was_narrow()),
       lost_(std::chrono::duration_cast<Duration>(order.earlier_seconds() * 1s)),
       last_pulse_(now),
       pulse_interval_(kFirstPulse) {
   context.blocks.open(run, job_, split_hashes(spec().blocks()), 0, {});
+  count_members(tree().roster().size());
 }
 
 void RootJob::on_loaded() {
@@ -154,6 +163,7 @@ void RootJob::on_result_room() {
 }
 
 void RootJob::on_members(std::span<const net::Peer> members) {
+  count_members(members.size());
   tree().update_roster(members);
   pulse_interval_ = kNewsInterval;
   follow_roster({});
@@ -193,26 +203,62 @@ void RootJob::on_tree_ended(Time now) {
                         render_trace(tally, executable_));
     case Ending::Kind::kClusterError:
     case Ending::Kind::kOutOfMemory:
-      if (ending_->kind == Ending::Kind::kOutOfMemory) {
-        // It might have had more beside fewer jobs, or with its root on a larger node.
-        const size_t node_bytes = context().settings.memory_limit_bytes;
-        if (tally.progress().crowded_bytes() == 0 &&
-            node_bytes < store::uncrowded_bytes(largest_node_bytes_, spec().limits().memory_bytes()))
-          tally.mutable_progress()->set_crowded_bytes(node_bytes);
-        if (tally.progress().crowded_bytes() > 0) return store.abandon_crowded(job_, stats, tally.progress());
-      }
-      // A repair can need more memory than the program does, as when it makes a stream again.
-      if (stats.repairs() > 0 && !is_past_limit_) return store.abandon(job_);
-      if (ending_->kind == Ending::Kind::kOutOfMemory && !is_past_limit_ &&
-          ask_for_leaner_run(spec(), tally)) {
-        store.report(job_, stats, tally.progress());
-        return store.abandon(job_);
-      }
+      if (give_back(tally)) return;
       return store.fail(job_, store::Blame::kCluster, code::name_places(ending_->message, executable_), stats,
                         render_trace(tally, executable_));
     case Ending::Kind::kLost:
       return store.abandon(job_, obstacle_);
   }
+}
+
+bool RootJob::give_back(wire::Tally& tally) {
+  store::NodeLink& store = context().store;
+  const store::Stats& stats = tally.stats();
+  store::Progress& progress = *tally.mutable_progress();
+  const bool is_for_memory = ending_.value().kind == Ending::Kind::kOutOfMemory;
+  const size_t node_bytes = context().settings.memory_limit_bytes;
+  const auto is_smaller_than = [&](uint64_t other_bytes) {
+    return node_bytes < store::uncrowded_bytes(other_bytes, spec().limits().memory_bytes());
+  };
+  // A job that had no work for other nodes may use what they have free, but does not wait for their jobs.
+  if (was_narrow_) progress.set_crowded_bytes(own_tally().progress().crowded_bytes());
+  // It might have had more beside fewer jobs, or with its root on a larger node.
+  if (is_for_memory && progress.crowded_bytes() == 0 && is_smaller_than(largest_node_bytes_))
+    progress.set_crowded_bytes(node_bytes);
+  if (is_for_memory && progress.crowded_bytes() > 0) {
+    store.abandon_crowded(job_, stats, progress);
+    return true;
+  }
+  if (is_past_limit_) return false;
+  // A repair can need more memory than the program does, as when it makes a stream again.
+  if (stats.repairs() > 0) {
+    store.abandon(job_);
+    return true;
+  }
+  if (!is_for_memory) return false;
+  if (ask_for_leaner_run(spec(), tally)) {
+    progress.set_lacked_nodes(has_lacked_nodes(stats));
+    progress.set_was_narrow(!tree().has_spread());
+    store.report(job_, stats, progress);
+    store.abandon(job_);
+    return true;
+  }
+  // A job that has neither sparked nor searched has no use for more nodes.
+  const bool needs_more = earlier_run_lacked_nodes_ || (spec().is_frugal() && has_lacked_nodes(stats));
+  if (!needs_more && !is_smaller_than(usual_.node_bytes())) return false;
+  progress.set_awaits_nodes(true);
+  store.abandon_crowded(job_, stats, progress);
+  return true;
+}
+
+void RootJob::count_members(size_t members) {
+  usual_.set_nodes(std::max<uint64_t>(usual_.nodes(), members));
+  has_lacked_members_ = has_lacked_members_ || store::lacks_nodes(members, usual_.nodes());
+}
+
+bool RootJob::has_lacked_nodes(const store::Stats& stats) const {
+  return has_lacked_members_ ||
+         (store::counter(stats, "unanswered_deposits") > 0 && waits_for_nodes_ < kMostWaitsForLinks);
 }
 
 wire::Tally RootJob::total(Time now) {

@@ -33,6 +33,10 @@ class RootJob : public Job {
   void on_served() override;
   void on_ending(const Ending& ending, Time now) override;
   void on_tree_ended(Time now) override;
+  // Returns false if the job is to fail.
+  bool give_back(wire::Tally& tally);
+  void count_members(size_t members);
+  [[nodiscard]] bool has_lacked_nodes(const store::Stats& stats) const;
   // Returns when to call it again.
   Time await_kept_work(Time now);
   // Tells the other nodes of the job once it has work for them. Returns whether it has done so now.
@@ -44,6 +48,12 @@ class RootJob : public Job {
   code::Executable executable_;
 
   uint64_t largest_node_bytes_;
+  // These four are for Note [Nodes that are away].
+  store::Capacity usual_;
+  uint32_t waits_for_nodes_;
+  bool earlier_run_lacked_nodes_;
+  bool has_lacked_members_ = false;
+  bool was_narrow_;  // As in store::Lease.
   std::string obstacle_;
   Duration lost_;  // What the earlier runs took.
   Time last_pulse_;

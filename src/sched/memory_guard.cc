@@ -17,6 +17,7 @@ constexpr size_t kLeastTrimmedBytes = size_t{64} << 20;
 // For deposits. They are always the same, so a leak on one node fills no more than these before it fails.
 constexpr size_t kCandidates = 32;
 // For one that is a member and does not answer. A cut link can last, and the job may fit in some other way.
+// If it does not, it starts again: see Note [Nodes that are away].
 constexpr Duration kPatienceWithCandidates = 30s;
 
 size_t full_bytes(size_t limit_bytes) { return limit_bytes / 4 * 3; }
@@ -185,7 +186,7 @@ bool MemoryGuard::awaits_candidate(Time now) {
 
 // Each deposit costs a few collections, so it makes room for much.
 void MemoryGuard::deposit(size_t limit_bytes, bool insists) {
-  if (!may_deposit_) return;
+  if (puts_off_deposits_ && used_bytes() <= limit_bytes) return;
   std::ranges::shuffle(others_, random_);
   global_heap_.deposit(used_bytes() - limit_bytes / 4, others_, insists);
   if (global_heap_.is_depositing()) deposit_from_bytes_ = used_bytes();
@@ -195,6 +196,7 @@ void MemoryGuard::make_room(size_t limit_bytes, Time now) {
   constexpr double kBytesPerMiB = 1 << 20;
   collect(now);
   if (used_bytes() <= limit_bytes) return;
+  if (global_heap_.has_deposit_missed_peer()) ++unanswered_deposits_;
   Tasks& tasks = scheduler_.tasks();
   const uint64_t large_bytes = limit_bytes / 32;
   std::vector<TaskRecord*> suspects = tasks.victims(large_bytes);

@@ -31,8 +31,9 @@ class MemoryGuard {
   MemoryGuard(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap);
 
   void set_roster(const Roster& roster, const net::Peer& self, size_t cores);
-  // For a run without sparks, which must fit wherever `eval` would: a deposit can keep garbage alive.
-  void stop_deposits() { may_deposit_ = false; }
+  // For a run without sparks, which must fit wherever `eval` would: a deposit can keep garbage alive, so it
+  // makes one only where it would otherwise end.
+  void put_off_deposits() { puts_off_deposits_ = true; }
 
   // Whether step() should come at once. For any evaluator, under Access.
   [[nodiscard]] bool is_pressed(size_t limit_bytes) const;
@@ -48,6 +49,8 @@ class MemoryGuard {
   // Live data as of the last major collection, and stacks.
   [[nodiscard]] size_t used_bytes() const;
   [[nodiscard]] uint64_t evictions() const { return evictions_; }
+  // How often it has had to do without a member that might have taken a deposit.
+  [[nodiscard]] uint64_t unanswered_deposits() const { return unanswered_deposits_; }
 
  private:
   // Outside the heap.
@@ -74,11 +77,12 @@ class MemoryGuard {
   int64_t nodes_per_core_ = 1;
   std::optional<size_t> deposit_from_bytes_;  // What was used when the deposit under way began.
   std::optional<Time> patient_until_;         // With candidates that do not answer. Until a deposit helps.
-  bool may_deposit_ = true;
+  bool puts_off_deposits_ = false;
   bool awaits_census_ = false;
   size_t stuck_at_bytes_ = 0;  // What was used after the last one, if it did not help.
   uint64_t collections_ = 0;
   uint64_t evictions_ = 0;
+  uint64_t unanswered_deposits_ = 0;
   size_t held_bytes_ = 0;   // At the last check.
   size_t spark_bytes_ = 0;  // At the last step.
   size_t surge_bytes_ =

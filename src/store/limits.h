@@ -40,6 +40,11 @@ inline constexpr uint64_t uncrowded_bytes(uint64_t node_bytes, uint64_t asked_by
   return std::min(node_bytes / 16 * 15, asked_bytes == 0 ? node_bytes : asked_bytes);
 }
 
+// A large cluster nearly always lacks a few of its nodes, and they add little.
+inline constexpr bool lacks_nodes(uint64_t nodes, uint64_t usual_nodes) {
+  return nodes < usual_nodes - usual_nodes / 64;
+}
+
 // With less free than this, a replica takes no inputs, results or programs, so that jobs can still be
 // finished and deleted.
 inline constexpr uint64_t kReserveBytes = uint64_t{64} << 20;

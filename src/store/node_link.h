@@ -95,7 +95,8 @@ class NodeLink {
   // Gives the job back, for another node to begin again. An `obstacle` is why it could not start, if that is
   // the job's own matter: a job that keeps meeting one fails with it.
   void abandon(const Hash& job, std::string obstacle = {});
-  // Gives it back, to wait until a node has more room than `progress.crowded_bytes`.
+  // Gives it back, to wait until a node has more room than `progress.crowded_bytes`, or else as
+  // `progress.awaits_nodes` says.
   void abandon_crowded(const Hash& job, const Stats& stats, const Progress& progress);
   // The timeline so far. Call it also after stop_root.
   void give_trace(const Hash& job, std::string trace);

@@ -104,6 +104,15 @@ TEST(Deposits, AHeapTooLargeForAllTheNodesFailsItsJob) {
   EXPECT_THAT(lab.final_answer().error, HasSubstr("out of memory"));
 }
 
+// core-20. The sparks' results leave no room on any node, and without them the job still needs two.
+TEST(Deposits, ARunWithoutSparksOutgrowsItsNodeToo) {
+  const Program program = Program::compile(
+      std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Early.hs", {"200", "20000000", "210000"});
+  Lab lab(program, 2, 4 * kMiB);
+  EXPECT_EQ(lab.final_answer(), program.evaluate());
+  EXPECT_EQ(lab.stats().restarts(), 1);
+}
+
 // scale-9. Late in its life the job makes a list of 1.2 times the limit. Before that, guests come and go.
 Answer answer_after_guests(const Program& program, size_t guests) {
   Lab lab(program, 3, 4 * kMiB);
@@ -142,7 +151,7 @@ TEST(Deposits, PeersThatWereAwayForAMomentTakeThem) {
   }
 }
 
-// What is left of core-14. The peers have left the cluster by the time that the root is full.
+// core-14. The peers have left the cluster by the time that the root is full.
 TEST(Deposits, AJobWaitsForPeersThatArePausedForLong) {
   const Program program = Program::compile(
       std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Late.hs", {"100000000", "210000"});
@@ -155,7 +164,64 @@ TEST(Deposits, AJobWaitsForPeersThatArePausedForLong) {
   for (const net::Address& other : others) lab.network().pause(other);
   lab.network().run_for(90s);
   for (const net::Address& other : others) lab.network().resume(other);
-  KNOWN_BUG(EXPECT_EQ(lab.final_answer().error, ""), "out of memory");
+  EXPECT_EQ(lab.final_answer().error, "");
+}
+
+// core-20. The job needs two of its three nodes, and two are away by the time that it is full.
+class NodesAway : public testing::Test {
+ protected:
+  NodesAway() {
+    lab_.network().run_for(1s);
+    root_ = lab_.root().value_or(0);
+  }
+
+  void for_others(const std::function<void(size_t)>& act) {
+    for (size_t node = 0; node < lab_.size(); ++node) {
+      if (node != root_) act(node);
+    }
+  }
+  void for_links(const std::function<void(net::Address, net::Address)>& act) {
+    for (size_t node = 0; node < lab_.size(); ++node) act(lab_.address(node), lab_.address((node + 1) % 3));
+  }
+
+  const Program program_ = Program::compile(
+      std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Late.hs", {"20000000", "210000"});
+  Lab lab_{program_, 3, 4 * kMiB};
+  size_t root_ = 0;
+};
+
+TEST_F(NodesAway, AJobWaitsForThoseThatArePausedForNearlyFiveMinutes) {
+  for_others([&](size_t node) { lab_.network().pause(lab_.address(node)); });
+  lab_.network().run_for(280s);
+  for_others([&](size_t node) { lab_.network().resume(lab_.address(node)); });
+  EXPECT_EQ(lab_.final_answer(), program_.evaluate());
+  EXPECT_EQ(lab_.stats().restarts(), 2);
+}
+
+TEST_F(NodesAway, AJobWaitsForThoseThatTakeTheirPlaces) {
+  for_others([&](size_t node) { lab_.network().crash(lab_.address(node)); });
+  lab_.network().run_for(90s);
+  for_others([&](size_t node) { lab_.start_node(node); });
+  EXPECT_EQ(lab_.final_answer(), program_.evaluate());
+  EXPECT_EQ(lab_.stats().restarts(), 2);
+}
+
+TEST_F(NodesAway, AJobFailsOnceTheyHaveGoneForGood) {
+  for_others([&](size_t node) { lab_.network().crash(lab_.address(node)); });
+  EXPECT_THAT(lab_.final_answer().error, HasSubstr("out of memory"));
+  EXPECT_EQ(lab_.stats().restarts(), 3);
+}
+
+TEST_F(NodesAway, AJobOutlastsLinksThatAreCutForLong) {
+  for_links([&](net::Address one, net::Address other) { lab_.network().cut(one, other); });
+  lab_.network().run_for(90s);
+  lab_.network().heal();
+  EXPECT_EQ(lab_.final_answer(), program_.evaluate());
+}
+
+TEST_F(NodesAway, AJobFailsIfLinksAreCutForGood) {
+  for_links([&](net::Address one, net::Address other) { lab_.network().cut(one, other); });
+  EXPECT_THAT(lab_.final_answer().error, HasSubstr("out of memory"));
 }
 
 TEST(Deposits, WhatDiesWithItsKeeperIsMadeAgain) {

@@ -66,13 +66,24 @@ Dispatcher::JobPointer Dispatcher::track(const Hash& id, const JobRecord& record
   if (jobs_.empty()) resting_.set(true);
   JobPointer job = jobs_[id] = std::make_shared<Job>(Job{id, record});
   queue_.add(id, record);
+  if (lease && !is_loaded_) before_start_.note(lease->usual(), now());
   if (lease) adopt(*job, *lease);
   return job;
 }
 
+Capacity Dispatcher::usual_capacity() const { return before_start_.at(now(), roster_.usual_capacity()); }
+
+void Dispatcher::plan() {
+  const Capacity present = roster_.capacity();
+  const Capacity usual = usual_capacity();
+  queue_.set_nodes_away(lacks_nodes(present.nodes(), usual.nodes()) ||
+                        present.node_bytes() < uncrowded_bytes(usual.node_bytes(), 0));
+  queue_.plan(now());
+}
+
 void Dispatcher::start(const Hash& id, const JobRecord& record) {
   const JobPointer job = track(id, record);
-  queue_.plan(now());
+  plan();
   if (job && !job->root && is_needy(*job) && !seems_revoked(*job) && !std::exchange(job->tending, true))
     rpc_.executor().spawn(tend(job, &Dispatcher::assign));
 }
@@ -109,12 +120,22 @@ void Dispatcher::begin(Job& job, const Lease& lease) {
 }
 
 // What it loses was not its own doing, and does not count against its limits.
-void Dispatcher::requeue(Job& job, uint64_t room_bytes) {
+void Dispatcher::requeue(Job& job, const Progress& progress) {
   Lease lease = job.root.value().lease;
   lease.set_is_over(true);
   lease.clear_earlier_seconds();
   lease.clear_spent();
-  lease.set_needed_bytes(2 * std::min(std::max(room_bytes, lease.needed_bytes()), UINT64_MAX / 4));
+  if (!progress.awaits_nodes()) {
+    lease.set_needed_bytes(
+        2 * std::min(std::max(progress.crowded_bytes(), lease.needed_bytes()), UINT64_MAX / 4));
+  } else {
+    lease.set_awaits_nodes(true);
+    lease.set_waits_for_nodes(lease.waits_for_nodes() + 1);
+    lease.clear_is_frugal();
+    lease.clear_is_in_order();
+    lease.clear_lacked_nodes();
+    lease.clear_was_narrow();
+  }
   adopt(job, lease);
   store_lease(job, lease);
 }
@@ -185,7 +206,7 @@ void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
   root->is_displaced = false;
   root->report = report;
   queue_.on_report(id, report.stats(), report.progress());
-  if (report.is_crowded()) requeue(*found->second, report.progress().crowded_bytes());
+  if (report.is_crowded()) requeue(*found->second, report.progress());
 }
 
 void Dispatcher::note_if_alone() {
@@ -229,6 +250,7 @@ void Dispatcher::describe(const Hash& id, JobStatus& status) const {
     status.set_state(QUEUED);
     status.clear_root();
     if (queue_.is_waiting(id)) status.mutable_progress()->set_jobs_ahead(queue_.place_of(id));
+    status.mutable_progress()->set_awaits_nodes(queue_.awaits_nodes(id));
   } else if (root->report.has_stats() && root->lease.node_name() == status.root()) {
     *status.mutable_stats() = root->report.stats();
     *status.mutable_progress() = root->report.progress();

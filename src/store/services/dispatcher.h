@@ -102,7 +102,9 @@ class Dispatcher {
   void adopt(Job& job, const Lease& lease);
   void begin(Job& job, const Lease& lease);
   void tell_queue(const Job& job);
-  void requeue(Job& job, uint64_t room_bytes);
+  void requeue(Job& job, const Progress& progress);
+  [[nodiscard]] Capacity usual_capacity() const;
+  void plan();
   void end(const Hash& id, const std::optional<Stats>& saved = {});
   bool has_ended(const Hash& id);
   void stop(const net::Peer& node, const Hash& id, uint64_t attempt);
@@ -156,6 +158,7 @@ class Dispatcher {
   // for them rather than share a thread.
   std::set<std::string> awaited_nodes_;
   Time awaits_nodes_until_ = Time::min();
+  UsualCapacity before_start_;  // What the leases say of the time before this process.
   bool is_loaded_ = false;
   // A job is dropped for good only for an end that this replica holds, since another's may be the only copy.
   // The others are loaded again once there is room to end them.

@@ -66,7 +66,7 @@ Task<> Dispatcher::patrol() {
     resting_ = Future<bool>(rpc_.executor());
     note_if_alone();
     std::erase_if(shunned_until_, [this](const auto& entry) { return entry.second <= now(); });
-    queue_.plan(now());
+    plan();
     follow_roster();
     std::map<std::string_view, double> breadths;
     for (const Hash& id : jobs_to_visit()) {
@@ -243,6 +243,9 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease = old.lease;
     lease.clear_revision();
     lease.clear_is_over();
+    lease.clear_awaits_nodes();
+    if (old.report.progress().lacked_nodes()) lease.set_lacked_nodes(true);
+    if (old.report.progress().was_narrow()) lease.set_was_narrow(true);
     if (old.report.progress().needs_frugal_run()) lease.set_is_frugal(true);
     if (old.report.progress().needs_run_in_order()) lease.set_is_in_order(true);
     if (!old.lease.is_over()) add_spending(lease, old.report);
@@ -253,6 +256,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
     if (lease.failed_starts() == 0) lease.clear_failed_on();
   }
   lease.mutable_crashes()->Assign(job.crashes.begin(), job.crashes.end());
+  *lease.mutable_usual() = usual_capacity();
   lease.set_starts(lease.starts() + 1);
   uint64_t attempt = std::max(lease.attempt(), job.last_order) + 1;
   while (attempt % kReplicas != peers_.self()) ++attempt;
@@ -279,6 +283,10 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_user_breadth(queue_.breadth(job.record.user()));
   order.set_lease(lease.SerializeAsString());
   order.set_largest_node_bytes(queue_.largest_node_bytes());
+  *order.mutable_usual() = lease.usual();
+  order.set_lacked_nodes(lease.lacked_nodes());
+  order.set_was_narrow(lease.was_narrow());
+  order.set_waits_for_nodes(lease.waits_for_nodes());
   return order;
 }
 

@@ -94,6 +94,7 @@ void JobQueue::on_start(const Hash& id, const Lease& lease, Time now) {
   const net::Peer root = net::Peer::from_bytes(lease.node());
   job.start = Start{.root = root, .at = now};
   job.needed_bytes = std::max(job.needed_bytes, lease.needed_bytes());
+  job.needs_all_nodes = lease.awaits_nodes();
   User& user = users_.at(job.user);
   user.waiting.erase({job.submitted_unix_ms, id});
   user.started.insert(id);
@@ -300,6 +301,7 @@ void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now, std::ve
   for (const auto& [submitted, id] : user.waiting) {
     Job& job = jobs_.at(id);
     if (room <= 0) return;
+    if (awaits_nodes(id)) continue;
     if (job.needed_bytes > 0) job.short_since = job.short_since.value_or(now);
     if (fits(job, tenancy)) {
       admitted_.insert(id);
@@ -329,7 +331,7 @@ void JobQueue::admit_short(User& user, const Tenancy& tenancy) {
   for (const auto& [submitted, id] : std::ranges::subrange(first, user.waiting.end())) {
     if (count >= kLeastShortJobs && weight >= kShortPart * share_) return;
     const Job& job = jobs_.at(id);
-    if (!looks_short(job) || !fits(job, tenancy)) continue;
+    if (!looks_short(job) || awaits_nodes(id) || !fits(job, tenancy)) continue;
     admitted_.insert(id);
     add(job);
   }

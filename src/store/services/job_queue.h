@@ -7,7 +7,7 @@
 //                  its turn has come, and a node has room
 //     waiting --------------------------------------------> started ------> removed
 //        ^                                                     |
-//        +----------- short of memory that others hold --------+
+//        +-- short of memory that others hold, or of nodes ----+
 //
 // A job's *width* is the number of threads that it would keep busy. Until that has been measured, it is taken
 // from the same user's last job of the same program, and otherwise to be the whole cluster. Its memory is
@@ -60,10 +60,15 @@ class JobQueue {
   // `saved` has the counters of a job that ran to its end.
   void remove(const Hash& id, const std::optional<Stats>& saved);
 
+  // See Note [Nodes that are away].
+  void set_nodes_away(bool are_away) { are_nodes_away_ = are_away; }
   // Decides again whose turn has come.
   void plan(Time now);
 
   [[nodiscard]] bool is_waiting(const Hash& id) const { return !jobs_.at(id).start; }
+  [[nodiscard]] bool awaits_nodes(const Hash& id) const {
+    return are_nodes_away_ && jobs_.at(id).needs_all_nodes;
+  }
   [[nodiscard]] bool may_start(const Hash& id) const { return admitted_.contains(id); }
   // Those that have started or may start.
   [[nodiscard]] std::set<Hash> active() const;
@@ -112,6 +117,7 @@ class JobQueue {
     uint64_t submitted_unix_ms = 0;
     uint64_t asked_bytes = 0;
     uint64_t needed_bytes = 0;
+    bool needs_all_nodes = false;     // To start again.
     std::optional<Time> short_since;  // Its first turn after it had run short.
     std::optional<Start> start;
   };
@@ -170,6 +176,7 @@ class JobQueue {
   absl::flat_hash_map<Hash, bool> was_long_;                        // By burst, and by command.
   std::map<std::pair<std::string, net::Peer>, Time> recent_roots_;  // By user and node.
   std::optional<Hold> hold_;
+  bool are_nodes_away_ = false;
   std::set<Hash> admitted_;  // These five are as of the last plan.
   bool has_guarded_ = false;
   double threads_ = 1;

@@ -20,6 +20,14 @@ std::string packed_difference(const Roster::Nodes& nodes, const Roster::Nodes& e
   return out.take();
 }
 
+Capacity capacity_of(const Roster::Nodes& nodes) {
+  Capacity capacity;
+  capacity.set_nodes(nodes.size());
+  for (const auto& [node, state] : nodes)
+    capacity.set_node_bytes(std::max(capacity.node_bytes(), state.memory_bytes()));
+  return capacity;
+}
+
 }  // namespace
 
 Roster::Roster(Rpc& rpc, const Peers& peers) : rpc_(rpc), peers_(peers) { rpc_.executor().spawn(repeat()); }
@@ -124,6 +132,7 @@ void Roster::publish() {
   whole.mutable_member_changes()->set_is_alone(was_alone_);
   changes.mutable_member_changes()->set_is_alone(was_alone_);
   all_ = std::move(all);
+  usual_.note(std::exchange(capacity_, capacity_of(all_)), rpc_.executor().now());
 
   for (auto& [node, own] : own_) {
     if (!std::exchange(own.has_list, true)) {

@@ -18,6 +18,7 @@
 
 #include "store/records/peers.h"
 #include "store/rpc/rpc.h"
+#include "store/services/usual_capacity.h"
 
 namespace lazuli::store {
 
@@ -28,6 +29,8 @@ class Roster {
   Roster(Rpc& rpc, const Peers& peers);
 
   [[nodiscard]] const Nodes& nodes() const { return all_; }
+  [[nodiscard]] Capacity capacity() const { return capacity_; }
+  [[nodiscard]] Capacity usual_capacity() const { return usual_.at(rpc_.executor().now(), capacity_); }
 
   void join(const net::Peer& node, const NodeState& state);
   void update(const net::Peer& node, const NodeState& state);
@@ -59,6 +62,8 @@ class Roster {
   std::array<Reported, kReplicas> reported_;
   Nodes all_;              // As last published.
   bool was_alone_ = true;  // Likewise.
+  Capacity capacity_;      // Likewise.
+  UsualCapacity usual_;
   bool own_changed_ = false;
   bool publishing_ = false;
 };

@@ -7,7 +7,8 @@ import pytest
 from harness import Lazuli, wait_for
 from known_bugs import known_bug
 from programs import REPOSITORY
-from stage import HOLD, PROGRAMS, assert_as_under_eval, comes_true, has_ended, run_as_under_eval, state_of
+from replica_set import replica_set
+from stage import HOLD, PROGRAMS, add_nodes, assert_as_under_eval, comes_true, has_ended, run_as_under_eval, state_of
 
 CROWDED = PROGRAMS / "Crowded.hs"
 # `main` walks the first for some seconds, while a spark walks the second.
@@ -74,6 +75,34 @@ def test_core_15_a_job_that_needs_two_nodes_waits_for_room_on_both(make_cluster,
     wait_for(lambda: state_of(cluster, job) != "running", "the job to run short", seconds=140)
     bob.ok("cancel", neighbour)
     assert_as_under_eval(cluster, job, command)
+
+
+def assert_waits_for_a_node(cluster, bring_back, *command):
+    wait_for(lambda: len(cluster.node_names()) == 1, "the node to be missed")
+    job = cluster.submit("--time-limit=140", *command)
+    wait_for(lambda: has_ended(cluster, job) or "nodes that are away" in cluster.ok("status", job),
+             "the job to run short", seconds=140)
+    assert cluster.ok("run", HOLD, "--", 1, 1)  # It holds up no later job.
+    bring_back()
+    assert_as_under_eval(cluster, job, command)
+
+
+def test_core_20_a_job_that_needs_two_nodes_waits_for_one_that_is_paused(make_cluster):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=32M")
+    cluster.pause("node1")
+    assert_waits_for_a_node(cluster, lambda: cluster.resume("node1"),
+                            REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 1_850_000)
+
+
+def test_core_20_a_job_waits_for_the_only_node_that_is_large_enough(tmp_path):
+    with replica_set(tmp_path) as replicas:
+        replicas.stop("node")
+        wait_for(lambda: not replicas.node_names(), "the node to leave")
+        add_nodes(replicas, "small", 1, 1, "32M")
+        add_nodes(replicas, "large", 1, 1, "1G")
+        replicas.stop("large")
+        assert_waits_for_a_node(replicas, lambda: add_nodes(replicas, "again", 1, 1, "1G"),
+                                HOLD, "--", 60, 1)
 
 
 def test_core_13_a_job_that_fits_on_one_node_does_not_thrash_on_four(make_cluster):
