@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <climits>
 #include <csignal>
 #include <fstream>
 #include <iterator>
@@ -56,17 +57,46 @@ Descriptor open_or_throw(const fs::path& path, int flags) {
   return opened;
 }
 
+// A run of this program, made ready so that starting it takes only system calls.
+class OwnProgram {
+ public:
+  explicit OwnProgram(std::vector<std::string> arguments) : words_(std::move(arguments)) {
+    // Read once, since the link leads nowhere after an upgrade has replaced the file.
+    static const std::string kProgram = fs::read_symlink("/proc/self/exe");
+    words_.insert(words_.begin(), kProgram);
+    for (std::string& word : words_) argv_.push_back(word.data());
+    argv_.push_back(nullptr);
+  }
+  OwnProgram(const OwnProgram&) = delete;
+  OwnProgram& operator=(const OwnProgram&) = delete;
+
+  // In place of the calling process, of whose descriptors it keeps only the standard ones.
+  [[noreturn]] void run() const {
+    // Other threads may still be using them, and must not find the numbers reused.
+    if (close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC) != 0) closefrom(STDERR_FILENO + 1);
+    sigset_t none;
+    sigemptyset(&none);
+    sigprocmask(SIG_SETMASK, &none, nullptr);
+    execv(argv_[0], argv_.data());
+    _exit(kFailed);
+  }
+
+ private:
+  std::vector<std::string> words_;
+  std::vector<char*> argv_;
+};
+
+const OwnProgram* fresh_start = nullptr;
+
+void start_again(int /*signal*/) {
+  sleep(1);
+  fresh_start->run();
+}
+
 }  // namespace
 
 pid_t launch(const Launch& request) {
-  // Read once, since the link leads nowhere after an upgrade has replaced the file.
-  static const std::string kProgram = fs::read_symlink("/proc/self/exe");
-  std::vector<std::string> words{kProgram};
-  words.insert(words.end(), request.arguments.begin(), request.arguments.end());
-  std::vector<char*> argv;
-  argv.reserve(words.size() + 1);
-  for (std::string& word : words) argv.push_back(word.data());
-  argv.push_back(nullptr);
+  const OwnProgram program(request.arguments);
   const Descriptor input = open_or_throw("/dev/null", O_RDONLY);
   const Descriptor log =
       request.log.empty() ? Descriptor() : open_or_throw(request.log, O_WRONLY | O_CREAT | O_APPEND);
@@ -87,12 +117,15 @@ pid_t launch(const Launch& request) {
     dup2(log.get(), STDOUT_FILENO);
     dup2(log.get(), STDERR_FILENO);
   }
-  closefrom(STDERR_FILENO + 1);
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-  execv(argv[0], argv.data());
-  _exit(kFailed);
+  program.run();
+}
+
+void start_again_if_a_mapping_fails() {
+  std::vector<std::string> words = ProcessId::of(getpid()).arguments();
+  if (words.empty()) return;
+  words.erase(words.begin());
+  fresh_start = new OwnProgram(std::move(words));
+  std::signal(SIGBUS, &start_again);
 }
 
 void continue_in_new_session() {

@@ -111,6 +111,8 @@ void run_replica(const MemberOptions& options) {
                                   .emulation = options.server.emulation(),
                                   .on_ready = options.announcer()};
   options.make_data_folder();
+  // SQLite maps the index of its log, and only a start is sure to build that again.
+  start_again_if_a_mapping_fails();
   replica.listen =
       options.listen.empty() ? own_replica_address(replica.config) : parse_address(options.listen);
   if (options.metrics.empty()) return replica::run_replica(replica);

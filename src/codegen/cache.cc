@@ -1,4 +1,4 @@
-// A file is the hash of the rest, and then records of a key and a sized value, newest first.
+// A file is the hash of its name and the rest, and then records of a key and a sized value, newest first.
 #include "codegen/cache.h"
 
 #include <system_error>
@@ -13,6 +13,11 @@ namespace {
 constexpr uint64_t kFiles = 2048;
 constexpr size_t kMaxFileBytes = size_t{64} << 10;  // Unless its newest record is larger.
 
+// With the name, since any other file of a hash and the rest would pass for this one.
+Hash checksum_of(const std::filesystem::path& path, std::string_view records) {
+  return Hash::of(path.filename().string().append(records));
+}
+
 // Empty if the file is missing or damaged.
 std::string read_records(const std::filesystem::path& path) {
   if (std::error_code ignored; !std::filesystem::exists(path, ignored)) return {};
@@ -20,7 +25,7 @@ std::string read_records(const std::filesystem::path& path) {
     const std::string bytes = read_file(path);
     ByteReader in(bytes);
     const Hash checksum = in.hash();
-    return checksum == Hash::of(in.rest()) ? std::string(in.rest()) : "";
+    return checksum == checksum_of(path, in.rest()) ? std::string(in.rest()) : "";
   } catch (const Error&) {
     return {};
   }
@@ -63,7 +68,8 @@ void Cache::store(const Hash& name, std::string_view value) const {
     out.sized(old_value);
   }
   try {
-    replace_file(file_for(key), fmt::format("{}{}", Hash::of(out.view()).view(), out.view()));
+    replace_file(file_for(key),
+                 fmt::format("{}{}", checksum_of(file_for(key), out.view()).view(), out.view()));
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next compiler makes the code again.
   }
 }

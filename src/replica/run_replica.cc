@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "base/descriptor.h"
 #include "net/stop_signals.h"
@@ -31,10 +32,20 @@ Descriptor claim_folder(const std::filesystem::path& folder) {
   return claim;
 }
 
+// A folder that has been deleted is an emptied disk. One that has only been moved is the operator's business.
+void renew_claim(Descriptor& claim, const std::filesystem::path& folder) {
+  if (struct stat claimed{}; fstat(claim.get(), &claimed) != 0 || claimed.st_nlink != 0) return;
+  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    if (errno == ENOSPC || errno == EDQUOT) return;
+    throw Error("{} has been deleted, and cannot be made again: {}", folder.string(), system_reason());
+  }
+  claim = claim_folder(folder);
+}
+
 }  // namespace
 
 void run_replica(const ReplicaOptions& options) {
-  const Descriptor claim = claim_folder(options.data_dir);
+  Descriptor claim = claim_folder(options.data_dir);
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
                                                      .accept_users = true,
@@ -58,6 +69,7 @@ void run_replica(const ReplicaOptions& options) {
   const auto has_news = [&] { return net::StopSignals::is_raised() || (!announced && replica.serving()); };
   while (!net::StopSignals::is_raised()) {
     transport->run_until(replica, has_news, now() + kCountersInterval);
+    renew_claim(claim, options.data_dir);
     if (options.on_counters) options.on_counters(replica.counters(), transport->counters());
     if (replica.serving() && !std::exchange(announced, true) && options.on_ready) {
       options.on_ready(options.listen);

@@ -89,6 +89,39 @@ def test_store_3_a_file_that_goes_back_under_a_running_replica_is_caught_up(repl
     assert replicas.records(0) >= held
 
 
+@pytest.mark.parametrize("case", ["record_24", "record_25"])
+def test_a_replica_outlives_a_cut_index_of_its_log_and_a_deleted_folder(replicas, case):
+    replicas.save("old")
+    replicas.settle()
+    if case == "record_24":
+        os.truncate(replicas.data(0) / "store.db-shm", 0)
+    else:
+        # At one stroke, since the replica would put a file back into a folder that is being emptied.
+        replicas.processes[0].send_signal(signal.SIGSTOP)
+        wait_for(lambda: shutil.rmtree(replicas.data(0), ignore_errors=True) or not replicas.data(0).exists(), "rm")
+        replicas.processes[0].send_signal(signal.SIGCONT)
+    wait_for(lambda: replicas.log(0).count(MERGED) == 2 or replicas.processes[0].poll(), "a merge", seconds=20)
+    assert replicas.processes[0].poll() is None
+    replicas.save("new")
+    replicas.settle()
+    assert "another replica is using" in replicas.fails(1, "replica", "--data", replicas.data(0),
+                                                        "--listen", replicas.addresses[0])
+
+
+def test_record_23_a_cached_program_in_place_of_cached_blocks_is_a_miss(replicas):
+    replicas.save("first")
+    replicas.stop(*ALL)
+    programs = list(replicas.folder.glob("data*/cache/programs/*"))
+    blocks = list(replicas.folder.glob("data*/cache/blocks/*"))
+    assert programs and blocks
+    for file in blocks:
+        shutil.copy(programs[0], file)
+    for file in programs:
+        file.unlink()
+    replicas.up(*ALL)
+    replicas.save("second")
+
+
 def keep_the_scrubber_busy(replicas, program):
     replicas.ok("run", program("main = getContents >>= print . length\n"), input=os.urandom(3_000_000).hex().encode())
 
