@@ -85,6 +85,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Values that were passed on lost their sharing](bug-copies-of-found-data.md)
 - [A crowd on another node restarted a job for ever](bug-crowd-elsewhere.md)
 - [Ctrl-C during the commit left the job running](bug-ctrl-c-during-commit.md)
+- [Damage beside the database failed jobs, or stopped a replica](bug-damage-beside-the-database.md)
 - [Another cluster's database was taken if it was damaged](bug-damaged-foreign-database.md)
 - [`main` read a lazy list one cell a round trip](bug-dear-cells.md)
 - [`prune` and `delete` did part of their work](bug-deletions-half-done.md)
