@@ -12,8 +12,9 @@ for this reason goes back to the queue. After ten minutes the shortage is the ma
 
 **Rejected without building.** Counting any lack of free memory as a crowd. By default a node's limit is the whole machine, so a job that grows for ever would never fail.
 
-**What is left.** A run that has sent graph to other nodes is not excused, since its own parts may be what fills the machine. A job with sparks still gets its run without them.
+**A run on several nodes** was at first not excused, since its own parts may be what fills the machine. Now each node reports its peak and what its machine lacks, by the kernel's boot id. The root excuses
+the run if a machine lacks more than three times what the run had live on its other nodes (`src/node/machine_use.h`). Below that, the run may have caused the shortage itself, and it goes on to its run without sparks.
 
-**Tests.** `test_a_job_waits_while_another_program_holds_the_machines_memory`, `test_a_node_starts_on_a_disk_that_has_no_room_for_its_folder` and `FreeMemory.*`.
+**Tests.** `MachineUse.*`, `test_a_job_on_two_nodes_waits_while_another_program_holds_their_machines_memory`, `test_a_job_waits_while_another_program_holds_the_machines_memory`, `test_a_node_starts_on_a_disk_that_has_no_room_for_its_folder` and `FreeMemory.*`.
 
 **Cost.** A job that grows for ever beside such a program is started again, every 8 s at most, until that program goes or the ten minutes are over.

@@ -29,6 +29,7 @@ struct Settings {
   // Other processes share the machine. Unset if it is not known.
   std::function<FreeMemory()> free_memory;
   std::function<size_t()> resident_bytes;          // Of the process. Likewise.
+  uint64_t machine_id = 0;                         // The same for all nodes under one kernel.
   size_t machine_cores = SIZE_MAX;                 // Divided by the number of evaluators.
   size_t large_job_nodes = sched::Roster::kLarge;  // Above it, common values go along open links.
   bool survives_broken_runs = false;  // Real nodes do. In a simulation, a restart would hide the bug.

@@ -20,11 +20,14 @@ class FreeMemory {
   void note(size_t free_bytes, size_t own_bytes, Time now);
 
   [[nodiscard]] size_t bytes() const { return free_bytes_; }
-  [[nodiscard]] bool is_short() const { return short_since_.has_value(); }
+  [[nodiscard]] bool is_short() const { return lacking_bytes_ > 0; }
+  // What others would have to give back to end the shortage.
+  [[nodiscard]] size_t lacking_bytes() const { return lacking_bytes_; }
 
  private:
   size_t free_bytes_ = 0;
   size_t usual_bytes_ = 0;
+  size_t lacking_bytes_ = 0;
   std::optional<Time> short_since_;
 };
 

@@ -231,12 +231,16 @@ void Job::on_tree_ended(Time /*now*/) {
 
 // `main` may meet the failure of an ended task long after the crowd has gone, so the run stays crowded.
 // Likewise if the crowd has kept another node's data out.
-void Job::set_crowded_bytes(size_t bytes) {
+void Job::note_neighbours(size_t crowded_bytes, MachineUse::Shortage shortage) {
   const uint64_t shortages =
       evaluation_ ? evaluation_->evictions() + evaluation_->global_heap().counters().short_offers
                   : shortages_seen_;
-  if (std::exchange(shortages_seen_, shortages) != shortages) ran_short_at_bytes_ = crowded_bytes_;
-  crowded_bytes_ = std::max(bytes, ran_short_at_bytes_);
+  if (std::exchange(shortages_seen_, shortages) != shortages) {
+    ran_short_at_bytes_ = crowded_bytes_;
+    machine_use_.on_ran_short();
+  }
+  crowded_bytes_ = std::max(crowded_bytes, ran_short_at_bytes_);
+  machine_use_.note(used_bytes(), shortage);
 }
 
 void Job::drain() {
@@ -301,6 +305,7 @@ const wire::Tally& Job::own_tally() {
   // A crowd on another node excuses a run only if something of the run was ended there.
   tally_.mutable_progress()->set_crowded_bytes(tree_.is_root() ? crowded_bytes_ : ran_short_at_bytes_);
   tally_.mutable_progress()->set_waits_for_store(context_.store.is_awaited(Hash::from_bytes(spec_.job())));
+  machine_use_.count(context_.settings.machine_id, tally_);
   note_turns(lately);
   tally_.clear_timelines();
   if (stats.nodes_used() > 0 && (tree_.wants_timelines() || tree_.state() != JobTree::State::kRunning))

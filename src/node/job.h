@@ -21,6 +21,7 @@
 #include "node/evaluation.h"
 #include "node/job_tree.h"
 #include "node/kept_exchange.h"
+#include "node/machine_use.h"
 #include "node/root_work_exchange.h"
 #include "node/timeline.h"
 
@@ -44,8 +45,8 @@ class Job {
   // All but evaluation. Advances `now`, and returns when to call it again.
   virtual Time serve(Time& now);
 
-  // Its room on this node if other jobs hold much of the memory, and otherwise 0.
-  void set_crowded_bytes(size_t bytes);
+  // `crowded_bytes` is its room on this node if other jobs hold much of the memory, and otherwise 0.
+  void note_neighbours(size_t crowded_bytes, MachineUse::Shortage shortage);
 
   // Takes no more work from other nodes.
   void drain();
@@ -125,6 +126,7 @@ class Job {
   size_t crowded_bytes_ = 0;
   size_t ran_short_at_bytes_ = 0;  // What that was when a task or the run last ended here.
   uint64_t shortages_seen_ = 0;
+  MachineUse machine_use_;
   bool is_loading_ = true;
   bool is_draining_ = false;
   bool is_over_ = false;

@@ -240,16 +240,15 @@ size_t Node::room_for(Job& job) const {
   size_t room_bytes = std::max(user_bytes - std::min(user_bytes, earlier_bytes),
                                limit_bytes / kLeastRoomParts / jobs_.size());
   const uint64_t uncrowded_bytes = store::uncrowded_bytes(limit_bytes, job.spec().limits().memory_bytes());
-  bool is_crowded = room_bytes < uncrowded_bytes;
+  const bool is_crowded = room_bytes < uncrowded_bytes;
+  MachineUse::Shortage shortage;
   if (job.used_bytes() >= kSmallJobBytes && settings_.free_memory) {
     const FreeMemory free = settings_.free_memory();
     // A major collection needs as much again as is live.
     room_bytes = std::min(room_bytes, (job.used_bytes() + free.bytes()) / 2);
-    // A run that has sent graph elsewhere may itself be what fills the machine, on its other nodes.
-    const bool is_alone = job.is_root() && job.evaluation()->global_heap().counters().bytes_sent == 0;
-    is_crowded = is_crowded || (room_bytes < uncrowded_bytes && free.is_short() && is_alone);
+    if (room_bytes < uncrowded_bytes && free.is_short()) shortage = {free.lacking_bytes(), room_bytes};
   }
-  job.set_crowded_bytes(is_crowded ? room_bytes : 0);
+  job.note_neighbours(is_crowded ? room_bytes : 0, shortage);
   return room_bytes;
 }
 

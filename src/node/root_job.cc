@@ -222,7 +222,8 @@ bool RootJob::give_back(wire::Tally& tally) {
   };
   // A job that had no work for other nodes may use what they have free, but does not wait for their jobs.
   if (was_narrow_) progress.set_crowded_bytes(own_tally().progress().crowded_bytes());
-  // It might have had more beside fewer jobs, or with its root on a larger node.
+  // It might have had more beside fewer jobs or other programs, or with its root on a larger node.
+  if (progress.crowded_bytes() == 0) progress.set_crowded_bytes(room_beside_other_programs(tally));
   if (is_for_memory && progress.crowded_bytes() == 0 && is_smaller_than(largest_node_bytes_))
     progress.set_crowded_bytes(node_bytes);
   if (is_for_memory && progress.crowded_bytes() > 0) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cstdlib>
+#include <fstream>
 
 #include "base/memory.h"
 #include "code/loader.h"
@@ -55,6 +56,13 @@ class MemoryGauge {
   FreeMemory free_;
 };
 
+// Not its address, since containers have their own, and share the memory.
+uint64_t machine_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return Hash::of(boot_id).prefix();
+}
+
 Settings make_settings(const NodeOptions& options, const store::Crash& previous_crash) {
   const size_t machine_bytes = SystemMemory().limit_bytes();
   return {.name = options.name,
@@ -64,6 +72,7 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
           .memory_limit_bytes = options.memory_limit_bytes == 0 ? machine_bytes : options.memory_limit_bytes,
           .free_memory = MemoryGauge{},
           .resident_bytes = [] { return resident_bytes(getpid()); },
+          .machine_id = machine_id(),
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
           .survives_broken_runs = true,
           .previous_crash = previous_crash,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "node/job_log.h"
+#include "node/machine_use.h"
 
 namespace lazuli::node {
 namespace {
@@ -94,6 +95,7 @@ void add_to(wire::Tally& total, const wire::Tally& part) {
   while (static_cast<size_t>(total.timelines_size()) > kMaxTimelines)
     merge_smallest_pair(*total.mutable_timelines());
   for (const auto& [function, seconds] : part.waits()) (*total.mutable_waits())[function] += seconds;
+  for (const auto& [id, machine] : part.machines()) add_to((*total.mutable_machines())[id], machine);
 }
 
 }  // namespace lazuli::node

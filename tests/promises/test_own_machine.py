@@ -133,3 +133,21 @@ until_true waits
 available 2000000
 lazuli result --wait $job
 """)
+
+
+def test_a_job_on_two_nodes_waits_while_another_program_holds_their_machines_memory(script):
+    """Its list of 96 MB needs both, and each may have only about 32 MiB of it meanwhile."""
+    script(f"""
+available() {{ printf 'MemTotal: 2000000 kB\\nMemAvailable: %7d kB\\n' $1 1<> meminfo; }}
+available 2000000
+mount --bind meminfo /proc/meminfo
+lazuli cluster up lab --nodes 2 --threads 1 --node-memory 80M
+available 20000
+job=$(lazuli submit --time-limit 60 {REPOSITORY}/tests/simulation/Late.hs -- 20000000 4000000)
+waits() {{ ! lazuli status $job | grep 'out of memory' || exit 1; grep -q 'attempt [1-9][0-9]' lab/logs/node?.log; }}
+until_true waits
+available 2000000
+lazuli result --wait $job
+lazuli log $job > log
+[ ! -s log ]  # It has kept its sparks.
+""")
