@@ -1,5 +1,6 @@
 #include "graph/thunks/recalls.h"
 
+#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -15,9 +16,11 @@ using Role = Placeholder::Role;
 
 // Any task may have to wait so long for its input.
 constexpr int kPatientRoundTrips = 8;
-constexpr int kParts = 16;              // Calls take at most one part in so many of the time.
-constexpr size_t kMostPointers = 1024;  // That are read below one recipe.
-constexpr size_t kMostGathered = 512;   // At one call.
+constexpr int kParts = 16;             // Calls take at most one part in so many of the time.
+constexpr size_t kMostGathered = 512;  // At one call.
+// That may be read below each recipe, and beyond those at one call.
+constexpr size_t kPointersPerRecipe = 1024;
+constexpr size_t kSparePointers = size_t{1} << 18;
 
 }  // namespace
 
@@ -25,8 +28,11 @@ void Recalls::recall_all(bool may_repeat_inputs) {
   const Time start = tables_.host.now();
   if (start < next_call_) return;
   std::vector<Placeholder*> loans;
+  is_all_sound_ = true;
+  spare_pointers_ = kSparePointers;
   for (const Id id : tables_.placeholders.ids()) {
     Placeholder* record = tables_.placeholders.find(id);
+    is_all_sound_ = is_all_sound_ && !record->is_let_go;
     if (record->is_lent() && !record->is_let_go && !broken_.contains(id)) loans.push_back(record);
   }
   absl::erase_if(broken_, [&](Id id) { return tables_.placeholders.find(id) == nullptr; });
@@ -36,6 +42,8 @@ void Recalls::recall_all(bool may_repeat_inputs) {
   });
   for (Placeholder* record : loans) recall(*record, may_repeat_inputs, std::nullopt);
   sound_ = {};
+  is_all_sound_ = false;
+  spare_pointers_ = 0;
   gather();
   next_call_ = start + (tables_.host.now() - start) * kParts;
 }
@@ -58,10 +66,9 @@ bool Recalls::recall(Placeholder& record, bool may_repeat_inputs, std::optional<
   const Value recipe = recipe_of(record);
   std::vector<Placeholder*> inputs;
   if (recipe.is_evaluated()) return false;
-  if (!find_let_go(recipe, may_repeat_inputs, inputs)) {
-    if (may_repeat_inputs) broken_.insert(Placeholders::id(record));
-    return false;
-  }
+  const Search search = is_all_sound_ ? Search::kUsable : find_let_go(recipe, may_repeat_inputs, inputs);
+  if (search == Search::kNeedsRepair && may_repeat_inputs) broken_.insert(Placeholders::id(record));
+  if (search != Search::kUsable) return false;
   ask(record, may_repeat_inputs, on_behalf_of);
   for (Placeholder* input : inputs) ask(*input, may_repeat_inputs, std::nullopt);
   return true;
@@ -77,35 +84,57 @@ Value Recalls::recipe_of(const Placeholder& record) {
   return !recipe.is_evaluated() && recipe.kind() == Kind::Thunk ? recipe : Value{};
 }
 
-// Breadth-first, and only so far. What it misses may have to be repaired.
-bool Recalls::find_let_go(Value recipe, bool may_repeat_inputs, std::vector<Placeholder*>& found) {
-  std::vector<Value> seen{recipe};
-  const auto visit = [&](Value value) {
-    value = look(tables_.machine, value);
-    if (!value.is_immediate() && sound_.insert(value.bits).second) seen.push_back(value);
+// Breadth-first. A recipe that is too large to be searched to its end is not used.
+Recalls::Search Recalls::find_let_go(Value recipe, bool may_repeat_inputs, std::vector<Placeholder*>& found) {
+  struct Seen {
+    Value value;
+    absl::InlinedVector<uint32_t, 1> parents;
+    bool leads_to_let_go = false;
   };
-  bool is_whole = true;
-  size_t budget = kMostPointers;
-  const auto visit_some = [&](std::span<const Value> values) {
-    const size_t count = std::min(values.size(), budget);
-    budget -= count;
-    std::ranges::for_each(values.first(count), visit);
-  };
-  for (size_t next = 0; next < seen.size() && is_whole; ++next) {
-    if (Placeholder* record = tables_.placeholders.of(seen[next])) {
+  std::vector<Seen> seen{{recipe}};
+  absl::flat_hash_map<uint64_t, uint32_t> places;
+  std::vector<uint32_t> unsound;
+  size_t own_pointers = kPointersPerRecipe;
+  for (uint32_t next = 0; next < seen.size(); ++next) {
+    const Value object = seen[next].value;
+    std::optional<Snapshot> snapshot;
+    std::span<const Value> pointers;
+    Value inner_recipe;
+    if (Placeholder* record = tables_.placeholders.of(object)) {
       if (!record->is_let_go) continue;
-      is_whole = may_repeat_inputs && record->role == Role::Loan && record->carrier != 0 &&
-                 !recipe_of(*record).is_evaluated();
+      inner_recipe = recipe_of(*record);
+      if (!may_repeat_inputs || record->role != Role::Loan || record->carrier == 0 ||
+          inner_recipe.is_evaluated())
+        return Search::kNeedsRepair;
       found.push_back(record);
-      visit(recipe_of(*record));
-    } else if (seen[next].is_evaluated()) {
-      visit_some(seen[next].pointers());
-    } else if (const std::optional<Snapshot> snapshot = Snapshot::of(seen[next], seen[next].header())) {
-      visit_some(snapshot->pointers());
+      unsound.push_back(next);
+      pointers = {&inner_recipe, 1};
+    } else if (object.is_evaluated()) {
+      pointers = object.pointers();
+    } else if ((snapshot = Snapshot::of(object, object.header()))) {
+      pointers = snapshot->pointers();
+    }
+    if (pointers.size() > own_pointers + spare_pointers_) return Search::kTooLarge;
+    const size_t paid = std::min(pointers.size(), own_pointers);
+    own_pointers -= paid;
+    spare_pointers_ -= pointers.size() - paid;
+    for (const Value pointer : pointers) {
+      const Value value = look(tables_.machine, pointer);
+      if (is_leaf(value) || sound_.contains(value.bits)) continue;
+      const auto [place, is_new] = places.try_emplace(value.bits, seen.size());
+      if (is_new) seen.push_back({value});
+      seen[place->second].parents.push_back(next);
     }
   }
-  for (const Value value : found.empty() ? std::span<Value>() : seen) sound_.erase(value.bits);
-  return is_whole;
+  for (size_t next = 0; next < unsound.size(); ++next) {
+    Seen& each = seen[unsound[next]];
+    if (!std::exchange(each.leads_to_let_go, true))
+      unsound.insert(unsound.end(), each.parents.begin(), each.parents.end());
+  }
+  for (const Seen& each : seen) {
+    if (!each.leads_to_let_go) sound_.insert(each.value.bits);
+  }
+  return Search::kUsable;
 }
 
 void Recalls::ask(Placeholder& record, bool may_repeat_inputs, std::optional<Question> on_behalf_of) {

@@ -17,7 +17,7 @@
 //
 // A recipe keeps nothing alive on other nodes, so it may lead to placeholders that have been let go of. If
 // those are thunks that went along with sparks, they are recalled too. What is Gone is then evaluated again,
-// so that takes the caller's leave. A recipe that leads to any other is not used.
+// so that takes the caller's leave. A recipe that leads to any other, or that may, is not used.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -47,6 +47,7 @@ class Recalls {
 
  private:
   enum class Word : uint8_t { Asked, Returned, Finished, Gone, Kept };
+  enum class Search : uint8_t { kUsable, kNeedsRepair, kTooLarge };
 
   struct Question {
     PeerId lender = kNoPeer;
@@ -69,8 +70,7 @@ class Recalls {
   bool recall(Placeholder& record, bool may_repeat_inputs, std::optional<Question> on_behalf_of);
   // An immediate if it cannot be recalled.
   Value recipe_of(const Placeholder& record);
-  // Returns false if it finds one that cannot be recalled.
-  bool find_let_go(Value recipe, bool may_repeat_inputs, std::vector<Placeholder*>& found);
+  Search find_let_go(Value recipe, bool may_repeat_inputs, std::vector<Placeholder*>& found);
   void ask(Placeholder& record, bool may_repeat_inputs, std::optional<Question> on_behalf_of);
   void on_answer(PeerId from, Id loan, Word word);
   void take_home(Placeholder& record, Address address, Value recipe);
@@ -87,6 +87,8 @@ class Recalls {
   absl::flat_hash_map<std::pair<PeerId, Id>, Open> open_;  // By borrower and placeholder.
   // What earlier recipes of one call have led to, with nothing amiss.
   absl::flat_hash_set<uint64_t> sound_;
+  bool is_all_sound_ = false;  // At this call, nothing has been let go of.
+  size_t spare_pointers_ = 0;
   absl::flat_hash_set<Id> broken_;  // Loans whose recipes would need a repair.
   Time next_call_;
 };

@@ -85,21 +85,32 @@ TEST(Recalls, AnEvaluationThatItsHostWillNotGiveUpStays) {
 }
 
 // Its input is an earlier spark's result, which only the recipe still reaches.
-TEST(Recalls, ARecipeThatWouldNeedARepairIsNotUsed) {
+void expect_no_recall_that_needs_a_repair(int cells_before_input) {
   Heaps heaps(3);
   heap::Handle earlier = heaps[0].keep(heaps[0].spark({}));
   heaps[1].machine.resolve(heaps.lend(0, 1, earlier.get()).get(), heaps[1].pair(heaps[1].spark({}), {}));
   heaps.settle();
-  const heap::Handle home = heaps[0].keep(heaps[0].spark(earlier.get().pointer(0)));
+  Value input = earlier.get().pointer(0);
+  for (int cell = 0; cell < cells_before_input; ++cell) input = heaps[0].pair({}, input);
+  const heap::Handle home = heaps[0].keep(heaps[0].spark(input));
   earlier = {};
   const heap::Handle borrowed = heaps.lend(0, 2, home.get());
   borrowed.get().pointer(0) = {};  // As if its evaluation had passed that.
   heaps.collect_everywhere();
+  for (int age = 0; age < 3 && cells_before_input > 0; ++age) {  // The cells are cached for a while.
+    heaps.pass(3s);
+    heaps.collect_everywhere();
+  }
   heaps[0].graph.recall_loans(true);
   heaps.settle();
   EXPECT_TRUE(is_thunk(borrowed.get()));
   EXPECT_EQ(heaps[0].graph.counters().loans_recalled, 0);
 }
+
+TEST(Recalls, ARecipeThatWouldNeedARepairIsNotUsed) { expect_no_recall_that_needs_a_repair(0); }
+
+// K30
+TEST(Recalls, NorIsOneThatWouldNeedItFarDown) { expect_no_recall_that_needs_a_repair(600); }
 
 // Otherwise the field would wait for the lender, whose recipe selects that field.
 TEST(Recalls, ASelectorThatHasBecomeItsFieldStays) {
