@@ -450,7 +450,9 @@ Duration GlobalHeap::repeated_work() const { return parts_->overruns.blamed(); }
 
 const Counters& GlobalHeap::counters() const { return parts_->tables.counters; }
 
-uint64_t GlobalHeap::count_reruns() { return parts_->tables.reruns.count(); }
+uint64_t GlobalHeap::count_reruns() {
+  return parts_->tables.reruns.count() + parts_->overruns.count_duplicates();
+}
 
 size_t GlobalHeap::table_bytes() const {
   const Tables& tables = parts_->tables;

@@ -116,7 +116,7 @@ class GlobalHeap {
   // For how long this node has evaluated copies of thunks, which other nodes may evaluate too.
   [[nodiscard]] Duration repeated_work() const;
   [[nodiscard]] const Counters& counters() const;
-  // Lent thunks that have been entered again. See reruns.h.
+  // Lent thunks that have been entered again (see reruns.h), and overruns that could not be stopped.
   uint64_t count_reruns();
   [[nodiscard]] Sizes sizes() const;
   // What the tables and the segments take, outside the heap.

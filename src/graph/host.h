@@ -38,6 +38,8 @@ class Host {
   // A weak task that evaluated ahead of a reader has used up its budget. From now on it is the host's, which
   // runs it only when something waits for one of its blackholes.
   virtual void park(machine::TaskId task) = 0;
+  // The task was blocked, and Machine::detach has taken that wait from it.
+  virtual void end_wait(machine::TaskId /*task*/) {}
   // From the evaluator that has just run the task: so much of its time has gone on thunks that any node may
   // evaluate.
   virtual void on_cheap_work(machine::TaskId /*task*/, Duration /*time*/) {}

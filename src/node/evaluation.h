@@ -130,6 +130,7 @@ class Evaluation : public Rota::Work,
   void evaluate(Value value, bool demanded) override { scheduler_.serve(value, demanded); }
   void respark(Value thunk) override { scheduler_.add_returned(thunk, now_); }
   void park(machine::TaskId task) override { scheduler_.tasks().adopt_dormant(task); }
+  void end_wait(machine::TaskId task) override { scheduler_.tasks().end_wait(task); }
   void on_cheap_work(machine::TaskId task, Duration time) override {
     scheduler_.tasks().on_cheap_work(task, time);
   }

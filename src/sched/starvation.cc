@@ -41,17 +41,12 @@ std::optional<Value> Tasks::abandon(Value blackhole, Duration least_age, Time no
   if (outer->aside != Aside::kDormant)
     abandoned_time_ += std::max(inner.ran.load() - inner.ran_on_copies, Duration{});
 
-  bool has_thunks = false;
-  machine_.task(outer->id).stack.for_each_thunk(SIZE_MAX, [&](Value /*thunk*/, uint32_t /*address*/) {
-    has_thunks = true;
-    return false;
-  });
   const std::scoped_lock guard(lock_);
   detach(*outer);
   ++outer->interruptions;
   outer->grain.reset();
   // With nothing left to update, it would only fetch the value.
-  if (!has_thunks) {
+  if (!has_thunks(*outer)) {
     outer->aside = Aside::kDormant;
     outer->may_sleep = true;
     outer->own_urgency = Urgency::kSpeculative;

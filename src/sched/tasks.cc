@@ -187,6 +187,15 @@ void Tasks::set_aside(TaskRecord& task, Aside aside) {
   enqueue(task, /*is_fresh=*/true);
 }
 
+void Tasks::end_wait(machine::TaskId id) {
+  const std::scoped_lock guard(lock_);
+  TaskRecord* task = find(id);
+  if (task == nullptr || task->state != State::kBlocked) return;
+  detach(*task);
+  ++task->interruptions;
+  enqueue(*task, /*is_fresh=*/true);
+}
+
 void Tasks::fail(TaskRecord& task, Value failure) {
   const std::scoped_lock guard(lock_);
   machine_.fail(task.id, failure);
@@ -365,9 +374,18 @@ void Tasks::hurry(Value blackhole, TaskRecord* owner, TaskRecord& waiter) {
     owner->lent_rank = waiter.rank;
     enqueue(*owner, /*is_fresh=*/true);
   }
-  if (!waiter.is_root && waiter.own_urgency != Urgency::kSpeculative)
+  if (!waiter.is_root && waiter.own_urgency != Urgency::kSpeculative && !has_thunks(waiter))
     claim_for_peer(blackhole, waiter.own_urgency);
   renew_claim(waiter);
+}
+
+bool Tasks::has_thunks(const TaskRecord& task) const {
+  bool has_any = false;
+  machine_.task(task.id).stack.for_each_thunk(SIZE_MAX, [&](Value /*thunk*/, uint32_t /*address*/) {
+    has_any = true;
+    return false;
+  });
+  return has_any;
 }
 
 // A task that only waits on another node's behalf is garbage, so this claim lasts until the update instead.

@@ -187,6 +187,8 @@ class Tasks {
   TaskRecord& start_root(Value goal);
   void adopt_dormant(machine::TaskId id);
   void set_aside(TaskRecord& task, Aside aside);
+  // As in graph::Host.
+  void end_wait(machine::TaskId id);
   void fail(TaskRecord& task, Value failure);
   // One round of Note [Eviction]. Gives what it spares, which is dormant.
   std::optional<Stamp> evict(TaskRecord& task, Value failure, int round);
@@ -258,6 +260,8 @@ class Tasks {
   // Since it last made a spark, whether it is still live or not.
   [[nodiscard]] uint64_t made_bytes(const TaskRecord& task) const;
 
+  // Whether it has any to update.
+  [[nodiscard]] bool has_thunks(const TaskRecord& task) const;
   [[nodiscard]] bool is_starved(const TaskRecord& task, Duration least_age, Time now) const;
 
   void block(TaskRecord& task, const machine::Outcome& outcome);

@@ -287,7 +287,7 @@ bool Demands::should_lend(const Demand& demand, Value thunk) const {
   if (tables_.links.peer(demand.peer) == tables_.options.root) return false;
   if (!demand.fetch.path.empty()) return false;
   // If it may be a copy here too, it is to overrun here, and so lead to its home.
-  if (demand.fetch.is_overrun && tables_.costs.is_repeated(tables_.code.of(header).number)) return false;
+  if (demand.fetch.is_overrun && tables_.costs.has_repeated()) return false;
   // The asker's collector may have run its own, so that what overran is the field that this one reads.
   if (demand.fetch.is_overrun && header.kind() == Kind::Selector) return false;
   const Entry entry = tables_.directory.find(thunk);

@@ -1,34 +1,38 @@
 #include "graph/thunks/overruns.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
 
-#include "graph/repair/paths.h"
 #include "machine/joint.h"
 
 namespace lazuli::graph {
 namespace {
+
+using State = machine::Task::State;
 
 constexpr int kCheapTimesPerOverrun = 4;
 // For one look, since the process may have been set aside.
 constexpr Duration kMostBlame = 1ms;
 // A search visits an object for so much blame, which takes about a tenth as long.
 constexpr Duration kBlamePerObject = 400ns;
-// Each costs a search, so blame passes through no more in one task.
-constexpr int kMostNameless = 4;
+// At one look, of the codes that are in no copy's family.
+constexpr int kMostStrangers = 4;
+
+bool is_under_way(Value thunk) { return !thunk.is_evaluated() && thunk.header().is_blackhole(); }
 
 // Whether it is still being evaluated, in a frame of its own.
-bool can_overrun(Value thunk) {
-  const Header header = thunk.is_evaluated() ? Header{} : thunk.header();
-  return header.is_blackhole() && !machine::is_joint(header);
+bool can_overrun(Value thunk) { return is_under_way(thunk) && !machine::is_joint(thunk); }
+
+bool can_give_up(const machine::Task& task) {
+  return (task.state == State::Blocked || task.state == State::Yielded) && !task.operation;
 }
 
 }  // namespace
 
-Overruns::Overruns(Tables& tables) : tables_(tables) {
+Overruns::Overruns(Tables& tables) : tables_(tables), patience_(tables.options.code.size()) {
   for (const Header header : tables.options.code) {
     if (header.is_thunk()) starts_.emplace_back(header.low(), tables.code.of(header).number);
   }
@@ -39,180 +43,181 @@ Overruns::Overruns(Tables& tables) : tables_(tables) {
 
 Overruns::~Overruns() { tables_.heap.remove_roots(this); }
 
-std::optional<CodeNumber> Overruns::repeated_code(uint32_t return_address) const {
+std::optional<CodeNumber> Overruns::code_at(uint32_t return_address) const {
   const auto after = std::ranges::upper_bound(starts_, std::pair(return_address, CodeNumber{0}));
-  if (after == starts_.begin() || !tables_.costs.is_repeated(after[-1].second)) return std::nullopt;
-  return after[-1].second;
+  return after == starts_.begin() ? std::nullopt : std::optional(after[-1].second);
+}
+
+Duration Overruns::allowed_blame(CodeNumber code) const {
+  return std::max(kCheapTimesPerOverrun * tables_.costs.cheap(),
+                  tables_.costs.is_repeated(code) ? Duration{} : patience_[code]);
 }
 
 void Overruns::look(machine::TaskId task, Duration worked) {
   if (!tables_.costs.has_repeated()) return;
+  const std::scoped_lock lock(mutex_);
+  count_duplicates();
+  int strangers = 0;
   tables_.machine.task(task).stack.for_each_thunk(
       machine::Stack::kInnerFrames, [&](Value thunk, uint32_t return_address) {
-        const std::optional<CodeNumber> code = repeated_code(return_address);
+        const std::optional<CodeNumber> code = code_at(return_address);
         if (!code || !can_overrun(thunk)) return true;
-        const std::scoped_lock lock(mutex_);
-        std::erase_if(suspects_, [](const Suspect& suspect) { return !can_overrun(suspect.thunk); });
-        const size_t known = suspects_.size();
-        Suspect& suspect = suspect_of(thunk);
-        if (suspect.due != Duration::max() && !suspect.is_nameless) {
+        const bool is_repeated = tables_.costs.is_repeated(*code);
+        if (!is_repeated && ++strangers > kMostStrangers) return true;
+        const auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
+        const bool is_new = found == suspects_.end();
+        Suspect& suspect = is_new ? suspects_.emplace_back(thunk, *code, 0ns, allowed_blame(*code)) : *found;
+        if (is_repeated && suspect.stage == Stage::kOpen) {
           if (!tables_.costs.is_pooled(*code)) blamed_ += worked;
           tables_.host.on_cheap_work(task, worked);
         }
-        if (suspects_.size() == known) suspect.blame += std::min(worked, kMostBlame);
+        if (!is_new) suspect.blame += std::min(worked, kMostBlame);
         if (suspect.blame >= suspect.due) is_due_ = true;
-        return false;
+        return !is_repeated;
       });
 }
 
-Overruns::Suspect& Overruns::suspect_of(Value thunk) {
-  const auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
-  if (found != suspects_.end()) return *found;
-  return suspects_.emplace_back(
-      Suspect{.thunk = thunk, .due = kCheapTimesPerOverrun * tables_.costs.cheap()});
+uint64_t Overruns::count_duplicates() {
+  std::erase_if(suspects_, [&](const Suspect& suspect) {
+    if (is_under_way(suspect.thunk)) return false;
+    duplicates_ += suspect.stage == Stage::kDuplicate ? 1 : 0;
+    return true;
+  });
+  return duplicates_;
 }
 
 void Overruns::step() {
   if (!is_due_.exchange(false)) return;
   const heap::Heap::Exclusive exclusive(tables_.heap);
-  // More may be added meanwhile.
-  for (size_t index = 0, count = suspects_.size(); index < count; ++index) {
-    Suspect& suspect = suspects_[index];
-    if (suspect.blame < suspect.due || !can_overrun(suspect.thunk)) continue;
-    if (!suspect.is_nameless) try_to_stop(suspect);
-    if (!suspect.is_nameless) continue;
-    suspect.due = suspect.blame + kCheapTimesPerOverrun * tables_.costs.cheap();
-    pass_on_blame(suspect.thunk, suspect.blame);
+  for (Suspect& suspect : suspects_) {
+    suspect.due = std::max(suspect.due, allowed_blame(suspect.code));
+    if (suspect.blame >= suspect.due && can_overrun(suspect.thunk) &&
+        can_give_up(tables_.machine.task(suspect.thunk.header().task())))
+      examine(suspect);
   }
 }
 
-void Overruns::pass_on_blame(Value thunk, Duration blame) {
-  const machine::Machine& machine = tables_.machine;
-  std::vector<machine::TaskId> tasks{thunk.header().task()};
-  for (machine::TaskId id = 0; id < machine.task_ids(); ++id) {
-    if (machine.task(id).state == machine::Task::State::Blocked && machine.awaited(id) == thunk)
-      tasks.push_back(id);
-  }
-  for (const machine::TaskId task : tasks) blame_innermost(task, blame);
-}
-
-void Overruns::blame_innermost(machine::TaskId task, Duration blame) {
-  Suspect* found = nullptr;
-  int nameless = 0;
-  tables_.machine.task(task).stack.for_each_thunk(machine::Stack::kInnerFrames,
-                                                  [&](Value thunk, uint32_t return_address) {
-                                                    if (!repeated_code(return_address) || !can_overrun(thunk))
-                                                      return true;
-                                                    Suspect& suspect = suspect_of(thunk);
-                                                    if (!suspect.is_nameless) found = &suspect;
-                                                    return suspect.is_nameless && ++nameless < kMostNameless;
-                                                  });
-  if (found == nullptr) return;
-  found->blame = std::max(found->blame, blame);
-  if (found->blame >= found->due) try_to_stop(*found);
-}
-
-std::optional<Value> Overruns::set_aside(Value thunk) {
-  machine::Machine& machine = tables_.machine;
-  const machine::TaskId task = thunk.header().task();
-  // Only the host can end a wait.
-  if (machine.task(task).state == machine::Task::State::Blocked) return tables_.host.abandon(thunk, {});
-  const std::optional<machine::Machine::Detached> detached = machine.detach(task, thunk);
-  if (!detached) return std::nullopt;
-  machine.set_weak(detached->task, true);
-  tables_.host.park(detached->task);
-  return detached->blackhole;
-}
-
-void Overruns::try_to_stop(Suspect& suspect) {
-  machine::Machine& machine = tables_.machine;
-  const Value thunk = suspect.thunk;
-  const machine::TaskId task = thunk.header().task();
-  const bool is_blocked = machine.task(task).state == machine::Task::State::Blocked;
-  if ((!is_blocked && machine.task(task).state != machine::Task::State::Yielded) ||
-      machine.task(task).operation)
+void Overruns::examine(Suspect& suspect) {
+  const Origin origin = origin_of(suspect.thunk, suspect.code);
+  if (origin != Origin::kUnknown) {
+    suspect.stage = Stage::kCleared;
+    suspect.due = Duration::max();
+    if (origin == Origin::kCopy) stop(suspect.thunk, nullptr);
     return;
-
-  // What has an address and is no copy is the one that others ask for.
-  const Entry entry = tables_.directory.find(thunk);
-  const bool is_named = entry != kNoEntry && tables_.directory.address(entry).origin != kSelf;
-  const bool is_settled = entry != kNoEntry && tables_.directory.has(entry, Flag::Settled);
-  suspect.due = Duration::max();
-  std::optional<Name> name;
-  if (is_settled) return;
-  const std::optional<ThunkCopies::Copy> copy = entry != kNoEntry ? tables_.thunks.take(thunk) : std::nullopt;
-  if (copy) {
-    name = {*copy};
-  } else if (!is_named) {
-    name = search(suspect);
-    suspect.is_nameless = !name && suspect.due == Duration::max();
+  }
+  const int64_t budget = suspect.blame / kBlamePerObject;
+  const GrownNames names(tables_, suspect.thunk, budget);
+  bool has_stopped = false;
+  if (has_path(suspect.thunk, suspect.code, names)) {
+    has_stopped = stop(suspect.thunk, &names);
+  } else if (names.is_whole()) {
+    const Dependents dependents = find_dependents(suspect.thunk, names, budget);
+    for (const Value thunk : dependents.named) has_stopped = stop(thunk, &names) || has_stopped;
+    if (dependents.may_be_awaited || (suspect.stage <= Stage::kNameless && !has_stopped)) {
+      suspect.stage = Stage::kNameless;
+    } else {
+      suspect.stage = suspect.stage <= Stage::kNameless ? Stage::kCutOff : Stage::kDuplicate;
+    }
   }
   spdlog::debug("{}: a thunk has overrun for {} us, and {}", tables_.options.self.address.str(),
-                suspect.blame / 1us, name ? "is stopped" : "has no known home");
-  if (!name) return;
-  const PeerId holder = name->copy.holder;
-  const std::optional<Value> begun = set_aside(thunk);
-  if (!begun) {
-    if (copy) tables_.thunks.keep_grown(*copy, /*is_new=*/true);
-    if (is_blocked) suspect.due = suspect.blame + suspect.blame / 2;
-    return;
-  }
+                suspect.blame / 1us, has_stopped ? "is stopped" : "has no known home");
+  // One that was stopped goes on only if another wait for it has come.
+  suspect.due = suspect.blame + (has_stopped ? kCheapTimesPerOverrun * tables_.costs.cheap() : suspect.blame);
+  patience_[suspect.code] = has_stopped ? Duration{} : suspect.due;
+}
 
+// What has an address and is no copy is the one that others ask for. But this node may have given its own
+// address to a thunk that has grown from a copy.
+Overruns::Origin Overruns::origin_of(Value thunk, CodeNumber code) const {
+  const Directory& directory = tables_.directory;
+  const Entry entry = directory.find(thunk);
+  if (entry == kNoEntry) return Origin::kUnknown;
+  if (directory.has(entry, Flag::Settled)) return Origin::kShared;
+  if (tables_.thunks.has(thunk)) return Origin::kCopy;
+  return directory.address(entry).origin == kSelf && tables_.costs.is_repeated(code) ? Origin::kUnknown
+                                                                                     : Origin::kShared;
+}
+
+bool Overruns::has_path(Value thunk, CodeNumber code, const GrownNames& names) const {
+  return names.name_of(thunk) && (tables_.costs.is_repeated(code) || !names.is_below_own_data(thunk));
+}
+
+Overruns::Dependents Overruns::find_dependents(Value thunk, const GrownNames& names,
+                                               size_t most_frames) const {
+  const machine::Machine& machine = tables_.machine;
+  absl::flat_hash_map<uint64_t, std::vector<machine::TaskId>> waiters;
+  const machine::TaskId owner = thunk.header().task();
+  for (machine::TaskId id = 0; id < machine.task_ids(); ++id) {
+    if (id != owner && machine.task(id).state == State::Blocked)
+      waiters[machine.awaited(id).value_or(Value{}).bits].push_back(id);
+  }
+  Dependents dependents;
+  bool is_outside = false;  // Of the thunk itself.
+  for (std::vector<machine::TaskId> tasks{owner}; !tasks.empty();) {
+    const machine::Task& task = machine.task(tasks.back());
+    tasks.pop_back();
+    task.stack.for_each_thunk(most_frames, [&](Value outer, uint32_t return_address) {
+      is_outside = is_outside || outer == thunk;
+      const std::optional<CodeNumber> code = code_at(return_address);
+      if (!is_outside || !code || !is_under_way(outer)) return true;
+      const Entry entry = tables_.directory.find(outer);
+      if (machine::is_joint(outer) || (entry != kNoEntry && tables_.directory.address(entry).origin == kSelf))
+        dependents.may_be_awaited = true;
+      const Origin origin = can_overrun(outer) ? origin_of(outer, *code) : Origin::kUnknown;
+      if (origin == Origin::kShared) return false;
+      if (origin == Origin::kCopy || (can_overrun(outer) && has_path(outer, *code, names))) {
+        dependents.named.push_back(outer);
+        return false;
+      }
+      if (const auto found = waiters.extract(outer.bits))
+        tasks.insert(tasks.end(), found.mapped().begin(), found.mapped().end());
+      return true;
+    });
+  }
+  return dependents;
+}
+
+bool Overruns::stop(Value thunk, const GrownNames* names) {
+  machine::Machine& machine = tables_.machine;
+  const machine::TaskId task = thunk.header().task();
+  const bool was_blocked = machine.task(task).state == State::Blocked;
+  const Entry entry = tables_.directory.find(thunk);
+  const std::optional<machine::Machine::Detached> begun = machine.detach(task, thunk);
+  if (!begun) return false;
+  machine.set_weak(begun->task, true);
+  tables_.host.park(begun->task);
+  if (was_blocked) tables_.host.end_wait(task);
+
+  const std::optional<ThunkCopies::Copy> copy = entry != kNoEntry ? tables_.thunks.take(thunk) : std::nullopt;
+  const std::optional<GrownNames::Name> name = copy ? GrownNames::Name{*copy} : names->name_of(thunk);
+  LAZULI_CHECK_JOB(name.has_value());
+  const PeerId holder = name->copy.holder;
   Routes& routes = tables_.routes;
   Value route = routes.through_peer(holder, name->copy.address, {});
   for (const Run& run : name->path | std::views::reverse) route = routes.extend(route, run);
   Placeholder& record = tables_.placeholders.make({.source = holder, .role = Placeholder::Role::Overrun},
-                                                  routes.either(routes.from_recipe(*begun), route));
+                                                  routes.either(routes.from_recipe(begun->blackhole), route));
   if (name->path.empty()) tables_.placeholders.set_hold(record, holder, name->copy.address);
   machine.resolve(thunk, record.remote);
   if (entry != kNoEntry) tables_.directory.bind(tables_.directory.address(entry), record.remote);
   ++tables_.counters.abandoned_copies;
-}
-
-// Breadth-first, from all the copies that have grown.
-std::optional<Overruns::Name> Overruns::search(Suspect& suspect) {
-  struct Visit {
-    Value object;
-    uint32_t parent;  // Itself, for a copy.
-    uint64_t step;
-  };
-  std::vector<Visit> visits;
-  std::vector<const ThunkCopies::Copy*> copies;
-  absl::flat_hash_set<uint64_t> seen;
-  int64_t budget = suspect.blame / kBlamePerObject;
-  const auto is_new_structure = [&](Value value) {
-    return value.is_evaluated() && !value.is_immediate() && value.header().pointer_count() > 0 &&
-           seen.insert(value.bits).second;
-  };
-  tables_.thunks.for_each([&](const ThunkCopies::Copy& copy) {
-    if (std::ssize(copies) > budget || !is_new_structure(follow(copy.value))) return;
-    visits.push_back({follow(copy.value), static_cast<uint32_t>(copies.size()), 0});
-    copies.push_back(&copy);
-  });
-  for (uint32_t next = 0; next < visits.size(); ++next) {
-    const std::span<Value> fields = visits[next].object.pointers();
-    if ((budget -= 1 + std::ssize(fields) / 16) < 0) {
-      suspect.due = 2 * suspect.blame;
-      break;
-    }
-    for (uint32_t field = 0; field < fields.size(); ++field) {
-      const Value value = follow(fields[field]);
-      const uint64_t step = step_from(visits[next].object.header(), field, tables_.code);
-      if (is_new_structure(value)) visits.push_back({value, next, step});
-      if (value != suspect.thunk) continue;
-      Path path{{step, 1}};
-      for (; visits[next].parent != next; next = visits[next].parent) {
-        if (visits[next].step != path.back().field) path.push_back({visits[next].step, 0});
-        ++path.back().count;
-      }
-      return Name{*copies[next], std::move(path)};
-    }
-  }
-  return std::nullopt;
+  const auto suspect = std::ranges::find(suspects_, thunk, &Suspect::thunk);
+  if (suspect != suspects_.end()) suspect->stage = Stage::kCleared;
+  return true;
 }
 
 void Overruns::sweep(heap::Collector& collector) {
-  std::erase_if(suspects_, [&](Suspect& suspect) { return !collector.survives(suspect.thunk); });
+  std::erase_if(suspects_, [&](Suspect& suspect) {
+    const bool survives = collector.survives(suspect.thunk);
+    if (!is_under_way(suspect.thunk)) {
+      duplicates_ += suspect.stage == Stage::kDuplicate ? 1 : 0;
+      return true;
+    }
+    // There may be any number of tasks that wait, and each look goes through all the suspects.
+    return !survives || (!tables_.costs.is_repeated(suspect.code) && suspect.stage <= Stage::kNameless &&
+                         suspect.blame < allowed_blame(suspect.code) / 2 &&
+                         tables_.machine.task(suspect.thunk.header().task()).state == State::Blocked);
+  });
 }
 
 }  // namespace lazuli::graph

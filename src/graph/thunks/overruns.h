@@ -4,11 +4,14 @@
 // Note [Overruns]
 // Now and then an evaluator blames its time on the innermost thunk under way whose code other nodes may be
 // repeating. One that has been blamed for a few round trips *overruns*. If it is a copy, its address names
-// it. If it grew from a copy, that address and a path do, since every node grows the same structure.
-// See Note [Paths]. A joint never overruns: see Note [Joints].
+// it. If it grew from a copy, that address and a path do: see grown_names.h. A joint never overruns: see Note
+// [Joints].
 //
-// One that only thunks reach has no path. Its blame passes to the thunks that need it, in its own task and in
-// those that wait for it. Once all of them have overrun, nothing here has it evaluated any further.
+// A rare branch may leave a code that no sample has shown. So a few thunks of any code further in are blamed
+// too. Each search that finds nothing for one doubles what the next thunk of its code may take.
+//
+// One that only thunks reach has no name. Then every wait for it is followed outwards, from task to task, to
+// the first thunk that has one, which overruns in its place. After that nothing here needs it.
 //
 // Its evaluation is then set aside, and it becomes a placeholder that asks the copy's sender. The home
 // answers as for any expensive thunk: it lends it to the first who asks, and has the rest wait. If the answer
@@ -23,6 +26,7 @@
 #include <vector>
 
 #include "graph/tables.h"
+#include "graph/thunks/grown_names.h"
 
 namespace lazuli::graph {
 
@@ -34,37 +38,47 @@ class Overruns : private heap::Roots {
   void step();
   // The time that has gone on thunks which other nodes may be repeating.
   [[nodiscard]] Duration blamed() const { return blamed_; }
+  // Thunks that have finished here, though their home had been asked for something that needs its own.
+  uint64_t count_duplicates();
 
  private:
+  //   kOpen --has no name--> kNameless --those that need it overrun--> kCutOff --goes on--> kDuplicate
+  //     '--is what other nodes ask for, or has been stopped--> kCleared
+  enum class Stage : uint8_t { kOpen, kNameless, kCutOff, kDuplicate, kCleared };
   struct Suspect {
     Value thunk;  // Weak.
+    CodeNumber code = 0;
     Duration blame{};
-    Duration due{};            // The blame at which to look for its name, or to look again.
-    bool is_nameless = false;  // Then it is due to pass on its blame.
+    Duration due{};  // The blame at which to look for its name, or to look again.
+    Stage stage = Stage::kOpen;
   };
-  struct Name {
-    ThunkCopies::Copy copy;
-    Path path;
+  enum class Origin : uint8_t { kCopy, kShared, kUnknown };
+  // What the waits for a thunk lead to.
+  struct Dependents {
+    std::vector<Value> named;
+    // The home may come to wait for this very evaluation: one of them has an address of this node's, or is a
+    // joint, to which a thunk that the home lends back can lead.
+    bool may_be_awaited = false;
   };
 
   void look(machine::TaskId task, Duration worked);
-  [[nodiscard]] std::optional<CodeNumber> repeated_code(uint32_t return_address) const;
-  // Adds it if it is new.
-  Suspect& suspect_of(Value thunk);
-  void pass_on_blame(Value thunk, Duration blame);
-  void blame_innermost(machine::TaskId task, Duration blame);
-  // Both put off the suspect's `due` if they do not stop it.
-  void try_to_stop(Suspect& suspect);
-  // Gives the blackhole of the evaluation so far.
-  std::optional<Value> set_aside(Value thunk);
-  std::optional<Name> search(Suspect& suspect);
+  [[nodiscard]] std::optional<CodeNumber> code_at(uint32_t return_address) const;
+  [[nodiscard]] Duration allowed_blame(CodeNumber code) const;
+  void examine(Suspect& suspect);
+  [[nodiscard]] Origin origin_of(Value thunk, CodeNumber code) const;
+  [[nodiscard]] bool has_path(Value thunk, CodeNumber code, const GrownNames& names) const;
+  [[nodiscard]] Dependents find_dependents(Value thunk, const GrownNames& names, size_t most_frames) const;
+  // `names` is null for a copy. Returns false if its task cannot give it up now.
+  bool stop(Value thunk, const GrownNames* names);
   void sweep(heap::Collector& collector) override;
 
   Tables& tables_;
   std::vector<std::pair<uint32_t, CodeNumber>> starts_;  // Of the thunks' procedures, in order.
+  std::vector<Duration> patience_;                       // By code, while it is in no copy's family.
   std::atomic<bool> is_due_ = false;
   std::mutex mutex_;
   Duration blamed_{};
+  uint64_t duplicates_ = 0;
   std::vector<Suspect> suspects_;
 };
 

@@ -101,6 +101,12 @@ void ThunkCopies::release(const Copy& copy) {
   if (copy.holder != kNoPeer) tables_.placeholders.release(copy.holder, copy.address);
 }
 
+bool ThunkCopies::has(Value blackhole) const {
+  bool is_found = false;
+  for_each([&](const Copy& copy) { is_found = is_found || copy.value == blackhole; });
+  return is_found;
+}
+
 std::optional<ThunkCopies::Copy> ThunkCopies::take(Value blackhole) {
   for (std::vector<Copy>* list : {&young_, &old_}) {
     const auto found = std::ranges::find_if(

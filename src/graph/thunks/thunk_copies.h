@@ -61,7 +61,9 @@ class ThunkCopies {
   // Starts an item that leaves with the next values.
   ByteWriter& start_news(PeerId to, Item item);
 
-  // Forgets an open copy that this node was sent, and leaves its hold to the caller.
+  // Whether it is a copy that this node was sent.
+  [[nodiscard]] bool has(Value blackhole) const;
+  // Forgets one of those, and leaves its hold to the caller.
   std::optional<Copy> take(Value blackhole);
   // Calls `visit` with each that this node was sent.
   template <typename Visit>

@@ -2,7 +2,10 @@
 --   cheap    an entry that most sparks read
 --   hidden   an expensive one, which late sparks reach only through five more thunks
 --   waited   an expensive one behind two lazy fields, for which `main` and tasks that have made sparks wait
+--   rare     an expensive one so deep in its entry that no sample sees its code
+--   searched an expensive one behind two lazy fields, of which one waits for it in an attempt of `minimise`
 import Control.Parallel
+import Control.Parallel.Search
 import Control.Parallel.Strategies
 import Data.Bits
 import Data.List (foldl')
@@ -10,7 +13,7 @@ import Debug.Trace
 import System.Environment
 
 data Trie a = Trie a (Trie a) (Trie a)
-data Entry = Small !Int | Hard Int Int
+data Entry = Small !Int | Hard Int Int | Deep !Entry
 
 trie :: (Int -> a) -> Trie a
 trie f = go 1 where go n = Trie (f n) (go (2 * n)) (go (2 * n + 1))
@@ -29,12 +32,16 @@ main = do
   let hard k = let v = spin 100000000 k in v `pseq` trace "FINISHED" v
       hidden h = let { g = spin 3 h; f = spin 4 g; e = spin 5 f; d = spin 6 e; c = spin 7 d }
                  in Hard (c + d + e + f + g + h) (h + g + f + e + d + c)
+      least h = maybe 0 id (minimise (\n -> n + h) (> 1) (\n -> [n + 1, n + 2]) 0)
       entry k
+        | k == 77777777 && mode == "rare" = foldl' (\e _ -> Deep e) (let h = hard k in Hard (h + 1) (h + 2)) [1 .. 100 :: Int]
+        | k == 77777777 && mode == "searched" = let h = hard k in Hard (h + 1) (least h)
         | k == 77777777 = let h = hard k in if mode == "hidden" then hidden h else Hard (h + 1) (h + 2)
         | k == 55555 && mode == "cheap" = trace "FINISHED" (Small k)
         | otherwise = Small (k * k)
       memo = trie entry
-      field i k = case at memo k of Small v -> v; Hard a b -> if even i then a else b
+      part i e = case e of Small v -> v; Hard a b -> (if even i then a else b); Deep inner -> part i inner
+      field i k = part i (at memo k)
       look i = spin 2000000 (sum [field i (1 + (i * 7919 + q * 104729) `mod` 50000) | q <- [1 .. 300]] + field i (if i > 20 then 55555 else 2))
       side k = if mode == "waited" then spin 300000 k `par` spin 300001 k `par` 1 else 0
       late i = let k = look i in k `pseq` side k `pseq` k + field i (77777777 + k `div` 2000000)
@@ -42,5 +49,5 @@ main = do
   print (sum (parMap rseq look [1 .. 200]))
   print $ case mode of
     "cheap" -> 0
-    "hidden" -> sum (parMap rseq id lates)
-    _ -> foldr par () (drop 2 lates) `pseq` sum lates
+    "waited" -> foldr par () (drop 2 lates) `pseq` sum lates
+    _ -> sum (parMap rseq id lates)
