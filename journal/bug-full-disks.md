@@ -1,6 +1,6 @@
 # Full disks stopped reading and deleting
 
-Cases: store-14, history-4, history-11, operator-14, client-13, record-1, record-4. Found by the testers of the store, of histories, of the operator's
+Cases: store-14, history-4, history-11, operator-14, client-13, record-1, record-4, record-26. Found by the testers of the store, of histories, of the operator's
 tools, of the client and of clients' records, all models.
 
 | How it showed | Cause | Fix |
@@ -9,6 +9,7 @@ tools, of the client and of clients' records, all models.
 | A start beside a program that takes all room lost 1 MiB of ballast each time (operator-14) | It was handed over in advance, because SQLite cuts the log's index and makes it again | The index is cleared in place (`sqlite_files.h`), and room is given only to an opening that has failed |
 | `delete` exited 69 after a backup. Found while fixing these | A reader keeps the log out of the database. If there is no room to move it in afterwards, the log can never be used again | A commit first makes the database as long as its checkpoint will need |
 | A replica that had missed a prune never merged (record-1) | 512 deletions were one transaction, which needs room for every page before it frees any | A commit that lacks room is halved |
+| `delete` of 1.5 GiB exited 69, and the tombstone then held up every merge (record-26) | A tombstone's commit erased all its chunks. Where other records had come between them, that touched 16 KiB for each | Note [Graves] in `records/ledger.h`: later commits erase eight at a time |
 | A job that had just ended could not be seen, cancelled or deleted (history-4) | Its outcome was on one replica, and a read must write back what it saw | Any two certain answers are a valid read. So the job is shown as the two full replicas have it: its result waits. Deleting writes nothing back |
 | With one full and one down, nor could a saved job (store-14) | The same | A record that a peer is known to have merged has been at a majority, and needs no further copy |
 | Two full replicas that restarted locked everyone out (history-11) | One record left out, even a lease, made a replica uncertain of every key | Note [Debts] in `records/debts.h`: it is uncertain only of those keys, and only if no other answer has the record |
@@ -26,11 +27,11 @@ The first fix alone would have moved the cases' trigger: with its ballast, a rep
 
 **What remains.** If both full replicas restart without an outcome that the third holds, either may have acknowledged it and forgotten. That job gives exit 69 until it is
 deleted or there is room, and `jobs` leaves it out and says so. No other answer is safe: `saved` would rest on one disk, and `running` could deny a saved result
-(`FullDisks.AnOutcomeThatTwoRestartedOnesLackIsShown`, which is expected to fail). One deletion is still one transaction. By the size of a chunk's row it needs about 2 kB for each
-MiB, so a replica with only its last 4 MiB can delete about 2.5 GiB at once. That was not tested. A write that needs some of the ballast can still lose each step of it to a program that takes all room at once.
+(`FullDisks.AnOutcomeThatTwoRestartedOnesLackIsShown`, which is expected to fail).
+A write that needs some of the ballast can still lose each step of it to a program that takes all room at once.
 
 **Tests.** `FullDisks.*`, and `tests/cluster/open/test_full_disks.py`, one of which runs a program that takes all room as soon as it appears.
 `test_replicas_start_read_and_delete_...` counted the ballast among what was free after a start. It now counts it where it is.
 
-**Cost.** A commit that adds pages also extends the database. 2 MiB more of each disk. The ballast is taken even from a disk that has no more. A replica without room merges every 20 ms, and keeps a summary of each
+**Cost.** A deletion takes one more commit for each 8 MiB. A commit that adds pages also extends the database. 2 MiB more of each disk. The ballast is taken even from a disk that has no more. A replica without room merges every 20 ms, and keeps a summary of each
 record that it left out at its start. Short of room, a commit may be tried several times.

@@ -182,7 +182,10 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
   tell("{} runs the job again.\n", (folder / script).string());
 }
 
-bool could_name_module(std::string_view name) { return !name.empty() && absl::ascii_isupper(name[0]); }
+// Beyond ASCII, the store says whether the first letter is a capital.
+bool could_name_module(std::string_view name) {
+  return !name.empty() && (absl::ascii_isupper(name[0]) || !absl::ascii_isascii(name[0]));
+}
 
 void get(const GetOptions& options) {
   store::Client client(options.cluster.load());

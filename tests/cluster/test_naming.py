@@ -102,6 +102,12 @@ def test_get_keeps_a_pushed_module_literate_whatever_the_case_of_its_suffix(smal
     assert (tmp_path / "again/Shout.lhs").exists()
 
 
+def test_user_45_get_finds_a_module_whose_capital_is_beyond_ascii(small_cluster, program, tmp_path):
+    small_cluster.ok("push", program("module Été where\nwarm = True\n", "Summer.hs"))
+    small_cluster.ok("get", "Été", tmp_path / "again")
+    assert "warm" in (tmp_path / "again/Été.hs").read_text()
+
+
 def test_user_4_one_attached_file_never_stands_for_another(lazuli, program, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "runs/monday").mkdir(parents=True)

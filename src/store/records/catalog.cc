@@ -131,8 +131,13 @@ Survey survey(Table& table, bool checks_checksums) {
   for (const Record& tombstone : found.catalog.scan(prefix_of(Kind::kTombstone), "", SIZE_MAX)) {
     for (const Kind kind : kBuriedKinds) {
       const std::string prefix = key_of(kind, folder_of(tombstone.key()));
-      for (const Record& buried : found.catalog.scan(prefix, "", SIZE_MAX))
-        found.damaged.push_back(buried.key());
+      for (const Record& buried : found.catalog.scan(prefix, "", SIZE_MAX)) {
+        if (kind == Kind::kChunk) {
+          found.graves.insert(folder_of(buried.key()));
+        } else {
+          found.damaged.push_back(buried.key());
+        }
+      }
       found.catalog.erase(prefix);
     }
   }

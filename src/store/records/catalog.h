@@ -6,8 +6,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <concepts>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,13 +26,17 @@ bool is_news(Holder& holder, const Record& record) {
   return !holder.summary(key_of(Kind::kTombstone, folder_of(record.key())));
 }
 
-// The store's one rule, for both of them. Returns whether the record was news.
+// The store's one rule, for both of them. Returns whether the record was news. It leaves a Table the
+// chunks of a deleted folder: see Note [Graves] in ledger.h.
 template <typename Holder>
 bool merge_into(Holder& holder, const Record& record) {
   if (!is_news(holder, record)) return false;
   holder.put(record);
   if (kind_of(record.key()) != Kind::kTombstone) return true;
-  for (const Kind kind : kBuriedKinds) holder.erase(key_of(kind, folder_of(record.key())));
+  for (const Kind kind : kBuriedKinds) {
+    if (kind != Kind::kChunk || !std::derived_from<Holder, Table>)
+      holder.erase(key_of(kind, folder_of(record.key())));
+  }
   return true;
 }
 
@@ -77,6 +83,7 @@ class Catalog {
 struct Survey {
   Catalog catalog;
   std::vector<std::string> damaged;  // The keys of rows that are not in it, and must be erased.
+  std::set<Hash> graves;             // Deleted folders whose chunks are still in the table.
 };
 
 // Reads every row in the table's order, and again in its index's, and throws DiskBroken unless the two agree.

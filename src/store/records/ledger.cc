@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kMaxUnsyncedBytes = size_t{128} << 20;
 constexpr size_t kLogPageRecords = 512;
+// So few that the room which the write-ahead log holds is enough, wherever they lie.
+constexpr size_t kChunksErasedAtOnce = 8;
+constexpr Duration kEraseRetryDelay = 1s;
 constexpr std::string_view kGoneBack = "the file has gone back, or has been replaced";
 constexpr std::string_view kUnnamedMessage = "a replica does not know yet whether its data is this cluster's";
 
@@ -23,6 +26,15 @@ void require_sound_winner(Table& table, const Record& loser) {
   std::optional<Record> winner = table.get(loser.key());
   if (!winner) winner = table.get(key_of(Kind::kTombstone, folder_of(loser.key())));
   if (!winner || !is_intact(*winner)) throw DiskBroken("a stored record fails its checksum");
+}
+
+// See Note [Graves].
+void erase_some_chunks(Table& table, const Hash& folder) {
+  if (!table.summary(key_of(Kind::kTombstone, folder))) throw Error("{}", kGoneBack);
+  for (const Record& chunk : table.scan(key_of(Kind::kChunk, folder), "", kChunksErasedAtOnce)) {
+    if (!table.summary(chunk.key())) throw DiskBroken("the index is out of order");
+    table.erase(chunk.key());
+  }
 }
 
 }  // namespace
@@ -164,14 +176,42 @@ Future<Disk::Result> Ledger::write_part(const Batch& batch, std::span<const Reco
         if (has_gone_back(table, newest)) throw Error("{}", kGoneBack);
         for (const Record& record : part) {
           if (!merge_into(table, record)) require_sound_winner(table, record);
+          if (kind_of(record.key()) == Kind::kTombstone) erase_some_chunks(table, folder_of(record.key()));
         }
       },
       [this, batch, part] {
         for (const Record& record : part) {
           merge_into(catalog_, record);
           unannounced_.insert(record.key());
+          if (kind_of(record.key()) == Kind::kTombstone) add_grave(folder_of(record.key()));
         }
       });
+}
+
+void Ledger::add_grave(const Hash& folder) {
+  if (graves_.insert(folder).second && graves_.size() == 1) executor_.spawn(empty_graves());
+}
+
+Task<> Ledger::empty_graves() {
+  while (!graves_.empty()) {
+    const Hash folder = *graves_.begin();
+    if (co_await succeeds(empty_grave(folder))) {
+      graves_.erase(folder);
+    } else {
+      co_await executor_.sleep(kEraseRetryDelay);
+    }
+  }
+}
+
+Task<> Ledger::empty_grave(Hash folder) {
+  const std::string prefix = key_of(Kind::kChunk, folder);
+  const std::string tombstone = key_of(Kind::kTombstone, folder);
+  // The tombstone may have been lost since. If it comes again, so does this.
+  while (summary(tombstone) &&
+         reading(tombstone, [&](Table& table) { return !table.scan(prefix, "", 1).empty(); })) {
+    const Disk::Change erase = [folder](Table& table) { erase_some_chunks(table, folder); };
+    if (co_await write(erase) != Disk::Result::kSynced) unavailable("a replica cannot write to its disk");
+  }
 }
 
 Task<> Ledger::store(std::vector<Record> records) {

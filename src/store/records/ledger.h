@@ -23,6 +23,11 @@
 // saved from a file with no name have none either, and nothing else is stored beside them until they do.
 // Damage leads from any state to closed. A step that fails, as on a full disk, is tried again for ever.
 //
+// Note [Graves]
+// A commit needs room for every page that it touches, before it frees any, and each chunk may lie in a page
+// of its own. So a tombstone's commit erases only a few chunks, as does each later one. Meanwhile the rest
+// are in no catalog, and so are never read or copied. A survey finds those that a restart has left.
+//
 // Every read throws StoreError (kUnavailable) while it is closed or unnamed, or if the disk fails it.
 #pragma once
 
@@ -126,6 +131,9 @@ class Ledger {
   Task<> store_named_or_not(std::vector<Record> records);
   void write_note();
   Future<Disk::Result> write(Disk::Change change, std::function<void()> on_synced = {});
+  void add_grave(const Hash& folder);
+  Task<> empty_graves();
+  Task<> empty_grave(Hash folder);
   using Batch = std::shared_ptr<const std::vector<Record>>;
   Future<Disk::Result> write_part(const Batch& batch, std::span<const Record> part);
 
@@ -135,7 +143,7 @@ class Ledger {
   Task<> mend();
   Task<> load();
   Survey survey_again();
-  void adopt(Catalog catalog);
+  void adopt(Survey found);
   Task<> announce();
   Task<> salvage(uint64_t opening);
   Task<bool> salvage_once(uint64_t opening);
@@ -159,6 +167,7 @@ class Ledger {
   Catalog catalog_;
   size_t unsynced_bytes_ = 0;
   uint64_t shared_position_ = 0;
+  std::set<Hash> graves_;  // One task is emptying them, unless there are none.
 
   bool is_checked_ = false;
   bool is_scrubbing_ = false;  // The read in hand is the scrubber's.

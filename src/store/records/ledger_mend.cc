@@ -42,7 +42,7 @@ void Ledger::open_at_start() {
     names_cluster(disk_.synced().note(), cluster_);
     Survey found = survey(disk_.synced(), broken_ != Rule::kVerifyChecksums);
     if (!found.damaged.empty()) throw DiskBroken("a stored record fails its checksum");
-    return adopt(std::move(found.catalog));
+    return adopt(std::move(found));
   } catch (const DiskUnusable&) {
     throw;
   } catch (const DiskBroken& error) {
@@ -143,20 +143,21 @@ Task<> Ledger::load() {
     }
     position = page.empty() ? found.catalog.last_position() : page.back().position();
   }
-  adopt(std::move(found.catalog));
+  adopt(std::move(found));
 }
 
-void Ledger::adopt(Catalog catalog) {
+void Ledger::adopt(Survey found) {
   const std::string note = disk_.synced().note();
   const bool is_named = names_cluster(note, cluster_);
   const std::unique_ptr<Salvage> aside = disk_.salvage();
   const bool has_unnamed_aside = aside && !has_name_of(*aside, cluster_);
-  is_named_ = is_named || (catalog.size() == 0 && !has_unnamed_aside);
+  is_named_ = is_named || (found.catalog.size() == 0 && !has_unnamed_aside);
   has_set_aside_ = aside != nullptr;
   has_unread_parts_ = false;
-  if (catalog.size() == 0 || has_set_aside_) past_ = DiskNote::REFILLING;
+  if (found.catalog.size() == 0 || has_set_aside_) past_ = DiskNote::REFILLING;
   if (past_ != DiskNote::REFILLING) past_ = read_note(note).value_or(DiskNote()).past();
-  catalog_ = std::move(catalog);
+  catalog_ = std::move(found.catalog);
+  for (const Hash& folder : found.graves) add_grave(folder);
   begin_life();
   if (!has_set_aside_) {
     state_ = is_named_ ? State::kSound : State::kUnnamed;

@@ -1,5 +1,6 @@
 """Full disks make results wait, and stop neither reading nor deleting. `FullDisks.*` in store_test has more."""
 
+import hashlib
 import os
 import sqlite3
 import subprocess
@@ -177,3 +178,41 @@ def test_deleting_works_after_a_backup_has_kept_a_long_log_from_the_database(lab
         for replica in lab.replicas:
             leave_free(replica)
     assert refused(lab, ["delete", old]) == []
+
+
+def scatter_chunks(database, job, count):
+    """Each shares its page with another job's, as a large job's do on a busy cluster."""
+    for _ in range(count):
+        for folder, value in ((bytes.fromhex(job), os.urandom(10_000)), (bytes(32), os.urandom(5_000))):
+            digest = hashlib.sha256(value).digest()
+            key = b"C" + folder + digest
+            checksum = hashlib.sha256(bytes([len(key)]) + key + bytes(8) + digest).digest()
+            database.execute("INSERT INTO records VALUES (NULL, ?, 0, ?, ?)", (key, checksum, value))
+    database.commit()
+
+
+@in_lab(nodes=1, disk_mb=200)
+def test_record_26_a_job_whose_chunks_lie_in_many_pages_is_deleted_on_full_disks(lab):
+    def chunks(replica):
+        with closing(sqlite3.connect(f"file:{replica.data}/store.db?mode=ro", uri=True)) as database:
+            return database.execute("SELECT count(*) FROM records WHERE substr(key, 1, 1) = x'43'").fetchone()[0]
+
+    start(lab)
+    job, other = save(lab, *SHORT), save(lab, *SHORT)
+    lab.replicas[0].drain()
+    with closing(sqlite3.connect(lab.replicas[0].data / "store.db")) as database:
+        scatter_chunks(database, job, 600)
+    lab.replicas[0].start()
+    wait_for(lambda: all(chunks(replica) == 1200 for replica in lab.replicas[1:]), "the chunks to spread")
+    for replica in lab.replicas[1:]:
+        replica.drain()
+        with closing(sqlite3.connect(replica.data / "store.db")) as database:
+            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        replica.start()
+        fill_wholly(replica)
+    assert not refused(lab, ["delete", job])
+    for replica in lab.replicas[1:]:
+        restart(replica)
+    assert not refused(lab, ["result", other])
+    assert comes_true(lambda: all(chunks(replica) == 600 for replica in lab.replicas), 30)
+    assert not any("is damaged" in replica.log() for replica in lab.replicas)

@@ -188,6 +188,22 @@ TEST(Damage, WithoutRoomToSaveItsRecordsAReplicaClaimsNothingAndMendsItselfLater
   EXPECT_TRUE(held_by(world, 1) == held);
 }
 
+// record-26
+TEST(Damage, ChunksThatARestartFindsBesideTheirTombstoneAreErasedAndAreNoDamage) {
+  World world;
+  const Hash job = save(world);
+  world.store.kill(0);
+  MemoryTable& table = world.store.disk(0).table();
+  merge_into(table, tombstone(job));
+  const auto chunks = [&] { return table.scan(key_of(Kind::kChunk, job), "", 9).size(); };
+  ASSERT_GT(chunks(), 0);
+  world.store.start(0);
+  await_merge(world, 0);
+  world.network.run_for(1s);
+  EXPECT_EQ(chunks(), 0);
+  EXPECT_EQ(world.store.replica(0).counters().damaged_records, 0);
+}
+
 // store-4. Replica 2 may have taken a write with the replica 0 that the snapshot undid.
 TEST(Snapshots, AReplicaThatHasLostTimeIsNotSureUntilItHasMergedAgain) {
   World world;
