@@ -1,14 +1,20 @@
-# A repeated action computes a named list again
+# A repeated action computed a named list again
 
-Case: user-29. Found by the compiler's tester, a model. Open.
+Case: user-29. Found by the compiler's tester, a model.
 
-**How it showed.** `replicateM_ 50 (forM_ primes ...)` filtered `primes` 50 times. So does `ghc -O2`. The answer is right.
+**How it showed.** `replicateM_ 50 (forM_ primes ...)` filtered `primes` 50 times. So does `ghc -O2`. The answer was right.
 
-**Cause.** The list has one use, so it is fused into the action's loop. `arity.cc` then gives that loop its token, as if the action ran once.
+**Cause.** The list has one use, so it was fused into the action's loop. `arity.cc` then gave that loop its token, as if the action ran once.
 
-**Why it stays.** Two fixes were weighed, and neither was built. Not fusing a named list into an action keeps the whole list in the usual case, where the action
-does run once. Not giving the token to a loop in a shared action keeps a closure for each turn. Either could fail a job for memory, to save time.
+**Fix.** Before anything moves, `shared_lists.cc` finds the actions that may run again: those that are used twice, stored, or passed to a function that is not
+seen to run them once. A named list that feeds one stays where it is bound, if its steps call a function that may loop.
 
-**Way round.** Mark the list `NOINLINE`.
+| Weighed | Why not |
+| --- | --- |
+| No named list fuses with an action | Most actions run once, and a repeated range would be kept whole |
+| A loop in a shared action gets no token | It keeps a closure for each turn, over a range too |
+| Deciding after inlining | By then a top-level list can no longer move to its use |
 
-**Test.** `test_user_29_*` in `tests/cluster/open/test_compiler_costs.py`, which is expected to fail.
+**Tests.** `test_user_29_*` in `tests/programs/test_sharing.py`: eight forms that must share, and two that must still fuse.
+
+**Cost.** Such a list is kept for as long as its action, as the manual says and as under `ghc -O0`. Of the repository's 512 programs, 12 have a binding marked.

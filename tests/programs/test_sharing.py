@@ -97,3 +97,45 @@ main = do
   text <- getContents
   mapM_ (\\(Some x) -> print (recip x)) [if c == '1' then Some 2.0 else Some (M 4) | c <- text]
 """) == 1
+
+
+@pytest.mark.parametrize("rest", [
+    "main = size >>= \\n -> let ps = filter slow [1 .. 2 * n] in replicateM_ n (forM_ ps print)",
+    "main = size >>= \\n -> let ps = [k | k <- [1 .. 2 * n], slow k]; qs = map (+ 1) ps in twice (mapM_ print qs)",
+    "main = size >>= \\n -> let ps = below n; act = mapM_ print ps in forM_ [1 .. n] (\\_ -> print n >> act)\n"
+    "below n = filter slow [1 .. 2 * n]",
+    "ps = filter slow [1 .. 10]\nreport = mapM_ print ps\nmain = size >>= \\n -> replicateM_ n report",
+    "report = mapM_ print ps where ps = filter slow [1 .. 10]\nmain = size >>= \\n -> replicateM_ n report",
+    "bench n xs = replicateM_ n (mapM_ print xs)\n"
+    "main = size >>= \\n -> let ps = filter slow [1 .. 2 * n] in bench n ps",
+    "sift p n = let ps = filter p [1 .. 2 * n] in replicateM_ n (mapM_ print ps)\nmain = size >>= sift slow",
+    "main = size >>= \\n -> let ps = map slow [1 .. 2 * n] in print $ runST $ do\n"
+    "  cell <- newSTRef True\n  replicateM_ n (forM_ ps (\\p -> modifySTRef' cell (/= p)))\n  readSTRef cell",
+], ids=["let", "two lists", "made by a function", "top level", "where", "passed on", "unknown step", "ST"])
+def test_user_29_a_named_list_that_a_repeated_action_walks_is_computed_once(tmp_path, rest):
+    assert times_traced(tmp_path, Main=f"""
+import Control.Monad
+import Control.Monad.ST
+import Data.STRef
+import Debug.Trace
+size = length <$> getContents
+slow :: Int -> Bool
+slow k = trace "work" (all ((/= 0) . mod k) [2 .. k - 1])
+twice act = act >> act
+{rest}
+""") == 10
+
+
+@pytest.mark.parametrize("items, runs", [("[1 .. n * 10 ^ 6]", "replicateM_ n"), ("filter slow [1 .. n * 10 ^ 6]", "when (n > 0)")])
+def test_user_29_a_list_that_is_cheap_or_walked_once_still_fuses(tmp_path, items, runs):
+    (tmp_path / "Main.hs").write_text(f"""
+import Control.Monad
+slow :: Int -> Bool
+slow k = all ((/= 0) . mod k) [2 .. 5]
+main = do
+  n <- length <$> getContents
+  let named = {items}
+  {runs} (forM_ named (\\k -> when (k == n) (print k)))
+""")
+    core = subprocess.check_output([f"{LAZULI}-compile", tmp_path / "Main.hs", "--dump", "core"], text=True, timeout=120)
+    assert "named" not in core

@@ -1,4 +1,4 @@
-"""The compiler takes time in proportion to a program, and its code does no work twice."""
+"""The compiler takes time in proportion to a program."""
 
 import subprocess
 from pathlib import Path
@@ -29,17 +29,3 @@ def test_k27_compiling_many_live_locals_takes_linear_time(tmp_path, monkeypatch)
         return compile_time.processor_seconds(source, limit=15)
     monkeypatch.setattr(compile_time, "COMPILER", Path(LAZULI).with_name("lazuli-compile"))
     assert processor_seconds(2500) < 12 * processor_seconds(250)
-
-
-@known_bug("user-29", "the list is fused into a loop that is taken to run once")
-def test_user_29_a_named_list_that_a_repeated_action_walks_is_computed_once(program):
-    source = program("""
-import Control.Monad
-import Debug.Trace
-main = do
-  n <- length <$> getContents
-  let primes = filter (\\k -> trace "work" (all ((/= 0) . mod k) [2 .. k - 1])) [n + 100 .. n + 109]
-  replicateM_ (n + 5) (forM_ primes print)
-""")
-    done = subprocess.run([LAZULI, "eval", source], input=b"", capture_output=True, timeout=120, check=True)
-    assert done.stderr.decode().splitlines().count("work") == 10

@@ -1,0 +1,215 @@
+// Marks each named list that must not fuse with its consumer, since that would repeat its work.
+//
+//   let primes = filter isPrime xs in replicateM_ n (forM_ primes print)
+//
+// A list that is used once moves to its use, and becomes part of that loop. If the loop gives an action, it
+// then takes the action's token (see arity.cc), and so does the list's work on each run. So a list stays
+// where it is bound if its steps are costly, and it feeds an action that is not seen to run only once. A
+// needless mark only loses the fusion.
+//
+// This runs before anything has moved. It finds implications between facts about variables, and follows them.
+
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <optional>
+
+#include "core/dependencies.h"
+#include "core/long_work.h"
+#include "core/passes.h"
+#include "core/terms.h"
+#include "core/traverse.h"
+
+namespace lazuli::core {
+
+namespace {
+
+enum Fact : uint8_t {
+  kRunsAgain,  // Its value may be called, or run, more than once.
+  kRepeats,    // It runs again, and gives an action.
+  kFeeds,      // Its one use is a part of something that repeats.
+  kIsCalled,   // It is called, perhaps by a function that it is passed to.
+  kFacts,
+};
+
+// What an expression may give, once it has all its arguments.
+enum class Gives : uint8_t { Other, Argument, Action };
+
+class Marker {
+ public:
+  Marker(Program& program, size_t named) : program_(program), work_(program), named_(named) {}
+
+  void run() {
+    for (const BindingGroup& group : dependency_groups(program_.globals)) bind(group.bindings);
+    while (!news_.empty()) {
+      const auto [var, fact] = news_.back();
+      news_.pop_back();
+      if (fact == kRunsAgain && known_[var].gives == Gives::Action) learn({var, kRepeats});
+      for (const Claim& claim : known_[var].implies[fact]) learn(claim);
+    }
+    for (const auto& [var, value] : thunks_) {
+      if (known_[var].holds[kFeeds] && known_[var].gives != Gives::Action)
+        var->is_shared_list = has_costly_steps(value);
+    }
+  }
+
+ private:
+  using Claim = std::pair<const Var*, Fact>;
+
+  struct Known {
+    std::array<bool, kFacts> holds{};
+    std::array<std::vector<Claim>, kFacts> implies;
+    const Expr* function = nullptr;
+    size_t depth = 0;  // How many bindings enclose its own.
+    Gives gives = Gives::Other;
+    std::optional<bool> has_costly_steps;
+  };
+
+  void learn(Claim claim) {
+    if (!std::exchange(known_[claim.first].holds[claim.second], true)) news_.push_back(claim);
+  }
+
+  void imply(Claim premise, Claim conclusion) {
+    known_[premise.first].implies[premise.second].push_back(conclusion);
+  }
+
+  // Null, unless the call is of a known function that has a parameter for this argument.
+  const Var* parameter_for(const Expr* call, size_t index) {
+    const Expr* callee =
+        call->kind == Kind::App && head_of(call) != nullptr ? known_[head_of(call)].function : nullptr;
+    return callee != nullptr && index < callee->params.size() ? callee->params[index] : nullptr;
+  }
+
+  void bind(const std::vector<Binding>& bindings) {
+    for (const auto& [var, value] : bindings) {
+      known_[var].depth = enclosing_.size();
+      if (value->kind == Kind::Lam) known_[var].function = value;
+      if (is_value(value) || is_atom(value) || var->id >= named_ || var->is_library) continue;
+      if (!var->is_global && var->origin == nullptr) continue;
+      thunks_.push_back({var, value});
+      // It is also bound only once for all the runs of the thunks around it.
+      for (size_t i = outside_lambda_; i < enclosing_.size(); ++i)
+        imply({enclosing_[i], kRepeats}, {var, kFeeds});
+    }
+    for (const auto& [var, value] : bindings) {
+      const bool is_branch = var->usage.is_join && !var->usage.is_loop_breaker;
+      if (!is_branch) enclosing_.push_back(var);
+      known_[var].gives = visit(value);
+      if (!is_branch) enclosing_.pop_back();
+    }
+  }
+
+  void occur(const Var* var) {
+    if (var->usage.count > 1) return learn({var, kRunsAgain});
+    for (size_t i = known_[var].depth; i < enclosing_.size(); ++i) {
+      imply({enclosing_[i], kRunsAgain}, {var, kRunsAgain});
+      imply({enclosing_[i], kRepeats}, {var, kFeeds});
+      imply({enclosing_[i], kFeeds}, {var, kFeeds});
+    }
+  }
+
+  Gives visit(const Expr* expr) {
+    if (expr->kind == Kind::Lam) return visit_lambda(expr);
+    if (is_let(expr)) {
+      bind(expr->bindings);
+      return visit(expr->body);
+    }
+    if (expr->kind == Kind::Case) {
+      visit(expr->body);
+      for_each_binder(*expr, [&](const Var* var) { known_[var].depth = enclosing_.size(); });
+      Gives gives = Gives::Other;
+      for (const Alt& alt : expr->alts) gives = std::max(gives, visit(alt.body));
+      return gives;
+    }
+    const Gives passed = visit_arguments(expr);
+    const Var* head = head_of(expr);
+    if (head == nullptr) return expr->body != nullptr ? std::max(passed, visit(expr->body)) : Gives::Other;
+    occur(head);
+    if (expr->kind == Kind::App) learn({head, kIsCalled});
+    const Known& known = known_[head];
+    return known.gives == Gives::Argument && head->is_global && !expr->args.empty() ? passed : known.gives;
+  }
+
+  Gives visit_lambda(const Expr* lambda) {
+    for (const Var* param : lambda->params) {
+      known_[param].depth = enclosing_.size();
+      known_[param].gives = Gives::Argument;
+    }
+    const size_t outer = std::exchange(outside_lambda_, enclosing_.size());
+    const Gives gives = visit(lambda->body);
+    outside_lambda_ = outer;
+    return std::ranges::any_of(lambda->params, &Var::is_action) ? Gives::Action : gives;
+  }
+
+  Gives visit_arguments(const Expr* expr) {
+    Gives gives = Gives::Other;
+    for (size_t i = 0; i < expr->args.size(); ++i) {
+      if (expr->args[i]->kind != Kind::Var) continue;
+      const Var* argument = expr->args[i]->var;
+      occur(argument);
+      gives = std::max(gives, known_[argument].gives);
+      const Var* param = parameter_for(expr, i);
+      if (param == nullptr) learn({argument, kRunsAgain});
+      for (const Fact fact : {kRunsAgain, kFeeds, kIsCalled}) {
+        if (param != nullptr) imply({param, fact}, {argument, fact});
+      }
+    }
+    return gives;
+  }
+
+  // Whether it calls a slow function for each item. Work that is done once, such as finding a bound, does not
+  // count.
+  bool has_costly_steps(const Expr* list) {
+    const std::vector<Var*> free = free_variables(list);
+    return has_costly_steps(list, {free.begin(), free.end()}, false);
+  }
+
+  bool has_costly_steps(const Expr* expr, const absl::flat_hash_set<const Var*>& free, bool is_step) {
+    const auto is_slow = [&](const Expr* atom) {
+      if (atom->kind != Kind::Var) return false;
+      if (atom->var->is_global)
+        return work_.may_loop(atom->var) && !work_.makes_list(atom) && atom->var->role == Role::None;
+      const Expr* function = known_[atom->var].function;
+      return free.contains(atom->var) && (function == nullptr || work_.is_expensive(function->body));
+    };
+    if (expr->kind == Kind::App && head_of(expr) != nullptr) {
+      const bool is_partial = parameter_for(expr, expr->args.size()) != nullptr;
+      if (((is_step || is_partial) && is_slow(expr->body)) || makes_costly_list(head_of(expr))) return true;
+      for (size_t i = 0; i < expr->args.size(); ++i) {
+        const Var* param = parameter_for(expr, i);
+        if (param != nullptr && known_[param].holds[kIsCalled] && is_slow(expr->args[i])) return true;
+      }
+    }
+    is_step |= expr->kind == Kind::Lam && !is_one_shot(expr);
+    bool found = false;
+    for_each_child(*expr,
+                   [&](const Expr* child) { found = found || has_costly_steps(child, free, is_step); });
+    return found;
+  }
+
+  // One of the program's own functions, which may be inlined.
+  bool makes_costly_list(const Var* function) {
+    Known& known = known_[function];
+    if (!function->is_global || function->is_library || known.function == nullptr) return false;
+    if (!known.has_costly_steps) {
+      known.has_costly_steps = false;
+      known.has_costly_steps = has_costly_steps(known.function->body, {}, false);
+    }
+    return *known.has_costly_steps;
+  }
+
+  Program& program_;
+  LongWork work_;
+  size_t named_;
+  VarTable<Known> known_;
+  std::vector<Claim> news_;      // Facts whose implications are yet to be followed.
+  std::vector<Binding> thunks_;  // That the program has named.
+  std::vector<const Var*> enclosing_;
+  size_t outside_lambda_ = 0;  // How many of those are outside the innermost lambda.
+};
+
+}  // namespace
+
+void mark_shared_lists(Program& program, size_t named) { Marker(program, named).run(); }
+
+}  // namespace lazuli::core
