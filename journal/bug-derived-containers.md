@@ -1,6 +1,6 @@
 # Derived instances took other ways than GHC's
 
-Cases: lang-3, user-40. Found by the language's testers and the compiler's maintainer, models.
+Cases: lang-3, user-40, and parts of user-44 and user-45. Found by the language's testers and the compiler's maintainer, models.
 
 **How it showed.** Each gave another value than GHC where a field's instance was lawless, or failed on a value that GHC does not look at.
 
@@ -10,7 +10,8 @@ Cases: lang-3, user-40. Found by the language's testers and the compiler's maint
 | `Functor` or `Foldable` of a newtype, with both `DeriveAnyClass` and newtype deriving on | It is generated, not borrowed |
 | The same of a newtype of a pair, with only newtype deriving on | It is borrowed |
 | The same of a newtype such as `Cont`, whose field does not end in the parameter. It was refused (user-40), since the written field was judged, not its type | It is generated |
-| `Ix` of a newtype | It is always borrowed |
+| `Ix` of a newtype | It is always borrowed. The generated one lost the field's `rangeSize`, and an array was silently empty (user-44) |
+| `Functor` with the parameter left of an arrow. It passed until `fmap` was used, so `push` took it (user-45) | It is refused |
 | `<$` | It calls that of each innermost container |
 | `traverse` | Its first two fields are joined by `liftA2` |
 

@@ -1,6 +1,6 @@
 # Valid uses of listed extensions were refused
 
-Cases: compiler-17, reports-10, user-33, user-34, user-36, and parts of reports-9 and user-6. Found by the testers of the compiler and of the language, and by the one who read other compilers' bug reports, models.
+Cases: compiler-17, reports-10, user-33, user-34, user-36, user-41, user-42, user-43, and parts of reports-9 and user-6. Found by the testers of the compiler and of the language, and by the one who read other compilers' bug reports, models.
 
 **How it showed.** Each got an ordinary error, where GHC runs it. Each had its own cause.
 
@@ -20,8 +20,14 @@ Cases: compiler-17, reports-10, user-33, user-34, user-36, and parts of reports-
 | A method's own `forall` did not reach its default's body, which was refused or silently printed `1` for `1.0` (user-37) | It is in scope there, after the class's parameters |
 | A local function whose state only an outer monad fixes (user-34) | A variable that outer types determine by a dependency is left to the outer binding, and not defaulted |
 | The first fix for that lifted such a variable before generalising, which refused functions that 0.3.0 ran (user-36) | As in GHC, outer variables also connect a constraint to a function's type, and it is generalised over. Only what is left is lifted |
+| `print "a"` under `OverloadedStrings` (user-41) | `String` is among the standard defaults |
+| A parameter whose kind only its signature gives (user-42) | A written kind settles what no use has |
+| A function of a higher rank in a branch, or as a right section's operator (user-43) | It leaves its branch as a polymorphic one does. The section takes the operator's first parameter |
+| `printf` after an existential match, in a monad that is not yet known (user-43) | A predicate that no default settles waits for its outer unknown type |
+| Standalone `Functor` for an existential type (user-43) | The code is generated and checked |
 
-**Open.** A variable of existential type cannot leave its branch. Nor can the `Maybe` of a pattern synonym's matcher hold one, or over 15 arguments: those two errors
+**Open.** A type argument follows only a name, and no variable stands for a class (user-43). Both would need types that keep more of what was written.
+A variable of existential type cannot leave its branch. Nor can the `Maybe` of a pattern synonym's matcher hold one, or over 15 arguments: those two errors
 name the limit.
 
 **Tests.** `tests/programs/verdicts/extensions.txt`.

@@ -27,6 +27,7 @@ struct TypeExpr {
   QualifiedName name;                        // Var, Con
   std::vector<const TypeExpr*> items;        // App: a Var or Con, and then its arguments.
   const QualifiedType* qualified = nullptr;  // Qualified
+  const TypeExpr* written_kind = nullptr;    // Var: it is made of arrows and names.
 
   [[nodiscard]] const TypeExpr& head() const { return kind == Kind::App ? *items[0] : *this; }
 };
@@ -102,9 +103,10 @@ struct Expr {
     Record,         // items[0] {items[1] = items[2], ...}: construction, update or pattern
   };
   Kind kind = Kind::Var;
-  bool has_wildcard = false;         // Record: it ends in `..`.
-  bool is_expansion = false;         // The Expander made it.
-  bool is_section = false;           // App: a left section, which is a function whatever its operator is.
+  bool has_wildcard = false;  // Record: it ends in `..`.
+  bool is_expansion = false;  // The Expander made it.
+  // App: a left section, which is a function whatever its operator is. Lambda: a right section.
+  bool is_section = false;
   bool leaves_branch = false;        // Var: of a parallel comprehension's branch, on its way to the others.
   bool joins_branches = false;       // App: its last argument has the sources of an earlier one's variables.
   bool only_carries = false;         // Con: it holds the results of a generated view, of whatever rank.

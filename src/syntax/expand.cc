@@ -96,10 +96,14 @@ Expr* Expander::call(std::string_view builtin, const std::vector<Expr*>& argumen
 
 Expr* Expander::right_section(Expr* op, Expr* operand) {
   Entity* left = fresh("left");
-  if (operand->kind == Kind::Var) return lambda({clause({ref(left)}, apply(op, {ref(left), operand}))});
+  const auto section = [&](Expr* right) {
+    Expr* function = lambda({clause({ref(left)}, apply(op, {ref(left), right}))});
+    function->is_section = true;
+    return function;
+  };
+  if (operand->kind == Kind::Var) return section(operand);
   Entity* right = fresh("right");
-  return case_of({operand},
-                 {clause({ref(right)}, lambda({clause({ref(left)}, apply(op, {ref(left), ref(right)}))}))});
+  return case_of({operand}, {clause({ref(right)}, section(ref(right)))});
 }
 
 Expr* Expander::tuple_section(const std::vector<Expr*>& components) {

@@ -79,6 +79,7 @@ struct TypeDecl {
   Position position;
   Name name;
   std::vector<Name> parameters;
+  std::vector<const TypeExpr*> written_kinds;  // Of each parameter, or null.
   std::vector<ConstructorDecl> constructors;
   std::vector<DerivedClass> derived;
   const TypeExpr* expansion = nullptr;  // Of a synonym.

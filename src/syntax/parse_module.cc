@@ -145,8 +145,15 @@ TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
       fail(parameter->position, "the type variable `{}` is bound twice", parameter->name.name);
     }
     decl->parameters.push_back(parameter->name.name);
+    decl->written_kinds.push_back(parameter->written_kind);
   }
-  if (in_.accept("::")) skip_kind();
+  const TypeExpr* result = in_.accept("::") ? written_kind() : nullptr;
+  if (result == nullptr || kind != Entity::Kind::Data || in_.peek().is("=")) return decl;
+  // `data Nil :: Type -> Type` has a parameter without a name.
+  for (; result->kind == TypeExpr::Kind::App; result = result->items[2]) {
+    decl->parameters.push_back(arena_.intern(fmt::format("parameter {}", decl->parameters.size())));
+    decl->written_kinds.push_back(result->items[1]);
+  }
   return decl;
 }
 

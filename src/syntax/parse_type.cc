@@ -66,17 +66,20 @@ const TypeExpr* Parser::type() {
   return apply_type(type_constructor({.name = arena_.intern("->")}, left->position), {left, type()});
 }
 
-// Kinds are inferred, so a written one is passed over.
-void Parser::skip_kind() {
+const TypeExpr* Parser::written_kind() {
   const Nesting nesting(*this);
-  do {
-    if (in_.accept("(")) {
-      skip_kind();
-      in_.expect(")");
-    } else if (!in_.accept_word("*")) {
-      take_name(Kind::ConId, "a kind");
-    }
-  } while (in_.accept("->"));
+  const Position position = in_.position();
+  const TypeExpr* left = nullptr;
+  if (in_.accept("(")) {
+    left = written_kind();
+    in_.expect(")");
+  } else {
+    left = type_constructor(in_.accept_word("*") ? QualifiedName{.name = arena_.intern("Type")}
+                                                 : take_name(Kind::ConId, "a kind"),
+                            position);
+  }
+  if (!in_.accept("->")) return left;
+  return apply_type(type_constructor({.name = arena_.intern("->")}, position), {left, written_kind()});
 }
 
 const TypeExpr* Parser::applied_type() {
@@ -122,7 +125,12 @@ const TypeExpr* Parser::parenthesised_type() {
   while (in_.accept(",")) ++commas;
   std::vector<const TypeExpr*> components;
   if (commas == 0 && !in_.peek().is(")")) comma_separated([&] { components.push_back(type()); });
-  if (in_.accept("::")) skip_kind();
+  const TypeExpr* kind = in_.accept("::") ? written_kind() : nullptr;
+  if (kind != nullptr && components.size() == 1) {
+    TypeExpr annotated = *components[0];
+    annotated.written_kind = kind;
+    components[0] = arena_.add(std::move(annotated));
+  }
   in_.expect(")");
   if (components.size() == 1) return components[0];
   const size_t size = commas > 0 ? commas + 1 : components.size();

@@ -87,7 +87,7 @@ class Parser {
   QualifiedType forall();
   [[nodiscard]] bool at_context() const;
   const TypeExpr* qualify(QualifiedType qualified, Position position);
-  void skip_kind();
+  const TypeExpr* written_kind();
   const TypeExpr* type();
   const TypeExpr* applied_type();
   const TypeExpr* atomic_type();

@@ -289,9 +289,11 @@ class Mapper {
     std::string fold_maps;
     std::string nulls;
     std::string replacements;
-    std::vector<Type*> arguments = instance_.type_arguments();
-    arguments.push_back(parameter_);
     for (const Entity* constructor : instance_.type->members) {
+      std::vector<Type*> arguments = instance_.type_arguments();
+      arguments.push_back(parameter_);
+      for (const Name name : constructor->constructor->hidden.variables)
+        arguments.push_back(store_.rigid(name, 0));
       std::vector<Type*> fields = environment_.field_types(*constructor);
       for (Type*& field : fields) field = store_.substitute(field, arguments, instance_.position);
       text += format("{} f{} {} = {}\n", method(), is_fold_ ? " z" : "", applied(*constructor, 'a'),
@@ -353,11 +355,19 @@ class Mapper {
     if (is_polytype(type)) return passed_through(type->argument, value);
     if (!is_map_ || !store_.is_function(type)) return format("({} {})", function_for(type), value);
     const std::vector<Type*> sides = spine_of(type).arguments;
-    return format("(case {} of g -> \\x -> {})", value,
-                  passed_through(sides[1], format("(g {})", passed_through(sides[0], "x"))));
+    is_argument_ = !is_argument_;
+    const std::string argument = passed_through(sides[0], "x");
+    is_argument_ = !is_argument_;
+    return format("(case {} of g -> \\x -> {})", value, passed_through(sides[1], format("(g {})", argument)));
+  }
+
+  [[noreturn]] void refuse(std::string_view reason) const {
+    syntax::fail(instance_.position, "cannot derive `{}` for `{}`: {}", instance_.type_class->name,
+                 instance_.type->name, reason);
   }
 
   std::string function_for(Type* type) {
+    if (type == parameter_ && is_argument_) refuse("its last parameter is the argument of a function");
     if (type == parameter_) return "f";
     if (is_polytype(type)) return function_for(type->argument);
     const Spine spine = spine_of(type);
@@ -366,11 +376,7 @@ class Mapper {
                       is_fold_ ? " z" : "");
     }
     if (is_map_ && store_.is_function(type)) return format("(\\v -> {})", passed_through(type, "v"));
-    if (has_parameter(type->function)) {
-      syntax::fail(instance_.position,
-                   "cannot derive `{}` for `{}`: its last parameter is not last in a field's type",
-                   instance_.type_class->name, instance_.type->name);
-    }
+    if (has_parameter(type->function)) refuse("its last parameter is not last in a field's type");
     containers.emplace_back(type->function, instance_.position);
     if (replaces_ && type->argument == parameter_) return "(z <$)";
     const std::string inner = function_for(type->argument);
@@ -439,7 +445,8 @@ class Mapper {
   TypeStore& store_;
   bool is_map_;
   bool is_fold_;
-  bool replaces_ = false;  // `<$` is being written.
+  bool is_argument_ = false;  // An odd number of arrows are to the right of this type.
+  bool replaces_ = false;     // `<$` is being written.
   Type* parameter_ = store_.rigid({}, 0);
 };
 

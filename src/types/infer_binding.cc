@@ -241,11 +241,11 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
                                               is_monomorphic ? UINT32_MAX : 0);
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) {
-      if (is_monomorphic) lift(open_.at(variable).type, binding->position);
+      if (is_monomorphic) solver_.lift(open_.at(variable).type, level_, binding->position);
     }
   }
   if (is_monomorphic || is_restricted(group)) {
-    for (const Wanted& one : wanted) lift(one.predicate.type, one.position);
+    for (const Wanted& one : wanted) solver_.lift(one.predicate.type, level_, one.position);
     defer(solver_.solve(std::exchange(wanted, {}), givens_, level_, module_));
   }
   generalise(group, wanted);
@@ -261,14 +261,6 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
       }
     }
   }
-}
-
-// Leaves the type's Unknowns to the enclosing binding.
-void Inference::lift(Type* type, Position position) {
-  const auto lift_one = [&](Type* variable) {
-    if (variable->kind == Type::Kind::Unknown) variable->level = std::min(variable->level, level_ - 1);
-  };
-  store_.for_each_variable(type, lift_one, position);
 }
 
 // The least level of a variable that the scheme does not bind. Only MonoLocalBinds has a use for it.

@@ -33,7 +33,7 @@ std::vector<const Expr*> parts_of_call(const Expr& call) {
 }
 
 bool is_polymorphic(const Scheme& scheme) {
-  return !scheme.variables.empty() || !scheme.context.empty() || is_polytype(scheme.type);
+  return !scheme.variables.empty() || !scheme.context.empty() || follow(scheme.type)->has_forall;
 }
 
 }  // namespace
@@ -163,6 +163,7 @@ void Inference::check(const Expr& expr, Type* expected) {
       check_application(expr, expected);
       break;
     case Kind::Lambda:
+      if (expr.is_section) expect_left_operand(expr, expected);
       check_function(expr.clauses, expected, expr.position);
       break;
     case Kind::Case: {
@@ -257,6 +258,20 @@ void Inference::refuse_if_existential(const Expr& result) {
       syntax::unsupported(result.position, "a pattern synonym with an argument of existential type");
   };
   store_.for_each_variable(environment_.scheme_of(*result.entity).type, refuse, result.position);
+}
+
+// A right section takes a polymorphic argument if its operator does.
+void Inference::expect_left_operand(const Expr& section, Type* expected) {
+  const Expr& op = *section.clauses[0].bodies[0].body->items[0];
+  if (!follow(expected)->is_hole || (op.kind != Kind::Var && op.kind != Kind::Con) ||
+      op.entity->has_type_of_pattern())
+    return;
+  Scheme scheme = environment_.scheme_of(*op.entity);
+  if (!store_.is_function(scheme.type)) return;
+  scheme.type = spine_of(scheme.type).arguments[0];
+  scheme.scoped = 0;
+  if (scheme.type->has_forall)
+    unify(expected, store_.function(name_parts(scheme, op.position), hole()), op.position);
 }
 
 void Inference::check_function(const std::vector<syntax::Clause>& clauses, Type* expected,

@@ -57,7 +57,6 @@ class Inference {
   void check_binding(const syntax::Binding& binding, Type* expected);
   [[nodiscard]] bool is_restricted(const std::vector<syntax::Binding*>& group) const;
   uint32_t outermost_variable(const Scheme& scheme, Position position);
-  void lift(Type* type, Position position);
   void generalise(const std::vector<syntax::Binding*>& group, const std::vector<Wanted>& wanted);
   void supply_context(const Entity& variable, const std::vector<Predicate>& context);
   EvidenceList with_signature(const Scheme& scheme, Position position, absl::FunctionRef<void(Type*)> body);
@@ -75,6 +74,7 @@ class Inference {
   Type* carrier_type(const syntax::Expr& carrier, Type* expected,
                      std::span<const syntax::Expr* const> results = {});
   void refuse_if_existential(const syntax::Expr& result);
+  void expect_left_operand(const syntax::Expr& section, Type* expected);
   void check_function(const std::vector<syntax::Clause>& clauses, Type* expected, Position position);
   void check_clauses(const std::vector<syntax::Clause>& clauses, std::span<Type* const> arguments,
                      Type* result);

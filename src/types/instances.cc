@@ -211,10 +211,9 @@ void Instances::choose_source(Instance& instance, const syntax::Derivation& deri
   if (strategy == Stock) check_derivable(instance);
   if (strategy == Stock || !is_generic(instance)) require_constructors(instance);
   if (instance.type_class->name.text() == "Generic") generic_[instance.type] = &instance;
-  // With a written context, the code for a class of plain types is left to pass the checker or fail it.
-  const bool is_free = strategy == Stock && instance.methods != nullptr &&
-                       instance.type_class->name.text() != "Generic" &&
-                       environment_.kinds().arity_of_last_parameter(*instance.type_class) == 0;
+  // With a written context, the code is left to pass the checker or fail it.
+  const bool is_free =
+      strategy == Stock && instance.methods != nullptr && instance.type_class->name.text() != "Generic";
   for (const Entity* constructor : instance.type->members) {
     if (constructor->constructor->is_existential() && !is_free)
       refuse_derivation(instance, "it has an existential constructor");

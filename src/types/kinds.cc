@@ -19,6 +19,7 @@ void Kinds::infer(const syntax::Module& module) {
     kinds_[decl->entity] = kind;
   }
   for (const syntax::TypeDecl* decl : module.types) check_declaration(*decl, module);
+  for (const syntax::TypeDecl* decl : module.types) take_written_kinds(*decl);
   // A kind that nothing fixes is `*` where a type is written. Unification leaves it open, since GHC has
   // types, such as Proxy, that take an argument of any kind.
   for (const syntax::TypeDecl* decl : module.types) {
@@ -52,6 +53,23 @@ void Kinds::check_declaration(const syntax::TypeDecl& decl, const syntax::Module
   }
   context.allows_classes = module.extensions.has(syntax::Extension::ConstraintKinds);
   if (decl.expansion != nullptr) check(*decl.expansion, result, context);
+}
+
+// A written kind settles what no use has. One that a use contradicts is passed over.
+void Kinds::take_written_kinds(const syntax::TypeDecl& decl) {
+  Type* rest = kinds_[decl.entity];
+  for (const TypeExpr* kind : decl.written_kinds) {
+    Type* parameter = nullptr;
+    store_.split_function(rest, parameter, rest, decl.position);
+    if (kind != nullptr && kind->kind == TypeExpr::Kind::App)
+      store_.unify(parameter, convert(*kind), decl.position);
+  }
+}
+
+// What a name stands for is left open, and so is `*` unless a use says otherwise.
+Type* Kinds::convert(const TypeExpr& kind) {
+  if (kind.kind != TypeExpr::Kind::App) return store_.unknown(0);
+  return store_.function(convert(*kind.items[1]), convert(*kind.items[2]));
 }
 
 void Kinds::check_signature(const syntax::QualifiedType& signature, const syntax::Module& module) {
@@ -122,8 +140,11 @@ Type* Kinds::kind_of(const TypeExpr& type, Context& context) {
     if (entity->kind == Entity::Kind::Class && !context.allows_classes) {
       fail(type.position, "`{}` is a class, not a type", entity->name);
     }
-    const bool is_proxy = entity->name.text() == "Proxy" && entity->module->file->is_library();
-    return is_proxy ? store_.function(store_.unknown(0), star_) : kinds_.at(entity);
+    // These two take a last argument of any kind.
+    const std::string_view name = entity->module->file->is_library() ? entity->name.text() : "";
+    if (name != "Proxy" && name != "Const") return kinds_.at(entity);
+    Type* last = store_.function(store_.unknown(0), star_);
+    return name == "Proxy" ? last : store_.function(star_, last);
   }
   if (type.kind == TypeExpr::Kind::App) return apply_kind(kind_of(type.head(), context), type, context);
   check(*type.qualified, context);

@@ -30,6 +30,8 @@ class Kinds {
   };
 
   void check_declaration(const syntax::TypeDecl& decl, const syntax::Module& module);
+  void take_written_kinds(const syntax::TypeDecl& decl);
+  Type* convert(const syntax::TypeExpr& kind);
   void check(const syntax::QualifiedType& signature, Context& context);
   void check_constraint(const syntax::TypeExpr& constraint, Context& context);
   void check(const syntax::TypeExpr& type, Type* expected, Context& context);

@@ -247,6 +247,13 @@ void Solver::improve(const Wanted& wanted, Type* other, size_t other_variables) 
   }
 }
 
+void Solver::lift(Type* type, uint32_t level, Position position) {
+  const auto lift_one = [&](Type* variable) {
+    if (variable->kind == Type::Kind::Unknown) variable->level = std::min(variable->level, level - 1);
+  };
+  store_.for_each_variable(type, lift_one, position);
+}
+
 void Solver::lift_determined(const std::vector<Wanted>& wanted, uint32_t level) {
   std::vector<Wanted> dependent;
   for (const Wanted& one : wanted) std::ranges::copy(with_dependencies(one), std::back_inserter(dependent));
@@ -306,7 +313,17 @@ std::vector<Wanted> Solver::solve(const std::vector<Wanted>& wanted, const std::
     if (has_rigid && !has_unknown && !waits_for_outside(one, level)) refuse_not_given(one);
     (has_unknown ? ambiguous : deferred).push_back(one);
   }
-  apply_defaults(std::move(ambiguous), givens, module);
+  // What no default settles may yet be settled by an outer Unknown, which its own then wait for.
+  const std::vector<Wanted> stuck = apply_defaults(std::move(ambiguous), givens, module);
+  for (const Wanted& one : stuck) {
+    bool has_outer = false;
+    const auto note = [&](const Type* variable) {
+      has_outer |= variable->kind == Type::Kind::Unknown && variable->level < level;
+    };
+    store_.for_each_variable(one.predicate.type, note, one.position);
+    if (!has_outer) refuse_ambiguous(one);
+    lift(deferred.emplace_back(one).predicate.type, level, one.position);
+  }
   if (!deferred.empty() && !givens.empty()) {
     const std::vector<Given>& kept = left_behind_.emplace_back(givens);
     for (Wanted& one : deferred) {
@@ -316,9 +333,9 @@ std::vector<Wanted> Solver::solve(const std::vector<Wanted>& wanted, const std::
   return deferred;
 }
 
-// Only the predicates on a lone variable decide its default. The others must then hold.
-void Solver::apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Given>& givens,
-                            const syntax::Module& module) {
+// Only the predicates on a lone variable decide its default. Gives the others, if they do not then hold.
+std::vector<Wanted> Solver::apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Given>& givens,
+                                           const syntax::Module& module) {
   const auto lone_variable = [](const Wanted& one) {
     Type* type = one.predicate.type;
     const bool is_unary = type->kind == Type::Kind::App && type->function->kind == Type::Kind::Con;
@@ -328,12 +345,13 @@ void Solver::apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Giv
   while (!ambiguous.empty()) {
     absl::flat_hash_map<const Type*, std::vector<const Wanted*>> by_unknown;
     for (const Wanted& one : ambiguous) by_unknown[lone_variable(one)].push_back(&one);
-    if (by_unknown.size() == 1 && by_unknown.contains(nullptr)) refuse_ambiguous(ambiguous[0]);
+    if (by_unknown.size() == 1 && by_unknown.contains(nullptr)) break;
     for (const Wanted& one : ambiguous) {
       if (Type* type = lone_variable(one)) type->link = default_for(by_unknown.at(type), module);
     }
     ambiguous = reduce(std::move(ambiguous), givens, Care::UseInstances);
   }
+  return ambiguous;
 }
 
 Type* Solver::default_for(const std::vector<const Wanted*>& wanted, const syntax::Module& module) {
@@ -369,8 +387,13 @@ Type* Solver::default_for(const std::vector<const Wanted*>& wanted, const syntax
 std::vector<Type*> Solver::default_types(const syntax::Module& module) {
   syntax::ModuleSet& modules = environment_.modules();
   if (!module.default_types) {
-    return {store_.constructor(modules.builtin_type("Integer")),
-            store_.constructor(modules.builtin_type("Double"))};
+    const auto builtin = [&](std::string_view name) {
+      return store_.constructor(modules.builtin_type(name));
+    };
+    std::vector<Type*> standard = {builtin("Integer"), builtin("Double")};
+    if (module.extensions.has(syntax::Extension::OverloadedStrings))
+      standard.push_back(store_.apply(builtin("[]"), builtin("Char")));
+    return standard;
   }
   std::vector<Type*> types;
   for (const syntax::TypeExpr* type : *module.default_types) {

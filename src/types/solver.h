@@ -5,7 +5,7 @@
 // binding that it arose in ends, what is left is
 //   deferred    to the enclosing binding, if all its variables belong there, or it has Unknowns and they do;
 //   defaulted   if it is on an unknown type that nothing outside can determine (section 4.3.4 of the Report);
-//   refused     otherwise.
+//   refused     otherwise, unless it has an outer Unknown to wait for.
 // The methods for Coercible are in coercion.cc.
 #pragma once
 
@@ -48,6 +48,9 @@ class Solver {
   // predicate whose Unknowns are all from outside `level`.
   std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, uint32_t level);
 
+  // Leaves the type's Unknowns to the binding around that of `level`.
+  void lift(Type* type, uint32_t level, Position position);
+
   // The fewest predicates that imply these, which are reduced.
   std::vector<Predicate> minimal_context(const std::vector<Wanted>& wanted);
 
@@ -80,8 +83,8 @@ class Solver {
   const Given* find(const std::vector<Given>& givens, Predicate predicate, Position position);
   const Given* given_for(const Wanted& wanted, const std::vector<Given>& givens);
   bool waits_for_outside(const Wanted& wanted, uint32_t level);
-  void apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Given>& givens,
-                      const syntax::Module& module);
+  std::vector<Wanted> apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Given>& givens,
+                                     const syntax::Module& module);
   Type* default_for(const std::vector<const Wanted*>& wanted, const syntax::Module& module);
   std::vector<Type*> default_types(const syntax::Module& module);
 

@@ -126,7 +126,10 @@ twice act = act >> act
 """) == 10
 
 
-@pytest.mark.parametrize("items, runs", [("[1 .. n * 10 ^ 6]", "replicateM_ n"), ("filter slow [1 .. n * 10 ^ 6]", "when (n > 0)")])
+@pytest.mark.parametrize("items, runs", [
+    ("[1 .. n * 10 ^ 6]", "replicateM_ n"),
+    ("filter slow [1 .. n * 10 ^ 6]", "when (n > 0)"),
+])
 def test_user_29_a_list_that_is_cheap_or_walked_once_still_fuses(tmp_path, items, runs):
     (tmp_path / "Main.hs").write_text(f"""
 import Control.Monad
@@ -137,5 +140,5 @@ main = do
   let named = {items}
   {runs} (forM_ named (\\k -> when (k == n) (print k)))
 """)
-    core = subprocess.check_output([f"{LAZULI}-compile", tmp_path / "Main.hs", "--dump", "core"], text=True, timeout=120)
-    assert "named" not in core
+    command = [f"{LAZULI}-compile", tmp_path / "Main.hs", "--dump", "core"]
+    assert "named" not in subprocess.check_output(command, text=True, timeout=120)
