@@ -15,6 +15,7 @@ using Kind = syntax::Expr::Kind;
 namespace {
 
 constexpr size_t kMaxTerms = 2000000;
+constexpr int64_t kMostExactDouble = int64_t{1} << 53;
 
 bool takes_two_arguments(const syntax::Expr& variable) {
   const syntax::Binding* binding = variable.entity->binding;
@@ -139,7 +140,11 @@ Expr* Translator::number(const syntax::Expr& expr) {
   const syntax::Entity* type = type_of_number(expr);
   if (representation_.rep_of(type) == Rep::Word)
     return representation_.box(Rep::Word, program_.word(wrapped_value(text)));
-  if (representation_.rep_of(type) == Rep::Double) {
+  // GHC rounds a whole number only where its own type is floating point. Elsewhere `fromInteger` converts it.
+  const std::optional<int64_t> small = expr.kind == Kind::Integer ? small_value(text) : std::nullopt;
+  const bool may_round = expr.kind == Kind::Fraction || (small && *small <= kMostExactDouble) ||
+                         checker_.arguments(expr)[0]->kind == types::Evidence::Kind::Instance;
+  if (representation_.rep_of(type) == Rep::Double && may_round) {
     const bool is_float = type == modules_.builtin_type("Float");
     return representation_.box(
         Rep::Double, program_.real(is_float ? core::single(nearest_float(text)) : nearest_double(text)));

@@ -31,6 +31,7 @@ class Locals {
   struct Local {
     Entity* entity = nullptr;
     size_t frame = 0;
+    size_t hides = 0;  // Where `hidden_` has what the name meant before.
   };
 
   [[nodiscard]] size_t depth() const { return frames_.size(); }
@@ -48,7 +49,7 @@ class Locals {
     if (local.entity != nullptr && local.frame == frames_.size() - 1) {
       fail(entity->position, "`{}` is bound twice in these patterns", entity->name);
     }
-    hidden_.emplace_back(entity->name, std::exchange(local, {entity, frames_.size() - 1}));
+    hidden_.emplace_back(entity->name, std::exchange(local, {entity, frames_.size() - 1, hidden_.size()}));
   }
 
   // Uses of the innermost frame's variables are credited to this binding from now on.
@@ -58,18 +59,36 @@ class Locals {
     return visible_.contains(name) && visible_.at(name).entity != nullptr;
   }
 
-  Entity* use(Name name) {
+  // As in GHC, a view in a block's pattern sees none of the block's names but those to its left.
+  void enter_pattern() { frames_.back().to_the_left.emplace(); }
+  void leave_pattern() { frames_.back().to_the_left.reset(); }
+  void pass(const Entity* variable) {
+    if (!frames_.empty() && frames_.back().to_the_left) frames_.back().to_the_left->insert(variable);
+  }
+
+  // A name that nothing else has may be seen by a view all the same.
+  Entity* use(Name name, bool is_also_global = false) {
     const auto found = visible_.find(name);
     if (found == visible_.end() || found->second.entity == nullptr) return nullptr;
-    if (Binding* user = frames_[found->second.frame].user) user->uses.push_back(found->second.entity);
-    return found->second.entity;
+    Local local = found->second;
+    while (local.entity != nullptr && is_out_of_view(local)) local = hidden_[local.hides].second;
+    if (local.entity == nullptr && is_also_global) return nullptr;
+    if (local.entity == nullptr) local = found->second;
+    if (Binding* user = frames_[local.frame].user) user->uses.push_back(local.entity);
+    return local.entity;
   }
 
  private:
   struct Frame {
     size_t first_hidden = 0;
     Binding* user = nullptr;
+    std::optional<absl::flat_hash_set<const Entity*>> to_the_left;  // While one of its patterns is resolved.
   };
+
+  [[nodiscard]] bool is_out_of_view(const Local& local) const {
+    const auto& seen = frames_[local.frame].to_the_left;
+    return seen && !seen->contains(local.entity);
+  }
 
   absl::flat_hash_map<Name, Local> visible_;
   std::vector<std::pair<Name, Local>> hidden_;
@@ -102,9 +121,10 @@ class Resolver {
 
  private:
   void link(Expr& name) {
-    if (name.entity == nullptr && !name.name.qualifier) name.entity = locals_.use(name.name.name);
     if (name.entity != nullptr) return;
     const bool is_missing = !name.name.qualifier && scope_.find(Namespace::Value, name.name).empty();
+    if (!name.name.qualifier) name.entity = locals_.use(name.name.name, !is_missing);
+    if (name.entity != nullptr) return;
     name.entity = scope_.resolve(Namespace::Value, name.name, name.position,
                                  is_missing ? modules_.exporter_of(name.name.name) : "");
     note_use(name.entity);
@@ -125,7 +145,12 @@ class Resolver {
     for (Entity* entity : define_locals(block, modules_.arena())) locals_.add(entity);
     for (Binding* member : block.bindings) {
       locals_.set_user(member);
-      binding(*member);
+      if (member->pattern != nullptr) {
+        locals_.enter_pattern();
+        pattern(*member->pattern);
+        locals_.leave_pattern();
+      }
+      clauses(member->clauses);
     }
     locals_.set_user(nullptr);
   }
@@ -331,7 +356,7 @@ class Resolver {
   void pattern_variable(Pattern& node) {
     if (node.name.qualifier)
       fail(node.position, "a pattern cannot bind the qualified name `{}`", to_text(node.name));
-    if (node.entity != nullptr) return;
+    if (node.entity != nullptr) return locals_.pass(node.entity);
     node.entity = modules_.arena().add(Entity{.name = node.name.name, .position = node.position});
     // A name that leaves a branch is the same name outside it.
     if (node.source != nullptr) node.entity->fixity = node.source->entity->fixity;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
 #include "syntax/groups.h"
 #include "syntax/traverse.h"
 #include "types/inference.h"
@@ -360,6 +361,16 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
     }
   }
 
+  absl::flat_hash_map<const Entity*, std::vector<Predicate>> contexts;
+  const bool has_partners = group.size() > 1 || group[0]->variables.size() > 1;
+  for (const Binding* binding : group) {
+    for (const Entity* variable : binding->variables) {
+      contexts[variable] = level_ == 1 && has_partners
+                               ? with_own_defaults(context, open_.at(variable).type, position)
+                               : context;
+    }
+  }
+
   // Solving unifies, so nothing may be copied into a scheme before it has ended.
   Quantifier quantifier(store_, level_);
   std::vector<std::pair<const Entity*, OpenVariable>> variables;
@@ -370,11 +381,15 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
       if (!variable->has_declared_type()) variables.emplace_back(variable, std::move(open));
     }
   }
-  for (Predicate& predicate : context) predicate.type = quantifier.quantify(predicate.type, position);
+  for (const auto& [variable, open] : variables) {
+    for (Predicate& predicate : contexts.at(variable))
+      predicate.type = quantifier.quantify(predicate.type, position);
+  }
 
   for (const auto& [variable, open] : variables) {
-    environment_.set_scheme(*variable,
-                            {.variables = quantifier.variables(), .context = context, .type = open.type});
+    environment_.set_scheme(
+        *variable,
+        {.variables = quantifier.variables(), .context = contexts.at(variable), .type = open.type});
     if (variable->builder != nullptr) {
       // Building takes what the pattern's constructors provide to a match, unless that is about another type.
       Scheme scheme = builder_scheme(environment_, *variable->builder);
@@ -392,6 +407,38 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
       arguments.insert(arguments.begin(), parameters.begin(), parameters.end());
     }
   }
+}
+
+// The group's context for one of its variables. What that one's type does not lead to is defaulted by the
+// rules of this module, and not of the one that uses it. If that fails, each use does.
+std::vector<Predicate> Inference::with_own_defaults(std::vector<Predicate> context, Type* type,
+                                                    Position position) {
+  std::vector<Wanted> all;
+  all.reserve(context.size());
+  for (const Predicate& predicate : context) all.push_back({predicate, nullptr, position});
+  const std::vector<Wanted> connected = connected_to(store_, {type}, all, level_, position);
+  absl::flat_hash_map<const Type*, Type*> copies;
+  const auto copy = [&](Type* part) { return copies.try_emplace(part, fresh()).first->second; };
+  std::vector<Predicate> defaulted = context;
+  std::vector<Wanted> wanted;
+  for (Predicate& predicate : defaulted) {
+    const auto is_it = [&](const Wanted& one) { return one.predicate.type == predicate.type; };
+    if (std::ranges::any_of(connected, is_it)) continue;
+    bool is_own = true;
+    store_.for_each_variable(
+        predicate.type,
+        [&](const Type* part) { is_own &= part->kind == Type::Kind::Unknown && part->level >= level_; },
+        position);
+    if (!is_own) return context;
+    predicate.type = store_.map_variables(predicate.type, copy, position);
+    wanted.push_back(solver_.want(predicate, position, module_));
+  }
+  try {
+    solver_.solve(wanted, {}, 0, module_);
+  } catch (const Error&) {
+    return context;
+  }
+  return defaulted;
 }
 
 // A pattern's variable that has a signature takes no dictionaries. So it gets those of its binding by

@@ -58,6 +58,7 @@ class Inference {
   [[nodiscard]] bool is_restricted(const std::vector<syntax::Binding*>& group) const;
   uint32_t outermost_variable(const Scheme& scheme, Position position);
   void generalise(const std::vector<syntax::Binding*>& group, const std::vector<Wanted>& wanted);
+  std::vector<Predicate> with_own_defaults(std::vector<Predicate> context, Type* type, Position position);
   void supply_context(const Entity& variable, const std::vector<Predicate>& context);
   EvidenceList with_signature(const Scheme& scheme, Position position, absl::FunctionRef<void(Type*)> body);
   EvidenceList with_context(const Polytype& opened, Position position, absl::FunctionRef<void(Type*)> body,
