@@ -1,6 +1,7 @@
 // The part of Tasks that serves attempts: see Note [Attempts]. An attempt has its attempter's rank and
 // urgency, and its time counts as the attempter's. It is overdue once it has run for as long as its patience,
 // or has waited that long for a value or for attempts of its own; waiting for its turn does not count.
+// One that waits for itself is stuck, and is found so in a time that does not grow with its patience.
 #include <mutex>
 
 #include "machine/attempt.h"
@@ -9,6 +10,14 @@
 namespace lazuli::sched {
 
 using machine::Outcome;
+
+namespace {
+
+// An attempt that closes a cycle of waits is found as it blocks. One whose cycle another task closes is found
+// so soon.
+constexpr Duration kCycleInterval = 100ms;
+
+}  // namespace
 
 void Tasks::begin_attempt(const Outcome& outcome, Duration took, bool made_sparks, Time now) {
   TaskRecord& attempter = *held();
@@ -68,12 +77,15 @@ void Tasks::account_attempt(const Outcome& outcome, Duration took, bool made_spa
   account(outcome, took, made_sparks);
   if (outcome.kind == Outcome::Kind::Yielded) return;
   const std::scoped_lock guard(lock_);
-  if (task.state == State::kBlocked && task.serial == blocked.serial) set_deadline(task, now);
+  if (task.state != State::kBlocked || task.serial != blocked.serial) return;
+  if (waits_for_itself(task)) return give_up(task, machine::kAttemptStuck);
+  set_deadline(task, now);
 }
 
 void Tasks::set_deadline(TaskRecord& task, Time now) {
   if (std::exchange(task.timed_serial, task.serial) == task.serial) return;
-  overdue_at_.emplace(now + task.patience - task.ran.load(), stamp(task));
+  task.deadline = now + task.patience - task.ran.load();
+  overdue_at_.emplace(std::min(task.deadline, now + kCycleInterval), stamp(task));
   next_overdue_ = overdue_at_.begin()->first;
 }
 
@@ -105,9 +117,14 @@ void Tasks::give_up_overdue(Time now) {
     const Stamp blocked = overdue_at_.extract(overdue_at_.begin()).mapped();
     TaskRecord* task = find(blocked.task);
     if (task == nullptr || task->serial != blocked.serial) continue;
+    const bool waits = task->state == State::kBlocked && task->attempter != nullptr;
+    const bool is_stuck = waits && waits_for_itself(*task);
+    if (waits && !is_stuck && now < task->deadline) {
+      overdue_at_.emplace(std::min(task->deadline, now + kCycleInterval), blocked);
+      continue;
+    }
     task->timed_serial = 0;
-    if (task->state == State::kBlocked && task->attempter != nullptr)
-      give_up(*task, waits_for_itself(*task) ? machine::kAttemptStuck : machine::kAttemptOverdue);
+    if (waits) give_up(*task, is_stuck ? machine::kAttemptStuck : machine::kAttemptOverdue);
   }
   next_overdue_ = overdue_at_.empty() ? kNever : overdue_at_.begin()->first;
 }

@@ -94,6 +94,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   TaskRecord* attempt = nullptr;
   Claim claim;                        // The one that it has made, while it is blocked.
   uint64_t timed_serial = 0;          // That of the last attempt with this id, while overdue_at_ has it.
+  Time deadline{};                    // When that attempt is overdue, if it is still blocked.
   std::atomic<uint32_t> waiters = 0;  // Those whose blocker this is. It belongs to the id.
   Band band = Band::kRanked;          // These two while it is ready.
   int64_t turn = 0;
@@ -146,7 +147,8 @@ class Tasks {
   // These two take the place of end() and account() for a task that has an attempter.
   void end_attempt(const machine::Outcome& outcome, Duration took);
   void account_attempt(const machine::Outcome& outcome, Duration took, bool made_sparks, Time now);
-  // Gives up the attempts that have been blocked for too long. next_overdue() needs no heap access.
+  // Gives up the attempts that have been blocked for too long, or for ever. next_overdue() needs no heap
+  // access.
   void give_up_overdue(Time now);
   [[nodiscard]] Time next_overdue() const { return next_overdue_; }
   // After anything that may have updated a watched object. With `takes_one`, an evaluator that holds no task

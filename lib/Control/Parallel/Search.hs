@@ -53,13 +53,14 @@ data Wide = Wide
   }
 
 rounds :: Problem node -> Board -> Maybe Key
-rounds problem board = deep 0 (Wide minBound 0 0 unbegun) unbegun
+rounds problem board = deep 0 0 (Wide minBound 0 0 unbegun) unbegun
   where
-    deep !number !wide !before
+    -- Of the rounds so far, 'repeats' were followed by one of the same length.
+    deep !number !repeats !wide !before
       | null (open after) = best after
       | otherwise = widen (turn (2 * number + 1) share) wide {soFar = (soFar wide) {best = best after}}
       where
-        growth = 4 ^ min 15 number
+        growth = 4 ^ min 15 (number - repeats)
         micros = 64000 * growth
         turn tag time = Turn board tag time (4096 * growth)
         after = pass problem (turn (2 * number) micros) maxBound before {isTroubled = False}
@@ -67,16 +68,23 @@ rounds problem board = deep 0 (Wide minBound 0 0 unbegun) unbegun
 
         widen this !current
           | null (open report) && all (\(Key cost _) -> cost > uncut report) (best report) && uncut report < maxBound =
-              continue (raised current report)
+              continue repeats (raised current report)
           | null (open report) = best report
           | stride current > 0 && (isTroubled report || effort report > 16 * lastEffort current + 100000) =
-              continue current {stride = stride current `div` 4, soFar = unbegun {best = best report}}
-          | otherwise = deep (number + 1) current {soFar = report} after {best = best report}
+              continue (repeats + fromEnum isWasted) current {stride = stride current `div` 4, soFar = unbegun {best = best report}}
+          | otherwise = deep (number + 1) repeats current {soFar = report} after {best = best report}
           where
             report = pass problem this (ceilingOf current) (soFar current)
-            continue next
-              | isOver this report = deep (number + 1) next after {best = best report}
+            -- A round that both searches spent on what may be losers says nothing of how long the winner needs. A
+            -- ceiling overshoots many times as it closes in, so rounds that grew for that would grow out of all bounds.
+            isWasted = isTroubled after && isTroubled report && repeats < maxRepeats
+            continue repeated next
+              | isOver this report = deep (number + 1) repeated next after {best = best report}
               | otherwise = widen this next
+
+-- | Rounds must grow in the end, whatever the timing.
+maxRepeats :: Int
+maxRepeats = 1000
 
 ceilingOf :: Wide -> Int
 ceilingOf wide = fromInteger (min (toInteger (maxBound :: Int)) (toInteger (lowest wide) + toInteger (stride wide)))

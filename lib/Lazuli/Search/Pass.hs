@@ -75,10 +75,14 @@ explore !this !scene [Fresh index count nodes] = visit this scene index count no
 explore this scene [Below index cost todos] = report {open = below index cost (open report)}
   where
     report = explore this scene {parentCost = cost, depth = depth scene + 1, trail = index : trail scene} todos
-explore this scene (todo : others) = later `par` report `pseq` report <> unflatten later
+explore this scene (todo : others) = later `par` report `pseq` report `beside` unflatten later
   where
     report = explore this scene [todo]
     later = flatten (known scene) (explore this scene others)
+
+-- | What has met trouble is left for last. A node that never ends would otherwise use up every turn before the rest begins.
+beside :: Report -> Report -> Report
+beside first second = if isTroubled first then second <> first else first <> second
 
 diveMicros, patienceMicros :: Int
 diveMicros = 2000
@@ -101,7 +105,7 @@ visit this@(Pass problem (Turn board number turnMicros maxDepth) top) before ind
     !scene = before {known = current, microsLeft = shareTime board number (microsLeft before)}
     left = (closed current) {open = [Fresh index count []]}
     siblings = fresh (index + 1) (drop 1 nodes)
-    postponed = (closed current) {isTroubled = True, open = [Fresh index 1 []]} <> continue Nothing 1 siblings
+    postponed = (closed current) {isTroubled = True, open = [Fresh index 1 []]} `beside` continue Nothing 1 siblings
     patience = if fuel scene > 1 then patienceMicros else max patienceMicros turnMicros
 
     dived _ (Closed spare cut) = (closed current) {effort = fuel scene - spare, uncut = cut}

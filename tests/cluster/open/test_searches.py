@@ -21,6 +21,17 @@ def test_core_3_a_cycle_of_waits_through_minimise_is_a_loop(node):
     assert "<<loop>>" in node.fails(1, "eval", *command)
 
 
+def test_core_21_a_loser_that_needs_its_own_search_is_not_waited_for(node):
+    # Waiting out its patience made each search take three times as long as the one before.
+    assert node.ok("run", "--time-limit=140", PROGRAMS / "ChainOfSearches.hs", "--", 20) == "20\n"
+
+
+@pytest.mark.parametrize("place", ["once", "everywhere"])
+def test_core_22_losers_that_never_end_do_not_make_the_rounds_grow(node, place):
+    # It takes some seconds. With a round four times as long for each overshoot, it would take hours.
+    assert node.ok("run", "--time-limit=140", PROGRAMS / "EndlessLosers.hs", "--", 1000, place) == "Just Winner\n"
+
+
 def test_core_4_a_sparked_search_that_main_needs_is_not_starved(make_cluster):
     cluster = make_cluster(1, "--threads=2", "--node-memory=200M")
     command = ["--time-limit=100", PROGRAMS / "StarvedSearch.hs", "--", "table", 27]
