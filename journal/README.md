@@ -206,6 +206,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Valid uses of listed extensions were refused](bug-valid-types-refused.md)
 - [A view could not see an earlier lazy pattern](bug-view-after-lazy-pattern.md)
 - [A job that waited for its turn was said to stand still](bug-waiting-for-a-turn.md)
+- [`minimise` waited exponentially long for losers](bug-waiting-for-losers.md)
 - [A wait for a segment had no bound in time](bug-waits-for-segments.md)
 - [Want of memory was kept as a value, and failed jobs that fit](bug-want-of-memory.md)
 - [Work that had moved past one argument was repeated at the next](bug-work-past-one-shot.md)

@@ -89,6 +89,18 @@ def test_the_same_key_program_and_input_name_the_same_job(cluster, program):
     assert len({first, *others}) == 5
 
 
+def test_a_job_is_evaluated_even_if_an_equal_one_ran_before(cluster, program):
+    source = program("""
+        import Control.Parallel
+        import Debug.Trace
+        main = let slow = trace "evaluated" (length (show (3 ^ 3000000))) in slow `par` print slow
+        """)
+    for _ in range(2):
+        job = cluster.submit("--time-limit=100", source)
+        assert cluster.ok("result", "--wait", job) == "1431364\n"
+        assert "evaluated" in cluster.ok("log", job)
+
+
 @pytest.mark.parametrize("command", ["result", "status", "cancel", "trace"])
 @pytest.mark.parametrize("job", ["0" * 64, "00000000000", "nonsense"])
 def test_an_unknown_job_exits_1(cluster, command, job):
