@@ -17,7 +17,7 @@
 //   Constructor   index         raws    pointers  marks          kind
 //   Function      code          raws    pointers  arity          kind
 //   Array         length                          marks          kind    every element is a pointer
-//   Bytes         length                                         kind    padded with zeros
+//   Bytes         length                          length >> 32   kind    padded with zeros
 //   Thunk         code          raws    pointers                 kind    two words at least
 //   Selector      code          0       1         pointer index  kind    a thunk that the collector may run
 //   Indirection   stub          0       1                        kind    to a tagged value
@@ -66,7 +66,9 @@ enum class Kind : uint8_t {
 };
 
 inline constexpr uint32_t kMaxFields = 255;  // Of each group.
-inline constexpr uint64_t kMaxLength = UINT32_MAX;
+
+// Of an Array or Bytes. Bytes can hold the largest input.
+constexpr uint64_t max_length(Kind kind) { return kind == Kind::Bytes ? uint64_t{1} << 32 : UINT32_MAX; }
 
 struct Header {
   uint64_t bits = 0;
@@ -77,11 +79,17 @@ struct Header {
             uint64_t{static_cast<uint8_t>(kind)} << 56};
   }
 
+  // For an Array or Bytes of at most max_length().
+  static constexpr Header of_length(Kind kind, uint64_t length) {
+    return make(kind, static_cast<uint32_t>(length), 0, 0, length >> 32);
+  }
+
   [[nodiscard]] constexpr Kind kind() const { return static_cast<Kind>(bits >> 56); }
   [[nodiscard]] constexpr uint32_t low() const { return static_cast<uint32_t>(bits); }
   [[nodiscard]] constexpr uint32_t raws() const { return (bits >> 32) & 0xff; }
   [[nodiscard]] constexpr uint32_t pointers() const { return (bits >> 40) & 0xff; }
   [[nodiscard]] constexpr uint32_t extra() const { return (bits >> 48) & 0xff; }
+  [[nodiscard]] constexpr size_t byte_count() const { return size_t{extra()} << 32 | low(); }  // Of Bytes.
   [[nodiscard]] constexpr uint32_t task() const { return (bits >> 32) & 0xffffff; }
 
   [[nodiscard]] constexpr bool is_thunk() const { return kind() == Kind::Thunk || kind() == Kind::Selector; }
@@ -106,7 +114,7 @@ struct Header {
   }
   [[nodiscard]] constexpr size_t words() const {
     if (kind() == Kind::Array) return size_t{1} + low();
-    if (kind() == Kind::Bytes) return 1 + (size_t{low()} + 7) / 8;
+    if (kind() == Kind::Bytes) return 1 + (byte_count() + 7) / 8;
     if (is_blackhole()) return 2;
     return std::max<size_t>(1 + pointers() + raws(), is_thunk() ? 2 : 1);
   }
@@ -152,7 +160,7 @@ struct Value {
   [[nodiscard]] std::span<Value> pointers() const { return {&pointer(0), header().pointer_count()}; }
   [[nodiscard]] uint64_t& raw(size_t index) const { return object()[1 + header().pointers() + index]; }
   [[nodiscard]] char* data() const { return reinterpret_cast<char*>(object() + 1); }
-  [[nodiscard]] std::string_view bytes() const { return {data(), header().low()}; }
+  [[nodiscard]] std::string_view bytes() const { return {data(), header().byte_count()}; }
 
   bool operator==(const Value&) const = default;
 } __attribute__((may_alias));

@@ -139,8 +139,10 @@ Emitter::Word Emitter::object_primitive(const Instruction& instruction) {
     case Primitive::ArrayIndex:
       return index_array(instruction, element_of(args[0], args[1]));
     case Primitive::ArrayLength:
-    case Primitive::BytesLength:
       return load(args[0], offset_of(0, kSequenceTag), 32);
+    case Primitive::BytesLength:  // As Header::byte_count().
+      return ir_.CreateOr(ir_.CreateShl(load(args[0], offset_of(0, kSequenceTag) + 6, 8), 32),
+                          load(args[0], offset_of(0, kSequenceTag), 32));
     case Primitive::Spark:
       store_register(offsetof(abi::Registers, pars),
                      ir_.CreateAdd(load_register(offsetof(abi::Registers, pars)), number(1)));

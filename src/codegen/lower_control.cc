@@ -217,8 +217,9 @@ Atom ProcedureLowering::find_cell(Atom reference) {
 
 void ProcedureLowering::lower_new_array(Primitive primitive, const Atoms& args, const Destination& to) {
   const size_t most = most_inline_length(primitive);
-  const Atom length =
-      info(primitive).arguments == "p" ? out_.primitive(Primitive::ArrayLength, args) : args[0];
+  const Primitive measure =
+      primitive == Primitive::BytesCopy ? Primitive::BytesLength : Primitive::ArrayLength;
+  const Atom length = info(primitive).arguments == "p" ? out_.primitive(measure, args) : args[0];
   const Label small = out_.new_node();
   const Label large = out_.new_node();
   out_.branch(out_.primitive(Primitive::LeUnsigned, {length, Atom::number(most)}), {{0, large}}, small);

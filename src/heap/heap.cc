@@ -51,9 +51,9 @@ Value Heap::make_word(int64_t word) {
 }
 
 Value Heap::make_bytes(std::string_view bytes) {
-  if (bytes.size() > kMaxLength)
+  if (bytes.size() > max_length(Kind::Bytes))
     throw OutOfMemory("out of memory: a string of {} bytes is too long", bytes.size());
-  const Value value = allocate(Header::make(Kind::Bytes, bytes.size()));
+  const Value value = allocate(Header::of_length(Kind::Bytes, bytes.size()));
   std::ranges::copy(bytes, value.data());
   return value;
 }

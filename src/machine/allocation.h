@@ -22,7 +22,7 @@ struct Allocation {
   static std::optional<Allocation> of(Primitive primitive, uint64_t a, uint64_t b) {
     switch (primitive) {
       case Primitive::ArrayNew:
-        return Allocation{primitive, a, Value{b}, std::min<uint64_t>(a, kMaxLength) * sizeof(Value)};
+        return Allocation{primitive, a, Value{b}, std::min(a, max_length(Kind::Array)) * sizeof(Value)};
       case Primitive::BytesNew:
         return Allocation{primitive, a, {}, a};
       case Primitive::ArrayCopy:

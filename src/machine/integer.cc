@@ -69,7 +69,7 @@ uint64_t store(heap::Heap& heap, mpz_srcptr number) {
 
 // GMP ends the process if it cannot allocate, and needs several times a result's size to compute it.
 void check_size(const heap::Heap& heap, uint64_t bits) {
-  if (bits / 8 > std::min<uint64_t>(heap.limit_bytes() / 8, kMaxLength / 2)) {
+  if (bits / 8 > std::min<uint64_t>(heap.limit_bytes() / 8, (max_length(Kind::Bytes) - 1) / 2)) {
     throw heap::OutOfMemory("out of memory: an Integer of {} bits is too large", bits);
   }
 }

@@ -11,9 +11,9 @@ namespace lazuli::machine {
 namespace {
 
 Value allocate_sequence(heap::Heap& heap, Kind kind, uint64_t length) {
-  if (length > kMaxLength)
+  if (length > max_length(kind))
     throw heap::OutOfMemory("out of memory: an array of {} elements is too long", length);
-  return heap.allocate(Header::make(kind, length));
+  return heap.allocate(Header::of_length(kind, length));
 }
 
 template <typename Real>

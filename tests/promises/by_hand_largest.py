@@ -1,6 +1,6 @@
 """An input and a result of exactly 4 GiB, the most that the manual allows.
 
-They need 13 GiB of disk and some minutes, so pytest takes this file only when it is named.
+They need 13 GiB of disk, 20 GiB of memory and some minutes, so pytest takes this file only when it is named.
 """
 
 import random
@@ -8,7 +8,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import Cluster
+from harness import Cluster, Lazuli
 
 BLOCK = random.Random(1).randbytes(1 << 19).hex().encode()
 BLOCKS = 4096
@@ -24,6 +24,20 @@ import Text.Printf
 main = B.getContents >>= \\block ->
   mapM_ (\\i -> printf "%04d" i >> B.putStr (B.drop 4 block)) [0 .. {BLOCKS} - 1 :: Int]
 """
+SHARE = """
+import Control.Parallel.Strategies
+import qualified Data.ByteString.Char8 as B
+total bytes start = B.foldl' (\\n c -> n + fromEnum c) start bytes - start
+main = B.getContents >>= \\bytes -> print (B.length bytes, B.last bytes, sum (parMap rseq (total bytes) [1 .. 8]))
+"""
+ARRAY = """
+import Data.Array.ST
+import Data.Array.Unboxed
+n = 2 ^ 29 :: Int
+table = runSTUArray (newArray (1, n) 1 >>= \\a -> writeArray a n 7 >> return a) :: UArray Int Int
+main = let copy = table // [(1, 9)] in print (copy ! n, copy ! 1, table ! 1)
+"""
+TOTAL = BLOCKS * sum(BLOCK[4:]) + sum(sum(b"%04d" % number) for number in range(BLOCKS))
 
 
 def blocks():
@@ -43,9 +57,8 @@ def test_the_largest_input(cluster, tmp_path):
     (tmp_path / "Main.hs").write_text(DIGEST)
     client = cluster.start("run", "-q", "--time-limit=900", tmp_path / "Main.hs", stdin=subprocess.PIPE)
     client.stdin.writelines(blocks())
-    total = BLOCKS * sum(BLOCK[4:]) + sum(sum(b"%04d" % number) for number in range(BLOCKS))
     output, errors = client.communicate()
-    assert (client.returncode, output.decode()) == (0, f"({4 << 30},{total})\n"), errors
+    assert (client.returncode, output.decode()) == (0, f"({4 << 30},{TOTAL})\n"), errors
 
 
 def test_the_largest_result(cluster, tmp_path):
@@ -54,3 +67,25 @@ def test_the_largest_result(cluster, tmp_path):
     for number, block in enumerate(blocks()):
         assert client.stdout.read(len(block)) == block, number
     assert (client.stdout.read(), client.wait()) == (b"", 0)
+
+
+def test_the_largest_input_as_one_string_that_crosses_a_link(tmp_path):
+    cluster = Cluster(tmp_path / "cluster")
+    cluster.up("--nodes=2", "--threads=1", "--node-memory=20G")
+    try:
+        (tmp_path / "Main.hs").write_text(SHARE)
+        client = cluster.start("submit", "--time-limit=900", tmp_path / "Main.hs", stdin=subprocess.PIPE)
+        client.stdin.writelines(blocks())
+        job = client.communicate()[0].decode().strip()
+        output = cluster.start("result", "--wait", job).communicate()[0]
+        assert output.decode() == f"({4 << 30},'{chr(BLOCK[-1])}',{8 * TOTAL})\n"
+        stats = cluster.status(job)["stats"]
+        assert stats["graph_bytes_sent"] > 4 << 30 and stats["repairs"] == 0
+    finally:
+        cluster.down()
+        shutil.rmtree(cluster.folder)
+
+
+def test_the_largest_unboxed_array(tmp_path):
+    (tmp_path / "Main.hs").write_text(ARRAY)
+    assert Lazuli().ok("eval", "--memory=14G", tmp_path / "Main.hs") == "(7,9,1)\n"

@@ -88,7 +88,7 @@ inline constexpr size_t kMaxLeafWords = 4;
 // Small objects without pointers are copied wherever they occur: that costs less than keeping their sharing.
 inline bool has_identity(Header header) {
   if (header.kind() <= Kind::Function) return header.pointers() > 0 || header.raws() > kMaxLeafWords;
-  if (header.kind() == Kind::Bytes) return header.low() > kMaxLeafWords * sizeof(uint64_t);
+  if (header.kind() == Kind::Bytes) return header.byte_count() > kMaxLeafWords * sizeof(uint64_t);
   return header.kind() != Kind::Array || header.low() > 0;
 }
 
@@ -97,7 +97,7 @@ inline uint32_t long_length(Value value) {
   constexpr uint32_t kBytesPerElement = 8;
   if (!value.is_evaluated() || value.is_immediate()) return 0;
   const Header header = value.header();
-  const uint32_t length = header.kind() == Kind::Bytes   ? header.low() / kBytesPerElement
+  const uint32_t length = header.kind() == Kind::Bytes   ? header.byte_count() / kBytesPerElement
                           : header.kind() == Kind::Array ? header.low()
                                                          : 0;
   return length > kMaxPacketArrayLength ? length : 0;
@@ -146,7 +146,7 @@ inline std::span<const uint64_t> raws_of(Value object, Header header) {
 // What an object's raw contents take in a packet, at least.
 inline size_t least_bytes(Value object) {
   const Header header = object.header();
-  if (header.kind() == Kind::Bytes) return header.low();
+  if (header.kind() == Kind::Bytes) return header.byte_count();
   size_t bytes = 0;
   for (size_t i = 0; i < header.raws(); ++i) bytes += is_narrow(object.raw(i)) ? 1 : sizeof(uint64_t);
   return bytes;

@@ -141,7 +141,7 @@ void PacketWriter::put_named(Address address, Value object, uint8_t op) {
 void PacketWriter::put_contents(Value object) {
   const Header header = object.header().unmarked();
   if (header.kind() == Kind::Bytes) {
-    put_bytes_head(header.low());
+    put_bytes_head(header.byte_count());
     return put_raw(object.bytes());
   }
   const uint32_t shape = header.kind() == Kind::Array ? kNoShape : put_shape(header);

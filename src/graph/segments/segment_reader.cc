@@ -139,11 +139,11 @@ Value SegmentReader::read_value(ByteReader& in, uint8_t op, uint32_t field) {
   Value object;
   if (op == op::kArray || op == op::kBytes) {
     const uint64_t length = in.varint();
-    if (length >
-        std::min<uint64_t>(kMaxLength, tables_.heap.limit_bytes() / (op == op::kArray ? sizeof(Value) : 1)))
+    if (length > max_length(op == op::kArray ? Kind::Array : Kind::Bytes) ||
+        length > tables_.heap.limit_bytes() / (op == op::kArray ? sizeof(Value) : 1))
       malformed("an object that is too long");
     object = op == op::kArray ? reader_.make_array(length)
-                              : tables_.heap.allocate(Header::make(Kind::Bytes, length));
+                              : tables_.heap.allocate(Header::of_length(Kind::Bytes, length));
   } else {
     object = reader_.read_contents(in, op);
   }

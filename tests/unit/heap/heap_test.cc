@@ -35,6 +35,16 @@ TEST(Heap, WordsOutsideTheImmediateRangeAreBoxed) {
   EXPECT_EQ(heap.make_word(kLargest + 1).raw(0), kLargest + 1);
 }
 
+// tests/promises/by_hand_largest.py makes such objects.
+TEST(Heap, BytesCanHoldTheLargestInput) {
+  constexpr uint64_t kLargest = uint64_t{4} << 30;
+  ASSERT_GE(max_length(Kind::Bytes), kLargest);
+  const Header header = Header::of_length(Kind::Bytes, kLargest).unmarked();
+  EXPECT_EQ(header.byte_count(), kLargest);
+  EXPECT_EQ(header.words(), 1 + kLargest / sizeof(Value));
+  EXPECT_EQ(header.pointer_count() + header.raws(), 0);
+}
+
 TEST(Heap, AnImmediateThatLooksLikeAnAddressIsLeftAlone) {
   Heap heap(kSmall);
   const Value lookalike = Value::small_word(static_cast<int64_t>(pair(heap, {}, {}).bits >> 8));
