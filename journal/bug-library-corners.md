@@ -19,6 +19,7 @@ Each has its own small cause.
 | `showsPrec 10` of an `Array` | `UArray`'s rule | Each its own |
 | `Integer`'s `.&.`, `.\|.`, `setBit`, `clearBit`; `toIntegralSized`; `span`, `break`, `breakSubstring` | Stricter than GHC's | As lazy |
 | `shift x minBound` on a type of fixed size | It failed, since the count has no negation | `x`, as in GHC when the count is not a constant |
+| `floatToDigits` in a base other than 2 or 10 | It failed | The digits of `show`, in any base |
 | `encodeFloat` of a long mantissa, with an exponent past 32 bits | GHC wraps the exponent round | The same |
 
 **Rejected without building.** Sorting the parses of `reads` by the length of what remains is quadratic for a long list, and never ends on a stream.
@@ -27,6 +28,6 @@ Each has its own small cause.
 
 **Left.** `seq` on an `Eval` still takes its steps. GHC's is a function inside, which here would let a step, and so a spark, run twice.
 
-**Tests.** `tests/programs/library/odd_corners.hs`, `extreme_counts.hs`, `failing/natural_from_enum.hs`, and the conformance check, which no longer excuses these names.
+**Tests.** `tests/programs/library/odd_corners.hs`, `extreme_counts.hs`, `other_bases.hs`, `failing/natural_from_enum.hs`, and the conformance check, which no longer excuses these names.
 
 **Cost.** None measured.

@@ -1,6 +1,6 @@
 # The library called other methods of a program's instances than GHC's does
 
-Cases: user-28, user-31, user-32. Found by the compiler's tester, a model.
+Cases: user-28, user-31, user-32, user-44. Found by the compiler's tester, a model.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -10,7 +10,11 @@ Cases: user-28, user-31, user-32. Found by the compiler's tester, a model.
 | `alterF @[]` was refused, and `shift` of an `Integer` by `minBound` failed (user-32) | The order of the context; a count with no negation | As in GHC |
 | `round 9.5` differed for a modular type (user-28) | The tie was broken as an `Int` | The result type's `even` decides |
 | `Seq.sortBy` left ties elsewhere under an order that never says `EQ`, and so did the unstable sorts (user-32) | It was the list's sort | A pairing heap that compares the pairs that GHC's does |
+| `find`, `any` and their kin failed past the answer, and `sum` bracketed otherwise, on a program's own tree (user-44) | They used its `foldr` or `foldl'` | They use `foldMap` and `foldMap'` |
+| `traverse` of an `IntMap` gave another sum of `Double`s through `Const` | It bracketed by the radix tree | By the keys' bits. A `Map`'s leaves add no `pure` |
 
-**Tests.** The cases in `tests/programs/verdicts/library.txt`, `tests/programs/library/seq_sorts.hs`, and `test_user_32_*` in `tests/programs/test_text_and_bytes.py`.
+The last was found by running some 290 calls with an applicative and a monoid that print their brackets.
 
-**Cost.** None that shows in Collatz loops on `Int` and `Integer`: 0.55 s before and after. Sorting a `Seq` of a million takes about 1.5 times as long.
+**Tests.** The cases in `tests/programs/verdicts/library.txt`, `seq_sorts.hs`, `own_folds.hs` and `traversal_shapes.hs` in `tests/programs/library`, and `test_user_32_*` in `tests/programs/test_text_and_bytes.py`.
+
+**Cost.** None that shows in Collatz loops on `Int` and `Integer`: 0.55 s before and after. Sorting a `Seq` of a million takes about 1.5 times as long, and so does `all` on an `IntMap`.

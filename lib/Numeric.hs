@@ -12,7 +12,7 @@ module Numeric
 import Data.Char (digitToInt, intToDigit, isDigit, isHexDigit, isOctDigit, isSpace)
 import Data.List (foldl')
 import Lazuli.Lex (Numeral (..), scanNumeral)
-import Lazuli.ShowFloat (exactDigits)
+import Lazuli.ShowFloat (decimalDigits, exactDigits)
 
 showSigned :: Real a => (a -> ShowS) -> Int -> a -> ShowS
 showSigned positive precedence x
@@ -40,15 +40,16 @@ showHex, showOct :: (Integral a, Show a) => a -> ShowS
 showHex = showDigits 16 intToDigit
 showOct = showDigits 8 intToDigit
 
--- | Digits d1 d2 ... and an exponent e, for 0.d1d2... * base^e. Only the bases 10 and 2 are supported.
+-- | Digits d1 d2 ... and an exponent e, for 0.d1d2... * base^e.
 floatToDigits :: RealFloat a => Integer -> a -> ([Int], Int)
 floatToDigits _ 0 = ([0], 0)
-floatToDigits 10 x = case exactDigits x of (digits, e) -> (map digitToInt digits, e + 1)
-floatToDigits 2 x = (map digitToInt (reverse (dropWhile (== '0') (reverse bits))), e + length bits)
+floatToDigits base x
+  | base < 2 || not (x > 0) = error "Numeric.floatToDigits: the base is below 2, or the number is negative or NaN"
+  | base == 10 = decimalDigits x
+  | otherwise = exactDigits base estimate x
   where
-    (m, e) = decodeFloat x
-    bits = showDigits 2 intToDigit m ""
-floatToDigits base _ = error ("Numeric.floatToDigits: base " ++ show base ++ " is not supported")
+    -- As in GHC, it can be too large, and the first digit is then 0.
+    estimate m e = ceiling ((log (fromInteger (m + 1)) + fromIntegral e * log 2) / log (fromInteger base :: Float))
 
 showEFloat, showFFloat, showGFloat, showFFloatAlt, showGFloatAlt :: RealFloat a => Maybe Int -> a -> ShowS
 showEFloat places = showWith (scientific places)
@@ -67,7 +68,7 @@ showWith layout x
   | isNaN x = showString "NaN"
   | x < 0 || isNegativeZero x = showChar '-' . showWith layout (negate x)
   | isInfinite x = showString "Infinity"
-  | otherwise = showString (uncurry layout (floatToDigits 10 x))
+  | otherwise = showString (uncurry layout (if x == 0 then ([0], 0) else decimalDigits x))
 
 -- | The first so many digits as a number, rounded half to even.
 rounded :: Int -> [Int] -> Integer

@@ -4,7 +4,11 @@ module Control.Applicative
   , (<$>), (<$), (<**>), liftA, liftA3, optional
   ) where
 
+import Data.Bits (Bits, FiniteBits)
+import Lazuli.Base (IsString)
+import Lazuli.Ix (Ix)
 import Lazuli.Monad (Alternative (..), Applicative (..), MonadPlus (..), Semigroup (..))
+import Lazuli.Read (readsApplied)
 import Lazuli.Show (showApplied)
 
 infixl 4 <**>
@@ -23,11 +27,11 @@ optional :: Alternative f => f a -> f (Maybe a)
 optional a = Just <$> a <|> pure Nothing
 
 newtype Const a b = Const {getConst :: a}
+  deriving newtype (Eq, Ord, Enum, Bounded, Ix, Bits, FiniteBits, IsString)
+  deriving newtype (Num, Real, Integral, Fractional, Floating, RealFrac, RealFloat)
 
-deriving instance Eq a => Eq (Const a b)
-deriving instance Ord a => Ord (Const a b)
-deriving newtype instance Bounded a => Bounded (Const a b)
-deriving newtype instance Num a => Num (Const a b)
+instance Read a => Read (Const a b) where
+  readsPrec = readsApplied "Const" Const
 
 instance Show a => Show (Const a b) where
   showsPrec precedence (Const a) = showApplied "Const" precedence a

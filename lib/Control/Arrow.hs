@@ -3,9 +3,10 @@ module Control.Arrow
   ( Arrow (..), ArrowChoice (..), Kleisli (..), returnA, (>>>), (<<<), (^>>), (>>^), (<<^), (^<<)
   ) where
 
+import Control.Applicative (Alternative (..))
 import Control.Category ((<<<), (>>>))
 import qualified Control.Category as Category
-import Control.Monad ((>=>))
+import Control.Monad (MonadPlus (..), (>=>))
 
 infixr 3 ***, &&&
 infixr 2 +++, |||
@@ -50,6 +51,26 @@ instance Arrow (->) where
 instance ArrowChoice (->) where
   f +++ g = either (Left . f) (Right . g)
   (|||) = either
+
+instance Functor m => Functor (Kleisli m a) where
+  fmap f (Kleisli g) = Kleisli (fmap f . g)
+
+instance Applicative m => Applicative (Kleisli m a) where
+  pure x = Kleisli (\_ -> pure x)
+  Kleisli f <*> Kleisli g = Kleisli (\a -> f a <*> g a)
+  Kleisli f *> Kleisli g = Kleisli (\a -> f a *> g a)
+  Kleisli f <* Kleisli g = Kleisli (\a -> f a <* g a)
+
+instance Monad m => Monad (Kleisli m a) where
+  Kleisli f >>= next = Kleisli (\a -> f a >>= \x -> runKleisli (next x) a)
+
+instance Alternative m => Alternative (Kleisli m a) where
+  empty = Kleisli (const empty)
+  Kleisli f <|> Kleisli g = Kleisli (\a -> f a <|> g a)
+
+instance MonadPlus m => MonadPlus (Kleisli m a) where
+  mzero = Kleisli (const mzero)
+  mplus (Kleisli f) (Kleisli g) = Kleisli (\a -> mplus (f a) (g a))
 
 instance Monad m => Category.Category (Kleisli m) where
   id = Kleisli pure

@@ -6,6 +6,7 @@ module Control.Exception (evaluate, assert, Exception (displayException), ErrorC
 import Lazuli.Base (Located)
 import Lazuli.IO (Outcome (..), action, stop)
 import Lazuli.Prim (lazy)
+import System.Exit (ExitCode, exitWith)
 
 evaluate :: a -> IO a
 evaluate x = action (\token input -> case lazy x of !value -> lazy (Outcome token input value))
@@ -14,9 +15,14 @@ evaluate x = action (\token input -> case lazy x of !value -> lazy (Outcome toke
 assert :: Located => Bool -> a -> a
 assert holds x = if holds then x else error "Assertion failed"
 
+-- | The last method is hidden from programs.
 class Show e => Exception e where
   displayException :: e -> String
   displayException = show
+
+  -- | 'throwIO'.
+  raise :: Located => e -> IO a
+  raise problem = stop (throw problem)
 
 newtype ErrorCall = ErrorCall String
   deriving (Eq, Ord)
@@ -28,9 +34,13 @@ instance Exception ErrorCall
 
 instance Exception IOError
 
+-- | Only an action can end the job well. How much output comes before a pure 'throw' is the optimiser's choice.
+instance Exception ExitCode where
+  raise = exitWith
+
 -- | Nothing can catch it, so it fails the job as 'error' does.
 throw :: (Located, Exception e) => e -> a
 throw problem = error (show problem)
 
 throwIO :: (Located, Exception e) => e -> IO a
-throwIO problem = stop (throw problem)
+throwIO problem = raise problem

@@ -1,7 +1,9 @@
 -- | Complex numbers.
 module Data.Complex (Complex (..), realPart, imagPart, conjugate, mkPolar, cis, polar, magnitude, phase) where
 
+import Control.Applicative (Applicative (..))
 import Control.DeepSeq (NFData (..))
+import Control.Monad.Fix
 
 infix 6 :+
 
@@ -35,6 +37,17 @@ phase (x :+ y) = if x == 0 && y == 0 then 0 else atan2 y x
 
 instance Functor Complex where
   fmap f (x :+ y) = f x :+ f y
+
+instance Applicative Complex where
+  pure x = x :+ x
+  (f :+ g) <*> (x :+ y) = f x :+ g y
+  liftA2 f (a :+ b) (x :+ y) = f a x :+ f b y
+
+instance Monad Complex where
+  (x :+ y) >>= f = realPart (f x) :+ imagPart (f y)
+
+instance MonadFix Complex where
+  mfix f = fix (realPart . f) :+ fix (imagPart . f)
 
 instance Foldable Complex where
   foldMap f (x :+ y) = f x `mappend` f y

@@ -1,7 +1,8 @@
 {-# LANGUAGE BangPatterns #-}
 {-# LANGUAGE NoImplicitPrelude #-}
 
--- | Structures that can be folded. Most functions go through 'toList', which fuses away.
+-- | Structures that can be folded. A function calls the method that GHC's calls, or 'toList' in place of 'foldr', which
+-- fuses away.
 --
 -- An instance defines the methods that GHC's does: they differ from the defaults in ties, in NaNs, in how they
 -- bracket, and in laziness. tests/programs/library/ties.hs compares them.
@@ -13,6 +14,7 @@ module Data.Foldable
 
 import Lazuli.Base hiding (foldr)
 import qualified Lazuli.Base as List (foldr)
+import Lazuli.Folding
 import qualified Lazuli.List as List
 import Lazuli.Monad
 import Lazuli.Num
@@ -35,6 +37,7 @@ class Foldable t where
   sum, product :: Num a => t a -> a
 
   {-# INLINE foldMap #-}
+  {-# INLINE foldMap' #-}
   {-# INLINE foldl' #-}
   {-# INLINE toList #-}
   fold xs = foldMap id xs
@@ -45,34 +48,20 @@ class Foldable t where
   foldl f start xs = case foldMap (\x -> Inward (\acc -> f acc x)) xs of Inward g -> g start
   foldl' f start xs = foldr (\x next -> oneShot (\acc -> next $! f acc x)) id xs start
   foldr1 f xs = List.foldr1 f (toList xs)
-  foldl1 f xs = List.foldl1 f (toList xs)
+  foldl1 f xs = orEmpty "foldl1" (foldl (\before x -> Just (maybe x (`f` x) before)) Nothing xs)
   -- Not by 'build': a program's own foldr may evaluate what it is given for the rest of the list.
   toList xs = foldr (:) [] xs
   null xs = foldr (\_ _ -> False) True xs
   length xs = foldl' (\n _ -> n + 1) 0 xs
   elem x xs = any (x ==) xs
-  maximum xs = List.reduce "maximum" (\a b -> if a >= b then a else b) (toList xs)
-  minimum xs = List.reduce "minimum" (\a b -> if a <= b then a else b) (toList xs)
-  sum xs = foldl' (+) 0 xs
-  product xs = foldl' (*) 1 xs
+  maximum xs = case foldMap' (Greatest . Just) xs of Greatest found -> orEmpty "maximum" found
+  minimum xs = case foldMap' (Least . Just) xs of Least found -> orEmpty "minimum" found
+  sum xs = case foldMap' Added xs of Added total -> total
+  product xs = case foldMap' Multiplied xs of Multiplied total -> total
 
--- | Functions under composition, the right one applied first.
-newtype Outward a = Outward (a -> a)
-
--- | Functions under composition, the left one applied first.
-newtype Inward a = Inward (a -> a)
-
-instance Semigroup (Outward a) where
-  Outward f <> Outward g = Outward (f . g)
-
-instance Monoid (Outward a) where
-  mempty = Outward id
-
-instance Semigroup (Inward a) where
-  Inward f <> Inward g = Inward (g . f)
-
-instance Monoid (Inward a) where
-  mempty = Inward id
+orEmpty :: Located => String -> Maybe a -> a
+{-# INLINE orEmpty #-}
+orEmpty function = maybe (List.emptyList function) id
 
 instance Foldable [] where
   {-# INLINE foldr #-}
@@ -172,8 +161,8 @@ or xs = any id xs
 any, all :: Foldable t => (a -> Bool) -> t a -> Bool
 {-# INLINE any #-}
 {-# INLINE all #-}
-any test xs = List.any test (toList xs)
-all test xs = List.all test (toList xs)
+any test xs = case foldMap (\x -> Some (test x)) xs of Some holds -> holds
+all test xs = case foldMap (\x -> Every (test x)) xs of Every holds -> holds
 
 -- | Of equal elements, 'maximumBy' gives the last and 'minimumBy' the first.
 maximumBy, minimumBy :: (Located, Foldable t) => (a -> a -> Ordering) -> t a -> a
@@ -188,4 +177,4 @@ notElem x xs = not (elem x xs)
 
 find :: Foldable t => (a -> Bool) -> t a -> Maybe a
 {-# INLINE find #-}
-find test xs = foldr (\x rest -> if test x then Just x else rest) Nothing xs
+find test xs = case foldMap (\x -> Earliest (if test x then Just x else Nothing)) xs of Earliest found -> found

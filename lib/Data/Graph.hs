@@ -38,6 +38,10 @@ instance Functor SCC where
 instance Foldable SCC where
   foldr f end = foldr f end . flattenSCC
 
+instance Traversable SCC where
+  traverse f (AcyclicSCC v) = AcyclicSCC <$> f v
+  traverse f (CyclicSCC vs) = CyclicSCC <$> traverse f vs
+
 instance NFData a => NFData (SCC a) where
   rnf = rnf . flattenSCC
 

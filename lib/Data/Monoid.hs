@@ -4,21 +4,58 @@ module Data.Monoid
   , Dual (..), Endo (..), All (..), Any (..), Sum (..), Product (..), First (..), Last (..), Alt (..), Ap (..)
   ) where
 
-import Lazuli.Monad (Alternative (..), Semigroup (..), liftA2, stimesIdempotentMonoid, stimesMonoid)
+import Control.Monad.Fix
+import Lazuli.Monad (Alternative (..), MonadPlus, Semigroup (..), liftA2, stimesIdempotentMonoid, stimesMonoid)
 
 newtype Endo a = Endo {appEndo :: a -> a}
 
 newtype Alt f a = Alt {getAlt :: f a}
+  deriving newtype (Functor, Applicative, Monad, Alternative, MonadPlus, MonadFix)
 
 deriving instance Eq (f a) => Eq (Alt f a)
 deriving instance Ord (f a) => Ord (Alt f a)
 deriving instance Show (f a) => Show (Alt f a)
 
+deriving instance Read (f a) => Read (Alt f a)
+
+deriving newtype instance Enum (f a) => Enum (Alt f a)
+
+deriving newtype instance Num (f a) => Num (Alt f a)
+
+instance Foldable f => Foldable (Alt f) where
+  foldMap f (Alt xs) = foldMap f xs
+
+instance Traversable f => Traversable (Alt f) where
+  traverse f (Alt xs) = Alt <$> traverse f xs
+
 newtype Ap f a = Ap {getAp :: f a}
+  deriving newtype (Functor, Applicative, Monad, Alternative, MonadPlus, MonadFail, MonadFix)
 
 deriving instance Eq (f a) => Eq (Ap f a)
 deriving instance Ord (f a) => Ord (Ap f a)
 deriving instance Show (f a) => Show (Ap f a)
+
+deriving instance Read (f a) => Read (Ap f a)
+
+deriving newtype instance Enum (f a) => Enum (Ap f a)
+
+instance (Applicative f, Bounded a) => Bounded (Ap f a) where
+  minBound = pure minBound
+  maxBound = pure maxBound
+
+instance (Applicative f, Num a) => Num (Ap f a) where
+  (+) = liftA2 (+)
+  (*) = liftA2 (*)
+  negate = fmap negate
+  abs = fmap abs
+  signum = fmap signum
+  fromInteger = pure . fromInteger
+
+instance Foldable f => Foldable (Ap f) where
+  foldMap f (Ap xs) = foldMap f xs
+
+instance Traversable f => Traversable (Ap f) where
+  traverse f (Ap xs) = Ap <$> traverse f xs
 
 newtype All = All {getAll :: Bool}
   deriving (Eq, Ord, Show, Read, Bounded)
@@ -213,3 +250,18 @@ instance Foldable Last where
 
 instance Traversable Last where
   traverse f (Last m) = Last <$> traverse f m
+
+instance MonadFix Dual where
+  mfix f = fix (f . getDual)
+
+instance MonadFix Sum where
+  mfix f = fix (f . getSum)
+
+instance MonadFix Product where
+  mfix f = fix (f . getProduct)
+
+instance MonadFix First where
+  mfix f = First (mfix (getFirst . f))
+
+instance MonadFix Last where
+  mfix f = Last (mfix (getLast . f))

@@ -1,6 +1,9 @@
 -- | Orderings.
 module Data.Ord (Ord (..), Ordering (..), comparing, Down (..)) where
 
+import Control.Monad.Fix
+import Data.Bits (Bits, FiniteBits)
+import Lazuli.Ix (Ix)
 import Lazuli.Monad (Semigroup (..), liftA2)
 import Lazuli.Read (readsApplied)
 import Lazuli.Show (showApplied)
@@ -11,7 +14,7 @@ comparing key = \a b -> compare (key a) (key b)
 
 -- | Reverses an ordering.
 newtype Down a = Down {getDown :: a}
-  deriving (Eq)
+  deriving newtype (Eq, Ix, Bits, FiniteBits, Num, Real, Fractional, Floating, RealFrac, RealFloat)
 
 instance Ord a => Ord (Down a) where
   compare (Down a) (Down b) = compare b a
@@ -49,16 +52,5 @@ instance Foldable Down where
 instance Traversable Down where
   traverse f (Down x) = Down <$> f x
 
-instance Num a => Num (Down a) where
-  (+) = liftA2 (+)
-  (-) = liftA2 (-)
-  (*) = liftA2 (*)
-  negate = fmap negate
-  abs = fmap abs
-  signum = fmap signum
-  fromInteger = Down . fromInteger
-
-instance Fractional a => Fractional (Down a) where
-  (/) = liftA2 (/)
-  recip = fmap recip
-  fromRational = Down . fromRational
+instance MonadFix Down where
+  mfix f = fix (f . getDown)

@@ -6,6 +6,9 @@ module Data.Semigroup
   ) where
 
 import Control.DeepSeq (NFData (..))
+import Control.Monad.Fix (MonadFix)
+import Data.Bifunctor (Bifunctor (..))
+import Data.Functor.Identity (Identity (..))
 import Data.List.NonEmpty (NonEmpty (..))
 import Data.Monoid hiding (First (..), Last (..))
 import Lazuli.Monad (Semigroup (..), stimesIdempotent, stimesIdempotentMonoid, stimesMonoid)
@@ -32,12 +35,16 @@ instance Ord a => Ord (Arg a b) where
   min x@(Arg a _) y@(Arg b _) = if a <= b then x else y
   max x@(Arg a _) y@(Arg b _) = if a >= b then x else y
 
+instance Bifunctor Arg where
+  bimap f g (Arg a b) = Arg (f a) (g b)
+
 instance (NFData a, NFData b) => NFData (Arg a b) where
   rnf (Arg a b) = rnf a `seq` rnf b
 
 newtype Min a = Min {getMin :: a}
   deriving (Eq, Ord, Show, Read, Bounded, Functor, Foldable, Traversable)
   deriving newtype (Enum, Num)
+  deriving (Applicative, Monad, MonadFix) via Identity
 
 instance Ord a => Semigroup (Min a) where
   Min a <> Min b = Min (min a b)
@@ -52,6 +59,7 @@ instance NFData a => NFData (Min a) where
 newtype Max a = Max {getMax :: a}
   deriving (Eq, Ord, Show, Read, Bounded, Functor, Foldable, Traversable)
   deriving newtype (Enum, Num)
+  deriving (Applicative, Monad, MonadFix) via Identity
 
 instance Ord a => Semigroup (Max a) where
   Max a <> Max b = Max (max a b)
@@ -66,6 +74,7 @@ instance NFData a => NFData (Max a) where
 newtype First a = First {getFirst :: a}
   deriving (Eq, Ord, Show, Read, Bounded, Functor, Foldable, Traversable)
   deriving newtype (Enum)
+  deriving (Applicative, Monad, MonadFix) via Identity
 
 instance Semigroup (First a) where
   a <> _ = a
@@ -77,6 +86,7 @@ instance NFData a => NFData (First a) where
 newtype Last a = Last {getLast :: a}
   deriving (Eq, Ord, Show, Read, Bounded, Functor, Foldable, Traversable)
   deriving newtype (Enum)
+  deriving (Applicative, Monad, MonadFix) via Identity
 
 instance Semigroup (Last a) where
   _ <> b = b

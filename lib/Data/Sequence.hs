@@ -28,6 +28,7 @@ import Control.Applicative (Alternative ((<|>)))
 import qualified Control.Applicative as Alternative (empty)
 import Control.DeepSeq (NFData (..))
 import Control.Monad (MonadPlus)
+import Control.Monad.Fix
 import Data.Foldable (foldl', toList)
 import qualified Data.List as List
 import Data.Maybe (fromMaybe, listToMaybe)
@@ -62,14 +63,14 @@ pattern xs :|> x <- (viewr -> xs :> x)
     xs :|> x = xs |> x
 
 data ViewL a = EmptyL | a :< Seq a
-  deriving (Eq, Ord, Show, Functor, Traversable)
+  deriving (Eq, Ord, Show, Read, Functor, Traversable)
 
 instance Foldable ViewL where
   foldr _ end EmptyL = end
   foldr f end (x :< xs) = f x (foldr f end xs)
 
 data ViewR a = EmptyR | Seq a :> a
-  deriving (Eq, Ord, Show, Functor, Foldable, Traversable)
+  deriving (Eq, Ord, Show, Read, Functor, Foldable, Traversable)
 
 instance Eq a => Eq (Seq a) where
   a == b = size a == size b && compareItems (\x y -> if x == y then EQ else LT) a b == EQ
@@ -130,6 +131,9 @@ cycled n xs
 
 instance Monad Seq where
   xs >>= f = foldl' (\done x -> done >< f x) Nil xs
+
+instance MonadFix Seq where
+  mfix f = fromFunction (size (f (error "Data.Sequence.mfix: the function is strict"))) (\i -> fix ((`index` i) . f))
 
 instance MonadFail Seq where
   fail _ = Nil

@@ -5,6 +5,7 @@ module Data.Tree
   ) where
 
 import Control.DeepSeq (NFData (..))
+import Control.Monad.Fix
 import Data.Foldable (toList)
 
 data Tree a = Node {rootLabel :: a, subForest :: [Tree a]}
@@ -21,6 +22,10 @@ instance Applicative Tree where
 
 instance Monad Tree where
   Node x children >>= f = case f x of Node y others -> Node y (others ++ map (>>= f) children)
+
+instance MonadFix Tree where
+  mfix f = case fix (f . rootLabel) of
+    Node x children -> Node x [mfix (\y -> subForest (f y) !! i) | (i, _) <- zip [0 ..] children]
 
 instance Foldable Tree where
   foldMap f (Node x children) = f x `mappend` foldMap (foldMap f) children

@@ -4,6 +4,8 @@
 module Data.Void (Void, absurd, vacuous) where
 
 import Control.DeepSeq (NFData (..))
+import Control.Exception (Exception)
+import Data.Ix (Ix (..))
 
 data Void
 
@@ -15,6 +17,17 @@ instance Ord Void where
 
 instance Show Void where
   showsPrec _ = absurd
+
+instance Read Void where
+  readsPrec _ _ = []
+
+instance Ix Void where
+  range _ = []
+  index _ = absurd
+  inRange _ = absurd
+  rangeSize _ = 0
+
+instance Exception Void
 
 instance Semigroup Void where
   a <> _ = a

@@ -4,7 +4,7 @@
 --
 -- The runtime's shortest digits differ from GHC's in two cases: GHC never picks a number that is exactly halfway
 -- to a neighbour, and it breaks a tie in the last digit upwards. Numbers that could meet either use 'exactDigits'.
-module Lazuli.ShowFloat (exactDigits) where
+module Lazuli.ShowFloat (decimalDigits, exactDigits) where
 
 import Lazuli.Base
 import Lazuli.Char
@@ -33,7 +33,7 @@ showFloating shortest precedence x
   | isNaN x = showString "NaN"
   | isInfinite x = showString "Infinity"
   | x == 0 = showString "0.0"
-  | mayDiffer = layOut (exactDigits x)
+  | mayDiffer = case decimalDigits x of (digits, place) -> layOut (map intToDigit digits, place - 1)
   | otherwise = layOut quick
   where
     quick = parseDigits (unpackString (shortest x))
@@ -59,9 +59,13 @@ layOut (digits, e) rest
     pointAfter 0 (d : ds) more = d : '.' : if null ds then '0' : more else showString ds more
     pointAfter n (d : ds) more = d : pointAfter (n - 1) ds more
 
--- | Generates digits until they lie strictly between the midpoints to the two neighbours.
-exactDigits :: RealFloat a => a -> Decimal
-exactDigits x = (generate (4 * m * up) (above * up) (below * up), place - 1)
+decimalDigits :: RealFloat a => a -> ([Int], Int)
+decimalDigits = exactDigits 10 (\m e -> (integerLog2 m + e) * 30103 `div` 100000 - 1)
+
+-- | Generates digits until they lie strictly between the midpoints to the two neighbours. They stand for
+-- 0.d1d2... * base^k. The function gives the least k to try, from the mantissa and the exponent.
+exactDigits :: RealFloat a => Integer -> (Integer -> Int -> Int) -> a -> ([Int], Int)
+exactDigits base estimate x = (map lowBits (generate (4 * m * up) (above * up) (below * up)), place)
   where
     least = fst (floatRange x) - floatDigits x
     (m, e) = case decodeFloat x of
@@ -71,21 +75,19 @@ exactDigits x = (generate (4 * m * up) (above * up) (below * up), place - 1)
     above = 2
     below = if e > least && m == integerShift 1 (floatDigits x - 1) then 1 else 2
 
-    -- One unit is up / down of 10^k.
-    upAt k = integerShift (10 ^ max 0 (negate k)) (max 0 (e - 2))
-    downAt k = integerShift (10 ^ max 0 k) (max 0 (2 - e))
-    place = until (\k -> (4 * m + above) * upAt k <= downAt k) (+ 1) estimate
-    estimate = (integerLog2 m + e) * 30103 `div` 100000 - 1
+    -- One unit is up / down of base^k.
+    upAt k = integerShift (base ^ max 0 (negate k)) (max 0 (e - 2))
+    downAt k = integerShift (base ^ max 0 k) (max 0 (2 - e))
+    place = until (\k -> (4 * m + above) * upAt k <= downAt k) (+ 1) (estimate m e)
     up = upAt place
     down = downAt place
 
     generate value high low
-      | nearBelow && nearAbove = [digit (if 2 * rest < down then d else d + 1)]
-      | nearBelow = [digit d]
-      | nearAbove = [digit (d + 1)]
-      | otherwise = digit d : generate rest (10 * high) (10 * low)
+      | nearBelow && nearAbove = [if 2 * rest < down then d else d + 1]
+      | nearBelow = [d]
+      | nearAbove = [d + 1]
+      | otherwise = d : generate rest (base * high) (base * low)
       where
-        (d, rest) = (10 * value) `quotRem` down
-        nearBelow = rest < 10 * low
-        nearAbove = rest + 10 * high > down
-        digit n = intToDigit (lowBits n)
+        (d, rest) = (base * value) `quotRem` down
+        nearBelow = rest < base * low
+        nearAbove = rest + base * high > down

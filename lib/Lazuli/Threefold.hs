@@ -17,8 +17,8 @@ instance (Manner z, Monoid w, Monad m) => Applicative (Threefold z r w s m) wher
   {-# INLINE liftA2 #-}
   {-# INLINE (*>) #-}
   pure x = Threefold (\_ s -> return (x, s, mempty))
-  mf <*> m = mf >>= \f -> liftM f m
-  liftA2 f a b = a >>= \x -> liftM (f x) b
+  mf <*> m = mf >>= \f -> fmap f m
+  liftA2 f a b = a >>= \x -> fmap (f x) b
   a *> b = a >>= \_ -> b
 
 instance (Manner z, Monoid w, Monad m) => Monad (Threefold z r w s m) where

@@ -231,6 +231,7 @@ traverseBoxed :: Applicative f => (k -> a -> f (Box b)) -> Map k a -> f (Map k b
 {-# INLINE traverseBoxed #-}
 traverseBoxed f tree = go tree
   where
+    go (Node 1 key x _ _) = fmap (\(Box y) -> Node 1 key y Tip Tip) (f key x)
     go (Node n key x left right) = liftA2 (\l (Box y) -> Node n key y l) (go left) (f key x) <*> go right
     go Tip = pure Tip
 

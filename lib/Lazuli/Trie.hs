@@ -8,7 +8,7 @@ import Control.DeepSeq (NFData (..), deepseq)
 import Data.Foldable (Foldable (..))
 import Lazuli.Base (Located, build)
 import qualified Lazuli.List as List
-import Lazuli.Monad (Semigroup (..), stimesIdempotentMonoid)
+import Lazuli.Monad (Semigroup (..), liftA2, stimesIdempotentMonoid)
 import Lazuli.Patricia (pivotBetween)
 import Lazuli.Prim
 import Lazuli.Radix
@@ -212,26 +212,31 @@ traverseBoxed :: Applicative f => (Int -> a -> f (Box b)) -> IntMap a -> f (IntM
 traverseBoxed f trie = go trie
   where
     go (Branch base shift digits children) =
-      fmap (\new -> assemble base shift digits ((new !!) . slotOf digits)) (traverse go (childList digits children))
+      let rebuild new = assemble base shift digits ((new !!) . slotOf digits)
+       in fmap (rebuild . ($ [])) (byHalves (liftA2 (.)) (fmap (:) . go) digits children)
     go (Leaf key x) = fmap (\(Box y) -> Leaf key y) (f key x)
     go Tip = pure Tip
 
--- | It brackets as a binary tree of the keys' bits would, which is what GHC has.
 foldMapWithKey :: Monoid r => (Int -> a -> r) -> IntMap a -> r
 {-# INLINE foldMapWithKey #-}
 foldMapWithKey f trie = go trie
   where
-    go (Branch _ _ digits children) = halves digits
-      where
-        halves !part
-          | low == high = go (slot children (slotOf digits low))
-          | otherwise = halves below `mappend` halves (part - below)
-          where
-            low = trailingZeros part
-            high = 63 - leadingZeros part
-            below = andInt part (bitOf (pivotBetween low high) - 1)
+    go (Branch _ _ digits children) = byHalves mappend go digits children
     go (Leaf key x) = f key x
     go Tip = mempty
+
+-- | Combines a branch's children. It brackets as a binary tree of the keys' bits would, which is what GHC has.
+byHalves :: (r -> r -> r) -> (IntMap a -> r) -> Int -> Items (IntMap a) -> r
+{-# INLINE byHalves #-}
+byHalves combine f digits children = halves digits
+  where
+    halves !part
+      | low == high = f (slot children (slotOf digits low))
+      | otherwise = halves below `combine` halves (part - below)
+      where
+        low = trailingZeros part
+        high = 63 - leadingZeros part
+        below = andInt part (bitOf (pivotBetween low high) - 1)
 
 childList :: Int -> Items (IntMap a) -> [IntMap a]
 {-# INLINE childList #-}

@@ -1,11 +1,16 @@
 -- | Ending early. Success saves the output so far, and any failure fails the job.
 module System.Exit (ExitCode (..), exitWith, exitSuccess, exitFailure, die) where
 
+import Control.DeepSeq (NFData (..))
 import Lazuli.IO (output, stop)
 import Lazuli.Prim (exit)
 
 data ExitCode = ExitSuccess | ExitFailure Int
   deriving (Eq, Ord, Show, Read)
+
+instance NFData ExitCode where
+  rnf ExitSuccess = ()
+  rnf (ExitFailure code) = rnf code
 
 exitWith :: ExitCode -> IO a
 exitWith ExitSuccess = exitSuccess

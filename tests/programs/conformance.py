@@ -27,10 +27,10 @@ Row = list[str]
 OWN_MODULES = ("Control.Parallel.Search",)
 NOT_PROBED = re.compile(
     r"forever|until|m?fix|some|many|iterateUntil|unfold(r|l|Tree|Forest).*|from.*(Asc|Desc)List.*"
-    r"|.*(Monotonic|Antitone)|mergeWithKey|unsafe.*|trace.*"
+    r"|.*(Monotonic|Antitone)|floatToDigits|mergeWithKey|unsafe.*|trace.*"
 )
 # docs/library.md says how these differ.
-DIFFERENT = re.compile(r"Data.Int(Map|Set).* splitRoot .*|.* (floatToDigits|(getN|n)umCapabilities) .*")
+DIFFERENT = re.compile(r".* (getN|n)umCapabilities .*")
 MOST_ARGUMENTS = 4
 VARIABLE = re.compile(r"(?<![\w'])(?!forall)[a-z_][\w']*")
 

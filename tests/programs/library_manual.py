@@ -26,9 +26,7 @@ Results differ from GHC's in these places:
 | `compare` on `IntSet` | The order of the ascending lists. GHC 9.0 errs for some keys outside 0 to 63 |
 | A strict fold or a test for a submap, over undefined values | The order of evaluation can decide which fails |
 | `seq` on an `Eval` | Takes its steps |
-| `floatToDigits` | Base 10 only |
 | `unsafeAt`, `unsafeRead`, `unsafeWrite`; `unsafeFreeze`, `unsafeThaw` | Check the index; copy |
-| `splitRoot` on `IntMap` and `IntSet` | The same entries in the same order, but it may cut elsewhere |
 | `castDoubleToWord64` | Every NaN has the bits of `0 / 0` |
 | `numCapabilities` | Always 64, since an answer must not depend on the cluster |
 | `getProgName` | Always `"Main"` |

@@ -3,12 +3,15 @@ module Data.Functor.Identity (Identity (..)) where
 
 import Control.DeepSeq (NFData)
 import Control.Monad.Fix
+import Data.Bits (Bits, FiniteBits)
 import Data.Ix (Ix)
+import Lazuli.Base (IsString)
 import Lazuli.Monad
 import Lazuli.Read (readsApplied)
 
 newtype Identity a = Identity {runIdentity :: a}
   deriving newtype (Eq, Ord, Enum, Bounded, Ix, Num, Real, Integral, Fractional, Semigroup, Monoid, NFData)
+  deriving newtype (Floating, RealFrac, RealFloat, Bits, FiniteBits, IsString)
   deriving stock (Functor, Traversable)
 
 instance Foldable Identity where

@@ -14,6 +14,7 @@ module Data.List.NonEmpty
   ) where
 
 import Control.DeepSeq (NFData (..))
+import Control.Monad.Fix
 import qualified Data.Foldable as Foldable
 import Data.Function (on)
 import qualified Data.List as List
@@ -39,6 +40,9 @@ instance Applicative NonEmpty where
 
 instance Monad NonEmpty where
   ~(x :| xs) >>= f = let y :| ys = f x in y :| (ys ++ concatMap (toList . f) xs)
+
+instance MonadFix NonEmpty where
+  mfix f = fix (head . f) :| mfix (tail . f)
 
 instance Foldable NonEmpty where
   foldr f end ~(x :| xs) = f x (foldr f end xs)

@@ -75,6 +75,8 @@ instance MonadWriter w m => MonadWriter w (ExceptT e m) where
   listen = mapExceptT (\m -> listen m >>= \(result, w) -> return (fmap (\x -> (x, w)) result))
   pass = mapExceptT (\m -> pass (m >>= \result -> return (fmap fst result, foldr (const . snd) id result)))
 
+instance MonadRWS r w s m => MonadRWS r w s (ExceptT e m)
+
 instance MonadCont m => MonadCont (ExceptT e m) where
   callCC f = ExceptT (callCC (\exit -> runExceptT (f (ExceptT . exit . Right))))
 

@@ -50,6 +50,8 @@ instance MonadWriter w m => MonadWriter w (MaybeT m) where
   listen = mapMaybeT (\m -> listen m >>= \(result, w) -> return (fmap (\x -> (x, w)) result))
   pass = mapMaybeT (\m -> pass (m >>= \result -> return (fmap fst result, foldr (const . snd) id result)))
 
+instance MonadRWS r w s m => MonadRWS r w s (MaybeT m)
+
 instance MonadCont m => MonadCont (MaybeT m) where
   callCC f = MaybeT (callCC (\exit -> runMaybeT (f (MaybeT . exit . Just))))
 
