@@ -102,6 +102,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Some bad indices and divisions did not say where](bug-failures-without-place.md)
 - [The last bit of elementary functions differed from GHC's more often than the manual said](bug-float-last-bit.md)
 - [A `Ratio` that had wrapped round gave other values than GHC's](bug-wrapped-ratios.md)
+- [The largest input did not fit in a `ByteString`](bug-one-byte-short.md)
 - [An instance's head took a `forall` apart](bug-forall-taken-apart.md)
 - [Full replicas forgot a job that had not been saved](bug-forgotten-by-full-replicas.md)
 - [A snapshot went unnoticed at a peer that had forgotten its run](bug-forgotten-runs.md)
