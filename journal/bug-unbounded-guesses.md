@@ -46,3 +46,14 @@ With the first two alone, six runs held 13 to 26 MB. With all four, 45 runs held
 **Test.** `Guesses.APipelineOfEndlessListsFillsNoNode`, and the real one with its old bound.
 
 **Cost.** A long job, or one on many nodes, uses up its allowance for good. Each lazy value that is longer than a few cells then takes a few more round trips.
+
+## A list in a half-full heap
+
+Case: core-23. Found by the core's tester, a model. Above half of the limit, garbage included, only a fetch's neighbours were evaluated. So a lazy list took a round trip
+for each cell: ten minutes for a million, where `eval` took a second.
+
+A scan now gets twice what its reader has just read, but no free cells and no allowance, and a packet may allocate a sixteenth of the free memory. That list takes about 100 round trips.
+
+**Test.** `test_core_23_*`.
+
+**Cost.** A half-full node can come to hold twice as much of a list as its reader last read.

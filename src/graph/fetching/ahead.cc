@@ -22,6 +22,7 @@ constexpr uint32_t kTimedOneIn = 32;
 constexpr size_t kFewCellsBytes = 128;
 constexpr size_t kBytesPerByteRead = 2;
 constexpr size_t kBytesPerSureExtra = 16;
+constexpr size_t kFreeBytesPerGuess = 16;  // For one packet, in a half-full heap.
 // What a byte of a packet can come to in its reader's heap.
 constexpr size_t kHeapBytesPerByte = 32;
 constexpr int64_t kAsksOfScan = 16;
@@ -117,10 +118,16 @@ size_t Ahead::earned_bytes() const {
   return kFewCellsBytes + kBytesPerByteRead * plan_.read_bytes + earned_by_extras_bytes_;
 }
 
+// In a half-full heap there is no allowance, and only a fetch's neighbours are free. A scan still goes on by
+// what its reader has read, or it would take a round trip for each cell.
 bool Ahead::may_guess() {
   const bool is_earned = bytes_ < earned_bytes();
-  if (tables_.heap.old_bytes() > tables_.heap.limit_bytes() / 2) return is_earned && is_at_root_;
-  return is_earned || tables_.guesses.room_bytes() > 0;
+  const size_t limit_bytes = tables_.heap.limit_bytes();
+  const size_t free_bytes = limit_bytes - std::min(limit_bytes, tables_.heap.old_bytes());
+  if (free_bytes >= limit_bytes / 2) return is_earned || tables_.guesses.room_bytes() > 0;
+  if (is_at_root_) return is_earned;
+  return bytes_ < kBytesPerByteRead * plan_.read_bytes &&
+         charged_bytes_ < std::max(free_bytes / kFreeBytesPerGuess, kSmallObjectBytes);
 }
 
 inline std::optional<Value> Ahead::take() {

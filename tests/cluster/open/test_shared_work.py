@@ -18,6 +18,11 @@ def test_graph_6_a_slow_lazy_list_is_read_in_few_round_trips(make_cluster):
     assert run_as_under_eval(cluster, "SlowCells", 60000, seconds=100)["stats"]["fetch_round_trips"] < 2500
 
 
+def test_core_23_so_is_one_in_a_heap_that_is_half_full(make_cluster):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=100M")
+    assert run_as_under_eval(cluster, "LookUps", 60, 20000, seconds=100)["stats"]["fetch_round_trips"] < 1000
+
+
 def assert_list_is_repaired(make_cluster, command):
     cluster = make_cluster(2, "--threads=1", "--node-memory=1G")
     job = cluster.submit("--time-limit=140", *command)
