@@ -56,9 +56,9 @@ INSTANTIATE_TEST_SUITE_P(Rounds, KeptWorkTest,
 // The sparks read a large structure that `main` has built.
 INSTANTIATE_TEST_SUITE_P(Input, KeptWorkTest, testing::Values(Case{"roads", {"2000", "400", "100", "1"}}));
 
-// They read a lazy table. K40: the first misses its bound by about a hundredth.
+// They read a lazy table.
 INSTANTIATE_TEST_SUITE_P(Tables, KeptWorkTest,
-                         testing::Values(Case{"share", {"table", "1", "2000", "2000"}, 8, 4, true},
+                         testing::Values(Case{"share", {"table", "1", "2000", "2000"}, 8, 4},
                                          Case{"closeness", {"300"}}));
 
 // Evaluating ahead takes no virtual time. So an entry is long enough to overrun there, or else one packet

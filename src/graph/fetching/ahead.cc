@@ -12,6 +12,7 @@ constexpr Duration kTimePerByte = 40ns;
 // A lazy tree that is deeper than this may be infinite, and its reader is surely not scanning it.
 constexpr uint64_t kMaxNesting = 24;
 constexpr int64_t kFreeWaits = 16;
+constexpr int64_t kMostPinned = 2;
 constexpr int64_t kMaxWaitCredit = 128;
 constexpr int64_t kWaitsPerOverrun = 32;
 constexpr int kMaxYields = 16;
@@ -78,9 +79,12 @@ bool Ahead::run() {
       task_.reset();
       // One that waits for data says nothing of its cost, and one that waits for work is not cheap.
       const bool is_blocked = outcome == Outcome::Blocked;
-      if (is_blocked && is_data(awaited)) attempt_.spent = {};
-      if (attempt_.code != nullptr)
-        end_attempt(has_overrun || (is_blocked && !is_data(awaited) && waits_often()));
+      const bool awaits_work = is_blocked && !is_data(awaited);
+      if (is_blocked && !awaits_work) attempt_.spent = {};
+      if (attempt_.code != nullptr) {
+        if (awaits_work) note_pinned();
+        end_attempt(has_overrun || (awaits_work && waits_often()));
+      }
     }
     if (tables_.machine.was_interrupted()) return false;
   }
@@ -215,6 +219,12 @@ void Ahead::end_attempt(bool has_overrun) {
   visit(value);
 }
 
+// A parked thunk can no longer be lent, and what it has yet to do is unknown. Cheap thunks of its code say
+// nothing of that, so a packet stops guessing after a few, unless they were to stay here anyway.
+void Ahead::note_pinned() {
+  if (!attempt_.code->stays_home() && ++pinned_ > kMostPinned) time_left_ = 0ns;
+}
+
 // A cheap thunk may chance upon a task that has not had its turn. One that makes sparks is surely work.
 bool Ahead::waits_often() {
   CodeTable::Code& code = *attempt_.code;
@@ -293,7 +303,8 @@ bool Ahead::is_data(Value awaited) const {
     awaited = task.value;
   }
   const Placeholder* record = tables_.placeholders.of(awaited);
-  return record == nullptr || !record->is_lent();
+  // A parked task whose own wait is over has work left, and no fetch will do that.
+  return record == nullptr ? !awaited.is_evaluated() && awaited.kind() == Kind::Remote : !record->is_lent();
 }
 
 void Ahead::park() {

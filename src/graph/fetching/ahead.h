@@ -65,6 +65,7 @@ class Ahead : private heap::Roots, private machine::Goals {
   void end_attempt(bool has_overrun);
   std::optional<Value> take();
   [[nodiscard]] bool has_built(Value value) const;
+  void note_pinned();
   bool waits_often();
   bool take_extra();
   void visit(Value value);
@@ -78,6 +79,7 @@ class Ahead : private heap::Roots, private machine::Goals {
   Duration time_left_;
   size_t dear_attempts_ = 0;
   Duration dear_time_{};
+  int64_t pinned_ = 0;  // Attempts that were parked as they waited for work.
   std::vector<Address> extras_;
   size_t extras_taken_ = 0;
   Walk walk_;
