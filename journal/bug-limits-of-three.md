@@ -11,6 +11,14 @@ or indexes, all at once, lose nothing (`test_k1_records_are_saved_...`). Two dam
 refuse every write while one replica is away. Nor can the store always refuse to answer: two empty disks and a third that missed the write are just what a
 cluster has that never took it.
 
+| Another source | What it gives |
+| --- | --- |
+| The job's record on the third replica | The result, by running the job again. That happens by itself (`test_k1_a_job_that_the_third_replica_knows_*`). So only a job that was also *submitted* while the third was away is lost |
+| The root node keeps the job and its result until all three have them | Not built. Any node's disk may be emptied at any time, and a node needs none, so it would change the odds and not the promise. It often shares a replica's machine |
+| The client | It may have gone. Its files and the same `--id` give the same job again |
+
+So the only disks that are bound to keep anything are the replicas'. One of the three was out of reach from before the job existed, and the other two are destroyed.
+
 ## K32: one replica is away, and another has restarted
 
 Take two histories. In the first, C goes down and A crashes and restarts. In the second, B is cut off for a moment, A and C acknowledge a revocation, C goes down, and

@@ -24,14 +24,24 @@ resumed from a snapshot admitted a revoked credential and denied a saved job.
   A replica's own file passes if one job, user or module is left of it, or if what is left is no news. So only a write that no peer has, among ruins that include the note, gets it refused.
 - Replicas tell each other which of the receiver's starts they have seen end, and how old its present one must be by their own clocks. One that does not
   fit begins a new life, before it answers or counts an answer.
+- That missed a machine that was never restarted and whose clock ran on, even where a peer had heard from it after the snapshot. To that machine the undone time is a gap between two steps.
+  So a greeting lists its last 16 gaps of half a second or more, and a peer that heard from it within one ends its run. A pause never meets that test. Only the simulator can show this, since a real process cannot be taken back.
 
 **Which folder cannot be told.** At the first start of 0.4.0, let one folder be empty, and the other two have nothing in common. They may be a laggard and the only copy of a result, which is one loss and must be borne.
 Or one is another cluster's, which makes two losses at once. Nothing that 0.3.0 stored depends on the cluster or its key, so the same bytes can be either, and both are taken.
 The test of record-19 and one that is expected to fail have the same three folders.
 
-**Which snapshot cannot be told.** Take two histories. In the first, A is paused for a minute, and C is down. In the second, A is snapshotted, B is cut off, A and C
+**Which snapshot cannot be told.** Take two histories. In the first, A's machine is paused, B is cut off for as long, and C is down from then on. In the second, A is snapshotted, B is cut off, A and C
 acknowledge a write, C goes down, and A is resumed from the snapshot with a steady clock that ran on. A's memory, disk and clock are the same in both, and so is all
-that B has seen. So they answer alike: either the second gives a stale answer, or no read outlives one pause with one replica down, which is promised.
+that B has seen. So they answer alike: either the second gives a stale answer, or the first is refused for as long as C is down, though two sound replicas are up.
+
+| Way out | What came of it |
+| --- | --- |
+| A replica that finds a gap of 1 s in its own clock begins a new life | Built, and taken out. It passed the test that is expected to fail, and failed `Snapshots.AReplicaThatHasLostTime*`: with one replica away, any pause, stalled disk or starved second of another then shuts every user out until the third returns. Nor does any threshold close the hole, since a write takes milliseconds |
+| Each write that lacks the third replica waits out the threshold | Not built. It closes the hole, and adds that wait to the cost above |
+| The hypervisor's number for the machine's generation | Not built. Debian 12's kernel does not show it to programs, and not every hypervisor has one |
+| Nodes or clients as witnesses | None need be left that saw the write |
+
 And if the old machine runs during a move while the two that stay
 cannot hear each other, neither learns that their lists differ: the manual says to stop it first.
 

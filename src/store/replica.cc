@@ -67,6 +67,7 @@ void Replica::on_peer_lost(const net::Peer& peer, Time now) {
 
 Time Replica::step(Time now) {
   executor_.set_now(now);
+  vetting_.watch_clock();
   disk_.poll(now);
   compiler_.poll(now);
   const Time next = executor_.run(now);

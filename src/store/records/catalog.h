@@ -31,12 +31,13 @@ bool is_news(Holder& holder, const Record& record) {
 template <typename Holder>
 bool merge_into(Holder& holder, const Record& record) {
   if (!is_news(holder, record)) return false;
-  holder.put(record);
-  if (kind_of(record.key()) != Kind::kTombstone) return true;
+  // First, so that a full disk has their room for the tombstone.
   for (const Kind kind : kBuriedKinds) {
+    if (kind_of(record.key()) != Kind::kTombstone) break;
     if (kind != Kind::kChunk || !std::derived_from<Holder, Table>)
       holder.erase(key_of(kind, folder_of(record.key())));
   }
+  holder.put(record);
   return true;
 }
 

@@ -30,7 +30,6 @@ void require_sound_winner(Table& table, const Record& loser) {
 
 // See Note [Graves].
 void erase_some_chunks(Table& table, const Hash& folder) {
-  if (!table.summary(key_of(Kind::kTombstone, folder))) throw Error("{}", kGoneBack);
   for (const Record& chunk : table.scan(key_of(Kind::kChunk, folder), "", kChunksErasedAtOnce)) {
     if (!table.summary(chunk.key())) throw DiskBroken("the index is out of order");
     table.erase(chunk.key());
@@ -175,8 +174,8 @@ Future<Disk::Result> Ledger::write_part(const Batch& batch, std::span<const Reco
       [batch, part, newest = catalog_.newest()](Table& table) {
         if (has_gone_back(table, newest)) throw Error("{}", kGoneBack);
         for (const Record& record : part) {
-          if (!merge_into(table, record)) require_sound_winner(table, record);
           if (kind_of(record.key()) == Kind::kTombstone) erase_some_chunks(table, folder_of(record.key()));
+          if (!merge_into(table, record)) require_sound_winner(table, record);
         }
       },
       [this, batch, part] {
@@ -209,7 +208,10 @@ Task<> Ledger::empty_grave(Hash folder) {
   // The tombstone may have been lost since. If it comes again, so does this.
   while (summary(tombstone) &&
          reading(tombstone, [&](Table& table) { return !table.scan(prefix, "", 1).empty(); })) {
-    const Disk::Change erase = [folder](Table& table) { erase_some_chunks(table, folder); };
+    const Disk::Change erase = [folder, tombstone](Table& table) {
+      if (!table.summary(tombstone)) throw Error("{}", kGoneBack);
+      erase_some_chunks(table, folder);
+    };
     if (co_await write(erase) != Disk::Result::kSynced) unavailable("a replica cannot write to its disk");
   }
 }

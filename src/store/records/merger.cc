@@ -21,7 +21,7 @@ constexpr size_t kScarceCopyRecords = 32;
 constexpr size_t kPageDebts = 512;
 
 bool is_about_a_run(Kind kind) {
-  return kind == Kind::kJob || kind == Kind::kLease || kind == Kind::kOutcome;
+  return kind == Kind::kJob || kind == Kind::kLease || kind == Kind::kOutcome || kind == Kind::kTombstone;
 }
 
 }  // namespace
@@ -126,6 +126,32 @@ void Merger::note_pull(size_t replica, bool complete) {
   if (merged() && std::exchange(announced_life_, life) != life) spdlog::info("merged from both peers");
 }
 
+bool Merger::frees_room(const std::string& key) {
+  const auto holds = [&](Kind kind) { return !ledger_.scan(key_of(kind, folder_of(key)), {}, 1).empty(); };
+  return kind_of(key) == Kind::kTombstone && std::ranges::any_of(kBuriedKinds, holds);
+}
+
+// Returns whether even the last room is spent.
+Task<bool> Merger::copy_what_fits(size_t replica, const Reply& page, Room room) {
+  const uint64_t life = ledger_.life();
+  const std::optional<Detour>& detour = sources_.at(replica).detour;
+  bool is_spent = detour && detour->is_spent;
+  std::vector<std::string> keys;
+  for (const Record& summary : page.records()) {
+    if (ledger_.lacks(summary) && room_needed(summary) <= room) keys.push_back(summary.key());
+  }
+  while (true) {
+    if (is_spent) std::erase_if(keys, [this](const std::string& key) { return !frees_room(key); });
+    if (keys.empty()) co_return is_spent;
+    std::vector<Record> records = co_await copy_some(replica, keys, page.standing());
+    copied_records_ += records.size();
+    const bool is_stored = co_await succeeds(ledger_.store(std::move(records)));
+    if (life != ledger_.life() || (!is_stored && room != Room::kLast))
+      unavailable("a merge could not be stored");
+    is_spent = is_spent || !is_stored;
+  }
+}
+
 void Merger::leave_out(Source& source, const Record& summary, Room room) {
   if (!source.detour) source.detour = {source.cursor, ledger_.life(), rpc_.executor().now()};
   Detour& detour = *source.detour;
@@ -139,19 +165,15 @@ Task<> Merger::merge_page(size_t replica, const Reply& page) {
   Source& source = sources_.at(replica);
   if (source.heard.life() != page.reached().life()) source.heard.Clear();
   const Room room = ledger_.room();
-  std::vector<std::string> to_store;
+  const bool is_spent = co_await copy_what_fits(replica, page, room);
   std::vector<std::string> to_tell;
   for (const Record& summary : page.records()) {
     if (!ledger_.lacks(summary)) continue;
-    if (room_needed(summary) <= room) {
-      to_store.push_back(summary.key());
-      continue;
-    }
     leave_out(source, summary, room);
     if (is_about_a_run(kind_of(summary.key())) && summary.position() > source.heard.position())
       to_tell.push_back(summary.key());
   }
-  co_await copy(replica, std::move(to_store), page.standing());
+  if (source.detour) source.detour->is_spent = is_spent;
   while (!to_tell.empty()) {
     const std::vector<Record> records = co_await copy_some(replica, to_tell, page.standing());
     for (const Record& record : records) on_left_out_(record);

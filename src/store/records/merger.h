@@ -17,7 +17,8 @@
 // A replica that is short of room leaves out what it has no room for, and reads on with a second cursor that
 // it does not store. So it still hears of deletions. It goes back for the rest when it has more room.
 // Meanwhile it may serve, and counts as merged but for its debts: see Note [Debts]. It still reads what it
-// cannot keep about jobs, since it must know which of them run.
+// cannot keep about jobs, since it must know which of them run. Deletions of jobs that it never had can use
+// up even its last room. It then leaves out whatever it fails to write, and tries only what frees some.
 //
 // Note [Catching up]
 // A request that lists or looks up must first have every record that a peer has, but for bulky ones. Those
@@ -39,8 +40,8 @@ namespace lazuli::store {
 
 class Merger {
  public:
-  // `on_left_out` is called for a job's record, lease or outcome that a peer has stored, and there is no room
-  // for.
+  // `on_left_out` is called for a job's record, lease, outcome or tombstone that a peer has stored, and there
+  // is no room for.
   Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Rule broken,
          std::function<void(const Record&)> on_left_out);
 
@@ -79,6 +80,7 @@ class Merger {
     uint64_t life = 0;
     Time began;
     Room room = Room::kPlenty;  // The least that there was for a record that was left out.
+    bool is_spent = false;      // Even the last room has failed a write.
   };
   struct Source {
     // The last lives in which a pull was tried; reached the log's end; left out nothing.
@@ -103,6 +105,8 @@ class Merger {
   [[nodiscard]] bool is_merged(uint64_t Source::* life) const;
   [[nodiscard]] bool is_whole() const { return is_merged(&Source::whole_life); }
   Standing standing_but_for(const std::vector<Record>& debts) const;
+  bool frees_room(const std::string& key);
+  Task<bool> copy_what_fits(size_t replica, const Reply& page, Room room);
   void leave_out(Source& source, const Record& summary, Room room);
   Task<> merge_page(size_t replica, const Reply& page);
   Task<> follow(size_t replica);

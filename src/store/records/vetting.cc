@@ -11,6 +11,9 @@ constexpr size_t kRememberedRuns = 16;
 // Two sound clocks differ in speed by less than a part in this.
 constexpr int kDrift = 500;
 constexpr Duration kSlack = 250ms;
+// An idle replica takes four steps a second.
+constexpr Duration kLeastGap = 500ms;
+constexpr size_t kRememberedGaps = 16;
 
 uint64_t milliseconds_in(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
@@ -26,7 +29,19 @@ Vetting::Vetting(Rpc& rpc, const Peers& peers, Ledger& ledger, std::mt19937_64& 
 
 void Vetting::begin_run() {
   run_ = random_() | 1;
-  began_ = now_();
+  began_ = watched_ = now_();
+  gaps_.clear();
+}
+
+Time Vetting::watch_clock() {
+  const Time now = now_();
+  if (const Time last = std::exchange(watched_, now); now - last >= kLeastGap) {
+    Greeting::Gap& gap = gaps_.emplace_back();
+    gap.set_from_ms(milliseconds_in(last - began_));
+    gap.set_until_ms(milliseconds_in(now - began_));
+    if (gaps_.size() > kRememberedGaps) gaps_.pop_front();
+  }
+  return now;
 }
 
 bool Vetting::counts(size_t replica) const {
@@ -61,8 +76,13 @@ std::optional<size_t> Vetting::admit(const net::Peer& from, const Request& reque
 
 Duration Vetting::Sighting::least_age(Time now) const { return age + (now - when) / kDrift * (kDrift - 1); }
 
-Greeting Vetting::greeting_for(size_t replica) const {
-  const Time now = now_();
+void Vetting::Sighting::end(uint64_t ended_run) {
+  ended_runs.push_back(ended_run);
+  if (ended_runs.size() > kRememberedRuns) ended_runs.pop_front();
+}
+
+Greeting Vetting::greeting_for(size_t replica) {
+  const Time now = watch_clock();
   const Sighting& sighting = sightings_.at(replica);
   Greeting greeting;
   greeting.set_run(run_);
@@ -72,6 +92,7 @@ Greeting Vetting::greeting_for(size_t replica) const {
   greeting.set_is_known(sighting.known_run == run_);
   if (sighting.run != 0) greeting.set_your_least_age_ms(milliseconds_in(sighting.least_age(now)));
   greeting.mutable_your_ended_runs()->Assign(sighting.ended_runs.begin(), sighting.ended_runs.end());
+  greeting.mutable_gaps()->Assign(gaps_.begin(), gaps_.end());
   return greeting;
 }
 
@@ -91,10 +112,18 @@ bool Vetting::hear(size_t replica, const Greeting& greeting) {
   if (greeting.your_run() == run_) sighting.known_run = run_;
   if (std::ranges::count(sighting.ended_runs, greeting.run()) != 0) return false;
   if (greeting.run() != sighting.run && sighting.run != 0) {
-    sighting.ended_runs.push_back(greeting.is_known() ? greeting.run() : sighting.run);
-    if (sighting.ended_runs.size() > kRememberedRuns) sighting.ended_runs.pop_front();
+    sighting.end(greeting.is_known() ? greeting.run() : sighting.run);
     if (greeting.is_known()) return false;
+    sighting.last_age_ms = 0;
   }
+  const auto was_heard_in = [&](const Greeting::Gap& gap) {
+    return gap.from_ms() < sighting.last_age_ms && sighting.last_age_ms < gap.until_ms();
+  };
+  if (std::ranges::any_of(greeting.gaps(), was_heard_in)) {
+    sighting.end(greeting.run());
+    return false;
+  }
+  sighting.last_age_ms = std::max(sighting.last_age_ms, greeting.age_ms());
   const Duration age = std::chrono::milliseconds(greeting.age_ms());
   if (std::exchange(sighting.run, greeting.run()) != greeting.run() || age > sighting.least_age(now)) {
     sighting.age = age;

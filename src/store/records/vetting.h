@@ -11,6 +11,9 @@
 // them than for it. A greeting says both, and the receiver begins a new life if it does not fit. Delay only
 // makes the receiver older, and a false alarm costs what a restart does.
 //
+// If its clock ran on, the time that was undone is a gap to it, as a pause is. So a greeting lists the gaps,
+// and a peer that has heard from it within one takes the run for ended.
+//
 // A peer may have forgotten the old run, as when it has restarted itself. But a merged run has been known to
 // both peers, and says so. One that says so to a peer whose newest is another has therefore come back.
 #pragma once
@@ -44,7 +47,9 @@ class Vetting {
   // For a request between replicas. Returns its sender, or nothing for a holder of the key that listens
   // nowhere, and so is no replica of any list. Throws StoreError (kUnavailable).
   std::optional<size_t> admit(const net::Peer& from, const Request& request);
-  [[nodiscard]] Greeting greeting_for(size_t replica) const;
+  Greeting greeting_for(size_t replica);
+  // Call it at every step. Returns the time.
+  Time watch_clock();
 
  private:
   // What was last heard from a peer.
@@ -52,11 +57,13 @@ class Vetting {
     uint64_t run = 0;
     Duration age{};
     Time when;
+    uint64_t last_age_ms = 0;  // The highest that it has told.
     std::deque<uint64_t> ended_runs;
     uint64_t known_run = 0;               // This replica's, when the peer last had it right.
     std::array<bool, kReplicas> omits{};  // Those of this replica's list that are not in the peer's.
 
     [[nodiscard]] Duration least_age(Time now) const;
+    void end(uint64_t ended_run);
   };
 
   void begin_run();
@@ -70,6 +77,8 @@ class Vetting {
   const std::function<Time()> now_;
   uint64_t run_ = 0;
   Time began_;
+  Time watched_;
+  std::deque<Greeting::Gap> gaps_;
   std::array<Sighting, kReplicas> sightings_;
   net::Address last_stranger_;
 };

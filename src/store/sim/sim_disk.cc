@@ -125,10 +125,15 @@ void SimDisk::write(Change change, std::function<void(Result)> done) {
   waiting_.push_back({std::move(change), std::move(done)});
 }
 
-// A change that throws half-way keeps what it has done, as if it had been several.
+// A change that meets damage half-way keeps what it has done, as if it had been several.
 Disk::Result SimDisk::apply(const Write& write) {
   if (!write.change || room == Room::kFull) return Result::kFailed;
   try {
+    // One that lacks room must leave nothing behind, so it is tried on a copy first.
+    if (!table_.unwritable_key.empty()) {
+      MemoryTable copy = table_;
+      write.change(copy);
+    }
     write.change(table_);
     return Result::kSynced;
   } catch (const DiskBroken&) {

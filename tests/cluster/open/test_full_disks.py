@@ -180,15 +180,20 @@ def test_deleting_works_after_a_backup_has_kept_a_long_log_from_the_database(lab
     assert refused(lab, ["delete", old]) == []
 
 
-def scatter_chunks(database, job, count):
-    """Each shares its page with another job's, as a large job's do on a busy cluster."""
-    for _ in range(count):
-        for folder, value in ((bytes.fromhex(job), os.urandom(10_000)), (bytes(32), os.urandom(5_000))):
-            digest = hashlib.sha256(value).digest()
-            key = b"C" + folder + digest
-            checksum = hashlib.sha256(bytes([len(key)]) + key + bytes(8) + digest).digest()
+def plant(replica, records):
+    """Pairs of a key and a value. Its peers then copy them."""
+    replica.drain()
+    with closing(sqlite3.connect(replica.data / "store.db")) as database:
+        for key, value in records:
+            checksum = hashlib.sha256(bytes([len(key)]) + key + bytes(8) + hashlib.sha256(value).digest()).digest()
             database.execute("INSERT INTO records VALUES (NULL, ?, 0, ?, ?)", (key, checksum, value))
-    database.commit()
+        database.commit()
+    replica.start()
+
+
+def chunk(folder, size):
+    value = os.urandom(size)
+    return b"C" + folder + hashlib.sha256(value).digest(), value
 
 
 @in_lab(nodes=1, disk_mb=200)
@@ -199,10 +204,8 @@ def test_record_26_a_job_whose_chunks_lie_in_many_pages_is_deleted_on_full_disks
 
     start(lab)
     job, other = save(lab, *SHORT), save(lab, *SHORT)
-    lab.replicas[0].drain()
-    with closing(sqlite3.connect(lab.replicas[0].data / "store.db")) as database:
-        scatter_chunks(database, job, 600)
-    lab.replicas[0].start()
+    # Each shares its page with another job's, as a large job's do on a busy cluster.
+    plant(lab.replicas[0], [chunk(*each) for each in [(bytes.fromhex(job), 10_000), (bytes(32), 5_000)] * 600])
     wait_for(lambda: all(chunks(replica) == 1200 for replica in lab.replicas[1:]), "the chunks to spread")
     for replica in lab.replicas[1:]:
         replica.drain()
@@ -216,3 +219,19 @@ def test_record_26_a_job_whose_chunks_lie_in_many_pages_is_deleted_on_full_disks
     assert not refused(lab, ["result", other])
     assert comes_true(lambda: all(chunks(replica) == 600 for replica in lab.replicas), 30)
     assert not any("is damaged" in replica.log() for replica in lab.replicas)
+
+
+@in_lab(nodes=1, disk_mb=200)
+def test_record_27_a_replica_whose_last_room_went_on_tombstones_serves_and_deletes(lab):
+    start(lab)
+    large = save(lab, JOB, "--", "rows", 15000, "t")
+    full = lab.replicas[2]
+    fill_wholly(full)
+    plant(lab.replicas[0], [(b"D" + os.urandom(32), b"\x72\xe8\x07" + b"k" * 1000) for _ in range(3000)])
+    assert comes_true(lambda: "cannot write" in full.log(), 30)
+    full.kill()
+    lives = full.log().count("serving")
+    full.start()
+    assert comes_true(lambda: full.log().count("serving") > lives, 10)
+    assert not refused(lab, ["delete", large])
+    assert comes_true(lambda: (full.data / "store.db").stat().st_size < 10 << 20, 30)

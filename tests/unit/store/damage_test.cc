@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "unit/store/nemesis.h"
+#include "unit/store/wiretap.h"
 
 namespace lazuli::store {
 namespace {
@@ -219,6 +220,35 @@ TEST(Snapshots, AReplicaThatHasLostTimeIsNotSureUntilItHasMergedAgain) {
   EXPECT_EQ(world.status(job).state(), SAVED) << "a pause costs nothing";
 
   world.store.lose_time(0, 1s);
+  EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("69: the store cannot be sure"));
+  world.store.start(2);
+  await_merge(world, 0);
+  EXPECT_EQ(world.status(job).state(), SAVED);
+}
+
+// store-4. The pause stands for the snapshot, and one request for all that the machine did until that was
+// undone.
+TEST(Snapshots, NorIsOneWhoseClockRanOnIfAPeerHasHeardFromItMeanwhile) {
+  World world;
+  const Hash job = save(world);
+  const std::vector<net::Address>& replicas = world.store.addresses();
+  Request later;
+  tap_requests(world, [&](const net::Address& receiver, const net::Message& message, const Request& request) {
+    if (message.from.address == replicas[0] && receiver == replicas[1] && request.has_merge())
+      later = request;
+    return true;
+  });
+  world.network.run_for(1s);
+  world.store.kill(2);
+  world.network.pause(replicas[0]);
+  world.network.run_for(800ms);
+  later.mutable_greeting()->set_age_ms(later.greeting().age_ms() + 700);
+  world.network.transport(replicas[0])
+      .send(net::Peer::any_at(replicas[1]), net::Channel::kStore,
+            std::string{1, 0} + later.SerializeAsString());
+  world.network.run_for(400ms);
+  world.network.resume(replicas[0]);
+  world.network.run_for(3s);
   EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("69: the store cannot be sure"));
   world.store.start(2);
   await_merge(world, 0);

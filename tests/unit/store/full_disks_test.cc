@@ -122,6 +122,29 @@ TEST_F(FullDisks, APruneThatCouldNotSeeEveryJobDeletesTheRestAndSaysSo) {
   EXPECT_THAT(exit_of([&] { world.status(old); }), HasSubstr("deleted"));
 }
 
+// record-27
+TEST_F(FullDisks, OneWithNoRoomEvenForTombstonesServesAndRevivesNoJob) {
+  const World::User ann = add_user("ann");
+  const Hash kept = save();
+  const Hash held = save();
+  set_room({0}, SimDisk::Room::kFull);
+  EXPECT_EQ(remove(save()), "0");
+  EXPECT_EQ(remove(held), "0");
+  restart(0);
+  EXPECT_TRUE(world.store.replica(0).serving());
+  EXPECT_FALSE(world.store.replica(0).merged());
+  world.store.kill(1);
+  EXPECT_EQ(exit_of([&] { world.run(ann, ann.session->list({})); }), "0");
+  EXPECT_EQ(world.result(kept), Toy().output());
+  EXPECT_THAT(exit_of([&] { world.status(held); }), HasSubstr("has been deleted"));
+  expect_listed(1);
+
+  world.store.start(1);
+  set_room({0}, SimDisk::Room::kPlenty);
+  world.network.run_for(2s);
+  EXPECT_TRUE(world.store.replica(0).merged());
+}
+
 TEST_F(FullDisks, ADeletionThatFailsLeavesTheJobItsInput) {
   const Hash job = save({.text = "input", .input = toy_bytes("input", 2 * kChunkBytes)});
   const auto chunks = [&] { return world.store.disk(0).table().scan(prefix_of(Kind::kChunk), "", 9).size(); };
