@@ -66,6 +66,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Lost wake-ups](lost-wake-ups.md) | A hang's cause, and stricter checks in the simulator |
 | [What peers cost the collector](collection-tax.md) | Forced major collections, and the pace of censuses |
 | [Sharing one heap well](one-heap-tuning.md) | Indirections in lazy tables, keeping suspended work young, and whether the locks show |
+| [Items on record](items-on-record.md) | Six old suspicions that could not be shown on real processes |
 
 ## Bugs
 
