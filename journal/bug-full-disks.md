@@ -1,6 +1,6 @@
 # Full disks stopped reading and deleting
 
-Cases: store-14, history-4, history-11, operator-14, client-13, record-1, record-4, record-26, record-27. Found by the testers of the store, of histories, of the operator's
+Cases: store-14, history-4, history-11, operator-14, client-13, record-1, record-4, record-26, record-27, record-28. Found by the testers of the store, of histories, of the operator's
 tools, of the client and of clients' records, all models.
 
 | How it showed | Cause | Fix |
@@ -11,6 +11,7 @@ tools, of the client and of clients' records, all models.
 | A replica that had missed a prune never merged (record-1) | 512 deletions were one transaction, which needs room for every page before it frees any | A commit that lacks room is halved |
 | `delete` of 1.5 GiB exited 69, and the tombstone then held up every merge (record-26) | A tombstone's commit erased all its chunks. Where other records had come between them, that touched 16 KiB for each | Note [Graves] in `records/ledger.h`: later commits erase eight at a time |
 | A replica that stayed full spent its ballast on tombstones, and then neither deleted nor served after a restart (record-27) | A merge never left out a deletion, so one that could not be written held it up. A tombstone was written before its job was erased, and so needed a new page | What cannot be written is left out, and is a debt like any other. A deletion erases first |
+| After a slow backup, a half-empty store refused every job as full (record-28) | The reader had made the log long, and only a write or a deletion cut it | An idle replica cuts a log of over 64 MiB, or any log that is past its 2 MiB while the disk is short |
 | A job that had just ended could not be seen, cancelled or deleted (history-4) | Its outcome was on one replica, and a read must write back what it saw | Any two certain answers are a valid read. So the job is shown as the two full replicas have it: its result waits. Deleting writes nothing back |
 | With one full and one down, nor could a saved job (store-14) | The same | A record that a peer is known to have merged has been at a majority, and needs no further copy |
 | Two full replicas that restarted locked everyone out (history-11) | One record left out, even a lease, made a replica uncertain of every key | Note [Debts] in `records/debts.h`: it is uncertain only of those keys, and only if no other answer has the record |

@@ -28,7 +28,7 @@ uint64_t HeldRoom::available_bytes() const {
   return error ? 0 : space.available;
 }
 
-bool HeldRoom::log_has_more_than_its_room() const { return size_of(log_) > kLogBytes; }
+uint64_t HeldRoom::log_bytes() const { return size_of(log_); }
 
 void HeldRoom::measure() { ballast_bytes_ = std::min(size_of(ballast_), kBallastBytes); }
 

@@ -30,7 +30,7 @@ class HeldRoom {
   // That, and the ballast.
   [[nodiscard]] uint64_t free_bytes() const { return available_bytes() + ballast_bytes_; }
   [[nodiscard]] bool is_whole() const { return ballast_bytes_ == kBallastBytes; }
-  [[nodiscard]] bool log_has_more_than_its_room() const;
+  [[nodiscard]] uint64_t log_bytes() const;
 
   // As much of what is missing as is available.
   void take();

@@ -205,7 +205,10 @@ void SqliteDisk::check_structure() {
 }
 
 bool SqliteDisk::tidy(bool has_shrunk) {
-  const bool cuts = (has_shrunk || !room_.is_whole()) && room_.log_has_more_than_its_room();
+  // A reader may have made the log long. SQLite cuts it only at a write, which a disk that seems full never
+  // gets.
+  const bool wants_room = has_shrunk || room_.free_bytes() < kReserveBytes || !room_.is_whole();
+  const bool cuts = room_.log_bytes() > (wants_room ? HeldRoom::kLogBytes : kReserveBytes);
   const bool is_done = writer_->checkpoint(cuts);
   room_.take();
   return is_done;

@@ -253,6 +253,20 @@ TEST_F(SqliteDiskTest, AFileOfRubbishIsSetAside) {
   EXPECT_TRUE(std::filesystem::exists(folder / "damaged-store.db"));
 }
 
+// record-28
+TEST_F(SqliteDiskTest, ALogThatAReaderMadeLongIsCutWithoutAnotherWrite) {
+  const auto log_bytes = [&] { return std::filesystem::file_size(folder / "store.db-wal"); };
+  SqliteTable backup(folder / "store.db");
+  backup.take_snapshot();
+  for (int number = 0; number < 5; ++number)
+    write([&](Table& table) { table.put(chunk(number, kReserveBytes / 4)); });
+  ASSERT_GT(log_bytes(), kReserveBytes);
+  backup.drop_snapshot();
+  for (const Time deadline = now() + 30s; log_bytes() > HeldRoom::kLogBytes && now() < deadline;)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_LE(log_bytes(), HeldRoom::kLogBytes);
+}
+
 TEST_F(SqliteDiskTest, AnotherFormatVersionIsRefusedAndKept) {
   constexpr size_t kLastByteOfUserVersion = 63;
   std::string bytes = closed_file();
