@@ -6,7 +6,7 @@ module Lazuli.Builtin
   , IO, Outcome, Eq (..), Ord (..), Show (..), Read (..), Enum (..), Bounded (..), Ix (..)
   , Num (..), Fractional (..), Monad (..), MonadFail (..)
   , build, augment, foldr, oneShot, map, zip, error, otherwise, not, (&&), (.), seq
-  , showParen, showString, readsDerived, readsField, afterLexemes, applyAll
+  , showParen, showString, readsDerived, readsField, afterLexemes, applyAll, applyEach
   , Maybe (..), Functor (fmap), Monoid (mempty, mappend), Applicative (pure, (<*>), liftA2), Located
   , Coercible, coerce, fromString
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger
@@ -33,3 +33,8 @@ applyAll :: [a -> a] -> a -> a
 {-# NOINLINE applyAll #-}
 applyAll [] end = end
 applyAll (part : parts) end = part (applyAll parts end)
+
+-- | Adds a field to the derived 'range' of a wide constructor. It keeps the fields' loops from nesting.
+applyEach :: [a -> b] -> [a] -> [b]
+{-# NOINLINE applyEach #-}
+applyEach makers items = [make item | make <- makers, item <- items]

@@ -103,6 +103,7 @@ std::unique_ptr<llvm::Module> Backend::build(Batch procedures) {
   passes.add(llvm::createInstructionCombiningPass());
   passes.add(llvm::createCFGSimplificationPass());
   passes.run(*module);
+  expose_slots(*module);
   for (llvm::Function& function : *module) cut_long_blocks(function);
   return module;
 }
@@ -119,7 +120,7 @@ std::string Backend::write(llvm::Module& module, bool as_text) {
 }
 
 std::vector<MachineCode> Backend::compile(Batch procedures) {
-  return read_object_file(write(*build(procedures), false), procedures.size());
+  return read_object_file(write(*build(procedures), false), procedures);
 }
 
 std::string Backend::optimised_ir(Batch procedures) {

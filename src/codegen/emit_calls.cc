@@ -48,16 +48,20 @@ void Emitter::call(Word code, const Words& args, const Instruction& instruction,
   const Words passed = with_spill(args, abi::kArgumentRegisters);
   llvm::Type* root_type = ir_.getPtrTy(kCollectedAddressSpace);
   Words roots;
-  Words thunk;  // The stack map lists this apart.
+  Words apart;  // What the stack map lists before the roots: the thunk, and then the slots.
   for (const Local root : instruction.roots) {
     roots.push_back(ir_.CreateIntToPtr(values_[root], root_type));
     if (procedure_.entry && procedure_.entry->header.is_thunk() && root == procedure_.params.back())
-      thunk = {roots.back()};
+      apart = {roots.back()};
   }
+  if (instruction.slot_roots) apart.push_back(slots_);
+  const uint64_t id = instruction.slot_roots     ? kFirstSlotsId + *instruction.slot_roots
+                      : instruction.only_updates ? kOnlyUpdatesId
+                                                 : 0;
   llvm::FunctionType* type =
       llvm::FunctionType::get(type_->getReturnType(), type_->params().take_front(passed.size()), false);
-  llvm::CallInst* statepoint = ir_.CreateGCStatepointCall(instruction.only_updates ? kOnlyUpdatesId : 0, 0,
-                                                          {type, code}, passed, llvm::ArrayRef(thunk), roots);
+  llvm::CallInst* statepoint =
+      ir_.CreateGCStatepointCall(id, 0, {type, code}, passed, llvm::ArrayRef(apart), roots);
   statepoint->setCallingConv(llvm::CallingConv::GHC);
   const Word returned = ir_.CreateGCResult(statepoint, type->getReturnType());
   for (int i = 0; i < std::ssize(roots); ++i) {

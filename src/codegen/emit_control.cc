@@ -61,11 +61,17 @@ void Emitter::run() {
       start.phis.push_back(ir_.CreatePHI(type_of(local), 1));
   }
   ir_.SetInsertPoint(entry);
+  make_slots();
   receive_arguments();
+  write_slots(procedure_.params);
   ir_.CreateBr(edge_to(0));
   for (Label label = 0; label < starts_.size(); ++label) {
     start_node(label);
-    for (const Instruction& instruction : procedure_.nodes[label].instructions) emit(instruction);
+    for (const Instruction& instruction : procedure_.nodes[label].instructions) {
+      read_slots(instruction.args);
+      emit(instruction);
+      write_slots(instruction.results);
+    }
   }
 }
 

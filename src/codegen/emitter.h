@@ -1,4 +1,4 @@
-// The state that emit_control.cc, emit_calls.cc and emit_primitives.cc share.
+// The state that emit_control.cc, emit_calls.cc, emit_primitives.cc and emit_slots.cc share.
 //
 // Values are plain 64-bit integers, which LLVM cannot tell from any others. A call that may collect is a
 // statepoint: it takes the roots and gives each a new name, so no address is used across it.
@@ -105,6 +105,11 @@ class Emitter {
   Word constructor_index(const Instruction& instruction);
   void push_log(size_t register_offset, const Words& items);
 
+  // emit_slots.cc. These pass over what has no slot.
+  void make_slots();
+  void read_slots(std::span<const Atom> atoms);
+  void write_slots(std::span<const Local> locals);
+
   llvm::Module& module_;
   const Procedure& procedure_;
   llvm::IRBuilder<> ir_;
@@ -114,6 +119,7 @@ class Emitter {
   std::vector<NodeStart> starts_;
   std::vector<Word> values_;  // Of the locals.
   Word hp_ = nullptr;
+  Word slots_ = nullptr;
 };
 
 }  // namespace lazuli::codegen

@@ -5,6 +5,7 @@
 // so no other local ever holds an address in the heap.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <compare>
@@ -109,6 +110,8 @@ struct Instruction {
   bool expects_thunk = false;  // Evaluate and EvaluateWord: the procedure itself allocated it.
   bool only_updates = false;   // Call and Evaluate: see abi::Frame.
   Locals roots;                // If it may collect: the Pointers that are live after it, less its results.
+  std::optional<uint32_t>
+      slot_roots;  // Those that have slots are this item of Procedure::slot_roots instead.
 
   [[nodiscard]] bool may_collect() const {
     return op == Op::Evaluate || op == Op::EvaluateWord || op == Op::Constant || op == Op::Call ||
@@ -132,6 +135,10 @@ struct Procedure {
   Locals params;            // A closure comes last, so a function without free variables can ignore it.
   Locals evaluated_params;  // Those that are known to be tagged.
   std::vector<Node> nodes;  // It starts at the first.
+
+  // See frame_locals.cc.
+  absl::flat_hash_map<Local, uint32_t> slots;
+  std::vector<std::vector<uint32_t>> slot_roots;
 };
 
 struct StaticObject {

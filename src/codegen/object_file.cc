@@ -42,18 +42,28 @@ Fixup::Form form_of(uint32_t type) {
   }
 }
 
-code::CallSite call_site(const StackMap::RecordAccessor& record, uint64_t frame_bytes) {
+code::CallSite call_site(const StackMap::RecordAccessor& record, uint64_t frame_bytes,
+                         const Procedure& procedure) {
   if (frame_bytes / sizeof(uint64_t) > UINT16_MAX) throw Error("a function is too large to compile");
   code::CallSite site{record.getInstructionOffset(), static_cast<uint32_t>(frame_bytes / sizeof(uint64_t))};
+  bool has_slots = false;
   for (const auto& location : record.locations()) {
     const StackMap::LocationKind kind = location.getKind();
     if (kind == StackMap::LocationKind::Constant || kind == StackMap::LocationKind::ConstantIndex) continue;
-    LAZULI_CHECK(kind == StackMap::LocationKind::Indirect &&
+    LAZULI_CHECK(kind != StackMap::LocationKind::Register &&
                  location.getDwarfRegNum() == kStackPointerRegister);
-    site.roots.push_back(location.getOffset() / sizeof(uint64_t));
+    const size_t word = location.getOffset() / sizeof(uint64_t);
+    if (kind == StackMap::LocationKind::Indirect) {
+      site.roots.push_back(word);
+      continue;
+    }
+    for (const uint32_t slot : procedure.slot_roots.at(record.getID() - kFirstSlotsId))
+      site.roots.push_back(word + slot);
+    has_slots = true;
   }
+  LAZULI_CHECK(has_slots == (record.getID() >= kFirstSlotsId));
   // The third location counts the operands that come before the roots.
-  if (record.getLocation(2).getSmallConstant() > 0) site.thunk = site.roots.front();
+  if (record.getLocation(2).getSmallConstant() > (has_slots ? 1 : 0)) site.thunk = site.roots.front();
   std::ranges::sort(site.roots);
   site.roots.erase(std::ranges::unique(site.roots).begin(), site.roots.end());
   site.only_updates = record.getID() == kOnlyUpdatesId && site.roots.size() == 1;
@@ -62,8 +72,9 @@ code::CallSite call_site(const StackMap::RecordAccessor& record, uint64_t frame_
 
 class ObjectFile {
  public:
-  explicit ObjectFile(std::string_view bytes)
-      : elf_(cantFail(Elf::create(bytes))),
+  ObjectFile(std::string_view bytes, std::span<const Procedure* const> sources)
+      : sources_(sources),
+        elf_(cantFail(Elf::create(bytes))),
         sections_(cantFail(elf_.sections())),
         relocations_(sections_.size()) {
     for (const auto& section : sections_) {
@@ -142,13 +153,16 @@ class ObjectFile {
     unsigned next_record = 0;
     for (unsigned i = 0; i < map.getNumFunctions(); ++i) {
       const Elf::Elf_Sym& symbol = symbols_[relocations_[section][i].getSymbol(false)];
-      std::vector<code::CallSite>& sites = procedures.at(number_in(name_of(symbol))).call_sites;
+      const uint32_t number = number_in(name_of(symbol));
+      std::vector<code::CallSite>& sites = procedures.at(number).call_sites;
       while (sites.size() < map.getFunction(i).getRecordCount()) {
-        sites.push_back(call_site(map.getRecord(next_record++), map.getFunction(i).getStackSize()));
+        sites.push_back(
+            call_site(map.getRecord(next_record++), map.getFunction(i).getStackSize(), *sources_[number]));
       }
     }
   }
 
+  std::span<const Procedure* const> sources_;
   Elf elf_;
   Elf::Elf_Shdr_Range sections_;
   std::vector<Elf::Elf_Rela_Range> relocations_;  // For each section.
@@ -159,10 +173,11 @@ class ObjectFile {
 
 }  // namespace
 
-std::vector<MachineCode> read_object_file(std::string_view bytes, size_t procedure_count) {
-  std::vector<MachineCode> procedures(procedure_count);
-  ObjectFile(bytes).read_procedures(procedures);
-  return procedures;
+std::vector<MachineCode> read_object_file(std::string_view bytes,
+                                          std::span<const Procedure* const> procedures) {
+  std::vector<MachineCode> compiled(procedures.size());
+  ObjectFile(bytes, procedures).read_procedures(compiled);
+  return compiled;
 }
 
 }  // namespace lazuli::codegen

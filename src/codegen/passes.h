@@ -21,6 +21,9 @@ void place_safe_points(Procedure& procedure, uint32_t id, uint32_t first_in_grou
 // Numbers the locals in order of appearance, and drops those that never appear.
 void renumber_locals(Procedure& procedure);
 
+// Sets Procedure::slots, and takes those locals out of Node::live and Instruction::roots.
+void keep_crowds_in_frame(Procedure& procedure);
+
 inline void run_passes(Procedure& procedure, uint32_t id, uint32_t first_in_group) {
   order_nodes(procedure);
   remove_needless_evaluations(procedure);
@@ -29,6 +32,7 @@ inline void run_passes(Procedure& procedure, uint32_t id, uint32_t first_in_grou
   order_nodes(procedure);
   renumber_locals(procedure);
   find_live_locals(procedure);
+  keep_crowds_in_frame(procedure);
 }
 
 }  // namespace lazuli::codegen

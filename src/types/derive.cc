@@ -18,6 +18,7 @@ namespace {
 using fmt::format;
 
 constexpr int kApplicationPrecedence = 10;
+constexpr size_t kMostLinks = 24;  // A constructor with more fields is wide.
 
 size_t arity(const Entity& constructor) { return constructor.constructor->fields.size(); }
 
@@ -43,7 +44,6 @@ struct Link {
 // Nests `count` links around `end`. Every call saves the fields that are still needed, which takes quadratic
 // code, so a long chain is cut into closures that each have a few.
 std::string chain(size_t count, absl::FunctionRef<Link(size_t)> link, const std::string& end) {
-  constexpr size_t kMostLinks = 24;
   constexpr size_t kLinksOfPart = 8;
   const auto nest = [&](size_t first, size_t stop, std::string text) {
     for (size_t i = stop; i-- > first;) {
@@ -159,12 +159,15 @@ std::string derive_ix(const Entity& type) {
         from_index(type));
   }
   const Entity& only = *type.members[0];
-  return format(
-      "range ({0}, {1}) = [{2} | {3}]\nindex ({0}, {1}) {2} = {4}0{5}\ninRange ({0}, {1}) {2} = {6}\n",
-      applied(only, 'a'), applied(only, 'b'), applied(only, 'c'),
-      for_fields(only, "c{0} <- range (a{0}, b{0})", ", "), std::string(arity(only), '('),
-      for_fields(only, " * rangeSize (a{0}, b{0}) + index (a{0}, b{0}) c{0})"),
-      for_fields(only, "inRange (a{0}, b{0}) c{0}", " && "));
+  const std::string range =
+      arity(only) <= kMostLinks
+          ? format("[{} | {}]", applied(only, 'c'), for_fields(only, "c{0} <- range (a{0}, b{0})", ", "))
+          : format("[K0]{}", for_fields(only, " `applyEach` range (a{0}, b{0})"));
+  return format("range ({0}, {1}) = {3}\nindex ({0}, {1}) {2} = {4}0{5}\ninRange ({0}, {1}) {2} = {6}\n",
+                applied(only, 'a'), applied(only, 'b'), applied(only, 'c'), range,
+                std::string(arity(only), '('),
+                for_fields(only, " * rangeSize (a{0}, b{0}) + index (a{0}, b{0}) c{0})"),
+                for_fields(only, "inRange (a{0}, b{0}) c{0}", " && "));
 }
 
 // How a constructor's values are written: the text before each field, and after the last.

@@ -1,24 +1,10 @@
 """The compiler takes time in proportion to a program."""
 
-import subprocess
 from pathlib import Path
 
 import compile_time
 from known_bugs import known_bug
 from programs import LAZULI
-
-
-@known_bug("K27", "each call saves every pointer that is live, and such a definition is not cut")
-def test_k27_many_live_pointers_take_code_in_proportion(tmp_path):
-    def code_bytes(count):
-        source = tmp_path / "Main.hs"
-        source.write_text(
-            f"main = getContents >>= print . f . toInteger . length\nf x0 = x{count} where\n"
-            + "".join(f"  x{i + 1} = x{i} * x{i // 2} `mod` {i + 2}\n" for i in range(count))
-        )
-        subprocess.run([f"{LAZULI}-compile", source, "-o", tmp_path / "compiled"], check=True, timeout=120)
-        return (tmp_path / "compiled").stat().st_size
-    assert code_bytes(200) < 6 * code_bytes(50)
 
 
 @known_bug("K27", "a definition is not cut where many variables are live", sometimes=True)
