@@ -131,7 +131,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Two lost disks, and a restart while one replica is away](bug-limits-of-three.md)
 - [A list showed what only one replica held, or half of a deleted job](bug-lone-records.md)
 - [One replica that was of no use kept its nodes and clients](bug-lone-replica.md)
-- [Many live locals took minutes to compile (half fixed)](bug-long-blocks.md)
+- [Many live locals took minutes to compile (mostly fixed)](bug-long-blocks.md)
 - [A loser that reads a shared lazy list without end fails the job](bug-loser-fills-shared-data.md)
 - [Losers of `minimise` exhausted memory, hung the search, or starved others](bug-losers-of-minimise.md)
 - [A full replica that had missed many jobs vouched for no list](bug-many-debts.md)
