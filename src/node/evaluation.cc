@@ -68,6 +68,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       root_keeper_(machine_, scheduler_, global_heap_, code_, root_work, context.clock, timeline.start()),
       top_sparks_(machine_.heap()),
       is_root_(root == context.transport.self()) {
+  if (spec.may_crawl()) guard_.let_crawl();
   if (spec.is_frugal()) {
     scheduler_.drop_sparks();
     guard_.put_off_deposits();

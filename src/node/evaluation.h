@@ -45,6 +45,7 @@ struct Ending {
   };
   Kind kind = Kind::kFinished;
   std::string message;
+  bool was_crawling = false;  // With kOutOfMemory: see Note [Crawling].
 };
 
 class Evaluation : public Rota::Work,

@@ -27,7 +27,7 @@ void Evaluation::perform(Activity activity, Time& now, const Work& work) {
     work();
     if (!ending_) scheduler_.settle(now_);
   } catch (const heap::OutOfMemory& error) {
-    end({Ending::Kind::kOutOfMemory, error.what()});
+    end({Ending::Kind::kOutOfMemory, error.what(), guard_.has_given_up()});
   }
   now = now_ = context_.clock.read(now_);
   const Duration collected =

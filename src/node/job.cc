@@ -95,7 +95,7 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
       crowded_bytes_ = control.abort().crowded_bytes();
       return on_ending(
           {control.abort().is_out_of_memory() ? Ending::Kind::kOutOfMemory : Ending::Kind::kClusterError,
-           control.abort().reason()},
+           control.abort().reason(), control.abort().was_crawling()},
           now);
     case wire::Control::BODY_NOT_SET:
       throw Error("empty message about a job");
@@ -211,6 +211,7 @@ void Job::on_ending(const Ending& ending, Time now) {
   control.mutable_abort()->set_crowded_bytes(crowded_bytes_);
   ran_short_at_bytes_ = crowded_bytes_;
   control.mutable_abort()->set_is_out_of_memory(ending.kind == Ending::Kind::kOutOfMemory);
+  control.mutable_abort()->set_was_crawling(ending.was_crawling);
   send(tree_.roster().root(), control);
   stop_evaluation();
   leaves_at_ = now + kLongestWaitForEnd;

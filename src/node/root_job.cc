@@ -37,6 +37,7 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   spec.set_is_restart(order.earlier_starts() > 0);
   spec.set_is_frugal(order.is_frugal());
   spec.set_is_in_order(order.is_in_order());
+  spec.set_may_crawl(order.is_frugal() || order.waits_for_nodes() > 0);
   spec.set_user(order.user());
   *spec.mutable_arguments() = order.arguments();
   *spec.mutable_limits() = order.limits();
@@ -68,7 +69,7 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       largest_node_bytes_(order.largest_node_bytes()),
       usual_(order.usual()),
       waits_for_nodes_(order.waits_for_nodes()),
-      earlier_run_lacked_nodes_(order.lacked_nodes()),
+      is_excused_(order.is_excused()),
       was_narrow_(order.was_narrow()),
       lost_(std::chrono::duration_cast<Duration>(order.earlier_seconds() * 1s)),
       last_pulse_(now),
@@ -238,15 +239,15 @@ bool RootJob::give_back(wire::Tally& tally) {
   }
   if (!is_for_memory) return false;
   if (ask_for_leaner_run(spec(), tally)) {
-    progress.set_lacked_nodes(has_lacked_nodes(stats));
+    progress.set_is_excused(has_lacked_nodes(stats) || ending_->was_crawling);
     progress.set_was_narrow(!tree().has_spread());
     store.report(job_, stats, progress);
     store.abandon(job_);
     return true;
   }
   // A job that has neither sparked nor searched has no use for more nodes.
-  const bool needs_more = earlier_run_lacked_nodes_ || (spec().is_frugal() && has_lacked_nodes(stats));
-  if (!needs_more && !is_smaller_than(usual_.node_bytes())) return false;
+  const bool needs_more = is_excused_ || (spec().is_frugal() && has_lacked_nodes(stats));
+  if (!needs_more && !ending_->was_crawling && !is_smaller_than(usual_.node_bytes())) return false;
   progress.set_awaits_nodes(true);
   store.abandon_crowded(job_, stats, progress);
   return true;

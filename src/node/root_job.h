@@ -51,7 +51,7 @@ class RootJob : public Job {
   // These four are for Note [Nodes that are away].
   store::Capacity usual_;
   uint32_t waits_for_nodes_;
-  bool earlier_run_lacked_nodes_;
+  bool is_excused_;
   bool has_lacked_members_ = false;
   bool was_narrow_;  // As in store::Lease.
   std::string obstacle_;

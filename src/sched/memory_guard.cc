@@ -109,20 +109,32 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
 
   if (heap.statistics().major_collections != collections_) {
     worked_at_collection_ = scheduler_.worked();
-  } else if (!is_waiting() &&
-             std::max(held_bytes(), held_bytes_) - std::min(held_bytes(), held_bytes_) <
-                 std::min(limit_bytes, kMaxHoardBytes) / (used_bytes() > full_bytes(limit_bytes) ? 64 : 16)) {
+  } else if (!is_waiting() && !has_held_changed(limit_bytes)) {
     return;
   }
+  const size_t found_bytes = held_bytes();
   scheduler_.settle(now);
   park_hoarders(limit_bytes);
+  if (!is_waiting() && used_bytes() > limit_bytes) note_overflow();
   relieve(limit_bytes, now);
+  if (used_bytes() <= limit_bytes / 8 * 7) vain_reliefs_ = 0;
   if (!is_waiting() && used_bytes() > limit_bytes / 8 * 7) park_all();
   // Queues and tables that have grown leave their old copies with the allocator, and nothing counts those.
   if (used_bytes() > std::max(full_bytes(limit_bytes), kLeastTrimmedBytes)) malloc_trim(0);
   scheduler_.set_full(used_bytes() > full_bytes(limit_bytes));
   collections_ = heap.statistics().major_collections;
   held_bytes_ = held_bytes();
+  shed_bytes_ = found_bytes - std::min(found_bytes, held_bytes_);
+}
+
+// A check on a full node takes a collection. Some of what it frees, such as an index of the heap, is back
+// with the next fetch, and that alone must not bring the next check.
+bool MemoryGuard::has_held_changed(size_t limit_bytes) const {
+  const size_t most_bytes = std::min(limit_bytes, kMaxHoardBytes);
+  const size_t step_bytes = most_bytes / (used_bytes() > full_bytes(limit_bytes) ? 64 : 16);
+  const size_t bytes = held_bytes();
+  return bytes + step_bytes <= held_bytes_ ||
+         bytes >= held_bytes_ + std::min(shed_bytes_, limit_bytes / 16) + step_bytes;
 }
 
 bool MemoryGuard::may_hold_waste(Time now) const {
@@ -175,6 +187,13 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   if (!is_stuck && is_overfull(limit_bytes) && used_bytes() > retry_bytes) deposit(limit_bytes, false);
   if (!is_waiting() && used_bytes() > limit_bytes && awaits_candidate(now)) deposit(limit_bytes, true);
   if (!is_waiting() && used_bytes() > limit_bytes) make_room(limit_bytes, now);
+}
+
+// The last relief was in vain if the tasks have since worked for less than the time of one collection.
+void MemoryGuard::note_overflow() {
+  const Duration worked = scheduler_.worked() - std::exchange(worked_at_overflow_, scheduler_.worked());
+  vain_reliefs_ = worked < collection_cost(machine_.heap()) ? vain_reliefs_ + 1 : vain_reliefs_ / 2;
+  if (has_given_up()) throw heap::OutOfMemory("out of memory: the job stays at its limit on one node");
 }
 
 // A peer that is away for a moment may cost time, but not the run.

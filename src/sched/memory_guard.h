@@ -10,6 +10,12 @@
 //   over it still                 attempts and undemanded tasks that hold much are ended: see
 //                                 Note [Eviction]. Then Cells that only keys keep are freed: see Note
 //                                 [Cells]. If that is not enough, the run is ended
+//
+// Note [Crawling]
+// A node can hover at its limit: each relief takes several collections, and frees only what the next moment's
+// work needs. Often the tables of a spread run are what fills it. So such a run is given up, for the one
+// without sparks. That shows no want of memory: if the leaner run does not fit, the job starts once more, and
+// is then left to crawl.
 #pragma once
 
 #include <cstddef>
@@ -35,6 +41,10 @@ class MemoryGuard {
   // makes one only where it would otherwise end.
   void put_off_deposits() { puts_off_deposits_ = true; }
 
+  // These two are for Note [Crawling].
+  void let_crawl() { may_crawl_ = true; }
+  [[nodiscard]] bool has_given_up() const { return !may_crawl_ && vain_reliefs_ >= kMostVainReliefs; }
+
   // Whether step() should come at once. For any evaluator, under Access.
   [[nodiscard]] bool is_pressed(size_t limit_bytes) const;
   // Whether no task should run until then, however late the loop is: the heap has grown near the limit, or
@@ -53,14 +63,18 @@ class MemoryGuard {
   [[nodiscard]] uint64_t unanswered_deposits() const { return unanswered_deposits_; }
 
  private:
+  static constexpr int kMostVainReliefs = 16;
+
   // Outside the heap.
   [[nodiscard]] size_t held_bytes() const;
   [[nodiscard]] bool is_overfull(size_t limit_bytes) const;
   [[nodiscard]] bool has_outgrown(size_t limit_bytes) const;
+  [[nodiscard]] bool has_held_changed(size_t limit_bytes) const;
   [[nodiscard]] bool may_hold_waste(Time now) const;
   void park_hoarders(size_t limit_bytes);
   void park_all();
   void relieve(size_t limit_bytes, Time now);
+  void note_overflow();
   bool awaits_candidate(Time now);
   void deposit(size_t limit_bytes, bool insists);
   void make_room(size_t limit_bytes, Time now);
@@ -78,12 +92,16 @@ class MemoryGuard {
   std::optional<size_t> deposit_from_bytes_;  // What was used when the deposit under way began.
   std::optional<Time> patient_until_;         // With candidates that do not answer. Until a deposit helps.
   bool puts_off_deposits_ = false;
+  bool may_crawl_ = false;
+  int vain_reliefs_ = 0;
+  Duration worked_at_overflow_{};
   bool awaits_census_ = false;
   size_t stuck_at_bytes_ = 0;  // What was used after the last one, if it did not help.
   uint64_t collections_ = 0;
   uint64_t evictions_ = 0;
   uint64_t unanswered_deposits_ = 0;
   size_t held_bytes_ = 0;   // At the last check.
+  size_t shed_bytes_ = 0;   // What that check took off it.
   size_t spark_bytes_ = 0;  // At the last step.
   size_t surge_bytes_ =
       0;  // What sparks have lately grown by between two steps. The next lot needs room too.

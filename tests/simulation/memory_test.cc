@@ -4,6 +4,7 @@
 
 #include "simulation/known_bug.h"
 #include "simulation/trial.h"
+#include "store/encoding.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -22,6 +23,14 @@ class Lab : public Trial {
     return answer();
   }
   [[nodiscard]] double counter(const std::string& name) const { return stats().more().at(name); }
+  // Of the run that is under way, on its root alone.
+  double root_counter(const char* name) {
+    node::wire::Tally tally;
+    for (const auto& [run, job] : node(root().value_or(0))->node().jobs()) {
+      if (job->is_root() && job->evaluation() != nullptr) job->evaluation()->count(tally);
+    }
+    return store::counter(tally.stats(), name);
+  }
   uint64_t deposited_bytes(size_t node) {
     return heaps(node).empty() ? 0 : heaps(node).front()->counters().deposited_bytes;
   }
@@ -111,6 +120,26 @@ TEST(Deposits, ARunWithoutSparksOutgrowsItsNodeToo) {
   Lab lab(program, 2, 4 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
   EXPECT_EQ(lab.stats().restarts(), 1);
+}
+
+// The tables of the spread run keep its root at the limit. In order it needs nine tenths of that.
+TEST(Crawling, ARunThatHoversAtItsLimitGivesWayToOneWithoutSparks) {
+  const Program program =
+      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Brim.hs", {"5000"});
+  Lab lab(program, 2, 4 * kMiB);
+  double most_collections = 0;
+  while (!lab.run_until_answered(lab.network().now() + 20ms))
+    most_collections = std::max(most_collections, lab.root_counter("major_collections"));
+  EXPECT_EQ(lab.answer(), program.evaluate());
+  EXPECT_LT(most_collections, 170);
+}
+
+TEST(Crawling, AJobDoesNotFailForARunThatWasGivenUp) {
+  const Program program =
+      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Brim.hs", {"6500"});
+  Lab lab(program, 2, 4 * kMiB);
+  EXPECT_THAT(lab.final_answer().error, HasSubstr("needs more than its limit"));
+  EXPECT_EQ(lab.stats().restarts(), 3);
 }
 
 // scale-9. Late in its life the job makes a list of 1.2 times the limit. Before that, guests come and go.

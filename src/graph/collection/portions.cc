@@ -85,7 +85,10 @@ bool may_be_root(Value object, bool is_pointed_to) {
 std::vector<Portion> choose_portions(Tables& tables, const Collection& collection, size_t wanted_bytes) {
   const std::span<uint64_t> whole = tables.heap.compact();
   const absl::flat_hash_set<uint64_t> fixed = fixed_objects(tables, whole);
-  const size_t usual_bytes = std::min(kUsualBytes, tables.heap.limit_bytes() / kLimitParts);
+  // A portion that its packet cuts short frees nothing.
+  const size_t packet_bytes = tables.options.packet_bytes;
+  const size_t usual_bytes = std::min(packet_bytes == 0 ? kUsualBytes : std::max(packet_bytes, kLeastBytes),
+                                      tables.heap.limit_bytes() / kLimitParts);
   const std::span<uint64_t> space = whole.first(collection.needed_bytes() / kWordBytes);
   std::vector<Portion> all;
   const uint64_t* reach = nullptr;

@@ -133,7 +133,7 @@ void Dispatcher::requeue(Job& job, const Progress& progress) {
     lease.set_waits_for_nodes(lease.waits_for_nodes() + 1);
     lease.clear_is_frugal();
     lease.clear_is_in_order();
-    lease.clear_lacked_nodes();
+    lease.clear_is_excused();
     lease.clear_was_narrow();
   }
   adopt(job, lease);

@@ -244,7 +244,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease.clear_revision();
     lease.clear_is_over();
     lease.clear_awaits_nodes();
-    if (old.report.progress().lacked_nodes()) lease.set_lacked_nodes(true);
+    if (old.report.progress().is_excused()) lease.set_is_excused(true);
     if (old.report.progress().was_narrow()) lease.set_was_narrow(true);
     if (old.report.progress().needs_frugal_run()) lease.set_is_frugal(true);
     if (old.report.progress().needs_run_in_order()) lease.set_is_in_order(true);
@@ -284,7 +284,7 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_lease(lease.SerializeAsString());
   order.set_largest_node_bytes(queue_.largest_node_bytes());
   *order.mutable_usual() = lease.usual();
-  order.set_lacked_nodes(lease.lacked_nodes());
+  order.set_is_excused(lease.is_excused());
   order.set_was_narrow(lease.was_narrow());
   order.set_waits_for_nodes(lease.waits_for_nodes());
   return order;

@@ -117,6 +117,13 @@ def test_core_16_a_map_that_fits_is_not_fetched_again_and_again(make_cluster):
     assert status["stats"]["graph_bytes_sent"] < 100e6  # The map takes 6 MB to send.
 
 
+def test_a_deposit_frees_what_it_moves_though_packets_are_small(make_cluster):
+    cluster = make_cluster(3, "--threads=1", "--node-memory=32M", LAZULI_PACKET_BYTES=2000)
+    command = [REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 1_850_000]
+    status = assert_as_under_eval(cluster, cluster.submit("--time-limit=140", *command), command)
+    assert 0 < status["stats"]["deposited_bytes"] < 100e6  # The list takes 44 MB.
+
+
 def peak_bytes(cluster):
     status = Path(f"/proc/{cluster.members()['node0']['pid']}/status")
     return int(re.search(r"VmHWM:\s*(\d+)", status.read_text())[1]) << 10
