@@ -16,9 +16,10 @@ Two of that library's tables follow no rule, and were found from its results:
 | `log`, 128 entries | The Doubles near the reciprocal of the interval's middle whose logarithm is within 2^-64 of a multiple of 2^-43 | One candidate gives the same bits at 30,000 arguments |
 | `tan`, 186 entries | The angles near (j + 16) / 256 whose tangent and cotangent are both within 2^-10 last places of a Double | Likewise |
 
-**Checked.** No difference from GHC in 36 million arguments for each of 18 functions of a `Double`, nor in one `Float` in 1,001 for each of 25 functions.
+**Checked.** No difference from GHC in 36 million arguments for each of 18 functions of a `Double`, nor in one `Float` in 1,001 for each of 25 functions. `exp`, `log`, `sinh` and the six
+trigonometric functions agree for every `Float`.
 
-**What failed.** An exact reduction of the angle: the C library's is less exact below 25, which shows in `tan (3 * pi)`. A logarithm for `**` that was merely as precise: it decided
+**What failed.** An exact reduction of the angle: the C library's is less exact below 25, which shows in `tan (3 * pi)`, and for a large `Float`, which shows in `sin 4.8602814e12`. A logarithm for `**` that was merely as precise: it decided
 near ties such as `(2 ^ 52 + 1) ** 0.5` otherwise. Fusing the last step of a tiny `exp`.
 
 **Left.** `asin`, `acos` and `atan` of a `Double` differ for at most 2.5 arguments in 1,000, as the manual has always allowed. The C library fits a polynomial to each entry of their tables.

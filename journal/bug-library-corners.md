@@ -20,6 +20,8 @@ Each has its own small cause.
 | `Integer`'s `.&.`, `.\|.`, `setBit`, `clearBit`; `toIntegralSized`; `span`, `break`, `breakSubstring` | Stricter than GHC's | As lazy |
 | `shift x minBound` on a type of fixed size | It failed, since the count has no negation | `x`, as in GHC when the count is not a constant |
 | `floatToDigits` in a base other than 2 or 10 | It failed | The digits of `show`, in any base |
+| The default `scaleFloat`, by nearly `maxBound` | The exponent wrapped round | The count is bounded |
+| `the`, with an `==` that is not symmetric | The operands' order | GHC's |
 | `encodeFloat` of a long mantissa, with an exponent past 32 bits | GHC wraps the exponent round | The same |
 
 **Rejected without building.** Sorting the parses of `reads` by the length of what remains is quadratic for a long list, and never ends on a stream.

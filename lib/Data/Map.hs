@@ -167,10 +167,10 @@ notMember :: Ord k => k -> Map k a -> Bool
 notMember key m = not (member key m)
 
 lookupLT, lookupLE, lookupGT, lookupGE :: Ord k => k -> Map k a -> Maybe (k, a)
-lookupLT !key m = Core.lastPassing (< key) m
-lookupLE !key m = Core.lastPassing (<= key) m
-lookupGT !key m = Core.firstFailing (<= key) m
-lookupGE !key m = Core.firstFailing (< key) m
+lookupLT !key m = Core.nearest LT (\k -> if key <= k then LT else GT) m
+lookupLE !key m = Core.nearest LT (compare key) m
+lookupGT !key m = Core.nearest GT (\k -> if key < k then LT else GT) m
+lookupGE !key m = Core.nearest GT (compare key) m
 
 null :: Map k a -> Bool
 null m = Foldable.null m
@@ -364,7 +364,13 @@ spanAntitone test m = let !front = takeWhileAntitone test m; !back = dropWhileAn
 -- By position
 
 lookupIndex :: Ord k => k -> Map k a -> Maybe Int
-lookupIndex key m = if member key m then Just $! countWhile (< key) m else Nothing
+lookupIndex !key m = go 0 m
+  where
+    go !before (Node n k _ left right) = case compare key k of
+      LT -> go before left
+      GT -> go (before + n - size right) right
+      EQ -> Just $! before + size left
+    go _ Tip = Nothing
 
 findIndex :: (Located, Ord k) => k -> Map k a -> Int
 findIndex key m = fromMaybe missingKey (lookupIndex key m)

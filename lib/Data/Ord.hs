@@ -14,7 +14,7 @@ comparing key = \a b -> compare (key a) (key b)
 
 -- | Reverses an ordering.
 newtype Down a = Down {getDown :: a}
-  deriving newtype (Eq, Ix, Bits, FiniteBits, Num, Real, Fractional, Floating, RealFrac, RealFloat)
+  deriving newtype (Eq, Ix, Bits, FiniteBits, Num, Real, Floating, RealFrac, RealFloat)
 
 instance Ord a => Ord (Down a) where
   compare (Down a) (Down b) = compare b a
@@ -51,6 +51,11 @@ instance Foldable Down where
 
 instance Traversable Down where
   traverse f (Down x) = Down <$> f x
+
+instance Fractional a => Fractional (Down a) where
+  (/) = liftA2 (/)
+  recip = fmap recip
+  fromRational = Down . fromRational
 
 instance MonadFix Down where
   mfix f = fix (f . getDown)

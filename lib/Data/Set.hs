@@ -29,7 +29,7 @@ import Lazuli.Balance (Map (..), append, link)
 import Lazuli.Base (Located)
 import qualified Lazuli.List as List
 import Lazuli.Set
-import Lazuli.Tree (fromEntries, hasKeysIn, noEntry, partitionKeys)
+import Lazuli.Tree (fromEntries, noEntry, partitionKeys)
 import Prelude hiding (drop, filter, foldl, foldr, map, null, splitAt, take)
 
 infixl 9 \\
@@ -107,7 +107,7 @@ size :: Set a -> Int
 size set = length set
 
 isSubsetOf, isProperSubsetOf, disjoint :: Ord a => Set a -> Set a -> Bool
-isSubsetOf (Set a) (Set b) = hasKeysIn a b
+isSubsetOf (Set a) (Set b) = Map.isSubmapOfBy (\_ _ -> True) a b
 isProperSubsetOf a b = size a < size b && isSubsetOf a b
 disjoint (Set a) (Set b) = Map.disjoint a b
 

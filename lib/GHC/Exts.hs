@@ -13,4 +13,4 @@ groupWith key xs = groupBy ((==) `on` key) (sortWith key xs)
 
 the :: Eq a => [a] -> a
 the [] = error "GHC.Exts.the: empty list"
-the (x : xs) = if all (== x) xs then x else error "GHC.Exts.the: non-identical list"
+the (x : xs) = if all (x ==) xs then x else error "GHC.Exts.the: non-identical list"

@@ -135,13 +135,10 @@ push !key x = carry Tip
 finish :: Stack k a -> Map k a
 finish stack = linkAll Tip stack
 
--- | For when a smaller key comes next. The last key is then added to the whole, unless it would be a leaf.
-finishEarly :: Stack k a -> Map k a
-finishEarly (Push lower@Node {} key x stack) = insertLast (linkAll lower stack)
-  where
-    insertLast (Node _ k y left right) = balance k y left (insertLast right)
-    insertLast Tip = singleton key x
-finishEarly stack = finish stack
+-- | For when a smaller key comes next. The last key is then inserted into the whole, unless it would be a leaf.
+finishEarly :: (k -> a -> Map k a -> Map k a) -> Stack k a -> Map k a
+finishEarly insert (Push lower@Node {} key x stack) = insert key x (linkAll lower stack)
+finishEarly _ stack = finish stack
 
 linkAll :: Map k a -> Stack k a -> Map k a
 linkAll !right (Push left key x rest) = linkAll (link key x left right) rest

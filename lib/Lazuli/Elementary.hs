@@ -1,7 +1,7 @@
 {-# LANGUAGE BangPatterns #-}
 {-# LANGUAGE NoImplicitPrelude #-}
 
--- | What the elementary functions share. They use exactly rounded operations only, so every machine gives the same bits.
+-- | What the elementary functions share. Their operations are exactly rounded, so every machine gives the same bits.
 --
 -- GHC's are those of the C library, which are not always the nearest number. To have GHC's last bit, ours round at the
 -- steps of the GNU C library 2.36 on a processor with fused multiplication. So no sum in them may be regrouped.

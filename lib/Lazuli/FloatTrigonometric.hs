@@ -24,15 +24,36 @@ infixr 5 +:
 shortened :: Float -> Float
 shortened x = bitsToFloat (andInt (floatToBits x) 0xfffff000)
 
--- | Gives a number of right angles and what remains. The first function takes so many of them from a small angle.
+-- | Gives the right angles in a positive angle, and what remains. The first function takes them from a small angle.
 inQuadrant :: (Double -> Double -> Double) -> Float -> (Int -> Double -> a) -> a
 {-# INLINE inQuadrant #-}
 inQuadrant less angle finish
-  | abs x < 120 = finish turns (less (intToDouble turns) x)
-  | otherwise = case reduceAngle x of Angle many r r' -> finish many (r + r')
+  | x < 120 = finish turns (less (intToDouble turns) x)
+  | isFinite x = finish many (intToDouble (fraction - shiftLeft many 62) * scaleDouble (-62) 1.5707963267948966)
+  | otherwise = finish 0 notANumber
   where
+    fraction = inRightAngles angle
+    many = shiftRight (fraction + shiftLeft 1 61) 62
     !x = widen angle
     turns = shiftRight (doubleToInt (x * (16777216 * 0.6366197723675814)) + 8388608) 24
+
+-- | 96 bits of 2 / pi, as 64 and 32.
+data Window = Window !Int !Int
+
+-- | For each eighth exponent from 2 up, the bits that matter to an angle of that size.
+windows :: Items Window
+{-# NOINLINE windows #-}
+windows = tabulate 16 $ \j ->
+  let bits = integerShift 1 (fixedBits + 72 + 8 * doubleToInt j) `quot` fixedHalfPi
+   in Window (lowBits (integerShift bits (-32))) (andInt (lowBits bits) 0xffffffff)
+
+-- | A large positive angle, less its whole turns, with 62 bits after the point.
+inRightAngles :: Float -> Int
+inRightAngles angle = case indexItem windows (andInt (shiftRight bits 26) 15) of
+  Box (Window high low) -> m * high + shiftRight (m * low) 32
+  where
+    bits = floatToBits angle
+    m = shiftLeft (andInt bits 0x7fffff + 0x800000) (andInt (shiftRight bits 23) 7)
 
 -- | The sine of an angle that is so many right angles further on.
 sineAfter :: Int -> Float -> Float
@@ -46,13 +67,14 @@ sineAfter extra angle = inQuadrant (\k x -> fmaDouble k (-1.5707963267948966) x)
    in if andInt (turns + extra) 2 == 0 then size else negate size
 
 sinFloat, cosFloat, tanFloat :: Float -> Float
-sinFloat x = if x == 0 then x else sineAfter 0 x
-cosFloat = sineAfter 1
-tanFloat x
-  | x == 0 = x
-  | abs x <= 0.7853981256484985 = tangent False x 0
-  | otherwise = inQuadrant (\k y -> y - k * 1.5707963267948966) x $ \turns r ->
-      tangent (odd turns) (narrow r) (narrow (r - widen (narrow r)))
+sinFloat = oddFunction (sineAfter 0)
+cosFloat x = sineAfter 1 (abs x)
+tanFloat = oddFunction positive
+  where
+    positive x
+      | x <= 0.7853981256484985 = tangent False x 0
+      | otherwise = inQuadrant (\k y -> y - k * 1.5707963267948966) x $ \turns r ->
+          tangent (odd turns) (narrow r) (narrow (r - widen (narrow r)))
 
 -- | Of a sum of at most half a right angle, or of one that is a right angle further on.
 tangent :: Bool -> Float -> Float -> Float

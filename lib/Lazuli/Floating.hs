@@ -48,8 +48,11 @@ class (RealFrac a, Floating a) => RealFloat a where
   exponent x = case decodeFloat x of (m, e) -> if m == 0 then 0 else e + floatDigits x
   significand x = encodeFloat (fst (decodeFloat x)) (negate (floatDigits x))
   scaleFloat k x
-    | x == 0 || isNaN x || isInfinite x = x
-    | otherwise = case decodeFloat x of (m, e) -> encodeFloat m (e + k)
+    | k == 0 || x == 0 || isNaN x || isInfinite x = x
+    | otherwise = case decodeFloat x of (m, e) -> encodeFloat m (e + max (negate reach) (min reach k))
+    where
+      -- Further than any number can go, and too short for the exponent to wrap round.
+      reach = case floatRange x of (low, high) -> high - low + 4 * floatDigits x
   atan2 y x
     | x > 0 = atan (y / x)
     | isNaN x || isNaN y = x + y

@@ -33,6 +33,7 @@ instance Ord a => Semigroup (Set a) where
 
 instance Ord a => Monoid (Set a) where
   mempty = Set Tip
+  mconcat = foldl' (<>) mempty
 
 instance Foldable Set where
   {-# INLINE foldr #-}

@@ -69,17 +69,15 @@ badPosition, noEntry :: Located => a
 badPosition = error "Map or Set: index out of range"
 noEntry = error "Map or Set: an empty one has no least or greatest element"
 
--- | The last entry whose key passes a test that holds for a prefix of the keys, or the first that fails it.
-lastPassing, firstFailing :: (k -> Bool) -> Map k a -> Maybe (k, a)
-{-# INLINE lastPassing #-}
-{-# INLINE firstFailing #-}
-lastPassing test tree = go Tip tree
+-- | The nearest entry on one side of a key, or at it. The function says how that key compares with another.
+nearest :: Ordering -> (k -> Ordering) -> Map k a -> Maybe (k, a)
+{-# INLINE nearest #-}
+nearest side order tree = go Tip tree
   where
-    go !best t@(Node _ key _ left right) = if test key then go t right else go best left
-    go best Tip = rootEntry best
-firstFailing test tree = go Tip tree
-  where
-    go !best t@(Node _ key _ left right) = if test key then go best right else go t left
+    go !best t@(Node _ key _ left right) = case order key of
+      LT -> go (if side == GT then t else best) left
+      GT -> go (if side == LT then t else best) right
+      EQ -> rootEntry t
     go best Tip = rootEntry best
 
 rootEntry :: Map k a -> Maybe (k, a)
@@ -160,10 +158,14 @@ disjoint (Node _ key _ left right) b = case splitAround key b of
 
 isSubmapOfBy :: Ord k => (a -> b -> Bool) -> Map k a -> Map k b -> Bool
 {-# INLINE isSubmapOfBy #-}
-isSubmapOfBy related a b = hasKeysIn a b && allFromRoot (\key x -> search key b False (related x)) a
-
-hasKeysIn :: Ord k => Map k a -> Map k b -> Bool
-hasKeysIn a b = size a <= size b && allFromRoot (\key _ -> search key b False (const True)) a
+isSubmapOfBy related first second = size first <= size second && go first second
+  where
+    go Tip _ = True
+    go (Node 1 key x _ _) b = search key b False (related x)
+    go (Node _ key x left right) b = case splitAround key b of
+      Parts lower (Node _ _ y _ _) higher ->
+        related x y && size left <= size lower && size right <= size higher && go left lower && go right higher
+      _ -> False
 
 -- | Tests a node before its subtrees, as GHC does where the order shows only in what is evaluated.
 allFromRoot :: (k -> a -> Bool) -> Map k a -> Bool
@@ -291,7 +293,7 @@ fromEntries entry list = ascending Bottom list
     ascending !stack [] = finish stack
     ascending stack rest@(e : es) = case entry e of
       (!key, x)
-        | Push _ previous _ _ <- stack, previous >= key -> List.foldl' add (finishEarly stack) rest
+        | Push _ previous _ _ <- stack, previous >= key -> List.foldl' add (finishEarly insert stack) rest
         | otherwise -> ascending (push key x stack) es
     add tree e = case entry e of (key, x) -> insert key x tree
 
@@ -329,6 +331,7 @@ instance Ord k => Semigroup (Map k a) where
 
 instance Ord k => Monoid (Map k a) where
   mempty = Tip
+  mconcat = List.foldl' union Tip
 
 instance Functor (Map k) where
   {-# INLINE fmap #-}

@@ -5,7 +5,7 @@
 -- and sums a series. The inverses are nearly always the nearest Double, and do not follow the C library's steps.
 module Lazuli.Trigonometric
   ( sinDouble, cosDouble, asinDouble, acosDouble, atanDouble
-  , Angle (..), rightAngles, reduceAngle, Point (..), circlePoint
+  , Angle (..), rightAngles, reduceAngle, fixedBits, fixedHalfPi, Point (..), circlePoint
   ) where
 
 import Lazuli.Base
