@@ -13,3 +13,6 @@ A node makes its loader, with all of its addresses, before it joins.
 **Tests.** `LoneNode.FailsAJobWhoseCodeItCannotLoadAndSaysWhy` and `test_a_node_that_can_map_no_code_says_so_and_takes_no_job`.
 
 **Cost.** None.
+
+**In a rolling upgrade,** also found by reading, a root could get its order from a replica with one compiler and ask one with another for the blocks: "the job has no such block".
+On real processes that restarted up to 2 of 500 jobs. A node now asks the other replicas in turn (`RollingUpgrade.*`). A job still starts again if no replica has the old compiler any more.

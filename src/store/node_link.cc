@@ -341,7 +341,9 @@ Task<> NodeLink::Impl::fetch(Hash job, Request request,
   std::optional<std::vector<std::string>> data;
   const auto entry = fetching_.emplace(job, executor_.now());
   try {
-    Reply reply = co_await caller_.call(std::move(request), ReplicaCaller::kForever);
+    Reply reply =
+        co_await (request.has_get_blocks() ? caller_.call_any(std::move(request))
+                                           : caller_.call(std::move(request), ReplicaCaller::kForever));
     data.emplace(std::make_move_iterator(reply.mutable_data()->begin()),
                  std::make_move_iterator(reply.mutable_data()->end()));
   } catch (const StoreError& error) {

@@ -55,6 +55,20 @@ bool ReplicaCaller::is_turned_away() const {
   return transport.self().is_client() && 2 * refusals > replicas_.size();
 }
 
+Task<Reply> ReplicaCaller::call_any(Request request) {
+  std::exception_ptr refusal;
+  try {
+    co_return co_await call(request, kForever);
+  } catch (const StoreError&) {
+    refusal = std::current_exception();
+  }
+  for (const net::Address& replica : replicas_) {
+    Reply reply = co_await rpc_.call(net::Peer::any_at(replica), request, timeout_for(request));
+    if (!failed(reply)) co_return reply;
+  }
+  std::rethrow_exception(refusal);
+}
+
 Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* abandoned) {
   Executor& executor = rpc_.executor();
   Request ping;

@@ -24,6 +24,9 @@ class ReplicaCaller {
   void use(const net::Address& replica);
   // The next call tries another replica first.
   void move_on();
+  // As call() for ever, but a refusal stands only once each replica has been asked. That is for blocks: while
+  // replicas are upgraded one at a time, only some have the compiler that made them.
+  Task<Reply> call_any(Request request);
 
   // Tries every replica, and goes on until `patience` has passed since the first failure or `*abandoned` is
   // set. Throws StoreError. The error is kUnknown if, and only if, a Commit may have taken effect.

@@ -77,6 +77,20 @@ TEST(OneCutLink, BothEndsListEveryNodeAndNoDeadOne) {
   }
 }
 
+// Two replicas answer as if their compilers had made other blocks.
+TEST(RollingUpgrade, ARootFindsTheReplicaThatHasItsBlocks) {
+  for (size_t holder = 0; holder < kReplicas; ++holder) {
+    World world;
+    const Hash block = Hash::of(Toy().text + ";");
+    world.network.set_tap([&](const net::Address& receiver, net::Message& message) {
+      const bool is_from_node = message.from.address.port == World::node_address(0).port;
+      if (!is_from_node || receiver == world.store.addresses()[holder]) return;
+      if (const size_t at = message.bytes.find(block.view()); at != std::string::npos) message.bytes[at] ^= 1;
+    });
+    EXPECT_EQ(world.wait(world.submit({})).state(), SAVED);
+  }
+}
+
 TEST(StalledDisk, ClientsGoRoundItsReplica) {
   World world;
   world.store.disk(0).max_sync_time = 1000h;
