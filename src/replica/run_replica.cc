@@ -34,7 +34,13 @@ Descriptor claim_folder(const std::filesystem::path& folder) {
 
 // A folder that has been deleted is an emptied disk. One that has only been moved is the operator's business.
 void renew_claim(Descriptor& claim, const std::filesystem::path& folder) {
-  if (struct stat claimed{}; fstat(claim.get(), &claimed) != 0 || claimed.st_nlink != 0) return;
+  struct stat claimed{};
+  if (fstat(claim.get(), &claimed) != 0 || claimed.st_nlink != 0) return;
+  // Some file systems count no links at all.
+  if (struct stat named{};
+      stat(folder.c_str(), &named) == 0 && named.st_dev == claimed.st_dev && named.st_ino == claimed.st_ino) {
+    return;
+  }
   if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     if (errno == ENOSPC || errno == EDQUOT) return;
     throw Error("{} has been deleted, and cannot be made again: {}", folder.string(), system_reason());
