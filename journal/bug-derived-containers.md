@@ -12,6 +12,7 @@ Cases: lang-3, user-40, and parts of user-44 and user-45. Found by the language'
 | The same of a newtype such as `Cont`, whose field does not end in the parameter. It was refused (user-40), since the written field was judged, not its type | It is generated |
 | `Ix` of a newtype | It is always borrowed. The generated one lost the field's `rangeSize`, and an array was silently empty (user-44) |
 | `Functor` with the parameter left of an arrow. It passed until `fmap` was used, so `push` took it (user-45) | It is refused |
+| `realToFrac` to or from a newtype of `Double`. It kept -0 and NaN | It goes through `Rational`, which is slower |
 | `<$` | It calls that of each innermost container |
 | `traverse` | Its first two fields are joined by `liftA2` |
 
@@ -19,4 +20,4 @@ Cases: lang-3, user-40, and parts of user-44 and user-45. Found by the language'
 
 **Tests.** `tests/programs/verdicts/classes.txt`.
 
-**Cost.** None.
+**Cost.** That conversion.

@@ -15,6 +15,14 @@ namespace {
 // may show a deeper list in a field.
 constexpr size_t kMaxDeepenings = 3;
 
+// These stand for GHC's rules for `realToFrac`, which know only Float and Double themselves. A newtype goes
+// through Rational, which loses an infinity, a NaN and the sign of zero.
+bool is_never_borrowed(const Entity& method) {
+  const std::string_view name = method.name.text();
+  return method.module->file->is_library() &&
+         (name == "toFractional" || name == "fromDouble" || name == "fromFloat");
+}
+
 }  // namespace
 
 DictionaryList Translator::dictionaries_for(const syntax::Expr& use) {
@@ -71,7 +79,7 @@ Expr* Translator::use_method(const Entity& method, const DictionaryList& diction
     return program_.bytes(place_of(of_class.instance->position));
   }
   const types::CheckedInstance& checked = checker_.checked(*of_class.instance);
-  if (checked.borrowed != nullptr) {
+  if (checked.borrowed != nullptr && !is_never_borrowed(method)) {
     count_term(of_class.instance->position);
     DictionaryList borrowed = dictionaries;
     borrowed[0] = dictionaries_.evaluate_within(of_class, *checked.borrowed);

@@ -108,6 +108,8 @@ void Parser::binding(Declarations& out, Expr* left) {
 // The function or variable that `left` defines, or nothing if it is a pattern.
 Name Parser::split_function(Expr* left, std::vector<Pattern*>& patterns) {
   const std::vector<Expr*>& items = left->items;
+  if (left->kind == Expr::Kind::Var && !left->type_arguments.empty())
+    fail(left->position, "a name cannot have a type argument where it is defined");
   if (left->kind == Expr::Kind::Var) return unqualified(left->name, left->position);
   if (left->kind == Expr::Kind::App) {
     const bool is_nested = items[0]->kind == Expr::Kind::Parenthesised;
