@@ -8,8 +8,9 @@ stayed an `Int` after one use, so `Limit ^ 4` wrapped round. A polymorphic argum
 **Cause.** A synonym is two functions, and each had its type from its own body.
 
 **Fix.** One's type is made from the other's (`src/types/pattern_synonyms.h`): the matcher's from the signature, or else the builder's from the matcher, which is
-inferred alone and generalised even under `MonoLocalBinds`, as in GHC. The builder also takes the contexts of the constructors that the pattern matches.
+inferred alone and generalised even under `MonoLocalBinds`, as in GHC.
 The matcher's `Maybe` and tuple hold a polymorphic argument as it is: they take their types from what is expected of them, and no type variable stands for it.
+If the pattern hides a type or provides a context, which was refused, the `Maybe` holds a package that is made and opened as an existential constructor is (`infer_carrier.cc`). The builder takes that context.
 
 | Tried | What was wrong |
 | --- | --- |

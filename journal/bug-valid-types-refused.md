@@ -27,7 +27,7 @@ Cases: compiler-17, reports-10, user-33, user-34, user-36, user-41, user-42, use
 | Standalone `Functor` for an existential type (user-43) | The code is generated and checked |
 
 **Open.** A type argument follows only a name, and no variable stands for a class (user-43). Both would need types that keep more of what was written.
-A variable of existential type cannot leave its branch. Nor can the `Maybe` of a pattern synonym's matcher hold one, or over 15 arguments: those two errors
+A variable of existential type cannot leave its branch. Nor can a pattern synonym have over 15 arguments: those two errors
 name the limit.
 
 **Tests.** `tests/programs/verdicts/extensions.txt`.

@@ -299,7 +299,12 @@ Alt Matcher::match_fields(Subjects rest, Rows rows, Exit& exit) {
     body = program_.let(boxed[i], representation_.box(fields[i]->rep, program_.ref(fields[i])), body);
   }
   fields.insert(fields.end(), dictionaries.begin(), dictionaries.end());
-  return constructor_alt(constructor, fields, body);
+  if (!first.only_carries || dictionaries.empty()) return constructor_alt(constructor, fields, body);
+  // See Translator::construct.
+  Var* package = program_.new_var("package");
+  return constructor_alt(
+      constructor, {package},
+      inspect(package, {constructor_alt(representation_.tuple(fields.size()), fields, body)}));
 }
 
 Expr* Matcher::match_words(const Subjects& rest, Var* subject, Rows run, Exit& exit) {

@@ -112,6 +112,12 @@ Expr* Translator::construct(const syntax::Expr& constructor, std::vector<Expr*> 
   std::vector<Expr*> dictionaries;
   for (const Dictionary* dictionary : dictionaries_for(constructor))
     dictionaries.push_back(materialise(*dictionary));
+  if (constructor.only_carries && !dictionaries.empty()) {
+    // `Just` has no fields for them, so it holds a tuple of its argument and them.
+    arguments.insert(arguments.end(), dictionaries.begin(), dictionaries.end());
+    return representation_.construct(*constructor.entity,
+                                     {program_.con(representation_.tuple(arguments.size()), arguments)});
+  }
   return representation_.construct(*constructor.entity, std::move(arguments), dictionaries);
 }
 

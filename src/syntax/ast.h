@@ -107,10 +107,9 @@ struct Expr {
   bool is_expansion = false;  // The Expander made it.
   // App: a left section, which is a function whatever its operator is. Lambda: a right section.
   bool is_section = false;
-  bool leaves_branch = false;        // Var: of a parallel comprehension's branch, on its way to the others.
-  bool joins_branches = false;       // App: its last argument has the sources of an earlier one's variables.
-  bool only_carries = false;         // Con: it holds the results of a generated view, of whatever rank.
-  bool is_synonym_argument = false;  // Var: it is a result of a pattern synonym's matcher.
+  bool leaves_branch = false;   // Var: of a parallel comprehension's branch, on its way to the others.
+  bool joins_branches = false;  // App: its last argument has the sources of an earlier one's variables.
+  bool only_carries = false;    // Con: it holds the results of a generated view, of whatever rank.
   char32_t code = 0;
   Position position;
   QualifiedName name;

@@ -215,7 +215,6 @@ class Resolver {
       case Kind::Matched:
         for (Expr* argument : expr.items) {
           argument->entity = locals_.use(argument->name.name);
-          argument->is_synonym_argument = true;
           if (argument->entity == nullptr)
             fail(argument->position, "the pattern does not bind the argument `{}`", argument->name.name);
         }

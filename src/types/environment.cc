@@ -333,6 +333,13 @@ Scheme Environment::generic_type(const Entity& data_type) {
   return scheme;
 }
 
+Type* Environment::polytype_of_package(Type* type) const {
+  type = follow(type);
+  return type->kind == Type::Kind::App && follow(type->function)->constructor == &package_mark_
+             ? type->argument
+             : nullptr;
+}
+
 Type* Environment::representation(Type* type, const syntax::Scope* scope) {
   constexpr int kMaxNewtypes = 16;  // A newtype can be recursive.
   for (int i = 0; i < kMaxNewtypes; ++i) {

@@ -52,6 +52,13 @@ class Environment {
   // A data type applied to its parameters.
   Scheme generic_type(const Entity& data_type);
 
+  // A package is a value with hidden types, and their context. It is written as a polytype under a mark that
+  // no program can name.
+  Type* package(const Polytype& contents) {
+    return store_.apply(store_.constructor(&package_mark_), store_.close(contents));
+  }
+  Type* polytype_of_package(Type* type) const;  // Null for any other type.
+
   // Without the newtypes at its head: with a scope, only those whose constructors are in it.
   Type* representation(Type* type, const syntax::Scope* scope = nullptr);
 
@@ -70,6 +77,7 @@ class Environment {
   Scheme selector_scheme(const Entity& field);
 
   syntax::ModuleSet& modules_;
+  Entity package_mark_{.kind = Entity::Kind::Data, .name = modules_.arena().intern("Hidden")};
   TypeStore store_;
   Kinds kinds_;
   absl::node_hash_map<const Entity*, Scheme> schemes_;

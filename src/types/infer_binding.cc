@@ -224,7 +224,6 @@ EvidenceList Inference::with_context(const Polytype& opened, Position position,
 void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t outermost_use) {
   std::vector<Wanted> outer_wanted = std::exchange(wanted_, {});
   const uint32_t outer_use = std::exchange(outermost_use_, outermost_use);
-  if (level_ == 0) provided_.clear();
   ++level_;
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) open_variable(*variable);
@@ -390,17 +389,8 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
     environment_.set_scheme(
         *variable,
         {.variables = quantifier.variables(), .context = contexts.at(variable), .type = open.type});
-    if (variable->builder != nullptr) {
-      // Building takes what the pattern's constructors provide to a match, unless that is about another type.
-      Scheme scheme = builder_scheme(environment_, *variable->builder);
-      for (const Predicate& provided : provided_) {
-        Quantifier trial = quantifier;
-        Type* type = trial.quantify(provided.type, position);
-        if (trial.variables().size() == scheme.variables.size())
-          scheme.context.push_back({provided.type_class, type});
-      }
-      environment_.set_scheme(*variable->builder, std::move(scheme));
-    }
+    if (variable->builder != nullptr)
+      environment_.set_scheme(*variable->builder, builder_scheme(environment_, *variable->builder));
     if (parameters.empty()) continue;
     for (const syntax::Expr* use : open.uses) {
       EvidenceList& arguments = out_.arguments[use];

@@ -137,10 +137,11 @@ Type* Inference::stand_in(const Scheme& scheme, Position position) {
 void Inference::check(const Expr& expr, Type* expected) {
   syntax::check_depth(expr.position);
   if (is_polytype(expected)) return check_polymorphic(expr, expected);
+  if ((expr.kind == Kind::App ? *expr.items[0] : expr).only_carries) return check_carrier(expr, expected);
   switch (expr.kind) {
     case Kind::Var:
     case Kind::Con:
-      unify(expected, expr.only_carries ? carrier_type(expr, expected) : infer(expr), expr.position);
+      unify(expected, infer(expr), expr.position);
       break;
     case Kind::Integer:
     case Kind::Fraction:
@@ -204,10 +205,7 @@ void Inference::check_polymorphic(const Expr& expr, Type* expected) {
 void Inference::check_application(const Expr& expr, Type* expected) {
   const std::vector<const Expr*> parts = parts_of_call(expr);
   const Expr& function = *parts[0];
-  if (function.only_carries)
-    std::ranges::for_each(parts, [&](const Expr* part) { refuse_if_existential(*part); });
-  Type* const whole =
-      function.only_carries ? carrier_type(function, expected, std::span(parts).subspan(1)) : infer(function);
+  Type* const whole = infer(function);
   Type* result = whole;
   std::vector<Type*> parameters(parts.size());
   for (size_t i = 1; i < parts.size(); ++i) {
@@ -232,32 +230,6 @@ void Inference::check_application(const Expr& expr, Type* expected) {
       if ((parts[i]->kind == Kind::Lambda) == lambdas) check(*parts[i], parameters[i]);
     }
   }
-}
-
-// A carrier holds what is expected of it. If that is not yet known, a polymorphic result stays so.
-Type* Inference::carrier_type(const Expr& carrier, Type* expected, std::span<const Expr* const> results) {
-  const Scheme& scheme = environment_.scheme_of(*carrier.entity);
-  const Spine spine = spine_of(expected);
-  std::vector<Type*> held = spine.arguments;
-  if (spine.head->constructor != carrier.entity->parent || held.size() != scheme.variables.size()) {
-    held.resize(scheme.variables.size());
-    for (size_t i = 0; i < held.size(); ++i) {
-      const bool is_variable = i < results.size() && results[i]->kind == Kind::Var;
-      Type* own = is_variable ? environment_.scheme_of(*results[i]->entity).type : nullptr;
-      held[i] = is_variable && is_polytype(own) ? own : hole();
-    }
-  }
-  return store_.substitute(scheme.type, held, carrier.position);
-}
-
-// For a result of a pattern synonym's matcher. That is at level 1, so only its pattern makes a deeper Rigid.
-void Inference::refuse_if_existential(const Expr& result) {
-  if (!result.is_synonym_argument) return;
-  const auto refuse = [&](const Type* variable) {
-    if (variable->kind == Type::Kind::Rigid && variable->level > 1)
-      syntax::unsupported(result.position, "a pattern synonym with an argument of existential type");
-  };
-  store_.for_each_variable(environment_.scheme_of(*result.entity).type, refuse, result.position);
 }
 
 // A right section takes a polymorphic argument if its operator does.
@@ -291,6 +263,7 @@ void Inference::check_function(const std::vector<syntax::Clause>& clauses, Type*
 
 void Inference::check_clauses(const std::vector<syntax::Clause>& clauses, std::span<Type* const> arguments,
                               Type* result) {
+  const bool was_lazy = std::exchange(is_in_lazy_pattern_, false);
   for (const syntax::Clause& clause : clauses) {
     const size_t outer_variables = type_variables_.size();
     const size_t outer_openings = openings_.size();
@@ -307,6 +280,7 @@ void Inference::check_clauses(const std::vector<syntax::Clause>& clauses, std::s
     close_existentials(outer_openings);
     type_variables_.resize(outer_variables);
   }
+  is_in_lazy_pattern_ = was_lazy;
 }
 
 void Inference::check_guard(const syntax::Statement& guard) {
@@ -371,9 +345,9 @@ void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
       }
       break;
     case Kind::Con: {
-      Type* result = pattern.only_carries                            ? carrier_type(pattern, expected)
-                     : pattern.entity->constructor->is_existential() ? open_existential(pattern)
-                                                                     : infer(pattern);
+      if (pattern.only_carries) return check_carrier_pattern(pattern, expected);
+      Type* result =
+          pattern.entity->constructor->is_existential() ? open_existential(pattern) : infer(pattern);
       std::vector<Type*> fields(pattern.items.size());
       for (Type*& field : fields) store_.split_function(result, field, result, pattern.position);
       unify(expected, result, pattern.position);
@@ -406,7 +380,9 @@ void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
 
 void Inference::check_lazy_pattern(syntax::Pattern& pattern, Type* expected) {
   const size_t outer_openings = openings_.size();
+  const bool was_lazy = std::exchange(is_in_lazy_pattern_, true);
   check_pattern(pattern, expected);
+  is_in_lazy_pattern_ = was_lazy;
   if (openings_.size() == outer_openings) return;
   fail(pattern.position, "a binding or a lazy pattern cannot match an existential constructor: use `case`");
 }
@@ -419,15 +395,19 @@ Type* Inference::open_existential(const syntax::Pattern& pattern) {
   for (const Name name : scheme.variables) {
     variables.push_back(variables.size() < parameters ? fresh() : store_.rigid(name, level_ + 1));
   }
-  ++level_;
   std::vector<Predicate> context = scheme.context;
   for (Predicate& predicate : context) predicate = store_.substitute(predicate, variables, pattern.position);
-  provided_.insert(provided_.end(), context.begin(), context.end());
+  open_scope(pattern, context);
+  return store_.substitute(scheme.type, variables, pattern.position);
+}
+
+// The pattern's hidden types are rigid, and of the level that this enters.
+void Inference::open_scope(const syntax::Pattern& pattern, const std::vector<Predicate>& context) {
+  ++level_;
   const std::vector<Given> own =
       solver_.assume(context, out_.annotation_parameters[&pattern], pattern.position);
   givens_.insert(givens_.begin(), own.begin(), own.end());
   openings_.push_back({std::exchange(wanted_, {}), own.size()});
-  return store_.substitute(scheme.type, variables, pattern.position);
 }
 
 void Inference::close_existentials(size_t left_open) {

@@ -5,7 +5,7 @@
 // at that level afterwards is generalised. A binding with a signature is checked with the signature's
 // variables rigid, and so is an expression where a polytype is expected. What follows the match of an
 // existential constructor is one level deeper too, with its variables rigid. The methods are defined in
-// infer_binding.cc and infer_expression.cc.
+// infer_binding.cc, infer_expression.cc and infer_carrier.cc.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -72,9 +72,6 @@ class Inference {
   void check(const syntax::Expr& expr, Type* expected);
   void check_polymorphic(const syntax::Expr& expr, Type* expected);
   void check_application(const syntax::Expr& expr, Type* expected);
-  Type* carrier_type(const syntax::Expr& carrier, Type* expected,
-                     std::span<const syntax::Expr* const> results = {});
-  void refuse_if_existential(const syntax::Expr& result);
   void expect_left_operand(const syntax::Expr& section, Type* expected);
   void check_function(const std::vector<syntax::Clause>& clauses, Type* expected, Position position);
   void check_clauses(const std::vector<syntax::Clause>& clauses, std::span<Type* const> arguments,
@@ -85,6 +82,7 @@ class Inference {
   bool take_polytype(const syntax::Pattern& pattern, Type* polytype);
   void check_lazy_pattern(syntax::Pattern& pattern, Type* expected);
   Type* open_existential(const syntax::Pattern& pattern);
+  void open_scope(const syntax::Pattern& pattern, const std::vector<Predicate>& context);
   void close_existentials(size_t left_open);
   void check_typed_pattern(syntax::Pattern& pattern, Type* expected);
   Type* declared_polytype(const syntax::Pattern& pattern);
@@ -98,6 +96,13 @@ class Inference {
   Type* instantiate(const Scheme& scheme, const syntax::Expr& use);
   void want(Predicate predicate, const syntax::Expr& use);
   void unify(Type* expected, Type* actual, Position position);
+
+  // infer_carrier.cc
+  void check_carrier(const syntax::Expr& expr, Type* expected);
+  void check_carrier_pattern(syntax::Pattern& pattern, Type* expected);
+  std::vector<Type*> carried_types(const syntax::Expr& carrier, Type* expected);
+  Type* infer_carried(const syntax::Expr& result);
+  Type* package_if_needed(Type* results, const syntax::Expr& carrier);
 
   Type* hole() { return store_.hole(level_); }
   Type* fresh() { return store_.unknown(level_); }
@@ -114,7 +119,7 @@ class Inference {
   std::vector<Wanted> wanted_;  // By the innermost binding.
   std::vector<Given> givens_;   // By all the enclosing ones.
   std::vector<Opening> openings_;
-  std::vector<Predicate> provided_;  // By the constructors that this top-level group has matched.
+  bool is_in_lazy_pattern_ = false;
   TypeVariables type_variables_;
   absl::flat_hash_map<const Entity*, OpenVariable> open_;
   // MonoLocalBinds generalises only a group that uses nothing from outside whose type may be open: a

@@ -1,6 +1,9 @@
 // A pattern synonym's builder has the type `a -> b -> t`, and its matcher `t -> Maybe (a, b)`, under the same
 // variables and context. Each of these takes the synonym, and makes one of the two from the other. That
 // `Maybe` and its tuple may hold polytypes: no program can name a matcher, so only its own carriers see them.
+//
+// If a match hides types or provides a context, the `Maybe` holds a package of the arguments. The builder has
+// those among its own variables and context.
 #pragma once
 
 #include "types/environment.h"
