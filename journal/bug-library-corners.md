@@ -22,6 +22,7 @@ Each has its own small cause.
 | `floatToDigits` in a base other than 2 or 10 | It failed | The digits of `show`, in any base |
 | The default `scaleFloat`, by nearly `maxBound` | The exponent wrapped round | The count is bounded |
 | `the`, with an `==` that is not symmetric | The operands' order | GHC's |
+| `<>` on `NonEmpty`, the start of the default `foldr'` and of a `Seq`'s `foldl'`, `0 *` on `Natural`, the methods of `Proxy` | Stricter than GHC's. Found by 4,280 generated calls of instances on undefined values | As lazy |
 | `encodeFloat` of a long mantissa, with an exponent past 32 bits | GHC wraps the exponent round | The same |
 
 **Rejected without building.** Sorting the parses of `reads` by the length of what remains is quadratic for a long list, and never ends on a stream.
@@ -30,6 +31,6 @@ Each has its own small cause.
 
 **Left.** `seq` on an `Eval` still takes its steps. GHC's is a function inside, which here would let a step, and so a spark, run twice.
 
-**Tests.** `tests/programs/library/odd_corners.hs`, `extreme_counts.hs`, `other_bases.hs`, `failing/natural_from_enum.hs`, and the conformance check, which no longer excuses these names.
+**Tests.** `tests/programs/library/odd_corners.hs`, `extreme_counts.hs`, `other_bases.hs`, `lazy_instances.hs`, `failing/natural_from_enum.hs`, and the conformance check, which no longer excuses these names.
 
 **Cost.** None measured.

@@ -44,7 +44,7 @@ class Foldable t where
   foldMap f xs = foldr (\x rest -> mappend (f x) rest) mempty xs
   foldMap' f xs = foldl' (\acc x -> acc <> f x) mempty xs
   foldr f end xs = case foldMap (\x -> Outward (f x)) xs of Outward g -> g end
-  foldr' f end xs = foldl (\next x !acc -> next $! f x acc) id xs end
+  foldr' f end xs = foldl (\next x acc -> next $! f x acc) id xs end
   foldl f start xs = case foldMap (\x -> Inward (\acc -> f acc x)) xs of Inward g -> g start
   foldl' f start xs = foldr (\x next -> oneShot (\acc -> next $! f acc x)) id xs start
   foldr1 f xs = List.foldr1 f (toList xs)

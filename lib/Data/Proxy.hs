@@ -5,8 +5,19 @@ import Control.DeepSeq (NFData (..))
 import Data.Ix (Ix (..))
 import Lazuli.Monad (Alternative (..), MonadPlus, Semigroup (..))
 
--- | Only 'show' and 'rnf' evaluate one.
-data Proxy a = Proxy deriving (Show, Read, Enum, Bounded)
+-- | Only 'rnf' evaluates one.
+data Proxy a = Proxy deriving (Read, Bounded)
+
+instance Show (Proxy a) where
+  showsPrec _ _ = showString "Proxy"
+
+instance Enum (Proxy a) where
+  fromEnum _ = 0
+  toEnum n = if n == 0 then Proxy else error "Proxy.toEnum: 0 expected"
+  enumFrom _ = [Proxy]
+  enumFromThen _ _ = [Proxy]
+  enumFromTo _ _ = [Proxy]
+  enumFromThenTo _ _ _ = [Proxy]
 
 instance Eq (Proxy a) where
   _ == _ = True

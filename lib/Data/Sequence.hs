@@ -103,7 +103,9 @@ instance Foldable Seq where
   foldMap f = foldMapItems (const f)
   foldr = foldrItems
   foldl f start xs = foldrItems (flip f) start (mirror xs)
-  foldl' = foldlItems
+  foldl' f start xs = case viewl xs of
+    x :< rest -> foldlItems f (f start x) rest
+    EmptyL -> start
   toList xs = build (\cons nil -> foldrItems cons nil xs)
   length = size
   null = null

@@ -23,7 +23,7 @@ instance Read Natural where
 instance Num Natural where
   Natural a + Natural b = Natural (a + b)
   Natural a - Natural b = checked (a - b)
-  Natural a * Natural b = Natural (a * b)
+  Natural a * Natural b = Natural (if a == 0 then 0 else a * b)
   abs n = n
   signum (Natural n) = Natural (signum n)
   fromInteger = checked

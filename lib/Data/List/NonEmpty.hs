@@ -51,7 +51,7 @@ instance Traversable NonEmpty where
   traverse f ~(x :| xs) = (:|) <$> f x <*> traverse f xs
 
 instance Semigroup (NonEmpty a) where
-  (x :| xs) <> (y :| ys) = x :| (xs ++ y : ys)
+  (x :| xs) <> ys = x :| (xs ++ toList ys)
 
 instance NFData a => NFData (NonEmpty a) where
   rnf (x :| xs) = rnf x `seq` rnf xs
