@@ -103,7 +103,7 @@ void Fetcher::ask(Placeholder& record) {
   }
   if (record.is_lent()) return recall(record);
   spread_sightings(tables_);
-  for (; std::optional<Anchor> anchor = tables_.routes.anchor(record.route(), record.failures - 1);
+  for (; std::optional<Anchor> anchor = waypoints_.anchor(record.route(), record.failures - 1);
        ++record.failures) {
     if (ask_anchor(record, std::move(*anchor))) return;
   }

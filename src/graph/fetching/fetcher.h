@@ -29,6 +29,7 @@
 #include "graph/fetching/sheets.h"
 #include "graph/messages.h"
 #include "graph/packets/unpacker.h"
+#include "graph/repair/waypoints.h"
 #include "graph/segments/intakes.h"
 #include "graph/tables.h"
 
@@ -92,6 +93,7 @@ class Fetcher {
   void give_up(Placeholder& record);
 
   Tables& tables_;
+  Waypoints waypoints_{tables_};
   Unpacker& unpacker_;
   Intakes& intakes_;
   Sheets& sheets_;

@@ -20,7 +20,7 @@ Value Milestones::skip(Value start, Run& run) {
   std::vector<Value>& stones = road_from(start, run.field).stones;
   Value last = stones.back();
   for (uint64_t steps = 1; stones.size() <= wanted; ++steps) {
-    const std::optional<Value> field = next(last, run.field);
+    const std::optional<Value> field = step_to_evaluated(tables_, last, run.field);
     if (!field) break;
     last = *field;
     if (steps % kStepsPerStone == 0) stones.push_back(last);
@@ -49,9 +49,9 @@ Value Milestones::skip(Value start, Path& path) {
   return start;
 }
 
-std::optional<Value> Milestones::next(Value value, uint64_t step) const {
-  const std::optional<Value> field = take_step(value, step, tables_.code);
-  const Value object = field ? look(tables_.machine, *field) : Value{};
+std::optional<Value> step_to_evaluated(Tables& tables, Value value, uint64_t step) {
+  const std::optional<Value> field = take_step(value, step, tables.code);
+  const Value object = field ? look(tables.machine, *field) : Value{};
   return object.is_evaluated() && !object.is_immediate() ? std::optional(object) : std::nullopt;
 }
 
@@ -59,7 +59,7 @@ std::optional<Value> Milestones::walk(Value start, const Leg& leg) {
   for (const auto& [step, count] : leg) {
     Run run{step, count};
     for (start = skip(start, run); run.count > 0; --run.count) {
-      const std::optional<Value> field = next(start, step);
+      const std::optional<Value> field = step_to_evaluated(tables_, start, step);
       if (!field) return std::nullopt;
       start = *field;
     }

@@ -18,6 +18,9 @@
 
 namespace lazuli::graph {
 
+// Gives nothing unless the step leads to an evaluated object.
+std::optional<Value> step_to_evaluated(Tables& tables, Value value, uint64_t step);
+
 class Milestones : private heap::Roots {
  public:
   explicit Milestones(Tables& tables) : tables_(tables) { tables_.heap.add_roots(this); }
@@ -41,8 +44,7 @@ class Milestones : private heap::Roots {
     std::vector<Value> stones;
   };
 
-  // These give nothing unless they come to an evaluated object.
-  [[nodiscard]] std::optional<Value> next(Value value, uint64_t step) const;
+  // Gives nothing unless it comes to an evaluated object.
   std::optional<Value> walk(Value start, const Leg& leg);
 
   Road& road_from(Value start, uint64_t step);

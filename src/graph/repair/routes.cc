@@ -123,6 +123,13 @@ Anchor Routes::read_anchor(Value link, Path path) {
   return anchor;
 }
 
+uint64_t Routes::length(Value route) { return route.is_immediate() ? 0 : links_in(route); }
+
+std::optional<Run> Routes::run_of(Value route) {
+  if (route.is_immediate() || route.header().low() != kRun) return std::nullopt;
+  return Run{route.raw(kFirst), route.raw(kSecond)};
+}
+
 uint64_t Routes::birth(Value route) { return route.is_immediate() ? UINT64_MAX : route.raw(kBirth); }
 
 bool Routes::has_recipe(Value route) { return birth(route) < kNoRecipe; }

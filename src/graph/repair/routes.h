@@ -70,6 +70,10 @@ class Routes {
 
   // Counts from 0.
   std::optional<Anchor> anchor(Value route, size_t number);
+  // The links on its longest way.
+  static uint64_t length(Value route);
+  // If its nearest link is a run. The rest of the route is then that link's pointer.
+  static std::optional<Run> run_of(Value route);
   // Whether anchor() has given out a recipe since the last call.
   bool take_use() { return std::exchange(was_used_, false); }
   // Tells when its first recipe was made, or without one its last anchor.

@@ -1,7 +1,6 @@
 """What is shared stays shared, is evaluated once, and crosses links in few and bounded steps."""
 
 from harness import wait_for
-from known_bugs import known_bug
 from stage import PROGRAMS, assert_as_under_eval, final_status, run_as_under_eval, setting_up
 
 
@@ -40,7 +39,6 @@ def test_core_9_so_is_one_with_two_constructors(make_cluster):
     assert_list_is_repaired(make_cluster, [PROGRAMS / "MixedCells.hs", "--", 300, 350_000])
 
 
-@known_bug("core-9", "each element's path has two runs for each odd cell, and is built and sent whole", sometimes=True)
 def test_core_9_and_in_about_the_time_of_one_with_one(make_cluster):
     def repaired(odd_one_in, seconds):
         with setting_up():

@@ -1,5 +1,6 @@
 #include "graph/repair/milestones.h"
 
+#include "graph/repair/waypoints.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {
@@ -53,6 +54,28 @@ TEST_F(MixedList, IsWalkedOnlyOnceAlsoAfterCollections) {
   for (const bool is_major : {false, true}) {
     node_.machine.heap().collect(is_major);
     for (int64_t cell = 0; cell < kLength; ++cell) expect_short_walk_to(cell * 7 % kLength);
+  }
+}
+
+TEST_F(MixedList, EachCellIsAskedForByAShortPathAlsoAfterCollections) {
+  Waypoints waypoints(tables_);
+  // Nothing traces the recipes of these tables, so after a collection only the waypoints lead anywhere.
+  std::vector<heap::Handle> routes;
+  routes.push_back(node_.keep(tables_.routes.from_recipe(head_.get())));
+  for (int64_t cell = 1; cell < kLength; ++cell)
+    routes.push_back(node_.keep(tables_.routes.extend(routes.back().get(), {tail_of(cell - 1), 1})));
+  const auto expect_short_path_to = [&](int64_t cell) {
+    const Anchor anchor = waypoints.anchor(routes[cell].get(), 0).value_or(Anchor{});
+    int64_t left = 0;
+    for (const graph::Run& run : anchor.path) left += static_cast<int64_t>(run.count);
+    EXPECT_LE(anchor.path.size(), 2);
+    ASSERT_TRUE(anchor.value.has_value());
+    EXPECT_EQ(anchor.value->pointer(0), Value::small_word(cell - left));
+  };
+  expect_short_path_to(kLength - 1);
+  for (const bool is_major : {false, true}) {
+    node_.machine.heap().collect(is_major);
+    for (int64_t cell = 0; cell < kLength; ++cell) expect_short_path_to(100 + cell * 7 % (kLength - 100));
   }
 }
 
