@@ -45,29 +45,41 @@ void Observer::look_at(size_t node, Gaze& gaze) {
     if (job->evaluation() == nullptr) continue;
     job->evaluation()->global_heap().observe([&](const net::Peer& origin, uint64_t slot, Value value) {
       objects_left_ = gaze.objects_per_value;
-      const bool agrees = see(absl::HashOf(run, origin, slot), value, gaze.depth);
+      see({.place = absl::HashOf(run, origin, slot), .origin = &origin, .slot = slot}, value, gaze.depth);
       gaze.credit -= gaze.objects_per_value - objects_left_;
-      if (agrees || !disagreement_.empty()) return;
-      disagreement_ = fmt::format("{} has another value than was seen before for slot {} of {}",
-                                  cluster_.address(node).str(), slot, origin.address.str());
     });
+    compare_sights(node);
   }
 }
 
-bool Observer::see(uint64_t place, Value value, int depth) {
-  if (objects_left_ == 0) return true;
+void Observer::see(Sight sight, Value value, int depth) {
+  if (objects_left_ == 0) return;
   --objects_left_;
   value = follow(value);
-  if (!value.is_evaluated()) return true;
-  const uint64_t head = head_of(value);
-  if (heads_.try_emplace(place, head).first->second != head) return false;
-  if (value.is_immediate() || depth == 0) return true;
+  if (!value.is_evaluated()) return;
+  sight.head = head_of(value);
+  sights_.push_back(sight);
+  if (value.is_immediate() || depth == 0) return;
   // The elements of an array may be copies, which have no addresses of their own.
   const size_t count = value.header().pointer_count();
+  const uint64_t above = sight.place;
   for (size_t field = 0; field < count; field += 1 + count / kFields) {
-    if (!see(absl::HashOf(place, field), value.pointer(field), depth - 1)) return false;
+    sight.place = absl::HashOf(above, field);
+    see(sight, value.pointer(field), depth - 1);
   }
-  return true;
+}
+
+// The table is far larger than a cache. Waiting for each place in turn took a third of a long run's time (K21).
+void Observer::compare_sights(size_t node) {
+  constexpr size_t kAhead = 16;
+  for (size_t index = 0; index < sights_.size() && disagreement_.empty(); ++index) {
+    if (index + kAhead < sights_.size()) heads_.prefetch(sights_[index + kAhead].place);
+    const Sight& sight = sights_[index];
+    if (heads_.try_emplace(sight.place, sight.head).first->second == sight.head) continue;
+    disagreement_ = fmt::format("{} has another value than was seen before for slot {} of {}",
+                                cluster_.address(node).str(), sight.slot, sight.origin->address.str());
+  }
+  sights_.clear();
 }
 
 }  // namespace lazuli::simulation

@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "simulation/cluster.h"
 
@@ -34,12 +35,21 @@ class Observer {
     int64_t credit = 0;  // In objects that it may read.
   };
 
+  // `place` is a hash of an address and of a path from it.
+  struct Sight {
+    uint64_t place;
+    uint64_t head;
+    const net::Peer* origin;
+    uint64_t slot;
+  };
+
   void look_at(size_t node, Gaze& gaze);
-  // `place` is a hash of an address and of a path from it. Returns whether the value agrees.
-  bool see(uint64_t place, Value value, int depth);
+  void see(Sight sight, Value value, int depth);
+  void compare_sights(size_t node);
 
   Cluster& cluster_;
   absl::flat_hash_map<uint64_t, uint64_t> heads_;  // By place.
+  std::vector<Sight> sights_;                      // That have yet to be compared.
   std::array<Gaze, 2> gazes_{Gaze{.depth = 3, .objects_per_event = 40},
                              Gaze{.depth = 64, .objects_per_value = 256, .objects_per_event = 10}};
   int64_t objects_left_ = 0;  // Of the value that is being read.
