@@ -39,3 +39,8 @@ those below a joint, and 18 of 360 seeds of `idioms` failed. There the home can 
 
 **Still open.** A thunk that waits for an attempt, and a joint, cannot be detached: both have given wrong answers or crashes when they were. A thunk that is lost to the search
 has no name on any node, so nothing can tell that it ran twice. Nor can it for a cheap one. `searched` and `cheap` are expected to fail.
+
+## A seed that is not explained
+
+In seed 9039641 at 67ed4f0, the thunk overran as it should, and the search ended without finding it. No object with an address led to it, and no copy that had grown had been collected. Its node had shed its
+copies four times, and had given back three loans. So it is probably one of the two exceptions that the manual lists: an eviction, or a thunk that went along with a loan. The fixes above would not have stopped it.

@@ -1,5 +1,5 @@
-// Remembers which objects of this heap the links of long routes have led to. The elements of a lost list share
-// most of their routes, so each then needs a path only from the last such object. Not thread-safe. Its
+// Remembers which objects of this heap the links of long routes have led to. The elements of a lost list
+// share most of their routes, so each then needs a path only from the last such object. Not thread-safe. Its
 // references are weak.
 #pragma once
 

@@ -1,6 +1,7 @@
 """What is shared stays shared, is evaluated once, and crosses links in few and bounded steps."""
 
 from harness import wait_for
+from known_bugs import known_bug
 from stage import PROGRAMS, assert_as_under_eval, final_status, run_as_under_eval, setting_up
 
 
@@ -20,6 +21,18 @@ def test_graph_6_a_slow_lazy_list_is_read_in_few_round_trips(make_cluster):
 def test_core_23_so_is_one_in_a_heap_that_is_half_full(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=100M")
     assert run_as_under_eval(cluster, "LookUps", 60, 20000, seconds=100)["stats"]["fetch_round_trips"] < 1000
+
+
+@known_bug("K31", "a tail that is not a last field counts as a tree's depth", sometimes=True)
+def test_k31_so_is_one_whose_tail_comes_first(make_cluster):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=200M")
+    assert run_as_under_eval(cluster, "Transfers", "snoc", 50000, seconds=100)["stats"]["fetch_round_trips"] < 500
+
+
+@known_bug("K31", "an array moves whole", sometimes=True)
+def test_k31_a_few_look_ups_move_little_of_an_array(make_cluster):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=200M")
+    assert run_as_under_eval(cluster, "Transfers", "array", 10**6, seconds=100)["stats"]["graph_bytes_sent"] < 2e6
 
 
 def assert_list_is_repaired(make_cluster, command):
