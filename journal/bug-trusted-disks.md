@@ -20,6 +20,9 @@ every summary if those differ. `merged from both peers` also waits until every l
 | Scan at all three and take the union | Not built. It needs all three to be up, or the damaged copy may be the only one in reach |
 | A survey that looks up each row through the index, and back | Built first, in d320ba9. 11.5 s for 300,000 records at a load average of 74, nearly all in random reads. Two passes in order took 2.2 to 2.7 s at a load of 47 |
 
+**Of the same kind,** from leads of the tester of clients' records. A replica went on committing to a write-ahead log that had been deleted, and so was no copy at all after a kill: the log and its index
+must now be in place too (`test_a_log_that_is_deleted_*`). And a small, idle store was scrubbed from SQLite's cache, which each pass now empties (`SqliteDiskTest.EachCheckReads*`).
+
 **Tests.** `tests/cluster/test_store_damage.py`, on real files, and `Damage.*` in the simulator. Outside the suite, 299 random flips in pages' headers and
 cells each ended with a replica that held everything and took a write: 199 files were set aside, 30 lost a row, and 70 flips did no harm.
 

@@ -108,6 +108,16 @@ def test_a_replica_outlives_a_cut_index_of_its_log_and_a_deleted_folder(replicas
                                                         "--listen", replicas.addresses[0])
 
 
+@pytest.mark.parametrize("suffix", ["wal", "shm"])
+def test_a_log_that_is_deleted_under_a_running_replica_is_noticed(replicas, suffix):
+    replicas.save("old")
+    held = replicas.settle()
+    (replicas.data(0) / f"store.db-{suffix}").unlink()
+    wait_for(lambda: replicas.log(0).count(MERGED) == 2, "another merge", seconds=20)
+    replicas.stop(0, how=signal.SIGKILL)
+    assert replicas.records(0) >= held
+
+
 def test_record_23_a_cached_program_in_place_of_cached_blocks_is_a_miss(replicas):
     replicas.save("first")
     replicas.stop(*ALL)

@@ -91,6 +91,7 @@ class Disk {
   // What the latest check has found of all that later writes will rely on. One begins whenever the table is
   // opened, and judges it as it was before any write.
   virtual Structure structure() { return Structure::kSound; }
+  // Begins another. Records are then read from the disk again, too.
   virtual void check_structure() {}
 
   // Drops all that it has cached, and makes an empty table if there is none. Writes that are waiting fail. If

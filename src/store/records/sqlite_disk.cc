@@ -201,7 +201,9 @@ uint64_t SqliteDisk::free_bytes() { return room_.free_bytes(); }
 Disk::Structure SqliteDisk::structure() { return check_ ? check_->verdict() : Structure::kUnchecked; }
 
 void SqliteDisk::check_structure() {
-  if (check_) check_->begin();
+  if (!check_) return;
+  check_->begin();
+  reader_->drop_cache();
 }
 
 bool SqliteDisk::tidy(bool has_shrunk) {

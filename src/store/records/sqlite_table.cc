@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <bit>
@@ -154,6 +155,7 @@ SqliteTable::SqliteTable(const std::filesystem::path& file) : file_(file) {
   // A killed process can leave a commit that was written but never synced. This syncs it before it is relied
   // on. It may fail on a full disk, but only after that.
   checkpoint(false);
+  opened_log_ = log_inodes();
 }
 
 // The version in the header has no checksum, and a dump leaves it out. The note has it too, with a checksum.
@@ -186,11 +188,24 @@ void SqliteTable::make_shrinkable() {
   checkpoint(true);
 }
 
-// SQLite would go on with a file that no later start can find.
+// Of the write-ahead log and its index, or 0 for one that is missing.
+std::pair<uint64_t, uint64_t> SqliteTable::log_inodes() const {
+  const auto inode = [this](const char* suffix) -> uint64_t {
+    struct stat status{};
+    if (stat((file_.string() + suffix).c_str(), &status) == 0) return status.st_ino;
+    if (errno != ENOENT) throw DiskUnreadable("{}{}: {}", file_.string(), suffix, system_reason());
+    return 0;
+  };
+  return {inode("-wal"), inode("-shm")};
+}
+
+// SQLite would go on with a file or a log that no later start can find.
 bool SqliteTable::is_in_place() {
   int has_moved = 0;
   sqlite3_file_control(database_.get(), nullptr, SQLITE_FCNTL_HAS_MOVED, &has_moved);
-  return has_moved == 0;
+  // A file that has only just been given a log has none until its first transaction.
+  if (opened_log_.first == 0 || opened_log_.second == 0) opened_log_ = log_inodes();
+  return has_moved == 0 && log_inodes() == opened_log_;
 }
 
 bool SqliteTable::checkpoint(bool cut) {
@@ -212,8 +227,10 @@ void SqliteTable::drop_snapshot() {
   // An interruption may meet this too.
   while (sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr) == SQLITE_INTERRUPT) {
   }
-  sqlite3_db_release_memory(database_.get());
+  drop_cache();
 }
+
+void SqliteTable::drop_cache() { sqlite3_db_release_memory(database_.get()); }
 
 void SqliteTable::check_structure() {
   Query findings = query("PRAGMA quick_check(1)");

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "store/records/disk.h"
 
@@ -47,6 +48,8 @@ class SqliteTable : public Table {
   // Between these two, it sees no commits. If the first fails, the next read takes a snapshot of its own.
   void take_snapshot();
   void drop_snapshot();
+  // The next reads come from the file.
+  void drop_cache();
   // Reads every page. Throws as any other call does.
   void check_structure();
   // Makes the call in hand throw Error. It may be called on any thread.
@@ -67,7 +70,10 @@ class SqliteTable : public Table {
   void check_version();
   void check(int code) const;
 
+  [[nodiscard]] std::pair<uint64_t, uint64_t> log_inodes() const;
+
   std::filesystem::path file_;
+  std::pair<uint64_t, uint64_t> opened_log_;
   std::unique_ptr<sqlite3, Close> database_;
   std::map<std::string_view, std::unique_ptr<sqlite3_stmt, Close>> statements_;  // By their literals.
 };

@@ -29,6 +29,9 @@ bool JobService::may_show(const View& view, const JobRecord& job) const {
 Task<JobView> JobService::read_for(const net::Identity& identity, Hash id, bool followed) {
   JobView seen = co_await read_job(quorum_, id);
   if (!seen.job && !seen.deleted) seen.view.require_certain();
+  // A tombstone of release 0.3.0 or before names no user.
+  const JobRecord remains = seen.view.get<JobRecord>(Kind::kTombstone, id).value_or(JobRecord());
+  if (!remains.user().empty() && !may_see(identity, remains)) no_such_job(id);
   if (seen.job && !may_see(identity, *seen.job)) no_such_job(id);
   if (seen.job && !followed && !may_show(seen.view, *seen.job)) throw_uncertain();
   co_return seen;
@@ -346,7 +349,7 @@ Task<> JobService::remove(const net::Identity& identity, const Remove& request) 
   if (const auto remains = seen.view.get<JobRecord>(Kind::kTombstone, id)) {
     co_await quorum_.write_back(seen.view);
     co_await remove_upload(*remains);
-    if (request.is_retry()) co_return;
+    if (request.is_retry() && !remains->user().empty()) co_return;
     deleted_job(id);
   }
   if (!seen.job || !seen.outcome) seen = co_await look_up(identity, id);

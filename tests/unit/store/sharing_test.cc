@@ -57,6 +57,19 @@ TEST_F(Sharing, AnotherUsersJobDoesNotExist) {
   }
 }
 
+TEST_F(Sharing, NorDoesOneThatAnotherUserHasDeletedEvenToASecondTry) {
+  const Hash job = world.submit({}, ann);
+  world.wait(job);
+  world.run(ann, ann.session->remove(job));
+  std::array<Request, 2> requests;
+  requests[0].mutable_get_status()->set_job(bytes_of(job));
+  requests[1].mutable_remove()->set_job(bytes_of(job));
+  requests[1].mutable_remove()->set_is_retry(true);
+  for (const Request& request : requests) EXPECT_THAT(ask(bob, request), StartsWith("1: there is no job"));
+  EXPECT_THAT(ask(ann, requests[0]), HasSubstr("has been deleted"));
+  EXPECT_EQ(ask(ann, requests[1]), "0");
+}
+
 TEST_F(Sharing, OneKeyNamesDifferentJobsForDifferentUsers) {
   EXPECT_NE(world.submit({.key = "k"}, ann), world.submit({.key = "k"}, bob));
 }

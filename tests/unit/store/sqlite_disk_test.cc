@@ -253,6 +253,18 @@ TEST_F(SqliteDiskTest, AFileOfRubbishIsSetAside) {
   EXPECT_TRUE(std::filesystem::exists(folder / "damaged-store.db"));
 }
 
+TEST_F(SqliteDiskTest, EachCheckReadsRecordsFromTheFileAgain) {
+  const Record record = chunk(0, 1000);
+  write([&](Table& table) { table.put(record); });
+  const size_t place = closed_file().find(record.value());
+  reopen();
+  ASSERT_EQ(verdict(), Disk::Structure::kSound);
+  ASSERT_TRUE(is_intact(disk->synced().get(record.key()).value()));
+  std::fstream(folder / "store.db").seekp(static_cast<std::streamoff>(place)).put('y');
+  disk->check_structure();
+  EXPECT_FALSE(is_intact(disk->synced().get(record.key()).value()));
+}
+
 // record-28
 TEST_F(SqliteDiskTest, ALogThatAReaderMadeLongIsCutWithoutAnotherWrite) {
   const auto log_bytes = [&] { return std::filesystem::file_size(folder / "store.db-wal"); };
