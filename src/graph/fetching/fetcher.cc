@@ -51,9 +51,10 @@ void Fetcher::want(Value remote, bool demanded, uint64_t task) {
   for (Placeholder* follower : followers) fetch_ahead(follower, false);
   // A scan grows by itself. A small one may only be the first branch of many.
   const Wish& wish = record->wish;
+  // A part of a sheet has a wish even without a frontier.
+  const bool is_only_way = record->frontier && record->frontier->members.size() == 1;
   const bool is_scan =
-      wish.order == Order::Spine ||
-      (wish.goes_on && (wish.budget_bytes >= kLargePacketBytes || record->frontier->members.size() == 1));
+      wish.order == Order::Spine || (wish.goes_on && (wish.budget_bytes >= kLargePacketBytes || is_only_way));
   const Intakes::Wait wait = is_new ? intakes_.count_wait(*record, task) : Intakes::Wait::Old;
   if (record->asked == kNoPeer && !intakes_.defers(*record, wait, is_scan)) ask(*record);
 }

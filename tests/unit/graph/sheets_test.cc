@@ -1,3 +1,5 @@
+#include "graph/fetching/fetcher.h"
+#include "graph/segments/outlets.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {
@@ -78,6 +80,27 @@ TEST_F(Sheet, APurchaseFromANodeThatDiesIsRepairedOnlyWhenItIsNeeded) {
   heaps_[0].graph.on_blocked(part(5, 5), true);
   heaps_.settle();
   EXPECT_EQ(heaps_[0].graph.counters().repairs, 1);
+}
+
+// A part that a deposit mentions belongs to no packet's frontier.
+TEST(LazyPart, MayBeNeededAfterItsPurchaseThoughItHasNoFrontier) {
+  Heaps heaps(2);
+  Tables tables({.self = Heaps::peer(0), .root = Heaps::peer(0)}, heaps[0].machine, heaps[0]);
+  Unpacker unpacker(tables);
+  Segments segments(tables);
+  Outlets outlets(tables, segments, {});
+  Intakes intakes(tables, segments, outlets);
+  Sheets sheets(tables);
+  Fetcher fetcher(tables, unpacker, intakes, sheets);
+  const PeerId maker = tables.links.id_of(Heaps::peer(1));
+  const Placeholder& part =
+      tables.placeholders.make({.address = {maker, 1},
+                                .source = maker,
+                                .is_lazy = true,
+                                .wish = {.budget_bytes = kFirstPacketBytes, .goes_on = true}},
+                               {});
+  fetcher.want(part.remote, /*demanded=*/true);
+  EXPECT_EQ(part.asked, maker);
 }
 
 TEST(OwnResults, AReaderOfOneColumnGetsNoOtherFromTheMakerOfTheSparks) {
