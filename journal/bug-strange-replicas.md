@@ -21,7 +21,8 @@ resumed from a snapshot admitted a revoked credential and denied a saved job.
 - A peer on an old backup may have lost the second copy too, and nothing shows that (record-20, found by the tester of clients' records, a model; `test_record_20_*`). So until a peer has been merged, a tombstone
   for one of its jobs is kinship if that job's key is of the kind that clients make up. With only `--id` jobs the folder is still refused, and the message gives both choices alike.
 - The records of a damaged file went into a new file, which had the name. They now have only the name that the damaged file had, and without one they are compared like any others.
-  A replica's own file passes if one job, user or module is left of it, or if what is left is no news. So only a write that no peer has, among ruins that include the note, gets it refused.
+  At first that refused a replica's own file, of which only chunks were left, one of them unacknowledged (record-29, found by the tester of clients' records, a model; `test_record_29_*`). An upload's records
+  now show kinship too, and scraps that show nothing are left aside, which is right whoever wrote them. A file is still refused if its only job, user or module is one that no peer has: that may be a last copy.
 - Replicas tell each other which of the receiver's starts they have seen end, and how old its present one must be by their own clocks. One that does not
   fit begins a new life, before it answers or counts an answer.
 - That missed a machine that was never restarted and whose clock ran on, even where a peer had heard from it after the snapshot. To that machine the undone time is a gap between two steps.

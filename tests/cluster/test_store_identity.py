@@ -147,6 +147,23 @@ def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_beside_a_new
     assert replicas.settle() == held
 
 
+def test_record_29_a_file_of_which_too_little_is_left_to_be_known_is_mended_from_the_peers(replicas, tmp_path):
+    """All that is left is a record that neither peer has. It does not spread, since it may be another cluster's."""
+    load_old_store(tmp_path / "old")
+    sql(tmp_path / "old/store.db", "DELETE FROM records WHERE substr(key, 1, 1) != x'44'")
+    sql(tmp_path / "old/store.db", "VACUUM")
+    with bytes_of(tmp_path / "old/store.db") as data:
+        data[0] ^= 1
+    replicas.save("ours")
+    held = replicas.settle()
+    replicas.stop(0)
+    shutil.rmtree(replicas.data(0))
+    (tmp_path / "old").rename(replicas.data(0))
+    assert start_on(replicas, replicas.data(0))
+    assert replicas.settle() == held
+    assert (replicas.data(0) / "damaged-store.db").read_bytes() == data
+
+
 def test_operator_5_an_old_backup_is_taken_by_a_cluster_that_holds_nothing(replicas, tmp_path):
     load_old_store(tmp_path / "old")
     replicas.stop(0)

@@ -48,7 +48,7 @@ Task<> Kinship::watch() {
     const Verdict verdict = co_await judge();
     if (life != ledger_.life()) continue;
     if (verdict == Verdict::kOwn) ledger_.take_name();
-    is_foreign_ = verdict == Verdict::kForeign;
+    is_foreign_ = verdict == Verdict::kForeign || (verdict == Verdict::kScraps && !ledger_.forgo_salvage());
   }
 }
 
@@ -59,12 +59,12 @@ Task<Kinship::Verdict> Kinship::judge() {
   bool has_merged_peer = false;
   bool are_peers_empty = true;
   bool has_news = false;
+  Verdict if_not_own = Verdict::kScraps;
   for (std::string key; !answering.empty() && ledger_.state() == Ledger::State::kUnnamed;) {
     const std::vector<Record> page = ledger_.contents().scan("", key, kPageRecords);
     if (page.empty() && !has_news) co_return Verdict::kOwn;
     if (page.empty() && answering.size() == kReplicas - 1)
-      co_return are_peers_empty || (has_refilling_peer && !has_merged_peer) ? Verdict::kOwn
-                                                                            : Verdict::kForeign;
+      co_return are_peers_empty || (has_refilling_peer && !has_merged_peer) ? Verdict::kOwn : if_not_own;
     if (page.empty()) break;
     key = page.back().key();
     Request request;
@@ -80,7 +80,11 @@ Task<Kinship::Verdict> Kinship::judge() {
       are_peers_empty = are_peers_empty && reply.is_empty();
       for (const Record& summary : reply.records()) ++lacking_peers[summary.key()];
     }
-    for (const auto& [lacked, count] : lacking_peers) has_news = has_news || count == answering.size();
+    for (const auto& [lacked, count] : lacking_peers) {
+      if (count != answering.size()) continue;
+      has_news = true;
+      if (is_unique_to_a_cluster(kind_of(lacked))) if_not_own = Verdict::kForeign;
+    }
   }
   co_return Verdict::kUnknown;
 }
@@ -102,7 +106,9 @@ Reply Kinship::answer(const Records& summaries) const {
   for (const Record& summary : summaries.records()) {
     if (!is_key(summary.key())) refuse("a record is malformed");
     const std::optional<Record> own = held.summary(summary.key());
-    if (own && own->checksum() == summary.checksum() && is_unique_to_a_cluster(kind_of(own->key())))
+    if (own && own->checksum() == summary.checksum() &&
+        (is_unique_to_a_cluster(kind_of(own->key())) ||
+         held.summary(key_of(Kind::kUpload, folder_of(own->key())))))
       reply.set_is_kin(true);
     if (kind_of(summary.key()) == Kind::kTombstone && holds_job_of_random_key(folder_of(summary.key())))
       reply.set_is_kin(true);

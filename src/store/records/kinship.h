@@ -3,7 +3,8 @@
 //
 // Until it is known, the ledger is unnamed, and nothing is copied to it or from it. The folder is taken if
 //
-//   - a peer has the very same record of a job, a user or a module. Those carry random numbers or times;
+//   - a peer has the very same record of a job, a user, a module or an upload. Those carry random numbers or
+//   times;
 //   - or it has deleted a job that a peer holds, and whose key was random;
 //   - or each of its records is no news to some peer, so that it changes nothing;
 //   - or neither peer holds anything that it could spoil;
@@ -12,6 +13,9 @@
 // Otherwise, once both have answered, it is refused. If neither has lost its data, whatever this cluster had
 // acknowledged from the folder would be on a peer too. And one that has been merged has copied all that was
 // at this address, from a folder that had the name by then.
+//
+// Damage can leave too little of a replica's own file to be known. So what was saved from a damaged file is
+// refused only for a job, a user or a module that both peers lack. Anything else is left aside.
 #pragma once
 
 #include "store/records/ledger.h"
@@ -29,7 +33,7 @@ class Kinship {
   [[nodiscard]] Reply answer(const Records& summaries) const;
 
  private:
-  enum class Verdict : uint8_t { kUnknown, kOwn, kForeign };
+  enum class Verdict : uint8_t { kUnknown, kOwn, kForeign, kScraps };
 
   [[nodiscard]] bool holds_job_of_random_key(const Hash& id) const;
   Task<> watch();

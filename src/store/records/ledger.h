@@ -108,11 +108,13 @@ class Ledger {
     return record && record->position() <= shared_position_;
   }
 
-  // These four are for kinship.h. The first two work while it is unnamed, and not while some may be set
+  // These five are for kinship.h. The first two work while it is unnamed, and not while some may be set
   // aside.
   [[nodiscard]] const Catalog& contents() const;
   std::optional<Record> peek(const std::string& key);
   void take_name();
+  // If its records were saved from a damaged file, sets them aside too, begins empty, and returns true.
+  bool forgo_salvage();
   [[nodiscard]] DiskNote::Past past() const { return past_; }
 
   // For when the replica may have forgotten something, though its disk is sound.
@@ -177,6 +179,7 @@ class Ledger {
   uint64_t damage_count_ = 0;
   std::set<std::string> suspects_;  // Keys whose reads went wrong.
   bool must_set_aside_ = false;
+  bool must_forgo_salvage_ = false;
   bool has_set_aside_ = false;         // And has not merged from both peers since.
   bool has_unread_parts_ = false;      // Of what was set aside.
   std::set<std::string> unannounced_;  // Keys that on_stored_ has yet to hear of.

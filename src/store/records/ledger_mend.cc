@@ -71,6 +71,16 @@ void Ledger::on_damage(std::string_view reason) {
   executor_.spawn(mend());
 }
 
+bool Ledger::forgo_salvage() {
+  if (!has_set_aside_) return false;
+  ++opening_;
+  state_ = State::kClosed;
+  must_set_aside_ = must_forgo_salvage_ = true;
+  begin_life();
+  executor_.spawn(mend());
+  return true;
+}
+
 Task<> Ledger::mend() {
   std::string last_reason;
   for (int failed_reads = 0;;) {
@@ -83,7 +93,13 @@ Task<> Ledger::mend() {
         must_set_aside_ = false;
         suspects_.clear();
         failed_reads = 0;
-        spdlog::warn("the database has been set aside, and its sound records will be saved");
+        if (std::exchange(must_forgo_salvage_, false)) {
+          disk_.end_salvage();
+          spdlog::warn(
+              "nothing left in the damaged database shows whose it is, so all is copied from the peers");
+        } else {
+          spdlog::warn("the database has been set aside, and its sound records will be saved");
+        }
       }
       disk_.reopen();
       has_opened = true;
