@@ -63,7 +63,9 @@ rounds problem board = deep 0 0 (Wide minBound 0 0 unbegun) unbegun
         growth = 4 ^ min 15 (number - repeats)
         micros = 64000 * growth
         turn tag time = Turn board tag time (4096 * growth)
-        after = pass problem (turn (2 * number) micros) maxBound before {isTroubled = False}
+        -- What was overdue waits behind the rest for this one turn, and only in the deep search.
+        left = if isTroubled before then before {isTroubled = False} else leftFirst before
+        after = pass problem (turn (2 * number) micros) maxBound left
         share = if isNothing (best after) || isTroubled after then micros else micros `div` 16
 
         widen this !current
@@ -74,7 +76,7 @@ rounds problem board = deep 0 0 (Wide minBound 0 0 unbegun) unbegun
               continue (repeats + fromEnum isWasted) current {stride = stride current `div` 4, soFar = unbegun {best = best report}}
           | otherwise = deep (number + 1) repeats current {soFar = report} after {best = best report}
           where
-            report = pass problem this (ceilingOf current) (soFar current)
+            report = pass problem this (ceilingOf current) (leftFirst (soFar current))
             -- A round that both searches spent on what may be losers says nothing of how long the winner needs. A
             -- ceiling overshoots many times as it closes in, so rounds that grew for that would grow out of all bounds.
             isWasted = isTroubled after && isTroubled report && repeats < maxRepeats

@@ -6,9 +6,10 @@
 -- A report depends on timing, but any report is true: its best is a solution, and whatever could beat that is open
 -- or was cut off by the ceiling. A spark's report is one flat object, so that no reader can get a part of one
 -- evaluation and, after a repair, a part of another.
-module Lazuli.Search.Pass (Turn (..), Report (..), unbegun, pass, isOver) where
+module Lazuli.Search.Pass (Turn (..), Report (..), unbegun, leftFirst, pass, isOver) where
 
 import Control.Parallel (par, pseq)
+import Data.List (sortOn)
 import Lazuli.Prim (Bytes)
 import Lazuli.Search.Board
 import Lazuli.Search.Dive
@@ -83,6 +84,16 @@ explore this scene (todo : others) = later `par` report `pseq` report `beside` u
 -- | What has met trouble is left for last. A node that never ends would otherwise use up every turn before the rest begins.
 beside :: Report -> Report -> Report
 beside first second = if isTroubled first then second <> first else first <> second
+
+-- | Undoes 'beside'. Only a search that goes from the left is sure to end, since any amount may tie with the winner on its right.
+leftFirst :: Report -> Report
+leftFirst report = report {open = sorted (open report)}
+  where
+    sorted = map within . sortOn place
+    place (Fresh index _ _) = index
+    place (Below index _ _) = index
+    within (Below index cost todos) = Below index cost (sorted todos)
+    within todo = todo
 
 diveMicros, patienceMicros :: Int
 diveMicros = 2000

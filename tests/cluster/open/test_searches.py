@@ -32,6 +32,12 @@ def test_core_22_losers_that_never_end_do_not_make_the_rounds_grow(node, place):
     assert node.ok("run", "--time-limit=140", PROGRAMS / "EndlessLosers.hs", "--", 1000, place) == "Just Winner\n"
 
 
+@pytest.mark.parametrize("others", ["cheap", "endless"])
+def test_core_24_a_slow_winner_is_not_starved_by_what_ties_on_its_right(node, others):
+    command = [PROGRAMS / "SlowWinner.hs", "--", 2 * 10**8, others]
+    assert node.ok("run", "--time-limit=140", *command) == "Just (Winner 1)\n"
+
+
 def test_core_4_a_sparked_search_that_main_needs_is_not_starved(make_cluster):
     cluster = make_cluster(1, "--threads=2", "--node-memory=200M")
     command = ["--time-limit=100", PROGRAMS / "StarvedSearch.hs", "--", "table", 27]
