@@ -253,6 +253,23 @@ TEST_F(NodesAway, AJobFailsIfLinksAreCutForGood) {
   EXPECT_THAT(lab_.final_answer().error, HasSubstr("out of memory"));
 }
 
+// The rest of the list is on nodes that are too full to keep what their repairs pass.
+TEST(Deposits, RepairsOfWhatNobodyCanMakeAgainDoNotChaseEachOther) {
+  const Program program = workload("lifetimes", {"hoard", "60000", "0"});
+  const Answer expected = program.evaluate();
+  for (size_t step = 1; step < 5; ++step) {
+    Lab lab(program, 5, kMiB);
+    ASSERT_TRUE(
+        lab.run_until_answered(kNever, [&] { return lab.deposited_bytes(lab.root().value_or(0)) > kMiB; }));
+    lab.network().run_for(5ms);
+    const size_t victim = (lab.root().value_or(0) + step) % lab.size();
+    lab.network().crash(lab.address(victim));
+    lab.start_node(victim);
+    ASSERT_TRUE(lab.run_until_answered(lab.network().now() + 15s)) << victim;  // A whole run takes 5 s.
+    EXPECT_EQ(lab.answer(), expected);
+  }
+}
+
 TEST(Deposits, WhatDiesWithItsKeeperIsMadeAgain) {
   const Program program = workload("lifetimes", {"skew", "131072", "99"});
   Lab lab(program, 20, kMiB);

@@ -156,10 +156,11 @@ bool Fetcher::ask_anchor(Placeholder& record, Anchor anchor) {
     tables_.placeholders.set_hold(record, kNoPeer, {});
   }
   if (!anchor.address || tables_.links.is_suspected(anchor.peer)) return false;
-  send(record, anchor.peer, {.address = anchor.address, .path = std::move(anchor.path)});
+  const bool is_open = open_ways_.try_open(record, anchor);
+  if (is_open) send(record, anchor.peer, {.address = anchor.address, .path = std::move(anchor.path)});
   // The walk must not keep what it has passed, which may be a stream.
   if (anchor.value) tables_.placeholders.release(kSelf, anchor.address);
-  return true;
+  return is_open;
 }
 
 void Fetcher::send(Placeholder& record, PeerId to, Fetch fetch) {

@@ -29,6 +29,7 @@
 #include "graph/fetching/sheets.h"
 #include "graph/messages.h"
 #include "graph/packets/unpacker.h"
+#include "graph/repair/open_ways.h"
 #include "graph/repair/waypoints.h"
 #include "graph/segments/intakes.h"
 #include "graph/tables.h"
@@ -97,6 +98,7 @@ class Fetcher {
   Unpacker& unpacker_;
   Intakes& intakes_;
   Sheets& sheets_;
+  OpenWays open_ways_{tables_.placeholders};
   std::vector<Id> demanded_;
   std::vector<Id> repairs_;
   bool has_loss_ = false;
