@@ -19,6 +19,14 @@ The two jobs take 1.3 s and 3 to 5 s.
 **Cost.** A node starts no spark over three quarters, and suspends speculation over seven eighths. A job that outgrows a node now spends the last quarter so, as it would on one node.
 One that stays at that size has a single thread there. A node of 64M that deposits peaks at 170 MB resident, where it took 152.
 
-**Left.** A task that keeps going over more than fits on its node is still slow. So is one whose data fits only without the tables.
+**Left.** A task that keeps going over more than fits on its node is still slow. `Deposits.ATaskThatRevisitsItsDataFetchesLittleMoreThanItReads` is expected to fail.
+Dropping only the newest copies was tried on `tests/simulation/Revisit.hs`, with 20,000 reads of 8 kB under 32M, and was not kept:
+
+| Data | All copies dropped | The newest half | The newest 15% |
+| --- | --- | --- | --- |
+| 1.05 times the limit | 8.5 s, 1.8 GB sent | 4.2 s, 0.8 GB | 2.5 s, 0.4 GB |
+| 1.45 times | 15 s, 2.9 GB | 19 s, 2.6 GB, and a restart | 17 s, 2.7 GB |
+
+A miss fetches over 100 kB, and every few misses take a major collection. Both would have to change. Data that fits only without the tables [no longer crawls](bug-crawling-at-the-limit.md).
 
 **Tests.** `test_core_13_*` and `test_core_16_*` in `tests/cluster/open/test_want_of_memory.py`.

@@ -14,5 +14,11 @@ as one deep recursion: that took a node of 512 MiB to 651 MiB on one thread, and
 is expected to fail. `test_a_search_without_a_base_case_fails_alone_and_its_memory_goes_back` holds the bound that is reached. On 32 threads ten runs peaked at 553 to 596 MiB, so that test
 stays on one and eight (K48).
 
+Of the 40 MiB by which that job passes 512M, the process has 16, the marks 6, and the threads' pages of the old space up to 20. Counting them would fail programs whose live data fits today, which is what the
+limit promises. So that was not done.
+
+A node that deposits peaks at **twice** its limit (1,049 MiB under 512M), since portions are found by copying the whole heap in order. The old copy holds the forwarding addresses until the end, so none of it can be
+given back sooner. A job's room is at most half of what the machine could give, which allows for this. `test_k25_a_node_that_deposits_stays_near_its_limit` is expected to fail.
+
 **Cost.** A job with over three quarters of its limit live collects more often, and takes new pages from the system after each major collection.
 That has not been timed.

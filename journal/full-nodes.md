@@ -36,6 +36,9 @@ their portions, and did not land it. A recipe and a placeholder are several time
 deposit could free only 4% of the limit, for three collections. And the thunk that was producing the list went too. The receiver
 then made the rest, which it could not lend since the reader knew of every thunk in it, and failed in its turn.
 
+Sending the thunks as references or copies, with no rule against them, fails too: `hoard 1500000 3` on eight nodes of 32M deposited 36 MB, freed none, and took a process to 237 MiB. Each
+thunk gets an address on both nodes. It would take packets that move a thunk with no address, and proof that nothing outside its portion reaches it.
+
 A map that is being updated moves badly: each insertion fetches back what it rebalances. One of 120 MB took 232 MB of deposits,
 and needed 20 nodes of 32 MiB where 10 failed.
 

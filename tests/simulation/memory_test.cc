@@ -95,6 +95,15 @@ TEST(Deposits, ALazyHoardOutgrowsItsNode) {
   KNOWN_BUG(EXPECT_EQ(answer.error + answer.output, program.evaluate().output), "out of memory");
 }
 
+// The rows are one and a half times the limit, and 16 MB of them are read. A full node drops all its copies.
+TEST(Deposits, ATaskThatRevisitsItsDataFetchesLittleMoreThanItReads) {
+  const Program program = Program::compile(
+      std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Revisit.hs", {"3000", "2000"});
+  Lab lab(program, 3, 16 * kMiB);
+  EXPECT_EQ(lab.final_answer(), program.evaluate());
+  KNOWN_BUG(EXPECT_LT(lab.stats().graph_bytes_sent(), 32 * kMiB), "graph_bytes_sent");
+}
+
 // graph-2. The rows are twice the limit. Those within mutable state may move, but not the state itself.
 class FullNode : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Way, FullNode, testing::Values("held", "listed", "beside", "search"));

@@ -124,8 +124,8 @@ def test_a_deposit_frees_what_it_moves_though_packets_are_small(make_cluster):
     assert 0 < status["stats"]["deposited_bytes"] < 100e6  # The list takes 44 MB.
 
 
-def peak_bytes(cluster):
-    status = Path(f"/proc/{cluster.members()['node0']['pid']}/status")
+def peak_bytes(cluster, node="node0"):
+    status = Path(f"/proc/{cluster.members()[node]['pid']}/status")
     return int(re.search(r"VmHWM:\s*(\d+)", status.read_text())[1]) << 10
 
 
@@ -140,3 +140,10 @@ def test_k25_a_node_stays_within_its_limit(make_cluster):
     cluster = make_cluster(1, "--threads=8", "--node-memory=64M")
     cluster.call("run", "--time-limit=60", CROWDED, "--", "neighbour", 1, 10**8, 1)
     assert peak_bytes(cluster) <= 64 << 20
+
+
+@known_bug("K25", "a deposit begins by copying the whole heap")
+def test_k25_a_node_that_deposits_stays_near_its_limit(make_cluster):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=128M")
+    cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 7_000_000)
+    assert max(peak_bytes(cluster, "node0"), peak_bytes(cluster, "node1")) <= (128 + 64) << 20
