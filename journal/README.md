@@ -90,6 +90,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Another cluster's database was taken if it was damaged](bug-damaged-foreign-database.md)
 - [`main` read a lazy list one cell a round trip](bug-dear-cells.md)
 - [`prune` and `delete` did part of their work](bug-deletions-half-done.md)
+- [Repairs on full nodes chased each other](bug-repairs-chase-each-other.md)
 - [A run crawled at its limit of memory](bug-crawling-at-the-limit.md)
 - [A job that fits on one node thrashed on several](bug-deposits-come-back.md)
 - [A full node offered its data only to nodes that had left](bug-deposits-on-absent-nodes.md)
