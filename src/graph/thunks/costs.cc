@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 
 namespace lazuli::graph {
 namespace {
@@ -57,11 +58,11 @@ void Costs::add(CodeNumber code, const Samples& samples) {
   known.elapsed = known.elapsed / fading + samples.elapsed;
   known.most_made_words = std::max(known.most_made_words, samples.most_made_words);
   known.has_sparked = known.has_sparked || samples.has_sparked;
-  known.siblings.insert(samples.siblings.begin(), samples.siblings.end());
+  for (const auto& pair : samples.siblings) family_epoch_ += known.siblings.insert(pair).second ? 1 : 0;
   for (const CodeNumber leaf : samples.leaves) {
     if (!known.leaves.insert(leaf).second) continue;
     ++family_epoch_;
-    if (codes_[code].is_repeated) mark_repeated(code);
+    if (codes_[code].is_repeated) mark_grown(leaf);
   }
   ++epoch_;
 }
@@ -73,8 +74,8 @@ void Costs::note_spark(CodeNumber code) {
 bool Costs::vouch(CodeNumber code) {
   if (codes_[code].is_vouched) return false;
   const std::scoped_lock lock(mutex_);
-  codes_[code].is_vouched = has_repeated_ = true;
-  mark_repeated(code);
+  codes_[code].is_vouched = codes_[code].is_repeated = has_repeated_ = true;
+  for (const CodeNumber leaf : codes_[code].samples.leaves) mark_grown(leaf);
   ++epoch_;
   return true;
 }
@@ -86,41 +87,101 @@ std::vector<CodeNumber> Costs::leaves(CodeNumber code) {
 
 std::vector<CodeNumber> Costs::family(CodeNumber code) {
   const std::scoped_lock lock(mutex_);
-  return descendants(code);
+  return family_of(code).members;
 }
 
-void Costs::mark_repeated(CodeNumber number) {
-  codes_[number].is_repeated = true;
-  for (const CodeNumber member : descendants(number))
-    codes_[member].is_repeated = codes_[member].is_grown = true;
-}
-
-const std::vector<CodeNumber>& Costs::descendants(CodeNumber number) {
-  Code& code = codes_[number];
-  if (std::exchange(code.family_epoch, family_epoch_) == family_epoch_) return code.family;
-  absl::btree_set<CodeNumber> found;
+// All that a grown code leaves is marked already.
+void Costs::mark_grown(CodeNumber number) {
   for (std::vector<CodeNumber> pending{number}; !pending.empty();) {
-    const Samples& samples = codes_[pending.back()].samples;
+    Code& code = codes_[pending.back()];
     pending.pop_back();
-    for (const CodeNumber leaf : samples.leaves) {
-      if (found.insert(leaf).second) pending.push_back(leaf);
-    }
+    if (std::exchange(code.is_grown, true)) continue;
+    code.is_repeated = true;
+    pending.insert(pending.end(), code.samples.leaves.begin(), code.samples.leaves.end());
   }
-  code.family.assign(found.begin(), found.end());
-  return code.family;
 }
 
-Costs::Growth Costs::growth_of(CodeNumber number) {
-  const auto leads_back = [&](CodeNumber from) {
-    return std::ranges::binary_search(descendants(from), number);
-  };
-  if (!leads_back(number)) return Growth::None;
-  for (const CodeNumber member : descendants(number)) {
-    for (const auto& [first, second] : codes_[member].samples.siblings) {
-      if (leads_back(first) && leads_back(second)) return Growth::Tree;
+// Codes that lead to each other have one family, which is found once for them all.
+Costs::Family& Costs::family_of(CodeNumber number) {
+  if (codes_[number].family_epoch == family_epoch_) return *codes_[number].family;
+  const auto family = std::make_shared<Family>(descendants(number));
+  std::vector<CodeNumber> sharers{number};
+  if (std::ranges::binary_search(family->members, number)) {
+    const std::vector<bool> leads_back = ancestors(number, family->members);
+    const auto both_lead_back = [&](auto pair) { return leads_back[pair.first] && leads_back[pair.second]; };
+    family->growth = Growth::Stream;
+    for (const CodeNumber member : family->members) {
+      if (leads_back[member]) sharers.push_back(member);
+      if (std::ranges::any_of(codes_[member].samples.siblings, both_lead_back)) family->growth = Growth::Tree;
     }
   }
-  return Growth::Stream;
+  for (const CodeNumber sharer : sharers) {
+    codes_[sharer].family = family;
+    codes_[sharer].family_epoch = family_epoch_;
+  }
+  return *family;
+}
+
+std::vector<CodeNumber> Costs::descendants(CodeNumber number) const {
+  std::vector<CodeNumber> found;
+  if (codes_[number].samples.leaves.empty()) return found;
+  std::vector<bool> is_found(codes_.size());
+  const auto take = [&](CodeNumber code) {
+    if (is_found[code]) return false;
+    is_found[code] = true;
+    found.push_back(code);
+    return true;
+  };
+  for (std::vector<CodeNumber> pending{number}; !pending.empty();) {
+    const Code& code = codes_[pending.back()];
+    pending.pop_back();
+    if (code.family_epoch == family_epoch_) {
+      std::ranges::for_each(code.family->members, take);
+    } else {
+      std::ranges::copy_if(code.samples.leaves, std::back_inserter(pending), take);
+    }
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+std::vector<bool> Costs::ancestors(CodeNumber number, std::span<const CodeNumber> among) const {
+  std::vector<std::vector<CodeNumber>> parents(codes_.size());
+  for (const CodeNumber parent : among) {
+    for (const CodeNumber leaf : codes_[parent].samples.leaves) parents[leaf].push_back(parent);
+  }
+  std::vector<bool> is_found(codes_.size());
+  for (std::vector<CodeNumber> pending = parents[number]; !pending.empty();) {
+    const CodeNumber code = pending.back();
+    pending.pop_back();
+    if (is_found[code]) continue;
+    is_found[code] = true;
+    pending.insert(pending.end(), parents[code].begin(), parents[code].end());
+  }
+  return is_found;
+}
+
+void Costs::include(Judgement& judgement, const Code& member, Part part) const {
+  // Until this node knows better, it takes the word of the one that sent a copy.
+  if (member.is_repeated && (!is_enough(member.samples) || member.samples.runs == 0)) return;
+  judgement.is_judged = judgement.is_judged && is_enough(member.samples);
+  judgement.is_cheap = judgement.is_cheap && is_cheap(member.samples, part);
+}
+
+void Costs::judge_members(Family& family) {
+  if (std::exchange(family.epoch, epoch_) == epoch_) return;
+  family.judgement = {};
+  uint32_t tree_runs = 0;
+  for (const CodeNumber member : family.members)
+    tree_runs += family_of(member).growth == Growth::Tree ? codes_[member].samples.runs : 0;
+  family.has_tree = tree_runs > 0;
+  for (const CodeNumber member : family.members) {
+    // What a tree's readers hardly ever need would never be judged. If it is dear after all, it overruns.
+    const Samples& samples = codes_[member].samples;
+    const bool is_rare = tree_runs >= kRunsPerRare && !is_enough(samples) && samples.over[limit_] == 0;
+    if (!is_rare) include(family.judgement, codes_[member], Part::Growth);
+    family.judgement.is_cheap = family.judgement.is_cheap && !codes_[member].is_spark;
+  }
 }
 
 void Costs::judge(CodeNumber number) {
@@ -129,37 +190,24 @@ void Costs::judge(CodeNumber number) {
   code.epoch = epoch_;
   const Samples& own = code.samples;
   const Verdict before = code.verdict;
-  Verdict& verdict = code.verdict = {.growth = growth_of(number),
+  Family& family = family_of(number);
+  judge_members(family);
+  Verdict& verdict = code.verdict = {.growth = family.growth,
                                      .is_judged = code.is_repeated || is_enough(own),
-                                     .is_family_judged = true,
-                                     .is_cheap = true,
                                      .is_told = is_told(own),
                                      .is_spark = code.is_spark,
                                      .cost = own.cost / std::max<uint32_t>(own.runs, 1),
                                      .elapsed = own.runs > 0 ? own.elapsed / own.runs : cheap(),
                                      .most_made_words = own.most_made_words};
   code.is_pooled = code.is_vouched && verdict.is_told && !code.is_grown;
-  const auto include = [&](const Code& member, Part part) {
-    // Until this node knows better, it takes the word of the one that sent a copy.
-    if (member.is_repeated && (!is_enough(member.samples) || member.samples.runs == 0)) return;
-    verdict.is_family_judged = verdict.is_family_judged && is_enough(member.samples);
-    verdict.is_cheap = verdict.is_cheap && is_cheap(member.samples, part);
-  };
-  uint32_t tree_runs = 0;
-  for (const CodeNumber member : descendants(number))
-    tree_runs += growth_of(member) == Growth::Tree ? codes_[member].samples.runs : 0;
-  for (const CodeNumber member : descendants(number)) {
-    // What a tree's readers hardly ever need would never be judged. If it is dear after all, it overruns.
-    const Samples& samples = codes_[member].samples;
-    const bool is_rare = tree_runs >= kRunsPerRare && !is_enough(samples) && samples.over[limit_] == 0;
-    if (!is_rare) include(codes_[member], Part::Growth);
-    verdict.is_cheap = verdict.is_cheap && !codes_[member].is_spark;
-  }
   verdict.grows_tree =
-      tree_runs > 0 && verdict.growth != Growth::Stream && !code.is_spark && !own.has_sparked;
-  verdict.is_tree_judged = verdict.is_family_judged;
-  verdict.grows_cheap_tree = verdict.grows_tree && verdict.is_cheap;
-  include(code, verdict.growth == Growth::Tree ? Part::Growth : Part::Copy);
+      family.has_tree && verdict.growth != Growth::Stream && !code.is_spark && !own.has_sparked;
+  Judgement judgement = family.judgement;
+  verdict.is_tree_judged = judgement.is_judged;
+  verdict.grows_cheap_tree = verdict.grows_tree && judgement.is_cheap;
+  include(judgement, code, verdict.growth == Growth::Tree ? Part::Growth : Part::Copy);
+  verdict.is_family_judged = judgement.is_judged;
+  verdict.is_cheap = judgement.is_cheap;
   if (verdict.is_cheap != before.is_cheap || verdict.is_family_judged != before.is_family_judged) {
     spdlog::trace(
         "code {} is {}: {} runs of {} ns, {} over the limits, {} of {} told, growth {}, leaves {}{}", number,

@@ -19,7 +19,9 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <mutex>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -105,6 +107,17 @@ class Costs {
  private:
   enum class Part : uint8_t { Copy, Growth };
 
+  struct Judgement {
+    bool is_judged = true;
+    bool is_cheap = true;
+  };
+  struct Family {
+    std::vector<CodeNumber> members;  // Sorted, and with the code itself only if it leads back to itself.
+    Growth growth = Growth::None;
+    uint64_t epoch = 0;  // Of the next two.
+    Judgement judgement;
+    bool has_tree = false;
+  };
   struct Code {
     Samples samples;
     std::atomic<bool> is_repeated = false;
@@ -115,24 +128,26 @@ class Costs {
 
     Verdict verdict;
     uint64_t epoch = 0;
-    std::vector<CodeNumber> family;
+    std::shared_ptr<Family> family;
     uint64_t family_epoch = 0;
   };
 
   [[nodiscard]] bool is_cheap(const Samples& samples, Part part) const;
   [[nodiscard]] bool is_enough(const Samples& samples) const;
   void judge(CodeNumber number);
-  // Sorted, and with the code itself only if it leads back to itself.
-  const std::vector<CodeNumber>& descendants(CodeNumber number);
-  Growth growth_of(CodeNumber number);
-  void mark_repeated(CodeNumber number);
+  void judge_members(Family& family);
+  void include(Judgement& judgement, const Code& member, Part part) const;
+  Family& family_of(CodeNumber number);
+  [[nodiscard]] std::vector<CodeNumber> descendants(CodeNumber number) const;
+  [[nodiscard]] std::vector<bool> ancestors(CodeNumber number, std::span<const CodeNumber> among) const;
+  void mark_grown(CodeNumber number);
 
   std::mutex mutex_;
   std::deque<Code> codes_;
   std::atomic<size_t> limit_ = Samples::kLimits.size() - 2;  // The highest, until a link has been measured.
   std::atomic<bool> has_repeated_ = false;
   std::atomic<uint64_t> epoch_ = 1;  // Rises with every sample.
-  uint64_t family_epoch_ = 1;        // Rises with every new leaf.
+  uint64_t family_epoch_ = 1;        // Rises with every new leaf, and every new pair of siblings.
 };
 
 }  // namespace lazuli::graph

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/processor_time.h"
 #include "graph/thunks/small_value.h"
 #include "unit/graph/heaps.h"
 
@@ -24,6 +25,27 @@ class Trie : public testing::Test {
 
   Costs costs_{kCodes};
 };
+
+// core-25. It takes some milliseconds.
+TEST(LargeFamily, IsSearchedOnceForAllItsCodes) {
+  constexpr CodeNumber kTails = 400;
+  Costs costs(size_t{2} * kTails);
+  for (CodeNumber tail = 0; tail < kTails; ++tail) {
+    Samples samples = quick();
+    for (CodeNumber next = tail % 8; next < kTails + 8; next += 7) {
+      samples.leaves.insert({next % kTails, kTails + next % kTails});
+      samples.siblings.emplace(kTails + next % kTails, next % kTails);
+    }
+    costs.add(tail, samples);
+    costs.add(kTails + tail, quick());
+  }
+  const Duration start = thread_processor_time();
+  for (CodeNumber tail = 0; tail < kTails; ++tail) {
+    ASSERT_EQ(costs.verdict(tail).growth, Costs::Growth::Stream);
+    ASSERT_TRUE(costs.verdict(tail).is_cheap);
+    ASSERT_LT(thread_processor_time() - start, 2s);
+  }
+}
 
 TEST_F(Trie, IsCopiedOnlyOnceItsValuesAreKnownToBeCheap) {
   EXPECT_EQ(costs_.verdict(kLeft).growth, Costs::Growth::Tree);
