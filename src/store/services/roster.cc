@@ -52,16 +52,18 @@ void Roster::remove(const net::Peer& node) {
   publish_soon();
 }
 
-void Roster::on_members(const net::Peer& replica, const Members& members) {
+void Roster::on_members(const net::Peer& replica, Members members) {
   const std::optional<size_t> index = peers_.index_of(replica.address);
   if (!index) return;
+  usual_.hear(members, rpc_.executor().now());
+  members.clear_past();
   Reported& reported = reported_.at(*index);
   reported.heard = rpc_.executor().now();
   if (is_alone() != was_alone_) publish_soon();
   if (reported.members.SerializeAsString() == members.SerializeAsString()) return;
   for (const Member& member : members.members()) net::Peer::from_bytes(member.peer());
   const bool begins_to_lack = members.lacks_third() && !reported.members.lacks_third();
-  reported.members = members;
+  reported.members = std::move(members);
   if (begins_to_lack) tell_peers();
   publish_soon();
 }
@@ -73,6 +75,7 @@ void Roster::tell_peers() {
     member.set_peer(node.bytes());
     *member.mutable_state() = own.state;
   }
+  usual_.tell(members, rpc_.executor().now());
   const auto [first, second] = peers_.others();
   for (const auto& [peer, third] : {std::pair(first, second), std::pair(second, first)}) {
     Request request;

@@ -36,7 +36,7 @@ class Roster {
   void update(const net::Peer& node, const NodeState& state);
   // It was lost, or asked to leave. It may be a replica.
   void remove(const net::Peer& node);
-  void on_members(const net::Peer& replica, const Members& members);
+  void on_members(const net::Peer& replica, Members members);
   void tell_peers();
 
  private:

@@ -11,14 +11,15 @@
 //        +----- none is away <----- queued <--------------------------'               v
 //                                                                                   failed
 //
-// The run without sparks comes first, since it may give the answer with no wait.
+// The run without sparks comes first, since it may give the answer with no wait. Replicas tell each other
+// what they remember, so one that starts knows who is away.
 #pragma once
 
 #include <deque>
 #include <utility>
 
 #include "base/time.h"
-#include "store/job.pb.h"
+#include "store/protocol.pb.h"
 
 namespace lazuli::store {
 
@@ -30,9 +31,11 @@ class UsualCapacity {
   void note(const Capacity& capacity, Time now);
   // The most that it has had lately, or has at `present`.
   [[nodiscard]] Capacity at(Time now, Capacity present) const;
+  void tell(Members& members, Time now) const;
+  void hear(const Members& members, Time now);
 
  private:
-  std::deque<std::pair<Capacity, Time>> past_;  // Oldest first, each with its end.
+  std::deque<std::pair<Capacity, Time>> past_;  // Each with its end.
 };
 
 }  // namespace lazuli::store

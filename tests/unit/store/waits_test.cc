@@ -77,6 +77,28 @@ TEST(OneCutLink, BothEndsListEveryNodeAndNoDeadOne) {
   }
 }
 
+// record-30
+TEST(NodesAway, ReplicasThatStartInTurnLearnOfThemAndForgetThemInTime) {
+  World world;
+  const auto usual_nodes = [&] {
+    const Hash job = world.submit({});
+    world.wait(job);
+    world.network.run_for(1s);
+    const Record lease = world.store.disk(0).table().get(key_of(Kind::kLease, job)).value();
+    return decode<Lease>(lease.value()).usual().nodes();
+  };
+  world.network.crash(World::node_address(2));
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    world.network.run_for(5s);
+    world.store.kill(replica);
+    world.store.start(replica);
+  }
+  world.network.run_for(4min);
+  EXPECT_EQ(usual_nodes(), 3);
+  world.network.run_for(1min);
+  EXPECT_EQ(usual_nodes(), 2);
+}
+
 // Two replicas answer as if their compilers had made other blocks.
 TEST(RollingUpgrade, ARootFindsTheReplicaThatHasItsBlocks) {
   for (size_t holder = 0; holder < kReplicas; ++holder) {
