@@ -56,6 +56,13 @@ def test_operator_3_half_way_through_a_move_the_old_address_and_the_new_make_no_
     Lazuli(LAZULI_CLUSTER=old).fails(69, "submit", replicas.folder / "Echo.hs")
 
 
+def save_and_settle(replicas):
+    """Returns all that the store will hold. A job's timeline is stored after its result."""
+    timeline = b"T" + bytes.fromhex(replicas.save("ours"))
+    wait_for(lambda: any(key == timeline for key, *_ in replicas.settle()), "the timeline")
+    return replicas.settle()
+
+
 def start_on(replicas, folder):
     """Returns whether replica 0 took the folder."""
     replicas.replica(0, data=folder)
@@ -70,8 +77,7 @@ def test_operator_5_another_clusters_data_is_refused(replicas, tmp_path, backup)
         foreign = other.settle()
         (tmp_path / "restored").mkdir()
         sql(other.file(0), "VACUUM INTO ?", str(tmp_path / "restored/store.db"))
-    replicas.save("ours")
-    held = replicas.settle()
+    held = save_and_settle(replicas)
     replicas.stop(0)
     assert not start_on(replicas, tmp_path / "restored" if backup else other.data(0))
     assert "belongs to another cluster" in replicas.log(0)
@@ -108,8 +114,7 @@ def load_old_store(folder, commit="c0a3d64"):
 
 def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused(replicas, tmp_path):
     load_old_store(tmp_path / "old")
-    replicas.save("ours")
-    held = replicas.settle()
+    held = save_and_settle(replicas)
     replicas.stop(0)
     for _ in range(2):
         assert not start_on(replicas, tmp_path / "old")
@@ -124,8 +129,7 @@ def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_though_it_is
     load_old_store(tmp_path / "old")
     with bytes_of(tmp_path / "old/store.db") as data:
         data[0] ^= 1
-    replicas.save("ours")
-    held = replicas.settle()
+    held = save_and_settle(replicas)
     replicas.stop(0)
     for _ in range(2):
         assert not start_on(replicas, tmp_path / "old")
@@ -135,8 +139,7 @@ def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_though_it_is
 
 def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_beside_a_new_disk(replicas, tmp_path):
     load_old_store(tmp_path / "old")
-    replicas.save("ours")
-    held = replicas.settle()
+    held = save_and_settle(replicas)
     replicas.stop(*ALL)
     shutil.rmtree(replicas.data(1))
     replicas.replica(1)
@@ -154,8 +157,7 @@ def test_record_29_a_file_of_which_too_little_is_left_to_be_known_is_mended_from
     sql(tmp_path / "old/store.db", "VACUUM")
     with bytes_of(tmp_path / "old/store.db") as data:
         data[0] ^= 1
-    replicas.save("ours")
-    held = replicas.settle()
+    held = save_and_settle(replicas)
     replicas.stop(0)
     shutil.rmtree(replicas.data(0))
     (tmp_path / "old").rename(replicas.data(0))
