@@ -1,6 +1,6 @@
 # A pattern synonym's builder and its pattern had unrelated types
 
-Cases: compiler-4, user-12, user-17, user-18, user-21, user-23, user-24. Found by four testers of the compiler, models.
+Cases: compiler-4, user-12, user-17, user-18, user-21, user-23, user-24, user-49. Found by five testers of the compiler, models.
 
 **How it showed.** `pattern Byte :: Word8 -> Int` matched 300 as the `Integer` 300, where GHC gives 44. Without a signature, `pattern Limit = 1000000`
 stayed an `Int` after one use, so `Limit ^ 4` wrapped round. A polymorphic argument silently took one type.
@@ -10,7 +10,7 @@ stayed an `Int` after one use, so `Limit ^ 4` wrapped round. A polymorphic argum
 **Fix.** One's type is made from the other's (`src/types/pattern_synonyms.h`): the matcher's from the signature, or else the builder's from the matcher, which is
 inferred alone and generalised even under `MonoLocalBinds`, as in GHC.
 The matcher's `Maybe` and tuple hold a polymorphic argument as it is: they take their types from what is expected of them, and no type variable stands for it.
-If the pattern hides a type or provides a context, which was refused, the `Maybe` holds a package that is made and opened as an existential constructor is (`infer_carrier.cc`). The builder takes that context.
+If the pattern hides a type or provides a context, which was refused, the `Maybe` holds a package that is made and opened as an existential constructor is (`infer_carrier.cc`). The builder takes that context, and has the hidden variables last: at first, type arguments silently went to the wrong ones (user-49).
 
 | Tried | What was wrong |
 | --- | --- |

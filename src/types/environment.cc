@@ -251,7 +251,8 @@ Scheme Environment::declared_scheme(const Entity& entity) {
   }
   if (entity.builder != nullptr) return matcher_scheme(*this, *entity.builder);
   LAZULI_CHECK(entity.module != nullptr && entity.signature != nullptr);
-  return convert(*entity.signature, *entity.module, {});
+  Scheme scheme = convert(*entity.signature, *entity.module, {});
+  return entity.matcher != nullptr ? with_hidden_variables_last(*this, entity, scheme) : scheme;
 }
 
 Scheme Environment::synonym_scheme(const Entity& synonym) {

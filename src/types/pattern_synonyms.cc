@@ -14,26 +14,38 @@ size_t count_predicates(Type* context) {
   return count;
 }
 
-// In `forall u. required => forall e. provided => arguments -> t`, a variable that no `forall` binds is
-// hidden unless `t` or `required` has it. Takes what is provided out of the scheme, whose type is `t`.
+// A signature is `forall u. required => forall e. provided => arguments -> t`.
+size_t count_required(Environment& environment, const Entity& synonym) {
+  const std::vector<const syntax::TypeExpr*>& contexts = synonym.signature->context;
+  return contexts.empty() ? 0 : count_predicates(environment.convert(*contexts[0], *synonym.module, {}).type);
+}
+
+// For each of the signature's variables. One that no `forall` binds is hidden unless `t` or `required` has
+// it.
+std::vector<bool> hidden_variables(Environment& environment, const Entity& synonym, const Scheme& scheme) {
+  TypeStore& store = environment.store();
+  std::vector<bool> is_hidden(scheme.variables.size(), true);
+  std::fill_n(is_hidden.begin(), synonym.signature->variables.size(), false);
+  const auto show = [&](const Type* variable) { is_hidden[variable->index] = false; };
+  Type* result = scheme.type;
+  for (size_t i = 0; i < synonym.index && store.is_function(result); ++i) result = result->argument;
+  store.for_each_variable(result, show, synonym.position);
+  for (const Predicate& required : scheme.context | std::views::take(count_required(environment, synonym)))
+    store.for_each_variable(required.type, show, synonym.position);
+  return is_hidden;
+}
+
+// Takes what is provided out of the scheme.
 Type* package_if_needed(Environment& environment, const Entity& synonym, Scheme& scheme, Type* results) {
   TypeStore& store = environment.store();
-  const syntax::QualifiedType& written = *synonym.signature;
-  const size_t required =
-      written.context.empty()
-          ? 0
-          : count_predicates(environment.convert(*written.context[0], *synonym.module, {}).type);
-  std::vector<Type*> variables(scheme.variables.size());
-  for (size_t i = 0; i < written.variables.size(); ++i) variables[i] = store.bound(i, scheme.variables[i]);
-  const auto keep = [&](Type* variable) { variables[variable->index] = variable; };
-  store.for_each_variable(scheme.type, keep, synonym.position);
-  for (size_t i = 0; i < required; ++i)
-    store.for_each_variable(scheme.context[i].type, keep, synonym.position);
-
+  const size_t required = count_required(environment, synonym);
+  const std::vector<bool> is_hidden = hidden_variables(environment, synonym, environment.scheme_of(synonym));
   Polytype contents;
-  for (size_t i = 0; i < variables.size(); ++i) {
-    if (variables[i] == nullptr)
-      variables[i] = contents.variables.emplace_back(store.quantified(scheme.variables[i]));
+  std::vector<Type*> variables;
+  for (size_t i = 0; i < is_hidden.size(); ++i) {
+    const Name name = scheme.variables[i];
+    variables.push_back(is_hidden[i] ? contents.variables.emplace_back(store.quantified(name))
+                                     : store.bound(i, name));
   }
   for (const Predicate& provided : scheme.context | std::views::drop(required))
     contents.context.push_back(store.substitute(provided, variables, synonym.position));
@@ -44,6 +56,21 @@ Type* package_if_needed(Environment& environment, const Entity& synonym, Scheme&
 }
 
 }  // namespace
+
+Scheme with_hidden_variables_last(Environment& environment, const Entity& synonym, const Scheme& written) {
+  const std::vector<bool> is_hidden = hidden_variables(environment, synonym, written);
+  std::vector<Name> names;
+  std::vector<Type*> renumbered(is_hidden.size());
+  for (const bool hidden : {false, true}) {
+    for (size_t i = 0; i < is_hidden.size(); ++i) {
+      if (is_hidden[i] != hidden) continue;
+      renumbered[i] = environment.store().bound(names.size(), written.variables[i]);
+      names.push_back(written.variables[i]);
+    }
+  }
+  const Polytype opened = environment.store().open(written, renumbered, synonym.position);
+  return {.variables = names, .scoped = written.scoped, .context = opened.context, .type = opened.type};
+}
 
 Scheme matcher_scheme(Environment& environment, const Entity& synonym) {
   TypeStore& store = environment.store();

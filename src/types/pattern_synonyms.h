@@ -14,4 +14,7 @@ Scheme matcher_scheme(Environment& environment, const Entity& synonym);
 // The matcher must have been inferred.
 Scheme builder_scheme(Environment& environment, const Entity& synonym);
 
+// A signature's scheme, with its variables in the order in which GHC gives them type arguments.
+Scheme with_hidden_variables_last(Environment& environment, const Entity& synonym, const Scheme& written);
+
 }  // namespace lazuli::types
