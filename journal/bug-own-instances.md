@@ -15,6 +15,8 @@ Cases: user-28, user-31, user-32, user-44. Found by the compiler's tester, a mod
 
 The last was found by running some 290 calls with an applicative and a monoid that print their brackets.
 
+**What failed.** The default `foldl1` by way of `foldl`, as GHC has it, left a thunk for each item, and jobs that had run then failed for memory (user-50, `test_fold_memory.py`). It goes by `toList` again.
+
 **Tests.** The cases in `tests/programs/verdicts/library.txt`, `seq_sorts.hs`, `own_folds.hs` and `traversal_shapes.hs` in `tests/programs/library`, and `test_user_32_*` in `tests/programs/test_text_and_bytes.py`.
 
 **Cost.** None that shows in Collatz loops on `Int` and `Integer`: 0.55 s before and after. Sorting a `Seq` of a million takes about 1.5 times as long, and so does `all` on an `IntMap`.

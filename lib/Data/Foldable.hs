@@ -48,7 +48,8 @@ class Foldable t where
   foldl f start xs = case foldMap (\x -> Inward (\acc -> f acc x)) xs of Inward g -> g start
   foldl' f start xs = foldr (\x next -> oneShot (\acc -> next $! f acc x)) id xs start
   foldr1 f xs = List.foldr1 f (toList xs)
-  foldl1 f xs = orEmpty "foldl1" (foldl (\before x -> Just (maybe x (`f` x) before)) Nothing xs)
+  -- Not by 'foldl', which would leave a thunk for each item. Either way the whole spine is walked.
+  foldl1 f xs = List.foldl1 f (toList xs)
   -- Not by 'build': a program's own foldr may evaluate what it is given for the rest of the list.
   toList xs = foldr (:) [] xs
   null xs = foldr (\_ _ -> False) True xs
