@@ -3,9 +3,9 @@
 //   let primes = filter isPrime xs in replicateM_ n (forM_ primes print)
 //
 // A list that is used once moves to its use, and becomes part of that loop. If the loop gives an action, it
-// then takes the action's token (see arity.cc), and so does the list's work on each run. So a list stays
-// where it is bound if its steps are costly, and it feeds an action that is not seen to run only once. A
-// needless mark only loses the fusion.
+// then takes the action's token (see arity.cc), and so does the list's work on each run. So if a list's steps
+// are costly, and it feeds an action that is not seen to run only once, then it stays where it is bound, or
+// the last list that is made from it does. A needless mark only loses the fusion.
 //
 // This runs before anything has moved. It finds implications between facts about variables, and follows them.
 
@@ -48,8 +48,9 @@ class Marker {
       for (const Claim& claim : known_[var].implies[fact]) learn(claim);
     }
     for (const auto& [var, value] : thunks_) {
-      if (known_[var].holds[kFeeds] && known_[var].gives != Gives::Action)
-        var->is_shared_list = has_costly_steps(value);
+      if (!known_[var].holds[kFeeds] || known_[var].gives == Gives::Action || !has_costly_steps(value))
+        continue;
+      last_list(var)->is_shared_list = true;
     }
   }
 
@@ -60,6 +61,10 @@ class Marker {
     std::array<bool, kFacts> holds{};
     std::array<std::vector<Claim>, kFacts> implies;
     const Expr* function = nullptr;
+    const Expr* value = nullptr;
+    Var* user = nullptr;  // The innermost binding around its use, if it has only one.
+    const Var* parameter =
+        nullptr;       // That this use fills, of one of the program's functions that gives an action.
     size_t depth = 0;  // How many bindings enclose its own.
     Gives gives = Gives::Other;
     std::optional<bool> has_costly_steps;
@@ -83,6 +88,7 @@ class Marker {
   void bind(const std::vector<Binding>& bindings) {
     for (const auto& [var, value] : bindings) {
       known_[var].depth = enclosing_.size();
+      known_[var].value = value;
       if (value->kind == Kind::Lam) known_[var].function = value;
       if (is_value(value) || is_atom(value) || var->id >= named_ || var->is_library) continue;
       if (!var->is_global && var->origin == nullptr) continue;
@@ -101,6 +107,7 @@ class Marker {
 
   void occur(const Var* var) {
     if (var->usage.count > 1) return learn({var, kRunsAgain});
+    if (!enclosing_.empty()) known_[var].user = enclosing_.back();
     for (size_t i = known_[var].depth; i < enclosing_.size(); ++i) {
       imply({enclosing_[i], kRunsAgain}, {var, kRunsAgain});
       imply({enclosing_[i], kRepeats}, {var, kFeeds});
@@ -150,11 +157,39 @@ class Marker {
       gives = std::max(gives, known_[argument].gives);
       const Var* param = parameter_for(expr, i);
       if (param == nullptr) learn({argument, kRunsAgain});
+      if (param != nullptr && param->origin != nullptr && argument->usage.count == 1 &&
+          known_[head_of(expr)].gives == Gives::Action)
+        known_[argument].parameter = param;
       for (const Fact fact : {kRunsAgain, kFeeds, kIsCalled}) {
         if (param != nullptr) imply({param, fact}, {argument, fact});
       }
     }
     return gives;
+  }
+
+  // The last thunk through which a list reaches its action. The action holds that by the program's meaning.
+  // It would hold an earlier one, which may be far longer, only because the rest had fused.
+  Var* last_list(Var* list) {
+    for (Var* user = user_of(list); user != nullptr; user = user_of(user)) {
+      const Expr* value = known_[user].value;
+      if (value->kind == Kind::Lam && is_one_shot(value)) continue;
+      if (is_value(value) || known_[user].gives == Gives::Action) break;
+      list = user;
+      if (!may_give_list(value)) break;
+    }
+    return list;
+  }
+
+  Var* user_of(const Var* var) {
+    while (known_[var].parameter != nullptr) var = known_[var].parameter;
+    return known_[var].user;
+  }
+
+  bool may_give_list(const Expr* value) {
+    while (is_let(value)) value = value->body;
+    const Var* head = head_of(value);
+    return head == nullptr || !head->is_library || is_library_name(head, "Lazuli.Base..") ||
+           work_.makes_list(value);
   }
 
   // Whether it calls a slow function for each item. Work that is done once, such as finding a bound, does not
@@ -204,7 +239,7 @@ class Marker {
   VarTable<Known> known_;
   std::vector<Claim> news_;      // Facts whose implications are yet to be followed.
   std::vector<Binding> thunks_;  // That the program has named.
-  std::vector<const Var*> enclosing_;
+  std::vector<Var*> enclosing_;
   size_t outside_lambda_ = 0;  // How many of those are outside the innermost lambda.
 };
 

@@ -142,3 +142,28 @@ main = do
 """)
     command = [f"{LAZULI}-compile", tmp_path / "Main.hs", "--dump", "core"]
     assert "named" not in subprocess.check_output(command, text=True, timeout=120)
+
+
+@pytest.mark.parametrize("rest", [
+    "main = size >>= \\n -> let {{ scores = {scores}; best = filter (> 61) scores }} in twice (mapM_ print best)",
+    "main = size >>= \\n -> let scores = {scores} in twice (mapM_ print (take 99 (filter (> 61) scores)))",
+    "main = size >>= \\n -> let scores = {scores} in twice (mapM_ print [s | s <- scores, s > 61])",
+    "n = 0\nscores = {scores}\nbest = take 99 . filter (> 61) $ scores\nmain = twice (mapM_ print best)",
+    "n = 0\nscores = {scores}\nmain = twice (forM_ [1 .. length (filter (> 61) scores)] print)",
+    "bench xs = twice (mapM_ print (filter (> 61) xs))\nmain = size >>= \\n -> let scores = {scores} in bench scores",
+    "list xs = mapM_ print (filter (> 61) xs)\nmain = size >>= \\n -> let scores = {scores} in twice (list scores)",
+], ids=["named", "unnamed", "comprehension", "top level", "counted", "repeated by a function", "read by a function"])
+def test_user_51_a_repeated_action_keeps_only_the_list_that_it_reads(tmp_path, rest):
+    (tmp_path / "Main.hs").write_text("""
+import Control.Monad
+import Debug.Trace
+size = length <$> getContents
+score :: Int -> Int
+score k | k == 0 = trace "work" 0
+        | otherwise = if k < 10 then k else k `rem` 10 + score (k `quot` 10)
+{-# NOINLINE twice #-}
+twice act = act >> act
+""" + rest.format(scores="map score [n .. 10000000]") + "\n")
+    command = [LAZULI, "eval", "--memory", "64M", tmp_path / "Main.hs"]
+    done = subprocess.run(command, input="", capture_output=True, text=True, timeout=120)
+    assert (done.stderr, len(done.stdout.split())) == ("work\n", 16)
