@@ -124,7 +124,10 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
   goals_.resize(depth);
   if (const std::vector<Wanted> implied = with_dependencies(wanted);
       !implied.empty() && given_for(wanted, givens) == nullptr) {
-    for (const Wanted& one : implied) improve(one, givens);
+    for (const Wanted& one : implied) {
+      if (left_behind != nullptr) improve(one, *left_behind);
+      improve(one, givens);
+    }
   }
   if (const Given* given = given_for(wanted, givens)) {
     *evidence = *given->evidence;
@@ -140,8 +143,10 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
   Instances::Choice choice = instances_.choose(predicate, position, *module);
   if (predicate.type_class == located_) choice = {&instances_.site(*located_, position)};
   if (choice.instance == nullptr && !choice.is_open && !may_be_given) refuse_if_hopeless(wanted);
+  const bool may_change = choice.is_hasty || may_be_given ||
+                          (left_behind != nullptr && std::ranges::any_of(*left_behind, may_be_it));
   if (choice.instance == nullptr || (may_be_given && care == Care::WaitForGivens) ||
-      (choice.is_hasty && waits_for_outside(wanted, level_)))
+      (may_change && waits_for_outside(wanted, level_)))
     return out.push_back(wanted);
 
   evidence->kind = Evidence::Kind::Instance;

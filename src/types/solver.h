@@ -44,8 +44,8 @@ class Solver {
   std::vector<Given> assume(const std::vector<Predicate>& context, EvidenceList& parameters,
                             Position position, size_t size_limit = SIZE_MAX);
 
-  // Goes as far as it can. `givens` are all that are in scope. No incoherent instance is chosen for a
-  // predicate whose Unknowns are all from outside `level`.
+  // Goes as far as it can. `givens` are all that are in scope. A predicate whose Unknowns are all from
+  // outside `level` waits for them, if they could lead to a given or to another instance.
   std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, uint32_t level);
 
   // Leaves the type's Unknowns to the binding around that of `level`.
