@@ -19,6 +19,9 @@ struct Pace {
 };
 constexpr Pace kEager{1, size_t{64} << 20, 8, 8};
 constexpr Pace kReluctant{3, size_t{256} << 20, 32, 4};
+// After one that found no garbage. What only holds keep also grows with no new data, when a full node drops a
+// copy that led to it, and every census gives that node cause to drop its copies.
+constexpr int kLeastRestPerCost = 4;
 constexpr size_t kGainParts = 8;  // A census has paid if it frees one part in so many.
 constexpr Duration kEagerTime = 1min;
 // Claims cost a look at every hold, so a node rests between them for some times as long.
@@ -36,7 +39,8 @@ Time Census::due_at() const {
   // The heap may triple before a collection shows what it holds.
   const size_t unseen_bytes = heap.old_bytes() - std::min(heap.old_bytes(), heap.statistics().live_bytes);
   const size_t growth_bytes = held_bytes_ - least_held_bytes_ + (is_eager() ? unseen_bytes : 0);
-  if (growth_bytes > heap.limit_bytes() / pace.limit_parts) return rests_until_;
+  if (growth_bytes > heap.limit_bytes() / pace.limit_parts)
+    return was_in_vain_ ? std::max(rests_until_, ended_at_ + kLeastRestPerCost * last_cost_) : rests_until_;
   if (growth_bytes <= std::max(pace.growth * live_held_bytes_, pace.least_growth_bytes)) return kNever;
   return std::max(rests_until_, ended_at_ + pace.rest_per_cost * last_cost_);
 }
@@ -114,6 +118,7 @@ void Census::end(Verdict verdict) {
   rests_until_ = tables_.host.now() + (verdict == Verdict::CutShort ? kRetryInterval : 0ms);
   if (verdict == Verdict::CutShort) return;
   ended_at_ = tables_.host.now();
+  was_in_vain_ = verdict == Verdict::NoGarbage;
   const heap::Statistics& statistics = tables_.heap.statistics();
   const uint64_t passes = 1 + statistics.major_collections - ended.collections_before;  // With the walks.
   last_cost_ = static_cast<int64_t>(passes * statistics.live_bytes) * kCostPerLiveByte;

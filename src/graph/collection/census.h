@@ -118,6 +118,7 @@ class Census {
   size_t held_bytes_ = 0;
   size_t least_held_bytes_ = 0;  // Since the last census.
   size_t live_held_bytes_ = 0;   // A guess.
+  bool was_in_vain_ = false;     // The last one that was not cut short.
   bool has_dropped_ = false;     // Since the last major collection.
 };
 

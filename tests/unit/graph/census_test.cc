@@ -86,6 +86,23 @@ TEST_F(Census, NothingIsDroppedWhenAllIsLive) {
   expect_whole(live, 9);
 }
 
+// core-26. Each value is over a quarter of the limit, and only the other node's hold keeps it.
+TEST_F(Census, OneThatFoundNothingIsFollowedByARest) {
+  Heaps::Node& home = heaps_[0];
+  std::vector<Heaps::Shared> held;
+  const auto grow = [&] {
+    const Value bytes = home.machine.heap().allocate(Header::make(Kind::Bytes, uint32_t{260} << 20));
+    held.push_back(heaps_.share(0, 1, home.pair(home.pair(bytes, Value::nullary(0)), Value::nullary(0))));
+    heaps_.collect_everywhere();
+  };
+  grow();
+  ASSERT_EQ(home.graph.counters().censuses, 1);
+  grow();
+  EXPECT_EQ(home.graph.counters().censuses, 1);
+  heaps_.pass(5s);
+  EXPECT_EQ(home.graph.counters().censuses, 2);
+}
+
 TEST_F(Census, OfRivalsOneIsCarriedThrough) {
   make_ring(6);
   settle_garbage();
