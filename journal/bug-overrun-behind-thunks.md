@@ -44,3 +44,6 @@ has no name on any node, so nothing can tell that it ran twice. Nor can it for a
 
 In seed 9039641 at 67ed4f0, the thunk overran as it should, and the search ended without finding it. No object with an address led to it, and no copy that had grown had been collected. Its node had shed its
 copies four times, and had given back three loans. So it is probably one of the two exceptions that the manual lists: an eviction, or a thunk that went along with a loan. The fixes above would not have stopped it.
+
+Of 2,500 seeds of the `trie` shapes, one (24001529 with `--shapes "shapes trie"`) finished a thunk twice, in the program that really loops. An overrun in a cycle gives way and is resumed, since the cycle
+may be its own doing. Calling it `<<loop>>` at once could be a wrong answer, so that stays. `resumed_copies` counts it.
