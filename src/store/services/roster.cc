@@ -1,6 +1,7 @@
 #include "store/services/roster.h"
 
 #include <algorithm>
+#include <set>
 
 namespace lazuli::store {
 namespace {
@@ -18,14 +19,6 @@ std::string packed_difference(const Roster::Nodes& nodes, const Roster::Nodes& e
     if (!except.contains(node)) node.write(out);
   }
   return out.take();
-}
-
-Capacity capacity_of(const Roster::Nodes& nodes) {
-  Capacity capacity;
-  capacity.set_nodes(nodes.size());
-  for (const auto& [node, state] : nodes)
-    capacity.set_node_bytes(std::max(capacity.node_bytes(), state.memory_bytes()));
-  return capacity;
 }
 
 }  // namespace
@@ -46,6 +39,8 @@ void Roster::update(const net::Peer& node, const NodeState& state) {
 }
 
 void Roster::remove(const net::Peer& node) {
+  if (const std::optional<size_t> replica = peers_.index_of(node.address))
+    reported_.at(*replica).is_lost = true;
   if (is_alone() != was_alone_) publish_soon();
   if (own_.erase(node) == 0) return;
   own_changed_ = true;
@@ -59,7 +54,7 @@ void Roster::on_members(const net::Peer& replica, Members members) {
   members.clear_past();
   Reported& reported = reported_.at(*index);
   reported.heard = rpc_.executor().now();
-  if (is_alone() != was_alone_) publish_soon();
+  if (std::exchange(reported.is_lost, false) || is_alone() != was_alone_) publish_soon();
   if (reported.members.SerializeAsString() == members.SerializeAsString()) return;
   for (const Member& member : members.members()) net::Peer::from_bytes(member.peer());
   const bool begins_to_lack = members.lacks_third() && !reported.members.lacks_third();
@@ -81,8 +76,10 @@ void Roster::tell_peers() {
     Request request;
     Members& told = *request.mutable_members() = members;
     told.set_lacks_third(!hears(third));
-    if (reported_.at(peer).members.lacks_third() && hears(peer) && hears(third))
-      told.mutable_members()->MergeFrom(reported_.at(third).members.members());
+    if (reported_.at(peer).members.lacks_third() && hears(peer) && hears(third)) {
+      for (const Member& member : reported_.at(third).members.members())
+        (*told.add_members() = member).set_is_passed_on(true);
+    }
     rpc_.notify(peers_.peer(peer), request);
   }
 }
@@ -93,6 +90,26 @@ bool Roster::hears(size_t replica) const {
 
 bool Roster::is_alone() const {
   return std::ranges::none_of(peers_.others(), [this](size_t peer) { return peers_.up(peer); });
+}
+
+// A node that only a lost or unheard replica lists may have started again, and joined another. It must not
+// count twice.
+Capacity Roster::measure() const {
+  std::set<net::Peer> sure;
+  for (const auto& [node, own] : own_) sure.insert(node);
+  for (const Reported& reported : reported_) {
+    for (const Member& member : reported.members.members()) {
+      if (!reported.is_lost && !member.is_passed_on()) sure.insert(net::Peer::from_bytes(member.peer()));
+    }
+  }
+  std::set<std::string_view> sure_names;
+  for (const net::Peer& node : sure) sure_names.insert(all_.at(node).name());
+  Capacity capacity;
+  for (const auto& [node, state] : all_) {
+    if (sure.contains(node) || !sure_names.contains(state.name())) capacity.set_nodes(capacity.nodes() + 1);
+    capacity.set_node_bytes(std::max(capacity.node_bytes(), state.memory_bytes()));
+  }
+  return capacity;
 }
 
 Task<> Roster::repeat() {
@@ -135,7 +152,7 @@ void Roster::publish() {
   whole.mutable_member_changes()->set_is_alone(was_alone_);
   changes.mutable_member_changes()->set_is_alone(was_alone_);
   all_ = std::move(all);
-  usual_.note(std::exchange(capacity_, capacity_of(all_)), rpc_.executor().now());
+  usual_.note(std::exchange(capacity_, measure()), rpc_.executor().now());
 
   for (auto& [node, own] : own_) {
     if (!std::exchange(own.has_list, true)) {

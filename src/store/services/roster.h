@@ -48,10 +48,12 @@ class Roster {
   struct Reported {
     Members members;
     Time heard;
+    bool is_lost = false;  // Since then.
   };
 
   [[nodiscard]] bool is_alone() const;
   [[nodiscard]] bool hears(size_t replica) const;
+  [[nodiscard]] Capacity measure() const;
   Task<> repeat();
   void publish_soon();
   void publish();

@@ -77,16 +77,32 @@ TEST(OneCutLink, BothEndsListEveryNodeAndNoDeadOne) {
   }
 }
 
+uint64_t usual_nodes(World& world) {
+  const Hash job = world.submit({});
+  world.wait(job);
+  world.network.run_for(1s);
+  const Record lease = world.store.disk(0).table().get(key_of(Kind::kLease, job)).value();
+  return decode<Lease>(lease.value()).usual().nodes();
+}
+
+// record-31
+TEST(NodesAway, OnesThatStartAgainWithTheirReplicaCountOnce) {
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    World world;
+    world.store.kill(replica);
+    for (size_t node = 0; node < 3; ++node) world.network.crash(World::node_address(node));
+    world.network.run_for(100ms);
+    for (size_t node = 0; node < 3; ++node) world.start_node(node);
+    world.network.run_for(500ms);
+    world.store.start(replica);
+    world.network.run_for(5s);
+    EXPECT_EQ(usual_nodes(world), 3);
+  }
+}
+
 // record-30
 TEST(NodesAway, ReplicasThatStartInTurnLearnOfThemAndForgetThemInTime) {
   World world;
-  const auto usual_nodes = [&] {
-    const Hash job = world.submit({});
-    world.wait(job);
-    world.network.run_for(1s);
-    const Record lease = world.store.disk(0).table().get(key_of(Kind::kLease, job)).value();
-    return decode<Lease>(lease.value()).usual().nodes();
-  };
   world.network.crash(World::node_address(2));
   for (size_t replica = 0; replica < kReplicas; ++replica) {
     world.network.run_for(5s);
@@ -94,9 +110,9 @@ TEST(NodesAway, ReplicasThatStartInTurnLearnOfThemAndForgetThemInTime) {
     world.store.start(replica);
   }
   world.network.run_for(4min);
-  EXPECT_EQ(usual_nodes(), 3);
+  EXPECT_EQ(usual_nodes(world), 3);
   world.network.run_for(1min);
-  EXPECT_EQ(usual_nodes(), 2);
+  EXPECT_EQ(usual_nodes(world), 2);
 }
 
 // Two replicas answer as if their compilers had made other blocks.
