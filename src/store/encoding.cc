@@ -1,5 +1,8 @@
 #include "store/encoding.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
 #include "base/bytes.h"
 #include "store/limits.h"
 #include "store/store_error.h"
@@ -32,6 +35,17 @@ void check_shape(const Manifest& input) {
 }
 
 }  // namespace
+
+std::string encode_alike(const google::protobuf::MessageLite& message) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream sink(&bytes);
+    google::protobuf::io::CodedOutputStream out(&sink);
+    out.SetSerializationDeterministic(true);
+    message.SerializeToCodedStream(&out);
+  }
+  return bytes;
+}
 
 Hash program_hash(const Program& program) {
   ByteWriter out;

@@ -24,6 +24,9 @@ Message decode(std::string_view bytes) {
   return message;
 }
 
+// Equal messages give equal bytes, and so one record, though they hold a map.
+std::string encode_alike(const google::protobuf::MessageLite& message);
+
 inline std::string bytes_of(const Hash& hash) { return std::string(hash.view()); }
 
 inline bool is_finished(JobState state) { return state == SAVED || state == FAILED || state == CANCELLED; }

@@ -58,8 +58,7 @@ Task<> settle(Quorum& quorum, Hash job, Outcome outcome) {
   if (seen.deleted || seen.outcome) co_await write_back(quorum, job, seen);
   if (seen.deleted || seen.outcome) co_return;
   if (outcome.root().empty() && seen.lease) outcome.set_root(seen.lease->node_name());
-  co_await quorum.write(
-      make_record(key_of(Kind::kOutcome, job), outcome.kind(), outcome.SerializeAsString()));
+  co_await quorum.write(make_record(key_of(Kind::kOutcome, job), outcome.kind(), encode_alike(outcome)));
 }
 
 }  // namespace lazuli::store
