@@ -8,7 +8,8 @@ from harness import Lazuli, wait_for
 from known_bugs import known_bug
 from programs import REPOSITORY
 from replica_set import replica_set
-from stage import HOLD, PROGRAMS, add_nodes, assert_as_under_eval, comes_true, has_ended, run_as_under_eval, state_of
+from stage import (HOLD, PROGRAMS, add_nodes, assert_as_under_eval, comes_true, has_ended, run_as_under_eval,
+                   setting_up, state_of)
 
 CROWDED = PROGRAMS / "Crowded.hs"
 # `main` walks the first for some seconds, while a spark walks the second.
@@ -103,6 +104,19 @@ def test_core_20_a_job_waits_for_the_only_node_that_is_large_enough(tmp_path):
         replicas.stop("large")
         assert_waits_for_a_node(replicas, lambda: add_nodes(replicas, "again", 1, 1, "1G"),
                                 HOLD, "--", 60, 1)
+
+
+@known_bug("record-32", "the cluster's usual size is stored only with unfinished jobs")
+def test_record_32_a_job_waits_for_a_large_node_after_everything_has_restarted(tmp_path):
+    with replica_set(tmp_path) as replicas:
+        with setting_up():
+            add_nodes(replicas, "large", 1, 1, "1G")
+            replicas.ok("run", "--time-limit=140", HOLD, "--", 60, 1)
+            replicas.settle()
+            replicas.stop(*replicas.processes)
+            replicas.up(0, 1, 2)
+            add_nodes(replicas, "small", 1, 1, "32M")
+        assert_waits_for_a_node(replicas, lambda: add_nodes(replicas, "again", 1, 1, "1G"), HOLD, "--", 60, 1)
 
 
 def test_core_13_a_job_that_fits_on_one_node_does_not_thrash_on_four(make_cluster):
