@@ -5,7 +5,7 @@
 // A list that is used once moves to its use, and becomes part of that loop. If the loop gives an action, it
 // then takes the action's token (see arity.cc), and so does the list's work on each run. So if a list's steps
 // are costly, and it feeds an action that is not seen to run only once, then it stays where it is bound, or
-// the last list that is made from it does. A needless mark only loses the fusion.
+// a list that is picked from it does. A needless mark only loses the fusion.
 //
 // This runs before anything has moved. It finds implications between facts about variables, and follows them.
 
@@ -13,6 +13,7 @@
 
 #include <array>
 #include <optional>
+#include <string_view>
 
 #include "core/dependencies.h"
 #include "core/long_work.h"
@@ -34,6 +35,23 @@ enum Fact : uint8_t {
 
 // What an expression may give, once it has all its arguments.
 enum class Gives : uint8_t { Other, Argument, Action };
+
+constexpr auto kAddNoItems = std::to_array<std::string_view>(
+    {"filter", "take", "takeWhile", "drop", "dropWhile", "map", "fmap", "mapMaybe", "catMaybes", "zip",
+     "zipWith", "findIndices", "elemIndices"});
+
+const Expr* result_of(const Expr* expr) {
+  while (is_let(expr)) expr = expr->body;
+  return expr;
+}
+
+bool has_one_generator(const Expr* comprehension) {
+  size_t folds = 0;
+  for_each_node(comprehension, [&](const Expr* node) {
+    folds += node->kind == Kind::Var && node->var->role == Role::Foldr ? 1 : 0;
+  });
+  return folds == 1;
+}
 
 class Marker {
  public:
@@ -167,17 +185,41 @@ class Marker {
     return gives;
   }
 
-  // The last thunk through which a list reaches its action. The action holds that by the program's meaning.
-  // It would hold an earlier one, which may be far longer, only because the rest had fused.
+  // The last thunk through which a list reaches its action, short of one that may have more items. So a few
+  // items that are picked from a long list do not keep it, and a short list does not keep a long one that is
+  // made of it.
   Var* last_list(Var* list) {
-    for (Var* user = user_of(list); user != nullptr; user = user_of(user)) {
+    for (Var* user = user_of(list); user != nullptr && may_give_list(known_[list].value);
+         user = user_of(user)) {
       const Expr* value = known_[user].value;
       if (value->kind == Kind::Lam && is_one_shot(value)) continue;
       if (is_value(value) || known_[user].gives == Gives::Action) break;
+      // Nothing is known of a function of the program's, but a name asks for its result to be shared.
+      const Var* head = head_of(result_of(value));
+      const bool is_named_call = user->id < named_ && (head == nullptr || !head->is_library);
+      if (may_give_list(value) && !adds_no_items(value) && !is_named_call) break;
       list = user;
-      if (!may_give_list(value)) break;
     }
     return list;
+  }
+
+  // Also of a function, for the list that it will be given.
+  bool adds_no_items(const Expr* value) {
+    const Expr* call = result_of(value);
+    const Var* head = head_of(call);
+    if (head == nullptr) return false;
+    const auto argument = [&](size_t i) {
+      return i < call->args.size() && call->args[i]->kind == Kind::Var ? call->args[i] : nullptr;
+    };
+    if (!head->is_global)
+      return call->kind == Kind::Var && known_[head].value != nullptr && !head->usage.is_loop_breaker &&
+             adds_no_items(known_[head].value);
+    if (is_library_name(head, "Lazuli.Base.."))
+      return argument(0) != nullptr && argument(1) != nullptr && adds_no_items(argument(0)) &&
+             adds_no_items(argument(1));
+    if (head->role == Role::Build) return has_one_generator(value);
+    const std::string_view name = std::string_view(head->name).substr(head->name.rfind('.') + 1);
+    return head->is_library && std::ranges::count(kAddNoItems, name) > 0;
   }
 
   Var* user_of(const Var* var) {
@@ -186,8 +228,7 @@ class Marker {
   }
 
   bool may_give_list(const Expr* value) {
-    while (is_let(value)) value = value->body;
-    const Var* head = head_of(value);
+    const Var* head = head_of(result_of(value));
     return head == nullptr || !head->is_library || is_library_name(head, "Lazuli.Base..") ||
            work_.makes_list(value);
   }

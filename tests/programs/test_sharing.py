@@ -167,3 +167,26 @@ twice act = act >> act
     command = [LAZULI, "eval", "--memory", "64M", tmp_path / "Main.hs"]
     done = subprocess.run(command, input="", capture_output=True, text=True, timeout=120)
     assert (done.stderr, len(done.stdout.split())) == ("work\n", 16)
+
+
+@pytest.mark.parametrize("items", [
+    "[p * k | p <- primes, k <- [1 .. n + 10 ^ 6]]",
+    "filter (> 0) (concatMap (\\p -> [p, 2 * p .. p * 10 ^ 6]) primes)",
+    "multiples primes",
+], ids=["comprehension", "library", "own function"])
+def test_user_53_a_long_list_that_is_made_of_a_short_costly_one_is_not_kept(tmp_path, items):
+    (tmp_path / "Main.hs").write_text(f"""
+import Control.Monad
+import Debug.Trace
+slow :: Int -> Bool
+slow k = trace "work" (all ((/= 0) . mod k) [2 .. k - 1])
+multiples ps = [p * k | p <- ps, k <- [1 .. 10 ^ 6]]
+main = do
+  n <- length <$> getContents
+  let primes = filter slow [2 .. n + 20]
+      sweep = forM_ ({items}) (\\x -> when (x == 19 * 10 ^ 6) (print x))
+  sweep >> sweep
+""")
+    command = [LAZULI, "eval", "--memory", "64M", tmp_path / "Main.hs"]
+    done = subprocess.run(command, input="", capture_output=True, text=True, timeout=120)
+    assert (done.stderr, done.stdout) == ("work\n" * 19, "19000000\n" * 2)
