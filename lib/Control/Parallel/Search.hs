@@ -55,38 +55,37 @@ data Wide = Wide
 rounds :: Problem node -> Board -> Maybe Key
 rounds problem board = deep 0 0 (Wide minBound 0 0 unbegun) unbegun
   where
-    -- Of the rounds so far, 'repeats' were followed by one of the same length.
-    deep !number !repeats !wide !before
+    deep !number !first !wide !before
       | null (open after) = best after
-      | otherwise = widen (turn (2 * number + 1) share) wide {soFar = (soFar wide) {best = best after}}
+      | otherwise = widen (first + 1) wide {soFar = (soFar wide) {best = best after}}
       where
-        growth = 4 ^ min 15 (number - repeats)
+        growth = 4 ^ min 15 number
         micros = 64000 * growth
         turn tag time = Turn board tag time (4096 * growth)
-        -- What was overdue waits behind the rest for this one turn, and only in the deep search.
-        left = if isTroubled before then before {isTroubled = False} else leftFirst before
-        after = pass problem (turn (2 * number) micros) maxBound left
+        after = pass problem (turn first micros) maxBound before {isTroubled = False}
         share = if isNothing (best after) || isTroubled after then micros else micros `div` 16
 
-        widen this !current
+        widen !tag !current
           | null (open report) && all (\(Key cost _) -> cost > uncut report) (best report) && uncut report < maxBound =
-              continue repeats (raised current report)
+              continue nextRound (raised current report)
           | null (open report) = best report
           | stride current > 0 && (isTroubled report || effort report > 16 * lastEffort current + 100000) =
-              continue (repeats + fromEnum isWasted) current {stride = stride current `div` 4, soFar = unbegun {best = best report}}
-          | otherwise = deep (number + 1) repeats current {soFar = report} after {best = best report}
+              continue afterOvershoot current {stride = stride current `div` 4, soFar = unbegun {best = best report}}
+          | otherwise = nextRound current {soFar = report}
           where
-            report = pass problem this (ceilingOf current) (leftFirst (soFar current))
-            -- A round that both searches spent on what may be losers says nothing of how long the winner needs. A
-            -- ceiling overshoots many times as it closes in, so rounds that grew for that would grow out of all bounds.
-            isWasted = isTroubled after && isTroubled report && repeats < maxRepeats
-            continue repeated next
-              | isOver this report = deep (number + 1) repeated next after {best = best report}
-              | otherwise = widen this next
+            this = turn tag share
+            report = pass problem this (ceilingOf current) (soFar current)
+            continue whenOver next = if isOver this report then whenOver next else widen tag next
+            nextRound next = deep (number + 1) (tag + 1) next after {best = best report}
+            -- A turn that a possible loser has used up says nothing of how long the winner needs. A ceiling overshoots
+            -- many times as it closes in, so that must not make the rounds grow.
+            afterOvershoot
+              | isTroubled after && isTroubled report && tag - first < maxWideTurns = widen (tag + 1)
+              | otherwise = nextRound
 
--- | Rounds must grow in the end, whatever the timing.
-maxRepeats :: Int
-maxRepeats = 1000
+-- | In one round, so that the deep search is never starved.
+maxWideTurns :: Int
+maxWideTurns = 64
 
 ceilingOf :: Wide -> Int
 ceilingOf wide = fromInteger (min (toInteger (maxBound :: Int)) (toInteger (lowest wide) + toInteger (stride wide)))

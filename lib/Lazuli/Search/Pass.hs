@@ -6,10 +6,9 @@
 -- A report depends on timing, but any report is true: its best is a solution, and whatever could beat that is open
 -- or was cut off by the ceiling. A spark's report is one flat object, so that no reader can get a part of one
 -- evaluation and, after a repair, a part of another.
-module Lazuli.Search.Pass (Turn (..), Report (..), unbegun, leftFirst, pass, isOver) where
+module Lazuli.Search.Pass (Turn (..), Report (..), unbegun, pass, isOver) where
 
 import Control.Parallel (par, pseq)
-import Data.List (sortOn)
 import Lazuli.Prim (Bytes)
 import Lazuli.Search.Board
 import Lazuli.Search.Dive
@@ -76,24 +75,10 @@ explore !this !scene [Fresh index count nodes] = visit this scene index count no
 explore this scene [Below index cost todos] = report {open = below index cost (open report)}
   where
     report = explore this scene {parentCost = cost, depth = depth scene + 1, trail = index : trail scene} todos
-explore this scene (todo : others) = later `par` report `pseq` report `beside` unflatten later
+explore this scene (todo : others) = later `par` report `pseq` report <> unflatten later
   where
     report = explore this scene [todo]
     later = flatten (known scene) (explore this scene others)
-
--- | What has met trouble is left for last. A node that never ends would otherwise use up every turn before the rest begins.
-beside :: Report -> Report -> Report
-beside first second = if isTroubled first then second <> first else first <> second
-
--- | Undoes 'beside'. Only a search that goes from the left is sure to end, since any amount may tie with the winner on its right.
-leftFirst :: Report -> Report
-leftFirst report = report {open = sorted (open report)}
-  where
-    sorted = map within . sortOn place
-    place (Fresh index _ _) = index
-    place (Below index _ _) = index
-    within (Below index cost todos) = Below index cost (sorted todos)
-    within todo = todo
 
 diveMicros, patienceMicros :: Int
 diveMicros = 2000
@@ -116,7 +101,7 @@ visit this@(Pass problem (Turn board number turnMicros maxDepth) top) before ind
     !scene = before {known = current, microsLeft = shareTime board number (microsLeft before)}
     left = (closed current) {open = [Fresh index count []]}
     siblings = fresh (index + 1) (drop 1 nodes)
-    postponed = (closed current) {isTroubled = True, open = [Fresh index 1 []]} `beside` continue Nothing 1 siblings
+    postponed = (closed current) {isTroubled = True, open = [Fresh index 1 []]} <> continue Nothing 1 siblings
     patience = if fuel scene > 1 then patienceMicros else max patienceMicros turnMicros
 
     dived _ (Closed spare cut) = (closed current) {effort = fuel scene - spare, uncut = cut}

@@ -38,6 +38,11 @@ def test_core_24_a_slow_winner_is_not_starved_by_what_ties_on_its_right(node, ot
     assert node.ok("run", "--time-limit=140", *command) == "Just (Winner 1)\n"
 
 
+def test_core_27_an_infinite_tree_does_not_cost_the_square_of_the_depth_reached(make_cluster):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=1G")
+    assert cluster.ok("run", "--time-limit=140", PROGRAMS / "FewestMoves.hs", "--", 26) == "Just 26\n"
+
+
 def test_core_4_a_sparked_search_that_main_needs_is_not_starved(make_cluster):
     cluster = make_cluster(1, "--threads=2", "--node-memory=200M")
     command = ["--time-limit=100", PROGRAMS / "StarvedSearch.hs", "--", "table", 27]
