@@ -189,16 +189,21 @@ class Marker {
   // items that are picked from a long list do not keep it, and a short list does not keep a long one that is
   // made of it.
   Var* last_list(Var* list) {
-    for (Var* user = user_of(list); user != nullptr && may_give_list(known_[list].value);
-         user = user_of(user)) {
+    bool is_unbroken = may_give_list(known_[list].value);  // The mark has come as far as the walk.
+    for (Var* user = user_of(list); user != nullptr; user = user_of(user)) {
       const Expr* value = known_[user].value;
       if (value->kind == Kind::Lam && is_one_shot(value)) continue;
-      if (is_value(value) || known_[user].gives == Gives::Action) break;
-      // Nothing is known of a function of the program's, but a name asks for its result to be shared.
+      if (value->kind == Kind::Lam || known_[user].gives == Gives::Action) break;
+      const bool is_list = may_give_list(value);
+      // A name asks for sharing, of what is picked from any list, or made by a function of which nothing is
+      // known.
       const Var* head = head_of(result_of(value));
-      const bool is_named_call = user->id < named_ && (head == nullptr || !head->is_library);
-      if (may_give_list(value) && !adds_no_items(value) && !is_named_call) break;
-      list = user;
+      const bool is_asked = user->id < named_ &&
+                            (adds_no_items(value) || (is_unbroken && (head == nullptr || !head->is_library)));
+      const bool moves =
+          !is_value(value) && (is_asked || (is_unbroken && (!is_list || adds_no_items(value))));
+      if (moves) list = user;
+      is_unbroken = moves && is_list;
     }
     return list;
   }

@@ -111,7 +111,8 @@ main = do
     "sift p n = let ps = filter p [1 .. 2 * n] in replicateM_ n (mapM_ print ps)\nmain = size >>= sift slow",
     "main = size >>= \\n -> let ps = map slow [1 .. 2 * n] in print $ runST $ do\n"
     "  cell <- newSTRef True\n  replicateM_ n (forM_ ps (\\p -> modifySTRef' cell (/= p)))\n  readSTRef cell",
-], ids=["let", "two lists", "made by a function", "top level", "where", "passed on", "unknown step", "ST"])
+    "main = size >>= \\n -> let ps = map slow [1 .. 2 * n] in replicateM_ n (mapM_ print (if n > 0 then ps else []))",
+], ids=["let", "two lists", "made by a function", "top level", "where", "passed on", "unknown step", "ST", "user-55"])
 def test_user_29_a_named_list_that_a_repeated_action_walks_is_computed_once(tmp_path, rest):
     assert times_traced(tmp_path, Main=f"""
 import Control.Monad
@@ -152,7 +153,10 @@ main = do
     "n = 0\nscores = {scores}\nmain = twice (forM_ [1 .. length (filter (> 61) scores)] print)",
     "bench xs = twice (mapM_ print (filter (> 61) xs))\nmain = size >>= \\n -> let scores = {scores} in bench scores",
     "list xs = mapM_ print (filter (> 61) xs)\nmain = size >>= \\n -> let scores = {scores} in twice (list scores)",
-], ids=["named", "unnamed", "comprehension", "top level", "counted", "repeated by a function", "read by a function"])
+    "n = 0\nscores = {scores}\nbest = filter (> 61) (concat [scores, [1]])\nmain = twice (mapM_ print best)",
+    "n = 0\nscores = {scores}\nbest = filter (> 61) (tail (0 : scores))\nmain = twice (mapM_ print best)",
+], ids=["named", "unnamed", "comprehension", "top level", "counted", "repeated by a function", "read by a function",
+        "user-54 in a cell", "user-54 tail"])
 def test_user_51_a_repeated_action_keeps_only_the_list_that_it_reads(tmp_path, rest):
     (tmp_path / "Main.hs").write_text("""
 import Control.Monad
