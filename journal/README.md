@@ -175,7 +175,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [While many jobs saved large results, everyone else was refused](bug-refused-behind-large-transfers.md)
 - [A waiting client whose key was refused hung in silence](bug-refused-clients.md)
 - [One refused system call ended whole processes](bug-refused-system-calls.md)
-- [A repeated action computed a named list again](bug-repeated-action.md)
+- [A repeated action computes a named list again (open)](bug-repeated-action.md)
 - [A repair gave a selector's address to its field](bug-repaired-selector.md)
 - [`repeat` computed its element again for each cell](bug-repeat-shared.md)
 - [A replica that could not reach the nodes stopped healthy jobs](bug-replica-took-live-roots.md)

@@ -28,7 +28,7 @@ bool is_worth_copying(const Expr* let) {
   const Usage& usage = var->usage;
   const size_t most_size = usage.count <= kMostListCopies && is_built_list(value) ? kMostListSize : kMostSize;
   return !is_value(value) && !is_atom(value) && !usage.is_join && !usage.is_copied &&
-         var->inlining != Inlining::Never && !var->is_shared_list && (usage.count > 1 || usage.is_repeated) &&
+         var->inlining != Inlining::Never && (usage.count > 1 || usage.is_repeated) &&
          usage.count <= kMostCopies && code_size(value, most_size) <= most_size &&
          is_used_once(var, let->body);
 }

@@ -85,9 +85,7 @@ struct Var {
   bool may_be_padding = false;   // It may hold a `dummy`, of another type, on the paths that do not use it.
   bool is_overgrown = false;     // A global into which the optimiser has inlined as much as it may.
   bool hides_invariant = false;  // A function that is inlined early, so that work in it can leave a loop.
-  bool is_shared_list =
-      false;                  // A thunk that does not move to its use, where a repeated action would redo it.
-  Rep result = Rep::Pointer;  // Of a worker that gives one number.
+  Rep result = Rep::Pointer;     // Of a worker that gives one number.
   Role role = Role::None;
   const Var* origin = nullptr;  // For profiles: the program's own global whose text binds this local.
   Usage usage;

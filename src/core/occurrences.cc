@@ -247,7 +247,7 @@ bool can_be_join(const Var* var, const Expr* value) {
   const Usage& usage = var->usage;
   if (!usage.is_only_result || usage.fewest_args != usage.most_args) return false;
   if (value->kind == Kind::Lam) return usage.most_args == value->params.size();
-  return usage.most_args == 0 && !is_value(value) && var->inlining != Inlining::Never && !var->is_shared_list;
+  return usage.most_args == 0 && !is_value(value) && var->inlining != Inlining::Never;
 }
 
 Expr* analyse_occurrences(Program& program, Expr* expr) { return Analyser(program).operand(expr); }

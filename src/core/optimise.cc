@@ -30,9 +30,7 @@ class Pipeline {
     split_definitions(program_);
     swap_zips(program_);
     spell_out_strings(program_, kMostFusedCharacters);
-    const size_t named = program_.var_count();
     run("normalise", normalise);
-    mark_shared_lists(program_, named);
     run("float-in", float_in);
     run("float-out", float_out);
     // Inlining the program's own functions into its loops shows more invariants.

@@ -22,25 +22,24 @@ void precompute_tables(Program& program);     // Likewise.
 void split_definitions(Program& program);     // Likewise.
 bool precompute_constants(Program& program);  // Says whether anything changed.
 void normalise(Program& program);
-void mark_shared_lists(Program& program, size_t named);  // * The front end made the first `named` variables.
-void float_out(Program& program);                        // *
-void float_numbers(Program& program);                    // *
-void find_hidden_invariants(Program& program);           // *
-void float_in(Program& program);                         // *
-void simplify(Program& program, Phase phase);            // *
-bool expand_arities(Program& program);                   // * Says whether anything changed.
-bool mark_one_shot_lambdas(Program& program);            // * Says whether anything changed.
-bool transform_static_arguments(Program& program);       // * Says whether anything changed.
-void copy_thunks(Program& program);                      // *
-void remake_lists(Program& program);                     // *
-bool defer_items(Program& program);                      // * Says whether anything changed.
-bool unroll_readers(Program& program);                   // * Says whether anything changed.
-void localise_constants(Program& program);               // *
-void add_action_barriers(Program& program);              // *
-void split_workers(Program& program);                    // *
-bool specialise_call_patterns(Program& program);         // * Says whether anything changed.
-void outline_failures(Program& program);                 // *
-void add_eager_paths(Program& program);                  // *
+void float_out(Program& program);                                  // *
+void float_numbers(Program& program);                              // *
+void find_hidden_invariants(Program& program);                     // *
+void float_in(Program& program);                                   // *
+void simplify(Program& program, Phase phase);                      // *
+bool expand_arities(Program& program);                             // * Says whether anything changed.
+bool mark_one_shot_lambdas(Program& program);                      // * Says whether anything changed.
+bool transform_static_arguments(Program& program);                 // * Says whether anything changed.
+void copy_thunks(Program& program);                                // *
+void remake_lists(Program& program);                               // *
+bool defer_items(Program& program);                                // * Says whether anything changed.
+bool unroll_readers(Program& program);                             // * Says whether anything changed.
+void localise_constants(Program& program);                         // *
+void add_action_barriers(Program& program);                        // *
+void split_workers(Program& program);                              // *
+bool specialise_call_patterns(Program& program);                   // * Says whether anything changed.
+void outline_failures(Program& program);                           // *
+void add_eager_paths(Program& program);                            // *
 void spell_out_strings(Program& program, size_t most_characters);  // Takes any Core.
 void finish(Program& program);
 void check_indices(Program& program);  // Takes and gives the front end's Core.

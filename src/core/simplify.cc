@@ -27,8 +27,7 @@ constexpr size_t kMostEagerSteps = 24;
 
 bool moves_to_its_occurrence(const Var* var, const Expr* value) {
   const Usage& usage = var->usage;
-  if (usage.count != 1 || usage.is_copied || var->inlining == Inlining::Never || var->is_shared_list)
-    return false;
+  if (usage.count != 1 || usage.is_copied || var->inlining == Inlining::Never) return false;
   if (value->kind != Kind::Lam) return !usage.is_repeated;
   return !usage.is_repeated || (usage.fewest_args >= value->params.size() && !is_loop_exit(var));
 }

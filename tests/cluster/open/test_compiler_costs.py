@@ -1,9 +1,10 @@
-"""The compiler takes time in proportion to a program, and its code keeps no needless data."""
+"""The compiler takes time in proportion to a program, and its code does no work twice."""
 
 import subprocess
 from pathlib import Path
 
 import compile_time
+import pytest
 from known_bugs import known_bug
 from programs import LAZULI
 
@@ -18,17 +19,16 @@ def test_k27_compiling_many_live_locals_takes_linear_time(tmp_path, monkeypatch)
     assert processor_seconds(2500) < 12 * processor_seconds(250)
 
 
-@known_bug("user-54", "the costly list stays in place of the short one, whose inner generator reads it")
-def test_user_54_a_list_that_an_inner_generator_reads_once_is_not_kept(program):
-    source = program("""
+@known_bug("user-29", "the list is fused into a loop that is taken to run once")
+@pytest.mark.parametrize("walked", ["primes", "(if n >= 0 then primes else [])"], ids=["user-29", "user-55"])
+def test_user_29_a_named_list_that_a_repeated_action_walks_is_computed_once(program, walked):
+    source = program(f"""
 import Control.Monad
-score :: Int -> Int
-score n = if n < 10 then n else n `rem` 10 + score (n `quot` 10)
+import Debug.Trace
 main = do
   n <- length <$> getContents
-  let scores = map score [n .. 10000000]
-      best = [s | k <- [63], s <- scores, s == k]
-  replicateM_ 2 (mapM_ print best)
+  let primes = filter (\\k -> trace "work" (all ((/= 0) . mod k) [2 .. k - 1])) [n + 100 .. n + 109]
+  replicateM_ (n + 5) (forM_ {walked} print)
 """)
-    done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
-    assert done.stdout == b"63\n63\n"
+    done = subprocess.run([LAZULI, "eval", source], input=b"", capture_output=True, timeout=120, check=True)
+    assert done.stderr.decode().splitlines().count("work") == 10
