@@ -1,10 +1,11 @@
 # A repeated action computes a named list again
 
-Cases: user-29 and user-55, which are open; user-51, user-53 and user-54, which came and went with a fix. Found by the compiler's testers, models.
+Cases: user-29 and user-55, which are open; user-51, user-53 and user-54, which came and went with a fix. One form of user-54 is older, and open. Found by the compiler's testers, models.
 
 **How it showed.** `replicateM_ 50 (forM_ primes ...)` filtered `primes` 50 times. So does `ghc -O2`. The answer is right.
 
 **Cause.** The list has one use, so it is fused into the action's loop. `arity.cc` then gives that loop its token, as if the action ran once.
+If that list is filtered from one that cannot fuse, such as `tail scores`, the action holds the whole source (user-54).
 
 **What failed.** A pass found the actions that may run again, and kept a costly list that feeds one from fusing. That gave the sharing, but each version failed programs for memory which 0.3.0 ran.
 
@@ -19,4 +20,4 @@ Cases: user-29 and user-55, which are open; user-51, user-53 and user-54, which 
 
 **Way round.** Mark the list that the action reads `NOINLINE`.
 
-**Tests.** `test_user_29_*` in `tests/cluster/open/test_compiler_costs.py` is expected to fail. `test_user_51_*` and `test_user_53_*` in `tests/programs/test_sharing.py` hold the next attempt to constant memory.
+**Tests.** `test_user_29_*` and `test_user_54_*` in `tests/cluster/open/test_compiler_costs.py` are expected to fail. `test_user_51_*` and `test_user_53_*` in `tests/programs/test_sharing.py` hold the next attempt to constant memory.

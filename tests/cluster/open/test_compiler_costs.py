@@ -32,3 +32,19 @@ main = do
 """)
     done = subprocess.run([LAZULI, "eval", source], input=b"", capture_output=True, timeout=120, check=True)
     assert done.stderr.decode().splitlines().count("work") == 10
+
+
+@known_bug("user-54", "the filter is fused into the action, which then holds its source")
+def test_user_54_a_repeated_action_does_not_keep_a_source_that_cannot_fuse(program):
+    source = program("""
+import Control.Monad
+score :: Int -> Int
+score n = if n < 10 then n else n `rem` 10 + score (n `quot` 10)
+main = do
+  n <- length <$> getContents
+  let scores = map score [n .. 10000000]
+      best = filter (> 62) (tail scores)
+  replicateM_ 2 (mapM_ print best)
+""")
+    done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
+    assert done.stdout == b"63\n63\n"
