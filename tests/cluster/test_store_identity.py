@@ -246,9 +246,8 @@ def forget_name(replicas, *numbers):
         sql(replicas.file(number), "DELETE FROM note")
 
 
-@pytest.mark.parametrize("key", [[], ["--id", "tuesday"]], ids=["random", "chosen"])
-def test_record_20_the_deletion_of_a_job_with_a_random_key_shows_whose_a_folder_is(replicas, tmp_path, key):
-    """Beside a laggard and an old disk. Two clusters may well have run one --id."""
+def leave_one_unnamed_copy(replicas, tmp_path, key):
+    """Returns a job that only replica 0 holds, beside a laggard and an old disk that know only a deleted one."""
     first = replicas.submit(*key, "--time-limit", 60, tmp_path / "Echo.hs")
     replicas.ok("result", "--wait", first)
     replicas.settle()
@@ -263,11 +262,24 @@ def test_record_20_the_deletion_of_a_job_with_a_random_key_shows_whose_a_folder_
     forget_name(replicas, *ALL)
     replicas.replica(1)
     replicas.replica(2)
+    return precious
+
+
+@pytest.mark.parametrize("key", [[], ["--id", "tuesday"]], ids=["random", "chosen"])
+def test_record_20_the_deletion_of_a_job_with_a_random_key_shows_whose_a_folder_is(replicas, tmp_path, key):
+    """Two clusters may well have run one --id."""
+    precious = leave_one_unnamed_copy(replicas, tmp_path, key)
     assert start_on(replicas, replicas.data(0)) == (not key)
     if key:
         sql(replicas.file(0), re.search('"(INSERT .*)"', replicas.log(0))[1])
         replicas.up(0)
     assert replicas.ok("result", precious) == "precious\n"
+
+
+@known_bug("record-20", "nothing tells this folder from that of another cluster which ran the same --id")
+def test_record_20_a_clusters_own_folder_is_taken_though_its_peers_know_only_chosen_keys(replicas, tmp_path):
+    leave_one_unnamed_copy(replicas, tmp_path, ["--id=first"])
+    assert start_on(replicas, replicas.data(0))
 
 
 def test_record_20_two_new_disks_are_no_witnesses_though_they_took_a_job_and_started_again(tmp_path):
