@@ -156,6 +156,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [An expensive thunk that two lazy fields shared finished on every node](bug-overrun-behind-thunks.md)
 - [A loan that was called in needed a repair, with no fault](bug-recall-missed-a-pointer.md)
 - [A node crashed on a lazy part of a sheet](bug-part-without-frontier.md)
+- [A value that was evicted behind its tripwire came to stand for itself](bug-evicted-behind-a-tripwire.md)
 - [A lazy type with hundreds of constructors stalled a node's loop](bug-large-families.md)
 - [Arrays move whole, and some lists in short steps](bug-unbounded-transfers.md)
 - [Evaluating ahead tied a lazy table to the root](bug-guesses-pinned-a-table.md)

@@ -202,7 +202,8 @@ void KeptTables::keep(Duration age, const std::function<bool()>& may_go_on) {
 }
 
 void KeptTables::sweep(heap::Collector& collector) {
-  for (WeakList<Part>* list : {&added_, &unwalked_, &awaited_, &watched_, &forced_}) list->sweep(collector);
+  for (heap::WeakList<Part>* list : {&added_, &unwalked_, &awaited_, &watched_, &forced_})
+    list->sweep(collector);
   const auto is_young = [&](const auto& entry) { return collector.is_young(Value{entry.first}); };
   if (!collector.is_major() && std::ranges::none_of(walked_, is_young)) return;
   for (auto& [bits, table] : std::exchange(walked_, {})) {

@@ -23,11 +23,11 @@
 #include <vector>
 
 #include "graph/global_heap.h"
+#include "heap/weak_list.h"
 #include "sched/kept_work.h"
 #include "sched/lineage.h"
 #include "sched/recorded_values.h"
 #include "sched/scheduler.h"
-#include "sched/weak_list.h"
 
 namespace lazuli::sched {
 
@@ -89,7 +89,7 @@ class KeptTables : private heap::Roots {
   void begin_walk(const Part& entry);
   // Looks at some of its fields. Returns whether it is done with it.
   bool walk(Part& part);
-  WeakList<Part>& unwalked(const Branch& branch) { return branch.is_awaited ? awaited_ : unwalked_; }
+  heap::WeakList<Part>& unwalked(const Branch& branch) { return branch.is_awaited ? awaited_ : unwalked_; }
   // Returns false if another table has it.
   bool claim(const Part& part);
   void gather(Part& entry, Value remote);
@@ -104,11 +104,11 @@ class KeptTables : private heap::Roots {
   const Lineage& lineage_;
   RecordedValues& values_;
   KeptWork& kept_;
-  WeakList<Part> added_;
-  WeakList<Part> unwalked_;
-  WeakList<Part> awaited_;  // The unwalked that have records below them.
-  WeakList<Part> watched_;
-  WeakList<Part> forced_;
+  heap::WeakList<Part> added_;
+  heap::WeakList<Part> unwalked_;
+  heap::WeakList<Part> awaited_;  // The unwalked that have records below them.
+  heap::WeakList<Part> watched_;
+  heap::WeakList<Part> forced_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Table>> walked_;  // By object, for the first few.
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> restored_;   // Tables and objects, during restore().
   uint64_t tables_ = 0;

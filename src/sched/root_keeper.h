@@ -21,13 +21,13 @@
 
 #include "base/spin_lock.h"
 #include "graph/global_heap.h"
+#include "heap/weak_list.h"
 #include "sched/kept_tables.h"
 #include "sched/kept_work.h"
 #include "sched/lineage.h"
 #include "sched/recorded_values.h"
 #include "sched/scheduler.h"
 #include "sched/time_share.h"
-#include "sched/weak_list.h"
 
 namespace lazuli::sched {
 
@@ -113,11 +113,11 @@ class RootKeeper : private heap::Roots {
   Time last_sparks_;
   Time next_step_ = kNever;
   Time next_keeping_;
-  WeakList<Watched> watched_;
+  heap::WeakList<Watched> watched_;
   std::vector<Lineage::PinPointer> shared_;         // Until they have names.
   absl::flat_hash_map<uint32_t, Results> results_;  // By the address of their code.
   SpinLock constants_lock_;
-  WeakList<Constant> constants_;
+  heap::WeakList<Constant> constants_;
   size_t records_seen_ = SIZE_MAX;
   bool is_restart_ = false;
   bool is_full_ = false;  // The records were, at the last step.

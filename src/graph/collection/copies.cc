@@ -26,7 +26,9 @@ void Copies::evict(const absl::flat_hash_set<uint64_t>& spared) {
   };
   std::erase_if(old_, take);
   std::erase_if(young_, take);
-  if (!substitutions.empty()) heap_.substitute(substitutions);
+  if (substitutions.empty()) return;
+  heap_.substitute(substitutions);
+  placeholders_.remove_empty_tripwires();
 }
 
 void Copies::on_peer_lost(PeerId peer) {

@@ -292,7 +292,7 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
     // Nothing has seen the link yet, so it can still be led through a tripwire.
     *asked.remote.object() = abi::kAlias.bits;
     tables_.heap.write(asked.remote.pointer(0),
-                       Tripwire::make(tables_.machine, reply.value, reply.next, reply.sample));
+                       tables_.placeholders.make_tripwire(reply.value, reply.next, reply.sample));
   }
 }
 

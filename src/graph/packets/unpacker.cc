@@ -17,7 +17,7 @@ Value Unpacker::unpack_reply(ByteReader& in, PeerId sender, Value route) {
   has_sparks_ = false;
   unpack(in, sender, route);
   if (roots_.size() != 1) malformed("a reply has one root");
-  return follow(roots_.front());
+  return Tripwire::past(follow(roots_.front()));
 }
 
 std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {

@@ -337,7 +337,7 @@ void SegmentReader::resolve(Tripwire::Sample sample, size_t most_bytes_each) {
     const auto [entry, value] = match;
     if (is_unwanted(match) && ++seen % stride == 0) {
       tables_.placeholders.resolve(*tables_.placeholder_at(entry),
-                                   Tripwire::make(tables_.machine, value, {}, sample));
+                                   tables_.placeholders.make_tripwire(value, {}, sample));
       tables_.directory.bind(tables_.directory.address(entry), value);
     }
     mentions_.adopt(entry, value);

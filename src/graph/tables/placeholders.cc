@@ -1,5 +1,6 @@
 #include "graph/tables/placeholders.h"
 
+#include <cstring>
 #include <utility>
 
 namespace lazuli::graph {
@@ -71,6 +72,24 @@ void Placeholders::resolve(Placeholder& record, Value value) {
   machine_.resolve(remote, value);
 }
 
+Value Placeholders::make_tripwire(Value value, Value next, const Tripwire::Sample& sample) {
+  const Value remote = machine_.make_remote(2, sizeof sample / sizeof(uint64_t), Tripwire::kSubkind);
+  remote.pointer(0) = value;
+  remote.pointer(1) = next;
+  std::memcpy(&remote.raw(0), &sample, sizeof sample);
+  tripwires_.add({remote});
+  return remote;
+}
+
+void Placeholders::remove_empty_tripwires() {
+  const auto is_gone = [&](const Laid& laid) {
+    if (Tripwire::is(laid.value) && !Tripwire::value(laid.value).is_evaluated())
+      machine_.resolve(laid.value, Tripwire::value(laid.value));
+    return !Tripwire::is(laid.value);
+  };
+  tripwires_.visit([] { return true; }, is_gone);
+}
+
 void Placeholders::let_go(Placeholder& record) {
   cancel_request(record);
   set_hold(record, kNoPeer, {});
@@ -105,6 +124,7 @@ void Placeholders::sweep(const heap::Collector& collector) {
       young_.push_back(id);
     }
   }
+  tripwires_.sweep(collector);
   if (collector.is_major()) std::erase_if(lapsed_, [&](Id id) { return records_.find(id) == nullptr; });
 }
 

@@ -9,7 +9,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <cstring>
 #include <memory>
 #include <span>
 #include <utility>
@@ -19,6 +18,7 @@
 #include "graph/links.h"
 #include "graph/packets/packet.h"
 #include "graph/tables/slab.h"
+#include "heap/weak_list.h"
 #include "machine/machine.h"
 
 namespace lazuli::graph {
@@ -156,7 +156,8 @@ struct Placeholder {
 };
 
 // A Remote that already has its value, which was fetched before it was needed. Entering it shows that a
-// reader has come there, so it is time to fetch more.
+// reader has come there, so it is time to fetch more. Its value is always evaluated: one that led to a
+// placeholder would hide it from whatever brings its value, and could be taken for that value.
 struct Tripwire {
   static constexpr uint8_t kSubkind = 1;
 
@@ -171,24 +172,15 @@ struct Tripwire {
   static bool is(Value value) {
     return !value.is_evaluated() && value.kind() == Kind::Remote && value.header().extra() == kSubkind;
   }
-  // `next` is the placeholder where a scan goes on, or an immediate.
-  static Value make(machine::Machine& machine, Value value, Value next, const Sample& sample) {
-    const Value remote = machine.make_remote(2, sizeof sample / sizeof(uint64_t), kSubkind);
-    remote.pointer(0) = value;
-    remote.pointer(1) = next;
-    std::memcpy(&remote.raw(0), &sample, sizeof sample);
-    return remote;
-  }
   static Value value(Value tripwire) { return follow(tripwire.pointer(0)); }
+  static Value past(Value any) { return is(any) ? value(any) : any; }
   static Value next(Value tripwire) { return follow(tripwire.pointer(1)); }
   static Sample sample(Value tripwire) { return *reinterpret_cast<const Sample*>(&tripwire.raw(0)); }
 };
 
 // Machine::inspect, which also sees through a tripwire.
 inline Value look(const machine::Machine& machine, Value value) {
-  if (value.is_evaluated()) return value;
-  value = machine.inspect(value);
-  return Tripwire::is(value) ? machine.inspect(Tripwire::value(value)) : value;
+  return value.is_evaluated() ? value : Tripwire::past(machine.inspect(value));
 }
 
 class Placeholders {
@@ -224,6 +216,11 @@ class Placeholders {
   // Ends the record.
   void resolve(Placeholder& record, Value value);
 
+  // `next` is the placeholder where a scan goes on, or an immediate.
+  Value make_tripwire(Value value, Value next, const Tripwire::Sample& sample);
+  // After an eviction. Each tripwire whose value has gone becomes a link to that value's placeholder.
+  void remove_empty_tripwires();
+
   // Those that were demanded when they were let go of. A task that only recipes reach may still be blocked on
   // one, and will not say so again, so they must be fetched once a recipe is used.
   std::vector<Id> take_lapsed() { return std::exchange(lapsed_, {}); }
@@ -233,6 +230,10 @@ class Placeholders {
   void sweep(const heap::Collector& collector);
 
  private:
+  struct Laid {
+    Value value;  // A tripwire, or what it has come to lead to.
+  };
+
   void let_go(Placeholder& record);
 
   machine::Machine& machine_;
@@ -244,6 +245,7 @@ class Placeholders {
   std::vector<Id> parts_;
   absl::flat_hash_set<uint32_t> dropped_loans_;
   std::vector<Id> lapsed_;
+  heap::WeakList<Laid> tripwires_;
 };
 
 }  // namespace lazuli::graph

@@ -1,4 +1,6 @@
 // An address, a path or a key means one value, or none.
+#include "graph/collection/collection.h"
+#include "graph/packets/mentions.h"
 #include "graph/tables.h"
 #include "graph/thunks/thunk_keys.h"
 #include "machine/joint.h"
@@ -107,6 +109,33 @@ TEST(Addresses, NorAfterTheSelectorsLoanIsRepaired) {
 
   const Value there_pair = heaps[1].force(there_selector.get().pointer(0));
   EXPECT_NE(follow(there_pair.pointer(0)), there_selector.get());
+}
+
+// Seeds 13004609 and 13038700. A segment has named a value by one of its two addresses, so the other leads to
+// the tripwire. That would be taken for the value, which has been evicted, and so come to lead to itself.
+TEST(Addresses, AValueEvictedBehindATripwireComesAgainByEither) {
+  Heaps heaps(1);
+  Heaps::Node& node = heaps[0];
+  Tables tables({.self = Heaps::peer(0), .root = Heaps::peer(0), .code = code()}, node.machine, node);
+  Census census(tables);
+  const Collection collection(tables, census);
+  const PeerId source = tables.links.id_of(Heaps::peer(1));
+  const Placeholder record{.address = {source, 1}, .source = source, .holder = source, .held = {source, 1}};
+  const Address other{source, 2};
+
+  const Value copy = node.pair(Value::small_word(1), {});
+  tables.directory.bind(record.address, copy);
+  tables.copies.add(copy, record, {});
+  const Value holder = node.pair(tables.placeholders.make_tripwire(copy, {}, {}), copy);
+  tables.directory.bind(other, holder.pointer(0));
+  const heap::Handle reader = node.keep(holder);
+  tables.copies.evict({});
+  ASSERT_FALSE(follow(reader.get().pointer(1)).is_evaluated());
+
+  Positions positions(tables.routes, tables.code);
+  const Value again = node.pair(Value::small_word(1), {});
+  EXPECT_EQ(Mentions(tables, positions).adopt(tables.directory.find(other), again), again);
+  for (const Value field : reader.get().pointers()) EXPECT_EQ(follow(field), again);
 }
 
 }  // namespace

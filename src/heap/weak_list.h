@@ -1,5 +1,5 @@
 // Items that each hold a Value weakly, as `value`, and go when it does. A minor collection pays only for the
-// young ones. Its owner is a heap::Roots. Not thread-safe.
+// young ones. Its owner is a Roots. Not thread-safe.
 #pragma once
 
 #include <cstddef>
@@ -8,7 +8,7 @@
 
 #include "heap/collector.h"
 
-namespace lazuli::sched {
+namespace lazuli::heap {
 
 template <typename Item>
 class WeakList {
@@ -43,14 +43,14 @@ class WeakList {
 
   // Those that this collection may move.
   template <typename Visit>
-  void visit_condemned(const heap::Collector& collector, const Visit& visit) {
+  void visit_condemned(const Collector& collector, const Visit& visit) {
     for (Item& item : young_) visit(item);
     if (!collector.is_major()) return;
     close_gap();
     for (Item& item : old_) visit(item);
   }
 
-  void sweep(const heap::Collector& collector) {
+  void sweep(const Collector& collector) {
     std::vector<Item> items = std::exchange(young_, {});
     if (collector.is_major()) {
       rewind();
@@ -64,7 +64,7 @@ class WeakList {
     old_.erase(old_.begin() + static_cast<ptrdiff_t>(kept_), old_.begin() + static_cast<ptrdiff_t>(next_));
     next_ = kept_;
   }
-  void place(const heap::Collector& collector, Item& item) {
+  void place(const Collector& collector, Item& item) {
     if (collector.survives(item.value))
       (collector.is_young(item.value) ? young_ : old_).push_back(std::move(item));
   }
@@ -75,4 +75,4 @@ class WeakList {
   size_t next_ = 0;
 };
 
-}  // namespace lazuli::sched
+}  // namespace lazuli::heap
