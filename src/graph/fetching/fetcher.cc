@@ -325,7 +325,8 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
   frontier.is_input = asked.role == Role::Constant;
   frontier.is_common = asked.is_common();
   if (frontier.is_common) note_common(tables_, asked, from, reply.value, frontier);
-  if (asked.role == Role::Spark) frontier.family = asked.code;
+  frontier.is_result = asked.role == Role::Spark;
+  if (frontier.is_result) frontier.family = asked.code;
   if (asked.frontier) {
     frontier.family = asked.frontier->family;
     frontier.lineage = asked.frontier->lineage;

@@ -59,6 +59,7 @@ struct Frontier {
   std::vector<uint32_t> offsets;
   Order order = Order::BreadthFirst;
   bool is_input = false;   // Of a loan, or of a constant.
+  bool is_result = false;  // Of a write-back.
   bool is_common = false;  // An input, or reached from one.
   // See Note [Waits buy bytes]. Both are passed on to what a member's fetch leaves.
   uint32_t family = kInputs;             // Or else the code of the spark whose result it is.

@@ -48,13 +48,14 @@ void Recalls::recall_all(bool may_repeat_inputs) {
   next_call_ = start + (tables_.host.now() - start) * kParts;
 }
 
-// The oldest first, since results are mostly read in the order in which their sparks left.
+// The oldest first, since results are mostly read in the order in which their sparks left. What these fetches
+// leave in their turn is not gathered: lazy data may have no end, and would keep its node from needed work.
 void Recalls::gather() {
   std::vector<std::pair<uint64_t, Id>> leftovers;
   for (const Id id : tables_.placeholders.ids()) {
     const Placeholder& record = *tables_.placeholders.find(id);
     if (record.role == Role::Value && record.is_lazy && !record.is_let_go && record.requests == 0 &&
-        record.source != kNoPeer)
+        record.source != kNoPeer && record.frontier && record.frontier->is_result)
       leftovers.emplace_back(Routes::birth(record.route()), id);
   }
   std::ranges::sort(leftovers);
