@@ -17,8 +17,16 @@ stays on one and eight (K48).
 Of the 40 MiB by which that job passes 512M, the process has 16, the marks 6, and the threads' pages of the old space up to 20. Counting them would fail programs whose live data fits today, which is what the
 limit promises. So that was not done.
 
-A node that deposits peaks at **twice** its limit (1,049 MiB under 512M), since portions are found by copying the whole heap in order. The old copy holds the forwarding addresses until the end, so none of it can be
-given back sooner. A job's room is at most half of what the machine could give, which allows for this. `test_k25_a_node_that_deposits_stays_near_its_limit` is expected to fail.
+**Deposits.** A node that deposited peaked at twice its limit, since portions were found by copying the whole heap in order. Peaks are in MiB, for `Late.hs` on two nodes of 512M.
+
+| Change | Sender | Receiver |
+| --- | --- | --- |
+| Before | 1,049 | 719 |
+| A survey marks the heap in place, and the depth of its stack shows where each subgraph ends. The copying collection is gone | 634 | 783 |
+| What a deposit brings counts as lasting, so the receiver's next major collection does not copy it | 648 | 462 |
+
+The job took 5.7 s, against 9.4 s, in single runs. The sender still holds a deposit's packets until they have arrived. Sending them in turns would leave portions waiting while
+other nodes take holds on them, so that was not done. `test_k25_a_node_that_deposits_stays_near_its_limit` holds one and a half times the limit.
 
 **Cost.** A job with over three quarters of its limit live collects more often, and takes new pages from the system after each major collection.
 That has not been timed.

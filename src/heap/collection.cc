@@ -51,11 +51,9 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
         std::max(result.busiest_words, words - std::exchange(collector.reported_words_, words));
   }
   before_ += result.tally;
-  survivor_words_ = result.tally.survivor_words;
-  spaces_.note_survivors(survivor_words_);
+  spaces_.note_survivors(result.tally.survivor_words);
   const size_t kept_bytes = result.tally.old_words() * kWordBytes;
   if (plan.is_major) {
-    if (is_compacting()) result.run = spaces_.old.close_run(leader.old_);
     spaces_.old.condemned_chunks() < kChunksWorthSharing ? spaces_.old.measure(0, 1)
                                                          : run_parts(Step::Measure);
     result.hole_bytes = spaces_.old.sweep(kept_bytes);
@@ -69,14 +67,12 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
 }
 
 void Collection::condemn() {
-  size_t most_words = spaces_.old.bytes() / kWordBytes + survivor_words_;
   for (Allocator& allocator : spaces_.allocators) {
-    most_words += allocator.top - allocator.nursery + std::exchange(allocator.uncounted_words, 0);
+    allocator.uncounted_words = 0;
     allocator.old.top = allocator.old.end = nullptr;
   }
   for (Collector& collector : collectors_) collector.lanes_ = {};
   spaces_.old.condemn(plan_.in_place);
-  if (is_compacting()) spaces_.old.open_run(spaces_.allocators[leader_].old, most_words);
 }
 
 void Collection::finish_tracing() {

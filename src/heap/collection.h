@@ -19,13 +19,21 @@
 
 namespace lazuli::heap {
 
-using Surveyor = std::function<void(Header)>;
+// An object that a survey has come to, depth first. Its fields cannot be followed until the survey is over.
+struct Sighting {
+  Value object;
+  Value former;      // The same, unless it has moved.
+  size_t depth = 0;  // The slots that wait, with the one that has led here. It is 0 for a root.
+
+  // Whether this was first reached through an earlier one, given that all in between were.
+  [[nodiscard]] bool is_below(const Sighting& earlier) const { return depth > 0 && depth >= earlier.depth; }
+};
+using Surveyor = std::function<void(const Sighting&)>;
 
 class Collection : private Crew::Work {
  public:
   struct Plan {
     bool is_major = false;
-    // With Nothing, one thread copies everything into one run.
     OldSpace::InPlace in_place = OldSpace::InPlace::Large;
     bool has_helpers = false;
     // If set, one thread does all, and shows it each object that is kept.
@@ -34,7 +42,6 @@ class Collection : private Crew::Work {
   struct Result {
     Tally tally;
     size_t hole_bytes = 0;
-    Words run;
     uint64_t busiest_words = 0;  // Kept by one thread.
     Duration tracing{};          // The part that threads can share.
   };
@@ -51,7 +58,6 @@ class Collection : private Crew::Work {
 
   [[nodiscard]] uint64_t number() const { return number_; }
   [[nodiscard]] bool is_major() const { return plan_.is_major; }
-  [[nodiscard]] bool is_compacting() const { return plan_.in_place == OldSpace::InPlace::Nothing; }
   [[nodiscard]] const Surveyor* surveyor() const { return plan_.surveyor; }
   // Not after many roots were searched: a stack is searched again for as long as it holds anything young.
   [[nodiscard]] bool may_linger() const { return may_linger_; }
@@ -65,7 +71,7 @@ class Collection : private Crew::Work {
  private:
   enum class Step : uint8_t { Trace, Dependents, Sweep, Measure };
 
-  [[nodiscard]] bool is_solitary() const { return is_compacting() || plan_.surveyor != nullptr; }
+  [[nodiscard]] bool is_solitary() const { return plan_.surveyor != nullptr; }
   void condemn();
   void finish_tracing();
   void run_parts(Step step);
@@ -91,7 +97,6 @@ class Collection : private Crew::Work {
   alignas(kCacheLineBytes) size_t chances_ = 0;  // That the leader has had to share.
   Duration tracing_{};
   Tally before_;
-  size_t survivor_words_ = 0;
 };
 
 }  // namespace lazuli::heap

@@ -101,7 +101,7 @@ void Collector::trace_condemned(Value& root, Ageing ageing) {
   }
   root = keep(root, ageing);
   // What several roots lead to can be shared, even if each is a list.
-  if (pending_ - bottom_ >= kMaxDeferredSlots || collection_.is_compacting()) drain();
+  if (pending_ - bottom_ >= kMaxDeferredSlots || collection_.surveyor() != nullptr) drain();
 }
 
 void Collector::trace_allocations(Allocator& allocator) {
@@ -157,10 +157,12 @@ void Collector::drain() {
 }
 
 void Collector::survey_pending() {
+  depth_ = pending_ - bottom_;
   Value* const slot = *--pending_;
   const bool is_old = !spaces_.young.contains(slot);
   *slot = keep(*slot, is_old ? Ageing::AtOnce : Ageing::Usual);
   if (is_old && is_young(*slot)) remember(slot);
+  depth_ = 0;
 }
 
 // The oldest slots lead to the most work. But the rest of a list is worth giving away only if its elements
@@ -232,9 +234,9 @@ Value Collector::copy(Value value, Header header, Ageing ageing) {
   (stays_young ? tally_.survivor_words : tally_.promoted_words) += words;
   *to = header.bits;
   std::copy_n(from + 1, words - 1, to + 1);
-  if (major_) note_reached(header);
-  push_fields(to, header.pointer_count());
   const Value copy{reinterpret_cast<uint64_t>(to) | value.tag()};
+  if (major_) note_reached(header, copy, value);
+  push_fields(to, header.pointer_count());
   store(*from, copy.bits);
   return copy;
 }
@@ -250,15 +252,15 @@ void Collector::mark(Value value, Header header) {
          at += Arena::kMarksPerWord)
       try_mark<true>(tables_, object + at, std::min(words - at, Arena::kMarksPerWord));
   }
-  note_reached(header);
+  note_reached(header, value, value);
   push_fields(object, header.pointer_count());
 }
 
-void Collector::note_reached(Header header) {
+void Collector::note_reached(Header header, Value object, Value former) {
   // A deep recursion has millions.
   if (header.is_blackhole() && (reached_tasks_.empty() || reached_tasks_.back() != header.task()))
     reached_tasks_.push_back(header.task());
-  if (const Surveyor* surveyor = collection_.surveyor()) (*surveyor)(header);
+  if (const Surveyor* surveyor = collection_.surveyor()) (*surveyor)({object, former, depth_});
 }
 
 // Like follow(), in a heap that is half copied.

@@ -72,17 +72,12 @@ void Heap::stop_here() {
   } while (request_ != 0);
 }
 
-Words Heap::compact() {
-  request_ = 0;
-  return run_collection({.is_major = true, .in_place = OldSpace::InPlace::Nothing}, now());
-}
-
 void Heap::survey(const Surveyor& surveyor) {
   request_ = 0;
   run_collection({.is_major = true, .in_place = OldSpace::InPlace::Fresh, .surveyor = &surveyor}, now());
 }
 
-Words Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
+void Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
   const size_t old_before = old_bytes();
   const Time stopped_at = now();
   const Collection::Result result = collection_.run(plan, roots_);
@@ -117,7 +112,6 @@ Words Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
       tally.marked_words / kWordsPerKiB, result.busiest_words / kWordsPerKiB, old_bytes() >> 10,
       spaces_.nursery_words / kWordsPerKiB);
   statistics_.collection_time += resumed_at_ - start;
-  return result.run;
 }
 
 void Heap::substitute(std::span<const Substitution> substitutions) {

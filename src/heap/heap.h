@@ -142,9 +142,7 @@ class Heap {
     request_collection(major);
     stop_here();
   }
-  // A major collection, which leaves whole objects end to end, in depth-first order. Under Exclusive.
-  Words compact();
-  // A major collection that shows the header of each live object, and copies as little as it can. Under
+  // A major collection that shows each live object, and copies as little as it can. Under
   // Exclusive.
   void survey(const Surveyor& surveyor);
 
@@ -208,7 +206,7 @@ class Heap {
   void count_old();
   void stop_here();
   // Half a collection cannot be undone, and the other evaluators would wait for its end.
-  Words run_collection(const Collection::Plan& plan, Time start) noexcept;
+  void run_collection(const Collection::Plan& plan, Time start) noexcept;
 
   Options options_;
   Spaces spaces_;

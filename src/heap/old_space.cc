@@ -109,30 +109,12 @@ void OldSpace::add_wanted_page(Words page) {
 
 void OldSpace::condemn(InPlace in_place) {
   const auto stays = [&](State state) {
-    return (state == State::Large && in_place >= InPlace::Large) ||
-           (state == State::Dense && in_place >= InPlace::Dense) ||
+    return state == State::Large || (state == State::Dense && in_place >= InPlace::Dense) ||
            (state == State::Fresh && in_place >= InPlace::Fresh);
   };
   std::swap(runs_, condemned_);
   for (const Run& run : condemned_)
     tables_.fate(run.words.data()) = stays(run.state) ? Fate::Marked : Fate::Copied;
-}
-
-void OldSpace::open_run(Buffer& buffer, size_t words) {
-  open_run_ = take(words + kChunkWords, nullptr);
-  buffer.top = open_run_.data();
-  buffer.end = buffer.top + open_run_.size() - kSmallWords;
-}
-
-// Its objects straddle its chunks, so they must all move next time.
-Words OldSpace::close_run(Buffer& buffer) {
-  const Words used(open_run_.data(), buffer.top);
-  const size_t words = round_up(used.size() + kSmallWords, kChunkWords);
-  for (size_t at = 0; at < words; at += kChunkWords)
-    runs_.push_back({open_run_.subspan(at, kChunkWords), State::Sparse});
-  free_.add(open_run_.subspan(words));
-  buffer.top = buffer.end = nullptr;
-  return used;
 }
 
 void OldSpace::measure(size_t part, size_t parts) {

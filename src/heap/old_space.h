@@ -69,15 +69,11 @@ class OldSpace {
   // The steps of a major collection, in order. Every buffer must be emptied before the first.
 
   enum class InPlace : uint8_t {
-    Nothing,
     Large,
     Dense,  // Also the chunks that the last major collection found or made dense.
     Fresh,  // Also those that have been filled since.
   };
   void condemn(InPlace in_place);
-  // Makes the buffer one run of that size, and then gives back what it has not used.
-  void open_run(Buffer& buffer, size_t words);
-  Words close_run(Buffer& buffer);
   [[nodiscard]] size_t condemned_chunks() const { return condemned_.size(); }
   // Counts and clears the marks of one share of the chunks. Thread-safe.
   void measure(size_t part, size_t parts);
@@ -110,7 +106,6 @@ class OldSpace {
   Ranges free_;
   std::vector<Run> runs_;
   std::vector<Run> condemned_;
-  Words open_run_;
   std::atomic<size_t> bytes_ = 0;
   std::atomic<size_t> wanted_pages_ = 0;
   size_t touched_pages_ = 0;  // And not yet added.

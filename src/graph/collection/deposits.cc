@@ -88,7 +88,10 @@ void Deposits::end_promise(PeerId peer) {
 
 void Deposits::on_portion(ByteReader& in, PeerId from) {
   const Address address = tables_.links.read_address(in, from);
+  const size_t old_bytes = tables_.heap.old_bytes();
   unpacker_.unpack_reply(in, from, {});
+  // Or the next major collection would make a second copy of all that has come.
+  tables_.heap.note_lasting(tables_.heap.old_bytes() - old_bytes);
   const Entry entry = tables_.directory.find(address);
   if (entry == kNoEntry) throw Error("malformed graph message: a deposit without its root");
   tables_.holds.add(from, entry);

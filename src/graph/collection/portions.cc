@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <optional>
 #include <span>
+#include <utility>
 
 namespace lazuli::graph {
 namespace {
@@ -18,58 +20,26 @@ constexpr size_t kLimitParts = 128;
 constexpr size_t kLargeArrayElements = 256;
 constexpr size_t kMaxBytes = size_t{32} << 20;
 
-// The last object that was first reached through this one, or else itself.
-const uint64_t* farthest_field(Value object, const uint64_t* space_end) {
-  const uint64_t* farthest = object.object();
-  for (const Value field : object.pointers()) {
-    if (!field.is_immediate() && field.object() < space_end)
-      farthest = std::max<const uint64_t*>(farthest, field.object());
-  }
-  return farthest;
-}
-
-struct Extent {
-  uint64_t* end = nullptr;
-  const uint64_t* reach = end;
-  size_t unevaluated = 0;
-};
-
-// What was first reached through `start`, cut short near `usual_bytes`, or at a Cell, whose contents no
-// packet takes along.
-Extent measure(uint64_t* start, const uint64_t* space_end, size_t usual_bytes) {
-  Extent extent{start};
-  const uint64_t* cut = start + usual_bytes / kWordBytes;
-  while (extent.end <= std::min(extent.reach, cut)) {
-    const Value object = Value::of(extent.end);
-    if (machine::is_state(object)) break;
-    const uint64_t* farthest = farthest_field(object, space_end);
-    extent.reach = std::max(extent.reach, farthest);
-    if (object.header().pointer_count() >= kLargeArrayElements)
-      cut = std::clamp<const uint64_t*>(farthest, cut, start + kMaxBytes / kWordBytes);
-    extent.unevaluated += object.is_evaluated() ? 0 : 1;
-    extent.end += object.header().words();
-  }
-  return extent;
-}
+using Objects = absl::flat_hash_set<const uint64_t*>;
 
 // Those that must stay: what other nodes hold, and what is read with no test for a placeholder, which is
-// routes and the items of mutable arrays.
-absl::flat_hash_set<uint64_t> fixed_objects(Tables& tables, std::span<uint64_t> heap) {
+// routes and the items of the mutable arrays among `states`.
+Objects fixed_objects(Tables& tables, std::span<const Value> states) {
   std::vector<Value> pending = tables.copies.routes();
   for (const Id id : tables.placeholders.ids()) pending.push_back(tables.placeholders.find(id)->route());
-  absl::flat_hash_set<uint64_t> found;
+  Objects found;
   while (!pending.empty()) {
     const Value link = pending.back();
     pending.pop_back();
-    if (link.is_immediate() || !found.insert(link.bits).second) continue;
+    if (link.is_immediate() || !found.insert(link.object()).second) continue;
     pending.insert(pending.end(), link.pointers().begin(), link.pointers().end());
   }
-  for (const auto& [peer, entry] : tables.directory.holds()) found.insert(tables.directory.value(entry).bits);
-  for (size_t at = 0; at < heap.size(); at += Header{heap[at]}.words()) {
-    const Value object = Value::of(&heap[at]);
-    if (!machine::is_state(object)) continue;
-    const Value contents = object.pointer(0);
-    if (!contents.is_immediate() && contents.kind() == Kind::Array) found.insert(contents.bits);
+  for (const auto& [peer, entry] : tables.directory.holds()) {
+    if (const Value held = tables.directory.value(entry); !held.is_immediate()) found.insert(held.object());
+  }
+  for (const Value state : states) {
+    const Value contents = state.pointer(0);
+    if (!contents.is_immediate() && contents.kind() == Kind::Array) found.insert(contents.object());
   }
   return found;
 }
@@ -80,31 +50,72 @@ bool may_be_root(Value object, bool is_pointed_to) {
          object.header().pointer_count() > 0;
 }
 
+// What was first reached through one object, cut short near the usual size, or at a Cell, whose contents no
+// packet takes along.
+struct Extent {
+  heap::Sighting root;
+  size_t offset_bytes = 0;  // Of the old objects that were seen before it.
+  size_t bytes = 0;
+  size_t unevaluated = 0;
+  std::optional<size_t> array_depth;  // Until the last element of a large array.
+
+  [[nodiscard]] bool takes(const heap::Sighting& seen, size_t usual_bytes) const {
+    return seen.is_below(root) && !machine::is_state(seen.object) &&
+           bytes <= (array_depth ? kMaxBytes : usual_bytes);
+  }
+  void add(const heap::Sighting& seen) {
+    const Header header = seen.object.header();
+    bytes += header.words() * kWordBytes;
+    unevaluated += seen.object.is_evaluated() ? 0 : 1;
+    if (array_depth && seen.depth <= *array_depth) array_depth.reset();
+    if (!array_depth && header.pointer_count() >= kLargeArrayElements) array_depth = seen.depth;
+  }
+  [[nodiscard]] bool is_worth_moving() const {
+    return bytes >= std::max(kLeastBytes, unevaluated * kBytesPerUnevaluated);
+  }
+};
+
+// Makes a major collection. They come in its order.
+std::vector<Extent> find_extents(Tables& tables, size_t usual_bytes) {
+  const Objects fixed_before = fixed_objects(tables, {});
+  std::vector<Extent> extents;
+  std::vector<Value> states;
+  std::optional<Extent> open;
+  const auto close = [&] {
+    if (open && open->is_worth_moving()) extents.push_back(*open);
+    open.reset();
+  };
+  size_t offset_bytes = 0;
+  bool follows_state = false;
+  tables.heap.survey([&](const heap::Sighting& seen) {
+    const Value object = seen.object;
+    if (open && !open->takes(seen, usual_bytes)) close();
+    const bool is_in_state = std::exchange(follows_state, machine::is_state(object));
+    if (follows_state) states.push_back(object);
+    if (tables.heap.is_young(object)) return;
+    if (!open && may_be_root(object, seen.depth > 0 && !is_in_state) &&
+        !fixed_before.contains(seen.former.object()))
+      open = {seen, offset_bytes};
+    if (open) open->add(seen);
+    offset_bytes += object.header().words() * kWordBytes;
+  });
+  close();
+  // Only now can fields be followed. The tests above just keep a fixed object from hiding what lies below it.
+  const Objects fixed = fixed_objects(tables, states);
+  std::erase_if(extents, [&](const Extent& extent) { return fixed.contains(extent.root.object.object()); });
+  return extents;
+}
+
 }  // namespace
 
 std::vector<Portion> choose_portions(Tables& tables, const Collection& collection, size_t wanted_bytes) {
-  const std::span<uint64_t> whole = tables.heap.compact();
-  const absl::flat_hash_set<uint64_t> fixed = fixed_objects(tables, whole);
   // A portion that its packet cuts short frees nothing.
   const size_t packet_bytes = tables.options.packet_bytes;
   const size_t usual_bytes = std::min(packet_bytes == 0 ? kUsualBytes : std::max(packet_bytes, kLeastBytes),
                                       tables.heap.limit_bytes() / kLimitParts);
-  const std::span<uint64_t> space = whole.first(collection.needed_bytes() / kWordBytes);
   std::vector<Portion> all;
-  const uint64_t* reach = nullptr;
-  for (uint64_t *next = space.data(), *end = space.data() + space.size(); next < end;) {
-    const Value object = Value::of(next);
-    if (!may_be_root(object, next <= reach) || fixed.contains(object.bits)) {
-      if (const uint64_t* field = farthest_field(object, end); field > next) reach = std::max(reach, field);
-      next += object.header().words();
-      continue;
-    }
-    const Extent extent = measure(next, end, usual_bytes);
-    const size_t bytes = (extent.end - next) * kWordBytes;
-    if (bytes >= std::max(kLeastBytes, extent.unevaluated * kBytesPerUnevaluated))
-      all.push_back({object, bytes});
-    next = extent.end;
-    reach = std::max(reach, extent.reach);
+  for (const Extent& extent : find_extents(tables, usual_bytes)) {
+    if (extent.offset_bytes < collection.needed_bytes()) all.push_back({extent.root.object, extent.bytes});
   }
 
   // What only other nodes need lies last.

@@ -1,7 +1,7 @@
 // Divides a heap into portions that could live on another node.
 //
-// A major collection copies depth first, so an object is followed by all that was first reached through it.
-// One pass over the old space so finds the subgraphs, with no table of objects.
+// A survey goes depth first, so an object is followed by all that was first reached through it. That shows
+// the subgraphs with no table of objects, and with no second copy of a heap that fills its node.
 #pragma once
 
 #include <cstddef>

@@ -128,16 +128,30 @@ TEST(Heap, AnObjectThatStaysInPlaceCanBeSubstituted) {
   EXPECT_EQ(second.get().pointer(1).pointer(0), Value::small_word(2));
 }
 
-TEST(Heap, CompactingLeavesEverythingEndToEndInOrder) {
-  constexpr int64_t kCells = 400'000;
+// K25.
+TEST(Heap, ASurveyShowsWhatWasFirstReachedThroughEachObject) {
+  constexpr size_t kCells = 1000;
   Heap heap(kSmall);
-  const Handle list = list_of(heap, kCells);
-  for (int i = 0; i < 3; ++i) heap.collect(true);
-  const Words space = heap.compact();
-  ASSERT_EQ(space.size(), kCells * kPair.words());
-  for (int64_t i = 0; i < kCells; ++i)
-    ASSERT_EQ(Value::of(&space[i * kPair.words()]).pointer(0).payload(), i);
-  EXPECT_EQ(copied_by_major(heap), space.size_bytes());
+  Handle left = list_of(heap, kCells);
+  Handle right = list_of(heap, kCells);
+  const Handle first(heap, pair(heap, left.get(), right.get()));
+  const Handle second(heap, pair(heap, right.get(), left.get()));
+  left.set({});
+  right.set({});
+  std::vector<Sighting> all;
+  heap.survey([&](const Sighting& seen) { all.push_back(seen); });
+  ASSERT_EQ(all.size(), 2 * kCells + 2);
+  const auto count_below = [&](size_t at) {
+    size_t end = at + 1;
+    while (end < all.size() && all[end].is_below(all[at])) ++end;
+    return end - at - 1;
+  };
+  EXPECT_EQ(count_below(0), 2 * kCells);
+  EXPECT_EQ(all[1].object, all[0].object.pointer(0));
+  EXPECT_EQ(count_below(1), kCells - 1);
+  EXPECT_EQ(all[1 + kCells].object, all[0].object.pointer(1));
+  EXPECT_EQ(count_below(1 + kCells), kCells - 1);
+  EXPECT_EQ(all.back().depth, 0);
 }
 
 TEST(Heap, ASurveyShowsEachLiveObjectOnceAndLeavesItInPlace) {
@@ -150,7 +164,7 @@ TEST(Heap, ASurveyShowsEachLiveObjectOnceAndLeavesItInPlace) {
   const Handle young(heap, pair(heap, list.get(), list.get().pointer(1)));
   const size_t copied_before = heap.statistics().copied_bytes;
   size_t pairs = 0;
-  heap.survey([&](Header header) { pairs += header == kPair ? 1 : 0; });
+  heap.survey([&](const Sighting& seen) { pairs += seen.object.header() == kPair ? 1 : 0; });
   EXPECT_EQ(pairs, kCells + 1);
   EXPECT_EQ(heap.statistics().copied_bytes - copied_before, kPair.words() * sizeof(Value));
 }
