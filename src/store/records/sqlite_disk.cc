@@ -21,6 +21,7 @@ constexpr std::string_view kSalvagingName = "salvaging";
 constexpr std::array<std::string_view, 3> kSuffixes = {"-shm", "-wal", ""};
 
 namespace fs = std::filesystem;
+using Shrinking = SqliteTable::Shrinking;
 
 std::string aside_name(size_t number) {
   return number == 1 ? fmt::format("damaged-{}", kFileName) : fmt::format("damaged-{}-{}", number, kFileName);
@@ -220,6 +221,7 @@ void SqliteDisk::write_until_closed() {
   std::unique_lock lock(mutex_);
   bool may_shrink = true;
   bool has_shrunk = false;
+  bool is_put_off = false;
   while (true) {
     const auto has_work = [&] { return closing_ || may_shrink || !waiting_.empty(); };
     if (!changed_.wait_for(lock, kIdle, has_work)) {
@@ -228,12 +230,15 @@ void SqliteDisk::write_until_closed() {
       lock.lock();
       if (!is_tidy) continue;
       has_shrunk = false;
+      may_shrink = is_put_off;
       changed_.wait(lock, has_work);
     }
     if (closing_) return;
     if (waiting_.empty()) {
       lock.unlock();
-      may_shrink = shrink();
+      const Shrinking step = shrink();
+      may_shrink = step == Shrinking::kShrunk;
+      is_put_off = step == Shrinking::kPutOff;
       has_shrunk = has_shrunk || may_shrink;
       lock.lock();
       continue;
@@ -264,15 +269,15 @@ Disk::Result SqliteDisk::insist(const std::function<Result()>& attempt) {
   return result;
 }
 
-bool SqliteDisk::shrink() {
-  bool has_shrunk = false;
+Shrinking SqliteDisk::shrink() {
+  Shrinking step = Shrinking::kNothingLeft;
   std::string reason;
-  const auto attempt = [&] { return result_of([&] { has_shrunk = writer_->shrink(); }, reason); };
+  const auto attempt = [&] { return result_of([&] { step = writer_->shrink(); }, reason); };
   Result result = attempt();
   if (may_lack_room(result)) result = insist(attempt);
   if (result != Result::kSynced) spdlog::warn("cannot shrink the database: {}", reason);
-  if (has_shrunk && !room_.is_whole()) room_.take();
-  return has_shrunk;
+  if (step == Shrinking::kShrunk && !room_.is_whole()) room_.take();
+  return step;
 }
 
 void SqliteDisk::commit(std::span<Write> group) {

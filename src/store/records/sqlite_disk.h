@@ -55,7 +55,7 @@ class SqliteDisk : public Disk {
   void open_table();
   void close();
   void write_until_closed();
-  bool shrink();
+  SqliteTable::Shrinking shrink();
   bool tidy(bool has_shrunk);
   [[nodiscard]] bool may_lack_room(Result result) const;
   Result insist(const std::function<Result()>& attempt);

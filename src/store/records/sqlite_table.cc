@@ -324,13 +324,14 @@ void SqliteTable::set_note(std::string_view note) {
   query("INSERT OR REPLACE INTO note VALUES (1, ?)", note).run();
 }
 
-bool SqliteTable::shrink() {
+SqliteTable::Shrinking SqliteTable::shrink() {
   const uint64_t free_pages = number("PRAGMA freelist_count");
-  if (free_pages < kSparePages) return false;
+  if (free_pages < kSparePages) return Shrinking::kNothingLeft;
+  if (!checkpoint(false)) return Shrinking::kPutOff;
   query("PRAGMA incremental_vacuum(64)").run();
   // The file is cut short only by a checkpoint.
   query("PRAGMA wal_checkpoint(PASSIVE)").run();
-  return number("PRAGMA freelist_count") < free_pages;
+  return number("PRAGMA freelist_count") < free_pages ? Shrinking::kShrunk : Shrinking::kNothingLeft;
 }
 
 // The log can be used again only once all of it is in the database, and a reader may put that off for long.

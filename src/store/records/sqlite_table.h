@@ -37,9 +37,11 @@ class SqliteTable : public Table {
   // Applies the change and syncs it, or undoes it and throws. It takes the room that its checkpoint will
   // need.
   void transact(const Disk::Change& change);
-  // Gives up to 1 MiB of free pages back to the file system, and returns whether there were any. Small steps
-  // delay no commit for long, and need no room that a nearly full disk lacks.
-  bool shrink();
+  // Gives up to 1 MiB of free pages back to the file system. Small steps delay no commit for long, and need
+  // no room that a nearly full disk lacks. That holds only while the log can be emptied, since every page
+  // that moves goes through it. So a reader, such as a backup, puts the step off.
+  enum class Shrinking : uint8_t { kNothingLeft, kShrunk, kPutOff };
+  Shrinking shrink();
   // Moves the write-ahead log into the database, so that the next commits need no more room. `cut` also
   // gives the log's own room back. It may fail silently, and returns false if a reader, such as a backup, is
   // in the way.

@@ -279,6 +279,25 @@ TEST_F(SqliteDiskTest, ALogThatAReaderMadeLongIsCutWithoutAnotherWrite) {
   EXPECT_LE(log_bytes(), HeldRoom::kLogBytes);
 }
 
+// record-34
+TEST_F(SqliteDiskTest, ErasingDuringABackupTakesNoRoomAndGivesItBackAfterwards) {
+  const auto bytes_in = [&](const char* name) { return std::filesystem::file_size(folder / name); };
+  for (int number = 0; number < 16; ++number) write([&](Table& table) { table.put(chunk(number, 2 << 20)); });
+  write([](Table& table) { table.put(make_record("Z", 0, std::string(24 << 20, 'z'))); });
+  disk.reset();
+  std::filesystem::remove(folder / "store.db-wal");
+  reopen();
+  SqliteTable backup(folder / "store.db");
+  backup.take_snapshot();
+  write([](Table& table) { table.erase("C"); });
+  std::this_thread::sleep_for(1s);
+  EXPECT_LE(bytes_in("store.db-wal"), HeldRoom::kLogBytes);
+  backup.drop_snapshot();
+  for (const Time deadline = now() + 1min; bytes_in("store.db") >= 26 << 20 && now() < deadline;)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_LT(bytes_in("store.db"), 26 << 20);
+}
+
 TEST_F(SqliteDiskTest, AnotherFormatVersionIsRefusedAndKept) {
   constexpr size_t kLastByteOfUserVersion = 63;
   std::string bytes = closed_file();
