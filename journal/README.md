@@ -199,6 +199,8 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A loop over a literal list kept a top-level stream](bug-stream-in-a-loop.md)
 - [Under `Strict`, `(~x)` was strict](bug-strict-parentheses.md)
 - [A process whose loop was stuck passed for alive](bug-stuck-loops.md)
+- [Deleting during a backup filled the disk](bug-shrinking-under-a-reader.md)
+- [NTP's correction of a clock passed for a snapshot](bug-slewed-clock.md)
 - [Surrogates passed as UTF-8](bug-surrogates.md)
 - [A pattern synonym's builder and its pattern had unrelated types](bug-synonym-signature.md)
 - [The compiler copied a shared constant into every item of a table](bug-tables-unfolded.md)

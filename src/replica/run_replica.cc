@@ -5,6 +5,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <ctime>
+
 #include "base/descriptor.h"
 #include "net/stop_signals.h"
 #include "replica/child_compiler.h"
@@ -16,6 +18,13 @@ namespace {
 
 constexpr Duration kCountersInterval = 1s;
 constexpr Duration kFlushLimit = 200ms;
+
+// NTP corrects a machine's time by changing the speed of every other clock, by up to a tenth.
+Time unadjusted_now() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &time);
+  return Time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
 
 // Two replicas that shared a folder would count one copy twice.
 Descriptor claim_folder(const std::filesystem::path& folder) {
@@ -67,7 +76,7 @@ void run_replica(const ReplicaOptions& options) {
   const store::ReplicaSettings settings{.replicas = options.config.replicas,
                                         .unix_offset = unix_offset,
                                         .cluster = options.config.id.value_or(Hash()),
-                                        .fresh_now = now};
+                                        .fresh_now = unadjusted_now};
   store::Replica replica(*transport, settings, disk, compiler);
   spdlog::info("{} listens at {}", options.name, options.listen.str());
 

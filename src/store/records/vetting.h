@@ -34,7 +34,8 @@ inline constexpr std::string_view kEndedRunMessage = "a replica has started agai
 
 class Vetting {
  public:
-  // `now` must read a steady clock afresh, since the process may have been paused within its step.
+  // `now` must read a clock afresh, since the process may have been paused within its step. Nothing may
+  // adjust that clock's speed. Its times are compared only with each other.
   Vetting(Rpc& rpc, const Peers& peers, Ledger& ledger, std::mt19937_64& random, std::function<Time()> now);
 
   [[nodiscard]] bool counts(size_t replica) const;

@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -52,10 +53,18 @@ void* mmap(void* at, size_t bytes, int protection, int flags, int file, off_t of
   return MAP_FAILED;
 }
 
-/* "leap" is what a process sees after a pause of six minutes. */
+/* "leap" is what a process sees after a pause of six minutes, and "slewed" after NTP has hurried it by a second. */
 int clock_gettime(clockid_t clock, struct timespec* time) {
   const int result = syscall(SYS_clock_gettime, clock, time);
   if (clock != CLOCK_MONOTONIC) return result;
   if (is_on("leap")) time->tv_sec += 360;
+  if (is_on("slewed")) time->tv_sec += 1;
   return result;
+}
+
+int timerfd_settime(int timer, int flags, const struct itimerspec* setting, struct itimerspec* old) {
+  struct itimerspec unslewed = *setting;
+  if ((flags & TFD_TIMER_ABSTIME) != 0 && unslewed.it_value.tv_sec > 1 && is_on("slewed"))
+    unslewed.it_value.tv_sec -= 1;
+  return syscall(SYS_timerfd_settime, timer, flags, &unslewed, old);
 }

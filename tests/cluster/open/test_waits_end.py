@@ -138,6 +138,22 @@ def test_history_5_submissions_go_round_a_replica_whose_disk_is_stalled(replicas
         assert {client.poll() for client in clients.values()} == {0}
 
 
+def test_record_33_two_replicas_serve_though_ntp_corrects_a_clock(tmp_path):
+    faults = Faults(tmp_path)
+    with replica_set(tmp_path / "replicas") as replicas:
+        replicas.stop(0)
+        healthy, replicas.environment = replicas.environment, replicas.environment | faults.environment
+        replicas.up(0)
+        replicas.environment = healthy
+        job = replicas.save("before")
+        replicas.stop(2)
+        with faults.having("slewed"):
+            time.sleep(2)
+            assert replicas.ok("result", job) == "before\n"
+            replicas.save("after")
+            assert "snapshot" not in replicas.log(0) + replicas.log(1)
+
+
 @in_lab(nodes=2)
 def test_history_6_jobs_start_though_a_replica_is_cut_from_its_peers(lab):
     with setting_up():
