@@ -23,7 +23,9 @@ that left during the run: core-20's second run began after its peer had left.
 
 **Left.** Nothing tells a node that is away from one that is gone, and a job that fits nowhere must fail. So there has to be a bound.
 
-record-32 is **open**, and no fix was built. An idle cluster whose replicas all restart at once forgets its usual size, and `test_record_32_*` is expected to fail. It would take a stored record of that size.
+record-32: an idle cluster whose replicas all restarted at once forgot its usual size. The lease of an ended job still has that size, so a replica that starts now reads its last one.
+After a cluster has been made smaller and restarted, a leak therefore waits for five minutes. It stays **open** for nodes that have joined since the last job that is still stored, and that case of
+`test_record_32_*` is expected to fail. It would take a new kind of stored record.
 To distrust every young cluster instead would make each leak under `lazuli run` wait five minutes.
 
 **Tests.** `Deposits.ARunWithoutSparksOutgrowsItsNodeToo`, `Deposits.PeersThatWereAwayForAMomentTakeThem`, `Deposits.AJobWaitsForPeersThatArePausedForLong` and `NodesAway.*`; `test_core_15_*` and `test_core_20_*` in `tests/cluster/open/test_want_of_memory.py`.

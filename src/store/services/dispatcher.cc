@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace lazuli::store {
 namespace {
@@ -36,8 +37,21 @@ Task<> Dispatcher::load() {
     if (has_ended(id)) continue;
     if (const auto record = ledger_.get_as<JobRecord>(summary.key())) track(id, *record);
   }
-  is_loaded_ = true;
+  if (!std::exchange(is_loaded_, true)) note_last_lease();
   co_return;
+}
+
+// After all three replicas have restarted on an idle cluster, nothing else says which nodes are to come.
+void Dispatcher::note_last_lease() {
+  try {
+    const std::vector<Record> leases = ledger_.scan(prefix_of(Kind::kLease));
+    if (leases.empty()) return;
+    const Record& last = *std::ranges::max_element(leases, {}, &Record::position);
+    if (const auto lease = ledger_.get_as<Lease>(last.key())) before_start_.note(lease->usual(), now());
+  } catch (const Error& error) {
+    // It is only a hint, and must not keep jobs from starting.
+    spdlog::warn("the last lease: {}", error.what());
+  }
 }
 
 void Dispatcher::note_user(const Hash& folder) {

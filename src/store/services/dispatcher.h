@@ -97,6 +97,7 @@ class Dispatcher {
   using JobPointer = std::shared_ptr<Job>;
 
   Task<> load();
+  void note_last_lease();
   JobPointer track(const Hash& id, const JobRecord& record);
   void note_user(const Hash& folder);
   void adopt(Job& job, const Lease& lease);

@@ -12,7 +12,8 @@
 //                                                                                   failed
 //
 // The run without sparks comes first, since it may give the answer with no wait. Replicas tell each other
-// what they remember, so one that starts knows who is away.
+// what they remember, so one that starts knows who is away. It also takes the cluster of its last lease to
+// have lasted until then.
 #pragma once
 
 #include <deque>

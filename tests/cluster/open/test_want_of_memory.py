@@ -106,13 +106,15 @@ def test_core_20_a_job_waits_for_the_only_node_that_is_large_enough(tmp_path):
                                 HOLD, "--", 60, 1)
 
 
-@known_bug("record-32", "the cluster's usual size is stored only with unfinished jobs")
-def test_record_32_a_job_waits_for_a_large_node_after_everything_has_restarted(tmp_path):
+@pytest.mark.parametrize("has_run_a_job", [
+    True, pytest.param(False, marks=known_bug("record-32", "the cluster's usual size is stored only with jobs"))])
+def test_record_32_a_job_waits_for_a_large_node_after_everything_has_restarted(tmp_path, has_run_a_job):
     with replica_set(tmp_path) as replicas:
         with setting_up():
             add_nodes(replicas, "large", 1, 1, "1G")
-            replicas.ok("run", "--time-limit=140", HOLD, "--", 60, 1)
-            replicas.settle()
+            if has_run_a_job:
+                replicas.ok("run", "--time-limit=140", HOLD, "--", 60, 1)
+                replicas.settle()
             replicas.stop(*replicas.processes)
             replicas.up(0, 1, 2)
             add_nodes(replicas, "small", 1, 1, "32M")

@@ -115,6 +115,20 @@ TEST(NodesAway, ReplicasThatStartInTurnLearnOfThemAndForgetThemInTime) {
   EXPECT_EQ(usual_nodes(world), 2);
 }
 
+// record-32
+TEST(NodesAway, ReplicasThatAllRestartWhileIdleExpectThoseOfTheLastJobForAWhile) {
+  World world;
+  EXPECT_EQ(usual_nodes(world), 3);
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
+  world.network.crash(World::node_address(2));
+  world.network.run_for(5s);
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.start(replica);
+  world.network.run_for(4min);
+  EXPECT_EQ(usual_nodes(world), 3);
+  world.network.run_for(1min);
+  EXPECT_EQ(usual_nodes(world), 2);
+}
+
 // Two replicas answer as if their compilers had made other blocks.
 TEST(RollingUpgrade, ARootFindsTheReplicaThatHasItsBlocks) {
   for (size_t holder = 0; holder < kReplicas; ++holder) {
