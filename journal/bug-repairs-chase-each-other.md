@@ -12,6 +12,9 @@ time, so every round made new placeholders. Only their growing tables ended the 
 **Fix.** Those placeholders all ask the same anchor for the same path. A node has at most three such requests open, and for a further one that way has failed
 (`src/graph/repair/open_ways.h`). In the simulator the job then starts again at once, where it took 42 s.
 
+**Long routes.** A repair by a route of 32 links or more asks from [a waypoint](bug-quadratic-repair.md), which is such a dropped copy, so each round could look like a new way.
+That was found by reading, and no job was seen to hang. A waypoint now carries a hash of the whole way to it. `MixedList.OneWayIsOpenedOnlyAFewTimesThoughItsWaypointsChange` shows it.
+
 **Rejected without building.** A bound on the depth of nested repairs: each level would go on to its other ways, which is exponential. Letting the later placeholder stand for the earlier: a mistake there would be a wrong answer,
 where this can cost only a restart.
 

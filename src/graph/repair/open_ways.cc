@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace lazuli::graph {
 namespace {
@@ -19,8 +20,8 @@ bool OpenWays::try_open(const Placeholder& record, const Anchor& anchor) {
     absl::erase_if(askers_, [](const auto& entry) { return entry.second.empty(); });
     sweep_size_ = kLeastSweepSize + 2 * askers_.size();
   }
-  size_t way = absl::HashOf(anchor.peer, anchor.address);
-  for (const Run& run : anchor.path) way = absl::HashOf(way, run.field, run.count);
+  size_t way = anchor.way.value_or(absl::HashOf(anchor.peer, anchor.address));
+  for (const Run& run : anchor.path | std::views::reverse) way = extend_way(way, run);
   Askers& askers = askers_[way];
   drop_finished(askers);
   if (askers.size() >= kMostAskers) return false;

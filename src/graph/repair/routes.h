@@ -14,6 +14,8 @@
 // A recipe is kept only while a route starts from it, and yields if it pins ever more memory.
 #pragma once
 
+#include <absl/hash/hash.h>
+
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -44,7 +46,11 @@ struct Anchor {
   Address address;             // If it is a peer's.
   std::optional<Value> value;  // Otherwise, unless the recipe has yielded.
   Path path;
+  // If it is only an object on the way: a hash of how it was reached, which outlasts its address.
+  std::optional<size_t> way;
 };
+
+inline size_t extend_way(size_t way, Run run) { return absl::HashOf(way, run.field, run.count); }
 
 // Another route to an object that this node had already.
 struct Sighting {

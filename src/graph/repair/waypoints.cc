@@ -22,8 +22,9 @@ std::optional<Anchor> Waypoints::anchor(Value route, size_t number) {
   Path path;
   std::optional<Anchor> anchor;
   for (Value link = route;; link = link.pointer(0)) {
-    if (const auto known = places_.find(link.bits); known != places_.end() && known->second.is_evaluated()) {
-      anchor = {.value = known->second};
+    if (const auto known = places_.find(link.bits);
+        known != places_.end() && known->second.value.is_evaluated()) {
+      anchor = {.value = known->second.value, .way = known->second.way};
       break;
     }
     const std::optional<Run> run = Routes::run_of(link);
@@ -41,11 +42,12 @@ std::optional<Anchor> Waypoints::anchor(Value route, size_t number) {
       place = step_to_evaluated(tables_, *place, path.back().field);
     if (!place) break;
     anchor->value = place;
+    anchor->way = extend_way(anchor->way.value_or(Routes::birth(route)), path.back());
     const Value link = links[path.size() - 1];
     path.pop_back();
     if (path.size() > kOwnRuns && Routes::length(link) % kLinksPerPlace != 0) continue;
     if (places_.size() == kMaxPlaces) places_.clear();
-    places_[link.bits] = *place;
+    places_[link.bits] = {*place, *anchor->way};
   }
   anchor->path.insert(anchor->path.begin(), path.begin(), path.end());
   return anchor;
@@ -53,7 +55,8 @@ std::optional<Anchor> Waypoints::anchor(Value route, size_t number) {
 
 void Waypoints::sweep(heap::Collector& collector) {
   for (auto [bits, place] : std::exchange(places_, {})) {
-    if (Value link{bits}; collector.survives(link) && collector.survives(place)) places_[link.bits] = place;
+    if (Value link{bits}; collector.survives(link) && collector.survives(place.value))
+      places_[link.bits] = place;
   }
 }
 

@@ -23,10 +23,15 @@ class Waypoints : private heap::Roots {
   std::optional<Anchor> anchor(Value route, size_t number);
 
  private:
+  struct Place {
+    Value value;
+    size_t way = 0;
+  };
+
   void sweep(heap::Collector& collector) override;
 
   Tables& tables_;
-  absl::flat_hash_map<uint64_t, Value> places_;  // By the bits of a link.
+  absl::flat_hash_map<uint64_t, Place> places_;  // By the bits of a link.
 };
 
 }  // namespace lazuli::graph

@@ -1,5 +1,6 @@
 #include "graph/repair/milestones.h"
 
+#include "graph/repair/open_ways.h"
 #include "graph/repair/waypoints.h"
 #include "unit/graph/heaps.h"
 
@@ -11,7 +12,10 @@ class MixedList : public testing::Test {
  protected:
   static constexpr int64_t kLength = 600;
 
-  MixedList() {
+  MixedList() { make_list(); }
+
+  void make_list() {
+    head_.set(Value::nullary(0));
     for (int64_t index = kLength - 1; index >= 0; --index) {
       const Value number = Value::small_word(index);
       head_.set(tail_of(index) == 1
@@ -77,6 +81,26 @@ TEST_F(MixedList, EachCellIsAskedForByAShortPathAlsoAfterCollections) {
     node_.machine.heap().collect(is_major);
     for (int64_t cell = 0; cell < kLength; ++cell) expect_short_path_to(100 + cell * 7 % (kLength - 100));
   }
+}
+
+// A full node drops the cells that a walk has passed, so a cycle of repairs meets new ones each time round.
+TEST_F(MixedList, OneWayIsOpenedOnlyAFewTimesThoughItsWaypointsChange) {
+  Waypoints waypoints(tables_);
+  OpenWays ways(tables_.placeholders);
+  const Value first = head_.get();
+  const Value recipe = tables_.routes.from_recipe(first);
+  const auto try_open = [&](int64_t cell) {
+    make_list();
+    first.pointer(1) = head_.get().pointer(1);
+    Value route = recipe;
+    for (int64_t step = 0; step < cell; ++step) route = tables_.routes.extend(route, {tail_of(step), 1});
+    Anchor anchor = waypoints.anchor(route, 0).value_or(Anchor{});
+    EXPECT_NE(anchor.value, first);
+    anchor.address = tables_.directory.address(tables_.directory.name(anchor.value.value_or(first)));
+    return ways.try_open(tables_.placeholders.make({.asked = kSelf, .failures = 1}, route), anchor);
+  };
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(try_open(100), round < 3);
+  for (int64_t cell = 101; cell < 200; ++cell) EXPECT_TRUE(try_open(cell));
 }
 
 TEST_F(MixedList, APathThatLeadsNowhereIsLeftWhole) {
