@@ -360,7 +360,7 @@ Time GlobalHeap::step(Time now) {
   next = std::min(next, parts.cycles.step(now));
   if (parts.renew_lapsed_waits()) next = now;
   const uint64_t collections = parts.tables.heap.statistics().major_collections;
-  parts.deposits.step();
+  if (!parts.census.awaits_verdict()) parts.deposits.step();
   next = std::min(next, parts.census.step(now));
   next = std::min(next, links.flush_all(now));
   next = std::min(next, parts.collection.step(now));

@@ -49,7 +49,6 @@ void Census::note_unreached(const heap::Collector& collector) {
   if (!open_) return;
   claims_.note_unreached(collector);
   open_->has_change = !tables_.holds.take_confirmed().empty() || open_->has_change;
-  open_->is_exact = true;
 }
 
 void Census::note_held(size_t bytes) {
@@ -129,9 +128,7 @@ void Census::end(Verdict verdict) {
 }
 
 void Census::on_eviction() {
-  if (!open_) return;
-  open_->is_exact = false;
-  open_->has_change = true;
+  if (open_) open_->has_change = true;
 }
 
 void Census::on_peer_lost(PeerId peer) {
@@ -218,7 +215,6 @@ Time Census::step(Time now) {
 void Census::follow_confirmed() {
   for (const Address address : tables_.holds.take_confirmed()) {
     open_->has_change = true;
-    open_->is_exact = false;
     const Entry entry = tables_.directory.find(address);
     if (entry != kNoEntry) claims_.walk_from(tables_.directory.value(entry));
   }
@@ -239,12 +235,13 @@ void Census::send_claims() {
 // The first claims need a collection to go by.
 bool Census::must_collect(bool is_strict) const {
   if (tables_.heap.statistics().major_collections == open_->collections_before) return claims_.has_holds();
-  return is_strict && !open_->is_exact && claims_.has_unreached();
+  return is_strict && claims_.has_unreached();
 }
 
 void Census::pass_wave_on() {
   send_claims();
   open_->has_change = false;
+  open_->awaits_verdict = open_->wave->is_strict && claims_.has_unreached();
   open_->wave->echoes_due = open_->neighbours.size();
   for (const PeerId peer : open_->neighbours) {
     ByteWriter& out = write(peer, Kind::Wave, open_->name);

@@ -14,9 +14,10 @@
 //      |  '-----'<--------------------'
 //      '-- no doubts, or a peer is lost, or a rival census wins --> end: nothing is dropped
 //
-// A node passes on a strict wave only if it has collected since its last change. Claims go before waves on a
-// link, so none is under way after a wave without change. Garbage that a packet names again between the last
-// collection and the end may have lost a hold, which costs a repair at worst.
+// A packet can name a copy that was garbage, and so give a use to the holds below it, with no change to show
+// for it. So a node with unclaimed holds collects just before it passes on a strict wave. Claims go before
+// waves on a link, so none is under way after a wave without change. Garbage that is named between that
+// collection and the end may have lost a hold, which costs a repair or a restart, and never the answer.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -40,6 +41,9 @@ class Census {
   void begin();
   [[nodiscard]] bool is_due() const { return due_at() <= tables_.host.now(); }
   [[nodiscard]] bool is_open() const { return open_.has_value(); }
+  // Whether this node may have had its last chance to claim. To deposit its garbage then would keep that
+  // alive, without its holds.
+  [[nodiscard]] bool awaits_verdict() const { return open_ && open_->awaits_verdict; }
 
   // Throws Error on malformed input.
   void on_item(ByteReader& in, PeerId from);
@@ -83,7 +87,7 @@ class Census {
     uint64_t last_wave = 0;
     std::optional<Wave> wave;  // Until it is answered.
     bool has_change = false;   // Since a wave was last passed on.
-    bool is_exact = false;     // There has been a major collection since the last change.
+    bool awaits_verdict = false;
   };
 
   [[nodiscard]] bool is_eager() const { return tables_.host.now() < eager_until_; }

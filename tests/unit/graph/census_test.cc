@@ -1,4 +1,5 @@
 #include "heaps.h"
+#include "simulation/known_bug.h"
 
 namespace lazuli::graph {
 namespace {
@@ -128,6 +129,82 @@ TEST_F(Census, ADeathEndsItAndTheNextWorks) {
   take_census(0);
   heaps_.collect_everywhere();
   EXPECT_LT(heaps_[1].machine.heap().statistics().live_bytes, kListBytes / 2);
+}
+
+// Nodes 1 and 2 have copies of a cell. Only a garbage ring keeps that of node 1, which alone still holds the
+// thunk in it. A packet that names the cell makes that copy live again.
+class Revival : public Census {
+ protected:
+  void make_garbage() {
+    const heap::Handle thunk = heaps_[0].keep(heaps_[0].spark({}));
+    ASSERT_TRUE(heaps_[0].machine.try_claim(thunk.get()));
+    const heap::Handle cell = heaps_[0].keep(heaps_[0].pair(thunk.get(), {}));
+    const Heaps::Shared dead = heaps_.share(0, 1, cell.get());
+    heaps_[1].force(dead.value.get());
+    live_ = heaps_[2].keep(heaps_[2].force(heaps_.share(0, 2, cell.get()).value.get()));
+    heaps_[0].machine.resolve(thunk.get(), Value::small_word(7));
+    heaps_[2].force(live_.get().pointer(0));
+    const heap::Handle first = make_link(0);
+    const heap::Handle second = make_link(1);
+    for (Value rest = second.get().pointer(0); !rest.is_immediate(); rest = rest.pointer(1))
+      rest.pointer(0) = dead.value.get();
+    join(0, first, 1, second);
+    join(1, second, 0, first);
+  }
+  void begin_census(int hops) {
+    make_garbage();
+    settle_garbage();
+    heaps_[0].graph.begin_census();
+    for (; hops > 0; --hops) heaps_.hop();
+  }
+  // Returns how many hops that took.
+  int end_census() {
+    int hops = 0;
+    for (; heaps_[0].graph.is_in_census() || heaps_[1].graph.is_in_census(); ++hops) heaps_.hop();
+    return hops;
+  }
+  int hops_of_census() {
+    begin_census(0);
+    return end_census();
+  }
+  bool is_cell_whole() {
+    const Heaps::Shared revived = heaps_.share(2, 1, live_.get());
+    end_census();
+    heaps_.settle();
+    return heaps_[1].force(heaps_[1].force(revived.value.get()).pointer(0)) == Value::small_word(7);
+  }
+
+  static constexpr int kLastWaveHops = 4;  // From node 1's collection to its end.
+  heap::Handle live_;
+};
+
+// Seed 41052797.
+TEST_F(Revival, ACopyThatIsNamedBeforeTheLastWaveKeepsItsHolds) {
+  const int last_wave = hops_of_census() - kLastWaveHops;
+  ASSERT_GT(last_wave, 2 * kLastWaveHops);
+  for (int hops = 0; hops < last_wave; ++hops) {
+    begin_census(hops);
+    EXPECT_TRUE(is_cell_whole()) << hops;
+  }
+}
+
+TEST_F(Revival, SoDoesOneThatIsNamedDuringIt) {
+  begin_census(hops_of_census() - kLastWaveHops);
+  KNOWN_BUG(EXPECT_TRUE(is_cell_whole()), "is_cell_whole");
+}
+
+// Seed 41020257.
+TEST_F(Revival, ADepositDoesNotKeepACopyThatLosesItsHolds) {
+  const net::Peer keeper = Heaps::peer(0);
+  heaps_[0].graph.accept_deposits(size_t{1} << 29);
+  for (int hops = hops_of_census(); hops >= 0; --hops) {
+    begin_census(hops);
+    heaps_[1].graph.deposit(kListBytes / 2, {&keeper, 1});
+    end_census();
+    EXPECT_TRUE(is_cell_whole()) << hops;
+    EXPECT_FALSE(heaps_[1].graph.is_depositing());
+  }
+  EXPECT_GT(heaps_[1].graph.counters().deposited_bytes, kListBytes);
 }
 
 }  // namespace

@@ -129,6 +129,12 @@ class Heaps {
       }
     }
   }
+  // Each message crosses one link, and each node then takes one step.
+  void hop() {
+    deliver();
+    now_ += 5ms;
+    for (const auto& node : nodes_) node->graph.step(now_);
+  }
   void pass(Duration duration) {
     for (const Time end = now_ + duration; now_ < end; now_ += 5ms) settle();
   }
