@@ -3,8 +3,9 @@
 //   \x -> ... let t = e in b ...   =>   let t = e in \x -> ... b ...      if e does not use x, and may loop
 //
 // A scrutinee or an alternative floats in the same way, and so do the cheap bindings that e needs. A list
-// from the library stays if it is used once, and is cheap or will fuse. This runs before inlining, and only
-// on the program's own code, which has no effects to move.
+// from the library stays if it is used once, and is cheap or will fuse; so does any plain list that is
+// folded. This runs only on the program's own code, which has no effects to move: before inlining, and again
+// when the program's own functions and the combinators have been inlined.
 //
 // It runs once more when results have been unboxed. Then only a call of one of the program's own functions
 // floats, if it gives a number, which cannot leak. A loop's last call stays, since it runs once anyway.
@@ -12,6 +13,7 @@
 #include "core/dependencies.h"
 #include "core/long_work.h"
 #include "core/passes.h"
+#include "core/plain_lists.h"
 #include "core/terms.h"
 #include "core/traverse.h"
 
@@ -36,17 +38,17 @@ bool repeats(const Expr* lambda, const Var* name) {
 
 class Floater {
  public:
-  enum class Stage : uint8_t { Early, Late };
+  enum class Stage : uint8_t { First, Second, Late };
 
   Floater(Program& program, Stage stage) : program_(program), work_(program), stage_(stage) {}
 
   void run() {
-    if (stage_ == Stage::Early) note_globals();
+    if (stage_ != Stage::Late) note_globals();
     for (size_t i = program_.globals.size(); i-- > 0;) {
       const auto [var, value] = program_.globals[i];
       if (var->is_library) continue;
       floor_ = value->kind == Kind::Lam && repeats(value, nullptr) ? 0 : 1;
-      if (stage_ == Stage::Early) note_folded_lists(value);
+      if (stage_ != Stage::Late) note_folded_lists(value);
       plan(value, floor_, floor_);
       floated_.assign(floor_ + 1, {});
       if (value->kind == Kind::Lam) {
@@ -78,6 +80,7 @@ class Floater {
       for (const auto& [var, value] : group.bindings) {
         known_[var].folds_list = folds_list(var, value);
         known_[var].function = value->kind == Kind::Lam ? value : nullptr;
+        if (!group.is_recursive) plain_lists_.note({var, value});
       }
     }
   }
@@ -102,17 +105,32 @@ class Floater {
   // A list that is used once is not kept if it will fuse, or if making an item costs no more than reading
   // one.
   bool is_better_remade(const Var* var, const Expr* value) {
-    if (var->usage.count != 1 || var->usage.is_repeated || !work_.makes_list(value)) return false;
-    bool has_costly_items = false;
+    if (var->usage.count != 1 || var->usage.is_repeated) return false;
+    if (work_.makes_list(value)) return is_folded_[var] || !has_costly_items(value);
+    if (!is_folded_[var]) return false;
+    // What `f . g $ xs` makes is seen only once the combinator is gone, so the second stage decides.
+    return plain_lists_.is_plain(value) ||
+           (stage_ == Stage::First && calls_combinator(value) && !has_costly_items(value));
+  }
+
+  bool has_costly_items(const Expr* value) {
+    bool found = false;
     for_each_node(value, [&](const Expr* node) {
       if (node->kind != Kind::Var) return;
       const Known& known = known_[node->var];
-      has_costly_items |=
-          node->var->is_global
-              ? work_.may_loop(node->var) && !work_.makes_list(node) && node->var->role == Role::None
-              : known.let != nullptr && known.let->bindings[0].value->kind == Kind::Lam;
+      found |= node->var->is_global
+                   ? work_.may_loop(node->var) && !work_.makes_list(node) && node->var->role == Role::None
+                   : known.let != nullptr && known.let->bindings[0].value->kind == Kind::Lam;
     });
-    return is_folded_[var] || !has_costly_items;
+    return found;
+  }
+
+  bool calls_combinator(const Expr* expr) {
+    while (is_let(expr)) expr = expr->body;
+    const Var* head = head_of(expr);
+    const Expr* function =
+        head != nullptr && head->is_global && head->is_library ? known_[head].function : nullptr;
+    return function != nullptr && is_combinator(function);
   }
 
   bool is_worth_floating(const Var* var, const Expr* value) {
@@ -277,6 +295,7 @@ class Floater {
 
   Program& program_;
   LongWork work_;
+  PlainLists plain_lists_{work_};
   Stage stage_;
   VarTable<Known> known_;
   VarTable<bool> is_number_;
@@ -287,7 +306,8 @@ class Floater {
 
 }  // namespace
 
-void float_out(Program& program) { Floater(program, Floater::Stage::Early).run(); }
+void float_out(Program& program) { Floater(program, Floater::Stage::First).run(); }
+void float_out_again(Program& program) { Floater(program, Floater::Stage::Second).run(); }
 void float_numbers(Program& program) { Floater(program, Floater::Stage::Late).run(); }
 
 }  // namespace lazuli::core

@@ -146,3 +146,43 @@ main = do
     command = [LAZULI, "eval", "--memory", "64M", tmp_path / "Main.hs"]
     done = subprocess.run(command, input="", capture_output=True, text=True, timeout=120)
     assert (done.stderr, done.stdout) == ("", "19000000\n" * 2)
+
+
+@pytest.mark.parametrize("source", [
+    "range n", "cells n", "filter even . map (* 2) $ [1 .. n]", "[1 .. n] & filter (> 0)", "toList [1 .. n]",
+    "foldMap (\\k -> [k .. n]) [1]", "init [1 .. n + 1]",
+])
+def test_user_56_a_cheap_list_that_a_loop_folds_is_not_kept(tmp_path, source):
+    (tmp_path / "Main.hs").write_text(f"""
+import Data.Foldable
+import Data.Function
+range, cells :: Int -> [Int]
+range n = [1 .. n]
+cells n = [a + b | a <- [1 .. 2000], b <- range (div n 2000)]
+main = do
+  n <- (\\text -> 6000000 + length text) <$> getContents
+  forM_ [0, -1 :: Int] $ \\i -> print (length [x | x <- {source}, x /= i])
+""")
+    command = [LAZULI, "eval", "--memory", "64M", tmp_path / "Main.hs"]
+    done = subprocess.run(command, input="", capture_output=True, text=True, timeout=120)
+    assert (done.stderr, done.stdout) == ("", "6000000\n" * 2)
+
+
+@pytest.mark.parametrize("source", [
+    "take 9 . sort $ map f [1 .. n]", "tail (map f [0 .. n])", "images f n", "picked f n", "init (picked f (n + 1))",
+    "head . filter (not . null) $ [[1 .. f n]]",
+])
+def test_user_56_a_costly_list_that_a_loop_folds_is_still_made_once(tmp_path, source):
+    program = f"""
+import Data.Foldable
+import Data.List
+import Debug.Trace
+images, picked :: (Int -> Int) -> Int -> [Int]
+images f n = map f [1 .. n]
+picked f n = [k | k <- [1 .. n], f k > 0]
+{{-# NOINLINE run #-}}
+run :: (Int -> Int) -> Int -> IO ()
+run f n = forM_ [1 .. n] $ \\i -> print (sum [x * i | x <- {source}])
+main = getContents >>= \\text -> run (\\k -> if k == length text then trace "work" k else k) (length text)
+"""
+    assert times_traced(tmp_path, Main=program) == 1

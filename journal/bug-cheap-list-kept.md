@@ -1,0 +1,17 @@
+# A cheap list behind a helper or a composition was kept
+
+Case: user-56. Found by the compiler's tester, a model.
+
+**How it showed.** A loop that folded `filter odd . map (* 3) $ [1 .. n]`, or `cands n` for `cands n = [1 .. n]`, failed for memory. With the list written out in place it did not.
+
+**Cause.** An invariant was spared from floating out of the loop only if its head was a library function that builds a list.
+
+**Fix.** A folded list that is used once stays in two more cases. If its head is a combinator and nothing in it is costly, the decision waits for the second float, which sees it spelled out.
+If it is plain (`plain_lists.h`), it gives an item for each little step, so it stays whichever function makes it.
+
+**Left as it was.** A helper that has a guard, or calls a function that it is given, is still computed once and kept. Making `divisors n` again in each turn could cost without bound.
+For the same reason `take 9 . sort $ xs` still floats whole.
+
+**Tests.** `test_user_56_*` in `tests/programs/test_sharing.py`: one for memory, and one that costly lists stay shared.
+
+**Cost.** A composition of list functions is now made again in each turn, just as the same calls in parentheses are.

@@ -1,0 +1,75 @@
+#include "core/plain_lists.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <initializer_list>
+#include <string_view>
+
+#include "core/traverse.h"
+
+namespace lazuli::core {
+
+namespace {
+
+bool is_one_of(const Var* var, std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(names, [&](std::string_view name) { return is_library_name(var, name); });
+}
+
+// It calls its first argument for each item.
+bool maps(const Var* var) {
+  return is_one_of(var, {"Lazuli.List.map", "Lazuli.Monad.Functor.[].fmap", "Lazuli.Monad.<$>@[]",
+                         "Data.Foldable.Foldable.foldMap@[]@[]"});
+}
+
+// None of these searches, or drops more than one item.
+bool passes_items_on(const Var* var) {
+  return is_one_of(var, {"Lazuli.List.++", "Lazuli.List.init", "Lazuli.List.tail", "Data.List.intersperse",
+                         "Data.Foldable.msum@[]@[]", "Data.Foldable.asum@[]@[]"});
+}
+
+const Expr* after_lets(const Expr* expr) {
+  while (is_let(expr)) expr = expr->body;
+  return expr;
+}
+
+// Such a function may cost anything. A one-shot parameter is the `cons` of a `build`.
+bool calls_unseen_function(const Expr* expr) {
+  absl::flat_hash_set<const Var*> seen;
+  std::vector<const Var*> called;
+  for_each_node(expr, [&](const Expr* node) {
+    for (const auto& [var, value] : node->bindings) {
+      if (after_lets(value)->kind == Kind::Lam) seen.insert(var);
+    }
+    if (node->kind == Kind::App) called.push_back(head_of(maps(head_of(node)) ? node->args[0] : node));
+  });
+  return std::ranges::any_of(called, [&](const Var* var) {
+    return var != nullptr && !var->is_global && !var->is_one_shot && !seen.contains(var);
+  });
+}
+
+}  // namespace
+
+void PlainLists::note(const Binding& global) {
+  const auto& [var, value] = global;
+  if (var->is_library) {
+    const bool is_range = var->name.starts_with("Lazuli.Enum.Enum.") && work_.makes_list(value);
+    makes_plain_list_[var] = is_range || builds_list(var->role) || maps(var) || passes_items_on(var);
+  } else if (value->kind == Kind::Lam && var->inlining != Inlining::Never) {
+    makes_plain_list_[var] = is_plain(value->body);
+  }
+}
+
+bool PlainLists::is_plain(const Expr* expr) {
+  const Var* head = head_of(after_lets(expr));
+  if (head == nullptr || !makes_plain_list_[head] || calls_unseen_function(expr)) return false;
+  bool is_cheap = true;
+  for_each_node(expr, [&](const Expr* node) {
+    const Var* global = node->kind == Kind::Var && node->var->is_global ? node->var : nullptr;
+    const bool is_long = global != nullptr && work_.may_loop(global) && global->role == Role::None &&
+                         !makes_plain_list_[global];
+    is_cheap = is_cheap && !is_long && node->kind != Kind::LetRec && node->alts.size() <= 1;
+  });
+  return is_cheap;
+}
+
+}  // namespace lazuli::core

@@ -1,0 +1,24 @@
+// Which lists give an item for each little step of work, so that making one again costs no more than reading
+// it. Unlike LongWork::makes_list, this sees into the program's own functions. Not thread-safe.
+#pragma once
+
+#include "core/long_work.h"
+
+namespace lazuli::core {
+
+class PlainLists {
+ public:
+  explicit PlainLists(LongWork& work) : work_(work) {}
+
+  // Give it each global that is not recursive, after those that it uses.
+  void note(const Binding& global);
+
+  // It is made of ranges, maps and comprehensions without a guard.
+  bool is_plain(const Expr* expr);
+
+ private:
+  LongWork& work_;
+  VarTable<bool> makes_plain_list_;
+};
+
+}  // namespace lazuli::core
