@@ -143,9 +143,11 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
   Instances::Choice choice = instances_.choose(predicate, position, *module);
   if (predicate.type_class == located_) choice = {&instances_.site(*located_, position)};
   if (choice.instance == nullptr && !choice.is_open && !may_be_given) refuse_if_hopeless(wanted);
-  const bool may_change = choice.is_hasty || may_be_given ||
-                          (left_behind != nullptr && std::ranges::any_of(*left_behind, may_be_it));
-  if (choice.instance == nullptr || (may_be_given && care == Care::WaitForGivens) ||
+  const bool may_be_left_behind = left_behind != nullptr && std::ranges::any_of(*left_behind, may_be_it);
+  const bool may_change = choice.is_hasty || may_be_given || may_be_left_behind;
+  // As in GHC, a given that may fit holds back an incoherent choice even after its scope has ended.
+  const bool has_rival = may_be_given || (choice.is_hasty && may_be_left_behind);
+  if (choice.instance == nullptr || (has_rival && care == Care::WaitForGivens) ||
       (may_change && waits_for_outside(wanted, level_)))
     return out.push_back(wanted);
 
