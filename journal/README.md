@@ -228,5 +228,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A node of several threads repairs a list while mostly idle](bug-idle-repairs.md)
 - [Derived instances took other ways than GHC's](bug-derived-containers.md)
 - [An instance was chosen before its type was known](bug-early-instance-choice.md)
+- [A recursive pattern synonym was accepted](bug-recursive-synonym.md)
+- [A cheap list behind a helper or a composition was kept](bug-cheap-list-kept.md)
 - [Signatures in patterns and instances bound the wrong variables](bug-pattern-signatures.md)
 - [Three small rules silently gave other values than GHC's](bug-small-scopes-and-defaults.md)

@@ -15,8 +15,9 @@ std::vector<BindingGroup> binding_groups(const std::vector<Binding*>& bindings, 
   std::vector<std::vector<uint32_t>> edges(bindings.size());
   for (size_t i = 0; i < bindings.size(); ++i) {
     for (const Entity* used : bindings[i]->uses) {
+      if (follow == Follow::UsesButOfBuilders && used->matcher != nullptr) used = used->matcher;
       const auto found = index_of.find(used->binding);
-      if (found != index_of.end() && (follow == Follow::AllUses || !used->has_declared_type()))
+      if (found != index_of.end() && (follow != Follow::UsesWithoutSignature || !used->has_declared_type()))
         edges[i].push_back(found->second);
     }
   }
@@ -28,6 +29,16 @@ std::vector<BindingGroup> binding_groups(const std::vector<Binding*>& bindings, 
     group.is_recursive = component.size() > 1 || std::ranges::count(edges[component[0]], component[0]) > 0;
   }
   return groups;
+}
+
+void refuse_recursive_synonyms(const std::vector<Binding*>& bindings) {
+  for (const BindingGroup& group : binding_groups(bindings, Follow::UsesButOfBuilders)) {
+    for (const Binding* binding : group.bindings) {
+      const Entity* synonym = binding->pattern == nullptr ? binding->variables[0]->builder : nullptr;
+      if (group.is_recursive && synonym != nullptr)
+        fail(binding->position, "the pattern `{}` is defined in terms of itself", synonym->name);
+    }
+  }
 }
 
 }  // namespace lazuli::syntax

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "syntax/define.h"
+#include "syntax/groups.h"
 #include "syntax/parser.h"
 #include "syntax/resolve.h"
 #include "types/derive.h"
@@ -45,6 +46,7 @@ void Checker::check_module(syntax::Module& module, bool is_whole) {
       resolve(*now.emplace_back(binding), module, module.scope, modules_);
     }
   }
+  if (!module.pattern_synonyms.empty()) syntax::refuse_recursive_synonyms(now);
   Inference inference(environment_, solver_, overloading_, module);
   inference.bindings(now);
   for (const syntax::Specialisation& specialisation : module.specialisations) {
