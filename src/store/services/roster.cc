@@ -1,7 +1,6 @@
 #include "store/services/roster.h"
 
 #include <algorithm>
-#include <set>
 
 namespace lazuli::store {
 namespace {
@@ -11,6 +10,8 @@ constexpr Duration kRepeatInterval = 1s;
 constexpr Duration kLongestSilence = 1500ms;
 // A silent replica's nodes stay listed for this long, while they join another.
 constexpr Duration kGrace = 3s;
+// For which a dead node can stay listed, with room to spare.
+constexpr Duration kLongestOverlap = 10s;
 constexpr Duration kGatherForEachNode = 200us;
 
 std::string packed_difference(const Roster::Nodes& nodes, const Roster::Nodes& except) {
@@ -39,8 +40,6 @@ void Roster::update(const net::Peer& node, const NodeState& state) {
 }
 
 void Roster::remove(const net::Peer& node) {
-  if (const std::optional<size_t> replica = peers_.index_of(node.address))
-    reported_.at(*replica).is_lost = true;
   if (is_alone() != was_alone_) publish_soon();
   if (own_.erase(node) == 0) return;
   own_changed_ = true;
@@ -54,7 +53,7 @@ void Roster::on_members(const net::Peer& replica, Members members) {
   members.clear_past();
   Reported& reported = reported_.at(*index);
   reported.heard = rpc_.executor().now();
-  if (std::exchange(reported.is_lost, false) || is_alone() != was_alone_) publish_soon();
+  if (is_alone() != was_alone_) publish_soon();
   if (reported.members.SerializeAsString() == members.SerializeAsString()) return;
   for (const Member& member : members.members()) net::Peer::from_bytes(member.peer());
   const bool begins_to_lack = members.lacks_third() && !reported.members.lacks_third();
@@ -77,8 +76,7 @@ void Roster::tell_peers() {
     Members& told = *request.mutable_members() = members;
     told.set_lacks_third(!hears(third));
     if (reported_.at(peer).members.lacks_third() && hears(peer) && hears(third)) {
-      for (const Member& member : reported_.at(third).members.members())
-        (*told.add_members() = member).set_is_passed_on(true);
+      told.mutable_members()->MergeFrom(reported_.at(third).members.members());
     }
     rpc_.notify(peers_.peer(peer), request);
   }
@@ -92,23 +90,17 @@ bool Roster::is_alone() const {
   return std::ranges::none_of(peers_.others(), [this](size_t peer) { return peers_.up(peer); });
 }
 
-// A node that only a lost or unheard replica lists may have started again, and joined another. It must not
-// count twice.
+// A node that has started again is listed twice for a while, and must not count twice. But nodes may share a
+// name. So a name counts once, or else for each of its nodes that has outlasted any such overlap.
 Capacity Roster::measure() const {
-  std::set<net::Peer> sure;
-  for (const auto& [node, own] : own_) sure.insert(node);
-  for (const Reported& reported : reported_) {
-    for (const Member& member : reported.members.members()) {
-      if (!reported.is_lost && !member.is_passed_on()) sure.insert(net::Peer::from_bytes(member.peer()));
-    }
-  }
-  std::set<std::string_view> sure_names;
-  for (const net::Peer& node : sure) sure_names.insert(all_.at(node).name());
+  std::map<std::string_view, uint64_t> lasting;
   Capacity capacity;
   for (const auto& [node, state] : all_) {
-    if (sure.contains(node) || !sure_names.contains(state.name())) capacity.set_nodes(capacity.nodes() + 1);
+    lasting[state.name()] += rpc_.executor().now() - listed_at_.at(node) >= kLongestOverlap ? 1 : 0;
     capacity.set_node_bytes(std::max(capacity.node_bytes(), state.memory_bytes()));
   }
+  for (const auto& [name, count] : lasting)
+    capacity.set_nodes(capacity.nodes() + std::max<uint64_t>(count, 1));
   return capacity;
 }
 
@@ -116,6 +108,7 @@ Task<> Roster::repeat() {
   for (Reported& reported : reported_) reported.heard = rpc_.executor().now();
   while (true) {
     co_await rpc_.executor().sleep(kRepeatInterval);
+    capacity_ = measure();  // With time alone it only grows.
     tell_peers();
     for (Reported& reported : reported_) {
       if (reported.members.members().empty() || rpc_.executor().now() - reported.heard < kGrace) continue;
@@ -152,6 +145,8 @@ void Roster::publish() {
   whole.mutable_member_changes()->set_is_alone(was_alone_);
   changes.mutable_member_changes()->set_is_alone(was_alone_);
   all_ = std::move(all);
+  std::erase_if(listed_at_, [this](const auto& entry) { return !all_.contains(entry.first); });
+  for (const auto& [node, state] : all_) listed_at_.try_emplace(node, rpc_.executor().now());
   usual_.note(std::exchange(capacity_, measure()), rpc_.executor().now());
 
   for (auto& [node, own] : own_) {

@@ -48,7 +48,6 @@ class Roster {
   struct Reported {
     Members members;
     Time heard;
-    bool is_lost = false;  // Since then.
   };
 
   [[nodiscard]] bool is_alone() const;
@@ -62,9 +61,10 @@ class Roster {
   const Peers& peers_;
   std::map<net::Peer, Own> own_;
   std::array<Reported, kReplicas> reported_;
-  Nodes all_;              // As last published.
-  bool was_alone_ = true;  // Likewise.
-  Capacity capacity_;      // Likewise.
+  Nodes all_;                            // As last published.
+  bool was_alone_ = true;                // Likewise.
+  Capacity capacity_;                    // Likewise.
+  std::map<net::Peer, Time> listed_at_;  // Of all_.
   UsualCapacity usual_;
   bool own_changed_ = false;
   bool publishing_ = false;

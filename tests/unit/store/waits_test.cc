@@ -100,6 +100,32 @@ TEST(NodesAway, OnesThatStartAgainWithTheirReplicaCountOnce) {
   }
 }
 
+// record-37
+TEST(NodesAway, OnesThatStartAgainAsTheirReplicaFallsSilentCountOnce) {
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    World world;
+    cut_from_peers(world, replica);
+    for (size_t node = 0; node < 3; ++node) {
+      world.network.cut(world.store.addresses()[replica], World::node_address(node));
+      world.network.crash(World::node_address(node));
+      world.start_node(node);
+    }
+    world.network.run_for(15s);
+    world.network.heal();
+    world.network.run_for(15s);
+    EXPECT_EQ(usual_nodes(world), 3);
+  }
+}
+
+TEST(NodesAway, OnesThatShareANameEachCount) {
+  World world;
+  world.network.emplace<ToyNode>(World::node_address(3), world.store.addresses(), "0", world.log);
+  world.network.run_for(15s);
+  world.network.crash(World::node_address(3));
+  world.network.run_for(5s);
+  EXPECT_EQ(usual_nodes(world), 4);
+}
+
 // record-30
 TEST(NodesAway, ReplicasThatStartInTurnLearnOfThemAndForgetThemInTime) {
   World world;
