@@ -1,6 +1,7 @@
 #include "store/records/held_room.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -22,11 +23,31 @@ HeldRoom::HeldRoom(const std::filesystem::path& database)
   measure();
 }
 
-uint64_t HeldRoom::available_bytes() const {
+uint64_t HeldRoom::reported_bytes() const {
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(ballast_.parent_path(), error);
   return error ? 0 : space.available;
 }
+
+uint64_t HeldRoom::available_bytes() const { return std::min(reported_bytes(), allowed_bytes_.load()); }
+
+// To within a half, or kUnlimited if it is the reserve or cannot be told.
+uint64_t HeldRoom::bytes_to_be_had() const {
+  const auto is_want_of_room = [](int error) { return error == EDQUOT || error == ENOSPC; };
+  const std::string path = ballast_.string() + "-trial";
+  const Descriptor trial(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!trial.valid()) return is_want_of_room(errno) ? 0 : kUnlimited;
+  unlink(path.c_str());
+  for (uint64_t had = 0; had < kReserveBytes;) {
+    const uint64_t more = std::max(had, kStepBytes);
+    if (const int error = posix_fallocate(trial.get(), static_cast<off_t>(had), static_cast<off_t>(more)))
+      return is_want_of_room(error) ? had : kUnlimited;
+    had += more;
+  }
+  return kUnlimited;
+}
+
+void HeldRoom::try_quota() { allowed_bytes_ = reported_bytes() < kReserveBytes ? kUnlimited : bytes_to_be_had(); }
 
 uint64_t HeldRoom::log_bytes() const { return size_of(log_); }
 
@@ -37,11 +58,13 @@ void HeldRoom::take() {
   if (const Descriptor log(open(log_.c_str(), O_WRONLY | O_CLOEXEC)); log.valid())
     fallocate(log.get(), FALLOC_FL_KEEP_SIZE, 0, kLogBytes);
   measure();
+  if (is_near_quota()) try_quota();
   const uint64_t bytes = std::min(kBallastBytes, free_bytes() / kStepBytes * kStepBytes);
   if (bytes <= ballast_bytes_) return;
   const Descriptor ballast(open(ballast_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   posix_fallocate(ballast.get(), 0, static_cast<off_t>(bytes));
   measure();
+  if (is_near_quota()) try_quota();
 }
 
 bool HeldRoom::give(uint64_t bytes) {

@@ -6,6 +6,9 @@
 //   - The start of the write-ahead log, which every commit can use again. It is let go only for the moment in
 //     which a longer log is cut, so even a program that takes all room as soon as it appears seldom gets it.
 //
+// A quota does not show in the free space that the system reports. So a write that fails on a disk that seems
+// to have room leads to a trial of how much can be had, and trials go on until that is the reserve again.
+//
 // Thread safety: free_bytes() may be called on any thread, and the rest on one at a time.
 #pragma once
 
@@ -32,17 +35,25 @@ class HeldRoom {
   [[nodiscard]] bool is_whole() const { return ballast_bytes_ == kBallastBytes; }
   [[nodiscard]] uint64_t log_bytes() const;
 
+  [[nodiscard]] bool is_near_quota() const { return allowed_bytes_ != kUnlimited; }
+
+  void try_quota();
   // As much of what is missing as is available.
   void take();
   // From the ballast. Returns whether it had any.
   bool give(uint64_t bytes = kStepBytes);
 
  private:
+  static constexpr uint64_t kUnlimited = UINT64_MAX;
+
+  [[nodiscard]] uint64_t reported_bytes() const;
+  [[nodiscard]] uint64_t bytes_to_be_had() const;
   void measure();
 
   const std::filesystem::path ballast_;
   const std::filesystem::path log_;
   std::atomic<uint64_t> ballast_bytes_ = 0;
+  std::atomic<uint64_t> allowed_bytes_ = kUnlimited;  // At the last trial.
 };
 
 }  // namespace lazuli::store

@@ -9,6 +9,7 @@
 
 #include "base/descriptor.h"
 #include "store/limits.h"
+#include "store/records/sqlite_files.h"
 #include "store/records/sqlite_salvage.h"
 
 namespace lazuli::store {
@@ -119,6 +120,7 @@ void SqliteDisk::open_with_room() {
   } catch (const DiskUnusable&) {
     throw;
   } catch (const Error&) {
+    room_.try_quota();
     if (room_.available_bytes() >= kOpeningBytes || !room_.give(kOpeningBytes)) throw;
   }
   open_table();
@@ -128,6 +130,7 @@ void SqliteDisk::open_table() {
   // A backup that has just been copied here is not on the disk yet, and a commit syncs only the log.
   for (const std::string_view suffix : kSuffixes) sync_path((folder_ / kFileName).string().append(suffix));
   sync_path(folder_);
+  make_log_index(folder_ / kFileName);
   auto writer = std::make_unique<SqliteTable>(folder_ / kFileName);
   writer->make_shrinkable();
   auto check = std::make_unique<StructureCheck>(folder_ / kFileName);
@@ -231,6 +234,8 @@ void SqliteDisk::write_until_closed() {
       if (!is_tidy) continue;
       has_shrunk = false;
       may_shrink = is_put_off;
+      // Only tidying notices that there is room under a quota again.
+      if (room_.is_near_quota()) continue;
       changed_.wait(lock, has_work);
     }
     if (closing_) return;
@@ -253,8 +258,10 @@ void SqliteDisk::write_until_closed() {
   }
 }
 
-bool SqliteDisk::may_lack_room(Result result) const {
-  return result == Result::kFailed && room_.available_bytes() < kReserveBytes;
+bool SqliteDisk::may_lack_room(Result result) {
+  if (result != Result::kFailed) return false;
+  room_.try_quota();
+  return room_.available_bytes() < kReserveBytes;
 }
 
 // For an attempt that has failed. The log can be used again once the database has had room for what it holds.

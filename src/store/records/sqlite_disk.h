@@ -57,7 +57,7 @@ class SqliteDisk : public Disk {
   void write_until_closed();
   SqliteTable::Shrinking shrink();
   bool tidy(bool has_shrunk);
-  [[nodiscard]] bool may_lack_room(Result result) const;
+  bool may_lack_room(Result result);
   Result insist(const std::function<Result()>& attempt);
   void commit(std::span<Write> group);
 

@@ -1,6 +1,9 @@
 #include "store/records/sqlite_files.h"
 
+#include <fcntl.h>
+#include <linux/fs.h>
 #include <sqlite3.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -9,6 +12,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/descriptor.h"
 #include "base/time.h"
 
 namespace lazuli::store {
@@ -79,6 +83,15 @@ const char* replica_vfs() {
     return vfs.zName;
   }();
   return name;
+}
+
+void make_log_index(const std::filesystem::path& database) {
+  // Only an empty file takes the flag, and only such file systems know it.
+  const Descriptor index(open((database.string() + "-shm").c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  int flags = 0;
+  if (!index.valid() || ioctl(index.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_NOCOW_FL;
+  ioctl(index.get(), FS_IOC_SETFLAGS, &flags);
 }
 
 }  // namespace lazuli::store

@@ -6,6 +6,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <time.h>
@@ -43,6 +44,13 @@ pid_t fork(void) {
   if (!is_on("no-fork") && !is_on("no-thread")) return ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))();
   errno = EAGAIN;
   return -1;
+}
+
+/* A full disk then looks like a quota, which the free space does not show. */
+int statvfs(const char* path, struct statvfs* usage) {
+  const int result = ((typeof(&statvfs))dlsym(RTLD_NEXT, "statvfs"))(path, usage);
+  if (result == 0 && is_on("quota")) usage->f_bavail = usage->f_bfree = 1 << 20;
+  return result;
 }
 
 /* Only code needs fixed addresses. */

@@ -10,7 +10,8 @@ from contextlib import ExitStack, closing
 
 from harness import wait_for
 from lab import has_merged
-from stage import ENDLESS, JOB, SHORT, comes_true, final_status, in_lab, start, state_of
+from replica_set import sql
+from stage import ENDLESS, JOB, SHORT, Faults, comes_true, final_status, in_lab, start, state_of
 
 
 def leave_free(replica, megabytes=0):
@@ -128,6 +129,28 @@ def test_store_14_a_job_is_read_with_one_disk_full_and_another_replica_down(lab)
     time.sleep(3)
     lab.replicas[0].kill()
     assert refused(lab, ["result", job], ["status", job], ["delete", job]) == []
+
+
+@in_lab(nodes=1, disk_mb=200)
+def test_record_36_disks_that_are_full_by_quota_delete_and_later_take_jobs(lab):
+    faults = Faults(lab.folder)
+    lab.operator.environment |= faults.environment
+    start(lab)
+    small = [save(lab, *SHORT) for _ in range(3)]
+    with faults.having("quota"):
+        for replica in lab.replicas[1:]:
+            replica.drain()
+            # As after a restore, the start needs room for the log's index.
+            sql(replica.data / "store.db", "PRAGMA wal_checkpoint(TRUNCATE)")
+            (replica.data / "store.db-shm").unlink(missing_ok=True)
+            leave_free(replica)
+            replica.start()
+        assert comes_true(lambda: all(map(has_merged, lab.replicas)), seconds=60)
+        assert refused(lab, ["result", small[0]], ["delete", small[1]], ["jobs"]) == []
+        for replica in lab.replicas[1:]:
+            (replica.disk / "other").unlink()
+        large = ["run", "--time-limit=100", JOB, "--", "rows", 15000, "t"]
+        assert comes_true(lambda: refused(lab, large) == [], seconds=60)
 
 
 @in_lab(nodes=1, disk_mb=600)
