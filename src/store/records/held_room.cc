@@ -47,7 +47,9 @@ uint64_t HeldRoom::bytes_to_be_had() const {
   return kUnlimited;
 }
 
-void HeldRoom::try_quota() { allowed_bytes_ = reported_bytes() < kReserveBytes ? kUnlimited : bytes_to_be_had(); }
+void HeldRoom::try_quota() {
+  allowed_bytes_ = reported_bytes() < kReserveBytes ? kUnlimited : bytes_to_be_had();
+}
 
 uint64_t HeldRoom::log_bytes() const { return size_of(log_); }
 
@@ -62,7 +64,10 @@ void HeldRoom::take() {
   const uint64_t bytes = std::min(kBallastBytes, free_bytes() / kStepBytes * kStepBytes);
   if (bytes <= ballast_bytes_) return;
   const Descriptor ballast(open(ballast_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  posix_fallocate(ballast.get(), 0, static_cast<off_t>(bytes));
+  // Each step by itself, since btrfs frees nothing of an allocation while a part of it is in use.
+  for (uint64_t start = ballast_bytes_ / kStepBytes * kStepBytes; start < bytes; start += kStepBytes) {
+    if (posix_fallocate(ballast.get(), static_cast<off_t>(start), kStepBytes) != 0) break;
+  }
   measure();
   if (is_near_quota()) try_quota();
 }

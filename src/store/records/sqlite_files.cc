@@ -87,7 +87,8 @@ const char* replica_vfs() {
 
 void make_log_index(const std::filesystem::path& database) {
   // Only an empty file takes the flag, and only such file systems know it.
-  const Descriptor index(open((database.string() + "-shm").c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const Descriptor index(
+      open((database.string() + "-shm").c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   int flags = 0;
   if (!index.valid() || ioctl(index.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
   flags |= FS_NOCOW_FL;

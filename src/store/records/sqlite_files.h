@@ -13,8 +13,8 @@ namespace lazuli::store {
 const char* replica_vfs();
 
 // SQLite writes the log's index through a mapping, where a want of room is a signal and not an error. So this
-// makes it a file that is overwritten in place, also on a file system that copies on writing. It holds nothing
-// that must last. The database must not be open in this process.
+// makes it a file that is overwritten in place, also on a file system that copies on writing. It holds
+// nothing that must last. The database must not be open in this process.
 void make_log_index(const std::filesystem::path& database);
 
 }  // namespace lazuli::store

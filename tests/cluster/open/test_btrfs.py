@@ -29,10 +29,11 @@ def btrfs_at(folder):
 def fill(folder):
     with (folder / "other").open("ab", buffering=0) as other:
         for power in range(24, 11, -1):
+            # This writes the mapped pages out, and frees what they have replaced.
+            system("sync", "--file-system", folder)
             with suppress(OSError):
                 while other.write(bytes(1 << power)):
                     os.fsync(other.fileno())
-        system("sync", "--file-system", folder)
 
 
 def test_record_35_reading_and_deleting_work_on_two_full_btrfs_disks(tmp_path):
@@ -40,8 +41,9 @@ def test_record_35_reading_and_deleting_work_on_two_full_btrfs_disks(tmp_path):
         disks = [stack.enter_context(btrfs_at(tmp_path / "replicas" / f"data{number}")) for number in (0, 1)]
         replicas = stack.enter_context(replica_set(tmp_path / "replicas"))
         kept, *others = (replicas.save(f"job {number}") for number in range(4))
-        for disk in disks:
-            fill(disk)
         for job in others:
+            for disk in disks:
+                fill(disk)
             replicas.ok("delete", job)
             assert replicas.ok("result", kept) == "job 0\n"
+        assert [replicas.log(number).count("listens at") for number in (0, 1)] == [1, 1]
