@@ -161,6 +161,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A lazy type with hundreds of constructors stalled a node's loop](bug-large-families.md)
 - [A census dropped the holds of a copy that had come back to life](bug-revived-during-a-census.md)
 - [A death restarts a job whose long list keeps changing its tail's field](bug-long-routes.md)
+- [A death restarts a job whose root has copies of thunks over data that it had dropped](bug-copies-without-routes.md)
 - [Arrays move whole, and some lists in short steps](bug-unbounded-transfers.md)
 - [Evaluating ahead tied a lazy table to the root](bug-guesses-pinned-a-table.md)
 - [A program's own `:` passed for the list's](bug-own-cons.md)

@@ -64,14 +64,23 @@ def test_core_9_and_in_about_the_time_of_one_with_one(make_cluster):
     assert repaired(300, seconds=min(60, 3 * plain["stats"]["run_seconds"]))["state"] == "saved"
 
 
-@known_bug("core-30", "a route of over 4,096 runs is dropped", sometimes=True)
-def test_core_30_so_is_one_whose_tail_changes_its_field_at_every_cell(make_cluster):
+def restarts_after_a_death(make_cluster, name, *arguments):
     with setting_up():
         cluster = make_cluster(2, "--threads=1", "--node-memory=200M")
-        job = cluster.submit("--time-limit=60", PROGRAMS / "MixedCells.hs", "--", 2, 10_000)
+        job = cluster.submit("--time-limit=60", PROGRAMS / f"{name}.hs", "--", *arguments)
         wait_for(lambda: "counted" in cluster.ok("log", job), "the list to be counted")
         cluster.kill(*{"node0", "node1"} - {cluster.status(job)["root"]})
-    assert final_status(cluster, job)["stats"]["restarts"] == 0
+        return final_status(cluster, job)["stats"]["restarts"]
+
+
+@known_bug("core-30", "a route of over 4,096 runs is dropped", sometimes=True)
+def test_core_30_so_is_one_whose_tail_changes_its_field_at_every_cell(make_cluster):
+    assert restarts_after_a_death(make_cluster, "MixedCells", 2, 10_000) == 0
+
+
+@known_bug("copies without routes", "the root's copy of a thunk has no route to its variables", sometimes=True)
+def test_a_death_does_not_restart_a_job_whose_root_has_copies_of_thunks(make_cluster):
+    assert restarts_after_a_death(make_cluster, "DroppedInputs", 4000, 5000) == 0
 
 
 def test_core_19_a_node_of_several_threads_repairs_lists_without_idling(make_cluster):
