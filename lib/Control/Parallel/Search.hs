@@ -64,12 +64,14 @@ rounds problem board = deep 0 0 (Wide minBound 0 0 unbegun) unbegun
         turn tag time = Turn board tag time (4096 * growth)
         after = pass problem (turn first micros) maxBound before {isTroubled = False}
         share = if isNothing (best after) || isTroubled after then micros else micros `div` 16
+        -- In nodes. It shrinks as turns grow, so that an overshoot among slow nodes is noticed too.
+        slack = 100000 `div` growth
 
         widen !tag !current
           | null (open report) && all (\(Key cost _) -> cost > uncut report) (best report) && uncut report < maxBound =
               continue nextRound (raised current report)
           | null (open report) = best report
-          | stride current > 0 && (isTroubled report || effort report > 16 * lastEffort current + 100000) =
+          | stride current > 0 && (isTroubled report || effort report > 16 * lastEffort current + slack) =
               continue afterOvershoot current {stride = stride current `div` 4, soFar = unbegun {best = best report}}
           | otherwise = nextRound current {soFar = report}
           where
@@ -77,10 +79,10 @@ rounds problem board = deep 0 0 (Wide minBound 0 0 unbegun) unbegun
             report = pass problem this (ceilingOf current) (soFar current)
             continue whenOver next = if isOver this report then whenOver next else widen tag next
             nextRound next = deep (number + 1) (tag + 1) next after {best = best report}
-            -- A turn that a possible loser has used up says nothing of how long the winner needs. A ceiling overshoots
+            -- A turn that possible losers have used up says nothing of how long the winner needs. A ceiling overshoots
             -- many times as it closes in, so that must not make the rounds grow.
             afterOvershoot
-              | isTroubled after && isTroubled report && tag - first < maxWideTurns = widen (tag + 1)
+              | tag - first < maxWideTurns = widen (tag + 1)
               | otherwise = nextRound
 
 -- | In one round, so that the deep search is never starved.

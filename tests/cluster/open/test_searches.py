@@ -43,6 +43,16 @@ def test_core_27_an_infinite_tree_does_not_cost_the_square_of_the_depth_reached(
     assert cluster.ok("run", "--time-limit=140", PROGRAMS / "FewestMoves.hs", "--", 26) == "Just 26\n"
 
 
+@pytest.mark.parametrize("arguments", [
+    pytest.param([10**6, 0, "far"], id="core-28"),
+    pytest.param([10**6, 0, "near"], id="core-29"),
+    pytest.param([1000, 30_000, "near"], id="core-29-slow-nodes"),
+])
+def test_a_large_subtree_that_loses_does_not_make_the_rounds_grow(node, arguments):
+    # It takes some seconds. With a round four times as long for each overshoot, it would take hours.
+    assert node.ok("run", "--time-limit=140", PROGRAMS / "LosingPlateau.hs", "--", *arguments) == "Just Winner\n"
+
+
 def test_core_4_a_sparked_search_that_main_needs_is_not_starved(make_cluster):
     cluster = make_cluster(1, "--threads=2", "--node-memory=200M")
     command = ["--time-limit=100", PROGRAMS / "StarvedSearch.hs", "--", "table", 27]
