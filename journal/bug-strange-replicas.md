@@ -23,6 +23,8 @@ resumed from a snapshot admitted a revoked credential and denied a saved job.
 - The records of a damaged file went into a new file, which had the name. They now have only the name that the damaged file had, and without one they are compared like any others.
   At first that refused a replica's own file, of which only chunks were left, one of them unacknowledged (record-29, found by the tester of clients' records, a model; `test_record_29_*`). An upload's records
   now show kinship too, and scraps that show nothing are left aside, which is right whoever wrote them. A file is still refused if its only job, user or module is one that no peer has: that may be a last copy.
+- An intact folder whose jobs had all been pruned was refused for one upload that no peer had got (found by reading; `test_a_pruned_folder_*`). It is now taken if both peers lack nothing else of it: no job names such an upload,
+  so it changes no answer, whoever wrote it. A damaged one is still left aside, since more of it may be read later. For that reason too, an unnamed file with a bad sector is read thirty times before the peers are asked.
 - Replicas tell each other which of the receiver's starts they have seen end, and how old its present one must be by their own clocks. One that does not
   fit begins a new life, before it answers or counts an answer.
 - That missed a machine that was never restarted and whose clock ran on, even where a peer had heard from it after the snapshot. To that machine the undone time is a gap between two steps.

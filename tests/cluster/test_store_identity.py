@@ -212,6 +212,22 @@ def test_operator_5_unnamed_folders_are_told_apart_in_an_upgrade(tmp_path, other
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
 
+def test_a_pruned_folder_with_an_upload_that_no_peer_got_is_taken_in_an_upgrade(tmp_path):
+    replicas = ReplicaSet(tmp_path)
+    for number in ALL:
+        load_old_store(replicas.data(number))
+        kept = "x'44', x'49', x'43'" if number == 0 else "x'44'"
+        sql(replicas.file(number), f"DELETE FROM records WHERE substr(key, 1, 1) NOT IN ({kept})")
+    held = replicas.records(0)
+    try:
+        replicas.replica(1)
+        replicas.replica(2)
+        assert start_on(replicas, replicas.data(0))
+        assert replicas.settle() == held
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
+
+
 def test_record_19_a_peer_that_lost_its_data_is_no_witness_against_a_folder(tmp_path):
     """The second stands for a replica that lagged so far that it has nothing in common with the first."""
     replicas = ReplicaSet(tmp_path)

@@ -21,6 +21,10 @@ bool is_unique_to_a_cluster(Kind kind) {
   return kind == Kind::kJob || kind == Kind::kUser || kind == Kind::kModule;
 }
 
+bool is_part_of_an_upload(Kind kind) {
+  return kind == Kind::kUpload || kind == Kind::kChunk || kind == Kind::kProgram;
+}
+
 }  // namespace
 
 Kinship::Kinship(Executor& executor, const Peers& peers, Vetting& vetting, Ledger& ledger,
@@ -47,7 +51,8 @@ Task<> Kinship::watch() {
       spdlog::info("the data folder names no cluster, so it waits for its peers to know it");
     const Verdict verdict = co_await judge();
     if (life != ledger_.life()) continue;
-    if (verdict == Verdict::kOwn) ledger_.take_name();
+    if (verdict == Verdict::kOwn || (verdict == Verdict::kUploads && !ledger_.forgo_salvage()))
+      ledger_.take_name();
     is_foreign_ = verdict == Verdict::kForeign || (verdict == Verdict::kScraps && !ledger_.forgo_salvage());
   }
 }
@@ -59,7 +64,7 @@ Task<Kinship::Verdict> Kinship::judge() {
   bool has_merged_peer = false;
   bool are_peers_empty = true;
   bool has_news = false;
-  Verdict if_not_own = Verdict::kScraps;
+  Verdict if_not_own = Verdict::kUploads;
   for (std::string key; !answering.empty() && ledger_.state() == Ledger::State::kUnnamed;) {
     const std::vector<Record> page = ledger_.contents().scan("", key, kPageRecords);
     if (page.empty() && !has_news) co_return Verdict::kOwn;
@@ -83,6 +88,8 @@ Task<Kinship::Verdict> Kinship::judge() {
     for (const auto& [lacked, count] : lacking_peers) {
       if (count != answering.size()) continue;
       has_news = true;
+      if (if_not_own == Verdict::kUploads && !is_part_of_an_upload(kind_of(lacked)))
+        if_not_own = Verdict::kScraps;
       if (is_unique_to_a_cluster(kind_of(lacked))) if_not_own = Verdict::kForeign;
     }
   }

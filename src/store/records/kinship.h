@@ -7,6 +7,7 @@
 //   times;
 //   - or it has deleted a job that a peer holds, and whose key was random;
 //   - or each of its records is no news to some peer, so that it changes nothing;
+//   - or all that both peers lack is parts of uploads, which no job names and so no answer shows;
 //   - or neither peer holds anything that it could spoil;
 //   - or a peer is refilling, and so may have held the second copy, and neither has ever been merged.
 //
@@ -33,7 +34,7 @@ class Kinship {
   [[nodiscard]] Reply answer(const Records& summaries) const;
 
  private:
-  enum class Verdict : uint8_t { kUnknown, kOwn, kForeign, kScraps };
+  enum class Verdict : uint8_t { kUnknown, kOwn, kForeign, kScraps, kUploads };
 
   [[nodiscard]] bool holds_job_of_random_key(const Hash& id) const;
   Task<> watch();
