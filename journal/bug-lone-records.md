@@ -6,6 +6,9 @@ Two leads, found by reading. Both were shown under the simulator only: on real p
 with a majority, and then answered from that replica's own records. If it was lost before a peer had merged, the version was gone again, also for a module that had been
 pushed against it, and a user who was listed as revoked was admitted. Reads of a job had always written back what they report. These now do too, unless a peer is known to have the record.
 
+At first, all that a list wrote back went in one message, and 256 large versions would not fit in one. It now goes a megabyte at a time. Real replicas with 275 such versions
+did not show this: after a restart, the peers had merged before the list was answered.
+
 **A job that is deleted during a merge.** A merge lists keys, and then copies them. An outcome that was deleted in between was left out in silence, and its tombstone
 lay beyond the page. The replica counted as caught up with neither, and `jobs` showed a saved job as running. A peer now answers for a deleted key with its tombstone.
 

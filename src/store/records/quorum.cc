@@ -13,6 +13,8 @@ constexpr Duration kThirdAnswerWait = 200ms;
 constexpr size_t kMaxChunkBacklogBytes = size_t{64} << 20;
 constexpr size_t kMaxBacklogBytes = 4 * kMaxChunkBacklogBytes;
 constexpr Duration kBacklogPause = 2ms;
+// All of a module's versions may be more than a message holds.
+constexpr size_t kWriteBackBytes = size_t{1} << 20;
 
 }  // namespace
 
@@ -189,9 +191,16 @@ Task<> Quorum::write_back(const View& view) {
 
 Task<> Quorum::write_back(const std::vector<Record>& summaries) {
   std::vector<Record> records;
+  size_t bytes = 0;
   for (const Record& summary : summaries) {
     if (ledger_.is_shared(summary.key())) continue;
-    if (std::optional<Record> record = ledger_.get(summary.key())) records.push_back(std::move(*record));
+    std::optional<Record> record = ledger_.get(summary.key());
+    if (!record) continue;
+    bytes += record->value().size();
+    records.push_back(std::move(*record));
+    if (bytes < kWriteBackBytes) continue;
+    co_await write(std::exchange(records, {}));
+    bytes = 0;
   }
   if (!records.empty()) co_await write(std::move(records));
 }

@@ -73,6 +73,28 @@ TEST_F(LoneVersion, OneThatWasImportedStays) {
   });
 }
 
+TEST_F(LoneRecords, LargeVersionsAreWrittenBackOneAtATime) {
+  const World::User user = client_of(0);
+  int most_records = 0;
+  int written = 0;
+  // No peer merges from replica 0, so it knows none of its records to be shared.
+  tap_requests(world, [&](const net::Address& receiver, const net::Message&, const Request& request) {
+    if (receiver == address(1) && writes(request, 'M')) {
+      most_records = std::max(most_records, request.write().records_size());
+      written += request.write().records_size();
+    }
+    return receiver != address(0) || !request.has_merge();
+  });
+  for (const char letter : {'a', 'b', 'c'})
+    world.run(user, user.session->push(source_of("Lib", std::string(size_t{1} << 20, letter)), ""));
+  most_records = written = 0;
+  Request request;
+  request.mutable_list_modules()->set_name("Lib");
+  EXPECT_EQ(world.run(user, user.session->ask(request)).modules_size(), 3);
+  EXPECT_EQ(written, 3);
+  EXPECT_EQ(most_records, 1);
+}
+
 TEST_F(LoneRecords, ARevocationThatWasListedStays) {
   const World::User admin = client_of(0);
   Request request;
