@@ -11,6 +11,9 @@ Cases: record-23, record-24, record-25. Found by the tester of clients' records,
 Growing the mapped file again in the handler was not built: SQLite would go on, in the middle of a commit, with an index of zeros. An index that is
 not mapped would shut out `VACUUM INTO`.
 
-**Tests.** `test_record_23_*` and `test_a_replica_outlives_a_cut_index_*` in `tests/cluster/test_store_damage.py`.
+Two more were found by reading. A SIGTERM in the second before the fresh start was forgotten: the handler now looks for one, and ends the process. And a deleted `cache/` was made only
+at a start, so nothing was kept until then: each compilation now makes it.
+
+**Tests.** `test_record_23_*`, `test_a_replica_that_is_about_to_start_afresh_*`, `test_a_cache_that_is_deleted_*` and `test_a_replica_outlives_a_cut_index_*` in `tests/cluster/test_store_damage.py`.
 
 **Cost.** Blocks that were cached before are compiled again.

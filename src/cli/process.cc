@@ -16,6 +16,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "cli/exit.h"
+#include "net/stop_signals.h"
 
 namespace lazuli::cli {
 namespace {
@@ -90,6 +91,10 @@ const OwnProgram* fresh_start = nullptr;
 
 void start_again(int /*signal*/) {
   sleep(1);
+  // The fresh start would forget a request to stop. One that comes after this look ends the process by
+  // itself.
+  for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, SIG_DFL);
+  if (net::StopSignals::is_raised()) _exit(EXIT_SUCCESS);
   fresh_start->run();
 }
 

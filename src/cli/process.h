@@ -29,7 +29,7 @@ pid_t launch(const Launch& request);
 void continue_in_new_session();
 
 // From now on, if a mapped file is cut short or cannot be read, the process runs its command line afresh a
-// second later, in place of dying of SIGBUS. Call it once.
+// second later, in place of dying of SIGBUS, unless it has been asked to stop. Call it once.
 void start_again_if_a_mapping_fails();
 
 // Names one process, even after its pid has been used again or the machine has restarted.

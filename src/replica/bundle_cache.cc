@@ -16,8 +16,14 @@ namespace fs = std::filesystem;
 
 BundleCache::BundleCache(const fs::path& folder, uint64_t max_bytes)
     : folder_(folder), max_bytes_(max_bytes) {
+  make_folders();
+}
+
+// They may be deleted at any time. The folder above is not the cache's to make.
+void BundleCache::make_folders() const {
   std::error_code full;
-  for (const char* name : {"programs", "blocks"}) fs::create_directories(folder / name, full);
+  for (const fs::path& folder : {folder_, folder_ / "programs", folder_ / "blocks"})
+    fs::create_directory(folder, full);
 }
 
 uint64_t BundleCache::allowed_bytes() const {
@@ -28,6 +34,7 @@ uint64_t BundleCache::allowed_bytes() const {
 }
 
 fs::path BundleCache::block_folder() const {
+  make_folders();
   return allowed_bytes() < store::kMaxSourceBytes ? fs::path() : folder_ / "blocks";
 }
 
@@ -46,6 +53,7 @@ std::optional<store::Bundle> BundleCache::find(const Hash& key) const {
 
 void BundleCache::keep(const Hash& key, const store::Bundle& bundle) {
   const std::string body = store::bytes_of(key) + bundle.SerializeAsString();
+  make_folders();
   if (body.size() > allowed_bytes()) return;
   // The compiler has kept its blocks too.
   if (estimated_bytes_ != UINT64_MAX) estimated_bytes_ += 2 * body.size();

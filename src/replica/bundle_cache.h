@@ -26,6 +26,7 @@ class BundleCache {
   void trim();
 
  private:
+  void make_folders() const;
   [[nodiscard]] uint64_t allowed_bytes() const;
   [[nodiscard]] std::filesystem::path file_of(const Hash& key) const {
     return folder_ / "programs" / key.hex();
