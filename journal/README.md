@@ -175,6 +175,8 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A deletion by someone else stopped `prune`](bug-prune-stopped-half-way.md)
 - [A pushed module came before the user's file](bug-pushed-module-before-file.md)
 - [Repairing a list's elements took quadratic time](bug-quadratic-repair.md)
+- [Giving room back took quadratic time](bug-quadratic-shrinking.md)
+- [Submissions at once pass the limit of unfinished jobs](bug-racing-submissions.md)
 - [Recalled results lost their sharing](bug-recalled-copies.md)
 - [A record pattern was matched in its declaration's order](bug-record-pattern-order.md)
 - [While many jobs saved large results, everyone else was refused](bug-refused-behind-large-transfers.md)

@@ -108,6 +108,38 @@ def test_a_replica_outlives_a_cut_index_of_its_log_and_a_deleted_folder(replicas
                                                         "--listen", replicas.addresses[0])
 
 
+def test_a_replica_that_is_about_to_start_afresh_still_obeys_a_request_to_stop(replicas):
+    replicas.processes[0].send_signal(signal.SIGBUS)
+    replicas.processes[0].send_signal(signal.SIGTERM)
+    assert replicas.processes[0].wait(timeout=20) in (0, -signal.SIGTERM)
+
+
+def test_a_cache_that_is_deleted_under_a_running_replica_is_made_again(replicas):
+    for number in ALL:
+        shutil.rmtree(replicas.data(number) / "cache")
+    replicas.save("first")
+    assert list(replicas.folder.glob("data*/cache/programs/*")) and list(replicas.folder.glob("data*/cache/blocks/*"))
+
+
+def test_record_38_erasing_keeps_pace_with_a_file_that_cannot_shrink_yet(replicas, program):
+    """A long list of free pages makes shrinking quadratic. Past 32 MiB of them, 8 MiB are erased each second."""
+    def chunks(number):
+        return sql(replicas.file(number), "SELECT count(*) FROM records WHERE key >= x'43' AND key < x'44'")[0][0]
+
+    replicas.stop("node")
+    job = replicas.submit(program("main = getContents >>= print . length\n"), input=os.urandom(64 << 20).hex().encode())
+    replicas.ok("cancel", job)
+    wait_for(lambda: chunks(0) == chunks(1) == 128, "the input")
+    with closing(sqlite3.connect(replicas.file(0), isolation_level=None)) as backup:
+        backup.execute("BEGIN")
+        backup.execute("SELECT count(*) FROM note").fetchall()
+        start = time.monotonic()
+        replicas.ok("delete", job)
+        wait_for(lambda: chunks(1) == 0, "a peer to erase it")
+        assert 128 - chunks(0) <= 48 + 8 * (time.monotonic() - start)
+    wait_for(lambda: replicas.file(0).stat().st_size < 4 << 20, "the room to come back")
+
+
 @pytest.mark.parametrize("suffix", ["wal", "shm"])
 def test_a_log_that_is_deleted_under_a_running_replica_is_noticed(replicas, suffix):
     replicas.save("old")

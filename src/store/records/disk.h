@@ -51,6 +51,8 @@ class Table {
   virtual std::string note() = 0;
   // False once its file has been removed or replaced.
   virtual bool is_in_place() { return true; }
+  // Whether so much erased room has yet to be given back that more would make that slower.
+  virtual bool lags_in_shrinking() { return false; }
 
   // Replaces any record with its key, and takes the position after the last.
   virtual void put(const Record& record) = 0;

@@ -13,6 +13,9 @@ constexpr size_t kLogPageRecords = 512;
 // So few that the room which the write-ahead log holds is enough, wherever they lie.
 constexpr size_t kChunksErasedAtOnce = 8;
 constexpr Duration kEraseRetryDelay = 1s;
+constexpr Duration kShrinkingPause = 10ms;
+// Shrinking that has failed is tried again only after a write, and may need more to be erased first.
+constexpr int kMaxShrinkingPauses = 100;
 constexpr std::string_view kGoneBack = "the file has gone back, or has been replaced";
 constexpr std::string_view kUnnamedMessage = "a replica does not know yet whether its data is this cluster's";
 
@@ -174,7 +177,8 @@ Future<Disk::Result> Ledger::write_part(const Batch& batch, std::span<const Reco
       [batch, part, newest = catalog_.newest()](Table& table) {
         if (has_gone_back(table, newest)) throw Error("{}", kGoneBack);
         for (const Record& record : part) {
-          if (kind_of(record.key()) == Kind::kTombstone) erase_some_chunks(table, folder_of(record.key()));
+          if (kind_of(record.key()) == Kind::kTombstone && !table.lags_in_shrinking())
+            erase_some_chunks(table, folder_of(record.key()));
           if (!merge_into(table, record)) require_sound_winner(table, record);
         }
       },
@@ -208,6 +212,11 @@ Task<> Ledger::empty_grave(Hash folder) {
   // The tombstone may have been lost since. If it comes again, so does this.
   while (summary(tombstone) &&
          reading(tombstone, [&](Table& table) { return !table.scan(prefix, "", 1).empty(); })) {
+    for (int pauses = 0; pauses < kMaxShrinkingPauses; ++pauses) {
+      if (!summary(tombstone)) co_return;
+      if (!reading(tombstone, [](Table& table) { return table.lags_in_shrinking(); })) break;
+      co_await executor_.sleep(kShrinkingPause);
+    }
     const Disk::Change erase = [folder, tombstone](Table& table) {
       if (!table.summary(tombstone)) throw Error("{}", kGoneBack);
       erase_some_chunks(table, folder);

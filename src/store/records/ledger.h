@@ -27,6 +27,7 @@
 // A commit needs room for every page that it touches, before it frees any, and each chunk may lie in a page
 // of its own. So a tombstone's commit erases only a few chunks, as does each later one. Meanwhile the rest
 // are in no catalog, and so are never read or copied. A survey finds those that a restart has left.
+// Erasing also keeps pace with the file's shrinking, which takes quadratic time if it falls far behind.
 //
 // Every read throws StoreError (kUnavailable) while it is closed or unnamed, or if the disk fails it.
 #pragma once

@@ -18,6 +18,8 @@ constexpr int kBusyTimeoutMs = 10'000;
 constexpr int kCheckpointTimeoutMs = 20;
 // Free pages that are kept for the next writes.
 constexpr uint64_t kSparePages = 32;
+// SQLite searches its list of free pages for each one that it gives back.
+constexpr uint64_t kManyFreePages = 2048;
 constexpr uint64_t kSynchronousFull = 2;
 constexpr uint64_t kIncrementalVacuum = 2;
 constexpr uint64_t kMaxVersion = 255;
@@ -322,6 +324,11 @@ void SqliteTable::erase(std::string_view prefix) {
 
 void SqliteTable::set_note(std::string_view note) {
   query("INSERT OR REPLACE INTO note VALUES (1, ?)", note).run();
+}
+
+bool SqliteTable::lags_in_shrinking() {
+  return number("PRAGMA freelist_count") > kManyFreePages &&
+         number("PRAGMA auto_vacuum") == kIncrementalVacuum;
 }
 
 SqliteTable::Shrinking SqliteTable::shrink() {

@@ -28,6 +28,7 @@ class SqliteTable : public Table {
   uint64_t last_position() override;
   std::string note() override;
   bool is_in_place() override;
+  bool lags_in_shrinking() override;
   void put(const Record& record) override;
   void erase(std::string_view prefix) override;
   void set_note(std::string_view note) override;

@@ -1,6 +1,7 @@
 // Several users on one store: credentials, limits and pushed modules.
 #include <gmock/gmock.h>
 
+#include "simulation/known_bug.h"
 #include "unit/store/world.h"
 
 namespace lazuli::store {
@@ -39,6 +40,19 @@ class Sharing : public testing::Test {
   World::User ann = add_user("ann");
   World::User bob = add_user("bob");
 };
+
+TEST_F(Sharing, SubmissionsAtOnceDoNotPassTheLimitOfUnfinishedJobs) {
+  const Toy endless{.run_ms = 3'600'000};
+  for (size_t job = 1; job < kMaxUnfinishedJobs; ++job) world.submit(endless, ann);
+  world.network.run_for(1s);
+  const auto submit = [](Session& session, Submission submission) -> Task<> {
+    co_await succeeds([](Task<Hash> task) -> Task<> { co_await task; }(session.submit(submission, "ann")));
+  };
+  for (int racer = 0; racer < 2; ++racer) world.spawn(ann, submit(*ann.session, endless.submission()));
+  world.network.run_for(1s);
+  EXPECT_THAT(exit_of([&] { world.submit(endless, ann); }), HasSubstr("which is the limit"));
+  KNOWN_BUG(EXPECT_EQ(world.run(ann, ann.session->list()).jobs.size(), kMaxUnfinishedJobs), "1001");
+}
 
 TEST_F(Sharing, AnotherUsersJobDoesNotExist) {
   const Hash job = world.submit({.text = "traced", .output_bytes = kChunkBytes}, ann);

@@ -1,0 +1,16 @@
+# Giving room back took quadratic time
+
+Case: record-38. Found by the tester of the store and of clients' records, a model.
+
+**How it showed.** After a `prune` of 2.3 GB, the room came back in 13 s, and four times as slowly for each megabyte as after one of 0.3 GB. Meanwhile the disks counted as full.
+
+**Cause.** SQLite searches its list of free pages for each page that it gives back. Chunks were erased eight times as fast as the file shrank, so the list held nearly all that was deleted.
+
+**Fix.** While the list has over 2,048 pages, a tombstone's commit erases no chunk, and each further step waits. The same `prune` now takes 3.8 s, in proportion to its size.
+
+A step waits for at most a second, since shrinking that has failed is tried again only after a write. So the list still grows by 8 MiB a second while a backup keeps the file from shrinking.
+Counting free pages as free room was not built: the log, the cache and other programs cannot use them.
+
+**Test.** `test_record_38_*` in `tests/cluster/test_store_damage.py`.
+
+**Cost.** A page that is about to be erased may be moved first. No more pages move than are freed.
