@@ -1,3 +1,4 @@
+#include "simulation/known_bug.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {
@@ -111,6 +112,23 @@ TEST(Recalls, ARecipeThatWouldNeedARepairIsNotUsed) { expect_no_recall_that_need
 
 // K30
 TEST(Recalls, NorIsOneThatWouldNeedItFarDown) { expect_no_recall_that_needs_a_repair(600); }
+
+// K29. The spark comes home with the recipe of its input, which the borrower had finished and used up.
+TEST(Recalls, AThunkThatWentAlongIsNotEvaluatedAgain) {
+  constexpr Header kInput = Header::make(Kind::Thunk, 0x2000'0100, 1);
+  Heaps heaps(2, 0, {kSpark, kInput});
+  heaps.lend(0, 1, heaps[0].make(kInput, {{}}));  // So that its code is known as a spark's.
+  const heap::Handle home = heaps[0].keep(heaps[0].spark(heaps[0].make(kInput, {{}})));
+  const heap::Handle borrowed = heaps.lend(0, 1, home.get());
+  ASSERT_TRUE(is_thunk(borrowed.get().pointer(0)));
+  heaps[1].machine.resolve(borrowed.get().pointer(0), heaps[1].list(3));
+  borrowed.get().pointer(0) = {};  // As if its evaluation had passed that.
+  heaps.collect_everywhere();
+  heaps[0].graph.recall_loans(true);
+  heaps.settle();
+  const auto is_input_to_do = [&] { return is_thunk(home.get()) && is_thunk(follow(home.get().pointer(0))); };
+  KNOWN_BUG(EXPECT_FALSE(is_input_to_do()), "is_input_to_do");
+}
 
 // Otherwise the field would wait for the lender, whose recipe selects that field.
 TEST(Recalls, ASelectorThatHasBecomeItsFieldStays) {
