@@ -111,6 +111,25 @@ TEST(Addresses, NorAfterTheSelectorsLoanIsRepaired) {
   EXPECT_NE(follow(there_pair.pointer(0)), there_selector.get());
 }
 
+// The value may lie where the thunk reads it, so a reader's copy of the thunk would come to need itself.
+TEST(Addresses, AnEvictedValueDoesNotGoByThatOfItsThunk) {
+  Heaps heaps(3, 0, code());
+  const Heaps::Shared list = heaps.share(2, 1, heaps[2].list(kLong));
+  Value cell = list.value.get();
+  while (cell.is_evaluated()) cell = follow(cell.pointer(1));
+  const heap::Handle value = heaps[1].keep(cell);
+  ASSERT_TRUE(heaps[1].force(value.get()).is_evaluated());
+  const heap::Handle thunk = heaps[1].keep(heaps[1].spark({}));
+  ASSERT_TRUE(heaps[1].machine.try_claim(thunk.get()));
+  const Heaps::Shared there_thunk = heaps.share(1, 0, thunk.get());
+  heaps[1].machine.resolve(thunk.get(), value.get());
+  const heap::Handle holder = heaps[1].keep(heaps[1].pair(value.get(), {}));
+  heaps[1].graph.shed();
+  ASSERT_FALSE(follow(holder.get().pointer(0)).is_evaluated());
+
+  EXPECT_NE(heaps.share(1, 0, holder.get().pointer(0)).value.get(), there_thunk.value.get());
+}
+
 // Seeds 13004609 and 13038700. A segment has named a value by one of its two addresses, so the other leads to
 // the tripwire. That would be taken for the value, which has been evicted, and so come to lead to itself.
 TEST(Addresses, AValueEvictedBehindATripwireComesAgainByEither) {
