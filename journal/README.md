@@ -92,6 +92,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [`prune` and `delete` did part of their work](bug-deletions-half-done.md)
 - [Repairs on full nodes chased each other](bug-repairs-chase-each-other.md)
 - [A run crawled at its limit of memory](bug-crawling-at-the-limit.md)
+- [A deposit freed nothing](bug-deposits-free-nothing.md)
 - [A job crawled while its lazy results were gathered without end](bug-gathering-without-end.md)
 - [A job that fits on one node thrashed on several](bug-deposits-come-back.md)
 - [A full node offered its data only to nodes that had left](bug-deposits-on-absent-nodes.md)

@@ -101,6 +101,15 @@ TEST_P(Hoard, OutgrowsItsNode) {
   EXPECT_EQ(lab.stats().duplicate_evaluations() + lab.stats().restarts(), 0);
 }
 
+// core-32. Each array is too long for an ordinary packet, and together they are three times the limit.
+TEST(Deposits, LongUnboxedArraysLeaveAFullNode) {
+  const Program program =
+      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Slabs.hs", {"48", "256"});
+  Lab lab(program, 8, 8 * kMiB);
+  EXPECT_EQ(lab.final_answer(), program.evaluate());
+  EXPECT_EQ(lab.stats().restarts(), 0);
+}
+
 // K34. Data with many thunks cannot be deposited.
 TEST(Deposits, ALazyHoardOutgrowsItsNode) {
   const Program program = workload("lifetimes", {"hoard", "100000", "3"});

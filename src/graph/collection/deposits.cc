@@ -121,7 +121,8 @@ void Deposits::send(const Portion& portion) {
   out.byte(static_cast<uint8_t>(Kind::Portion));
   tables_.links.write_address(out, address, peer_);
   // An object takes fewer bytes in a packet than in the heap, so this covers the portion.
-  const Plan plan{.reader = peer_, .budget_bytes = portion.bytes, .order = Order::DepthFirst};
+  const Plan plan{
+      .reader = peer_, .budget_bytes = portion.bytes, .order = Order::DepthFirst, .is_deposit = true};
   const Packer::Result packet = packer_.pack(plan, {&portion.root, 1});
   out.varint(packet.number);
   tables_.links.send_bulk(peer_, Item::Deposit, out.view(), packet.bytes);

@@ -60,8 +60,9 @@ struct Extent {
   std::optional<size_t> array_depth;  // Until the last element of a large array.
 
   [[nodiscard]] bool takes(const heap::Sighting& seen, size_t usual_bytes) const {
-    return seen.is_below(root) && !machine::is_state(seen.object) &&
-           bytes <= (array_depth ? kMaxBytes : usual_bytes);
+    if (!seen.is_below(root) || machine::is_state(seen.object)) return false;
+    // Bytes can move only with what points to them.
+    return seen.object.kind() == Kind::Bytes || bytes <= (array_depth ? kMaxBytes : usual_bytes);
   }
   void add(const heap::Sighting& seen) {
     const Header header = seen.object.header();

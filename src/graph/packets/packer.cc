@@ -238,7 +238,9 @@ void Packer::put_evaluated(Value value, Place place) {
       plan_.reader == kSelf || (is_widespread && !is_lost_head) ||
       (!is_new && !is_lost_head &&
        (directory.is_reader(entry, plan_.reader) || directory.address(entry).origin == plan_.reader));
-  const bool fits = !place.is_aside && !is_part && header.kind() != Kind::Bytes &&
+  const bool stays_behind =
+      header.kind() == Kind::Bytes && !(plan_.is_deposit && header.byte_count() <= plan_.budget_bytes);
+  const bool fits = !place.is_aside && !is_part && !stays_behind &&
                     has_room(header.pointer_count(), is_private) &&
                     !tables_.arrays.is_lazy(value, plan_.reader);
   if (fits && (!is_known || plan_.resends)) return put_copy(value, entry, note);
