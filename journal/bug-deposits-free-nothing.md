@@ -1,6 +1,8 @@
 # A deposit freed nothing
 
-Cases: core-32, found by the core's tester, a model.
+Cases: core-32, and core-33, which is **still open**. Both were found by the core's tester, a model.
+
+## Long bytes (core-32)
 
 **How it showed.** With no fault, 100 unboxed rows of 1 MiB failed for memory on six nodes of 48M, where 3,200 rows of 32 KiB passed. The log had a deposit of 30 portions that freed 3 kB.
 
@@ -11,3 +13,16 @@ Cases: core-32, found by the core's tester, a model.
 **Cost.** None is known. Arrays of an eighth of the limit or more still fail at times, since a few of them fill a receiver's room.
 
 **Test.** `Deposits.LongUnboxedArraysLeaveAFullNode`.
+
+## Second links (core-33)
+
+**How it shows.** A strict list of 70 MB, each of whose cells also points to the last but one, fails on eight nodes of 48M. The deposit makes the node 3 MB fuller.
+
+**Cause.** Only the root of each portion becomes a placeholder. A second link enters a portion in the middle, and the second links of what it reaches enter the next.
+
+**What failed.** Repeating a deposit that had moved much and freed nothing, up to three times, so that the second ways in became roots. The case's own job then passed, with 127 MB of deposits.
+But the same list failed at 128 MB, and at 24 MB under 16M, and so did lists with more links. Those took up to six times as long to fail, and filled other nodes. It was not kept.
+
+A fix has to find every pointer from what stays into what has moved, and name each target on the receiver. The collector records no edges, and packets name few objects.
+
+**Test.** `Deposits.AListWithSecondLinksOutgrowsItsNode` is expected to fail.

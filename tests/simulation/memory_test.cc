@@ -110,6 +110,20 @@ TEST(Deposits, LongUnboxedArraysLeaveAFullNode) {
   EXPECT_EQ(lab.stats().restarts(), 0);
 }
 
+// core-33. The list is one and a half times the limit.
+TEST(Deposits, AListWithSecondLinksOutgrowsItsNode) {
+  const auto braid = [](const char* way) {
+    return Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Braid.hs",
+                            {way, "200000"});
+  };
+  const Program plain = braid("plain");
+  EXPECT_EQ(Lab(plain, 12, 4 * kMiB).final_answer(), plain.evaluate());
+  const Program linked = braid("linked");
+  Lab lab(linked, 12, 4 * kMiB);
+  const Answer answer = lab.final_answer();
+  KNOWN_BUG(EXPECT_EQ(answer.error + answer.output, linked.evaluate().output), "out of memory");
+}
+
 // K34. Data with many thunks cannot be deposited.
 TEST(Deposits, ALazyHoardOutgrowsItsNode) {
   const Program program = workload("lifetimes", {"hoard", "100000", "3"});
