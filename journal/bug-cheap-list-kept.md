@@ -14,4 +14,4 @@ For the same reason `take 9 . sort $ xs` still floats whole.
 
 **Tests.** `test_user_56_*` in `tests/programs/test_sharing.py`: one for memory, and one that costly lists stay shared.
 
-**Cost.** A composition of list functions is now made again in each turn, just as the same calls in parentheses are.
+**Cost.** A composition of list functions is now made again in each turn, just as the same calls in parentheses are. Of 260 benchmarks and examples, seven compile differently. `Planner` allocates 12% more.

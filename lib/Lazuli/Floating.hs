@@ -3,6 +3,8 @@
 -- | The classes Floating and RealFloat.
 module Lazuli.Floating (Floating (..), RealFloat (..)) where
 
+import Lazuli.ArcSine
+import Lazuli.ArcTangent
 import Lazuli.Base
 import Lazuli.Elementary
 import Lazuli.Exponential

@@ -1,10 +1,9 @@
 {-# LANGUAGE BangPatterns #-}
 {-# LANGUAGE NoImplicitPrelude #-}
 
--- | Sines, cosines and the inverse trigonometric functions of a Double. Each reduces its argument to a short interval
--- and sums a series. The inverses are nearly always the nearest Double, and do not follow the C library's steps.
+-- | Sines and cosines of a Double. Each reduces its argument to a short interval and sums a series.
 module Lazuli.Trigonometric
-  ( sinDouble, cosDouble, asinDouble, acosDouble, atanDouble
+  ( sinDouble, cosDouble, halfPi, angleOf
   , Angle (..), rightAngles, reduceAngle, fixedBits, fixedHalfPi, Point (..), circlePoint
   ) where
 
@@ -75,17 +74,10 @@ fixedHalfPi = 8 * arccot 5 - 2 * arccot 239
       where
         go k term = if term == 0 then 0 else term `quot` k - go (k + 2) (term `quot` (n * n))
 
--- | a - z b + z^2 c - z^3 d + z^4 rest, grouped so that its steps overlap.
-alternating :: Double -> Double -> Double -> Double -> Double -> Double -> Double
-{-# INLINE alternating #-}
-alternating z a b c d rest = fmaDouble (y * y) rest (fmaDouble y (fmaDouble z (negate d) c) (fmaDouble z (negate b) a))
-  where
-    y = z * z
-
 -- | A sine and a cosine.
 data Point = Point !Wide !Wide
 
--- | To all the bits of a 'Wide', for an angle below 1. It is too slow for any use but a table.
+-- | To all the bits of a 'Wide' for an angle below 1, and to 90 up to 1.4. It is too slow for any use but a table.
 circlePoint :: Double -> Point
 circlePoint x = Point (0 + wide x * series 2) (series 1)
   where
@@ -146,38 +138,9 @@ sinDouble, cosDouble :: Double -> Double
 sinDouble = oddFunction (sineAfter 0)
 cosDouble x = sineAfter 1 (abs x)
 
--- | The angle of a right triangle, from its opposite and adjacent sides.
+-- | The angle that has this sine and cosine, from 0 to 1.4, for a table. Each step triples the bits that are right.
 angleOf :: Wide -> Wide -> Wide
-angleOf opposite adjacent
-  | rounded opposite > rounded adjacent = halfPi - atanUnit adjacent opposite
-  | otherwise = atanUnit opposite adjacent
-
--- | For a ratio from 0 to 1: the known angle of the nearest quarter, plus a short series.
-atanUnit :: Wide -> Wide -> Wide
-atanUnit a b = case (a - b * wide c) / (b + a * wide c) of
-  Wide u u' ->
-    let z = u * u
-        series = alternating z (1 / 3) (1 / 5) (1 / 7) (1 / 9) end
-        end = alternating z (1 / 11) (1 / 13) (1 / 15) (1 / 17) (1 / 19 - z * (1 / 21))
-     in known + Wide u (u' * (1 - z) - u * z * series)
+angleOf s c = case circlePoint rough of Point s' c' -> wide rough + (s * c' - c * s')
   where
-    !quarters = nearestWhole (4 * rounded a / rounded b)
-    c = 0.25 * quarters
-    known = case doubleToInt quarters of
-      0 -> 0
-      1 -> Wide 0.24497866312686414 1.0698755618734451e-17
-      2 -> Wide 0.4636476090008061 2.2698777452961687e-17
-      3 -> Wide 0.6435011087932844 1.5834785051444286e-17
-      _ -> Wide 0.7853981633974483 3.061616997868383e-17
-
--- | The other short side of a right triangle whose hypotenuse is 1.
-otherSide :: Double -> Wide
-otherSide x = wideSqrt (1 - exactProduct x x)
-
-asinDouble, acosDouble, atanDouble :: Double -> Double
-asinDouble = oddFunction (\x -> if x > 1 then notANumber else rounded (angleOf (wide x) (otherSide x)))
-acosDouble x
-  | x >= 0 && x <= 1 = rounded (angleOf (otherSide x) (wide x))
-  | x < 0 && x >= negate 1 = rounded (halfPi + angleOf (wide (negate x)) (otherSide x))
-  | otherwise = notANumber
-atanDouble = oddFunction (\x -> rounded (if x > 1e20 then halfPi else angleOf (wide x) 1))
+    rough = step (step (step (step (rounded s))))
+    step a = a + (rounded s * cosDouble a - rounded c * sinDouble a)

@@ -21,8 +21,7 @@ Results differ from GHC's in these places:
 
 | Where | Difference |
 | --- | --- |
-| `asin`, `acos`, `atan` and `atan2` of a `Double` | The last bit, for at most 4 arguments in 1,000 |
-| The rest of `Floating` | None, if GHC has the GNU C library 2.36 and x86-64-v3. Elsewhere its own last bit varies |
+| `Floating` and `atan2` | None, if GHC has the GNU C library 2.36 and x86-64-v3. Elsewhere its own last bit varies |
 | `compare` on `IntSet` | The order of the ascending lists. GHC 9.0 errs for some keys outside 0 to 63 |
 | A strict fold or a test for a submap, over undefined values | The order of evaluation can decide which fails |
 | `seq` on an `Eval` | Takes its steps |

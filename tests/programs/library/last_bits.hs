@@ -29,5 +29,5 @@ report name f = putStrLn (name ++ " " ++ show (foldl' (\h x -> h * 31 + bits (f 
 
 main :: IO ()
 main = do
-  sequence_ [report ("Double " ++ name) f | (name, f) <- both]
+  sequence_ [report ("Double " ++ name) f | (name, f) <- both ++ inverses]
   sequence_ [report ("Float " ++ name) (float2Double . f . double2Float) | (name, f) <- both ++ inverses]
