@@ -133,6 +133,7 @@ void SqliteDisk::open_table() {
   make_log_index(folder_ / kFileName);
   auto writer = std::make_unique<SqliteTable>(folder_ / kFileName);
   writer->make_shrinkable();
+  trapped_bytes_ = writer->trapped_bytes();
   auto check = std::make_unique<StructureCheck>(folder_ / kFileName);
   reader_ = std::make_unique<SqliteTable>(folder_ / kFileName);
   writer_ = std::move(writer);
@@ -200,7 +201,11 @@ void SqliteDisk::poll(Time /*now*/) {
   for (const Write& write : finished) write.done(write.result);
 }
 
-uint64_t SqliteDisk::free_bytes() { return room_.free_bytes(); }
+// Writes go through the log, which cannot use the database's free pages.
+uint64_t SqliteDisk::free_bytes() {
+  const uint64_t bytes = room_.free_bytes();
+  return bytes < HeldRoom::kBallastBytes + kLastReserveBytes ? bytes : bytes + trapped_bytes_;
+}
 
 Disk::Structure SqliteDisk::structure() { return check_ ? check_->verdict() : Structure::kUnchecked; }
 
@@ -288,8 +293,10 @@ Shrinking SqliteDisk::shrink() {
 }
 
 void SqliteDisk::commit(std::span<Write> group) {
+  uint64_t trapped_bytes = 0;
   const Disk::Change change = [&](Table& table) {
     for (const Write& write : group) write.change(table);
+    trapped_bytes = writer_->trapped_bytes();
   };
   std::string reason;
   const auto attempt = [&] { return result_of([&] { writer_->transact(change); }, reason); };
@@ -302,6 +309,7 @@ void SqliteDisk::commit(std::span<Write> group) {
     return;
   }
   if (may_lack_room(result)) result = insist(attempt);
+  if (result == Result::kSynced) trapped_bytes_ = trapped_bytes;
   if (result == Result::kBroken) spdlog::error("{}", reason);
   if (result == Result::kFailed) spdlog::warn("cannot write: {}", reason);
   for (Write& write : group) write.result = result;

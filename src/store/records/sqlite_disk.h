@@ -11,6 +11,7 @@
 // until end_salvage(). While it is there, a further one becomes damaged-2-store.db, and so on.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <memory>
@@ -68,6 +69,7 @@ class SqliteDisk : public Disk {
   std::unique_ptr<SqliteTable> reader_;
   std::unique_ptr<StructureCheck> check_;
   std::thread thread_;
+  std::atomic<uint64_t> trapped_bytes_ = 0;  // After the last commit.
 
   std::mutex mutex_;
   std::condition_variable changed_;

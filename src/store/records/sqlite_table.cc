@@ -190,6 +190,11 @@ void SqliteTable::make_shrinkable() {
   checkpoint(true);
 }
 
+uint64_t SqliteTable::trapped_bytes() {
+  if (number("PRAGMA auto_vacuum") == kIncrementalVacuum) return 0;
+  return number("PRAGMA freelist_count") * number("PRAGMA page_size");
+}
+
 // Of the write-ahead log and its index, or 0 for one that is missing.
 std::pair<uint64_t, uint64_t> SqliteTable::log_inodes() const {
   const auto inode = [this](const char* suffix) -> uint64_t {

@@ -35,6 +35,8 @@ class SqliteTable : public Table {
 
   // Gives a database that cannot shrink the means to, if there is room to write it again.
   void make_shrinkable();
+  // The free pages of a database that has no such means, which only its own writes can use.
+  uint64_t trapped_bytes();
   // Applies the change and syncs it, or undoes it and throws. It takes the room that its checkpoint will
   // need.
   void transact(const Disk::Change& change);

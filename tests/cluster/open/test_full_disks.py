@@ -65,6 +65,30 @@ def test_history_4_operator_14_a_job_that_ends_beside_two_full_disks_can_be_seen
     assert final_status(lab.operator, job)["state"] == "saved"
 
 
+@in_lab(nodes=1, disk_mb=300)
+def test_record_39_deleting_makes_room_in_a_restored_dump_that_cannot_shrink(lab):
+    start(lab)
+    _, old = [save(lab, JOB, "--", "rows", 60000, tag) for tag in "ab"]
+
+    def bulk(replica, kind):
+        return sql(replica.data / "store.db", "SELECT count(*) FROM records WHERE substr(key, 1, 1) = ?", kind)[0][0]
+
+    wait_for(lambda: all(bulk(replica, b"T") == 2 for replica in lab.replicas)
+             and len({bulk(replica, b"C") for replica in lab.replicas}) == 1, "all three to hold both, with timelines")
+    for replica in lab.replicas:
+        replica.drain()
+        with closing(sqlite3.connect(replica.data / "store.db")) as database:
+            database.executescript("PRAGMA auto_vacuum = NONE; VACUUM")
+        leave_free(replica, 30)
+        restart(replica)
+        wait_for(lambda: has_merged(replica), "the replica to merge")
+        assert "will give no space back" in replica.log()
+    assert "full" in lab.operator.fails(69, "submit", *SHORT)
+    lab.operator.ok("delete", old)
+    wait_for(lambda: not refused(lab, ["submit", *SHORT]), "a submission to be taken", seconds=20)
+    save(lab, JOB, "--", "rows", 10000, "c")
+
+
 def delete_beside_takers(lab, rows, starts_first, more_starts=0):
     start(lab)
     jobs = [save(lab, JOB, "--", "rows", rows, index) for index in range(6)]
