@@ -8,7 +8,7 @@ Case: record-38. Found by the tester of the store and of clients' records, a mod
 
 **Fix.** While the list has over 2,048 pages, a tombstone's commit erases no chunk, and each further step waits. The same `prune` now takes 3.8 s, in proportion to its size.
 
-A step waits for at most a second, since shrinking that has failed is tried again only after a write. So the list still grows by 8 MiB a second while a backup keeps the file from shrinking.
+A step waits for at most a second, since shrinking may be failing until more is erased. So the list still grows by 8 MiB a second while a backup keeps the file from shrinking.
 Counting these pages as free room would leave the time as it was, and the log and other programs cannot use them.
 
 **Test.** `test_record_38_*` in `tests/cluster/test_store_damage.py`.

@@ -1,6 +1,6 @@
 # Deleting during a backup filled the disk
 
-Case: record-34. Found by the tester of the store and of clients' records, a model.
+Cases: record-34, record-40, record-41. Found by the tester of the store and of clients' records, a model.
 
 **How it showed.** A job of 430 MB was deleted while each replica was being backed up. Each write-ahead log grew by as much, and another user's running job failed with "out of disk".
 
@@ -8,6 +8,10 @@ Case: record-34. Found by the tester of the store and of clients' records, a mod
 
 **Fix.** A step is taken only once the log is wholly in the database. Otherwise it is put off until the next write, or until the idle writer finds the reader gone.
 
-**Test.** `SqliteDiskTest.ErasingDuringABackupTakesNoRoomAndGivesItBackAfterwards`.
+That also mends record-41, where the reader was the check of the structure at a start.
+
+A step that *failed* was tried again only after a write, which a store that seems full never gets (record-40). It is now put off likewise. The later tries take no ballast and log nothing.
+
+**Tests.** `SqliteDiskTest.ErasingDuringABackupTakesNoRoomAndGivesItBackAfterwards` and `SqliteDiskTest.ShrinkingThatHasFailedIsTriedAgainWithoutAWrite`.
 
 **Cost.** The pages move after the reader has ended, so the room comes back that much later. A short read that meets a step delays it by up to 300 ms.

@@ -14,7 +14,7 @@ constexpr size_t kLogPageRecords = 512;
 constexpr size_t kChunksErasedAtOnce = 8;
 constexpr Duration kEraseRetryDelay = 1s;
 constexpr Duration kShrinkingPause = 10ms;
-// Shrinking that has failed is tried again only after a write, and may need more to be erased first.
+// Shrinking may be failing for want of room, and need more to be erased first.
 constexpr int kMaxShrinkingPauses = 100;
 constexpr std::string_view kGoneBack = "the file has gone back, or has been replaced";
 constexpr std::string_view kUnnamedMessage = "a replica does not know yet whether its data is this cluster's";

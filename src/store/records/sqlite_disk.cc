@@ -254,6 +254,7 @@ void SqliteDisk::write_until_closed() {
       continue;
     }
     may_shrink = true;
+    has_failed_to_shrink_ = false;
     std::vector<Write> group = std::exchange(waiting_, {});
     lock.unlock();
     commit(group);
@@ -286,10 +287,15 @@ Shrinking SqliteDisk::shrink() {
   std::string reason;
   const auto attempt = [&] { return result_of([&] { step = writer_->shrink(); }, reason); };
   Result result = attempt();
-  if (may_lack_room(result)) result = insist(attempt);
-  if (result != Result::kSynced) spdlog::warn("cannot shrink the database: {}", reason);
+  // A store that seems full gets no write, so a failure is tried again by itself. Only the first insists,
+  // since that interrupts the check of the structure.
+  if (!has_failed_to_shrink_) {
+    if (may_lack_room(result)) result = insist(attempt);
+    if (result != Result::kSynced) spdlog::warn("cannot shrink the database: {}", reason);
+  }
+  has_failed_to_shrink_ = result == Result::kFailed;
   if (step == Shrinking::kShrunk && !room_.is_whole()) room_.take();
-  return step;
+  return has_failed_to_shrink_ ? Shrinking::kPutOff : step;
 }
 
 void SqliteDisk::commit(std::span<Write> group) {

@@ -70,6 +70,7 @@ class SqliteDisk : public Disk {
   std::unique_ptr<StructureCheck> check_;
   std::thread thread_;
   std::atomic<uint64_t> trapped_bytes_ = 0;  // After the last commit.
+  bool has_failed_to_shrink_ = false;        // Since then. Only the writing thread uses it.
 
   std::mutex mutex_;
   std::condition_variable changed_;

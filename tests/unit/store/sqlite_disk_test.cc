@@ -3,10 +3,12 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <fstream>
 #include <semaphore>
@@ -296,6 +298,32 @@ TEST_F(SqliteDiskTest, ErasingDuringABackupTakesNoRoomAndGivesItBackAfterwards) 
   for (const Time deadline = now() + 1min; bytes_in("store.db") >= 26 << 20 && now() < deadline;)
     std::this_thread::sleep_for(10ms);
   EXPECT_LT(bytes_in("store.db"), 26 << 20);
+}
+
+// record-40.
+TEST_F(SqliteDiskTest, ShrinkingThatHasFailedIsTriedAgainWithoutAWrite) {
+  const auto bytes = [&] { return std::filesystem::file_size(folder / "store.db"); };
+  write([](Table& table) { table.put(chunk(0, 8 << 20)); });
+  reopen();
+  SqliteTable backup(folder / "store.db");
+  backup.take_snapshot();
+  write([](Table& table) { table.erase("C"); });
+
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &usual), 0);
+  const rlimit no_writes{0, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &no_writes);
+  backup.drop_snapshot();
+  std::this_thread::sleep_for(1500ms);
+  const uint64_t unshrunk = bytes();
+  setrlimit(RLIMIT_FSIZE, &usual);
+  std::signal(SIGXFSZ, handler);
+
+  EXPECT_GT(unshrunk, 8 << 20);
+  for (const Time deadline = now() + 30s; bytes() >= 1 << 20 && now() < deadline;)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_LT(bytes(), 1 << 20);
 }
 
 TEST_F(SqliteDiskTest, AnotherFormatVersionIsRefusedAndKept) {
