@@ -93,6 +93,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Repairs on full nodes chased each other](bug-repairs-chase-each-other.md)
 - [A run crawled at its limit of memory](bug-crawling-at-the-limit.md)
 - [A deposit freed nothing](bug-deposits-free-nothing.md)
+- [A stream whose first cell had been made stayed at home](bug-begun-streams-stay-home.md)
 - [A job crawled while its lazy results were gathered without end](bug-gathering-without-end.md)
 - [A job that fits on one node thrashed on several](bug-deposits-come-back.md)
 - [A full node offered its data only to nodes that had left](bug-deposits-on-absent-nodes.md)

@@ -76,6 +76,25 @@ TEST(Guesses, CallsGatherTheLazyPartsOfResultsButNotWhatThoseLeadTo) {
   EXPECT_LT(lab.stats().graph_bytes_sent(), kMiB);
 }
 
+// user-57 and user-58.
+TEST(Streams, OneWhoseHeadHasBeenMadeGoesWithItsSpark) {
+  const Program program =
+      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Begun.hs", {"500000"});
+  Lab lab(program, 3, 256 * kMiB);
+  EXPECT_EQ(lab.final_answer(), program.evaluate());
+  EXPECT_GT(lab.stats().sparks_stolen(), 0);
+  EXPECT_LT(lab.stats().graph_bytes_sent(), 10'000);
+}
+
+// Each list takes 12 MB. Its lender holds the head until it has collected.
+TEST(Streams, OneThatWasLentIsFreedAsItIsRead) {
+  const Program program =
+      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Begun.hs", {"500000"});
+  Lab lab(program, 3, 256 * kMiB);
+  EXPECT_EQ(lab.final_answer(), program.evaluate());
+  KNOWN_BUG(EXPECT_LT(lab.counter("max_node_live_bytes"), 4 * kMiB), "max_node_live_bytes");
+}
+
 // The tree is 8 MiB.
 class SkewedHeap : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Percent, SkewedHeap, testing::Values("0", "50", "99"));

@@ -21,6 +21,15 @@ constexpr size_t kGraphCuts = 8;
 
 constexpr uint64_t kAllPrivate = UINT64_MAX;
 
+// Whether it is a lazy list of which only the first few cells have been made.
+bool is_barely_begun(Value list) {
+  constexpr Header kCell = Header::make(Kind::Constructor, 1, 2);
+  constexpr int kMostCells = 4;
+  for (int cells = 0; cells < kMostCells && !is_leaf(list) && list.header().unmarked() == kCell; ++cells)
+    list = follow(list.pointer(1));
+  return !list.is_evaluated() && list.header().is_thunk();
+}
+
 }  // namespace
 
 Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std::span<const Address> extras) {
@@ -447,7 +456,8 @@ bool Packer::try_lend(Value thunk, Entry entry, bool is_spark) {
   return true;
 }
 
-// Data that is new may yet be shared by the sparks to come, unless it was new for the last spark too.
+// Data that is new may yet be shared by the sparks to come, unless it was new for the last spark too. A list
+// that has barely begun goes as its thunk would: left at home, all of its stream would have to be sent.
 uint64_t Packer::private_variables(Value spark) {
   uint64_t are_new = 0;
   uint64_t are_thunks = 0;
@@ -458,7 +468,7 @@ uint64_t Packer::private_variables(Value spark) {
     const bool is_repeated = i < last_variables_.size() && std::exchange(last_variables_[i], value) == value;
     const uint64_t bit = uint64_t{1} << i % 64;
     if (!is_repeated && (entry == kNoEntry || !tables_.directory.has(entry, Flag::Shared))) are_new |= bit;
-    if (!value.is_evaluated()) are_thunks |= bit;
+    if (!value.is_evaluated() || ((are_new & bit) != 0 && is_barely_begun(value))) are_thunks |= bit;
   }
   const uint64_t were_new = std::exchange(tables_.code.of(spark.header()).new_variables, are_new);
   return are_thunks | (are_new & were_new);
