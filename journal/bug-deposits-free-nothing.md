@@ -26,3 +26,8 @@ But the same list failed at 128 MB, and at 24 MB under 16M, and so did lists wit
 A fix has to find every pointer from what stays into what has moved, and name each target on the receiver. The collector records no edges, and packets name few objects.
 
 **Test.** `Deposits.AListWithSecondLinksOutgrowsItsNode` is expected to fail.
+
+## A lead from the simulator
+
+About 1 in 2,000 runs of `simulate --shapes "stream 12000" --faults none` restart for memory under its limit of 224 KiB, as seed 31212288 does. The node serves a scan of its lazy stream while
+its deposit is under way, so it grows, and the deposit counts as having failed. The answer is right. It has not been seen on real processes, and no fix was tried.

@@ -26,7 +26,8 @@ limit promises. So that was not done.
 | What a deposit brings counts as lasting, so the receiver's next major collection does not copy it | 648 | 462 |
 
 The job took 5.7 s, against 9.4 s, in single runs. The sender still holds a deposit's packets until they have arrived. Sending them in turns would leave portions waiting while
-other nodes take holds on them, so that was not done. `test_k25_a_node_that_deposits_stays_near_its_limit` holds one and a half times the limit.
+other nodes take holds on them, so that was not done. `test_k25_a_deposit_makes_no_second_copy_of_the_heap` holds one and a half times a limit of 256M.
+`test_k25_a_node_that_deposits_stays_near_its_limit` allows 192 MiB under 128M. Fourteen runs peaked at 176 to 187, so it may pass or fail.
 
 **Cost.** A job with over three quarters of its limit live collects more often, and takes new pages from the system after each major collection.
 That has not been timed.
