@@ -18,7 +18,8 @@ So that spark's stream was made at home and sent cell by cell, while its head wa
 The other runs take 0.4 to 1.6 s.
 
 **Left.** A borrower keeps what it reads of a lent stream until the lender has collected and let go of its head. That is so for a bare thunk too, which reached 160 MB but was always freed in time.
-With a cell in front, the node at times reaches its limit first, and deposits the stream. In two of three logs the spark had been lent on. What then keeps the head was not found.
+With a cell in front, the node at times reaches its limit first, and deposits the stream. In six of seven logs the borrower had lent the spark on, mostly back to its home.
+Twice its tail did not go along, probably since the home knows the first cell. Otherwise the node in the middle kept its hold through a census. That one probably has the cell among its cached inputs, which are roots for a census.
 
 **What failed.** Not caching such a list as a loan's input, caching no input at all, and keeping no copy of an unnamed spark. Each left about as many slow runs.
 
