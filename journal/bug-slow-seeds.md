@@ -15,3 +15,13 @@ went on the simulator's observer, which waited for memory at each look-up in its
 **Fix.** The observer compares the same values in batches, and fetches their places ahead. With that applied to 67ed4f0, each seed takes 17.7 s on a machine where it took 26 s. The limit stands.
 
 **Test.** None, since a seed repeats only at its commit. The margin is small, so a slower machine can still pass the limit with such a seed.
+
+## Later seeds
+
+Of 180,000 seeds from 31000000, at ff56fb5 and 122301f, none gave a wrong answer, a crash or a hang. Four failed:
+
+| Seed | How |
+| --- | --- |
+| 31012142 | The same shape passed the limit on a crowded machine. Without the limit, it ends with the right answer in 27 s |
+| 32007049 | `shapes trie loop` finished a thunk twice, as [a program that loops may](bug-overrun-behind-thunks.md#a-seed-that-is-not-explained) |
+| 31212288, 31216814 | `shapes stream 12000`, on nodes of 224K, started again with no fault. In the first, a node went on serving its stream during a deposit, and so stayed over its limit. The second fails at 486800d too. No fix was tried |

@@ -130,7 +130,7 @@ TEST(Addresses, AnEvictedValueDoesNotGoByThatOfItsThunk) {
   EXPECT_NE(heaps.share(1, 0, holder.get().pointer(0)).value.get(), there_thunk.value.get());
 }
 
-// Seeds 13004609 and 13038700. A segment has named a value by one of its two addresses, so the other leads to
+// core-34. A segment has named a value by one of its two addresses, so the other leads to
 // the tripwire. That would be taken for the value, which has been evicted, and so come to lead to itself.
 TEST(Addresses, AValueEvictedBehindATripwireComesAgainByEither) {
   Heaps heaps(1);
