@@ -30,4 +30,8 @@ After a cluster has been made smaller and restarted, a leak therefore waits for 
 `test_record_32_*` is expected to fail. It would take a new kind of stored record.
 To distrust every young cluster instead would make each leak under `lazuli run` wait five minutes.
 
+record-42 (found by the store's tester, a model) is **open**, and comes from that fix. The size that a replica has read goes into its next lease, so short runs of a cluster hand it on, and a leak waits
+five minutes in each. No fix was built. With the size left out of the lease, a second restart while nodes are still starting would fail a job that fits, which is worse than the wait.
+`NodesAway.OneThatHasGoneIsForgotten*` is expected to fail.
+
 **Tests.** `Deposits.ARunWithoutSparksOutgrowsItsNodeToo`, `Deposits.PeersThatWereAwayForAMomentTakeThem`, `Deposits.AJobWaitsForPeersThatArePausedForLong` and `NodesAway.*`; `test_core_15_*` and `test_core_20_*` in `tests/cluster/open/test_want_of_memory.py`.

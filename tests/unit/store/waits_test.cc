@@ -1,6 +1,7 @@
 // One replica that is of no use must not keep nodes or clients from the other two.
 #include <gtest/gtest.h>
 
+#include "simulation/known_bug.h"
 #include "unit/store/world.h"
 
 namespace lazuli::store {
@@ -153,6 +154,20 @@ TEST(NodesAway, ReplicasThatAllRestartWhileIdleExpectThoseOfTheLastJobForAWhile)
   EXPECT_EQ(usual_nodes(world), 3);
   world.network.run_for(1min);
   EXPECT_EQ(usual_nodes(world), 2);
+}
+
+// record-42
+TEST(NodesAway, OneThatHasGoneIsForgottenThoughTheReplicasKeepRestarting) {
+  World world;
+  EXPECT_EQ(usual_nodes(world), 3);
+  world.network.crash(World::node_address(2));
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
+    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.start(replica);
+    world.network.run_for(3min);
+    usual_nodes(world);
+  }
+  KNOWN_BUG(EXPECT_EQ(usual_nodes(world), 2), "Which is: 3");
 }
 
 // Two replicas answer as if their compilers had made other blocks.
