@@ -1,6 +1,6 @@
 # A cheap list behind a helper or a composition was kept
 
-Case: user-56. Found by the compiler's tester, a model.
+Cases: user-56, and user-59, which its first fix caused. Found by the compiler's testers, models.
 
 **How it showed.** A loop that folded `filter odd . map (* 3) $ [1 .. n]`, or `cands n` for `cands n = [1 .. n]`, failed for memory. With the list written out in place it did not.
 
@@ -9,9 +9,13 @@ Case: user-56. Found by the compiler's tester, a model.
 **Fix.** A folded list that is used once stays in two more cases. If its head is a combinator and nothing in it is costly, the decision waits for the second float, which sees it spelled out.
 If it is plain (`plain_lists.h`), it gives an item for each little step, so it stays whichever function makes it.
 
+**What failed.** At first a parameter counted as cheap there, so `zipWith (+) [1 ..] . map g $ xs` called a costly `g` again in each turn, where GHC does not (user-59).
+A composition now waits only if its local variables go to nothing but ranges and arithmetic. Any other floats, as it always did.
+
 **Left as it was.** A helper that has a guard, or calls a function that it is given, is still computed once and kept. Making `divisors n` again in each turn could cost without bound.
 For the same reason `take 9 . sort $ xs` still floats whole.
 
-**Tests.** `test_user_56_*` in `tests/programs/test_sharing.py`: one for memory, and one that costly lists stay shared.
+**Tests.** `test_user_56_*` and `test_user_59_*` in `tests/programs/test_sharing.py`: one for memory, and two that costly lists stay shared.
 
-**Cost.** A composition of list functions is now made again in each turn, just as the same calls in parentheses are. Of 260 benchmarks and examples, seven compile differently. `Planner` allocates 12% more.
+**Cost.** Such a composition is now made again in each turn, just as the same calls in parentheses are. So is a helper whose inner ranges are mostly empty, as under `ghc -O2`.
+With the first fix, of 260 benchmarks and examples, seven compiled differently, and `Planner` allocated 12% more.

@@ -109,8 +109,8 @@ class Floater {
     if (work_.makes_list(value)) return is_folded_[var] || !has_costly_items(value);
     if (!is_folded_[var]) return false;
     // What `f . g $ xs` makes is seen only once the combinator is gone, so the second stage decides.
-    return plain_lists_.is_plain(value) ||
-           (stage_ == Stage::First && calls_combinator(value) && !has_costly_items(value));
+    return plain_lists_.is_plain(value) || (stage_ == Stage::First && calls_combinator(value) &&
+                                            !has_costly_items(value) && takes_only_numbers(value));
   }
 
   bool has_costly_items(const Expr* value) {

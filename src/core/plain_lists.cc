@@ -49,6 +49,28 @@ bool calls_unseen_function(const Expr* expr) {
 
 }  // namespace
 
+bool takes_only_numbers(const Expr* expr) {
+  const auto is_numeric = [](const Var* var) {
+    return var != nullptr && var->is_library &&
+           (var->name.starts_with("Lazuli.Enum.Enum.") || var->name.starts_with("Lazuli.Num.Num.") ||
+            var->name.starts_with("Lazuli.Real.Integral."));
+  };
+  absl::flat_hash_set<const Var*> outer;
+  for (const Var* var : free_variables(expr)) {
+    if (!var->is_global) outer.insert(var);
+  }
+  const auto is_outer = [&](const Expr* node) {
+    return node->kind == Kind::Var && outer.contains(node->var);
+  };
+  ptrdiff_t other_uses = 0;
+  for_each_node(expr, [&](const Expr* node) {
+    if (is_outer(node)) ++other_uses;
+    if (node->kind == Kind::App && is_numeric(head_of(node)))
+      other_uses -= std::ranges::count_if(node->args, is_outer);
+  });
+  return other_uses == 0;
+}
+
 void PlainLists::note(const Binding& global) {
   const auto& [var, value] = global;
   if (var->is_library) {

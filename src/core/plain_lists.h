@@ -6,6 +6,9 @@
 
 namespace lazuli::core {
 
+// Its free local variables go only to ranges and arithmetic, so none is a function, which may cost anything.
+bool takes_only_numbers(const Expr* expr);
+
 class PlainLists {
  public:
   explicit PlainLists(LongWork& work) : work_(work) {}

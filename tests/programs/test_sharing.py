@@ -168,12 +168,8 @@ main = do
     assert (done.stderr, done.stdout) == ("", "6000000\n" * 2)
 
 
-@pytest.mark.parametrize("source", [
-    "take 9 . sort $ map f [1 .. n]", "tail (map f [0 .. n])", "images f n", "picked f n", "init (picked f (n + 1))",
-    "head . filter (not . null) $ [[1 .. f n]]",
-])
-def test_user_56_a_costly_list_that_a_loop_folds_is_still_made_once(tmp_path, source):
-    program = f"""
+def loop_over(source):
+    return f"""
 import Data.Foldable
 import Data.List
 import Debug.Trace
@@ -185,4 +181,19 @@ run :: (Int -> Int) -> Int -> IO ()
 run f n = forM_ [1 .. n] $ \\i -> print (sum [x * i | x <- {source}])
 main = getContents >>= \\text -> run (\\k -> if k == length text then trace "work" k else k) (length text)
 """
-    assert times_traced(tmp_path, Main=program) == 1
+
+
+@pytest.mark.parametrize("source", [
+    "take 9 . sort $ map f [1 .. n]", "tail (map f [0 .. n])", "images f n", "picked f n", "init (picked f (n + 1))",
+    "head . filter (not . null) $ [[1 .. f n]]",
+])
+def test_user_56_a_costly_list_that_a_loop_folds_is_still_made_once(tmp_path, source):
+    assert times_traced(tmp_path, Main=loop_over(source)) == 1
+
+
+@pytest.mark.parametrize("source", [
+    "zipWith (+) [1 ..] . map f $ [1 .. n]", "scanl1 (+) . map f $ [1 .. n]", "flip map [1 .. n] f",
+    "scanl1 (+) . filter ((> 0) . f) $ [1 .. n]",
+])
+def test_user_59_a_composition_that_calls_a_parameter_is_made_once(tmp_path, source):
+    assert times_traced(tmp_path, Main=loop_over(source)) == 1
