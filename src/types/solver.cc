@@ -102,6 +102,7 @@ std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector
 }
 
 std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, Care care) {
+  hasty_.clear();
   for (bool again = true; again;) {
     const size_t improvements = improvements_;
     std::vector<Wanted> reduced;
@@ -112,6 +113,12 @@ std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector
     wanted = std::move(reduced);
     improve_each_other(wanted);
     again = improvements_ != improvements;
+    // As in GHC, a choice that is made outside a match serves inside it too, whatever its givens may become.
+    for (Wanted& one : wanted) {
+      if (one.left_behind == nullptr || find(hasty_, one.predicate, one.position) == nullptr) continue;
+      one.left_behind = nullptr;
+      again = true;
+    }
   }
   return wanted;
 }
@@ -151,6 +158,7 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
       (may_change && waits_for_outside(wanted, level_)))
     return out.push_back(wanted);
 
+  if (choice.is_hasty && left_behind == nullptr) hasty_.push_back({predicate});
   evidence->kind = Evidence::Kind::Instance;
   evidence->instance = choice.instance;
   for (const Predicate& needed : choice.instance->head.context) {

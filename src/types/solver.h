@@ -95,7 +95,9 @@ class Solver {
   const Entity* coercible_ = environment_.modules().builtin_type("Coercible");
   Roles roles_{environment_};
   std::vector<Wanted> goals_;  // That led to the one which is being reduced, by depth.
-  uint32_t level_ = 0;         // As `reduce` was last given it.
+  std::vector<Given>
+      hasty_;           // What this reduction has given an incoherent choice, outside any givens left behind.
+  uint32_t level_ = 0;  // As `reduce` was last given it.
   std::deque<Evidence> evidence_;
   std::deque<std::vector<Given>> left_behind_;
   size_t improvements_ = 0;  // By functional dependencies.
