@@ -97,7 +97,10 @@ class Floater {
     for_each_node(expr, [&](const Expr* node) {
       if (node->kind != Kind::App || head_of(node) == nullptr || !known_[head_of(node)].folds_list) return;
       for (const Expr* arg : node->args) {
-        if (arg->kind == Kind::Var) is_folded_[arg->var] = true;
+        if (arg->kind != Kind::Var) continue;
+        is_folded_[arg->var] = true;
+        is_consumed_[arg->var] =
+            head_of(node)->role == Role::Foldr || head_of(node)->name.starts_with("Data.Foldable.");
       }
     });
   }
@@ -107,10 +110,11 @@ class Floater {
   bool is_better_remade(const Var* var, const Expr* value) {
     if (var->usage.count != 1 || var->usage.is_repeated) return false;
     if (work_.makes_list(value)) return is_folded_[var] || !has_costly_items(value);
-    if (!is_folded_[var]) return false;
+    if (!is_consumed_[var]) return false;
     // What `f . g $ xs` makes is seen only once the combinator is gone, so the second stage decides.
-    return plain_lists_.is_plain(value) || (stage_ == Stage::First && calls_combinator(value) &&
-                                            !has_costly_items(value) && takes_only_numbers(value));
+    return plain_lists_.is_plain(value) ||
+           (stage_ == Stage::First && calls_combinator(value) && plain_lists_.only_maps_and_filters(value) &&
+            takes_only_numbers(value));
   }
 
   bool has_costly_items(const Expr* value) {
@@ -300,6 +304,8 @@ class Floater {
   VarTable<Known> known_;
   VarTable<bool> is_number_;
   VarTable<bool> is_folded_;
+  VarTable<bool>
+      is_consumed_;  // By a comprehension or a fold, and not by such as `zip`, which GHC may not fuse.
   Level floor_ = 0;  // Level 0 is the top. Nothing leaves a constant for it, to live as long as the job.
   std::vector<std::vector<Binding>> floated_;  // By the level that they go to.
 };

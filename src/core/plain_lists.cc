@@ -21,10 +21,8 @@ bool maps(const Var* var) {
                          "Data.Foldable.Foldable.foldMap@[]@[]"});
 }
 
-// None of these searches, or drops more than one item.
-bool passes_items_on(const Var* var) {
-  return is_one_of(var, {"Lazuli.List.++", "Lazuli.List.init", "Lazuli.List.tail", "Data.List.intersperse",
-                         "Data.Foldable.msum@[]@[]", "Data.Foldable.asum@[]@[]"});
+bool joins_lists(const Var* var) {
+  return is_one_of(var, {"Lazuli.List.++", "Data.Foldable.msum@[]@[]", "Data.Foldable.asum@[]@[]"});
 }
 
 const Expr* after_lets(const Expr* expr) {
@@ -75,10 +73,21 @@ void PlainLists::note(const Binding& global) {
   const auto& [var, value] = global;
   if (var->is_library) {
     const bool is_range = var->name.starts_with("Lazuli.Enum.Enum.") && work_.makes_list(value);
-    makes_plain_list_[var] = is_range || builds_list(var->role) || maps(var) || passes_items_on(var);
+    makes_plain_list_[var] = is_range || builds_list(var->role) || maps(var) || joins_lists(var);
   } else if (value->kind == Kind::Lam && var->inlining != Inlining::Never) {
     makes_plain_list_[var] = is_plain(value->body);
   }
+}
+
+bool PlainLists::only_maps_and_filters(const Expr* expr) {
+  bool fuses = true;
+  for_each_node(expr, [&](const Expr* node) {
+    const Var* global = node->kind == Kind::Var && node->var->is_global ? node->var : nullptr;
+    const bool is_other = global != nullptr && (work_.may_loop(global) || work_.makes_list(node)) &&
+                          !makes_plain_list_[global] && !is_library_name(global, "Lazuli.List.filter");
+    fuses = fuses && !is_other && node->kind != Kind::LetRec;
+  });
+  return fuses;
 }
 
 bool PlainLists::is_plain(const Expr* expr) {

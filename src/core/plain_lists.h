@@ -1,5 +1,5 @@
-// Which lists give an item for each little step of work, so that making one again costs no more than reading
-// it. Unlike LongWork::makes_list, this sees into the program's own functions. Not thread-safe.
+// Which lists are made by little steps that GHC would fuse with a fold, so that it too makes them again for
+// each. Unlike LongWork::makes_list, this sees into the program's own functions. Not thread-safe.
 #pragma once
 
 #include "core/long_work.h"
@@ -18,6 +18,9 @@ class PlainLists {
 
   // It is made of ranges, maps and comprehensions without a guard.
   bool is_plain(const Expr* expr);
+
+  // All that it names is quick, makes a plain list, or is `filter`.
+  bool only_maps_and_filters(const Expr* expr);
 
  private:
   LongWork& work_;

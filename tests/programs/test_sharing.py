@@ -150,7 +150,7 @@ main = do
 
 @pytest.mark.parametrize("source", [
     "range n", "cells n", "filter even . map (* 2) $ [1 .. n]", "[1 .. n] & filter (> 0)", "toList [1 .. n]",
-    "foldMap (\\k -> [k .. n]) [1]", "init [1 .. n + 1]",
+    "foldMap (\\k -> [k .. n]) [1]",
 ])
 def test_user_56_a_cheap_list_that_a_loop_folds_is_not_kept(tmp_path, source):
     (tmp_path / "Main.hs").write_text(f"""
@@ -197,3 +197,23 @@ def test_user_56_a_costly_list_that_a_loop_folds_is_still_made_once(tmp_path, so
 ])
 def test_user_59_a_composition_that_calls_a_parameter_is_made_once(tmp_path, source):
     assert times_traced(tmp_path, Main=loop_over(source)) == 1
+
+
+@pytest.mark.parametrize("source", [
+    "zipWith (+) [1 ..] . filter wanted $ [1 .. n]", "scanl1 (+) . filter wanted $ [1 .. n]",
+    "zipWith (+) [1 ..] (filter wanted . map (+ 0) $ [1 .. n])", "zipWith (+) [1 ..] (sparse n)", "init (sparse n)",
+])
+def test_user_62_a_search_that_ghc_does_not_fuse_is_made_once(tmp_path, source):
+    """With a million turns of a million steps each, it would not end."""
+    (tmp_path / "Main.hs").write_text(f"""
+wanted :: Int -> Bool
+wanted x = x * x `rem` 1000003 == 4
+sparse :: Int -> [Int]
+sparse n = [b | a <- [1 .. n], b <- [a * a .. 2]]
+{{-# NOINLINE work #-}}
+work :: Int -> Int
+work n = length [() | i <- [1 .. n], sum [x `rem` i | x <- {source}] >= 0]
+main = readLn >>= print . work
+""")
+    done = subprocess.run([LAZULI, "eval", tmp_path / "Main.hs"], input=b"1000000", capture_output=True, timeout=60)
+    assert done.stdout == b"1000000\n"

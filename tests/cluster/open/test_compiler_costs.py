@@ -48,3 +48,17 @@ main = do
 """)
     done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
     assert done.stdout == b"63\n63\n"
+
+
+@known_bug("user-61", "the list floats out of the loop, and is kept")
+@pytest.mark.parametrize("items", ["init [1 .. n + 1]", "tail (range (n + 1))", "take n . iterate (+ 1) $ 1"])
+def test_user_61_a_cheap_list_that_a_loop_folds_is_not_kept(program, items):
+    source = program(f"""
+range :: Int -> [Int]
+range n = [1 .. n]
+main = do
+  n <- (\\text -> 6000000 + length text) <$> getContents
+  mapM_ (\\i -> print (length [x | x <- {items}, x /= i])) [0, -1 :: Int]
+""")
+    done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
+    assert done.stdout == b"6000000\n" * 2
