@@ -1,6 +1,6 @@
 # A deposit freed nothing
 
-Cases: core-32, and core-33, which is **still open**. Both were found by the core's tester, a model.
+Cases: core-32, core-35, and core-33, which is **still open**. Testers of the core found them, all models.
 
 ## Long bytes (core-32)
 
@@ -13,6 +13,20 @@ Cases: core-32, and core-33, which is **still open**. Both were found by the cor
 **Cost.** None is known. Arrays of an eighth of the limit or more still fail at times, since a few of them fill a receiver's room.
 
 **Test.** `Deposits.LongUnboxedArraysLeaveAFullNode`.
+
+## Long bytes that came back (core-35)
+
+**How it showed.** After that fix, 80 MB of rows that were read ten times took 800 MB of deposits. Some jobs that had passed, by moving only their short rows, now failed for memory.
+
+**Cause.** A row comes back as a tiny reply, and its bytes follow. So small a reply was not kept as a copy, and the row became the node's own data, which can leave only by another deposit.
+
+**Fix.** A dropped value comes back as a copy, however small its reply, if that names something else that the node has made and no longer has. That job deposits 87 MB.
+
+**What failed.** Looking only at the value's own fields missed rows in a list. Keeping every dropped value as a copy changed how a job at its limit ends, which `Crawling.*` pins.
+
+**Cost.** A record and a hold for each such reply.
+
+**Test.** `Deposits.LongUnboxedArraysThatComeBackAreNotDepositedAgain`.
 
 ## Second links (core-33)
 

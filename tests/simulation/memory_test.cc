@@ -129,6 +129,15 @@ TEST(Deposits, LongUnboxedArraysLeaveAFullNode) {
   EXPECT_EQ(lab.stats().restarts(), 0);
 }
 
+// core-35. The rows take 13 MiB.
+TEST(Deposits, LongUnboxedArraysThatComeBackAreNotDepositedAgain) {
+  const Program program =
+      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Shelf.hs", {"52", "12"});
+  Lab lab(program, 8, 8 * kMiB);
+  EXPECT_EQ(lab.final_answer(), program.evaluate());
+  EXPECT_LT(lab.counter("deposited_bytes"), 20 * kMiB);
+}
+
 // core-33. The list is one and a half times the limit.
 TEST(Deposits, AListWithSecondLinksOutgrowsItsNode) {
   const auto braid = [](const char* way) {

@@ -311,6 +311,12 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
         tables_.placeholders.find(asked.wish.goes_on ? frontier.members.front() : frontier.spine);
     if (next != nullptr) reply.next = next->remote;
   }
+  // What was deposited may come back small only since its long bytes follow by themselves. Those can be
+  // dropped again only with it.
+  reply.leaves_own = asked.was_dropped && std::ranges::any_of(frontier.members, [&](Id member) {
+                       const Placeholder* record = tables_.placeholders.find(member);
+                       return record != nullptr && record->was_dropped && record->address.origin == kSelf;
+                     });
   // What follows something that was dropped has been too, though the source has only now named it.
   for (const Id member : asked.was_dropped&& asked.wish.goes_on ? frontier.members : std::vector<Id>()) {
     Placeholder* record = tables_.placeholders.find(member);
@@ -355,7 +361,7 @@ void Fetcher::keep(const Placeholder& asked, Value route, const Reply& reply) {
     tables_.directory.set(entry, Flag::Partial);
   if (asked.holder == kNoPeer) return;
   if (is_copy && asked.failures == 0 &&
-      (reply.bytes >= kEvictableBytes || unpacker_.last_yield().is_partial)) {
+      (reply.bytes >= kEvictableBytes || unpacker_.last_yield().is_partial || reply.leaves_own)) {
     return tables_.copies.add(reply.value, asked, route);
   }
   tables_.placeholders.release(asked.holder, asked.held);
