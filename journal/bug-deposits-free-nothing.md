@@ -1,6 +1,6 @@
 # A deposit freed nothing
 
-Cases: core-32, core-35, and core-33, which is **still open**. Testers of the core found them, all models.
+Cases: core-32, core-35, core-36, and core-33, which is **still open**. Testers of the core found them, all models.
 
 ## Long bytes (core-32)
 
@@ -27,6 +27,28 @@ Cases: core-32, core-35, and core-33, which is **still open**. Testers of the co
 **Cost.** A record and a hold for each such reply.
 
 **Test.** `Deposits.LongUnboxedArraysThatComeBackAreNotDepositedAgain`.
+
+## A portion that a stack pointed to (core-36)
+
+**How it showed.** Two arrays of rows, of 25 and 50 MB, failed for memory on three nodes of 48M. The first array was deposited again and again, until the other nodes were full.
+
+**Cause.** The portion began at the array's box, which a stack pointed to. Only fields are led to a placeholder, so the stack kept all of it. The fault was old, and the jobs had passed with
+up to three times the deposits. Once receivers collected less often, as part of the fix for K25, they failed.
+
+**Fix.** No portion begins at an object that is first reached from a root. One that a field leads to first, and a stack too, is still a second way in, as below.
+
+**What failed.** Letting receivers collect as before.
+
+| Of 24 such jobs on four nodes | Failed | Most deposited, MiB |
+| --- | --- | --- |
+| Before the fix for K25 | 0 | 134 |
+| With it | 4 | 90, which filled the others |
+| With it, and receivers that collect as before | 1 | 153 |
+| With it, and this fix | 0 | 67 |
+
+**Cost.** One more object stays behind.
+
+**Test.** `test_core_36_what_a_stack_points_to_is_not_deposited_in_vain`.
 
 ## Second links (core-33)
 

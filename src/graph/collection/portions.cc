@@ -44,10 +44,11 @@ Objects fixed_objects(Tables& tables, std::span<const Value> states) {
   return found;
 }
 
-// An array that no object points to may be under construction.
-bool may_be_root(Value object, bool is_pointed_to) {
-  return object.kind() <= (is_pointed_to ? Kind::Array : Kind::Function) &&
-         object.header().pointer_count() > 0;
+// Only fields are led to a placeholder. A stack goes on with the object that it points to, and so would keep
+// the whole portion here. A Cell's array is mutable.
+bool may_be_root(const heap::Sighting& seen, bool is_in_state) {
+  return seen.depth > 0 && seen.object.kind() <= (is_in_state ? Kind::Function : Kind::Array) &&
+         seen.object.header().pointer_count() > 0;
 }
 
 // What was first reached through one object, cut short near the usual size, or at a Cell, whose contents no
@@ -94,8 +95,7 @@ std::vector<Extent> find_extents(Tables& tables, size_t usual_bytes) {
     const bool is_in_state = std::exchange(follows_state, machine::is_state(object));
     if (follows_state) states.push_back(object);
     if (tables.heap.is_young(object)) return;
-    if (!open && may_be_root(object, seen.depth > 0 && !is_in_state) &&
-        !fixed_before.contains(seen.former.object()))
+    if (!open && may_be_root(seen, is_in_state) && !fixed_before.contains(seen.former.object()))
       open = {seen, offset_bytes};
     if (open) open->add(seen);
     offset_bytes += object.header().words() * kWordBytes;

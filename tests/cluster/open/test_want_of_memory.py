@@ -169,3 +169,11 @@ def test_k25_a_deposit_makes_no_second_copy_of_the_heap(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=256M")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 14_000_000)
     assert max(peak_bytes(cluster, "node0"), peak_bytes(cluster, "node1")) <= (256 + 128) << 20
+
+
+def test_core_36_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster):
+    cluster = make_cluster(3, "--threads=1", "--node-memory=48M")
+    words = [PROGRAMS / "TwoShelves.hs", "--", 25, 50, 1]
+    job = cluster.submit("--time-limit=140", *words)
+    assert cluster.ok("result", "--wait", job) == cluster.ok("eval", "--memory=256M", *words)
+    assert 0 < cluster.status(job)["stats"]["deposited_bytes"] < 75 << 20
