@@ -45,7 +45,7 @@ class Spreader {
     if (value.is_evaluated()) pending_.emplace_back(value, positions_.add(value.header(), parent, field));
 
     Placeholder* record = tables_.placeholders.of(value);
-    if (record == nullptr || record->is_lent()) return;
+    if (record == nullptr || record->has_fixed_route()) return;
     Value first = record->route();
     Value second = positions_.route_to(parent, field);
     // A repair counts its way along the route, so what it has tried stays in front.

@@ -142,6 +142,8 @@ struct Placeholder {
   // Whether its source is known to have it evaluated.
   [[nodiscard]] bool is_ready() const { return role == Role::Value && !is_lazy; }
   [[nodiscard]] bool is_lent() const { return role == Role::Loan || role == Role::Spark; }
+  // Its first anchor is taken for the thunk itself, with no path, so no other way may be added to its route.
+  [[nodiscard]] bool has_fixed_route() const { return is_lent() || role == Role::Overrun; }
   // Whether a cycle of waits through it may be its own fault, and not the program's.
   [[nodiscard]] bool is_detour() const { return failures > 0 || role == Role::Overrun; }
   // Whether it goes past its holder, to a node that need not have kept the value. See Note [Shortcuts].
@@ -205,7 +207,10 @@ class Placeholders {
   // Gives null if it has no members.
   std::shared_ptr<Frontier> add_frontier(Frontier frontier);
 
-  void set_route(Placeholder& record, Value route) { machine_.heap().write(record.remote.pointer(0), route); }
+  // Does nothing to one whose route is fixed.
+  void set_route(Placeholder& record, Value route) {
+    if (!record.has_fixed_route()) machine_.heap().write(record.remote.pointer(0), route);
+  }
   // Releases the hold that it had.
   void set_hold(Placeholder& record, PeerId holder, Address held);
   // For a mention in a packet. One of something thought to be known comes without a hold, so it asks for one.
