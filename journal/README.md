@@ -209,6 +209,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Deleting during a backup filled the disk](bug-shrinking-under-a-reader.md)
 - [NTP's correction of a clock passed for a snapshot](bug-slewed-clock.md)
 - [A full btrfs disk, or a quota, stopped reading and deleting](bug-hidden-fullness.md)
+- [An evaluation that was set aside took a spark's result for its own](bug-sighted-overruns.md)
 - [Surrogates passed as UTF-8](bug-surrogates.md)
 - [A pattern synonym's builder and its pattern had unrelated types](bug-synonym-signature.md)
 - [The compiler copied a shared constant into every item of a table](bug-tables-unfolded.md)

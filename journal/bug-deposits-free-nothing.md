@@ -1,6 +1,6 @@
 # A deposit freed nothing
 
-Cases: core-32, core-35, core-36, and core-33, which is **still open**. Testers of the core found them, all models.
+Cases: core-32, core-36, core-35, of which **a part is open**, and core-33, which is **still open**. Testers of the core found them, all models.
 
 ## Long bytes (core-32)
 
@@ -28,6 +28,9 @@ Cases: core-32, core-35, core-36, and core-33, which is **still open**. Testers 
 
 **Test.** `Deposits.LongUnboxedArraysThatComeBackAreNotDepositedAgain`.
 
+**Left.** The case's own job, whose rows are in a lazy boxed array, passed with this fix and fails again with the one for core-36, as it did before any of them. It passes if the rows are in a list,
+are short, or are read once. Why was not found. `test_core_35_*` is expected to fail.
+
 ## A portion that a stack pointed to (core-36)
 
 **How it showed.** Two arrays of rows, of 25 and 50 MB, failed for memory on three nodes of 48M. The first array was deposited again and again, until the other nodes were full.
@@ -35,9 +38,9 @@ Cases: core-32, core-35, core-36, and core-33, which is **still open**. Testers 
 **Cause.** The portion began at the array's box, which a stack pointed to. Only fields are led to a placeholder, so the stack kept all of it. The fault was old, and the jobs had passed with
 up to three times the deposits. Once receivers collected less often, as part of the fix for K25, they failed.
 
-**Fix.** No portion begins at an object that is first reached from a root. One that a field leads to first, and a stack too, is still a second way in, as below.
+**Fix.** No portion begins at an object that is first reached from a root, nor at the array right below it. One that a field leads to first, and a stack too, is still a second way in, as below.
 
-**What failed.** Letting receivers collect as before.
+**What failed.** Letting receivers collect as before. And sparing only the box: the array then left whole, and five of six jobs that read it again and again failed. With both spared, all six pass.
 
 | Of 24 such jobs on four nodes | Failed | Most deposited, MiB |
 | --- | --- | --- |

@@ -45,9 +45,10 @@ Objects fixed_objects(Tables& tables, std::span<const Value> states) {
 }
 
 // Only fields are led to a placeholder. A stack goes on with the object that it points to, and so would keep
-// the whole portion here. A Cell's array is mutable.
-bool may_be_root(const heap::Sighting& seen, bool is_in_state) {
-  return seen.depth > 0 && seen.object.kind() <= (is_in_state ? Kind::Function : Kind::Array) &&
+// the whole portion here. An array stays, and its elements can move, if it is in use: a Cell's is mutable,
+// and one that a stack's object holds would be fetched back whole.
+bool may_be_root(const heap::Sighting& seen, bool is_in_use) {
+  return seen.depth > 0 && seen.object.kind() <= (is_in_use ? Kind::Function : Kind::Array) &&
          seen.object.header().pointer_count() > 0;
 }
 
@@ -88,14 +89,14 @@ std::vector<Extent> find_extents(Tables& tables, size_t usual_bytes) {
     open.reset();
   };
   size_t offset_bytes = 0;
-  bool follows_state = false;
+  bool follows_user = false;
   tables.heap.survey([&](const heap::Sighting& seen) {
     const Value object = seen.object;
     if (open && !open->takes(seen, usual_bytes)) close();
-    const bool is_in_state = std::exchange(follows_state, machine::is_state(object));
-    if (follows_state) states.push_back(object);
+    const bool is_in_use = std::exchange(follows_user, machine::is_state(object) || seen.depth == 0);
+    if (machine::is_state(object)) states.push_back(object);
     if (tables.heap.is_young(object)) return;
-    if (!open && may_be_root(seen, is_in_state) && !fixed_before.contains(seen.former.object()))
+    if (!open && may_be_root(seen, is_in_use) && !fixed_before.contains(seen.former.object()))
       open = {seen, offset_bytes};
     if (open) open->add(seen);
     offset_bytes += object.header().words() * kWordBytes;

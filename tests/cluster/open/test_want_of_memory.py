@@ -171,9 +171,15 @@ def test_k25_a_deposit_makes_no_second_copy_of_the_heap(make_cluster):
     assert max(peak_bytes(cluster, "node0"), peak_bytes(cluster, "node1")) <= (256 + 128) << 20
 
 
-def test_core_36_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster):
+@pytest.mark.parametrize("passes", [1, 20])
+def test_core_36_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, passes):
     cluster = make_cluster(3, "--threads=1", "--node-memory=48M")
-    words = [PROGRAMS / "TwoShelves.hs", "--", 25, 50, 1]
+    words = [PROGRAMS / "TwoShelves.hs", "--", 25, 50, passes]
     job = cluster.submit("--time-limit=140", *words)
     assert cluster.ok("result", "--wait", job) == cluster.ok("eval", "--memory=256M", *words)
     assert 0 < cluster.status(job)["stats"]["deposited_bytes"] < 75 << 20
+
+
+@known_bug("core-35", "the long rows of a lazy array are not all freed when they leave again", sometimes=True)
+def test_core_35_an_array_of_long_rows_outgrows_its_node_and_is_read_again(make_cluster):
+    run_as_under_eval(make_cluster(8, "--threads=1", "--node-memory=48M"), "LongRows", 320, 10)
