@@ -182,4 +182,4 @@ def test_core_36_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, p
 
 @known_bug("core-35", "the long rows of a lazy array are not all freed when they leave again", sometimes=True)
 def test_core_35_an_array_of_long_rows_outgrows_its_node_and_is_read_again(make_cluster):
-    run_as_under_eval(make_cluster(8, "--threads=1", "--node-memory=48M"), "LongRows", 320, 10)
+    run_as_under_eval(make_cluster(8, "--threads=1", "--node-memory=48M"), "LongRows", 1, 320, 256, 10)
