@@ -38,7 +38,7 @@ are short, or are read once. Why was not found. `test_core_35_*` is expected to 
 **Cause.** The portion began at the array's box, which a stack pointed to. Only fields are led to a placeholder, so the stack kept all of it. The fault was old, and the jobs had passed with
 up to three times the deposits. Once receivers collected less often, as part of the fix for K25, they failed.
 
-**Fix.** No portion begins at an object that is first reached from a root, nor at the array right below it. One that a field leads to first, and a stack too, is still a second way in, as below.
+**Fix.** No portion begins at an object that is first reached from a root, nor at the array right below it, unless that object is a thunk. One that a field leads to first, and a stack too, is still a second way in, as below.
 
 **What failed.** Letting receivers collect as before. And sparing only the box: the array then left whole, and five of six jobs that read it again and again failed. With both spared, all six pass.
 
@@ -52,6 +52,10 @@ up to three times the deposits. Once receivers collected less often, as part of 
 **Cost.** One more object stays behind.
 
 **Test.** `test_core_36_what_a_stack_points_to_is_not_deposited_in_vain`.
+
+**Afterwards.** Sparing the array below a thunk too kept every table of a `forM` at home (core-37, fixed). The same tables in a reversed list still fail after one deposit (core-38, **open**):
+in 12 of 12 runs, against 2 of 12 before the fixes on this page. Its cause was not found. Of a tester's 46 shapes of data, 26 passed with those fixes and 17 without, so they stay.
+`test_core_37_core_38_*` has both.
 
 ## Second links (core-33)
 

@@ -25,3 +25,5 @@ Of 180,000 seeds from 31000000, at ff56fb5 and 122301f, none gave a wrong answer
 | 31012142 | The same shape passed the limit on a crowded machine. Without the limit, it ends with the right answer in 27 s |
 | 32007049 | `shapes trie loop` finished a thunk twice, as [a program that loops may](bug-overrun-behind-thunks.md#a-seed-that-is-not-explained) |
 | 31212288, 31216814 | `shapes stream 12000`, on nodes of 224K, started again with no fault. In the first, a node went on serving its stream during a deposit, and so stayed over its limit. The second fails at 486800d too. No fix was tried |
+
+Of 100,000 seeds from 62000000, at 0876c61, with 165,813 faults, two passed the limit on a crowded machine: 62003854 and 62044588. No other failed.

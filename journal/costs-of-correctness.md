@@ -8,7 +8,8 @@ Figures are medians, with ranges. The programs were chosen before any was timed.
     bench/run.py NAME... --no-ghc --runs 1 --timeout 15 --threads 32
     bench/run.py NAME... --no-ghc --runs 1 --timeout 15 --nodes 8x4
 
-Two later fixes, to repairs and to deposits, were not timed. These runs have neither.
+A second series, at `0876c61`, took 39.3 s in all (37.0 to 39.7) against 35.3 (34.0 to 44.3). There a trivial job took 21.1 ms against 17.7, and `cluster up` 72 ms against 46.
+Undoing [one change to the optimiser](bug-cheap-list-kept.md) came after both.
 
 ## One node of 32 threads
 

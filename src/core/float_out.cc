@@ -3,9 +3,8 @@
 //   \x -> ... let t = e in b ...   =>   let t = e in \x -> ... b ...      if e does not use x, and may loop
 //
 // A scrutinee or an alternative floats in the same way, and so do the cheap bindings that e needs. A list
-// from the library stays if it is used once, and is cheap or will fuse; so does any plain list that is
-// folded. This runs only on the program's own code, which has no effects to move: before inlining, and again
-// when the program's own functions and the combinators have been inlined.
+// from the library stays if it is used once, and is cheap or will fuse. This runs before inlining, and only
+// on the program's own code, which has no effects to move.
 //
 // It runs once more when results have been unboxed. Then only a call of one of the program's own functions
 // floats, if it gives a number, which cannot leak. A loop's last call stays, since it runs once anyway.
@@ -13,7 +12,6 @@
 #include "core/dependencies.h"
 #include "core/long_work.h"
 #include "core/passes.h"
-#include "core/plain_lists.h"
 #include "core/terms.h"
 #include "core/traverse.h"
 
@@ -38,17 +36,17 @@ bool repeats(const Expr* lambda, const Var* name) {
 
 class Floater {
  public:
-  enum class Stage : uint8_t { First, Second, Late };
+  enum class Stage : uint8_t { Early, Late };
 
   Floater(Program& program, Stage stage) : program_(program), work_(program), stage_(stage) {}
 
   void run() {
-    if (stage_ != Stage::Late) note_globals();
+    if (stage_ == Stage::Early) note_globals();
     for (size_t i = program_.globals.size(); i-- > 0;) {
       const auto [var, value] = program_.globals[i];
       if (var->is_library) continue;
       floor_ = value->kind == Kind::Lam && repeats(value, nullptr) ? 0 : 1;
-      if (stage_ != Stage::Late) note_folded_lists(value);
+      if (stage_ == Stage::Early) note_folded_lists(value);
       plan(value, floor_, floor_);
       floated_.assign(floor_ + 1, {});
       if (value->kind == Kind::Lam) {
@@ -80,7 +78,6 @@ class Floater {
       for (const auto& [var, value] : group.bindings) {
         known_[var].folds_list = folds_list(var, value);
         known_[var].function = value->kind == Kind::Lam ? value : nullptr;
-        if (!group.is_recursive) plain_lists_.note({var, value});
       }
     }
   }
@@ -97,10 +94,7 @@ class Floater {
     for_each_node(expr, [&](const Expr* node) {
       if (node->kind != Kind::App || head_of(node) == nullptr || !known_[head_of(node)].folds_list) return;
       for (const Expr* arg : node->args) {
-        if (arg->kind != Kind::Var) continue;
-        is_folded_[arg->var] = true;
-        is_consumed_[arg->var] =
-            head_of(node)->role == Role::Foldr || head_of(node)->name.starts_with("Data.Foldable.");
+        if (arg->kind == Kind::Var) is_folded_[arg->var] = true;
       }
     });
   }
@@ -108,33 +102,17 @@ class Floater {
   // A list that is used once is not kept if it will fuse, or if making an item costs no more than reading
   // one.
   bool is_better_remade(const Var* var, const Expr* value) {
-    if (var->usage.count != 1 || var->usage.is_repeated) return false;
-    if (work_.makes_list(value)) return is_folded_[var] || !has_costly_items(value);
-    if (!is_consumed_[var]) return false;
-    // What `f . g $ xs` makes is seen only once the combinator is gone, so the second stage decides.
-    return plain_lists_.is_plain(value) ||
-           (stage_ == Stage::First && calls_combinator(value) && plain_lists_.only_maps_and_filters(value) &&
-            takes_only_numbers(value));
-  }
-
-  bool has_costly_items(const Expr* value) {
-    bool found = false;
+    if (var->usage.count != 1 || var->usage.is_repeated || !work_.makes_list(value)) return false;
+    bool has_costly_items = false;
     for_each_node(value, [&](const Expr* node) {
       if (node->kind != Kind::Var) return;
       const Known& known = known_[node->var];
-      found |= node->var->is_global
-                   ? work_.may_loop(node->var) && !work_.makes_list(node) && node->var->role == Role::None
-                   : known.let != nullptr && known.let->bindings[0].value->kind == Kind::Lam;
+      has_costly_items |=
+          node->var->is_global
+              ? work_.may_loop(node->var) && !work_.makes_list(node) && node->var->role == Role::None
+              : known.let != nullptr && known.let->bindings[0].value->kind == Kind::Lam;
     });
-    return found;
-  }
-
-  bool calls_combinator(const Expr* expr) {
-    while (is_let(expr)) expr = expr->body;
-    const Var* head = head_of(expr);
-    const Expr* function =
-        head != nullptr && head->is_global && head->is_library ? known_[head].function : nullptr;
-    return function != nullptr && is_combinator(function);
+    return is_folded_[var] || !has_costly_items;
   }
 
   bool is_worth_floating(const Var* var, const Expr* value) {
@@ -299,21 +277,17 @@ class Floater {
 
   Program& program_;
   LongWork work_;
-  PlainLists plain_lists_{work_};
   Stage stage_;
   VarTable<Known> known_;
   VarTable<bool> is_number_;
   VarTable<bool> is_folded_;
-  VarTable<bool>
-      is_consumed_;  // By a comprehension or a fold, and not by such as `zip`, which GHC may not fuse.
   Level floor_ = 0;  // Level 0 is the top. Nothing leaves a constant for it, to live as long as the job.
   std::vector<std::vector<Binding>> floated_;  // By the level that they go to.
 };
 
 }  // namespace
 
-void float_out(Program& program) { Floater(program, Floater::Stage::First).run(); }
-void float_out_again(Program& program) { Floater(program, Floater::Stage::Second).run(); }
+void float_out(Program& program) { Floater(program, Floater::Stage::Early).run(); }
 void float_numbers(Program& program) { Floater(program, Floater::Stage::Late).run(); }
 
 }  // namespace lazuli::core

@@ -37,7 +37,7 @@ class Pipeline {
     run("invariants", find_hidden_invariants);
     simplify_once(Phase::Own);
     run("float-in", float_in);
-    run("float-out", float_out_again);
+    run("float-out", float_out);
   }
 
   void fuse() {

@@ -23,7 +23,6 @@ void split_definitions(Program& program);     // Likewise.
 bool precompute_constants(Program& program);  // Says whether anything changed.
 void normalise(Program& program);
 void float_out(Program& program);                                  // *
-void float_out_again(Program& program);                            // * Once the combinators are inlined.
 void float_numbers(Program& program);                              // *
 void find_hidden_invariants(Program& program);                     // *
 void float_in(Program& program);                                   // *

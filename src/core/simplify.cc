@@ -32,6 +32,20 @@ bool moves_to_its_occurrence(const Var* var, const Expr* value) {
   return !usage.is_repeated || (usage.fewest_args >= value->params.size() && !is_loop_exit(var));
 }
 
+// Such as `flip` or `(.)`: it only applies its parameters to each other.
+bool is_combinator(const Expr* value) {
+  constexpr size_t kMostSize = 20;
+  if (value->kind != Kind::Lam || code_size(value, kMostSize) > kMostSize) return false;
+  bool is_plain = true;
+  for_each_node(value, [&](const Expr* node) {
+    is_plain = is_plain && (node->kind == Kind::Var ? !node->var->is_global
+                                                    : node->kind == Kind::Lam || node->kind == Kind::App ||
+                                                          node->kind == Kind::Let);
+    for (const Var* param : node->params) is_plain = is_plain && !param->is_one_shot && !param->is_action;
+  });
+  return is_plain;
+}
+
 // The box that some result of `expr` is seen to be.
 const Constructor* result_box(const Expr* expr) {
   if (expr->kind == Kind::Con) return is_box(expr->constructor) ? expr->constructor : nullptr;

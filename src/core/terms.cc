@@ -81,19 +81,6 @@ const Expr* unpacked_literal(const Expr* expr) {
   return literal->kind == Kind::Bytes ? literal : nullptr;
 }
 
-bool is_combinator(const Expr* value) {
-  constexpr size_t kMostSize = 20;
-  if (value->kind != Kind::Lam || code_size(value, kMostSize) > kMostSize) return false;
-  bool is_plain = true;
-  for_each_node(value, [&](const Expr* node) {
-    is_plain = is_plain && (node->kind == Kind::Var ? !node->var->is_global
-                                                    : node->kind == Kind::Lam || node->kind == Kind::App ||
-                                                          node->kind == Kind::Let);
-    for (const Var* param : node->params) is_plain = is_plain && !param->is_one_shot && !param->is_action;
-  });
-  return is_plain;
-}
-
 bool is_thunk(const Binding& binding) {
   return !is_value(binding.value) && !is_atom(binding.value) && !binding.var->usage.is_join &&
          binding.var->inlining != Inlining::Never;

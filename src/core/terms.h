@@ -90,9 +90,6 @@ inline bool is_library_name(const Var* var, std::string_view name) {
 // It is library code for text, which is large and seldom takes much of a run. It is compiled for size.
 bool is_cold(const Var* global);
 
-// Such as `flip` or `(.)`: it only applies its parameters to each other.
-bool is_combinator(const Expr* value);
-
 // One that the optimiser may evaluate early.
 bool is_thunk(const Binding& binding);
 

@@ -93,7 +93,8 @@ std::vector<Extent> find_extents(Tables& tables, size_t usual_bytes) {
   tables.heap.survey([&](const heap::Sighting& seen) {
     const Value object = seen.object;
     if (open && !open->takes(seen, usual_bytes)) close();
-    const bool is_in_use = std::exchange(follows_user, machine::is_state(object) || seen.depth == 0);
+    const bool is_in_use =
+        std::exchange(follows_user, machine::is_state(object) || (seen.depth == 0 && object.is_evaluated()));
     if (machine::is_state(object)) states.push_back(object);
     if (tables.heap.is_young(object)) return;
     if (!open && may_be_root(seen, is_in_use) && !fixed_before.contains(seen.former.object()))

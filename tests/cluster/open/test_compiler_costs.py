@@ -50,8 +50,9 @@ main = do
     assert done.stdout == b"63\n63\n"
 
 
-@known_bug("user-61", "the list floats out of the loop, and is kept")
-@pytest.mark.parametrize("items", ["init [1 .. n + 1]", "tail (range (n + 1))", "take n . iterate (+ 1) $ 1"])
+@known_bug("user-56, user-61", "the list floats out of the loop, and is kept")
+@pytest.mark.parametrize("items", ["range n", "init [1 .. n + 1]", "tail (range (n + 1))",
+                                   "take n . iterate (+ 1) $ 1"])
 def test_user_61_a_cheap_list_that_a_loop_folds_is_not_kept(program, items):
     source = program(f"""
 range :: Int -> [Int]

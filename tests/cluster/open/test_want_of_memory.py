@@ -183,3 +183,9 @@ def test_core_36_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, p
 @known_bug("core-35", "the long rows of a lazy array are not all freed when they leave again", sometimes=True)
 def test_core_35_an_array_of_long_rows_outgrows_its_node_and_is_read_again(make_cluster):
     run_as_under_eval(make_cluster(8, "--threads=1", "--node-memory=48M"), "LongRows", 1, 320, 256, 10)
+
+
+@pytest.mark.parametrize("loop", [
+    "forM", pytest.param("foldM", marks=known_bug("core-38", "one deposit is made, and no more", sometimes=True))])
+def test_core_37_core_38_arrays_below_idle_thunks_leave_a_full_node(make_cluster, loop):
+    run_as_under_eval(make_cluster(4, "--threads=1", "--node-memory=48M"), "Summaries", loop, 60, 10000, seconds=140)
