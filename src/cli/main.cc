@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdio>
 
+#include "base/switch.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/logging.h"
@@ -108,6 +109,7 @@ int main(int argc, char** argv) {
       OPENSSL_INIT_NO_ATEXIT | OPENSSL_INIT_NO_ADD_ALL_CIPHERS | OPENSSL_INIT_NO_ADD_ALL_DIGESTS, nullptr);
   try {
     cli::start_command_log();
+    lazuli::Switch::check_environment();
     return cli::run({argv + 1, argv + argc});
   } catch (const std::exception& error) {
     return cli::report(error);
