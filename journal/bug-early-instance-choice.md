@@ -16,6 +16,4 @@ That fix at first waited even if the same predicate was solved outside the match
 
 **Cost.** Where nothing ever finds the type, the message now says that it is ambiguous.
 
-**Open** (user-63, found by a tester of these fixes, a model). Holding an incoherent choice back for a match's given also holds it back in a `let` under that match, where GHC does not.
-Of 3,025 generated functions, 84 differ from GHC, all with a `let`, and 39 of those had agreed before. Undoing the change would bring back the wrong choice with no `let`, so it stays. No further fix was tried.
-`test_user_63_*` is expected to fail.
+Waiting for a match's given has since given way to a refusal: see [incoherence](incoherence.md).

@@ -215,7 +215,10 @@ EvidenceList Inference::with_context(const Polytype& opened, Position position,
   EvidenceList parameters;
   const std::vector<Given> own = solver_.assume(opened.context, parameters, position, size_limit);
   givens_.insert(givens_.begin(), own.begin(), own.end());
+  const uint32_t outer_scope = store_.set_scope(level_);
+  if (opened.variables.empty() && own.empty()) store_.set_scope(outer_scope);
   body(opened.type);
+  store_.set_scope(outer_scope);
   defer(solver_.solve(std::exchange(wanted_, std::move(outer_wanted)), givens_, level_, module_));
   givens_.erase(givens_.begin(), givens_.begin() + std::ssize(own));
   return parameters;
@@ -224,7 +227,9 @@ EvidenceList Inference::with_context(const Polytype& opened, Position position,
 void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t outermost_use) {
   std::vector<Wanted> outer_wanted = std::exchange(wanted_, {});
   const uint32_t outer_use = std::exchange(outermost_use_, outermost_use);
+  const size_t first_contest = solver_.contests();
   ++level_;
+  const uint32_t outer_scope = store_.set_scope(level_);
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) open_variable(*variable);
   }
@@ -233,12 +238,14 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
         binding->is_simple() ? open_.at(binding->variables[0]).type : declared_polytype(*binding->pattern);
     check_binding(*binding, type != nullptr ? type : hole());
   }
+  store_.set_scope(outer_scope);
   // A pattern synonym is always generalised.
   const bool is_monomorphic = mono_local_binds_ && outermost_use_ < level_ && !is_matcher(*group[0]);
   outermost_use_ = std::min(outermost_use_, outer_use);
   // As in GHC, inferring a type chooses incoherent instances by what is known so far.
   std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_,
                                               is_monomorphic ? UINT32_MAX : 0);
+  if (!is_monomorphic) solver_.refuse_contests(first_contest, givens_, group[0]->position);
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) {
       if (is_monomorphic) solver_.lift(open_.at(variable).type, level_, binding->position);

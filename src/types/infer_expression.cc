@@ -407,12 +407,13 @@ void Inference::open_scope(const syntax::Pattern& pattern, const std::vector<Pre
   const std::vector<Given> own =
       solver_.assume(context, out_.annotation_parameters[&pattern], pattern.position);
   givens_.insert(givens_.begin(), own.begin(), own.end());
-  openings_.push_back({std::exchange(wanted_, {}), own.size()});
+  openings_.push_back({std::exchange(wanted_, {}), own.size(), store_.set_scope(level_)});
 }
 
 void Inference::close_existentials(size_t left_open) {
   for (; openings_.size() > left_open; openings_.pop_back(), --level_) {
     Opening& last = openings_.back();
+    store_.set_scope(last.outer_scope);
     defer(solver_.solve(std::exchange(wanted_, std::move(last.outer_wanted)), givens_, level_, module_));
     givens_.erase(givens_.begin(), givens_.begin() + static_cast<ptrdiff_t>(last.givens));
   }

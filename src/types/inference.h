@@ -48,6 +48,7 @@ class Inference {
   struct Opening {
     std::vector<Wanted> outer_wanted;
     size_t givens = 0;
+    uint32_t outer_scope = 0;
   };
 
   void local_bindings(const syntax::Declarations& declarations);

@@ -60,6 +60,19 @@ Instances::Instances(Environment& environment) : environment_(environment), stor
     if (!grow_context(*unsettled.front())) continue;
     std::ranges::copy(std::exchange(readers_[unsettled.front()], {}), std::back_inserter(unsettled));
   }
+  find_incoherent_classes();
+}
+
+void Instances::find_incoherent_classes() {
+  const auto is_incoherent = [&](const Predicate& needed) { return may_be_incoherent(*needed.type_class); };
+  for (bool again = std::ranges::any_of(instances_, &Instance::is_incoherent); std::exchange(again, false);) {
+    for (const Instance& instance : instances_) {
+      if (instance.is_incoherent || std::ranges::any_of(instance.head.context, is_incoherent) ||
+          std::ranges::any_of(environment_.superclasses(instance.predicate(), instance.position),
+                              is_incoherent))
+        again |= incoherent_.insert(instance.type_class).second;
+    }
+  }
 }
 
 std::vector<const Instance*> Instances::candidates(Predicate predicate, const syntax::Module& module) const {
@@ -108,6 +121,7 @@ Instances::Choice Instances::choose(Predicate predicate, Position position,
   if (best.instance == nullptr ? may_match : must_wait && !best.instance->is_incoherent)
     return {.is_open = true};
   best.is_hasty = may_match;
+  best.has_rivals = matching.size() > 1;
   for (const Instance* other : matching) {
     if (other == best.instance || other->is_incoherent || is_as_specific(*best.instance, *other)) continue;
     fail(position, "the instances at {} and at {} both give `{}`", to_text(best.instance->position),

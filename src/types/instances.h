@@ -52,6 +52,7 @@ class Instances {
     const Instance* instance = nullptr;
     std::vector<Type*> variables;  // The instance's. Null for one that only its context mentions.
     bool is_open = false;          // There is none yet, but there may be once more is known.
+    bool has_rivals = false;       // Other instances match too.
     bool is_hasty = false;         // It is incoherent: there may be another once more is known.
   };
 
@@ -61,6 +62,10 @@ class Instances {
   // Those whose last arguments could be the predicate's.
   [[nodiscard]] std::vector<const Instance*> candidates(Predicate predicate,
                                                         const syntax::Module& module) const;
+  // Whether two dictionaries of the class for one type may differ, through an incoherent instance.
+  [[nodiscard]] bool may_be_incoherent(const Entity& type_class) const {
+    return incoherent_.contains(&type_class);
+  }
   [[nodiscard]] const std::deque<Instance>& all() const { return instances_; }
 
   // All the library's positions share one.
@@ -74,6 +79,7 @@ class Instances {
   [[nodiscard]] bool is_generic(const Instance& instance) const;
   Type* wrapped_type(const Instance& instance);
   void borrow(Instance& instance, const syntax::TypeExpr* via);
+  void find_incoherent_classes();
   bool grow_context(Instance& instance);
   void require(Instance& instance, Predicate predicate, Position position, size_t depth = 0);
   [[nodiscard]] bool is_as_specific(const Instance& instance, const Instance& other) const;
@@ -83,6 +89,7 @@ class Instances {
   std::deque<Instance> instances_;
   absl::flat_hash_map<std::pair<const Entity*, const Entity*>, std::vector<const Instance*>> by_type_;
   absl::flat_hash_map<const Entity*, std::vector<const Instance*>> by_class_;
+  absl::flat_hash_set<const Entity*> incoherent_;
   // For each module, the user's modules whose instances it sees.
   absl::flat_hash_map<const syntax::Module*, absl::flat_hash_set<const syntax::Module*>> seen_;
   absl::flat_hash_map<const Entity*, const Instance*> generic_;  // By type: the derived instances of Generic.

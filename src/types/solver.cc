@@ -79,6 +79,7 @@ const Given* Solver::find(const std::vector<Given>& givens, Predicate predicate,
 }
 
 const Given* Solver::given_for(const Wanted& wanted, const std::vector<Given>& givens) {
+  if (instances_.may_be_incoherent(*wanted.predicate.type_class)) return outermost_given(wanted, givens);
   const Given* inner =
       wanted.left_behind != nullptr ? find(*wanted.left_behind, wanted.predicate, wanted.position) : nullptr;
   return inner != nullptr ? inner : find(givens, wanted.predicate, wanted.position);
@@ -102,7 +103,6 @@ std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector
 }
 
 std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, Care care) {
-  hasty_.clear();
   for (bool again = true; again;) {
     const size_t improvements = improvements_;
     std::vector<Wanted> reduced;
@@ -113,12 +113,6 @@ std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector
     wanted = std::move(reduced);
     improve_each_other(wanted);
     again = improvements_ != improvements;
-    // As in GHC, a choice that is made outside a match serves inside it too, whatever its givens may become.
-    for (Wanted& one : wanted) {
-      if (one.left_behind == nullptr || find(hasty_, one.predicate, one.position) == nullptr) continue;
-      one.left_behind = nullptr;
-      again = true;
-    }
   }
   return wanted;
 }
@@ -136,7 +130,9 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
       improve(one, givens);
     }
   }
+  note_contests(wanted, left_behind != nullptr ? *left_behind : givens);
   if (const Given* given = given_for(wanted, givens)) {
+    if (depth > 0) note_proof(wanted, parts_by_given_, by_instance_);
     *evidence = *given->evidence;
     return;
   }
@@ -152,13 +148,12 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
   if (choice.instance == nullptr && !choice.is_open && !may_be_given) refuse_if_hopeless(wanted);
   const bool may_be_left_behind = left_behind != nullptr && std::ranges::any_of(*left_behind, may_be_it);
   const bool may_change = choice.is_hasty || may_be_given || may_be_left_behind;
-  // As in GHC, a given that may fit holds back an incoherent choice even after its scope has ended.
-  const bool has_rival = may_be_given || (choice.is_hasty && may_be_left_behind);
-  if (choice.instance == nullptr || (has_rival && care == Care::WaitForGivens) ||
+  if (choice.instance == nullptr || (may_be_given && care == Care::WaitForGivens) ||
       (may_change && waits_for_outside(wanted, level_)))
     return out.push_back(wanted);
 
-  if (choice.is_hasty && left_behind == nullptr) hasty_.push_back({predicate});
+  if (choice.has_rivals) refuse_if_late(wanted);
+  note_proof(wanted, by_instance_, parts_by_given_);
   evidence->kind = Evidence::Kind::Instance;
   evidence->instance = choice.instance;
   for (const Predicate& needed : choice.instance->head.context) {
@@ -339,6 +334,7 @@ std::vector<Wanted> Solver::solve(const std::vector<Wanted>& wanted, const std::
     if (!has_outer) refuse_ambiguous(one);
     lift(deferred.emplace_back(one).predicate.type, level, one.position);
   }
+  if (level <= 1 && deferred.empty()) forget_choices();
   if (!deferred.empty() && !givens.empty()) {
     const std::vector<Given>& kept = left_behind_.emplace_back(givens);
     for (Wanted& one : deferred) {

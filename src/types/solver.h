@@ -6,7 +6,7 @@
 //   deferred    to the enclosing binding, if all its variables belong there, or it has Unknowns and they do;
 //   defaulted   if it is on an unknown type that nothing outside can determine (section 4.3.4 of the Report);
 //   refused     otherwise, unless it has an outer Unknown to wait for.
-// The methods for Coercible are in coercion.cc.
+// The methods for Coercible are in coercion.cc, and those for INCOHERENT instances in incoherence.cc.
 #pragma once
 
 #include <deque>
@@ -48,6 +48,10 @@ class Solver {
   // outside `level` waits for them, if they could lead to a given or to another instance.
   std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, uint32_t level);
 
+  // For a binding whose type has been inferred since contests() gave `first`. See Note [Incoherence].
+  void refuse_contests(size_t first, const std::vector<Given>& around, Position binding) const;
+  [[nodiscard]] size_t contests() const { return contests_.size(); }
+
   // Leaves the type's Unknowns to the binding around that of `level`.
   void lift(Type* type, uint32_t level, Position position);
 
@@ -60,6 +64,18 @@ class Solver {
 
  private:
   enum class Care : uint8_t { WaitForGivens, UseInstances };  // If a given may turn out to be what is wanted.
+
+  // A given that may fit a predicate for which there is also an instance, which may be another dictionary.
+  struct Contest {
+    const Evidence* given = nullptr;
+    Position position;
+  };
+
+  void note_contests(const Wanted& wanted, const std::vector<Given>& givens);
+  void refuse_if_late(const Wanted& wanted);
+  void note_proof(const Wanted& wanted, std::vector<Given>& alike, const std::vector<Given>& others);
+  void forget_choices();
+  const Given* outermost_given(const Wanted& wanted, const std::vector<Given>& givens);
 
   Wanted want_part(const Wanted& whole, Predicate part);  // Its evidence is the next part of the whole's.
   std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, Care care);
@@ -95,9 +111,11 @@ class Solver {
   const Entity* coercible_ = environment_.modules().builtin_type("Coercible");
   Roles roles_{environment_};
   std::vector<Wanted> goals_;  // That led to the one which is being reduced, by depth.
-  std::vector<Given>
-      hasty_;           // What this reduction has given an incoherent choice, outside any givens left behind.
-  uint32_t level_ = 0;  // As `reduce` was last given it.
+  uint32_t level_ = 0;         // As `reduce` was last given it.
+  std::vector<Contest> contests_;
+  // How predicates that may be incoherent were solved in this top-level binding.
+  std::vector<Given> by_instance_;
+  std::vector<Given> parts_by_given_;  // Of an instance's context.
   std::deque<Evidence> evidence_;
   std::deque<std::vector<Given>> left_behind_;
   size_t improvements_ = 0;  // By functional dependencies.

@@ -154,6 +154,8 @@ class TypeStore::Walk {
   }
 
   Outcome link(Type* unknown, Type* type) {
+    const bool is_late =
+        unknown->level < store_.scope_ && (type->kind != Kind::Unknown || type->level < store_.scope_);
     if (is_polytype(type)) return Outcome::Polymorphic;
     if (!kinds_agree(unknown, type)) return Outcome::OtherKind;
     Outcome outcome = Outcome::Unified;
@@ -169,7 +171,9 @@ class TypeStore::Walk {
         variable->level = unknown->level;
       }
     });
-    if (outcome == Outcome::Unified) unknown->link = type;
+    if (outcome != Outcome::Unified) return outcome;
+    unknown->link = type;
+    if (is_late) store_.late_.push_back(type);
     return outcome;
   }
 
@@ -304,6 +308,13 @@ void TypeStore::for_each_variable(Type* type, absl::FunctionRef<void(Type*)> vis
   Walk(*this, position).for_each_leaf(type, [&](Type* leaf) {
     if (leaf->kind <= Kind::Bound) visit(leaf);
   });
+}
+
+bool TypeStore::may_be_late(Type* type, Position position) {
+  type = follow(type);
+  return std::ranges::any_of(late_, [&](Type* late) { return equal(late, type, position); }) ||
+         (type->kind == Kind::App &&
+          (may_be_late(type->function, position) || may_be_late(type->argument, position)));
 }
 
 }  // namespace lazuli::types

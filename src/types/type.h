@@ -144,6 +144,12 @@ class TypeStore {
   // Passes over each Quantified.
   void for_each_variable(Type* type, absl::FunctionRef<void(Type*)> visit, Position position);
 
+  // An Unknown from outside this level is found late from now on: see Note [Incoherence]. Gives the last one.
+  uint32_t set_scope(uint32_t level) { return std::exchange(scope_, level); }
+  // Whether a part of the type equals what any was found to be since forget_late().
+  bool may_be_late(Type* type, Position position);
+  void forget_late() { late_.clear(); }
+
  private:
   class Walk;
 
@@ -151,6 +157,8 @@ class TypeStore {
 
   std::deque<Type> types_;
   absl::flat_hash_map<const Entity*, Type*> kinds_;
+  uint32_t scope_ = 0;
+  std::vector<Type*> late_;
   Type* arrow_;
   Type* any_kind_ = unknown(0);
   Type* forall_ = add({.kind = Type::Kind::Forall, .has_forall = true});
