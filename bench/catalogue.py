@@ -1,4 +1,4 @@
-"""The workloads that bench/workloads/*.json describe."""
+"""The workloads that the manifests of a folder describe."""
 
 import json
 from dataclasses import dataclass
@@ -12,6 +12,7 @@ SIZES = ("small", "medium", "large", "huge")
 class Size:
     args: list[str]
     expected: str
+    stdin: Path | None = None
 
 
 @dataclass(frozen=True)
@@ -22,12 +23,13 @@ class Workload:
     sizes: dict[str, Size]
 
 
-def workloads() -> dict[str, Workload]:
-    """Every workload, by name."""
-    return {
-        entry["name"]: Workload(
-            entry["name"], entry["kind"], FOLDER / entry["dir"] / "Main.hs",
-            {name: Size(size["args"], size["expected"]) for name, size in entry["sizes"].items()})
-        for manifest in sorted(FOLDER.glob("*.json"))
-        for entry in json.loads(manifest.read_text())
-    }
+def workloads(folder: Path = FOLDER) -> dict[str, Workload]:
+    """Every workload, by name. An entry's folder is by default its name, and its kind the name of the set."""
+    found = {}
+    for manifest in sorted(folder.glob("*.json")):
+        for entry in json.loads(manifest.read_text()):
+            home = folder / entry.get("dir", entry["name"])
+            sizes = {name: Size(size["args"], size["expected"], home / size["stdin"] if size.get("stdin") else None)
+                     for name, size in entry["sizes"].items()}
+            found[entry["name"]] = Workload(entry["name"], entry.get("kind", folder.name), home / "Main.hs", sizes)
+    return found

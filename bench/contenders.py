@@ -27,6 +27,10 @@ class Failure(Exception):
     """A run failed, took too long or printed the wrong answer."""
 
 
+class TooSlow(Failure):
+    """A run was stopped at its time limit."""
+
+
 @dataclass(frozen=True)
 class Sample:
     seconds: float
@@ -46,18 +50,19 @@ class Case:
     def time(self, command: Command, timeout_s: float | None = None) -> tuple[float, str]:
         """Runs a command that must print the answer. Returns its time and its standard error."""
         start = time.perf_counter()
-        done = call(command, timeout_s or self.timeout_s)
+        done = call(command, timeout_s or self.timeout_s, self.workload.sizes[self.size].stdin)
         seconds = time.perf_counter() - start
         if done.stdout != self.workload.sizes[self.size].expected:
             raise Failure(f"WRONG ANSWER: {done.stdout[:200]!r}")
         return seconds, done.stderr
 
 
-def call(command: Command, timeout_s: float = 600) -> subprocess.CompletedProcess[str]:
+def call(command: Command, timeout_s: float = 600, stdin: Path | None = None) -> subprocess.CompletedProcess[str]:
     try:
-        done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=timeout_s)
+        with open(stdin or os.devnull, "rb") as source:
+            done = subprocess.run(command, stdin=source, capture_output=True, text=True, timeout=timeout_s)
     except subprocess.TimeoutExpired:
-        raise Failure(f"no answer in {timeout_s:.0f} s") from None
+        raise TooSlow(f"no answer in {timeout_s:.0f} s") from None
     if done.returncode != 0:
         raise Failure(f"exit code {done.returncode}: {done.stderr.strip()[-500:]}")
     return done
@@ -170,7 +175,7 @@ class Ghc(Contender):
             flags.append("-threaded")
             options.append(f"-N{self.cores}")
         main = case.workload.main
-        program = self.scratch / "ghc" / "".join([main.parent.name, *flags])
+        program = self.scratch / "ghc" / "".join([main.parent.parent.name, "-", main.parent.name, *flags])
         if not program.exists():
             program.parent.mkdir(exist_ok=True)
             call(["ghc", "-O2", "-rtsopts", *flags, f"-i{main.parent}:{GHC_MODULES}", "-outputdir", f"{program}.d",
