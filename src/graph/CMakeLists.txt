@@ -1,2 +1,2 @@
 find_library(ZSTD_LIBRARY zstd REQUIRED)
-lazuli_component(graph lazuli_machine lazuli_net absl::flat_hash_map absl::inlined_vector spdlog::spdlog ${ZSTD_LIBRARY})
+lazuli_component(graph lazuli_machine lazuli_net lazuli_policy absl::flat_hash_map absl::inlined_vector spdlog::spdlog ${ZSTD_LIBRARY})

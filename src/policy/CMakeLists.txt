@@ -1,0 +1,1 @@
+lazuli_component(policy lazuli_base)
