@@ -5,11 +5,10 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include <ctime>
-
 #include "base/descriptor.h"
 #include "net/stop_signals.h"
 #include "replica/child_compiler.h"
+#include "replica/pulse.h"
 #include "store/records/sqlite_disk.h"
 #include "store/replica.h"
 
@@ -18,13 +17,6 @@ namespace {
 
 constexpr Duration kCountersInterval = 1s;
 constexpr Duration kFlushLimit = 200ms;
-
-// NTP corrects a machine's time by changing the speed of every other clock, by up to a tenth.
-Time unadjusted_now() {
-  timespec time{};
-  clock_gettime(CLOCK_MONOTONIC_RAW, &time);
-  return Time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
-}
 
 // Two replicas that shared a folder would count one copy twice.
 Descriptor claim_folder(const std::filesystem::path& folder) {
@@ -73,10 +65,13 @@ void run_replica(const ReplicaOptions& options) {
   const auto unix_offset = [] {
     return std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch();
   };
-  const store::ReplicaSettings settings{.replicas = options.config.replicas,
-                                        .unix_offset = unix_offset,
-                                        .cluster = options.config.id.value_or(Hash()),
-                                        .fresh_now = unadjusted_now};
+  Pulse pulse(store::kLeastSnapshotTime);
+  const store::ReplicaSettings settings{
+      .replicas = options.config.replicas,
+      .unix_offset = unix_offset,
+      .cluster = options.config.id.value_or(Hash()),
+      .fresh_now = unadjusted_now,
+      .has_stood_still = [&pulse](Time since) { return pulse.has_stopped_since(since); }};
   store::Replica replica(*transport, settings, disk, compiler);
   spdlog::info("{} listens at {}", options.name, options.listen.str());
 

@@ -26,7 +26,8 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
               }),
       vetting_(
           rpc_, peers_, ledger_, random_,
-          settings.fresh_now ? settings.fresh_now : [this] { return executor_.now(); }),
+          settings.fresh_now ? settings.fresh_now : [this] { return executor_.now(); },
+          settings.has_stood_still),
       kinship_(executor_, peers_, vetting_, ledger_, settings.cluster),
       merger_(rpc_, peers_, vetting_, ledger_, settings.broken,
               [this](const Record& record) { dispatcher_.on_left_out(record); }),
@@ -44,6 +45,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
 
 void Replica::on_message(net::Message message, Time now) {
   executor_.set_now(now);
+  watch_clock();
   if (message.channel != net::Channel::kStore) throw Error("a replica speaks only the store's protocol");
   if (message.identity.is_member() && peers_.heard_from(message.from)) {
     merger_.hurry();
@@ -67,12 +69,18 @@ void Replica::on_peer_lost(const net::Peer& peer, Time now) {
 
 Time Replica::step(Time now) {
   executor_.set_now(now);
-  vetting_.watch_clock();
+  watch_clock();
   disk_.poll(now);
   compiler_.poll(now);
   const Time next = executor_.run(now);
   kinship_.require_own_folder();
   return std::min({next, disk_.next_poll(), compiler_.next_poll()});
+}
+
+void Replica::watch_clock() {
+  const uint64_t life = ledger_.life();
+  vetting_.watch_clock();
+  if (ledger_.life() != life) merger_.hurry();
 }
 
 Task<> Replica::handle(Incoming incoming) {

@@ -16,8 +16,9 @@ struct ReplicaSettings {
   std::vector<net::Address> replicas;
   std::function<Duration()> unix_offset;  // As in WallClock.
   Rule broken = Rule::kNone;
-  Hash cluster;                     // Its id.
-  std::function<Time()> fresh_now;  // As in Vetting. Without it, the time of the step.
+  Hash cluster;                               // Its id.
+  std::function<Time()> fresh_now;            // As in Vetting. Without it, the time of the step.
+  std::function<bool(Time)> has_stood_still;  // As in Vetting.
 };
 
 class Replica : public net::Process {
@@ -36,6 +37,7 @@ class Replica : public net::Process {
   [[nodiscard]] ReplicaCounters counters() const;
 
  private:
+  void watch_clock();
   Task<> handle(Incoming incoming);
   Task<Reply> answer_user(const net::Peer& from, const net::Identity& identity, Request& request);
   Task<Reply> answer_member(const net::Peer& from, Request& request);

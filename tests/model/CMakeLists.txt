@@ -1,6 +1,7 @@
 set(check ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${CMAKE_CURRENT_SOURCE_DIR}/store.pml)
 add_test(NAME model.store COMMAND ${check} 0)
-foreach(rule MAJORITY CONFIRM ECHO DENY_ONLY_WHEN_MERGED ADMIT_FROM_MAJORITY MERGED_ONLY_WHEN_WHOLE)
+foreach(rule MAJORITY CONFIRM ECHO DENY_ONLY_WHEN_MERGED ADMIT_FROM_MAJORITY MERGED_ONLY_WHEN_WHOLE
+             LIFE_AFTER_GAP)
   add_test(NAME model.store.without_${rule} COMMAND ${check} 1 NO_${rule})
 endforeach()
 

@@ -1,5 +1,6 @@
 /* One record in the store of docs/store.md: a write, a later read, merges, and any number of restarts and lost
- * disks. With one record, an old disk and an empty one are the same. Any message may be late or lost.
+ * disks. With one record, an old disk, an empty one and a snapshot are the same.
+ * Any message may be late or lost.
  * The record may be a job, a revocation or a tombstone: to admit a user, or to show a job, is to deny one of
  * those two. A replica whose disk is full may read a peer's log and leave the record out, and then serve: so
  * here a replica acknowledges and answers from its start.
@@ -52,6 +53,15 @@ inline restart(r) {
 #endif
 }
 
+/* A machine that is resumed from a snapshot with its memory finds a gap in its clock, and begins a new life as
+ * after a lost disk. Without that rule it would go on in a life that it believes to be merged. */
+inline go_back(r) {
+#ifndef NO_LIFE_AFTER_GAP
+  restart(r);
+#endif
+  stored[r] = 0
+}
+
 inline merge(r, peer) {
   if
   :: merged_from[r] & BIT(peer) -> stored[r] = stored[r] || stored[peer]
@@ -91,8 +101,7 @@ active [3] proctype replica() {
   :: d_step { restart(_pid) }
   :: d_step {
        amnesiac == NOBODY || amnesiac == _pid ->
-       restart(_pid);
-       stored[_pid] = 0;
+       go_back(_pid);
        amnesiac = _pid;
        assert(!acknowledged || stored[0] || stored[1] || stored[2])
      }

@@ -1,7 +1,6 @@
 """Faults of a replica's machine that need namespaces: a damaged disk that is also full, and a snapshot."""
 
 import pytest
-from known_bugs import known_bug
 from test_own_machine import PRINT, script  # noqa: F401
 
 
@@ -107,6 +106,5 @@ def test_record_9_nor_does_it_if_the_peer_that_remains_has_forgotten_its_old_run
     script("EARLY=false" + RESTART + SNAPSHOT.replace("merged later;", f"merged later; {steps};"))
 
 
-@known_bug("store-4", "a snapshot whose clock ran on cannot be told from a pause by a peer that heard nothing since")
 def test_store_4_nor_does_it_if_the_peer_that_remains_was_cut_off_throughout(script):  # noqa: F811
     script("EARLY=true" + SNAPSHOT)

@@ -22,8 +22,13 @@ uint64_t milliseconds_in(Duration duration) {
 }  // namespace
 
 Vetting::Vetting(Rpc& rpc, const Peers& peers, Ledger& ledger, std::mt19937_64& random,
-                 std::function<Time()> now)
-    : rpc_(rpc), peers_(peers), ledger_(ledger), random_(random), now_(std::move(now)) {
+                 std::function<Time()> now, std::function<bool(Time)> has_stood_still)
+    : rpc_(rpc),
+      peers_(peers),
+      ledger_(ledger),
+      random_(random),
+      now_(std::move(now)),
+      has_stood_still_(std::move(has_stood_still)) {
   begin_run();
 }
 
@@ -33,15 +38,29 @@ void Vetting::begin_run() {
   gaps_.clear();
 }
 
+void Vetting::begin_again() {
+  // The generator has gone back too, and would give the lives that were undone once more.
+  random_.seed(random_() ^ now_().time_since_epoch().count());
+  begin_run();
+  ledger_.begin_life();
+}
+
 Time Vetting::watch_clock() {
   const Time now = now_();
-  if (const Time last = std::exchange(watched_, now); now - last >= kLeastGap) {
+  const Time last = std::exchange(watched_, now);
+  if (now - last >= kLeastSnapshotTime && (!has_stood_still_ || has_stood_still_(last))) {
+    spdlog::warn(
+        "the replica has stood still for up to {:.1f} s, as if it were resumed from a snapshot, so it merges "
+        "from both peers again",
+        seconds(now - last));
+    begin_again();
+  } else if (now - last >= kLeastGap) {
     Greeting::Gap& gap = gaps_.emplace_back();
     gap.set_from_ms(milliseconds_in(last - began_));
     gap.set_until_ms(milliseconds_in(now - began_));
     if (gaps_.size() > kRememberedGaps) gaps_.pop_front();
   }
-  return now;
+  return watched_;
 }
 
 bool Vetting::counts(size_t replica) const {
@@ -104,8 +123,7 @@ bool Vetting::hear(size_t replica, const Greeting& greeting) {
   if (has_lost_time || std::ranges::count(greeting.your_ended_runs(), run_) != 0) {
     spdlog::warn(
         "this machine may have gone back to a snapshot, so the replica merges from both peers again");
-    begin_run();
-    ledger_.begin_life();
+    begin_again();
   }
 
   Sighting& sighting = sightings_.at(replica);

@@ -11,8 +11,10 @@
 // them than for it. A greeting says both, and the receiver begins a new life if it does not fit. Delay only
 // makes the receiver older, and a false alarm costs what a restart does.
 //
-// If its clock ran on, the time that was undone is a gap to it, as a pause is. So a greeting lists the gaps,
-// and a peer that has heard from it within one takes the run for ended.
+// If its clock ran on, the time that was undone is a gap to it, as a pause is, and no peer that is up need
+// have seen anything of that time. So a gap of kLeastSnapshotTime in which the whole process stood still
+// begins a new life. A greeting lists the other gaps, and a peer that has heard from it within one takes the
+// run for ended.
 //
 // A peer may have forgotten the old run, as when it has restarted itself. But a merged run has been known to
 // both peers, and says so. One that says so to a peer whose newest is another has therefore come back.
@@ -32,11 +34,16 @@ namespace lazuli::store {
 inline constexpr std::string_view kDisputedMessage = "the replicas' lists of replicas differ";
 inline constexpr std::string_view kEndedRunMessage = "a replica has started again since its answer";
 
+// No machine is taken to be resumed from a snapshot sooner than this after the moment that it shows.
+inline constexpr Duration kLeastSnapshotTime = 1s;
+
 class Vetting {
  public:
   // `now` must read a clock afresh, since the process may have been paused within its step. Nothing may
-  // adjust that clock's speed. Its times are compared only with each other.
-  Vetting(Rpc& rpc, const Peers& peers, Ledger& ledger, std::mt19937_64& random, std::function<Time()> now);
+  // adjust that clock's speed. Its times are compared only with each other. `has_stood_still` says whether
+  // every thread has stood still for kLeastSnapshotTime since the given time. Without it, the steps decide.
+  Vetting(Rpc& rpc, const Peers& peers, Ledger& ledger, std::mt19937_64& random, std::function<Time()> now,
+          std::function<bool(Time)> has_stood_still);
 
   [[nodiscard]] bool counts(size_t replica) const;
 
@@ -49,7 +56,7 @@ class Vetting {
   // nowhere, and so is no replica of any list. Throws StoreError (kUnavailable).
   std::optional<size_t> admit(const net::Peer& from, const Request& request);
   Greeting greeting_for(size_t replica);
-  // Call it at every step. Returns the time.
+  // Call it at every step, and before acting on any message. It may begin a life. Returns the time.
   Time watch_clock();
 
  private:
@@ -68,6 +75,7 @@ class Vetting {
   };
 
   void begin_run();
+  void begin_again();
   bool hear(size_t replica, const Greeting& greeting);
   void compare_lists(size_t replica, const Greeting& greeting);
 
@@ -76,6 +84,7 @@ class Vetting {
   Ledger& ledger_;
   std::mt19937_64& random_;
   const std::function<Time()> now_;
+  const std::function<bool(Time)> has_stood_still_;
   uint64_t run_ = 0;
   Time began_;
   Time watched_;

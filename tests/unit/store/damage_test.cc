@@ -31,6 +31,13 @@ void await_merge(World& world, size_t replica) {
                                       world.network.now() + 1min));
 }
 
+void pause(World& world, size_t replica, Duration length) {
+  world.network.pause(world.store.addresses().at(replica));
+  world.network.run_for(length);
+  world.network.resume(world.store.addresses().at(replica));
+  world.network.run_for(3s);
+}
+
 Hash save(World& world) {
   const Hash job = world.submit(kToy);
   world.wait(job);
@@ -212,12 +219,10 @@ TEST(Snapshots, AReplicaThatHasLostTimeIsNotSureUntilItHasMergedAgain) {
   restart(world, 0);
   restart(world, 1);
   world.network.run_for(20s);
+  pause(world, 0, 10s);
   world.store.kill(2);
-  world.network.pause(world.store.addresses()[0]);
-  world.network.run_for(10s);
-  world.network.resume(world.store.addresses()[0]);
-  world.network.run_for(3s);
-  EXPECT_EQ(world.status(job).state(), SAVED) << "a pause costs nothing";
+  pause(world, 0, 700ms);
+  EXPECT_EQ(world.status(job).state(), SAVED) << "a pause beside both peers, or a short one, costs nothing";
 
   world.store.lose_time(0, 1s);
   EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("69: the store cannot be sure"));
@@ -226,8 +231,40 @@ TEST(Snapshots, AReplicaThatHasLostTimeIsNotSureUntilItHasMergedAgain) {
   EXPECT_EQ(world.status(job).state(), SAVED);
 }
 
+// store-4. Replica 0 is as it was at the snapshot. Replica 1 has missed all that it did with replica 2 since.
+TEST(Snapshots, NorIsOneThatHasStoodStillThoughNoPeerHasHeardOfTheTimeBetween) {
+  World world;
+  const Hash job = save(world);
+  world.network.isolate(world.store.addresses()[1]);
+  world.network.pause(world.store.addresses()[0]);
+  world.network.run_for(kLeastSnapshotTime);
+  merge_into(world.store.disk(2).table(), tombstone(job));
+  world.store.kill(2);
+  world.network.heal();
+  world.network.resume(world.store.addresses()[0]);
+  EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("69: the store cannot be sure"));
+  world.store.start(2);
+  await_merge(world, 0);
+  EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("deleted"));
+}
+
+TEST(Snapshots, ALongPauseWhileTheThirdIsAwayCostsWhatARestartDoes) {
+  World world;
+  const Hash job = save(world);
+  restart(world, 0);
+  restart(world, 1);
+  world.network.run_for(20s);
+  world.store.kill(2);
+  pause(world, 0, 10s);
+  EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("69: the store cannot be sure"));
+  EXPECT_EQ(world.status(save(world)).state(), SAVED);
+  world.store.start(2);
+  await_merge(world, 0);
+  EXPECT_EQ(world.status(job).state(), SAVED);
+}
+
 // store-4. The pause stands for the snapshot, and one request for all that the machine did until that was
-// undone.
+// undone. It is too short for the replica to doubt itself.
 TEST(Snapshots, NorIsOneWhoseClockRanOnIfAPeerHasHeardFromItMeanwhile) {
   World world;
   const Hash job = save(world);
@@ -241,12 +278,12 @@ TEST(Snapshots, NorIsOneWhoseClockRanOnIfAPeerHasHeardFromItMeanwhile) {
   world.network.run_for(1s);
   world.store.kill(2);
   world.network.pause(replicas[0]);
-  world.network.run_for(800ms);
-  later.mutable_greeting()->set_age_ms(later.greeting().age_ms() + 700);
+  world.network.run_for(500ms);
+  later.mutable_greeting()->set_age_ms(later.greeting().age_ms() + 400);
   world.network.transport(replicas[0])
       .send(net::Peer::any_at(replicas[1]), net::Channel::kStore,
             std::string{1, 0} + later.SerializeAsString());
-  world.network.run_for(400ms);
+  world.network.run_for(200ms);
   world.network.resume(replicas[0]);
   world.network.run_for(3s);
   EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("69: the store cannot be sure"));
