@@ -19,6 +19,16 @@ cluster has that never took it.
 
 So the only disks that are bound to keep anything are the replicas'. One of the three was out of reach from before the job existed, and the other two are destroyed.
 
+**It is not silent** (`src/store/records/loss_alarm.h`). Two folders that are refilling at once raise an alarm, which every replica keeps in its note until `cluster accept-loss`.
+
+| Choice | Why |
+| --- | --- |
+| The two that refill notice it, and tell the third | The third sees each at a different moment. It could miss one that has just finished, or take two replacements in quick succession for an overlap. Of two that overlap, the first to finish has always heard the other |
+| A new cluster's three folders are noted as its founders | Otherwise the last two to finish look like two lost disks beside a sound one. "The third holds records" does not tell them apart, since it may have been away from the first job on |
+| A count in the note, and no record | It reaches the disk no later than the end of the refilling, needs no clock, and cannot hold up a merge beside a full disk |
+| Only the operator ends it | No merge brings the results back, and a warning that expires can be missed |
+| The JSON of `cluster nodes` has the flag in each node | It is a list in 0.4.0, and scripts read it so |
+
 ## K32: one replica is away, and another has restarted
 
 Take two histories. In the first, C goes down and A crashes and restarts. In the second, B is cut off for a moment, A and C acknowledge a revocation, C goes down, and
@@ -32,4 +42,4 @@ exactly the same. An answer in the first is a stale answer in the second, so bot
 | Writes wait until the third replica has them, or has been shut out by a lease | It rests on clocks, and the two that shut it out are A and C, one of which may forget |
 | A replica that is asked to stop first hands all that it has to the peer that stays | Not built. It would spare a planned restart, but not a crash |
 
-**Tests.** `test_k1_a_result_outlives_...` and `test_k32_...` in `tests/cluster/test_store_damage.py` are expected to fail.
+**Tests.** `tests/cluster/test_store_loss.py` and `LossAlarm.*`. `test_k32_...` in `tests/cluster/test_store_damage.py` is expected to fail.

@@ -14,12 +14,10 @@ resumed from a snapshot admitted a revoked credential and denied a saved job.
 - The note names the cluster. The name is in `cluster.toml`, so the check is local and stops the start. Agreeing on a name among the replicas was not built:
   two empty folders after a rekey could agree on a new one, and lock out the third with the data.
 - A folder from before names existed is compared with both peers before anything is copied either way (`kinship.h`). Tombstones and chunks prove no kinship, since two
-  clusters that ran one `--id` have the same. Three such folders that agree, or one beside two peers that hold nothing, are taken whoever wrote them: that is an upgrade, or a restore.
-- A peer that began empty may have held the second copy of what only the folder has now. The first rule forgot that, and refused a folder with the only copy of a result, beside a laggard and
-  a replaced disk (record-19, found by the store's tester, a model; `test_record_19_*`). The second took any folder beside such a peer. The note now says whether its folder is refilling or has
-  ever been merged. Only named folders answer merges, so a peer that has been merged holds all that an unnamed folder of this cluster had, and its word is enough to refuse one.
-- A peer on an old backup may have lost the second copy too, and nothing shows that (record-20, found by the tester of clients' records, a model; `test_record_20_*`). So until a peer has been merged, a tombstone
-  for one of its jobs is kinship if that job's key is of the kind that clients make up. With only `--id` jobs the folder is still refused, and the message gives both choices alike.
+  clusters that ran one `--id` have the same. Such folders that agree are taken whoever wrote them: that is an upgrade, or a restore.
+- A peer that began empty, or on an old backup, may have held the second copy of what only the folder has now (record-19 and record-20, found by the testers of the store and of clients' records, models).
+  0.4.0 therefore took a folder beside two empty peers, beside one that was refilling if neither had been merged, or if it had deleted a peer's job whose key looked random.
+  Another cluster's folder can meet each of those, so all three rules are gone.
 - The records of a damaged file went into a new file, which had the name. They now have only the name that the damaged file had, and without one they are compared like any others.
   At first that refused a replica's own file, of which only chunks were left, one of them unacknowledged (record-29, found by the tester of clients' records, a model; `test_record_29_*`). An upload's records
   now show kinship too, and scraps that show nothing are left aside, which is right whoever wrote them. A file is still refused if its only job, user or module is one that no peer has: that may be a last copy.
@@ -31,8 +29,8 @@ resumed from a snapshot admitted a revoked credential and denied a saved job.
   So a greeting lists its last 16 gaps of half a second or more, and a peer that heard from it within one ends its run. A pause never meets that test. Only the simulator can show this, since a real process cannot be taken back.
 
 **Which folder cannot be told.** At the first start of 0.4.0, let one folder be empty, and the other two have nothing in common. They may be a laggard and the only copy of a result, which is one loss and must be borne.
-Or one is another cluster's, which makes two losses at once. Nothing that 0.3.0 stored depends on the cluster or its key, so the same bytes can be either, and both are taken.
-The test of record-19 and one that is expected to fail have the same three folders.
+Or one is another cluster's, which makes two losses at once. Nothing that 0.3.0 stored depends on the cluster or its key, so the same bytes can be either.
+Taking the wrong folder cannot be undone, and refusing the right one costs the operator one command. So neither is taken.
 
 **Which snapshot cannot be told.** Take two histories. In the first, A's machine is paused, B is cut off for as long, and C is down from then on. In the second, A is snapshotted, B is cut off, A and C
 acknowledge a write, C goes down, and A is resumed from the snapshot with a steady clock that ran on. A's memory, disk and clock are the same in both, and so is all
@@ -53,5 +51,5 @@ history above is its second test, which is expected to fail.
 
 **Cost.** 100 to 250 bytes on each read, confirmation and merge between replicas. A machine whose steady clock stood still, as in a suspension, counts as restarted.
 A `cluster.toml` that is made anew, or whose key is edited by hand, needs an `id` line for old data.
-An unnamed folder serves only once a peer has answered. One of this cluster's own is refused if all that it shares with the peers has been deleted and it holds
+An unnamed folder serves only once a peer has answered. One of this cluster's own is refused if it shares no job, user, module or upload with a peer, and holds
 a record that neither has. The message then gives a command that names it.

@@ -141,12 +141,16 @@ void nodes(const ClusterOptions& options) {
                     {"load", node.busy_threads()},
                     {"live_bytes", node.live_bytes()},
                     {"resident_bytes", node.resident_bytes()},
-                    {"memory_bytes", node.memory_bytes()}});
+                    {"memory_bytes", node.memory_bytes()},
+                    {"results_may_be_lost", list.results_may_be_lost}});
   }
   options.json ? print_json(json) : print_table(rows);
   for (const std::string& replica : list.absent_replicas)
     tell("Warning: the replica at {} is away. If another stops or restarts, jobs are refused.\n", replica);
+  if (list.results_may_be_lost) tell("Warning: {}.\n", store::kLossMessage);
 }
+
+void accept_loss(const ClusterOptions& options) { store::Client(options.cluster.load()).accept_loss(); }
 
 Command<ClusterOptions> about_folder(CLI::App& group, const std::string& name, const std::string& summary,
                                      const std::string& examples, void (*action)(const ClusterOptions&)) {
@@ -192,6 +196,10 @@ void add_cluster_commands(CLI::App& app) {
                                        "  lazuli cluster nodes --cluster /etc/lazuli", nodes);
   joined.parser.add_flag("--json", joined.options->json, "Print JSON");
   joined.options->cluster.add_to(joined.parser);
+
+  const Command<ClusterOptions> accepting(group, "accept-loss", "End the warning that results may be lost",
+                                          "  lazuli cluster accept-loss --cluster /etc/lazuli", accept_loss);
+  accepting.options->cluster.add_to(accepting.parser);
 }
 
 }  // namespace lazuli::cli

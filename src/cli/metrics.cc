@@ -52,6 +52,9 @@ Metrics metrics_of(const store::ReplicaCounters& replica, const net::TransportCo
       {
           metric("replica_serving", "1 once the replica answers clients", replica.serving),
           metric("replica_merged", "1 once it has merged from both peers", replica.merged),
+          metric("replica_results_may_be_lost",
+                 "1 from when two replicas lose their data at once, until `cluster accept-loss`",
+                 replica.results_may_be_lost),
           metric("replica_disk_nearly_full", "1 while it refuses new data", replica.nearly_full),
           metric("replica_free_bytes", "Room on its disk", replica.free_bytes),
           metric("replica_peers_up", "Other replicas that it can reach", replica.peers_up),

@@ -239,9 +239,17 @@ NodeList Client::nodes() {
   Request request;
   request.mutable_list_nodes();
   const Reply reply = impl_->ask(request);
-  NodeList list{{reply.nodes().begin(), reply.nodes().end()}, {reply.data().begin(), reply.data().end()}};
+  NodeList list{{reply.nodes().begin(), reply.nodes().end()},
+                {reply.data().begin(), reply.data().end()},
+                reply.results_may_be_lost()};
   std::ranges::sort(list.nodes, {}, [](const NodeState& node) { return node.name(); });
   return list;
+}
+
+void Client::accept_loss() {
+  Request request;
+  request.mutable_accept_loss();
+  impl_->ask(request);
 }
 
 void Client::interrupt() { impl_->interrupt(); }

@@ -41,6 +41,7 @@ struct JobFilter {
 struct NodeList {
   std::vector<NodeState> nodes;              // By name.
   std::vector<std::string> absent_replicas;  // Their addresses.
+  bool results_may_be_lost = false;
 };
 
 inline constexpr std::string_view kIncompleteListMessage =
@@ -118,6 +119,8 @@ class Client {
   void revoke_user(const std::string& name);
   std::vector<User> users();
   NodeList nodes();
+  // Ends the warning that results may be lost.
+  void accept_loss();
 
   // Makes the current call, or else the next, throw Interrupted. Safe in a signal handler.
   // A commit that has been sent is awaited, since a cancellation could overtake it.

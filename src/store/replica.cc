@@ -29,7 +29,8 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
           settings.fresh_now ? settings.fresh_now : [this] { return executor_.now(); },
           settings.has_stood_still),
       kinship_(executor_, peers_, vetting_, ledger_, settings.cluster),
-      merger_(rpc_, peers_, vetting_, ledger_, settings.broken,
+      loss_alarm_(rpc_, peers_, ledger_),
+      merger_(rpc_, peers_, vetting_, ledger_, loss_alarm_, settings.broken,
               [this](const Record& record) { dispatcher_.on_left_out(record); }),
       quorum_(rpc_, peers_, vetting_, ledger_, merger_, settings.broken),
       shares_(executor_, ledger_, merger_),
@@ -208,6 +209,9 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
       co_return merger_.answer_merge(request.merge());
     case Request::kRecognise:
       co_return kinship_.answer(request.recognise());
+    case Request::kLossAlarm:
+      loss_alarm_.advance_to(request.loss_alarm());
+      break;
     case Request::kCopy:
       co_return merger_.answer_copy(request.copy());
     default:
@@ -231,6 +235,10 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
       for (const size_t peer : peers_.others()) {
         if (!peers_.up(peer)) reply.add_data(peers_.peer(peer).address.str());
       }
+      reply.set_results_may_be_lost(loss_alarm_.is_raised());
+      break;
+    case Request::kAcceptLoss:
+      co_await loss_alarm_.accept();
       break;
     case Request::kGetInput:
       co_return co_await jobs_.input_chunk(request.get_input());
@@ -257,6 +265,7 @@ ReplicaCounters Replica::counters() const {
   counters.serving = merger_.serving();
   counters.merged = merger_.merged();
   counters.nearly_full = ledger_.nearly_full();
+  counters.results_may_be_lost = loss_alarm_.is_raised();
   counters.peers_up = std::ranges::count_if(peers_.others(), [this](size_t peer) { return peers_.up(peer); });
   counters.nodes = roster_.nodes().size();
   counters.unfinished_jobs = dispatcher_.unfinished_jobs();

@@ -53,6 +53,7 @@ class Replica : public net::Process {
   Ledger ledger_;
   Vetting vetting_;
   Kinship kinship_;
+  LossAlarm loss_alarm_;
   Merger merger_;
   Quorum quorum_;
   DiskShares shares_;

@@ -12,6 +12,7 @@ struct ReplicaCounters {
   bool serving = false;
   bool merged = false;
   bool nearly_full = false;
+  bool results_may_be_lost = false;
   size_t peers_up = 0;
   size_t nodes = 0;
   size_t unfinished_jobs = 0;

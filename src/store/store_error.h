@@ -8,6 +8,11 @@
 
 namespace lazuli::store {
 
+inline constexpr std::string_view kLossMessage =
+    "results may be lost: two replicas lost their data at once, and whatever only they held is gone. Submit "
+    "missing jobs again, and repeat recent pushes, deletions and changes of users. Then end this warning "
+    "with `lazuli cluster accept-loss`";
+
 class StoreError : public Error {
  public:
   // The numbers are part of the wire format.

@@ -349,17 +349,6 @@ def test_k1_a_job_that_the_third_replica_knows_runs_again_if_both_copies_of_its_
     assert replicas.ok("result", "--wait", job) == "precious\n"
 
 
-@known_bug("K1", "a result whose only two copies are both destroyed is gone")
-def test_k1_a_result_outlives_the_loss_of_both_disks_that_hold_it(replicas):
-    replicas.stop(2)
-    job = replicas.save("precious")
-    replicas.stop("node", 0, 1)
-    for number in (0, 1):
-        shutil.rmtree(replicas.data(number))
-    replicas.up(*ALL)
-    assert replicas.ok("result", job) == "precious\n"
-
-
 @known_bug("K32", "with one replica away and another restarted, a saved result cannot be read")
 def test_k32_a_result_is_read_with_one_replica_away_and_another_restarted(replicas):
     job = replicas.save("precious")

@@ -11,7 +11,6 @@ from pathlib import Path
 
 import pytest
 from harness import REPOSITORY, Lazuli, wait_for
-from known_bugs import known_bug
 from replica_set import MERGED, ReplicaSet, bytes_of, replica_set, sql
 
 ALL = (0, 1, 2)
@@ -112,6 +111,18 @@ def load_old_store(folder, commit="c0a3d64"):
         database.executescript((Path(__file__).with_name("old_stores") / f"{commit}.sql").read_text())
 
 
+def is_taken_only_on_the_operators_word(replicas, folder):
+    """Replica 0 refuses the folder and leaves it whole, until the statement in its message has been run."""
+    def contents():
+        return [sql(folder / "store.db", f"SELECT * FROM {table}") for table in ("records", "note")]
+
+    before = contents()
+    assert not start_on(replicas, folder)
+    assert contents() == before
+    sql(folder / "store.db", re.search('"(INSERT .*)"', replicas.log(0))[1])
+    return start_on(replicas, folder)
+
+
 def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused(replicas, tmp_path):
     load_old_store(tmp_path / "old")
     held = save_and_settle(replicas)
@@ -166,10 +177,10 @@ def test_record_29_a_file_of_which_too_little_is_left_to_be_known_is_mended_from
     assert (replicas.data(0) / "damaged-store.db").read_bytes() == data
 
 
-def test_operator_5_an_old_backup_is_taken_by_a_cluster_that_holds_nothing(replicas, tmp_path):
+def test_operator_5_a_cluster_that_holds_nothing_takes_an_old_backup_only_on_the_operators_word(replicas, tmp_path):
     load_old_store(tmp_path / "old")
     replicas.stop(0)
-    assert start_on(replicas, tmp_path / "old")
+    assert is_taken_only_on_the_operators_word(replicas, tmp_path / "old")
     wait_for(lambda: replicas.records(1), "a peer to copy it")
 
 
@@ -201,6 +212,9 @@ def test_operator_5_unnamed_folders_are_told_apart_in_an_upgrade(tmp_path, other
     try:
         for number in ALL:
             replicas.replica(number)
+        if others == "empty":
+            assert replicas.processes[0].wait(timeout=60) == 1
+            assert is_taken_only_on_the_operators_word(replicas, replicas.data(0))
         if others == "foreign":
             assert replicas.processes[0].wait(timeout=60) == 1
             wait_for(lambda: "serving" in replicas.log(1), "the others to serve")
@@ -228,31 +242,41 @@ def test_a_pruned_folder_with_an_upload_that_no_peer_got_is_taken_in_an_upgrade(
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
 
-def test_record_19_a_peer_that_lost_its_data_is_no_witness_against_a_folder(tmp_path):
+def test_record_19_the_only_copy_beside_a_laggard_and_an_empty_disk_is_kept_for_the_operator(tmp_path):
     """The second stands for a replica that lagged so far that it has nothing in common with the first."""
     replicas = ReplicaSet(tmp_path)
     load_old_store(replicas.data(0))
     load_old_store(replicas.data(1), "cb4f119")
     held = replicas.records(0)
     try:
-        replicas.replica(1)
         replicas.replica(2)
+        replicas.replica(1)
         replicas.replica(0)
-        replicas.wait_for_merge(*ALL)
+        wait_for(lambda: any(replicas.processes[number].poll() for number in (0, 1)), "a refusal")
+        statement = re.search('"(INSERT .*)"', replicas.log(0) + replicas.log(1))[1]
+        replicas.stop(0, 1)
+        assert replicas.records(0) == held
+        for number in (0, 1):
+            sql(replicas.file(number), statement)
+        replicas.up(0, 1)
         assert replicas.settle() & held
     finally:
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
 
-@known_bug("operator-5", "these are the very folders of the test above, where the first must be taken")
 def test_operator_5_another_clusters_folder_is_refused_in_an_upgrade_that_also_has_an_empty_disk(tmp_path):
+    """Nothing shows which of the two folders is this cluster's, so neither is taken."""
     replicas = ReplicaSet(tmp_path)
     load_old_store(replicas.data(0))
     load_old_store(replicas.data(1), "cb4f119")
+    held = [replicas.records(0), replicas.records(1), set()]
     try:
-        replicas.replica(1)
-        replicas.replica(2)
-        assert not start_on(replicas, replicas.data(0))
+        for number in (1, 2, 0):
+            replicas.replica(number)
+        wait_for(lambda: any(MERGED in replicas.log(number) or replicas.processes[number].poll() for number in (0, 1)),
+                 "a verdict")
+        assert "belongs to another cluster" in replicas.log(0) + replicas.log(1)
+        assert [replicas.records(number) or set() for number in ALL] == held
     finally:
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
@@ -281,24 +305,16 @@ def leave_one_unnamed_copy(replicas, tmp_path, key):
     return precious
 
 
-@pytest.mark.parametrize("key", [[], ["--id", "tuesday"]], ids=["random", "chosen"])
-def test_record_20_the_deletion_of_a_job_with_a_random_key_shows_whose_a_folder_is(replicas, tmp_path, key):
-    """Two clusters may well have run one --id."""
+@pytest.mark.parametrize("key", [[], ["--id", "tuesday"], ["--id", "0123456789abcdef01234567"]],
+                         ids=["random", "chosen", "like_random"])
+def test_record_20_the_deletion_of_a_job_does_not_show_whose_a_folder_is(replicas, tmp_path, key):
+    """Two clusters may well have run one --id, and an --id may look like a random key."""
     precious = leave_one_unnamed_copy(replicas, tmp_path, key)
-    assert start_on(replicas, replicas.data(0)) == (not key)
-    if key:
-        sql(replicas.file(0), re.search('"(INSERT .*)"', replicas.log(0))[1])
-        replicas.up(0)
+    assert is_taken_only_on_the_operators_word(replicas, replicas.data(0))
     assert replicas.ok("result", precious) == "precious\n"
 
 
-@known_bug("record-20", "nothing tells this folder from that of another cluster which ran the same --id")
-def test_record_20_a_clusters_own_folder_is_taken_though_its_peers_know_only_chosen_keys(replicas, tmp_path):
-    leave_one_unnamed_copy(replicas, tmp_path, ["--id=first"])
-    assert start_on(replicas, replicas.data(0))
-
-
-def test_record_20_two_new_disks_are_no_witnesses_though_they_took_a_job_and_started_again(tmp_path):
+def test_record_20_two_new_disks_that_took_jobs_take_an_old_folder_only_on_the_operators_word(tmp_path):
     replicas = ReplicaSet(tmp_path)
     load_old_store(replicas.data(0))
     try:
@@ -308,7 +324,7 @@ def test_record_20_two_new_disks_are_no_witnesses_though_they_took_a_job_and_sta
                 replicas.replica(number)
             wait_for(lambda: all("serving" in replicas.log(number) for number in (1, 2)), "the two to serve")
             replicas.submit("--time-limit", 60, tmp_path / "Echo.hs", "--", start)
-        assert start_on(replicas, replicas.data(0))
+        assert is_taken_only_on_the_operators_word(replicas, replicas.data(0))
     finally:
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 

@@ -1,10 +1,8 @@
 #include "store/records/kinship.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <map>
 
 #include "store/records/note.h"
@@ -37,10 +35,11 @@ void Kinship::require_own_folder() const {
   if (!is_foreign_) return;
   throw DiskUnusable(
       "the data folder belongs to another cluster, it seems: it names none, and has no job, user or module "
-      "in common with either peer. Keep it. If it is another's, use this cluster's folder. If it is this "
-      "cluster's, as it may be beside an old disk, it may hold the only copy of a result: then run "
+      "in common with either peer. Its records are untouched. If it is another's, use this cluster's folder "
+      "or an empty one. If you know that it is this cluster's, keep it, since it may hold the only copy of a "
+      "result. To have it taken, run this in the folder, and start the replica again: "
       "sqlite3 store.db \"INSERT OR REPLACE INTO note VALUES (1, x'{}')\"",
-      absl::BytesToHexString(note_naming(cluster_)));
+      absl::BytesToHexString(note_naming(cluster_, {})));
 }
 
 Task<> Kinship::watch() {
@@ -60,16 +59,12 @@ Task<> Kinship::watch() {
 Task<Kinship::Verdict> Kinship::judge() {
   std::vector<size_t> answering;
   for (const size_t peer : peers_.others()) answering.push_back(peer);
-  bool has_refilling_peer = false;
-  bool has_merged_peer = false;
-  bool are_peers_empty = true;
   bool has_news = false;
   Verdict if_not_own = Verdict::kUploads;
   for (std::string key; !answering.empty() && ledger_.state() == Ledger::State::kUnnamed;) {
     const std::vector<Record> page = ledger_.contents().scan("", key, kPageRecords);
     if (page.empty() && !has_news) co_return Verdict::kOwn;
-    if (page.empty() && answering.size() == kReplicas - 1)
-      co_return are_peers_empty || (has_refilling_peer && !has_merged_peer) ? Verdict::kOwn : if_not_own;
+    if (page.empty() && answering.size() == kReplicas - 1) co_return if_not_own;
     if (page.empty()) break;
     key = page.back().key();
     Request request;
@@ -80,9 +75,6 @@ Task<Kinship::Verdict> Kinship::judge() {
       if (!vetting_.hear(peer, reply) || failed(reply)) continue;
       if (reply.is_kin()) co_return Verdict::kOwn;
       answering.push_back(peer);
-      has_refilling_peer = has_refilling_peer || reply.past() == DiskNote::REFILLING;
-      has_merged_peer = has_merged_peer || reply.past() == DiskNote::MERGED;
-      are_peers_empty = are_peers_empty && reply.is_empty();
       for (const Record& summary : reply.records()) ++lacking_peers[summary.key()];
     }
     for (const auto& [lacked, count] : lacking_peers) {
@@ -96,28 +88,15 @@ Task<Kinship::Verdict> Kinship::judge() {
   co_return Verdict::kUnknown;
 }
 
-// An --id may look random too, so this counts only until the replica has been merged, as in an upgrade.
-bool Kinship::holds_job_of_random_key(const Hash& id) const {
-  if (ledger_.past() == DiskNote::MERGED) return false;
-  const std::optional<Record> job = ledger_.peek(key_of(Kind::kJob, id));
-  if (!job) return false;
-  const std::string key = decode<JobRecord>(job->value()).key();
-  return key.size() == kFreshNameDigits && std::ranges::all_of(key, absl::ascii_isxdigit);
-}
-
 Reply Kinship::answer(const Records& summaries) const {
   const Catalog& held = ledger_.contents();
   Reply reply;
-  reply.set_is_empty(held.size() == 0);
-  reply.set_past(ledger_.past());
   for (const Record& summary : summaries.records()) {
     if (!is_key(summary.key())) refuse("a record is malformed");
     const std::optional<Record> own = held.summary(summary.key());
     if (own && own->checksum() == summary.checksum() &&
         (is_unique_to_a_cluster(kind_of(own->key())) ||
          held.summary(key_of(Kind::kUpload, folder_of(own->key())))))
-      reply.set_is_kin(true);
-    if (kind_of(summary.key()) == Kind::kTombstone && holds_job_of_random_key(folder_of(summary.key())))
       reply.set_is_kin(true);
     if (is_news(held, summary)) *reply.add_records() = summary;
   }

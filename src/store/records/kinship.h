@@ -5,15 +5,11 @@
 //
 //   - a peer has the very same record of a job, a user, a module or an upload. Those carry random numbers or
 //   times;
-//   - or it has deleted a job that a peer holds, and whose key was random;
 //   - or each of its records is no news to some peer, so that it changes nothing;
-//   - or all that both peers lack is parts of uploads, which no job names and so no answer shows;
-//   - or neither peer holds anything that it could spoil;
-//   - or a peer is refilling, and so may have held the second copy, and neither has ever been merged.
+//   - or all that both peers lack is parts of uploads, which no job names and so no answer shows.
 //
-// Otherwise, once both have answered, it is refused. If neither has lost its data, whatever this cluster had
-// acknowledged from the folder would be on a peer too. And one that has been merged has copied all that was
-// at this address, from a folder that had the name by then.
+// Otherwise, once both have answered, it is refused. Beside a peer that has lost its data it may yet be this
+// cluster's, but the same bytes may be another's, and only the operator knows which.
 //
 // Damage can leave too little of a replica's own file to be known. So what was saved from a damaged file is
 // refused only for a job, a user or a module that both peers lack. Anything else is left aside.
@@ -36,7 +32,6 @@ class Kinship {
  private:
   enum class Verdict : uint8_t { kUnknown, kOwn, kForeign, kScraps, kUploads };
 
-  [[nodiscard]] bool holds_job_of_random_key(const Hash& id) const;
   Task<> watch();
   Task<Verdict> judge();
 

@@ -83,8 +83,13 @@ void Ledger::take_name() {
   write_note();
 }
 
-void Ledger::write_note() {
-  write([](Table&) {});
+void Ledger::set_note(DiskNote note) {
+  note_ = std::move(note);
+  write_note();
+}
+
+Future<Disk::Result> Ledger::write_note() {
+  return write([](Table&) {});
 }
 
 const Catalog& Ledger::catalog() const {
@@ -127,12 +132,6 @@ std::optional<Record> Ledger::get(const std::string& key) {
   });
 }
 
-std::optional<Record> Ledger::peek(const std::string& key) {
-  if (!contents().summary(key)) return std::nullopt;
-  std::optional<Record> record = reading(key, [&](Table& table) { return table.get(key); });
-  return is_sound(record, key) ? record : std::nullopt;
-}
-
 std::vector<Record> Ledger::get_together(const std::vector<std::string>& keys) {
   // It ends, since only the writes that are already waiting can move the catalog.
   while (true) {
@@ -155,9 +154,9 @@ void Ledger::check_file() {
 Future<Disk::Result> Ledger::write(Disk::Change change, std::function<void()> on_synced) {
   const Future<Disk::Result> ended(executor_);
   disk_.write(
-      [cluster = cluster_, past = past_, is_own = is_named_ && state_ != State::kClosed,
+      [cluster = cluster_, note = note_, is_own = is_named_ && state_ != State::kClosed,
        change = std::move(change)](Table& table) {
-        if (is_own) name_cluster(table, cluster, past);
+        if (is_own) name_cluster(table, cluster, note);
         change(table);
       },
       [this, ended, opening = opening_, on_synced = std::move(on_synced)](Disk::Result result) {
@@ -285,6 +284,7 @@ Reply Ledger::log_after(const Cursor& cursor) {
   if (cursor.digest() == catalog_.digest().view()) from = last;
 
   Reply page;
+  *page.mutable_note() = note_;
   for (Record& summary : catalog_.log(from, kLogPageRecords)) *page.add_records() = std::move(summary);
   page.set_more(page.records_size() == kLogPageRecords);
   page.mutable_reached()->set_life(life_);

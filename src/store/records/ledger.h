@@ -109,14 +109,16 @@ class Ledger {
     return record && record->position() <= shared_position_;
   }
 
-  // These five are for kinship.h. The first two work while it is unnamed, and not while some may be set
-  // aside.
+  // These three are for kinship.h. The first works while it is unnamed, and not while some may be set aside.
   [[nodiscard]] const Catalog& contents() const;
-  std::optional<Record> peek(const std::string& key);
   void take_name();
   // If its records were saved from a damaged file, sets them aside too, begins empty, and returns true.
   bool forgo_salvage();
-  [[nodiscard]] DiskNote::Past past() const { return past_; }
+
+  // Without the format and the name. Every write takes it to the disk, once the folder has the name.
+  [[nodiscard]] const DiskNote& note() const { return note_; }
+  void set_note(DiskNote note);
+  Future<Disk::Result> write_note();
 
   // For when the replica may have forgotten something, though its disk is sound.
   void begin_life();
@@ -132,7 +134,6 @@ class Ledger {
   [[nodiscard]] bool is_sound(const std::optional<Record>& record, const std::string& key) const;
   void check_file();
   Task<> store_named_or_not(std::vector<Record> records);
-  void write_note();
   Future<Disk::Result> write(Disk::Change change, std::function<void()> on_synced = {});
   void add_grave(const Hash& folder);
   Task<> empty_graves();
@@ -164,7 +165,7 @@ class Ledger {
 
   State state_ = State::kClosed;
   bool is_named_ = false;  // Its records are known to be this cluster's, and each write sees to the note.
-  DiskNote::Past past_ = DiskNote::UNKNOWN;
+  DiskNote note_;
   uint64_t life_ = 0;
   uint64_t opening_ = 0;  // Changes whenever it closes.
   Catalog catalog_;

@@ -170,8 +170,8 @@ void Ledger::adopt(Survey found) {
   is_named_ = is_named || (found.catalog.size() == 0 && !has_unnamed_aside);
   has_set_aside_ = aside != nullptr;
   has_unread_parts_ = false;
-  if (found.catalog.size() == 0 || has_set_aside_) past_ = DiskNote::REFILLING;
-  if (past_ != DiskNote::REFILLING) past_ = read_note(note).value_or(DiskNote()).past();
+  const Opened if_sound = found.catalog.size() == 0 ? Opened::kEmpty : Opened::kWithRecords;
+  note_ = note_on_opening(note, has_set_aside_ ? Opened::kAfterDamage : if_sound, note_, random_);
   catalog_ = std::move(found.catalog);
   for (const Hash& folder : found.graves) add_grave(folder);
   begin_life();
@@ -239,7 +239,10 @@ Task<bool> Ledger::salvage_once(uint64_t opening) {
 }
 
 void Ledger::on_merged() {
-  if (std::exchange(past_, DiskNote::MERGED) != DiskNote::MERGED) write_note();
+  if (note_.past() != DiskNote::MERGED) {
+    note_.set_past(DiskNote::MERGED);
+    write_note();
+  }
   if (std::exchange(has_set_aside_, false)) disk_.end_salvage();
   state_ = State::kSound;
 }

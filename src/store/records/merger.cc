@@ -26,12 +26,13 @@ bool is_about_a_run(Kind kind) {
 
 }  // namespace
 
-Merger::Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Rule broken,
-               std::function<void(const Record&)> on_left_out)
+Merger::Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, LossAlarm& loss_alarm,
+               Rule broken, std::function<void(const Record&)> on_left_out)
     : rpc_(rpc),
       peers_(peers),
       vetting_(vetting),
       ledger_(ledger),
+      loss_alarm_(loss_alarm),
       broken_(broken),
       on_left_out_(std::move(on_left_out)) {
   for (const size_t replica : peers_.others()) {
@@ -194,6 +195,7 @@ Task<> Merger::pull(size_t replica, bool& is_complete) {
   while (true) {
     const Reply page = co_await ask_for_page(replica, detour ? detour->cursor : source.cursor);
     if (life != ledger_.life()) co_return;
+    loss_alarm_.hear(replica, page.note());
     source.free_bytes = page.standing().free_bytes();
     co_await merge_page(replica, page);
     if (life != ledger_.life()) co_return;

@@ -32,6 +32,7 @@
 
 #include "store/records/debts.h"
 #include "store/records/ledger.h"
+#include "store/records/loss_alarm.h"
 #include "store/records/peers.h"
 #include "store/records/vetting.h"
 #include "store/rpc/rpc.h"
@@ -42,7 +43,7 @@ class Merger {
  public:
   // `on_left_out` is called for a job's record, lease, outcome or tombstone that a peer has stored, and there
   // is no room for.
-  Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, Rule broken,
+  Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, LossAlarm& loss_alarm, Rule broken,
          std::function<void(const Record&)> on_left_out);
 
   [[nodiscard]] bool serving() const { return serving_life_ == ledger_.life(); }
@@ -130,6 +131,7 @@ class Merger {
   const Peers& peers_;
   Vetting& vetting_;
   Ledger& ledger_;
+  LossAlarm& loss_alarm_;
   const Rule broken_;
   const std::function<void(const Record&)> on_left_out_;
   Debts debts_{ledger_};

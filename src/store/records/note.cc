@@ -1,5 +1,6 @@
 #include "store/records/note.h"
 
+#include <algorithm>
 #include <climits>
 
 #include "store/encoding.h"
@@ -7,7 +8,7 @@
 namespace lazuli::store {
 namespace {
 
-constexpr size_t kMaxMendedBytes = 128;
+constexpr size_t kMaxMendedBytes = 256;
 
 bool passes_checksum(std::string_view stored) {
   return stored.starts_with(Hash::of(stored.substr(sizeof(Hash))).view());
@@ -52,18 +53,33 @@ bool names_cluster(const std::string& stored, const Hash& cluster) {
       Hash::from_bytes(named).hex());
 }
 
-std::string note_naming(const Hash& cluster, DiskNote::Past past) {
-  DiskNote note;
+std::string note_naming(const Hash& cluster, DiskNote note) {
   note.set_format(kStoreFormatVersion);
   note.set_cluster(bytes_of(cluster));
-  note.set_past(past);
   const std::string body = note.SerializeAsString();
   return bytes_of(Hash::of(body)) + body;
 }
 
-void name_cluster(Table& table, const Hash& cluster, DiskNote::Past past) {
+DiskNote note_on_opening(const std::string& stored, Opened opened, const DiskNote& held,
+                         std::mt19937_64& random) {
+  const DiskNote found = read_note(stored).value_or(DiskNote());
+  DiskNote note;
+  note.set_loss_alarm(std::max(found.loss_alarm(), held.loss_alarm()));
+  note.set_past(DiskNote::REFILLING);
+  if (opened == Opened::kAfterDamage) return note;
+  if (opened == Opened::kEmpty && found.past() != DiskNote::MERGED && found.birth() == 0) {
+    note.set_birth(random() | 1);
+    return note;
+  }
+  if (held.past() != DiskNote::REFILLING) note.set_past(found.past());
+  note.set_birth(found.birth());
+  *note.mutable_founders() = found.founders();
+  return note;
+}
+
+void name_cluster(Table& table, const Hash& cluster, const DiskNote& note) {
   const std::string stored = table.note();
-  const std::string wanted = note_naming(cluster, past);
+  const std::string wanted = note_naming(cluster, note);
   if (!names_cluster(stored, cluster) || stored != wanted) table.set_note(wanted);
 }
 

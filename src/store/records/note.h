@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <random>
 
 #include "base/hash.h"
 #include "store/records/disk.h"
@@ -13,11 +14,16 @@ inline constexpr uint32_t kStoreFormatVersion = 1;
 // Nothing if there is none, or more than one bit of it is wrong.
 std::optional<DiskNote> read_note(std::string stored);
 // As it is stored.
-std::string note_naming(const Hash& cluster, DiskNote::Past past = DiskNote::UNKNOWN);
+std::string note_naming(const Hash& cluster, DiskNote note);
+
+enum class Opened : uint8_t { kWithRecords, kEmpty, kAfterDamage };
+// The note of a folder that has just been opened. `held` is the one that the process had before.
+DiskNote note_on_opening(const std::string& stored, Opened opened, const DiskNote& held,
+                         std::mt19937_64& random);
 
 // Whether the note names the cluster. Throws DiskUnusable if it names another, or another format.
 bool names_cluster(const std::string& stored, const Hash& cluster);
 // Makes it so, or throws likewise.
-void name_cluster(Table& table, const Hash& cluster, DiskNote::Past past);
+void name_cluster(Table& table, const Hash& cluster, const DiskNote& note);
 
 }  // namespace lazuli::store

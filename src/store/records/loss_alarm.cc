@@ -1,0 +1,97 @@
+#include "store/records/loss_alarm.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace lazuli::store {
+namespace {
+
+constexpr Duration kCallTimeout = 2s;
+
+bool is_refilling(const DiskNote& note) { return note.past() == DiskNote::REFILLING; }
+
+bool is_new(const DiskNote& note) {
+  return is_refilling(note) && note.birth() != 0 && note.founders().empty();
+}
+
+bool lists_as_founder(const DiskNote& note, const DiskNote& folder) {
+  return std::ranges::count(note.founders(), folder.birth()) != 0;
+}
+
+}  // namespace
+
+LossAlarm::LossAlarm(Rpc& rpc, const Peers& peers, Ledger& ledger)
+    : rpc_(rpc), peers_(peers), ledger_(ledger) {
+  log_change();
+}
+
+void LossAlarm::hear(size_t replica, const DiskNote& note) {
+  heard_.at(replica) = {ledger_.life(), note};
+  advance_to(note.loss_alarm());
+  const auto is_heard = [this](size_t peer) { return heard_.at(peer).life == ledger_.life(); };
+  if (is_refilling(ledger_.note()) && std::ranges::all_of(peers_.others(), is_heard)) judge();
+}
+
+void LossAlarm::judge() {
+  DiskNote own = ledger_.note();
+  const auto [first, second] = peers_.others();
+  const std::array notes = {own, heard_.at(first).note, heard_.at(second).note};
+  const auto founding = [&](const DiskNote& folder) {
+    return std::ranges::find_if(notes, [&](const DiskNote& note) { return lists_as_founder(note, folder); });
+  };
+  const auto has_lost_data = [&](const DiskNote& folder) {
+    return is_refilling(folder) && founding(folder) == notes.end();
+  };
+
+  if (std::ranges::all_of(notes, is_new)) {
+    for (const DiskNote& note : notes) own.add_founders(note.birth());
+    ledger_.set_note(std::move(own));
+  } else if (!has_lost_data(own)) {
+    if (!own.founders().empty()) return;
+    *own.mutable_founders() = founding(own)->founders();
+    ledger_.set_note(std::move(own));
+  } else if (std::ranges::count_if(notes, has_lost_data) > 1 && raised_life_ != ledger_.life()) {
+    raised_life_ = ledger_.life();
+    // Past the number that would accept an earlier loss.
+    advance_to((own.loss_alarm() + 1) | 1);
+    for (const size_t peer : peers_.others()) rpc_.notify(peers_.peer(peer), news());
+  }
+}
+
+void LossAlarm::advance_to(uint64_t number) {
+  if (number > ledger_.note().loss_alarm() && ledger_.state() >= Ledger::State::kPatchy) {
+    DiskNote note = ledger_.note();
+    note.set_loss_alarm(number);
+    ledger_.set_note(std::move(note));
+  }
+  log_change();
+}
+
+Task<> LossAlarm::accept() {
+  if (is_raised()) advance_to(ledger_.note().loss_alarm() + 1);
+  std::vector<Future<Reply>> calls;
+  for (const size_t peer : peers_.others()) {
+    if (peers_.up(peer)) calls.push_back(rpc_.call(peers_.peer(peer), news(), kCallTimeout));
+  }
+  const Disk::Result result = co_await ledger_.write_note();
+  if (result != Disk::Result::kSynced) unavailable("a replica cannot write to its disk");
+  for (const Future<Reply>& call : calls) co_await call;
+}
+
+Request LossAlarm::news() const {
+  Request request;
+  request.set_loss_alarm(ledger_.note().loss_alarm());
+  return request;
+}
+
+void LossAlarm::log_change() {
+  if (std::exchange(is_logged_, is_raised()) == is_raised()) return;
+  if (is_raised()) {
+    spdlog::error("{}", kLossMessage);
+  } else {
+    spdlog::info("the operator has accepted the loss");
+  }
+}
+
+}  // namespace lazuli::store
