@@ -36,7 +36,7 @@ struct SocketOptions {
   // thread stops too, so that peers take the process for paused. 0 is never: a client may wait for its input.
   Duration stuck_after{};
   // Raise it with any incompatible change to any message.
-  uint32_t wire_version = 6;
+  uint32_t wire_version = 7;
 };
 
 struct TransportCounters {
