@@ -12,6 +12,8 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-Wall> $<$<COMPILE_LANGUAGE:CXX>:-Wextra>
                     $<$<COMPILE_LANGUAGE:CXX>:-Wno-missing-field-initializers>)
+# Clang warns of libstdc++ 12's own use of what it has deprecated, as in std::stable_sort.
+add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-U__DEPRECATED>)
 
 set(LAZULI_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 if(LAZULI_SANITIZE)
