@@ -15,7 +15,7 @@ ALL = (0, 1, 2)
 SAVED, FAILED, QUEUED = "986a05f8bf48868c", "ce9018d91acb4564", "54fde29f969f7b9f"
 
 
-@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64"])
+@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0"])
 def test_an_old_store_opens_whole(tmp_path, program, commit):
     dump = (Path(__file__).with_name("old_stores") / f"{commit}.sql").read_text()
     facts = dict(re.findall(r"^-- (\w+) = (\w+)$", dump, re.M))
@@ -42,6 +42,8 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
         assert "no" in ada.fails(1, "result", FAILED)
         assert ada.ok("result", "--wait", QUEUED) == "17000\n"
         assert "deleted" in ada.fails(1, "result", facts["deleted"])
+        if "later" in facts:
+            assert replicas.ok("result", facts["later"]) == "later\n"
         assert ada.ok("run", program("import Rate\nmain = print rate\n")) == "2\n"
         assert json.loads(replicas.ok("user", "list", "--json")) == [
             {"name": "ada", "revoked": False}, {"name": "bob", "revoked": True}]
