@@ -1,1 +1,1 @@
-lazuli_component(node lazuli_sched lazuli_store nlohmann_json::nlohmann_json)
+lazuli_component(node lazuli_worker nlohmann_json::nlohmann_json)

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "code/code_place.h"
-#include "node/timeline.h"
+#include "node/tally.h"
 #include "store/encoding.h"
 
 namespace lazuli::node {

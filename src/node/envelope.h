@@ -5,13 +5,17 @@
 #include <cstdint>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "net/transport.h"
+#include "worker/wire.h"
 
 namespace lazuli::node {
+
+using wire::join_hashes;
+using wire::parse;
+using wire::split_hashes;
 
 using RunId = uint64_t;
 
@@ -37,28 +41,6 @@ inline RunId take_run_id(std::string& bytes) {
   const RunId run = ByteReader(std::string_view(bytes).substr(body_bytes)).word();
   bytes.resize(body_bytes);
   return run;
-}
-
-// Throws Error.
-template <typename Message>
-Message parse(std::string_view bytes) {
-  Message message;
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
-    throw Error("malformed message: it is not a {}", message.GetTypeName());
-  return message;
-}
-
-inline std::string join_hashes(const std::vector<Hash>& hashes) {
-  ByteWriter out;
-  for (const Hash& hash : hashes) out.hash(hash);
-  return out.take();
-}
-
-// Throws Error.
-inline std::vector<Hash> split_hashes(std::string_view bytes) {
-  std::vector<Hash> hashes;
-  for (ByteReader in(bytes); !in.done();) hashes.push_back(in.hash());
-  return hashes;
 }
 
 }  // namespace lazuli::node

@@ -8,20 +8,15 @@
 
 #include "code/loader.h"
 #include "node/crash_record.h"
+#include "node/local_worker.h"
 #include "node/tally.h"
 
 namespace lazuli::node {
 namespace {
 
-constexpr Duration kBoardNewsInterval = 2ms;
 constexpr Duration kLongestWaitForEnd = 5s;
-// For all the timelines of a job together, and for one.
-constexpr size_t kTimelineIntervals = 8192;
-constexpr size_t kMaxTimelineIntervals = 512;
-
-size_t timeline_intervals(size_t threads) {
-  return std::min(kTimelineIntervals / std::min(threads, kMaxTimelines), kMaxTimelineIntervals);
-}
+// The worker hears of a change in its room once it is this part of the whole.
+constexpr size_t kRoomNewsParts = 256;
 
 }  // namespace
 
@@ -50,23 +45,19 @@ Job::Job(const Context& context, RunId run, wire::Spec spec, sched::Roster roste
       spec_(std::move(spec)),
       tree_(context.transport, run, spec_, std::move(roster), start),
       root_of_(tree_.is_root() ? std::optional(Hash::from_bytes(spec_.job())) : std::nullopt),
-      timeline_(start, timeline_intervals(tree_.roster().size() * context.settings.evaluators),
-                context.settings.evaluators),
       kept_(context.kept.open(Hash::of(spec_.job() + spec_.blocks())), tree_, spec_.is_restart(),
             std::bind_front(&Job::send_kept_work, this)),
       root_work_(context.kept.open(Hash::of(spec_.job() + spec_.blocks() + "root")), tree_,
                  spec_.is_restart(), std::bind_front(&Job::send_root_work, this)),
-      last_tally_(context.clock.read(start)),
-      processor_time_at_last_tally_(context.clock.process_time()),
-      node_busy_at_last_tally_(context.rota.busy()) {
+      worker_(std::make_unique<LocalWorker>(context, run, relay_)),
+      last_tally_(context.clock.read(start)) {
   context.rota.add(run, spec_.user(), root_of_);
 }
 
 Job::~Job() {
-  if (evaluation_) evaluation_->close();
+  if (evaluation() != nullptr) stop_worker(last_tally_);
   context_.rota.remove(run_);
-  evaluation_.reset();
-  stopped_.reset();
+  worker_.reset();
   // Or else the C library would keep what the job's tables have freed.
   malloc_trim(0);
   context_.blocks.close(run_);
@@ -75,23 +66,25 @@ Job::~Job() {
 void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
   switch (control.body_case()) {
     case wire::Control::kPulse:
-      if (tree_.on_pulse(from, control.pulse(), now)) tree_.report(own_tally());
-      if (tree_.state() != JobTree::State::kRunning) stop_evaluation();
-      return follow_roster({});
+      if (tree_.on_pulse(from, control.pulse(), now)) count(now);
+      if (tree_.state() != JobTree::State::kRunning) stop_worker(now);
+      return follow_roster({}, now);
     case wire::Control::kReport:
       return tree_.on_report(from, std::move(*control.mutable_report()), now);
     case wire::Control::kKeptWork:
       return kept_.on_records(control.kept_work(), now);
     case wire::Control::kRootWork:
       return root_work_.on_message(from, control.root_work());
-    case wire::Control::kBoardNews:
-      if (evaluation_) evaluation_->board().hear(control.board_news());
-      return;
+    case wire::Control::kBoardNews: {
+      wire::Order news;
+      news.set_board_news(control.board_news());
+      return order(news, now);
+    }
     case wire::Control::kGone:
       tree_.on_gone(from);
       return forget(from, now);
     case wire::Control::kAbort:
-      if (!tree_.is_root() || !evaluation_) return;
+      if (!tree_.is_root() || !is_running()) return;
       crowded_bytes_ = control.abort().crowded_bytes();
       return on_ending(
           {control.abort().is_out_of_memory() ? Ending::Kind::kOutOfMemory : Ending::Kind::kClusterError,
@@ -104,14 +97,17 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
 
 void Job::on_message(net::Message message, Time now) {
   const CrashRecord::Blame blame(root_of_);
-  if (evaluation_ && !evaluation_->ending()) return evaluation_->on_message(message, now);
+  if (is_running()) {
+    relay_.on_delivered(message);
+    return worker_->deliver(std::move(message), now);
+  }
   // Once the run is ending, the sender hears of that. Until then it gets an answer, or is told by leave().
   if (tree_.state() != JobTree::State::kRunning) return;
   if (const net::Peer from = message.from; !early_.keep(std::move(message))) send_gone(from);
 }
 
 void Job::on_peer_lost(const net::Peer& peer, Time now) {
-  ++(*tally_.mutable_stats()->mutable_more())["peers_lost"];
+  ++own_counters_["peers_lost"];
   forget(peer, now);
 }
 
@@ -119,59 +115,159 @@ void Job::forget(const net::Peer& peer, Time now) {
   kept_.on_peer_lost(peer);
   root_work_.on_peer_lost(peer);
   tree_.on_peer_lost(peer, now);
-  if (evaluation_) evaluation_->on_peer_lost(peer, now);
+  wire::Order loss;
+  loss.set_peer_lost(peer.bytes());
+  order(loss, now);
 }
 
 Time Job::serve(Time& now) {
   const CrashRecord::Blame blame(root_of_);
   if (is_over_) return kNever;
-  if (is_loading_) load(now);
-  Time next = evaluation_ ? evaluation_->serve(now) : kNever;
-  if (evaluation_) on_served();
-  if (evaluation_ && evaluation_->ending()) on_ending(*evaluation_->ending(), now);
-  if (now >= leaves_at_ && !is_over_ && tree_.state() == JobTree::State::kRunning) leave();
+  if (phase_ == Phase::kLoading) load(now);
+  Time next = serve_worker(now);
+  if (now >= leaves_at_ && !is_over_ && tree_.state() == JobTree::State::kRunning) leave(now);
   if (is_over_) return kNever;
   if (tree_.state() == JobTree::State::kRunning)
-    next = std::min({next, leaves_at_, kept_.step(now), root_work_.step(now), spread_board_news(now)});
+    next = std::min({next, leaves_at_, kept_.step(now), root_work_.step(now)});
   if (tree_.take_silence(now)) tree_.report(own_tally());
   next = std::min(next, tree_.step(now, context_.store.may_be_listed(tree_.roster().root())));
-  if (tree_.state() == JobTree::State::kEnded) on_tree_ended(now);
+  if (tree_.state() == JobTree::State::kEnded && phase_ != Phase::kStopping) on_tree_ended(now);
   return next;
 }
 
-// Each node passes on what is new to it, so news floods the job's tree.
-Time Job::spread_board_news(Time now) {
-  if (!evaluation_ || !evaluation_->board().has_news()) return kNever;
-  if (now < next_board_news_) return next_board_news_;
-  next_board_news_ = now + kBoardNewsInterval;
-  wire::Control control;
-  control.set_board_news(evaluation_->board().take_news());
-  for (const net::Peer& peer : tree_.relatives()) send(peer, control);
-  return kNever;
+Time Job::serve_worker(Time& now) {
+  for (const wire::Order& input : std::exchange(*input_, {})) order(input, now);
+  if (is_running()) follow_room(now);
+  for (KeptBridge& bridge : kept_bridges_) {
+    std::optional<wire::Kept> news = is_running() ? bridge.take_news() : std::nullopt;
+    if (!news) continue;
+    wire::Order kept;
+    *kept.mutable_kept() = std::move(*news);
+    order(kept, now);
+  }
+  Time next = kNever;
+  do {
+    has_new_orders_ = false;
+    next = worker_->serve(now);
+    while (std::optional<wire::Notice> notice = worker_->take_notice()) on_notice(*notice, now);
+  } while (has_new_orders_);
+  return next;
+}
+
+void Job::order(const wire::Order& order, Time now, Descriptor descriptor) {
+  if (!is_running()) return;
+  has_new_orders_ = true;
+  worker_->order(order, std::move(descriptor), now);
+}
+
+void Job::on_notice(wire::Notice& notice, Time now) {
+  switch (notice.body_case()) {
+    case wire::Notice::kCannotStart:
+      if (is_running()) refuse_to_load(notice.cannot_start(), now);
+      return;
+    case wire::Notice::kBoardNews: {
+      // Each node passes on what is new to it, so news floods the job's tree.
+      wire::Control control;
+      control.set_board_news(notice.board_news());
+      for (const net::Peer& peer : tree_.relatives()) send(peer, control);
+      return;
+    }
+    case wire::Notice::kWantsInput:
+      return fetch_input(notice.wants_input());
+    case wire::Notice::kMemory:
+      memory_ = notice.memory();
+      if (is_running()) follow_room(now);
+      return;
+    case wire::Notice::kKept:
+      for (KeptBridge& bridge : kept_bridges_) bridge.hear(notice.kept());
+      return;
+    case wire::Notice::kCounted:
+      return take_count(*notice.mutable_counted(), now);
+    case wire::Notice::kIsIdle:
+      is_worker_idle_ = notice.is_idle();
+      return;
+    case wire::Notice::kEnding: {
+      const wire::Notice::Ending& ending = notice.ending();
+      if (ending.kind() > static_cast<uint32_t>(Ending::Kind::kOutOfMemory)) break;
+      if (is_running())
+        on_ending({static_cast<Ending::Kind>(ending.kind()), ending.message(), ending.was_crawling()}, now);
+      return;
+    }
+    case wire::Notice::kOutput:
+    case wire::Notice::kHasSpare:
+    case wire::Notice::BODY_NOT_SET:
+      break;
+  }
+  throw Error("its worker gave a senseless notice");
+}
+
+void Job::follow_room(Time now) {
+  const size_t room_bytes = context_.room_bytes(run_);
+  const auto [least, most] = std::minmax(room_bytes, room_bytes_);
+  if (most - least <= most / kRoomNewsParts) return;
+  wire::Order room;
+  room.set_room_bytes(room_bytes_ = room_bytes);
+  order(room, now);
+}
+
+void Job::fetch_input(uint64_t index) {
+  context_.store.read_input(Hash::from_bytes(spec_.job()), index,
+                            [weak = std::weak_ptr(input_), index](std::optional<std::string> bytes) {
+                              const auto orders = weak.lock();
+                              if (!orders) return;
+                              wire::Order::Input& input = *orders->emplace_back().mutable_input();
+                              input.set_index(index);
+                              if (bytes) input.set_chunk(std::move(*bytes));
+                            });
 }
 
 void Job::load(Time now) {
   const BlockExchange::State state = context_.blocks.state(run_);
   if (state == BlockExchange::State::kFetching) return;
-  try {
-    if (state == BlockExchange::State::kUnavailable) throw Error("{}", context_.blocks.obstacle(run_));
-    is_loading_ = false;
-    auto& more = *tally_.mutable_stats()->mutable_more();
-    more["nodes_with_code"] = 1;
-    more["code_requests_to_store"] = static_cast<double>(context_.blocks.counters(run_).store_requests);
-    more["max_seconds_to_code"] = seconds(context_.clock.read(now) - tree_.start());
-    evaluation_ = std::make_unique<Evaluation>(context_, run_, spec_, tree_.roster().root(), timeline_,
-                                               kept_.work(), root_work_.work(), now);
-    if (is_draining_) drain();
-    on_loaded();
-    context_.rota.open(run_, *evaluation_);
-    for (net::Message& message : early_.take()) on_message(std::move(message), now);
-  } catch (const Error& error) {
-    const bool lacks_room = state == BlockExchange::State::kMapped && code::Loader::instance().is_full();
-    const std::string reason = lacks_room ? "the node has no room for more code" : error.what();
-    spdlog::warn("cannot take part in job {}: {}", Hash::from_bytes(spec_.job()).hex(), reason);
-    on_cannot_load(reason, now);
+  if (state == BlockExchange::State::kUnavailable) return refuse_to_load(context_.blocks.obstacle(run_), now);
+  own_counters_["nodes_with_code"] = 1;
+  own_counters_["code_requests_to_store"] =
+      static_cast<double>(context_.blocks.counters(run_).store_requests);
+  own_counters_["max_seconds_to_code"] = seconds(context_.clock.read(now) - tree_.start());
+  phase_ = Phase::kRunning;
+  order(start_order(), now);
+  if (is_draining_) drain(now);
+  on_loaded(now);
+  for (net::Message& message : early_.take()) on_message(std::move(message), now);
+}
+
+wire::Order Job::start_order() {
+  const Settings& settings = context_.settings;
+  wire::Order order;
+  wire::Start& start = *order.mutable_start();
+  *start.mutable_spec() = spec_;
+  start.set_run(run_);
+  start.set_self(context_.transport.self().bytes());
+  start.set_root(tree_.roster().root().bytes());
+  start.set_start_ns(tree_.start().time_since_epoch().count());
+  start.set_nodes(tree_.roster().size());
+  start.set_has_peers(context_.members.all().size() > 1);
+  start.set_room_bytes(room_bytes_ = context_.room_bytes(run_));
+  start.set_kept_room_bytes(context_.kept.room_bytes());
+  for (KeptBridge& bridge : kept_bridges_) {
+    if (std::optional<wire::Kept> news = bridge.take_news()) *start.add_kept() = std::move(*news);
   }
+  start.set_name(settings.name);
+  start.set_evaluators(settings.evaluators);
+  start.set_memory_limit_bytes(settings.memory_limit_bytes);
+  start.set_machine_cores(settings.machine_cores);
+  start.set_large_job_nodes(settings.large_job_nodes);
+  start.set_nursery_bytes(settings.nursery_bytes);
+  start.set_packet_bytes(settings.packet_bytes);
+  start.set_safe_points_per_run(settings.safe_points_per_run);
+  return order;
+}
+
+void Job::refuse_to_load(const std::string& reason, Time now) {
+  const bool lacks_room = is_running() && code::Loader::instance().is_full();
+  const std::string words = lacks_room ? "the node has no room for more code" : reason;
+  spdlog::warn("cannot take part in job {}: {}", Hash::from_bytes(spec_.job()).hex(), words);
+  on_cannot_load(words, now);
 }
 
 void Job::send_kept_work(const net::Peer& to, std::string_view records) {
@@ -186,23 +282,28 @@ void Job::send_root_work(const net::Peer& to, const wire::RootWork& message) {
   send(to, control, net::Priority::kBulk);
 }
 
-void Job::on_loaded() { follow_roster(first_parent_); }
+void Job::on_loaded(Time now) { follow_roster(first_parent_, now); }
 
-void Job::stop_evaluation() {
-  is_loading_ = false;
-  if (!evaluation_) return;
-  own_tally();
-  evaluation_->close();
-  stopped_ = std::move(evaluation_);
+void Job::stop_worker(Time now) {
+  if (phase_ == Phase::kLoading) phase_ = Phase::kStopped;
+  if (!is_running()) return;
+  wire::Order stop;
+  stop.mutable_stop();
+  order(stop, now);
+  phase_ = Phase::kStopping;
   if (tree_.state() == JobTree::State::kRunning) return;
   has_ended_everywhere_ = true;
 }
 
-void Job::follow_roster(const std::optional<net::Peer>& first_victim) {
+void Job::follow_roster(const std::optional<net::Peer>& first_victim, Time now) {
   const sched::Roster& roster = tree_.roster();
-  if (!evaluation_ || !tree_.has_spread() || roster.version() == roster_version_) return;
-  roster_version_ = roster.version();
-  evaluation_->set_roster(roster, first_victim);
+  if (!is_running() || !tree_.has_spread() || roster.version() == roster_version_) return;
+  wire::Order news;
+  news.mutable_roster()->set_roster(roster.encode());
+  if (std::exchange(roster_version_, roster.version()) == 0)
+    news.mutable_roster()->set_members(roster.members().encode());
+  if (first_victim) news.mutable_roster()->set_first_victim(first_victim->bytes());
+  order(news, now);
 }
 
 void Job::on_ending(const Ending& ending, Time now) {
@@ -213,7 +314,7 @@ void Job::on_ending(const Ending& ending, Time now) {
   control.mutable_abort()->set_is_out_of_memory(ending.kind == Ending::Kind::kOutOfMemory);
   control.mutable_abort()->set_was_crawling(ending.was_crawling);
   send(tree_.roster().root(), control);
-  stop_evaluation();
+  stop_worker(now);
   leaves_at_ = now + kLongestWaitForEnd;
 }
 
@@ -223,8 +324,8 @@ void Job::break_off(const std::exception& error, Time now) {
   on_ending({Ending::Kind::kClusterError, message}, now);
 }
 
-void Job::on_tree_ended(Time /*now*/) {
-  if (is_loading_ || evaluation_) return leave();
+void Job::on_tree_ended(Time now) {
+  if (phase_ != Phase::kStopped) return leave(now);
   tree_.report(own_tally());
   has_ended_everywhere_ = true;
   is_over_ = true;
@@ -233,9 +334,7 @@ void Job::on_tree_ended(Time /*now*/) {
 // `main` may meet the failure of an ended task long after the crowd has gone, so the run stays crowded.
 // Likewise if the crowd has kept another node's data out.
 void Job::note_neighbours(size_t crowded_bytes, MachineUse::Shortage shortage) {
-  const uint64_t shortages =
-      evaluation_ ? evaluation_->evictions() + evaluation_->global_heap().counters().short_offers
-                  : shortages_seen_;
+  const uint64_t shortages = memory_.shortages();
   if (std::exchange(shortages_seen_, shortages) != shortages) {
     ran_short_at_bytes_ = crowded_bytes_;
     machine_use_.on_ran_short();
@@ -244,15 +343,14 @@ void Job::note_neighbours(size_t crowded_bytes, MachineUse::Shortage shortage) {
   machine_use_.note(used_bytes(), shortage);
 }
 
-void Job::drain() {
+void Job::drain(Time now) {
   is_draining_ = true;
-  if (evaluation_) evaluation_->drain();
+  wire::Order drain;
+  drain.mutable_drain();
+  order(drain, now);
 }
 
-bool Job::is_idle() const {
-  if (!evaluation_) return !tree_.is_root();
-  return evaluation_->is_idle();
-}
+bool Job::is_idle() const { return is_running() ? is_worker_idle_ : !tree_.is_root(); }
 
 void Job::send_gone(const net::Peer& to) {
   wire::Control control;
@@ -260,15 +358,42 @@ void Job::send_gone(const net::Peer& to) {
   send(to, control);
 }
 
-void Job::leave() {
+void Job::leave(Time now) {
   for (const net::Peer& peer : early_.senders()) send_gone(peer);
-  if (const Evaluation* last = leaves_at_ == kNever ? evaluation_.get() : stopped_.get()) {
-    for (const net::Peer& peer : last->contacts()) send_gone(peer);
+  if (is_running() || leaves_at_ != kNever) {
+    for (const net::Peer& peer : relay_.contacts()) send_gone(peer);
   }
   for (const net::Peer& peer : tree_.relatives()) send_gone(peer);
-  stop_evaluation();
+  stop_worker(now);
   has_ended_everywhere_ = false;
   is_over_ = true;
+}
+
+void Job::count(Time now) {
+  if (!is_running()) return on_counted(now);
+  if (std::exchange(is_counting_, true)) return;
+  wire::Order count;
+  count.mutable_count()->set_wants_timelines(tree_.wants_timelines());
+  order(count, now);
+}
+
+void Job::on_counted(Time /*now*/) {
+  if (tree_.state() == JobTree::State::kRunning) tree_.report(own_tally());
+}
+
+void Job::take_count(wire::Notice::Counted& counted, Time now) {
+  tally_ = std::move(*counted.mutable_tally());
+  busy_ = Duration(counted.busy_ns());
+  const Duration evaluated(counted.evaluated_ns());
+  const Duration lately = evaluated - std::exchange(evaluated_, evaluated);
+  tally_.mutable_progress()->set_nodes_working(lately > Duration{} ? 1 : 0);
+  // A crowd on another node excuses a run only if something of the run was ended there.
+  tally_.mutable_progress()->set_crowded_bytes(tree_.is_root() ? crowded_bytes_ : ran_short_at_bytes_);
+  tally_.mutable_progress()->set_waits_for_store(context_.store.is_awaited(Hash::from_bytes(spec_.job())));
+  machine_use_.count(context_.settings.machine_id, tally_);
+  note_turns(lately);
+  if (counted.is_last()) phase_ = Phase::kStopped;
+  if (std::exchange(is_counting_, false)) on_counted(now);
 }
 
 const wire::Tally& Job::own_tally() {
@@ -276,41 +401,7 @@ const wire::Tally& Job::own_tally() {
   store::Stats& stats = *tally_.mutable_stats();
   stats.set_code_bytes_sent(code.bytes_sent);
   stats.set_max_block_sends(code.max_block_sends);
-  if (!evaluation_) return tally_;
-
-  evaluation_->count(tally_);
-  const Timeline::Totals totals = timeline_.totals();
-  const Duration evaluated = totals[Activity::kEvaluating] + totals[Activity::kCollecting];
-  const Duration lately = evaluated - std::exchange(evaluated_at_last_tally_, evaluated);
-  // On a crowded machine, a slice takes longer than the processor spends on it.
-  const Duration processor_time = context_.clock.process_time();
-  const Duration had = processor_time - std::exchange(processor_time_at_last_tally_, processor_time);
-  const Duration busy = context_.rota.busy();
-  const Duration wanted = std::max(busy - std::exchange(node_busy_at_last_tally_, busy), lately);
-  stats.set_cpu_seconds(stats.cpu_seconds() +
-                        seconds(lately) * (had < wanted ? seconds(had) / seconds(wanted) : 1));
-  stats.set_nodes_used(totals[Activity::kEvaluating] > Duration{} ? 1 : 0);
-  auto& more = *stats.mutable_more();
-  // Threads spend much of a collection waiting for each other, so the speedup counts it once.
-  const double collecting_seconds = seconds(totals[Activity::kCollecting]);
-  const double waste_seconds = std::max(collecting_seconds - more["max_collection_seconds"], 0.0);
-  more["work_seconds"] =
-      evaluated == Duration{} ? 0 : stats.cpu_seconds() * (1 - waste_seconds / seconds(evaluated));
-  more["threads"] = static_cast<double>(context_.settings.evaluators);
-  more["threads_used"] = static_cast<double>(timeline_.evaluators_used());
-  more["collecting_seconds"] = collecting_seconds;
-  more["communicating_seconds"] = seconds(totals[Activity::kCommunicating]);
-  more["waiting_for_data_seconds"] = seconds(totals[Activity::kWaitingForData]);
-  more["waiting_for_turn_seconds"] = seconds(totals[Activity::kWaitingForTurn]);
-  tally_.mutable_progress()->set_nodes_working(lately > Duration{} ? 1 : 0);
-  // A crowd on another node excuses a run only if something of the run was ended there.
-  tally_.mutable_progress()->set_crowded_bytes(tree_.is_root() ? crowded_bytes_ : ran_short_at_bytes_);
-  tally_.mutable_progress()->set_waits_for_store(context_.store.is_awaited(Hash::from_bytes(spec_.job())));
-  machine_use_.count(context_.settings.machine_id, tally_);
-  note_turns(lately);
-  tally_.clear_timelines();
-  if (stats.nodes_used() > 0 && (tree_.wants_timelines() || tree_.state() != JobTree::State::kRunning))
-    timeline_.encode(context_.settings.name, tally_);
+  for (const auto& [name, value] : own_counters_) (*stats.mutable_more())[name] = value;
   return tally_;
 }
 

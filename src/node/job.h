@@ -1,8 +1,9 @@
 // One node's part in one run of a job, from joining it to the last report. Protocol logic, on the loop's
 // thread.
 //
-//                        its blocks are mapped             the tree ends, or the evaluation does
-//     (joined) loading -------------------------> running ----------------------------------> ending --> over
+//               it has its blocks          the tree ends,               the worker's
+//     loading -------------------> running ---------------> stopping ----------------> stopped --> over
+//                                          or the worker does            last counters
 //
 // A part that fails tells the root, and then waits for the run's end like any other. If it left at once, its
 // peers would repair its work, and the root would take those repairs for the cause of the failure.
@@ -10,22 +11,28 @@
 // RootJob adds what only the root does.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <exception>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "node/context.h"
 #include "node/early_messages.h"
-#include "node/evaluation.h"
 #include "node/job_tree.h"
+#include "node/kept_bridge.h"
 #include "node/kept_exchange.h"
 #include "node/machine_use.h"
+#include "node/relay.h"
 #include "node/root_work_exchange.h"
-#include "node/timeline.h"
+#include "node/worker_link.h"
+#include "worker/ending.h"
 
 namespace lazuli::node {
+
+using worker::Ending;
 
 class Job {
  public:
@@ -49,9 +56,9 @@ class Job {
   void note_neighbours(size_t crowded_bytes, MachineUse::Shortage shortage);
 
   // Takes no more work from other nodes.
-  void drain();
+  void drain(Time now);
   // Ends this node's part at once, and tells the nodes that may depend on it.
-  void leave();
+  void leave(Time now);
   // Fails the run after an exception from one of these calls. It must be running.
   void break_off(const std::exception& error, Time now);
 
@@ -65,26 +72,31 @@ class Job {
   [[nodiscard]] const std::optional<Hash>& root_of() const { return root_of_; }
   [[nodiscard]] const wire::Spec& spec() const { return spec_; }
   [[nodiscard]] Time start() const { return tree_.start(); }
-  // Of all evaluators, and of the loop alone.
-  [[nodiscard]] Duration busy_time() const { return timeline_.totals().busy(); }
-  [[nodiscard]] Duration loop_time() const { return timeline_.own_totals().busy(); }
-  [[nodiscard]] size_t used_bytes() const { return evaluation_ ? evaluation_->used_bytes() : 0; }
-  // Null unless it is running.
-  Evaluation* evaluation() { return evaluation_.get(); }
+  // Of all evaluators.
+  [[nodiscard]] Duration busy_time() const { return busy_; }
+  [[nodiscard]] size_t used_bytes() const { return is_running() ? memory_.used_bytes() : 0; }
+  [[nodiscard]] bool is_running() const { return phase_ == Phase::kRunning; }
+  // For tests. Null unless it is running in this process.
+  worker::Evaluation* evaluation() { return worker_->evaluation(); }
 
  protected:
-  // It may throw Error.
-  virtual void on_loaded();
-  virtual void on_cannot_load(const std::string& /*reason*/, Time /*now*/) { leave(); }
-  // Its evaluation has been served, and may have ended.
-  virtual void on_served() {}
+  virtual void on_loaded(Time now);
+  virtual void on_cannot_load(const std::string& /*reason*/, Time now) { leave(now); }
+  // Throws Error if no honest worker would say it.
+  virtual void on_notice(wire::Notice& notice, Time now);
+  // It answers count().
+  virtual void on_counted(Time now);
   virtual void on_ending(const Ending& ending, Time now);
   virtual void on_tree_ended(Time now);
 
+  // It is dropped unless the worker is running.
+  void order(const wire::Order& order, Time now, Descriptor descriptor = {});
+  // Brings own_tally() up to date, which may take the worker a while.
+  void count(Time now);
   // The heap stays until the job is destroyed, since freeing it takes time.
-  void stop_evaluation();
+  void stop_worker(Time now);
   // Lets the thief in this node know of the others.
-  void follow_roster(const std::optional<net::Peer>& first_victim);
+  void follow_roster(const std::optional<net::Peer>& first_victim, Time now);
   const wire::Tally& own_tally();
   void send(const net::Peer& to, const wire::Control& control,
             net::Priority priority = net::Priority::kUrgent);
@@ -95,10 +107,17 @@ class Job {
   JobTree& tree() { return tree_; }
 
  private:
+  enum class Phase : uint8_t { kLoading, kRunning, kStopping, kStopped };
+
   void load(Time now);
+  wire::Order start_order();
+  void refuse_to_load(const std::string& reason, Time now);
+  Time serve_worker(Time& now);
+  void follow_room(Time now);
+  void fetch_input(uint64_t index);
+  void take_count(wire::Notice::Counted& counted, Time now);
   void send_gone(const net::Peer& to);
   void note_turns(Duration evaluated);
-  Time spread_board_news(Time now);
   void forget(const net::Peer& peer, Time now);
   void send_kept_work(const net::Peer& to, std::string_view records);
   void send_root_work(const net::Peer& to, const wire::RootWork& message);
@@ -108,27 +127,33 @@ class Job {
   wire::Spec spec_;
   JobTree tree_;
   std::optional<Hash> root_of_;
-  Timeline timeline_;
   KeptExchange kept_;
   RootWorkExchange root_work_;
-  std::unique_ptr<Evaluation> evaluation_;
-  std::unique_ptr<Evaluation> stopped_;
+  std::array<KeptBridge, 2> kept_bridges_{{{false, kept_.work()}, {true, root_work_.work()}}};
+  Relay relay_{context_.transport, run_};
+  std::unique_ptr<WorkerLink> worker_;
+  Phase phase_ = Phase::kLoading;
+  bool has_new_orders_ = false;  // Since the worker was last served.
+  bool is_counting_ = false;
   EarlyMessages early_;
+  // The store may answer after the job has ended.
+  std::shared_ptr<std::vector<wire::Order>> input_ = std::make_shared<std::vector<wire::Order>>();
   std::optional<net::Peer> first_parent_;
-  Time next_board_news_;
   Time leaves_at_ = kNever;  // After a failure, in case the root does not hear of it.
   uint64_t roster_version_ = 0;
   wire::Tally tally_;
+  std::map<std::string, double> own_counters_;  // Those that the worker knows nothing of.
   Time last_tally_;
-  Duration evaluated_at_last_tally_{};
-  Duration processor_time_at_last_tally_;
-  Duration node_busy_at_last_tally_;
+  Duration evaluated_{};
+  Duration busy_{};
+  wire::Notice::Memory memory_;
+  size_t room_bytes_ = 0;  // As the worker knows it.
   size_t crowded_bytes_ = 0;
   size_t ran_short_at_bytes_ = 0;  // What that was when a task or the run last ended here.
   uint64_t shortages_seen_ = 0;
   MachineUse machine_use_;
-  bool is_loading_ = true;
   bool is_draining_ = false;
+  bool is_worker_idle_ = false;
   bool is_over_ = false;
   bool has_ended_everywhere_ = false;
 };

@@ -42,6 +42,7 @@ class KeptShelf {
   // Removes the files that have not been written for a week. Open ones hold `room_bytes` of memory at most.
   explicit KeptShelf(std::filesystem::path folder, size_t room_bytes = SIZE_MAX);
 
+  [[nodiscard]] size_t room_bytes() const { return room_->limit_bytes; }
   // The key names the job and its code.
   std::shared_ptr<KeptFile> open(const Hash& key);
 

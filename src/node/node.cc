@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "node/early_messages.h"
+#include "worker/evaluation.h"
 
 namespace lazuli::node {
 namespace {
@@ -43,7 +44,6 @@ void Node::on_message(net::Message message, Time now) {
   const auto found = jobs_.find(run);
   if (found == jobs_.end() || found->second->is_over()) return on_unknown_run(run, std::move(message), now);
   Job& job = *found->second;
-  const Duration before = job.loop_time();
   try {
     if (message.channel == net::Channel::kJobs)
       return job.on_control(message.from, parse<wire::Control>(message.bytes), now);
@@ -53,7 +53,6 @@ void Node::on_message(net::Message message, Time now) {
   } catch (const std::exception& error) {
     break_off(job, error, now);
   }
-  rota_.charge(run, job.loop_time() - before);
 }
 
 void Node::on_unknown_run(RunId run, net::Message message, Time now) {
@@ -88,7 +87,7 @@ bool Node::has_ended_everywhere(RunId run) const {
 void Node::join(RunId run, const net::Peer& parent, const wire::Control& control, sched::Roster roster,
                 Time now) {
   const wire::Spec& spec = control.pulse().spec();
-  if (!make_way(spec.job(), spec.attempt())) {
+  if (!make_way(spec.job(), spec.attempt(), now)) {
     left_.insert(run);
     return;
   }
@@ -100,11 +99,11 @@ void Node::join(RunId run, const net::Peer& parent, const wire::Control& control
   std::erase_if(early_, [&](const auto& entry) { return entry.first == run; });
 }
 
-bool Node::make_way(const std::string& id, uint64_t attempt) {
+bool Node::make_way(const std::string& id, uint64_t attempt, Time now) {
   bool is_latest = true;
   for (const auto& [run, job] : jobs_) {
     if (job->spec().job() != id || job->is_over() || job->is_root()) continue;
-    if (job->spec().attempt() < attempt) job->leave();
+    if (job->spec().attempt() < attempt) job->leave(now);
     is_latest = is_latest && job->spec().attempt() <= attempt;
   }
   return is_latest;
@@ -124,17 +123,16 @@ void Node::on_peer_lost(const net::Peer& peer, Time now) {
   }
 }
 
-void Node::on_members(std::span<const net::Peer> /*joined*/, std::span<const net::Peer> /*left*/,
-                      Time /*now*/) {
+void Node::on_members(std::span<const net::Peer> /*joined*/, std::span<const net::Peer> /*left*/, Time now) {
   has_joined_ = true;
   members_ = sched::Members(store_.members());
-  for (const auto& [id, root] : roots_) root->on_members(store_.members());
+  for (const auto& [id, root] : roots_) root->on_members(store_.members(), now);
 }
 
 void Node::run_root(const store::RootOrder& order, Time now) {
   const Hash id = Hash::from_bytes(order.job());
   spdlog::info("starting job {}, attempt {}", id.hex(), order.attempt());
-  make_way(order.job(), order.attempt());
+  make_way(order.job(), order.attempt(), now);
   const RunId run = make_run_id(id, order.attempt(), transport_.self(), now);
   try {
     auto root =
@@ -181,8 +179,8 @@ void Node::on_user_breadth(const Hash& job, double breadth) {
     rota_.set_breadth(found->second->run_id(), breadth);
 }
 
-void Node::on_result_room(const Hash& job, Time /*now*/) {
-  if (const auto found = roots_.find(job); found != roots_.end()) found->second->on_result_room();
+void Node::on_result_room(const Hash& job, Time now) {
+  if (const auto found = roots_.find(job); found != roots_.end()) found->second->on_result_room(now);
 }
 
 Time Node::step(Time now) {
@@ -201,21 +199,19 @@ Time Node::step(Time now) {
 }
 
 void Node::break_off(Job& job, const std::exception& error, Time now) const {
-  if (job.evaluation() == nullptr || !settings_.survives_broken_runs) throw;
+  if (!job.is_running() || !settings_.survives_broken_runs) throw;
   job.break_off(error, now);
 }
 
 Time Node::serve_jobs(Time& now) {
   Time next = kNever;
   for (const auto& [run, job] : jobs_) {
-    const Duration before = job->loop_time();
     try {
       next = std::min(next, job->serve(now));
     } catch (const std::exception& error) {
       break_off(*job, error, now);
       next = now;
     }
-    rota_.charge(run, job->loop_time() - before);
   }
   return next;
 }
@@ -266,10 +262,10 @@ void Node::remove_finished_jobs() {
   for (; ended_.size() > kEndedRunsKept; ended_.pop_front()) left_.erase(ended_.front());
 }
 
-void Node::drain() {
+void Node::drain(Time now) {
   is_draining_ = true;
   store_.leave();
-  for (const auto& [run, job] : jobs_) job->drain();
+  for (const auto& [run, job] : jobs_) job->drain(now);
 }
 
 bool Node::is_drained() const {
@@ -282,7 +278,7 @@ void Node::stop(Time now) {
     root->cancel(/*is_for_good=*/false, now);
     store_.abandon(id);
   }
-  for (const auto& [run, job] : jobs_) job->leave();
+  for (const auto& [run, job] : jobs_) job->leave(now);
 }
 
 void Node::close() {

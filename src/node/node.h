@@ -31,7 +31,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   Time step(Time now) override;
 
   // Leaves the cluster and takes no more work, but goes on with what it has.
-  void drain();
+  void drain(Time now);
   [[nodiscard]] bool is_drained() const;
   // Gives up whatever is left.
   void stop(Time now);
@@ -59,7 +59,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   [[nodiscard]] bool has_ended_everywhere(RunId run) const;
   void join(RunId run, const net::Peer& parent, const wire::Control& control, sched::Roster roster, Time now);
   // Leaves the job's earlier runs. Returns false if there is a later one.
-  bool make_way(const std::string& job, uint64_t attempt);
+  bool make_way(const std::string& job, uint64_t attempt, Time now);
   Job& add(RunId run, std::unique_ptr<Job> job);
   // In a handler of what a job has thrown: fails its run, or else throws that again.
   void break_off(Job& job, const std::exception& error, Time now) const;

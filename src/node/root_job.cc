@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "code/code_place.h"
-#include "code/loader.h"
 #include "node/diagnosis.h"
 #include "node/tally.h"
 #include "node/trace.h"
@@ -78,12 +77,21 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
   count_members(tree().roster().size());
 }
 
-void RootJob::on_loaded() {
-  const code::MappedEntry* entry = code::Loader::instance().find(executable_.entry);
-  if (entry == nullptr) throw Error("the compiled program lacks its entry");
-  evaluation()->start_root(entry->header);
+void RootJob::on_loaded(Time now) {
   awaits_kept_work_ = spec().is_restart() && !spec().is_frugal();
-  evaluation()->hold_root(awaits_kept_work_);
+  if (awaits_kept_work_) hold_root(true, now);
+  wire::Order start;
+  start.mutable_start_root()->set_block(std::string(executable_.entry.block.view()));
+  start.mutable_start_root()->set_index(executable_.entry.index);
+  order(start, now);
+  // A later attempt replaces the earlier one wherever that still runs.
+  if (spec().is_restart()) spread(now);
+}
+
+void RootJob::hold_root(bool is_held, Time now) {
+  wire::Order hold;
+  hold.set_hold_root(is_held);
+  order(hold, now);
 }
 
 void RootJob::on_cannot_load(const std::string& reason, Time now) {
@@ -95,31 +103,38 @@ void RootJob::on_cannot_load(const std::string& reason, Time now) {
 }
 
 Time RootJob::serve(Time& now) {
-  if (evaluation() != nullptr && !tree().has_spread()) {
-    evaluation()->set_looks_for_spare(now - tree().start() >= kLeastSpreadAge &&
-                                      tree().roster().peers().size() > 1);
-  }
-  if (evaluation() != nullptr && now >= last_pulse_ + pulse_interval_) pulse(now);
+  if (is_running() && now >= last_pulse_ + pulse_interval_) pulse(now);
   Time next = Job::serve(now);
-  if (spread(now)) next = now;
-  next = std::min(next, await_kept_work(now));
-  return evaluation() == nullptr ? next : std::min(next, last_pulse_ + pulse_interval_);
+  if (!is_running()) return next;
+  next = std::min({next, look_for_spare(now), await_kept_work(now)});
+  return std::min(next, last_pulse_ + pulse_interval_);
 }
 
-bool RootJob::spread(Time now) {
-  // A later attempt replaces the earlier one wherever that still runs.
-  if (evaluation() == nullptr || tree().has_spread() || !(evaluation()->has_spare() || spec().is_restart()))
-    return false;
-  evaluation()->set_looks_for_spare(false);
+Time RootJob::look_for_spare(Time now) {
+  if (looks_for_spare_ || tree().has_spread() || tree().roster().size() == 1) return kNever;
+  if (now < tree().start() + kLeastSpreadAge) return tree().start() + kLeastSpreadAge;
+  looks_for_spare_ = true;
+  wire::Order look;
+  look.mutable_look_for_spare();
+  order(look, now);
+  return now;
+}
+
+void RootJob::spread(Time now) {
+  if (!is_running() || tree().has_spread()) return;
   tree().spread(now);
-  follow_roster({});
-  return true;
+  follow_roster({}, now);
 }
 
 void RootJob::pulse(Time now) {
   last_pulse_ = now;
   pulse_interval_ = pulses_until_trace_ > 1 ? kNewsInterval : JobTree::kPulseInterval;
   tree().pulse(now);
+  count(now);
+}
+
+void RootJob::on_counted(Time now) {
+  if (!is_running()) return;
   const wire::Tally tally = total(now);
   context().store.report(job_, tally.stats(), tally.progress());
   if (pulses_until_trace_ == 0) return;
@@ -142,32 +157,37 @@ void RootJob::on_limit(const std::string& message, Time now) {
 
 // A spark that is entered before its record has come is evaluated again.
 Time RootJob::await_kept_work(Time now) {
-  if (!awaits_kept_work_ || evaluation() == nullptr) return kNever;
+  if (!awaits_kept_work_) return kNever;
   const Time end = std::min(std::max(kept().settles_at(), root_work().settles_at(lost_)),
                             tree().start() + kLongestWaitForKeptWork);
   if (now < end) return end;
   awaits_kept_work_ = false;
-  evaluation()->hold_root(false);
+  hold_root(false, now);
   return now;
 }
 
-void RootJob::on_served() {
-  const std::string output = evaluation()->take_output();
-  if (output.empty()) return;
-  result_bytes_ += output.size();
-  context().store.write_result(job_, output);
-  if (!context().store.result_has_room(job_)) evaluation()->hold_root(true);
+void RootJob::on_notice(wire::Notice& notice, Time now) {
+  if (notice.has_has_spare()) return spread(now);
+  if (!notice.has_output()) return Job::on_notice(notice, now);
+  if (!is_running()) return;
+  result_bytes_ += notice.output().size();
+  untaken_bytes_ += notice.output().size();
+  context().store.write_result(job_, notice.output());
+  if (context().store.result_has_room(job_)) on_result_room(now);
 }
 
-void RootJob::on_result_room() {
-  if (evaluation() != nullptr) evaluation()->hold_root(false);
+void RootJob::on_result_room(Time now) {
+  if (untaken_bytes_ < worker::kOutputWindowBytes / 2) return;
+  wire::Order taken;
+  taken.set_output_taken_bytes(std::exchange(untaken_bytes_, 0));
+  order(taken, now);
 }
 
-void RootJob::on_members(std::span<const net::Peer> members) {
+void RootJob::on_members(std::span<const net::Peer> members, Time now) {
   count_members(members.size());
   tree().update_roster(members);
   pulse_interval_ = kNewsInterval;
-  follow_roster({});
+  follow_roster({}, now);
 }
 
 void RootJob::cancel(bool is_for_good, Time now) {
@@ -183,7 +203,7 @@ void RootJob::on_ending(const Ending& ending, Time now) {
 void RootJob::end_run(bool is_for_good, Time now) {
   tree().end(std::clamp((now - tree().start()) / kPatienceParts, kMinPatience, kMaxPatience), is_for_good,
              now);
-  stop_evaluation();
+  stop_worker(now);
 }
 
 void RootJob::on_tree_ended(Time now) {

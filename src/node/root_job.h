@@ -19,8 +19,8 @@ class RootJob : public Job {
 
   Time serve(Time& now) override;
 
-  void on_members(std::span<const net::Peer> members);
-  void on_result_room();
+  void on_members(std::span<const net::Peer> members, Time now);
+  void on_result_room(Time now);
   void on_limit(const std::string& message, Time now);
   void on_trace_wanted();
   // Ends the run without an outcome. Its kept work is deleted if the job will not run again.
@@ -28,9 +28,10 @@ class RootJob : public Job {
 
  private:
   void end_run(bool is_for_good, Time now);
-  void on_loaded() override;
+  void on_loaded(Time now) override;
   void on_cannot_load(const std::string& reason, Time now) override;
-  void on_served() override;
+  void on_notice(wire::Notice& notice, Time now) override;
+  void on_counted(Time now) override;
   void on_ending(const Ending& ending, Time now) override;
   void on_tree_ended(Time now) override;
   // Returns false if the job is to fail.
@@ -39,8 +40,11 @@ class RootJob : public Job {
   [[nodiscard]] bool has_lacked_nodes(const store::Stats& stats) const;
   // Returns when to call it again.
   Time await_kept_work(Time now);
-  // Tells the other nodes of the job once it has work for them. Returns whether it has done so now.
-  bool spread(Time now);
+  void hold_root(bool is_held, Time now);
+  // Returns when to call it again.
+  Time look_for_spare(Time now);
+  // Tells the other nodes of the job.
+  void spread(Time now);
   void pulse(Time now);
   wire::Tally total(Time now);
 
@@ -60,6 +64,8 @@ class RootJob : public Job {
   Duration pulse_interval_;
   int pulses_until_trace_ = 0;
   uint64_t result_bytes_ = 0;
+  uint64_t untaken_bytes_ = 0;  // Of that: the worker has not been told to go on.
+  bool looks_for_spare_ = false;
   bool awaits_kept_work_ = false;
   bool is_past_limit_ = false;
   std::optional<Ending> ending_;

@@ -63,7 +63,6 @@ void Rota::set_breadth(Key job, double breadth) {
 
 void Rota::charge(Key job, Duration time) {
   if (time == Duration{}) return;
-  seats_[0].busy = seats_[0].busy.load() + time;
   if (time >= kTick) note_turn(seats_[0], job, time);
   const std::scoped_lock lock(lock_);
   shares_.charge(job, time / seats_.size());
@@ -88,12 +87,6 @@ Rota::Turns Rota::take_turns(Key job) {
   const auto evaluators = static_cast<int64_t>(seats_.size());
   return {Duration(post.own_turns_ns.exchange(0) / evaluators),
           Duration(post.other_turns_ns.exchange(0) / evaluators)};
-}
-
-Duration Rota::busy() const {
-  Duration sum{};
-  for (const Seat& seat : seats_) sum += seat.busy;
-  return sum;
 }
 
 Time Rota::tick(Time now) {
@@ -180,7 +173,6 @@ bool Rota::run(Time& now) {
   visit(seat, find(seat.posts, job), [&](Work& work) { work.run(now); });
   seat.is_running.store(false, std::memory_order_release);
   seat.unbilled += now - start;
-  seat.busy.store(seat.busy.load() + (now - start), std::memory_order_relaxed);
   if (seat.ready.size() > 1) note_turn(seat, job, now - start);
   for (const Key other : seat.ready) {
     if (other != job)

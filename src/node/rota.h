@@ -25,6 +25,7 @@
 #include "base/time.h"
 #include "heap/signal.h"
 #include "sched/fair_share.h"
+#include "worker/context.h"
 
 namespace lazuli::node {
 
@@ -35,19 +36,7 @@ class Rota {
   // Code that allocates nothing is interrupted this often.
   static constexpr Duration kTick = 2ms;
 
-  // Any number of evaluators call these at once.
-  class Work {
-   public:
-    virtual ~Work() = default;
-    // When run() next has something to do for the calling evaluator. It never waits.
-    virtual Time next_work(Time now) = 0;
-    // Runs a slice, and advances `now`.
-    virtual void run(Time& now) = 0;
-    // The calling evaluator turns to another job.
-    virtual void release() = 0;
-    // It had work, but another job ran.
-    virtual void on_passed_over(Time from, Time to) = 0;
-  };
+  using Work = worker::Work;
 
   // The evaluators other than the loop's. Called from any thread.
   class Crew {
@@ -82,8 +71,6 @@ class Rota {
   void charge(Key job, Duration time);
   // Since the last call.
   Turns take_turns(Key job);
-  // For how long the evaluators have been at work on any job, summed.
-  [[nodiscard]] Duration busy() const;
   // Interrupts the other evaluators now and then. Returns when to call it again.
   Time tick(Time now);
   // The same as next_work(). Until its next run(), the loop is woken for work that nobody else is free to do.
@@ -111,7 +98,6 @@ class Rota {
   struct alignas(heap::kCacheLineBytes) Seat {
     std::atomic<const Post*> visiting = nullptr;
     std::atomic<bool> is_running = false;
-    std::atomic<Duration> busy{};
     // The rest is the evaluator's own.
     Posts posts;
     uint64_t version = 0;

@@ -11,6 +11,7 @@
 
 #include "base/memory.h"
 #include "code/loader.h"
+#include "machine/machine.h"
 #include "net/stop_signals.h"
 #include "node/crash_record.h"
 #include "node/node.h"
@@ -144,7 +145,7 @@ void run_node(const NodeOptions& options) {
   } while (!transport->run_until(node, should_stop, options.on_counters ? now() + 1s : kNever));
 
   spdlog::info("draining");
-  node.drain();
+  node.drain(now());
   transport->run_until(node, [&] { return node.is_drained(); }, now() + kDrainTime);
   node.stop(now());
   transport->run_until(node, [&] { return !node.is_saving(); }, now() + kFarewellTime);

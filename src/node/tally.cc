@@ -4,8 +4,8 @@
 #include <ranges>
 #include <vector>
 
-#include "node/job_log.h"
 #include "node/machine_use.h"
+#include "worker/job_log.h"
 
 namespace lazuli::node {
 namespace {
@@ -25,7 +25,7 @@ void add_to(store::Stats& total, const store::Stats& part) {
   total.set_max_block_sends(std::max(total.max_block_sends(), part.max_block_sends()));
   total.set_repairs(total.repairs() + part.repairs());
   total.set_duplicate_evaluations(total.duplicate_evaluations() + part.duplicate_evaluations());
-  if (!part.log().empty()) JobLog::shorten(total.mutable_log()->append(part.log()));
+  if (!part.log().empty()) worker::JobLog::shorten(total.mutable_log()->append(part.log()));
   for (const std::string& note : part.notes()) {
     if (total.notes_size() < kMaxNotes) total.add_notes(note);
   }

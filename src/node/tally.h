@@ -1,14 +1,14 @@
 // Adding up the counters of a job's nodes.
 #pragma once
 
-#include <cstddef>
-
 #include "node/node.pb.h"
+#include "worker/timeline.h"
 
 namespace lazuli::node {
 
-// Beyond this many, nodes share a timeline.
-inline constexpr size_t kMaxTimelines = 64;
+using worker::kMaxTimelines;
+using worker::Occupancy;
+using worker::threads_at_work;
 
 void add_to(wire::Tally& total, const wire::Tally& part);
 

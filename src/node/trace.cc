@@ -10,7 +10,7 @@
 #include <numeric>
 
 #include "code/code_place.h"
-#include "node/timeline.h"
+#include "node/tally.h"
 
 namespace lazuli::node {
 namespace {

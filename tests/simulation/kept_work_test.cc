@@ -67,7 +67,7 @@ TEST(KeptTables, TheEntriesOfALazyTableOutliveTwoRoots) {
   const Program program = workload("share", {"table", "1", "2000", "12000"});
   Trial trial(program, 4, 10ms, {}, 1, 2);
   const auto count = [&](const char* name) {
-    node::wire::Tally tally;
+    wire::Tally tally;
     for (const auto& [run, job] : trial.node(trial.root().value_or(0))->node().jobs()) {
       if (job->is_root() && job->evaluation() != nullptr) job->evaluation()->count(tally);
     }

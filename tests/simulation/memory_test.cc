@@ -25,7 +25,7 @@ class Lab : public Trial {
   [[nodiscard]] double counter(const std::string& name) const { return stats().more().at(name); }
   // Of the run that is under way, on its root alone.
   double root_counter(const char* name) {
-    node::wire::Tally tally;
+    wire::Tally tally;
     for (const auto& [run, job] : node(root().value_or(0))->node().jobs()) {
       if (job->is_root() && job->evaluation() != nullptr) job->evaluation()->count(tally);
     }

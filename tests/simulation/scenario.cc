@@ -204,7 +204,7 @@ std::string_view Scenario::harm(size_t victim, size_t other) {
       return cluster_.start_node(cluster_.size()), "is joined by a new node";
     case 9:
       draining_.insert(victim);
-      cluster_.node(victim)->node().drain();
+      cluster_.node(victim)->node().drain(cluster_.network().now());
       return network.transport(address).wake(), "drains";
     case 10:
       network.crash(address);
@@ -243,7 +243,7 @@ void Scenario::collect(size_t node) {
 // As an orphan does, or a node that cannot load the code. Few jobs here last until an orphan's patience ends.
 void Scenario::leave(size_t victim) {
   for (const auto& [run, job] : cluster_.node(victim)->node().jobs()) {
-    if (!job->is_root() && !job->is_over()) job->leave();
+    if (!job->is_root() && !job->is_over()) job->leave(cluster_.network().now());
   }
   cluster_.network().transport(cluster_.address(victim)).wake();
 }

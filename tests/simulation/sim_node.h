@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "node/node.h"
+#include "worker/evaluation.h"
 
 namespace lazuli::simulation {
 

@@ -1,9 +1,9 @@
 // What any evaluator does for a run: a slice, and the news of it for the loop.
 #include <algorithm>
 
-#include "node/evaluation.h"
+#include "worker/evaluation.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 
 Time Evaluation::next_work(Time now) {
   if (machine_.heap().wants_help() || should_stock_page()) return now;
@@ -73,7 +73,7 @@ void Evaluation::report(uint8_t news) {
   if ((news & ~news_) == 0) return;
   const uint8_t fresh = news & ~news_.fetch_or(news);
   const uint8_t pressing = kAttention | kOutput | (scheduler_.are_peers_at_work() ? kChanged : 0);
-  if ((fresh & pressing) != 0 && heap::this_evaluator() != 0) context_.transport.wake();
+  if ((fresh & pressing) != 0 && heap::this_evaluator() != 0) context_.node.wake();
 }
 
 void Evaluation::release() {
@@ -87,4 +87,4 @@ std::optional<std::string_view> Evaluation::input_chunk(uint64_t index) {
   return chunk;
 }
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

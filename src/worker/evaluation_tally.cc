@@ -2,9 +2,9 @@
 #include <algorithm>
 
 #include "code/code_place.h"
-#include "node/evaluation.h"
+#include "worker/evaluation.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 
 void Evaluation::count(wire::Tally& tally) {
   const heap::Heap::Exclusive stop(machine_.heap());
@@ -96,4 +96,4 @@ void Evaluation::count(wire::Tally& tally) {
   tally.mutable_progress()->set_live_bytes(live_bytes);
 }
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

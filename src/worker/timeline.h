@@ -12,9 +12,12 @@
 #include "base/spin_lock.h"
 #include "base/time.h"
 #include "heap/signal.h"
-#include "node/node.pb.h"
+#include "worker/run.pb.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
+
+// Beyond this many, nodes share a timeline.
+inline constexpr size_t kMaxTimelines = 64;
 
 enum class Activity : uint8_t { kEvaluating, kCollecting, kCommunicating, kWaitingForData, kWaitingForTurn };
 
@@ -82,4 +85,4 @@ struct Occupancy {
   std::vector<double> threads;
 };
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

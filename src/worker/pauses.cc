@@ -1,8 +1,8 @@
-#include "node/pauses.h"
+#include "worker/pauses.h"
 
 #include <algorithm>
 
-namespace lazuli::node {
+namespace lazuli::worker {
 namespace {
 
 // Going on again costs something too, which the loop cannot see.
@@ -37,4 +37,4 @@ Duration Pauses::length(Time now) const {
   return std::max(now - began_at_ - (heap_.statistics().collection_time - collected_before_), Duration{});
 }
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

@@ -1,7 +1,7 @@
 // One run's heap and tasks on one node, whose code is mapped. It joins the machine, the global heap and the
 // scheduler to each other and to the network.
 //
-// Thread safety: the calls of Rota::Work come from every evaluator, and all others from the loop. Protocol
+// Thread safety: the calls of Work come from every evaluator, and all others from the loop. Protocol
 // logic, but for the streaming of segments, runs while the evaluators are stopped (see pauses.h), so it needs
 // no locks.
 #pragma once
@@ -18,12 +18,6 @@
 
 #include "graph/global_heap.h"
 #include "machine/machine.h"
-#include "node/context.h"
-#include "node/input_cache.h"
-#include "node/job_log.h"
-#include "node/pauses.h"
-#include "node/rota.h"
-#include "node/timeline.h"
 #include "sched/crowding.h"
 #include "sched/keeper.h"
 #include "sched/memory_guard.h"
@@ -31,24 +25,16 @@
 #include "sched/scheduler.h"
 #include "sched/stealing.h"
 #include "sched/top_sparks.h"
+#include "worker/context.h"
+#include "worker/ending.h"
+#include "worker/input_cache.h"
+#include "worker/job_log.h"
+#include "worker/pauses.h"
+#include "worker/timeline.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 
-// Why a node can do no more for a run.
-struct Ending {
-  enum class Kind : uint8_t {
-    kFinished,      // The rest of the output is all there is.
-    kProgramError,  // These two happen only at the root.
-    kLost,
-    kClusterError,
-    kOutOfMemory,
-  };
-  Kind kind = Kind::kFinished;
-  std::string message;
-  bool was_crawling = false;  // With kOutOfMemory: see Note [Crawling].
-};
-
-class Evaluation : public Rota::Work,
+class Evaluation : public Work,
                    private machine::Host,
                    private graph::Host,
                    private sched::Scheduler::Listener,
@@ -65,6 +51,8 @@ class Evaluation : public Rota::Work,
   // While it is held, the root does not run.
   void hold_root(bool is_held);
   std::string take_output();
+  // What other jobs leave it of the node's memory.
+  void set_room(size_t bytes) { room_bytes_ = std::min(bytes, limit_bytes_); }
   // While it is set, has_spare() is kept up to date.
   void set_looks_for_spare(bool looks) { looks_for_spare_ = looks; }
   [[nodiscard]] bool has_spare() const { return has_spare_; }
@@ -92,11 +80,10 @@ class Evaluation : public Rota::Work,
   // Of tasks, for want of memory.
   [[nodiscard]] uint64_t evictions() const { return guard_.evictions(); }
   machine::Board& board() { return machine_.board(); }
+  InputCache& input() { return input_; }
   // These two are for tests, in which evaluators take turns.
   sched::Scheduler& scheduler() { return scheduler_; }
   graph::GlobalHeap& global_heap() { return global_heap_; }
-  // Every node that may depend on this one.
-  [[nodiscard]] std::vector<net::Peer> contacts() const;
   void count(wire::Tally& tally);
 
  private:
@@ -110,7 +97,6 @@ class Evaluation : public Rota::Work,
   };
 
   struct Contact {
-    net::Watch watch;
     int watches = 0;
   };
 
@@ -159,7 +145,7 @@ class Evaluation : public Rota::Work,
     if (root_keeper_.on_sparks(made, root, now)) on_attention();
   }
   void on_attention() override { report(kAttention); }
-  void on_work() override { context_.rota.on_work(); }
+  void on_work() override { context_.crew.on_work(); }
 
   void send_steal(const net::Peer& to, std::string bytes) override;
 
@@ -185,10 +171,9 @@ class Evaluation : public Rota::Work,
   void perform(Activity activity, Time& now, const Work& work);
 
   const Context& context_;
-  RunId run_;
   Timeline& timeline_;
   size_t limit_bytes_;
-  size_t room_bytes_;
+  std::atomic<size_t> room_bytes_;
   size_t nodes_ = 1;
   Time now_;
   Time next_graph_step_;
@@ -229,4 +214,4 @@ class Evaluation : public Rota::Work,
   Pauses pauses_{machine_.heap(), context_.clock};
 };
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

@@ -1,9 +1,9 @@
 // What the loop does for a run: its messages, its timers and its upkeep.
 #include <algorithm>
 
-#include "node/evaluation.h"
+#include "worker/evaluation.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 namespace {
 
 // While a node has more work, the results of short sparks gather for this long, and go in one message.
@@ -67,7 +67,6 @@ void Evaluation::on_peer_lost(const net::Peer& peer, Time now) {
 Time Evaluation::serve(Time& now) {
   if (!ending_ && (pauses_.is_under_way() || now >= due())) {
     pauses_.begin(now);
-    room_bytes_ = std::min(context_.room_bytes(run_), limit_bytes_);
     attend(now);
   }
   const Duration paused = pauses_.total();
@@ -77,7 +76,7 @@ Time Evaluation::serve(Time& now) {
   is_streaming_ = global_heap_.is_streaming() && stream(now);
   if (is_stream_pressing_ != global_heap_.is_stream_pressing()) {
     is_stream_pressing_ = !is_stream_pressing_;
-    if (!is_stream_pressing_) context_.rota.summon_all();
+    if (!is_stream_pressing_) context_.crew.summon_all();
   }
   return is_streaming_ ? now : due();
 }
@@ -92,7 +91,7 @@ bool Evaluation::stream(Time& now) {
     for (int chunks = 0; chunks < kChunksPerTurn && global_heap_.is_streaming(); ++chunks) {
       if (global_heap_.stream()) next_graph_step_ = kAtOnce;
     }
-    if (machine_.heap().wants_pages()) context_.rota.summon_all();
+    if (machine_.heap().wants_pages()) context_.crew.summon_all();
   } catch (const heap::OutOfMemory& error) {
     end({Ending::Kind::kOutOfMemory, error.what()});
   }
@@ -152,7 +151,7 @@ void Evaluation::attend(Time& now) {
   const bool may_run = !guard_.is_waiting();
   if (may_run != may_run_) {
     may_run_ = may_run;
-    if (may_run) context_.rota.summon_all();
+    if (may_run) context_.crew.summon_all();
   }
   note_waiting(now);
 }
@@ -188,28 +187,26 @@ void Evaluation::note_waiting(Time now) {
 
 void Evaluation::send(const net::Peer& to, std::string bytes, net::Priority priority) {
   contacts_.try_emplace(to);
-  send_in_run(context_.transport, to, net::Channel::kGraph, run_, std::move(bytes), priority);
+  context_.node.send(to, net::Channel::kGraph, std::move(bytes), priority);
 }
 
 void Evaluation::send_steal(const net::Peer& to, std::string bytes) {
   next_graph_step_ = std::min(next_graph_step_, now_ + kWriteBackDelay);  // It may hold a loan.
   contacts_.try_emplace(to);
-  send_in_run(context_.transport, to, net::Channel::kSched, run_, std::move(bytes));
+  context_.node.send(to, net::Channel::kSched, std::move(bytes), net::Priority::kUrgent);
 }
 
 void Evaluation::watch(const net::Peer& peer) {
   Contact& contact = contacts_[peer];
-  if (contact.watches++ == 0) contact.watch = net::Watch(context_.transport, peer);
+  if (contact.watches++ == 0) context_.node.watch(peer);
 }
 
 void Evaluation::unwatch(const net::Peer& peer) {
   Contact& contact = contacts_.at(peer);
-  if (--contact.watches == 0) contact.watch = {};
+  if (--contact.watches == 0) context_.node.unwatch(peer);
 }
 
-net::LinkEstimate Evaluation::estimate(const net::Peer& peer) const {
-  return context_.transport.estimate(peer);
-}
+net::LinkEstimate Evaluation::estimate(const net::Peer& peer) const { return context_.node.estimate(peer); }
 
 void Evaluation::on_blocked(Value remote, bool demanded, uint64_t task) {
   next_graph_step_ = kAtOnce;
@@ -221,4 +218,4 @@ void Evaluation::on_woken(uint64_t token) {
   global_heap_.on_woken(token);
 }
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

@@ -1,4 +1,4 @@
-#include "node/timeline.h"
+#include "worker/timeline.h"
 
 #include <fmt/format.h>
 
@@ -9,7 +9,7 @@
 #include "code/code_place.h"
 #include "heap/world.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 
 Duration Timeline::Totals::busy() const {
   return (*this)[Activity::kEvaluating] + (*this)[Activity::kCollecting] + (*this)[Activity::kCommunicating];
@@ -145,4 +145,4 @@ Occupancy::Occupancy(const wire::Tally& total) {
   }
 }
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

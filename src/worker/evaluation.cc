@@ -1,16 +1,17 @@
-#include "node/evaluation.h"
+#include "worker/evaluation.h"
 
 #include <algorithm>
 
 #include "code/loader.h"
+#include "worker/wire.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 namespace {
 
 std::vector<Header> code_of(const wire::Spec& spec) {
   const code::Loader& loader = code::Loader::instance();
   std::vector<Header> headers;
-  for (const Hash& block : split_hashes(spec.blocks())) {
+  for (const Hash& block : wire::split_hashes(spec.blocks())) {
     if (!loader.is_mapped(block)) throw Error("block {} needs one that the job does not list", block.hex());
     for (uint32_t index = 0; const code::MappedEntry* entry = loader.find({block, index}); ++index) {
       headers.push_back(entry->header);
@@ -35,39 +36,38 @@ size_t limit_of(const wire::Spec& spec, const Settings& settings) {
 Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec, const net::Peer& root,
                        Timeline& timeline, sched::KeptWork& kept, sched::KeptWork& root_work, Time now)
     : context_(context),
-      run_(run),
       timeline_(timeline),
       limit_bytes_(limit_of(spec, context.settings)),
       room_bytes_(limit_bytes_),
       now_(now),
       code_(code_of(spec)),
-      input_(context.store, Hash::from_bytes(spec.job()), spec.input_bytes(), spec.files()),
+      input_(context.node, spec.input_bytes(), spec.files()),
       machine_({{.nursery_bytes = context.settings.nursery_bytes,
                  .limit_bytes = limit_bytes_,
                  .evaluators = context.settings.evaluators},
                 {spec.arguments().begin(), spec.arguments().end()},
                 context.settings.safe_points_per_run,
                 file_names(spec),
-                {.seed = Hash::of(fmt::format("{} {} {}", context.transport.self().bytes(), run,
+                {.seed = Hash::of(fmt::format("{} {} {}", context.node.self().bytes(), run,
                                               now.time_since_epoch().count()))
                              .prefix(),
                  .clock = [this] { return context_.clock.read({}); },
-                 .on_news = [this] { context_.transport.wake(); },
+                 .on_news = [this] { context_.node.wake(); },
                  .is_in_order = spec.is_in_order()}},
                *this),
       scheduler_(machine_, context.clock, *this, now),
-      global_heap_({.self = context.transport.self(),
+      global_heap_({.self = context.node.self(),
                     .root = root,
                     .code = code_.headers(),
                     .packet_bytes = context.settings.packet_bytes,
-                    .has_peers = context.members.all().size() > 1},
+                    .has_peers = context.settings.has_peers},
                    machine_, *this),
-      stealing_(scheduler_, global_heap_, bundles_, *this, context.transport.self(), code_, now),
+      stealing_(scheduler_, global_heap_, bundles_, *this, context.node.self(), code_, now),
       guard_(machine_, scheduler_, global_heap_),
       keeper_(machine_, scheduler_, global_heap_, code_, kept, context.clock, timeline.start()),
       root_keeper_(machine_, scheduler_, global_heap_, code_, root_work, context.clock, timeline.start()),
       top_sparks_(machine_.heap()),
-      is_root_(root == context.transport.self()) {
+      is_root_(root == context.node.self()) {
   if (spec.may_crawl()) guard_.let_crawl();
   if (spec.is_frugal()) {
     scheduler_.drop_sparks();
@@ -81,18 +81,18 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
     keeper_.on_loss();
     root_keeper_.on_restart();
   }
-  machine_.heap().set_recruiter([this] { context_.rota.summon_all(); });
+  machine_.heap().set_recruiter([this] { context_.crew.summon_all(); });
 }
 
 void Evaluation::set_roster(const sched::Roster& roster, const std::optional<net::Peer>& first_victim) {
   const heap::Heap::Exclusive stop(machine_.heap());
   next_timer_ = {};
   nodes_ = roster.peers().size();
-  guard_.set_roster(roster, context_.transport.self(), context_.settings.machine_cores);
+  guard_.set_roster(roster, context_.node.self(), context_.settings.machine_cores);
   stealing_.set_roster(roster, first_victim);
-  crowding_.set_roster(roster, context_.transport.self(), context_.settings.machine_cores);
+  crowding_.set_roster(roster, context_.node.self(), context_.settings.machine_cores);
   if (roster.has_absent()) keeper_.on_loss();
-  const size_t above = roster.place_of(context_.transport.self()).value_or(0);
+  const size_t above = roster.place_of(context_.node.self()).value_or(0);
   if (above == 0 || nodes_ <= context_.settings.large_job_nodes) return;
   global_heap_.set_parent(roster.at(roster.present_parent(above)));
 }
@@ -129,7 +129,7 @@ bool Evaluation::is_idle() {
 
 void Evaluation::close() {
   may_run_ = false;
-  context_.rota.close(run_);
+  context_.crew.close();
   pauses_.end(now_);
 }
 
@@ -158,10 +158,4 @@ void Evaluation::on_root_ended(const machine::Outcome& outcome) {
   }
 }
 
-std::vector<net::Peer> Evaluation::contacts() const {
-  std::vector<net::Peer> peers;
-  for (const auto& [peer, contact] : contacts_) peers.push_back(peer);
-  return peers;
-}
-
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

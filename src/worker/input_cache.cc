@@ -1,10 +1,11 @@
-#include "node/input_cache.h"
+#include "worker/input_cache.h"
 
 #include <algorithm>
 
 #include "machine/input.h"
+#include "store/limits.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 namespace {
 
 constexpr size_t kChunksKept = 8;
@@ -12,8 +13,7 @@ constexpr uint64_t kChunksAhead = 2;
 
 }  // namespace
 
-InputCache::InputCache(store::NodeLink& store, const Hash& job, uint64_t input_bytes, const Files& files)
-    : store_(store), job_(job) {
+InputCache::InputCache(Seam& node, uint64_t input_bytes, const Files& files) : node_(node) {
   uint64_t end = 0;
   for (const store::AttachedFile& file : files) ends_.push_back(end += file.size_bytes());
   ends_.push_back(input_bytes);
@@ -42,17 +42,19 @@ const std::string* InputCache::find_or_ask(uint64_t index) {
   return nullptr;
 }
 
+void InputCache::on_arrival(const wire::Order::Input& input) {
+  is_gone_ = is_gone_ || !input.has_chunk();
+  if (input.has_chunk()) arrivals_.emplace_back(input.index(), input.chunk());
+}
+
 bool InputCache::exchange() {
   for (const uint64_t index : std::exchange(wishes_, {})) {
-    store_.read_input(job_, index, [weak = std::weak_ptr(shelf_), index](std::optional<std::string> bytes) {
-      const std::shared_ptr<Shelf> shelf = weak.lock();
-      if (!shelf) return;
-      shelf->is_gone = shelf->is_gone || !bytes;
-      if (bytes) shelf->arrivals.emplace_back(index, std::move(*bytes));
-    });
+    wire::Notice notice;
+    notice.set_wants_input(index);
+    node_.tell(std::move(notice));
   }
-  if (shelf_->arrivals.empty()) return false;
-  for (auto& arrival : std::exchange(shelf_->arrivals, {})) {
+  if (arrivals_.empty()) return false;
+  for (auto& arrival : std::exchange(arrivals_, {})) {
     wanted_.erase(arrival.first);
     chunks_.push_back(std::move(arrival));
     if (chunks_.size() > kChunksKept) chunks_.pop_front();
@@ -60,4 +62,4 @@ bool InputCache::exchange() {
   return true;
 }
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

@@ -6,7 +6,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -14,44 +13,38 @@
 #include <utility>
 #include <vector>
 
-#include "base/hash.h"
-#include "store/node_link.h"
+#include "worker/seam.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 
 class InputCache {
  public:
   using Files = google::protobuf::RepeatedPtrField<store::AttachedFile>;
 
-  InputCache(store::NodeLink& store, const Hash& job, uint64_t input_bytes, const Files& files);
+  InputCache(Seam& node, uint64_t input_bytes, const Files& files);
 
   // A machine::InputPiece: the part of one chunk that is in its file. Empty from the end on. If the chunk is
   // not here, it is on its way.
   std::optional<std::string_view> chunk(uint64_t number);
   // Whether chunk() has missed a chunk, or will soon. Call exchange() then.
   [[nodiscard]] bool has_wishes() const { return !wishes_.empty(); }
-  [[nodiscard]] bool has_arrivals() const { return !shelf_->arrivals.empty() || is_gone(); }
+  [[nodiscard]] bool has_arrivals() const { return !arrivals_.empty() || is_gone_; }
+  void on_arrival(const wire::Order::Input& input);
   // Asks for what is wanted, and takes in what has come. Returns whether anything has.
   bool exchange();
   // The store no longer has the job.
-  [[nodiscard]] bool is_gone() const { return shelf_->is_gone; }
+  [[nodiscard]] bool is_gone() const { return is_gone_; }
 
  private:
-  // Answers may come after the job has ended.
-  struct Shelf {
-    std::vector<std::pair<uint64_t, std::string>> arrivals;
-    bool is_gone = false;
-  };
-
   const std::string* find_or_ask(uint64_t index);
 
-  store::NodeLink& store_;
-  Hash job_;
+  Seam& node_;
   std::vector<uint64_t> ends_;  // Of each file in the input, and then of standard input.
   std::deque<std::pair<uint64_t, std::string>> chunks_;
   std::set<uint64_t> wanted_;
   std::vector<uint64_t> wishes_;  // Those that have not been asked for.
-  std::shared_ptr<Shelf> shelf_ = std::make_shared<Shelf>();
+  std::vector<std::pair<uint64_t, std::string>> arrivals_;
+  bool is_gone_ = false;
 };
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-namespace lazuli::node {
+namespace lazuli::worker {
 
 class JobLog {
  public:
@@ -33,4 +33,4 @@ class JobLog {
   std::string text_;
 };
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

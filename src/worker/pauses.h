@@ -12,7 +12,7 @@
 #include "heap/heap.h"
 #include "sched/clock.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 
 class Pauses {
  public:
@@ -46,4 +46,4 @@ class Pauses {
   std::atomic<Duration> total_{};
 };
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

@@ -1,0 +1,1 @@
+lazuli_component(worker lazuli_sched lazuli_store)

@@ -1,0 +1,250 @@
+#include "worker/worker.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "code/loader.h"
+
+namespace lazuli::worker {
+namespace {
+
+constexpr Duration kBoardNewsInterval = 2ms;
+// For all the timelines of a job together, and for one.
+constexpr size_t kTimelineIntervals = 8192;
+constexpr size_t kMaxTimelineIntervals = 512;
+// The node hears of a change in the memory that is used once it is this part of the whole.
+constexpr size_t kMemoryNewsParts = 64;
+
+size_t timeline_intervals(size_t threads) {
+  return std::min(kTimelineIntervals / std::min(threads, kMaxTimelines), kMaxTimelineIntervals);
+}
+
+Settings settings_of(const wire::Start& start) {
+  return {.name = start.name(),
+          .evaluators = start.evaluators(),
+          .memory_limit_bytes = start.memory_limit_bytes(),
+          .machine_cores = start.machine_cores(),
+          .large_job_nodes = start.large_job_nodes(),
+          .has_peers = start.has_peers(),
+          .nursery_bytes = start.nursery_bytes(),
+          .packet_bytes = start.packet_bytes(),
+          .safe_points_per_run = start.safe_points_per_run()};
+}
+
+Duration evaluated_in(const Timeline::Totals& totals) {
+  return totals[Activity::kEvaluating] + totals[Activity::kCollecting];
+}
+
+}  // namespace
+
+Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, const wire::Start& start, Time now)
+    : context_{settings_of(start), node, clock, crew},
+      timeline_(Time(Duration(start.start_ns())), timeline_intervals(start.nodes() * start.evaluators()),
+                start.evaluators()),
+      kept_(/*is_of_root=*/false, start.kept_room_bytes()),
+      root_work_(/*is_of_root=*/true, start.kept_room_bytes()),
+      processor_time_at_last_count_(clock.process_time()) {
+  try {
+    for (const wire::Kept& kept : start.kept()) {
+      kept_.hear(kept);
+      root_work_.hear(kept);
+    }
+    evaluation_ =
+        std::make_unique<Evaluation>(context_, start.run(), start.spec(), net::Peer::from_bytes(start.root()),
+                                     timeline_, kept_.work(), root_work_.work(), now);
+    evaluation_->set_room(start.room_bytes());
+    crew.open(*evaluation_);
+  } catch (const Error& error) {
+    refuse(error.what());
+  }
+}
+
+Worker::~Worker() {
+  if (!is_stopped_) evaluation_->close();
+}
+
+void Worker::refuse(const std::string& reason) {
+  wire::Notice notice;
+  notice.set_cannot_start(reason);
+  context_.node.tell(std::move(notice));
+  stop();
+}
+
+void Worker::on_message(const net::Message& message, Time now) {
+  if (!is_stopped_) evaluation_->on_message(message, now);
+}
+
+void Worker::on_order(const wire::Order& order, Descriptor /*descriptor*/, Time now) {
+  if (is_stopped_) return;
+  switch (order.body_case()) {
+    case wire::Order::kRoster:
+      return follow_roster(order.roster());
+    case wire::Order::kStartRoot:
+      return start_root(order.start_root());
+    case wire::Order::kHoldRoot:
+      is_root_held_ = order.hold_root();
+      return hold_root();
+    case wire::Order::kLookForSpare:
+      owes_spare_ = true;
+      return evaluation_->set_looks_for_spare(true);
+    case wire::Order::kOutputTakenBytes:
+      if (std::exchange(untaken_output_bytes_, untaken_output_bytes_ - order.output_taken_bytes()) >=
+          kOutputWindowBytes)
+        hold_root();
+      return;
+    case wire::Order::kPeerLost:
+      return evaluation_->on_peer_lost(net::Peer::from_bytes(order.peer_lost()), now);
+    case wire::Order::kBoardNews:
+      return evaluation_->board().hear(order.board_news());
+    case wire::Order::kInput:
+      return evaluation_->input().on_arrival(order.input());
+    case wire::Order::kRoomBytes:
+      return evaluation_->set_room(order.room_bytes());
+    case wire::Order::kKept:
+      kept_.hear(order.kept());
+      return root_work_.hear(order.kept());
+    case wire::Order::kCount:
+      return tell_count(order.count().wants_timelines(), /*is_last=*/false);
+    case wire::Order::kDrain:
+      is_draining_ = true;
+      return evaluation_->drain();
+    case wire::Order::kStop:
+      return stop();
+    case wire::Order::kStart:
+    case wire::Order::BODY_NOT_SET:
+      throw Error("a running worker cannot carry out order {}", static_cast<int>(order.body_case()));
+  }
+}
+
+void Worker::follow_roster(const wire::Order::Roster& order) {
+  if (order.has_members()) members_ = sched::Members::decode(order.members());
+  evaluation_->set_roster(
+      sched::Roster::decode(order.roster(), members_),
+      order.has_first_victim() ? std::optional(net::Peer::from_bytes(order.first_victim())) : std::nullopt);
+}
+
+void Worker::start_root(const wire::Order::Entry& order) {
+  const code::MappedEntry* entry =
+      code::Loader::instance().find({Hash::from_bytes(order.block()), order.index()});
+  if (entry == nullptr) return refuse("the compiled program lacks its entry");
+  evaluation_->start_root(entry->header);
+  hold_root();
+}
+
+void Worker::hold_root() {
+  evaluation_->hold_root(is_root_held_ || untaken_output_bytes_ >= kOutputWindowBytes);
+}
+
+Time Worker::serve(Time& now) {
+  if (is_stopped_) return kNever;
+  const Time next = evaluation_->serve(now);
+  tell_output();
+  tell_memory();
+  if (const std::optional<Ending>& ending = evaluation_->ending()) {
+    wire::Notice notice;
+    notice.mutable_ending()->set_kind(static_cast<uint32_t>(ending->kind));
+    notice.mutable_ending()->set_message(ending->message);
+    notice.mutable_ending()->set_was_crawling(ending->was_crawling);
+    context_.node.tell(std::move(notice));
+    stop();
+    return kNever;
+  }
+  kept_.tell(context_.node);
+  root_work_.tell(context_.node);
+  tell_state();
+  return std::min(next, tell_board_news(now));
+}
+
+void Worker::tell_output() {
+  std::string output = evaluation_->take_output();
+  if (output.empty()) return;
+  untaken_output_bytes_ += output.size();
+  wire::Notice notice;
+  notice.set_output(std::move(output));
+  context_.node.tell(std::move(notice));
+  if (untaken_output_bytes_ >= kOutputWindowBytes && !evaluation_->ending()) hold_root();
+}
+
+void Worker::tell_memory() {
+  const size_t used_bytes = evaluation_->used_bytes();
+  const uint64_t shortages = evaluation_->evictions() + evaluation_->global_heap().counters().short_offers;
+  const auto [least, most] = std::minmax({used_bytes, told_memory_.used_bytes()});
+  if (shortages == told_memory_.shortages() && most - least <= most / kMemoryNewsParts) return;
+  told_memory_.set_used_bytes(used_bytes);
+  told_memory_.set_shortages(shortages);
+  wire::Notice notice;
+  *notice.mutable_memory() = told_memory_;
+  context_.node.tell(std::move(notice));
+}
+
+void Worker::tell_state() {
+  if (owes_spare_ && evaluation_->has_spare()) {
+    owes_spare_ = false;
+    evaluation_->set_looks_for_spare(false);
+    wire::Notice notice;
+    notice.mutable_has_spare();
+    context_.node.tell(std::move(notice));
+  }
+  if (!is_draining_) return;
+  if (const bool is_idle = evaluation_->is_idle(); std::exchange(told_idle_, is_idle) != is_idle) {
+    wire::Notice notice;
+    notice.set_is_idle(is_idle);
+    context_.node.tell(std::move(notice));
+  }
+}
+
+Time Worker::tell_board_news(Time now) {
+  if (!evaluation_->board().has_news()) return kNever;
+  if (now < next_board_news_) return next_board_news_;
+  next_board_news_ = now + kBoardNewsInterval;
+  wire::Notice notice;
+  notice.set_board_news(evaluation_->board().take_news());
+  context_.node.tell(std::move(notice));
+  return kNever;
+}
+
+void Worker::tell_count(bool wants_timelines, bool is_last) {
+  if (evaluation_) evaluation_->count(tally_);
+  const Timeline::Totals totals = timeline_.totals();
+  const Timeline::Totals before = std::exchange(totals_at_last_count_, totals);
+  const Duration evaluated = evaluated_in(totals);
+  // On a crowded machine, a slice takes longer than the processor spends on it.
+  const Duration processor_time = context_.clock.process_time();
+  const Duration had = processor_time - std::exchange(processor_time_at_last_count_, processor_time);
+  const Duration wanted = totals.busy() - before.busy();
+  store::Stats& stats = *tally_.mutable_stats();
+  stats.set_cpu_seconds(stats.cpu_seconds() + seconds(evaluated - evaluated_in(before)) *
+                                                  (had < wanted ? seconds(had) / seconds(wanted) : 1));
+  stats.set_nodes_used(totals[Activity::kEvaluating] > Duration{} ? 1 : 0);
+  auto& more = *stats.mutable_more();
+  // Threads spend much of a collection waiting for each other, so the speedup counts it once.
+  const double collecting_seconds = seconds(totals[Activity::kCollecting]);
+  const double waste_seconds = std::max(collecting_seconds - more["max_collection_seconds"], 0.0);
+  more["work_seconds"] =
+      evaluated == Duration{} ? 0 : stats.cpu_seconds() * (1 - waste_seconds / seconds(evaluated));
+  more["threads"] = static_cast<double>(context_.settings.evaluators);
+  more["threads_used"] = static_cast<double>(timeline_.evaluators_used());
+  more["collecting_seconds"] = collecting_seconds;
+  more["communicating_seconds"] = seconds(totals[Activity::kCommunicating]);
+  more["waiting_for_data_seconds"] = seconds(totals[Activity::kWaitingForData]);
+  more["waiting_for_turn_seconds"] = seconds(totals[Activity::kWaitingForTurn]);
+
+  wire::Notice notice;
+  wire::Notice::Counted& counted = *notice.mutable_counted();
+  *counted.mutable_tally() = tally_;
+  if (wants_timelines) timeline_.encode(context_.settings.name, *counted.mutable_tally());
+  counted.set_evaluated_ns(evaluated.count());
+  counted.set_busy_ns(totals.busy().count());
+  counted.set_is_last(is_last);
+  context_.node.tell(std::move(notice));
+}
+
+void Worker::stop() {
+  is_stopped_ = true;
+  kept_.tell(context_.node);
+  root_work_.tell(context_.node);
+  tell_count(/*wants_timelines=*/true, /*is_last=*/true);
+  if (evaluation_) evaluation_->close();
+}
+
+}  // namespace lazuli::worker

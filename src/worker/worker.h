@@ -1,0 +1,70 @@
+// One run's part on one node, as far as it touches the program: it carries out the node's orders on an
+// Evaluation, and tells the node what comes of it (see seam.h). Protocol logic, on the loop's thread.
+//
+//                Order.start              Order.stop, or the evaluation ends
+//     (made) -----------------> running -------------------------------------> stopped
+//        '------------------------- Notice.cannot_start ---------------------------^
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/descriptor.h"
+#include "worker/context.h"
+#include "worker/evaluation.h"
+#include "worker/kept_copy.h"
+
+namespace lazuli::worker {
+
+class Worker {
+ public:
+  // The run's blocks must be in the loader.
+  Worker(Seam& node, sched::Clock& clock, Crew& crew, const wire::Start& start, Time now);
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  // No evaluator may be in a slice.
+  ~Worker();
+
+  // These two throw Error on a malformed message.
+  void on_message(const net::Message& message, Time now);
+  void on_order(const wire::Order& order, Descriptor descriptor, Time now);
+  // Advances `now`, and returns when to call it again. It must follow the two calls above at once.
+  Time serve(Time& now);
+
+  // Null unless it is running.
+  Evaluation* evaluation() { return is_stopped_ ? nullptr : evaluation_.get(); }
+  // What the calling evaluator has spent on it.
+  [[nodiscard]] Duration own_time() const { return timeline_.own_totals().busy(); }
+
+ private:
+  void follow_roster(const wire::Order::Roster& order);
+  void start_root(const wire::Order::Entry& order);
+  void hold_root();
+  void tell_output();
+  void tell_memory();
+  void tell_state();
+  Time tell_board_news(Time now);
+  void tell_count(bool wants_timelines, bool is_last);
+  void refuse(const std::string& reason);
+  void stop();
+
+  Context context_;
+  Timeline timeline_;
+  KeptCopy kept_;
+  KeptCopy root_work_;
+  std::unique_ptr<Evaluation> evaluation_;
+  sched::Members members_;
+  bool is_stopped_ = false;
+  bool is_root_held_ = false;  // By order.
+  bool is_draining_ = false;
+  std::optional<bool> told_idle_;
+  bool owes_spare_ = false;
+  uint64_t untaken_output_bytes_ = 0;
+  wire::Notice::Memory told_memory_;
+  Time next_board_news_;
+  wire::Tally tally_;
+  Timeline::Totals totals_at_last_count_;
+  Duration processor_time_at_last_count_;
+};
+
+}  // namespace lazuli::worker
