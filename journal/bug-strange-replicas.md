@@ -38,7 +38,7 @@ that B has seen. So they answer alike: either the second gives a stale answer, o
 
 | Way out | What came of it |
 | --- | --- |
-| A replica that finds a gap of 1 s in its own clock begins a new life | Built, and taken out. It passed the test that is expected to fail, and failed `Snapshots.AReplicaThatHasLostTime*`: with one replica away, any pause, stalled disk or starved second of another then shuts every user out until the third returns. Nor does any threshold close the hole, since a write takes milliseconds |
+| A replica that finds a gap of 1 s in its own clock begins a new life | Built, and taken out. It passed the test that is expected to fail, and failed `Snapshots.AReplicaThatHasLostTime*`: with one replica away, any pause, stalled disk or starved second of another then shuts every user out until the third returns. Nor does any threshold close the hole, since a write takes milliseconds. It was [chosen later](bug-resumed-replica.md), with an assumption |
 | Each write that lacks the third replica waits out the threshold | Not built. It closes the hole, and adds that wait to the cost above |
 | The hypervisor's number for the machine's generation | Not built. Debian 12's kernel does not show it to programs, and not every hypervisor has one |
 | Nodes or clients as witnesses | None need be left that saw the write |
@@ -47,7 +47,7 @@ And if the old machine runs during a move while the two that stay
 cannot hear each other, neither learns that their lists differ: the manual says to stop it first.
 
 **Tests.** `tests/cluster/test_store_identity.py`, `Snapshots.*` for the clocks, and `test_store_4_...` in `tests/promises/test_damaged_disks.py`. The
-history above is its second test, which is expected to fail.
+history above is its second test.
 
 **Cost.** 100 to 250 bytes on each read, confirmation and merge between replicas. A machine whose steady clock stood still, as in a suspension, counts as restarted.
 A `cluster.toml` that is made anew, or whose key is edited by hand, needs an `id` line for old data.
