@@ -1,6 +1,7 @@
 #include "base/memory.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -32,21 +33,25 @@ std::optional<size_t> number_after(const fs::path& path, std::string_view key) {
 SystemMemory::SystemMemory(const fs::path& root)
     : machine_file_(root / "proc/meminfo"),
       limit_bytes_(number_after(machine_file_, "MemTotal:").value_or(kUnknownKibibytes) << 10) {
+  const size_t machine_bytes = limit_bytes_;
   for (const auto& [folder, version] : control_groups("memory", root)) {
-    std::ifstream limit(folder / (version == 2 ? "memory.max" : "memory.limit_in_bytes"));
-    if (size_t bytes = 0; limit >> bytes && bytes < limit_bytes_) {
-      limit_bytes_ = bytes;
-      usage_file_ = folder / "memory.stat";
-      usage_key_ = version == 2 ? "anon" : "total_rss";
+    size_t least = machine_bytes;
+    for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
+      if (size_t bytes = 0; std::ifstream(folder / name) >> bytes) least = std::min(least, bytes);
     }
+    if (least < machine_bytes) groups_.push_back({folder / "memory.stat", version, least});
+    limit_bytes_ = std::min(limit_bytes_, least);
   }
 }
 
 size_t SystemMemory::free_bytes() const {
-  const size_t machine_bytes = number_after(machine_file_, "MemAvailable:").value_or(kUnknownKibibytes) << 10;
-  if (usage_key_ == nullptr) return machine_bytes;
-  const size_t used_bytes = number_after(usage_file_, usage_key_).value_or(0);
-  return std::min(machine_bytes, limit_bytes_ - std::min(limit_bytes_, used_bytes));
+  size_t least = number_after(machine_file_, "MemAvailable:").value_or(kUnknownKibibytes) << 10;
+  for (const auto& [file, version, limit_bytes] : groups_) {
+    const size_t used_bytes = number_after(file, version == 2 ? "anon" : "total_rss").value_or(0) +
+                              number_after(file, version == 2 ? "shmem" : "total_shmem").value_or(0);
+    least = std::min(least, limit_bytes - std::min(limit_bytes, used_bytes));
+  }
+  return least;
 }
 
 size_t resident_bytes(pid_t process) {
@@ -60,8 +65,15 @@ void require_address_space() {
   void* trial =
       mmap(nullptr, kTrialBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (trial == MAP_FAILED) {
-    throw Error(
-        "cannot reserve address space: `ulimit -v` must be unlimited, and vm.overcommit_memory not 2");
+    for (const auto& [resource, option] : {std::pair(RLIMIT_AS, 'v'), std::pair(RLIMIT_DATA, 'd')}) {
+      if (rlimit limit{}; getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) {
+        throw Error(
+            "cannot reserve address space: `ulimit -{}` must be unlimited. Slurm passes such a limit on, "
+            "unless it is given --propagate=NONE",
+            option);
+      }
+    }
+    throw Error("cannot reserve address space: vm.overcommit_memory must not be 2");
   }
   munmap(trial, kTrialBytes);
 }

@@ -182,11 +182,12 @@ def test_a_stopped_run_leaves_nothing_behind(lazuli, program, tmp_path, number):
     assert list(tmp_path.glob("lazuli-run-*")) == []
 
 
-def test_a_limit_on_address_space_is_refused_at_once(lazuli, program):
+@pytest.mark.parametrize("limit, option", [(resource.RLIMIT_AS, b"ulimit -v"), (resource.RLIMIT_DATA, b"ulimit -d")])
+def test_a_limit_on_address_space_is_refused_at_once(lazuli, program, limit, option):
     with lazuli.start("run", "--nodes=1", program(HELLO),
-                      preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_AS, (64 << 30, 64 << 30))) as run:
+                      preexec_fn=lambda: resource.setrlimit(limit, (64 << 30, 64 << 30))) as run:
         _, message = run.communicate(timeout=TIMEOUT_SECONDS)
-    assert run.returncode == 69 and b"ulimit -v" in message
+    assert run.returncode == 69 and option in message
 
 
 def test_a_pin_that_names_no_import_is_refused(cluster, program):

@@ -58,6 +58,30 @@ TEST_F(InAFolder, AContainerSeesItsFirstVersionGroupAtTheMount) {
   EXPECT_EQ(SystemMemory(root).free_bytes(), 0);
 }
 
+TEST_F(InAFolder, TheLimitAtWhichAGroupIsThrottledApplies) {
+  put("proc/self/cgroup", "0::/a\n");
+  put("sys/fs/cgroup/a/memory.max", "9000\n");
+  put("sys/fs/cgroup/a/memory.high", "4000\n");
+  EXPECT_EQ(SystemMemory(root).limit_bytes(), 4000);
+}
+
+TEST_F(InAFolder, AFullParentLeavesNoRoomInAGroupWithALowerLimit) {
+  put("proc/self/cgroup", "0::/job/step\n");
+  put("sys/fs/cgroup/job/step/memory.max", "5000\n");
+  put("sys/fs/cgroup/job/step/memory.stat", "anon 1000\n");
+  put("sys/fs/cgroup/job/memory.max", "9000\n");
+  put("sys/fs/cgroup/job/memory.stat", "anon 8500\n");
+  EXPECT_EQ(SystemMemory(root).limit_bytes(), 5000);
+  EXPECT_EQ(SystemMemory(root).free_bytes(), 500);
+}
+
+TEST_F(InAFolder, FilesInMemoryAreNotFree) {
+  put("proc/self/cgroup", "0::/a\n");
+  put("sys/fs/cgroup/a/memory.max", "5000\n");
+  put("sys/fs/cgroup/a/memory.stat", "anon 1000\nfile 3500\nshmem 3000\nshmem_thp 0\n");
+  EXPECT_EQ(SystemMemory(root).free_bytes(), 1000);
+}
+
 using Plans = std::vector<NodePlan>;
 
 TEST_F(InAFolder, TheLeastQuotaAboveAGroupApplies) {
