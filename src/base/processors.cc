@@ -4,23 +4,31 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <fstream>
 #include <string>
 
 #include "base/control_groups.h"
+#include "base/descriptor.h"
+#include "base/error.h"
 
 namespace lazuli {
 namespace {
 
 namespace fs = std::filesystem;
 
+// One cpu_set_t holds 1,024 processors, and the kernel refuses a set that is smaller than its own.
+using CoreSet = std::array<cpu_set_t, 64>;
+
 std::vector<size_t> affinity() {
-  cpu_set_t set;
-  if (sched_getaffinity(0, sizeof set, &set) != 0) return {0};
+  CoreSet set{};
+  if (sched_getaffinity(0, sizeof set, set.data()) != 0)
+    throw Error("cannot tell which processors may be used: {}", system_reason());
   std::vector<size_t> cores;
-  for (size_t core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  const size_t count = CPU_COUNT_S(sizeof set, set.data());
+  for (size_t core = 0; cores.size() < count; ++core) {
+    if (CPU_ISSET_S(core, sizeof set, set.data())) cores.push_back(core);
   }
   return cores;
 }
@@ -73,10 +81,9 @@ std::vector<NodePlan> Processors::plan(size_t nodes, size_t threads, size_t most
 void Processors::keep_to(size_t region) const {
   const auto found = regions_.find(region);
   if (found == regions_.end()) return;
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const size_t core : found->second) CPU_SET(core, &set);
-  sched_setaffinity(0, sizeof set, &set);
+  CoreSet set{};
+  for (const size_t core : found->second) CPU_SET_S(core, sizeof set, set.data());
+  sched_setaffinity(0, sizeof set, set.data());
 }
 
 }  // namespace lazuli
