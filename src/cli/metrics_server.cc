@@ -46,7 +46,9 @@ MetricsServer::MetricsServer(const net::Address& address, std::function<Metrics(
   pthread_sigmask(SIG_SETMASK, &all, &before);
   const absl::Cleanup restore = [&before] { pthread_sigmask(SIG_SETMASK, &before, nullptr); };
   try {
-    exposer_ = std::make_unique<prometheus::Exposer>(address.str());
+    // A connection holds a thread until it has sent its request, so an idle one must not hold it for long.
+    exposer_ = std::make_unique<prometheus::Exposer>(std::vector<std::string>{
+        "listening_ports", address.str(), "num_threads", "8", "request_timeout_ms", "500"});
   } catch (const std::exception&) {
     throw Error("cannot serve metrics at {}: the address is in use, or is not this machine's", address.str());
   }

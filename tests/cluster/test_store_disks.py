@@ -6,7 +6,7 @@ import resource
 import shutil
 import socket
 import sqlite3
-from contextlib import closing
+from contextlib import closing, ExitStack
 from pathlib import Path
 
 import pytest
@@ -127,7 +127,7 @@ def test_pruning_gives_the_space_back(make_cluster, program):
     wait_for(lambda: all(file.stat().st_size < 1 << 20 for file in files), "the files to shrink")
 
 
-def test_a_replica_serves_metrics(make_cluster):
+def test_a_replica_serves_metrics_beside_idle_connections(make_cluster):
     cluster = make_cluster(2)
     kill_and_wait(cluster, "replica0")
     with socket.create_server(("127.0.0.1", 0)) as probe:
@@ -136,6 +136,13 @@ def test_a_replica_serves_metrics(make_cluster):
                             "--data", folder_of(cluster, "replica0"), "--metrics", address)
     try:
         wait_for(lambda: {"lazuli_nodes 2", "lazuli_replica_merged 1"} <= metrics_at(address), "the metrics")
+        host, port = address.split(":")
+        with ExitStack() as idle:
+            for _ in range(20):
+                idle.enter_context(socket.create_connection((host, port)))
+            with socket.create_connection((host, port), timeout=25) as scrape:
+                scrape.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
+                assert b" 200 " in scrape.makefile("rb").readline()
     finally:
         replica.terminate()
         replica.communicate()
