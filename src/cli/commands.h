@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/input_file.h"
 #include "net/config.h"
 #include "net/socket_transport.h"
 #include "store/client.h"
@@ -63,7 +64,7 @@ struct ProgramOptions {
   [[nodiscard]] syntax::Lookup lookup() const;
   [[nodiscard]] store::Versions versions() const;
   // By the names that the program knows them by.
-  [[nodiscard]] std::map<std::string, std::shared_ptr<std::FILE>> open_files() const;
+  [[nodiscard]] std::map<std::string, std::shared_ptr<InputFile>> open_files() const;
 
   std::string file;
   std::vector<std::string> folders;

@@ -71,9 +71,9 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
   machine::Streams streams{
       .input = input_file(), .output = output_file(), .keeps_input = may_search(executable)};
   const auto files = options.program.open_files();
-  for (const auto& [name, stream] : files) {
+  for (const auto& [name, file] : files) {
     settings.files.push_back(name);
-    streams.files.push_back(stream.get());
+    streams.files.push_back(file.get());
   }
   heap::Statistics heap;
   try {

@@ -66,9 +66,9 @@ void ProgramOptions::add_to(CLI::App& parser) {
       ->allow_extra_args(false);
 }
 
-std::map<std::string, std::shared_ptr<std::FILE>> ProgramOptions::open_files() const {
-  net::allow_many_descriptors();
-  std::map<std::string, std::shared_ptr<std::FILE>> opened;
+std::map<std::string, std::shared_ptr<InputFile>> ProgramOptions::open_files() const {
+  constexpr size_t kMostOpen = 64;  // Far below any usual limit on descriptors.
+  std::map<std::string, std::shared_ptr<InputFile>> opened;
   auto named = renamed_files;
   for (const std::string& path : files) named.emplace_back(path, path);
   std::map<std::string, std::string> paths;
@@ -85,9 +85,7 @@ std::map<std::string, std::shared_ptr<std::FILE>> ProgramOptions::open_files() c
           fmt::format("the program would know both {} and {} as {}: use --file-as to give one another name",
                       other, path, known_as));
     }
-    std::FILE* stream = std::fopen(path.c_str(), "re");
-    if (stream == nullptr) throw Error("cannot open {}: {}", path, system_reason());
-    opened[known_as].reset(stream, &std::fclose);
+    opened[known_as] = std::make_shared<InputFile>(path, opened.size() < kMostOpen);
   }
   return opened;
 }
@@ -148,13 +146,11 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
                                .versions = program.versions(),
                                .user = user,
                                .find_modules = program.finder()};
-  for (const auto& [name, stream] : program.open_files()) {
-    struct stat status{};
-    if (fstat(fileno(stream.get()), &status) != 0) throw Error("cannot read {}: {}", name, system_reason());
-    submission.file_bytes += status.st_size;
-    submission.files[name] = [name, stream](std::span<char> buffer) {
-      const size_t size = std::fread(buffer.data(), 1, buffer.size(), stream.get());
-      if (std::ferror(stream.get()) != 0) throw Error("cannot read {}: {}", name, system_reason());
+  for (const auto& [name, file] : program.open_files()) {
+    submission.file_bytes += file->size_bytes();
+    submission.files[name] = [file, offset = uint64_t{0}](std::span<char> buffer) mutable {
+      const size_t size = file->read(offset, buffer);
+      offset += size;
       return size;
     };
   }

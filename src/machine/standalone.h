@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <vector>
 
+#include "base/input_file.h"
 #include "code/object.h"
 #include "machine/machine.h"
 
@@ -13,8 +14,8 @@ struct Streams {
   std::FILE* input;
   std::FILE* output;
   std::FILE* log = stderr;
-  std::vector<std::FILE*> files;  // As in Options::files.
-  bool keeps_input = false;       // In a temporary file, so that a run which has read some can be repeated.
+  std::vector<const InputFile*> files;  // As in Options::files.
+  bool keeps_input = false;  // In a temporary file, so that a run which has read some can be repeated.
 };
 
 // `entry` is the header of the program's entry thunk, whose blocks are mapped. Output is written as it is

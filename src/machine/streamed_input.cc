@@ -35,9 +35,9 @@ void StreamedInput::read(uint64_t number) {
     fill(of_input_, number, streams_.input);
     return keep(of_input_);
   }
-  std::FILE* file = streams_.files.at(piece.file - 1);
-  if (std::fseek(file, static_cast<long>(piece.index * kChunkBytes), SEEK_SET) != 0) fail_to_read();
-  fill(of_file_, number, file);
+  of_file_.bytes.resize(kChunkBytes);
+  of_file_.bytes.resize(streams_.files.at(piece.file - 1)->read(piece.index * kChunkBytes, of_file_.bytes));
+  of_file_.number = number;
 }
 
 void StreamedInput::fill(Chunk& chunk, uint64_t number, std::FILE* file) {
