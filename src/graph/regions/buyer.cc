@@ -1,0 +1,325 @@
+#include "graph/regions/buyer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "policy/credit.h"
+
+namespace lazuli::graph {
+namespace {
+
+// What one family may have asked for and not yet decoded.
+constexpr size_t kMostCreditBytes = size_t{32} << 20;
+constexpr size_t kLimitPerCredit = 64;
+constexpr size_t kRememberedTasks = 4096;
+
+uint32_t column_of(const Region& region, uint32_t piece) {
+  if (!region.is_known()) return kNoColumn;
+  const std::vector<PieceRange>& columns = region.manifest().columns;
+  const auto found =
+      std::ranges::find_if(columns, [&](PieceRange column) { return column.first <= piece && piece < column.end; });
+  return found == columns.end() ? kNoColumn : found - columns.begin();
+}
+
+// Visits the region that was last waited for. If tasks cross the family, the later ones follow, and then the
+// earlier ones of its cohort. It stops when `visit` returns false.
+template <typename Visit>
+void visit_siblings(Family& family, const Visit& visit) {
+  const std::vector<Region*>& members = family.members;
+  const size_t first = std::ranges::lower_bound(members, family.last.serial, {},
+                                                [](const Region* region) { return region->supply.serial; }) -
+                       members.begin();
+  const auto goes_on = [&](size_t index) { return members[index]->is_cut_off || visit(*members[index]); };
+  const bool has_last = first < members.size() && members[first]->supply.serial == family.last.serial;
+  if (!family.is_crossed) return static_cast<void>(has_last && goes_on(first));
+  for (size_t index = first; index < members.size(); ++index) {
+    if (!goes_on(index)) return;
+  }
+  for (size_t index = first; has_last && index-- > 0;) {
+    if (members[index]->supply.cohort != members[first]->supply.cohort || !goes_on(index)) return;
+  }
+}
+
+}  // namespace
+
+void Buyer::want(Value remote, uint64_t task) {
+  if (settle(remote) || std::ranges::any_of(waits_, [&](const Wait& wait) { return wait.remote.get() == remote; }))
+    return;
+  const Reference reference = Reference::of(remote);
+  Region& region = reference.region();
+  Family& family = *region.supply.family;
+  waits_.push_back(
+      {{tables_.heap, remote}, {tables_.heap, reference.card}, reference.piece, reference.span, tables_.host.now()});
+  ++tables_.counters.fetch_round_trips;
+  if (family.waits++ == 0) buying_.push_back(&family);
+  note_place(family, {region.supply.serial, column_of(region, reference.piece)}, task);
+  earn(family, region.home(), 1, {});
+  ask_for(region, reference.piece, reference.span);
+  family.is_read_in_columns() ? buy_column(family, family.last.column) : buy_whole(family);
+  post_.flush();
+}
+
+bool Buyer::settle(Value remote) {
+  if (tables_.regions.open(remote)) return true;
+  const Reference reference = Reference::of(remote);
+  Region& region = reference.region();
+  if (piece::is_exit(reference.piece) && !region.is_cut_off) {
+    tables_.machine.resolve(remote, placeholder_for_exit(reference));
+    return true;
+  }
+  // Otherwise the piece is malformed, or there is no such piece.
+  const bool can_come = !region.is_own() && region.bytes_of(reference.piece) == nullptr &&
+                        (!region.is_known() || region.index_of(reference.piece) < region.manifest().pieces);
+  if (can_come && !region.is_cut_off) return false;
+  tables_.regions.cut_off(region);
+  tables_.machine.resolve(remote,
+                          tables_.placeholders.make({.failures = 1}, tables_.regions.route_of(reference)).remote);
+  return true;
+}
+
+// An exit is likely to be the rest of a stream.
+Value Buyer::placeholder_for_exit(const Reference& reference) {
+  const Region& region = reference.region();
+  const Address address = Regions::address_of_exit(region, reference.piece);
+  const Entry entry = tables_.directory.find(address);
+  if (const Placeholder* known = tables_.placeholder_at(entry); known != nullptr && !known->is_let_go)
+    return known->remote;
+  const size_t bytes = std::clamp<size_t>(region.manifest().bytes, kFirstPacketBytes, kMaxPacketBytes);
+  const Wish wish = region.manifest().exits == 1 ? Wish{.budget_bytes = bytes, .goes_on = true, .read_bytes = bytes}
+                                                 : Wish{};
+  Placeholder& record = tables_.placeholders.make(
+      {.address = address, .source = region.home(), .is_lazy = true, .wish = wish}, tables_.regions.route_of(reference));
+  tables_.placeholders.take_hold(record, region.home(), true);
+  tables_.directory.bind(address, record.remote);
+  exits_.push_back({Placeholders::id(record), {tables_.heap, reference.card}});
+  return record.remote;
+}
+
+bool Buyer::can_wake() const {
+  return std::ranges::any_of(waits_, [](const Wait& wait) {
+    const Region& region = Card::region(wait.card.get());
+    return region.is_cut_off ||
+           (region.is_known() && (region.index_of(wait.piece) >= region.manifest().pieces ||
+                                  !region.supply.is_asked[region.index_of(wait.piece)]));
+  });
+}
+
+void Buyer::wake() {
+  std::erase_if(exits_, [&](const Exit& exit) { return tables_.placeholders.find(exit.placeholder) == nullptr; });
+  if (waits_.empty()) return;
+  std::erase_if(waits_, [&](const Wait& wait) {
+    Region& region = Card::region(wait.card.get());
+    // What it has been resolved to may be another reference, which has waits of its own.
+    const Value remote = wait.remote.get();
+    const bool is_same = Reference::is(remote) && Reference::of(remote).card == region.card &&
+                         Reference::of(remote).piece == wait.piece;
+    if (is_same && !settle(remote)) {
+      ask_for(region, wait.piece, wait.span);
+      return false;
+    }
+    earn(*region.supply.family, region.home(), 0, tables_.host.now() - wait.since);
+    return true;
+  });
+  spend();
+}
+
+void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
+  if (family.places.size() == kRememberedTasks) family.places.clear();
+  family.last = place;
+  if (task == 0) return;
+  const auto [found, is_new] = family.places.try_emplace(task, place);
+  const Family::Place before = found->second;
+  family.is_crossed = family.is_crossed || before.serial != place.serial;
+  family.is_read_in_rows = family.is_read_in_rows || (before.serial == place.serial && before.column != kNoColumn &&
+                                                      place.column != kNoColumn && before.column != place.column);
+  // On its way to a column, a task waits for the region's root.
+  if (place.column == kNoColumn) family.last.column = before.column;
+  found->second = family.last;
+}
+
+void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited) {
+  const size_t fixed_bytes = tables_.options.packet_bytes;
+  const size_t most_bytes =
+      fixed_bytes != 0 ? 4 * fixed_bytes : std::min(kMostCreditBytes, tables_.heap.limit_bytes() / kLimitPerCredit);
+  family.credit_bytes = policy::credit_bytes(
+      {.credit_bytes = family.credit_bytes,
+       .waits = waits,
+       .waited = waited,
+       .decoded_bytes = family.decoded_bytes.exchange(0, std::memory_order_relaxed),
+       .link_bytes_per_second =
+           waited > Duration{} ? tables_.host.estimate(tables_.links.peer(source)).bytes_per_second : 0,
+       .most_bytes = static_cast<int64_t>(most_bytes)});
+}
+
+// The piece itself, whatever the credit, and as much as that buys of what lies below it.
+void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
+  const Family& family = *region.supply.family;
+  const int64_t credit_bytes = std::max<int64_t>(family.credit_bytes, 0);
+  if (region.state() == Region::State::Named) {
+    const auto likely_bytes = static_cast<int64_t>(std::max(family.mean_bytes, region.label.estimate_bytes));
+    open(region, {piece, span, static_cast<uint64_t>(credit_bytes), family.is_read_in_rows, true},
+         family.is_read_in_columns() ? 0 : std::min(credit_bytes, likely_bytes));
+  }
+  if (!region.is_known() || region.supply.is_asked[region.index_of(piece)]) return;
+  const uint32_t end = region.index_of(piece) + 1;
+  const bool is_root = piece == piece::kRoot;
+  const uint64_t below = is_root ? (region.manifest().columns.empty() ? end : 1) : std::max<uint32_t>(span, 1);
+  const auto size = static_cast<uint32_t>(
+      std::min({below, uint64_t{end}, 1 + static_cast<uint64_t>(credit_bytes) / region.mean_piece_bytes()}));
+  ask(region, {end - size, end}, true);
+}
+
+void Buyer::buy_column(Family& family, uint32_t column) {
+  const auto head_bytes = static_cast<int64_t>(2 * tables_.regions.sizes().piece_bytes);
+  visit_siblings(family, [&](Region& region) {
+    if (family.credit_bytes <= 0) return false;
+    if (region.state() == Region::State::Named) open(region, {}, head_bytes);
+    if (column == kNoColumn) return true;
+    if (!region.is_known()) {
+      if (std::ranges::count(region.supply.columns, column) == 0) region.supply.columns.push_back(column);
+    } else if (column < region.manifest().columns.size()) {
+      ask(region, region.manifest().columns[column], false);
+    }
+    return true;
+  });
+}
+
+void Buyer::buy_whole(Family& family) {
+  visit_siblings(family, [&](Region& region) { return family.credit_bytes > 0 && buy_rest(region); });
+}
+
+bool Buyer::buy_rest(Region& region) {
+  const Family& family = *region.supply.family;
+  if (region.state() == Region::State::Named) {
+    const uint64_t likely_bytes = family.mean_bytes > 0 ? family.mean_bytes : region.label.estimate_bytes;
+    const int64_t cost_bytes = std::min(family.credit_bytes, static_cast<int64_t>(likely_bytes));
+    open(region, {.budget_bytes = 2 * static_cast<uint64_t>(cost_bytes), .takes_columns = family.is_read_in_rows},
+         cost_bytes);
+  }
+  if (!region.is_known()) return true;
+  const Manifest& manifest = region.manifest();
+  while (region.supply.bought < manifest.pieces && family.credit_bytes > 0) {
+    const uint32_t end = manifest.pieces - region.supply.bought;
+    const auto size = static_cast<uint32_t>(
+        std::min<uint64_t>(end, 1 + static_cast<uint64_t>(family.credit_bytes) / region.mean_piece_bytes()));
+    ask(region, {end - size, end}, false);
+    region.supply.bought += size;
+  }
+  return region.supply.bought == manifest.pieces;
+}
+
+bool Buyer::can_spend() const {
+  const size_t lot_bytes = tables_.regions.sizes().message_bytes;
+  return !buying_.empty() &&
+         (heard_ != tables_.regions.heard() || std::ranges::any_of(buying_, [&](const Family* family) {
+            return family->decoded_bytes.load(std::memory_order_relaxed) >= lot_bytes;
+          }));
+}
+
+void Buyer::spend() {
+  heard_ = tables_.regions.heard();
+  for (Family* family : buying_) {
+    earn(*family, kSelf, 0, {});
+    if (!family->is_read_in_columns()) buy_whole(*family);
+  }
+  post_.flush();
+}
+
+void Buyer::expect(Region& region, int64_t answers) {
+  Supply& supply = region.supply;
+  if (answers > 0 && supply.awaited == 0) tables_.links.watch(supply.source);
+  supply.awaited += answers;
+  if (answers < 0 && supply.awaited == 0) tables_.links.unwatch(supply.source);
+}
+
+void Buyer::open(Region& region, const Opening& opening, int64_t cost_bytes) {
+  region.set_busy();
+  region.supply.family->credit_bytes -= region.supply.charged_bytes = cost_bytes;
+  expect(region, 1);
+  opening.write(post_.add(region.supply.source, RegionStep::Open, region.label.address));
+}
+
+// It leaves out what is here or on its way.
+void Buyer::ask(Region& region, PieceRange range, bool is_awaited) {
+  Supply& supply = region.supply;
+  const auto is_lacking = [&](uint32_t index) { return !supply.is_asked[index] && region.bytes_of(index) == nullptr; };
+  for (uint32_t end = range.end; end > range.first;) {
+    uint32_t first = end;
+    for (; first > range.first && is_lacking(first - 1); --first) supply.is_asked[first - 1] = true;
+    if (first == end) {
+      --end;
+      continue;
+    }
+    ByteWriter& out = post_.add(supply.source, RegionStep::Ask, region.label.address);
+    write_range(out, {first, end});
+    out.byte(std::exchange(is_awaited, false) ? 1 : 0);
+    expect(region, end - first);
+    supply.family->credit_bytes -= static_cast<int64_t>((end - first) * region.mean_piece_bytes());
+    end = first;
+  }
+}
+
+void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
+  const uint64_t pieces = in.varint();
+  const uint64_t exits = in.varint();
+  Manifest manifest{static_cast<uint32_t>(pieces), static_cast<uint32_t>(exits), in.varint(), in.varint(), in.varint()};
+  // Its table takes two words for each piece.
+  if (pieces == 0 || pieces >= piece::kFirstExit || exits > piece::kMaxExits || manifest.bytes >> 40 != 0 ||
+      manifest.bytes / sizeof(piece::Prefix) < pieces)
+    throw Error("malformed region: a bad manifest");
+  std::vector<Region::Label> bases(in.count());
+  for (Region::Label& base : bases) base = read_label(in, tables_.links.read_address(in, from));
+  manifest.columns.resize(in.count());
+  for (PieceRange& column : manifest.columns) column = read_range(in, manifest.pieces);
+  const PieceRange promised = read_range(in, manifest.pieces);
+
+  Region* region = tables_.regions.find(address);
+  if (region == nullptr || region->state() != Region::State::Busy || region->supply.source != from) return;
+  if (pieces * 2 * sizeof(Value) > tables_.heap.limit_bytes()) return tables_.regions.cut_off(*region);
+  const bool is_held = tables_.regions.is_held(*region);
+  for (const Region::Label& label : bases) {
+    Region& base = tables_.regions.hear_of(label);
+    if (is_held && !base.is_own() && !tables_.regions.is_held(base))
+      base.card.pointer(Card::kKeeper) = region->card;
+    manifest.bases.push_back(&base);
+  }
+  const Value outlets = tables_.heap.allocate(Header::make(Kind::Array, bases.size()));
+  std::ranges::transform(manifest.bases, outlets.pointers().begin(), &Region::card);
+  tables_.heap.write(region->card.pointer(Card::kOutlets), outlets);
+  region->publish(std::move(manifest), {});
+
+  Supply& supply = region->supply;
+  Family& family = *supply.family;
+  const uint64_t bytes = region->manifest().bytes;
+  family.mean_bytes = family.mean_bytes == 0 ? bytes : (family.mean_bytes + bytes) / 2;
+  family.has_columns = !region->manifest().columns.empty();
+  family.credit_bytes += supply.charged_bytes - static_cast<int64_t>(promised.size() * region->mean_piece_bytes());
+  supply.is_asked.resize(pieces);
+  std::fill(supply.is_asked.begin() + promised.first, supply.is_asked.begin() + promised.end, true);
+  expect(*region, promised.size());
+  expect(*region, -1);
+  for (const uint32_t column : std::exchange(supply.columns, {})) {
+    if (column < region->manifest().columns.size()) ask(*region, region->manifest().columns[column], false);
+  }
+}
+
+void Buyer::on_pieces(ByteReader& in, PeerId from, Address address) {
+  const auto first = static_cast<uint32_t>(in.varint());
+  const std::string_view pieces = in.sized();
+  Region* region = tables_.regions.find(address);
+  if (region == nullptr || !region->is_known() || region->supply.source != from) return;
+  const PieceRange range = region->add(first, pieces);
+  int64_t answers = 0;
+  for (uint32_t index = range.first; index < range.end; ++index) {
+    answers += region->supply.is_asked[index] ? 1 : 0;
+    region->supply.is_asked[index] = false;
+  }
+  expect(*region, -answers);
+}
+
+void Buyer::on_missing(PeerId from, Address address) {
+  Region* region = tables_.regions.find(address);
+  if (region != nullptr && region->supply.source == from) tables_.regions.cut_off(*region);
+}
+
+}  // namespace lazuli::graph

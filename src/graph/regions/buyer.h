@@ -1,0 +1,78 @@
+// The asking side of regions: gets the pieces that tasks wait for, and buys ahead of them. It is the loop's.
+//
+// Note [Buying regions]
+// A family is the same part of the results, or the inputs, of one kind of spark. Each has its credit (see Note
+// [Credit]), which buys the rest of the region that a task last waited for. Once one task has waited for two
+// of them it buys the others too, in the order in which this node heard of them. So a shard that only its
+// owner reads is never asked for.
+//
+// Of regions with columns it buys only the column that was waited for, as an exchange needs, until one task has
+// waited for two columns of the same region.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "graph/regions/protocol.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+class Buyer {
+ public:
+  Buyer(Tables& tables, RegionPost& post) : tables_(tables), post_(post) {}
+
+  // These two need a pause.
+
+  // Something waits for a reference. It is resolved, now or by wake(): to its value, or to a placeholder.
+  void want(Value remote, uint64_t task);
+  void wake();
+
+  // These throw Error on malformed input.
+  void on_manifest(ByteReader& in, PeerId from, Address address);
+  void on_pieces(ByteReader& in, PeerId from, Address address);
+  void on_missing(PeerId from, Address address);
+  // Whether wake() has something to do.
+  [[nodiscard]] bool can_wake() const;
+
+  [[nodiscard]] bool can_spend() const;
+  void spend();
+
+ private:
+  struct Wait {
+    heap::Handle remote;
+    heap::Handle card;
+    uint32_t piece = 0;
+    uint32_t span = 0;
+    Time since;
+  };
+  // A region must stay held until the fetch of one of its exits has been answered.
+  struct Exit {
+    Id placeholder = 0;
+    heap::Handle card;
+  };
+
+  // Returns whether the reference is no longer one.
+  bool settle(Value remote);
+  Value placeholder_for_exit(const Reference& reference);
+
+  static void note_place(Family& family, Family::Place place, uint64_t task);
+  void earn(Family& family, PeerId source, uint64_t waits, Duration waited);
+  void ask_for(Region& region, uint32_t piece, uint32_t span);
+  void buy_column(Family& family, uint32_t column);
+  void buy_whole(Family& family);
+  // Returns whether the region has been bought whole.
+  bool buy_rest(Region& region);
+  void open(Region& region, const Opening& opening, int64_t cost_bytes);
+  void ask(Region& region, PieceRange range, bool is_awaited);
+  void expect(Region& region, int64_t answers);
+
+  Tables& tables_;
+  RegionPost& post_;
+  std::vector<Wait> waits_;
+  std::vector<Exit> exits_;
+  std::vector<Family*> buying_;  // Those that a task has waited for.
+  uint64_t heard_ = 0;           // As of the last spend().
+};
+
+}  // namespace lazuli::graph

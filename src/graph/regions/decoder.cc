@@ -1,0 +1,236 @@
+#include "graph/regions/decoder.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+#include <ranges>
+#include <string_view>
+
+#include "graph/repair/paths.h"
+
+namespace lazuli::graph {
+namespace {
+
+using piece::take_number;
+
+constexpr size_t kSharedEntries = 512;
+
+constexpr std::array<Header, piece::kShapes> kHeaders = [] {
+  std::array<Header, piece::kShapes> headers;
+  for (uint32_t shape = 0; shape < piece::kShapes; ++shape) headers[shape] = piece::header_of(shape);
+  return headers;
+}();
+
+[[noreturn, gnu::noinline]] void malformed_piece(std::string_view what) {
+  throw Error("malformed region: {}", what);
+}
+
+}  // namespace
+
+Decoder::Result Decoder::decode(const Reference& reference, bool is_lasting) {
+  region_ = &reference.region();
+  index_ = region_->index_of(reference.piece);
+  is_lasting_ = is_lasting;
+  has_mentions_ = false;
+  words_ = 0;
+  nodes_.clear();
+  open_.clear();
+  const char8_t* const bytes = region_->bytes_of(reference.piece);
+  const char8_t* const ops = bytes + sizeof(piece::Prefix);
+  const size_t length = piece::prefix_at(bytes).length;
+  // Every value takes a byte at least. Bytes at the start are the only value that may be long.
+  const char8_t* contents = ops + 1;
+  const uint64_t unread = length > 0 && *ops == piece::kBytes ? take_number(contents) : 0;
+  Value* const floor = stack_.reserve(length - std::min<uint64_t>(unread, length) + 1);
+  run(ops, ops + length, floor);
+  const Value value = *floor;
+  stack_.clear();
+  if (!nodes_.empty()) give_routes(reference);
+  // Some of it will not last.
+  if (is_lasting) heap_.note_lasting(words_ * sizeof(Value) / 2);
+  return {value, has_mentions_};
+}
+
+// The fields of an object are on the stack, and it takes their place.
+[[gnu::always_inline]] inline Value* Decoder::make(Header header, const char8_t*& at, const char8_t* end,
+                                                   const Value* floor, Value* top) {
+  const size_t pointers = header.pointers();
+  if (static_cast<size_t>(top - floor) < pointers) malformed_piece("an object without its fields");
+  top -= pointers;
+  const Value object = heap_.allocate_small(header, is_lasting_);
+  words_ += 1 + pointers + header.raws();
+#pragma clang loop vectorize(disable) unroll(disable)
+  for (size_t i = 0; i < pointers; ++i) heap_.write(object.pointer(i), top[i]);
+  uint64_t* const raws = object.object() + 1 + pointers;
+#pragma clang loop vectorize(disable) unroll(disable)
+  for (size_t i = 0; i < header.raws() && at < end + 1; ++i) raws[i] = piece::unzigzag(take_number(at));
+  if (!open_.empty() && open_.back().place >= top) adopt(object, top);
+  *top = object;
+  return top + 1;
+}
+
+void Decoder::run(const char8_t* at, const char8_t* end, Value* floor) {
+  Value* top = floor;
+  while (at < end) {
+    const uint8_t op = *at++;
+    if (op >= piece::kFirstShape) {
+      top = make(kHeaders[op - piece::kFirstShape], at, end, floor, top);
+    } else if (op >= piece::kFirstWord) {
+      *top++ = Value::small_word(op - piece::kFirstWord);
+    } else if (op >= piece::kFirstLongWord) {
+      const int bytes = op - piece::kFirstLongWord;
+      const uint64_t bits = piece::load_word(at) & ((uint64_t{1} << 8 * bytes) - 1);
+      *top++ = Value::small_word(static_cast<int64_t>(piece::unzigzag(bits)));
+      at += bytes;
+    } else if (op >= piece::kFirstNullary) {
+      *top++ = Value::nullary(op - piece::kFirstNullary);
+    } else {
+      const char8_t* next = at;  // So that `at` can stay in a register.
+      top = take_unusual(op, next, end, floor, top);
+      at = next;
+    }
+  }
+  if (at != end || top != floor + 1) malformed_piece("a piece that is not one value");
+}
+
+[[gnu::noinline]] Value* Decoder::take_unusual(uint8_t op, const char8_t*& at, const char8_t* end,
+                                               const Value* floor, Value* top) {
+  switch (op) {
+    case piece::kConstructor: {
+      const auto index = static_cast<uint32_t>(take_number(at));
+      const Header header = Header::make(Kind::Constructor, index, at[0], at[1]);
+      at += 2;
+      return make(header, at, end, floor, top);
+    }
+    case piece::kFunction: {
+      const Header header = code_.at(take_number(at)).header;
+      if (header.kind() != Kind::Function) malformed_piece("a thunk");
+      return make(header, at, end, floor, top);
+    }
+    case piece::kArray:
+      return make_array(take_number(at), floor, top);
+    case piece::kBytes: {
+      const uint64_t length = take_number(at);
+      if (at > end || length > static_cast<size_t>(end - at)) malformed_piece("bytes beyond their piece");
+      *top = heap_.make_bytes({reinterpret_cast<const char*>(at), length});
+      at += length;
+      return top + 1;
+    }
+    case piece::kNullary:
+      *top = Value::nullary(take_number(at));
+      return top + 1;
+    case piece::kShared:
+      *top = take_shared(at, end, top);
+      return top + 1;
+    case piece::kPiece:
+    case piece::kForeign:
+    case piece::kExit:
+      *top = take_mention(op, at, top);
+      return top + 1;
+    default:
+      malformed_piece("an unknown op");
+  }
+}
+
+Value* Decoder::make_array(uint64_t length, const Value* floor, Value* top) {
+  if (static_cast<size_t>(top - floor) < length) malformed_piece("an array without its elements");
+  top -= length;
+  const bool is_small = length > 0 && length <= kMaxFields;
+  const Header header = Header::make(Kind::Array, length);
+  // A short one is made like a constructor, so that it is as old as its neighbours.
+  const Value array =
+      is_small ? Value{heap_.allocate_small(Header::make(Kind::Constructor, 0, length), is_lasting_)}
+               : heap_.allocate(header);
+  array.set_header(header);
+  words_ += 1 + length;
+  for (size_t i = 0; i < length; ++i)
+    is_small ? heap_.write(array.pointer(i), top[i]) : static_cast<void>(array.pointer(i) = top[i]);
+  if (!open_.empty() && open_.back().place >= top) adopt(array, top);
+  *top = array;
+  return top + 1;
+}
+
+Value Decoder::take_shared(const char8_t*& at, const char8_t* end, Value* top) {
+  const size_t length = *at++;
+  if (at + length > end || length == 0 || length > piece::kMaxSharedBytes) malformed_piece("bad shared ops");
+  const std::u8string_view ops(at, length);
+  at += length;
+  shared_.resize(kSharedEntries);
+  Shared& shared = shared_[absl::HashOf(std::string_view(reinterpret_cast<const char*>(ops.data()), length)) %
+                           kSharedEntries];
+  if (std::u8string_view(shared.ops.data(), shared.length) == ops) return shared.value;
+  const bool had_mentions = std::exchange(has_mentions_, false);
+  run(ops.data(), at, top);
+  if (std::exchange(has_mentions_, had_mentions)) malformed_piece("a mention in shared ops");
+  std::ranges::copy(ops, shared.ops.begin());
+  shared.length = length;
+  return shared.value = *top;
+}
+
+Value Decoder::take_mention(uint8_t op, const char8_t*& at, const Value* place) {
+  const Manifest& manifest = region_->manifest();
+  const uint64_t number = take_number(at);
+  Reference reference{.card = region_->card};
+  has_mentions_ = true;
+  if (op == piece::kExit) {
+    if (number >= manifest.exits) malformed_piece("an unknown exit");
+    if (region_->is_own()) return region_->card.pointer(Card::kOutlets).pointer(manifest.bases.size() + number);
+    reference.piece = piece::kFirstExit + number;
+  } else {
+    if (number >= (op == piece::kPiece ? index_ : manifest.bases.size())) malformed_piece("a bad mention");
+    if (op == piece::kForeign) reference.card = manifest.bases[number]->card;
+    reference.piece = static_cast<uint32_t>(op == piece::kPiece ? number : take_number(at) - 1);
+    reference.span = static_cast<uint32_t>(take_number(at));
+    if (piece::is_exit(reference.piece)) malformed_piece("a bad mention");
+    if (const Value object = reference.region().object(reference.piece); !object.is_immediate()) return object;
+  }
+  open_.push_back({place, static_cast<uint32_t>(nodes_.size())});
+  return nodes_.emplace_back(reference.make(heap_, is_lasting_)).object;
+}
+
+void Decoder::adopt(Value object, const Value* fields) {
+  const auto node = static_cast<uint32_t>(nodes_.size());
+  for (; !open_.empty() && open_.back().place >= fields; open_.pop_back()) {
+    nodes_[open_.back().node].parent = node;
+    nodes_[open_.back().node].field = open_.back().place - fields;
+  }
+  open_.push_back({fields, node});
+  nodes_.emplace_back(object);
+}
+
+void Decoder::extend(Node& node) {
+  if (node.run.count > 0) node.route = routes_.extend(node.route, std::exchange(node.run, {}));
+}
+
+// From the top down. A run of one field makes no link until it ends.
+void Decoder::give_routes(const Reference& top) {
+  nodes_.back().route = top.route;
+  nodes_.back().run = {top.field, top.count};
+  for (Node& node : nodes_ | std::views::reverse) {
+    Value parent;
+    if (node.parent != kNoNode) {
+      Node& above = nodes_[node.parent];
+      const uint64_t step = step_from(above.object.header(), node.field, code_);
+      if (above.run.field != step || above.run.count == UINT32_MAX) extend(above);
+      node.route = above.route;
+      node.run = {step, above.run.count + 1};
+      if (step != node.field) extend(node);
+      if (!heap_.is_young(above.object) && step == node.field) parent = above.object;
+    }
+    if (node.object.is_evaluated()) continue;
+    Reference reference = Reference::of(node.object);
+    reference.route = node.route;
+    reference.field = field_of(node.run.field);
+    reference.count = node.run.count;
+    reference.parent = parent;
+    reference.store(heap_, node.object);
+  }
+}
+
+void Decoder::sweep(const heap::Collector& collector) {
+  for (Shared& shared : shared_) {
+    if (shared.length > 0 && !(collector.survives(shared.value) && shared.value.is_evaluated())) shared.length = 0;
+  }
+}
+
+}  // namespace lazuli::graph

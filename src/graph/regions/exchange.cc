@@ -1,0 +1,50 @@
+#include "graph/regions/exchange.h"
+
+#include <string>
+
+#include "graph/packets/compression.h"
+
+namespace lazuli::graph {
+
+void RegionExchange::on_message(PeerId from, std::string_view bytes) {
+  std::string buffer;
+  bool has_manifests = false;
+  for (ByteReader in(expand(bytes, buffer)); !in.done();) {
+    const auto step = static_cast<RegionStep>(in.byte());
+    const Address address = tables_.links.read_address(in, from);
+    switch (step) {
+      case RegionStep::Open:
+        server_.on_open(in, from, address);
+        continue;
+      case RegionStep::Ask:
+        server_.on_ask(in, from, address);
+        continue;
+      case RegionStep::Manifest:
+        has_manifests = true;
+        buyer_.on_manifest(in, from, address);
+        continue;
+      case RegionStep::Pieces:
+        buyer_.on_pieces(in, from, address);
+        continue;
+      case RegionStep::Missing:
+        buyer_.on_missing(from, address);
+        continue;
+    }
+    throw Error("malformed graph message: an unknown step of a region");
+  }
+  if (has_manifests) buyer_.spend();
+  post_.flush();
+}
+
+void RegionExchange::on_peer_lost(PeerId peer) {
+  server_.on_peer_lost(peer);
+  tables_.regions.on_peer_lost(peer);
+}
+
+void RegionExchange::step() {
+  server_.answer();
+  if (buyer_.can_spend()) buyer_.spend();
+  post_.flush();
+}
+
+}  // namespace lazuli::graph

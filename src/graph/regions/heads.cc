@@ -1,0 +1,110 @@
+#include "graph/regions/heads.h"
+
+#include <algorithm>
+#include <array>
+
+namespace lazuli::graph {
+namespace {
+
+// By use: less than these goes whole in its packet.
+constexpr std::array<size_t, 3> kLeastWords{512, 4096, 16384};
+// Once a value is large, so that its head stays small.
+constexpr size_t kLeastPartWords = 96;
+constexpr size_t kMentionWords = 8;
+constexpr size_t kSampledElements = 64;
+constexpr size_t kEstimateSteps = 256;
+constexpr int kHeadDepth = 3;
+constexpr int kClosureDepth = 3;
+constexpr size_t kMaxRecordFields = 8;
+
+// The same on every node.
+uint32_t mix(uint32_t family, uint64_t number) { return ((uint64_t{family} << 32 | 1) + number) * 0x9e3779b97f4a7c15 >> 32; }
+
+// A tree's node has a size or a key, and a pair has neither.
+bool is_subtree(Header header, Header above) { return header == above && (header.raws() > 0 || header.low() > 0); }
+
+}  // namespace
+
+bool Heads::cut(Value value, Use use, uint32_t code) {
+  value = look(tables_.machine, value);
+  if (!tables_.options.has_regions || is_leaf(value)) return false;
+  const size_t fixed_bytes = tables_.options.packet_bytes;
+  const size_t least_words = fixed_bytes == 0 ? kLeastWords[static_cast<size_t>(use)] : 16 + fixed_bytes / 4;
+  if (use == Use::Input) cut_variables(value, least_words, 0);
+  if (!value.is_evaluated()) return false;
+  const Header header = value.header();
+  const uint64_t kind = use == Use::Result ? code : header.kind() == Kind::Constructor ? header.unmarked().bits : 0;
+  return cut(value, {mix(static_cast<uint32_t>(use), kind)}, least_words) == Verdict::Large;
+}
+
+// What has been sent before had its chance then.
+void Heads::cut_variables(Value closure, size_t least_words, int depth) {
+  const Header header = closure.header();
+  if (depth == kClosureDepth || (!header.is_thunk() && header.kind() != Kind::Function)) return;
+  for (size_t i = 0; i < header.pointers(); ++i) {
+    const Value variable = look(tables_.machine, follow_selectors(closure.pointer(i)));
+    if (is_leaf(variable)) continue;
+    const Entry entry = tables_.directory.find(variable);
+    if (entry != kNoEntry && tables_.directory.has(entry, Flag::Shared)) continue;
+    if (!variable.is_evaluated() || variable.kind() == Kind::Function) {
+      cut_variables(variable, least_words, depth + 1);
+    } else {
+      cut(variable, {mix(mix(static_cast<uint32_t>(Use::Input), tables_.code.of(header).number), i)}, least_words);
+    }
+  }
+}
+
+Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
+  const Header header = value.header().unmarked();
+  if (is_far(header) || tables_.has_recipe(value) ||
+      (Origins::may_have(value.header()) && tables_.regions.origins().find(value)))
+    return Verdict::Small;
+  const Verdict verdict = probe(value, least_words);
+  if (verdict == Verdict::Small) return verdict;
+  const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
+  const bool is_head = header.kind() <= Kind::Function &&
+                       (place.depth == 0 || (place.depth < kHeadDepth && header.pointers() <= kMaxRecordFields &&
+                                             (is_record || verdict == Verdict::Lazy || !can_mark(value))));
+  if (!is_head && verdict == Verdict::Large && Origins::can_have(value)) {
+    size_t steps = kEstimateSteps;
+    tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps));
+  }
+  for (size_t i = 0; is_head && i < header.pointers(); ++i) {
+    const Value part = look(tables_.machine, follow_selectors(value.pointer(i)));
+    if (!part.is_evaluated() || is_leaf(part) || must_stay_along(part, value)) continue;
+    const uint64_t step = is_subtree(part.header().unmarked(), header) ? kMaxFields : i;
+    cut(part, {mix(place.family, step), place.depth + 1, header},
+        verdict == Verdict::Large ? std::min(least_words, kLeastPartWords) : least_words);
+  }
+  return verdict;
+}
+
+// It goes on for a while beyond a long array, whose elements may be thunks.
+Heads::Verdict Heads::probe(Value value, size_t least_words) {
+  const size_t least_steps = std::max(least_words, kLeastWords.front()) / 2;
+  size_t words = 0;
+  pending_.assign(1, value);
+  for (size_t steps = 0; !pending_.empty() && (words < least_words || steps < least_steps); ++steps) {
+    Value object = pending_.back();
+    pending_.pop_back();
+    if (!object.is_evaluated()) object = Tripwire::past(follow_selectors(object));
+    if (object.is_immediate()) continue;
+    const Header header = object.header();
+    if (object.is_evaluated() ? is_far(header) || (header.has_marks() && has_mark(header, Mark::Loose))
+                              : !Reference::is(object) || !Regions::can_mention(Reference::of(object)))
+      return Verdict::Lazy;
+    if (!object.is_evaluated() || (Origins::may_have(header) && tables_.regions.origins().find(object))) {
+      words += kMentionWords;
+      continue;
+    }
+    words += header.words();
+    const size_t count = header.pointer_count();
+    const size_t stride = 1 + count / kSampledElements;
+    for (size_t i = count; i > 0; i -= std::min(i, stride)) {
+      if (!object.pointer(i - 1).is_immediate()) pending_.push_back(object.pointer(i - 1));
+    }
+  }
+  return words < least_words ? Verdict::Small : Verdict::Large;
+}
+
+}  // namespace lazuli::graph

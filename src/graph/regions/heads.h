@@ -1,0 +1,46 @@
+// Decides which parts of a value become regions, before a packet is made of it. Not thread-safe.
+//
+// Note [Heads]
+// Whoever gets a result usually looks at its top: it takes a pair apart, or asks a map for its size. That must
+// not seal what lies below, which may be for another node or for none. So the records at the top stay a head
+// that packets copy, and each large part below them is declared a region of its own. That costs only a name.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "graph/packets/size_estimate.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+class Heads {
+ public:
+  enum class Use : uint8_t { Result, Fetched, Input };
+
+  explicit Heads(Tables& tables) : tables_(tables) {}
+
+  // For Use::Input the value is a thunk. `code` is the number of the spark's code, for a result. Returns whether
+  // the value is large and has no thunks.
+  bool cut(Value value, Use use, uint32_t code = 0);
+
+ private:
+  enum class Verdict : uint8_t { Small, Lazy, Large };
+
+  struct Place {
+    uint32_t family = 0;
+    int depth = 0;
+    Header above;
+  };
+
+  void cut_variables(Value closure, size_t least_words, int depth);
+  Verdict cut(Value value, Place place, size_t least_words);
+  // It looks at about `least_words` at most.
+  Verdict probe(Value value, size_t least_words);
+
+  Tables& tables_;
+  SizeEstimate estimate_;
+  std::vector<Value> pending_;
+};
+
+}  // namespace lazuli::graph

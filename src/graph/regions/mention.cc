@@ -1,0 +1,58 @@
+#include "graph/regions/mention.h"
+
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+namespace {
+
+// A hold that is any good is kept, since the sender's may lead back to this node. But one on the home cannot,
+// and it frees the region that has kept this one so far.
+void take_hold(Tables& tables, Region& region, PeerId sender) {
+  const Address address = region.label.address;
+  const bool is_better = sender == region.home() && Card::is(follow(region.card.pointer(Card::kKeeper)));
+  if (region.is_cut_off || (tables.regions.is_held(region) && !is_better))
+    return tables.placeholders.release(sender, address);
+  Placeholder& keeper = tables.placeholders.make({.address = address, .source = sender}, {});
+  tables.placeholders.take_hold(keeper, sender, false);
+  tables.heap.write(region.card.pointer(Card::kKeeper), keeper.remote);
+}
+
+}  // namespace
+
+std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId reader) {
+  Origin origin;
+  uint32_t span = 0;
+  if (value.is_evaluated()) {
+    origin = tables.regions.origins().find(value);
+    if (!origin || origin.region->is_declined) return std::nullopt;
+    span = origin.span();
+  } else {
+    const Reference reference = Reference::of(value);
+    if (!Regions::can_mention(reference)) return std::nullopt;
+    origin = {&reference.region(), reference.piece};
+    span = reference.span;
+  }
+  Directory& directory = tables.directory;
+  const Entry card = tables.regions.entry_of(*origin.region);
+  const bool is_held = !directory.visit(card);
+  if (is_held) tables.holds.add(reader, card);
+  return RegionMention{origin.region->label, origin.piece, span, directory.address(directory.name(value)), is_held};
+}
+
+Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, Value route) {
+  if (piece::is_exit(mention.piece)) throw Error("malformed packet: a bad mention of a region");
+  tables.holds.confirm(mention.label.address);
+  Region& region = tables.regions.hear_of(mention.label);
+  if (mention.is_held) take_hold(tables, region, sender);
+  if (const Value object = region.object(mention.piece); !object.is_immediate()) return object;
+  if (const Entry entry = tables.directory.find(mention.name);
+      entry != kNoEntry && tables.directory.value(entry).is_evaluated())
+    return tables.directory.value(entry);
+  const Reference reference{.card = region.card,
+                            .piece = mention.piece,
+                            .span = mention.span,
+                            .route = tables.routes.through_peer(sender, mention.name, route)};
+  return reference.make(tables.heap);
+}
+
+}  // namespace lazuli::graph

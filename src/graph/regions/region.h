@@ -1,0 +1,170 @@
+// What one node has of one region: its name, its manifest, and the pieces that are here.
+//
+// Note [Regions]
+// Large data without thunks moves as a region: bytes that are made once, by any thread, and that mean the same
+// to every reader. A packet only mentions it. A reader asks for ranges of its pieces, which are served as they
+// lie, and whoever enters a reference decodes one piece. It leads outwards only to its bases, which are other
+// regions, and to its exits, which are fetched from its home like any other value.
+//
+//     at its home    Named --somebody asks--> Busy --sealed--> Known
+//     at a reader    Named --asks-----------> Busy --manifest--> Known, with more and more of its pieces
+//
+// In any state it is cut off once its home is lost, or only recipes reach it. What is here can still be
+// decoded. The rest is repaired, reference by reference, and a later mention begins a new record.
+//
+// Thread safety: the loop makes all changes, but for a seal's one call of publish(). Any evaluator may read
+// under heap access, and fill cells. Bytes go only while the evaluators are stopped.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/switch.h"
+#include "code/object.h"
+#include "graph/address.h"
+#include "graph/regions/format.h"
+#include "graph/regions/supply.h"
+
+namespace lazuli::graph {
+
+// Off until it has been through the simulator's faults. See journal/regions.md.
+inline Switch kRegions{"regions", false};
+
+class Region;
+
+// The pieces from `first` up to `end`.
+struct PieceRange {
+  uint32_t first = 0;
+  uint32_t end = 0;
+
+  [[nodiscard]] uint32_t size() const { return end - first; }
+};
+
+struct Manifest {
+  uint32_t pieces = 0;
+  uint32_t exits = 0;
+  uint64_t bytes = 0;
+  // With the parts of its bases that it mentions, and with the longest chain of bases that it keeps alive.
+  uint64_t weight_bytes = 0;
+  uint64_t chain_bytes = 0;
+  std::vector<Region*> bases;
+  // If its root is a short, wide array: what lies below each element. They may be for different readers.
+  std::vector<PieceRange> columns;
+
+  // Later regions must not build on it, or the versions of a structure would keep each other for ever.
+  [[nodiscard]] bool is_worn() const {
+    constexpr uint64_t kChainPerWeight = 4;
+    return chain_bytes > kChainPerWeight * weight_bytes;
+  }
+};
+
+// A run of whole pieces, with slack beyond them.
+class Extent {
+ public:
+  explicit Extent(size_t capacity)
+      : bytes_(std::make_unique_for_overwrite<char8_t[]>(capacity + piece::kSlackBytes)),
+        capacity_(capacity) {}
+
+  [[nodiscard]] const char8_t* begin() const { return bytes_.get(); }
+  [[nodiscard]] const char8_t* end() const { return begin() + size_; }
+  [[nodiscard]] size_t capacity() const { return capacity_; }
+  [[nodiscard]] size_t room() const { return capacity_ - size_; }
+  void append(const void* bytes, size_t count) {
+    std::memcpy(bytes_.get() + size_, bytes, count);
+    size_ += count;
+  }
+
+ private:
+  std::unique_ptr<char8_t[]> bytes_;  // NOLINT(modernize-avoid-c-arrays)
+  size_t capacity_;
+  size_t size_ = 0;
+};
+
+class Region {
+ public:
+  enum class State : uint8_t { Named, Busy, Known };
+
+  // What a mention says.
+  struct Label {
+    Address address;
+    uint32_t family = 0;  // Regions that are the same part of the same kind of spark have the same.
+    uint64_t estimate_bytes = 0;
+  };
+
+  // `total_bytes` counts the memory of all of a node's regions.
+  Region(const Label& given, std::atomic<size_t>& total_bytes) : label(given), total_bytes_(total_bytes) {
+    count(sizeof *this);
+  }
+  Region(const Region&) = delete;
+  Region& operator=(const Region&) = delete;
+  ~Region() { total_bytes_ -= bytes_; }
+
+  [[nodiscard]] PeerId home() const { return label.address.origin; }
+  [[nodiscard]] bool is_own() const { return home() == kSelf; }
+  [[nodiscard]] State state() const { return state_.load(std::memory_order_acquire); }
+  [[nodiscard]] bool is_known() const { return state() == State::Known; }
+  void set_busy() { state_ = State::Busy; }
+  // Makes it Known. `extents` are all of its pieces, or none.
+  void publish(Manifest manifest, std::vector<Extent> extents);
+
+  // These are for a Known one.
+
+  [[nodiscard]] const Manifest& manifest() const { return manifest_; }
+  [[nodiscard]] uint32_t index_of(uint32_t piece) const {
+    return piece == piece::kRoot ? manifest_.pieces - 1 : piece;
+  }
+  [[nodiscard]] uint64_t mean_piece_bytes() const { return manifest_.bytes / manifest_.pieces; }
+  // Takes a run of pieces, and returns their range. Throws Error if they are not whole, or not its own.
+  PieceRange add(uint32_t first, std::string_view pieces);
+  void drop_bytes();
+
+  // Starts at the piece's prefix. Null unless it is here.
+  [[nodiscard]] const char8_t* bytes_of(uint32_t piece) const {
+    return has(piece) ? slots_[index_of(piece)].bytes.load(std::memory_order_acquire) : nullptr;
+  }
+  // The weak place of the object that a piece stands for here. Null if it has none yet.
+  std::atomic<Value>* cell(uint32_t piece) {
+    return piece == piece::kRoot ? &root_ : has(piece) ? &slots_[piece].cell : nullptr;
+  }
+  // That object, or an immediate.
+  Value object(uint32_t piece) {
+    const std::atomic<Value>* place = cell(piece);
+    return place == nullptr ? Value{} : place->load(std::memory_order_acquire);
+  }
+  [[nodiscard]] size_t bytes() const { return bytes_; }
+
+  const Label label;
+  Value card;     // Weak.
+  Supply supply;  // At a reader.
+  std::atomic<bool> is_cut_off = false;
+  std::atomic<bool> is_declined = false;  // It turned out lazy or too large, so its root is just an exit.
+
+ private:
+  struct Slot {
+    std::atomic<const char8_t*> bytes = nullptr;
+    std::atomic<Value> cell;
+  };
+
+  [[nodiscard]] bool has(uint32_t piece) const { return is_known() && index_of(piece) < manifest_.pieces; }
+  // Returns the end of the range.
+  uint32_t take(uint32_t first, Extent extent);
+  void count(size_t bytes) {
+    bytes_ += bytes;
+    total_bytes_ += bytes;
+  }
+
+  std::atomic<size_t>& total_bytes_;
+  size_t bytes_ = 0;
+  std::atomic<State> state_ = State::Named;
+  std::atomic<Value> root_;
+  Manifest manifest_;
+  std::vector<Slot> slots_;
+  std::vector<Extent> extents_;
+};
+
+}  // namespace lazuli::graph

@@ -1,0 +1,249 @@
+#include "graph/regions/regions.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "graph/regions/decoder.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+namespace {
+
+// The slots of cards, and those of exits, which are computed from them.
+constexpr uint64_t kFirstCardSlot = uint64_t{2} << 43;
+constexpr uint64_t kFirstExitSlot = uint64_t{3} << 43;
+constexpr uint64_t kMaxRegions = (uint64_t{1} << 43) / piece::kMaxExits;
+// Sealed bytes cannot be shed or deposited.
+constexpr size_t kLimitPerSealed = 8;
+constexpr size_t kLeastGrowthBytes = size_t{16} << 20;
+
+Regions::Sizes sizes_for(size_t packet_bytes) {
+  if (packet_bytes == 0) return {.piece_bytes = 512, .message_bytes = size_t{256} << 10, .slice_steps = 8192};
+  return {.piece_bytes = packet_bytes / 8 + 1, .message_bytes = packet_bytes, .slice_steps = packet_bytes};
+}
+
+Value load(const Value& slot) { return {__atomic_load_n(&slot.bits, __ATOMIC_ACQUIRE)}; }
+
+}  // namespace
+
+Regions::Regions(Tables& tables)
+    : tables_(tables), sizes_(sizes_for(tables.options.packet_bytes)), origins_(tables.heap.evaluators()) {
+  for (size_t i = 0; i < tables.heap.evaluators(); ++i)
+    decoders_.push_back(std::make_unique<Decoder>(tables.heap, tables.code, tables.routes));
+  tables.machine.set_opener(this);
+  tables.directory.set_exits([this](Address address) { return exit_at(address); });
+}
+
+Regions::~Regions() { tables_.machine.set_opener(nullptr); }
+
+heap::Heap& Regions::heap() { return tables_.heap; }
+
+CodeTable& Regions::code() { return tables_.code; }
+
+bool Regions::open(Value remote) {
+  if (!Reference::is(remote)) return remote.header().is_link();
+  const Reference reference = Reference::of(remote);
+  Value value = reference.region().object(reference.piece);
+  if (value.is_immediate() && reference.piece == piece::kRoot) value = load(reference.card.pointer(Card::kOriginal));
+  if (value.is_immediate()) value = decode(remote, reference).value_or(remote);
+  if (follow(value) == remote) return false;
+  if (!tables_.machine.try_resolve(remote, value) || reference.parent.is_immediate()) return true;
+  // Only a major collection would remove the indirection.
+  if (Value& field = reference.parent.pointer(reference.field);
+      load(field) == remote && value.is_evaluated() && !tables_.heap.is_young(value))
+    __atomic_store_n(&field.bits, value.bits, __ATOMIC_RELEASE);
+  return true;
+}
+
+// What an old reference leads to would be promoted at once.
+std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
+  Region& region = reference.region();
+  const char8_t* const bytes = region.bytes_of(reference.piece);
+  if (bytes == nullptr) return std::nullopt;
+  Decoder::Result result;
+  try {
+    result = decoders_[heap::this_evaluator()]->decode(reference, !tables_.heap.is_young(remote));
+  } catch (const heap::OutOfMemory&) {
+    throw;
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+    return std::nullopt;
+  }
+  const size_t length = piece::prefix_at(bytes).length;
+  if (region.supply.family != nullptr)
+    region.supply.family->decoded_bytes.fetch_add(length, std::memory_order_relaxed);
+  if (!result.value.is_evaluated() || result.value.is_immediate()) return result.value;
+  const bool is_root = reference.piece == piece::kRoot;
+  const bool is_notable =
+      is_root || (!region.manifest().is_worn() && (result.has_mentions || 4 * length >= sizes_.piece_bytes));
+  const Value object = origins_.fill({&region, reference.piece}, result.value, is_notable);
+  if (is_root && object == result.value && !region.is_own())
+    tables_.heap.write(reference.card.pointer(Card::kRoute), route_of(reference));
+  return object;
+}
+
+Value Regions::route_of(const Reference& reference) {
+  return reference.count == 0 ? reference.route
+                              : tables_.routes.extend(reference.route, {reference.field, reference.count});
+}
+
+size_t Regions::room_bytes() const {
+  const size_t limit_bytes = tables_.heap.limit_bytes();
+  const size_t used_bytes = tables_.heap.statistics().live_bytes + bytes_;
+  const size_t own_bytes = limit_bytes / kLimitPerSealed;
+  return std::min(own_bytes - std::min<size_t>(own_bytes, sealed_bytes_),
+                  limit_bytes / 8 * 5 - std::min(limit_bytes / 8 * 5, used_bytes));
+}
+
+Region& Regions::add(const Region::Label& label) {
+  Region& region = *all_.emplace_back(std::make_unique<Region>(label, bytes_));
+  region.card = Card::make(tables_.heap, region);
+  by_address_[label.address] = &region;
+  return region;
+}
+
+Origin Regions::declare(Value object, uint32_t family, uint64_t estimate_bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (declared_ == kMaxRegions || room_bytes() == 0) return {};
+  Region& region = add({{kSelf, kFirstCardSlot + declared_++}, family, estimate_bytes});
+  tables_.heap.write(region.card.pointer(Card::kOriginal), object);
+  origins_.fill({&region, piece::kRoot}, object, true);
+  return {&region, piece::kRoot};
+}
+
+Region* Regions::find(Address address) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = by_address_.find(address);
+  return found == by_address_.end() ? nullptr : found->second;
+}
+
+Region& Regions::hear_of(const Region::Label& label) {
+  if (label.address.slot - kFirstCardSlot >= kMaxRegions) throw Error("malformed region: a bad address");
+  if (Region* known = find(label.address)) return *known;
+  std::unique_lock lock(mutex_);
+  Region& region = add(label);
+  lock.unlock();
+  // One of this node's own has been collected too early.
+  if (region.is_own() || tables_.links.is_suspected(region.home())) {
+    cut_off(region);
+    return region;
+  }
+  Family& family = families_[label.family];
+  region.supply = {.family = &family, .serial = ++heard_, .cohort = family.waits, .source = region.home()};
+  family.members.push_back(&region);
+  return region;
+}
+
+bool Regions::is_held(const Region& region) {
+  Value keeper = region.card;
+  for (; Card::is(keeper); keeper = follow(keeper.pointer(Card::kKeeper))) {
+    if (Card::region(keeper).is_cut_off) return false;
+    if (Card::region(keeper).is_own()) return true;
+  }
+  const Placeholder* record = tables_.placeholders.of(keeper);
+  return record != nullptr && record->holder != kNoPeer && !tables_.links.is_suspected(record->holder);
+}
+
+Entry Regions::entry_of(const Region& region) {
+  const Entry entry = tables_.directory.find(region.label.address);
+  return entry != kNoEntry && tables_.directory.value(entry) == region.card
+             ? entry
+             : tables_.directory.bind(region.label.address, region.card);
+}
+
+Address Regions::address_of_exit(const Region& region, uint32_t piece) {
+  return {region.home(), kFirstExitSlot + (region.label.address.slot - kFirstCardSlot) * piece::kMaxExits +
+                             (piece - piece::kFirstExit)};
+}
+
+std::optional<Value> Regions::exit_at(Address address) {
+  const uint64_t number = address.slot - kFirstExitSlot;
+  if (address.origin != kSelf || number / piece::kMaxExits >= kMaxRegions) return std::nullopt;
+  const Region* region = find({kSelf, kFirstCardSlot + number / piece::kMaxExits});
+  if (region == nullptr || !region->is_known() || number % piece::kMaxExits >= region->manifest().exits)
+    return std::nullopt;
+  return region->card.pointer(Card::kOutlets).pointer(region->manifest().bases.size() + number % piece::kMaxExits);
+}
+
+void Regions::cut_off(Region& region) {
+  if (region.is_cut_off.exchange(true)) return;
+  if (std::exchange(region.supply.awaited, 0) > 0) tables_.links.unwatch(region.supply.source);
+  const std::scoped_lock lock(mutex_);
+  by_address_.erase(region.label.address);
+}
+
+void Regions::on_peer_lost(PeerId peer) {
+  for_each([&](Region& region) {
+    if (region.home() == peer) cut_off(region);
+  });
+}
+
+void Regions::drop_bytes() {
+  for_each([](Region& region) {
+    if (!region.is_own() && !region.is_cut_off) region.drop_bytes();
+  });
+}
+
+std::vector<heap::Heap::Substitution> Regions::evictions(const absl::flat_hash_set<uint64_t>& spared) {
+  std::vector<heap::Heap::Substitution> substitutions;
+  for_each([&](Region& region) {
+    const Value root = region.object(piece::kRoot);
+    if (root.is_immediate() || region.is_own() || !is_held(region) || spared.contains(root.bits) ||
+        root.header().words() == 1)
+      return;
+    const Reference reference{.card = region.card, .route = region.card.pointer(Card::kRoute)};
+    substitutions.push_back({root, reference.make(tables_.heap)});
+  });
+  return substitutions;
+}
+
+bool Regions::is_bloated() const {
+  const size_t growth_bytes = std::max(kLeastGrowthBytes, swept_bytes_ + tables_.heap.statistics().live_bytes / 2);
+  return bytes_ > swept_bytes_ + std::min(growth_bytes, tables_.heap.limit_bytes() / kLimitPerSealed);
+}
+
+bool Regions::trace_rooted(heap::Collector& collector) {
+  if (!collector.is_major()) return false;
+  if (!unreached_) {
+    unreached_.emplace();
+    for_each([&](Region& region) {
+      if (!region.is_cut_off && !(region.is_own() && region.is_known())) unreached_->push_back(&region);
+    });
+  }
+  bool has_traced = false;
+  std::erase_if(*unreached_, [&](Region* region) {
+    Value root = region->object(piece::kRoot);
+    if (root.is_immediate() || collector.survives(region->card)) return true;
+    if (!collector.survives(root)) return false;
+    collector.trace(region->card);
+    return has_traced = true;
+  });
+  return has_traced;
+}
+
+void Regions::cut_off_unreached(const heap::Collector& collector) {
+  if (collector.is_major()) {
+    unreached_.reset();
+    for_each([&](Region& region) {
+      if (!collector.survives(region.card)) cut_off(region);
+    });
+  }
+  origins_.sweep(collector);
+  for (const std::unique_ptr<Decoder>& decoder : decoders_) decoder->sweep(collector);
+}
+
+void Regions::sweep(const heap::Collector& collector) {
+  if (!collector.is_major()) return;
+  const auto is_cut_off = [](const Region* region) { return region->is_cut_off.load(); };
+  for (auto& [number, family] : families_) std::erase_if(family.members, is_cut_off);
+  std::erase_if(all_, [&](const std::unique_ptr<Region>& region) {
+    if (collector.survives(region->card)) return false;
+    if (region->is_own() && region->is_known()) sealed_bytes_ -= region->manifest().bytes;
+    return true;
+  });
+  swept_bytes_ = bytes_;
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,125 @@
+// The regions that one node knows, and how long each lives. See Note [Regions].
+//
+// Note [Keeping regions]
+// A region lives with its card. References and the cards of later regions point to that, and so does the
+// directory while another node holds its address. At a reader the card points to a placeholder, which has the
+// hold and nothing else to do. So holds, the census and losses treat a region like any other value.
+//
+// A card is also kept while the object of its root lives: at a reader, so that the copy can be dropped again
+// and the next version can mention it, and at its home for as long as it has cost nothing.
+//
+// Thread safety: the first group of calls is for any evaluator under heap access, and the rest are the loop's.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "graph/code_table.h"
+#include "graph/regions/origins.h"
+#include "graph/regions/reference.h"
+#include "graph/regions/region.h"
+#include "graph/tables/directory.h"
+#include "machine/opener.h"
+
+namespace lazuli::graph {
+
+class Decoder;
+struct Tables;
+
+class Regions : public machine::Opener {
+ public:
+  static constexpr size_t kLeastColumns = 8;
+
+  // They are tiny where a test has fixed the size of packets.
+  struct Sizes {
+    size_t piece_bytes = 0;
+    size_t message_bytes = 0;
+    size_t slice_steps = 0;  // Of a seal, between two safe points.
+  };
+
+  explicit Regions(Tables& tables);
+  Regions(const Regions&) = delete;
+  Regions& operator=(const Regions&) = delete;
+  ~Regions() override;
+
+  // Decodes a reference's piece, if that is here.
+  bool open(Value remote) override;
+  // Gives a region's name to an evaluated object that can have an origin. Gives nothing if memory is short.
+  Origin declare(Value object, uint32_t family, uint64_t estimate_bytes);
+  // Whether another node can be told of it.
+  static bool can_mention(const Reference& reference) {
+    return !piece::is_exit(reference.piece) && !reference.region().is_cut_off;
+  }
+  // For more sealed bytes, which stay until nobody holds them.
+  [[nodiscard]] size_t room_bytes() const;
+  void note_sealed(uint64_t bytes) { sealed_bytes_ += bytes; }
+  // Null if it is unknown, or cut off.
+  Region* find(Address address);
+  [[nodiscard]] size_t bytes() const { return bytes_ + origins_.bytes(); }
+  [[nodiscard]] const Sizes& sizes() const { return sizes_; }
+  Origins& origins() { return origins_; }
+  heap::Heap& heap();
+  CodeTable& code();
+
+  // Finds another node's region, or makes a record of it, with no keeper yet.
+  Region& hear_of(const Region::Label& label);
+  // How many of those there have been.
+  [[nodiscard]] uint64_t heard() const { return heard_; }
+  // Whether a hold of this node keeps it at its home.
+  bool is_held(const Region& region);
+  // The one that other nodes hold.
+  Entry entry_of(const Region& region);
+  static Address address_of_exit(const Region& region, uint32_t piece);
+  // If the address is one of those, and its region is this node's.
+  std::optional<Value> exit_at(Address address);
+  Value route_of(const Reference& reference);
+  void cut_off(Region& region);
+  void on_peer_lost(PeerId peer);
+  template <typename Visit>
+  void for_each(const Visit& visit) {
+    for (const std::unique_ptr<Region>& region : all_) visit(*region);
+  }
+
+  // Drops the bytes that can be fetched again.
+  void drop_bytes();
+  // What turns the roots that have been decoded back into references.
+  std::vector<heap::Heap::Substitution> evictions(const absl::flat_hash_set<uint64_t>& spared);
+  // Whether they have grown so much that a major collection should look for dead ones.
+  [[nodiscard]] bool is_bloated() const;
+
+  // The steps of a collection. The first repeats until it returns false, and the second comes before recipes
+  // are traced.
+  bool trace_rooted(heap::Collector& collector);
+  void cut_off_unreached(const heap::Collector& collector);
+  void sweep(const heap::Collector& collector);
+
+ private:
+  Region& add(const Region::Label& label);
+  std::optional<Value> decode(Value remote, const Reference& reference);
+
+  Tables& tables_;
+  const Sizes sizes_;
+  std::atomic<size_t> bytes_ = 0;
+  std::atomic<size_t> sealed_bytes_ = 0;
+  size_t swept_bytes_ = 0;  // After the last major collection.
+  Origins origins_;
+  std::vector<std::unique_ptr<Decoder>> decoders_;  // By evaluator.
+  absl::node_hash_map<uint32_t, Family> families_;
+  uint64_t heard_ = 0;
+  std::optional<std::vector<Region*>> unreached_;  // During a major collection.
+
+  std::mutex mutex_;  // For the rest, outside a pause.
+  std::vector<std::unique_ptr<Region>> all_;
+  absl::flat_hash_map<Address, Region*> by_address_;
+  uint64_t declared_ = 0;
+};
+
+}  // namespace lazuli::graph

@@ -1,0 +1,124 @@
+// Writes the pieces of one region, in slices, while tasks run and the heap is collected. One evaluator at a
+// time uses it, under heap access. It writes to no object, but for hints in their marks.
+//
+// Note [Sealing]
+// It walks once, depth-first, which is the order in which the collector lays objects out. An object whose ops
+// have grown to the size of a piece is cut off as one, and its parent gets a mention.
+//
+// Sharing is found without a table of objects. One that is met a second time is written again, down to the
+// next pieces, as a piece of its own or, if it is small, as ops that a reader keeps one copy of. So no object
+// is written more than three times between two collections. A cycle is closed by an exit.
+//
+// A thunk is an exit too, which costs its reader a round trip. So the seal is declined if there are many.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "graph/packets/scratch.h"
+#include "graph/regions/meetings.h"
+#include "graph/regions/origins.h"
+#include "graph/regions/regions.h"
+
+namespace lazuli::graph {
+
+class Sealer : private heap::Roots {
+ public:
+  // It keeps the region alive.
+  Sealer(Regions& regions, Region& region);
+  Sealer(const Sealer&) = delete;
+  Sealer& operator=(const Sealer&) = delete;
+  ~Sealer() override;
+
+  // Takes about so many steps, and passes no safe point. Returns whether the region is now Known.
+  bool run(size_t steps);
+  [[nodiscard]] Region& region() const { return region_; }
+
+ private:
+  // Why an object is being written.
+  enum class Role : uint8_t {
+    Fresh,
+    Again,   // It lies below a shared one.
+    Shared,  // It has been met before.
+    Column,  // It is an element of the region's first wide array.
+  };
+
+  struct Frame {
+    Value object;
+    uint32_t next = 0;
+    uint32_t count = 0;
+    uint32_t start = 0;  // In ops_.
+    uint32_t first_piece = 0;
+    uint32_t mentions = 0;  // Of the whole seal, when it began.
+    Role role = Role::Fresh;
+  };
+
+  // An object that is not written out again.
+  struct Known {
+    enum class Form : uint8_t { Open, Piece, Ops };
+
+    Value object;
+    Form form = Form::Open;
+    bool is_notable = false;
+    uint32_t first = 0;  // The piece and its span, or else a range of shared_ops_.
+    uint32_t size = 0;
+  };
+
+  struct Base {
+    Region* region = nullptr;
+    uint64_t pieces = 0;  // That are mentioned.
+  };
+
+  void walk(size_t steps);
+  // Each of these writes the next pointer of the top frame, or pushes a frame for it.
+  void put_unusual(Value value);
+  bool put_met(Value object, Meetings::Place place);
+  void put_known(const Known& known);
+  void put_foreign(Origin origin, uint32_t span);
+  void put_exit(Value value);
+  void put_object(Value object);
+  void push(Value object, Role role);
+  [[nodiscard]] bool is_top_directory() const;
+
+  // For the top frame, whose fields have been written.
+  void end_object();
+  void share_ops(const Frame& frame);
+  void cut(const Frame& frame);
+  void add_piece(std::span<const char8_t> ops, std::string_view bytes, uint32_t span);
+  Known& know(Value object);
+
+  [[nodiscard]] bool must_decline() const;
+  void decline();
+  void finish();
+  void trace(heap::Collector& collector) override;
+
+  Regions& regions_;
+  heap::Heap& heap_ = regions_.heap();
+  const CodeTable& code_ = regions_.code();
+  const size_t piece_bytes_ = regions_.sizes().piece_bytes;
+  Region& region_;
+  Value card_ = region_.card;
+  bool has_begun_ = false;
+
+  Scratch<Frame> frames_;
+  Scratch<char8_t> ops_;  // Of the open frames, not yet cut.
+  uint32_t mentions_ = 0;
+  size_t detours_ = 0;  // Exits, and the regions that it has left its deep parts to.
+  Meetings meetings_;
+  std::vector<Known> known_;
+  std::vector<uint32_t> young_known_;
+  absl::flat_hash_map<uint64_t, uint32_t> index_;  // Of known_, by where the object lies.
+  std::vector<char8_t> shared_ops_;
+  size_t directory_depth_ = 0;  // Of the frame whose elements are the columns, while it is open.
+
+  Manifest manifest_;
+  std::vector<Extent> extents_;
+  std::vector<Base> bases_;
+  absl::flat_hash_map<const Region*, uint32_t> base_numbers_;
+  std::vector<Value> base_cards_;
+  std::vector<Value> exits_;
+};
+
+}  // namespace lazuli::graph

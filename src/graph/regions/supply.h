@@ -1,0 +1,52 @@
+// What a reader has asked for, of one region and of a family of them. See Note [Buying regions]. It is the
+// loop's, except that evaluators count what they decode.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "graph/address.h"
+
+namespace lazuli::graph {
+
+class Region;
+
+inline constexpr uint32_t kNoColumn = UINT32_MAX;
+
+struct Family {
+  // Where a task last waited.
+  struct Place {
+    uint64_t serial = 0;
+    uint32_t column = kNoColumn;
+  };
+
+  std::vector<Region*> members;  // In the order in which this node heard of them.
+  std::atomic<uint64_t> decoded_bytes = 0;
+  int64_t credit_bytes = 0;
+  uint64_t waits = 0;
+  Place last;
+  absl::flat_hash_map<uint64_t, Place> places;  // By task.
+  uint64_t mean_bytes = 0;                      // Of the latest whose manifests have come.
+  bool has_columns = false;                     // Likewise.
+  bool is_crossed = false;                      // A task has waited for two of them.
+  bool is_read_in_rows = false;                 // A task has waited for two columns of one.
+
+  [[nodiscard]] bool is_read_in_columns() const { return has_columns && !is_read_in_rows; }
+};
+
+struct Supply {
+  Family* family = nullptr;
+  uint64_t serial = 0;  // Orders the members of a family.
+  uint64_t cohort = 0;  // The same for those that were heard of between two waits.
+  PeerId source = kNoPeer;
+  uint64_t awaited = 0;          // Answers: the manifest, and pieces. The source is watched while there are any.
+  int64_t charged_bytes = 0;     // For what the manifest will promise.
+  std::vector<bool> is_asked;    // For each piece: it is on its way.
+  std::vector<uint32_t> columns; // To ask for, once the manifest has come.
+  uint32_t bought = 0;           // So many of the last pieces have been here, or are on their way.
+};
+
+}  // namespace lazuli::graph
