@@ -17,6 +17,8 @@
 #include "graph/packets/packer.h"
 #include "graph/packets/unpacker.h"
 #include "graph/placement.h"
+#include "graph/regions/exchange.h"
+#include "graph/regions/heads.h"
 #include "graph/repair/cycles.h"
 #include "graph/segments/intakes.h"
 #include "graph/segments/outlets.h"
@@ -65,7 +67,9 @@ struct GlobalHeap::Parts {
   Intakes intakes{tables, segments, outlets};
   Sheets sheets{tables};
   OwnResults own_results{tables, sheets};
-  Fetcher fetcher{tables, unpacker, intakes, sheets};
+  RegionExchange exchange{tables};
+  Heads heads{tables};
+  Fetcher fetcher{tables, unpacker, intakes, sheets, exchange.buyer()};
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
   Overruns overruns{tables};
@@ -138,6 +142,8 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return deposits.on_item(in, from);
     case Item::Segment:
       return read_segment_step(in, from);
+    case Item::Region:
+      return exchange.on_message(from, in.raw(in.rest().size()));
     case Item::Recall:
       return recalls.on_item(in, from);
     case Item::Piece:
@@ -226,6 +232,7 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
   tables.thunks.look_for_values();
   tables.links.flush(to);
   parts_->own_results.cut_finished();
+  for (const Value thunk : thunks) parts_->heads.cut(thunk, Heads::Use::Input);
   ByteWriter out;
   out.byte(kWireVersion);
   const Packer::Result result = parts_->packer.pack(
@@ -293,6 +300,7 @@ void GlobalHeap::supply(Value remote, Value value) {
 }
 
 void GlobalHeap::look_at(Value remote) {
+  if (Reference::is(remote)) return static_cast<void>(parts_->tables.regions.open(remote));
   if (Tripwire::is(remote)) return parts_->tables.machine.resolve(remote, Tripwire::value(remote));
   parts_->fetcher.look_at(parts_->tables.placeholders.of(remote));
 }
@@ -318,6 +326,21 @@ void GlobalHeap::on_message(const net::Peer& from, std::string_view bytes) {
   parts_->read_message(parts_->tables.links.id_of(from), bytes);
 }
 
+bool GlobalHeap::is_bulk(std::string_view bytes) {
+  return bytes.size() > 1 && static_cast<Item>(bytes[1]) == Item::Region;
+}
+
+bool GlobalHeap::on_bulk(const net::Peer& from, std::string_view bytes) {
+  const std::scoped_lock lock(parts_->tables.outside_pause);
+  ByteReader in(bytes);
+  check_version(in);
+  in.byte();
+  const PeerId id = parts_->tables.links.id_of(from);
+  parts_->tables.links.hear(id);
+  parts_->exchange.on_message(id, in.rest());
+  return parts_->exchange.buyer().can_wake() || parts_->tables.regions.is_bloated();
+}
+
 void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   Tables& tables = parts_->tables;
   const PeerId id = tables.links.id_of(peer);
@@ -327,6 +350,7 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   parts_->demands.on_peer_lost(id);
   parts_->outlets.on_peer_lost(id);
   parts_->intakes.on_peer_lost(id);
+  parts_->exchange.on_peer_lost(id);
   parts_->fetcher.on_peer_lost(id);
   parts_->recalls.on_peer_lost(id);
   tables.copies.on_peer_lost(id);
@@ -347,6 +371,7 @@ Time GlobalHeap::step(Time now) {
     parts.forget_at = now + kForgetInterval;
   }
   if (parts.demands.size() > 0 || is_streaming()) parts.own_results.cut_finished();
+  parts.exchange.buyer().wake();
   Time next = parts.demands.step(now);
   parts.overruns.step();
   next = std::min(next, parts.tables.thunks.step(now));
@@ -367,7 +392,13 @@ Time GlobalHeap::step(Time now) {
   return links.has_own() || parts.tables.heap.statistics().major_collections != collections ? now : next;
 }
 
-bool GlobalHeap::is_streaming() const { return parts_->outlets.can_write() || parts_->intakes.has_chunks(); }
+bool GlobalHeap::is_streaming() const {
+  return parts_->outlets.can_write() || parts_->intakes.has_chunks() || parts_->exchange.has_steps();
+}
+
+bool GlobalHeap::has_seals() const { return parts_->exchange.server().has_seals(); }
+
+bool GlobalHeap::seal() { return parts_->exchange.server().seal(); }
 
 bool GlobalHeap::is_sending_whole() const {
   return std::ranges::any_of(parts_->segments, [](const Segment& segment) {
@@ -380,8 +411,9 @@ bool GlobalHeap::is_stream_pressing() const { return parts_->outlets.has_crowd()
 
 bool GlobalHeap::stream() {
   const std::scoped_lock lock(parts_->tables.outside_pause);
+  parts_->exchange.step();
   const bool has_written = parts_->outlets.write_chunk();
-  return parts_->intakes.unpack_chunk() || has_written;
+  return parts_->intakes.unpack_chunk() || has_written || parts_->tables.regions.is_bloated();
 }
 
 void GlobalHeap::set_nodes_per_core(int64_t count) { parts_->collection.set_nodes_per_core(count); }
@@ -395,6 +427,7 @@ void GlobalHeap::shed(bool is_overfull) {
   parts_->intakes.shed();
   parts_->outlets.shed();
   parts_->findings.shed();
+  parts_->tables.regions.drop_bytes();
   parts_->tables.trees.shed();
   parts_->tables.directory.drop_cache();
   parts_->tables.routes.yield_large();
@@ -403,7 +436,7 @@ void GlobalHeap::shed(bool is_overfull) {
   absl::flat_hash_set<uint64_t> spared = parts_->tables.holds.known_in_flight();
   parts_->collection.remains().spare(spared);
   // A fetch could overtake the portion that it asks for.
-  if (!is_depositing()) parts_->tables.copies.evict(spared);
+  if (!is_depositing()) parts_->tables.copies.evict(spared, parts_->tables.regions.evictions(spared));
   parts_->census.on_eviction();
 }
 
@@ -460,7 +493,7 @@ size_t GlobalHeap::table_bytes() const {
                        (tables.placeholders.size() + tables.copies.size()) * sizeof(Placeholder) +
                        tables.thunks.size() * sizeof(ThunkCopies::Copy) + tables.updates.bytes() +
                        tables.arrays.bytes() + tables.holds.bytes() + tables.routes.bytes() +
-                       parts_->findings.bytes();
+                       parts_->findings.bytes() + tables.regions.bytes();
   // Even tables that are nearly empty take their first blocks.
   constexpr size_t kFixedBytes = size_t{1} << 20;
   return bytes - std::min(bytes, kFixedBytes);

@@ -66,6 +66,10 @@ class GlobalHeap {
   void on_woken(uint64_t token);
   // Throws Error on malformed bytes.
   void on_message(const net::Peer& from, std::string_view bytes);
+  // Whether the message is one of regions, which on_bulk() takes with no pause.
+  static bool is_bulk(std::string_view bytes);
+  // Like on_message(), under mere Access. Returns whether step() is due.
+  bool on_bulk(const net::Peer& from, std::string_view bytes);
   void on_peer_lost(const net::Peer& peer);
 
   // Answers fetches, evaluates ahead of readers, sends what has been batched, and runs timers. Call it after
@@ -82,6 +86,12 @@ class GlobalHeap {
   [[nodiscard]] bool is_stream_pressing() const;
   // Does a chunk of each. It needs only Access, and passes safe points. Returns whether step() is due.
   bool stream();
+
+  // Whether a region waits to be sealed. Its readers wait too, so that comes before any slice. Any evaluator
+  // may call these two, and the first needs no Access.
+  [[nodiscard]] bool has_seals() const;
+  // Does a slice of one, and passes safe points. Returns whether stream() is due.
+  bool seal();
 
   // Collections that only look for garbage take a share of the processor, not of the clock.
   void set_nodes_per_core(int64_t count);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/switch.h"
 #include "base/time.h"
 #include "code/object.h"
 #include "machine/task.h"
@@ -52,6 +53,10 @@ class Host {
   virtual void give_up_stuck(machine::TaskId /*attempt*/) {}
 };
 
+// Large data moves in regions. Off until they have been through the simulator's faults: see
+// journal/regions.md.
+inline Switch kRegions{"regions", false};
+
 struct Options {
   net::Peer self;
   net::Peer root;  // The home of the job's top-level constants.
@@ -60,6 +65,7 @@ struct Options {
   // If not 0, the budget of every packet (LAZULI_PACKET_BYTES). With 1, a packet holds one object.
   size_t packet_bytes = 0;
   bool has_peers = false;  // When the job began.
+  bool has_regions = static_cast<bool>(kRegions);
 };
 
 struct Counters {
@@ -69,6 +75,7 @@ struct Counters {
   uint64_t trees_sent = 0;    // See Note [Tree recipes].
   uint64_t bytes_sent = 0;
   uint64_t segments = 0;  // That this node sealed.
+  uint64_t regions = 0;   // Likewise.
   uint64_t detours = 0;   // Fetches that followed a route, since their holds did not lead to the value.
   uint64_t repairs = 0;
   uint64_t thunks_copied = 0;

@@ -110,6 +110,12 @@ void Links::send_bulk(PeerId to, Item item, std::string_view head, std::string_v
   std::string message{static_cast<char>(kWireVersion), static_cast<char>(item)};
   message.reserve(head.size() + packet.size() + kEnvelopeBytes);
   message.append(head).append(packet);
+  send_whole(to, std::move(message), net::Priority::kBulk);
+}
+
+void Links::send_whole(PeerId to, std::string message, net::Priority priority) {
+  if (priority == net::Priority::kUrgent && message.size() <= Pieces::kBytes)
+    return send(to, std::move(message), priority);
   if (!links_[to].pieces.takes(message.size())) {
     links_[to].pieces.on_sent_whole(message.size());
     return send(to, std::move(message), net::Priority::kBulk);
@@ -142,8 +148,9 @@ void Links::on_piece_taken(PeerId from) {
 
 void Links::send(PeerId to, std::string bytes, net::Priority priority) {
   constexpr size_t kLeastCompressedBytes = 4096;
-  // A segment's chunks are compressed already.
-  if (bytes.size() >= kLeastCompressedBytes && static_cast<Item>(bytes[1]) != Item::Segment &&
+  // The bytes of segments and regions are compressed already.
+  const auto first = static_cast<Item>(bytes[1]);
+  if (bytes.size() >= kLeastCompressedBytes && first != Item::Segment && first != Item::Region &&
       is_worth_compressing(host_.estimate(peer(to)))) {
     bytes = std::string{static_cast<char>(kWireVersion), static_cast<char>(Item::Compressed)} +
             compress(std::string_view(bytes).substr(1), true);

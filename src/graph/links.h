@@ -38,6 +38,7 @@ enum class Item : uint8_t {
   Tree,
   Compressed,  // The rest of the message.
   Recall,
+  Region,  // Likewise. See regions/protocol.h.
   Hold,
   Release,
   Acknowledge,
@@ -70,6 +71,9 @@ class Links {
   ByteWriter& add(PeerId to, Item item);
   // Sends a whole item that urgent ones may overtake. Its body is `head` and then `packet`.
   void send_bulk(PeerId to, Item item, std::string_view head, std::string_view packet = {});
+  // Sends a message that begins with the version and an item. It does not wait for those that have been
+  // added.
+  void send_whole(PeerId to, std::string message, net::Priority priority);
   // Gives the message that a piece completes. Throws Error.
   std::optional<std::string> on_piece(ByteReader& in, PeerId from);
   void on_piece_taken(PeerId from);

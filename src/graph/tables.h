@@ -12,6 +12,7 @@
 #include "graph/fetching/guesses.h"
 #include "graph/host.h"
 #include "graph/links.h"
+#include "graph/regions/regions.h"
 #include "graph/repair/reruns.h"
 #include "graph/repair/routes.h"
 #include "graph/tables/directory.h"
@@ -96,6 +97,7 @@ struct Tables {
   Copies copies{heap, placeholders};
   ThunkCopies thunks{*this};
   LazyArrays arrays{*this};
+  Regions regions{*this};
 };
 
 inline Value make_lost(heap::Heap& heap) {

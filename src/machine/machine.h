@@ -32,6 +32,7 @@
 #include "machine/failure.h"
 #include "machine/handlers.h"
 #include "machine/interceptor.h"
+#include "machine/opener.h"
 #include "machine/private_thunks.h"
 #include "machine/sampler.h"
 #include "machine/spark_pool.h"
@@ -140,6 +141,7 @@ class Machine : private heap::Roots {
   void request_yield() { self().request_yield(); }
   // Not while any task runs. Null is none.
   void set_sampler(Sampler* sampler) { sampler_ = sampler; }
+  void set_opener(Opener* opener) { opener_ = opener; }
   void set_interceptor(Interceptor* interceptor, Interceptor::Codes codes) {
     interceptor_ = interceptor;
     intercepted_ = codes;
@@ -163,6 +165,8 @@ class Machine : private heap::Roots {
   // Turns a Remote, a claimed thunk, or a thunk that no evaluator can be entering, into a link to `value`,
   // which must not lead back to it, and wakes its watchers.
   void resolve(Value object, Value value);
+  // Likewise for a Remote that other evaluators may be resolving. Returns false if one has.
+  bool try_resolve(Value remote, Value value);
   // Puts `token` in some evaluator's take_woken(), once, when a live blackhole or a Remote is updated,
   // resolved or failed; at once, if the object is neither. It does not keep the object alive.
   void watch(Value object, uint64_t token);
@@ -227,6 +231,7 @@ class Machine : private heap::Roots {
   Host& host_;
   Board board_{options_.board};
   Sampler* sampler_ = nullptr;
+  Opener* opener_ = nullptr;
   Interceptor* interceptor_ = nullptr;
   Interceptor::Codes intercepted_{};
   heap::Heap heap_;

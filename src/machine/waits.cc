@@ -70,6 +70,12 @@ Duration Machine::take_waited() {
 }
 
 std::optional<uint64_t> Machine::block_on(Evaluator& self, Value object) {
+  if (opener_ != nullptr && object.kind() == Kind::Remote) {
+    const size_t woken = self.woken.size();
+    const bool has_opened = opener_->open(object);
+    if (self.woken.size() != woken) self.request_yield();
+    if (has_opened) return self.continue_at(abi::address(abi::Stub::Force), object);
+  }
   const Time began = now();
   const absl::Cleanup count = [&] { self.waited += now() - began; };
   const bool is_cell = object.kind() == Kind::Cell;
@@ -177,10 +183,15 @@ void Machine::resolve(Value object, Value value) {
     LAZULI_CHECK_JOB(is_owned(object, kClaimant) || try_claim(object));
     return link(object, value);
   }
+  LAZULI_CHECK_JOB(try_resolve(object, value));
+}
+
+bool Machine::try_resolve(Value remote, Value value) {
   const std::scoped_lock lock(remotes_lock_);
-  LAZULI_CHECK_JOB(object.kind() == Kind::Remote);
-  remote_watches_.wake(object, self().woken);
-  link(object, value);
+  if (remote.kind() != Kind::Remote) return false;
+  remote_watches_.wake(remote, self().woken);
+  link(remote, follow(value));
+  return true;
 }
 
 void Machine::link(Value object, Value value) {

@@ -153,6 +153,7 @@ class Evaluation : public Work,
 
   // evaluation_slices.cc
   bool should_stock_page();
+  void seal(Time& now);
   void report(uint8_t news);
   // Returns the news.
   uint8_t run_tasks(Time& now);
@@ -160,6 +161,7 @@ class Evaluation : public Work,
   // evaluation_loop.cc
   // When the evaluators should next be stopped.
   [[nodiscard]] Time due() const;
+  void on_bulk(const net::Message& message, Time now);
   bool stream(Time& now);
   void attend(Time& now);
   void follow_evaluators(uint8_t news, Time& now);

@@ -41,8 +41,19 @@ void Evaluation::perform(Activity activity, Time& now, const Work& work) {
   timeline_.add(Activity::kCollecting, now - collected, now);
 }
 
+void Evaluation::on_bulk(const net::Message& message, Time now) {
+  if (ending_) return;
+  const heap::Heap::Access access(machine_.heap());
+  now_ = std::max(now_, now);
+  if (global_heap_.on_bulk(message.from, message.bytes)) next_graph_step_ = kAtOnce;
+  if (global_heap_.has_seals()) context_.crew.summon_all();
+  timeline_.add(Activity::kCommunicating, now, context_.clock.read(now));
+}
+
 void Evaluation::on_message(const net::Message& message, Time now) {
   now = context_.clock.read(now);
+  if (message.channel == net::Channel::kGraph && graph::GlobalHeap::is_bulk(message.bytes))
+    return on_bulk(message, now);
   perform(Activity::kCommunicating, now, [&] {
     if (message.channel == net::Channel::kSched) {
       next_graph_step_ = std::min(next_graph_step_, now_ + kWriteBackDelay);

@@ -6,7 +6,7 @@
 namespace lazuli::worker {
 
 Time Evaluation::next_work(Time now) {
-  if (machine_.heap().wants_help() || should_stock_page()) return now;
+  if (machine_.heap().wants_help() || should_stock_page() || global_heap_.has_seals()) return now;
   if ((heap::this_evaluator() == 0 && is_streaming_) || is_stream_pressing_) return kNever;
   return may_run_ ? scheduler_.next_work(now) : kNever;
 }
@@ -16,7 +16,23 @@ bool Evaluation::should_stock_page() {
   return machine_.heap().wants_pages() && heap::this_evaluator() != 0 && may_run_;
 }
 
+void Evaluation::seal(Time& now) {
+  const Time start = now;
+  try {
+    const heap::Heap::Access access(machine_.heap());
+    if (machine_.evaluators() > 1) scheduler_.release();
+    if (global_heap_.seal()) context_.node.wake();
+  } catch (const std::exception&) {
+    const std::scoped_lock lock(mutex_);
+    if (!trouble_) trouble_ = std::current_exception();
+    report(kAttention);
+  }
+  now = context_.clock.read(now);
+  timeline_.add(Activity::kCommunicating, start, now);
+}
+
 void Evaluation::run(Time& now) {
+  if (global_heap_.has_seals()) return seal(now);
   if (should_stock_page() && scheduler_.next_work(now) > now) {
     try {
       machine_.heap().stock_page();

@@ -72,6 +72,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("detours", graph.detours);
   more("standstills", graph.standstills);
   more("segments", graph.segments);
+  more("regions", graph.regions);
   more("censuses", graph.censuses);
   more("census_collections", graph.census_collections);
   more("deposited_bytes", graph.deposited_bytes);

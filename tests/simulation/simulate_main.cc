@@ -42,7 +42,7 @@ struct Options {
 // In memory that the workers share.
 struct Progress {
   std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, recalled, kills, restarting_kills;
-  std::atomic<uint64_t> copied, findings, abandoned, resumed, loans_recalled, loans_abandoned;
+  std::atomic<uint64_t> copied, findings, abandoned, resumed, loans_recalled, loans_abandoned, regions;
   std::array<std::atomic<uint64_t>, kMaxWorkers> current_seeds;
 };
 
@@ -69,6 +69,7 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.abandoned += count("abandoned_copies");
     progress.loans_recalled += count("loans_recalled");
     progress.loans_abandoned += count("abandoned_loans");
+    progress.regions += count("regions");
     progress.resumed += count("resumed_copies");
     if (verdict.problem.empty() && !options.is_verbose) continue;
     fmt::print("seed {}: {} after {:.3f} s, {} stolen, {} repairs, {} restarts. {}\n", seed,
@@ -111,8 +112,8 @@ int run(const Options& options) {
   fmt::print("{} thunks copied, {} findings read, {} copies abandoned, {} of those resumed\n",
              progress.copied.load(), progress.findings.load(), progress.abandoned.load(),
              progress.resumed.load());
-  fmt::print("{} loans recalled, {} of those abandoned\n", progress.loans_recalled.load(),
-             progress.loans_abandoned.load());
+  fmt::print("{} regions sealed, {} loans recalled, {} of those abandoned\n", progress.regions.load(),
+             progress.loans_recalled.load(), progress.loans_abandoned.load());
   const bool has_few_restarts =
       progress.restarting_kills <= kSpareRestarts + progress.kills / kKillsPerRestart;
   fmt::print("{} of {} single kills restarted the job{}\n", progress.restarting_kills.load(),

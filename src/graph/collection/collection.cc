@@ -42,7 +42,7 @@ bool Collection::may_pin_stream() const {
 
 Time Collection::step(Time now) {
   heap::Heap& heap = tables_.heap;
-  if (may_pin_stream()) heap.collect(true);
+  if (may_pin_stream() || tables_.regions.is_bloated()) heap.collect(true);
   has_changed_ = has_changed_ || has_releases_ || tables_.machine.runs() != runs_at_collection_;
   if (!is_hurried_ &&
       (!has_changed_ || tables_.placeholders.size() + tables_.copies.size() + tables_.thunks.size() == 0))
@@ -95,6 +95,7 @@ void Collection::trace_cache(heap::Collector& collector) {
 
 // The heap calls this only when the machine has nothing more to trace. For a census, the cache is a root.
 bool Collection::trace_dependents(heap::Collector& collector) {
+  if (phase_ != Phase::Recipes && tables_.regions.trace_rooted(collector)) return true;
   const bool is_for_census = collector.is_major() && census_.is_open();
   const size_t before = collector.is_major() ? collector.kept_bytes() : 0;
   switch (phase_) {
@@ -122,6 +123,7 @@ bool Collection::trace_dependents(heap::Collector& collector) {
       if (collector.is_major()) needed_bytes_ = before;
       tables_.directory.sweep(collector);
       tables_.ranges.sweep(collector);
+      tables_.regions.cut_off_unreached(collector);
       tables_.placeholders.let_go_of_unreached(collector);
       tables_.copies.sweep(collector);
       tables_.thunks.sweep(collector);
@@ -138,6 +140,7 @@ void Collection::sweep(heap::Collector& collector) {
   tables_.routes.end_collection();
   tables_.placeholders.sweep(collector);
   tables_.reruns.sweep(collector);
+  tables_.regions.sweep(collector);
   tables_.directory.sweep_placeholders(collector);
   if (!collector.is_major()) return;
   is_mostly_spare_ = collector.kept_bytes() > 2 * used_bytes_;

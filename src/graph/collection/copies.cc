@@ -17,8 +17,8 @@ void Copies::add(Value copy, const Placeholder& record, Value route) {
                     {heap_, route}});
 }
 
-void Copies::evict(const absl::flat_hash_set<uint64_t>& spared) {
-  std::vector<heap::Heap::Substitution> substitutions;
+void Copies::evict(const absl::flat_hash_set<uint64_t>& spared,
+                   std::vector<heap::Heap::Substitution> substitutions) {
   const auto take = [&](const Copy& copy) {
     if (spared.contains(copy.value.bits)) return false;
     substitutions.push_back({copy.value, placeholders_.make(copy.record, copy.route.get()).remote});
@@ -35,13 +35,6 @@ void Copies::on_peer_lost(PeerId peer) {
   const auto is_orphan = [&](const Copy& copy) { return copy.record.holder == peer; };
   std::erase_if(young_, is_orphan);
   std::erase_if(old_, is_orphan);
-}
-
-std::vector<Value> Copies::routes() const {
-  std::vector<Value> routes;
-  for (const Copy& copy : old_) routes.push_back(copy.route.get());
-  for (const Copy& copy : young_) routes.push_back(copy.route.get());
-  return routes;
 }
 
 void Copies::sweep(const heap::Collector& collector) {

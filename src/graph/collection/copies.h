@@ -19,11 +19,11 @@ class Copies {
   // Takes over the hold that `record` names. `copy` is the root of the packet that answered it.
   void add(Value copy, const Placeholder& record, Value route);
   // Makes every copy a placeholder, with a major collection. What tasks have in hand stays, and so do
-  // the `spared`, whose addresses must go on leading to them.
-  void evict(const absl::flat_hash_set<uint64_t>& spared);
+  // the `spared`, whose addresses must go on leading to them. It makes the other `substitutions` too.
+  void evict(const absl::flat_hash_set<uint64_t>& spared,
+             std::vector<heap::Heap::Substitution> substitutions);
   // Those that the peer kept are this node's own from now on.
   void on_peer_lost(PeerId peer);
-  [[nodiscard]] std::vector<Value> routes() const;
   [[nodiscard]] size_t size() const { return young_.size() + old_.size(); }
   // Calls `visit` with the record and the value of each.
   template <typename Visit>

@@ -23,17 +23,13 @@ constexpr size_t kMaxBytes = size_t{32} << 20;
 using Objects = absl::flat_hash_set<const uint64_t*>;
 
 // Those that must stay: what other nodes hold, and what is read with no test for a placeholder, which is
-// routes and the items of the mutable arrays among `states`.
+// the outlets of regions and the items of the mutable arrays among `states`.
 Objects fixed_objects(Tables& tables, std::span<const Value> states) {
-  std::vector<Value> pending = tables.copies.routes();
-  for (const Id id : tables.placeholders.ids()) pending.push_back(tables.placeholders.find(id)->route());
   Objects found;
-  while (!pending.empty()) {
-    const Value link = pending.back();
-    pending.pop_back();
-    if (link.is_immediate() || !found.insert(link.object()).second) continue;
-    pending.insert(pending.end(), link.pointers().begin(), link.pointers().end());
-  }
+  tables.regions.for_each([&](const Region& region) {
+    if (const Value outlets = region.card.pointer(Card::kOutlets); !outlets.is_immediate())
+      found.insert(outlets.object());
+  });
   for (const auto& [peer, entry] : tables.directory.holds()) {
     if (const Value held = tables.directory.value(entry); !held.is_immediate()) found.insert(held.object());
   }
@@ -49,7 +45,7 @@ Objects fixed_objects(Tables& tables, std::span<const Value> states) {
 // and one that a stack's object holds would be fetched back whole.
 bool may_be_root(const heap::Sighting& seen, bool is_in_use) {
   return seen.depth > 0 && seen.object.kind() <= (is_in_use ? Kind::Function : Kind::Array) &&
-         seen.object.header().pointer_count() > 0;
+         seen.object.header().pointer_count() > 0 && !Routes::is_link(seen.object.header());
 }
 
 // What was first reached through one object, cut short near the usual size, or at a Cell, whose contents no

@@ -51,6 +51,8 @@ void Demands::add_spark(PeerId lender, Id request, Value thunk) {
   const Id id = add(lender, {.request = request}, thunk);
   demands_[id].is_spark = demands_[id].plan.is_result = true;
   demands_[id].stage = Stage::Polled;
+  if (const Value spark = follow(thunk); !spark.is_evaluated() && spark.header().is_thunk())
+    demands_[id].code = tables_.code.of(spark.header()).number;
   polled_sparks_.push_back(id);
 }
 
@@ -178,6 +180,13 @@ bool Demands::advance(Id id) {
       return answer(id, value);
     }
     demand.ahead.reset();
+    if (Reference::is(value)) {
+      const bool is_passed_on = demand.fetch.path.empty() && !demand.fetch.is_repair &&
+                                demand.peer != kSelf && Regions::can_mention(Reference::of(value));
+      if (!is_passed_on && tables_.regions.open(value)) continue;
+      is_passed_on ? reply(id, value, Plan::Roots::Values) : wait(id, value);
+      return true;
+    }
     if (demand.fetch.is_constant && lends_constants_ && should_lend(demand, value)) {
       reply(id, value, Plan::Roots::Loans);
       return true;
@@ -325,6 +334,14 @@ void Demands::reply(Id id, Value value, Plan::Roots roots) {
                   : demand.plan;
   plan.is_in_step = plan.is_in_step && demand.last_packet == tables_.holds.last_packet(to);
   const std::span<const Address> extras = demand.ahead ? demand.ahead->extras() : demand.fetch.extras;
+  if (to != kSelf) {
+    using Use = Heads::Use;
+    heads_.cut(value,
+               roots == Plan::Roots::Loans ? Use::Input
+               : demand.is_spark           ? Use::Result
+                                           : Use::Fetched,
+               demand.code);
+  }
   ByteWriter head;
   head.varint(demand.fetch.request);
   const Packer::Result result = packer_.pack(plan, {&value, 1}, extras);

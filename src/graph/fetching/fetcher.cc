@@ -24,6 +24,7 @@ constexpr uint8_t kMaxRounds = 8;
 }  // namespace
 
 void Fetcher::want(Value remote, bool demanded, uint64_t task) {
+  if (Reference::is(remote)) return buyer_.want(remote, task);
   if (Tripwire::is(remote)) {
     const Value next = Tripwire::next(remote);
     intakes_.on_use(Tripwire::sample(remote));

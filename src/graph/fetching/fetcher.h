@@ -29,6 +29,7 @@
 #include "graph/fetching/sheets.h"
 #include "graph/messages.h"
 #include "graph/packets/unpacker.h"
+#include "graph/regions/buyer.h"
 #include "graph/repair/open_ways.h"
 #include "graph/repair/waypoints.h"
 #include "graph/segments/intakes.h"
@@ -38,8 +39,8 @@ namespace lazuli::graph {
 
 class Fetcher {
  public:
-  Fetcher(Tables& tables, Unpacker& unpacker, Intakes& intakes, Sheets& sheets)
-      : tables_(tables), unpacker_(unpacker), intakes_(intakes), sheets_(sheets) {}
+  Fetcher(Tables& tables, Unpacker& unpacker, Intakes& intakes, Sheets& sheets, Buyer& buyer)
+      : tables_(tables), unpacker_(unpacker), intakes_(intakes), sheets_(sheets), buyer_(buyer) {}
 
   // Something waits for a Remote. It may be resolved within the call.
   void want(Value remote, bool demanded, uint64_t task = 0);
@@ -99,6 +100,7 @@ class Fetcher {
   Unpacker& unpacker_;
   Intakes& intakes_;
   Sheets& sheets_;
+  Buyer& buyer_;
   OpenWays open_ways_{tables_.placeholders};
   std::vector<Id> demanded_;
   std::vector<Id> repairs_;

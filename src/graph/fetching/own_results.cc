@@ -44,7 +44,9 @@ void OwnResults::sweep(heap::Collector& collector) {
 void OwnResults::cut_finished() {
   std::erase_if(watched_, [&](const Watched& watched) {
     const Value value = follow(watched.value);
-    if (is_structure(value) && tables_.directory.find(value) == kNoEntry) cut(value, watched.code);
+    if (is_structure(value) && tables_.directory.find(value) == kNoEntry &&
+        !heads_.cut(value, Heads::Use::Result, watched.code))
+      cut(value, watched.code);
     return value.is_evaluated() || value.kind() == Kind::Remote;
   });
   if (tables_.own_parts.size() < prune_at_) return;

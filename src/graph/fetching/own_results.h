@@ -13,6 +13,7 @@
 
 #include "graph/fetching/sheets.h"
 #include "graph/packets/size_estimate.h"
+#include "graph/regions/heads.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
@@ -47,6 +48,7 @@ class OwnResults : private heap::Roots {
 
   Tables& tables_;
   Sheets& sheets_;
+  Heads heads_{tables_};
   SizeEstimate estimate_;
   std::vector<Watched> watched_;
   std::vector<Place> places_;

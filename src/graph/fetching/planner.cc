@@ -17,6 +17,7 @@ constexpr size_t kLimitPerPacket = 256;
 
 Plan Planner::plan(PeerId asker, const Fetch& fetch, Entry entry) {
   Plan plan{.reader = asker,
+            .is_repair = fetch.is_repair,
             .resends = fetch.was_dropped,
             .is_in_step = !tables_.holds.has_packets_in_flight(asker),
             .is_relay = fetch.serving == Fetch::Serving::Relay};

@@ -20,7 +20,7 @@ class Planner {
   void set_budgets(Plan& plan, const Fetch& fetch, Entry entry);
 
   Tables& tables_;
-  Measure measure_{tables_.directory};
+  Measure measure_{tables_};
 };
 
 }  // namespace lazuli::graph

@@ -40,7 +40,7 @@ class Redirects {
   bool is_worth_relaying(Value value, PeerId asker);
 
   Tables& tables_;
-  Measure measure_{tables_.directory};
+  Measure measure_{tables_};
   uint64_t choices_ = 0;
 };
 

@@ -7,6 +7,7 @@ namespace {
 
 // Room is reserved for this much at a time. Every object takes a byte at least.
 constexpr size_t kStretchBytes = 512;
+constexpr uint64_t kIdleMarks = static_cast<uint64_t>(Mark::Surveyed) | static_cast<uint64_t>(Mark::Loose);
 constexpr size_t kMinChainCells = 8;
 constexpr size_t kMaxChainCells = 63;
 constexpr size_t kMaxCellWords = 8;
@@ -37,8 +38,7 @@ constexpr size_t kMaxChainBytes =
 }
 
 bool is_fresh(Value value, Header unmarked) {
-  return !value.is_immediate() &&
-         (value.header().bits & ~static_cast<uint64_t>(Mark::Surveyed)) == unmarked.bits;
+  return !value.is_immediate() && (value.header().bits & ~kIdleMarks) == unmarked.bits;
 }
 
 // The tags show most objects to be no cells, without a look at another object.
@@ -144,8 +144,8 @@ Copier::Stop Copier::run_stretch(Rules rules) {
       const bool is_aside = rules.order == Order::Spine && !from.is_last();
       const size_t limit_bytes = note == kPrivate ? rules.private_limit_bytes : rules.limit_bytes;
       const bool may_be_lazy = header.kind() == Kind::Array && count >= kLeastLazyArrayLength;
-      if (has_mark(header, Mark::Named) || may_be_lazy || is_entry_point || is_aside ||
-          pen.at - start + count >= limit_bytes) {
+      if (has_mark(header, Mark::Named) || has_mark(header, Mark::Piece) || may_be_lazy || is_entry_point ||
+          is_aside || pen.at - start + count >= limit_bytes) {
         return stop(Stop::kDecision);
       }
     }

@@ -6,6 +6,7 @@ namespace {
 
 // Finding an object among the segments takes as long as packing so many bytes.
 constexpr size_t kSealedBytes = 128;
+constexpr size_t kMentionBytes = 16;
 
 }  // namespace
 
@@ -17,6 +18,11 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
   };
   const auto is_left_out = [&](Value object) {
     if (is_leaf(object)) return false;
+    if (object.is_evaluated() && Origins::may_have(object.header())) {
+      const Origin origin = tables_.regions.origins().find(object);
+      bytes += origin ? kMentionBytes : 0;
+      if (origin && !origin.region->is_declined) return true;
+    }
     const Entry entry = directory_.find(object);
     const bool is_for_loan = !roots.front().is_evaluated();
     if ((entry != kNoEntry &&

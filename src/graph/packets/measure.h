@@ -6,7 +6,7 @@
 #include <span>
 
 #include "graph/packets/walk.h"
-#include "graph/tables/directory.h"
+#include "graph/tables.h"
 
 namespace lazuli::graph {
 
@@ -14,14 +14,15 @@ class Measure {
  public:
   enum class Scope : uint8_t { All, Private };
 
-  explicit Measure(const Directory& directory) : directory_(directory) {}
+  explicit Measure(Tables& tables) : tables_(tables) {}
 
   // Counts what the roots reach that `reader` lacks, through data and through the free variables of thunks
   // that could be lent with them. Sharing among the objects only makes it answer no too soon.
   bool fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes);
 
  private:
-  const Directory& directory_;
+  Tables& tables_;
+  const Directory& directory_ = tables_.directory;
   Walk walk_;
 };
 

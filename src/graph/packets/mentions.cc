@@ -59,7 +59,7 @@ Value Mentions::adopt(Entry entry, Value object) {
   if (Placeholder* record = tables_.placeholders.of(old)) {
     if (!object.is_evaluated() && tables_.directory.has(entry, Flag::Spent)) return old;
     tables_.placeholders.resolve(*record, object);
-  } else if (!is_lost(old)) {
+  } else if (!is_lost(old) && !(graph::Reference::is(old) && object.is_evaluated())) {
     return tables_.directory.value(entry);
   }
   tables_.directory.bind(tables_.directory.address(entry), object);

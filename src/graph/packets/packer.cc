@@ -187,8 +187,30 @@ void Packer::put_extras(std::span<const Address> extras) {
 inline void Packer::put(Value value, Place place) {
   value = look(tables_.machine, place.is_root ? value : follow_selectors(value));
   if (is_leaf(value)) return writer_.put_leaf(value);
+  if (try_region(value, place)) return;
   if (place.is_variable && !lent_.empty() && try_branch(value, place.parent)) return;
   value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);
+}
+
+// See Note [Heads] for why a root is copied. A deposit must leave nothing here.
+bool Packer::try_region(Value value, Place place) {
+  if (plan_.reader == kSelf || (place.is_root && plan_.is_repair)) return false;
+  const bool may_be_in_region =
+      value.is_evaluated()
+          ? Origins::may_have(value.header()) && !plan_.is_deposit &&
+                (place.is_root ? value.kind() >= Kind::Array : !must_stay_along(value, place.parent))
+          : Reference::is(value);
+  const std::optional<RegionMention> mention =
+      may_be_in_region ? mention_region(tables_, value, plan_.reader) : std::nullopt;
+  if (!mention) return false;
+  // It leaves the budget for what is near.
+  const size_t before = writer_.size();
+  writer_.put_region(*mention);
+  if (tables_.options.packet_bytes == 0) {
+    limit_ += writer_.size() - before;
+    private_limit_ += writer_.size() - before;
+  }
+  return true;
 }
 
 // Mentions the object if the reader has it from a segment.

@@ -49,6 +49,7 @@ struct Plan {
   bool takes_recipe = false;  // Of the root, if it is a tree.
   bool is_result = false;     // Of a spark, which nobody has asked to see more of.
   bool is_deposit = false;    // Long bytes go too, within the budget: a reference would keep them here.
+  bool is_repair = false;     // The root is copied, even if it is in a region.
   bool goes_on = false;       // The extras continue a scan, and each may take all the room.
   bool resends = false;       // The reader has dropped what it was sent.
   // Nothing is on its way to the reader, so it has dropped any extra that it was sent.
@@ -108,6 +109,7 @@ class Packer {
   void walk();
   void put_extras(std::span<const Address> extras);
   void put(Value value, Place place);
+  bool try_region(Value value, Place place);
   bool put_sealed(Value value);
   void put_evaluated(Value value, Place place);
   void put_copy(Value value, Entry entry, uint64_t note);
@@ -127,7 +129,7 @@ class Packer {
 
   Tables& tables_;
   PacketWriter writer_;
-  Measure measure_{tables_.directory};
+  Measure measure_{tables_};
   SizeEstimate estimate_;
   size_t estimate_steps_ = 0;
   Plan plan_;

@@ -71,8 +71,9 @@ enum : uint8_t {
   kPart,  // varints: a Part. Before a reference, and before those two
 
   kBranch = 23,  // A path, and then a reference to the tree that it leads from
+  kRegion,       // A RegionMention
 
-  kFirstNullary = 24,
+  kFirstNullary = 25,
   kFirstSmallWord = 32,
   kFirstShape = 64,  // Twice the shape's number, plus 1 if its raw words are varints
 };
@@ -82,6 +83,11 @@ inline uint64_t shape_code(uint32_t shape, bool is_narrow) {
 }
 
 }  // namespace op
+
+// A box whose contents stay where they are until they are asked for, such as a shard of a table.
+constexpr bool is_far(Header header) {
+  return header.unmarked() == Header::make(Kind::Constructor, 0xffffff, 1);
+}
 
 inline constexpr size_t kMaxLeafWords = 4;
 

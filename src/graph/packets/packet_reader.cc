@@ -47,6 +47,13 @@ PacketReader::Reference PacketReader::read_reference(ByteReader& in, uint8_t op)
   return reference;
 }
 
+RegionMention PacketReader::read_region(ByteReader& in) {
+  const auto number = [&] { return static_cast<uint32_t>(in.varint()); };
+  const Address address = read_address(in);
+  const Address name = read_address(in);
+  return {{address, number(), number()}, number() - 1, number(), name, in.byte() != 0};
+}
+
 PeerId PacketReader::read_peer(ByteReader& in) {
   const uint64_t number = in.varint();
   if (number == peers_.size()) peers_.push_back(links_.read_peer(in, sender_));

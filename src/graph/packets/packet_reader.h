@@ -11,6 +11,7 @@
 #include "graph/links.h"
 #include "graph/packets/packet.h"
 #include "graph/packets/scratch.h"
+#include "graph/regions/mention.h"
 #include "heap/heap.h"
 
 namespace lazuli::graph {
@@ -53,6 +54,7 @@ class PacketReader {
   // The next op, after any that only set the next address or define a shape.
   uint8_t read_op(ByteReader& in);
   Reference read_reference(ByteReader& in, uint8_t op);
+  RegionMention read_region(ByteReader& in);
   PeerId read_peer(ByteReader& in);
   Address read_address(ByteReader& in);
   Address read_near_address(ByteReader& in) const { return {next_.origin, next_.slot + in.signed_varint()}; }

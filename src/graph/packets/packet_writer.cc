@@ -157,6 +157,19 @@ void PacketWriter::put_failure(Value failure) {
   put_raw(machine::message_of(failure));
 }
 
+void PacketWriter::put_region(const RegionMention& mention) {
+  put_op(op::kRegion);
+  for (const Address address : {mention.label.address, mention.name}) {
+    put_peer(address.origin);
+    put_varint(address.wire_slot());
+  }
+  put_varint(mention.label.family);
+  put_varint(mention.label.estimate_bytes);
+  put_varint(static_cast<uint32_t>(mention.piece + 1));
+  put_varint(mention.span);
+  put_op(mention.is_held ? 1 : 0);
+}
+
 uint32_t PacketWriter::put_shape(Header header) {
   if (const uint32_t number = recent_shape(header); number != kNoShape) return number;
   const auto [found, is_new] = shapes_.try_emplace(header.bits, shapes_.size());

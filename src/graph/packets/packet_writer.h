@@ -14,6 +14,7 @@
 #include "graph/links.h"
 #include "graph/packets/packet.h"
 #include "graph/packets/scratch.h"
+#include "graph/regions/mention.h"
 
 namespace lazuli::graph {
 
@@ -134,6 +135,7 @@ class PacketWriter {
   // The reader is thought to have it.
   void put_known(Address address, bool is_lazy = false);
   void put_failure(Value failure);
+  void put_region(const RegionMention& mention);
 
  private:
   static constexpr int kShapeBits = 7;

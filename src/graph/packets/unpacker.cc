@@ -153,7 +153,8 @@ void Unpacker::read_extra() {
   Value value;
   read_roots({&value, 1});
   Placeholder* after = placeholder();
-  if (after != nullptr && value.is_evaluated()) tables_.placeholders.resolve(*after, value);
+  if (after != nullptr && (value.is_evaluated() || Reference::is(value)))
+    tables_.placeholders.resolve(*after, value);
 }
 
 void Unpacker::read_names() {
@@ -201,6 +202,8 @@ Value Unpacker::read(Place place) {
       return add_recipe(reader_.read_contents(*in_, reader_.read_op(*in_)), place);
     case op::kBranch:
       return read_branch(place);
+    case op::kRegion:
+      return read_region(place);
     case op::kLazyArray:
       return add_lazy_array(place);
     case op::kFailure: {
@@ -246,6 +249,16 @@ Value Unpacker::read(Place place) {
   const uint64_t position = positions_.add(last.header(), place.parent, place.field, count);
   walk_.push(last, place.field, place.field + 1, 2 * position + (place.is_spine ? 1 : 0));
   return first;
+}
+
+Value Unpacker::read_region(Place place) {
+  const RegionMention mention = reader_.read_region(*in_);
+  const Value value = take_mention(tables_, mention, sender_, positions_.route_to(place.parent, place.field));
+  if (value.is_evaluated()) mentions_.note_sighting(value, place);
+  yield_.is_partial = yield_.is_partial || mention.label.address.origin == sender_;
+  // The next loan is likely to mention it too.
+  if (has_sparks_ && !value.is_immediate()) tables_.directory.cache(tables_.directory.name(value));
+  return value;
 }
 
 Value Unpacker::seen(Address address) {

@@ -50,6 +50,7 @@ class Unpacker {
   void read_names();
   Value read_chain(Place place);
   Value read_reference(uint8_t op, Place place);
+  Value read_region(Place place);
   Value seen(Address address);
   // Returns the object's position.
   uint32_t push_pointers(Value object, Place place);

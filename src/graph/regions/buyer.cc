@@ -16,8 +16,8 @@ constexpr size_t kRememberedTasks = 4096;
 uint32_t column_of(const Region& region, uint32_t piece) {
   if (!region.is_known()) return kNoColumn;
   const std::vector<PieceRange>& columns = region.manifest().columns;
-  const auto found =
-      std::ranges::find_if(columns, [&](PieceRange column) { return column.first <= piece && piece < column.end; });
+  const auto found = std::ranges::find_if(
+      columns, [&](PieceRange column) { return column.first <= piece && piece < column.end; });
   return found == columns.end() ? kNoColumn : found - columns.begin();
 }
 
@@ -43,13 +43,17 @@ void visit_siblings(Family& family, const Visit& visit) {
 }  // namespace
 
 void Buyer::want(Value remote, uint64_t task) {
-  if (settle(remote) || std::ranges::any_of(waits_, [&](const Wait& wait) { return wait.remote.get() == remote; }))
+  if (settle(remote) ||
+      std::ranges::any_of(waits_, [&](const Wait& wait) { return wait.remote.get() == remote; }))
     return;
   const Reference reference = Reference::of(remote);
   Region& region = reference.region();
   Family& family = *region.supply.family;
-  waits_.push_back(
-      {{tables_.heap, remote}, {tables_.heap, reference.card}, reference.piece, reference.span, tables_.host.now()});
+  waits_.push_back({{tables_.heap, remote},
+                    {tables_.heap, reference.card},
+                    reference.piece,
+                    reference.span,
+                    tables_.host.now()});
   ++tables_.counters.fetch_round_trips;
   if (family.waits++ == 0) buying_.push_back(&family);
   note_place(family, {region.supply.serial, column_of(region, reference.piece)}, task);
@@ -72,8 +76,8 @@ bool Buyer::settle(Value remote) {
                         (!region.is_known() || region.index_of(reference.piece) < region.manifest().pieces);
   if (can_come && !region.is_cut_off) return false;
   tables_.regions.cut_off(region);
-  tables_.machine.resolve(remote,
-                          tables_.placeholders.make({.failures = 1}, tables_.regions.route_of(reference)).remote);
+  tables_.machine.resolve(
+      remote, tables_.placeholders.make({.failures = 1}, tables_.regions.route_of(reference)).remote);
   return true;
 }
 
@@ -85,10 +89,12 @@ Value Buyer::placeholder_for_exit(const Reference& reference) {
   if (const Placeholder* known = tables_.placeholder_at(entry); known != nullptr && !known->is_let_go)
     return known->remote;
   const size_t bytes = std::clamp<size_t>(region.manifest().bytes, kFirstPacketBytes, kMaxPacketBytes);
-  const Wish wish = region.manifest().exits == 1 ? Wish{.budget_bytes = bytes, .goes_on = true, .read_bytes = bytes}
-                                                 : Wish{};
-  Placeholder& record = tables_.placeholders.make(
-      {.address = address, .source = region.home(), .is_lazy = true, .wish = wish}, tables_.regions.route_of(reference));
+  const Wish wish = region.manifest().exits == 1
+                        ? Wish{.budget_bytes = bytes, .goes_on = true, .read_bytes = bytes}
+                        : Wish{};
+  Placeholder& record =
+      tables_.placeholders.make({.address = address, .source = region.home(), .is_lazy = true, .wish = wish},
+                                tables_.regions.route_of(reference));
   tables_.placeholders.take_hold(record, region.home(), true);
   tables_.directory.bind(address, record.remote);
   exits_.push_back({Placeholders::id(record), {tables_.heap, reference.card}});
@@ -105,7 +111,8 @@ bool Buyer::can_wake() const {
 }
 
 void Buyer::wake() {
-  std::erase_if(exits_, [&](const Exit& exit) { return tables_.placeholders.find(exit.placeholder) == nullptr; });
+  std::erase_if(exits_,
+                [&](const Exit& exit) { return tables_.placeholders.find(exit.placeholder) == nullptr; });
   if (waits_.empty()) return;
   std::erase_if(waits_, [&](const Wait& wait) {
     Region& region = Card::region(wait.card.get());
@@ -130,8 +137,9 @@ void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
   const auto [found, is_new] = family.places.try_emplace(task, place);
   const Family::Place before = found->second;
   family.is_crossed = family.is_crossed || before.serial != place.serial;
-  family.is_read_in_rows = family.is_read_in_rows || (before.serial == place.serial && before.column != kNoColumn &&
-                                                      place.column != kNoColumn && before.column != place.column);
+  family.is_read_in_rows =
+      family.is_read_in_rows || (before.serial == place.serial && before.column != kNoColumn &&
+                                 place.column != kNoColumn && before.column != place.column);
   // On its way to a column, a task waits for the region's root.
   if (place.column == kNoColumn) family.last.column = before.column;
   found->second = family.last;
@@ -139,8 +147,9 @@ void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
 
 void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited) {
   const size_t fixed_bytes = tables_.options.packet_bytes;
-  const size_t most_bytes =
-      fixed_bytes != 0 ? 4 * fixed_bytes : std::min(kMostCreditBytes, tables_.heap.limit_bytes() / kLimitPerCredit);
+  const size_t most_bytes = fixed_bytes != 0
+                                ? 4 * fixed_bytes
+                                : std::min(kMostCreditBytes, tables_.heap.limit_bytes() / kLimitPerCredit);
   family.credit_bytes = policy::credit_bytes(
       {.credit_bytes = family.credit_bytes,
        .waits = waits,
@@ -163,7 +172,8 @@ void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
   if (!region.is_known() || region.supply.is_asked[region.index_of(piece)]) return;
   const uint32_t end = region.index_of(piece) + 1;
   const bool is_root = piece == piece::kRoot;
-  const uint64_t below = is_root ? (region.manifest().columns.empty() ? end : 1) : std::max<uint32_t>(span, 1);
+  const uint64_t below =
+      is_root ? (region.manifest().columns.empty() ? end : 1) : std::max<uint32_t>(span, 1);
   const auto size = static_cast<uint32_t>(
       std::min({below, uint64_t{end}, 1 + static_cast<uint64_t>(credit_bytes) / region.mean_piece_bytes()}));
   ask(region, {end - size, end}, true);
@@ -193,7 +203,8 @@ bool Buyer::buy_rest(Region& region) {
   if (region.state() == Region::State::Named) {
     const uint64_t likely_bytes = family.mean_bytes > 0 ? family.mean_bytes : region.label.estimate_bytes;
     const int64_t cost_bytes = std::min(family.credit_bytes, static_cast<int64_t>(likely_bytes));
-    open(region, {.budget_bytes = 2 * static_cast<uint64_t>(cost_bytes), .takes_columns = family.is_read_in_rows},
+    open(region,
+         {.budget_bytes = 2 * static_cast<uint64_t>(cost_bytes), .takes_columns = family.is_read_in_rows},
          cost_bytes);
   }
   if (!region.is_known()) return true;
@@ -242,7 +253,9 @@ void Buyer::open(Region& region, const Opening& opening, int64_t cost_bytes) {
 // It leaves out what is here or on its way.
 void Buyer::ask(Region& region, PieceRange range, bool is_awaited) {
   Supply& supply = region.supply;
-  const auto is_lacking = [&](uint32_t index) { return !supply.is_asked[index] && region.bytes_of(index) == nullptr; };
+  const auto is_lacking = [&](uint32_t index) {
+    return !supply.is_asked[index] && region.bytes_of(index) == nullptr;
+  };
   for (uint32_t end = range.end; end > range.first;) {
     uint32_t first = end;
     for (; first > range.first && is_lacking(first - 1); --first) supply.is_asked[first - 1] = true;
@@ -262,7 +275,8 @@ void Buyer::ask(Region& region, PieceRange range, bool is_awaited) {
 void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   const uint64_t pieces = in.varint();
   const uint64_t exits = in.varint();
-  Manifest manifest{static_cast<uint32_t>(pieces), static_cast<uint32_t>(exits), in.varint(), in.varint(), in.varint()};
+  Manifest manifest{static_cast<uint32_t>(pieces), static_cast<uint32_t>(exits), in.varint(), in.varint(),
+                    in.varint()};
   // Its table takes two words for each piece.
   if (pieces == 0 || pieces >= piece::kFirstExit || exits > piece::kMaxExits || manifest.bytes >> 40 != 0 ||
       manifest.bytes / sizeof(piece::Prefix) < pieces)
@@ -293,7 +307,8 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   const uint64_t bytes = region->manifest().bytes;
   family.mean_bytes = family.mean_bytes == 0 ? bytes : (family.mean_bytes + bytes) / 2;
   family.has_columns = !region->manifest().columns.empty();
-  family.credit_bytes += supply.charged_bytes - static_cast<int64_t>(promised.size() * region->mean_piece_bytes());
+  family.credit_bytes +=
+      supply.charged_bytes - static_cast<int64_t>(promised.size() * region->mean_piece_bytes());
   supply.is_asked.resize(pieces);
   std::fill(supply.is_asked.begin() + promised.first, supply.is_asked.begin() + promised.end, true);
   expect(*region, promised.size());

@@ -1,13 +1,13 @@
 // The asking side of regions: gets the pieces that tasks wait for, and buys ahead of them. It is the loop's.
 //
 // Note [Buying regions]
-// A family is the same part of the results, or the inputs, of one kind of spark. Each has its credit (see Note
-// [Credit]), which buys the rest of the region that a task last waited for. Once one task has waited for two
-// of them it buys the others too, in the order in which this node heard of them. So a shard that only its
+// A family is the same part of the results, or the inputs, of one kind of spark. Each has its credit (see
+// Note [Credit]), which buys the rest of the region that a task last waited for. Once one task has waited for
+// two of them it buys the others too, in the order in which this node heard of them. So a shard that only its
 // owner reads is never asked for.
 //
-// Of regions with columns it buys only the column that was waited for, as an exchange needs, until one task has
-// waited for two columns of the same region.
+// Of regions with columns it buys only the column that was waited for, as an exchange needs, until one task
+// has waited for two columns of the same region.
 #pragma once
 
 #include <cstdint>

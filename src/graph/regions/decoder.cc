@@ -174,7 +174,8 @@ Value Decoder::take_mention(uint8_t op, const char8_t*& at, const Value* place) 
   has_mentions_ = true;
   if (op == piece::kExit) {
     if (number >= manifest.exits) malformed_piece("an unknown exit");
-    if (region_->is_own()) return region_->card.pointer(Card::kOutlets).pointer(manifest.bases.size() + number);
+    if (region_->is_own())
+      return region_->card.pointer(Card::kOutlets).pointer(manifest.bases.size() + number);
     reference.piece = piece::kFirstExit + number;
   } else {
     if (number >= (op == piece::kPiece ? index_ : manifest.bases.size())) malformed_piece("a bad mention");
@@ -182,7 +183,8 @@ Value Decoder::take_mention(uint8_t op, const char8_t*& at, const Value* place) 
     reference.piece = static_cast<uint32_t>(op == piece::kPiece ? number : take_number(at) - 1);
     reference.span = static_cast<uint32_t>(take_number(at));
     if (piece::is_exit(reference.piece)) malformed_piece("a bad mention");
-    if (const Value object = reference.region().object(reference.piece); !object.is_immediate()) return object;
+    if (const Value object = reference.region().object(reference.piece); !object.is_immediate())
+      return object;
   }
   open_.push_back({place, static_cast<uint32_t>(nodes_.size())});
   return nodes_.emplace_back(reference.make(heap_, is_lasting_)).object;
@@ -229,7 +231,8 @@ void Decoder::give_routes(const Reference& top) {
 
 void Decoder::sweep(const heap::Collector& collector) {
   for (Shared& shared : shared_) {
-    if (shared.length > 0 && !(collector.survives(shared.value) && shared.value.is_evaluated())) shared.length = 0;
+    if (shared.length > 0 && !(collector.survives(shared.value) && shared.value.is_evaluated()))
+      shared.length = 0;
   }
 }
 

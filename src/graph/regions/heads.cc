@@ -18,10 +18,14 @@ constexpr int kClosureDepth = 3;
 constexpr size_t kMaxRecordFields = 8;
 
 // The same on every node.
-uint32_t mix(uint32_t family, uint64_t number) { return ((uint64_t{family} << 32 | 1) + number) * 0x9e3779b97f4a7c15 >> 32; }
+uint32_t mix(uint32_t family, uint64_t number) {
+  return ((uint64_t{family} << 32 | 1) + number) * 0x9e3779b97f4a7c15 >> 32;
+}
 
 // A tree's node has a size or a key, and a pair has neither.
-bool is_subtree(Header header, Header above) { return header == above && (header.raws() > 0 || header.low() > 0); }
+bool is_subtree(Header header, Header above) {
+  return header == above && (header.raws() > 0 || header.low() > 0);
+}
 
 }  // namespace
 
@@ -33,7 +37,9 @@ bool Heads::cut(Value value, Use use, uint32_t code) {
   if (use == Use::Input) cut_variables(value, least_words, 0);
   if (!value.is_evaluated()) return false;
   const Header header = value.header();
-  const uint64_t kind = use == Use::Result ? code : header.kind() == Kind::Constructor ? header.unmarked().bits : 0;
+  const uint64_t kind = use == Use::Result                   ? code
+                        : header.kind() == Kind::Constructor ? header.unmarked().bits
+                                                             : 0;
   return cut(value, {mix(static_cast<uint32_t>(use), kind)}, least_words) == Verdict::Large;
 }
 
@@ -49,7 +55,8 @@ void Heads::cut_variables(Value closure, size_t least_words, int depth) {
     if (!variable.is_evaluated() || variable.kind() == Kind::Function) {
       cut_variables(variable, least_words, depth + 1);
     } else {
-      cut(variable, {mix(mix(static_cast<uint32_t>(Use::Input), tables_.code.of(header).number), i)}, least_words);
+      cut(variable, {mix(mix(static_cast<uint32_t>(Use::Input), tables_.code.of(header).number), i)},
+          least_words);
     }
   }
 }
@@ -62,9 +69,10 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
   const Verdict verdict = probe(value, least_words);
   if (verdict == Verdict::Small) return verdict;
   const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
-  const bool is_head = header.kind() <= Kind::Function &&
-                       (place.depth == 0 || (place.depth < kHeadDepth && header.pointers() <= kMaxRecordFields &&
-                                             (is_record || verdict == Verdict::Lazy || !can_mark(value))));
+  const bool is_head =
+      header.kind() <= Kind::Function &&
+      (place.depth == 0 || (place.depth < kHeadDepth && header.pointers() <= kMaxRecordFields &&
+                            (is_record || verdict == Verdict::Lazy || !can_mark(value))));
   if (!is_head && verdict == Verdict::Large && Origins::can_have(value)) {
     size_t steps = kEstimateSteps;
     tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps));

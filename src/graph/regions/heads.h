@@ -1,9 +1,10 @@
 // Decides which parts of a value become regions, before a packet is made of it. Not thread-safe.
 //
 // Note [Heads]
-// Whoever gets a result usually looks at its top: it takes a pair apart, or asks a map for its size. That must
-// not seal what lies below, which may be for another node or for none. So the records at the top stay a head
-// that packets copy, and each large part below them is declared a region of its own. That costs only a name.
+// Whoever gets a result usually looks at its top: it takes a pair apart, or asks a map for its size. That
+// must not seal what lies below, which may be for another node or for none. So the records at the top stay a
+// head that packets copy, and each large part below them is declared a region of its own. That costs only a
+// name.
 #pragma once
 
 #include <cstdint>
@@ -20,8 +21,8 @@ class Heads {
 
   explicit Heads(Tables& tables) : tables_(tables) {}
 
-  // For Use::Input the value is a thunk. `code` is the number of the spark's code, for a result. Returns whether
-  // the value is large and has no thunks.
+  // For Use::Input the value is a thunk. `code` is the number of the spark's code, for a result. Returns
+  // whether the value is large and has no thunks.
   bool cut(Value value, Use use, uint32_t code = 0);
 
  private:

@@ -36,7 +36,8 @@ std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId 
   const Entry card = tables.regions.entry_of(*origin.region);
   const bool is_held = !directory.visit(card);
   if (is_held) tables.holds.add(reader, card);
-  return RegionMention{origin.region->label, origin.piece, span, directory.address(directory.name(value)), is_held};
+  return RegionMention{origin.region->label, origin.piece, span, directory.address(directory.name(value)),
+                       is_held};
 }
 
 Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, Value route) {

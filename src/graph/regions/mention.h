@@ -1,7 +1,7 @@
 // How a packet speaks of a region, in place of the value. Not thread-safe.
 //
-// A mention is a hold on the sender's card, like any reference. It also gives the sender's own address for the
-// value, without a hold, as the first way to repair it: the variables of a loan have no other route.
+// A mention is a hold on the sender's card, like any reference. It also gives the sender's own address for
+// the value, without a hold, as the first way to repair it: the variables of a loan have no other route.
 #pragma once
 
 #include <cstdint>
@@ -21,11 +21,11 @@ struct RegionMention {
   bool is_held = false;  // Only the first mention of a region in a packet is.
 };
 
-// For a reference, or an evaluated object that is no immediate. It takes the reader's hold. Gives nothing if the
-// value is no part of a region that the reader could get.
+// For a reference, or an evaluated object that is no immediate. It takes the reader's hold. Gives nothing if
+// the value is no part of a region that the reader could get.
 std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId reader);
-// Gives the object if this node has it, and otherwise a reference, whose route goes on with `route`. It reads no
-// field of an ordinary object.
+// Gives the object if this node has it, and otherwise a reference, whose route goes on with `route`. It reads
+// no field of an ordinary object.
 Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, Value route);
 
 }  // namespace lazuli::graph

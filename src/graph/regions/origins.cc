@@ -11,7 +11,7 @@ Value Origins::fill(Origin origin, Value object, bool is_notable) {
   Fresh& fresh = fresh_[heap::this_evaluator()];
   const std::scoped_lock lock(fresh.lock);
   fresh.items.push_back({origin.region, origin.piece, is_notable});
-  if (is_notable && can_mark(object)) set_mark(object, Mark::Piece);
+  if (is_notable && can_mark(object)) add_hint(object, Mark::Piece);
   return object;
 }
 
@@ -64,8 +64,8 @@ void Origins::place(std::span<const Item> items, const heap::Collector& collecto
     if (i + kAhead < items.size()) __builtin_prefetch(items[i + kAhead].cell().load().object());
     const Item& item = items[i];
     Value object = item.cell().load(std::memory_order_relaxed);
-    const bool stays =
-        !(collector.is_major() && item.region->is_cut_off) && collector.survives(object) && object.is_evaluated();
+    const bool stays = !(collector.is_major() && item.region->is_cut_off) && collector.survives(object) &&
+                       object.is_evaluated();
     item.cell().store(stays ? object : Value{}, std::memory_order_relaxed);
     if (stays) (collector.is_young(object) ? young_ : old_).items.push_back(item);
   }

@@ -2,8 +2,8 @@
 // not copy it. Thread-safe under heap access.
 //
 // The object of each piece is in a weak cell of its region. This lists the cells that are filled, for the
-// collector, and indexes them by where their objects lie, but only once somebody asks. All of it is a hint: an
-// object that is not found is just copied again.
+// collector, and indexes them by where their objects lie, but only once somebody asks. All of it is a hint:
+// an object that is not found is just copied again.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -67,7 +67,8 @@ void RegionPost::send(PeerId to, Boxes& boxes, bool sends_bulk) {
     if (out.size() == 0 || (priority == net::Priority::kBulk && !sends_bulk)) continue;
     std::string message = out.take();
     if (message.size() >= kLeastCompressedBytes && is_worth_compressing(host_.estimate(links_.peer(to))))
-      message = message.substr(0, kHeadBytes - 1) + compress(std::string_view(message).substr(kHeadBytes), true);
+      message =
+          message.substr(0, kHeadBytes - 1) + compress(std::string_view(message).substr(kHeadBytes), true);
     links_.send_whole(to, std::move(message), priority);
   }
 }

@@ -22,10 +22,11 @@ inline constexpr uint8_t kRegionSubkind = 3;
 // Stands for a region on this node, which lives as long as it does. It is always old, and never entered.
 struct Card {
   enum Pointer : uint8_t {
-    kKeeper = 1,  // At a reader: a placeholder that holds the region, or the card of one that has it as a base.
-    kOriginal,    // At its home: the value, until it has been sealed.
-    kOutlets,     // An array of the cards of its bases, and then at its home its exits.
-    kRoute,       // At a reader: the route to its root, once that has been decoded.
+    kKeeper =
+        1,      // At a reader: a placeholder that holds the region, or the card of one that has it as a base.
+    kOriginal,  // At its home: the value, until it has been sealed.
+    kOutlets,   // An array of the cards of its bases, and then at its home its exits.
+    kRoute,     // At a reader: the route to its root, once that has been decoded.
     kPointers,
   };
 

@@ -1,10 +1,10 @@
 // What one node has of one region: its name, its manifest, and the pieces that are here.
 //
 // Note [Regions]
-// Large data without thunks moves as a region: bytes that are made once, by any thread, and that mean the same
-// to every reader. A packet only mentions it. A reader asks for ranges of its pieces, which are served as they
-// lie, and whoever enters a reference decodes one piece. It leads outwards only to its bases, which are other
-// regions, and to its exits, which are fetched from its home like any other value.
+// Large data without thunks moves as a region: bytes that are made once, by any thread, and that mean the
+// same to every reader. A packet only mentions it. A reader asks for ranges of its pieces, which are served
+// as they lie, and whoever enters a reference decodes one piece. It leads outwards only to its bases, which
+// are other regions, and to its exits, which are fetched from its home like any other value.
 //
 //     at its home    Named --somebody asks--> Busy --sealed--> Known
 //     at a reader    Named --asks-----------> Busy --manifest--> Known, with more and more of its pieces
@@ -24,16 +24,12 @@
 #include <string_view>
 #include <vector>
 
-#include "base/switch.h"
 #include "code/object.h"
 #include "graph/address.h"
 #include "graph/regions/format.h"
 #include "graph/regions/supply.h"
 
 namespace lazuli::graph {
-
-// Off until it has been through the simulator's faults. See journal/regions.md.
-inline Switch kRegions{"regions", false};
 
 class Region;
 
@@ -64,9 +60,9 @@ struct Manifest {
 };
 
 // A run of whole pieces, with slack beyond them.
-class Extent {
+class PieceBlock {
  public:
-  explicit Extent(size_t capacity)
+  explicit PieceBlock(size_t capacity)
       : bytes_(std::make_unique_for_overwrite<char8_t[]>(capacity + piece::kSlackBytes)),
         capacity_(capacity) {}
 
@@ -109,8 +105,8 @@ class Region {
   [[nodiscard]] State state() const { return state_.load(std::memory_order_acquire); }
   [[nodiscard]] bool is_known() const { return state() == State::Known; }
   void set_busy() { state_ = State::Busy; }
-  // Makes it Known. `extents` are all of its pieces, or none.
-  void publish(Manifest manifest, std::vector<Extent> extents);
+  // Makes it Known. `blocks` are all of its pieces, or none.
+  void publish(Manifest manifest, std::vector<PieceBlock> blocks);
 
   // These are for a Known one.
 
@@ -152,7 +148,7 @@ class Region {
 
   [[nodiscard]] bool has(uint32_t piece) const { return is_known() && index_of(piece) < manifest_.pieces; }
   // Returns the end of the range.
-  uint32_t take(uint32_t first, Extent extent);
+  uint32_t take(uint32_t first, PieceBlock block);
   void count(size_t bytes) {
     bytes_ += bytes;
     total_bytes_ += bytes;
@@ -164,7 +160,7 @@ class Region {
   std::atomic<Value> root_;
   Manifest manifest_;
   std::vector<Slot> slots_;
-  std::vector<Extent> extents_;
+  std::vector<PieceBlock> blocks_;
 };
 
 }  // namespace lazuli::graph

@@ -46,7 +46,8 @@ bool Regions::open(Value remote) {
   if (!Reference::is(remote)) return remote.header().is_link();
   const Reference reference = Reference::of(remote);
   Value value = reference.region().object(reference.piece);
-  if (value.is_immediate() && reference.piece == piece::kRoot) value = load(reference.card.pointer(Card::kOriginal));
+  if (value.is_immediate() && reference.piece == piece::kRoot)
+    value = load(reference.card.pointer(Card::kOriginal));
   if (value.is_immediate()) value = decode(remote, reference).value_or(remote);
   if (follow(value) == remote) return false;
   if (!tables_.machine.try_resolve(remote, value) || reference.parent.is_immediate()) return true;
@@ -164,7 +165,8 @@ std::optional<Value> Regions::exit_at(Address address) {
   const Region* region = find({kSelf, kFirstCardSlot + number / piece::kMaxExits});
   if (region == nullptr || !region->is_known() || number % piece::kMaxExits >= region->manifest().exits)
     return std::nullopt;
-  return region->card.pointer(Card::kOutlets).pointer(region->manifest().bases.size() + number % piece::kMaxExits);
+  return region->card.pointer(Card::kOutlets)
+      .pointer(region->manifest().bases.size() + number % piece::kMaxExits);
 }
 
 void Regions::cut_off(Region& region) {
@@ -200,7 +202,8 @@ std::vector<heap::Heap::Substitution> Regions::evictions(const absl::flat_hash_s
 }
 
 bool Regions::is_bloated() const {
-  const size_t growth_bytes = std::max(kLeastGrowthBytes, swept_bytes_ + tables_.heap.statistics().live_bytes / 2);
+  const size_t growth_bytes =
+      std::max(kLeastGrowthBytes, swept_bytes_ + tables_.heap.statistics().live_bytes / 2);
   return bytes_ > swept_bytes_ + std::min(growth_bytes, tables_.heap.limit_bytes() / kLimitPerSealed);
 }
 

@@ -8,7 +8,8 @@
 // A card is also kept while the object of its root lives: at a reader, so that the copy can be dropped again
 // and the next version can mention it, and at its home for as long as it has cost nothing.
 //
-// Thread safety: the first group of calls is for any evaluator under heap access, and the rest are the loop's.
+// Thread safety: the first group of calls is for any evaluator under heap access, and the rest are the
+// loop's.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

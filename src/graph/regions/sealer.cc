@@ -18,7 +18,7 @@ using piece::put_number;
 // What lies deeper is left to a region of its own, so a long list is sealed, sent and freed in stretches.
 constexpr size_t kMaxDepth = size_t{1} << 16;
 constexpr size_t kSpareDepth = 1024;  // For the elements of the last cells.
-constexpr size_t kMaxExtentBytes = size_t{256} << 10;
+constexpr size_t kMaxBlockBytes = size_t{256} << 10;
 constexpr size_t kMaxOpsBytes = size_t{1} << 30;
 constexpr size_t kFreeDetours = 8;
 constexpr size_t kBytesPerDetour = 4096;
@@ -159,14 +159,15 @@ void Sealer::put_unusual(Value value) {
   if (!value.is_evaluated()) {
     if (!Reference::is(value)) return put_exit(value);
     const Reference reference = Reference::of(value);
-    return regions_.can_mention(reference) ? put_foreign({&reference.region(), reference.piece}, reference.span)
-                                           : put_exit(value);
+    return regions_.can_mention(reference)
+               ? put_foreign({&reference.region(), reference.piece}, reference.span)
+               : put_exit(value);
   }
   const Header header = value.header();
   const Frame& parent = frames_.end()[-1];
   if (is_far(header)) return put_exit(value);
-  if (header.pointer_count() == 0 &&
-      (header.kind() != Kind::Bytes || header.byte_count() < piece_bytes_ || must_stay_along(value, parent.object)))
+  if (header.pointer_count() == 0 && (header.kind() != Kind::Bytes || header.byte_count() < piece_bytes_ ||
+                                      must_stay_along(value, parent.object)))
     return put_object(value);
 
   Meetings::Place place = meetings_.of(value);
@@ -183,7 +184,8 @@ void Sealer::put_unusual(Value value) {
     const Origin rest = regions_.declare(value, region_.label.family, manifest_.bytes + ops_.size());
     return rest ? put_foreign(rest, 0) : put_exit(value);
   }
-  const bool is_again = place.get() == Met::Once && (parent.role == Role::Again || parent.role == Role::Shared);
+  const bool is_again =
+      place.get() == Met::Once && (parent.role == Role::Again || parent.role == Role::Shared);
   if (place.get() != Met::Never && !is_again) {
     know(value);
     return push(value, Role::Shared);
@@ -292,7 +294,8 @@ void Sealer::end_object() {
   const bool has_mentions = mentions_ != frame.mentions;
   if (frames_.size() == 0) return cut(frame);
   if (frame.role == Role::Shared)
-    return !has_mentions && bytes <= std::min(piece::kMaxSharedBytes, piece_bytes_) ? share_ops(frame) : cut(frame);
+    return !has_mentions && bytes <= std::min(piece::kMaxSharedBytes, piece_bytes_) ? share_ops(frame)
+                                                                                    : cut(frame);
   if (frame.role == Role::Column && (has_mentions || bytes >= kLeastColumnBytes)) return cut(frame);
   // A directory stays with the root, so that one piece shows where all the columns are.
   const bool is_head = is_directory || (frames_.size() < kDirectoryDepth && !manifest_.columns.empty() &&
@@ -326,20 +329,21 @@ void Sealer::cut(const Frame& frame) {
   add_piece(ops, bytes, span);
   ops_.set_end(ops_.begin() + frame.start);
   if (frames_.size() == 0) return;
-  if (frame.role == Role::Column) manifest_.columns[frames_.end()[-1].next - 1] = {frame.first_piece, index + 1};
+  if (frame.role == Role::Column)
+    manifest_.columns[frames_.end()[-1].next - 1] = {frame.first_piece, index + 1};
   put_known(know(frame.object) = {frame.object, Known::Form::Piece, is_notable, index, span});
 }
 
 void Sealer::add_piece(std::span<const char8_t> ops, std::string_view bytes, uint32_t span) {
   const piece::Prefix prefix{static_cast<uint32_t>(ops.size() + bytes.size()), span};
   const size_t size = sizeof prefix + prefix.length;
-  if (extents_.empty() || extents_.back().room() < size) {
-    const size_t usual_bytes = std::clamp(manifest_.bytes / 4, 8 * piece_bytes_, kMaxExtentBytes);
-    extents_.emplace_back(frames_.size() == 0 ? size : std::max(size, usual_bytes));
+  if (blocks_.empty() || blocks_.back().room() < size) {
+    const size_t usual_bytes = std::clamp(manifest_.bytes / 4, 8 * piece_bytes_, kMaxBlockBytes);
+    blocks_.emplace_back(frames_.size() == 0 ? size : std::max(size, usual_bytes));
   }
-  extents_.back().append(&prefix, sizeof prefix);
-  extents_.back().append(ops.data(), ops.size());
-  extents_.back().append(bytes.data(), bytes.size());
+  blocks_.back().append(&prefix, sizeof prefix);
+  blocks_.back().append(ops.data(), ops.size());
+  blocks_.back().append(bytes.data(), bytes.size());
   manifest_.bytes += size;
   ++manifest_.pieces;
 }
@@ -353,18 +357,19 @@ Sealer::Known& Sealer::know(Value object) {
 
 bool Sealer::must_decline() const {
   const size_t bytes = manifest_.bytes + ops_.size();
-  return detours_ > kFreeDetours + bytes / kBytesPerDetour || exits_.size() + kStretchSteps > piece::kMaxExits ||
-         ops_.size() > kMaxOpsBytes || bytes > regions_.room_bytes();
+  return detours_ > kFreeDetours + bytes / kBytesPerDetour ||
+         exits_.size() + kStretchSteps > piece::kMaxExits || ops_.size() > kMaxOpsBytes ||
+         bytes > regions_.room_bytes();
 }
 
 // What leads to the place is not worth declaring again.
 void Sealer::decline() {
   for (const Frame& frame : frames_) {
-    if (can_mark(frame.object)) set_mark(frame.object, Mark::Loose);
+    if (can_mark(frame.object)) add_hint(frame.object, Mark::Loose);
   }
   frames_.clear();
   manifest_ = {};
-  extents_.clear();
+  blocks_.clear();
   known_.clear();
   young_known_.clear();
   bases_.clear();
@@ -392,7 +397,7 @@ void Sealer::finish() {
   }
   const bool is_worn = manifest_.is_worn();
   regions_.note_sealed(manifest_.bytes);
-  region_.publish(std::move(manifest_), std::move(extents_));
+  region_.publish(std::move(manifest_), std::move(blocks_));
   __atomic_store_n(&card_.pointer(Card::kOriginal).bits, Value{}.bits, __ATOMIC_RELEASE);
   for (const Known& known : known_) {
     if (known.form == Known::Form::Piece)

@@ -114,7 +114,7 @@ class Sealer : private heap::Roots {
   size_t directory_depth_ = 0;  // Of the frame whose elements are the columns, while it is open.
 
   Manifest manifest_;
-  std::vector<Extent> extents_;
+  std::vector<PieceBlock> blocks_;
   std::vector<Base> bases_;
   absl::flat_hash_map<const Region*, uint32_t> base_numbers_;
   std::vector<Value> base_cards_;

@@ -37,7 +37,8 @@ PieceRange range_for(const Region& region, const Opening& opening, size_t piece_
 void RegionServer::on_open(ByteReader& in, PeerId from, Address address) {
   const Asker asker{from, address, Opening::read(in)};
   Region* region = tables_.regions.find(address);
-  if (region == nullptr || !region->is_own()) return static_cast<void>(post_.add(from, RegionStep::Missing, address));
+  if (region == nullptr || !region->is_own())
+    return static_cast<void>(post_.add(from, RegionStep::Missing, address));
   const Region::State state = region->state();
   if (state == Region::State::Known) return open(asker, *region);
   askers_.push_back(asker);

@@ -1,6 +1,7 @@
 // The answering side of regions: has them sealed when they are first asked for, and sends their pieces.
 //
-// Thread safety: has_seals() and seal() are for any evaluator, and the rest are the loop's. None needs a pause.
+// Thread safety: has_seals() and seal() are for any evaluator, and the rest are the loop's. None needs a
+// pause.
 #pragma once
 
 #include <atomic>

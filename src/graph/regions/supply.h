@@ -42,11 +42,11 @@ struct Supply {
   uint64_t serial = 0;  // Orders the members of a family.
   uint64_t cohort = 0;  // The same for those that were heard of between two waits.
   PeerId source = kNoPeer;
-  uint64_t awaited = 0;          // Answers: the manifest, and pieces. The source is watched while there are any.
-  int64_t charged_bytes = 0;     // For what the manifest will promise.
-  std::vector<bool> is_asked;    // For each piece: it is on its way.
-  std::vector<uint32_t> columns; // To ask for, once the manifest has come.
-  uint32_t bought = 0;           // So many of the last pieces have been here, or are on their way.
+  uint64_t awaited = 0;       // Answers: the manifest, and pieces. The source is watched while there are any.
+  int64_t charged_bytes = 0;  // For what the manifest will promise.
+  std::vector<bool> is_asked;     // For each piece: it is on its way.
+  std::vector<uint32_t> columns;  // To ask for, once the manifest has come.
+  uint32_t bought = 0;            // So many of the last pieces have been here, or are on their way.
 };
 
 }  // namespace lazuli::graph

@@ -76,6 +76,7 @@ class Routes {
 
   // Counts from 0.
   std::optional<Anchor> anchor(Value route, size_t number);
+  static bool is_link(Header header);
   // The links on its longest way.
   static uint64_t length(Value route);
   // If its nearest link is a run. The rest of the route is then that link's pointer.

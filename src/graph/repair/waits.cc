@@ -76,6 +76,8 @@ std::string Standstill::describe(const WaitsEnd& end) const {
   if (end.value.is_evaluated() || machine::is_failure(end.value)) return task + "a value that is there";
   if (end.value.header().is_thunk()) return task + "a thunk that no task has entered";
   const Placeholder* record = tables_.placeholders.of(end.value);
+  if (Reference::is(end.value))
+    return task + "a piece of a region from " + name(Reference::of(end.value).region().home());
   if (record == nullptr) return task + "a bundled spark";
   return fmt::format("{}a value that {} {}", task,
                      record->is_wanted() ? "is to come in a segment from" : "has not been asked of",

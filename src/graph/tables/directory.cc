@@ -13,8 +13,15 @@ Directory::Directory(heap::Heap& heap, Ranges& ranges) : heap_(heap), ranges_(ra
 Entry Directory::look_up(Address address) {
   const Entry entry = find(address);
   if (entry != kNoEntry) return entry;
-  const Ranges::Found found = ranges_.find(address);
-  return found ? bind(address, found.value()) : kNoEntry;
+  if (const Ranges::Found found = ranges_.find(address)) return bind(address, found.value());
+  const std::optional<Value> exit = exits_ ? exits_(address) : std::nullopt;
+  if (!exit) return kNoEntry;
+  // The address only leads to the object, which keeps any that it has.
+  const Value alias = heap_.allocate(abi::kAlias);
+  alias.pointer(0) = *exit;
+  const Entry made = bind(address, alias);
+  set(made, Flag::Spent);
+  return made;
 }
 
 Entry Directory::add_unnamed(Value object) {

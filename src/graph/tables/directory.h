@@ -11,7 +11,9 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -64,8 +66,10 @@ class Directory {
     const Entry entry = page_number(address) * kPageEntries + address.slot % kPageEntries;
     return is_bound(entry) ? entry : kNoEntry;
   }
-  // Like find(), and makes an entry for an object of a segment.
+  // Like find(), and makes an entry for an object of a segment, or for an exit of a region.
   Entry look_up(Address address);
+  using Exits = std::function<std::optional<Value>(Address)>;
+  void set_exits(Exits exits) { exits_ = std::move(exits); }
   // Gives a new address to an object that has none.
   Entry add(Value object) {
     const Entry entry = bind({kSelf, next_slot_++}, object);
@@ -241,6 +245,7 @@ class Directory {
 
   heap::Heap& heap_;
   Ranges& ranges_;
+  Exits exits_;
   std::vector<std::unique_ptr<Page>> pages_;  // Page 0 is never used.
   std::vector<uint32_t> free_numbers_;
   absl::flat_hash_map<uint64_t, uint32_t> numbers_;

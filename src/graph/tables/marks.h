@@ -16,6 +16,8 @@ enum class Mark : uint64_t {
   Listed = uint64_t{1} << 50,    // See Listing. Only while a packet is being made.
   Surveyed = uint64_t{1} << 51,  // Thunks below it have had their chance to be evaluated ahead.
   Sealed = uint64_t{1} << 52,    // It has been in a segment. See Ranges.
+  Piece = uint64_t{1} << 53,     // It has stood for a piece of a region. See Origins.
+  Loose = uint64_t{1} << 54,     // A seal has been declined for what lies below it.
 };
 
 inline constexpr uint64_t kSealedMarks =
@@ -25,7 +27,7 @@ inline constexpr uint64_t kSealedMarks =
 inline bool can_mark(Value object) { return object.header().has_marks() && object.bits >= abi::kBlocksEnd; }
 
 // The rest are for objects that can be marked. Evaluators read headers meanwhile, so a change stores only the
-// byte of the marks. One thread makes all changes.
+// byte of the marks. One thread makes all changes, but for those of add_hint().
 inline bool has_mark(Header header, Mark mark) { return (header.bits & static_cast<uint64_t>(mark)) != 0; }
 
 // Whether it is worth looking for in Ranges. It takes any value.
@@ -34,12 +36,18 @@ inline bool may_be_sealed(Value value) {
          (!can_mark(value) || has_mark(value.header(), Mark::Sealed));
 }
 
+inline constexpr int kMarksByte = 6;
+
 inline void change_marks(Value object, uint64_t set, uint64_t cleared) {
-  constexpr int kMarksByte = 6;
   const std::atomic_ref marks(reinterpret_cast<char8_t*>(object.object())[kMarksByte]);
   marks.store((marks.load(std::memory_order_relaxed) & ~(cleared >> 8 * kMarksByte)) | set >> 8 * kMarksByte,
               std::memory_order_relaxed);
 }
 inline void set_mark(Value object, Mark mark) { change_marks(object, static_cast<uint64_t>(mark), 0); }
+// From any evaluator. The loop's own changes may undo it.
+inline void add_hint(Value object, Mark mark) {
+  std::atomic_ref(reinterpret_cast<uint8_t*>(object.object())[kMarksByte])
+      .fetch_or(static_cast<uint64_t>(mark) >> 8 * kMarksByte, std::memory_order_relaxed);
+}
 
 }  // namespace lazuli::graph

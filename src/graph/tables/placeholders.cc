@@ -17,7 +17,7 @@ Placeholder& Placeholders::make(const Placeholder& record, Value route) {
 }
 
 Placeholder* Placeholders::of(Value value) {
-  if (value.is_evaluated() || value.kind() != Kind::Remote || Tripwire::is(value)) return nullptr;
+  if (value.is_evaluated() || value.kind() != Kind::Remote || value.header().extra() != 0) return nullptr;
   return records_.find(value.raw(0));
 }
 

@@ -123,7 +123,8 @@ class Heaps {
         const Time start = lazuli::now();
         const bool has_more =
             node->graph.step(now_) <= now_ ||
-            (!node->is_sealing_held && (node->graph.stream() || node->graph.is_streaming()));
+            (!node->is_sealing_held && (node->graph.seal() || node->graph.has_seals() ||
+                                        node->graph.stream() || node->graph.is_streaming()));
         node->busy += lazuli::now() - start;
         is_busy = is_busy || has_more || !woken.empty() || !queue_.empty();
       }
