@@ -164,7 +164,8 @@ std::vector<const Entity*> Checker::define_methods(const Instance& instance) {
   }
   syntax::Arena& arena = modules_.arena();
   syntax::Scope& scope = derived_scopes_.emplace_back();
-  scope.set_outer(&modules_.builtins());
+  const bool is_key = instance.type_class->name.text() == "Key";
+  scope.set_outer(is_key ? &instance.type_class->module->scope : &modules_.builtins());
   for (Entity* constructor : instance.type->members) {
     scope.add({.name = arena.intern(derived_constructor_name(*constructor))}, constructor);
   }

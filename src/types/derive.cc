@@ -9,6 +9,7 @@
 #include <map>
 
 #include "syntax/characters.h"
+#include "types/derive_key.h"
 #include "types/roles.h"
 
 namespace lazuli::types {
@@ -476,6 +477,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"Traversable", Use::AlsoForNewtypes, Shape::Container},
     {"Generic", Use::AlsoForNewtypes, Shape::Any},
     {"NFData", Use::GenericDefault, Shape::Any, derive_rnf},
+    {"Key", Use::GenericDefault, Shape::Any, derive_key},
 });
 
 const Rule* rule_for(const Instance& instance) {

@@ -1,0 +1,1 @@
+lazuli_component(table lazuli_heap)

@@ -1,0 +1,32 @@
+// What tables ask of the other nodes of a job. All of it only saves time.
+//
+// Any evaluator may call, from inside a run. A result is what the task enters before it goes on: an immediate,
+// or a Remote of kWaitSubkind, which has no pointers and may be resolved to Value{} at any time.
+#pragma once
+
+#include <cstdint>
+
+#include "code/object.h"
+#include "table/entries.h"
+#include "table/mailbox.h"
+
+namespace lazuli::table {
+
+inline constexpr uint8_t kWaitSubkind = 4;
+inline constexpr Value kPlaced = Value::nullary(1);
+
+class Courier {
+ public:
+  virtual ~Courier() = default;
+
+  // Has each thunk of an array evaluated by the owner of the shard with its index. `exchange` is the one to
+  // which they post, or 0. Unless the outcome is kPlaced, the caller makes ordinary sparks of them.
+  virtual Value place(Value thunks, uint64_t exchange) = 0;
+  // The entries are grouped by shard. The wait is for room to post more.
+  virtual Value post(Origin origin, const Entries& entries, bool is_last) = 0;
+  // Every block has been posted. The wait is for those on their way.
+  virtual Value await(const Claim& claim) = 0;
+  virtual void close(uint64_t exchange) = 0;
+};
+
+}  // namespace lazuli::table

@@ -1,0 +1,125 @@
+// A table's entries, as they lie in a block. lib/Lazuli/Table/Block.hs reads the same layout.
+//
+// An entry is its key's hash and a tail: the other words of its key, and then those of its value. Entries
+// are ordered by hash, and then by those words of the key. A block is words:
+//
+//   count | shape | has repeats | hashes | index, if any | tails | 0
+//
+// If all tails are alike, the shape is (words of a tail) << 32 | (words of its key), and there is no index.
+// Otherwise the shape is all ones, and the index has (start of the tail) << 32 | (words of its key) for each
+// entry, and once more for the end.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace lazuli::table {
+
+using Word = uint64_t;
+
+// The most that a block weighs, unless its entries all have one hash. It bounds each call of a kernel.
+inline constexpr size_t kMaxBlockWeight = size_t{1} << 16;
+
+// From one hash to another, both included.
+struct Stretch {
+  Word first = 0;
+  Word last = ~Word{0};
+
+  [[nodiscard]] bool covers(Stretch other) const { return first <= other.first && other.last <= last; }
+  auto operator<=>(const Stretch&) const = default;
+};
+
+// The hashes that begin with some bits. Its number is a 1 and then those bits, so all hashes are zone 1, and
+// zone z divides into 2z and 2z + 1.
+struct Zone {
+  static constexpr int kMaxDepth = 48;
+
+  uint64_t number = 1;
+
+  static Zone of_shard(int depth, size_t shard) { return {uint64_t{1} << depth | shard}; }
+  [[nodiscard]] int depth() const { return 63 - std::countl_zero(number); }
+  [[nodiscard]] Stretch stretch() const {
+    const Word first = number << 1 << (63 - depth());
+    return {first, first | ~Word{0} >> depth()};
+  }
+};
+
+struct Tail {
+  const Word* words = nullptr;
+  uint32_t key_size = 0;
+  uint32_t size = 0;
+
+  [[nodiscard]] std::strong_ordering compare_keys(Tail other) const {
+    return std::lexicographical_compare_three_way(words, words + key_size, other.words,
+                                                  other.words + other.key_size);
+  }
+};
+
+struct Entry {
+  Word hash = 0;
+  Tail tail;
+};
+
+// A view of some of a block's entries.
+class Entries {
+ public:
+  Entries() = default;
+  // For a block that a kernel has made.
+  explicit Entries(std::span<const Word> block);
+  // Throws Error unless every entry lies inside the words.
+  static Entries checked(std::span<const Word> block);
+  static Entries bare(std::span<const Word> hashes);
+
+  [[nodiscard]] size_t size() const { return hashes_.size(); }
+  [[nodiscard]] bool empty() const { return hashes_.empty(); }
+  [[nodiscard]] std::span<const Word> hashes() const { return hashes_; }
+  // Whether they are known to have no tails.
+  [[nodiscard]] bool are_bare() const { return empty() || (index_ == nullptr && shape_ == 0); }
+  [[nodiscard]] Entry operator[](size_t i) const {
+    const Word key_size = index_ == nullptr ? shape_ : index_[i];
+    return {hashes_[i],
+            {tails_ + start(i), static_cast<uint32_t>(key_size), static_cast<uint32_t>(start(i + 1) - start(i))}};
+  }
+  // The words of the hashes and the tails.
+  [[nodiscard]] size_t weight() const { return size() + start(size()) - start(0); }
+
+  [[nodiscard]] Entries slice(size_t from, size_t to) const;
+  // They must be in order, at least as far as the ends of the stretch tell hashes apart.
+  [[nodiscard]] Entries within(Stretch stretch) const;
+
+  // A block of the same layout, which claims to have no repeats.
+  [[nodiscard]] size_t copy_words() const;
+  void copy_to(Word* block) const;
+
+ private:
+  [[nodiscard]] size_t start(size_t i) const {
+    return index_ == nullptr ? i * (shape_ >> 32) : index_[i] >> 32;
+  }
+
+  std::span<const Word> hashes_;
+  const Word* index_ = nullptr;
+  const Word* tails_ = nullptr;
+  Word shape_ = 0;
+};
+
+// Plans a block, whose layout depends on the entries alone.
+class BlockWriter {
+ public:
+  explicit BlockWriter(std::span<const Word> hashes) : hashes_(hashes) {}
+  explicit BlockWriter(std::span<const Entry> entries);
+
+  [[nodiscard]] size_t words() const;
+  void write(Word* block) const;
+
+ private:
+  std::span<const Word> hashes_;
+  std::span<const Entry> entries_;
+  Word shape_ = 0;
+  size_t tail_words_ = 0;
+};
+
+}  // namespace lazuli::table

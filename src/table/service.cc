@@ -1,0 +1,160 @@
+#include "table/service.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <span>
+
+#include "table/far.h"
+#include "table/kernels.h"
+
+namespace lazuli::table {
+namespace {
+
+using Views = absl::InlinedVector<Entries, 16>;
+
+// The lengths of the Bytes that stand for no block. Lazuli.Table.Block has the same numbers.
+enum class Refusal : uint8_t { kNotHere, kTooHeavy };
+
+// The words of a draft before its entries.
+constexpr size_t kDraftHeadWords = 2;
+// In place of a Layout: the entries are a block already.
+constexpr Word kSealed = 3;
+
+std::span<const Word> words_of(Value bytes) {
+  return {bytes.object() + 1, bytes.header().byte_count() / sizeof(Word)};
+}
+
+Draft draft_of(Value bytes, Word layout) {
+  const std::span<const Word> words = words_of(bytes);
+  return {words.first(words[0] / 64).subspan(kDraftHeadWords), static_cast<Layout>(layout)};
+}
+
+// The low bit of an argument.
+Repeats repeats_of(Word argument) { return static_cast<Repeats>(argument & 1); }
+
+Claim claim_of(std::span<const Word> label) { return {label[0], Zone{label[1]}.stretch(), label[2]}; }
+
+Value make_block(heap::Heap& heap, const BlockWriter& writer) {
+  if (writer.words() > max_length(Kind::Bytes) / sizeof(Word))
+    throw heap::OutOfMemory("out of memory: one key of a table has over 4 GiB");
+  const Value block = heap.allocate(Header::of_length(Kind::Bytes, writer.words() * sizeof(Word)));
+  writer.write(block.object() + 1);
+  return block;
+}
+
+Value refuse(heap::Heap& heap, Refusal refusal) {
+  return heap.allocate(Header::of_length(Kind::Bytes, static_cast<uint8_t>(refusal)));
+}
+
+// Nothing if a block has turned into a placeholder since the caller entered it.
+std::optional<Views> views_of(Value blocks) {
+  Views views;
+  for (const Value element : blocks.pointers()) {
+    const Value block = follow(element);
+    if (!block.is_evaluated()) return std::nullopt;
+    views.emplace_back(words_of(block));
+  }
+  return views;
+}
+
+Value unite_blocks(heap::Heap& heap, Value blocks, Zone zone, Repeats repeats) {
+  const std::optional<Views> views = views_of(blocks);
+  if (!views) return refuse(heap, Refusal::kNotHere);
+  Views pieces;
+  size_t weight = 0;
+  Stretch extent{~Word{0}, 0};
+  for (const Entries& view : *views) {
+    const Entries piece = view.within(zone.stretch());
+    if (piece.empty()) continue;
+    pieces.push_back(piece);
+    weight += piece.weight();
+    extent = {std::min(extent.first, piece.hashes().front()), std::max(extent.last, piece.hashes().back())};
+  }
+  if (weight > kMaxBlockWeight && extent.first != extent.last && zone.depth() < Zone::kMaxDepth)
+    return refuse(heap, Refusal::kTooHeavy);
+  return make_block(heap, unite(pieces, repeats));
+}
+
+Value subtract_blocks(heap::Heap& heap, Value blocks) {
+  const std::optional<Views> views = views_of(blocks);
+  if (!views) return refuse(heap, Refusal::kNotHere);
+  return make_block(heap, subtract(views->front(), std::span(*views).subspan(1)));
+}
+
+Value make_constructor(heap::Heap& heap, Header header, std::initializer_list<Value> fields) {
+  const Value made = heap.allocate(header);
+  std::ranges::copy(fields, made.pointers().begin());
+  return made;
+}
+
+}  // namespace
+
+Service::Service(heap::Heap& heap, uint64_t seed)
+    : heap_(heap), mailbox_(heap.limit_bytes() / 2), next_exchange_(seed) {}
+
+uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
+  switch (primitive) {
+    case Primitive::BlockSort:
+      return make_block(heap_, sort(draft_of(Value{a}, b >> 1), repeats_of(b))).bits;
+    case Primitive::BlockUnite:
+      return unite_blocks(heap_, Value{a}, Zone{b >> 1}, repeats_of(b)).bits;
+    case Primitive::BlockSubtract:
+      return subtract_blocks(heap_, Value{a}).bits;
+    case Primitive::FarNew:
+      return make_constructor(heap_, kFar, {Value{a}}).bits;
+    case Primitive::FarOpen:
+      return Value{a}.pointer(0).bits;
+    case Primitive::ShardsPlace:
+      return (courier_ == nullptr ? Value{} : courier_->place(Value{a}, b)).bits;
+    case Primitive::ExchangeOpen:
+      return next_exchange_.fetch_add(2) | 1;
+    case Primitive::ExchangeClose:
+      mailbox_.close(a);
+      if (courier_ != nullptr) courier_->close(a);
+      return 0;
+    case Primitive::MailPost:
+      return (kMail ? post(Value{a}, Value{b}) : Value{}).bits;
+    case Primitive::MailAwait:
+      return (kMail && courier_ != nullptr ? courier_->await(claim_of(words_of(Value{a}))) : Value{}).bits;
+    default:
+      return collect(Value{a}).bits;
+  }
+}
+
+// The label is the exchange, the source's zone, the block's number, its layout, and whether it is the last.
+Value Service::post(Value entries, Value label) {
+  const std::span<const Word> words = words_of(label);
+  const Zone zone{words[1]};
+  const Origin origin{words[0], static_cast<uint32_t>(zone.number), static_cast<uint32_t>(words[2])};
+  const Entries grouped =
+      words[3] == kSealed ? Entries(words_of(entries)) : deal(draft_of(entries, words[3]), zone.depth());
+  if (courier_ != nullptr) return courier_->post(origin, grouped, words[4] != 0);
+  Letter letter;
+  add_piece(letter, origin, {}, grouped);
+  mailbox_.receive(std::move(letter));
+  return {};
+}
+
+// The label is a claim, the first piece to take, and what to do with repeats. Gives the first piece that it has
+// not taken and a block, or else -1.
+Value Service::collect(Value label) {
+  const std::span<const Word> words = words_of(label);
+  const Claim claim = claim_of(words);
+  const auto answer = [&](int64_t next, Value block) {
+    return make_constructor(heap_, Header::make(Kind::Constructor, 0, 2), {Value::small_word(next), block});
+  };
+  const Mailbox::Pieces all = mailbox_.find(claim);
+  if (!all) return answer(-1, refuse(heap_, Refusal::kNotHere));
+  Views pieces;
+  size_t next = words[3];
+  for (size_t weight = 0; next < all->size(); ++next) {
+    const Entries piece = (*all)[next].entries.within(claim.stretch);
+    if (weight > 0 && weight + piece.weight() > kMaxBlockWeight) break;
+    weight += piece.weight();
+    if (!piece.empty()) pieces.push_back(piece);
+  }
+  return answer(static_cast<int64_t>(next), make_block(heap_, unite(pieces, repeats_of(words[4]))));
+}
+
+}  // namespace lazuli::table

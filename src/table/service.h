@@ -1,0 +1,43 @@
+// The primitives of tables, for one job on one node. base/primitives.def lists them. Thread-safe, under
+// heap::Heap::Access.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/primitive.h"
+#include "base/switch.h"
+#include "heap/heap.h"
+#include "table/courier.h"
+#include "table/mailbox.h"
+
+namespace lazuli::table {
+
+// Without it every piece is taken from its source's thunk, as after a loss.
+inline Switch kMail{"table-mail", true};
+
+class Service {
+ public:
+  // `seed` must differ between the nodes and the runs of a job.
+  Service(heap::Heap& heap, uint64_t seed);
+
+  static constexpr bool serves(Primitive primitive) {
+    return primitive >= Primitive::BlockSort && primitive <= Primitive::MailCollect;
+  }
+  uint64_t call(Primitive primitive, uint64_t a, uint64_t b);
+
+  // Not while any task runs. Without one, all shards are here.
+  void set_courier(Courier* courier) { courier_ = courier; }
+  Mailbox& mailbox() { return mailbox_; }
+
+ private:
+  Value post(Value entries, Value label);
+  Value collect(Value label);
+
+  heap::Heap& heap_;
+  Mailbox mailbox_;
+  Courier* courier_ = nullptr;
+  std::atomic<uint64_t> next_exchange_;
+};
+
+}  // namespace lazuli::table
