@@ -22,7 +22,7 @@ import qualified Data.Set as Set
 import Lazuli.Array
 import Lazuli.ByteString
 import Lazuli.Flat
-import Lazuli.Ix (Ix (..))
+import Lazuli.Ix (Ix (rangeSize))
 import Lazuli.Narrow
 import Lazuli.Prim
 import Lazuli.Real (Ratio (..))

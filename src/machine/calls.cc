@@ -220,6 +220,8 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
     case number(Primitive::FileChunk):
       return read_input(self, a);
     default:
+      if (table::Service::serves(static_cast<Primitive>(call)))
+        return tables_.call(static_cast<Primitive>(call), a, b);
       if (self.goals != nullptr && puts_off(self, static_cast<Primitive>(call), a, b))
         return self.stop(Outcome::Kind::Yielded, self.task->allocation.operand);
       try {

@@ -39,6 +39,7 @@
 #include "machine/task.h"
 #include "machine/task_table.h"
 #include "machine/watches.h"
+#include "table/service.h"
 
 namespace lazuli::machine {
 
@@ -72,6 +73,7 @@ class Machine : private heap::Roots {
   heap::Heap& heap() { return heap_; }
   Board& board() { return board_; }
   Cells& cells() { return cells_; }
+  table::Service& tables() { return tables_; }
   [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
   SparkPool& sparks() { return self().sparks; }
   SparkPool& sparks(size_t evaluator) { return evaluators_[evaluator]->sparks; }
@@ -235,6 +237,7 @@ class Machine : private heap::Roots {
   Interceptor* interceptor_ = nullptr;
   Interceptor::Codes intercepted_{};
   heap::Heap heap_;
+  table::Service tables_{heap_, options_.board.seed.value_or(0)};
   std::vector<std::unique_ptr<Evaluator>> evaluators_;
   PrivateThunks private_thunks_{heap_};
   TaskTable tasks_;

@@ -1,7 +1,7 @@
 // What tables ask of the other nodes of a job. All of it only saves time.
 //
-// Any evaluator may call, from inside a run. A result is what the task enters before it goes on: an immediate,
-// or a Remote of kWaitSubkind, which has no pointers and may be resolved to Value{} at any time.
+// Any evaluator may call, from inside a run. A result is what the task enters before it goes on: an
+// immediate, or a Remote of kWaitSubkind, which has no pointers and may be resolved to Value{} at any time.
 #pragma once
 
 #include <cstdint>

@@ -32,7 +32,8 @@ Entries Entries::checked(std::span<const Word> block) {
   require(fixed_words <= block.size());
   const Entries entries(block);
   require(entries.start(0) == 0 && entries.start(entries.size()) == block.size() - fixed_words);
-  for (size_t i = 0; i < (entries.index_ == nullptr ? std::min<size_t>(entries.size(), 1) : entries.size()); ++i)
+  for (size_t i = 0; i < (entries.index_ == nullptr ? std::min<size_t>(entries.size(), 1) : entries.size());
+       ++i)
     require(entries.start(i) + entries[i].tail.key_size <= entries.start(i + 1) &&
             entries.start(i + 1) <= entries.start(entries.size()));
   return entries;
@@ -80,7 +81,9 @@ BlockWriter::BlockWriter(std::span<const Entry> entries)
   if (!are_alike) shape_ = kIndexed;
 }
 
-size_t BlockWriter::words() const { return block_words(hashes_.size() + entries_.size(), shape_, tail_words_); }
+size_t BlockWriter::words() const {
+  return block_words(hashes_.size() + entries_.size(), shape_, tail_words_);
+}
 
 void BlockWriter::write(Word* block) const {
   bool has_repeats = std::ranges::adjacent_find(hashes_) != hashes_.end();

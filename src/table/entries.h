@@ -81,8 +81,9 @@ class Entries {
   [[nodiscard]] bool are_bare() const { return empty() || (index_ == nullptr && shape_ == 0); }
   [[nodiscard]] Entry operator[](size_t i) const {
     const Word key_size = index_ == nullptr ? shape_ : index_[i];
-    return {hashes_[i],
-            {tails_ + start(i), static_cast<uint32_t>(key_size), static_cast<uint32_t>(start(i + 1) - start(i))}};
+    return {
+        hashes_[i],
+        {tails_ + start(i), static_cast<uint32_t>(key_size), static_cast<uint32_t>(start(i + 1) - start(i))}};
   }
   // The words of the hashes and the tails.
   [[nodiscard]] size_t weight() const { return size() + start(size()) - start(0); }

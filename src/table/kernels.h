@@ -1,5 +1,5 @@
-// The loops over entries that call none of the program's functions. Each call handles about one block's worth,
-// and keeps nothing, so the library passes a safe point between any two.
+// The loops over entries that call none of the program's functions. Each call handles about one block's
+// worth, and keeps nothing, so the library passes a safe point between any two.
 //
 // A result lies in the calling thread's scratch space, and in the inputs, until that thread's next call.
 #pragma once

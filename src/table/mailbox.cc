@@ -32,7 +32,8 @@ void Mailbox::receive(Letter letter) {
     if (std::ranges::count(closed_, piece[0]) > 0) continue;
     Box& box = boxes_[piece[0]];
     Tray& tray = box.trays[{piece[2], piece[3]}];
-    if (tray.complete || !tray.arrived.try_emplace(piece[1], Piece{piece[1], shared, entries}).second) continue;
+    if (tray.complete || !tray.arrived.try_emplace(piece[1], Piece{piece[1], shared, entries}).second)
+      continue;
     box.last_use = ++uses_;
     box.bytes += piece.size_bytes() + sizeof(Piece);
     bytes_ += piece.size_bytes() + sizeof(Piece);
@@ -47,7 +48,8 @@ Mailbox::Tray* Mailbox::fullest_tray(const Claim& claim) {
   box->second.last_use = ++uses_;
   Tray* fullest = nullptr;
   for (auto& [stretch, tray] : box->second.trays)
-    if (stretch.covers(claim.stretch) && (fullest == nullptr || tray.size() > fullest->size())) fullest = &tray;
+    if (stretch.covers(claim.stretch) && (fullest == nullptr || tray.size() > fullest->size()))
+      fullest = &tray;
   return fullest;
 }
 

@@ -2,8 +2,8 @@
 // taken from its source's thunk. Thread-safe.
 //
 // An exchange is one round in which every source shard sends entries to every target shard. A source posts
-// numbered blocks. Each is cut into a piece for every stretch of hashes that a node owns, even an empty one, so
-// a stretch is complete once it has as many pieces as there were blocks. A letter is a series of pieces:
+// numbered blocks. Each is cut into a piece for every stretch of hashes that a node owns, even an empty one,
+// so a stretch is complete once it has as many pieces as there were blocks. A letter is a series of pieces:
 //
 //   exchange | source << 32 | block | first hash | last hash | words | the piece, as a block
 #pragma once

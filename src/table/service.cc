@@ -71,6 +71,9 @@ Value unite_blocks(heap::Heap& heap, Value blocks, Zone zone, Repeats repeats) {
     weight += piece.weight();
     extent = {std::min(extent.first, piece.hashes().front()), std::max(extent.last, piece.hashes().back())};
   }
+  if (weight <= kMaxBlockWeight && views->size() == 1 && weight == views->front().weight() &&
+      repeats == Repeats::kKeep)
+    return follow(blocks.pointer(0));
   if (weight > kMaxBlockWeight && extent.first != extent.last && zone.depth() < Zone::kMaxDepth)
     return refuse(heap, Refusal::kTooHeavy);
   return make_block(heap, unite(pieces, repeats));
@@ -136,8 +139,8 @@ Value Service::post(Value entries, Value label) {
   return {};
 }
 
-// The label is a claim, the first piece to take, and what to do with repeats. Gives the first piece that it has
-// not taken and a block, or else -1.
+// The label is a claim, the first piece to take, and what to do with repeats. Gives the first piece that it
+// has not taken and a block, or else -1.
 Value Service::collect(Value label) {
   const std::span<const Word> words = words_of(label);
   const Claim claim = claim_of(words);

@@ -31,7 +31,7 @@ inline bool is_same_key(const Entry& a, const Entry& b) {
 // Moves the items to `out`, in the order of one digit. `counts` has how many there are of each.
 template <typename Item, typename Digit>
 void scatter(std::span<const Item> items, Item* out, std::span<uint32_t> counts, Digit digit) {
-  for (uint32_t start = 0; uint32_t & count : counts) start += std::exchange(count, start);
+  for (uint32_t start = 0; uint32_t& count : counts) start += std::exchange(count, start);
   for (const Item& item : items) out[counts[digit(item)]++] = item;
 }
 

@@ -19,6 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 FILES = sorted((Path(__file__).resolve().parent / "verdicts").glob("*.txt"))
+FOR_GHC = Path(__file__).resolve().parents[2] / "ghc"
 # What Lazuli always has on.
 GHC_EXTENSIONS = """FunctionalDependencies FlexibleContexts FlexibleInstances UndecidableInstances InstanceSigs
     KindSignatures StandaloneDeriving DerivingVia DeriveTraversable DeriveGeneric""".split()
@@ -58,7 +59,7 @@ def verdict_of_output(output: str) -> str:
 def ask_ghc(case: Case) -> str:
     with tempfile.TemporaryDirectory() as folder:
         main = str(case.write(Path(folder)))
-        options = ["-v0", "-w", f"-i{folder}", *(f"-X{name}" for name in GHC_EXTENSIONS)]
+        options = ["-v0", "-w", f"-i{folder}:{FOR_GHC}", *(f"-X{name}" for name in GHC_EXTENSIONS)]
         if subprocess.run(["ghc", "-fno-code", *options, main], capture_output=True).returncode != 0:
             return "refuses"
         run = subprocess.run(["timeout", "10", "runghc", *options, main], input="", capture_output=True, text=True)

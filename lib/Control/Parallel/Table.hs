@@ -1,0 +1,206 @@
+{-# LANGUAGE BangPatterns #-}
+{-# LANGUAGE ScopedTypeVariables #-}
+
+-- | Finite maps and breadth-first search over every thread and node, with one answer whatever the timing.
+--
+-- docs/tables.md has their meaning. The loops that call a program's functions are inlined here, and all else is shared.
+module Control.Parallel.Table
+  ( Key, Table
+    -- * Making
+  , empty, fromList, fromListWith
+    -- * Changing
+  , regroup, mapWithKey, filterWithKey, unionWith, intersectionWith, difference
+    -- * Reading
+  , size, lookup, member, toList, keys, elems, reduce
+    -- * Searching
+  , levels, shortestPath
+  ) where
+
+import Control.DeepSeq (NFData (..))
+import Control.Parallel (pseq)
+import Data.List (foldl')
+import Data.Maybe (isJust)
+import Lazuli.Flat (Draft)
+import Lazuli.Key
+import Lazuli.Prim (Box (..))
+import Lazuli.Table.Block
+import Lazuli.Table.Levels
+import Lazuli.Table.Rounds
+import Lazuli.Table.Trie
+import Prelude hiding (lookup)
+
+instance NFData (Table k v) where
+  rnf !_ = ()
+
+instance (Key k, Key v, Show k, Show v) => Show (Table k v) where
+  showsPrec precedence table = showParen (precedence > 10) (showString "fromList " . shows (toList table))
+
+empty :: Table k v
+empty = Table 0 Empty
+
+-- | A key's last value counts.
+fromList :: (Key k, Key v) => [(k, v)] -> Table k v
+{-# INLINE fromList #-}
+fromList pairs = fromListWith const pairs
+
+fromListWith :: forall k v. (Key k, Key v) => (v -> v -> v) -> [(k, v)] -> Table k v
+{-# INLINE fromListWith #-}
+fromListWith combine pairs = Table 0 (gather (Combine (combineRepeats (undefined :: k) combine)) 0 pairs)
+
+gather :: forall k v. (Key k, Key v) => Tidy -> Int -> [(k, v)] -> Trie
+{-# INLINE gather #-}
+gather tidy expected pairs = build tidy rootZone layout write expected pairs
+  where
+    layout = layoutOf (undefined :: k) (undefined :: v)
+    write (k, v) draft = let !keyed = putKey layout k draft in putValue layout v keyed
+
+build :: Tidy -> Zone -> Layout -> (a -> Draft -> Draft) -> Int -> [a] -> Trie
+{-# INLINE build #-}
+build tidy zone layout write expected items = settle tidy zone (pour write add add emptyPile expected items)
+  where
+    add = pileDraft tidy zone layout
+
+entries :: (Block -> Int -> a) -> [Span] -> [a]
+{-# INLINE entries #-}
+entries entry part = [entry block i | Span block from to <- part, i <- [from .. to - 1]]
+
+apply :: (Key k, Key v) => (k -> v -> a) -> Block -> Int -> a
+{-# INLINE apply #-}
+apply f block i = let !k = keyAt block i; !v = valueAt block i in f k v
+
+regroup :: forall k v j w. (Key k, Key v, Key j, Key w) => (w -> w -> w) -> (k -> v -> [(j, w)]) -> Table k v -> Table j w
+{-# INLINE regroup #-}
+regroup combine f table = exchange tidy (\part -> gather tidy (4 * entriesIn part) (concat (entries (apply f) part))) table
+  where
+    tidy = Combine (combineRepeats (undefined :: j) combine)
+
+exchange :: Tidy -> ([Span] -> Trie) -> Table k v -> Table j w
+{-# NOINLINE exchange #-}
+exchange tidy outboxOf table = withTicket sourceDepth $ \ticket ->
+  let sent = overSpans ticket sourceDepth table (Sent 0 Empty) (\zone part -> postTrie ticket zone $! outboxOf part)
+      total = sum [count outbox | Sent _ outbox <- sent]
+      isAllHere = null [() | Sent _ (Away _ _) <- sent]
+      !depth = max (depthFor total) (if isAllHere then 0 else sourceDepth)
+      !inbox = inboxOf (if depth == 0 then noTicket else ticket) sent
+   in assemble depth (overZones noTicket depth (\zone -> Box (stow (receive tidy inbox zone))))
+  where
+    sourceDepth = workDepth table
+
+-- | Keeps every key in its zone.
+inPlace :: (Zone -> [Span] -> Trie) -> Table k v -> Table k w
+{-# NOINLINE inPlace #-}
+inPlace work table = assemble depth (overSpans noTicket depth table Empty (\zone part -> stow (work zone part)))
+  where
+    depth = workDepth table
+
+mapWithKey :: forall k v w. (Key k, Key v, Key w) => (k -> v -> w) -> Table k v -> Table k w
+{-# INLINE mapWithKey #-}
+mapWithKey f table = inPlace (\zone part -> build KeepAll zone layout write (3 * entriesIn part) (entries (,) part)) table
+  where
+    layout = layoutOf (undefined :: k) (undefined :: w)
+    write (block, i) draft = let !keyed = copyKey layout block i draft in putValue layout (apply f block i) keyed
+
+filterWithKey :: forall k v. (Key k, Key v) => (k -> v -> Bool) -> Table k v -> Table k v
+{-# INLINE filterWithKey #-}
+filterWithKey keep table = inPlace (\zone part -> build KeepAll zone layout write (entriesIn part) (entries (,) part)) table
+  where
+    layout = layoutOf (undefined :: k) (undefined :: v)
+    write (block, i) draft
+      | apply keep block i = let !keyed = copyKey layout block i draft in copyValue layout block i keyed
+      | otherwise = draft
+
+-- | Works on two tables zone by zone, where the test says of their counts that there may be a result.
+zipped :: (Bool -> Bool -> Bool) -> (Zone -> Trie -> Trie -> Trie) -> Table k a -> Table k b -> Table k c
+{-# NOINLINE zipped #-}
+zipped mayHaveAny work left right = left `pseq` right `pseq` assemble depth (overZones noTicket depth task)
+  where
+    depth = max (workDepth left) (workDepth right)
+    task zone = case (viewOf zone left, viewOf zone right) of
+      (a@(View _ first), b@(View _ second))
+        | mayHaveAny (count first > 0) (count second > 0) -> Box (stow (work zone (open zone a) (open zone b)))
+        | otherwise -> Box Empty
+
+unionWith :: forall k v. (Key k, Key v) => (v -> v -> v) -> Table k v -> Table k v -> Table k v
+{-# INLINE unionWith #-}
+unionWith combine left right = zipped (||) (\zone a b -> unite tidy zone [b, a]) left right
+  where
+    tidy = Combine (combineRepeats (undefined :: k) combine)
+
+intersectionWith :: forall k a b c. (Key k, Key a, Key b, Key c) => (a -> b -> c) -> Table k a -> Table k b -> Table k c
+{-# INLINE intersectionWith #-}
+intersectionWith combine left right = zipped (&&) (\zone a b -> unite (Rewrite matches) zone [a, b]) left right
+  where
+    layout = layoutOf (undefined :: k) (undefined :: c)
+    matches !block = let !blank = begin (countOf block) in go 1 blank
+      where
+        go !i !draft
+          | i >= countOf block = sortDraft Keep layout draft
+          | isSameKey block (i - 1) block i =
+              let !a = valueAt block (i - 1)
+                  !b = valueAt block i
+                  !keyed = copyKey layout block i draft
+                  !done = putValue layout (combine a b) keyed
+               in go (i + 2) done
+          | otherwise = go (i + 1) draft
+
+difference :: Key k => Table k a -> Table k b -> Table k a
+difference left right = zipped const (\zone a b -> without zone (unite KeepAll zone [a]) [b]) left right
+
+size :: Table k v -> Int
+size (Table _ trie) = count trie
+
+place :: Key k => k -> Table k v -> Maybe (Block, Int)
+place k (Table _ trie) = do
+  let !key = single k
+  block <- blockFor (hashAt key 0) trie
+  (,) block <$> indexOf key block
+
+lookup :: (Key k, Key v) => k -> Table k v -> Maybe v
+lookup k table = place k table >>= \(block, i) -> Just $! valueAt block i
+
+member :: Key k => k -> Table k v -> Bool
+member k table = isJust (place k table)
+
+-- | In the order of a fixed hash.
+toList :: (Key k, Key v) => Table k v -> [(k, v)]
+{-# INLINE toList #-}
+toList (Table _ trie) = entries (apply (,)) (spans rootZone trie)
+
+keys :: (Key k, Key v) => Table k v -> [k]
+{-# INLINE keys #-}
+keys (Table _ trie) = entries keyAt (spans rootZone trie)
+
+elems :: (Key k, Key v) => Table k v -> [v]
+{-# INLINE elems #-}
+elems (Table _ trie) = entries valueAt (spans rootZone trie)
+
+reduce :: (Key k, Key v) => (a -> a -> a) -> a -> (k -> v -> a) -> Table k v -> a
+{-# INLINE reduce #-}
+reduce combine zero f table = total combine zero (\(Span block from to) -> halve combine (apply f block) from to) table
+
+total :: (a -> a -> a) -> a -> (Span -> a) -> Table k v -> a
+{-# NOINLINE total #-}
+total combine zero ofSpan table = maybe zero (combine zero) (balanced [x | Just x <- results])
+  where
+    results = overSpans noTicket (workDepth table) table Nothing (\_ part -> balanced (map ofSpan part))
+    balanced [] = Nothing
+    balanced [x] = Just $! x
+    balanced xs = balanced (pairs xs)
+    pairs (a : b : rest) = (a `pseq` b `pseq` combine a b) : pairs rest
+    pairs rest = rest
+
+-- | From a start to a goal, both included. It keeps the levels, and goes back through them for the path.
+shortestPath :: Key s => (s -> [s]) -> (s -> Bool) -> [s] -> Maybe [s]
+{-# INLINE shortestPath #-}
+shortestPath next isGoal starts = go [] (levels next starts)
+  where
+    go _ [] = Nothing
+    go before (level : rest) = case keys (filterWithKey (\s () -> isGoal s) level) of
+      !goal : _ -> Just $! foldl' back [goal] before
+      [] -> go (level : before) rest
+    back path level = case concat (overSpans noTicket (workDepth level) level [] (\_ -> parentOf (head path))) of
+      parent : _ -> parent : path
+      [] -> error "shortestPath: a state has no parent"
+    parentOf child part = foldr (\ !s later -> if any isChild (next s) then [s] else later) [] (entries keyAt part)
+      where
+        isChild = sameFlat child

@@ -1,0 +1,309 @@
+{-# LANGUAGE BangPatterns #-}
+{-# LANGUAGE ScopedTypeVariables #-}
+
+-- | Blocks of entries, whose layout is in src/table/entries.h, and the drafts that they are made from.
+--
+-- A draft's second word says where its current entry starts, and its entries follow in one of the layouts of
+-- src/table/kernels.h. The rules of Lazuli.Flat hold for it.
+module Lazuli.Table.Block
+  ( Block, Span (..), Zone, Repeats (..), Layout, entriesIn, rootZone, zoneOf, depthOf
+  , maxWeight, countOf, weightOf, hasRepeats, hashAt, keyAt, valueAt, isSameKey, spanIn, indexOf
+  , layoutOf, begin, isFull, restart, putKey, copyKey, putValue, copyValue
+  , sortDraft, single, uniteBlocks, subtractBlocks, combineRepeats, halve, itemsOf
+  ) where
+
+import Control.Parallel (pseq)
+import Lazuli.Flat
+import Lazuli.Key
+import Lazuli.Prim
+
+foreign import prim "BlockSort" blockSort :: Bytes -> Int -> Bytes
+foreign import prim "BlockUnite" blockUnite :: Items Bytes -> Int -> Bytes
+foreign import prim "BlockSubtract" blockSubtract :: Items Bytes -> Bytes
+
+type Block = Bytes
+
+-- | The entries of a block from one index up to another.
+data Span = Span !Block !Int !Int
+
+entriesIn :: [Span] -> Int
+entriesIn part = sum [to - from | Span _ from to <- part]
+
+-- | The hashes that begin with some bits: a 1, and then those bits. Zone z divides into 2z and 2z + 1.
+type Zone = Int
+
+rootZone :: Zone
+rootZone = 1
+
+zoneOf :: Int -> Int -> Zone
+zoneOf depth shard = shiftLeft 1 depth + shard
+
+depthOf :: Zone -> Int
+depthOf zone = 63 - leadingZeros zone
+
+-- | Of a key.
+data Repeats = Keep | Drop
+  deriving (Enum)
+
+-- | table::kMaxBlockWeight.
+maxWeight :: Int
+maxWeight = 65536
+
+countOf :: Block -> Int
+{-# INLINE countOf #-}
+countOf block = index64 block 0
+
+-- | The words of its hashes and tails.
+weightOf :: Block -> Int
+weightOf block = shiftRight (bytesLength block) 3 - 4 - if index64 block 1 < 0 then countOf block + 1 else 0
+
+-- | Of a hash.
+hasRepeats :: Block -> Bool
+hasRepeats block = index64 block 2 /= 0
+
+hashAt :: Block -> Int -> Int
+{-# INLINE hashAt #-}
+hashAt block i = index64 block (3 + i)
+
+-- | Passes on the words at which an entry's tail starts, its value starts, and both end.
+withTail :: Block -> Int -> (Int -> Int -> Int -> a) -> a
+{-# INLINE withTail #-}
+withTail block i continue = continue start (start + lowBits 32 sizes) end
+  where
+    !count = countOf block
+    !shape = index64 block 1
+    !sizes = if shape < 0 then index64 block (3 + count + i) else shape
+    !start = if shape < 0 then 4 + 2 * count + shiftRight sizes 32 else 3 + count + i * shiftRight shape 32
+    !end = if shape < 0 then 4 + 2 * count + shiftRight (index64 block (4 + count + i)) 32 else start + shiftRight shape 32
+
+-- | See Note [The hash].
+keyAt :: forall k. Key k => Block -> Int -> k
+{-# INLINE keyAt #-}
+keyAt block i = case form (undefined :: k) of
+  OneWord -> fromWord $! unmix (hashAt block i)
+  _ -> getWhole (keyWords block i) 0
+
+keyWords :: Block -> Int -> Bytes
+{-# NOINLINE keyWords #-}
+keyWords !block !i = withTail block i $ \from to _ ->
+  let !empty = newBytes (8 * (to - from + 2))
+      !begun = write64 empty 0 (xorInt (unmix (hashAt block i)) (hashOfRest block from to))
+   in copyWords block from to 1 begun
+
+copyWords :: Bytes -> Int -> Int -> Int -> Bytes -> Bytes
+copyWords !source !from !to !at !target
+  | from == to = target
+  | otherwise = let !more = write64 target at (index64 source from) in copyWords source (from + 1) to (at + 1) more
+
+valueAt :: Key v => Block -> Int -> v
+{-# INLINE valueAt #-}
+valueAt block i = withTail block i (\_ at _ -> getWhole block at)
+
+isSameKey :: Block -> Int -> Block -> Int -> Bool
+{-# INLINE isSameKey #-}
+isSameKey a i b j = hashAt a i == hashAt b j && (index64 a 1 == shiftLeft 1 32 && index64 b 1 == shiftLeft 1 32 || haveSameRest a i b j)
+
+haveSameRest :: Block -> Int -> Block -> Int -> Bool
+haveSameRest a i b j = withTail a i $ \from to _ -> withTail b j $ \start end _ ->
+  to - from == end - start && all (\at -> index64 a at == index64 b (start + at - from)) [from .. to - 1]
+
+-- | The first entry whose hash is no less.
+search :: Block -> Int -> Int
+search !block !hash = go 0 (countOf block)
+  where
+    go !low !high
+      | low == high = low
+      | ltUnsigned (hashAt block middle) hash = go (middle + 1) high
+      | otherwise = go low middle
+      where
+        middle = shiftRight (low + high) 1
+
+spanIn :: Zone -> Block -> Span
+spanIn zone block = Span block (search block (firstOf zone)) (if end == 0 then countOf block else search block end)
+  where
+    firstOf z = shiftLeft (2 * z) (63 - depthOf zone)
+    end = firstOf (zone + 1)
+
+-- | Where the second block has the key of the first, which has one entry.
+indexOf :: Block -> Block -> Maybe Int
+indexOf key block = go (search block (hashAt key 0))
+  where
+    go !i
+      | i == countOf block || hashAt block i /= hashAt key 0 = Nothing
+      | haveSameRest key 0 block i = Just i
+      | otherwise = go (i + 1)
+
+-- | The number of a table::Layout.
+type Layout = Int
+
+-- | The arguments are not evaluated.
+layoutOf :: (Key k, Key v) => k -> v -> Layout
+{-# INLINE layoutOf #-}
+layoutOf k v = case form k of
+  OneWord -> case form v of
+    NoBits -> 0
+    OneWord -> 1
+    SomeBits -> sized
+  _ -> sized
+
+sized :: Layout
+sized = 2
+
+-- | A draft with room for about so many words.
+begin :: Int -> Draft
+{-# INLINE begin #-}
+begin expected = newDraft 2 (8 + min maxWeight expected)
+
+-- | Whether it has about a block's weight.
+isFull :: Draft -> Bool
+{-# INLINE isFull #-}
+isFull draft = position draft >= 64 * maxWeight
+
+-- | Empties the draft once the first argument, which reads it, has been evaluated.
+restart :: a -> Draft -> Draft
+{-# NOINLINE restart #-}
+restart reader draft = reader `pseq` seek 2 draft
+
+-- | At the start of a word.
+append :: Int -> Draft -> Draft
+{-# INLINE append #-}
+append !word !draft =
+  let !at = shiftRight (position draft) 6
+      !roomy = reserve at draft
+      !written = write64 roomy at word
+   in write64 written 0 (64 * (at + 1))
+
+-- | Starts an entry. 'putValue' or 'copyValue' must follow.
+putKey :: Key k => Layout -> k -> Draft -> Draft
+{-# INLINE putKey #-}
+putKey layout k !draft
+  | layout /= sized = append (mix (toWord k)) draft
+  | otherwise = let !begun = beginSized draft; !keyed = putWhole k begun in endKey keyed
+
+beginSized :: Draft -> Draft
+{-# INLINE beginSized #-}
+beginSized !draft = let !at = shiftRight (position draft) 6; !marked = write64 draft 1 at in seek (at + 1) marked
+
+endKey :: Draft -> Draft
+endKey !draft =
+  let !first = index64 draft 1 + 1
+      !end = max (first + 1) (wordsUpTo (position draft))
+      !hashed = write64 draft first (mix (xorInt (index64 draft first) (hashOfRest draft (first + 1) end)))
+      !measured = write64 hashed (first - 1) (end - first - 1)
+   in seek end measured
+
+copyKey :: Layout -> Block -> Int -> Draft -> Draft
+{-# INLINE copyKey #-}
+copyKey layout block i !draft = if layout /= sized then append (hashAt block i) draft else copySizedKey block i draft
+
+copySizedKey :: Block -> Int -> Draft -> Draft
+copySizedKey !block !i !draft = withTail block i $ \from to _ ->
+  let !at = shiftRight (position draft) 6
+      !marked = write64 draft 1 at
+      !measured = append (to - from) marked
+      !hashed = append (hashAt block i) measured
+   in appendWords block from to hashed
+
+appendWords :: Block -> Int -> Int -> Draft -> Draft
+appendWords !block !from !to !draft =
+  let !at = shiftRight (position draft) 6
+      !roomy = seek (at + to - from) draft
+   in copyWords block from to at roomy
+
+putValue :: Key v => Layout -> v -> Draft -> Draft
+{-# INLINE putValue #-}
+putValue layout v !draft = case layout of
+  0 -> put v draft
+  1 -> append (toWord v) draft
+  _ -> let !written = putWhole v draft in endValue written
+
+endValue :: Draft -> Draft
+endValue !draft =
+  let !start = index64 draft 1
+      !end = wordsUpTo (position draft)
+      !measured = write64 draft start (index64 draft start + shiftLeft (end - start - 2) 32)
+   in write64 measured 0 (64 * end)
+
+copyValue :: Layout -> Block -> Int -> Draft -> Draft
+{-# INLINE copyValue #-}
+copyValue layout block i !draft = case layout of
+  0 -> draft
+  1 -> append (index64 block (3 + countOf block + i)) draft
+  _ -> withTail block i (\_ from to -> let !written = appendWords block from to draft in endValue written)
+
+sortDraft :: Repeats -> Layout -> Draft -> Block
+{-# INLINE sortDraft #-}
+sortDraft repeats layout draft = blockSort draft (2 * layout + fromEnum repeats)
+
+-- | A block of just this key.
+single :: Key k => k -> Block
+single k =
+  let !empty = begin 8
+      !keyed = putKey sized k empty
+      !full = endValue keyed
+   in sortDraft Keep sized full
+
+-- | Does not evaluate the elements.
+itemsOf :: [a] -> Items a
+{-# NOINLINE itemsOf #-}
+itemsOf xs = let !empty = newItems (length xs) (coerce ()) in go 0 xs empty
+  where
+    go !_ [] !items = items
+    go i (x : rest) items = let !more = writeItem items i x in go (i + 1) rest more
+
+-- | A kernel gives no bytes if a block has left the node since it was entered.
+withBlocks :: (Items Block -> Int -> Bytes) -> Int -> [Block] -> Bytes
+{-# INLINE withBlocks #-}
+withBlocks kernel argument blocks = go 0
+  where
+    go !tries =
+      let !items = entered tries blocks; !result = kernel items argument
+       in if bytesLength result == 0 then go (tries + 1) else result
+
+-- | The result depends on the number, so that each try enters them again.
+entered :: Int -> [Block] -> Items Block
+{-# NOINLINE entered #-}
+entered tries blocks = go tries blocks
+  where
+    go !total (block : rest) = go (total + bytesLength block) rest
+    go total [] = itemsOf (if total < 0 then [] else blocks)
+
+-- | Their entries in a zone, in order. Those of one key are in the order of the blocks. Nothing if the zone must be divided.
+uniteBlocks :: Repeats -> Zone -> [Block] -> Maybe Block
+uniteBlocks repeats zone blocks = case withBlocks blockUnite (2 * zone + fromEnum repeats) blocks of
+  result -> if bytesLength result == 1 then Nothing else Just result
+
+subtractBlocks :: Block -> [Block] -> Block
+subtractBlocks block [] = block
+subtractBlocks block others = withBlocks (\items _ -> blockSubtract items) 0 (block : others)
+
+-- | Combines what lies from one index up to another, which is greater, as a balanced tree.
+halve :: (a -> a -> a) -> (Int -> a) -> Int -> Int -> a
+{-# INLINE halve #-}
+halve combine item = go
+  where
+    go !from !to
+      | to - from == 1 = item from
+      | otherwise =
+          let !middle = shiftRight (from + to) 1; !earlier = go from middle; !later = go middle to in combine earlier later
+
+-- | Leaves one entry for each key, of the type of the first argument. The function takes a later value first. Each
+-- result is rebuilt, which takes time in step with its size, so values that can grow are combined in a balanced tree.
+combineRepeats :: forall k v. (Key k, Key v) => k -> (v -> v -> v) -> Block -> Block
+{-# INLINE combineRepeats #-}
+combineRepeats key combine = \ !block ->
+  let layout = layoutOf key (undefined :: v)
+      endOf !from !i = if i < countOf block && isSameKey block from block i then endOf from (i + 1) else i
+      fold !total !i !to = if i == to then total else let !v = valueAt block i in fold (rebuilt (combine v total)) (i + 1) to
+      combined from to = case form (undefined :: v) of
+        SomeBits -> halve (\earlier later -> rebuilt (combine later earlier)) (valueAt block) from to
+        _ -> fold (valueAt block from) (from + 1) to
+      go !from !draft
+        | from == countOf block = sortDraft Keep layout draft
+        | otherwise =
+            let !to = endOf from (from + 1)
+                !keyed = copyKey layout block from draft
+                !done = if to == from + 1 then copyValue layout block from keyed else putValue layout (combined from to) keyed
+             in go to done
+      !empty = begin (shiftRight (weightOf block) 2)
+   in go 0 empty

@@ -1,0 +1,93 @@
+{-# LANGUAGE BangPatterns #-}
+{-# LANGUAGE ScopedTypeVariables #-}
+
+-- | Breadth-first search. Each shard keeps the states that it has seen as a few tries, each under half the size of the next.
+module Lazuli.Table.Levels (levels) where
+
+import Lazuli.Flat (Draft)
+import Lazuli.Key
+import Lazuli.Prim
+import Lazuli.Table.Block
+import Lazuli.Table.Rounds
+import Lazuli.Table.Trie
+
+-- | Where the successors of some states have gone so far.
+data Outlet = Posted !Int | Piled !Pile
+
+-- | Writes the successors of some states. The function takes each draft, and is told whether that is the last.
+type Expander = (Bool -> Outlet -> Draft -> Outlet) -> Outlet -> [Span] -> Outlet
+
+levels :: forall s. Key s => (s -> [s]) -> [s] -> [Table s ()]
+{-# INLINE levels #-}
+levels next starts = search layout expand first
+  where
+    layout = layoutOf (undefined :: s) ()
+    {-# INLINE write #-}
+    write :: s -> Draft -> Draft
+    write s draft = let !keyed = putKey layout s draft in putValue layout () keyed
+    add = pileDraft KeepOne rootZone layout
+    first = settle KeepOne rootZone (pour write add add emptyPile 0 starts)
+    expand flush outlet part =
+      pour write (flush False) (flush True) outlet (6 * entriesIn part)
+        [t | Span block from to <- part, i <- [from .. to - 1], let !s = keyAt block i, t <- next s, differs s t]
+    differs :: s -> s -> Bool
+    differs s t = case form s of
+      OneWord -> toWord s /= toWord t
+      _ -> True
+
+-- | The depth of the shards, the count of states, and each shard's tries, smallest first.
+data Seen = Seen !Int !Int !(Items (Far [Trie]))
+
+-- | A shard's new states, and all that it has seen.
+data Absorbed = Absorbed !Trie !(Far [Trie])
+
+search :: Layout -> Expander -> Trie -> [Table s ()]
+{-# NOINLINE search #-}
+search layout expand !first = let !box = far [first] in go (Seen 0 (count first) (itemsOf [box])) (Table 0 first)
+  where
+    go seen level@(Table _ trie)
+      | count trie == 0 = []
+      | otherwise = level : case step layout expand seen level of (more, fresh) -> go more fresh
+
+step :: Layout -> Expander -> Seen -> Table s () -> (Seen, Table s ())
+step layout expand (Seen old total shards) level = withTicket sourceDepth $ \ticket ->
+  let sent = overSpans ticket sourceDepth level (Sent 0 Empty) (source layout expand ticket)
+      !inbox = inboxOf ticket sent
+      !depth = if sourceDepth > 0 then sourceDepth else depthFor (sum [count outbox | Sent _ outbox <- sent] `quot` 8)
+      target zone = case indexItem shards (shiftRight zone (depth - old) - zoneOf old 0) of
+        Box box -> Box (absorb inbox old box zone)
+      !results = overZones noTicket depth target
+      !fresh@(Table _ trie) = assemble depth [new | Absorbed new _ <- results]
+      !seen = Seen depth (total + count trie) (itemsOf [box | Absorbed _ box <- results])
+   in (seen, fresh)
+  where
+    -- Many states are a reason to spread, even if the levels are small.
+    sourceDepth = max old (max (workDepth level) (depthFor (total `quot` 1024)))
+
+-- | What is posted is not kept: the outbox would make it again. Its count then only says that it may have entries.
+source :: Layout -> Expander -> Ticket -> Zone -> [Span] -> Sent
+source layout expand ticket zone part
+  | zone == rootZone = Sent 0 (stow (outboxOf layout expand part))
+  | otherwise = case expand post (Posted 0) part of
+      Posted posted -> Sent posted (Away 1 (far (outboxOf layout expand part)))
+  where
+    post isLast (Posted number) draft = Posted (postDraft ticket zone layout isLast number draft)
+
+outboxOf :: Layout -> Expander -> [Span] -> Trie
+{-# NOINLINE outboxOf #-}
+outboxOf layout expand part = case expand add (Piled emptyPile) part of Piled piled -> settle KeepOne rootZone piled
+  where
+    add _ (Piled below) draft = Piled (pileDraft KeepOne rootZone layout below draft)
+
+-- | What has been seen is that of the zone's ancestor at some depth.
+absorb :: Inbox -> Int -> Far [Trie] -> Zone -> Absorbed
+{-# NOINLINE absorb #-}
+absorb inbox old box zone = case without zone (receive KeepOne inbox zone) before of
+  Empty | ancestor == zone -> Absorbed Empty box
+  fresh -> let !after = carry fresh before in Absorbed (stow fresh) (far after)
+  where
+    ancestor = shiftRight zone (depthOf zone - old)
+    !before = if ancestor == zone then near box else foldr share [] (near box)
+    share trie !rest = let !own = unite KeepAll zone [open zone (View ancestor trie)] in own : rest
+    carry !a (b : rest) | 2 * count a >= count b = carry (unite KeepAll zone [a, b]) rest
+    carry a rest = a : rest

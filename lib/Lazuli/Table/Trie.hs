@@ -1,0 +1,178 @@
+{-# LANGUAGE BangPatterns #-}
+
+-- | Any number of entries, as a binary trie of blocks by the bits of their hashes.
+--
+-- What 'fork' makes is a function of the entries alone: a zone is one block if they are light enough, or if one half
+-- of it is empty and the other a block. So a shard that is made again is the same, however its entries came.
+module Lazuli.Table.Trie
+  ( Trie (..), Far, View (..), Tidy (..), Pile
+  , far, near, count, leaf, branch, stow, isSpread, narrow, open, spans, blocks, blockFor, repeatsOf, unite, without
+  , emptyPile, pile, pileDraft, settle, pour
+  ) where
+
+import Data.List (foldl')
+import Lazuli.Base (oneShot)
+import Lazuli.Flat (Draft)
+import Lazuli.Prim hiding (narrow)
+import Lazuli.Table.Block
+
+-- | See src/table/far.h.
+data Far a
+
+foreign import prim "FarNew" farNew :: a -> Far a
+foreign import prim "FarOpen" farOpen :: Far a -> Box a
+
+-- | Does not evaluate its argument.
+far :: a -> Far a
+{-# NOINLINE far #-}
+far x = farNew x
+
+near :: Far a -> a
+near box = case farOpen box of Box x -> x
+
+-- | Each has the count of its entries.
+data Trie = Empty | Fork !Int !Trie !Trie | Leaf !Int !Block | Away !Int !(Far Trie)
+
+count :: Trie -> Int
+count Empty = 0
+count (Fork n _ _) = n
+count (Leaf n _) = n
+count (Away n _) = n
+
+leaf :: Block -> Trie
+leaf block = if countOf block == 0 then Empty else Leaf (countOf block) block
+
+fork :: Zone -> Trie -> Trie -> Trie
+fork _ Empty b@(Leaf _ _) = b
+fork _ a@(Leaf _ _) Empty = a
+fork zone (Leaf _ a) (Leaf _ b) | weightOf a + weightOf b <= maxWeight, Just both <- uniteBlocks Keep zone [a, b] = leaf both
+fork _ a b = branch a b
+
+-- | Reads no block.
+branch :: Trie -> Trie -> Trie
+branch Empty Empty = Empty
+branch a b = Fork (count a + count b) a b
+
+-- | For a result: unless it is tiny, it will stay where it was made.
+stow :: Trie -> Trie
+stow Empty = Empty
+stow trie@(Leaf _ block) | weightOf block <= 48 = trie
+stow !trie = Away (count trie) (far trie)
+
+isSpread :: Trie -> Bool
+isSpread (Away _ _) = True
+isSpread (Fork _ a b) = isSpread a || isSpread b
+isSpread _ = False
+
+-- | A zone, and a node that has all of it.
+data View = View !Zone !Trie
+
+-- | Goes down to a smaller zone, as far as it can without leaving this node.
+narrow :: Zone -> View -> View
+narrow zone (View at (Fork _ a b))
+  | at < zone = let next = shiftRight zone (depthOf zone - depthOf at - 1) in narrow zone (View next (if even next then a else b))
+narrow _ view = view
+
+-- | The trie of a zone. If that is a leaf, it may have entries of other zones too, as in the arguments below.
+open :: Zone -> View -> Trie
+open zone view = case narrow zone view of
+  View at (Away _ box) -> open zone (View at (near box))
+  View _ trie -> trie
+
+lower, upper :: Zone -> Trie -> Trie
+lower zone trie = open (2 * zone) (View zone trie)
+upper zone trie = open (2 * zone + 1) (View zone trie)
+
+-- | In order. None is empty.
+spans :: Zone -> Trie -> [Span]
+spans zone trie = [found | found@(Span _ from to) <- map (spanIn zone) (blocks trie []), from < to]
+
+blocks :: Trie -> [Block] -> [Block]
+blocks Empty rest = rest
+blocks (Leaf _ block) rest = block : rest
+blocks (Fork _ a b) rest = blocks a (blocks b rest)
+blocks (Away _ box) rest = blocks (near box) rest
+
+-- | The one that would have a hash.
+blockFor :: Int -> Trie -> Maybe Block
+blockFor !_ Empty = Nothing
+blockFor _ (Leaf _ block) = Just block
+blockFor hash (Fork _ a b) = blockFor (2 * hash) (if hash < 0 then b else a)
+blockFor hash (Away _ box) = blockFor hash (near box)
+
+-- | What becomes of the entries of one key. 'Combine' is given each block that may have several, and 'Rewrite' every block.
+data Tidy = KeepAll | KeepOne | Combine (Block -> Block) | Rewrite (Block -> Block)
+
+repeatsOf :: Tidy -> Repeats
+repeatsOf KeepOne = Drop
+repeatsOf _ = Keep
+
+-- | Those of one key are taken in the order of the tries.
+unite :: Tidy -> Zone -> [Trie] -> Trie
+unite tidy !zone tries = case filter ((> 0) . count) tries of
+  [] -> Empty
+  some
+    | all isLeaf some, Just block <- uniteBlocks (repeatsOf tidy) zone [block | Leaf _ block <- some] -> tidied tidy zone block
+    | otherwise ->
+        let !a = unite tidy (2 * zone) (map (lower zone) some)
+         in lazy (fork zone a $! unite tidy (2 * zone + 1) (map (upper zone) some))
+  where
+    isLeaf (Leaf _ _) = True
+    isLeaf _ = False
+
+tidied :: Tidy -> Zone -> Block -> Trie
+tidied (Combine f) zone block | hasRepeats block = divided zone (f block)
+tidied (Rewrite f) zone block = divided zone (f block)
+tidied _ _ block = leaf block
+
+divided :: Zone -> Block -> Trie
+divided zone block = if weightOf block <= maxWeight then leaf block else unite KeepAll zone [leaf block]
+
+-- | The entries of a trie, which has none of other zones, whose keys are in none of the others.
+without :: Zone -> Trie -> [Trie] -> Trie
+without !zone trie others = case trie of
+  Empty -> Empty
+  Leaf _ block -> leaf (subtractBlocks block (foldr blocks [] others))
+  _ ->
+    let half side part = without side (part zone trie) (map (part zone) others)
+     in fork zone (half (2 * zone) lower) (half (2 * zone + 1) upper)
+
+-- | Tries that are to be united, the latest first. A layer has a rank and a height, and a full one makes a trie of the next rank.
+data Pile = Bottom | Layer !Int !Int [Trie] !Pile
+
+emptyPile :: Pile
+emptyPile = Bottom
+
+pile :: Tidy -> Zone -> Pile -> Trie -> Pile
+pile tidy zone = go 0
+  where
+    go !rank (Layer same height tries below) !trie
+      | same == rank && height == 31 = go (rank + 1) below (unite tidy zone (reverse (trie : tries)))
+      | same == rank = Layer rank (height + 1) (trie : tries) below
+    go rank below trie = Layer rank 1 [trie] below
+
+pileDraft :: Tidy -> Zone -> Layout -> Pile -> Draft -> Pile
+{-# NOINLINE pileDraft #-}
+pileDraft tidy zone layout below draft =
+  let !block = sortDraft (repeatsOf tidy) layout draft
+   in pile tidy zone below (if weightOf block > maxWeight then unite tidy zone [leaf block] else tidied tidy zone block)
+
+settle :: Tidy -> Zone -> Pile -> Trie
+settle tidy zone = unite tidy zone . go []
+  where
+    go done Bottom = done
+    go done (Layer _ _ tries below) = go (foldl' (flip (:)) done tries) below
+
+-- | Writes an entry for each item, and hands on the draft whenever it is full. The last one goes to the second function.
+pour :: (a -> Draft -> Draft) -> (s -> Draft -> s) -> (s -> Draft -> s) -> s -> Int -> [a] -> s
+{-# INLINE pour #-}
+pour write flush finish start expected items = let !empty = begin expected in foldr step end items start empty
+  where
+    end = oneShot (\ !state -> oneShot (\ !draft -> finish state draft))
+    {-# INLINE step #-}
+    step item next = oneShot $ \ !state -> oneShot $ \ !draft ->
+      let !written = write item draft
+          !full = isFull written
+          !later = if full then flush state written else state
+          !room = if full then restart later written else written
+       in next later room
