@@ -148,7 +148,7 @@ TEST(Addresses, AValueEvictedBehindATripwireComesAgainByEither) {
   const Value holder = node.pair(tables.placeholders.make_tripwire(copy, {}, {}), copy);
   tables.directory.bind(other, holder.pointer(0));
   const heap::Handle reader = node.keep(holder);
-  tables.copies.evict({});
+  tables.copies.evict({}, {});
   ASSERT_FALSE(follow(reader.get().pointer(1)).is_evaluated());
 
   Positions positions(tables.routes, tables.code);

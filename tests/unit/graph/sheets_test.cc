@@ -1,4 +1,5 @@
 #include "graph/fetching/fetcher.h"
+#include "graph/regions/exchange.h"
 #include "graph/segments/outlets.h"
 #include "unit/graph/heaps.h"
 
@@ -91,7 +92,8 @@ TEST(LazyPart, MayBeNeededAfterItsPurchaseThoughItHasNoFrontier) {
   Outlets outlets(tables, segments, {});
   Intakes intakes(tables, segments, outlets);
   Sheets sheets(tables);
-  Fetcher fetcher(tables, unpacker, intakes, sheets);
+  RegionExchange exchange(tables);
+  Fetcher fetcher(tables, unpacker, intakes, sheets, exchange.buyer());
   const PeerId maker = tables.links.id_of(Heaps::peer(1));
   const Placeholder& part =
       tables.placeholders.make({.address = {maker, 1},
