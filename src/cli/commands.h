@@ -102,6 +102,7 @@ struct ServerOptions {
   double round_trip_ms = 0;
   double megabytes_per_second = 0;
   uint64_t node_memory_bytes = 0;
+  std::string snapshots_folder;
   std::string log_level = "info";
   std::string log_format = "text";
   std::vector<const CLI::Option*> options;

@@ -145,6 +145,8 @@ Json status_json(const store::JobStatus& status) {
             {"top_sparks_done", progress.top_sparks_done()},
             {"output_bytes", progress.result_bytes()},
             {"sparks_waiting", progress.sparks_waiting()},
+            {"snapshot_age_seconds",
+             progress.has_snapshot_age_seconds() ? Json(progress.snapshot_age_seconds()) : Json()},
             {"live_bytes", progress.live_bytes()}}},
           {"stats", stats_json(status.stats())},
           {"notes", std::vector<std::string>(status.stats().notes().begin(), status.stats().notes().end())}};

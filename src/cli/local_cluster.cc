@@ -99,7 +99,8 @@ LocalCluster LocalCluster::prepare(const fs::path& folder, const Shape& shape) {
   if (fresh || shape.layout.given()) cluster.resize(shape.layout.plan());
   for (const std::string& option : shape.options) {
     set_option(cluster.node_arguments_, option);
-    if (!option.starts_with("--node-")) set_option(cluster.replica_arguments_, option);
+    if (!option.starts_with("--node-") && !option.starts_with("--snapshots="))
+      set_option(cluster.replica_arguments_, option);
   }
   cluster.save();
   return cluster;
@@ -203,6 +204,9 @@ void LocalCluster::start(const Member& member, int signal_when_orphaned) const {
   if (node) std::ranges::move(arguments_of(member.plan), std::back_inserter(arguments));
   for (const std::string& argument : node ? node_arguments_ : replica_arguments_)
     arguments.push_back(argument);
+  if (node &&
+      std::ranges::none_of(arguments, [](const std::string& one) { return one.starts_with("--snapshots="); }))
+    arguments.push_back("--snapshots=" + (folder_ / "snapshots").string());
   ProcessId::of(launch({arguments, log_file(member), signal_when_orphaned, /*has_own_session=*/!node}))
       .save(run_file(member, ".pid"));
 }

@@ -179,6 +179,14 @@ void ServerOptions::add_to(CLI::App& parser) {
 void ServerOptions::add_memory_to(CLI::App& parser) {
   options.push_back(
       add_size_option(parser, "--node-memory", node_memory_bytes, "The most memory that each node may use"));
+  options.push_back(
+      parser
+          .add_option("--snapshots", snapshots_folder,
+                      "A folder that all machines share, for snapshots that are too large for the replicas")
+          ->type_name("DIR")
+          ->transform([](const std::string& path) {
+            return path.empty() ? path : std::filesystem::absolute(path).string();
+          }));
 }
 
 net::LinkEmulation ServerOptions::emulation() const {

@@ -163,6 +163,7 @@ void run_one_node(const MemberOptions& options, const net::ClusterConfig& config
   node::NodeOptions node{.config = config,
                          .name = options.name,
                          .data_dir = folder,
+                         .snapshots_dir = options.server.snapshots_folder,
                          .listen = address,
                          .emulation = options.server.emulation(),
                          .threads = std::max<size_t>(options.layout.threads, 1),

@@ -291,6 +291,11 @@ const MappedEntry* Loader::find(const EntryName& name) const {
   return &found->second.entries[name.index];
 }
 
+std::pair<uint32_t, uint32_t> Loader::place_of(const Hash& block) const {
+  const std::scoped_lock lock(mutex_);
+  return {blocks_.at(block).address, blocks_.at(block).first_slot};
+}
+
 std::optional<CodeLocation> Loader::locate(uint32_t address) const {
   const std::scoped_lock lock(mutex_);
   const auto after = by_address_.upper_bound(address);

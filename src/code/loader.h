@@ -79,6 +79,8 @@ class Loader {
 
   // Null unless the block is mapped and has that entry. Valid while it is.
   [[nodiscard]] const MappedEntry* find(const EntryName& name) const;
+  // The address of a block that is mapped, and its first slot.
+  [[nodiscard]] std::pair<uint32_t, uint32_t> place_of(const Hash& block) const;
   // Where any address of code or constant data lies.
   [[nodiscard]] std::optional<CodeLocation> locate(uint32_t address) const;
 

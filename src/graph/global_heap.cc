@@ -10,6 +10,7 @@
 #include "graph/collection/census.h"
 #include "graph/collection/collection.h"
 #include "graph/collection/deposits.h"
+#include "graph/crossings.h"
 #include "graph/fetching/demands.h"
 #include "graph/fetching/fetcher.h"
 #include "graph/fetching/own_results.h"
@@ -463,6 +464,11 @@ void GlobalHeap::set_wait_for_turns(Duration total) { parts_->cycles.set_wait_fo
 
 std::string GlobalHeap::standstill(std::optional<machine::TaskId> root) {
   return parts_->cycles.standstill(root);
+}
+
+Innards GlobalHeap::innards() {
+  return {parts_->tables, parts_->demands, parts_->constants,
+          [this](uint32_t code) { return parts_->constant(parts_->tables.code.at(code)); }};
 }
 
 void GlobalHeap::collect() { parts_->tables.heap.collect(true); }

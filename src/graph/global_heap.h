@@ -21,6 +21,8 @@
 
 namespace lazuli::graph {
 
+struct Innards;
+
 class GlobalHeap {
  public:
   // Set in every token that this class gives to Machine::watch.
@@ -116,6 +118,9 @@ class GlobalHeap {
   std::string standstill(std::optional<machine::TaskId> root);
   // How long other jobs have kept this run from its turn so far. Tell it every second or so.
   void set_wait_for_turns(Duration total);
+  // For snapshots: see crossings.h.
+  Innards innards();
+
   // For tests: makes a major collection.
   void collect();
   // For tests: forgets about one in `one_in` of the references that other nodes hold, as if collected early.

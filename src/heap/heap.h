@@ -98,6 +98,8 @@ class Heap {
     return {reinterpret_cast<uint64_t>(object) | header.tag()};
   }
   Value make_word(int64_t word);
+  // Old room for several small objects, or for one of any size. The caller fills it, its pointers by write().
+  uint64_t* allocate_words(size_t words) { return allocate_old(words); }
   Value make_bytes(std::string_view bytes);
 
   // So many bytes that the caller has just made old will live, so they bring the next major collection no

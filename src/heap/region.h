@@ -2,6 +2,8 @@
 // cleared, so forking copies no page tables.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
 #include <cstdint>
 
@@ -44,5 +46,8 @@ class Region {
   uint64_t* begin_;
   size_t bytes_;
 };
+
+// Like fork(), but the child finds every Region as it is.
+pid_t fork_with_regions();
 
 }  // namespace lazuli::heap

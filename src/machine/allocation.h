@@ -17,6 +17,7 @@ struct Allocation {
   uint64_t word = 0;
   Value operand;  // Whoever keeps the call past a collection must trace this.
   uint64_t bytes = 0;
+  bool is_long = false;
 
   // Nothing for any other primitive.
   static std::optional<Allocation> of(Primitive primitive, uint64_t a, uint64_t b) {
@@ -35,8 +36,24 @@ struct Allocation {
     }
   }
 
+  // The call of a long operation, which a task that is restored makes again. Its operand holds both
+  // arguments.
+  static Allocation of_long(heap::Heap& heap, Primitive primitive, uint64_t a, uint64_t b) {
+    const std::string_view kinds = info(primitive).arguments;
+    const Value both = heap.allocate(Header::make(Kind::Constructor, 0, 2, 2));
+    for (size_t index = 0; const uint64_t argument : {a, b}) {
+      both.pointer(index) = index < kinds.size() && kinds[index] == 'p' ? Value{argument} : Value{};
+      both.raw(index++) = argument;
+    }
+    return {.primitive = primitive, .operand = both, .is_long = true};
+  }
+
   // Throws like run_primitive.
   uint64_t make(heap::Heap& heap) const {
+    const auto argument = [&](size_t index) {
+      return operand.pointer(index).is_immediate() ? operand.raw(index) : operand.pointer(index).bits;
+    };
+    if (is_long) return run_primitive(heap, primitive, argument(0), argument(1));
     const bool has_length = primitive == Primitive::ArrayNew || primitive == Primitive::BytesNew;
     return has_length ? run_primitive(heap, primitive, word, operand.bits)
                       : run_primitive(heap, primitive, operand.bits, word);

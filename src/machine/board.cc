@@ -93,11 +93,15 @@ Duration Board::share_turn(uint64_t id, uint64_t turn, Duration left) {
 std::string Board::take_news() {
   const std::scoped_lock guard(lock_);
   has_news_ = false;
-  // In a fixed order, so that simulations repeat.
   std::vector<uint64_t> ids;
   for (auto& [id, search] : searches_) {
     if (std::exchange(search.is_news, false)) ids.push_back(id);
   }
+  return encode(std::move(ids));
+}
+
+// In a fixed order, so that simulations repeat.
+std::string Board::encode(std::vector<uint64_t> ids) {
   std::ranges::sort(ids);
   ByteWriter out;
   for (const uint64_t id : ids) {

@@ -41,6 +41,8 @@ class Board {
   // What has changed in the searches that have reached other nodes.
   [[nodiscard]] bool has_news() const { return has_news_; }
   std::string take_news();
+  // All that it knows, as news.
+  std::string save();
   // Throws Error on malformed bytes.
   void hear(std::string_view news);
 
@@ -57,6 +59,7 @@ class Board {
   Search& find(uint64_t id);
   static bool improve(Search& search, std::string_view key);
   void announce(Search& search);
+  std::string encode(std::vector<uint64_t> ids);
 
   const Options options_;
   std::atomic<bool> has_news_ = false;

@@ -229,7 +229,8 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
       } catch (LongOperation& operation) {
         self.task->operation = std::move(operation.work);
         self.task->finish_operation = operation.finish;
-        return self.stop(Outcome::Kind::Yielded, Value::small_word(0));
+        self.task->allocation = Allocation::of_long(heap_, static_cast<Primitive>(call), a, b);
+        return self.stop(Outcome::Kind::Yielded, self.task->allocation.operand);
       }
   }
 }
@@ -246,6 +247,10 @@ std::optional<uint64_t> Machine::allocate_now(Evaluator& self, Task& task) {
   task.allocation.operand = task.value;
   try {
     return task.allocation.make(heap_);
+  } catch (LongOperation& operation) {
+    task.operation = std::move(operation.work);
+    task.finish_operation = operation.finish;
+    return self.stop(Outcome::Kind::Yielded, task.value);
   } catch (const heap::OutOfMemory& error) {
     return self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Memory, error.what()));
   }

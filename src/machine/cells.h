@@ -42,6 +42,23 @@ inline bool is_state(Value value) {
 
 class Cells {
  public:
+  struct Entry {
+    int64_t key = 0;
+    Value cell;
+    Value region;
+    uint64_t last_use = 0;  // 0 if it is let go.
+    bool is_kept = false;   // In the major collection under way.
+  };
+
+  // For snapshots: see Note [Ranges of keys]. All three throw Error.
+  struct Saved {
+    int64_t last_let_go = 0;
+    std::vector<Entry> entries;
+  };
+  void use_range(uint64_t number);
+  [[nodiscard]] Saved save() const;
+  void restore(const Saved& saved);
+
   Value key_of(Value cell);
   // Throws heap::OutOfMemory if the Cell was let go.
   Value find(Value key);
@@ -54,20 +71,13 @@ class Cells {
   void sweep(heap::Collector& collector);
 
  private:
-  struct Entry {
-    int64_t key = 0;
-    Value cell;
-    Value region;
-    uint64_t last_use = 0;  // 0 if it is let go.
-    bool is_kept = false;   // In the major collection under way.
-  };
-
   std::mutex mutex_;
   std::vector<Entry> entries_;     // By key.
   std::vector<Entry*> undecided_;  // During one.
   size_t first_young_ = 0;
   uint64_t uses_ = 0;
   int64_t last_key_ = kSpentKey;
+  int64_t range_end_ = INT64_MAX;
   int64_t last_let_go_ = kSpentKey;  // The greatest such key.
 };
 

@@ -35,6 +35,7 @@
 #include "machine/opener.h"
 #include "machine/private_thunks.h"
 #include "machine/sampler.h"
+#include "machine/saved_task.h"
 #include "machine/spark_pool.h"
 #include "machine/task.h"
 #include "machine/task_table.h"
@@ -122,6 +123,9 @@ class Machine : private heap::Roots {
   // The weak tasks removed since the last call. Until it, their ids are not used again, and a run of one only
   // yields.
   std::vector<TaskId> take_abandoned();
+  // For snapshots. The first throws Error unless the task has stopped. The second gives a weak task.
+  [[nodiscard]] SavedTask save(TaskId id) const;
+  TaskId restore(SavedTask saved);
   [[nodiscard]] const Task& task(TaskId id) const { return tasks_[id]; }
   [[nodiscard]] TaskId task_ids() const { return tasks_.size(); }  // Every id is below this.
   // What a task is blocked on, inspected. The answer may be out of date at once.

@@ -57,6 +57,10 @@ class Stack {
   // Moves the frames that evaluate `thunk`, its own included, to the empty `inner`. They will update
   // `substitute` instead. Returns false if it has no frame here.
   bool split(Value thunk, Value substitute, Stack& inner);
+  // Its words, without barriers. The second is for the stack of a fresh task.
+  [[nodiscard]] std::vector<uint64_t> save() const;
+  void restore(std::vector<uint64_t> words);
+
   // Returns whether any root is still young.
   bool trace(heap::Collector& collector);
 

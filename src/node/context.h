@@ -13,12 +13,20 @@
 #include "node/free_memory.h"
 #include "node/kept_shelf.h"
 #include "node/rota.h"
+#include "node/snapshots/vault.h"
 #include "sched/clock.h"
 #include "sched/members.h"
 #include "sched/roster.h"
 #include "store/node_link.h"
 
 namespace lazuli::node {
+
+struct SnapshotSettings {
+  Vault::Options vault;
+  // These two are unset except in tests.
+  std::optional<Duration> interval;
+  std::optional<size_t> small_part_bytes;
+};
 
 struct Settings {
   std::string name;
@@ -34,6 +42,7 @@ struct Settings {
   size_t large_job_nodes = sched::Roster::kLarge;  // Above it, common values go along open links.
   bool survives_broken_runs = false;  // Real nodes do. In a simulation, a restart would hide the bug.
   store::Crash previous_crash;
+  SnapshotSettings snapshots;
   // These three are 0 except in tests.
   size_t nursery_bytes = 0;
   size_t packet_bytes = 0;
@@ -47,6 +56,7 @@ struct Context {
   const sched::Members& members;
   BlockExchange& blocks;
   KeptShelf& kept;
+  Vault& vault;
   sched::Clock& clock;
   Rota& rota;
   // What other jobs leave a run of the node's memory.

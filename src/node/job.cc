@@ -15,6 +15,8 @@ namespace lazuli::node {
 namespace {
 
 constexpr Duration kLongestWaitForEnd = 5s;
+// A younger run has little to lose.
+constexpr Duration kLeastAgeToHandOver = 100ms;
 // The worker hears of a change in its room once it is this part of the whole.
 constexpr size_t kRoomNewsParts = 256;
 
@@ -80,6 +82,8 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
       news.set_board_news(control.board_news());
       return order(news, now);
     }
+    case wire::Control::kSnapshot:
+      return gathering_.on_message(from, std::move(*control.mutable_snapshot()));
     case wire::Control::kGone:
       tree_.on_gone(from);
       return forget(from, now);
@@ -115,6 +119,7 @@ void Job::forget(const net::Peer& peer, Time now) {
   kept_.on_peer_lost(peer);
   root_work_.on_peer_lost(peer);
   tree_.on_peer_lost(peer, now);
+  gathering_.on_peer_lost(peer);
   wire::Order loss;
   loss.set_peer_lost(peer.bytes());
   order(loss, now);
@@ -150,6 +155,7 @@ Time Job::serve_worker(Time& now) {
     has_new_orders_ = false;
     next = worker_->serve(now);
     while (std::optional<wire::Notice> notice = worker_->take_notice()) on_notice(*notice, now);
+    if (tree_.state() == JobTree::State::kRunning) gathering_.step(now);
   } while (has_new_orders_);
   return next;
 }
@@ -181,6 +187,8 @@ void Job::on_notice(wire::Notice& notice, Time now) {
     case wire::Notice::kKept:
       for (KeptBridge& bridge : kept_bridges_) bridge.hear(notice.kept());
       return;
+    case wire::Notice::kSnapshot:
+      return gathering_.on_notice(*notice.mutable_snapshot());
     case wire::Notice::kCounted:
       return take_count(*notice.mutable_counted(), now);
     case wire::Notice::kIsIdle:
@@ -189,7 +197,7 @@ void Job::on_notice(wire::Notice& notice, Time now) {
     case wire::Notice::kEnding: {
       const wire::Notice::Ending& ending = notice.ending();
       if (ending.kind() > static_cast<uint32_t>(Ending::Kind::kOutOfMemory)) break;
-      if (is_running())
+      if (is_running() && !gathering_.has_failed_to_load())
         on_ending({static_cast<Ending::Kind>(ending.kind()), ending.message(), ending.was_crawling()}, now);
       return;
     }
@@ -223,7 +231,7 @@ void Job::fetch_input(uint64_t index) {
 
 void Job::load(Time now) {
   const BlockExchange::State state = context_.blocks.state(run_);
-  if (state == BlockExchange::State::kFetching) return;
+  if (!is_prepared() || state == BlockExchange::State::kFetching) return;
   if (state == BlockExchange::State::kUnavailable) return refuse_to_load(context_.blocks.obstacle(run_), now);
   own_counters_["nodes_with_code"] = 1;
   own_counters_["code_requests_to_store"] =
@@ -231,6 +239,7 @@ void Job::load(Time now) {
   own_counters_["max_seconds_to_code"] = seconds(context_.clock.read(now) - tree_.start());
   phase_ = Phase::kRunning;
   order(start_order(), now);
+  gathering_.begin(now);
   if (is_draining_) drain(now);
   on_loaded(now);
   for (net::Message& message : early_.take()) on_message(std::move(message), now);
@@ -344,13 +353,14 @@ void Job::note_neighbours(size_t crowded_bytes, MachineUse::Shortage shortage) {
 }
 
 void Job::drain(Time now) {
+  if (is_running() && now - start() >= kLeastAgeToHandOver) gathering_.ask_for_cut();
   is_draining_ = true;
   wire::Order drain;
   drain.mutable_drain();
   order(drain, now);
 }
 
-bool Job::is_idle() const { return is_running() ? is_worker_idle_ : !tree_.is_root(); }
+bool Job::is_idle() const { return is_running() ? is_worker_idle_ && !owes_snapshot() : !tree_.is_root(); }
 
 void Job::send_gone(const net::Peer& to) {
   wire::Control control;

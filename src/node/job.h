@@ -27,6 +27,7 @@
 #include "node/machine_use.h"
 #include "node/relay.h"
 #include "node/root_work_exchange.h"
+#include "node/snapshots/gathering.h"
 #include "node/worker_link.h"
 #include "worker/ending.h"
 
@@ -56,7 +57,7 @@ class Job {
   void note_neighbours(size_t crowded_bytes, MachineUse::Shortage shortage);
 
   // Takes no more work from other nodes.
-  void drain(Time now);
+  virtual void drain(Time now);
   // Ends this node's part at once, and tells the nodes that may depend on it.
   void leave(Time now);
   // Fails the run after an exception from one of these calls. It must be running.
@@ -67,6 +68,8 @@ class Job {
   // The root has ended the run, so nobody will speak of it for long.
   [[nodiscard]] bool has_ended_everywhere() const { return has_ended_everywhere_; }
   [[nodiscard]] bool is_idle() const;
+  // It is draining, and the snapshot that it has asked for is not finished here.
+  [[nodiscard]] virtual bool owes_snapshot() const { return is_running() && gathering_.owes_part(); }
   [[nodiscard]] bool is_root() const { return tree_.is_root(); }
   // The job's id, if this is its root.
   [[nodiscard]] const std::optional<Hash>& root_of() const { return root_of_; }
@@ -80,6 +83,8 @@ class Job {
   worker::Evaluation* evaluation() { return worker_->evaluation(); }
 
  protected:
+  // Whether the worker may start, once it has its blocks.
+  virtual bool is_prepared() { return gathering_.prepare(); }
   virtual void on_loaded(Time now);
   virtual void on_cannot_load(const std::string& /*reason*/, Time now) { leave(now); }
   // Throws Error if no honest worker would say it.
@@ -105,6 +110,8 @@ class Job {
   const KeptExchange& kept() { return kept_; }
   const RootWorkExchange& root_work() { return root_work_; }
   JobTree& tree() { return tree_; }
+  wire::Spec& mutable_spec() { return spec_; }
+  Gathering& gathering() { return gathering_; }
 
  private:
   enum class Phase : uint8_t { kLoading, kRunning, kStopping, kStopped };
@@ -132,6 +139,11 @@ class Job {
   std::array<KeptBridge, 2> kept_bridges_{{{false, kept_.work()}, {true, root_work_.work()}}};
   Relay relay_{context_.transport, run_};
   std::unique_ptr<WorkerLink> worker_;
+  Gathering gathering_{context_, run_, spec_, tree_, [this](snapshot::wire::Order inner, Time now) {
+                         wire::Order outer;
+                         *outer.mutable_snapshot() = std::move(inner);
+                         order(outer, now);
+                       }};
   Phase phase_ = Phase::kLoading;
   bool has_new_orders_ = false;  // Since the worker was last served.
   bool is_counting_ = false;

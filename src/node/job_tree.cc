@@ -70,6 +70,7 @@ bool JobTree::on_pulse(const net::Peer& from, const wire::Pulse& pulse, Time now
   deadline_ = pulse.is_last() ? now + std::min(Duration(pulse.patience_ns()), kOrphanLife) : kNever;
   is_for_good_ = pulse.is_for_good();
   wants_timelines_ = pulse.wants_timelines();
+  cut_ = pulse.cut();
   if (pulse.is_last()) state_ = State::kEnding;
   pass_on(now);
   return !pulse.is_last();
@@ -106,6 +107,7 @@ void JobTree::send_pulse(size_t place, Child& child, Time now) {
   pulse.set_sequence(child.sequence = sequence_);
   pulse.set_age_ns((now - start_).count());
   pulse.set_wants_timelines(wants_timelines_);
+  if (cut_.epoch() != 0) *pulse.mutable_cut() = cut_;
   if (state_ != State::kRunning) {
     pulse.set_is_last(true);
     pulse.set_is_for_good(is_for_good_);
@@ -188,8 +190,13 @@ bool JobTree::take_silence(Time now) {
 }
 
 std::vector<net::Peer> JobTree::relatives() const {
+  std::vector<net::Peer> peers = children();
+  if (parent_) peers.insert(peers.begin(), *parent_);
+  return peers;
+}
+
+std::vector<net::Peer> JobTree::children() const {
   std::vector<net::Peer> peers;
-  if (parent_) peers.push_back(*parent_);
   for (const auto& [place, child] : children_) {
     if (!child.is_lost) peers.push_back(roster_.at(place));
   }

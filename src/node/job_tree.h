@@ -46,6 +46,7 @@ class JobTree {
   void update_roster(std::span<const net::Peer> members);
   void pulse(Time now);
   void set_wants_timelines(bool wanted) { wants_timelines_ = wanted; }
+  void set_cut(const wire::Cut& cut) { cut_ = cut; }
   void end(Duration patience, bool is_for_good, Time now);
 
   // Returns whether to answer it with report(). Throws Error on a malformed one.
@@ -70,6 +71,11 @@ class JobTree {
   [[nodiscard]] size_t place() const { return place_; }
   [[nodiscard]] Time start() const { return start_; }
   [[nodiscard]] const sched::Roster& roster() const { return roster_; }
+  [[nodiscard]] const wire::Cut& cut() const { return cut_; }
+  [[nodiscard]] const std::optional<net::Peer>& parent() const { return parent_; }
+  [[nodiscard]] bool is_orphaned() const { return orphaned_at_ != kNever; }
+  // Those that are not lost.
+  [[nodiscard]] std::vector<net::Peer> children() const;
   // Its parent and its children, unless they are lost.
   [[nodiscard]] std::vector<net::Peer> relatives() const;
   // The counters of every node below this one.
@@ -104,6 +110,7 @@ class JobTree {
   bool is_for_good_ = false;
   bool wants_timelines_ = false;
   uint64_t sequence_ = 0;
+  wire::Cut cut_;
   std::optional<net::Peer> parent_;
   net::Watch parent_watch_;
   std::map<size_t, Child> children_;  // By place, the adopted ones too.

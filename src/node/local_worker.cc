@@ -17,7 +17,7 @@ void LocalWorker::order(const wire::Order& order, Descriptor descriptor, Time no
 }
 
 void LocalWorker::deliver(net::Message message, Time now) {
-  charge_for([&] { worker_->on_message(message, now); });
+  charge_for([&] { worker_->on_message(std::move(message), now); });
 }
 
 Time LocalWorker::serve(Time& now) {

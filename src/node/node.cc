@@ -33,9 +33,9 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock)
       kept_(folder(settings_, "kept"),
             std::max(kLeastKeptBytes, settings_.memory_limit_bytes / kLimitPerKept)),
       rota_(settings_.evaluators, [&transport] { transport.wake(); }),
-      context_{settings_, transport, store_,
-               members_,  blocks_,   kept_,
-               clock,     rota_,     [this](RunId run) { return room_for(*jobs_.at(run)); }} {}
+      context_{
+          settings_, transport, store_, members_, blocks_,
+          kept_,     vault_,    clock,  rota_,    [this](RunId run) { return room_for(*jobs_.at(run)); }} {}
 
 void Node::on_message(net::Message message, Time now) {
   if (message.channel == net::Channel::kStore) return store_.on_message(message, now);
@@ -185,11 +185,13 @@ void Node::on_result_room(const Hash& job, Time now) {
 
 Time Node::step(Time now) {
   now = context_.clock.read(now);
+  vault_.poll();
   store_.step(now);
   serve_jobs(now);
   rota_.run(now);
   Time next = rota_.tick(now);
   next = std::min(next, serve_jobs(now));
+  next = std::min(next, sweeper_.step(now));
   next = std::min(next, store_.step(now));
   remove_finished_jobs();
   // One that is over waits for its last evaluator to leave.
@@ -266,6 +268,10 @@ void Node::drain(Time now) {
   is_draining_ = true;
   store_.leave();
   for (const auto& [run, job] : jobs_) job->drain(now);
+}
+
+bool Node::owes_snapshot() const {
+  return std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->owes_snapshot(); });
 }
 
 bool Node::is_drained() const {

@@ -19,6 +19,7 @@
 #include "node/job.h"
 #include "node/root_job.h"
 #include "node/rota.h"
+#include "node/snapshots/sweeper.h"
 
 namespace lazuli::node {
 
@@ -33,6 +34,8 @@ class Node : public net::Process, private store::NodeLink::Listener {
   // Leaves the cluster and takes no more work, but goes on with what it has.
   void drain(Time now);
   [[nodiscard]] bool is_drained() const;
+  // Whether a last snapshot still waits for this node.
+  [[nodiscard]] bool owes_snapshot() const;
   // Gives up whatever is left.
   void stop(Time now);
   // Lets go of every evaluator, even in a pause, so that their threads can end. Nothing may be called after
@@ -74,6 +77,8 @@ class Node : public net::Process, private store::NodeLink::Listener {
   sched::Members members_;
   BlockExchange blocks_;
   KeptShelf kept_;
+  Vault vault_{settings_.snapshots.vault, [this] { transport_.wake(); }};
+  Sweeper sweeper_{vault_, store_, transport_.self().incarnation};
   Rota rota_;
   Context context_;
   std::map<RunId, std::unique_ptr<Job>> jobs_;

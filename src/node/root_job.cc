@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "code/code_place.h"
+#include "machine/failure.h"
 #include "node/diagnosis.h"
 #include "node/tally.h"
 #include "node/trace.h"
@@ -35,6 +36,7 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   spec.set_attempt(order.attempt());
   spec.set_is_restart(order.earlier_starts() > 0);
   spec.set_is_frugal(order.is_frugal());
+  spec.set_takes_snapshots(static_cast<bool>(kSnapshots));
   spec.set_is_in_order(order.is_in_order());
   spec.set_may_crawl(order.is_frugal() || order.waits_for_nodes() > 0);
   spec.set_user(order.user());
@@ -72,13 +74,19 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       was_narrow_(order.was_narrow()),
       lost_(std::chrono::duration_cast<Duration>(order.earlier_seconds() * 1s)),
       last_pulse_(now),
-      pulse_interval_(kFirstPulse) {
+      pulse_interval_(kFirstPulse),
+      director_(context, order, mutable_spec(), tree(), gathering()) {
   context.blocks.open(run, job_, split_hashes(spec().blocks()), 0, {});
   count_members(tree().roster().size());
 }
 
 void RootJob::on_loaded(Time now) {
-  awaits_kept_work_ = spec().is_restart() && !spec().is_frugal();
+  if (director_.is_restored()) {
+    result_bytes_ = director_.stored_bytes();
+    repeated_bytes_ = director_.repeated_bytes();
+    return follow_roster({}, now);
+  }
+  awaits_kept_work_ = spec().is_restart() && !spec().is_frugal() && !spec().takes_snapshots();
   if (awaits_kept_work_) hold_root(true, now);
   wire::Order start;
   start.mutable_start_root()->set_block(std::string(executable_.entry.block.view()));
@@ -103,11 +111,32 @@ void RootJob::on_cannot_load(const std::string& reason, Time now) {
 }
 
 Time RootJob::serve(Time& now) {
-  if (is_running() && now >= last_pulse_ + pulse_interval_) pulse(now);
+  direct_snapshots(now);
+  const bool pulses = tree().state() == JobTree::State::kRunning && (is_running() || tree().has_spread());
+  if (pulses && now >= last_pulse_ + pulse_interval_) pulse(now);
   Time next = Job::serve(now);
-  if (!is_running()) return next;
+  next = std::min(next, direct_snapshots(now));
+  if (!is_running()) return pulses ? std::min(next, last_pulse_ + pulse_interval_) : next;
   next = std::min({next, look_for_spare(now), await_kept_work(now)});
   return std::min(next, last_pulse_ + pulse_interval_);
+}
+
+Time RootJob::direct_snapshots(Time now) {
+  if (tree().state() != JobTree::State::kRunning || is_over()) return kNever;
+  const Time next = director_.step(now, is_running());
+  if (director_.should_end()) {
+    on_ending({Ending::Kind::kLost}, now);
+    return now;
+  }
+  if (!director_.take_news()) return next;
+  director_.is_restored() && !tree().has_spread() ? tree().spread(now) : pulse(now);
+  return now;
+}
+
+void RootJob::drain(Time now) {
+  Job::drain(now);
+  is_handing_over_ = gathering().is_cut_wanted();
+  if (is_handing_over_) director_.hand_over();
 }
 
 Time RootJob::look_for_spare(Time now) {
@@ -170,9 +199,12 @@ void RootJob::on_notice(wire::Notice& notice, Time now) {
   if (notice.has_has_spare()) return spread(now);
   if (!notice.has_output()) return Job::on_notice(notice, now);
   if (!is_running()) return;
-  result_bytes_ += notice.output().size();
-  untaken_bytes_ += notice.output().size();
-  context().store.write_result(job_, notice.output());
+  std::string_view output = notice.output();
+  untaken_bytes_ += output.size();
+  output.remove_prefix(std::min(repeated_bytes_, output.size()));
+  repeated_bytes_ -= notice.output().size() - output.size();
+  result_bytes_ += output.size();
+  context().store.write_result(job_, output);
   if (context().store.result_has_room(job_)) on_result_room(now);
 }
 
@@ -216,6 +248,11 @@ void RootJob::on_tree_ended(Time now) {
     stats.add_notes(std::move(note));
   }
   store::NodeLink& store = context().store;
+  if (director_.has_failed() || is_troubled(stats)) {
+    tally.mutable_progress()->set_troubles(director_.has_failed() ? policy::kTroublesOfDamage : 1);
+    store.report(job_, stats, tally.progress());
+    return store.abandon(job_);
+  }
   switch (ending_->kind) {
     case Ending::Kind::kFinished:
       return store.save(job_, stats, render_trace(tally, executable_));
@@ -230,6 +267,24 @@ void RootJob::on_tree_ended(Time now) {
     case Ending::Kind::kLost:
       return store.abandon(job_, obstacle_);
   }
+}
+
+// A job fails for the cluster's reasons only in a run from `main`. So it does for a cycle of waits, which the
+// joining of parts could have closed.
+bool RootJob::is_troubled(const store::Stats& stats) const {
+  if (!director_.is_restored() || is_past_limit_ || director_.should_end()) return false;
+  switch (ending_.value().kind) {
+    case Ending::Kind::kFinished:
+      return false;
+    case Ending::Kind::kProgramError:
+      return ending_->message == machine::kLoopMessage;
+    case Ending::Kind::kLost:
+      return obstacle_.empty() && store::counter(stats, "peers_lost") == 0;
+    case Ending::Kind::kClusterError:
+    case Ending::Kind::kOutOfMemory:
+      break;
+  }
+  return true;
 }
 
 bool RootJob::give_back(wire::Tally& tally) {
@@ -290,6 +345,7 @@ wire::Tally RootJob::total(Time now) {
     note = code::name_places(note, executable_);
   tally.mutable_stats()->set_run_seconds(seconds(now - tree().start()));
   tally.mutable_progress()->set_result_bytes(result_bytes_);
+  director_.describe(*tally.mutable_stats(), *tally.mutable_progress(), now);
   return tally;
 }
 

@@ -8,6 +8,7 @@
 
 #include "code/executable.h"
 #include "node/job.h"
+#include "node/snapshots/director.h"
 
 namespace lazuli::node {
 
@@ -18,16 +19,21 @@ class RootJob : public Job {
           Time now);
 
   Time serve(Time& now) override;
+  void drain(Time now) override;
+  [[nodiscard]] bool owes_snapshot() const override { return is_handing_over_ && !is_over(); }
 
   void on_members(std::span<const net::Peer> members, Time now);
   void on_result_room(Time now);
   void on_limit(const std::string& message, Time now);
+  // For tests.
+  [[nodiscard]] const Director& director() const { return director_; }
   void on_trace_wanted();
   // Ends the run without an outcome. Its kept work is deleted if the job will not run again.
   void cancel(bool is_for_good, Time now);
 
  private:
   void end_run(bool is_for_good, Time now);
+  bool is_prepared() override { return director_.has_chosen() && Job::is_prepared(); }
   void on_loaded(Time now) override;
   void on_cannot_load(const std::string& reason, Time now) override;
   void on_notice(wire::Notice& notice, Time now) override;
@@ -36,6 +42,10 @@ class RootJob : public Job {
   void on_tree_ended(Time now) override;
   // Returns false if the job is to fail.
   bool give_back(wire::Tally& tally);
+  // Returns when to call it again.
+  Time direct_snapshots(Time now);
+  // Whether the run has ended in a way that its snapshot may be to blame for. See Note [Troubles].
+  [[nodiscard]] bool is_troubled(const store::Stats& stats) const;
   void count_members(size_t members);
   [[nodiscard]] bool has_lacked_nodes(const store::Stats& stats) const;
   // Returns when to call it again.
@@ -69,6 +79,9 @@ class RootJob : public Job {
   bool awaits_kept_work_ = false;
   bool is_past_limit_ = false;
   std::optional<Ending> ending_;
+  Director director_;
+  uint64_t repeated_bytes_ = 0;  // The store has what the run prints next.
+  bool is_handing_over_ = false;
 };
 
 }  // namespace lazuli::node

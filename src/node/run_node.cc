@@ -22,6 +22,7 @@ namespace lazuli::node {
 namespace {
 
 constexpr Duration kDrainTime = 2s;
+constexpr Duration kLastSnapshotTime = 25s;
 constexpr Duration kFarewellTime = 200ms;
 constexpr size_t kLeastBlamedBytes = size_t{32} << 20;
 
@@ -64,6 +65,15 @@ uint64_t machine_id() {
   return Hash::of(boot_id).prefix();
 }
 
+SnapshotSettings snapshot_settings(const NodeOptions& options) {
+  const net::Key& key = options.config.credential.key;
+  SnapshotSettings settings{
+      {options.snapshots_dir, Hash::of("snapshots " + std::string(key.begin(), key.end()))}};
+  if (const size_t bytes = bytes_from_environment("LAZULI_SMALL_PART_BYTES"))
+    settings.small_part_bytes = bytes;
+  return settings;
+}
+
 Settings make_settings(const NodeOptions& options, const store::Crash& previous_crash) {
   const size_t machine_bytes = SystemMemory().limit_bytes();
   return {.name = options.name,
@@ -77,6 +87,7 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
           .survives_broken_runs = true,
           .previous_crash = previous_crash,
+          .snapshots = snapshot_settings(options),
           .nursery_bytes = bytes_from_environment("LAZULI_NURSERY_BYTES"),
           .packet_bytes = bytes_from_environment("LAZULI_PACKET_BYTES")};
 }
@@ -147,6 +158,7 @@ void run_node(const NodeOptions& options) {
   spdlog::info("draining");
   node.drain(now());
   transport->run_until(node, [&] { return node.is_drained(); }, now() + kDrainTime);
+  transport->run_until(node, [&] { return !node.owes_snapshot(); }, now() + kLastSnapshotTime);
   node.stop(now());
   transport->run_until(node, [&] { return !node.is_saving(); }, now() + kFarewellTime);
   transport->flush(kFarewellTime);

@@ -22,6 +22,8 @@ struct NodeOptions {
   std::string name;
   // Holds only what can be made again: the block cache and finished work.
   std::filesystem::path data_dir;
+  // Shared by all machines, for large snapshots. Empty for none.
+  std::filesystem::path snapshots_dir;
   // Port 0 picks a free port.
   net::Address listen;
   net::LinkEmulation emulation;

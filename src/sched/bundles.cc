@@ -124,6 +124,16 @@ void Bundles::claim(const net::Peer& borrower, uint64_t ticket, std::span<const 
   host_.send_steal(borrower, message.SerializeAsString());
 }
 
+std::vector<std::pair<Value, Value>> Bundles::open_shares() {
+  std::vector<std::pair<Value, Value>> shares;
+  for (const auto& [number, bundle] : lent_) {
+    const std::vector<Value> recipes = read_thunks(bundle.recipes);
+    for (size_t index = bundle.answered; const Value share : bundle.open())
+      shares.emplace_back(share, recipes[index++]);
+  }
+  return shares;
+}
+
 void Bundles::on_peer_lost(const net::Peer& peer) {
   std::erase_if(lent_, [&](const auto& entry) {
     const Lent& bundle = entry.second;

@@ -50,6 +50,8 @@ class Bundles {
   // Throws Error on malformed bytes.
   void on_answer(const net::Peer& from, const wire::Answer& answer);
   void on_peer_lost(const net::Peer& peer);
+  // Each share that is open, with its thunk made again.
+  std::vector<std::pair<Value, Value>> open_shares();
   // How many sparks were made again because their borrower was lost.
   [[nodiscard]] uint64_t repairs() const { return repairs_; }
 

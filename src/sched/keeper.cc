@@ -85,6 +85,7 @@ Keeper::~Keeper() { machine_.heap().remove_roots(this); }
 void Keeper::Troubles::distrust() { trust = std::max(trust - kTrustLost, -kMaxTrust); }
 
 void Keeper::on_loss() {
+  if (is_off_) return;
   has_fresh_loss_ = true;
   if (kept_.size() > 0) scheduler_.set_recovering();
   if (!std::exchange(is_recovering_, true)) busy_until_ -= kCredit;
@@ -168,6 +169,7 @@ bool Keeper::recall(Value thunk, Time now) {
 void Keeper::on_started(Value thunk, Value copy, Time now) { consider(thunk, copy, Size::kNew, now); }
 
 Keeper::Outcome Keeper::consider(Value thunk, Value unentered, Size size, Time now) {
+  if (is_off_) return Outcome::kRefused;
   const Time busy_before = busy_until_;
   const Namer::Result named = name(unentered, now);
   obstacles_.count(named.open, ++considered_);
@@ -212,6 +214,7 @@ Duration Keeper::shortest_kept() const {
 }
 
 void Keeper::step(size_t nodes, Time now) {
+  if (is_off_) return;
   if (std::exchange(has_fresh_loss_, false) ||
       std::exchange(recalled_at_last_step_, results_recalled_) != results_recalled_)
     hopeful_until_ = now + std::max(kLeastHope, (now - job_start_) / kHopesPerAge);

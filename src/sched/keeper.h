@@ -51,6 +51,9 @@ class Keeper : private heap::Roots {
   [[nodiscard]] uint64_t results_kept() const { return results_kept_; }
   [[nodiscard]] uint64_t results_recalled() const { return results_recalled_; }
 
+  // For a run that takes snapshots, before any other call.
+  void turn_off() { is_off_ = true; }
+
  private:
   // How long a spark is known to have lasted.
   enum class Size : uint8_t {
@@ -141,6 +144,7 @@ class Keeper : private heap::Roots {
   uint64_t considered_ = 0;
   uint64_t results_kept_ = 0;
   uint64_t results_recalled_ = 0;
+  bool is_off_ = false;
 };
 
 }  // namespace lazuli::sched

@@ -131,6 +131,7 @@ bool RootKeeper::are_the_only_pars(std::span<const machine::Spark> made) {
 }
 
 bool RootKeeper::on_sparks(std::span<const machine::Spark> made, const Rank& root, Time now) {
+  if (is_off_) return false;
   const bool is_new_list = now - std::exchange(last_sparks_, now) >= kGapBetweenLists;
   const bool was_resting = next_step_ == kNever;
   const uint64_t recalled_before = results_recalled_;
@@ -203,6 +204,7 @@ bool RootKeeper::recall(const Lineage::PinPointer& pin, bool may_supply) {
 }
 
 bool RootKeeper::on_constant(Value constant, uint32_t address) {
+  if (is_off_) return false;
   const std::scoped_lock guard(constants_lock_);
   constants_.add({constant, name_of_part({}, code_.number_of(address), kConstant)});
   return is_restart_;
@@ -226,6 +228,7 @@ void RootKeeper::adopt_tables() {
 }
 
 void RootKeeper::step(size_t nodes, Time now) {
+  if (is_off_) return;
   // Until the first spark, nothing may disturb the root: see Note [Lineage].
   if (!has_sparked_) return;
   const bool has_records = is_restart_ && kept_.bytes_merged() != records_seen_;

@@ -54,6 +54,9 @@ class RootKeeper : private heap::Roots {
   [[nodiscard]] const KeptTables::Counts& entries() const { return tables_.counts(); }
   [[nodiscard]] Duration time_taken() const { return time_taken_; }
 
+  // For a run that takes snapshots, before any other call.
+  void turn_off() { is_off_ = true; }
+
  private:
   struct Watched {
     Value value;
@@ -134,6 +137,7 @@ class RootKeeper : private heap::Roots {
   uint64_t results_kept_ = 0;
   uint64_t results_recalled_ = 0;
   Duration time_taken_{};
+  bool is_off_ = false;
 };
 
 }  // namespace lazuli::sched

@@ -102,6 +102,12 @@ class SparkQueue {
   // A spark that it takes is not offered again. It may resolve the thunk, but not use the queue.
   template <typename Visit>
   void visit_new(const Visit& visit);
+  // Calls `visit` with each group's rank and sparks. Some may have been entered.
+  template <typename Visit>
+  void for_each(const Visit& visit) const {
+    for (const Group* group : by_rank_) visit(group->rank_, std::span(group->sparks_).subspan(group->head_));
+  }
+
   // Takes the group's first spark and up to `count - 1` more.
   void take(const Group& group, size_t count, std::vector<Spark>& out);
   // The same, but some may have been entered: it does not touch their thunks.

@@ -87,6 +87,13 @@ class Sparks : private heap::Roots {
   void visit_new(const Visit& visit) {
     for (Store& store : stores_) Latched(*this, store)->visit_new(visit);
   }
+  template <typename Visit>
+  void for_each(const Visit& visit) const {
+    for (const Store& store : stores_) {
+      store.queue.for_each(visit);
+      for (const SparkQueue::Spark& spark : store.batch) visit(store.batch_rank, std::span(&spark, 1));
+    }
+  }
   // Whether the group is just the spark that its evaluator made last, and that is not ready to leave the
   // node.
   [[nodiscard]] bool is_too_new(const Group& group, Time now) const;

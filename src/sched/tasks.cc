@@ -145,6 +145,17 @@ TaskRecord& Tasks::start_root(Value goal) {
   return task;
 }
 
+TaskRecord& Tasks::adopt(machine::TaskId id, Rank rank, bool is_root) {
+  TaskRecord& task = add(id, std::move(rank), is_root ? Urgency::kDemanded : Urgency::kSpeculative);
+  task.is_root = is_root;
+  task.aside = Aside::kHeld;
+  machine_.set_weak(id, !is_root);
+  if (is_root) root_ = &task;
+  const std::scoped_lock guard(lock_);
+  enqueue(task, /*is_fresh=*/true);
+  return task;
+}
+
 void Tasks::adopt_dormant(machine::TaskId id) {
   TaskRecord& task = add(id, Rank::awaited(), Urgency::kSpeculative);
   task.aside = Aside::kDormant;

@@ -188,6 +188,9 @@ class Tasks {
   TaskRecord& start(Value goal, Rank rank, Urgency urgency);
   TaskRecord& start_root(Value goal);
   void adopt_dormant(machine::TaskId id);
+  // A task that has been restored. It is held back, until set_aside().
+  TaskRecord& adopt(machine::TaskId id, Rank rank, bool is_root);
+  [[nodiscard]] static bool is_dormant(const TaskRecord& task) { return task.aside == Aside::kDormant; }
   void set_aside(TaskRecord& task, Aside aside);
   // As in graph::Host.
   void end_wait(machine::TaskId id);

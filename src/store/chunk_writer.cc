@@ -1,5 +1,7 @@
 #include "store/chunk_writer.h"
 
+#include <set>
+
 #include "store/encoding.h"
 #include "store/limits.h"
 
@@ -21,6 +23,8 @@ struct ChunkWriter::Queue {
   bool abandoned = false;
   std::optional<StoreError> error;
   std::optional<Future<bool>> progress;
+  uint64_t sent = 0;
+  std::set<uint64_t> unconfirmed;  // Of those, by number.
 };
 
 ChunkWriter::ChunkWriter(Executor& executor, ReplicaCaller& caller, Stream stream, std::string folder,
@@ -43,6 +47,17 @@ Manifest ChunkWriter::so_far() const {
   Manifest manifest = manifest_;
   manifest.set_tail(partial_);
   return manifest;
+}
+
+void ChunkWriter::resume(Manifest manifest) {
+  partial_ = std::exchange(*manifest.mutable_tail(), {});
+  manifest_ = std::move(manifest);
+}
+
+std::function<bool()> ChunkWriter::are_stored() const {
+  return [queue = queue_, count = queue_->sent + queue_->unsent.size()] {
+    return count <= (queue->unconfirmed.empty() ? queue->sent : *queue->unconfirmed.begin());
+  };
 }
 
 void ChunkWriter::append(std::string_view bytes) {
@@ -73,8 +88,10 @@ Task<> ChunkWriter::drain(std::shared_ptr<Queue> queue) {
   while (!queue->unsent.empty() && !queue->abandoned && !queue->error) {
     Request request = std::move(queue->unsent.front());
     queue->unsent.pop_front();
+    const uint64_t number = *queue->unconfirmed.insert(queue->sent++).first;
     try {
       co_await queue->caller.call(std::move(request), queue->patience, &queue->abandoned);
+      queue->unconfirmed.erase(number);
     } catch (const StoreError& error) {
       queue->error = error;
     }

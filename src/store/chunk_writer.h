@@ -22,6 +22,8 @@ class ChunkWriter {
   // Chunks that have not been stored are given up.
   ~ChunkWriter();
 
+  // Before any append: goes on from what so_far() gave another writer, whose chunks were stored.
+  void resume(Manifest manifest);
   void append(std::string_view bytes);
   [[nodiscard]] uint64_t size_bytes() const { return manifest_.size_bytes(); }
   // Appending only while there is room bounds the queue.
@@ -32,6 +34,8 @@ class ChunkWriter {
   // All that has been appended. Its last chunks may not be stored yet, and its tail may be as long as a
   // chunk.
   [[nodiscard]] Manifest so_far() const;
+  // Says, whenever it is called, whether a majority has the chunks that have been cut by now.
+  [[nodiscard]] std::function<bool()> are_stored() const;
   // These throw StoreError if a chunk could not be stored. One coroutine at a time may wait in them.
   Task<> await_room();
   // Returns once a majority has every chunk.

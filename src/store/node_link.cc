@@ -23,6 +23,7 @@ constexpr Duration kTracePatience = 3s;
 // A store that is there answers sooner, and input is read ahead.
 constexpr Duration kLateAnswer = 250ms;
 constexpr Duration kPollInterval = 10ms;
+constexpr Duration kSnapshotPatience = 2s;
 
 }  // namespace
 
@@ -79,6 +80,11 @@ class NodeLink::Impl {
   Task<> store_remains(const Hash& job, const Root& root);
   [[nodiscard]] bool is_awaited(const Hash& job) const;
   Task<> fetch(Hash job, Request request, std::function<void(std::optional<std::vector<std::string>>)> done);
+
+  Task<> commit_snapshot(Hash job, RootPointer root, SnapshotSlot slot,
+                         std::function<void(std::string)> done);
+  Task<> ask_about_snapshots(Request request, Duration patience,
+                             std::function<void(const Reply&, std::string)> done);
 
   const std::string name_;
   Listener& listener_;
@@ -225,7 +231,9 @@ Stats NodeLink::Impl::totals(const Root& root) const {
   Stats stats = root.stats;
   stats.set_compile_seconds(root.order.compile_seconds());
   stats.set_run_seconds(root.order.earlier_seconds() + seconds(executor_.now() - root.started));
-  stats.set_restarts(stats.restarts() + root.order.earlier_starts());
+  const auto rollbacks =
+      static_cast<uint64_t>(counter(stats, "rollbacks", static_cast<double>(root.order.rollbacks())));
+  stats.set_restarts(stats.restarts() + root.order.earlier_starts() - rollbacks);
   return stats;
 }
 
@@ -353,6 +361,32 @@ Task<> NodeLink::Impl::fetch(Hash job, Request request,
   done(std::move(data));
 }
 
+Task<> NodeLink::Impl::ask_about_snapshots(Request request, Duration patience,
+                                           std::function<void(const Reply&, std::string)> done) {
+  try {
+    done(co_await caller_.call(std::move(request), patience), {});
+  } catch (const StoreError& error) {
+    done({}, error.what());
+  }
+}
+
+Task<> NodeLink::Impl::commit_snapshot(Hash job, RootPointer root, SnapshotSlot slot,
+                                       std::function<void(std::string)> done) {
+  if (running(job) != root) co_return;
+  *slot.mutable_snapshot()->mutable_output() = root->result.value().so_far();
+  for (const auto are_stored = root->result->are_stored(); !are_stored();
+       co_await executor_.sleep(kPollInterval)) {
+    if (running(job) != root) co_return;
+  }
+  slot.set_rank(root->order.attempt() << 32 | slot.rank());
+  Request request;
+  request.mutable_snapshot()->set_job(bytes_of(job));
+  *request.mutable_snapshot()->mutable_commit() = std::move(slot);
+  co_await ask_about_snapshots(
+      std::move(request), kSnapshotPatience,
+      [&](const Reply& /*reply*/, std::string refusal) { done(std::move(refusal)); });
+}
+
 NodeLink::NodeLink(net::Transport& transport, std::vector<net::Address> replicas, std::string name,
                    Listener& listener)
     : impl_(std::make_unique<Impl>(transport, std::move(replicas), std::move(name), listener)) {}
@@ -437,6 +471,41 @@ void NodeLink::abandon_crowded(const Hash& job, const Stats& stats, const Progre
 void NodeLink::give_trace(const Hash& job, std::string trace) {
   if (const Impl::RootPointer root = impl_->find(job); root && !root->last_trace)
     impl_->give_trace(*root, std::move(trace));
+}
+
+void NodeLink::list_snapshots(const Hash& job, std::function<void(std::vector<SnapshotSlot>)> done) {
+  Request request;
+  request.mutable_snapshot()->set_job(bytes_of(job));
+  request.mutable_snapshot()->set_list(true);
+  impl_->executor_.spawn(impl_->ask_about_snapshots(
+      std::move(request), ReplicaCaller::kForever,
+      [done = std::move(done)](const Reply& reply, const std::string& /*refusal*/) {
+        std::vector<SnapshotSlot> slots;
+        for (const std::string& bytes : reply.data()) {
+          if (!slots.emplace_back().ParseFromString(bytes)) slots.pop_back();
+        }
+        done(std::move(slots));
+      }));
+}
+
+void NodeLink::resume_result(const Hash& job, const Manifest& output) {
+  if (const Impl::RootPointer root = impl_->running(job)) root->result.value().resume(output);
+}
+
+void NodeLink::commit_snapshot(const Hash& job, SnapshotSlot slot, std::function<void(std::string)> done) {
+  if (const Impl::RootPointer root = impl_->running(job))
+    impl_->executor_.spawn(impl_->commit_snapshot(job, root, std::move(slot), std::move(done)));
+}
+
+void NodeLink::if_snapshots_are_unused(const Hash& job, std::function<void()> act) {
+  Request request;
+  request.mutable_snapshot()->set_job(bytes_of(job));
+  request.mutable_snapshot()->set_is_folder_unused(true);
+  impl_->executor_.spawn(
+      impl_->ask_about_snapshots(std::move(request), kSnapshotPatience,
+                                 [act = std::move(act)](const Reply& reply, const std::string& /*refusal*/) {
+                                   if (reply.is_unused()) act();
+                                 }));
 }
 
 bool NodeLink::saving() const { return impl_->deliveries_ > 0; }

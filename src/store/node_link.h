@@ -26,6 +26,7 @@
 #include "net/transport.h"
 #include "store/job.pb.h"
 #include "store/limits.h"
+#include "store/snapshot.pb.h"
 
 namespace lazuli::store {
 
@@ -100,6 +101,15 @@ class NodeLink {
   void abandon_crowded(const Hash& job, const Stats& stats, const Progress& progress);
   // The timeline so far. Call it also after stop_root.
   void give_trace(const Hash& job, std::string trace);
+  // Snapshots. The job's, the newest first.
+  void list_snapshots(const Hash& job, std::function<void(std::vector<SnapshotSlot>)> done);
+  // Before any write_result: the result begins with this.
+  void resume_result(const Hash& job, const Manifest& output);
+  // Adds the output so far, and the attempt to the slot's rank. `done` gets why it failed, or nothing.
+  void commit_snapshot(const Hash& job, SnapshotSlot slot, std::function<void(std::string)> done);
+  // It works on any node. Calls `act` only if no job will read the files of this one's snapshots again.
+  void if_snapshots_are_unused(const Hash& job, std::function<void()> act);
+
   // Whether any outcome is still on its way. Wait a little for this before exiting.
   [[nodiscard]] bool saving() const;
 

@@ -23,6 +23,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
               [this](const Record& record) {
                 dispatcher_.on_stored(record);
                 shares_.on_stored();
+                snapshots_.on_stored(record);
               }),
       vetting_(
           rpc_, peers_, ledger_, random_,
@@ -128,6 +129,7 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
       co_await submissions_.put_input(identity, *request.mutable_put_input());
       break;
     case Request::kCommit: {
+      co_await snapshots_.bequeath(identity, request.commit());
       Reply reply = co_await submissions_.commit(identity, request.commit());
       ++counters_.submissions;
       co_return reply;
@@ -251,6 +253,8 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
       co_await settle(quorum_, Hash::from_bytes(request.save().job()), request.save().outcome());
       ++counters_.outcomes;
       break;
+    case Request::kSnapshot:
+      co_return co_await snapshots_.answer(request.snapshot());
     case Request::kPutRemains:
       co_await jobs_.put_remains(request.put_remains());
       break;

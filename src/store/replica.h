@@ -8,6 +8,7 @@
 #include "store/records/kinship.h"
 #include "store/replica_counters.h"
 #include "store/services/job_service.h"
+#include "store/services/snapshot_service.h"
 #include "store/services/submit_service.h"
 
 namespace lazuli::store {
@@ -65,6 +66,7 @@ class Replica : public net::Process {
   UserService users_;
   SubmitService submissions_;
   JobService jobs_;
+  SnapshotService snapshots_{executor_, ledger_, merger_, quorum_, clock_};
 
   std::map<std::string, size_t> user_requests_;  // In hand, by user.
   ReplicaCounters counters_;

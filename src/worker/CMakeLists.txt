@@ -1,1 +1,1 @@
-lazuli_component(worker lazuli_sched lazuli_store)
+lazuli_component(worker lazuli_snapshot lazuli_store)

@@ -68,6 +68,10 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       root_keeper_(machine_, scheduler_, global_heap_, code_, root_work, context.clock, timeline.start()),
       top_sparks_(machine_.heap()),
       is_root_(root == context.node.self()) {
+  if (spec.takes_snapshots()) {
+    keeper_.turn_off();
+    root_keeper_.turn_off();
+  }
   if (spec.may_crawl()) guard_.let_crawl();
   if (spec.is_frugal()) {
     scheduler_.drop_sparks();
@@ -77,7 +81,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
           fmt::format("lazuli: the job ran out of memory, and has started again without its sparks{}\n",
                       spec.is_in_order() ? ", to search in order" : ""));
     }
-  } else if (spec.is_restart()) {
+  } else if (spec.is_restart() && !spec.takes_snapshots()) {
     keeper_.on_loss();
     root_keeper_.on_restart();
   }

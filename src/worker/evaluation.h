@@ -87,6 +87,8 @@ class Evaluation : public Work,
   void count(wire::Tally& tally);
 
  private:
+  friend class SnapshotSeam;
+
   // What the evaluators have told the loop since it last attended to them.
   enum News : uint8_t {
     kRan = 1,
@@ -164,6 +166,7 @@ class Evaluation : public Work,
   void on_bulk(const net::Message& message, Time now);
   bool stream(Time& now);
   void attend(Time& now);
+  void pause_for(Time& now, absl::FunctionRef<void()> work);
   void follow_evaluators(uint8_t news, Time& now);
   [[nodiscard]] Time keeping_due() const { return std::min(keeper_.due(), root_keeper_.due()); }
   void keep_work();

@@ -66,6 +66,12 @@ void Evaluation::on_message(const net::Message& message, Time now) {
   });
 }
 
+void Evaluation::pause_for(Time& now, absl::FunctionRef<void()> work) {
+  now = context_.clock.read(now);
+  perform(Activity::kCollecting, now, work);
+  next_graph_step_ = kAtOnce;
+}
+
 void Evaluation::on_peer_lost(const net::Peer& peer, Time now) {
   perform(Activity::kCommunicating, now, [&] {
     next_graph_step_ = kAtOnce;

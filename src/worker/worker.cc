@@ -38,7 +38,8 @@ Duration evaluated_in(const Timeline::Totals& totals) {
 }  // namespace
 
 Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, const wire::Start& start, Time now)
-    : context_{settings_of(start), node, clock, crew},
+    : snapshots_(node, [this] { tell_output(); }),
+      context_{settings_of(start), snapshots_, clock, crew},
       timeline_(Time(Duration(start.start_ns())), timeline_intervals(start.nodes() * start.evaluators()),
                 start.evaluators()),
       kept_(/*is_of_root=*/false, start.kept_room_bytes()),
@@ -52,6 +53,7 @@ Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, const wire::Start& s
     evaluation_ =
         std::make_unique<Evaluation>(context_, start.run(), start.spec(), net::Peer::from_bytes(start.root()),
                                      timeline_, kept_.work(), root_work_.work(), now);
+    snapshots_.open(*evaluation_, start);
     evaluation_->set_room(start.room_bytes());
     crew.open(*evaluation_);
   } catch (const Error& error) {
@@ -60,6 +62,7 @@ Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, const wire::Start& s
 }
 
 Worker::~Worker() {
+  snapshots_.close();
   if (!is_stopped_) evaluation_->close();
 }
 
@@ -70,8 +73,8 @@ void Worker::refuse(const std::string& reason) {
   stop();
 }
 
-void Worker::on_message(const net::Message& message, Time now) {
-  if (!is_stopped_) evaluation_->on_message(message, now);
+void Worker::on_message(net::Message message, Time now) {
+  if (!is_stopped_ && snapshots_.admit(message, now)) evaluation_->on_message(message, now);
 }
 
 void Worker::on_order(const wire::Order& order, Descriptor /*descriptor*/, Time now) {
@@ -93,6 +96,7 @@ void Worker::on_order(const wire::Order& order, Descriptor /*descriptor*/, Time 
         hold_root();
       return;
     case wire::Order::kPeerLost:
+      snapshots_.on_peer_lost(net::Peer::from_bytes(order.peer_lost()), now);
       return evaluation_->on_peer_lost(net::Peer::from_bytes(order.peer_lost()), now);
     case wire::Order::kBoardNews:
       return evaluation_->board().hear(order.board_news());
@@ -108,6 +112,8 @@ void Worker::on_order(const wire::Order& order, Descriptor /*descriptor*/, Time 
     case wire::Order::kDrain:
       is_draining_ = true;
       return evaluation_->drain();
+    case wire::Order::kSnapshot:
+      return snapshots_.on_order(order.snapshot(), now);
     case wire::Order::kStop:
       return stop();
     case wire::Order::kStart:
@@ -152,7 +158,7 @@ Time Worker::serve(Time& now) {
   kept_.tell(context_.node);
   root_work_.tell(context_.node);
   tell_state();
-  return std::min(next, tell_board_news(now));
+  return std::min({next, tell_board_news(now), snapshots_.serve(now)});
 }
 
 void Worker::tell_output() {
@@ -240,6 +246,7 @@ void Worker::tell_count(bool wants_timelines, bool is_last) {
 }
 
 void Worker::stop() {
+  snapshots_.close();
   is_stopped_ = true;
   kept_.tell(context_.node);
   root_work_.tell(context_.node);

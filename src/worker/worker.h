@@ -13,6 +13,7 @@
 #include "worker/context.h"
 #include "worker/evaluation.h"
 #include "worker/kept_copy.h"
+#include "worker/snapshot_seam.h"
 
 namespace lazuli::worker {
 
@@ -26,7 +27,7 @@ class Worker {
   ~Worker();
 
   // These two throw Error on a malformed message.
-  void on_message(const net::Message& message, Time now);
+  void on_message(net::Message message, Time now);
   void on_order(const wire::Order& order, Descriptor descriptor, Time now);
   // Advances `now`, and returns when to call it again. It must follow the two calls above at once.
   Time serve(Time& now);
@@ -48,6 +49,7 @@ class Worker {
   void refuse(const std::string& reason);
   void stop();
 
+  SnapshotSeam snapshots_;
   Context context_;
   Timeline timeline_;
   KeptCopy kept_;

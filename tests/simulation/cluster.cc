@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "code/code_place.h"
+#include "node/root_job.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -56,6 +57,15 @@ std::optional<size_t> Cluster::root() {
     if (node(index) != nullptr && std::ranges::any_of(node(index)->node().jobs(), is_root)) return index;
   }
   return std::nullopt;
+}
+
+uint64_t Cluster::snapshots() {
+  const std::optional<size_t> index = root();
+  if (!index) return 0;
+  for (const auto& [run, job] : node(*index)->node().jobs()) {
+    if (job->is_root() && job->is_running()) return static_cast<node::RootJob&>(*job).director().commits();
+  }
+  return 0;
 }
 
 std::string Cluster::standstills() {

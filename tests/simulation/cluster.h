@@ -35,6 +35,8 @@ class Cluster {
   // A live node that runs a root.
   std::optional<size_t> root();
 
+  // How many snapshots that root has committed.
+  uint64_t snapshots();
   // What the nodes say that the job waits for.
   std::string standstills();
 

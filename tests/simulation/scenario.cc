@@ -4,8 +4,11 @@
 #include <array>
 #include <set>
 
+#include "machine/failure.h"
+#include "node/snapshots/director.h"
 #include "simulation/cluster.h"
 #include "simulation/observer.h"
+#include "simulation/scratch_vault.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -43,7 +46,7 @@ class Scenario {
         shape_(shape),
         faults_(faults),
         clean_time_(clean_time),
-        options_(choose_cluster()),
+        options_(with_snapshots(choose_cluster(), seed)),
         cluster_(seed, options_, shape_.program) {}
 
   Verdict run();
@@ -56,6 +59,7 @@ class Scenario {
   }
 
   ClusterOptions choose_cluster();
+  ClusterOptions with_snapshots(ClusterOptions options, uint64_t seed) const;
   // Returns whether the job has been answered, or has gone wrong.
   bool run_until(Time deadline) {
     return cluster_.run_until_answered(deadline, [&] { return !on_event(); });
@@ -63,6 +67,8 @@ class Scenario {
   void inject_faults();
   void inject_fault();
   void kill_one();
+  void roll_back();
+  void lose_root();
   std::string_view harm(size_t victim, size_t other);
   void collect_early(size_t victim, uint32_t one_in);
   void shed(size_t victim);
@@ -78,6 +84,7 @@ class Scenario {
   const Shape& shape_;
   Faults faults_;
   Duration clean_time_;
+  ScratchVault vault_;
   ClusterOptions options_;
   Cluster cluster_;
   Observer observer_{cluster_};
@@ -110,6 +117,17 @@ ClusterOptions Scenario::choose_cluster() {
   return options;
 }
 
+ClusterOptions Scenario::with_snapshots(ClusterOptions options, uint64_t seed) const {
+  std::mt19937_64 random(seed * 3 + 1);
+  node::SnapshotSettings& settings = options.settings.snapshots;
+  const int slices = (faults_ >= Faults::kRollbacks ? 1 : 16) << random() % 6;
+  settings.interval = options.slice.value_or(0s) * slices * shape_.length;
+  if (random() % 2 == 0) return options;
+  settings.vault = vault_.options();
+  settings.small_part_bytes = size_t{64} << random() % 8;
+  return options;
+}
+
 Verdict Scenario::run() {
   use_up_interrupt();
   net::SimNetwork& network = cluster_.network();
@@ -126,6 +144,7 @@ Verdict Scenario::run() {
   const Time start = network.now();
   if (faults_ == Faults::kAny) inject_faults();
   if (faults_ == Faults::kOneKill) kill_one();
+  if (faults_ >= Faults::kRollbacks) roll_back();
   run_until(network.now() + one_of<Duration>({0s, 500ms, 3s, 15s}));
   heal();
 
@@ -168,6 +187,49 @@ void Scenario::kill_one() {
   verdict_.story += fmt::format(" at {} us {} crashes;", delay / 1us, victim);
   verdict_.faults = 1;
   verdict_.must_be_repaired = shape_.keeps_recipes;
+}
+
+void Scenario::roll_back() {
+  net::SimNetwork& network = cluster_.network();
+  const Time start = network.now();
+  const Duration interval = options_.settings.snapshots.interval.value_or(0s);
+  const bool has_others = faults_ == Faults::kRollbacksAndAny;
+  const auto pass_time = [&](Duration most) {
+    return run_until(network.now() + Duration(below(most.count())));
+  };
+  if (!has_others) chores_left_ = 0;
+  for (size_t left = 1 + below(kMaxFaults); left > 0; --left) {
+    const uint64_t wanted = 1 + below(4);
+    for (const Time end = network.now() + 3s + 8 * interval; cluster_.snapshots() < wanted;) {
+      if (pass_time(interval + 1ms) || (!has_others && network.now() > start + kPatience)) return;
+      if (has_others && below(8) == 0 && verdict_.faults < 3 * kMaxFaults) inject_fault();
+      if (has_others && network.now() > end) break;
+    }
+    if (pass_time(interval + 1ms)) return;
+    verdict_.story += fmt::format(" at {} us", (network.now() - start) / 1us);
+    lose_root();
+    if (has_others && !pass_time(20ms)) inject_fault();
+  }
+}
+
+// The next run may have fewer nodes, or more.
+void Scenario::lose_root() {
+  ++verdict_.faults;
+  const std::optional<size_t> root = cluster_.root();
+  const bool loses_all = below(3) == 0;
+  size_t alive = 0;
+  for (size_t node = 0; node < cluster_.size(); ++node) {
+    if (cluster_.node(node) == nullptr || paused_.contains(node)) continue;
+    loses_all || node == root ? cluster_.network().crash(cluster_.address(node)) : static_cast<void>(++alive);
+  }
+  const size_t fresh = loses_all ? 1 + below(6) : alive == 0 || below(2) == 0 ? 1 : 0;
+  for (size_t node = 0, started = 0; started < fresh; ++node) {
+    if (node < cluster_.size() && cluster_.node(node) != nullptr) continue;
+    draining_.erase(node);
+    cluster_.start_node(node);
+    ++started;
+  }
+  verdict_.story += fmt::format(" {} and {} start;", loses_all ? "all crash" : "the root crashes", fresh);
 }
 
 void Scenario::inject_fault() {
@@ -301,6 +363,11 @@ bool Scenario::jobs_are_gone() {
 std::string Scenario::check_counters() const {
   const store::Stats& stats = verdict_.stats;
   if (stats.max_block_sends() > node::BlockExchange::kMaxCopies) return "a block was sent too often";
+  if (faults_ == Faults::kRollbacks && shape_.keeps_recipes && shape_.answer.error != machine::kLoopMessage) {
+    if (stats.restarts() > 0) return "it had a snapshot, and yet started from main";
+    if (store::counter(stats, "rollbacks") > static_cast<double>(verdict_.faults))
+      return "a snapshot led to a failure";
+  }
   if (verdict_.faults > 0) return "";
   if (const std::optional<std::string> line = repeated_entry(stats.log()))
     return fmt::format("without a fault, '{}' was logged twice", *line);
@@ -313,6 +380,7 @@ std::string Scenario::check_counters() const {
 }  // namespace
 
 Verdict run_scenario(uint64_t seed, const Shape& shape, Faults faults) {
+  const ScopedSwitch snapshots(node::kSnapshots, node::kSnapshots || faults >= Faults::kRollbacks);
   if (faults == Faults::kMixed) {
     constexpr std::array kMixture{Faults::kNone, Faults::kOneKill, Faults::kAny, Faults::kAny, Faults::kAny};
     faults = kMixture.at(std::mt19937_64(~seed)() % kMixture.size());

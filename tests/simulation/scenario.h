@@ -29,6 +29,10 @@ enum class Faults : uint8_t {
   kAny,
   kNone,
   kOneKill,  // Of a node other than the root.
+  // The root or every node is lost, several times, each after a snapshot. The job must never start from
+  // `main`.
+  kRollbacks,
+  kRollbacksAndAny,  // Likewise, with other faults while snapshots are taken and restored.
 };
 
 Verdict run_scenario(uint64_t seed, const Shape& shape, Faults faults);

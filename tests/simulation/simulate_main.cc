@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "simulation/scenario.h"
+#include "store/encoding.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -43,6 +44,7 @@ struct Options {
 struct Progress {
   std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, recalled, kills, restarting_kills;
   std::atomic<uint64_t> copied, findings, abandoned, resumed, loans_recalled, loans_abandoned, regions;
+  std::atomic<uint64_t> rollbacks;
   std::array<std::atomic<uint64_t>, kMaxWorkers> current_seeds;
 };
 
@@ -59,6 +61,7 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.restarts += stats.restarts();
     progress.kills += verdict.must_be_repaired ? 1 : 0;
     progress.restarting_kills += verdict.must_be_repaired && stats.restarts() > 0 ? 1 : 0;
+    progress.rollbacks += static_cast<uint64_t>(store::counter(stats, "rollbacks"));
     progress.stolen += stats.sparks_stolen();
     const auto count = [&](const char* name) {
       return stats.more().contains(name) ? static_cast<uint64_t>(stats.more().at(name)) : 0;
@@ -114,6 +117,7 @@ int run(const Options& options) {
              progress.resumed.load());
   fmt::print("{} regions sealed, {} loans recalled, {} of those abandoned\n", progress.regions.load(),
              progress.loans_recalled.load(), progress.loans_abandoned.load());
+  fmt::print("{} rollbacks\n", progress.rollbacks.load());
   const bool has_few_restarts =
       progress.restarting_kills <= kSpareRestarts + progress.kills / kKillsPerRestart;
   fmt::print("{} of {} single kills restarted the job{}\n", progress.restarting_kills.load(),
@@ -133,10 +137,10 @@ int main(int argc, char** argv) {
       "--shapes", options.shapes,
       "Only the programs whose folder and arguments contain this text. 'idioms' are left out unless named");
   using lazuli::simulation::Faults;
-  const std::map<std::string, Faults> kinds{{"mixed", Faults::kMixed},
-                                            {"any", Faults::kAny},
-                                            {"none", Faults::kNone},
-                                            {"one-kill", Faults::kOneKill}};
+  const std::map<std::string, Faults> kinds{
+      {"mixed", Faults::kMixed},         {"any", Faults::kAny},
+      {"none", Faults::kNone},           {"one-kill", Faults::kOneKill},
+      {"rollbacks", Faults::kRollbacks}, {"rollbacks-and-any", Faults::kRollbacksAndAny}};
   app.add_option("--faults", options.faults, "Which faults to inject")
       ->transform(CLI::CheckedTransformer(kinds));
   app.add_option("--workers", options.workers, "Processes")

@@ -51,6 +51,13 @@ class Demands {
 
   // What a request waits for, if it is still open.
   std::optional<Value> awaited(PeerId from, Id request);
+  // Calls `visit` with the lender, the request and the value of each borrowed spark.
+  template <typename Visit>
+  void for_each_spark(const Visit& visit) {
+    for (const Id id : demands_.ids()) {
+      if (const Demand& one = demands_[id]; one.is_spark) visit(one.peer, one.fetch.request, one.value.get());
+    }
+  }
   [[nodiscard]] size_t size() const { return demands_.size(); }
 
  private:

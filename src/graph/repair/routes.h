@@ -77,6 +77,8 @@ class Routes {
   // Counts from 0.
   std::optional<Anchor> anchor(Value route, size_t number);
   static bool is_link(Header header);
+  // As anchor(), for one who will not use its recipe.
+  std::optional<Anchor> find_anchor(Value route, size_t number);
   // The links on its longest way.
   static uint64_t length(Value route);
   // If its nearest link is a run. The rest of the route is then that link's pointer.
@@ -119,7 +121,6 @@ class Routes {
   Value make_link(uint32_t kind, Value rest, uint64_t first, uint64_t second);
   bool trace_reached_recipes(heap::Collector& collector);
   void trace_sightings(heap::Collector& collector);
-  std::optional<Anchor> find_anchor(Value route, size_t number);
   Anchor read_anchor(Value link, Path path);
 
   heap::Heap& heap_;

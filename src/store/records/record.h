@@ -22,6 +22,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kOutcome = 'O',         // job                               Outcome::Kind   Outcome
   kTrace = 'T',           // job                               attempt         bytes
   kPreview = 'V',         // job                               size in bytes   Manifest, of an unsaved result
+  kSnapshot = 'Z',        // job             a slot            attempt, epoch  Snapshot, until it is deleted
   kChunk = 'C',           // job or upload   the chunk's hash  0               bytes
   kUpload = 'I',          // upload                            condemned       Upload
   kTombstone = 'D',       // job or upload                     0               A job's user, key, upload
@@ -37,8 +38,9 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
 // clang-format on
 
 inline constexpr std::array kBuriedKinds = {
-    Kind::kJob,   Kind::kProgram, Kind::kLease,   Kind::kOutcome,     Kind::kTrace,    Kind::kPreview,
-    Kind::kChunk, Kind::kUpload,  Kind::kPromise, Kind::kJobProposal, Kind::kProposal, Kind::kDecision};
+    Kind::kJob,      Kind::kProgram,  Kind::kLease,   Kind::kOutcome, Kind::kTrace,
+    Kind::kPreview,  Kind::kChunk,    Kind::kUpload,  Kind::kPromise, Kind::kJobProposal,
+    Kind::kProposal, Kind::kDecision, Kind::kSnapshot};
 
 inline std::string prefix_of(Kind kind) { return {static_cast<char>(kind)}; }
 std::string key_of(Kind kind, const Hash& folder, std::string_view suffix = {});
@@ -52,7 +54,8 @@ enum class Room : uint8_t { kLast, kReserve, kPlenty };
 // The least room in which a replica takes the record, which may be a summary.
 Room room_needed(const Record& record);
 inline bool is_bulky(Kind kind) {
-  return kind == Kind::kChunk || kind == Kind::kProgram || kind == Kind::kTrace || kind == Kind::kPreview;
+  return kind == Kind::kChunk || kind == Kind::kProgram || kind == Kind::kTrace || kind == Kind::kPreview ||
+         kind == Kind::kSnapshot;
 }
 
 // No answer is wrong for want of it.

@@ -78,6 +78,7 @@ bool DiskShares::read_page() {
 }
 
 void DiskShares::count(const Record& summary) {
+  if (kind_of(summary.key()) == Kind::kSnapshot) return;  // They have a quota of their own.
   const Hash id = folder_of(summary.key());
   if (kind_of(summary.key()) == Kind::kTombstone) {
     const auto gone = folders_.extract(id);

@@ -244,6 +244,9 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease.clear_revision();
     lease.clear_is_over();
     lease.clear_awaits_nodes();
+    lease.set_troubles(lease.troubles() + old.report.progress().troubles());
+    lease.set_rollbacks(
+        std::max(lease.rollbacks(), static_cast<uint64_t>(counter(old.report.stats(), "rollbacks"))));
     if (old.report.progress().is_excused()) lease.set_is_excused(true);
     if (old.report.progress().was_narrow()) lease.set_was_narrow(true);
     if (old.report.progress().needs_frugal_run()) lease.set_is_frugal(true);
@@ -276,6 +279,9 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_input_bytes(job.record.input().size_bytes());
   order.set_earlier_starts(lease.starts() - 1);
   order.set_is_frugal(lease.is_frugal());
+  order.set_troubles(lease.troubles() + lease.crashes_size());
+  order.set_rollbacks(lease.rollbacks());
+  order.set_resumes(!job.record.resumes().empty());
   order.set_is_in_order(lease.is_in_order());
   order.set_earlier_seconds(lease.earlier_seconds());
   *order.mutable_spent() = lease.spent();

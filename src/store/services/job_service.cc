@@ -70,7 +70,7 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   } else if (lease) {
     status.set_state(RUNNING);
     status.set_root(lease->node_name());
-    status.mutable_stats()->set_restarts(lease->starts() - 1);
+    status.mutable_stats()->set_restarts(lease->starts() - 1 - lease->rollbacks());
   }
   if (const std::optional<Record> preview = ledger_.summary(key_of(Kind::kPreview, id));
       preview && outcome && outcome->kind() != Outcome::SAVED)

@@ -64,6 +64,7 @@ JobRecord SubmitService::describe(const net::Identity& identity, const Commit& r
   }
   job.set_key(request.key());
   job.set_label(request.label());
+  job.set_resumes(request.resumes());
   job.set_coordinator(peers_.self());
   for (const Standing& answer : seen.view.answers) job.add_witnesses(answer.life());
   return job;

@@ -1,0 +1,222 @@
+// A message is an ask or an answer, and says whether no ask will follow it. An ask then has, for each import,
+// its number, its role and its export's name. The answer has the number, a Finding, and any address.
+#include "graph/crossings.h"
+#include "graph/crossings_format.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+namespace {
+
+constexpr size_t kImportsInAnAsk = 8192;
+
+enum Step : uint8_t { kAsk, kAnswer };
+enum Finding : uint8_t { kNothing, kEvaluated, kUnevaluated };
+
+template <typename Items>
+const auto& item(const Items& items, uint64_t index) {
+  if (index >= items.size()) throw Error("a part of a snapshot is malformed");
+  return items[index];
+}
+
+}  // namespace
+
+CrossingsJoiner::CrossingsJoiner(Innards heap, std::map<net::Peer, net::Peer> hosts, Send send)
+    : heap_(std::move(heap)), hosts_(std::move(hosts)), send_(std::move(send)) {}
+
+void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> values,
+                               std::span<const Value> stand_ins) {
+  heap::Heap& heap = heap_.tables.heap;
+  ByteReader part(bytes);
+  std::vector<net::Peer> peers(part.count());
+  for (net::Peer& peer : peers) peer = net::Peer::read(part);
+  const net::Peer& writer = item(peers, 0);
+
+  for (ByteReader in(part.sized()); !in.done();) {
+    const auto host = hosts_.find(item(peers, in.varint()));
+    if (host != hosts_.end() && host->second != heap_.tables.options.self) meet(host->second);
+  }
+  for (ByteReader in(part.sized()); !in.done();) {
+    const auto code = static_cast<uint32_t>(in.varint());
+    heap_.constants[code] = {heap, item(values, in.varint())};
+  }
+  for (ByteReader in(part.sized()); !in.done();) {
+    const Name name{writer, in.byte() != 0, item(peers, in.varint()), in.varint()};
+    const Value value = item(values, in.varint());
+    exports_[name] = {{heap, value}, !value.is_evaluated() && value.kind() == Kind::Remote};
+  }
+  const std::vector<Value> routes = read_links(ByteReader(part.sized()), values);
+  ByteReader in(part.sized());
+  for (const Value stand_in : stand_ins) {
+    Import& import = imports_.emplace_back(Import{.stand_in = {heap, stand_in}, .role = in.byte()});
+    import.route = {heap, item(routes, in.varint())};
+    if (import.role == kConstantImport) {
+      std::get<uint64_t>(import.name) = in.varint();
+    } else if (import.role != kRouteImport) {
+      import.name =
+          Name{item(peers, in.varint()), import.role == kSparkImport, item(peers, in.varint()), in.varint()};
+    }
+  }
+}
+
+std::vector<Value> CrossingsJoiner::read_links(ByteReader in, std::span<const Value> values) {
+  Routes& routes = heap_.tables.routes;
+  std::vector<Value> links{Value{}};
+  while (!in.done()) {
+    const uint8_t kind = in.byte();
+    if (kind == kRecipeLink) {
+      links.push_back(routes.from_recipe(item(values, in.varint())));
+      continue;
+    }
+    const Value rest = item(links, in.varint());
+    links.push_back(kind == kRunLink ? routes.extend(rest, {in.varint(), in.varint()})
+                                     : routes.either(rest, item(links, in.varint())));
+  }
+  return links;
+}
+
+void CrossingsJoiner::join_here() {
+  for (size_t number = 0; number < imports_.size(); ++number) {
+    Import& import = imports_[number];
+    const auto host = hosts_.find(std::get<0>(import.name));
+    if (import.role == kConstantImport) {
+      settle(import, heap_.constant(std::get<uint64_t>(import.name)));
+    } else if (host == hosts_.end() || host->second == heap_.tables.options.self) {
+      settle(import, find_export(import.name, import.role));
+    } else {
+      meet(host->second).imports.push_back(number);
+    }
+  }
+}
+
+// A thunk that was lent on may be on its way back, and the two imports would then wait for each other. Only a
+// spark's name shows that its borrower really has it.
+std::optional<Value> CrossingsJoiner::find_export(const Name& name, uint8_t role) const {
+  const auto found = exports_.find(name);
+  if (found == exports_.end() || (role == kLoanImport && found->second.is_import)) return std::nullopt;
+  return found->second.value.get();
+}
+
+void CrossingsJoiner::settle(Import& import, std::optional<Value> value) {
+  Tables& tables = heap_.tables;
+  const Value stand_in = std::exchange(import.stand_in, {}).get();
+  const Value route = std::exchange(import.route, {}).get();
+  if (value && follow(*value) != stand_in) return tables.machine.resolve(stand_in, *value);
+
+  const bool is_lent = import.role == kLoanImport || import.role == kSparkImport;
+  const std::optional<Value> recipe =
+      is_lent ? tables.routes.find_anchor(route, 0).value_or(Anchor{}).value : std::nullopt;
+  if (!recipe || *recipe == stand_in)
+    return tables.machine.resolve(
+        stand_in, tables.placeholders.make({.role = Placeholder::Role::Branch}, route).remote);
+  tables.machine.resolve(stand_in, *recipe);
+  if (import.role == kSparkImport && !recipe->is_evaluated() && recipe->header().is_thunk())
+    tables.host.respark(*recipe);
+}
+
+CrossingsJoiner::Neighbour& CrossingsJoiner::meet(const net::Peer& host) {
+  const auto [found, is_new] = neighbours_.try_emplace(host);
+  if (is_new) heap_.tables.host.watch(host);
+  return found->second;
+}
+
+void CrossingsJoiner::part_from(const net::Peer& host, bool is_lost) {
+  const auto found = neighbours_.find(host);
+  if (found == neighbours_.end()) return;
+  if (!is_lost && (!found->second.has_asked || found->second.unanswered > 0)) return;
+  for (const size_t number : found->second.imports) {
+    if (imports_[number].stand_in) settle(imports_[number], std::nullopt);
+  }
+  heap_.tables.host.unwatch(host);
+  neighbours_.erase(found);
+}
+
+void CrossingsJoiner::on_peer_lost(const net::Peer& peer) { part_from(peer, /*is_lost=*/true); }
+
+void CrossingsJoiner::join_others() {
+  if (std::exchange(has_asked_, true)) return;
+  for (auto& [host, neighbour] : neighbours_) {
+    std::span<const size_t> rest = neighbour.imports;
+    do {
+      const size_t count = std::min(rest.size(), kImportsInAnAsk);
+      ByteWriter out;
+      out.byte(kAsk);
+      out.byte(count == rest.size() ? 1 : 0);
+      for (const size_t number : rest.first(count)) {
+        const auto& [exporter, is_spark, peer, slot] = imports_[number].name;
+        out.varint(number);
+        out.byte(imports_[number].role);
+        exporter.write(out);
+        peer.write(out);
+        out.varint(slot);
+      }
+      send_(host, out.take());
+      ++neighbour.unanswered;
+      rest = rest.subspan(count);
+    } while (!rest.empty());
+  }
+}
+
+void CrossingsJoiner::on_message(const net::Peer& from, std::string_view bytes) {
+  join_others();
+  ByteReader in(bytes);
+  in.byte() == kAsk ? answer(from, in) : on_answer(from, in);
+  part_from(from, /*is_lost=*/false);
+}
+
+void CrossingsJoiner::answer(const net::Peer& asker, ByteReader& in) {
+  Tables& tables = heap_.tables;
+  const auto neighbour = neighbours_.find(asker);
+  if (in.byte() != 0 && neighbour != neighbours_.end()) neighbour->second.has_asked = true;
+  ByteWriter out;
+  out.byte(kAnswer);
+  out.byte(neighbour == neighbours_.end() ? 1 : 0);
+  while (!in.done()) {
+    out.varint(in.varint());
+    const uint8_t role = in.byte();
+    const Name name{net::Peer::read(in), role == kSparkImport, net::Peer::read(in), in.varint()};
+    const std::optional<Value> value = find_export(name, role);
+    out.byte(!value ? kNothing : value->is_evaluated() ? kEvaluated : kUnevaluated);
+    if (!value) continue;
+    const Entry entry = tables.directory.name(tables.machine.inspect(*value));
+    if (!value->is_evaluated()) tables.directory.set(entry, Flag::Shared);
+    tables.holds.add(tables.links.id_of(asker), entry);
+    tables.links.peer(tables.directory.address(entry).origin).write(out);
+    out.varint(tables.directory.address(entry).slot);
+  }
+  send_(asker, out.take());
+}
+
+void CrossingsJoiner::on_answer(const net::Peer& host, ByteReader& in) {
+  Tables& tables = heap_.tables;
+  const PeerId source = tables.links.id_of(host);
+  const bool will_not_ask = in.byte() != 0;
+  while (!in.done()) {
+    const uint64_t number = in.varint();
+    const uint8_t finding = in.byte();
+    const Address address =
+        finding == kNothing ? Address{} : Address{tables.links.id_of(net::Peer::read(in)), in.varint()};
+    if (number >= imports_.size() || !imports_[number].stand_in) {
+      if (address) tables.placeholders.release(source, address);
+      continue;
+    }
+    Import& import = imports_[number];
+    if (!address.is_valid()) {
+      settle(import, std::nullopt);
+    } else if (const Entry entry = tables.directory.find(address); entry != kNoEntry) {
+      tables.placeholders.release(source, address);
+      settle(import, tables.directory.value(entry));
+    } else {
+      Placeholder& record = tables.placeholders.make(
+          {.address = address, .source = source, .is_lazy = finding == kUnevaluated}, import.route.get());
+      tables.placeholders.set_hold(record, source, address);
+      tables.directory.bind(address, record.remote);
+      settle(import, record.remote);
+    }
+  }
+  if (const auto found = neighbours_.find(host); found != neighbours_.end() && found->second.unanswered > 0) {
+    --found->second.unanswered;
+    found->second.has_asked = found->second.has_asked || will_not_ask;
+  }
+}
+
+}  // namespace lazuli::graph

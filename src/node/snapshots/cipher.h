@@ -1,0 +1,16 @@
+// AES-256-GCM, for the numbered pieces of one file. A key must never be used for two files. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/hash.h"
+
+namespace lazuli::node {
+
+std::string encrypt_piece(const Hash& key, uint64_t number, std::string_view piece);
+// Throws Error unless it is that piece, as it was encrypted.
+std::string decrypt_piece(const Hash& key, uint64_t number, std::string_view sealed);
+
+}  // namespace lazuli::node

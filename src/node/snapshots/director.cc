@@ -1,0 +1,232 @@
+#include "node/snapshots/director.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "store/encoding.h"
+
+namespace lazuli::node {
+namespace {
+
+// It doubles whenever a cut has outlasted it.
+constexpr Duration kFirstPatience = 2min;
+// Between cuts that nodes ask for as they leave.
+constexpr Duration kLeastWantedInterval = 20ms;
+constexpr int kBackOff = 4;
+
+// The store sees to it that the input is the same.
+Hash purpose_of(const wire::Spec& spec) {
+  ByteWriter out;
+  out.sized(spec.blocks());
+  for (const std::string& argument : spec.arguments()) out.sized(argument);
+  for (const uint64_t number : {spec.input_bytes(), uint64_t{spec.is_frugal()}, uint64_t{spec.is_in_order()}})
+    out.varint(number);
+  return Hash::of(out.view());
+}
+
+std::vector<std::string> files_of(const store::Snapshot& snapshot) {
+  std::vector<std::string> files;
+  for (const store::SnapshotPart& part : snapshot.parts()) {
+    if (part.has_file()) files.push_back(part.file());
+  }
+  return files;
+}
+
+}  // namespace
+
+Director::Director(const Context& context, const store::RootOrder& order, wire::Spec& spec, JobTree& tree,
+                   Gathering& gathering)
+    : context_(context),
+      spec_(spec),
+      tree_(tree),
+      gathering_(gathering),
+      job_(Hash::from_bytes(order.job())),
+      purpose_(purpose_of(spec)),
+      troubles_(order.troubles()),
+      rollbacks_(order.rollbacks()),
+      is_first_run_(order.earlier_starts() == 0),
+      cut_at_(tree.start()),
+      next_cut_(tree.start() + interval(tree.start())),
+      patience_(kFirstPatience),
+      committed_cut_at_(tree.start()) {
+  if (!spec.takes_snapshots() || (is_first_run_ && !order.resumes())) return;
+  state_ = State::kListing;
+  context.store.list_snapshots(job_, [answers = answers_](std::vector<store::SnapshotSlot> slots) {
+    answers->slots = std::move(slots);
+  });
+}
+
+Time Director::step(Time now, bool is_running) {
+  if (!spec_.takes_snapshots()) return kNever;
+  if (answers_->slots) choose(*std::exchange(answers_->slots, std::nullopt));
+  if (state_ == State::kPlacing) return place(now);
+
+  std::optional<wire::Gathered> answer = gathering_.take_answer();
+  if (answer && state_ == State::kLoading && !answer->obstacle().empty()) {
+    spdlog::warn("job {} passes over a snapshot: {}", job_.hex(), answer->obstacle());
+    state_ = State::kFailed;
+  } else if (answer && state_ == State::kLoading) {
+    state_ = State::kResting;
+    announce(kLoadingEpoch);
+    committed_cut_at_ = now;
+    next_cut_ = now + std::max(interval(now), now - tree_.start());
+  } else if (answer && state_ == State::kCutting) {
+    commit(std::move(*answer), now);
+  }
+
+  if (state_ == State::kCutting && now >= cut_at_ + patience_) {
+    patience_ *= 2;
+    end_cut("a node has taken too long to write its part", now);
+  }
+  if (const std::optional<std::string> refusal = std::exchange(answers_->refusal, std::nullopt)) {
+    if (refusal->empty()) on_committed();
+    end_cut(*refusal, now);
+  }
+  if (state_ == State::kResting && is_running) return rest(now);
+  return state_ == State::kCutting ? cut_at_ + patience_ : kNever;
+}
+
+void Director::choose(std::vector<store::SnapshotSlot> slots) {
+  state_ = State::kResting;
+  for (const store::SnapshotSlot& slot : slots)
+    files_.at(slot.number() % files_.size()) = files_of(slot.snapshot());
+  for (store::SnapshotSlot& slot : slots) {
+    const store::Snapshot& snapshot = slot.snapshot();
+    if (snapshot.purpose() != purpose_.view() || snapshot.parts().empty() ||
+        !policy::may_restore(troubles_, snapshot.troubles(), &slot == &slots.front()))
+      continue;
+    if (troubles_ > snapshot.troubles()) probation_ = policy::probation_length(troubles_);
+    // The first commit replaces one that was passed over. On probation it spares the older.
+    slot_ = probation_ > 0 ? slots.front().number() % 2 : (slot.number() + 1) % 2;
+    source_ = std::move(*slot.mutable_snapshot());
+    state_ = State::kPlacing;
+    return;
+  }
+}
+
+Time Director::place(Time now) {
+  const sched::Roster& roster = tree_.roster();
+  std::vector<net::Peer> nodes;
+  for (size_t place = 0; place < roster.size(); ++place) {
+    if (place == 0 || roster.is_present(place)) nodes.push_back(roster.at(place));
+  }
+  std::vector<uint64_t> part_bytes;
+  for (const store::SnapshotPart& part : source_.parts()) part_bytes.push_back(part.heap_bytes());
+  if (nodes.size() > nodes_seen_) last_joined_ = now;
+  nodes_seen_ = std::max(nodes_seen_, nodes.size());
+  const Time end =
+      last_joined_ + policy::wait_for_hosts(part_bytes, nodes.size(), context_.settings.memory_limit_bytes);
+  if (now < end) return end;
+
+  wire::Restore& restore = *spec_.mutable_restore();
+  restore.set_folder(source_.folder());
+  restore.set_key_ranges(source_.key_ranges());
+  for (const size_t host : policy::place_parts(part_bytes, nodes.size()))
+    restore.add_hosts(nodes[host].bytes());
+  for (store::SnapshotPart part : source_.parts()) {
+    part.clear_bytes();
+    *restore.add_parts() = std::move(part);
+  }
+  gathering_.set_source(source_);
+  context_.store.resume_result(job_, source_.output());
+  if (!is_first_run_) ++rollbacks_;
+  spdlog::info("job {} goes back to a snapshot of {} parts", job_.hex(), part_bytes.size());
+  state_ = State::kLoading;
+  announce(kLoadingEpoch);
+  return now;
+}
+
+void Director::announce(uint32_t epoch) {
+  wire::Cut cut;
+  cut.set_epoch(epoch);
+  cut.set_may_join(state_ != State::kLoading);
+  tree_.set_cut(cut);
+  has_news_ = true;
+}
+
+Duration Director::interval(Time now) const {
+  return context_.settings.snapshots.interval.value_or(policy::snapshot_interval(now - tree_.start(), cost_));
+}
+
+Time Director::rest(Time now) {
+  const Time due =
+      gathering_.is_cut_wanted() ? std::min(next_cut_, cut_at_ + kLeastWantedInterval) : next_cut_;
+  if (now < due) return due;
+  state_ = State::kCutting;
+  cut_at_ = now;
+  announce(std::max(tree_.cut().epoch(), kLoadingEpoch) + 1);
+  return now;
+}
+
+void Director::commit(wire::Gathered gathered, Time now) {
+  cost_ = {.evaluators = std::chrono::duration_cast<Duration>(gathered.cost_seconds() * 1s)};
+  if (!gathered.obstacle().empty() || gathered.is_interrupted()) return end_cut(gathered.obstacle(), now);
+  auto& parts = *gathered.mutable_parts();
+  const auto part_of = [&](const std::string& writer) {
+    return std::ranges::find(parts, writer, &store::SnapshotPart::writer);
+  };
+  for (const std::string& needed : gathering_.own_summary().needs()) {
+    if (part_of(needed) == parts.end())
+      return end_cut("it would need a value that was lost with a node", now);
+  }
+  part_of(context_.transport.self().bytes())->Swap(&parts[0]);
+
+  store::SnapshotSlot slot;
+  slot.set_number(slot_);
+  slot.set_rank(gathered.epoch());
+  store::Snapshot& snapshot = *slot.mutable_snapshot();
+  snapshot.set_folder(store::bytes_of(job_));
+  snapshot.set_purpose(store::bytes_of(purpose_));
+  snapshot.mutable_parts()->Swap(&parts);
+  snapshot.set_printed_bytes(source_.printed_bytes() + gathering_.own_summary().output_bytes());
+  snapshot.set_key_ranges(source_.key_ranges() + tree_.roster().size());
+  snapshot.set_troubles(probation_ > 0 ? source_.troubles() : troubles_);
+  heap_bytes_ = 0;
+  for (const store::SnapshotPart& part : snapshot.parts()) heap_bytes_ += part.heap_bytes();
+  cost_.replica_bytes = snapshot.ByteSizeLong() + snapshot.printed_bytes() % store::kChunkBytes;
+  files_.at(slot_) = files_of(snapshot);
+  state_ = State::kCommitting;
+  context_.store.commit_snapshot(job_, std::move(slot), [answers = answers_](std::string refusal) {
+    answers->refusal = std::move(refusal);
+  });
+}
+
+// A commit that failed may have been stored all the same, so its slot stays the next, and its files stay
+// until now.
+void Director::on_committed() {
+  ++commits_;
+  committed_cut_at_ = cut_at_;
+  if (probation_ > 0) --probation_;
+  if (probation_ == 0) slot_ = 1 - slot_;
+  std::set<std::string> kept(files_[0].begin(), files_[0].end());
+  kept.insert(files_[1].begin(), files_[1].end());
+  context_.vault.remove_if(
+      job_, [kept = std::move(kept), next = part_file_prefix(spec_.attempt(), tree_.cut().epoch() + 1)](
+                const std::string& name) { return name < next && !kept.contains(name); });
+}
+
+void Director::end_cut(std::string obstacle, Time now) {
+  cost_.elapsed = obstacle.empty() ? now - cut_at_ : Duration{};
+  next_cut_ = cut_at_ + interval(now) * (!obstacle.empty() && obstacle == obstacle_ ? kBackOff : 1);
+  if (!obstacle.empty() && obstacle != obstacle_)
+    spdlog::info("job {} has no new snapshot: {}", job_.hex(), obstacle);
+  obstacle_ = std::move(obstacle);
+  state_ = tree_.cut().epoch() >= last_epoch_ ? State::kHandedOver : State::kResting;
+}
+
+void Director::hand_over() { last_epoch_ = std::max(tree_.cut().epoch(), kLoadingEpoch) + 1; }
+
+void Director::describe(store::Stats& stats, store::Progress& progress, Time now) const {
+  auto& more = *stats.mutable_more();
+  more["rollbacks"] = static_cast<double>(rollbacks_);
+  if (!spec_.takes_snapshots()) return;
+  more["snapshots"] = static_cast<double>(commits_);
+  more["snapshot_bytes"] = static_cast<double>(heap_bytes_);
+  progress.set_snapshot_age_seconds(seconds(now - committed_cut_at_));
+  if (!obstacle_.empty() && tree_.state() == JobTree::State::kRunning)
+    stats.add_notes("the job's progress would not outlive its nodes, since its last snapshot failed: " +
+                    obstacle_);
+}
+
+}  // namespace lazuli::node

@@ -1,0 +1,110 @@
+// What only the root does for a run's snapshots: it chooses the one to go back to and where its parts go,
+// says when to cut, and commits. Protocol logic, on the loop's thread.
+//
+//                   the store answers                 every host has its parts
+//     listing --------------------------> placing --> loading ---------------.      due
+//        |                                               '--> failed         +--> resting --> cutting -->
+//        committing
+//        '-- a first run, or there is no snapshot to use --------------------' ^-----------'------------'
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "base/switch.h"
+#include "node/snapshots/gathering.h"
+#include "policy/snapshots.h"
+
+namespace lazuli::node {
+
+// On, a job that loses its root goes back to its last snapshot, and keeps no finished work. It is off until
+// it has passed every test of kept work: see journal/snapshots.md.
+inline Switch kSnapshots{"snapshots", false};
+
+class Director {
+ public:
+  // It adds to the spec what is to be restored, before the tree spreads.
+  Director(const Context& context, const store::RootOrder& order, wire::Spec& spec, JobTree& tree,
+           Gathering& gathering);
+
+  // Returns when to call it again.
+  Time step(Time now, bool is_running);
+  // Whether the spec is final, so that the worker may start.
+  [[nodiscard]] bool has_chosen() const { return state_ > State::kPlacing; }
+  [[nodiscard]] bool is_restored() const { return spec_.has_restore(); }
+  // The output that is in the store already, and how much of that the run will print again.
+  [[nodiscard]] uint64_t stored_bytes() const { return source_.output().size_bytes(); }
+  [[nodiscard]] uint64_t repeated_bytes() const { return stored_bytes() - source_.printed_bytes(); }
+  // Whether the other nodes should hear at once of what the tree's cut has become.
+  bool take_news() { return std::exchange(has_news_, false); }
+
+  // The run ends once it has had one more snapshot.
+  void hand_over();
+  // For that reason, or since its snapshot could not be loaded.
+  [[nodiscard]] bool should_end() const { return state_ == State::kFailed || state_ == State::kHandedOver; }
+  [[nodiscard]] bool has_failed() const { return state_ == State::kFailed; }
+
+  [[nodiscard]] uint64_t commits() const { return commits_; }
+  void describe(store::Stats& stats, store::Progress& progress, Time now) const;
+
+ private:
+  enum class State : uint8_t {
+    kListing,
+    kPlacing,
+    kLoading,
+    kResting,
+    kCutting,
+    kCommitting,
+    kFailed,
+    kHandedOver
+  };
+
+  // The store may answer after the run has ended.
+  struct Answers {
+    std::optional<std::vector<store::SnapshotSlot>> slots;
+    std::optional<std::string> refusal;  // Empty if the commit has succeeded.
+  };
+
+  void choose(std::vector<store::SnapshotSlot> slots);
+  Time place(Time now);
+  void announce(uint32_t epoch);
+  Time rest(Time now);
+  void commit(wire::Gathered gathered, Time now);
+  void on_committed();
+  void end_cut(std::string obstacle, Time now);
+  [[nodiscard]] Duration interval(Time now) const;
+
+  const Context& context_;
+  wire::Spec& spec_;
+  JobTree& tree_;
+  Gathering& gathering_;
+  Hash job_;
+  Hash purpose_;
+  uint32_t troubles_;
+  uint64_t rollbacks_;
+  bool is_first_run_;
+  State state_ = State::kResting;
+  std::shared_ptr<Answers> answers_ = std::make_shared<Answers>();
+  bool has_news_ = false;
+
+  store::Snapshot source_;
+  size_t nodes_seen_ = 0;
+  Time last_joined_;
+  uint64_t probation_ = 0;  // In snapshots.
+
+  std::array<std::vector<std::string>, 2> files_;  // Of each slot.
+  uint32_t slot_ = 0;                              // The next to be written.
+  Time cut_at_;
+  Time next_cut_;
+  Duration patience_;
+  policy::SnapshotCost cost_;
+  uint32_t last_epoch_ = UINT32_MAX;  // Once it is handing over.
+
+  Time committed_cut_at_;
+  uint64_t commits_ = 0;
+  uint64_t heap_bytes_ = 0;
+  std::string obstacle_;  // Of the last one.
+};
+
+}  // namespace lazuli::node

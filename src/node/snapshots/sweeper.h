@@ -1,0 +1,37 @@
+// Deletes from the vault the files of jobs that have no more use for them. Every node does, and the more
+// there are, the more seldom. On the loop's thread.
+#pragma once
+
+#include "node/snapshots/vault.h"
+#include "store/node_link.h"
+
+namespace lazuli::node {
+
+class Sweeper {
+ public:
+  Sweeper(Vault& vault, store::NodeLink& store, uint64_t seed) : vault_(vault), store_(store), seed_(seed) {}
+
+  // Returns when to call it again.
+  Time step(Time now) {
+    constexpr Duration kIntervalPerNode = 10s;
+    if (!vault_.exists()) return kNever;
+    if (now < next_) return next_;
+    const Duration interval = kIntervalPerNode * (1 + std::ssize(store_.members()));
+    const bool is_first =
+        std::exchange(next_, now + interval / 2 + Duration(seed_ % (interval / 2).count())) == Time{};
+    if (!is_first) vault_.list_jobs(std::bind_front(&Sweeper::sweep, this));
+    return next_;
+  }
+
+ private:
+  void sweep(const std::vector<Hash>& jobs) {
+    for (const Hash& job : jobs) store_.if_snapshots_are_unused(job, [this, job] { vault_.remove_all(job); });
+  }
+
+  Vault& vault_;
+  store::NodeLink& store_;
+  uint64_t seed_;
+  Time next_{};
+};
+
+}  // namespace lazuli::node

@@ -1,0 +1,277 @@
+// The folder has one for each cluster, and that has one for each job. A file is a series of encrypted pieces,
+// each after its size in eight bytes.
+#include "node/snapshots/vault.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "base/bytes.h"
+#include "base/descriptor.h"
+#include "node/snapshots/cipher.h"
+
+namespace lazuli::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxPieceBytes = size_t{4} << 20;
+// What snapshots leave free of the disk, which may be a replica's too: a part of it, up to a bound.
+constexpr uint64_t kSpareParts = 8;
+constexpr uint64_t kMostSpareBytes = uint64_t{2} << 30;
+
+[[noreturn]] void fail(const fs::path& path) { throw Error("{}: {}", path.string(), system_reason()); }
+
+// Returns false if the file has ended before the first byte.
+bool read_fully(const Descriptor& file, std::string& bytes) {
+  for (size_t filled = 0; filled < bytes.size();) {
+    const ssize_t count = ::read(file.get(), &bytes[filled], bytes.size() - filled);
+    if (count == 0 && filled == 0) return false;
+    if (count <= 0) throw Error("{}", count == 0 ? "it ends early" : system_reason());
+    filled += count;
+  }
+  return true;
+}
+
+std::vector<std::string> read_pieces(const fs::path& path, const Hash& key, const Hash& expected) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!file.valid()) throw Error("{}", system_reason());
+  std::vector<std::string> pieces;
+  Hash hash;
+  for (std::string size(sizeof(uint64_t), 0); read_fully(file, size);) {
+    std::string sealed(std::min<uint64_t>(ByteReader(size).word(), kMaxPieceBytes), 0);
+    read_fully(file, sealed);
+    hash = extend_hash(hash, pieces.emplace_back(decrypt_piece(key, pieces.size(), sealed)));
+  }
+  if (hash != expected) throw Error("it is not the part that the job's record names");
+  return pieces;
+}
+
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
+       entry.increment(error))
+    paths.push_back(entry->path());
+  return paths;
+}
+
+}  // namespace
+
+Hash extend_hash(const Hash& so_far, std::string_view piece) {
+  return Hash::of(std::string(so_far.view()).append(Hash::of(piece).view()));
+}
+
+class Vault::Draft {
+ public:
+  Draft(fs::path path, const Hash& key) : path_(std::move(path)), key_(key) {}
+
+  void append(std::string_view piece) {
+    attempt([&] {
+      if (!file_.valid()) create();
+      std::error_code error;
+      const fs::space_info space = fs::space(path_, error);
+      if (!error && space.available < std::min(space.capacity / kSpareParts, kMostSpareBytes))
+        throw Error("{} is nearly full", path_.parent_path().parent_path().parent_path().string());
+      const std::string sealed = encrypt_piece(key_, pieces_++, piece);
+      ByteWriter size;
+      size.word(sealed.size());
+      write(size.view());
+      write(sealed);
+      hash_ = extend_hash(hash_, piece);
+    });
+  }
+
+  void finish() {
+    attempt([&] {
+      if (fdatasync(file_.get()) != 0) fail(path_);
+      file_.close();
+      for (const fs::path& folder : {path_.parent_path(), path_.parent_path().parent_path()})
+        fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
+    });
+  }
+
+  void remove() {
+    file_.close();
+    if (std::exchange(is_made_, false)) unlink(path_.c_str());
+  }
+
+  [[nodiscard]] const Hash& hash() const { return hash_; }
+  [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  void create() {
+    std::error_code error;
+    fs::create_directories(path_.parent_path(), error);
+    file_ =
+        Descriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR | S_IRGRP));
+    if (!file_.valid()) fail(path_);
+    is_made_ = true;
+  }
+
+  void write(std::string_view rest) {
+    while (!rest.empty()) {
+      const ssize_t count = ::write(file_.get(), rest.data(), rest.size());
+      if (count < 0) fail(path_);
+      rest.remove_prefix(count);
+    }
+  }
+
+  template <typename Work>
+  void attempt(const Work& work) {
+    try {
+      if (obstacle_.empty()) work();
+    } catch (const Error& error) {
+      obstacle_ = error.what();
+      remove();
+    }
+  }
+
+  fs::path path_;
+  Hash key_;
+  Descriptor file_;
+  bool is_made_ = false;
+  uint64_t pieces_ = 0;
+  Hash hash_;
+  std::string obstacle_;
+};
+
+// The thread is never joined, since it may be stuck on the disk.
+struct Vault::Queue {
+  void perform(const Step& step) {
+    std::function<void()> next = step();
+    const std::scoped_lock lock(mutex);
+    if (!next || !wake) return;
+    results.push_back(std::move(next));
+    wake();
+  }
+
+  void serve() {
+    std::unique_lock lock(mutex);
+    while (true) {
+      changed.wait(lock, [&] { return !steps.empty() || !wake; });
+      if (!wake) return;
+      const Step step = std::move(steps.front());
+      steps.pop_front();
+      lock.unlock();
+      perform(step);
+      lock.lock();
+    }
+  }
+
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::function<void()> wake;  // Empty once the vault has gone.
+  bool is_served = false;
+  std::deque<Step> steps;
+  std::vector<std::function<void()>> results;
+};
+
+Vault::Vault(Options options, std::function<void()> wake)
+    : key_(options.key), has_thread_(options.has_thread), queue_(std::make_shared<Queue>()) {
+  constexpr size_t kNameDigits = 16;
+  queue_->wake = std::move(wake);
+  if (!options.folder.empty()) folder_ = options.folder / Hash::of(key_.view()).hex().substr(0, kNameDigits);
+}
+
+Vault::~Vault() {
+  const std::scoped_lock lock(queue_->mutex);
+  queue_->wake = nullptr;
+  queue_->changed.notify_one();
+}
+
+void Vault::run(Step step) {
+  if (!has_thread_) return queue_->perform(step);
+  const std::scoped_lock lock(queue_->mutex);
+  if (!std::exchange(queue_->is_served, true)) std::thread([queue = queue_] { queue->serve(); }).detach();
+  queue_->steps.push_back(std::move(step));
+  queue_->changed.notify_one();
+}
+
+void Vault::poll() {
+  if (!exists()) return;
+  std::unique_lock lock(queue_->mutex);
+  const std::vector<std::function<void()>> results = std::exchange(queue_->results, {});
+  lock.unlock();
+  for (const std::function<void()>& next : results) next();
+}
+
+Hash Vault::key_of(const Hash& job, const std::string& name) const {
+  return Hash::of(std::string(job.view()).append(Hash::of(name).view()).append(key_.view()));
+}
+
+std::shared_ptr<Vault::Draft> Vault::begin(const Hash& job, const std::string& name) {
+  return std::make_shared<Draft>(folder_ / job.hex() / name, key_of(job, name));
+}
+
+void Vault::append(const std::shared_ptr<Draft>& draft, std::string piece, std::function<void()> done) {
+  run([draft, piece = std::move(piece), done = std::move(done)] {
+    draft->append(piece);
+    return done;
+  });
+}
+
+void Vault::finish(const std::shared_ptr<Draft>& draft, Finished done) {
+  run([draft, done = std::move(done)] {
+    draft->finish();
+    return [draft, done] { done(draft->hash(), draft->obstacle()); };
+  });
+}
+
+void Vault::give_up(std::shared_ptr<Draft> draft) {
+  run([draft = std::move(draft)] {
+    draft->remove();
+    return nullptr;
+  });
+}
+
+void Vault::read(const Hash& job, const std::string& name, const Hash& hash, Read done) {
+  run([path = folder_ / job.hex() / name, key = key_of(job, name), hash,
+       done = std::move(done)]() -> std::function<void()> {
+    try {
+      return [done, pieces = read_pieces(path, key, hash)]() mutable { done(std::move(pieces), {}); };
+    } catch (const Error& error) {
+      return [done, obstacle = fmt::format("{}: {}", path.string(), error.what())] { done({}, obstacle); };
+    }
+  });
+}
+
+void Vault::remove_if(const Hash& job, std::function<bool(const std::string&)> is_old) {
+  if (!exists()) return;
+  run([folder = folder_ / job.hex(), is_old = std::move(is_old)] {
+    for (const fs::path& file : entries_of(folder)) {
+      if (is_old(file.filename())) unlink(file.c_str());
+    }
+    return nullptr;
+  });
+}
+
+void Vault::remove_all(const Hash& job) {
+  if (!exists()) return;
+  run([folder = folder_ / job.hex()] {
+    std::error_code ignored;
+    fs::remove_all(folder, ignored);
+    return nullptr;
+  });
+}
+
+void Vault::list_jobs(std::function<void(std::vector<Hash>)> done) {
+  run([folder = folder_, done = std::move(done)] {
+    std::vector<Hash> jobs;
+    for (const fs::path& path : entries_of(folder)) {
+      try {
+        jobs.push_back(Hash::from_hex(path.filename().string()));
+      } catch (const Error&) {
+        spdlog::debug("{} is no job's folder", path.string());
+      }
+    }
+    return [done, jobs] { done(jobs); };
+  });
+}
+
+}  // namespace lazuli::node

@@ -1,0 +1,69 @@
+// The folder that all of a cluster's machines share for large parts. Others may read and write there, so
+// every piece is encrypted and authenticated, under a key that is good for one file of one job.
+//
+// The calls are the loop's. A thread of its own does the work, in order, since a shared disk may stall. Each
+// `done` is called from a later poll().
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+
+namespace lazuli::node {
+
+// The hash of a part, piece by piece. It starts as Hash{}.
+Hash extend_hash(const Hash& so_far, std::string_view piece);
+
+class Vault {
+ public:
+  struct Options {
+    std::filesystem::path folder;  // Empty for none.
+    Hash key;                      // A secret of the cluster.
+    bool has_thread = true;        // Otherwise each call does its work itself.
+  };
+
+  // A file that is being written. It must be finished or given up.
+  class Draft;
+  // `obstacle` is empty if all went well.
+  using Finished = std::function<void(const Hash& hash, const std::string& obstacle)>;
+  using Read = std::function<void(std::vector<std::string> pieces, const std::string& obstacle)>;
+
+  // `wake` makes the loop call poll(). It is called from any thread.
+  Vault(Options options, std::function<void()> wake);
+  Vault(const Vault&) = delete;
+  Vault& operator=(const Vault&) = delete;
+  ~Vault();
+
+  [[nodiscard]] bool exists() const { return !folder_.empty(); }
+
+  std::shared_ptr<Draft> begin(const Hash& job, const std::string& name);
+  void append(const std::shared_ptr<Draft>& draft, std::string piece, std::function<void()> done);
+  // The file then survives a loss of power.
+  void finish(const std::shared_ptr<Draft>& draft, Finished done);
+  void give_up(std::shared_ptr<Draft> draft);
+  void read(const Hash& job, const std::string& name, const Hash& hash, Read done);
+
+  void remove_if(const Hash& job, std::function<bool(const std::string& name)> is_old);
+  void remove_all(const Hash& job);
+  void list_jobs(std::function<void(std::vector<Hash>)> done);
+
+  void poll();
+
+ private:
+  struct Queue;
+  using Step = std::function<std::function<void()>()>;  // It gives what the loop is to do next, if anything.
+
+  void run(Step step);
+  [[nodiscard]] Hash key_of(const Hash& job, const std::string& name) const;
+
+  std::filesystem::path folder_;
+  Hash key_;
+  bool has_thread_;
+  std::shared_ptr<Queue> queue_;
+};
+
+}  // namespace lazuli::node

@@ -1,0 +1,43 @@
+// When to take a snapshot, which to go back to, and where its parts go.
+//
+// Note [Troubles]
+// A snapshot may hold the cause of a failure: a value that nobody can make again, or more than fits. So a job
+// counts its *troubles*, which are the crashes of its roots and the runs that have failed with nothing else
+// to blame, and each snapshot has the count from when its line was last thought sound. One trouble more is
+// excused, after two only the older snapshot is, and after three the job starts from `main`. A run that
+// begins after a trouble is on probation: its snapshots inherit the old count, and leave the other snapshot
+// alone.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+
+namespace lazuli::policy {
+
+// What one run that could not load its snapshot counts for.
+inline constexpr uint32_t kTroublesOfDamage = 2;
+
+struct SnapshotCost {
+  Duration evaluators{};  // What the slowest node's evaluators lost.
+  Duration elapsed{};     // From the cut to the commit.
+  size_t replica_bytes = 0;
+};
+
+// From one cut to the next, or from the run's start to its first. `age` is the run's.
+Duration snapshot_interval(Duration age, const SnapshotCost& last);
+
+// `is_newest` of the job's snapshots, or else it is the older.
+bool may_restore(uint32_t troubles, uint32_t troubles_of_snapshot, bool is_newest);
+// In snapshots.
+uint64_t probation_length(uint32_t troubles);
+
+// How long a restore may wait for more nodes to join, after the last one has.
+Duration wait_for_hosts(std::span<const uint64_t> part_bytes, size_t nodes, uint64_t node_bytes);
+// The node of each part. The first is the root's, and goes to node 0.
+std::vector<size_t> place_parts(std::span<const uint64_t> part_bytes, size_t nodes);
+
+}  // namespace lazuli::policy

@@ -1,0 +1,26 @@
+// Reads what a HeapWriter wrote into a machine, beside whatever that has. Its code must lie where the
+// writer's did.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "machine/machine.h"
+#include "snapshot/stream.h"
+
+namespace lazuli::snapshot {
+
+inline constexpr uint8_t kStandInSubkind = 6;
+
+// Its Values are valid until the next collection.
+struct LoadedHeap {
+  std::vector<Value> values;
+  // For each of the writer's Remotes, one that nothing will resolve unless the caller does.
+  std::vector<Value> stand_ins;
+  std::map<machine::TaskId, machine::TaskId> tasks;  // From the old id. They are weak.
+};
+
+// With the evaluators stopped. It never collects. If it throws Error, the machine must not run again.
+LoadedHeap load_heap(machine::Machine& machine, Input& in);
+
+}  // namespace lazuli::snapshot

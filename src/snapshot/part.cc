@@ -1,0 +1,72 @@
+#include "snapshot/part.h"
+
+#include "code/loader.h"
+#include "snapshot/heap_loader.h"
+#include "snapshot/heap_writer.h"
+#include "snapshot/work.h"
+
+namespace lazuli::snapshot {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+}  // namespace
+
+Hash fingerprint_of(std::span<const Hash> blocks) {
+  ByteWriter out;
+  out.sized(LAZULI_VERSION);
+  out.varint(kFormatVersion);
+  out.varint(code::kBlockVersion);
+  for (const Hash& block : blocks) {
+    out.hash(block);
+    const auto [address, first_slot] = code::Loader::instance().place_of(block);
+    out.varint(address);
+    out.varint(first_slot);
+  }
+  return Hash::of(out.view());
+}
+
+wire::Summary write_part(const Run& run, const Extras& extras, const Sink& sink) {
+  std::optional<graph::CrossingsWriter> crossings;
+  HeapWriter heap(run.machine, [&](Value remote) {
+    const auto found = extras.replacements.find(remote.bits);
+    return found != extras.replacements.end() ? found->second : crossings.value().replace(remote);
+  });
+  crossings.emplace(run.global_heap.innards(), [&](Value value) { return heap.keep(value); });
+  if (const sched::TaskRecord* root = run.scheduler.tasks().root()) heap.keep_task(root->id);
+  heap.trace();
+  for (size_t imports = 0; imports < heap.remotes().size(); heap.trace())
+    crossings->add_import(heap.remotes()[imports++]);
+
+  std::vector<Value> returned;
+  for (const auto& [remote, value] : extras.replacements) returned.push_back(value);
+  Output out(sink);
+  out.write_sized(run.fingerprint.view());
+  out.write_sized(extras.board);
+  out.write_sized(extras.log);
+  out.write_sized(write_work(run.machine, run.scheduler, returned, heap));
+  out.write_sized(crossings->finish());
+  wire::Summary summary;
+  summary.set_heap_bytes(heap.write(out));
+  out.finish();
+  for (const net::Peer& peer : crossings->needs()) summary.add_needs(peer.bytes());
+  return summary;
+}
+
+std::string load_part(const Run& run, std::string_view bytes, graph::CrossingsJoiner& joiner, Time now) {
+  Input in(bytes);
+  if (in.read_sized() != run.fingerprint.view())
+    throw Error("it was written by another release, or with other code");
+  const std::string board = in.read_sized();
+  std::string log = in.read_sized();
+  const std::string work = in.read_sized();
+  const std::string crossings = in.read_sized();
+  const LoadedHeap heap = load_heap(run.machine, in);
+  in.finish();
+  run.machine.board().hear(board);
+  joiner.add_part(crossings, heap.values, heap.stand_ins);
+  load_work(run.machine, run.scheduler, work, heap, now);
+  return log;
+}
+
+}  // namespace lazuli::snapshot

@@ -1,0 +1,44 @@
+// One node's part of a snapshot: its heap, its tasks and sparks, and what crosses to other parts. Both calls
+// need the evaluators stopped.
+//
+// A part is its fingerprint, the work that was under way, the crossings, and then the heap.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <string_view>
+
+#include "graph/crossings.h"
+#include "graph/global_heap.h"
+#include "sched/scheduler.h"
+#include "snapshot/snapshot.pb.h"
+#include "snapshot/stream.h"
+
+namespace lazuli::snapshot {
+
+// Of this release, and of where these blocks and their constants lie. Frames hold addresses that no map
+// lists, so a part is of use only where this is the same.
+Hash fingerprint_of(std::span<const Hash> blocks);
+
+struct Run {
+  machine::Machine& machine;
+  sched::Scheduler& scheduler;
+  graph::GlobalHeap& global_heap;
+  Hash fingerprint;
+};
+
+// What must be gathered before a fork, since it takes a lock.
+struct Extras {
+  absl::flat_hash_map<uint64_t, Value> replacements;  // For Remotes, by their bits.
+  std::string board;
+  std::string log;
+};
+
+// It changes nothing that a task or another node could see. Throws Error.
+wire::Summary write_part(const Run& run, const Extras& extras, const Sink& sink);
+
+// Returns the log. It never collects. If it throws Error, the machine must not run again.
+std::string load_part(const Run& run, std::string_view bytes, graph::CrossingsJoiner& joiner, Time now);
+
+}  // namespace lazuli::snapshot

@@ -1,0 +1,141 @@
+#include "snapshot/participant.h"
+
+#include <cstring>
+
+namespace lazuli::snapshot {
+namespace {
+
+constexpr size_t kPieceBytes = size_t{512} << 10;
+constexpr size_t kMostUntakenPieces = 8;
+constexpr Duration kPollInterval = 2ms;
+
+// A fork costs the evaluators more than writing this much does. Most of an old space may be garbage.
+constexpr size_t kSmallPartBytes = size_t{2} << 20;
+constexpr size_t kSmallOldBytes = size_t{48} << 20;
+
+// A stamp is one of these and then the epoch. To protobuf it is an unknown field.
+constexpr std::string_view kRunMark = "\x85\x7d";
+constexpr std::string_view kOwnMark = "\x8d\x7d";
+constexpr size_t kStampBytes = kRunMark.size() + sizeof(uint32_t);
+
+}  // namespace
+
+void Participant::stamp(std::string& message, bool is_own) const {
+  message += is_own ? kOwnMark : kRunMark;
+  message.append(reinterpret_cast<const char*>(&epoch_), sizeof epoch_);
+}
+
+bool Participant::admit(const net::Peer& from, std::string& message, Time now) {
+  if (message.size() < kStampBytes) throw Error("malformed message: it has no epoch");
+  const std::string_view stamp = std::string_view(message).substr(message.size() - kStampBytes);
+  const bool is_own = stamp.starts_with(kOwnMark);
+  if (!is_own && !stamp.starts_with(kRunMark)) throw Error("malformed message: it has no epoch");
+  uint32_t epoch = 0;
+  std::memcpy(&epoch, &stamp[kRunMark.size()], sizeof epoch);
+  message.resize(message.size() - kStampBytes);
+  cut(epoch, now);
+  if (is_own && joiner_) host_.pause_for(now, [&] { joiner_->on_message(from, message); });
+  return !is_own;
+}
+
+void Participant::on_peer_lost(const net::Peer& peer, Time now) {
+  if (joiner_ && !joiner_->is_done()) host_.pause_for(now, [&] { joiner_->on_peer_lost(peer); });
+}
+
+void Participant::on_order(const wire::Order& order, Time now) {
+  switch (order.body_case()) {
+    case wire::Order::kPiece:
+      parts_.resize(std::max<size_t>(parts_.size(), order.piece().number() + 1));
+      parts_[order.piece().number()] += order.piece().bytes();
+      return;
+    case wire::Order::kBegin:
+      return begin(order.begin(), now);
+    case wire::Order::kJoin:
+      if (joiner_) host_.pause_for(now, [&] { joiner_->join_others(); });
+      return;
+    case wire::Order::kCut:
+      return cut(order.cut(), now);
+    case wire::Order::kPieceTaken:
+      --untaken_pieces_;
+      return;
+    case wire::Order::BODY_NOT_SET:
+      throw Error("empty order about a snapshot");
+  }
+}
+
+void Participant::begin(const wire::Begin& order, Time now) {
+  std::map<net::Peer, net::Peer> hosts;
+  for (const wire::Host& host : order.hosts())
+    hosts[net::Peer::from_bytes(host.writer())] = net::Peer::from_bytes(host.node());
+  wire::Notice notice;
+  wire::Loaded& loaded = *notice.mutable_loaded();
+  host_.pause_for(now, [&] {
+    try {
+      run_.machine.cells().use_range(order.key_range());
+      if (parts_.empty()) return;
+      joiner_.emplace(run_.global_heap.innards(), std::move(hosts),
+                      [this](const net::Peer& to, std::string bytes) {
+                        stamp(bytes, /*is_own=*/true);
+                        host_.send_stamped(to, std::move(bytes));
+                      });
+      std::string log;
+      for (std::string& part : parts_) log += load_part(run_, std::exchange(part, {}), *joiner_, now);
+      joiner_->join_here();
+      last_heap_bytes_ = run_.machine.heap().old_bytes();
+      host_.on_restored(log);
+    } catch (const Error& error) {
+      joiner_.reset();
+      loaded.set_obstacle(error.what());
+      host_.on_cannot_restore();
+    }
+  });
+  host_.tell_node(std::move(notice));
+}
+
+void Participant::cut(uint32_t epoch, Time now) {
+  if (epoch <= epoch_) return;
+  const Time start = now;
+  writing_.reset();
+  host_.pause_for(now, [&] {
+    writing_ = start_writing();
+    epoch_ = epoch;
+  });
+  paused_ = now - start;
+}
+
+std::unique_ptr<Writing> Participant::start_writing() {
+  const Extras extras = host_.extras(output_bytes_);
+  const auto write = [&](const Sink& sink) {
+    if (joiner_ && !joiner_->is_done()) throw Error("the last one is still being restored");
+    if (is_root_ && run_.scheduler.tasks().root() == nullptr) throw Error("`main` is not running");
+    return write_part(run_, extras, sink);
+  };
+  const size_t bytes = run_.machine.heap().old_bytes() + run_.machine.stack_bytes();
+  const bool is_small = last_heap_bytes_ < kSmallPartBytes && bytes < kSmallOldBytes;
+  return is_small || !may_fork_ ? Writing::at_once(write) : Writing::in_child(write);
+}
+
+Time Participant::serve(Time now) {
+  if (!writing_) return kNever;
+  for (; untaken_pieces_ < kMostUntakenPieces; ++untaken_pieces_) {
+    std::string bytes = writing_->take(kPieceBytes);
+    if (bytes.empty()) break;
+    wire::Notice notice;
+    notice.mutable_piece()->set_number(epoch_);
+    notice.mutable_piece()->set_bytes(std::move(bytes));
+    host_.tell_node(std::move(notice));
+  }
+  std::optional<wire::Summary> summary = writing_->summary();
+  if (!summary) return now + kPollInterval;
+  writing_.reset();
+  last_heap_bytes_ = summary->heap_bytes();
+  summary->set_epoch(epoch_);
+  summary->set_paused_seconds(seconds(paused_));
+  summary->set_output_bytes(output_bytes_);
+  wire::Notice notice;
+  *notice.mutable_summary() = std::move(*summary);
+  host_.tell_node(std::move(notice));
+  return kNever;
+}
+
+}  // namespace lazuli::snapshot

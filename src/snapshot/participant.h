@@ -1,0 +1,73 @@
+// One run's part in its snapshots, on one node. Protocol logic, on the loop's thread.
+//
+// Note [Epochs]
+// Every message of the run carries its sender's epoch. A node *cuts*, which is to write its part and enter
+// the next epoch, when the root says so, and before it reads any message of a later epoch. So no part holds
+// what another has yet to send, though the nodes never stop together. What was in flight is in no part, and
+// counts as lost, which the run survives in any case.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "snapshot/part.h"
+#include "snapshot/writing.h"
+
+namespace lazuli::snapshot {
+
+class Participant {
+ public:
+  class Host {
+   public:
+    virtual ~Host() = default;
+    // Does it with the evaluators stopped, unless the run has ended here. Advances `now`.
+    virtual void pause_for(Time& now, absl::FunctionRef<void()> work) = 0;
+    // In that pause. It also passes on all the output so far, and says how much that is.
+    virtual Extras extras(uint64_t& output_bytes) = 0;
+    virtual void on_restored(std::string_view log) = 0;
+    // What is left of the parts must neither run nor be collected.
+    virtual void on_cannot_restore() = 0;
+    // On the graph's channel. They have their stamp.
+    virtual void send_stamped(const net::Peer& to, std::string bytes) = 0;
+    virtual void tell_node(wire::Notice notice) = 0;
+  };
+
+  // Without `may_fork`, every part is written in a pause.
+  Participant(const Run& run, Host& host, bool is_root, bool may_fork)
+      : run_(run), host_(host), is_root_(is_root), may_fork_(may_fork) {}
+
+  void stamp(std::string& message) const { stamp(message, /*is_own=*/false); }
+  // Takes the stamp off, and returns whether the message is for the rest of the run. Throws Error.
+  bool admit(const net::Peer& from, std::string& message, Time now);
+  void on_peer_lost(const net::Peer& peer, Time now);
+  void on_order(const wire::Order& order, Time now);
+  // Returns when to call it again.
+  Time serve(Time now);
+
+ private:
+  void stamp(std::string& message, bool is_own) const;
+  void begin(const wire::Begin& order, Time now);
+  void cut(uint32_t epoch, Time now);
+  std::unique_ptr<Writing> start_writing();
+
+  Run run_;
+  Host& host_;
+  bool is_root_;
+  bool may_fork_;
+  uint32_t epoch_ = 0;
+
+  std::vector<std::string> parts_;  // To restore.
+  std::optional<graph::CrossingsJoiner> joiner_;
+
+  std::unique_ptr<Writing> writing_;
+  Duration paused_{};
+  uint64_t output_bytes_ = 0;
+  size_t untaken_pieces_ = 0;
+  size_t last_heap_bytes_ = 0;
+};
+
+}  // namespace lazuli::snapshot

@@ -1,0 +1,95 @@
+#include "snapshot/work.h"
+
+namespace lazuli::snapshot {
+namespace {
+
+using sched::Rank;
+using sched::SparkQueue;
+using sched::TaskRecord;
+
+enum Item : uint8_t { kRoot, kTask, kSpark, kScout };
+
+void write_rank(ByteWriter& out, const Rank& rank) {
+  out.varint(rank.depth_words);
+  out.varint(rank.steps.size());
+  for (const uint64_t step : rank.steps) out.word(step);
+}
+
+Rank read_rank(ByteReader& in) {
+  Rank rank{.depth_words = in.varint()};
+  rank.steps.resize(in.count());
+  for (uint64_t& step : rank.steps) step = in.word();
+  return rank;
+}
+
+}  // namespace
+
+std::string write_work(machine::Machine& machine, sched::Scheduler& scheduler,
+                       std::span<const Value> more_sparks, HeapWriter& heap) {
+  ByteWriter out;
+  const auto is_open = [&](Value thunk) { return SparkQueue::is_waiting(thunk) && heap.has(thunk); };
+  const auto write_spark = [&](const Rank& rank, Value thunk) {
+    if (!is_open(thunk)) return;
+    out.byte(kSpark);
+    write_rank(out, rank.steps.empty() ? Rank::awaited() : rank);
+    out.varint(heap.mention(thunk));
+  };
+
+  for (machine::TaskId id = 0; id < machine.task_ids(); ++id) {
+    const TaskRecord* task = scheduler.tasks().find(id);
+    if (task == nullptr) continue;
+    if (!heap.has_task(id)) {
+      if (machine.task(id).state == machine::Task::State::Fresh)
+        write_spark(task->rank, machine.task(id).value);
+    } else if (task->is_root || (task->attempter == nullptr && !sched::Tasks::is_dormant(*task))) {
+      out.byte(task->is_root ? kRoot : kTask);
+      out.varint(id);
+      write_rank(out, task->rank);
+      out.varint(task->sparks_made);
+      out.varint(task->ran_alone.count());
+    }
+  }
+  scheduler.sparks().for_each([&](Rank rank, std::span<const SparkQueue::Spark> siblings) {
+    for (const SparkQueue::Spark& spark : siblings) {
+      rank.steps.back() = spark.step;
+      write_spark(rank, spark.thunk);
+    }
+  });
+  for (const Value thunk : more_sparks) write_spark(Rank::awaited(), thunk);
+  for (size_t evaluator = 0; evaluator < machine.evaluators(); ++evaluator) {
+    for (const machine::Spark& spark : machine.sparks(evaluator).all())
+      write_spark(Rank::awaited(), spark.thunk);
+    if (const std::optional<Value> scout = machine.sparks(evaluator).scout(); scout && is_open(*scout)) {
+      out.byte(kScout);
+      out.varint(heap.mention(*scout));
+    }
+  }
+  return out.take();
+}
+
+void load_work(machine::Machine& machine, sched::Scheduler& scheduler, std::string_view bytes,
+               const LoadedHeap& heap, Time now) {
+  sched::Tasks& tasks = scheduler.tasks();
+  for (ByteReader in(bytes); !in.done();) {
+    const uint8_t item = in.byte();
+    if (item == kScout) {
+      machine.sparks().set_scout(heap.values.at(in.varint()));
+    } else if (item == kSpark) {
+      const Rank rank = read_rank(in);
+      scheduler.sparks().add(rank, heap.values.at(in.varint()), {now, {}});
+    } else {
+      const machine::TaskId id = heap.tasks.at(in.varint());
+      TaskRecord& task = tasks.adopt(id, read_rank(in), item == kRoot);
+      task.sparks_made = in.varint();
+      task.ran = task.ran_alone = Duration(in.varint());
+      task.began_at = now;
+      tasks.set_aside(task, sched::Aside::kNo);
+    }
+  }
+  // The others run only once something waits for them.
+  for (const auto& [old_id, id] : heap.tasks) {
+    if (tasks.find(id) == nullptr) tasks.adopt_dormant(id);
+  }
+}
+
+}  // namespace lazuli::snapshot

@@ -1,0 +1,173 @@
+#include "snapshot/writing.h"
+
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <ctime>
+#include <thread>
+
+#include "base/descriptor.h"
+#include "base/error.h"
+#include "base/time.h"
+#include "heap/region.h"
+
+namespace lazuli::snapshot {
+namespace {
+
+wire::Summary failure(std::string obstacle) {
+  wire::Summary summary;
+  summary.set_obstacle(std::move(obstacle));
+  return summary;
+}
+
+wire::Summary try_to(const Writing::Write& write, const Sink& sink) {
+  try {
+    return write(sink);
+  } catch (const Error& error) {
+    return failure(error.what());
+  }
+}
+
+class Written : public Writing {
+ public:
+  explicit Written(const Write& write)
+      : summary_(try_to(write, [this](std::string_view bytes) { bytes_ += bytes; })) {}
+
+  std::string take(size_t bytes) override {
+    std::string piece = bytes_.substr(taken_, bytes);
+    taken_ += piece.size();
+    return piece;
+  }
+  std::optional<wire::Summary> summary() override {
+    return taken_ == bytes_.size() ? std::optional(summary_) : std::nullopt;
+  }
+
+ private:
+  std::string bytes_;
+  size_t taken_ = 0;
+  wire::Summary summary_;
+};
+
+// The part's bytes pass through it, and then those of the summary.
+struct Ring {
+  static constexpr size_t kBytes = size_t{4} << 20;
+
+  void put(std::string_view rest) {
+    while (!rest.empty()) {
+      if (is_given_up) _exit(0);
+      const size_t count = std::min({rest.size(), kBytes - (written - taken), kBytes - written % kBytes});
+      if (count == 0) std::this_thread::sleep_for(1ms);
+      rest.copy(&bytes[written % kBytes], count);
+      rest.remove_prefix(count);
+      written += count;
+    }
+  }
+
+  std::string get(size_t count) {
+    std::string piece(&bytes[taken % kBytes], std::min(count, kBytes - taken % kBytes));
+    piece.append(bytes.data(), count - piece.size());
+    taken += count;
+    return piece;
+  }
+
+  std::atomic<size_t> written = 0;
+  std::atomic<size_t> taken = 0;
+  std::atomic<size_t> part_bytes = SIZE_MAX;
+  std::atomic<bool> is_whole = false;
+  std::atomic<bool> is_given_up = false;
+  std::array<char, kBytes> bytes;
+};
+
+[[noreturn]] void serve(const Writing::Write& write, Ring& ring, pid_t parent) noexcept {
+  sigset_t all;
+  sigfillset(&all);
+  sigprocmask(SIG_SETMASK, &all, nullptr);
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+  closefrom(STDERR_FILENO + 1);
+
+  wire::Summary summary = try_to(write, [&](std::string_view bytes) { ring.put(bytes); });
+  timespec used{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  summary.set_aside_seconds(seconds(used.tv_sec * 1s + used.tv_nsec * 1ns));
+  ring.part_bytes = ring.written.load();
+  ring.put(summary.SerializeAsString());
+  ring.is_whole = true;
+  _exit(0);
+}
+
+bool has_exited(pid_t child) { return waitpid(child, nullptr, WNOHANG) != 0; }
+
+class Child : public Writing {
+ public:
+  // Throws Error.
+  explicit Child(const Write& write) {
+    std::erase_if(unreaped(), has_exited);
+    void* shared = mmap(nullptr, sizeof(Ring), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (shared == MAP_FAILED) throw Error("there is no memory for a writer");
+    ring_.reset(new (shared) Ring);
+    const pid_t parent = getpid();
+    pid_ = heap::fork_with_regions();
+    if (pid_ < 0) throw Error("a writer cannot be started: {}", system_reason());
+    if (pid_ == 0) serve(write, *ring_, parent);
+  }
+  Child(const Child&) = delete;
+  Child& operator=(const Child&) = delete;
+  ~Child() override {
+    ring_->is_given_up = true;
+    if (!has_exited_) unreaped().push_back(pid_);
+  }
+
+  std::string take(size_t bytes) override {
+    // In this order, so that no byte of the summary is taken for the part's.
+    const size_t written = ring_->written;
+    const size_t end = ring_->part_bytes;
+    const size_t count = std::min(bytes, std::min(written, end) - ring_->taken);
+    return count == bytes || ring_->taken + count == end ? ring_->get(count) : std::string();
+  }
+
+  std::optional<wire::Summary> summary() override {
+    has_exited_ = has_exited_ || has_exited(pid_);
+    if (!has_exited_) return std::nullopt;
+    if (!ring_->is_whole) return failure("its writer has died");
+    if (ring_->taken < ring_->part_bytes) return std::nullopt;
+    wire::Summary summary;
+    LAZULI_CHECK_JOB(summary.ParseFromString(ring_->get(ring_->written - ring_->taken)));
+    return summary;
+  }
+
+ private:
+  struct Unmap {
+    void operator()(Ring* ring) const { munmap(ring, sizeof(Ring)); }
+  };
+
+  // Children that were given up. Each ends at its next byte.
+  static std::vector<pid_t>& unreaped() {
+    static std::vector<pid_t> children;
+    return children;
+  }
+
+  std::unique_ptr<Ring, Unmap> ring_;
+  pid_t pid_ = 0;
+  bool has_exited_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Writing> Writing::at_once(const Write& write) { return std::make_unique<Written>(write); }
+
+std::unique_ptr<Writing> Writing::in_child(const Write& write) {
+  try {
+    return std::make_unique<Child>(write);
+  } catch (const Error& error) {
+    return at_once([&](const Sink& /*sink*/) { return failure(error.what()); });
+  }
+}
+
+}  // namespace lazuli::snapshot

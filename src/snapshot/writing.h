@@ -1,0 +1,35 @@
+// One part, while it is being written and taken away. For one thread.
+//
+// A forked child writes it from the heap as it was at the fork, while the evaluators go on. The two share
+// only a ring of bytes, so the child never gets far ahead of whoever stores them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "snapshot/snapshot.pb.h"
+#include "snapshot/stream.h"
+
+namespace lazuli::snapshot {
+
+class Writing {
+ public:
+  // It may throw Error, which becomes the summary's obstacle.
+  using Write = std::function<wire::Summary(const Sink&)>;
+
+  // Both need the evaluators stopped.
+  static std::unique_ptr<Writing> at_once(const Write& write);
+  static std::unique_ptr<Writing> in_child(const Write& write);
+
+  // One that has not ended is given up.
+  virtual ~Writing() = default;
+
+  // So many bytes, or the last of them, or none if it is too soon.
+  virtual std::string take(size_t bytes) = 0;
+  // Once all have been taken.
+  virtual std::optional<wire::Summary> summary() = 0;
+};
+
+}  // namespace lazuli::snapshot

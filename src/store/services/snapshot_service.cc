@@ -1,0 +1,188 @@
+#include "store/services/snapshot_service.h"
+
+#include <algorithm>
+#include <set>
+
+#include "store/limits.h"
+#include "store/records/ledger.h"
+#include "store/records/merger.h"
+#include "store/services/job_records.h"
+#include "store/services/user_service.h"
+
+namespace lazuli::store {
+namespace {
+
+constexpr uint32_t kSlots = 2;
+// The rank of a further record is when the job was first seen to have stopped.
+constexpr uint32_t kStopMark = kSlots;
+constexpr uint64_t kDeletedRank = INT64_MAX;
+constexpr int kEpochBits = 32;
+
+constexpr Duration kSweepInterval = 5s;
+constexpr int kSweepsInAnHour = 1h / kSweepInterval;
+constexpr Duration kStoppedLife = 7 * 24h;
+// Snapshots take at most one part in this of what is free, and leave results this much in any case.
+constexpr uint64_t kFreeParts = 4;
+constexpr uint64_t kLeastFreeBytes = 2 * kReserveBytes;
+
+std::string slot_key(const Hash& job, uint32_t number) {
+  Hash suffix;
+  suffix.bytes[0] = number;
+  return key_of(Kind::kSnapshot, job, suffix.view());
+}
+
+Record record_of(const Hash& job, const SnapshotSlot& slot) {
+  return make_record(slot_key(job, slot.number()), slot.rank(), slot.snapshot().SerializeAsString());
+}
+
+bool is_snapshot(const Record& summary) { return summary.value_bytes() > 0; }
+
+bool is_same_work(const JobRecord& job, const Commit& commit) {
+  return job.program_hash() == program_hash(commit.program()).view() &&
+         std::ranges::equal(job.arguments(), commit.arguments()) &&
+         job.input().tail() == commit.input().tail() &&
+         std::ranges::equal(job.input().chunks(), commit.input().chunks()) &&
+         std::ranges::equal(job.input().files(), commit.input().files(), {}, &AttachedFile::SerializeAsString,
+                            &AttachedFile::SerializeAsString);
+}
+
+}  // namespace
+
+SnapshotService::SnapshotService(Executor& executor, Ledger& ledger, const Merger& merger, Quorum& quorum,
+                                 const WallClock& clock)
+    : executor_(executor), ledger_(ledger), merger_(merger), quorum_(quorum), clock_(clock) {
+  executor_.spawn(sweep_forever());
+}
+
+Task<Reply> SnapshotService::answer(const SnapshotRequest& request) {
+  const Hash job = Hash::from_bytes(request.job());
+  Reply reply;
+  if (request.has_commit()) co_await commit(job, request.commit());
+  if (request.list()) {
+    for (const SnapshotSlot& slot : co_await list(job)) reply.add_data(slot.SerializeAsString());
+  }
+  if (request.is_folder_unused()) reply.set_is_unused(is_folder_unused(job));
+  co_return reply;
+}
+
+Task<> SnapshotService::commit(Hash job, SnapshotSlot slot) {
+  if (slot.number() >= kSlots || slot.rank() >= kDeletedRank) refuse("a snapshot is malformed");
+  if (ledger_.has(Kind::kOutcome, job) || ledger_.has(Kind::kTombstone, job)) reject("the job has ended");
+  const auto lease = ledger_.get_as<Lease>(key_of(Kind::kLease, job));
+  if (lease && lease->attempt() > slot.rank() >> kEpochBits) reject("the job has another root");
+  Record record = record_of(job, slot);
+  const uint64_t free_bytes = ledger_.free_bytes();
+  if (free_bytes < kLeastFreeBytes || stored_bytes_ + record.value().size() > free_bytes / kFreeParts)
+    reject("the replicas have no room for snapshots");
+  co_await quorum_.write(std::move(record));
+}
+
+Task<std::vector<SnapshotSlot>> SnapshotService::list(Hash job) {
+  std::vector<SnapshotSlot> slots;
+  for (uint32_t number = 0; number < kSlots; ++number) {
+    const View view = co_await quorum_.read({slot_key(job, number)});
+    const auto found = view.records.find(slot_key(job, number));
+    SnapshotSlot slot;
+    if (found == view.records.end() || found->second.value().empty() ||
+        !slot.mutable_snapshot()->ParseFromString(found->second.value()))
+      continue;
+    slot.set_number(number);
+    slot.set_rank(found->second.rank());
+    slots.push_back(std::move(slot));
+  }
+  std::ranges::sort(slots, std::greater{}, &SnapshotSlot::rank);
+  co_return slots;
+}
+
+Task<> SnapshotService::bequeath(const net::Identity& identity, const Commit& commit) {
+  if (commit.resumes().empty()) co_return;
+  check_limits(commit);
+  const std::string user = acting_user(identity, commit.user());
+  const Hash heir = job_id(user, commit);
+  const Hash job = Hash::from_bytes(commit.resumes());
+  // An earlier try has made it.
+  if (const JobView made = co_await read_job(quorum_, heir); made.job || made.deleted) co_return;
+
+  const JobView seen = co_await read_job(quorum_, job);
+  if (!seen.job || seen.job->user() != user) reject("{}", no_such_job_message(job.hex()));
+  if (!seen.outcome) reject("job {} has not stopped: cancel it first", job.hex());
+  if (!is_same_work(*seen.job, commit)) refuse("a job can resume only one with the same program and input");
+  std::vector<SnapshotSlot> slots = co_await list(job);
+  if (slots.empty() || seen.outcome->kind() >= Outcome::PROGRAM_FAILURE)
+    reject("job {} has no snapshot to go on from", job.hex());
+  for (uint64_t rank = slots.size(); SnapshotSlot & slot : slots) {
+    slot.set_rank(rank--);
+    slot.mutable_snapshot()->clear_troubles();
+    co_await copy_output(*slot.mutable_snapshot()->mutable_output(), heir);
+    co_await quorum_.write(record_of(heir, slot));
+  }
+}
+
+Task<> SnapshotService::copy_output(Manifest& output, Hash heir) {
+  for (const std::string& hash : output.chunks()) {
+    if (ledger_.summary(key_of(Kind::kChunk, heir, hash)) &&
+        ledger_.is_shared(key_of(Kind::kChunk, heir, hash)))
+      continue;
+    std::optional<Record> chunk =
+        co_await quorum_.fetch(key_of(Kind::kChunk, Hash::from_bytes(output.folder()), hash));
+    if (!chunk) reject("the job's output is no longer in the store");
+    co_await quorum_.write(chunk_record(heir, std::move(*chunk->mutable_value())));
+  }
+  output.set_folder(bytes_of(heir));
+}
+
+// Only on evidence, since this replica may lack records.
+bool SnapshotService::is_folder_unused(const Hash& job) {
+  if (!merger_.merged() || (!ledger_.has(Kind::kOutcome, job) && !ledger_.has(Kind::kTombstone, job)))
+    return false;
+  return std::ranges::none_of(ledger_.scan(prefix_of(Kind::kSnapshot)), [&](const Record& summary) {
+    if (!is_snapshot(summary)) return false;
+    if (summary.rank() >> kEpochBits != 0) return folder_of(summary.key()) == job;
+    return ledger_.get_as<Snapshot>(summary.key()).value_or(Snapshot()).folder() == job.view();
+  });
+}
+
+void SnapshotService::on_stored(const Record& record) {
+  const Kind kind = kind_of(record.key());
+  has_changed_ =
+      has_changed_ || kind == Kind::kSnapshot || kind == Kind::kOutcome || kind == Kind::kTombstone;
+}
+
+Task<> SnapshotService::sweep_forever() {
+  for (int round = 1;; ++round) {
+    co_await executor_.sleep(kSweepInterval);
+    if (!merger_.merged() || (!has_changed_ && round % kSweepsInAnHour != 0)) continue;
+    has_changed_ = false;
+    if (!co_await succeeds(sweep())) has_changed_ = true;
+  }
+}
+
+Task<> SnapshotService::sweep() {
+  std::set<Hash> jobs;
+  stored_bytes_ = 0;
+  for (const Record& summary : ledger_.scan(prefix_of(Kind::kSnapshot))) {
+    stored_bytes_ += summary.value_bytes();
+    if (is_snapshot(summary)) jobs.insert(folder_of(summary.key()));
+  }
+  for (const Hash& job : jobs) co_await sweep_job(job);
+}
+
+// A job that has no record was to resume another, and was never made.
+Task<> SnapshotService::sweep_job(Hash job) {
+  const std::optional<Record> outcome = ledger_.summary(key_of(Kind::kOutcome, job));
+  if (!outcome && ledger_.has(Kind::kJob, job)) co_return;
+  if (!outcome || outcome->rank() < Outcome::PROGRAM_FAILURE) {
+    const std::optional<Record> mark = ledger_.summary(slot_key(job, kStopMark));
+    if (mark && clock_.unix_ms() < mark->rank() + kStoppedLife / 1ms) co_return;
+    const View view = co_await quorum_.read({});
+    if (!mark)
+      co_return co_await quorum_.write(make_record(slot_key(job, kStopMark), latest_clock(view), {}));
+    if (earliest_clock(view) < mark->rank() + kStoppedLife / 1ms) co_return;
+  }
+  std::vector<Record> blanks;
+  for (uint32_t number = 0; number < kSlots; ++number)
+    blanks.push_back(make_record(slot_key(job, number), kDeletedRank, {}));
+  co_await ledger_.store(std::move(blanks));
+}
+
+}  // namespace lazuli::store
