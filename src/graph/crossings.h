@@ -23,6 +23,7 @@
 
 #include "base/bytes.h"
 #include "graph/address.h"
+#include "graph/crossings_format.h"
 #include "heap/heap.h"
 #include "net/peer.h"
 
@@ -58,7 +59,9 @@ class CrossingsWriter {
   std::string finish();
 
  private:
-  void add_export(bool is_spark, Address name, Value value);
+  void add_export(ExportName name, Value value);
+  void add_import(ImportRole role, Value route, PeerId exporter, ExportName name);
+  void write_name(ByteWriter& out, ExportName name);
   void write_peer(ByteWriter& out, PeerId peer);
   // Gives its number, which is 0 if it is empty.
   uint64_t add_route(Value route);
@@ -96,10 +99,12 @@ class CrossingsJoiner {
   void on_peer_lost(const net::Peer& peer);
   // No stand-in is left, and no node will ask for an export.
   [[nodiscard]] bool is_done() const { return has_asked_ && neighbours_.empty(); }
+  // Some time after that, since a node may name an export of one that it has never heard from.
+  void drop_exports() { exports_ = {}; }
 
  private:
-  // The exporter, whether it is a spark, and its lender and request or else its address.
-  using Name = std::tuple<net::Peer, bool, net::Peer, uint64_t>;
+  // The exporter, and then an ExportName.
+  using Name = std::tuple<net::Peer, net::Peer, uint64_t, uint64_t>;
 
   struct Export {
     heap::Handle value;

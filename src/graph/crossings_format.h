@@ -3,19 +3,32 @@
 //   peers      each net::Peer, the writer first
 //   readers    the peers that had holds or loans
 //   constants  at the root: each one's code and value
-//   exports    whether it is a spark, a peer, a request or a slot, and the value
+//   exports    an ExportName, and the value
 //   links      a LinkKind, and then: the recipe; the rest, a field and a count; or two rests
-//   imports    an ImportRole, the route, and what is imported: the code of a constant, or the exporter and
-//   then
-//              the export's peer and number
+//   imports    an ImportRole, the route, the exporter and an ExportName
 #pragma once
 
 #include <cstdint>
+
+#include "graph/address.h"
 
 namespace lazuli::graph {
 
 enum LinkKind : uint8_t { kRecipeLink, kRunLink, kForkLink };
 
+// A constant's name has the number of its code. One that has only a route has no name.
 enum ImportRole : uint8_t { kValueImport, kLoanImport, kSparkImport, kConstantImport, kRouteImport };
+
+struct ExportName {
+  static ExportName of(Address address) { return {address.origin, address.slot, 0}; }
+  static ExportName of_spark(PeerId lender, uint64_t request) { return {lender, request, 1}; }
+  static ExportName of_piece(PeerId home, uint64_t region, uint64_t piece) {
+    return {home, region, 2 + piece};
+  }
+
+  PeerId peer = kSelf;
+  uint64_t number = 0;
+  uint64_t sort = 0;
+};
 
 }  // namespace lazuli::graph

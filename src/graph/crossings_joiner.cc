@@ -40,7 +40,7 @@ void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> va
     heap_.constants[code] = {heap, item(values, in.varint())};
   }
   for (ByteReader in(part.sized()); !in.done();) {
-    const Name name{writer, in.byte() != 0, item(peers, in.varint()), in.varint()};
+    const Name name{writer, item(peers, in.varint()), in.varint(), in.varint()};
     const Value value = item(values, in.varint());
     exports_[name] = {{heap, value}, !value.is_evaluated() && value.kind() == Kind::Remote};
   }
@@ -49,12 +49,7 @@ void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> va
   for (const Value stand_in : stand_ins) {
     Import& import = imports_.emplace_back(Import{.stand_in = {heap, stand_in}, .role = in.byte()});
     import.route = {heap, item(routes, in.varint())};
-    if (import.role == kConstantImport) {
-      std::get<uint64_t>(import.name) = in.varint();
-    } else if (import.role != kRouteImport) {
-      import.name =
-          Name{item(peers, in.varint()), import.role == kSparkImport, item(peers, in.varint()), in.varint()};
-    }
+    import.name = Name{item(peers, in.varint()), item(peers, in.varint()), in.varint(), in.varint()};
   }
 }
 
@@ -79,7 +74,9 @@ void CrossingsJoiner::join_here() {
     Import& import = imports_[number];
     const auto host = hosts_.find(std::get<0>(import.name));
     if (import.role == kConstantImport) {
-      settle(import, heap_.constant(std::get<uint64_t>(import.name)));
+      settle(import, heap_.constant(std::get<2>(import.name)));
+    } else if (import.role == kRouteImport) {
+      settle(import, std::nullopt);
     } else if (host == hosts_.end() || host->second == heap_.tables.options.self) {
       settle(import, find_export(import.name, import.role));
     } else {
@@ -142,12 +139,13 @@ void CrossingsJoiner::join_others() {
       out.byte(kAsk);
       out.byte(count == rest.size() ? 1 : 0);
       for (const size_t number : rest.first(count)) {
-        const auto& [exporter, is_spark, peer, slot] = imports_[number].name;
+        const auto& [exporter, peer, slot, sort] = imports_[number].name;
         out.varint(number);
         out.byte(imports_[number].role);
         exporter.write(out);
         peer.write(out);
         out.varint(slot);
+        out.varint(sort);
       }
       send_(host, out.take());
       ++neighbour.unanswered;
@@ -173,7 +171,7 @@ void CrossingsJoiner::answer(const net::Peer& asker, ByteReader& in) {
   while (!in.done()) {
     out.varint(in.varint());
     const uint8_t role = in.byte();
-    const Name name{net::Peer::read(in), role == kSparkImport, net::Peer::read(in), in.varint()};
+    const Name name{net::Peer::read(in), net::Peer::read(in), in.varint(), in.varint()};
     const std::optional<Value> value = find_export(name, role);
     out.byte(!value ? kNothing : value->is_evaluated() ? kEvaluated : kUnevaluated);
     if (!value) continue;

@@ -1,11 +1,17 @@
 #include "graph/crossings.h"
 #include "graph/crossings_format.h"
 #include "graph/fetching/demands.h"
+#include "graph/regions/expansion.h"
+#include "graph/regions/reference.h"
 #include "graph/tables.h"
+#include "table/courier.h"
 
 namespace lazuli::graph {
 
 using Role = Placeholder::Role;
+
+// It points to the thunk whose finding it waits for.
+constexpr uint8_t kFindingWaitSubkind = 5;
 
 CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap)), keep_(std::move(keep)) {
   const Tables& tables = heap_.tables;
@@ -29,19 +35,28 @@ CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap
   std::ranges::sort(held);
   held.erase(std::ranges::unique(held).begin(), held.end());
   for (const Entry entry : held)
-    add_export(false, tables.directory.address(entry), tables.directory.value(entry));
+    add_export(ExportName::of(tables.directory.address(entry)), tables.directory.value(entry));
 
   heap_.demands.for_each_spark([&](PeerId lender, Id request, Value value) {
     readers_.insert(lender);
-    add_export(true, {lender, request}, value);
+    add_export(ExportName::of_spark(lender, request), value);
+  });
+  for_each_piece(heap_.tables, [&](uint64_t region, uint64_t piece, Value value) {
+    add_export(ExportName::of_piece(kSelf, region, piece), value);
   });
 }
 
-void CrossingsWriter::add_export(bool is_spark, Address name, Value value) {
-  exports_.byte(is_spark ? 1 : 0);
-  write_peer(exports_, name.origin);
-  exports_.varint(name.slot);
+// A region's card is no value. What its references stand for is exported piece by piece.
+void CrossingsWriter::add_export(ExportName name, Value value) {
+  if (Card::is(value)) return;
+  write_name(exports_, name);
   exports_.varint(keep_(value));
+}
+
+void CrossingsWriter::write_name(ByteWriter& out, ExportName name) {
+  write_peer(out, name.peer);
+  out.varint(name.number);
+  out.varint(name.sort);
 }
 
 void CrossingsWriter::write_peer(ByteWriter& out, PeerId peer) {
@@ -51,41 +66,58 @@ void CrossingsWriter::write_peer(ByteWriter& out, PeerId peer) {
 }
 
 Value CrossingsWriter::replace(Value remote) const {
+  Tables& tables = heap_.tables;
   if (Tripwire::is(remote)) return Tripwire::value(remote);
-  const Placeholder* record = heap_.tables.placeholders.of(remote);
+  if (remote.header().extra() == table::kWaitSubkind) return {};
+  if (remote.header().extra() == kFindingWaitSubkind) return follow(remote.pointer(0));
+  if (Reference::is(remote)) {
+    // So shared data is written once, by its home.
+    const PeerId home = name_of(tables, remote).home;
+    if (home != kSelf && home != kNoPeer && !tables.links.is_suspected(home)) return remote;
+    return local_value(tables, remote).value_or(remote);
+  }
+  const Placeholder* record = tables.placeholders.of(remote);
   if (record == nullptr || record->role != Role::Overrun) return remote;
   // The evaluation that was set aside goes on.
-  return heap_.tables.routes.find_anchor(record->route(), 0).value_or(Anchor{}).value.value_or(remote);
+  return tables.routes.find_anchor(record->route(), 0).value_or(Anchor{}).value.value_or(remote);
 }
 
 void CrossingsWriter::add_import(Value remote) {
+  if (Reference::is(remote)) {
+    const PieceName name = name_of(heap_.tables, remote);
+    return add_import(kValueImport, name.route, name.home,
+                      ExportName::of_piece(name.home, name.region, name.piece));
+  }
   const Placeholder* record = remote.header().extra() == 0 ? heap_.tables.placeholders.of(remote) : nullptr;
   if (record == nullptr)
-    throw Error("a task waits for something that cannot be written, of kind {}", remote.header().extra());
-  if (record->role == Role::Constant) {
-    imports_.byte(kConstantImport);
-    imports_.varint(0);
-    return imports_.varint(record->address.slot);
+    throw Error("it holds a wait of kind {}, which cannot be written", remote.header().extra());
+  const bool is_held = record->holder != kNoPeer;
+  const Address address = is_held ? record->held : record->address;
+  const PeerId exporter = !address ? kNoPeer : is_held ? record->holder : record->source;
+  switch (record->role) {
+    case Role::Constant:
+      return add_import(kConstantImport, {}, kSelf, {.number = record->address.slot});
+    case Role::Spark:
+      return add_import(kSparkImport, record->route(), record->source,
+                        ExportName::of_spark(kSelf, Placeholders::id(*record)));
+    case Role::Loan:
+      return add_import(kLoanImport, record->route(), exporter, ExportName::of(address));
+    case Role::Value:
+      return add_import(kValueImport, record->route(), record->is_let_go ? kNoPeer : exporter,
+                        ExportName::of(address));
+    default:
+      return add_import(kRouteImport, record->route(), kNoPeer, {});
   }
+}
 
-  const bool is_held = record->holder != kNoPeer && record->role != Role::Spark;
-  const PeerId exporter = is_held ? record->holder : record->source;
-  const Address name = record->role == Role::Spark ? Address{kSelf, Placeholders::id(*record)}
-                       : is_held                   ? record->held
-                                                   : record->address;
-  const bool has_export =
-      (record->role == Role::Value || record->is_lent()) && name && exporter != kNoPeer && exporter != kSelf;
-  imports_.byte(!has_export                   ? kRouteImport
-                : record->role == Role::Spark ? kSparkImport
-                : record->role == Role::Loan  ? kLoanImport
-                                              : kValueImport);
-  const uint64_t route = add_route(record->route());
-  imports_.varint(route);
-  if (!has_export) return;
-  write_peer(imports_, exporter);
-  write_peer(imports_, name.origin);
-  imports_.varint(name.slot);
-  if (route == 0 && !record->is_let_go) needs_.insert(exporter);
+void CrossingsWriter::add_import(ImportRole role, Value route, PeerId exporter, ExportName name) {
+  const bool has_name = role == kConstantImport || (exporter != kNoPeer && exporter != kSelf);
+  const uint64_t route_number = add_route(route);
+  imports_.byte(has_name ? role : kRouteImport);
+  imports_.varint(route_number);
+  write_peer(imports_, has_name ? exporter : kSelf);
+  write_name(imports_, has_name ? name : ExportName{});
+  if (has_name && role != kConstantImport && route_number == 0) needs_.insert(exporter);
 }
 
 uint64_t CrossingsWriter::add_route(Value route) {
@@ -128,7 +160,8 @@ uint64_t CrossingsWriter::add_link(Value link) {
     if (const Entry entry = tables.directory.find(anchor.address); entry != kNoEntry)
       anchor.value = tables.directory.value(entry);
   }
-  return either(anchor.value ? add(kRecipeLink, {keep_(*anchor.value)}) : 0, rest);
+  return either(anchor.value && !Card::is(*anchor.value) ? add(kRecipeLink, {keep_(*anchor.value)}) : 0,
+                rest);
 }
 
 std::vector<net::Peer> CrossingsWriter::needs() const {

@@ -129,7 +129,14 @@ Time RootJob::direct_snapshots(Time now) {
     return now;
   }
   if (!director_.take_news()) return next;
-  director_.is_restored() && !tree().has_spread() ? tree().spread(now) : pulse(now);
+  if (!director_.is_restored() || tree().has_spread()) {
+    pulse(now);
+    return now;
+  }
+  tree().spread(now);
+  // Or else its death would count it among the starts from `main`.
+  const wire::Tally tally = total(now);
+  context().store.report(job_, tally.stats(), tally.progress());
   return now;
 }
 

@@ -26,11 +26,12 @@ HeapWriter::HeapWriter(machine::Machine& machine, Replace replace)
 
 uint64_t HeapWriter::keep(Value value) {
   push(value);
-  return mention(value);
+  values_.emplace_back(value, true);
+  return values_.size() - 1;
 }
 
 uint64_t HeapWriter::mention(Value value) {
-  values_.push_back(value);
+  values_.emplace_back(value, false);
   return values_.size() - 1;
 }
 
@@ -120,9 +121,16 @@ bool HeapWriter::keep_used_cells() {
          }) > 0;
 }
 
-bool HeapWriter::has(Value value) const { return !Value{encode(value)}.is_immediate(); }
+bool HeapWriter::has(Value value) const { return find(value).has_value(); }
 
 uint64_t HeapWriter::encode(Value value) const {
+  if (is_written_as_it_is(value)) return value.bits;
+  const std::optional<uint64_t> bits = find(value);
+  if (!bits) throw Error("the heap has changed while it was being written");
+  return *bits;
+}
+
+std::optional<uint64_t> HeapWriter::find(Value value) const {
   value = settle(value);
   if (is_written_as_it_is(value)) return value.bits;
   const size_t at = index_of<kGranuleWords>(value.object());
@@ -136,7 +144,8 @@ uint64_t HeapWriter::encode(Value value) const {
   if (const auto found = large_.find(value.object()); found != large_.end())
     return (found->second->number + 1) << 32 | value.tag();
   const auto found = remote_numbers_.find(value.bits);
-  return found == remote_numbers_.end() ? Value{}.bits : kRemoteSlab << 32 | found->second * sizeof(uint64_t);
+  if (found == remote_numbers_.end()) return std::nullopt;
+  return kRemoteSlab << 32 | found->second * sizeof(uint64_t);
 }
 
 size_t HeapWriter::write(Output& out) {
@@ -161,7 +170,8 @@ size_t HeapWriter::write(Output& out) {
     index.word(encode(entry.region));
   }
   index.varint(values_.size());
-  for (const Value value : values_) index.word(encode(value));
+  for (const auto& [value, is_kept] : values_)
+    index.word(is_kept ? encode(value) : find(value).value_or(Value{}.bits));
   out.write_sized(index.view());
 
   for (const Slab& slab : slabs_) write_slab(slab, out);

@@ -62,6 +62,8 @@ class HeapWriter {
   Slab& add_slab(const uint64_t* start);
   bool keep_used_cells();
 
+  // Nothing unless it has been traced. The second throws Error then.
+  [[nodiscard]] std::optional<uint64_t> find(Value value) const;
   [[nodiscard]] uint64_t encode(Value value) const;
   void write_tasks(ByteWriter& out);
   void write_slab(const Slab& slab, Output& out);
@@ -71,7 +73,7 @@ class HeapWriter {
 
   machine::Machine& machine_;
   Replace replace_;
-  std::vector<Value> values_;
+  std::vector<std::pair<Value, bool>> values_;  // And whether each is kept.
   std::vector<Value> pending_;
 
   std::deque<Slab> slabs_;

@@ -104,6 +104,7 @@ void Participant::cut(uint32_t epoch, Time now) {
 }
 
 std::unique_ptr<Writing> Participant::start_writing() {
+  if (joiner_ && joiner_->is_done()) joiner_->drop_exports();
   const Extras extras = host_.extras(output_bytes_);
   const auto write = [&](const Sink& sink) {
     if (joiner_ && !joiner_->is_done()) throw Error("the last one is still being restored");

@@ -172,6 +172,12 @@ JobStatus Client::watch(const Hash& job, const Sink& sink, const Observer& obser
   return impl_->run(impl_->session().watch(job, sink, observer));
 }
 
+Hash Client::resume(const Hash& job, const JobLimits& limits, const std::string& key) {
+  const Hash heir = impl_->run(impl_->session().resume(job, limits, key));
+  receipt_ = impl_->session().receipt();
+  return heir;
+}
+
 JobRecord Client::job(const Hash& job) {
   Request request;
   request.mutable_get_job()->set_job(bytes_of(job));

@@ -71,6 +71,9 @@ class Client {
   // Returns the job's id once a majority has stored the job. If the error is kUnknown, its text gives the
   // `--id` to repeat the submission with. After any other error the submission never runs.
   Hash submit(const Submission& submission);
+  // Submits a job that goes on from the last snapshot of one that has stopped. It has that one's memory
+  // limit.
+  Hash resume(const Hash& job, const JobLimits& limits, const std::string& key);
   // Of the last submission.
   [[nodiscard]] const Receipt& receipt() const { return receipt_; }
   JobStatus status(const Hash& job);

@@ -33,6 +33,7 @@ class Session : public net::Process {
 
   // `user` is the credential's, and is empty for the cluster key.
   Task<Hash> submit(Submission submission, std::string user);
+  Task<Hash> resume(Hash job, JobLimits limits, std::string key);
   Task<JobStatus> status(Hash job);
   Task<JobStatus> wait(Hash job, Client::Observer observer);
   // Gives each piece, checked, as it comes: the caller holds them back until this returns.
