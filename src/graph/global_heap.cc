@@ -19,7 +19,6 @@
 #include "graph/packets/unpacker.h"
 #include "graph/placement.h"
 #include "graph/regions/exchange.h"
-#include "graph/regions/heads.h"
 #include "graph/repair/cycles.h"
 #include "graph/segments/intakes.h"
 #include "graph/segments/outlets.h"
@@ -69,7 +68,6 @@ struct GlobalHeap::Parts {
   Sheets sheets{tables};
   OwnResults own_results{tables, sheets};
   RegionExchange exchange{tables};
-  Heads heads{tables};
   Fetcher fetcher{tables, unpacker, intakes, sheets, exchange.buyer()};
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
@@ -233,7 +231,6 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
   tables.thunks.look_for_values();
   tables.links.flush(to);
   parts_->own_results.cut_finished();
-  for (const Value thunk : thunks) parts_->heads.cut(thunk, Heads::Use::Input);
   ByteWriter out;
   out.byte(kWireVersion);
   const Packer::Result result = parts_->packer.pack(

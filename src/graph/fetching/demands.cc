@@ -52,7 +52,7 @@ void Demands::add_spark(PeerId lender, Id request, Value thunk) {
   demands_[id].is_spark = demands_[id].plan.is_result = true;
   demands_[id].stage = Stage::Polled;
   if (const Value spark = follow(thunk); !spark.is_evaluated() && spark.header().is_thunk())
-    demands_[id].code = tables_.code.of(spark.header()).number;
+    demands_[id].plan.code = tables_.code.of(spark.header()).number;
   polled_sparks_.push_back(id);
 }
 
@@ -334,14 +334,6 @@ void Demands::reply(Id id, Value value, Plan::Roots roots) {
                   : demand.plan;
   plan.is_in_step = plan.is_in_step && demand.last_packet == tables_.holds.last_packet(to);
   const std::span<const Address> extras = demand.ahead ? demand.ahead->extras() : demand.fetch.extras;
-  if (to != kSelf) {
-    using Use = Heads::Use;
-    heads_.cut(value,
-               roots == Plan::Roots::Loans ? Use::Input
-               : demand.is_spark           ? Use::Result
-                                           : Use::Fetched,
-               demand.code);
-  }
   ByteWriter head;
   head.varint(demand.fetch.request);
   const Packer::Result result = packer_.pack(plan, {&value, 1}, extras);

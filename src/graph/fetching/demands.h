@@ -26,7 +26,6 @@
 #include "graph/fetching/redirects.h"
 #include "graph/messages.h"
 #include "graph/packets/packer.h"
-#include "graph/regions/heads.h"
 #include "graph/repair/milestones.h"
 #include "graph/tables.h"
 
@@ -73,7 +72,6 @@ class Demands {
     Fetch fetch;
     heap::Handle value;
     bool is_spark = false;
-    uint32_t code = 0;  // Of that spark.
     Stage stage = Stage::Ready;
     bool was_tried = false;  // The thunk that it is at has had its chance to be cheap.
     int postponements = 0;
@@ -118,7 +116,6 @@ class Demands {
   // A constant's code runs once, so only a slow one before it can tell that it is worth lending.
   bool lends_constants_ = tables_.options.self != tables_.options.root;
   Redirects redirects_{tables_};
-  Heads heads_{tables_};
   Planner planner_{tables_};
   Milestones milestones_{tables_};
 };

@@ -99,16 +99,31 @@ void Packer::number_packet(bool has_addresses) {
   brought_.clear();
 }
 
+// For roots that may not fit.
+void Packer::cut_heads(std::span<const Value> roots) {
+  using Use = Heads::Use;
+  constexpr size_t kPartsPerRoot = 4;
+  if (plan_.reader == kSelf || plan_.is_deposit) return;
+  const Use use = plan_.is_result                      ? Use::Result
+                  : plan_.roots == Plan::Roots::Values ? Use::Fetched
+                                                       : Use::Input;
+  const size_t bytes = plan_.whole_bytes > 0 ? plan_.whole_bytes / kPartsPerRoot / roots.size()
+                                             : std::min(plan_.budget_bytes, kLargePacketBytes);
+  for (const Value root : roots) heads_.cut(root, bytes, use, plan_.code);
+}
+
 void Packer::set_limits(std::span<const Value> roots) {
   const size_t fixed_bytes = tables_.options.packet_bytes;
   limit_ = private_limit_ = fixed_bytes != 0 ? fixed_bytes : plan_.budget_bytes;
-  if (plan_.whole_bytes == 0 || fixed_bytes != 0) return;
+  if (plan_.whole_bytes == 0 || fixed_bytes != 0) return cut_heads(roots);
   // The measure leaves out addresses.
   const size_t whole_limit = 4 * plan_.whole_bytes;
   const auto fits = [&](Measure::Scope scope) {
     return measure_.fits(roots, plan_.reader, scope, plan_.whole_bytes);
   };
-  if (fits(Measure::Scope::All)) {
+  const bool fits_as_it_is = fits(Measure::Scope::All);
+  if (!fits_as_it_is) cut_heads(roots);
+  if (fits_as_it_is || (tables_.options.has_regions && fits(Measure::Scope::All))) {
     limit_ = private_limit_ = whole_limit;
     plan_.order = Order::DepthFirst;
   } else if (fits(Measure::Scope::Private)) {

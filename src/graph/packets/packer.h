@@ -22,6 +22,7 @@
 #include "graph/packets/packet_writer.h"
 #include "graph/packets/size_estimate.h"
 #include "graph/packets/walk.h"
+#include "graph/regions/heads.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
@@ -44,6 +45,7 @@ struct Plan {
   size_t whole_bytes = 0;
   Order order = Order::BreadthFirst;
   Roots roots = Roots::Values;
+  uint32_t code = 0;  // Of the spark, for a result.
   bool lends = false;
   bool copies_root = false;   // If it is a cheap thunk.
   bool takes_recipe = false;  // Of the root, if it is a tree.
@@ -99,6 +101,7 @@ class Packer {
     Value parent;              // Unless it is a root.
   };
 
+  void cut_heads(std::span<const Value> roots);
   void set_limits(std::span<const Value> roots);
   bool put_names();
   void finish(size_t sparks);
@@ -130,6 +133,7 @@ class Packer {
   Tables& tables_;
   PacketWriter writer_;
   Measure measure_{tables_};
+  Heads heads_{tables_};
   SizeEstimate estimate_;
   size_t estimate_steps_ = 0;
   Plan plan_;

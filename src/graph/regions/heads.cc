@@ -1,15 +1,15 @@
 #include "graph/regions/heads.h"
 
 #include <algorithm>
-#include <array>
 
 namespace lazuli::graph {
 namespace {
 
-// By use: less than these goes whole in its packet.
-constexpr std::array<size_t, 3> kLeastWords{512, 4096, 16384};
-// Once a value is large, so that its head stays small.
+// Less costs more as a region than as a copy. Once a value is large, all its other parts are regions.
 constexpr size_t kLeastPartWords = 96;
+constexpr size_t kLeastProbeSteps = 256;
+// Placeholders for data are what earlier packets have left, and a seal gets over a few.
+constexpr size_t kMostHoles = 4;
 constexpr size_t kMentionWords = 8;
 constexpr size_t kSampledElements = 64;
 constexpr size_t kEstimateSteps = 256;
@@ -29,11 +29,12 @@ bool is_subtree(Header header, Header above) {
 
 }  // namespace
 
-bool Heads::cut(Value value, Use use, uint32_t code) {
+bool Heads::cut(Value value, size_t least_bytes, Use use, uint32_t code) {
   value = look(tables_.machine, value);
   if (!tables_.options.has_regions || is_leaf(value)) return false;
   const size_t fixed_bytes = tables_.options.packet_bytes;
-  const size_t least_words = fixed_bytes == 0 ? kLeastWords[static_cast<size_t>(use)] : 16 + fixed_bytes / 4;
+  const size_t least_words =
+      fixed_bytes == 0 ? std::max(least_bytes / sizeof(Value), kLeastPartWords) : 16 + fixed_bytes / 4;
   if (use == Use::Input) cut_variables(value, least_words, 0);
   if (!value.is_evaluated()) return false;
   const Header header = value.header();
@@ -43,15 +44,12 @@ bool Heads::cut(Value value, Use use, uint32_t code) {
   return cut(value, {mix(static_cast<uint32_t>(use), kind)}, least_words) == Verdict::Large;
 }
 
-// What has been sent before had its chance then.
 void Heads::cut_variables(Value closure, size_t least_words, int depth) {
   const Header header = closure.header();
   if (depth == kClosureDepth || (!header.is_thunk() && header.kind() != Kind::Function)) return;
   for (size_t i = 0; i < header.pointers(); ++i) {
     const Value variable = look(tables_.machine, follow_selectors(closure.pointer(i)));
     if (is_leaf(variable)) continue;
-    const Entry entry = tables_.directory.find(variable);
-    if (entry != kNoEntry && tables_.directory.has(entry, Flag::Shared)) continue;
     if (!variable.is_evaluated() || variable.kind() == Kind::Function) {
       cut_variables(variable, least_words, depth + 1);
     } else {
@@ -89,14 +87,17 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
 
 // It goes on for a while beyond a long array, whose elements may be thunks.
 Heads::Verdict Heads::probe(Value value, size_t least_words) {
-  const size_t least_steps = std::max(least_words, kLeastWords.front()) / 2;
+  const size_t least_steps = std::max(least_words / 2, kLeastProbeSteps);
   size_t words = 0;
+  size_t holes = 0;
   pending_.assign(1, value);
   for (size_t steps = 0; !pending_.empty() && (words < least_words || steps < least_steps); ++steps) {
     Value object = pending_.back();
     pending_.pop_back();
     if (!object.is_evaluated()) object = Tripwire::past(follow_selectors(object));
     if (object.is_immediate()) continue;
+    const Placeholder* record = tables_.placeholders.of(object);
+    if (record != nullptr && record->is_ready() && ++holes <= kMostHoles) continue;
     const Header header = object.header();
     if (object.is_evaluated() ? is_far(header) || (header.has_marks() && has_mark(header, Mark::Loose))
                               : !Reference::is(object) || !Regions::can_mention(Reference::of(object)))

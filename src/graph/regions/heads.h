@@ -21,9 +21,10 @@ class Heads {
 
   explicit Heads(Tables& tables) : tables_(tables) {}
 
-  // For Use::Input the value is a thunk. `code` is the number of the spark's code, for a result. Returns
-  // whether the value is large and has no thunks.
-  bool cut(Value value, Use use, uint32_t code = 0);
+  // Parts that would take about `least_bytes` in a packet, or more, become regions. For Use::Input the value
+  // is a thunk, and for Use::Result `code` is the number of the spark's. Returns whether the value is as
+  // large as that, and has no thunks.
+  bool cut(Value value, size_t least_bytes, Use use, uint32_t code = 0);
 
  private:
   enum class Verdict : uint8_t { Small, Lazy, Large };
