@@ -45,7 +45,7 @@ void OwnResults::cut_finished() {
   std::erase_if(watched_, [&](const Watched& watched) {
     const Value value = follow(watched.value);
     if (is_structure(value) && tables_.directory.find(value) == kNoEntry &&
-        !heads_.cut(value, 2 * kFirstPacketBytes, Heads::Use::Result, watched.code))
+        heads_.cut(value, 2 * kFirstPacketBytes, Heads::Use::Result, watched.code) == Heads::Verdict::Lazy)
       cut(value, watched.code);
     return value.is_evaluated() || value.kind() == Kind::Remote;
   });

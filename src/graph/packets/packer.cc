@@ -99,30 +99,40 @@ void Packer::number_packet(bool has_addresses) {
   brought_.clear();
 }
 
-// For roots that may not fit.
-void Packer::cut_heads(std::span<const Value> roots) {
+// For roots that may not fit. Returns whether little is left to copy.
+bool Packer::cut_heads(std::span<const Value> roots) {
   using Use = Heads::Use;
   constexpr size_t kPartsPerRoot = 4;
-  if (plan_.reader == kSelf || plan_.is_deposit) return;
+  if (plan_.reader == kSelf || plan_.is_deposit) return false;
   const Use use = plan_.is_result                      ? Use::Result
                   : plan_.roots == Plan::Roots::Values ? Use::Fetched
                                                        : Use::Input;
   const size_t bytes = plan_.whole_bytes > 0 ? plan_.whole_bytes / kPartsPerRoot / roots.size()
                                              : std::min(plan_.budget_bytes, kLargePacketBytes);
-  for (const Value root : roots) heads_.cut(root, bytes, use, plan_.code);
+  const auto is_lazy = [&](Value root) {
+    return heads_.cut(root, bytes, use, plan_.code) == Heads::Verdict::Lazy;
+  };
+  return std::ranges::count_if(roots, is_lazy) == 0;
 }
 
 void Packer::set_limits(std::span<const Value> roots) {
   const size_t fixed_bytes = tables_.options.packet_bytes;
   limit_ = private_limit_ = fixed_bytes != 0 ? fixed_bytes : plan_.budget_bytes;
-  if (plan_.whole_bytes == 0 || fixed_bytes != 0) return cut_heads(roots);
-  // The measure leaves out addresses.
-  const size_t whole_limit = 4 * plan_.whole_bytes;
   const auto fits = [&](Measure::Scope scope) {
-    return measure_.fits(roots, plan_.reader, scope, plan_.whole_bytes);
+    return plan_.whole_bytes > 0 && fixed_bytes == 0 &&
+           measure_.fits(roots, plan_.reader, scope, plan_.whole_bytes);
   };
   const bool fits_as_it_is = fits(Measure::Scope::All);
-  if (!fits_as_it_is) cut_heads(roots);
+  const bool is_head = !fits_as_it_is && cut_heads(roots);
+  if (fixed_bytes != 0) return;
+  // A placeholder in a head would keep all that leads to it out of later regions.
+  if (is_head && plan_.budget_bytes > 0) {
+    limit_ = private_limit_ = std::max(limit_, kLargePacketBytes);
+    plan_.order = Order::DepthFirst;
+  }
+  if (plan_.whole_bytes == 0 || is_head) return;
+  // The measure leaves out addresses.
+  const size_t whole_limit = 4 * plan_.whole_bytes;
   if (fits_as_it_is || (tables_.options.has_regions && fits(Measure::Scope::All))) {
     limit_ = private_limit_ = whole_limit;
     plan_.order = Order::DepthFirst;

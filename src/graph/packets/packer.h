@@ -101,7 +101,7 @@ class Packer {
     Value parent;              // Unless it is a root.
   };
 
-  void cut_heads(std::span<const Value> roots);
+  bool cut_heads(std::span<const Value> roots);
   void set_limits(std::span<const Value> roots);
   bool put_names();
   void finish(size_t sparks);

@@ -29,19 +29,20 @@ bool is_subtree(Header header, Header above) {
 
 }  // namespace
 
-bool Heads::cut(Value value, size_t least_bytes, Use use, uint32_t code) {
+Heads::Verdict Heads::cut(Value value, size_t least_bytes, Use use, uint32_t code) {
   value = look(tables_.machine, value);
-  if (!tables_.options.has_regions || is_leaf(value)) return false;
+  if (!tables_.options.has_regions) return Verdict::Lazy;
+  if (is_leaf(value)) return Verdict::Small;
   const size_t fixed_bytes = tables_.options.packet_bytes;
   const size_t least_words =
       fixed_bytes == 0 ? std::max(least_bytes / sizeof(Value), kLeastPartWords) : 16 + fixed_bytes / 4;
   if (use == Use::Input) cut_variables(value, least_words, 0);
-  if (!value.is_evaluated()) return false;
+  if (!value.is_evaluated()) return Verdict::Lazy;
   const Header header = value.header();
   const uint64_t kind = use == Use::Result                   ? code
                         : header.kind() == Kind::Constructor ? header.unmarked().bits
                                                              : 0;
-  return cut(value, {mix(static_cast<uint32_t>(use), kind)}, least_words) == Verdict::Large;
+  return cut(value, {mix(static_cast<uint32_t>(use), kind)}, least_words);
 }
 
 void Heads::cut_variables(Value closure, size_t least_words, int depth) {
@@ -61,26 +62,31 @@ void Heads::cut_variables(Value closure, size_t least_words, int depth) {
 
 Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
   const Header header = value.header().unmarked();
-  if (is_far(header) || tables_.has_recipe(value) ||
-      (Origins::may_have(value.header()) && tables_.regions.origins().find(value)))
-    return Verdict::Small;
-  const Verdict verdict = probe(value, least_words);
+  if (is_far(header) || tables_.has_recipe(value)) return Verdict::Lazy;
+  if (const Origin origin =
+          Origins::may_have(value.header()) ? tables_.regions.origins().find(value) : Origin{})
+    return origin.region->is_declined ? Verdict::Lazy : Verdict::Large;
+  Verdict verdict = probe(value, least_words);
   if (verdict == Verdict::Small) return verdict;
   const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
   const bool is_head =
       header.kind() <= Kind::Function &&
       (place.depth == 0 || (place.depth < kHeadDepth && header.pointers() <= kMaxRecordFields &&
                             (is_record || verdict == Verdict::Lazy || !can_mark(value))));
-  if (!is_head && verdict == Verdict::Large && Origins::can_have(value)) {
+  if (!is_head && verdict == Verdict::Large) {
     size_t steps = kEstimateSteps;
-    tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps));
+    if (!Origins::can_have(value) ||
+        !tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps)))
+      return Verdict::Lazy;
   }
   for (size_t i = 0; is_head && i < header.pointers(); ++i) {
     const Value part = look(tables_.machine, follow_selectors(value.pointer(i)));
     if (!part.is_evaluated() || is_leaf(part) || must_stay_along(part, value)) continue;
     const uint64_t step = is_subtree(part.header().unmarked(), header) ? kMaxFields : i;
-    cut(part, {mix(place.family, step), place.depth + 1, header},
-        verdict == Verdict::Large ? std::min(least_words, kLeastPartWords) : least_words);
+    const Verdict below =
+        cut(part, {mix(place.family, step), place.depth + 1, header},
+            verdict == Verdict::Large ? std::min(least_words, kLeastPartWords) : least_words);
+    if (below == Verdict::Lazy) verdict = below;
   }
   return verdict;
 }

@@ -18,17 +18,16 @@ namespace lazuli::graph {
 class Heads {
  public:
   enum class Use : uint8_t { Result, Fetched, Input };
+  enum class Verdict : uint8_t { Small, Lazy, Large };
 
   explicit Heads(Tables& tables) : tables_(tables) {}
 
   // Parts that would take about `least_bytes` in a packet, or more, become regions. For Use::Input the value
   // is a thunk, and for Use::Result `code` is the number of the spark's. Returns whether the value is as
   // large as that, and has no thunks.
-  bool cut(Value value, size_t least_bytes, Use use, uint32_t code = 0);
+  Verdict cut(Value value, size_t least_bytes, Use use, uint32_t code = 0);
 
  private:
-  enum class Verdict : uint8_t { Small, Lazy, Large };
-
   struct Place {
     uint32_t family = 0;
     int depth = 0;
