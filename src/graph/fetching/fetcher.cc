@@ -17,6 +17,8 @@ using Interest = Placeholder::Interest;
 using Relay = Placeholder::Relay;
 using Role = Placeholder::Role;
 
+Switch kSegments{"segments", true};
+
 constexpr size_t kEvictableBytes = 1024;
 constexpr uint8_t kMaxRedirects = 12;
 constexpr uint8_t kMaxRounds = 8;
@@ -50,6 +52,7 @@ void Fetcher::want(Value remote, bool demanded, uint64_t task) {
   note_miss(tables_.placeholders, *record);
   const std::vector<Placeholder*> followers = scattered_followers(tables_.placeholders, *record);
   for (Placeholder* follower : followers) fetch_ahead(follower, false);
+  if (!kSegments) return record->asked == kNoPeer ? ask(*record) : void();
   // A scan grows by itself. A small one may only be the first branch of many.
   const Wish& wish = record->wish;
   // A part of a sheet has a wish even without a frontier.

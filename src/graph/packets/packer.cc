@@ -129,6 +129,7 @@ void Packer::set_limits(std::span<const Value> roots) {
   if (is_head && plan_.budget_bytes > 0) {
     limit_ = private_limit_ = std::max(limit_, kLargePacketBytes);
     plan_.order = Order::DepthFirst;
+    plan_.resends = true;
   }
   if (plan_.whole_bytes == 0 || is_head) return;
   // The measure leaves out addresses.
@@ -201,6 +202,8 @@ void Packer::put_extras(std::span<const Address> extras) {
     plan_.resends =
         resends || (directory.is_reader(entry, plan_.reader) && !directory.has(entry, Flag::Visited));
     limit_ = private_limit_ = plan_.goes_on ? end : std::min(end, writer_.size() + each_bytes);
+    if (cut_heads({&value, 1}) && tables_.options.packet_bytes == 0)
+      limit_ = private_limit_ = writer_.size() + kLargePacketBytes;
     writer_.start_extra(address);
     bring(entry);
     walk_.start(plan_.order);

@@ -67,7 +67,7 @@ bool Buyer::settle(Value remote) {
   if (tables_.regions.open(remote)) return true;
   const Reference reference = Reference::of(remote);
   Region& region = reference.region();
-  if (piece::is_exit(reference.piece) && !region.is_cut_off) {
+  if (piece::is_exit(reference.piece) && !region.is_cut_off && !region.is_own()) {
     tables_.machine.resolve(remote, placeholder_for_exit(reference));
     return true;
   }
@@ -88,8 +88,9 @@ Value Buyer::placeholder_for_exit(const Reference& reference) {
   const Entry entry = tables_.directory.find(address);
   if (const Placeholder* known = tables_.placeholder_at(entry); known != nullptr && !known->is_let_go)
     return known->remote;
-  const size_t bytes = std::clamp<size_t>(region.manifest().bytes, kFirstPacketBytes, kMaxPacketBytes);
-  const Wish wish = region.manifest().exits == 1
+  const size_t bytes =
+      std::clamp<size_t>(region.is_known() ? region.manifest().bytes : 0, kFirstPacketBytes, kMaxPacketBytes);
+  const Wish wish = region.is_known() && region.manifest().exits == 1
                         ? Wish{.budget_bytes = bytes, .goes_on = true, .read_bytes = bytes}
                         : Wish{};
   Placeholder& record =

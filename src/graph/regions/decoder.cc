@@ -182,7 +182,6 @@ Value Decoder::take_mention(uint8_t op, const char8_t*& at, const Value* place) 
     if (op == piece::kForeign) reference.card = manifest.bases[number]->card;
     reference.piece = static_cast<uint32_t>(op == piece::kPiece ? number : take_number(at) - 1);
     reference.span = static_cast<uint32_t>(take_number(at));
-    if (piece::is_exit(reference.piece)) malformed_piece("a bad mention");
     if (const Value object = reference.region().object(reference.piece); !object.is_immediate())
       return object;
   }

@@ -41,7 +41,6 @@ std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId 
 }
 
 Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, Value route) {
-  if (piece::is_exit(mention.piece)) throw Error("malformed packet: a bad mention of a region");
   tables.holds.confirm(mention.label.address);
   Region& region = tables.regions.hear_of(mention.label);
   if (mention.is_held) take_hold(tables, region, sender);

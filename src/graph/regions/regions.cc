@@ -24,6 +24,11 @@ Regions::Sizes sizes_for(size_t packet_bytes) {
   return {.piece_bytes = packet_bytes / 8 + 1, .message_bytes = packet_bytes, .slice_steps = packet_bytes};
 }
 
+std::optional<Value> own_exit(const Region& region, uint32_t number) {
+  if (!region.is_own() || !region.is_known() || number >= region.manifest().exits) return std::nullopt;
+  return region.card.pointer(Card::kOutlets).pointer(region.manifest().bases.size() + number);
+}
+
 Value load(const Value& slot) { return {__atomic_load_n(&slot.bits, __ATOMIC_ACQUIRE)}; }
 
 }  // namespace
@@ -48,7 +53,12 @@ bool Regions::open(Value remote) {
   Value value = reference.region().object(reference.piece);
   if (value.is_immediate() && reference.piece == piece::kRoot)
     value = load(reference.card.pointer(Card::kOriginal));
-  if (value.is_immediate()) value = decode(remote, reference).value_or(remote);
+  if (value.is_immediate()) {
+    value =
+        (piece::is_exit(reference.piece) ? own_exit(reference.region(), reference.piece - piece::kFirstExit)
+                                         : decode(remote, reference))
+            .value_or(remote);
+  }
   if (follow(value) == remote) return false;
   if (!tables_.machine.try_resolve(remote, value) || reference.parent.is_immediate()) return true;
   // Only a major collection would remove the indirection.
@@ -163,10 +173,7 @@ std::optional<Value> Regions::exit_at(Address address) {
   const uint64_t number = address.slot - kFirstExitSlot;
   if (address.origin != kSelf || number / piece::kMaxExits >= kMaxRegions) return std::nullopt;
   const Region* region = find({kSelf, kFirstCardSlot + number / piece::kMaxExits});
-  if (region == nullptr || !region->is_known() || number % piece::kMaxExits >= region->manifest().exits)
-    return std::nullopt;
-  return region->card.pointer(Card::kOutlets)
-      .pointer(region->manifest().bases.size() + number % piece::kMaxExits);
+  return region == nullptr ? std::nullopt : own_exit(*region, number % piece::kMaxExits);
 }
 
 void Regions::cut_off(Region& region) {

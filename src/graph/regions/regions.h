@@ -56,9 +56,7 @@ class Regions : public machine::Opener {
   // Gives a region's name to an evaluated object that can have an origin. Gives nothing if memory is short.
   Origin declare(Value object, uint32_t family, uint64_t estimate_bytes);
   // Whether another node can be told of it.
-  static bool can_mention(const Reference& reference) {
-    return !piece::is_exit(reference.piece) && !reference.region().is_cut_off;
-  }
+  static bool can_mention(const Reference& reference) { return !reference.region().is_cut_off; }
   // For more sealed bytes, which stay until nobody holds them.
   [[nodiscard]] size_t room_bytes() const;
   void note_sealed(uint64_t bytes) { sealed_bytes_ += bytes; }

@@ -362,7 +362,8 @@ void SegmentWriter::put_exit(Value value) {
   directory.set(entry, Flag::Shared);
   directory.clear(entry, Flag::Private);
   const Placeholder* record = tables_.placeholders.of(value);
-  const bool is_lazy = !value.is_evaluated() && (record == nullptr || !record->is_ready());
+  const bool is_lazy =
+      !value.is_evaluated() && !Reference::is(value) && (record == nullptr || !record->is_ready());
   const PeerId source = tables_.source_for_others(entry, record);
   writer_.put_part(source != kSelf ? record->part : tables_.part_at(entry));
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
