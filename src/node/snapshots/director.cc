@@ -47,9 +47,9 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
       rollbacks_(order.rollbacks()),
       is_first_run_(order.earlier_starts() == 0),
       cut_at_(tree.start()),
-      next_cut_(tree.start() + interval(tree.start())),
       patience_(kFirstPatience),
       committed_cut_at_(tree.start()) {
+  next_cut_ = tree.start() + interval(tree.start());
   if (!spec.takes_snapshots() || (is_first_run_ && !order.resumes())) return;
   state_ = State::kListing;
   context.store.list_snapshots(job_, [answers = answers_](std::vector<store::SnapshotSlot> slots) {
