@@ -1,3 +1,4 @@
+{-# LANGUAGE BangPatterns #-}
 {-# LANGUAGE NoImplicitPrelude #-}
 {-# LANGUAGE StandaloneDeriving #-}
 
@@ -53,9 +54,10 @@ badIndex :: Located => a
 {-# NOINLINE badIndex #-}
 badIndex = error "Ix.index: index out of range"
 
+-- | It unboxes its numbers, so that no loop makes boxes for it.
 outOfBounds :: Bytes -> Int -> Int -> Int -> a
 {-# NOINLINE outOfBounds #-}
-outOfBounds place n low high = integerOutOfBounds place (Small n) (Small low) (Small high)
+outOfBounds place n low high = let !a = Small n; !b = Small low; !c = Small high in integerOutOfBounds place a b c
 
 integerOutOfBounds :: Bytes -> Integer -> Integer -> Integer -> a
 {-# NOINLINE integerOutOfBounds #-}
@@ -138,7 +140,10 @@ instance Ix () where
 -- | Refines an index by one more dimension.
 refine :: (Located, Ix a) => Int -> a -> a -> a -> Int
 {-# INLINE refine #-}
-refine outer low high i = outer * rangeSize (low, high) + position (low, high) i
+refine outer low high i = outer * count + position (low, high) i
+  where
+    -- If it is wrong, the dimension is empty, and 'position' fails.
+    count = if isOrdinal i then ordinal high - ordinal low + 1 else rangeSize (low, high)
 
 instance (Ix a, Ix b) => Ix (a, b) where
   {-# INLINE range #-}

@@ -72,6 +72,8 @@ instance Ord Int where
   (<=) = leInt
   a > b = ltInt b a
   a >= b = leInt b a
+  max = maxOfInts
+  min = minOfInts
 
 instance Eq Char where
   (==) = coerce eqInt

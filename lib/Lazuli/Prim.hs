@@ -43,6 +43,8 @@ foreign import prim "Xor" xorInt :: Int -> Int -> Int
 foreign import prim "ShiftLeft" shiftLeft :: Int -> Int -> Int
 foreign import prim "ShiftRight" shiftRight :: Int -> Int -> Int
 foreign import prim "ShiftRightUnsigned" shiftRightUnsigned :: Int -> Int -> Int
+foreign import prim "Max" maxOfInts :: Int -> Int -> Int
+foreign import prim "Min" minOfInts :: Int -> Int -> Int
 foreign import prim "PopCount" countOnes :: Int -> Int
 foreign import prim "LeadingZeros" leadingZeros :: Int -> Int
 foreign import prim "TrailingZeros" trailingZeros :: Int -> Int

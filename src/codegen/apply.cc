@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "codegen/builder.h"
+#include "codegen/cells.h"
 
 namespace lazuli::codegen {
 
@@ -86,6 +87,7 @@ Procedure apply(FlatProgram& program, size_t count) {
 void add_apply_routines(FlatProgram& program) {
   LAZULI_CHECK(program.procedures.empty());
   program.procedures.resize(kMaxArity);
+  program.procedures.push_back(find_cell_routine());
   for (size_t count = 1; count <= kMaxArity; ++count) {
     Procedure routine = apply(program, count);
     program.procedures[count - 1] = std::move(routine);

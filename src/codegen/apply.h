@@ -15,10 +15,12 @@ namespace lazuli::codegen {
 // No closure has a greater arity, and no unknown call has more arguments.
 inline constexpr size_t kMaxArity = 6;
 
-// Adds the routines as the program's first group.
+// Adds the routines, and that of cells.h, as the program's first group.
 void add_apply_routines(FlatProgram& program);
 
 // The code of apply_n, which takes the arguments and then the function. It starts with a safe point.
 inline Atom apply_routine(size_t arguments) { return Atom::symbol(Symbol::Kind::Code, arguments - 1); }
+
+inline constexpr Atom kFindCell{Atom::Kind::Symbol, Symbol::Kind::Code, kMaxArity};
 
 }  // namespace lazuli::codegen

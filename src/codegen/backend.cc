@@ -38,7 +38,8 @@ const llvm::Target& x86() {
     llvm::linkAllBuiltinGCs();
     // The scheduler gains nothing on these processors, and takes quadratic time on a large literal table.
     // So does merging stores, unless it looks only at near ones.
-    const std::array options = {"lazuli-compile", "-enable-misched=false",
+    // Strength reduction spends registers on what an address computes for nothing.
+    const std::array options = {"lazuli-compile", "-enable-misched=false", "-disable-lsr",
                                 "-combiner-tokenfactor-inline-limit=64"};
     llvm::cl::ParseCommandLineOptions(options.size(), options.data(), "", nullptr, "LAZULI_LLVM_OPTIONS");
     std::string error;

@@ -31,10 +31,20 @@ Atom Builder::primitive(Primitive primitive, Atoms args, Rep rep) {
   return Atom::local(result);
 }
 
-Local Builder::load(Atom object, int64_t offset, Rep rep) {
+Local Builder::load(Atom object, int64_t offset, Rep rep, std::optional<Header> record) {
   const Local result = new_local(rep);
-  emit({Op::Load, {result}, {object}, offset});
+  emit({.op = Op::Load, .results = {result}, .args = {object}, .number = offset, .record = record});
   return result;
+}
+
+Atom Builder::load_header_part(Atom object, uint64_t tag, int64_t first_byte, uint8_t bits) {
+  const Local result = new_local(Rep::Word);
+  emit({.op = Op::Load,
+        .results = {result},
+        .args = {object},
+        .number = offset_of(0, tag) + first_byte,
+        .bits = bits});
+  return Atom::local(result);
 }
 
 void Builder::move(Locals results, Atoms args) {

@@ -26,6 +26,8 @@ struct SwitchCase {
 class Builder {
  public:
   explicit Builder(std::string name);
+  // For a pass that adds to one.
+  explicit Builder(Procedure procedure) : procedure_(std::move(procedure)) {}
 
   Local new_local(Rep rep);
   Local add_param(Rep rep);
@@ -36,7 +38,9 @@ class Builder {
 
   void emit(Instruction instruction);
   Atom primitive(Primitive primitive, Atoms args, Rep rep = Rep::Word);
-  Local load(Atom object, int64_t offset, Rep rep);
+  Local load(Atom object, int64_t offset, Rep rep, std::optional<Header> record = {});
+  // Some bytes of an object's header.
+  Atom load_header_part(Atom object, uint64_t tag, int64_t first_byte, uint8_t bits);
   void move(Locals results, Atoms args);
   void evaluate(Atom value);
   void jump(Label target);

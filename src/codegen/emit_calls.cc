@@ -51,8 +51,7 @@ void Emitter::call(Word code, const Words& args, const Instruction& instruction,
   Words apart;  // What the stack map lists before the roots: the thunk, and then the slots.
   for (const Local root : instruction.roots) {
     roots.push_back(ir_.CreateIntToPtr(values_[root], root_type));
-    if (procedure_.entry && procedure_.entry->header.is_thunk() && root == procedure_.params.back())
-      apart = {roots.back()};
+    if (procedure_.is_thunk() && root == procedure_.params.back()) apart = {roots.back()};
   }
   if (instruction.slot_roots) apart.push_back(slots_);
   const uint64_t id = instruction.slot_roots     ? kFirstSlotsId + *instruction.slot_roots

@@ -103,7 +103,7 @@ void Emitter::emit(const Instruction& instruction) {
     case Op::Primitive:
       return primitive(instruction);
     case Op::Load:
-      return set(instruction.results[0], load(get(args[0]), instruction.number));
+      return set(instruction.results[0], load(get(args[0]), instruction.number, instruction.bits));
     case Op::Allocate:
       return allocate(instruction);
     case Op::Box:
@@ -140,6 +140,8 @@ void Emitter::emit(const Instruction& instruction) {
       return update(instruction);
     case Op::TailCall:
       return tail_call(callee(args[0]), get_all(args.subspan(1)));
+    case Op::FindCell:
+      throw Error("a search for a cell was not expanded");
     case Op::Trap:
       ir_.CreateIntrinsic(llvm::Intrinsic::trap, {}, {});
       ir_.CreateUnreachable();

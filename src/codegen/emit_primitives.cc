@@ -51,6 +51,8 @@ Emitter::Word Emitter::word_primitive(Primitive primitive, Word a, Word b) {
     case Primitive::ShiftRightUnsigned: return ir_.CreateLShr(a, count());
     case Primitive::MulHighUnsigned:
       return ir_.CreateTrunc(ir_.CreateLShr(ir_.CreateMul(wide(a), wide(b)), 64), ir_.getInt64Ty());
+    case Primitive::Max: return ir_.CreateBinaryIntrinsic(llvm::Intrinsic::smax, a, b);
+    case Primitive::Min: return ir_.CreateBinaryIntrinsic(llvm::Intrinsic::smin, a, b);
     case Primitive::PopCount: return ir_.CreateUnaryIntrinsic(llvm::Intrinsic::ctpop, a);
     case Primitive::LeadingZeros: return ir_.CreateBinaryIntrinsic(llvm::Intrinsic::ctlz, a, ir_.getFalse());
     case Primitive::TrailingZeros: return ir_.CreateBinaryIntrinsic(llvm::Intrinsic::cttz, a, ir_.getFalse());
@@ -205,16 +207,6 @@ Emitter::Word Emitter::cell_primitive(const Instruction& instruction, const Word
       store(cell, kContents, args[0]);
       store(cell, offset_of(2, 0), args[1]);
       return cell;
-    }
-    case Primitive::IsCell: {
-      const Local result = instruction.results[0];
-      set(result, number(0));
-      side_path(has_no_bits(args[0], Value::kTagMask), kAlways, instruction, [&] {
-        const Word kind = load(args[0], sizeof(uint64_t) - 1, 8);
-        set(result, ir_.CreateZExt(ir_.CreateICmpEQ(kind, number(static_cast<uint8_t>(Kind::Cell))),
-                                   ir_.getInt64Ty()));
-      });
-      return values_[result];
     }
     case Primitive::CellRead:
     case Primitive::CellOpen:

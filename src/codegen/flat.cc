@@ -13,9 +13,10 @@ namespace lazuli::codegen {
 namespace {
 
 constexpr std::array<std::string_view, static_cast<size_t>(Op::Trap) + 1> kOpNames = {
-    "move",     "primitive",     "load",     "allocate",  "box",    "unbox",     "shorten",
-    "evaluate", "evaluate_word", "constant", "find_code", "call",   "blackhole", "safe_point",
-    "jump",     "switch",        "return",   "enter",     "update", "tail_call", "trap"};
+    "move",    "primitive", "load",          "allocate", "box",       "unbox",
+    "shorten", "evaluate",  "evaluate_word", "constant", "find_code", "find_cell",
+    "call",    "blackhole", "safe_point",    "jump",     "switch",    "return",
+    "enter",   "update",    "tail_call",     "trap"};
 constexpr std::array<std::string_view, 5> kSymbolNames = {"code", "header", "slot", "object", "stub"};
 
 void write_numbers(ByteWriter& out, const auto& numbers) {
@@ -33,6 +34,7 @@ void write_instruction(ByteWriter& out, const Instruction& instruction) {
   }
   out.signed_varint(instruction.number);
   out.byte(static_cast<uint8_t>(instruction.primitive));
+  out.byte(instruction.bits);
   out.varint(instruction.shapes.size());
   for (const Shape& shape : instruction.shapes) out.varint(uint64_t{shape.words} << 3 | shape.tag);
   write_numbers(out, instruction.cases);

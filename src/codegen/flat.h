@@ -66,7 +66,7 @@ using Locals = absl::InlinedVector<Local, 4>;
 enum class Op : uint8_t {
   Move,          // results = args, all at once
   Primitive,     // results[0] = primitive(args), inline
-  Load,          // results[0] = the word at args[0] + number
+  Load,          // results[0] = the `bits` at args[0] + number
   Allocate,      // results = new objects of `shapes`, whose words are args, which may mention the results
   Box,           // results[0] = constructor 0 with the Word args[0]
   Unbox,         // The reverse, of an evaluated value.
@@ -75,6 +75,7 @@ enum class Op : uint8_t {
   EvaluateWord,  // The same, and results[1] = its Word
   Constant,      // results[0] = the constant with the slot and header in args
   FindCode,      // results[0] = the code of args[0] if it is a function of arity `number`, or else args[1]
+  FindCell,      // results[0] = the Cell of the reference args[0]. A pass expands it.
   Call,          // results = args[0](the other args)
   Blackhole,     // Claims the thunk args[0], or else enters it again.
   SafePoint,
@@ -100,10 +101,12 @@ struct Instruction {
   Atoms args;
   int64_t number = 0;
   Primitive primitive{};
+  uint8_t bits = 64;
   std::vector<Shape> shapes;
   std::vector<uint64_t> cases;
   absl::InlinedVector<Label, 2> targets;
-  bool gives_tuple = false;  // Call: its results may be unevaluated.
+  bool gives_tuple = false;      // Call: its results may be unevaluated.
+  std::optional<Header> record;  // Load: the header of args[0], if that is the only constructor of its type.
 
   // Set by the passes.
   bool checks_heap = false;    // FindCode, Return and Update: it is also a safe point.
@@ -139,6 +142,8 @@ struct Procedure {
   // See frame_locals.cc.
   absl::flat_hash_map<Local, uint32_t> slots;
   std::vector<std::vector<uint32_t>> slot_roots;
+
+  [[nodiscard]] bool is_thunk() const { return entry && entry->header.is_thunk(); }
 };
 
 struct StaticObject {

@@ -16,10 +16,9 @@ constexpr size_t kMostRoots = 48;
 constexpr size_t kMostLive = 96;
 
 void assign_slots(Procedure& procedure, const Locals& crowd) {
-  const bool is_thunk = procedure.entry && procedure.entry->header.is_thunk();
   for (const Local local : crowd) {
     // The stack map must say which root is the thunk.
-    if (!is_thunk || local != procedure.params.back())
+    if (!procedure.is_thunk() || local != procedure.params.back())
       procedure.slots.try_emplace(local, procedure.slots.size());
   }
 }

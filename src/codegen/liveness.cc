@@ -89,7 +89,7 @@ class Liveness {
     BitVector live(procedure_.locals.size());
     for (const Label target : node.last().targets) live |= starts_[target];
     // Even where nothing will update it: a thunk that is being evaluated must be found on its stack.
-    if (procedure_.entry && procedure_.entry->header.is_thunk()) live.set(procedure_.params.back());
+    if (procedure_.is_thunk()) live.set(procedure_.params.back());
     return live;
   }
 

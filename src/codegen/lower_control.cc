@@ -183,6 +183,9 @@ void ProcedureLowering::lower_primitive(const Expr* expr, const Destination& to)
   if (most_inline_length(expr->primitive) > 0) return lower_new_array(expr->primitive, args, to);
   if (expr->primitive == Primitive::CellNew) out_.evaluate(args[1]);
   if (uses_cell(expr->primitive)) args[0] = find_cell(args[0]);
+  if (expr->primitive == Primitive::CellOpen)
+    args.pop_back();  // Its place among the nodes keeps it in order.
+  if (const std::optional<Atom> length = static_length(expr->primitive, args)) return deliver({*length}, to);
   if (primitive.result == 'n') return call(runtime_operands(expr->primitive, args), {.is_unreachable = true});
   const Rep rep = result_rep(primitive);
   const bool is_inline = primitive.where == PrimitiveInfo::Where::Inline;
@@ -196,23 +199,17 @@ Atom ProcedureLowering::call_runtime(Primitive primitive, const Atoms& args, Rep
   return Atom::local(result);
 }
 
-// What has been to another node and back is a key, or leads to one. See Note [Cells].
 Atom ProcedureLowering::find_cell(Atom reference) {
   const Local cell = out_.new_local(Rep::Pointer);
-  const Label away = out_.new_node();
-  const Label found = out_.new_node();
-  out_.move({cell}, {reference});
-  out_.branch(out_.primitive(Primitive::IsCell, {reference}), {{0, away}}, found);
-  out_.start(away);
-  out_.mark_cold();
-  out_.evaluate(Atom::local(cell));
-  out_.emit({.op = Op::Call,
-             .results = {cell},
-             .args = runtime_operands(Primitive::CellFind, {Atom::local(cell)}),
-             .gives_tuple = true});
-  out_.jump(found);
-  out_.start(found);
+  out_.emit({Op::FindCell, {cell}, {reference}});
   return Atom::local(cell);
+}
+
+std::optional<Atom> ProcedureLowering::static_length(Primitive primitive, const Atoms& args) {
+  if (primitive != Primitive::BytesLength && primitive != Primitive::ArrayLength) return std::nullopt;
+  if (!args[0].is_symbol() || args[0].symbol_kind != Symbol::Kind::Object) return std::nullopt;
+  const Atoms& words = shared_.flat.objects[args[0].value].words;
+  return words.empty() ? std::nullopt : std::optional(Atom::number(Header{words[0].value}.low()));
 }
 
 void ProcedureLowering::lower_new_array(Primitive primitive, const Atoms& args, const Destination& to) {
@@ -276,7 +273,10 @@ void ProcedureLowering::branch(Atom value, const std::vector<Alt>& alts, const s
 
 void ProcedureLowering::bind_fields(Atom value, const Alt& alt) {
   if (is_word_box(*alt.constructor)) return out_.emit({Op::Unbox, {bind(alt.vars[0])}, {value}});
-  load_fields(value, header_of(*alt.constructor).tag(), {alt.vars.begin(), alt.vars.end()});
+  const Header header = header_of(*alt.constructor);
+  const bool is_record = alt.constructor->type->constructors.size() == 1;
+  load_fields(value, header.tag(), {alt.vars.begin(), alt.vars.end()},
+              is_record ? std::optional(header) : std::nullopt);
 }
 
 }  // namespace lazuli::codegen

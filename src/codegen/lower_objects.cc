@@ -261,10 +261,11 @@ Atoms ProcedureLowering::object_words(Atom header, const Vars& vars) {
   return words;
 }
 
-void ProcedureLowering::load_fields(Atom object, uint32_t tag, const Vars& vars) {
+void ProcedureLowering::load_fields(Atom object, uint32_t tag, const Vars& vars,
+                                    std::optional<Header> record) {
   const std::vector<size_t> places = field_words(reps_of(vars));
   for (size_t i = 0; i < vars.size(); ++i) {
-    locals_[vars[i]] = out_.load(object, offset_of(places[i], tag), vars[i]->rep);
+    locals_[vars[i]] = out_.load(object, offset_of(places[i], tag), vars[i]->rep, record);
   }
 }
 

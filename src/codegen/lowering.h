@@ -94,6 +94,7 @@ class ProcedureLowering {
   void lower_primitive(const core::Expr* expr, const Destination& to);
   Atom call_runtime(Primitive primitive, const Atoms& args, Rep rep);
   Atom find_cell(Atom reference);
+  std::optional<Atom> static_length(Primitive primitive, const Atoms& args);
   void lower_new_array(Primitive primitive, const Atoms& args, const Destination& to);
   void lower_case(const core::Expr* expr, const Destination& to);
   void branch(Atom value, const std::vector<core::Alt>& alts, const std::vector<Label>& labels);
@@ -114,7 +115,7 @@ class ProcedureLowering {
   void add_closure(Local result, uint32_t procedure, const core::Binding& binding);
   Atoms object_words(Atom header, const Vars& vars);
   Header unpack(Atom closure, Kind kind, uint32_t extra, const Vars& captured);
-  void load_fields(Atom object, uint32_t tag, const Vars& vars);
+  void load_fields(Atom object, uint32_t tag, const Vars& vars, std::optional<Header> record = {});
   void lower_body(const core::Var* self, const core::Expr* lambda);
   ProcedureLowering inner(const core::Var* var, const core::Expr* code, uint32_t procedure);
   void finish();

@@ -10,6 +10,14 @@ namespace lazuli::codegen {
 // Afterwards every node is reachable, and comes after its predecessors unless they close a loop.
 void order_nodes(Procedure& procedure);
 
+// These three run only where there are arrays or Cells.
+void propagate_copies(Procedure& procedure);
+void share_openings(Procedure& procedure);
+void open_loops(Procedure& procedure);
+
+// Replaces each Op::FindCell by a test, and a call for where that fails.
+void expand_cell_searches(Procedure& procedure);
+
 void remove_needless_evaluations(Procedure& procedure);
 
 // Removes what computes only dead locals, and sets Node::live, Instruction::roots and only_updates.
@@ -24,15 +32,6 @@ void renumber_locals(Procedure& procedure);
 // Sets Procedure::slots, and takes those locals out of Node::live and Instruction::roots.
 void keep_crowds_in_frame(Procedure& procedure);
 
-inline void run_passes(Procedure& procedure, uint32_t id, uint32_t first_in_group) {
-  order_nodes(procedure);
-  remove_needless_evaluations(procedure);
-  find_live_locals(procedure);
-  place_safe_points(procedure, id, first_in_group);
-  order_nodes(procedure);
-  renumber_locals(procedure);
-  find_live_locals(procedure);
-  keep_crowds_in_frame(procedure);
-}
+void run_passes(Procedure& procedure, uint32_t id, uint32_t first_in_group);
 
 }  // namespace lazuli::codegen

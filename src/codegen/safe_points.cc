@@ -68,7 +68,7 @@ class Placer {
         if (target <= label) is_loop_[target] = true;
       }
     }
-    starts_[0].has_checked = procedure_.entry && procedure_.entry->header.is_thunk();
+    starts_[0].has_checked = procedure_.is_thunk();
     for (Label label = 0; label < starts_.size(); ++label) place(label);
     for (const Label loop : loops_with_latches_) {
       procedure_.nodes.push_back({{{Op::SafePoint}, {.op = Op::Jump, .targets = {loop}}}});

@@ -62,6 +62,10 @@ Folded fold_words(Primitive primitive, uint64_t a, uint64_t b) {
       return a >> (b % kWordBits);
     case MulHighUnsigned:
       return static_cast<__uint128_t>(a) * b >> kWordBits;
+    case Max:
+      return std::max(signed_a, signed_b);
+    case Min:
+      return std::min(signed_a, signed_b);
     case PopCount:
       return std::popcount(a);
     case LeadingZeros:

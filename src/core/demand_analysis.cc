@@ -190,7 +190,11 @@ class DemandAnalyser {
     }
     if (expr->alts.size() == 1) demands_[expr->var] = wanted;
     if (is_barrier(expr->body)) demands.make_lazy();
-    if (wanted.strictness == Strictness::Doomed) wanted = kEvaluated;
+    if (wanted.strictness == Strictness::Doomed) {
+      // A number for a message is passed unboxed, or every check would keep a box ready for it.
+      const bool is_number = wanted.product != nullptr && is_box(wanted.product);
+      wanted = is_number ? Demand{Strictness::Strict, Use::Whole, wanted.product, {kStored}} : kEvaluated;
+    }
     if (expr->body->kind == Kind::Var) {
       use(demands, expr->body, wanted);
     } else {

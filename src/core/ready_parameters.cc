@@ -42,6 +42,7 @@ class Readiness {
     ready_[var] = is_value(value);
     if (value->kind != Kind::Lam || var->usage.fewest_args < value->params.size()) return;
     functions_[var] = value;
+    note_first_evaluations(value);
     for (const Var* param : value->params) ready_[param] = true;
   }
 
@@ -71,11 +72,32 @@ class Readiness {
     }
   }
 
+  // In a function that always fails, no demand counts as strict. Those that it starts with are, all the same.
+  void note_first_evaluations(const Expr* lambda) {
+    for (const Expr* step = lambda->body; step->kind == Kind::Let || step->kind == Kind::Case;) {
+      if (step->alts.empty()) {
+        step = step->body;
+        continue;
+      }
+      const Expr* first = step->body;
+      if (step->alts.size() > 1 ||
+          (first->kind != Kind::Var && (first->kind != Kind::Prim || !is_total(first))))
+        return;
+      if (first->kind == Kind::Var && std::ranges::count(lambda->params, first->var) > 0)
+        is_first_[first->var] = true;
+      step = step->alts[0].body;
+    }
+  }
+
   // A strict parameter will be evaluated by the call in any case, so evaluating it first adds no work.
-  bool is_unboxed_anyway(const Var* param) { return param->is_evaluated || is_forced(param); }
+  bool is_unboxed_anyway(const Var* param) {
+    return param->is_evaluated || is_forced(param) ||
+           (is_first_[param] && demands_[param].strictness == Strictness::Doomed);
+  }
 
   VarTable<Demand>& demands_;
   VarTable<bool> ready_;
+  VarTable<bool> is_first_;
   VarTable<const Expr*> functions_;                             // Those whose calls are all known.
   std::vector<std::pair<const Var*, const Expr*>> conditions_;  // A variable is ready only if its source is.
 };

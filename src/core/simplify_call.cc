@@ -84,10 +84,12 @@ Simplifier::Step Simplifier::call(Expr* function, const Frame* frame) {
   const size_t arity = facts.value->params.size();
   if (frame->args.size() < arity) return expand_partial_call(function, frame);
   if (fuses(function->var)) return fuse(function, frame);
-  if (!facts.diverges) {
+  // Of the functions that always fail, only the wrappers that unbox their numbers are worth copying.
+  if (!facts.diverges || (function->var->inlining == Inlining::Always && phase_ >= Phase::Main)) {
     if (Expr* copy = unfold(function->var, frame)) return {copy, frame};
-    if (frame->args.size() == arity || !has_unboxed_parameter(facts.value)) return rebuild(function, frame);
   }
+  if (!facts.diverges && (frame->args.size() == arity || !has_unboxed_parameter(facts.value)))
+    return rebuild(function, frame);
   std::vector<Expr*> args(frame->args.begin(), frame->args.begin() + static_cast<ptrdiff_t>(arity));
   materialise(args);
   Expr* result = program_.app(function, std::move(args));

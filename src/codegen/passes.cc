@@ -1,0 +1,45 @@
+#include "codegen/passes.h"
+
+#include <algorithm>
+
+#include "base/switch.h"
+#include "codegen/definitions.h"
+
+namespace lazuli::codegen {
+
+namespace {
+
+Switch kShare{"share-openings", true};
+Switch kOpen{"open-loops", true};
+
+bool uses_arrays(const Procedure& procedure) {
+  return std::ranges::any_of(procedure.nodes, [](const Node& node) {
+    return std::ranges::any_of(node.instructions, [](const Instruction& step) {
+      return takes_length(step) || step.op == Op::FindCell;
+    });
+  });
+}
+
+void open_arrays(Procedure& procedure) {
+  propagate_copies(procedure);
+  if (kShare) share_openings(procedure);
+  if (kOpen) open_loops(procedure);
+  expand_cell_searches(procedure);
+  order_nodes(procedure);
+}
+
+}  // namespace
+
+void run_passes(Procedure& procedure, uint32_t id, uint32_t first_in_group) {
+  order_nodes(procedure);
+  if (uses_arrays(procedure)) open_arrays(procedure);
+  remove_needless_evaluations(procedure);
+  find_live_locals(procedure);
+  place_safe_points(procedure, id, first_in_group);
+  order_nodes(procedure);
+  renumber_locals(procedure);
+  find_live_locals(procedure);
+  keep_crowds_in_frame(procedure);
+}
+
+}  // namespace lazuli::codegen
