@@ -101,7 +101,8 @@ class Kernel:
         kind = rng.choice(["U", "U", "U", ""]) + "Array"
         contents = f"{array.bounds()} (map {ITEMS[item][0]} [n, 3 * n + 1 ..])"
         new = f"(newListArray {contents} :: ST s (ST{kind} s {index} {item}))"
-        self.setup.append(f"{name} <- {new}" if is_mutable else f"let {name} = listArray {contents} :: {kind} {index} {item}")
+        frozen = f"listArray {contents} :: {kind} {index} {item}"
+        self.setup.append(f"{name} <- {new}" if is_mutable else f"let {name} = {frozen}")
         holder = rng.choice(["plain", "plain", "hidden", "lazy", "strict", "nested", "reference"])
         if holder == "reference" and is_mutable:
             self.setup += [f"{name}r <- newSTRef {name}", f"let {name}new = {new}"]
@@ -119,7 +120,7 @@ class Kernel:
         return self.rng.choice([a, f"({a} + {b})", f"({a} * 3 - {b})", f"(max {a} {b})", f"(min {a} ({b} - 2))"])
 
     def index(self, array: Array, known: list[str]) -> list[str]:
-        return [self.rng.choice([f"({low}) + {self.number(known)} `mod` {count}"] * 3 + [f"({low})", f"({low}) + {count} - 1"])
+        return [f"({low}) + " + self.rng.choice([f"{self.number(known)} `mod` {count}"] * 3 + ["0", f"{count} - 1"])
                 for low, count in array.spans]
 
     def access(self, array: Array, index: list[str] | None, known: list[str]) -> list[str]:
@@ -129,10 +130,12 @@ class Kernel:
             name = self.fresh("held")
             before = [f"{name} <- readSTRef {array.text}r"]
         is_flat = index is None and self.rng.random() < 0.25
-        place = f"({self.number(known)} `mod` {array.size()})" if is_flat else tuple_of(index or self.index(array, known))
+        anywhere = [f"{self.number(known)} `mod` {array.size()}"]
+        place = tuple_of(anywhere if is_flat else index or self.index(array, known))
         into, out_of = ITEMS[array.item]
         if array.is_mutable and self.rng.random() < 0.4:
-            return before + [f"{'unsafeWrite' if is_flat else 'writeArray'} {name} {place} $! {into} {self.number(known)}"]
+            write = "unsafeWrite" if is_flat else "writeArray"
+            return before + [f"{write} {name} {place} $! {into} {self.number(known)}"]
         known.append(self.fresh("x"))
         if array.is_mutable:
             read = f"{out_of} <$> {'unsafeRead' if is_flat else 'readArray'} {name} {place}"
@@ -155,14 +158,15 @@ class Kernel:
         return [rng.choice([
             f"when ({x} `mod` 4 == 0) (note (litter {known[0]}))", f"note (squares ! ({x} `mod` 10))",
             f"note (many ! ({x} `mod` 20000))", f"when ({known[0]} == 12345) (note (broken ! {x}))",
-            f"when ({known[0]} == 12345) (readArray empty {x} >>= note)", f"when ({known[0]} == 12345) (note (squares ! n))",
-            f"when ({known[0]} == 12345) (note never)",
+            f"when ({known[0]} == 12345) (readArray empty {x} >>= note)",
+            f"when ({known[0]} == 12345) (note (squares ! n))", f"when ({known[0]} == 12345) (note never)",
             f"forM_ optional (\\t -> note (t ! ({x} `mod` 3)))",
             f"case thing of {{ Table t -> note (t ! ({x} `mod` 3)); Number k -> note k; Pair (_, k) -> note k }}"])]
 
     def block(self, known: list[str], depth: int, middle: list[str] | None = None) -> str:
         known = list(known)
-        lines = [line for _ in range(self.rng.randint(0, 2)) for line in self.statement(known, depth + 1)] + (middle or [])
+        lines = [line for _ in range(self.rng.randint(0, 2)) for line in self.statement(known, depth + 1)]
+        lines += middle or []
         return "(do { " + "; ".join(lines + self.statement(known, depth + 1) + ["return ()"]) + " })"
 
     def loop(self, i: str, low: str, high: str, body: str) -> str:
@@ -172,6 +176,11 @@ class Kernel:
             f"forM_ (hide [{low} .. {high}]) (\\{i} -> {body})", f"loop ({low}) ({high}) (\\{i} -> {body})",
             f"(let {{ {go} !{i} = if {i} > {high} then return () else {body} >> {go} ({i} + 1) }} in {go} ({low}))",
             f"(let {{ {go} !{i} = unless ({i} == {high} + 1) ({body} >> {go} ({i} + 1)) }} in {go} ({low}))",
+            f"(let {{ {go} !{i} = when ({i} < {high} + 1) ({body} >> {go} ({i} + 1)) }} in {go} ({low}))",
+            f"(let {{ {go} !{i} = when ({i} >= {low}) ({body} >> {go} ({i} - 1)) }} in {go} ({high}))",
+            f"(let {{ {go} !{i} = {body} >> when ({low} < {i}) ({go} ({i} - 1)) }} in {go} (max {low} {high}))",
+            f"(let {{ {go} !{i} = {body} >> when ({high} >= {i} + 1) ({go} ({i} + 1)) }} in {go} ({low}))",
+            f"(let {{ {go} !{i} = {body} >> when ({i} <= {high} - 1) ({go} ({i} + 1)) }} in {go} ({low}))",
             f"foldM (\\ !t {i} -> {body} >> return (t + {i})) 0 [{low} .. {high}] >>= note",
             f"newSTRef ({low}) >>= \\{go} -> while ((<= {high}) <$> readSTRef {go}) "
             f"(readSTRef {go} >>= \\{i} -> {body} >> writeSTRef {go} ({i} + 1))"])
@@ -200,7 +209,8 @@ class Kernel:
                  f"let {{ thing = some (n + {self.rng.randrange(3)}); !optional = perhaps n }}", *sweeps]
         lines += [f"{dump} >>= mapM_ (note . {ITEMS[array.item][1]})"
                   for dump, array in zip(dumps, self.arrays) if array.is_mutable]
-        head = [f"{self.name} :: forall s. Int -> Int -> ST s Int", f"{{-# NOINLINE {self.name} #-}}", f"{self.name} n over = do"]
+        head = [f"{self.name} :: forall s. Int -> Int -> ST s Int", f"{{-# NOINLINE {self.name} #-}}",
+                f"{self.name} n over = do"]
         return "\n".join(head + ["  " + line for line in lines + ["readSTRef total"]])
 
 

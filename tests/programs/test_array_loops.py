@@ -20,7 +20,7 @@ def outcome(*command):
 def test_generated_loops_agree_with_ghc_and_with_no_optimiser(tmp_path, seed):
     source = tmp_path / "Main.hs"
     source.write_text(program(seed, KERNELS))
-    subprocess.run(["ghc", "-v0", "-O0", "-outputdir", tmp_path, "-o", tmp_path / "ghc", source], check=True, timeout=300)
+    assert outcome("ghc", "-v0", "-O0", "-outputdir", tmp_path, "-o", tmp_path / "ghc", source) == (0, "", "")
     lazuli = [LAZULI, "eval", "--nursery", "256K", "--cache", tmp_path / "cache", source]
     for size, wrong in [(1, -1), (14 + seed % 4, -1), *((3 + kernel, kernel) for kernel in range(KERNELS))]:
         optimised = outcome(*lazuli, "--", size, wrong)
