@@ -45,12 +45,9 @@ Board& board() {
   return *kBoard;
 }
 
-// Echoes requests, times replies, and, while the board says so, spins between events as an evaluator would.
+// Echoes requests and times replies, as a node would pass them on.
 struct Station : Process {
-  explicit Station(size_t index) {
-    sockets->set_interrupt([this] { interrupted = true; }, 10ms);
-    board().ports.at(index) = sockets->self().address.port;
-  }
+  explicit Station(size_t index) { board().ports.at(index) = sockets->self().address.port; }
 
   void on_message(Message message, Time /*now*/) override {
     if (message.channel == Channel::kGraph)
@@ -61,14 +58,11 @@ struct Station : Process {
     ++losses;
     ++board().suspicions;
   }
-  Time step(Time time) override {
+  Time step(Time /*now*/) override {
     while (stream_to && !sockets->congested(*stream_to)) {
       sockets->send(*stream_to, Channel::kCode, std::string(kBulkBytes, 'x'), Priority::kBulk);
     }
-    if (replies == awaited || !board().busy) return kNever;
-    while (!interrupted.load(std::memory_order_relaxed)) continue;
-    interrupted = false;
-    return time;
+    return kNever;
   }
 
   Duration round_trip(const Peer& peer) {
@@ -83,8 +77,8 @@ struct Station : Process {
     sockets->run_until(*this, [] { return false; }, now() + duration);
   }
 
-  std::unique_ptr<SocketTransport> sockets = SocketTransport::open({board().key, Address::loopback(0)});
-  std::atomic<bool> interrupted = false;
+  std::unique_ptr<SocketTransport> sockets =
+      SocketTransport::open({.credential = board().key, .listen = Address::loopback(0), .is_relay = true});
   std::optional<Peer> stream_to;
   int replies = 0;
   int awaited = -1;
@@ -102,6 +96,10 @@ pid_t spawn(size_t index, const std::function<void(Station&)>& act) {
   act(station);
   std::fflush(stdout);
   _exit(0);
+}
+
+void evaluate(const std::stop_token& stop) {
+  while (!stop.stop_requested()) continue;
 }
 
 void serve(Station& station) { station.sockets->run(station); }
@@ -128,9 +126,9 @@ void latency(size_t pairs) {
       const Duration first = station.round_trip(peer);
       if (pair == 0) fmt::print("{:<14} {:.0f} us\n", "with handshake", seconds(first) * 1e6);
       report_round_trips(station, peer, "idle", pair == 0);
-      board().busy = true;
+      std::optional<std::array<std::jthread, 2>> evaluators({std::jthread(evaluate), std::jthread(evaluate)});
       report_round_trips(station, peer, "evaluating", pair == 0);
-      board().busy = false;
+      evaluators.reset();
       station.stream_to = peer;
       report_round_trips(station, peer, "beside bulk", pair == 0);
     });
@@ -189,7 +187,9 @@ void crowd(size_t count, Duration duration, bool busy) {
     pids.push_back(spawn(index, [=](Station& station) {
       for (size_t step = 1; step <= 8; ++step)
         station.sockets->watch(board().peer((index + step * step) % count));
-      for (;;) station.run_for(1s);
+      while (!board().busy) station.run_for(1s);
+      const std::jthread evaluator(evaluate);
+      serve(station);
     }));
   }
   std::this_thread::sleep_for(3s);

@@ -24,7 +24,8 @@ struct EvalOptions {
 };
 
 code::CompileResult compile(const store::Program& program, const EvalOptions& options) {
-  code::CompileRequest request{.optimise = !options.no_optimise, .cache_folder = options.cache_folder};
+  code::CompileRequest request{
+      .optimise = !options.no_optimise, .is_trusted = true, .cache_folder = options.cache_folder};
   for (const store::Source& source : program.sources()) {
     (&source == &program.sources(0) ? request.main : request.modules[source.module()]) = {source.file_name(),
                                                                                           source.text()};

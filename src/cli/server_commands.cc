@@ -156,10 +156,8 @@ fs::path node_folder(const MemberOptions& options) {
   return options.data_dir;
 }
 
-void run_one_node(const MemberOptions& options, const net::ClusterConfig& config, net::Address address,
-                  const fs::path& folder) {
-  const Processors processors;
-  if (options.region) processors.keep_to(*options.region);
+void serve_as_node(const MemberOptions& options, const net::ClusterConfig& config, net::Address address,
+                   const fs::path& folder, const Processors& processors, node::Zygote& zygote) {
   node::NodeOptions node{.config = config,
                          .name = options.name,
                          .data_dir = folder,
@@ -175,7 +173,18 @@ void run_one_node(const MemberOptions& options, const net::ClusterConfig& config
       save_node_metrics(options.metrics_file, metrics_of(counters...));
     };
   }
-  node::run_node(node);
+  node::run_node(node, zygote);
+}
+
+void run_one_node(const MemberOptions& options) {
+  const Processors processors;
+  if (options.region) processors.keep_to(*options.region);
+  node::Zygote zygote(spdlog::level::from_str(options.server.log_level));
+  const net::ClusterConfig config = options.begin();
+  const fs::path folder = node_folder(options);
+  require_address_space();
+  zygote.await_readiness();
+  serve_as_node(options, config, first_node_address(options, config), folder, processors, zygote);
 }
 
 fs::path metrics_file(const MemberOptions& options, const std::string& node) {
@@ -203,11 +212,11 @@ std::vector<Supervised> plan_nodes(const MemberOptions& options, net::Address ad
 }
 
 void run_nodes(const MemberOptions& options) {
+  if (options.single) return run_one_node(options);
   const net::ClusterConfig config = options.begin();
-  const fs::path folder = node_folder(options);
+  node_folder(options);
   require_address_space();
   const net::Address address = first_node_address(options, config);
-  if (options.single) return run_one_node(options, config, address, folder);
   const std::vector<Supervised> nodes = plan_nodes(options, address);
   if (options.metrics.empty()) return supervise(nodes);
   const MetricsServer server(parse_address(options.metrics), [&] {

@@ -23,7 +23,7 @@ namespace {
 
 using Status = CompileResult::Status;
 
-constexpr uint64_t kProtocolVersion = 1;
+constexpr uint64_t kProtocolVersion = 2;
 constexpr int kCheckIntervalMilliseconds = 20;
 // After a longer one between checks, this process was paused.
 constexpr Duration kLongestGap = 1s;
@@ -159,6 +159,7 @@ std::string CompileRequest::serialise() const {
   }
   out.byte(check_only ? 1 : 0);
   out.byte(optimise ? 1 : 0);
+  out.byte(is_trusted ? 1 : 0);
   out.sized(cache_folder.native());
   return out.take();
 }
@@ -173,6 +174,7 @@ CompileRequest CompileRequest::parse(std::string_view bytes) {
   }
   request.check_only = in.byte() != 0;
   request.optimise = in.byte() != 0;
+  request.is_trusted = in.byte() != 0;
   request.cache_folder = in.sized();
   return request;
 }

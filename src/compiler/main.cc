@@ -15,8 +15,10 @@
 #include "base/deep_stack.h"
 #include "base/error.h"
 #include "base/file.h"
+#include "base/sandbox.h"
 #include "code/loader.h"
 #include "codegen/generate.h"
+#include "compiler/cache_clerk.h"
 #include "compiler/pipeline.h"
 #include "core/check.h"
 #include "core/print.h"
@@ -58,6 +60,18 @@ std::string_view precompiled() {
                                   reinterpret_cast<uintptr_t>(lazuli_precompiled)};
 }
 
+code::Executable compile_for_parent(const code::CompileRequest& request) {
+  if (request.is_trusted) return to_executable(request, {.precompiled = precompiled()});
+  const CacheClerk clerk(cache_for(request));
+  try {
+    Sandbox().enter();
+  } catch (const Error& error) {
+    throw std::system_error(EPERM, std::generic_category(),
+                            fmt::format("cannot confine the compiler: {}", error.what()));
+  }
+  return to_executable(request, {.precompiled = precompiled(), .cache = &clerk});
+}
+
 [[noreturn]] void serve_parent() {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   // A parent that died before that call sends no signal, but it has closed its end of the socket.
@@ -65,7 +79,7 @@ std::string_view precompiled() {
   const std::string request(std::istreambuf_iterator<char>(std::cin), {});
   code::CompileResult result{code::CompileResult::Status::Compiled};
   try {
-    result.executable = to_executable(code::CompileRequest::parse(request), {.precompiled = precompiled()});
+    result.executable = compile_for_parent(code::CompileRequest::parse(request));
   } catch (const Error& error) {
     result = {code::CompileResult::Status::Refused, error.what()};
   } catch (const std::system_error& error) {

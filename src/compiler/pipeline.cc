@@ -38,6 +38,10 @@ std::string build_version() {
 
 }  // namespace
 
+codegen::Cache cache_for(const code::CompileRequest& request) {
+  return {request.cache_folder, build_version()};
+}
+
 std::unique_ptr<core::Program> to_core(const code::CompileRequest& request, const Options& options) {
   std::unique_ptr<core::Program> program;
   run_on_deep_stack([&] {
@@ -52,9 +56,12 @@ code::Executable to_executable(const code::CompileRequest& request, const Option
   code::Executable executable;
   run_on_deep_stack([&] {
     if (request.check_only) return desugar::check(front_end_request(request));
-    executable =
-        codegen::generate(*to_core(request, options), {options.threads, request.cache_folder, build_version(),
-                                                       options.after_code_step, options.precompiled});
+    const codegen::Cache own_cache = options.cache == nullptr ? cache_for(request) : codegen::Cache({}, {});
+    executable = codegen::generate(*to_core(request, options),
+                                   {.threads = options.threads,
+                                    .after_step = options.after_code_step,
+                                    .precompiled = options.precompiled,
+                                    .cache = options.cache == nullptr ? &own_cache : options.cache});
   });
   return executable;
 }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -20,15 +21,27 @@ namespace {
 
 constexpr size_t kReadBytes = size_t{64} << 10;
 
+// A confined process cannot signal its child. So the child looks now and then whether its pipe has a reader.
+void end_when_unwanted() {
+  std::signal(SIGALRM, [](int /*number*/) {
+    if (pollfd pipe{STDOUT_FILENO, 0, 0}; poll(&pipe, 1, 0) > 0) _exit(1);
+  });
+  sigset_t others;
+  sigfillset(&others);
+  sigdelset(&others, SIGALRM);
+  sigprocmask(SIG_SETMASK, &others, nullptr);
+  constexpr timeval kInterval{0, 2000};
+  constexpr itimerval kTimer{kInterval, kInterval};
+  setitimer(ITIMER_REAL, &kTimer, nullptr);
+}
+
 // The count goes first, so that a copy that dies half-way is noticed.
 [[noreturn]] void serve(const std::function<std::string()>& compute, pid_t parent, int pipe) noexcept {
-  sigset_t all;
-  sigfillset(&all);
-  sigprocmask(SIG_SETMASK, &all, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
   dup2(pipe, STDOUT_FILENO);
   closefrom(STDERR_FILENO + 1);
+  end_when_unwanted();
   const std::string bytes = compute();
   ByteWriter count;
   count.word(bytes.size());
@@ -90,7 +103,7 @@ SideProcess::SideProcess(const Compute& compute) {
 }
 
 SideProcess::~SideProcess() {
-  kill(pid_, SIGKILL);
+  pipe_.close();
   while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 

@@ -1,7 +1,6 @@
 // Note [Two threads, one switchboard]
 // Waking a thread costs more than all else in a round trip, so a small message involves only the process's
-// own. It writes what it sends. While it waits, it sleeps on the sockets itself. While it evaluates, the
-// kernel tells it of an arrival by a signal, which interrupts the step, and it reads between steps.
+// own. It writes what it sends, and while it waits, it sleeps on the sockets itself.
 //
 // The I/O thread has the timers. It takes the sockets over only while there is a backlog to write, when a
 // tick finds that the process has not come round since the last, and between runs. It must not vouch for a
@@ -22,22 +21,17 @@
 #include <thread>
 
 #include "base/processor_time.h"
-#include "net/arrival_signal.h"
+#include "base/switch.h"
+#include "net/reply_spin.h"
 #include "net/switchboard.h"
 #include "net/watchdog.h"
 
 namespace lazuli::net {
 namespace {
 
-constexpr Duration kDefaultTick = 50ms;
-// A process that has missed a tick is collecting, or has no core. Waking for it would only add to a crowd.
-constexpr int kOverdueTicks = 100;
+constexpr Duration kTick = 50ms;
+Switch kRelaySpins{"relay-spins", false};
 constexpr Duration kLockSpin = 30us;
-// After a send, or within a long message, a process with nothing to do polls for this long before it sleeps.
-constexpr Duration kReplySpin = 200us;
-// A process that polls on a shared core gives up its turn, where one that sleeps is woken ahead of the
-// others. So one that came back late from polling does not poll for this many times as long.
-constexpr int kNoSpinPerDelay = 20;
 
 timespec to_timespec(Duration duration) {
   const int64_t nanoseconds = std::max(duration, 1ns).count();
@@ -105,7 +99,8 @@ class CoreWait {
 
 class Sockets final : public SocketTransport {
  public:
-  explicit Sockets(const SocketOptions& options) : board_(options) {
+  explicit Sockets(const SocketOptions& options) : board_(options), is_relay_(options.is_relay) {
+    if (is_relay_) ask_for_short_slices();
     if (options.stuck_after > 0ns) watchdog_.emplace(options.stuck_after);
     if (!timer_.valid() || !bell_.valid()) throw Error("cannot start the transport: {}", system_reason());
     io_poller_.add(board_.descriptor(), EPOLLIN, nullptr);
@@ -131,7 +126,8 @@ class Sockets final : public SocketTransport {
 
   void send(const Peer& to, Channel channel, std::string bytes, Priority priority) override {
     const Access access(*this);
-    const Time time = last_activity_ = now();
+    const Time time = now();
+    spin_.on_activity(time);
     board_.send(to, channel, std::move(bytes), priority, time);
   }
   void watch(const Peer& peer) override {
@@ -169,17 +165,7 @@ class Sockets final : public SocketTransport {
     wake();
   }
 
-  void set_interrupt(std::function<void()> interrupt, Duration tick) override {
-    const Access access(*this);
-    interrupt_ = std::move(interrupt);
-    ticks_interrupt_ = tick > 0ns;
-    if (ticks_interrupt_) tick_ = tick;
-    arrivals_.emplace([this] {
-      arrived_ = true;
-      if (stepping_ && !io_thread_reads_) interrupt_();
-    });
-    board_.signal_arrivals(arrivals_->thread());
-  }
+  void wake_on(const Descriptor& descriptor) override { waker_ = descriptor.get(); }
 
   bool run_until(Process& process, const std::function<bool()>& done, Time deadline) override {
     const absl::Cleanup leave = [this] {
@@ -236,15 +222,11 @@ class Sockets final : public SocketTransport {
     const bool io_thread_reads = !board_.throttled() && (!running_ || overdue_ || board_.writing());
     const bool handed_over = io_thread_reads_.exchange(io_thread_reads) != io_thread_reads;
     if (handed_over) io_poller_.change(board_.descriptor(), io_thread_reads ? uint32_t{EPOLLIN} : 0, nullptr);
-    return board_.waiting_events() > 0 || (!io_thread_reads && (handed_over || (arrived_ && !waiting_)));
+    return board_.waiting_events() > 0 || (!io_thread_reads && handed_over);
   }
 
   void alert() {
-    if (waiting_) {
-      eventfd_write(bell_.get(), 1);
-    } else if (stepping_ && interrupt_) {
-      interrupt_();
-    }
+    if (waiting_) eventfd_write(bell_.get(), 1);
   }
 
   void run_io_thread() {
@@ -286,53 +268,36 @@ class Sockets final : public SocketTransport {
     if (time >= next_tick_) {
       // Ticks stop when one finds the process asleep.
       overdue_ = !waiting_ && !std::exchange(came_round_, false);
-      const Duration interval = overdue_ ? std::min(tick_ * kOverdueTicks, Watchdog::kLookInterval) : tick_;
+      const Duration interval = overdue_ ? Watchdog::kLookInterval : kTick;
       next_tick_ = waiting_ || (!running_ && !watchdog_) ? kNever : time + interval;
       if (watchdog_) overdue_ ? watchdog_->look(time) : watchdog_->on_round();
-      if (stepping_ && ticks_interrupt_) interrupt_();
     }
     board_.run_timers(time);
   }
 
-  void keep_ticking() { next_tick_ = std::min(next_tick_, now() + tick_); }
+  void keep_ticking() { next_tick_ = std::min(next_tick_, now() + kTick); }
 
   Time step(Process& process) {
     woken_ = false;
     {
       const Access access(*this);
-      stepping_ = running_ = true;
+      running_ = true;
       keep_ticking();
     }
-    if (woken_ && interrupt_) interrupt_();
     const Time start = now();
     core_wait_.begin(start);
     const Time next = process.step(start);
-    stepping_ = false;
-    // Only a process that is interrupted keeps its steps short. Any other may have waited for its disk.
-    if (const Duration waited = interrupt_ ? core_wait_.end(now()) : 0ns; waited > 0ns) {
+    // Only a relay keeps its steps short. Any other process may have waited for its disk.
+    if (const Duration waited = is_relay_ ? core_wait_.end(now()) : 0ns; waited > 0ns) {
       const Access access(*this);
       board_.record_lateness(waited, now());
     }
     return next;
   }
 
-  // Returns whether one of them is ready.
-  bool spin_on(std::span<pollfd> watched, Time end) {
-    for (Time time = now(); time < end && time >= no_spin_before_;) {
-      if (::poll(watched.data(), watched.size(), 0) != 0) return true;
-      sched_yield();
-      const Time before = std::exchange(time, now());
-      if (time - before > kReplySpin) no_spin_before_ = time + kNoSpinPerDelay * (time - before);
-    }
-    return false;
-  }
-
   void sleep_on(std::span<pollfd> watched, Time deadline) {
-    if (arrivals_) ArrivalSignal::hold_back(true);
-    const absl::Cleanup release = [this] {
-      if (arrivals_) ArrivalSignal::hold_back(false);
-    };
-    if (spin_on(watched, std::min(deadline, last_activity_.load() + kReplySpin))) return;
+    const auto is_ready = [&] { return ::poll(watched.data(), watched.size(), 0) != 0; };
+    if ((!is_relay_ || kRelaySpins) && spin_.spin(deadline, is_ready)) return;
     const timespec timeout = to_timespec(deadline - now());
     ppoll(watched.data(), watched.size(), deadline == kNever ? nullptr : &timeout, nullptr);
   }
@@ -342,11 +307,7 @@ class Sockets final : public SocketTransport {
     const Access access(*this);
     waiting_ = overdue_ = false;
     came_round_ = true;
-    arrived_ = false;
-    if (!board_.writing() && board_.poll(now())) {
-      arrived_ = true;
-      last_activity_ = now();
-    }
+    if (!board_.writing() && board_.poll(now())) spin_.on_activity(now());
     if (board_.waiting_events() == 0) return false;
     keep_ticking();
     return true;
@@ -358,10 +319,11 @@ class Sockets final : public SocketTransport {
       // From here on, the I/O thread rings for anything new, and so do wake() and stop().
       if (woken_ || ask(&Switchboard::waiting_events) > 0) continue;
       const int sockets = io_thread_reads_ ? -1 : board_.descriptor().get();
-      std::array<pollfd, 2> watched{{{sockets, POLLIN}, {bell_.get(), POLLIN}}};
+      std::array<pollfd, 3> watched{{{sockets, POLLIN}, {bell_.get(), POLLIN}, {waker_, POLLIN}}};
       sleep_on(watched, deadline);
       eventfd_t rings = 0;
       if (watched[1].revents != 0) eventfd_read(bell_.get(), &rings);
+      if (watched[2].revents != 0) woken_ = true;
     }
   }
 
@@ -399,11 +361,9 @@ class Sockets final : public SocketTransport {
   Poller io_poller_;
   Descriptor timer_{timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)};
   Descriptor bell_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
-  std::function<void()> interrupt_;
-  Duration tick_ = kDefaultTick;
-  bool ticks_interrupt_ = false;
-  std::atomic<Time> last_activity_{};
-  Time no_spin_before_{};
+  const bool is_relay_;
+  int waker_ = -1;
+  ReplySpin spin_;
   CoreWait core_wait_;
   std::optional<Watchdog> watchdog_;  // The I/O thread's.
   Time next_tick_ = kNever;
@@ -412,13 +372,10 @@ class Sockets final : public SocketTransport {
   bool overdue_ = false;
   bool came_round_ = false;
   std::atomic<bool> io_thread_reads_ = true;
-  std::atomic<bool> arrived_ = false;
   bool closing_ = false;
   std::atomic<bool> waiting_ = false;
-  std::atomic<bool> stepping_ = false;
   std::atomic<bool> woken_ = false;
   std::atomic<bool> stopping_ = false;
-  std::optional<ArrivalSignal> arrivals_;
   std::thread io_thread_;
 };
 

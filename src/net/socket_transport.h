@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "base/descriptor.h"
 #include "net/config.h"
 #include "net/transport.h"
 
@@ -35,6 +36,9 @@ struct SocketOptions {
   // Once the thread that opened the transport has made no progress for this long (see watchdog.h), the I/O
   // thread stops too, so that peers take the process for paused. 0 is never: a client may wait for its input.
   Duration stuck_after{};
+  // The process passes messages on for others, which keep the cores busy. So its thread never polls, and asks
+  // to be woken ahead of them. Its steps must be short.
+  bool is_relay = false;
   // Raise it with any incompatible change to any message.
   uint32_t wire_version = 7;
 };
@@ -54,12 +58,8 @@ class SocketTransport : public Transport {
   // Throws Error if it cannot listen.
   static std::unique_ptr<SocketTransport> open(const SocketOptions& options);
 
-  // While Process::step runs, `interrupt` is called when a message may be waiting, when wake() is called, and
-  // every `tick` (0 for never). It runs on any thread or in a signal handler, so it must only set a flag that
-  // makes step return soon. The flag may be set just before step begins, so clear it after it has been acted
-  // on, not before. Call this before run, on the process's thread. With ticks, that thread gets SIGURG, and
-  // its sleeps may end early.
-  virtual void set_interrupt(std::function<void()> interrupt, Duration tick) = 0;
+  // Process::step is called while it is readable. It must outlive every run.
+  virtual void wake_on(const Descriptor& descriptor) = 0;
 
   // Runs the process until `done` (checked after each step), stop() or the deadline. Returns whether it is
   // done. It may be called again, with any process.

@@ -45,8 +45,6 @@ class Switchboard final : Connection::Owner {
   // When run_timers next has something to do. Any call may bring it forward.
   [[nodiscard]] Time next_timer() const;
 
-  // Has the kernel signal a thread whenever poll has something new to do.
-  void signal_arrivals(pid_t thread);
   // Some connection has a backlog, which later polls will write.
   [[nodiscard]] bool writing() const { return backlogs_ > 0; }
 
@@ -131,7 +129,6 @@ class Switchboard final : Connection::Owner {
   bool accepting_ = true;
   bool more_to_read_ = false;
   int backlogs_ = 0;
-  pid_t signalled_thread_ = 0;
   std::unique_ptr<Connection::Buffers> buffers_;
   Shaper shaper_;
   Lateness lateness_;

@@ -1,7 +1,6 @@
 // The switchboard's connections, from dial or accept to a clean finish or a break.
 #include <spdlog/spdlog.h>
 
-#include "net/arrival_signal.h"
 #include "net/switchboard.h"
 
 namespace lazuli::net {
@@ -15,14 +14,6 @@ constexpr Duration kWarningInterval = 1s;
 Line& line_of(Connection& connection) { return static_cast<Line&>(connection); }
 
 }  // namespace
-
-void Switchboard::signal_arrivals(pid_t thread) {
-  signalled_thread_ = thread;
-  if (listener_.valid()) request_arrival_signal(listener_, thread);
-  for (const std::unique_ptr<Line>& line : lines_) {
-    if (!line->dead) request_arrival_signal(line->socket(), thread);
-  }
-}
 
 bool Switchboard::poll(Time now) {
   now_ = now;
@@ -74,7 +65,6 @@ void Switchboard::accept_waiting() {
 Line& Switchboard::add_line(Descriptor socket, bool dialled) {
   auto line =
       std::make_unique<Line>(static_cast<Owner&>(*this), *buffers_, tls_, std::move(socket), dialled, now_);
-  if (signalled_thread_ != 0) request_arrival_signal(line->socket(), signalled_thread_);
   poller_.add(line->socket(), EPOLLIN, line.get());
   ++counters_.open_connections;
   monitor(*line);

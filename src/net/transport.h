@@ -28,8 +28,9 @@
 
 namespace lazuli::net {
 
-// Which protocol a message belongs to. The transport only carries it.
-enum class Channel : uint8_t { kStore, kJobs, kCode, kGraph, kSched };
+// Which protocol a message belongs to. The transport only carries it. kHints is the part of kSched that
+// nobody waits for.
+enum class Channel : uint8_t { kStore, kJobs, kCode, kGraph, kSched, kHints };
 
 enum class Priority : uint8_t { kUrgent, kBulk };
 

@@ -19,13 +19,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kThreads = "/proc/self/task";
 // A blocked thread still runs its signal handlers, which take less than one part in so many of its time.
 constexpr int kLeastBusyParts = 20;
 // For a round, and as much again for each GiB. One thread collects a GiB in a few seconds.
 constexpr int kPatiencesPerAllowance = 10;
 
-fs::path folder_of(pid_t thread) { return fs::path(kThreads) / std::to_string(thread); }
+fs::path threads_of(pid_t process) {
+  return process == getpid() ? "/proc/self/task" : fmt::format("/proc/{}/task", process);
+}
+fs::path folder_of(pid_t thread) { return threads_of(getpid()) / std::to_string(thread); }
 
 bool is_runnable(const fs::path& thread) {
   std::string line;
@@ -33,9 +35,9 @@ bool is_runnable(const fs::path& thread) {
   return line.substr(line.rfind(')') + 1).starts_with(" R");
 }
 
-bool is_another_runnable() {
+bool is_another_runnable(pid_t process) {
   std::error_code error;
-  for (fs::directory_iterator each(kThreads, error); each != fs::directory_iterator();
+  for (fs::directory_iterator each(threads_of(process), error); each != fs::directory_iterator();
        each.increment(error)) {
     if (each->path() != folder_of(gettid()) && is_runnable(each->path())) return true;
   }
@@ -44,11 +46,19 @@ bool is_another_runnable() {
 
 }  // namespace
 
+Duration Watchdog::usual_allowance(Duration patience) { return kPatiencesPerAllowance * patience; }
+
+Watchdog::Watchdog(Duration patience, pid_t process, Duration least_allowance)
+    : patience_(patience), process_(process), least_allowance_(least_allowance) {
+  clock_getcpuclockid(process, &clock_);
+}
+
 Watchdog::Watchdog(Duration patience)
     : patience_(patience),
+      process_(getpid()),
       thread_(gettid()),
-      awaits_threads_(AwaitingThreads::flag()),
-      least_allowance_(kPatiencesPerAllowance * patience) {
+      awaits_threads_(&AwaitingThreads::flag()),
+      least_allowance_(usual_allowance(patience)) {
   LAZULI_CHECK(pthread_getcpuclockid(pthread_self(), &clock_) == 0);
 }
 
@@ -63,12 +73,13 @@ void Watchdog::look(Time now) {
   const Reading after{now, read_clock(clock_), process_processor_time() - thread_processor_time()};
   const std::optional<Reading> before = std::exchange(last_, after);
   if (!before) return;
-  const bool awaits_threads = awaits_threads_;
+  const bool awaits_threads = awaits_threads_ != nullptr && *awaits_threads_;
   const Duration span = now - before->when;
   const Duration computed =
       awaits_threads ? after.others_time - before->others_time : after.loop_time - before->loop_time;
-  const bool has_progressed = computed >= span / kLeastBusyParts ||
-                              (awaits_threads ? is_another_runnable() : is_runnable(folder_of(thread_)));
+  const bool has_progressed =
+      computed >= span / kLeastBusyParts ||
+      (awaits_threads || thread_ == 0 ? is_another_runnable(process_) : is_runnable(folder_of(thread_)));
   // A longer gap was a pause of the whole process.
   const Duration gap = std::min(span, 2 * kLookInterval);
   without_progress_ = has_progressed ? Duration{} : without_progress_ + gap;
@@ -77,7 +88,7 @@ void Watchdog::look(Time now) {
 
 void Watchdog::charge(Duration computed) {
   computed_ += computed;
-  peak_bytes_ = std::max(peak_bytes_, resident_bytes(getpid()));
+  peak_bytes_ = std::max(peak_bytes_, resident_bytes(process_));
   const double gibibytes = static_cast<double>(peak_bytes_) / (1 << 30);
   if (computed_ > least_allowance_ + gibibytes * kPatiencesPerAllowance * patience_) is_spinning_ = true;
 }

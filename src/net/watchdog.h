@@ -1,5 +1,5 @@
 // Tells a loop that is stuck from one that is busy. It is made on the loop's thread, and then used by one
-// other.
+// other. Or it watches another process, whose threads then all count as the loop.
 //
 // A loop that does not come round still makes progress while it has a core or waits for one, and while it
 // awaits other threads that do. A loop that is blocked on a file or a lock makes none.
@@ -24,7 +24,10 @@ class Watchdog {
  public:
   static constexpr Duration kLookInterval = 200ms;
 
+  static Duration usual_allowance(Duration patience);
+
   explicit Watchdog(Duration patience);
+  Watchdog(Duration patience, pid_t process, Duration least_allowance);
 
   void on_round();
   // Call it about every kLookInterval while the loop does not come round.
@@ -42,8 +45,9 @@ class Watchdog {
   void charge(Duration computed);
 
   const Duration patience_;
-  const pid_t thread_;
-  const std::atomic<bool>& awaits_threads_;
+  const pid_t process_;
+  const pid_t thread_ = 0;  // These two are unset for another process.
+  const std::atomic<bool>* awaits_threads_ = nullptr;
   clockid_t clock_{};
   std::optional<Reading> last_;
   Duration without_progress_{};

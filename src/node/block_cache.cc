@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/file.h"
-#include "node/packed_blocks.h"
+#include "worker/packed_blocks.h"
 
 namespace lazuli::node {
 namespace {
@@ -22,7 +22,7 @@ constexpr uint64_t kVersion = 1;
 std::vector<code::BlockView> parse_file(std::string_view contents) {
   ByteReader in(contents);
   if (in.raw(kMagic.size()) != kMagic || in.varint() != kVersion) throw Error("it has another format");
-  return unpack_blocks(in.rest());
+  return worker::unpack_blocks(in.rest());
 }
 
 }  // namespace
@@ -87,7 +87,7 @@ void BlockCache::write(std::span<const code::BlockView> blocks) {
   ByteWriter head;
   head.raw(kMagic);
   head.varint(kVersion);
-  const std::string contents = pack_blocks(head.view(), blocks);
+  const std::string contents = worker::pack_blocks(head.view(), blocks);
   ByteWriter hashes;
   for (const auto& [hash, bytes] : blocks) hashes.hash(hash);
   const Hash name = Hash::of(hashes.view());

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "node/packed_blocks.h"
+#include "worker/packed_blocks.h"
 
 namespace lazuli::node {
 namespace {
@@ -35,6 +35,12 @@ void BlockExchange::close(RunId id) {
   held_.retire(std::move(found->second.program));
   runs_.erase(found);
   advance_all();
+}
+
+std::string BlockExchange::packed(RunId id) const {
+  std::vector<code::BlockView> blocks;
+  for (const Hash& hash : runs_.at(id).program) blocks.emplace_back(hash, held_.bytes(hash));
+  return worker::pack_blocks({}, blocks);
 }
 
 std::string BlockExchange::accept(std::span<const code::BlockView> blocks) {
@@ -69,7 +75,7 @@ void BlockExchange::advance(RunId id, Run& run) {
   if (run.state != State::kFetching || !run.asked.empty()) return;
   std::erase_if(run.missing, [&](const Hash& hash) { return held_.contains(hash); });
   if (run.missing.empty()) {
-    run.state = State::kMapped;
+    run.state = State::kHeld;
     for (const Request& request : std::exchange(run.waiting, {})) answer(id, run, request);
     return;
   }
@@ -125,9 +131,9 @@ void BlockExchange::on_want(RunId id, Request request) {
   Run& run = found->second;
   if (run.served.size() >= kMaxCopies) return refuse(id, request.from, run.served);
   // A node waits only for one that is nearer the root, so waits form no cycle.
-  if (run.state != State::kMapped && request.depth <= run.depth) return refuse(id, request.from, {});
+  if (run.state != State::kHeld && request.depth <= run.depth) return refuse(id, request.from, {});
   run.served.push_back(request.from);
-  if (run.state == State::kMapped) return answer(id, run, request);
+  if (run.state == State::kHeld) return answer(id, run, request);
   run.waiting.push_back(std::move(request));
   advance(id, run);
 }
@@ -135,7 +141,7 @@ void BlockExchange::on_want(RunId id, Request request) {
 void BlockExchange::answer(RunId id, Run& run, const Request& request) {
   std::vector<code::BlockView> blocks;
   for (const Hash& hash : request.blocks) {
-    const std::string_view bytes = code::Loader::instance().bytes(hash);
+    const std::string_view bytes = held_.bytes(hash);
     blocks.emplace_back(hash, bytes);
     run.counters.bytes_sent += bytes.size();
     run.counters.max_block_sends = std::max(run.counters.max_block_sends, ++run.sends[hash]);
@@ -149,7 +155,7 @@ void BlockExchange::send(RunId id, const net::Peer& to, const wire::Code& messag
                          std::span<const code::BlockView> blocks) {
   ByteWriter head;
   head.sized(message.SerializeAsString());
-  send_in_run(transport_, to, net::Channel::kCode, id, pack_blocks(head.view(), blocks),
+  send_in_run(transport_, to, net::Channel::kCode, id, worker::pack_blocks(head.view(), blocks),
               blocks.empty() ? net::Priority::kUrgent : net::Priority::kBulk);
 }
 
@@ -171,7 +177,7 @@ void BlockExchange::on_supply(const net::Peer& from, RunId id, const wire::Suppl
     run.sources.push_front(net::Peer::from_bytes(
         supply.others(static_cast<int>((i + transport_.self().incarnation % count) % count))));
   }
-  accept_answer(run, unpack_blocks(packed));
+  accept_answer(run, worker::unpack_blocks(packed));
 }
 
 void BlockExchange::on_peer_lost(const net::Peer& peer) {

@@ -1,12 +1,12 @@
 // Gets a node the blocks that its jobs need, and serves them to other nodes. Every block is checked against
-// its hash before it is mapped, wherever it came from. Protocol logic, on one thread.
+// its hash before it is held, wherever it came from. Protocol logic, on one thread.
 //
 // A node that joins a run asks its parent in the job's tree for all that it lacks, in one message. A holder
 // that is still getting them answers when it has them. One that has served kMaxCopies nodes names those
 // instead.
 //
 //                  missing                   Supply with every block, each matching its hash
-//     disk cache ----------> ask a source --------------------------------------------------> mapped
+//     disk cache ----------> ask a source --------------------------------------------------> held
 //                               ^     | refusal, bad block, lost peer
 //                               '-----'        (the next source; the store comes last)
 //
@@ -37,7 +37,7 @@ class BlockExchange {
  public:
   static constexpr size_t kMaxCopies = 8;
 
-  enum class State : uint8_t { kFetching, kMapped, kUnavailable };
+  enum class State : uint8_t { kFetching, kHeld, kUnavailable };
 
   struct Counters {
     uint64_t bytes_sent = 0;
@@ -50,11 +50,12 @@ class BlockExchange {
   // `depth` is this node's in the job's tree. `sources` are asked in order.
   void open(RunId run, const Hash& job, std::vector<Hash> blocks, uint64_t depth,
             std::deque<net::Peer> sources);
-  // Nothing may refer to its code any more.
   void close(RunId run);
 
   [[nodiscard]] size_t open_runs() const { return runs_.size(); }
   [[nodiscard]] State state(RunId run) const { return runs_.at(run).state; }
+  // All of its blocks, in order, once they are held.
+  [[nodiscard]] std::string packed(RunId run) const;
   // Why its code is unavailable.
   [[nodiscard]] const std::string& obstacle(RunId run) const { return runs_.at(run).obstacle; }
   [[nodiscard]] const Counters& counters(RunId run) const { return runs_.at(run).counters; }

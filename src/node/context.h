@@ -10,10 +10,11 @@
 
 #include "net/transport.h"
 #include "node/block_exchange.h"
+#include "node/core_shares.h"
 #include "node/free_memory.h"
 #include "node/kept_shelf.h"
-#include "node/rota.h"
 #include "node/snapshots/vault.h"
+#include "node/worker_link.h"
 #include "sched/clock.h"
 #include "sched/members.h"
 #include "sched/roster.h"
@@ -36,11 +37,10 @@ struct Settings {
   size_t memory_limit_bytes = size_t{1} << 30;
   // Other processes share the machine. Unset if it is not known.
   std::function<FreeMemory()> free_memory;
-  std::function<size_t()> resident_bytes;          // Of the process. Likewise.
+  std::function<size_t()> resident_bytes;          // With its workers. Likewise.
   uint64_t machine_id = 0;                         // The same for all nodes under one kernel.
   size_t machine_cores = SIZE_MAX;                 // Divided by the number of evaluators.
   size_t large_job_nodes = sched::Roster::kLarge;  // Above it, common values go along open links.
-  bool survives_broken_runs = false;  // Real nodes do. In a simulation, a restart would hide the bug.
   store::Crash previous_crash;
   SnapshotSettings snapshots;
   // These three are 0 except in tests.
@@ -58,9 +58,12 @@ struct Context {
   KeptShelf& kept;
   Vault& vault;
   sched::Clock& clock;
-  Rota& rota;
+  CoreShares& cores;
+  Workshop& workshop;
   // What other jobs leave a run of the node's memory.
   std::function<size_t(RunId)> room_bytes;
+  // The worker of a root has ended by the job's own doing.
+  std::function<void(const store::Crash&)> on_crash;
 };
 
 }  // namespace lazuli::node

@@ -3,20 +3,12 @@
 #include <set>
 #include <utility>
 
-#include "sched/steal.pb.h"
-
 namespace lazuli::node {
 namespace {
 
 size_t weight(const net::Message& message) { return sizeof message + message.bytes.size(); }
 
 }  // namespace
-
-bool is_hint(const net::Message& message) {
-  sched::wire::Steal steal;
-  return message.channel == net::Channel::kSched && steal.ParseFromString(message.bytes) &&
-         !steal.has_grant() && !steal.has_answer() && !steal.has_claim();
-}
 
 bool EarlyMessages::keep(net::Message message) {
   if (is_hint(message)) {

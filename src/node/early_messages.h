@@ -11,8 +11,7 @@
 
 namespace lazuli::node {
 
-// Whether it is about stealing, and carries no sparks or results.
-bool is_hint(const net::Message& message);
+inline bool is_hint(const net::Message& message) { return message.channel == net::Channel::kHints; }
 
 class EarlyMessages {
  public:

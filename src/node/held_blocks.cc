@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
+
 namespace lazuli::node {
 
 void HeldBlocks::use(const std::vector<Hash>& program) {
@@ -12,7 +14,7 @@ void HeldBlocks::use(const std::vector<Hash>& program) {
 void HeldBlocks::retire(std::vector<Hash> program) {
   if (const auto same = std::ranges::find(idle_, program, &Idle::program); same != idle_.end()) drop(same);
   size_t bytes = 0;
-  for (const Hash& hash : program) bytes += sizeof hash + blocks_.at(hash).bytes;
+  for (const Hash& hash : program) bytes += sizeof hash + blocks_.at(hash).bytes.size();
   idle_.push_back({std::move(program), bytes});
   idle_bytes_ += bytes;
   if (bytes > kMaxIdleBytes) drop(std::prev(idle_.end()));
@@ -20,29 +22,25 @@ void HeldBlocks::retire(std::vector<Hash> program) {
 }
 
 void HeldBlocks::drop(const std::deque<Idle>::iterator& idle) {
-  std::vector<Hash> unused;
   for (const Hash& hash : idle->program) {
-    if (--blocks_.at(hash).programs == 0 && blocks_.extract(hash).mapped().bytes > 0) unused.push_back(hash);
+    if (--blocks_.at(hash).programs == 0) blocks_.erase(hash);
   }
-  code::Loader::instance().release(unused);
   idle_bytes_ -= idle->bytes;
   idle_.erase(idle);
 }
 
 void HeldBlocks::add(std::span<const code::BlockView> blocks) {
-  code::Loader::instance().add(blocks);
-  std::vector<Hash> needless;
   for (const auto& [hash, bytes] : blocks) {
-    const auto found = blocks_.find(hash);
-    if (found == blocks_.end() || std::exchange(found->second.bytes, bytes.size()) > 0)
-      needless.push_back(hash);
+    if (bytes.empty() || Hash::of(bytes) != hash) throw Error("block {} does not match its hash", hash.hex());
   }
-  code::Loader::instance().release(needless);
+  for (const auto& [hash, bytes] : blocks) {
+    if (const auto found = blocks_.find(hash); found != blocks_.end()) found->second.bytes = bytes;
+  }
 }
 
-bool HeldBlocks::contains(const Hash& block) const {
+std::string_view HeldBlocks::bytes(const Hash& block) const {
   const auto found = blocks_.find(block);
-  return found != blocks_.end() && found->second.bytes > 0;
+  return found == blocks_.end() ? std::string_view{} : found->second.bytes;
 }
 
 }  // namespace lazuli::node

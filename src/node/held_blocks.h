@@ -1,13 +1,15 @@
-// The blocks that one node has in the loader, which the nodes of a simulation share. One thread.
+// The blocks that one node has in memory. It checks their hashes, and leaves the rest to its workers. One
+// thread.
 //
 // A block is held while a run here lists it. The programs that ended last stay too, up to kMaxIdleBytes, so
-// that a sweep loads its code once. Programs are dropped whole, since a small block may need a large one.
+// that a sweep fetches its code once.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "code/loader.h"
@@ -20,17 +22,18 @@ class HeldBlocks {
 
   // A run begins.
   void use(const std::vector<Hash>& program);
-  // It has ended, and nothing refers to its code any more.
   void retire(std::vector<Hash> program);
 
-  // Throws Error, and keeps nothing, unless all are sound. Ignores those that no program lists.
+  // Throws Error, and keeps nothing, unless all match their hashes. Ignores those that no program lists.
   void add(std::span<const code::BlockView> blocks);
-  [[nodiscard]] bool contains(const Hash& block) const;
+  [[nodiscard]] bool contains(const Hash& block) const { return !bytes(block).empty(); }
+  // Empty unless it is held.
+  [[nodiscard]] std::string_view bytes(const Hash& block) const;
 
  private:
   struct Block {
     size_t programs = 0;
-    size_t bytes = 0;  // 0 until it is held.
+    std::string bytes;
   };
   struct Idle {
     std::vector<Hash> program;

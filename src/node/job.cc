@@ -1,15 +1,12 @@
 #include "node/job.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "code/loader.h"
-#include "node/crash_record.h"
-#include "node/local_worker.h"
 #include "node/tally.h"
+#include "worker/seam.h"
 
 namespace lazuli::node {
 namespace {
@@ -19,6 +16,20 @@ constexpr Duration kLongestWaitForEnd = 5s;
 constexpr Duration kLeastAgeToHandOver = 100ms;
 // The worker hears of a change in its room once it is this part of the whole.
 constexpr size_t kRoomNewsParts = 256;
+constexpr Duration kRoomInterval = 20ms;
+constexpr Duration kLongestWaitForCounters = 2s;
+// An honest worker asks for a few for each reader.
+constexpr size_t kMostInputsAwaited = 256;
+
+// A run keeps to its limit by itself, but needs room for garbage, copies, nurseries and kept work besides.
+// One that holds more than this has gone wrong.
+size_t most_resident_bytes(const Settings& settings) {
+  constexpr size_t kResidentPerLimit = 4;
+  constexpr size_t kFixedBytes = size_t{256} << 20;
+  constexpr size_t kEvaluatorBytes = size_t{16} << 20;
+  return kResidentPerLimit * settings.memory_limit_bytes + kFixedBytes +
+         settings.evaluators * kEvaluatorBytes;
+}
 
 }  // namespace
 
@@ -51,17 +62,12 @@ Job::Job(const Context& context, RunId run, wire::Spec spec, sched::Roster roste
             std::bind_front(&Job::send_kept_work, this)),
       root_work_(context.kept.open(Hash::of(spec_.job() + spec_.blocks() + "root")), tree_,
                  spec_.is_restart(), std::bind_front(&Job::send_root_work, this)),
-      worker_(std::make_unique<LocalWorker>(context, run, relay_)),
       last_tally_(context.clock.read(start)) {
-  context.rota.add(run, spec_.user(), root_of_);
+  context.cores.add(run, spec_.user());
 }
 
 Job::~Job() {
-  if (evaluation() != nullptr) stop_worker(last_tally_);
-  context_.rota.remove(run_);
-  worker_.reset();
-  // Or else the C library would keep what the job's tables have freed.
-  malloc_trim(0);
+  context_.cores.remove(run_);
   context_.blocks.close(run_);
 }
 
@@ -100,7 +106,6 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
 }
 
 void Job::on_message(net::Message message, Time now) {
-  const CrashRecord::Blame blame(root_of_);
   if (is_running()) {
     relay_.on_delivered(message);
     return worker_->deliver(std::move(message), now);
@@ -120,13 +125,16 @@ void Job::forget(const net::Peer& peer, Time now) {
   root_work_.on_peer_lost(peer);
   tree_.on_peer_lost(peer, now);
   gathering_.on_peer_lost(peer);
+  tell_loss(peer, now);
+}
+
+void Job::tell_loss(const net::Peer& peer, Time now) {
   wire::Order loss;
   loss.set_peer_lost(peer.bytes());
   order(loss, now);
 }
 
 Time Job::serve(Time& now) {
-  const CrashRecord::Blame blame(root_of_);
   if (is_over_) return kNever;
   if (phase_ == Phase::kLoading) load(now);
   Time next = serve_worker(now);
@@ -141,8 +149,11 @@ Time Job::serve(Time& now) {
 }
 
 Time Job::serve_worker(Time& now) {
+  if (!worker_ && tree_.state() == JobTree::State::kRunning) gathering_.step(now);
+  if (!worker_) return kNever;
+  inputs_awaited_ -= input_->size();
   for (const wire::Order& input : std::exchange(*input_, {})) order(input, now);
-  if (is_running()) follow_room(now);
+  if (is_running() && now >= next_room_) follow_room(now);
   for (KeptBridge& bridge : kept_bridges_) {
     std::optional<wire::Kept> news = is_running() ? bridge.take_news() : std::nullopt;
     if (!news) continue;
@@ -154,16 +165,48 @@ Time Job::serve_worker(Time& now) {
   do {
     has_new_orders_ = false;
     next = worker_->serve(now);
-    while (std::optional<wire::Notice> notice = worker_->take_notice()) on_notice(*notice, now);
+    hear_worker(now);
     if (tree_.state() == JobTree::State::kRunning) gathering_.step(now);
-  } while (has_new_orders_);
-  return next;
+  } while (worker_ && has_new_orders_);
+  if (now >= stopped_by_) dismiss_worker();
+  if (!worker_) return kNever;
+  return std::min({next, stopped_by_, used_bytes() >= kSmallJobBytes ? next_room_ : kNever});
 }
 
-void Job::order(const wire::Order& order, Time now, Descriptor descriptor) {
+void Job::hear_worker(Time now) {
+  std::optional<Death> death = worker_->death();
+  try {
+    while (std::optional<wire::Notice> notice = worker_ ? worker_->take_notice() : std::nullopt)
+      on_notice(*notice, now);
+  } catch (const Error& error) {
+    death = {Death::Kind::kCrashed, fmt::format("broke the rules of its node: {}", error.what())};
+  }
+  for (const net::Peer& peer : relay_.take_losses()) tell_loss(peer, now);
+  if (!death) return;
+  if (is_running()) {
+    spdlog::warn("the worker of job {} {}", Hash::from_bytes(spec_.job()).hex(), death->cause);
+    append_to_log(fmt::format("the job's worker on {} {}, so its work is done again", context_.settings.name,
+                              death->cause));
+    on_death(*death, now);
+  }
+  dismiss_worker();
+}
+
+void Job::on_death(const Death& /*death*/, Time now) {
+  tree_.report(own_tally());
+  leave(now);
+}
+
+void Job::dismiss_worker() {
+  context_.cores.set_worker(run_, nullptr);
+  worker_.reset();
+  phase_ = Phase::kStopped;
+}
+
+void Job::order(const wire::Order& order, Time now) {
   if (!is_running()) return;
   has_new_orders_ = true;
-  worker_->order(order, std::move(descriptor), now);
+  worker_->order(order, now);
 }
 
 void Job::on_notice(wire::Notice& notice, Time now) {
@@ -179,6 +222,7 @@ void Job::on_notice(wire::Notice& notice, Time now) {
       return;
     }
     case wire::Notice::kWantsInput:
+      if (inputs_awaited_++ >= kMostInputsAwaited) break;
       return fetch_input(notice.wants_input());
     case wire::Notice::kMemory:
       memory_ = notice.memory();
@@ -206,10 +250,11 @@ void Job::on_notice(wire::Notice& notice, Time now) {
     case wire::Notice::BODY_NOT_SET:
       break;
   }
-  throw Error("its worker gave a senseless notice");
+  throw Error("it gave a senseless notice");
 }
 
 void Job::follow_room(Time now) {
+  next_room_ = now + kRoomInterval;
   const size_t room_bytes = context_.room_bytes(run_);
   const auto [least, most] = std::minmax(room_bytes, room_bytes_);
   if (most - least <= most / kRoomNewsParts) return;
@@ -238,6 +283,9 @@ void Job::load(Time now) {
       static_cast<double>(context_.blocks.counters(run_).store_requests);
   own_counters_["max_seconds_to_code"] = seconds(context_.clock.read(now) - tree_.start());
   phase_ = Phase::kRunning;
+  worker_ = context_.workshop.hire(relay_, Hash::from_bytes(spec_.job()).hex(),
+                                   most_resident_bytes(context_.settings));
+  context_.cores.set_worker(run_, worker_.get());
   order(start_order(), now);
   gathering_.begin(now);
   if (is_draining_) drain(now);
@@ -261,6 +309,7 @@ wire::Order Job::start_order() {
   for (KeptBridge& bridge : kept_bridges_) {
     if (std::optional<wire::Kept> news = bridge.take_news()) *start.add_kept() = std::move(*news);
   }
+  start.set_code(context_.blocks.packed(run_));
   start.set_name(settings.name);
   start.set_evaluators(settings.evaluators);
   start.set_memory_limit_bytes(settings.memory_limit_bytes);
@@ -273,10 +322,8 @@ wire::Order Job::start_order() {
 }
 
 void Job::refuse_to_load(const std::string& reason, Time now) {
-  const bool lacks_room = is_running() && code::Loader::instance().is_full();
-  const std::string words = lacks_room ? "the node has no room for more code" : reason;
-  spdlog::warn("cannot take part in job {}: {}", Hash::from_bytes(spec_.job()).hex(), words);
-  on_cannot_load(words, now);
+  spdlog::warn("cannot take part in job {}: {}", Hash::from_bytes(spec_.job()).hex(), reason);
+  on_cannot_load(reason, now);
 }
 
 void Job::send_kept_work(const net::Peer& to, std::string_view records) {
@@ -300,6 +347,7 @@ void Job::stop_worker(Time now) {
   stop.mutable_stop();
   order(stop, now);
   phase_ = Phase::kStopping;
+  stopped_by_ = now + kLongestWaitForCounters;
   if (tree_.state() == JobTree::State::kRunning) return;
   has_ended_everywhere_ = true;
 }
@@ -325,12 +373,6 @@ void Job::on_ending(const Ending& ending, Time now) {
   send(tree_.roster().root(), control);
   stop_worker(now);
   leaves_at_ = now + kLongestWaitForEnd;
-}
-
-void Job::break_off(const std::exception& error, Time now) {
-  const std::string message = fmt::format("internal error on {}: {}", context_.settings.name, error.what());
-  spdlog::error("job {}: {}", Hash::from_bytes(spec_.job()).hex(), message);
-  on_ending({Ending::Kind::kClusterError, message}, now);
 }
 
 void Job::on_tree_ended(Time now) {
@@ -392,7 +434,7 @@ void Job::on_counted(Time /*now*/) {
 }
 
 void Job::take_count(wire::Notice::Counted& counted, Time now) {
-  tally_ = std::move(*counted.mutable_tally());
+  tally_ = take_from_worker(std::move(*counted.mutable_tally()));
   busy_ = Duration(counted.busy_ns());
   const Duration evaluated(counted.evaluated_ns());
   const Duration lately = evaluated - std::exchange(evaluated_, evaluated);
@@ -402,8 +444,13 @@ void Job::take_count(wire::Notice::Counted& counted, Time now) {
   tally_.mutable_progress()->set_waits_for_store(context_.store.is_awaited(Hash::from_bytes(spec_.job())));
   machine_use_.count(context_.settings.machine_id, tally_);
   note_turns(lately);
-  if (counted.is_last()) phase_ = Phase::kStopped;
+  if (counted.is_last() && is_running()) throw Error("it stopped without a reason");
+  if (counted.is_last()) dismiss_worker();
   if (std::exchange(is_counting_, false)) on_counted(now);
+}
+
+void Job::append_to_log(const std::string& line) {
+  tally_.mutable_stats()->mutable_log()->append(fmt::format("lazuli: {}\n", line));
 }
 
 const wire::Tally& Job::own_tally() {
@@ -420,7 +467,7 @@ void Job::note_turns(Duration evaluated) {
   const Time now = context_.clock.read(last_tally_);
   if (now <= last_tally_) return;
   const double span = seconds(now - std::exchange(last_tally_, now));
-  const Rota::Turns turns = context_.rota.take_turns(run_);
+  const CoreShares::Turns turns = context_.cores.take_turns(run_);
   const double own = seconds(turns.of_own_user);
   const double others = seconds(turns.of_other_users);
   const double demand = std::min(1.0, (seconds(evaluated) + own + others) / span);

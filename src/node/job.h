@@ -1,5 +1,4 @@
-// One node's part in one run of a job, from joining it to the last report. Protocol logic, on the loop's
-// thread.
+// One node's part in one run of a job, from joining it to the last report. Protocol logic, on one thread.
 //
 //               it has its blocks          the tree ends,               the worker's
 //     loading -------------------> running ---------------> stopping ----------------> stopped --> over
@@ -8,12 +7,13 @@
 // A part that fails tells the root, and then waits for the run's end like any other. If it left at once, its
 // peers would repair its work, and the root would take those repairs for the cause of the failure.
 //
+// A part whose worker dies does leave at once, as a lost node does.
+//
 // RootJob adds what only the root does.
 #pragma once
 
 #include <array>
 #include <cstdint>
-#include <exception>
 #include <map>
 #include <memory>
 #include <string>
@@ -34,6 +34,9 @@
 namespace lazuli::node {
 
 using worker::Ending;
+
+// The room of a smaller job does not depend on the machine's free memory.
+inline constexpr size_t kSmallJobBytes = size_t{32} << 20;
 
 class Job {
  public:
@@ -60,8 +63,6 @@ class Job {
   virtual void drain(Time now);
   // Ends this node's part at once, and tells the nodes that may depend on it.
   void leave(Time now);
-  // Fails the run after an exception from one of these calls. It must be running.
-  void break_off(const std::exception& error, Time now);
 
   [[nodiscard]] RunId run_id() const { return run_; }
   [[nodiscard]] bool is_over() const { return is_over_; }
@@ -70,6 +71,8 @@ class Job {
   [[nodiscard]] bool is_idle() const;
   // It is draining, and the snapshot that it has asked for is not finished here.
   [[nodiscard]] virtual bool owes_snapshot() const { return is_running() && gathering_.owes_part(); }
+  // Something has happened since serve() that it must see to.
+  [[nodiscard]] bool is_due() const { return worker_ && (has_new_orders_ || !input_->empty()); }
   [[nodiscard]] bool is_root() const { return tree_.is_root(); }
   // The job's id, if this is its root.
   [[nodiscard]] const std::optional<Hash>& root_of() const { return root_of_; }
@@ -80,7 +83,7 @@ class Job {
   [[nodiscard]] size_t used_bytes() const { return is_running() ? memory_.used_bytes() : 0; }
   [[nodiscard]] bool is_running() const { return phase_ == Phase::kRunning; }
   // For tests. Null unless it is running in this process.
-  worker::Evaluation* evaluation() { return worker_->evaluation(); }
+  worker::Evaluation* evaluation() { return worker_ ? worker_->evaluation() : nullptr; }
 
  protected:
   // Whether the worker may start, once it has its blocks.
@@ -91,18 +94,20 @@ class Job {
   virtual void on_notice(wire::Notice& notice, Time now);
   // It answers count().
   virtual void on_counted(Time now);
+  virtual void on_death(const Death& death, Time now);
   virtual void on_ending(const Ending& ending, Time now);
   virtual void on_tree_ended(Time now);
 
   // It is dropped unless the worker is running.
-  void order(const wire::Order& order, Time now, Descriptor descriptor = {});
+  void order(const wire::Order& order, Time now);
   // Brings own_tally() up to date, which may take the worker a while.
   void count(Time now);
-  // The heap stays until the job is destroyed, since freeing it takes time.
   void stop_worker(Time now);
   // Lets the thief in this node know of the others.
   void follow_roster(const std::optional<net::Peer>& first_victim, Time now);
   const wire::Tally& own_tally();
+  // Adds a line to the job's log, once the worker has ended.
+  void append_to_log(const std::string& line);
   void send(const net::Peer& to, const wire::Control& control,
             net::Priority priority = net::Priority::kUrgent);
 
@@ -120,6 +125,9 @@ class Job {
   wire::Order start_order();
   void refuse_to_load(const std::string& reason, Time now);
   Time serve_worker(Time& now);
+  void hear_worker(Time now);
+  void dismiss_worker();
+  void tell_loss(const net::Peer& peer, Time now);
   void follow_room(Time now);
   void fetch_input(uint64_t index);
   void take_count(wire::Notice::Counted& counted, Time now);
@@ -137,8 +145,8 @@ class Job {
   KeptExchange kept_;
   RootWorkExchange root_work_;
   std::array<KeptBridge, 2> kept_bridges_{{{false, kept_.work()}, {true, root_work_.work()}}};
-  Relay relay_{context_.transport, run_};
-  std::unique_ptr<WorkerLink> worker_;
+  Relay relay_{context_.transport, run_, tree_.roster(), context_.members};
+  std::unique_ptr<WorkerLink> worker_;  // Null unless it is running or stopping.
   Gathering gathering_{context_, run_, spec_, tree_, [this](snapshot::wire::Order inner, Time now) {
                          wire::Order outer;
                          *outer.mutable_snapshot() = std::move(inner);
@@ -147,9 +155,12 @@ class Job {
   Phase phase_ = Phase::kLoading;
   bool has_new_orders_ = false;  // Since the worker was last served.
   bool is_counting_ = false;
+  Time stopped_by_ = kNever;
+  Time next_room_;
   EarlyMessages early_;
   // The store may answer after the job has ended.
   std::shared_ptr<std::vector<wire::Order>> input_ = std::make_shared<std::vector<wire::Order>>();
+  size_t inputs_awaited_ = 0;
   std::optional<net::Peer> first_parent_;
   Time leaves_at_ = kNever;  // After a failure, in case the root does not hear of it.
   uint64_t roster_version_ = 0;

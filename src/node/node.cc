@@ -6,13 +6,12 @@
 #include <utility>
 
 #include "node/early_messages.h"
-#include "worker/evaluation.h"
+#include "store/rpc/rpc.h"
 
 namespace lazuli::node {
 namespace {
 
 constexpr size_t kEndedRunsKept = 4096;
-constexpr size_t kSmallJobBytes = size_t{32} << 20;
 constexpr size_t kLeastRoomParts = 4;
 // For the kept work of all jobs. It is outside the limit, since no job should fail for what it does not need.
 constexpr size_t kLimitPerKept = 8;
@@ -25,17 +24,25 @@ std::filesystem::path folder(const Settings& settings, const char* name) {
 
 }  // namespace
 
-Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock)
+Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Workshop& workshop)
     : settings_(std::move(settings)),
       transport_(transport),
       store_(transport, settings_.replicas, settings_.name, *this),
       blocks_(transport, store_, folder(settings_, "blocks")),
       kept_(folder(settings_, "kept"),
             std::max(kLeastKeptBytes, settings_.memory_limit_bytes / kLimitPerKept)),
-      rota_(settings_.evaluators, [&transport] { transport.wake(); }),
-      context_{
-          settings_, transport, store_, members_, blocks_,
-          kept_,     vault_,    clock,  rota_,    [this](RunId run) { return room_for(*jobs_.at(run)); }} {}
+      cores_(settings_.evaluators),
+      context_{settings_,
+               transport,
+               store_,
+               members_,
+               blocks_,
+               kept_, vault_, clock,
+               cores_,
+               workshop,
+               [this](RunId run) { return room_for(*jobs_.at(run)); },
+               std::bind_front(&Node::tell_of_crash, this)},
+      last_crash_(settings_.previous_crash) {}
 
 void Node::on_message(net::Message message, Time now) {
   if (message.channel == net::Channel::kStore) return store_.on_message(message, now);
@@ -44,15 +51,9 @@ void Node::on_message(net::Message message, Time now) {
   const auto found = jobs_.find(run);
   if (found == jobs_.end() || found->second->is_over()) return on_unknown_run(run, std::move(message), now);
   Job& job = *found->second;
-  try {
-    if (message.channel == net::Channel::kJobs)
-      return job.on_control(message.from, parse<wire::Control>(message.bytes), now);
-    job.on_message(std::move(message), now);
-  } catch (const Error&) {
-    throw;
-  } catch (const std::exception& error) {
-    break_off(job, error, now);
-  }
+  if (message.channel == net::Channel::kJobs)
+    return job.on_control(message.from, parse<wire::Control>(message.bytes), now);
+  job.on_message(std::move(message), now);
 }
 
 void Node::on_unknown_run(RunId run, net::Message message, Time now) {
@@ -115,11 +116,7 @@ void Node::on_peer_lost(const net::Peer& peer, Time now) {
   store_.on_peer_lost(peer, now);
   blocks_.on_peer_lost(peer);
   for (const auto& [run, job] : jobs_) {
-    try {
-      if (!job->is_over()) job->on_peer_lost(peer, now);
-    } catch (const std::exception& error) {
-      break_off(*job, error, now);
-    }
+    if (!job->is_over()) job->on_peer_lost(peer, now);
   }
 }
 
@@ -139,7 +136,7 @@ void Node::run_root(const store::RootOrder& order, Time now) {
         std::make_unique<RootJob>(context_, run, order, code::Executable::parse(order.executable()), now);
     roots_[id] = root.get();
     add(run, std::move(root));
-    rota_.set_breadth(run, order.user_breadth());
+    cores_.set_breadth(run, order.user_breadth());
   } catch (const Error& error) {
     spdlog::warn("cannot start job {}: {}", id.hex(), error.what());
     store_.abandon(id, error.what());
@@ -166,7 +163,7 @@ store::NodeUse Node::use() const {
                      .busy = busy_in_ended_jobs_,
                      .memory_limit_bytes = settings_.memory_limit_bytes,
                      .resident_bytes = settings_.resident_bytes ? settings_.resident_bytes() : 0,
-                     .crash = settings_.previous_crash};
+                     .crash = last_crash_};
   for (const auto& [run, job] : jobs_) {
     use.busy += job->busy_time();
     use.live_bytes += job->used_bytes();
@@ -176,7 +173,7 @@ store::NodeUse Node::use() const {
 
 void Node::on_user_breadth(const Hash& job, double breadth) {
   if (const auto found = roots_.find(job); found != roots_.end())
-    rota_.set_breadth(found->second->run_id(), breadth);
+    cores_.set_breadth(found->second->run_id(), breadth);
 }
 
 void Node::on_result_room(const Hash& job, Time now) {
@@ -187,35 +184,26 @@ Time Node::step(Time now) {
   now = context_.clock.read(now);
   vault_.poll();
   store_.step(now);
-  serve_jobs(now);
-  rota_.run(now);
-  Time next = rota_.tick(now);
-  next = std::min(next, serve_jobs(now));
-  next = std::min(next, sweeper_.step(now));
+  context_.workshop.poll();
+  Time next = kNever;
+  for (const auto& [run, job] : jobs_) next = std::min(next, job->serve(now));
+  next = std::min({next, cores_.step(now), sweeper_.step(now)});
   next = std::min(next, store_.step(now));
   remove_finished_jobs();
-  // One that is over waits for its last evaluator to leave.
-  if (std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->is_over(); }))
-    next = std::min(next, now + Rota::kTick);
-  return std::max(std::min(next, rota_.rest_loop(now)), now);
+  const bool is_any_due =
+      std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->is_due(); });
+  return is_any_due ? now : std::max(next, now);
 }
 
-void Node::break_off(Job& job, const std::exception& error, Time now) const {
-  if (!job.is_running() || !settings_.survives_broken_runs) throw;
-  job.break_off(error, now);
-}
-
-Time Node::serve_jobs(Time& now) {
-  Time next = kNever;
-  for (const auto& [run, job] : jobs_) {
-    try {
-      next = std::min(next, job->serve(now));
-    } catch (const std::exception& error) {
-      break_off(*job, error, now);
-      next = now;
-    }
-  }
-  return next;
+// Its state tells of the latest crash, in case this message is lost.
+void Node::tell_of_crash(const store::Crash& crash) {
+  last_crash_ = crash;
+  store::Request request;
+  request.mutable_report()->set_job(crash.job());
+  *request.mutable_report()->mutable_crash() = crash;
+  store::Executor executor;
+  store::Rpc rpc(transport_, executor);
+  for (const net::Address& replica : settings_.replicas) rpc.notify(net::Peer::any_at(replica), request);
 }
 
 // A user may use all that the others leave, and an equal part in any case. Of that, a job may use what the
@@ -255,7 +243,6 @@ void Node::remove_finished_jobs() {
     const auto& [run, job] = entry;
     if (!job->is_over()) return false;
     std::erase_if(roots_, [&](const auto& root) { return root.second == entry.second.get(); });
-    if (!rota_.is_vacated(run)) return false;
     busy_in_ended_jobs_ += job->busy_time();
     left_.insert(run);
     if (job->has_ended_everywhere()) ended_.push_back(run);
@@ -285,12 +272,6 @@ void Node::stop(Time now) {
     store_.abandon(id);
   }
   for (const auto& [run, job] : jobs_) job->leave(now);
-}
-
-void Node::close() {
-  for (const auto& [run, job] : jobs_) {
-    if (job->evaluation() != nullptr) job->evaluation()->close();
-  }
 }
 
 }  // namespace lazuli::node

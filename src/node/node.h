@@ -1,11 +1,10 @@
-// A node: its link to the store, its code, and its part in every run, between which it shares its time and
-// its memory. Protocol logic, on the loop's thread, which is also evaluator 0. It runs alike over sockets and
-// in a simulation.
+// A node: its link to the store, its code, and its part in every run, between which it shares its cores and
+// its memory. It runs no job's code: each run has a worker for that. Protocol logic, on one thread. It runs
+// alike over sockets and in a simulation.
 //
 // A node never joins the same run twice, because its old addresses would name new objects.
 //
-// An exception from a running job fails that run, and no other. A malformed message only costs its link. Any
-// other exception ends the process.
+// A malformed message only costs its link. Any other exception ends the process.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -18,14 +17,13 @@
 #include "node/context.h"
 #include "node/job.h"
 #include "node/root_job.h"
-#include "node/rota.h"
 #include "node/snapshots/sweeper.h"
 
 namespace lazuli::node {
 
 class Node : public net::Process, private store::NodeLink::Listener {
  public:
-  Node(net::Transport& transport, Settings settings, sched::Clock& clock);
+  Node(net::Transport& transport, Settings settings, sched::Clock& clock, Workshop& workshop);
 
   void on_message(net::Message message, Time now) override;
   void on_peer_lost(const net::Peer& peer, Time now) override;
@@ -38,12 +36,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   [[nodiscard]] bool owes_snapshot() const;
   // Gives up whatever is left.
   void stop(Time now);
-  // Lets go of every evaluator, even in a pause, so that their threads can end. Nothing may be called after
-  // it.
-  void close();
 
-  // For the other evaluators.
-  Rota& rota() { return rota_; }
   [[nodiscard]] bool has_joined() const { return has_joined_; }
   [[nodiscard]] bool is_saving() const { return store_.saving(); }
   [[nodiscard]] const std::map<RunId, std::unique_ptr<Job>>& jobs() const { return jobs_; }
@@ -64,9 +57,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   // Leaves the job's earlier runs. Returns false if there is a later one.
   bool make_way(const std::string& job, uint64_t attempt, Time now);
   Job& add(RunId run, std::unique_ptr<Job> job);
-  // In a handler of what a job has thrown: fails its run, or else throws that again.
-  void break_off(Job& job, const std::exception& error, Time now) const;
-  Time serve_jobs(Time& now);
+  void tell_of_crash(const store::Crash& crash);
   void remove_finished_jobs();
   // Also tells the job whether it is crowded.
   size_t room_for(Job& job) const;
@@ -79,13 +70,14 @@ class Node : public net::Process, private store::NodeLink::Listener {
   KeptShelf kept_;
   Vault vault_{settings_.snapshots.vault, [this] { transport_.wake(); }};
   Sweeper sweeper_{vault_, store_, transport_.self().incarnation};
-  Rota rota_;
+  CoreShares cores_;
   Context context_;
   std::map<RunId, std::unique_ptr<Job>> jobs_;
   std::map<Hash, RootJob*> roots_;
   absl::flat_hash_set<RunId> left_;  // Runs that this node will not join again.
   std::deque<RunId> ended_;          // Those of left_ that can be forgotten in time, oldest first.
   std::deque<std::pair<RunId, net::Message>> early_;  // From thieves that heard of a run first.
+  store::Crash last_crash_;
   Duration busy_in_ended_jobs_{};
   bool has_joined_ = false;
   bool is_draining_ = false;

@@ -1,20 +1,58 @@
 #include "node/relay.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace lazuli::node {
 
-void Relay::send(const net::Peer& to, net::Channel channel, std::string bytes, net::Priority priority) {
-  contacts_.try_emplace(to);
-  send_in_run(transport_, to, channel, run_, std::move(bytes), priority);
+namespace {
+
+constexpr size_t kMostStrangers = size_t{1} << 16;
+
+}  // namespace
+
+bool is_for_workers(net::Channel channel) {
+  return channel == net::Channel::kGraph || channel == net::Channel::kSched ||
+         channel == net::Channel::kHints;
 }
 
-void Relay::watch(const net::Peer& peer) { contacts_[peer] = net::Watch(transport_, peer); }
+bool Relay::admit(const net::Peer& peer) {
+  if (contacts_.contains(peer) || roster_.place_of(peer) ||
+      std::ranges::binary_search(members_.all(), peer)) {
+    net::Watch& watch = contacts_[peer];
+    if (watched_strangers_.erase(peer) > 0) watch = net::Watch(transport_, peer);
+    return true;
+  }
+  losses_.insert(peer);
+  return false;
+}
 
-void Relay::unwatch(const net::Peer& peer) { contacts_[peer] = {}; }
+void Relay::send(const net::Peer& to, net::Channel channel, std::string bytes, net::Priority priority) {
+  if (!is_for_workers(channel)) throw Error("it sent on channel {}", static_cast<int>(channel));
+  if (!admit(to)) return;
+  send_in_run(transport_, to, channel, run_, std::move(bytes), priority);
+  last_receiver_ = to;
+}
+
+void Relay::watch(const net::Peer& peer) {
+  watched_strangers_.insert(peer);
+  admit(peer);
+  if (watched_strangers_.size() > kMostStrangers) throw Error("it watched too many strangers");
+}
+
+void Relay::unwatch(const net::Peer& peer) {
+  watched_strangers_.erase(peer);
+  if (const auto found = contacts_.find(peer); found != contacts_.end()) found->second = {};
+}
+
+bool Relay::is_congested() {
+  if (last_receiver_ && transport_.queued_bytes(*last_receiver_) < kMostQueuedBytes) last_receiver_.reset();
+  return last_receiver_.has_value();
+}
 
 void Relay::on_delivered(const net::Message& message) {
-  if (message.channel == net::Channel::kGraph) contacts_.try_emplace(message.from);
+  contacts_.try_emplace(message.from);
+  if (!watched_strangers_.empty()) admit(message.from);
 }
 
 std::vector<net::Peer> Relay::contacts() const {

@@ -9,6 +9,7 @@
 #include "node/tally.h"
 #include "node/trace.h"
 #include "store/encoding.h"
+#include "worker/seam.h"
 
 namespace lazuli::node {
 namespace {
@@ -103,10 +104,7 @@ void RootJob::hold_root(bool is_held, Time now) {
 }
 
 void RootJob::on_cannot_load(const std::string& reason, Time now) {
-  // What other jobs have taken of the node comes back in time.
-  const BlockExchange& blocks = context().blocks;
-  if (blocks.open_runs() == 1 || blocks.state(run_id()) == BlockExchange::State::kUnavailable)
-    obstacle_ = reason;
+  obstacle_ = reason;
   on_ending({Ending::Kind::kLost}, now);
 }
 
@@ -237,6 +235,19 @@ void RootJob::cancel(bool is_for_good, Time now) {
 void RootJob::on_ending(const Ending& ending, Time now) {
   ending_ = ending;
   end_run(ending.kind != Ending::Kind::kLost, now);
+}
+
+void RootJob::on_death(const Death& death, Time now) {
+  // What other jobs have taken of the node comes back in time.
+  if (death.kind == Death::Kind::kUnborn && context().blocks.open_runs() == 1) obstacle_ = "its worker " + death.cause;
+  if (death.kind == Death::Kind::kCrashed) {
+    store::Crash crash;
+    crash.set_job(spec().job());
+    crash.set_incarnation(run_id());
+    crash.set_cause(death.cause);
+    context().on_crash(crash);
+  }
+  on_ending({Ending::Kind::kLost}, now);
 }
 
 void RootJob::end_run(bool is_for_good, Time now) {

@@ -38,6 +38,7 @@ class RootJob : public Job {
   void on_cannot_load(const std::string& reason, Time now) override;
   void on_notice(wire::Notice& notice, Time now) override;
   void on_counted(Time now) override;
+  void on_death(const Death& death, Time now) override;
   void on_ending(const Ending& ending, Time now) override;
   void on_tree_ended(Time now) override;
   // Returns false if the job is to fail.

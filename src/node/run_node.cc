@@ -1,6 +1,5 @@
 #include "node/run_node.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -10,13 +9,10 @@
 #include <fstream>
 
 #include "base/memory.h"
-#include "code/loader.h"
-#include "machine/machine.h"
 #include "net/stop_signals.h"
 #include "node/crash_record.h"
 #include "node/node.h"
-#include "node/workers.h"
-#include "store/rpc/rpc.h"
+#include "node/worker_processes.h"
 
 namespace lazuli::node {
 namespace {
@@ -24,7 +20,6 @@ namespace {
 constexpr Duration kDrainTime = 2s;
 constexpr Duration kLastSnapshotTime = 25s;
 constexpr Duration kFarewellTime = 200ms;
-constexpr size_t kLeastBlamedBytes = size_t{32} << 20;
 
 size_t bytes_from_environment(const char* name) {
   const char* value = std::getenv(name);
@@ -40,7 +35,7 @@ size_t bytes_from_environment(const char* name) {
 // The kernel's estimate, read now and then.
 class MemoryGauge {
  public:
-  MemoryGauge() { read(); }
+  explicit MemoryGauge(std::function<size_t()> own_bytes) : own_bytes_(std::move(own_bytes)) { read(); }
 
   FreeMemory operator()() {
     if (now() >= next_reading_) read();
@@ -50,9 +45,10 @@ class MemoryGauge {
  private:
   void read() {
     next_reading_ = now() + 20ms;
-    free_.note(memory_.free_bytes(), resident_bytes(getpid()), now());
+    free_.note(memory_.free_bytes(), own_bytes_(), now());
   }
 
+  std::function<size_t()> own_bytes_;
   SystemMemory memory_;
   Time next_reading_;
   FreeMemory free_;
@@ -74,18 +70,19 @@ SnapshotSettings snapshot_settings(const NodeOptions& options) {
   return settings;
 }
 
-Settings make_settings(const NodeOptions& options, const store::Crash& previous_crash) {
+Settings make_settings(const NodeOptions& options, const store::Crash& previous_crash,
+                       const WorkerProcesses& workers) {
+  const auto own_bytes = [&] { return resident_bytes(getpid()) + workers.resident_bytes(); };
   const size_t machine_bytes = SystemMemory().limit_bytes();
   return {.name = options.name,
           .replicas = options.config.replicas,
           .data_dir = options.data_dir,
           .evaluators = options.threads,
           .memory_limit_bytes = options.memory_limit_bytes == 0 ? machine_bytes : options.memory_limit_bytes,
-          .free_memory = MemoryGauge{},
-          .resident_bytes = [] { return resident_bytes(getpid()); },
+          .free_memory = MemoryGauge(own_bytes),
+          .resident_bytes = own_bytes,
           .machine_id = machine_id(),
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
-          .survives_broken_runs = true,
           .previous_crash = previous_crash,
           .snapshots = snapshot_settings(options),
           .nursery_bytes = bytes_from_environment("LAZULI_NURSERY_BYTES"),
@@ -100,18 +97,6 @@ std::optional<Hash> largest_job(const Node& node) {
   return largest->second->root_of();
 }
 
-// The node's own link to the store belongs to the loop, which may be what has crashed.
-void tell_of_crash(net::SocketTransport& transport, const std::vector<net::Address>& replicas,
-                   const store::Crash& crash) {
-  store::Request request;
-  request.mutable_report()->set_job(crash.job());
-  *request.mutable_report()->mutable_crash() = crash;
-  store::Executor executor;
-  store::Rpc rpc(transport, executor);
-  for (const net::Address& replica : replicas) rpc.notify(net::Peer::any_at(replica), request);
-  transport.flush(kFarewellTime);
-}
-
 NodeCounters counters_of(const Node& node) {
   NodeCounters counters;
   for (const auto& [run, job] : node.jobs()) {
@@ -124,24 +109,19 @@ NodeCounters counters_of(const Node& node) {
 
 }  // namespace
 
-void run_node(const NodeOptions& options) {
-  // A node that could map no code must say so, and not join.
-  code::Loader::instance();
+void run_node(const NodeOptions& options, Zygote& zygote) {
+  WorkerProcesses workers(zygote, net::kServerStuckAfter);
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
                                                      .emulation = options.emulation,
-                                                     .stuck_after = net::kServerStuckAfter});
-  transport->set_interrupt([] { machine::Machine::interrupt(); }, Rota::kTick);
+                                                     .stuck_after = net::kServerStuckAfter,
+                                                     .is_relay = true});
+  transport->wake_on(workers.descriptor());
   const net::StopSignals signals(*transport);
   sched::RealClock clock;
   CrashRecord crashes(options.data_dir.empty() ? std::filesystem::path() : options.data_dir / "crash",
                       transport->self().incarnation);
-  crashes.set_last_words(
-      [&](const store::Crash& crash) { tell_of_crash(*transport, options.config.replicas, crash); });
-  Node node(*transport, make_settings(options, crashes.previous()), clock);
-  const Workers workers(node.rota());
-  // An exception may leave the loop during a pause, and the workers could then never be joined.
-  const absl::Cleanup close = [&] { node.close(); };
+  Node node(*transport, make_settings(options, crashes.previous(), workers), clock, workers);
 
   transport->run_until(node, [&] { return node.has_joined() || net::StopSignals::is_raised(); }, kNever);
   if (net::StopSignals::is_raised()) return;

@@ -1,4 +1,4 @@
-// The program `lazuli node`: one node over real sockets, with the calling thread as its loop.
+// The program `lazuli node`: one node over real sockets.
 #pragma once
 
 #include <cstddef>
@@ -8,6 +8,7 @@
 
 #include "net/config.h"
 #include "net/socket_transport.h"
+#include "node/zygote.h"
 
 namespace lazuli::node {
 
@@ -40,6 +41,6 @@ struct NodeOptions {
 // Runs until SIGTERM or SIGINT, then hands its work back and returns. Throws Error if it cannot start.
 //
 // For tests, LAZULI_NURSERY_BYTES fixes the size of every nursery, and LAZULI_PACKET_BYTES bounds packets.
-void run_node(const NodeOptions& options);
+void run_node(const NodeOptions& options, Zygote& zygote);
 
 }  // namespace lazuli::node

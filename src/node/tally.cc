@@ -1,9 +1,13 @@
 #include "node/tally.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <ranges>
 #include <vector>
 
+#include "base/error.h"
+#include "heap/world.h"
 #include "node/machine_use.h"
 #include "worker/job_log.h"
 
@@ -11,6 +15,34 @@ namespace lazuli::node {
 namespace {
 
 constexpr int kMaxNotes = 4;
+constexpr size_t kMaxNoteBytes = size_t{64} << 10;
+constexpr size_t kMaxNameBytes = 512;
+constexpr size_t kMaxCounters = 256;
+constexpr size_t kMaxWaits = size_t{1} << 16;
+
+bool is_amount(double value) { return value >= 0 && value < 0x1p63; }
+
+bool is_sound(const wire::Timeline& timeline) {
+  constexpr uint64_t kLeastIntervalNs = worker::Timeline::kFirstInterval / 1ns;
+  constexpr uint64_t kMostDoublings = 30;
+  const int size = timeline.evaluating_size();
+  const uint64_t times = timeline.interval_ns() / kLeastIntervalNs;
+  return timeline.node().size() <= kMaxNameBytes && timeline.other_nodes() == 0 &&
+         timeline.interval_ns() % kLeastIntervalNs == 0 && std::has_single_bit(times) &&
+         times >> kMostDoublings == 0 && static_cast<size_t>(size) <= worker::Timeline::kMaxIntervals &&
+         std::ranges::all_of(std::array{timeline.collecting_size(), timeline.communicating_size(),
+                                        timeline.waiting_for_data_size(), timeline.waiting_for_turn_size(),
+                                        timeline.places_size()},
+                             [&](int other) { return other == size; });
+}
+
+bool is_sound(const store::Stats& stats) {
+  const auto is_counter = [](const auto& one) {
+    return one.first.size() <= kMaxNameBytes && is_amount(one.second);
+  };
+  return is_amount(stats.cpu_seconds()) && stats.nodes_used() <= 1 && stats.more().size() <= kMaxCounters &&
+         std::ranges::all_of(stats.more(), is_counter);
+}
 
 void add_to(store::Stats& total, const store::Stats& part) {
   total.set_cpu_seconds(total.cpu_seconds() + part.cpu_seconds());
@@ -87,6 +119,26 @@ void merge_smallest_pair(google::protobuf::RepeatedPtrField<wire::Timeline>& tim
 }
 
 }  // namespace
+
+wire::Tally take_from_worker(wire::Tally claimed) {
+  const auto is_wait = [](const auto& one) { return is_amount(one.second); };
+  if (!is_sound(claimed.stats()) || static_cast<size_t>(claimed.timelines_size()) > heap::kMaxEvaluators ||
+      !std::ranges::all_of(claimed.timelines(), [](const auto& one) { return is_sound(one); }) ||
+      claimed.waits().size() > kMaxWaits || !std::ranges::all_of(claimed.waits(), is_wait))
+    throw Error("its counters make no sense");
+  wire::Tally tally;
+  add_to(*tally.mutable_stats(), claimed.stats());
+  for (std::string& note : *tally.mutable_stats()->mutable_notes())
+    note.resize(std::min(note.size(), kMaxNoteBytes));
+  tally.mutable_timelines()->Swap(claimed.mutable_timelines());
+  tally.mutable_waits()->swap(*claimed.mutable_waits());
+  store::Progress& progress = *tally.mutable_progress();
+  progress.set_top_sparks(claimed.progress().top_sparks());
+  progress.set_top_sparks_done(claimed.progress().top_sparks_done());
+  progress.set_sparks_waiting(claimed.progress().sparks_waiting());
+  progress.set_live_bytes(claimed.progress().live_bytes());
+  return tally;
+}
 
 void add_to(wire::Tally& total, const wire::Tally& part) {
   add_to(*total.mutable_stats(), part.stats());

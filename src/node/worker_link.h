@@ -1,11 +1,14 @@
-// A node's end of the seam to one of its workers (worker/seam.h). One thread.
+// A node's end of the seam to one of its workers (worker/seam.h). The worker ends with it. One thread.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 
-#include "base/descriptor.h"
 #include "net/transport.h"
+#include "node/relay.h"
+#include "worker/grant.h"
 #include "worker/seam.pb.h"
 
 namespace lazuli::worker {
@@ -14,19 +17,47 @@ class Evaluation;
 
 namespace lazuli::node {
 
+// Why a worker ended unasked.
+struct Death {
+  enum class Kind : uint8_t {
+    kUnborn,  // The system refused a process.
+    kKilled,  // By somebody else.
+    kCrashed,
+  };
+  Kind kind{};
+  std::string cause;  // It follows "the worker".
+};
+
 class WorkerLink {
  public:
   virtual ~WorkerLink() = default;
 
   // The first order starts it.
-  virtual void order(const wire::Order& order, Descriptor descriptor, Time now) = 0;
+  virtual void order(const wire::Order& order, Time now) = 0;
   virtual void deliver(net::Message message, Time now) = 0;
   // It must follow those two at once. Advances `now`, and returns when to call it again.
   virtual Time serve(Time& now) = 0;
   virtual std::optional<wire::Notice> take_notice() = 0;
+  // It counts only once all notices have been taken.
+  [[nodiscard]] virtual std::optional<Death> death() const = 0;
+
+  virtual worker::Grant& grant() = 0;
+  virtual void on_grant_changed() = 0;
+  // The system's word, and not the worker's.
+  [[nodiscard]] virtual Duration processor_time() const = 0;
 
   // For tests. Null unless it runs in this process.
   virtual worker::Evaluation* evaluation() { return nullptr; }
+};
+
+// Where a node's workers come from.
+class Workshop {
+ public:
+  virtual ~Workshop() = default;
+  // `name` is for the log. The worker is ended if it holds more than `most_bytes`.
+  virtual std::unique_ptr<WorkerLink> hire(Relay& relay, std::string name, size_t most_bytes) = 0;
+  // Called before the workers are served.
+  virtual void poll() {}
 };
 
 }  // namespace lazuli::node

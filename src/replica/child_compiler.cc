@@ -4,9 +4,10 @@
 
 #include <algorithm>
 #include <asio/post.hpp>
-#include <thread>
 
 #include "base/file.h"
+#include "base/memory.h"
+#include "base/processors.h"
 #include "code/compile.h"
 #include "store/limits.h"
 
@@ -24,9 +25,13 @@ Hash compiler_version() {
   return Hash::of(read_file(code::compiler_path(), kPageBytes));
 }
 
+// For all children together. The rest is the replica's own.
+size_t memory_for_children() { return SystemMemory().limit_bytes() / 4 * 3; }
+
 size_t child_count() {
-  return std::clamp<size_t>(std::thread::hardware_concurrency() / 2, store::kCompilationsForEachUser + 1,
-                            kMaxChildren);
+  const size_t room =
+      std::min(Processors().usable() / 2, memory_for_children() / code::CompileLimits().memory_bytes);
+  return std::clamp<size_t>(room, store::kCompilationsForEachUser + 1, kMaxChildren);
 }
 
 std::set<std::string, std::less<>> library_modules() {
@@ -58,6 +63,7 @@ store::Bundle bundle_of(code::Executable executable) {
 ChildCompiler::ChildCompiler(const std::filesystem::path& cache_folder, std::function<void()> wake)
     : version_(compiler_version()),
       library_(library_modules()),
+      child_bytes_(std::min(code::CompileLimits().memory_bytes, memory_for_children() / child_count())),
       cache_(cache_folder, kMaxCacheBytes),
       wake_(std::move(wake)),
       pool_(child_count()) {}
@@ -91,7 +97,7 @@ store::Compiler::Result ChildCompiler::run(const Hash& key, const store::Program
   request.check_only = goal == Goal::kCheckModule;
   request.cache_folder = cache_.block_folder();
   const Time start = now();
-  code::CompileResult compiled = code::compile(request, {.cancel = &cancelled});
+  code::CompileResult compiled = code::compile(request, {.memory_bytes = child_bytes_, .cancel = &cancelled});
 
   Result result{.seconds = seconds(now() - start)};
   if (!compiled.ok()) {

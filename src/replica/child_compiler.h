@@ -37,6 +37,7 @@ class ChildCompiler : public store::Compiler {
 
   const Hash version_;
   const std::set<std::string, std::less<>> library_;
+  const size_t child_bytes_;  // Of memory.
   BundleCache cache_;
   const std::function<void()> wake_;
   std::map<Hash, std::atomic<bool>> cancelled_;  // For each compilation in hand.

@@ -62,7 +62,7 @@ class Evaluation : public Work,
   // No evaluator will run it again.
   void close();
 
-  // Both kGraph and kSched. Throws Error on a malformed message.
+  // Throws Error on a malformed message.
   void on_message(const net::Message& message, Time now);
   void on_peer_lost(const net::Peer& peer, Time now);
 

@@ -14,6 +14,14 @@ constexpr Duration kOrderedWriteBackDelay = 500us;
 // for it, as for each of the messages that a node sends itself in a repair.
 constexpr Time kAtOnce{};
 
+// Whether a message about stealing carries no sparks or results.
+bool is_hint(const std::string& bytes) {
+  constexpr size_t kMostHintBytes = 4096;
+  sched::wire::Steal steal;
+  return bytes.size() <= kMostHintBytes && steal.ParseFromString(bytes) && !steal.has_grant() &&
+         !steal.has_answer() && !steal.has_claim();
+}
+
 }  // namespace
 
 template <typename Work>
@@ -55,7 +63,7 @@ void Evaluation::on_message(const net::Message& message, Time now) {
   if (message.channel == net::Channel::kGraph && graph::GlobalHeap::is_bulk(message.bytes))
     return on_bulk(message, now);
   perform(Activity::kCommunicating, now, [&] {
-    if (message.channel == net::Channel::kSched) {
+    if (message.channel != net::Channel::kGraph) {
       next_graph_step_ = std::min(next_graph_step_, now_ + kWriteBackDelay);
       return stealing_.on_message(message.from, message.bytes, now_);
     }
@@ -210,7 +218,8 @@ void Evaluation::send(const net::Peer& to, std::string bytes, net::Priority prio
 void Evaluation::send_steal(const net::Peer& to, std::string bytes) {
   next_graph_step_ = std::min(next_graph_step_, now_ + kWriteBackDelay);  // It may hold a loan.
   contacts_.try_emplace(to);
-  context_.node.send(to, net::Channel::kSched, std::move(bytes), net::Priority::kUrgent);
+  const net::Channel channel = is_hint(bytes) ? net::Channel::kHints : net::Channel::kSched;
+  context_.node.send(to, channel, std::move(bytes), net::Priority::kUrgent);
 }
 
 void Evaluation::watch(const net::Peer& peer) {

@@ -11,22 +11,10 @@ class JobLog {
  public:
   static constexpr size_t kMaxBytes = size_t{32} << 10;
 
-  static void shorten(std::string& text) {
-    constexpr std::string_view kGap = "\n[...]\n";
-    if (text.size() > kMaxBytes) text.replace(kMaxBytes / 2, text.size() - kMaxBytes + kGap.size(), kGap);
-  }
+  static void shorten(std::string& text);
 
-  void append(std::string_view text) {
-    const std::scoped_lock lock(mutex_);
-    text_.append(text);
-    if (text_.size() > 2 * kMaxBytes) shorten(text_);
-  }
-
-  std::string text() {
-    const std::scoped_lock lock(mutex_);
-    shorten(text_);
-    return text_;
-  }
+  void append(std::string_view text);
+  std::string text();
 
  private:
   std::mutex mutex_;

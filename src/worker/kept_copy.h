@@ -22,12 +22,21 @@ class KeptCopy {
   }
 
   void tell(Seam& node) {
-    std::string records = work_.take_own();
-    if (records.empty()) return;
-    wire::Notice notice;
-    notice.mutable_kept()->set_is_of_root(is_of_root_);
-    notice.mutable_kept()->set_records(std::move(records));
-    node.tell(std::move(notice));
+    const std::string records = work_.take_own();
+    for (std::string_view rest = records; !rest.empty();) {
+      ByteReader in(rest);
+      while (!in.done() && rest.size() - ByteReader(in).rest().size() < kMaxNoticeBytes / 4) {
+        in.varint();
+        in.raw(sizeof(sched::Name));
+        in.sized();
+      }
+      const std::string_view after = in.rest();
+      wire::Notice notice;
+      notice.mutable_kept()->set_is_of_root(is_of_root_);
+      notice.mutable_kept()->set_records(rest.data(), rest.size() - after.size());
+      node.tell(std::move(notice));
+      rest = after;
+    }
   }
 
  private:

@@ -16,6 +16,8 @@
 
 namespace lazuli::worker {
 
+// Parsing one can take many times its size.
+inline constexpr size_t kMaxNoticeBytes = size_t{4} << 20;
 // A root is held while this much of its output has not been taken.
 inline constexpr size_t kOutputWindowBytes = size_t{1} << 20;
 

@@ -23,6 +23,9 @@ enum class Activity : uint8_t { kEvaluating, kCollecting, kCommunicating, kWaiti
 
 class Timeline {
  public:
+  static constexpr Duration kFirstInterval = 1ms;
+  static constexpr size_t kMaxIntervals = 512;
+
   struct Totals {
     Duration operator[](Activity activity) const { return times[static_cast<size_t>(activity)]; }
     // All but waiting.
@@ -60,7 +63,7 @@ class Timeline {
     [[nodiscard]] wire::Timeline encode(const std::string& name) const;
 
     mutable SpinLock lock;
-    Duration interval = 1ms;
+    Duration interval = kFirstInterval;
     std::vector<Interval> intervals;
     Totals totals;
     std::optional<Time> waiting_since;

@@ -1,22 +1,24 @@
 #include "worker/worker.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "code/loader.h"
+#include "worker/packed_blocks.h"
 
 namespace lazuli::worker {
 namespace {
 
 constexpr Duration kBoardNewsInterval = 2ms;
-// For all the timelines of a job together, and for one.
+// For all the timelines of a job together.
 constexpr size_t kTimelineIntervals = 8192;
-constexpr size_t kMaxTimelineIntervals = 512;
 // The node hears of a change in the memory that is used once it is this part of the whole.
 constexpr size_t kMemoryNewsParts = 64;
 
 size_t timeline_intervals(size_t threads) {
-  return std::min(kTimelineIntervals / std::min(threads, kMaxTimelines), kMaxTimelineIntervals);
+  return std::min(kTimelineIntervals / std::min(threads, kMaxTimelines), Timeline::kMaxIntervals);
 }
 
 Settings settings_of(const wire::Start& start) {
@@ -29,6 +31,16 @@ Settings settings_of(const wire::Start& start) {
           .nursery_bytes = start.nursery_bytes(),
           .packet_bytes = start.packet_bytes(),
           .safe_points_per_run = start.safe_points_per_run()};
+}
+
+void load_code(std::string_view packed) {
+  code::Loader& loader = code::Loader::instance();
+  try {
+    loader.add(unpack_blocks(packed));
+  } catch (const Error& error) {
+    throw Error("its code cannot be loaded: {}", error.what());
+  }
+  if (loader.is_full()) throw Error("its code is too large");
 }
 
 Duration evaluated_in(const Timeline::Totals& totals) {
@@ -46,6 +58,7 @@ Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, const wire::Start& s
       root_work_(/*is_of_root=*/true, start.kept_room_bytes()),
       processor_time_at_last_count_(clock.process_time()) {
   try {
+    load_code(start.code());
     for (const wire::Kept& kept : start.kept()) {
       kept_.hear(kept);
       root_work_.hear(kept);
@@ -77,7 +90,17 @@ void Worker::on_message(net::Message message, Time now) {
   if (!is_stopped_ && snapshots_.admit(message, now)) evaluation_->on_message(message, now);
 }
 
-void Worker::on_order(const wire::Order& order, Descriptor /*descriptor*/, Time now) {
+void Worker::break_off(const std::exception& error) {
+  const std::string message = fmt::format("internal error on {}: {}", context_.settings.name, error.what());
+  spdlog::error("{}", message);
+  if (std::exchange(is_stopped_, true)) return;
+  tell_ending({Ending::Kind::kClusterError, message});
+  evaluation_->close();
+  tell_count(/*wants_timelines=*/true, /*is_last=*/true);
+}
+
+
+void Worker::on_order(const wire::Order& order, Time now) {
   if (is_stopped_) return;
   switch (order.body_case()) {
     case wire::Order::kRoster:
@@ -108,6 +131,7 @@ void Worker::on_order(const wire::Order& order, Descriptor /*descriptor*/, Time 
       kept_.hear(order.kept());
       return root_work_.hear(order.kept());
     case wire::Order::kCount:
+      evaluation_->count(tally_);
       return tell_count(order.count().wants_timelines(), /*is_last=*/false);
     case wire::Order::kDrain:
       is_draining_ = true;
@@ -147,11 +171,7 @@ Time Worker::serve(Time& now) {
   tell_output();
   tell_memory();
   if (const std::optional<Ending>& ending = evaluation_->ending()) {
-    wire::Notice notice;
-    notice.mutable_ending()->set_kind(static_cast<uint32_t>(ending->kind));
-    notice.mutable_ending()->set_message(ending->message);
-    notice.mutable_ending()->set_was_crawling(ending->was_crawling);
-    context_.node.tell(std::move(notice));
+    tell_ending(*ending);
     stop();
     return kNever;
   }
@@ -161,13 +181,23 @@ Time Worker::serve(Time& now) {
   return std::min({next, tell_board_news(now), snapshots_.serve(now)});
 }
 
+void Worker::tell_ending(const Ending& ending) {
+  wire::Notice notice;
+  notice.mutable_ending()->set_kind(static_cast<uint32_t>(ending.kind));
+  notice.mutable_ending()->set_message(ending.message.substr(0, kMaxNoticeBytes / 2));
+  notice.mutable_ending()->set_was_crawling(ending.was_crawling);
+  context_.node.tell(std::move(notice));
+}
+
 void Worker::tell_output() {
-  std::string output = evaluation_->take_output();
+  const std::string output = evaluation_->take_output();
   if (output.empty()) return;
   untaken_output_bytes_ += output.size();
-  wire::Notice notice;
-  notice.set_output(std::move(output));
-  context_.node.tell(std::move(notice));
+  for (size_t start = 0; start < output.size(); start += kOutputWindowBytes) {
+    wire::Notice notice;
+    notice.set_output(output.substr(start, kOutputWindowBytes));
+    context_.node.tell(std::move(notice));
+  }
   if (untaken_output_bytes_ >= kOutputWindowBytes && !evaluation_->ending()) hold_root();
 }
 
@@ -210,7 +240,6 @@ Time Worker::tell_board_news(Time now) {
 }
 
 void Worker::tell_count(bool wants_timelines, bool is_last) {
-  if (evaluation_) evaluation_->count(tally_);
   const Timeline::Totals totals = timeline_.totals();
   const Timeline::Totals before = std::exchange(totals_at_last_count_, totals);
   const Duration evaluated = evaluated_in(totals);
@@ -247,6 +276,7 @@ void Worker::tell_count(bool wants_timelines, bool is_last) {
 
 void Worker::stop() {
   snapshots_.close();
+  if (evaluation_) evaluation_->count(tally_);
   is_stopped_ = true;
   kept_.tell(context_.node);
   root_work_.tell(context_.node);

@@ -6,10 +6,10 @@
 //        '------------------------- Notice.cannot_start ---------------------------^
 #pragma once
 
+#include <exception>
 #include <memory>
 #include <optional>
 
-#include "base/descriptor.h"
 #include "worker/context.h"
 #include "worker/evaluation.h"
 #include "worker/kept_copy.h"
@@ -19,7 +19,6 @@ namespace lazuli::worker {
 
 class Worker {
  public:
-  // The run's blocks must be in the loader.
   Worker(Seam& node, sched::Clock& clock, Crew& crew, const wire::Start& start, Time now);
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
@@ -28,14 +27,16 @@ class Worker {
 
   // These two throw Error on a malformed message.
   void on_message(net::Message message, Time now);
-  void on_order(const wire::Order& order, Descriptor descriptor, Time now);
+  void on_order(const wire::Order& order, Time now);
   // Advances `now`, and returns when to call it again. It must follow the two calls above at once.
   Time serve(Time& now);
+  // Fails the run after an exception from one of these calls. Only serve() may follow.
+  void break_off(const std::exception& error);
 
   // Null unless it is running.
   Evaluation* evaluation() { return is_stopped_ ? nullptr : evaluation_.get(); }
-  // What the calling evaluator has spent on it.
-  [[nodiscard]] Duration own_time() const { return timeline_.own_totals().busy(); }
+  // Of all evaluators.
+  [[nodiscard]] Duration busy_time() const { return timeline_.totals().busy(); }
 
  private:
   void follow_roster(const wire::Order::Roster& order);
@@ -46,6 +47,7 @@ class Worker {
   void tell_state();
   Time tell_board_news(Time now);
   void tell_count(bool wants_timelines, bool is_last);
+  void tell_ending(const Ending& ending);
   void refuse(const std::string& reason);
   void stop();
 

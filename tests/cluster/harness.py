@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -33,7 +34,21 @@ def is_running(pid):
 
 
 def children_of(pid):
-    return [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()]
+    try:
+        return [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children")
+                for child in path.read_text().split()]
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
+def workers_of(node):
+    """The live processes in which a node's jobs run, by the node's id."""
+    return [worker for zygote in children_of(node) for worker in children_of(zygote) if is_running(worker)]
+
+
+def family_of(pid):
+    """It and its descendants."""
+    return [pid, *(member for child in children_of(pid) for member in family_of(child))]
 
 
 def metrics_at(address):
@@ -121,6 +136,11 @@ class Cluster(Lazuli):
     def restart(self, name):
         """Does not wait for it."""
         self.up("--only", name)
+
+    def peak_bytes(self, name):
+        """The most that any of a node's workers has held, once all have ended. It needs --log-level=debug."""
+        wait_for(lambda: not workers_of(self.members()[name]["pid"]), "the workers to end")
+        return max(map(int, re.findall(r"has held (\d+) kB at most", self.log(name)))) << 10
 
     def log(self, name):
         return (self.folder / "logs" / f"{name}.log").read_text(errors="replace")

@@ -25,7 +25,7 @@ main = print (go 1)
 
 @pytest.mark.parametrize("threads", [1, 8])
 def test_a_search_without_a_base_case_fails_alone_and_its_memory_goes_back(make_cluster, program, threads):
-    cluster = make_cluster(1, "--threads", threads, "--node-memory", "512M")
+    cluster = make_cluster(1, "--threads", threads, "--node-memory", "512M", "--log-level=debug")
     status = Path(f"/proc/{cluster.members()['node0']['pid']}/status")
 
     def mebibytes(name):
@@ -33,6 +33,6 @@ def test_a_search_without_a_base_case_fails_alone_and_its_memory_goes_back(make_
 
     assert "out of memory" in cluster.fails(1, "run", program(FORK))
     # The limit is on what is live, and the process has nurseries besides.
-    assert mebibytes("VmHWM") < 512 + 64
+    assert cluster.peak_bytes("node0") < (512 + 64) << 20
     wait_for(lambda: mebibytes("VmRSS") < 64, "the memory to go back")
     assert cluster.ok("run", program("main = print 1")) == "1\n"

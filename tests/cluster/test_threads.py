@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from catalogue import workloads
-from harness import ENDLESS, wait_for
+from harness import ENDLESS, wait_for, workers_of
 
 QUEENS = workloads()["queens"]
 HEAD = """import Control.Parallel.Strategies
@@ -17,10 +17,14 @@ slow n = if n < 2 then n else slow (n - 1) + slow (n - 2)
 
 
 def threads_of(cluster):
-    """By node: its evaluators, of which one is the loop."""
-    return {name: 1 + [task.joinpath("comm").read_text() for task in Path(f"/proc/{member['pid']}/task").iterdir()
-                       ].count("lazuli-worker\n")
-            for name, member in cluster.members().items() if member["role"] == "node"}
+    """By node: the threads of its worker in a job that has work for all."""
+    job = cluster.submit("--time-limit=60", *ENDLESS)
+    wait_for(lambda: (stats := cluster.status(job)["stats"]).get("threads_used", 0) == stats.get("threads")
+             and stats["nodes_used"] == len(cluster.node_names()), "every thread to be taken")
+    threads = {name: len(list(Path(f"/proc/{workers_of(member['pid'])[-1]}/task").iterdir()))
+               for name, member in cluster.members().items() if member["role"] == "node"}
+    cluster.ok("cancel", job)
+    return threads
 
 
 def cpu_seconds(cluster, job):
@@ -86,6 +90,7 @@ def test_jobs_come_and_go_beside_code_that_allocates_nothing(threaded, program):
     assert "out of time" in threaded.fails(1, "run", "--user=b", "--time-limit=0.3", *ENDLESS)
     threaded.ok("cancel", spinner)
     pid = threaded.members()["node0"]["pid"]
+    wait_for(lambda: not workers_of(pid), "the workers to end")
     readings = []
     wait_for(lambda: readings.append(process_ticks(pid)) or readings[-10:] == readings[-1:] * 10, "the node to rest")
 

@@ -21,9 +21,8 @@ SimNode::SimNode(net::Transport& network, node::Settings settings, std::optional
       random_(seed),
       evaluators_(settings.evaluators),
       order_(settings.evaluators),
-      node_(*this, std::move(settings), *this) {
+      node_(*this, std::move(settings), *this, *this) {
   std::iota(order_.begin(), order_.end(), 0);
-  if (evaluators_.size() > 1) node_.rota().set_crew(this);
 }
 
 Time SimNode::step(Time now) {
@@ -61,8 +60,9 @@ void SimNode::take_turn(size_t evaluator, Time now) {
   Time next = now;
   if (evaluator == 0) {
     next = run_loop(now);
-  } else if (Time time = now; !node_.rota().run(time)) {
-    next = node_.rota().next_work(now);
+  } else if (!run_slice(now)) {
+    next = kNever;
+    for (SimWorker* worker : workers_) next = std::min(next, worker->cores().next_work(now));
   }
   self = {std::max(read(now), now + 1us), std::min(self.next_work, next)};
 }
@@ -76,11 +76,29 @@ Time SimNode::run_loop(Time now) {
       node_.on_peer_lost(std::get<net::Peer>(inbox_.front()), read(now));
     }
   }
-  if (longest_absence_ == 0ns) return node_.step(read(now));
-  machine::Machine::interrupt();
-  const Time next = node_.step(read(now));
-  evaluators_[0].busy_until += Duration(random_() % longest_absence_.count());
+  if (longest_absence_ > 0ns) machine::Machine::interrupt();
+  node_.step(read(now));
+  run_slice(read(now));
+  Time next = kNever;
+  for (SimWorker* worker : workers_) next = std::min(next, worker->cores().tick(read(now)));
+  next = std::min(next, node_.step(read(now)));
+  for (SimWorker* worker : workers_) next = std::min(next, worker->cores().rest_loop(read(now)));
+  if (longest_absence_ > 0ns) evaluators_[0].busy_until += Duration(random_() % longest_absence_.count());
   return next;
+}
+
+bool SimNode::run_slice(Time now) {
+  return std::ranges::any_of(workers_, [&](SimWorker* worker) {
+    if (worker->cores().run(now)) return true;
+    worker->cores().rest();
+    return false;
+  });
+}
+
+std::unique_ptr<node::WorkerLink> SimNode::hire(node::Relay& relay, std::string /*name*/,
+                                                size_t /*most_bytes*/) {
+  return std::make_unique<SimWorker>(relay, static_cast<sched::Clock&>(*this),
+                                     static_cast<worker::Cores::Host&>(*this), evaluators_.size(), workers_);
 }
 
 void SimNode::wake() {

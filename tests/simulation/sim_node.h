@@ -1,5 +1,5 @@
-// A real node in a simulated network, with a processor for each evaluator. Work takes virtual time: messages
-// leave when the loop would have reached them, and those that arrive meanwhile wait.
+// A real node and its workers in a simulated network, with a processor for each evaluator. Work takes virtual
+// time: messages leave when the loop would have reached them, and those that arrive meanwhile wait.
 //
 // The evaluators take turns on one thread, in an order that the seed picks. A slice has all its effects when
 // it begins, so no race within one is simulated, and a collection keeps only its own evaluator busy.
@@ -12,11 +12,15 @@
 #include <vector>
 
 #include "node/node.h"
-#include "worker/evaluation.h"
+#include "simulation/sim_worker.h"
 
 namespace lazuli::simulation {
 
-class SimNode : public net::Process, private net::Transport, private sched::Clock, private node::Rota::Crew {
+class SimNode : public net::Process,
+                private net::Transport,
+                private sched::Clock,
+                private node::Workshop,
+                private worker::Cores::Host {
  public:
   // A run of Settings::safe_points_per_run takes `slice`. Without one, all work takes the processor time that
   // it really does.
@@ -27,6 +31,7 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   Time step(Time now) override;
 
   node::Node& node() { return node_; }
+  [[nodiscard]] const std::vector<SimWorker*>& workers() const { return workers_; }
   // From now on its slices take so many times as long, as if other programs had its cores.
   void slow_down(int times) { slowdown_ = times; }
   // Likewise, but it has all of a processor that is slow.
@@ -67,6 +72,10 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
 
   bool summon_one() override;
   void summon_all() override;
+  void summon_waiting() override { summon_all(); }
+  void wake_loop() override { wake(); }
+  void wake_node() override { wake(); }
+  std::unique_ptr<node::WorkerLink> hire(node::Relay& relay, std::string name, size_t most_bytes) override;
 
   Time after_work(Time start, uint64_t safe_points) override;
   [[nodiscard]] Time read(Time known) const override;
@@ -78,6 +87,7 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   [[nodiscard]] Time due(size_t evaluator) const;
   void take_turn(size_t evaluator, Time now);
   Time run_loop(Time now);
+  bool run_slice(Time now);
 
   net::Transport& network_;
   std::optional<Duration> slice_;
@@ -93,6 +103,7 @@ class SimNode : public net::Process, private net::Transport, private sched::Cloc
   Duration stolen_{};  // From evaluator 0.
   Duration longest_absence_{};
   bool spoils_blocks_ = false;
+  std::vector<SimWorker*> workers_;
   node::Node node_;
 };
 

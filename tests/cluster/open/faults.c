@@ -35,15 +35,25 @@ int rename(const char* from, const char* to) {
   return syscall(SYS_rename, from, to);
 }
 
+/* A worker can look at no file, so these two are fixed as it is forked. */
+static int lacks_processes;
+static int lacks_threads;
+
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*run)(void*), void* argument) {
-  if (is_on("no-thread")) return EAGAIN;
+  if (lacks_threads) return EAGAIN;
   return ((typeof(&pthread_create))dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, run, argument);
 }
 
 pid_t fork(void) {
-  if (!is_on("no-fork") && !is_on("no-thread")) return ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))();
-  errno = EAGAIN;
-  return -1;
+  if (is_on("no-fork") || lacks_processes) {
+    errno = EAGAIN;
+    return -1;
+  }
+  const pid_t child = ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))();
+  if (child != 0) return child;
+  lacks_threads = is_on("no-thread-in-worker");
+  lacks_processes = is_on("no-fork-in-worker") || lacks_threads;
+  return 0;
 }
 
 /* A full disk then looks like a quota, which the free space does not show. */

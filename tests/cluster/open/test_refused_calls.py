@@ -42,7 +42,7 @@ def test_scale_11_lazuli_node_outlives_a_fork_that_fails(replicas, tmp_path):
     assert comes_true(lambda: len(children_of(parent.pid)) == 3, seconds=60)
 
 
-@pytest.mark.parametrize("fault", ["no-fork", "no-thread"])
+@pytest.mark.parametrize("fault", ["no-fork-in-worker", "no-thread-in-worker"])
 def test_scale_11_a_long_operation_needs_no_process_or_thread(make_cluster, program, tmp_path, fault):
     faults = Faults(tmp_path)
     cluster = make_cluster(1, "--node-memory=1G", **faults.environment)
@@ -52,6 +52,18 @@ def test_scale_11_a_long_operation_needs_no_process_or_thread(make_cluster, prog
     assert cluster.ok("run", "--time-limit=100", source, "--", 1) == "6\n"
     with faults.having(fault):
         assert cluster.ok("run", "--time-limit=100", source, "--", 30_000_000) == "6\n"
+
+
+def test_a_job_waits_for_a_process_that_the_system_refuses(make_cluster, program, tmp_path):
+    faults = Faults(tmp_path)
+    cluster = make_cluster(1, **faults.environment)
+    cluster.environment.pop("LD_PRELOAD")
+    source = program("main = print 6\n")
+    cluster.ok("run", source)
+    with faults.having("no-fork"):
+        job = cluster.submit("--time-limit=100", source)
+        wait_for(lambda: f"the worker of job {job} could not start" in cluster.log("node0"), "a refusal")
+    assert cluster.ok("result", "--wait", job) == "6\n"
 
 
 def test_a_node_that_can_map_no_code_says_so_and_takes_no_job(replicas, tmp_path):

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import children_of, is_running, wait_for
+from harness import children_of, family_of, is_running, wait_for, workers_of
 from lab import CLIENT_HOST
 from replica_set import replica_set
 from stage import (ENDLESS, HOLD, JOB, PROGRAMS, SHORT, Faults, add_nodes, comes_true, final_status, has_ended, in_lab,
@@ -34,7 +34,7 @@ def test_client_16_scale_1_a_busy_node_frees_the_code_of_deleted_jobs(make_clust
             cluster.ok("run", "--time-limit=60", f"--id=key{number}", source)
             cluster.ok("delete", f"key{number}")
     pid = cluster.members()["node0"]["pid"]
-    assert comes_true(lambda: mapped_code_mb(pid) < 10, seconds=10), mapped_code_mb(pid)
+    assert comes_true(lambda: sum(map(mapped_code_mb, family_of(pid))) < 10, seconds=10)
 
 
 def test_scale_8_a_job_that_is_too_large_in_a_spark_of_a_spark_fails_once(make_cluster):
@@ -103,14 +103,16 @@ def test_k33_a_job_is_given_up_only_for_crashes(make_cluster, keeps_folder):
     while not has_ended(cluster, job):
         assert starts < 16
         starts += 1
+        node = cluster.members()["node0"]["pid"]
         wait_for(lambda: has_ended(cluster, job) or (
-            (stats := cluster.status(job)["stats"])["restarts"] >= starts - 1 and stats["cpu_seconds"]), "a root")
-        pid = cluster.members()["node0"]["pid"]
-        resource.prlimit(pid, resource.RLIMIT_CORE, (0, 0))
-        cluster.signal(signal.SIGKILL if starts <= 2 else signal.SIGSEGV, "node0")
-        wait_for(lambda: not is_running(pid), "the node to end")
+            (stats := cluster.status(job)["stats"])["restarts"] >= starts - 1 and stats["cpu_seconds"]
+            and workers_of(node)), "a root")
+        for pid in [node] if starts == 1 else workers_of(node):
+            resource.prlimit(pid, resource.RLIMIT_CORE, (0, 0))
+            os.kill(pid, signal.SIGKILL if starts <= 2 else signal.SIGSEGV)
+            wait_for(lambda: not is_running(pid), "the process to end")
         if not keeps_folder:
-            shutil.rmtree(cluster.folder / "data/node0")
+            shutil.rmtree(cluster.folder / "data/node0", ignore_errors=True)
         cluster.up()
     assert starts >= 12 and "node0 crashed with signal 11" in cluster.status(job)["error"]
 

@@ -140,22 +140,17 @@ def test_a_deposit_frees_what_it_moves_though_packets_are_small(make_cluster):
     assert 0 < status["stats"]["deposited_bytes"] < 100e6  # The list takes 44 MB.
 
 
-def peak_bytes(cluster, node="node0"):
-    status = Path(f"/proc/{cluster.members()[node]['pid']}/status")
-    return int(re.search(r"VmHWM:\s*(\d+)", status.read_text())[1]) << 10
-
-
 def test_core_18_waiting_sparks_keep_only_the_stack_that_they_use(make_cluster):
-    cluster = make_cluster(1, "--threads=2", "--node-memory=64M")
+    cluster = make_cluster(1, "--threads=2", "--node-memory=64M", "--log-level=debug")
     run_as_under_eval(cluster, "DeepThenBlocked", 450_000, 3000, 500_000_000, seconds=140)
-    assert peak_bytes(cluster) < 256 << 20  # Each of 200 sparks has had a stack of 10 MB.
+    assert cluster.peak_bytes("node0") < 256 << 20  # Each of 200 sparks has had a stack of 10 MB.
 
 
 @known_bug("K25", "the limit counts neither the process itself nor its nurseries", sometimes=True)
 def test_k25_a_node_stays_within_its_limit(make_cluster):
-    cluster = make_cluster(1, "--threads=8", "--node-memory=64M")
+    cluster = make_cluster(1, "--threads=8", "--node-memory=64M", "--log-level=debug")
     cluster.call("run", "--time-limit=60", CROWDED, "--", "neighbour", 1, 10**8, 1)
-    assert peak_bytes(cluster) <= 64 << 20
+    assert cluster.peak_bytes("node0") <= 64 << 20
 
 
 @known_bug("K25", "the packets of a deposit are not counted, and leave only a few MiB to spare", sometimes=True)

@@ -1,6 +1,7 @@
 #include "net/socket_transport.h"
 
 #include <gmock/gmock.h>
+#include <sys/eventfd.h>
 
 #include <atomic>
 #include <random>
@@ -321,25 +322,16 @@ TEST(Sockets, ASilentPeerIsSuspected) {
   EXPECT_FALSE(a.transport.is_refused_at(bound_address(mute)));
 }
 
-TEST(Sockets, ABusyStepIsInterruptedByAMessageAndByTicks) {
-  struct Spinner : Station {
-    Time step(Time now) override {
-      while (!flag.exchange(false)) std::this_thread::yield();
-      ++interruptions;
-      return now;
-    }
-    std::atomic<bool> flag = false;
-    int interruptions = 0;
-  };
+TEST(Sockets, ADescriptorWakesAnIdleProcess) {
+  const Descriptor bell(eventfd(0, EFD_NONBLOCK));
   Station a;
-  Spinner untimed;
-  untimed.sockets->set_interrupt([&] { untimed.flag = true; }, 0ns);
-  a.say(untimed.peer(), "wake up");
-  EXPECT_TRUE(untimed.sockets->run_until(untimed, [&] { return untimed.interruptions == 1; }, kNever));
-
-  Spinner timed;
-  timed.sockets->set_interrupt([&] { timed.flag = true; }, 1ms);
-  EXPECT_TRUE(timed.sockets->run_until(timed, [&] { return timed.interruptions == 5; }, kNever));
+  a.sockets->wake_on(bell);
+  const std::jthread ringer([&] {
+    std::this_thread::sleep_for(20ms);
+    eventfd_write(bell.get(), 1);
+  });
+  eventfd_t rings = 0;
+  EXPECT_TRUE(a.sockets->run_until(a, [&] { return eventfd_read(bell.get(), &rings) == 0; }, kNever));
 }
 
 TEST(Sockets, StopFromAnotherThreadEndsAnIdleRun) {

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "sched/steal.pb.h"
-
 namespace lazuli::node {
 namespace {
 
@@ -14,10 +12,7 @@ const net::Peer kReader{{2, 1}, 1};
 const net::Peer kLender{{3, 1}, 1};
 
 net::Message about_stealing(const net::Peer& from, bool is_grant) {
-  sched::wire::Steal steal;
-  if (is_grant) steal.mutable_grant();
-  if (!is_grant) steal.mutable_request();
-  return {from, {}, net::Channel::kSched, steal.SerializeAsString()};
+  return {from, {}, is_grant ? net::Channel::kSched : net::Channel::kHints, "steal"};
 }
 
 net::Message about_data(const net::Peer& from, size_t bytes) {

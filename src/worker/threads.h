@@ -1,7 +1,7 @@
-// The threads of a node's evaluators, all but the loop's. Thread-safe. Make it and destroy it on the loop's
-// thread.
+// The threads of a worker's evaluators, all but the loop's. Each is started when it is first summoned.
+// Thread-safe.
 //
-//              out of work                  nothing for a while
+//              out of work             nothing for a while, or no core
 //   running <-----------------> searching <---------------------> asleep
 //               finds work                     is summoned
 //
@@ -17,43 +17,46 @@
 #include <thread>
 #include <vector>
 
-#include "node/rota.h"
+#include "worker/cores.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 
-class Workers : private Rota::Crew {
+class Threads {
  public:
-  // Throws Error if the system has no more threads to give.
-  explicit Workers(Rota& rota);
-  Workers(const Workers&) = delete;
-  Workers& operator=(const Workers&) = delete;
-  ~Workers() override { stop(); }
+  Threads(Cores& cores, size_t evaluators);
+  Threads(const Threads&) = delete;
+  Threads& operator=(const Threads&) = delete;
+  ~Threads();
+
+  // As in Cores::Host.
+  bool summon_one();
+  void summon_all();
+  void summon_waiting();
 
  private:
-  struct Worker {
+  struct Thread {
+    size_t evaluator = 0;
     std::condition_variable bell;
     bool is_summoned = false;
+    bool waits_for_core = false;
     std::thread thread;
   };
 
-  bool summon_one() override;
-  void summon_all() override;
-
-  void work(Worker& self, size_t evaluator);
+  bool start(Thread& thread);
+  void work(Thread& self);
   // Returns whether there is work.
   bool search();
-  void sleep(Worker& self);
+  void sleep(Thread& self);
   // Returns whether anyone was asleep.
   bool wake_one();
-  void stop();
 
-  Rota& rota_;
-  std::deque<Worker> workers_;
+  Cores& cores_;
+  std::deque<Thread> threads_;
   std::atomic<bool> is_stopping_ = false;
   alignas(heap::kCacheLineBytes) std::atomic<size_t> searching_ = 0;  // With those that are waking up.
-  std::atomic<size_t> asleep_ = 0;
+  std::atomic<size_t> asleep_;                                        // With those that have not started.
   alignas(heap::kCacheLineBytes) std::mutex mutex_;
-  std::vector<Worker*> sleepers_;  // The last has the warmest cache.
+  std::vector<Thread*> sleepers_;  // The last has the warmest cache.
 };
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 #include "code/loader.h"
 
-namespace lazuli::node {
+namespace lazuli::worker {
 
 // The result begins with `head`, and has room for a few more bytes.
 inline std::string pack_blocks(std::string_view head, std::span<const code::BlockView> blocks) {
@@ -39,4 +39,4 @@ inline std::vector<code::BlockView> unpack_blocks(std::string_view packed) {
   return blocks;
 }
 
-}  // namespace lazuli::node
+}  // namespace lazuli::worker

@@ -1,0 +1,122 @@
+#include "node/core_shares.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::node {
+namespace {
+
+constexpr Duration kContendedInterval = 4ms;
+constexpr Duration kBillingInterval = 100ms;
+
+}  // namespace
+
+void CoreShares::add(Key job, const std::string& user) {
+  // The credit of a new job is counted from what the others have had by now.
+  for (auto& [other, post] : posts_) bill(other, post);
+  if (!is_contended_) allot();
+  has_changed_ = true;
+  shares_.add(job, user);
+  posts_[job] = {user};
+}
+
+void CoreShares::remove(Key job) {
+  set_worker(job, nullptr);
+  shares_.remove(job);
+  posts_.erase(job);
+}
+
+void CoreShares::set_worker(Key job, WorkerLink* worker) {
+  Post& post = posts_.at(job);
+  bill(job, post);
+  post.worker = worker;
+  has_changed_ = true;
+}
+
+CoreShares::Turns CoreShares::take_turns(Key job) { return std::exchange(posts_.at(job).turns, {}); }
+
+uint32_t CoreShares::wanted_by(const Post& post) const {
+  return post.worker == nullptr ? 0 : std::min<uint32_t>(post.worker->grant().wanted, holders_.size());
+}
+
+bool CoreShares::has_news() const {
+  return std::ranges::any_of(posts_, [&](const auto& entry) {
+    const uint32_t wanted = wanted_by(entry.second);
+    return wanted < entry.second.least_wanted || wanted > entry.second.most_wanted;
+  });
+}
+
+Time CoreShares::step(Time now) {
+  const auto due = [&] { return last_step_ + (is_contended_ ? kContendedInterval : kBillingInterval); };
+  if (std::exchange(has_changed_, false) || now >= due() || has_news()) {
+    note_turns(now - std::exchange(last_step_, now));
+    for (auto& [job, post] : posts_) {
+      if (post.wanted > 0 || wanted_by(post) > 0 || !is_contended_) bill(job, post);
+      post.wanted = wanted_by(post);
+    }
+    allot();
+    publish();
+    // A worker changes its claim, and then looks at the range. So one of the two sees the other.
+    if (has_news()) return now;
+  }
+  return is_contended_ ? due() : kNever;
+}
+
+void CoreShares::bill(Key job, Post& post) {
+  const Duration time = post.worker == nullptr ? Duration{} : post.worker->processor_time();
+  if (time > post.billed) shares_.charge(job, (time - std::exchange(post.billed, time)) / holders_.size());
+}
+
+void CoreShares::note_turns(Duration time) {
+  if (!is_contended_) return;
+  const auto cores = static_cast<int64_t>(holders_.size());
+  std::map<std::string_view, int64_t> by_user;
+  for (const auto& [job, post] : posts_) by_user[post.user] += post.allotted;
+  for (auto& [job, post] : posts_) {
+    if (post.wanted <= post.allotted) continue;
+    const Duration lost = time * (post.wanted - post.allotted) / cores;
+    const Duration to_own = lost * (by_user[post.user] - post.allotted) / (cores - post.allotted);
+    post.turns.of_own_user += to_own;
+    post.turns.of_other_users += lost - to_own;
+  }
+}
+
+void CoreShares::allot() {
+  std::vector<Key> ready;
+  for (auto& [job, post] : posts_) {
+    post.allotted = 0;
+    if (post.wanted > 0) ready.push_back(job);
+  }
+  spare_ = holders_.size();
+  std::optional<Key> last_holder;
+  std::optional<Key> choice;
+  for (std::optional<Key>& holder : holders_) {
+    if (ready.empty()) break;
+    if (!choice || holder != last_holder) choice = shares_.choose(ready, holder);
+    last_holder = std::exchange(holder, choice);
+    --spare_;
+    Post& post = posts_.at(choice.value());
+    if (++post.allotted == post.wanted) std::erase(ready, *std::exchange(choice, std::nullopt));
+  }
+  is_contended_ = !ready.empty();
+}
+
+void CoreShares::publish() {
+  const auto active = static_cast<uint32_t>(
+      std::ranges::count_if(posts_, [](const auto& one) { return one.second.wanted > 0; }));
+  for (auto& [job, post] : posts_) {
+    const bool is_short = post.allotted < post.wanted;
+    post.least_wanted = !is_contended_ ? 0 : is_short ? std::max(post.allotted, 1U) : post.allotted;
+    post.most_wanted = is_short ? holders_.size() : post.wanted + (post.wanted > 0 ? spare_ / active : 0);
+    if (post.worker == nullptr) continue;
+    worker::Grant& grant = post.worker->grant();
+    grant.least_wanted = post.least_wanted;
+    grant.most_wanted = post.most_wanted;
+    const uint32_t cores = post.allotted + spare_;
+    const uint32_t before = std::exchange(post.cores, cores);
+    grant.cores = cores;
+    if (cores != before && std::min(cores, before) < wanted_by(post)) post.worker->on_grant_changed();
+  }
+}
+
+}  // namespace lazuli::node

@@ -1,0 +1,75 @@
+// Grants a node's cores to its workers, by fair shares of the whole node. The cores tend to turn from one job
+// to the next together, which suits a heap whose collections stop all who use it. One thread.
+//
+// Each worker gets what it wants, for as long as the cores last, and may use those that nobody wants without
+// asking. So a lone job never waits for its node, and the node does not wake for it. A worker is charged the
+// processor time that the system has counted, whatever it has claimed.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "node/worker_link.h"
+#include "sched/fair_share.h"
+
+namespace lazuli::node {
+
+class CoreShares {
+ public:
+  using Key = sched::FairShare::JobKey;
+
+  // For how long other jobs ran while one had work, as a mean over the cores.
+  struct Turns {
+    Duration of_own_user{};
+    Duration of_other_users{};
+  };
+
+  explicit CoreShares(size_t cores) : shares_(cores), holders_(cores) {}
+
+  void add(Key job, const std::string& user);
+  void remove(Key job);
+  // Null for none. It must live until it is replaced.
+  void set_worker(Key job, WorkerLink* worker);
+  void set_breadth(Key job, double breadth) { shares_.set_breadth(job, breadth); }
+  // Since the last call.
+  Turns take_turns(Key job);
+
+  // Returns when to call it again, unless a worker wakes the node first.
+  Time step(Time now);
+
+ private:
+  struct Post {
+    std::string user;
+    WorkerLink* worker = nullptr;
+    Duration billed{};
+    uint32_t wanted = 0;
+    uint32_t allotted = 0;
+    // As in worker::Grant, which the worker may overwrite.
+    uint32_t cores = 0;
+    uint32_t least_wanted = 0;
+    uint32_t most_wanted = 0;
+    Turns turns;
+  };
+
+  [[nodiscard]] uint32_t wanted_by(const Post& post) const;
+  [[nodiscard]] bool has_news() const;
+  void bill(Key job, Post& post);
+  void note_turns(Duration time);
+  void allot();
+  void publish();
+
+  sched::FairShare shares_;
+  std::map<Key, Post> posts_;
+  std::vector<std::optional<Key>> holders_;  // Of each core, or its last.
+  uint32_t spare_ = 0;
+  bool is_contended_ = false;
+  bool has_changed_ = false;
+  Time last_step_;
+};
+
+}  // namespace lazuli::node

@@ -1,0 +1,206 @@
+#include "node/worker_process.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <utility>
+
+#include "base/memory.h"
+#include "base/processor_time.h"
+#include "node/crash_record.h"
+
+namespace lazuli::node {
+namespace {
+
+using worker::Letter;
+
+constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS};
+constexpr Duration kCongestionInterval = 1ms;
+constexpr size_t kLogLineBytes = 4096;
+// Unless the node's log is for debugging.
+constexpr size_t kMostLoggedBytes = size_t{1} << 20;
+
+size_t peak_resident_kibibytes(pid_t process) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  size_t kibibytes = 0;
+  for (std::string word; status >> word && word != "VmHWM:";) continue;
+  status >> kibibytes;
+  return kibibytes;
+}
+
+}  // namespace
+
+WorkerProcess::WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string name, size_t most_bytes)
+    : shop_(shop),
+      relay_(relay),
+      name_(std::move(name)),
+      most_bytes_(most_bytes),
+      bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
+      next_look_(now() + net::Watchdog::kLookInterval) {
+  std::array<int, 2> ends{};
+  if (!bell_.valid() || pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) != 0) throw Error("{}", system_reason());
+  log_ = Descriptor(ends[0]);
+  const Descriptor log_end(ends[1]);
+  // The bell is never read: each ring is an edge.
+  shop.poller_.add(bell_, EPOLLIN | EPOLLET, nullptr);
+  shop.poller_.add(log_, EPOLLIN, this);
+  ticket_ = shop.zygote_.start(std::exchange(memory_, {}), bell_, log_end);
+  shop.workers_[ticket_] = this;
+  post(Letter::Kind::kEstimate, {});
+}
+
+WorkerProcess::~WorkerProcess() {
+  read_log();
+  if (spdlog::should_log(spdlog::level::debug))
+    spdlog::debug("the worker of job {} has held {} kB at most", name_, peak_resident_kibibytes(pid_));
+  // The worker's copy would keep it in the poller.
+  shop_.poller_.remove(bell_);
+  shop_.workers_.erase(ticket_);
+  shop_.zygote_.end(ticket_);
+}
+
+void WorkerProcess::on_news(const Zygote::News& news) {
+  using Kind = Zygote::News::Kind;
+  switch (news.kind) {
+    case Kind::kStarted:
+      pid_ = news.number;
+      clock_getcpuclockid(pid_, &clock_);
+      watchdog_.emplace(shop_.patience_, pid_, shop_.least_allowance_);
+      kill(pid_, worker::LoopBell::kSignal);
+      return;
+    case Kind::kRefused:
+      last_news_ = {Death::Kind::kUnborn, "could not start: " + system_reason(news.number)};
+      return;
+    case Kind::kExited:
+      last_news_ = {Death::Kind::kCrashed, fmt::format("exited with code {}", news.number)};
+      return;
+    case Kind::kSignalled:
+      last_news_ = death_by(news.number);
+      return;
+  }
+}
+
+Death WorkerProcess::death_by(int signal) const {
+  if (std::ranges::find(kFatalSignals, signal) != kFatalSignals.end())
+    return {Death::Kind::kCrashed, fmt::format("crashed with signal {}", signal)};
+  if (signal == SIGKILL && kills_for_memory_ && kills_for_memory() > *kills_for_memory_)
+    return {Death::Kind::kCrashed, "was killed by the kernel for want of memory"};
+  return {Death::Kind::kKilled, fmt::format("was ended by signal {}", signal)};
+}
+
+void WorkerProcess::condemn(std::string cause) {
+  if (!death_) death_ = {Death::Kind::kCrashed, std::move(cause)};
+}
+
+void WorkerProcess::order(const wire::Order& order, Time /*now*/) {
+  writer_.post({.body = order.SerializeAsString()});
+}
+
+void WorkerProcess::deliver(net::Message message, Time /*now*/) {
+  post(Letter::Kind::kMessage, message.from, message.channel, std::move(message.bytes));
+}
+
+void WorkerProcess::post(Letter::Kind kind, const net::Peer& peer, net::Channel channel, std::string bytes) {
+  Letter letter = Letter::about(kind, peer);
+  letter.label.channel = channel;
+  letter.label.estimate = relay_.estimate(peer);
+  letter.body = std::move(bytes);
+  writer_.post(std::move(letter));
+}
+
+Time WorkerProcess::serve(Time& now) {
+  if (death_) return kNever;
+  try {
+    exchange();
+  } catch (const Error& error) {
+    condemn(fmt::format("broke the rules of its node: {}", error.what()));
+  }
+  if (now >= next_look_) look(now);
+  if (resident_bytes_ + writer_.backlog_bytes() + reader_.held_bytes() > most_bytes_)
+    condemn(fmt::format("took more than {} MB of memory", most_bytes_ / 1'000'000));
+  if (!death_) death_ = last_news_;
+  return relay_.is_congested() ? now + kCongestionInterval : next_look_;
+}
+
+void WorkerProcess::exchange() {
+  if (writer_.flush()) ring();
+  if (shared_.head().has_rung_node != 0) shared_.head().has_rung_node = 0;
+  reader_.look();
+  while (!relay_.is_congested()) {
+    std::optional<Letter> letter = reader_.take();
+    if (!letter) break;
+    receive(std::move(*letter));
+  }
+  const bool has_made_room = reader_.release();
+  if (writer_.flush() || has_made_room) ring();
+}
+
+void WorkerProcess::receive(Letter letter) {
+  switch (letter.label.kind) {
+    case Letter::Kind::kControl:
+      return notices_.push_back(std::move(letter.body));
+    case Letter::Kind::kMessage:
+      return relay_.send(letter.peer(), letter.label.channel, std::move(letter.body), letter.label.priority);
+    case Letter::Kind::kWatch:
+      return relay_.watch(letter.peer());
+    case Letter::Kind::kUnwatch:
+      return relay_.unwatch(letter.peer());
+    case Letter::Kind::kEstimate:
+      throw Error("it sent an estimate");
+  }
+}
+
+std::optional<wire::Notice> WorkerProcess::take_notice() {
+  if (notices_.empty()) return std::nullopt;
+  const std::string bytes = std::move(notices_.front());
+  notices_.pop_front();
+  return parse<wire::Notice>(bytes);
+}
+
+void WorkerProcess::ring() {
+  if (shared_.head().loop_bell.ring() && pid_ != 0) kill(pid_, worker::LoopBell::kSignal);
+}
+
+// The node asks for counters several times a second, so a worker always has letters to read.
+void WorkerProcess::look(Time now) {
+  next_look_ = now + net::Watchdog::kLookInterval;
+  if (!watchdog_ || last_news_) return;
+  resident_bytes_ = resident_bytes();
+  if (resident_bytes_ >= kLeastBlamedBytes) kills_for_memory_ = kills_for_memory();
+  const uint64_t read = writer_.read();
+  if (std::exchange(read_at_last_look_, read) != read || read == writer_.written())
+    return watchdog_->on_round();
+  watchdog_->look(now);
+  if (watchdog_->is_spinning()) shop_.least_allowance_ = std::min<Duration>(2 * shop_.least_allowance_, 24h);
+  if (watchdog_->is_stuck())
+    condemn(watchdog_->is_spinning() ? "was stuck, though it computed" : "was stuck");
+}
+
+size_t WorkerProcess::resident_bytes() const { return pid_ == 0 ? 0 : lazuli::resident_bytes(pid_); }
+
+Duration WorkerProcess::processor_time() const { return pid_ == 0 ? Duration{} : read_clock(clock_); }
+
+void WorkerProcess::read_log() {
+  std::array<char, 16 * kLogLineBytes> buffer;
+  const ssize_t bytes = log_.valid() ? read(log_.get(), buffer.data(), buffer.size()) : -1;
+  for (const char letter : std::string_view(buffer.data(), std::max<ssize_t>(bytes, 0))) {
+    if (letter != '\n') log_line_ += letter >= 0 && letter < ' ' ? ' ' : letter;
+    if (letter != '\n' && log_line_.size() < kLogLineBytes) continue;
+    const std::string line = std::exchange(log_line_, {});
+    const size_t space = line.find(' ');
+    const spdlog::level::level_enum level = spdlog::level::from_str(line.substr(0, space));
+    if (level == spdlog::level::off) {
+      spdlog::error("job {}: {}", name_, line);
+    } else {
+      spdlog::log(level, "job {}: {}", name_, line.substr(space + 1));
+    }
+  }
+  logged_bytes_ += bytes > 0 && !spdlog::should_log(spdlog::level::debug) ? bytes : 0;
+  if (bytes == 0 || logged_bytes_ > kMostLoggedBytes) log_.close();
+}
+
+}  // namespace lazuli::node

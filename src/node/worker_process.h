@@ -1,0 +1,73 @@
+// A node's end of the seam to a worker that is a confined process. It trusts nothing that the worker writes,
+// and takes it for dead once it breaks a rule of the seam, sticks, or holds too much memory. One thread.
+#pragma once
+
+#include <ctime>
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "net/watchdog.h"
+#include "node/worker_processes.h"
+#include "worker/seam.h"
+#include "worker/shared_memory.h"
+
+namespace lazuli::node {
+
+class WorkerProcess : public WorkerLink {
+ public:
+  // Throws Error.
+  WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string name, size_t most_bytes);
+  WorkerProcess(const WorkerProcess&) = delete;
+  WorkerProcess& operator=(const WorkerProcess&) = delete;
+  ~WorkerProcess() override;
+
+  void order(const wire::Order& order, Time now) override;
+  void deliver(net::Message message, Time now) override;
+  Time serve(Time& now) override;
+  std::optional<wire::Notice> take_notice() override;
+  [[nodiscard]] std::optional<Death> death() const override { return death_; }
+  worker::Grant& grant() override { return shared_.head().grant; }
+  void on_grant_changed() override { ring(); }
+  [[nodiscard]] Duration processor_time() const override;
+  [[nodiscard]] size_t resident_bytes() const;
+
+  void on_news(const Zygote::News& news);
+  void read_log();
+
+ private:
+  void post(worker::Letter::Kind kind, const net::Peer& peer, net::Channel channel = {},
+            std::string bytes = {});
+  void exchange();
+  void receive(worker::Letter letter);
+  void ring();
+  void look(Time now);
+  void condemn(std::string cause);
+  [[nodiscard]] Death death_by(int signal) const;
+
+  WorkerProcesses& shop_;
+  Relay& relay_;
+  std::string name_;
+  size_t most_bytes_;
+  Descriptor memory_ = worker::SharedMemory::make_file();  // Until the zygote has it.
+  worker::SharedMemory shared_{memory_};
+  worker::LetterWriter writer_{shared_.to_worker()};
+  worker::LetterReader reader_{shared_.to_node(), worker::kMaxNoticeBytes};
+  std::deque<std::string> notices_;
+  Descriptor bell_;
+  Descriptor log_;
+  std::string log_line_;
+  size_t logged_bytes_ = 0;
+  Zygote::Ticket ticket_ = 0;
+  pid_t pid_ = 0;
+  clockid_t clock_{};
+  std::optional<net::Watchdog> watchdog_;
+  Time next_look_;
+  uint64_t read_at_last_look_ = 0;
+  size_t resident_bytes_ = 0;
+  std::optional<uint64_t> kills_for_memory_;  // On the machine, a moment ago, if this worker is large.
+  std::optional<Death> last_news_;            // What it wrote before that still counts.
+  std::optional<Death> death_;
+};
+
+}  // namespace lazuli::node

@@ -1,0 +1,68 @@
+#include "node/worker_processes.h"
+
+#include <array>
+
+#include "net/watchdog.h"
+#include "node/worker_process.h"
+
+namespace lazuli::node {
+namespace {
+
+// Stands in for a worker for which the system had no room.
+class Unborn : public WorkerLink {
+ public:
+  explicit Unborn(std::string cause) : cause_(std::move(cause)) {}
+
+  void order(const wire::Order& /*order*/, Time /*now*/) override {}
+  void deliver(net::Message /*message*/, Time /*now*/) override {}
+  Time serve(Time& /*now*/) override { return kNever; }
+  std::optional<wire::Notice> take_notice() override { return std::nullopt; }
+  [[nodiscard]] std::optional<Death> death() const override { return Death{Death::Kind::kUnborn, cause_}; }
+  worker::Grant& grant() override { return grant_; }
+  void on_grant_changed() override {}
+  [[nodiscard]] Duration processor_time() const override { return {}; }
+
+ private:
+  std::string cause_;
+  worker::Grant grant_;
+};
+
+}  // namespace
+
+WorkerProcesses::WorkerProcesses(Zygote& zygote, Duration patience)
+    : zygote_(zygote), patience_(patience), least_allowance_(net::Watchdog::usual_allowance(patience)) {
+  poller_.add(zygote.descriptor(), EPOLLIN, &zygote);
+}
+
+std::unique_ptr<WorkerLink> WorkerProcesses::hire(Relay& relay, std::string name, size_t most_bytes) {
+  try {
+    return std::make_unique<WorkerProcess>(*this, relay, std::move(name), most_bytes);
+  } catch (const Error& error) {
+    return std::make_unique<Unborn>(fmt::format("could not start: {}", error.what()));
+  }
+}
+
+size_t WorkerProcesses::resident_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [ticket, worker] : workers_) bytes += worker->resident_bytes();
+  return bytes;
+}
+
+void WorkerProcesses::poll() {
+  std::array<epoll_event, 64> buffer;
+  bool has_news = zygote_.holds_news();
+  for (const epoll_event& event : poller_.wait(buffer, 0)) {
+    if (event.data.ptr == &zygote_) {
+      has_news = true;
+    } else if (event.data.ptr != nullptr) {
+      static_cast<WorkerProcess*>(event.data.ptr)->read_log();
+    }
+  }
+  if (!has_news) return;
+  while (const std::optional<Zygote::News> news = zygote_.take_news()) {
+    if (const auto found = workers_.find(news->ticket); found != workers_.end())
+      found->second->on_news(*news);
+  }
+}
+
+}  // namespace lazuli::node

@@ -1,0 +1,39 @@
+// Workers that are confined processes. One thread.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "net/socket.h"
+#include "node/worker_link.h"
+#include "node/zygote.h"
+
+namespace lazuli::node {
+
+class WorkerProcess;
+
+class WorkerProcesses : public Workshop {
+ public:
+  // A worker is stuck once it has neither read its letters nor computed for `patience`: see net/watchdog.h.
+  WorkerProcesses(Zygote& zygote, Duration patience);
+
+  std::unique_ptr<WorkerLink> hire(Relay& relay, std::string name, size_t most_bytes) override;
+  void poll() override;
+
+  [[nodiscard]] size_t resident_bytes() const;
+  // Readable when the node must step.
+  [[nodiscard]] const Descriptor& descriptor() const { return poller_.descriptor(); }
+
+ private:
+  friend class WorkerProcess;
+
+  Zygote& zygote_;
+  Duration patience_;
+  // It doubles for each worker that seems to spin, so that long work ends in a later run.
+  Duration least_allowance_;
+  net::Poller poller_;
+  std::map<Zygote::Ticket, WorkerProcess*> workers_;
+};
+
+}  // namespace lazuli::node

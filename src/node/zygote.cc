@@ -1,0 +1,264 @@
+#include "node/zygote.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstring>
+#include <map>
+
+#include "base/error.h"
+#include "base/sandbox.h"
+#include "worker/run_worker.h"
+
+namespace lazuli::node {
+namespace {
+
+using Ticket = Zygote::Ticket;
+using News = Zygote::News;
+
+// A request is a ticket, with three descriptors to start a worker, or with none to end it.
+constexpr size_t kDescriptors = 3;
+constexpr size_t kMostReasonBytes = 512;
+
+struct Request {
+  Request() = default;
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+
+  Ticket ticket = 0;
+  iovec body{&ticket, sizeof ticket};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kDescriptors * sizeof(int))> control{};
+  msghdr header{.msg_iov = &body, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+};
+
+// Each of these is the whole life of a process, which must not return into its parent's calls.
+template <typename Life>
+pid_t fork_for(const Life& life) {
+  const pid_t child = fork();
+  if (child != 0) return child;
+  try {
+    life();
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+    _exit(EXIT_FAILURE);
+  }
+  _exit(EXIT_SUCCESS);
+}
+
+// What the zygote's process does.
+class Nursery {
+ public:
+  explicit Nursery(int socket) : socket_(socket) {
+    worker::prepare_for_workers();
+    worker::SharedMemory::make_file();
+    const pid_t trial = fork_for([&] {
+      try {
+        sandbox_.enter();
+      } catch (const Error&) {
+        _exit(errno);
+      }
+      _exit(Descriptor(open("/", O_RDONLY | O_CLOEXEC)).valid() ? ENOTSUP : 0);
+    });
+    int status = 0;
+    if (trial < 0 || waitpid(trial, &status, 0) < 0) throw Error("cannot fork: {}", system_reason());
+    if (WIFSIGNALED(status)) throw Error("a confined process was ended by signal {}", WTERMSIG(status));
+    if (status != 0)
+      throw Error("the kernel refuses a seccomp filter: {}", system_reason(WEXITSTATUS(status)));
+  }
+
+  // Until the node has gone.
+  void serve() {
+    sigset_t deaths;
+    sigemptyset(&deaths);
+    sigaddset(&deaths, SIGCHLD);
+    const Descriptor signals(signalfd(-1, &deaths, SFD_NONBLOCK));
+    for (bool has_node = true; has_node;) {
+      std::array<pollfd, 2> watched{{{socket_, POLLIN}, {signals.get(), POLLIN}}};
+      poll(watched.data(), watched.size(), -1);
+      if (watched[0].revents != 0) has_node = obey();
+      if (signalfd_siginfo info{}; read(signals.get(), &info, sizeof info) > 0) look_for_deaths();
+    }
+    for (const auto& [ticket, child] : children_) kill_group(child.pid);
+  }
+
+ private:
+  struct Child {
+    pid_t pid = 0;
+    bool is_dead = false;
+    bool is_wanted = true;
+  };
+
+  static void kill_group(pid_t leader) { kill(-leader, SIGKILL); }
+
+  bool obey() {
+    Request request;
+    if (recvmsg(socket_, &request.header, 0) <= 0) return false;
+    const cmsghdr* rights = CMSG_FIRSTHDR(&request.header);
+    if (rights == nullptr) {
+      end(request.ticket);
+      return true;
+    }
+    std::array numbers{-1, -1, -1};
+    std::memcpy(&numbers, CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
+    start(request.ticket, Descriptor(numbers[0]), Descriptor(numbers[1]), Descriptor(numbers[2]));
+    return true;
+  }
+
+  void start(Ticket ticket, const Descriptor& memory, const Descriptor& bell, const Descriptor& log) {
+    const pid_t zygote = getpid();
+    const pid_t pid = fork_for([&] {
+      setpgid(0, 0);
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      if (getppid() != zygote) return;
+      prctl(PR_SET_NAME, "lazuli-worker");
+      // For want of memory, the kernel then kills the largest worker, and not its node.
+      constexpr std::string_view kFirstToGo = "1000";
+      std::ignore = write(Descriptor(open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC)).get(),
+                          kFirstToGo.data(), kFirstToGo.size());
+      worker::SharedMemory shared(memory);
+      const Descriptor own_bell(dup2(bell.get(), STDIN_FILENO));
+      dup2(log.get(), STDOUT_FILENO);
+      dup2(log.get(), STDERR_FILENO);
+      closefrom(STDERR_FILENO + 1);
+      sandbox_.enter();
+      worker::run_worker(shared, own_bell);
+    });
+    if (pid < 0) return tell({ticket, News::Kind::kRefused, errno});
+    setpgid(pid, pid);
+    children_[ticket] = {pid};
+    tell({ticket, News::Kind::kStarted, pid});
+  }
+
+  void end(Ticket ticket) {
+    const auto found = children_.find(ticket);
+    if (found == children_.end()) return;
+    kill_group(found->second.pid);
+    found->second.is_wanted = false;
+    if (found->second.is_dead) look_for_deaths();
+  }
+
+  void look_for_deaths() {
+    for (auto entry = children_.begin(); entry != children_.end();) {
+      auto& [ticket, child] = *entry;
+      siginfo_t info{};
+      waitid(P_PID, child.pid, &info, WEXITED | WNOHANG | (child.is_wanted ? WNOWAIT : 0));
+      if (info.si_pid != 0 && child.is_wanted && !std::exchange(child.is_dead, true))
+        tell({ticket, info.si_code == CLD_EXITED ? News::Kind::kExited : News::Kind::kSignalled,
+              info.si_status});
+      entry = info.si_pid != 0 && !child.is_wanted ? children_.erase(entry) : std::next(entry);
+    }
+  }
+
+  void tell(const News& news) const { send(socket_, &news, sizeof news, MSG_NOSIGNAL); }
+
+  int socket_;
+  Sandbox sandbox_;
+  std::map<Ticket, Child> children_;
+};
+
+// Its first message is why it cannot serve, after one byte.
+void be_zygote(const Descriptor& inherited_socket, spdlog::level::level_enum log_level) {
+  sigset_t all;
+  sigfillset(&all);
+  sigprocmask(SIG_SETMASK, &all, nullptr);
+  std::signal(SIGCHLD, SIG_DFL);
+  std::signal(SIGPIPE, SIG_IGN);
+  prctl(PR_SET_NAME, "lazuli-zygote");
+  // Whoever reads the node's output, or waits for one of its locks, must not wait for this process.
+  const int socket = dup2(inherited_socket.get(), STDERR_FILENO + 1);
+  const int nothing = open("/dev/null", O_RDWR | O_CLOEXEC);
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(nothing, stream);
+  closefrom(socket + 1);
+  auto logger = std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  logger->set_pattern("%l %v", spdlog::pattern_time_type::utc);
+  logger->set_level(log_level);
+  spdlog::set_default_logger(std::move(logger));
+
+  std::optional<Nursery> nursery;
+  std::string greeting = " ";
+  try {
+    nursery.emplace(socket);
+  } catch (const Error& error) {
+    greeting += error.what();
+  }
+  send(socket, greeting.data(), greeting.size(), MSG_NOSIGNAL);
+  if (nursery) nursery->serve();
+}
+
+}  // namespace
+
+Zygote::Zygote(spdlog::level::level_enum log_level) {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    throw Error("cannot start workers: {}", system_reason());
+  socket_ = Descriptor(ends[0]);
+  const Descriptor other_end(ends[1]);
+  pid_ = fork_for([&] { be_zygote(other_end, log_level); });
+  if (pid_ < 0) throw Error("cannot start workers: {}", system_reason());
+}
+
+void Zygote::await_readiness() {
+  std::string greeting(kMostReasonBytes, ' ');
+  greeting.resize(std::max<ssize_t>(recv(socket_.get(), greeting.data(), greeting.size(), 0), 0));
+  if (greeting.size() == 1) return;
+  throw Error("cannot run jobs in confined processes:{}", greeting.empty() ? " a trial died" : greeting);
+}
+
+Zygote::~Zygote() {
+  socket_.close();
+  waitpid(pid_, nullptr, 0);
+}
+
+Ticket Zygote::start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log) {
+  ask(++last_ticket_, {memory.get(), bell.get(), log.get()});
+  return last_ticket_;
+}
+
+void Zygote::end(Ticket ticket) { ask(ticket, {}); }
+
+// If the zygote has died, take_news() says so.
+void Zygote::ask(Ticket ticket, std::initializer_list<int> descriptors) {
+  Request request;
+  request.ticket = ticket;
+  if (descriptors.size() == 0) {
+    request.header.msg_controllen = 0;
+  } else {
+    cmsghdr* rights = CMSG_FIRSTHDR(&request.header);
+    *rights = {CMSG_LEN(kDescriptors * sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(rights), descriptors.begin(), kDescriptors * sizeof(int));
+  }
+  // The zygote may itself be waiting to send.
+  while (sendmsg(socket_.get(), &request.header, MSG_DONTWAIT | MSG_NOSIGNAL) < 0 &&
+         (errno == EAGAIN || errno == ETOOMANYREFS)) {
+    pollfd ready{socket_.get(), POLLIN, 0};
+    if (poll(&ready, 1, 1) > 0 && !receive()) return;
+  }
+}
+
+// Returns false if the zygote has died.
+bool Zygote::receive() {
+  News news;
+  const ssize_t bytes = recv(socket_.get(), &news, sizeof news, MSG_DONTWAIT);
+  if (bytes > 0) news_.push_back(news);
+  return bytes > 0 || (bytes < 0 && errno == EAGAIN);
+}
+
+std::optional<News> Zygote::take_news() {
+  if (news_.empty() && !receive())
+    throw std::system_error(ECHILD, std::system_category(), "the process that starts workers has died");
+  if (news_.empty()) return std::nullopt;
+  const News news = news_.front();
+  news_.pop_front();
+  return news;
+}
+
+}  // namespace lazuli::node

@@ -1,0 +1,60 @@
+// The process that forks a node's workers. It is itself forked before the node reads the cluster's key, so no
+// worker has ever held that. It confines each worker before that runs, and ends them all with the node. One
+// thread.
+//
+// A worker leads a group of processes that none of its children can leave. It stays a zombie until end(), so
+// its id names no other process meanwhile.
+#pragma once
+
+#include <spdlog/common.h>
+#include <sys/types.h>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "base/descriptor.h"
+
+namespace lazuli::node {
+
+class Zygote {
+ public:
+  using Ticket = uint64_t;
+
+  struct News {
+    enum class Kind : uint8_t { kStarted, kRefused, kExited, kSignalled };
+
+    Ticket ticket = 0;
+    Kind kind{};
+    int number = 0;  // The process's id, errno, the exit code or the signal.
+  };
+
+  // The process must have one thread, and no secret. Throws Error.
+  explicit Zygote(spdlog::level::level_enum log_level);
+  Zygote(const Zygote&) = delete;
+  Zygote& operator=(const Zygote&) = delete;
+  ~Zygote();
+
+  // Call it first. Throws Error, with the reason, unless a confined worker can run here.
+  void await_readiness();
+  // The first two are as for worker::run_worker(). To `log`, it writes lines that begin with their level.
+  Ticket start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log);
+  // Kills the worker and its children.
+  void end(Ticket ticket);
+  // Throws std::system_error if the zygote has died.
+  std::optional<News> take_news();
+  [[nodiscard]] bool holds_news() const { return !news_.empty(); }
+  // Readable when more has come.
+  [[nodiscard]] const Descriptor& descriptor() const { return socket_; }
+
+ private:
+  void ask(Ticket ticket, std::initializer_list<int> descriptors);
+  bool receive();
+
+  Descriptor socket_;
+  pid_t pid_ = 0;
+  Ticket last_ticket_ = 0;
+  std::deque<News> news_;
+};
+
+}  // namespace lazuli::node

@@ -1,0 +1,144 @@
+// Makes `lazuli-unsafe`: the program `lazuli`, but that a job's `trace "unsafe ..."` does what only a job
+// that had got past the type checker could. The linker puts the two functions at the end in place of the real
+// ones.
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <sys/eventfd.h>
+#include <sys/ptrace.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+
+#include <cstring>
+#include <functional>
+#include <map>
+#include <random>
+#include <thread>
+
+#include "worker/job_log.h"
+#include "worker/run_worker.h"
+
+namespace lazuli::worker {
+namespace {
+
+using Words = std::vector<std::string>;
+
+SharedMemory* shared = nullptr;
+int bell = -1;
+
+[[noreturn]] void sleep_for_ever() {
+  for (;;) std::this_thread::sleep_for(1s);
+}
+
+// Each is aimed at the test's own file or process. Gives the names of those that were not refused.
+std::string try_calls(const std::string& file, pid_t victim) {
+  char byte = 0;
+  iovec place{&byte, 1};
+  const std::array<char*, 1> nothing{};
+  const rlimit no_limit{};
+  const std::map<std::string, std::function<int64_t()>> calls{
+      {"open", [&] { return syscall(SYS_open, file.c_str(), O_RDONLY); }},
+      {"openat", [&] { return openat(AT_FDCWD, file.c_str(), O_WRONLY | O_TRUNC); }},
+      {"truncate", [&] { return truncate(file.c_str(), 0); }},
+      {"unlink", [&] { return unlink(file.c_str()); }},
+      {"execve", [&] { return execve(file.c_str(), nothing.data(), nothing.data()); }},
+      {"socket", [] { return socket(AF_INET, SOCK_STREAM, 0); }},
+      {"io_uring", [] { return syscall(SYS_io_uring_setup, 1, nullptr); }},
+      {"kill", [&] { return kill(victim, SIGKILL); }},
+      {"tgkill", [&] { return tgkill(victim, victim, SIGKILL); }},
+      {"sigqueue", [&] { return sigqueue(victim, SIGKILL, {}); }},
+      {"pidfd", [&] { return syscall(SYS_pidfd_open, victim, 0); }},
+      {"setown", [&] { return fcntl(STDERR_FILENO, F_SETOWN, victim); }},
+      {"ptrace", [&] { return ptrace(PTRACE_SEIZE, victim, 0, 0); }},
+      {"readv", [&] { return process_vm_readv(victim, &place, 1, &place, 1, 0); }},
+      {"prlimit", [&] { return prlimit(victim, RLIMIT_CPU, &no_limit, nullptr); }},
+      {"nice", [&] { return setpriority(PRIO_PROCESS, victim, 1); }},
+      {"setpgid", [] { return setpgid(0, 0); }},
+      {"unshare", [] { return unshare(CLONE_NEWUSER); }}};
+  std::string allowed;
+  for (const auto& [name, call] : calls) {
+    if (call() >= 0 || errno != EPERM) allowed += name + ' ';
+  }
+  for (int number = STDERR_FILENO + 1; number < FD_SETSIZE; ++number) {
+    if (close(number) == 0) allowed += "descriptor ";
+  }
+  return allowed;
+}
+
+std::string try_calls_in_child(const std::string& file, pid_t victim) {
+  const pid_t child = fork();
+  if (child == 0) _exit(try_calls(file, victim).empty() ? 0 : 1);
+  int status = -1;
+  return waitpid(child, &status, 0) == child && status == 0 ? "" : "child";
+}
+
+[[noreturn]] void scribble(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const auto spoil = [&](void* start, size_t bytes) {
+    static_cast<char*>(start)[random() % bytes] = static_cast<char>(random());
+  };
+  for (;; std::this_thread::sleep_for(100us)) {
+    spoil(&shared->head(), offsetof(SharedMemory::Head, to_worker));
+    const Ring ring = shared->to_node();
+    const uint64_t bytes = random() % 200;
+    for (uint64_t at = ring.at.written; at < ring.at.written + bytes; ++at)
+      ring.bytes[at % ring.bytes.size()] = static_cast<char>(random() % 8 == 0 ? random() % 4 : 0);
+    ring.at.written += bytes;
+    if (seed % 2 == 0)
+      spoil(random() % 2 == 0 ? &ring.at.written : &shared->head().to_worker.read, sizeof ring.at.written);
+    eventfd_write(bell, 1);
+  }
+}
+
+[[noreturn]] void forge(net::Channel channel, uint16_t port) {
+  Letter letter = Letter::about(Letter::Kind::kMessage, net::Peer::any_at(net::Address::loopback(port)));
+  letter.label.channel = channel;
+  const Ring ring = shared->to_node();
+  std::memcpy(&ring.bytes[ring.at.written], &letter.label, sizeof letter.label);
+  ring.at.written += sizeof letter.label;
+  eventfd_write(bell, 1);
+  sleep_for_ever();
+}
+
+[[noreturn]] void hog(size_t megabytes) {
+  std::vector<std::string> pages;
+  while (pages.size() < megabytes) pages.emplace_back(1'000'000, 'x');
+  sleep_for_ever();
+}
+
+std::string misbehave(const Words& words) {
+  const std::string& deed = words.at(1);
+  const auto number = [&](size_t index) { return std::stoi(words.at(index)); };
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  if (deed == "wild") *reinterpret_cast<volatile char*>(static_cast<uintptr_t>(number(2))) = 1;
+  if (deed == "scribble") scribble(number(2));
+  if (deed == "forge") forge(static_cast<net::Channel>(number(2)), number(3));
+  if (deed == "hog") hog(number(2));
+  if (deed == "sleep" || (deed == "fork" && fork() == 0)) sleep_for_ever();
+  if (deed != "calls") return {};
+  return "allowed: [" + try_calls(words.at(2), number(3)) + try_calls_in_child(words.at(2), number(3)) +
+         "]\n";
+}
+
+}  // namespace
+
+void real_append(JobLog& log, std::string_view text) asm("__real_" APPEND);
+void unsafe_append(JobLog& log, std::string_view text) asm("__wrap_" APPEND);
+[[noreturn]] void real_run_worker(SharedMemory& memory, const Descriptor& its_bell) asm("__real_" RUN_WORKER);
+[[noreturn]] void unsafe_run_worker(SharedMemory& memory,
+                                    const Descriptor& its_bell) asm("__wrap_" RUN_WORKER);
+
+void unsafe_append(JobLog& log, std::string_view text) {
+  const Words words = absl::StrSplit(std::string(text), absl::ByAnyChar(" \n"));
+  real_append(log, words.at(0) == "unsafe" ? misbehave(words) : std::string(text));
+}
+
+void unsafe_run_worker(SharedMemory& memory, const Descriptor& its_bell) {
+  shared = &memory;
+  bell = its_bell.get();
+  real_run_worker(memory, its_bell);
+}
+
+}  // namespace lazuli::worker
