@@ -239,7 +239,8 @@ void RootJob::on_ending(const Ending& ending, Time now) {
 
 void RootJob::on_death(const Death& death, Time now) {
   // What other jobs have taken of the node comes back in time.
-  if (death.kind == Death::Kind::kUnborn && context().blocks.open_runs() == 1) obstacle_ = "its worker " + death.cause;
+  if (death.kind == Death::Kind::kUnborn && context().blocks.open_runs() == 1)
+    obstacle_ = "its worker " + death.cause;
   if (death.kind == Death::Kind::kCrashed) {
     store::Crash crash;
     crash.set_job(spec().job());

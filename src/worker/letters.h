@@ -87,8 +87,7 @@ class LetterWriter {
 
 class LetterReader {
  public:
-  LetterReader(Ring ring, size_t most_control_bytes)
-      : ring_(ring), most_control_bytes_(most_control_bytes) {}
+  LetterReader(Ring ring, size_t most_control_bytes) : ring_(ring), most_control_bytes_(most_control_bytes) {}
 
   // take() gives only what is there now, so that a busy writer cannot hold up the reader. Throws Error.
   void look();

@@ -36,7 +36,11 @@ void let_signals_interrupt() {
 
 class Loop : private Seam, private Cores::Host {
  public:
-  Loop(SharedMemory& shared, const Descriptor& bell) : shared_(shared.head()), bell_(bell), reader_(shared.to_worker(), SIZE_MAX), writer_(shared.to_node()) {}
+  Loop(SharedMemory& shared, const Descriptor& bell)
+      : shared_(shared.head()),
+        bell_(bell),
+        reader_(shared.to_worker(), SIZE_MAX),
+        writer_(shared.to_node()) {}
 
   [[noreturn]] void run() {
     for (;;) {

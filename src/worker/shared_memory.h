@@ -63,7 +63,9 @@ class SharedMemory {
   ~SharedMemory();
 
   [[nodiscard]] Head& head() const { return *reinterpret_cast<Head*>(bytes_.data()); }
-  [[nodiscard]] Ring to_worker() const { return {head().to_worker, bytes_.subspan(sizeof(Head), ring_bytes())}; }
+  [[nodiscard]] Ring to_worker() const {
+    return {head().to_worker, bytes_.subspan(sizeof(Head), ring_bytes())};
+  }
   [[nodiscard]] Ring to_node() const { return {head().to_node, bytes_.last(ring_bytes())}; }
 
  private:

@@ -99,7 +99,6 @@ void Worker::break_off(const std::exception& error) {
   tell_count(/*wants_timelines=*/true, /*is_last=*/true);
 }
 
-
 void Worker::on_order(const wire::Order& order, Time now) {
   if (is_stopped_) return;
   switch (order.body_case()) {

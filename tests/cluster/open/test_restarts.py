@@ -1,6 +1,7 @@
 """A healthy job is neither restarted nor failed by what happens around it, and one that cannot run fails once."""
 
 import json
+import os
 import re
 import resource
 import shutil

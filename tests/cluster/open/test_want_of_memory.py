@@ -1,8 +1,5 @@
 """A job fails for memory only if what it really needs is over its limit, or fits no node."""
 
-import re
-from pathlib import Path
-
 import pytest
 from harness import Lazuli, wait_for
 from known_bugs import known_bug
@@ -155,15 +152,15 @@ def test_k25_a_node_stays_within_its_limit(make_cluster):
 
 @known_bug("K25", "the packets of a deposit are not counted, and leave only a few MiB to spare", sometimes=True)
 def test_k25_a_node_that_deposits_stays_near_its_limit(make_cluster):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=128M")
+    cluster = make_cluster(2, "--threads=1", "--node-memory=128M", "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 7_000_000)
-    assert max(peak_bytes(cluster, "node0"), peak_bytes(cluster, "node1")) <= (128 + 64) << 20
+    assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (128 + 64) << 20
 
 
 def test_k25_a_deposit_makes_no_second_copy_of_the_heap(make_cluster):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=256M")
+    cluster = make_cluster(2, "--threads=1", "--node-memory=256M", "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 14_000_000)
-    assert max(peak_bytes(cluster, "node0"), peak_bytes(cluster, "node1")) <= (256 + 128) << 20
+    assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (256 + 128) << 20
 
 
 @pytest.mark.parametrize("passes", [1, 20])
