@@ -1,0 +1,85 @@
+#!/usr/bin/env python3
+"""What it costs that jobs run in processes of their own: a trivial job, a fetch's round trip, and bulk data."""
+
+import argparse
+import json
+import os
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+USERS_LINK = ["--link-round-trip=0.3", "--link-rate=1250"]
+Command = Callable[..., str]
+
+
+@contextmanager
+def cluster(lazuli: Path, options: list[str], **environment: str) -> Iterator[Command]:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        def command(*words: object) -> str:
+            return subprocess.run([str(lazuli), *map(str, words)], check=True, text=True, capture_output=True,
+                                  stdin=subprocess.DEVNULL,
+                                  env=os.environ | environment | {"LAZULI_CLUSTER": f"{folder}/cluster"}).stdout
+        try:
+            command("cluster", "up", f"{folder}/cluster", "--node-memory=2G", *options)
+            yield command
+        finally:
+            command("cluster", "down", f"{folder}/cluster")
+
+
+def trivial_ms(lazuli: Path) -> float:
+    with cluster(lazuli, ["--nodes=1", "--threads=4"]) as command, tempfile.NamedTemporaryFile(suffix=".hs") as source:
+        Path(source.name).write_text("main = print 42\n")
+        times = []
+        for _ in range(60):
+            start = time.monotonic()
+            assert command("run", source.name) == "42\n"
+            times.append(time.monotonic() - start)
+        return 1e3 * statistics.median(times)
+
+
+def read_from_busy_root(command: Command, kind: str, size: int) -> dict[str, float]:
+    job = command("submit", "--time-limit=20", HERE / "workers/Reader.hs", "--", kind, size).strip()
+    while "read" not in command("log", job):
+        assert json.loads(command("status", "--json", job))["state"] != "failed"
+        time.sleep(0.3)
+    stats: dict[str, float] = json.loads(command("status", "--json", job))["stats"]
+    command("cancel", job)
+    return stats
+
+
+def round_trip_us(lazuli: Path, options: list[str]) -> float:
+    with cluster(lazuli, ["--nodes=2", *options], LAZULI_PACKET_BYTES="64") as command:
+        stats = read_from_busy_root(command, "list", 150_000)
+        return 1e6 * stats["waiting_for_data_seconds"] / stats["fetch_round_trips"]
+
+
+def bulk_mb_s(lazuli: Path) -> float:
+    with cluster(lazuli, ["--nodes=2"]) as command:
+        stats = read_from_busy_root(command, "arrays", 400)
+        return stats["graph_bytes_sent"] / 1e6 / (stats["waiting_for_data_seconds"] + stats["max_pause_seconds"])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--lazuli", type=Path, action="append", help="may be given twice, to compare")
+    parser.add_argument("--runs", type=int, default=3)
+    arguments = parser.parse_args()
+    measures: dict[str, Callable[[Path], float]] = {
+        "trivial job, ms": trivial_ms,
+        "round trip on loopback, us": lambda lazuli: round_trip_us(lazuli, []),
+        "round trip at 0.3 ms, us": lambda lazuli: round_trip_us(lazuli, USERS_LINK),
+        "bulk, MB/s": bulk_mb_s}
+    programs = arguments.lazuli or [HERE.parent / "build/bin/lazuli"]
+    for name, measure in measures.items():
+        runs = [[measure(lazuli) for lazuli in programs] for _ in range(arguments.runs)]
+        print(f"{name:28}", " | ".join(" ".join(f"{one:6.1f}" for one in sorted(column)) for column in zip(*runs)),
+              flush=True)
+
+
+if __name__ == "__main__":
+    main()
