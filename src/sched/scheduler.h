@@ -133,6 +133,7 @@ class Scheduler {
   void set_full(bool is_full) { is_full_ = is_full; }
   // Before any task has run. Every spark is then dropped as soon as it is made.
   void drop_sparks() { drops_sparks_ = true; }
+  [[nodiscard]] bool drops_sparks() const { return drops_sparks_; }
   // From now on every new spark is offered to Listener::recall.
   void set_recovering() { is_recovering_ = true; }
   // The root does not wait for a recalled spark, so it would enter the next before that had been seen and

@@ -66,8 +66,9 @@ Mailbox::Pieces Mailbox::find(const Claim& claim) {
   return tray->complete;
 }
 
-size_t Mailbox::count(const Claim& claim) {
+std::optional<size_t> Mailbox::count(const Claim& claim) {
   const std::scoped_lock lock(mutex_);
+  if (std::ranges::count(closed_, claim.exchange) > 0) return std::nullopt;
   const Tray* tray = fullest_tray(claim);
   return tray == nullptr ? 0 : tray->size();
 }

@@ -16,6 +16,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "table/entries.h"
@@ -56,8 +57,8 @@ class Mailbox {
   void receive(Letter letter);
   // In the order of their origins, or null unless all are here. They may have entries beyond the claim.
   Pieces find(const Claim& claim);
-  // How many are here.
-  size_t count(const Claim& claim);
+  // How many are here, or nothing if the rest will not be kept.
+  std::optional<size_t> count(const Claim& claim);
   // Later pieces of it are dropped too.
   void close(uint64_t exchange);
   void clear();

@@ -148,7 +148,10 @@ Value Service::collect(Value label) {
     return make_constructor(heap_, Header::make(Kind::Constructor, 0, 2), {Value::small_word(next), block});
   };
   const Mailbox::Pieces all = mailbox_.find(claim);
-  if (!all) return answer(-1, refuse(heap_, Refusal::kNotHere));
+  if (!all) {
+    ++misses_;
+    return answer(-1, refuse(heap_, Refusal::kNotHere));
+  }
   Views pieces;
   size_t next = words[3];
   for (size_t weight = 0; next < all->size(); ++next) {

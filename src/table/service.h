@@ -29,6 +29,8 @@ class Service {
   // Not while any task runs. Without one, all shards are here.
   void set_courier(Courier* courier) { courier_ = courier; }
   Mailbox& mailbox() { return mailbox_; }
+  // How many targets have had to take their pieces from the sources' thunks.
+  [[nodiscard]] uint64_t misses() const { return misses_; }
 
  private:
   Value post(Value entries, Value label);
@@ -38,6 +40,7 @@ class Service {
   Mailbox mailbox_;
   Courier* courier_ = nullptr;
   std::atomic<uint64_t> next_exchange_;
+  std::atomic<uint64_t> misses_ = 0;
 };
 
 }  // namespace lazuli::table

@@ -94,6 +94,7 @@ void Evaluation::set_roster(const sched::Roster& roster, const std::optional<net
   nodes_ = roster.peers().size();
   guard_.set_roster(roster, context_.node.self(), context_.settings.machine_cores);
   stealing_.set_roster(roster, first_victim);
+  courier_.set_roster(roster);
   crowding_.set_roster(roster, context_.node.self(), context_.settings.machine_cores);
   if (roster.has_absent()) keeper_.on_loss();
   const size_t above = roster.place_of(context_.node.self()).value_or(0);

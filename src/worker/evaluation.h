@@ -23,6 +23,7 @@
 #include "sched/memory_guard.h"
 #include "sched/root_keeper.h"
 #include "sched/scheduler.h"
+#include "sched/shard_courier.h"
 #include "sched/stealing.h"
 #include "sched/top_sparks.h"
 #include "worker/context.h"
@@ -39,6 +40,7 @@ class Evaluation : public Work,
                    private graph::Host,
                    private sched::Scheduler::Listener,
                    private sched::Bundles::Host,
+                   private sched::ShardLinks,
                    private sched::Stealing::Host {
  public:
   // Throws Error if the blocks are not a whole program, or if there is no room for a heap.
@@ -150,6 +152,8 @@ class Evaluation : public Work,
   void on_work() override { context_.crew.on_work(); }
 
   void send_steal(const net::Peer& to, std::string bytes) override;
+  void send_about_shards(const net::Peer& to, std::string bytes, net::Priority priority) override;
+  void wake_loop() override { context_.node.wake(); }
 
   void end(Ending ending);
 
@@ -163,6 +167,7 @@ class Evaluation : public Work,
   // evaluation_loop.cc
   // When the evaluators should next be stopped.
   [[nodiscard]] Time due() const;
+  void on_shard_message(const net::Message& message, Time now);
   void on_bulk(const net::Message& message, Time now);
   bool stream(Time& now);
   void attend(Time& now);
@@ -215,6 +220,7 @@ class Evaluation : public Work,
   sched::Pace pace_;
   sched::RootKeeper root_keeper_;
   sched::TopSparks top_sparks_;
+  sched::ShardCourier courier_{machine_, scheduler_, global_heap_, *this, context_.clock, context_.node.self(), context_.settings.has_peers};
   bool is_root_;
   Pauses pauses_{machine_.heap(), context_.clock};
 };

@@ -58,10 +58,21 @@ void Evaluation::on_bulk(const net::Message& message, Time now) {
   timeline_.add(Activity::kCommunicating, now, context_.clock.read(now));
 }
 
+void Evaluation::on_shard_message(const net::Message& message, Time now) {
+  if (sched::ShardCourier::needs_pause(message.bytes)) {
+    next_graph_step_ = std::min(next_graph_step_, now + kWriteBackDelay);
+    return perform(Activity::kCommunicating, now, [&] { courier_.on_message(message.from, message.bytes, now_); });
+  }
+  if (!ending_) courier_.on_message(message.from, message.bytes, now);
+  timeline_.add(Activity::kCommunicating, now, context_.clock.read(now));
+}
+
 void Evaluation::on_message(const net::Message& message, Time now) {
   now = context_.clock.read(now);
   if (message.channel == net::Channel::kGraph && graph::GlobalHeap::is_bulk(message.bytes))
     return on_bulk(message, now);
+  if (message.channel == net::Channel::kSched && sched::ShardCourier::is_message(message.bytes))
+    return on_shard_message(message, now);
   perform(Activity::kCommunicating, now, [&] {
     if (message.channel != net::Channel::kGraph) {
       next_graph_step_ = std::min(next_graph_step_, now_ + kWriteBackDelay);
@@ -85,11 +96,13 @@ void Evaluation::on_peer_lost(const net::Peer& peer, Time now) {
     next_graph_step_ = kAtOnce;
     if (contacts_.contains(peer)) keeper_.on_loss();
     stealing_.on_peer_lost(peer);
+    courier_.on_peer_lost(peer, now_);
     global_heap_.on_peer_lost(peer);
   });
 }
 
 Time Evaluation::serve(Time& now) {
+  if (!ending_) courier_.send_letters(now);
   if (!ending_ && (pauses_.is_under_way() || now >= due())) {
     pauses_.begin(now);
     attend(now);
@@ -103,7 +116,7 @@ Time Evaluation::serve(Time& now) {
     is_stream_pressing_ = !is_stream_pressing_;
     if (!is_stream_pressing_) context_.crew.summon_all();
   }
-  return is_streaming_ ? now : due();
+  return is_streaming_ ? now : std::min(courier_.send_letters(now), due());
 }
 
 // The other evaluators run meanwhile. Returns whether there is more.
@@ -130,8 +143,9 @@ Time Evaluation::due() const {
   using Haste = Pauses::Haste;
   const uint8_t news = news_;
   if ((news & kAttention) != 0 || input_.has_arrivals() || next_graph_step_ == kAtOnce) return kAtOnce;
+  if (courier_.due() == kAtOnce) return kAtOnce;
   const Time routine = pauses_.earliest(Haste::kRoutine);
-  const Time timer = std::min(next_graph_step_, next_timer_);
+  const Time timer = std::min({next_graph_step_, next_timer_, courier_.due()});
   const Time next = std::min(scheduler_.are_peers_at_work() ? timer : std::max(timer, routine),
                              std::max(next_keeping_, routine));
   if ((news & kRan) == 0) return next;
@@ -153,6 +167,10 @@ void Evaluation::attend(Time& now) {
   if (now >= bundles_.due() || (bundles_.has_results() && scheduler_.next_work(now) > now))
     perform(Activity::kCommunicating, now, [&] { bundles_.answer(now_); });
   if (stealing_.has_waiters()) perform(Activity::kCommunicating, now, [&] { stealing_.serve_waiters(now_); });
+  if (now >= courier_.due()) {
+    perform(Activity::kCommunicating, now, [&] { courier_.step(now_); });
+    next_graph_step_ = kAtOnce;
+  }
   if (now >= next_graph_step_) {
     perform(Activity::kCommunicating, now, [&] {
       next_graph_step_ = global_heap_.step(now_);
@@ -172,7 +190,7 @@ void Evaluation::attend(Time& now) {
   next_keeping_ = keeping_due();
   used_bytes_ = guard_.used_bytes();
   has_waiters_ = stealing_.has_waiters();
-  has_spare_ = looks_for_spare_ && stealing_.has_spare(now);
+  has_spare_ = looks_for_spare_ && (courier_.wants_roster() || stealing_.has_spare(now));
   const bool may_run = !guard_.is_waiting();
   if (may_run != may_run_) {
     may_run_ = may_run;
@@ -220,6 +238,11 @@ void Evaluation::send_steal(const net::Peer& to, std::string bytes) {
   contacts_.try_emplace(to);
   const net::Channel channel = is_hint(bytes) ? net::Channel::kHints : net::Channel::kSched;
   context_.node.send(to, channel, std::move(bytes), net::Priority::kUrgent);
+}
+
+void Evaluation::send_about_shards(const net::Peer& to, std::string bytes, net::Priority priority) {
+  contacts_.try_emplace(to);
+  context_.node.send(to, net::Channel::kSched, std::move(bytes), priority);
 }
 
 void Evaluation::watch(const net::Peer& peer) {

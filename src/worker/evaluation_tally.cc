@@ -42,6 +42,10 @@ void Evaluation::count(wire::Tally& tally) {
   more("max_node_live_bytes", stats.peak_live_bytes());
   more("nodes_searching", machine_.board().has_been_used() ? 1 : 0);
   more("max_node_contacts", contacts_.size());
+  more("table_rounds", courier_.counters().rounds);
+  more("table_shards_lent", courier_.counters().shards_lent);
+  more("table_bytes_sent", courier_.bytes_sent());
+  more("table_mail_missed", machine_.tables().misses());
   more("steal_requests", stealing.requests);
   more("steals", stealing.grants);
   more("steals_of_earlier_work", stealing.earlier_grants);

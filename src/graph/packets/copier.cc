@@ -128,7 +128,7 @@ Copier::Stop Copier::run_stretch(Rules rules) {
       continue;
     }
     const Header header = value.header();
-    if (!from.object.is_evaluated() || !can_mark(value)) return stop(Stop::kDecision);
+    if (!from.object.is_evaluated() || !can_mark(value) || is_far(header)) return stop(Stop::kDecision);
     if (has_mark(header, Mark::Listed)) {
       pen.back(listing.repeat(value));
       walk.prefetch();

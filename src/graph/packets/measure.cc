@@ -18,6 +18,7 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
   };
   const auto is_left_out = [&](Value object) {
     if (is_leaf(object)) return false;
+    if (is_far(object.header())) return true;
     if (object.is_evaluated() && Origins::may_have(object.header())) {
       const Origin origin = tables_.regions.origins().find(object);
       bytes += origin ? kMentionBytes : 0;

@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "code/object.h"
 #include "code/snapshot.h"
+#include "table/far.h"
 
 namespace lazuli::graph {
 
@@ -84,10 +85,7 @@ inline uint64_t shape_code(uint32_t shape, bool is_narrow) {
 
 }  // namespace op
 
-// A box whose contents stay where they are until they are asked for, such as a shard of a table.
-constexpr bool is_far(Header header) {
-  return header.unmarked() == Header::make(Kind::Constructor, 0xffffff, 1);
-}
+using table::is_far;
 
 inline constexpr size_t kMaxLeafWords = 4;
 

@@ -1,0 +1,42 @@
+#include "policy/owners.h"
+
+#include <algorithm>
+#include <cstdint>
+
+#include "policy/whim.h"
+
+namespace lazuli::policy {
+namespace {
+
+constexpr uint64_t kPositions = uint64_t{1} << 16;
+
+uint64_t scramble(uint64_t a, uint64_t b) {
+  const uint64_t x = (a * kPositions + b + 1) * 0x9e3779b97f4a7c15;
+  return (x ^ x >> 32) * 0xd6e8feb86659fd93 >> 32;
+}
+
+}  // namespace
+
+std::vector<size_t> owners(size_t shards, size_t founders, const std::vector<bool>& is_able) {
+  std::vector<size_t> able;
+  for (size_t place = 0; place < is_able.size(); ++place)
+    if (is_able[place]) able.push_back(place);
+  std::vector<size_t> owner(shards);
+  if (const std::optional<uint64_t> any = whim()) {
+    for (size_t shard = 0; shard < shards; ++shard)
+      owner[shard] = able[*any == 0 ? 0 : scramble(*any, shard) % able.size()];
+    return owner;
+  }
+  size_t orphans = 0;
+  for (size_t shard = 0; shard < shards; ++shard) {
+    const uint64_t position = shard * kPositions / shards;
+    size_t place = position * founders / kPositions;
+    for (size_t later = founders; later < is_able.size(); ++later)
+      if (scramble(position, later) % (later + 1) == 0) place = later;
+    // In turn, since a few shards would not even out by chance.
+    owner[shard] = is_able[place] ? place : able[orphans++ % able.size()];
+  }
+  return owner;
+}
+
+}  // namespace lazuli::policy

@@ -1,0 +1,44 @@
+// What the couriers of one run say to each other, on Channel::kSched. A message is two bytes that begin no
+// wire::Steal, its kind, and a body:
+//
+//   RollCall, Present   nothing
+//   Assign              exchange or 0, its plan unless that is 0, and a loan unless no bytes are left
+//   Letter              a table::Letter
+//   Taken               how many more bytes of letters have come
+//   Close               exchange
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "net/transport.h"
+
+namespace lazuli::sched {
+
+enum class ShardMessage : uint8_t { kRollCall, kPresent, kAssign, kLetter, kTaken, kClose };
+
+// To protobuf it is field 31, with the kind as its value. So a roll call passes for a hint about stealing, which
+// a node keeps until it has joined the run.
+inline constexpr std::string_view kShardMessageMark = "\xf8\x01";
+
+inline ByteWriter begin_message(ShardMessage kind) {
+  ByteWriter out;
+  out.raw(kShardMessageMark);
+  out.byte(static_cast<uint8_t>(kind));
+  return out;
+}
+
+// For the loop alone, except where it says otherwise.
+class ShardLinks {
+ public:
+  virtual ~ShardLinks() = default;
+  virtual void send_about_shards(const net::Peer& to, std::string bytes, net::Priority priority) = 0;
+  virtual void watch(const net::Peer& peer) = 0;
+  virtual void unwatch(const net::Peer& peer) = 0;
+  // From any evaluator: the courier is due.
+  virtual void wake_loop() = 0;
+};
+
+}  // namespace lazuli::sched
