@@ -1,8 +1,8 @@
 // Which node owns each shard of a table. See Note [Policies].
 //
-// The nodes that a run began with own equal stretches of hashes, so a shard's halves stay where it was, and what
-// is posted to a node is one slice. A later node takes its share evenly from all, and an absent node's share
-// goes evenly to all. Neither moves any other shard.
+// The nodes that a run began with own equal stretches of hashes, so a shard's halves stay where it was, and
+// what is posted to a node is one slice. A later node takes its share evenly from all, and an absent node's
+// share goes evenly to all. Neither moves any other shard.
 #pragma once
 
 #include <cstddef>

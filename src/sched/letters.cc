@@ -62,7 +62,9 @@ Time Letters::send(Time now) {
   {
     const std::scoped_lock lock(mutex_);
     has_news_ = false;
-    flush_at_ = open_letters_ == 0 ? kNever : flush_at_ > now ? std::min(flush_at_, now + kLongestOpen) : now + kLongestOpen;
+    flush_at_ = open_letters_ == 0 ? kNever
+                : flush_at_ > now  ? std::min(flush_at_, now + kLongestOpen)
+                                   : now + kLongestOpen;
     for (auto& [peer, link] : outgoing_) {
       if (!link.queue.empty() && !std::exchange(link.is_watched, true)) links_.watch(peer);
       for (; !link.queue.empty() && link.untaken_bytes < kWindowBytes; link.queue.pop_front()) {

@@ -1,7 +1,9 @@
-// The pieces that one node's sources post to other nodes: one letter at a time for each, and a window on the bytes
-// that it has not yet taken. Any of it may be dropped. Thread-safe, but only the loop may call what sends.
+// The pieces that one node's sources post to other nodes: one letter at a time for each, and a window on the
+// bytes that it has not yet taken. Any of it may be dropped. Thread-safe, but only the loop may call what
+// sends.
 //
-//     post --> open letter --large, old or flushed--> queue --the window has room--> sent --Taken--> forgotten
+//     post --> open letter --large, old or flushed--> queue --the window has room--> sent --Taken-->
+//     forgotten
 #pragma once
 
 #include <atomic>

@@ -1,5 +1,7 @@
 #include "sched/shard_courier.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <set>
@@ -66,7 +68,8 @@ Value ShardCourier::post(table::Origin origin, const table::Entries& entries, bo
   }
   for (const auto& [stretch, owner] : plan->stretches) {
     const table::Entries piece = entries.within(stretch);
-    owner == self_ ? table::add_piece(own, origin, stretch, piece) : letters_.add(owner, origin, stretch, piece);
+    owner == self_ ? table::add_piece(own, origin, stretch, piece)
+                   : letters_.add(owner, origin, stretch, piece);
   }
   machine_.tables().mailbox().receive(std::move(own));
   if (is_last && --plan->sources_left <= 0) letters_.flush();
@@ -129,7 +132,8 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
   ByteReader in(bytes.substr(kShardMessageMark.size()));
   switch (static_cast<ShardMessage>(in.byte())) {
     case ShardMessage::kRollCall:
-      return links_.send_about_shards(from, begin_message(ShardMessage::kPresent).take(), net::Priority::kUrgent);
+      return links_.send_about_shards(from, begin_message(ShardMessage::kPresent).take(),
+                                      net::Priority::kUrgent);
     case ShardMessage::kPresent:
       owners_.on_present(from);
       if (next_step_ != kNever) has_news_ = true;
@@ -185,7 +189,8 @@ void ShardCourier::begin(const Round& round) {
   std::map<net::Peer, std::vector<size_t>> shares;
   for (size_t shard = 0; shard < shards; ++shard) {
     const table::Stretch stretch = table::Zone::of_shard(std::countr_zero(shards), shard).stretch();
-    if (shard == 0 || owners[shard] != owners[shard - 1]) plan->stretches.emplace_back(stretch, owners[shard]);
+    if (shard == 0 || owners[shard] != owners[shard - 1])
+      plan->stretches.emplace_back(stretch, owners[shard]);
     plan->stretches.back().first.last = stretch.last;
     shares[owners[shard]].push_back(shard);
   }
@@ -220,6 +225,9 @@ void ShardCourier::begin(const Round& round) {
   plan->sources_left = std::ssize(own);
   round.exchange != 0 ? add_plan(round.exchange, plan) : letters_.flush();
   start(own);
+  spdlog::trace("round at {:.6f}: exchange {:x}, {} shards on {} nodes, {} here",
+                seconds(clock_.read({}).time_since_epoch()), round.exchange, shards, shares.size(),
+                own.size());
   ++counters_.rounds;
   machine_.resolve(round.wait.get(), table::kPlaced);
 }
@@ -234,7 +242,8 @@ void ShardCourier::on_assign(const net::Peer& from, ByteReader& in) {
   const uint64_t exchange = in.word();
   const auto plan = std::make_shared<Plan>();
   for (size_t left = exchange == 0 ? 0 : in.count(); left > 0; --left) {
-    const table::Stretch stretch{plan->stretches.empty() ? 0 : plan->stretches.back().first.last + 1, in.word()};
+    const table::Stretch stretch{plan->stretches.empty() ? 0 : plan->stretches.back().first.last + 1,
+                                 in.word()};
     plan->stretches.emplace_back(stretch, net::Peer::from_bytes(in.sized()));
   }
   const std::vector<Value> thunks = in.done() ? std::vector<Value>() : heap_.borrow(from, in.rest());
@@ -258,7 +267,8 @@ void ShardCourier::end(uint64_t exchange) {
   out.word(exchange);
   std::set<net::Peer> told{self_};
   for (const auto& [stretch, owner] : plan->stretches)
-    if (told.insert(owner).second) links_.send_about_shards(owner, std::string(out.view()), net::Priority::kUrgent);
+    if (told.insert(owner).second)
+      links_.send_about_shards(owner, std::string(out.view()), net::Priority::kUrgent);
 }
 
 bool ShardCourier::is_over(Wait& wait, Time now) {

@@ -1,5 +1,6 @@
-// Takes the rounds of one run's tables to the shards' owners, and their pieces from owner to owner. docs/tables.md
-// has the design. The calls of table::Courier come from any evaluator, and the rest from the loop.
+// Takes the rounds of one run's tables to the shards' owners, and their pieces from owner to owner.
+// docs/tables.md has the design. The calls of table::Courier come from any evaluator, and the rest from the
+// loop.
 //
 //     the table's maker          an owner                       another owner
 //       |-- Assign: plan, sources -->|                                |
@@ -9,8 +10,8 @@
 //       |<-------- results ----------|
 //       |-- Close ------------------>|
 //
-// Loans and results are the global heap's, and are repaired as any are. All else may be lost, and every wait here
-// has a deadline.
+// Loans and results are the global heap's, and are repaired as any are. All else may be lost, and every wait
+// here has a deadline.
 #pragma once
 
 #include <atomic>

@@ -19,8 +19,8 @@ namespace lazuli::sched {
 
 enum class ShardMessage : uint8_t { kRollCall, kPresent, kAssign, kLetter, kTaken, kClose };
 
-// To protobuf it is field 31, with the kind as its value. So a roll call passes for a hint about stealing, which
-// a node keeps until it has joined the run.
+// To protobuf it is field 31, with the kind as its value. So a roll call passes for a hint about stealing,
+// which a node keeps until it has joined the run.
 inline constexpr std::string_view kShardMessageMark = "\xf8\x01";
 
 inline ByteWriter begin_message(ShardMessage kind) {

@@ -16,7 +16,7 @@ constexpr Duration kLongestGap = 10s;
 void ShardOwners::on_peer_lost(const net::Peer& peer, Time now) {
   const auto node = nodes_.find(peer);
   if (node == nodes_.end()) return;
-  node->second.is_present = node->second.is_awaited = false;
+  node->second.is_present = false;
   node->second.next_call = now + node->second.gap;
 }
 
@@ -34,7 +34,7 @@ Time ShardOwners::call(Time now) {
                                net::Priority::kUrgent);
       node.next_call = now + std::exchange(node.gap, std::min(2 * node.gap, kLongestGap));
     }
-    if (node.is_awaited) until = std::min(node.next_call, *patient_until_);
+    until = std::min(node.next_call, *patient_until_);
   }
   return until;
 }

@@ -26,7 +26,8 @@ class ShardOwners {
   void on_present(const net::Peer& peer) { nodes_[peer] = {.is_present = true}; }
   void on_peer_lost(const net::Peer& peer, Time now);
 
-  // Calls those that are not present. Returns until when a round should wait for them, which only the first does.
+  // Calls those that are not present. Returns until when a round should wait for them, which only the first
+  // does.
   Time call(Time now);
   // One for each shard.
   [[nodiscard]] std::vector<net::Peer> assign(size_t shards) const;
@@ -34,9 +35,8 @@ class ShardOwners {
  private:
   struct Node {
     bool is_present = false;
-    bool is_awaited = true;
     Time next_call{};
-    Duration gap = 50ms;
+    Duration gap = 10ms;
   };
 
   net::Peer self_;

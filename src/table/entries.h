@@ -17,12 +17,19 @@
 #include <cstdint>
 #include <span>
 
+#include "base/switch.h"
+
 namespace lazuli::table {
 
 using Word = uint64_t;
 
+// For tests alone, since it changes the order in which values are combined: a few entries make many blocks
+// and shards.
+inline Switch kTinyTables{"tiny-tables", false};
+
 // The most that a block weighs, unless its entries all have one hash. It bounds each call of a kernel.
 inline constexpr size_t kMaxBlockWeight = size_t{1} << 16;
+inline size_t max_block_weight() { return kTinyTables ? 32 : kMaxBlockWeight; }
 
 // From one hash to another, both included.
 struct Stretch {

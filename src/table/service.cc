@@ -1,6 +1,7 @@
 #include "table/service.h"
 
 #include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
 
 #include <optional>
 #include <span>
@@ -71,10 +72,10 @@ Value unite_blocks(heap::Heap& heap, Value blocks, Zone zone, Repeats repeats) {
     weight += piece.weight();
     extent = {std::min(extent.first, piece.hashes().front()), std::max(extent.last, piece.hashes().back())};
   }
-  if (weight <= kMaxBlockWeight && views->size() == 1 && weight == views->front().weight() &&
+  if (weight <= max_block_weight() && views->size() == 1 && weight == views->front().weight() &&
       repeats == Repeats::kKeep)
     return follow(blocks.pointer(0));
-  if (weight > kMaxBlockWeight && extent.first != extent.last && zone.depth() < Zone::kMaxDepth)
+  if (weight > max_block_weight() && extent.first != extent.last && zone.depth() < Zone::kMaxDepth)
     return refuse(heap, Refusal::kTooHeavy);
   return make_block(heap, unite(pieces, repeats));
 }
@@ -91,6 +92,11 @@ Value make_constructor(heap::Heap& heap, Header header, std::initializer_list<Va
   return made;
 }
 
+// Generated code takes what the runtime returns to be evaluated.
+uint64_t box(heap::Heap& heap, Value value) {
+  return make_constructor(heap, Header::make(Kind::Constructor, 0, 1), {value}).bits;
+}
+
 }  // namespace
 
 Service::Service(heap::Heap& heap, uint64_t seed)
@@ -104,12 +110,14 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
       return unite_blocks(heap_, Value{a}, Zone{b >> 1}, repeats_of(b)).bits;
     case Primitive::BlockSubtract:
       return subtract_blocks(heap_, Value{a}).bits;
+    case Primitive::BlockLimit:
+      return max_block_weight();
     case Primitive::FarNew:
       return make_constructor(heap_, kFar, {Value{a}}).bits;
     case Primitive::FarOpen:
-      return Value{a}.pointer(0).bits;
+      return box(heap_, Value{a}.pointer(0));
     case Primitive::ShardsPlace:
-      return (courier_ == nullptr ? Value{} : courier_->place(Value{a}, b)).bits;
+      return box(heap_, courier_ == nullptr ? Value{} : courier_->place(Value{a}, b));
     case Primitive::ExchangeOpen:
       return next_exchange_.fetch_add(2) | 1;
     case Primitive::ExchangeClose:
@@ -117,9 +125,10 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
       if (courier_ != nullptr) courier_->close(a);
       return 0;
     case Primitive::MailPost:
-      return (kMail ? post(Value{a}, Value{b}) : Value{}).bits;
+      return box(heap_, kMail ? post(Value{a}, Value{b}) : Value{});
     case Primitive::MailAwait:
-      return (kMail && courier_ != nullptr ? courier_->await(claim_of(words_of(Value{a}))) : Value{}).bits;
+      return box(heap_,
+                 kMail && courier_ != nullptr ? courier_->await(claim_of(words_of(Value{a}))) : Value{});
     default:
       return collect(Value{a}).bits;
   }
@@ -149,6 +158,8 @@ Value Service::collect(Value label) {
   };
   const Mailbox::Pieces all = mailbox_.find(claim);
   if (!all) {
+    spdlog::debug("exchange {:x}: zone {} has {} of its {} pieces", claim.exchange, words[1],
+                  mailbox_.count(claim).value_or(0), claim.blocks);
     ++misses_;
     return answer(-1, refuse(heap_, Refusal::kNotHere));
   }
@@ -156,7 +167,7 @@ Value Service::collect(Value label) {
   size_t next = words[3];
   for (size_t weight = 0; next < all->size(); ++next) {
     const Entries piece = (*all)[next].entries.within(claim.stretch);
-    if (weight > 0 && weight + piece.weight() > kMaxBlockWeight) break;
+    if (weight > 0 && weight + piece.weight() > max_block_weight()) break;
     weight += piece.weight();
     if (!piece.empty()) pieces.push_back(piece);
   }

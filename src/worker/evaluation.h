@@ -220,7 +220,13 @@ class Evaluation : public Work,
   sched::Pace pace_;
   sched::RootKeeper root_keeper_;
   sched::TopSparks top_sparks_;
-  sched::ShardCourier courier_{machine_, scheduler_, global_heap_, *this, context_.clock, context_.node.self(), context_.settings.has_peers};
+  sched::ShardCourier courier_{machine_,
+                               scheduler_,
+                               global_heap_,
+                               *this,
+                               context_.clock,
+                               context_.node.self(),
+                               context_.settings.has_peers};
   bool is_root_;
   Pauses pauses_{machine_.heap(), context_.clock};
 };

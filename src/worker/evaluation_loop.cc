@@ -61,7 +61,8 @@ void Evaluation::on_bulk(const net::Message& message, Time now) {
 void Evaluation::on_shard_message(const net::Message& message, Time now) {
   if (sched::ShardCourier::needs_pause(message.bytes)) {
     next_graph_step_ = std::min(next_graph_step_, now + kWriteBackDelay);
-    return perform(Activity::kCommunicating, now, [&] { courier_.on_message(message.from, message.bytes, now_); });
+    return perform(Activity::kCommunicating, now,
+                   [&] { courier_.on_message(message.from, message.bytes, now_); });
   }
   if (!ending_) courier_.on_message(message.from, message.bytes, now);
   timeline_.add(Activity::kCommunicating, now, context_.clock.read(now));

@@ -13,6 +13,7 @@ endforeach()
 
 add_test(NAME simulation COMMAND simulate --seeds 600)
 add_test(NAME simulation_idioms COMMAND simulate --seeds 360 --shapes idioms)
+add_test(NAME simulation_tables COMMAND simulate --seeds 280 --shapes tables)
 
 foreach(subject kept_work scheduling memory delivery search lone_node)
   add_executable(${subject}_test ${subject}_test.cc)

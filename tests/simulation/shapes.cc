@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "table/service.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -107,18 +108,32 @@ constexpr std::array kIdioms{
     Line{"idioms", "lookalikes 3", 4},
 };
 
+constexpr std::array kTables{
+    Line{"tables", "levels 600", 8},  Line{"tables", "path 200", 8},  Line{"tables", "rounds 200", 8},
+    Line{"tables", "burst 400", 4},   Line{"tables", "lists 200", 4}, Line{"tables", "shapes 40", 4},
+    Line{"tables", "joins 40", 8},    Line{"tables", "sparks 30", 8}, Line{"tables", "nested 30", 8},
+    Line{"tables", "state 40", 4},    Line{"tables", "search 12", 8}, Line{"tables", "error 60", 4},
+    Line{"tables", "unneeded 40", 4}, Line{"tables", "loop 30", 2},
+};
+
+std::span<const Line> lines_for(std::string_view text) {
+  if (text.starts_with("tables")) return kTables;
+  return text.starts_with("idioms") ? std::span<const Line>(kIdioms) : kLines;
+}
+
 std::filesystem::path main_file(std::string_view folder) {
   const std::filesystem::path source(LAZULI_SOURCE_DIR);
   if (folder == "tangle") return source / "tests/promises/Tangle.hs";
-  const bool is_here = folder == "shapes" || folder == "state" || folder == "idioms";
+  const bool is_here = folder == "shapes" || folder == "state" || folder == "idioms" || folder == "tables";
   return source / (is_here ? "tests/simulation" : "bench/workloads") / folder / "Main.hs";
 }
 
 }  // namespace
 
 std::vector<Shape> compile_shapes(std::string_view text) {
+  if (text.starts_with("tables")) table::kTinyTables.set(true);
   std::vector<Shape> shapes;
-  for (const Line& line : text.starts_with("idioms") ? std::span<const Line>(kIdioms) : kLines) {
+  for (const Line& line : lines_for(text)) {
     std::string name = fmt::format("{} {}", line.folder, line.arguments);
     if (!absl::StrContains(name, std::string(text))) continue;
     Program program =

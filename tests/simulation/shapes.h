@@ -19,8 +19,8 @@ struct Shape {
   bool keeps_recipes = true;  // They fit in that.
 };
 
-// Those whose names contain `text`, and the idioms only if it begins with "idioms". Throws Error if there is
-// none.
+// Those whose names contain `text`, and the idioms or the tables only if it begins with that word. Throws
+// Error if there is none.
 std::vector<Shape> compile_shapes(std::string_view text);
 
 }  // namespace lazuli::simulation

@@ -44,7 +44,7 @@ struct Options {
 struct Progress {
   std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, recalled, kills, restarting_kills;
   std::atomic<uint64_t> copied, findings, abandoned, resumed, loans_recalled, loans_abandoned, regions;
-  std::atomic<uint64_t> rollbacks;
+  std::atomic<uint64_t> rollbacks, shards_lent, mail_missed;
   std::array<std::atomic<uint64_t>, kMaxWorkers> current_seeds;
 };
 
@@ -72,6 +72,8 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.abandoned += count("abandoned_copies");
     progress.loans_recalled += count("loans_recalled");
     progress.loans_abandoned += count("abandoned_loans");
+    progress.shards_lent += count("table_shards_lent");
+    progress.mail_missed += count("table_mail_missed");
     progress.regions += count("regions");
     progress.resumed += count("resumed_copies");
     if (verdict.problem.empty() && !options.is_verbose) continue;
@@ -117,6 +119,8 @@ int run(const Options& options) {
              progress.resumed.load());
   fmt::print("{} regions sealed, {} loans recalled, {} of those abandoned\n", progress.regions.load(),
              progress.loans_recalled.load(), progress.loans_abandoned.load());
+  fmt::print("{} shards lent, {} missed their mail\n", progress.shards_lent.load(),
+             progress.mail_missed.load());
   fmt::print("{} rollbacks\n", progress.rollbacks.load());
   const bool has_few_restarts =
       progress.restarting_kills <= kSpareRestarts + progress.kills / kKillsPerRestart;

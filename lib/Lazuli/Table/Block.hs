@@ -20,6 +20,7 @@ import Lazuli.Prim
 foreign import prim "BlockSort" blockSort :: Bytes -> Int -> Bytes
 foreign import prim "BlockUnite" blockUnite :: Items Bytes -> Int -> Bytes
 foreign import prim "BlockSubtract" blockSubtract :: Items Bytes -> Bytes
+foreign import prim "BlockLimit" blockLimit :: Int -> Int
 
 type Block = Bytes
 
@@ -45,9 +46,10 @@ depthOf zone = 63 - leadingZeros zone
 data Repeats = Keep | Drop
   deriving (Enum)
 
--- | table::kMaxBlockWeight.
-maxWeight :: Int
-maxWeight = 65536
+-- | table::max_block_weight. The argument only keeps it from becoming a constant, which each node would have to fetch.
+maxWeight :: Int -> Int
+{-# INLINE maxWeight #-}
+maxWeight anything = blockLimit anything
 
 countOf :: Block -> Int
 {-# INLINE countOf #-}
@@ -152,12 +154,12 @@ sized = 2
 -- | A draft with room for about so many words.
 begin :: Int -> Draft
 {-# INLINE begin #-}
-begin expected = newDraft 2 (8 + min maxWeight expected)
+begin expected = newDraft 2 (8 + min 65536 expected)
 
--- | Whether it has about a block's weight.
-isFull :: Draft -> Bool
+-- | Whether it has about this weight.
+isFull :: Int -> Draft -> Bool
 {-# INLINE isFull #-}
-isFull draft = position draft >= 64 * maxWeight
+isFull weight draft = position draft >= 64 * weight
 
 -- | Empties the draft once the first argument, which reads it, has been evaluated.
 restart :: a -> Draft -> Draft

@@ -32,8 +32,11 @@ data Table k v = Table !Int !Trie
 -- | For so many entries. Shards grow with the square root, so that the pieces between any two stay about one size.
 depthFor :: Int -> Int
 depthFor entries
-  | entries < 16384 = 0
-  | otherwise = min 13 (max 5 (shiftRight (64 - leadingZeros entries) 1 - 4))
+  | 4 * entries < limit = 0
+  | otherwise = min 13 (max (log2 limit `quot` 4 + 1) ((log2 entries + 1) `quot` 2 - log2 limit `quot` 4))
+  where
+    !limit = maxWeight entries
+    log2 n = 63 - leadingZeros n
 
 workDepth :: Table k v -> Int
 workDepth (Table depth trie) = max depth (depthFor (count trie))

@@ -45,7 +45,7 @@ leaf block = if countOf block == 0 then Empty else Leaf (countOf block) block
 fork :: Zone -> Trie -> Trie -> Trie
 fork _ Empty b@(Leaf _ _) = b
 fork _ a@(Leaf _ _) Empty = a
-fork zone (Leaf _ a) (Leaf _ b) | weightOf a + weightOf b <= maxWeight, Just both <- uniteBlocks Keep zone [a, b] = leaf both
+fork zone (Leaf _ a) (Leaf _ b) | weightOf a + weightOf b <= maxWeight zone, Just both <- uniteBlocks Keep zone [a, b] = leaf both
 fork _ a b = branch a b
 
 -- | Reads no block.
@@ -56,7 +56,7 @@ branch a b = Fork (count a + count b) a b
 -- | For a result: unless it is tiny, it will stay where it was made.
 stow :: Trie -> Trie
 stow Empty = Empty
-stow trie@(Leaf _ block) | weightOf block <= 48 = trie
+stow trie@(Leaf _ block) | 1024 * weightOf block <= 2048 + maxWeight (countOf block) = trie
 stow !trie = Away (count trie) (far trie)
 
 isSpread :: Trie -> Bool
@@ -126,7 +126,7 @@ tidied (Rewrite f) zone block = divided zone (f block)
 tidied _ _ block = leaf block
 
 divided :: Zone -> Block -> Trie
-divided zone block = if weightOf block <= maxWeight then leaf block else unite KeepAll zone [leaf block]
+divided zone block = if weightOf block <= maxWeight zone then leaf block else unite KeepAll zone [leaf block]
 
 -- | The entries of a trie, which has none of other zones, whose keys are in none of the others.
 without :: Zone -> Trie -> [Trie] -> Trie
@@ -155,7 +155,7 @@ pileDraft :: Tidy -> Zone -> Layout -> Pile -> Draft -> Pile
 {-# NOINLINE pileDraft #-}
 pileDraft tidy zone layout below draft =
   let !block = sortDraft (repeatsOf tidy) layout draft
-   in pile tidy zone below (if weightOf block > maxWeight then unite tidy zone [leaf block] else tidied tidy zone block)
+   in pile tidy zone below (if weightOf block > maxWeight zone then unite tidy zone [leaf block] else tidied tidy zone block)
 
 settle :: Tidy -> Zone -> Pile -> Trie
 settle tidy zone = unite tidy zone . go []
@@ -168,11 +168,12 @@ pour :: (a -> Draft -> Draft) -> (s -> Draft -> s) -> (s -> Draft -> s) -> s -> 
 {-# INLINE pour #-}
 pour write flush finish start expected items = let !empty = begin expected in foldr step end items start empty
   where
+    !limit = maxWeight expected
     end = oneShot (\ !state -> oneShot (\ !draft -> finish state draft))
     {-# INLINE step #-}
     step item next = oneShot $ \ !state -> oneShot $ \ !draft ->
       let !written = write item draft
-          !full = isFull written
+          !full = isFull limit written
           !later = if full then flush state written else state
           !room = if full then restart later written else written
        in next later room

@@ -264,8 +264,9 @@ void Packer::put_evaluated(Value value, Place place) {
   if (!place.is_root && !is_familiar && mentions_sealed_ && put_sealed(value)) return;
   if (is_new) entry = directory.add_unnamed(value);
   // Large bytes in a result may be for a third node, or for none.
-  const bool is_part = is_far(header) || directory.has(entry, Flag::Part) || (plan_.is_result && header.kind() == Kind::Bytes &&
-                                                            header.byte_count() > kFirstPacketBytes);
+  const bool is_part =
+      is_far(header) || directory.has(entry, Flag::Part) ||
+      (plan_.is_result && header.kind() == Kind::Bytes && header.byte_count() > kFirstPacketBytes);
   const bool goes_along =
       !place.is_root && (is_part ? must_stay_along(value, place.parent)
                                  : must_go_along(value, place.parent, tables_.options.packet_bytes));
