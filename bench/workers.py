@@ -43,9 +43,10 @@ def trivial_ms(lazuli: Path) -> float:
 
 
 def read_from_busy_root(command: Command, kind: str, size: int) -> dict[str, float]:
-    job = command("submit", "--time-limit=20", HERE / "workers/Reader.hs", "--", kind, size).strip()
+    job = command("submit", "--time-limit=10", HERE / "workers/Reader.hs", "--", kind, size).strip()
     while "read" not in command("log", job):
-        assert json.loads(command("status", "--json", job))["state"] != "failed"
+        status = json.loads(command("status", "--json", job))
+        assert status["state"] != "failed", status
         time.sleep(0.3)
     stats: dict[str, float] = json.loads(command("status", "--json", job))["stats"]
     command("cancel", job)

@@ -21,7 +21,6 @@
 #include <thread>
 
 #include "base/processor_time.h"
-#include "base/switch.h"
 #include "net/reply_spin.h"
 #include "net/switchboard.h"
 #include "net/watchdog.h"
@@ -30,7 +29,7 @@ namespace lazuli::net {
 namespace {
 
 constexpr Duration kTick = 50ms;
-Switch kRelaySpins{"relay-spins", false};
+constexpr Duration kReplySpin = 200us;
 constexpr Duration kLockSpin = 30us;
 
 timespec to_timespec(Duration duration) {
@@ -297,7 +296,7 @@ class Sockets final : public SocketTransport {
 
   void sleep_on(std::span<pollfd> watched, Time deadline) {
     const auto is_ready = [&] { return ::poll(watched.data(), watched.size(), 0) != 0; };
-    if ((!is_relay_ || kRelaySpins) && spin_.spin(deadline, is_ready)) return;
+    if (!is_relay_ && spin_.spin(deadline, is_ready)) return;
     const timespec timeout = to_timespec(deadline - now());
     ppoll(watched.data(), watched.size(), deadline == kNever ? nullptr : &timeout, nullptr);
   }
@@ -363,7 +362,7 @@ class Sockets final : public SocketTransport {
   Descriptor bell_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   const bool is_relay_;
   int waker_ = -1;
-  ReplySpin spin_;
+  ReplySpin spin_{kReplySpin};
   CoreWait core_wait_;
   std::optional<Watchdog> watchdog_;  // The I/O thread's.
   Time next_tick_ = kNever;

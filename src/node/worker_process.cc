@@ -101,6 +101,7 @@ void WorkerProcess::order(const wire::Order& order, Time /*now*/) {
 }
 
 void WorkerProcess::deliver(net::Message message, Time /*now*/) {
+  shop_.escort_.on_message(shared_.head().loop_processor, message.bytes.size());
   post(Letter::Kind::kMessage, message.from, message.channel, std::move(message.bytes));
 }
 
@@ -119,6 +120,7 @@ Time WorkerProcess::serve(Time& now) {
   } catch (const Error& error) {
     condemn(fmt::format("broke the rules of its node: {}", error.what()));
   }
+  shop_.escort_.step(now);
   if (now >= next_look_) look(now);
   if (resident_bytes_ + writer_.backlog_bytes() + reader_.held_bytes() > most_bytes_)
     condemn(fmt::format("took more than {} MB of memory", most_bytes_ / 1'000'000));
@@ -128,6 +130,7 @@ Time WorkerProcess::serve(Time& now) {
 
 void WorkerProcess::exchange() {
   if (writer_.flush()) ring();
+  shared_.head().node_processor.store(sched_getcpu(), std::memory_order_relaxed);
   if (shared_.head().has_rung_node != 0) shared_.head().has_rung_node = 0;
   reader_.look();
   while (!relay_.is_congested()) {
@@ -144,6 +147,7 @@ void WorkerProcess::receive(Letter letter) {
     case Letter::Kind::kControl:
       return notices_.push_back(std::move(letter.body));
     case Letter::Kind::kMessage:
+      shop_.escort_.on_message(shared_.head().loop_processor, letter.body.size());
       return relay_.send(letter.peer(), letter.label.channel, std::move(letter.body), letter.label.priority);
     case Letter::Kind::kWatch:
       return relay_.watch(letter.peer());

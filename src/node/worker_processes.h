@@ -6,6 +6,7 @@
 #include <string>
 
 #include "net/socket.h"
+#include "node/escort.h"
 #include "node/worker_link.h"
 #include "node/zygote.h"
 
@@ -32,6 +33,7 @@ class WorkerProcesses : public Workshop {
   Duration patience_;
   // It doubles for each worker that seems to spin, so that long work ends in a later run.
   Duration least_allowance_;
+  Escort escort_;
   net::Poller poller_;
   std::map<Zygote::Ticket, WorkerProcess*> workers_;
 };

@@ -17,6 +17,8 @@
 namespace lazuli::worker {
 namespace {
 
+// As long as the other evaluators search for work.
+constexpr Duration kSpinTime = 1ms;
 constexpr size_t kSignalStackBytes = size_t{256} << 10;
 
 // The handler has a stack of its own, because generated code runs on small ones.
@@ -125,7 +127,12 @@ class Loop : private Seam, private Cores::Host {
   }
 
   void flush() {
-    if (writer_.flush()) wake_node();
+    const int processor = sched_getcpu();
+    shared_.loop_processor.store(processor, std::memory_order_relaxed);
+    if (!writer_.flush()) return;
+    wake_node();
+    // If the node has just had this processor, the kernel would make it wait for a tick.
+    if (shared_.has_rung_node != 0 && shared_.node_processor == processor) sched_yield();
   }
 
   void wait_until(Time deadline) {
@@ -148,7 +155,7 @@ class Loop : private Seam, private Cores::Host {
   net::Peer self_;
   net::LinkEstimate first_estimate_;  // Of a link that has not been used.
   absl::flat_hash_map<net::Peer, net::LinkEstimate> estimates_;
-  net::ReplySpin spin_;
+  net::ReplySpin spin_{kSpinTime};
   bool is_ticking_ = false;
   sched::RealClock clock_;
   std::unique_ptr<Cores> cores_;

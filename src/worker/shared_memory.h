@@ -51,6 +51,9 @@ class SharedMemory {
     alignas(heap::kCacheLineBytes) LoopBell loop_bell;
     // The worker has rung the node's bell since the node last looked.
     alignas(heap::kCacheLineBytes) std::atomic<uint32_t> has_rung_node;
+    // Where each last ran: see node/escort.h.
+    std::atomic<int> loop_processor;
+    std::atomic<int> node_processor;
     Ring::Positions to_worker;
     Ring::Positions to_node;
   };
