@@ -42,27 +42,32 @@ def trivial_ms(lazuli: Path) -> float:
         return 1e3 * statistics.median(times)
 
 
-def read_from_busy_root(command: Command, kind: str, size: int) -> dict[str, float]:
+def read_from_busy_root(command: Command, kind: str, size: int) -> tuple[dict[str, float], float]:
+    """The job's counters, and for how many seconds the reader was on its way through the data."""
     job = command("submit", "--time-limit=10", HERE / "workers/Reader.hs", "--", kind, size).strip()
-    while "read" not in command("log", job):
+    while True:
+        is_read = "read" in command("log", job)
         status = json.loads(command("status", "--json", job))
         assert status["state"] != "failed", status
+        if is_read:
+            break
         time.sleep(0.3)
-    stats: dict[str, float] = json.loads(command("status", "--json", job))["stats"]
+    events = json.loads(command("trace", job))["traceEvents"]
     command("cancel", job)
-    return stats
+    reader, = [one["tid"] for one in events if one["name"] == "thread_name" and one["args"]["name"] != status["root"]]
+    return status["stats"], sum(one["dur"] for one in events if one["ph"] == "X" and one["tid"] == reader) / 1e6
 
 
 def round_trip_us(lazuli: Path, options: list[str]) -> float:
     with cluster(lazuli, ["--nodes=2", *options], LAZULI_PACKET_BYTES="64") as command:
-        stats = read_from_busy_root(command, "list", 150_000)
+        stats, _ = read_from_busy_root(command, "list", 150_000)
         return 1e6 * stats["waiting_for_data_seconds"] / stats["fetch_round_trips"]
 
 
 def bulk_mb_s(lazuli: Path) -> float:
     with cluster(lazuli, ["--nodes=2"]) as command:
-        stats = read_from_busy_root(command, "arrays", 400)
-        return stats["graph_bytes_sent"] / 1e6 / (stats["waiting_for_data_seconds"] + stats["max_pause_seconds"])
+        stats, seconds = read_from_busy_root(command, "arrays", 400)
+        return stats["graph_bytes_sent"] / 1e6 / seconds
 
 
 def main() -> None:

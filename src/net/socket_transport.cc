@@ -281,16 +281,18 @@ class Sockets final : public SocketTransport {
     {
       const Access access(*this);
       running_ = true;
+      if (is_relay_) board_.hold_sends();
       keep_ticking();
     }
     const Time start = now();
     core_wait_.begin(start);
     const Time next = process.step(start);
+    if (!is_relay_) return next;
     // Only a relay keeps its steps short. Any other process may have waited for its disk.
-    if (const Duration waited = is_relay_ ? core_wait_.end(now()) : 0ns; waited > 0ns) {
-      const Access access(*this);
-      board_.record_lateness(waited, now());
-    }
+    const Duration waited = core_wait_.end(now());
+    const Access access(*this);
+    board_.release_sends(now());
+    if (waited > 0ns) board_.record_lateness(waited, now());
     return next;
   }
 

@@ -37,7 +37,7 @@ struct SocketOptions {
   // thread stops too, so that peers take the process for paused. 0 is never: a client may wait for its input.
   Duration stuck_after{};
   // The process passes messages on for others, which keep the cores busy. So its thread never polls, and asks
-  // to be woken ahead of them. Its steps must be short.
+  // to be woken ahead of them. Its steps must be short, and small messages leave at their end.
   bool is_relay = false;
   // Raise it with any incompatible change to any message.
   uint32_t wire_version = 7;

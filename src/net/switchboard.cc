@@ -6,6 +6,7 @@ namespace lazuli::net {
 namespace {
 
 constexpr size_t kMaxEventBytes = size_t{64} << 20;
+constexpr size_t kMostHeldBytes = size_t{32} << 10;
 // Redialling an address that keeps failing waits this long, doubled each time.
 constexpr Duration kFirstBackoff = 1ms;
 constexpr int kMostDoublings = 6;
@@ -54,7 +55,19 @@ void Switchboard::send(const Peer& to, Channel channel, std::string bytes, Prior
   if (link.writer == nullptr) return pursue(link);
   // While a backlog is going out, an urgent message needs no help to jump it, and a bulk one must wait
   // anyway.
-  if (!link.writer->polling_output) serve(*link.writer, /*readable=*/false);
+  if (link.writer->polling_output) return;
+  if (!holds_sends_ || link.outbox.bytes() > kMostHeldBytes) return serve(*link.writer, /*readable=*/false);
+  if (held_.empty() || held_.back() != link.key) held_.push_back(link.key);
+}
+
+void Switchboard::release_sends(Time now) {
+  now_ = now;
+  holds_sends_ = false;
+  for (const Peer& key : std::exchange(held_, {})) {
+    const Link* link = find(key);
+    if (link != nullptr && link->writer != nullptr && !link->outbox.empty() && !link->writer->polling_output)
+      serve(*link->writer, /*readable=*/false);
+  }
 }
 
 void Switchboard::watch(const Peer& peer, Time now) {

@@ -55,6 +55,9 @@ class Switchboard final : Connection::Owner {
   void record_lateness(Duration late, Time now) { lateness_.record(late, now); }
 
   void send(const Peer& to, Channel channel, std::string bytes, Priority priority, Time now);
+  // Between these two, small messages for one peer gather, so that they leave in one write.
+  void hold_sends() { holds_sends_ = true; }
+  void release_sends(Time now);
   void watch(const Peer& peer, Time now);
   void unwatch(const Peer& peer);
   void reject(const Peer& peer, const std::string& reason, Time now);
@@ -128,6 +131,8 @@ class Switchboard final : Connection::Owner {
   Descriptor listener_;
   bool accepting_ = true;
   bool more_to_read_ = false;
+  bool holds_sends_ = false;
+  std::vector<Peer> held_;  // Keys of links.
   int backlogs_ = 0;
   std::unique_ptr<Connection::Buffers> buffers_;
   Shaper shaper_;
