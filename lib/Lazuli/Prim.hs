@@ -29,6 +29,7 @@ data Integer = Small !Int | Big !Bytes
 foreign import prim "Coerce" coerce :: a -> b
 foreign import prim "Lazy" lazy :: a -> a
 foreign import prim "Spark" spark :: a -> Int
+foreign import prim "SparkedList" sparkedList :: Int -> Int
 foreign import prim "SparkHere" sparkHere :: a -> Int
 foreign import prim "Raise" raise :: Bytes -> a
 foreign import prim "ChooseIfLess" chooseIfLess :: Int -> Int -> a -> a -> Box a

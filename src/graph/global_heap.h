@@ -46,7 +46,8 @@ class GlobalHeap {
   // The node that this spark should be lent to, because its input lives there. An input that it
   // has in common with `sibling`, another spark, does not count. `sender` has just sent it here for its
   // input.
-  std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr);
+  std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr,
+                                     bool is_reluctant = false);
 
   // A spark of a list has been made here. It had this header, and may have been entered since.
   void on_listed(Value spark, Header header);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/packets/packet.h"
+#include "policy/placement.h"
 
 namespace lazuli::graph {
 namespace {
@@ -15,7 +16,7 @@ constexpr size_t kUnknownBytes = kLargePacketBytes;
 
 }  // namespace
 
-PeerId Placement::place(Value spark, Value sibling, PeerId sender) {
+PeerId Placement::place(Value spark, Value sibling, PeerId sender, bool is_reluctant) {
   if (tables_.placeholders.size() == 0) return kNoPeer;
   const Entry own = tables_.directory.find(spark);
   is_borrowed_ = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
@@ -31,9 +32,11 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender) {
   size_t here_bytes = weigh(kHeadObjects);
   if (shares_.empty()) return kNoPeer;
   here_bytes += weigh(kMostObjects);
-  const Share& most = *std::ranges::max_element(shares_, {}, &Share::bytes);
-  const bool stays = most.bytes <= here_bytes || next_pending_ < pending_.size();
-  return stays || !draws(most.first, spark) ? kNoPeer : most.place;
+  if (next_pending_ < pending_.size()) return kNoPeer;
+  absl::InlinedVector<size_t, 4> bytes;
+  for (const Share& share : shares_) bytes.push_back(share.bytes);
+  const std::optional<size_t> best = policy::best_home(bytes, here_bytes, is_reluctant ? kUnknownBytes : 0);
+  return best && draws(shares_[*best].first, spark) ? shares_[*best].place : kNoPeer;
 }
 
 // A thief keeps what it was given, since the lender has weighed that. And no spark goes straight back.

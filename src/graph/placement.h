@@ -26,7 +26,8 @@ class Placement {
 
   // Gives kNoPeer if the spark may as well run here. `sibling` is another spark of its list, or an immediate.
   // `sender` has just sent the spark here for its data, or is kNoPeer.
-  PeerId place(Value spark, Value sibling, PeerId sender);
+  // If it `is_reluctant`, only an input that is known to be large draws it.
+  PeerId place(Value spark, Value sibling, PeerId sender, bool is_reluctant);
 
  private:
   // What one node has of a spark's input.

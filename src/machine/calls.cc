@@ -187,6 +187,9 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
     case number(Primitive::SparkHere):
       self.sparks.set_scout(Value{a});
       return 0;
+    case number(Primitive::SparkedList):
+      if (self.sparks.end_list(a)) self.request_yield();
+      return 0;
     case number(Primitive::CellFind):
       return cells_.find(Value{a}).bits;
     case number(Primitive::Raise):

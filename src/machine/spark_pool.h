@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "code/object.h"
@@ -31,6 +32,15 @@ class SparkPool {
   void set_scout(Value thunk) { scout_ = thunk; }
   std::optional<Value> scout();
 
+  // While a list is awaited, the end of one ends the run. end_list() returns whether it does.
+  void set_awaits_list(bool awaits) { awaits_list_ = awaits; }
+  bool end_list(size_t length) {
+    if (awaits_list_) list_length_ = length;
+    return awaits_list_;
+  }
+  // The length of the list that has ended the last run, or 0.
+  size_t take_list() { return std::exchange(list_length_, 0); }
+
   [[nodiscard]] std::span<const Spark> all() const { return sparks_; }
   void clear() {
     sparks_.clear();
@@ -49,6 +59,8 @@ class SparkPool {
   std::vector<Spark> sparks_;
   size_t first_young_ = 0;
   Value scout_;
+  bool awaits_list_ = false;
+  size_t list_length_ = 0;
   std::atomic<uint64_t> created_ = 0;
   std::atomic<uint64_t> pars_ = 0;
 };

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/switch.h"
+
 namespace lazuli::sched {
 namespace {
 
@@ -12,15 +14,17 @@ namespace {
 constexpr int kReportsPerAge = 128;
 constexpr Duration kLeastInterval = 2ms;
 constexpr Duration kLongestInterval = 250ms;
-// The same work takes longer away from its data, and nothing measures by how much. Collections are left out
-// altogether, since copies and their tables cause most of them in a job that does not pay.
+// The same work takes longer away from its data, and nothing measures by how much.
 constexpr int kWorthPercent = 75;
-constexpr int kMostlyPercent = 75;
-constexpr int64_t kPercent = 100;
-constexpr int kSilentIntervals = 4;
+constexpr int kReportsPerPeriod = 4;
 // The work that waits is taken to be at most so many times that which has been done.
 constexpr int kMostExtrapolation = 64;
 constexpr uint64_t kLongestNs = uint64_t{1} << 50;  // Of any time in a message.
+
+Switch kRests{"rests", true};
+Switch kCallingIn{"calling_in", false};
+
+Duration read_time(uint64_t ns) { return Duration(std::min(ns, kLongestNs)); }
 
 }  // namespace
 
@@ -29,149 +33,105 @@ Audit::Audit(Scheduler& scheduler, graph::GlobalHeap& heap, Send send, Time now)
       heap_(heap),
       send_(std::move(send)),
       start_(now),
-      last_step_(now),
-      ledger_(now, static_cast<int64_t>(scheduler.evaluators())) {}
+      ledger_(now, scheduler.evaluators()) {}
 
 void Audit::set_roster(const Roster& roster, size_t place) {
   is_root_ = place == 0;
-  nodes_ = static_cast<int64_t>(roster.size());
   children_.clear();
   for (const size_t child : roster.children(place)) {
     if (roster.is_present(child)) children_.push_back(roster.at(child));
   }
-  if (is_root_) return;
-  parent_ = roster.at(roster.present_parent(place));
+  if (!is_root_) parent_ = roster.at(roster.present_parent(place));
 }
 
 Duration Audit::report_interval(Time now) const {
   return std::clamp((now - start_) / kReportsPerAge, kLeastInterval, kLongestInterval);
 }
 
-// Work on copies of thunks may be work that has been done here too.
 void Audit::on_report(const wire::Report& report) {
   has_news_ = true;
-  unreported_ += Duration(std::min(report.work_ns(), kLongestNs));
-  unreported_repeated_ += Duration(std::min(report.repeated_ns(), kLongestNs));
-  unreported_wanted_ += Duration(std::min(report.wanted_ns(), kLongestNs));
-  has_traffic_ = has_traffic_ || report.has_fetched() || heap_.counters().thunks_copied > 0;
+  has_lent_ = has_lent_ || report.has_lent();
+  const Duration work = read_time(report.work_ns());
+  effort_.work += is_root_ ? work * kWorthPercent / 100 : work;
+  effort_.overhead += read_time(report.overhead_ns());
 }
+
+void Audit::on_grant() { has_news_ = has_lent_ = true; }
 
 void Audit::on_rest(const wire::Rest& rest, Time now) {
-  if (is_root_) return;
-  announce(now + Duration(std::min(rest.time_ns(), kLongestNs)), now);
+  if (!is_root_) this->rest(read_time(rest.time_ns()), now);
 }
 
-void Audit::announce(Time rests_until, Time now) {
-  rests_until_ = rests_until;
+void Audit::rest(Duration time, Time now) {
+  scheduler_.rests().begin(now + time);
+  has_lent_ = false;
   wire::Steal message;
-  message.mutable_rest()->set_time_ns(std::max(rests_until - now, Duration{}).count());
+  message.mutable_rest()->set_time_ns(time.count());
   for (const net::Peer& child : children_) send_(child, message);
 }
 
-// An evaluator that has work counts as working, even if another job or program has its core: that would be so
-// on the root's node too.
-Time Audit::step(Time now) {
-  const Duration passed = std::max(now - std::exchange(last_step_, now), Duration{});
-  const Duration served = std::min(scheduler_.served() - std::exchange(served_, scheduler_.served()), passed);
-  const Duration work = (passed - served) * busy_;
-  const int64_t was_busy = busy_;
-  const Duration wanted = passed * wanted_;
-  const auto width = static_cast<int64_t>(scheduler_.evaluators());
-  const Scheduler::Load load = scheduler_.load();
-  const size_t startable = scheduler_.admission_time() <= now ? scheduler_.sparks().size() : 0;
-  busy_ = std::min(static_cast<int64_t>(load.ready + startable), width);
-  // The root lends only when all its evaluators are busy, so alone they would have stayed so.
-  const bool is_held_up = is_root_ && scheduler_.tasks().blocked() > 0 && !load.has_demanded;
-  const auto stalled = static_cast<int64_t>(is_root_ ? 0 : scheduler_.tasks().stalled());
-  wanted_ = is_held_up ? width : std::min(busy_ + stalled, width);
+Time Audit::step(Duration delay, Time now) {
+  measure(delay);
   if (children_.empty() && !parent_) return kNever;
-  if (!is_root_) {
-    unreported_wanted_ += wanted;
-    const Duration repeated = heap_.repeated_work() - std::exchange(repeated_, heap_.repeated_work());
-    unreported_repeated_ += repeated * kWorthPercent / kPercent;
-    const Duration collected = scheduler_.collected() - std::exchange(collected_, scheduler_.collected());
-    return report(std::max(work - collected * was_busy, Duration{}) * kWorthPercent / kPercent, now);
-  }
-  worked_ += work;
-  unreported_wanted_ += passed * was_busy;
-  book(std::max(wanted - work, Duration{}), served * width, now);
-  return decide(now);
+  return is_root_ ? decide(now) : report(now);
 }
 
-Time Audit::report(Duration work, Time now) {
-  const Duration before = std::exchange(unreported_, unreported_ + work);
-  has_news_ = has_news_ || has_traffic_ || unreported_ != before;
-  if (!has_news_) return busy_ > 0 ? now + report_interval(now) : kNever;
-  if (now < next_report_) return next_report_;
-  wire::Steal message;
-  message.mutable_report()->set_work_ns(std::exchange(unreported_, {}).count());
-  message.mutable_report()->set_wanted_ns(std::exchange(unreported_wanted_, {}).count());
-  message.mutable_report()->set_repeated_ns(std::exchange(unreported_repeated_, {}).count());
-  has_news_ = false;
-  message.mutable_report()->set_has_fetched(std::exchange(has_traffic_, false));
-  send_(*parent_, message);
-  next_report_ = now + report_interval(now);
-  return busy_ > 0 ? next_report_ : kNever;
-}
-
-// While no data moves, the root waits for evaluation, or for a node that has failed. Such a wait is set
-// against the work that is reported, but is no loss by itself.
-void Audit::book(Duration loss, Duration served, Time now) {
-  const Duration interval = report_interval(now);
-  const bool was_quiet = now > quiet_from_ + interval;
-  if (std::exchange(has_news_, false) || has_traffic_) silent_from_ = now + kSilentIntervals * interval;
-  if (std::exchange(has_traffic_, false)) quiet_from_ = now + 2 * interval;
-  const Duration cost = was_quiet ? std::min(served, loss) : loss;
-  ledger_.set_investing(heap_.is_sending_whole(), now);
-  ledger_.lose(cost);
-  quiet_wait_ += loss - cost;
-  const Duration work = std::exchange(unreported_, {});
-  reported_ += work;
-  // Samples of repeated work come late, and miss some. So where they show most of it, they stand for all.
-  const Duration repeated =
-      kPercent * unreported_repeated_ >= kMostlyPercent * work ? work : unreported_repeated_;
-  unreported_repeated_ = std::max(unreported_repeated_ - repeated, Duration{});
-  // At worst every node does the same, and then half of one node's work is counted.
-  ledger_.gain_perhaps(repeated / (2 * nodes_));
-  const Duration gain = (work - repeated) * shortfall(now) / kPercent;
-  ledger_.gain(std::max(gain - quiet_wait_, Duration{}));
-  quiet_wait_ = now < quiet_from_ ? Duration{} : std::clamp(quiet_wait_ - gain, Duration{}, 2 * interval);
-}
-
-// While the whole cluster has fewer tasks than the root has evaluators, as when a round waits for its longest
-// spark, the root would have had idle ones alone too. The work of those few then stands for all of its time.
-int64_t Audit::shortfall(Time now) {
-  const Duration period = now - period_began_;
-  if (period < kSilentIntervals * report_interval(now)) return shortfall_;
-  const Duration wanted = std::max(std::exchange(unreported_wanted_, {}), period);
-  period_began_ = now;
+// Work on copies of thunks may be work that every node does. Collections are left out, since it is not known
+// how many of them are for copies.
+void Audit::measure(Duration delay) {
+  const graph::Counters& counters = heap_.counters();
+  const Duration repeated = is_root_ ? Duration{} : heap_.repeated_work();
   const auto width = static_cast<int64_t>(scheduler_.evaluators());
-  return shortfall_ = std::max(kPercent * width * period / wanted, kPercent);
+  const policy::Effort total{scheduler_.all_worked() + counters.ahead_time - repeated,
+                             scheduler_.served() * width - counters.ahead_time + repeated};
+  const uint64_t round_trips =
+      scheduler_.round_trips() - std::exchange(round_trips_, scheduler_.round_trips());
+  has_news_ = has_news_ || (!is_root_ && total.work != measured_.work);
+  effort_.work += total.work - measured_.work;
+  effort_.overhead += total.overhead - measured_.overhead + delay * static_cast<int64_t>(round_trips);
+  measured_ = total;
 }
 
-Duration Audit::pending(Time now) {
-  if (now < next_guess_) return pending_;
-  next_guess_ = now + report_interval(now);
-  return pending_ = std::min(scheduler_.waiting_work() / kMostExtrapolation, worked_ + reported_) *
-                    kMostExtrapolation;
+Time Audit::report(Time now) {
+  const bool is_busy = scheduler_.tasks().ready() > 0;
+  if (!has_news_) return is_busy ? now + report_interval(now) : kNever;
+  if (now < next_report_) return next_report_;
+  // Samples of repeated work come late, and are set against later work.
+  const Duration work = std::max(effort_.work, Duration{});
+  wire::Steal message;
+  message.mutable_report()->set_work_ns(work.count());
+  message.mutable_report()->set_overhead_ns(std::max(effort_.overhead, Duration{}).count());
+  message.mutable_report()->set_has_lent(std::exchange(has_lent_, false));
+  send_(*parent_, message);
+  effort_ = {effort_.work - work};
+  has_news_ = false;
+  next_report_ = now + report_interval(now);
+  return is_busy ? next_report_ : kNever;
 }
 
 Time Audit::decide(Time now) {
-  using State = Ledger::State;
-  const State before = ledger_.state();
-  const State state = ledger_.step(ledger_.needs_pending() ? pending(now) : Duration{}, now);
-  if (state != before)
-    spdlog::debug("the ledger is in state {} at {:.3f} s", static_cast<int>(state), seconds(now - start_));
-  if (ledger_.take_call()) heap_.recall_loans(ledger_.is_starved());
-
-  const Time next_look = now < quiet_from_ ? now + report_interval(now) : kNever;
-  if (state == State::kSpreading) {
-    if (rests_until_ > now) announce(now, now);
-    return next_look;
+  const Duration period = kReportsPerPeriod * report_interval(now);
+  if (std::exchange(has_news_, false)) silent_from_ = now + period;
+  if (now >= next_report_) {
+    next_report_ = now + period;
+    all_work_ += effort_.work;
+    spdlog::debug("at {:.3f} s: work {:.3f}, overhead {:.3f}", seconds(now - start_), seconds(effort_.work),
+                  seconds(effort_.overhead));
+    if (kCallingIn && now < scheduler_.rests().until() && effort_.overhead > effort_.work)
+      heap_.recall_loans(effort_.overhead > 4 * effort_.work);
+    ledger_.book(std::exchange(effort_, {}),
+                 scheduler_.collected() - std::exchange(collected_, scheduler_.collected()), now);
+    if (std::exchange(has_lent_, false)) ledger_.reopen();
+    const Duration pending = ledger_.is_overdrawn() ? scheduler_.waiting_work() : Duration{};
+    const Duration time =
+        ledger_.judge(std::min(pending / kMostExtrapolation, all_work_) * kMostExtrapolation);
+    if (time > Duration{} && kRests) {
+      spdlog::debug("at {:.3f} s the job rests for {:.3f} s", seconds(now - start_), seconds(time));
+      ++rests_;
+      rest(time, now);
+    }
   }
-  // A rest may grow with every message, but the other nodes hear of that only when theirs is over.
-  if (rests_until_ <= now || before != state) announce(ledger_.rests_until(), now);
-  return std::min(next_look, rests_until_);
+  return now < silent_from_ ? next_report_ : kNever;
 }
 
 }  // namespace lazuli::sched

@@ -3,21 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/placement.h"
+
 namespace lazuli::sched {
 namespace {
 
 // The first spark to use an input that all share is also sent to it.
 constexpr size_t kPlacementsToJudge = 2;
-// To pack and unpack.
-constexpr Duration kCostOfObject = 100ns;
 constexpr size_t kBytesPerObject = 16;
-// No spark waits for longer than the whole heap would take to move.
-constexpr Duration kCostOfHeapByte = 16ns;
-// The holder packs what it lends, so a spark's input must not take far longer to move than the spark to run.
-constexpr size_t kMostTurns = 4;
-// A wait shows only how long other sparks take, and this one may be no more than a look at its input.
-constexpr int kWaitParts = 128;
-constexpr size_t kMostSteps = 4096;
+// Beyond these, an input's size is estimated.
+constexpr size_t kMostSteps = 16384;
 constexpr Duration kLeastWait = 2ms;
 constexpr size_t kLightObjects = 256;
 // After each placement. Each costs a few microseconds.
@@ -33,7 +28,10 @@ void Ballast::on_placed(Value thunk, bool is_arrival) {
   if (is_arrival) sparks_to_learn_ = kSparksLearnt;
   placements_[thunk.header().low()] += is_arrival ? kPlacementsToJudge : 1;
   unplaced_.erase(thunk.header().low());
-  sparks_to_watch_ = kSparksWatched;
+  const uint32_t code = thunk.header().low();
+  if (is_arrival || listed(code) == code) lists_to_watch_ = kSparksWatched;
+  if (listed(code) != code)
+    sparks_to_watch_ = is_arrival ? std::max<int64_t>(sparks_to_watch_, kSparksLearnt) : kSparksWatched;
 }
 
 bool Ballast::seldom_leaves(uint32_t code) const {
@@ -71,7 +69,7 @@ bool Ballast::holds(const SparkQueue::Group& group, std::optional<Duration> each
   if (weighings_.size() >= kMaxWeighings) weighings_.clear();
   Weighing& weighing = weighings_[group.number()];
   if (!weighing.objects || weighing.gone != group.gone()) {
-    const size_t objects = weigh(group, kLightObjects);
+    const size_t objects = weigh(group.thunk(), group.sibling(), kLightObjects);
     const bool is_free = objects < kLightObjects || (!follows && !is_spread(group));
     if (follows) is_free ? ++light_[group.code()] : light_[group.code()] = 0;
     weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free ? 0 : objects, now};
@@ -79,18 +77,19 @@ bool Ballast::holds(const SparkQueue::Group& group, std::optional<Duration> each
   if (*weighing.objects == 0) return false;
   if (!is_thief_idle) return true;
   if (now >= weighing.next) {
-    const size_t width = heap_.evaluators();
-    const auto turns = static_cast<int64_t>(std::min((group.size() + width - 2) / width, kMostTurns));
     const Duration wait = clock_.processor_time() - weighing.first_processor_time;
-    const size_t affordable = (wait / kWaitParts + each.value_or(0ns) * turns) / kCostOfObject;
+    const size_t affordable = policy::affordable_objects(each.value_or(0ns), wait);
     // A list is longer than a short look shows.
     if (*weighing.objects <= affordable)
-      weighing.objects = weigh(group, std::min(affordable + 1, kMostSteps));
-    const bool stays =
-        *weighing.objects > affordable && wait < kCostOfHeapByte * static_cast<int64_t>(heap_.old_bytes());
+      weighing.objects = weigh(group.thunk(), group.sibling(), std::min(affordable + 1, kMostSteps));
+    const bool stays = *weighing.objects > affordable;
     weighing.next = stays ? now + std::max(wait / 2, kLeastWait) : kNever;
   }
   return weighing.next != kNever;
+}
+
+bool Ballast::is_heavy(Value spark, Value sibling) {
+  return weigh(spark, sibling, kLightObjects) >= kLightObjects;
 }
 
 // The first spark of a walk is wanted before any of its kind has gone anywhere.
@@ -112,10 +111,10 @@ bool Ballast::is_spread(const SparkQueue::Group& group) {
 }
 
 // A placeholder stands for a part that has been lost, and will be made again here.
-size_t Ballast::weigh(const SparkQueue::Group& group, size_t most_steps) {
+size_t Ballast::weigh(Value spark, Value sibling, size_t most_steps) {
   size_t steps = most_steps;
   size_t bytes = 0;
-  for (const Value input : inputs_.of(group.thunk(), group.sibling())) {
+  for (const Value input : inputs_.of(spark, sibling)) {
     if (!input.is_evaluated() && input.kind() == Kind::Remote) bytes += kLightObjects * kBytesPerObject;
     bytes += estimate_.bytes_behind(input, steps);
   }

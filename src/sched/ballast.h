@@ -1,13 +1,13 @@
 // Keeps a spark with its data. Not thread-safe; evaluators may call what is const.
 //
 // Some kinds of spark each read a part of a structure that is spread over the nodes, and are sent to their
-// parts. Whoever took one away would have to fetch its part. So one of such a kind is lent only if it would
-// otherwise wait here for longer than its input takes to move. Its wait is what the other sparks of its
-// list will take, and a small part of what it has waited since a thief first wanted it.
+// parts. Whoever took one away would have to fetch its part. So one of such a kind is lent only if it takes
+// longer to run than its input does to move.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -36,20 +36,27 @@ class Ballast {
   // Whether a spark of this code that is in no list stays for a moment, whatever its input.
   [[nodiscard]] bool holds_at_first(uint32_t code) const;
   [[nodiscard]] bool has_placed() const { return !placements_.empty(); }
-  // Whether the next spark should be looked at before its creator can enter it, and so fetch its input.
-  [[nodiscard]] bool expects_placement() const {
-    return sparks_to_watch_.load(std::memory_order_relaxed) > 0;
-  }
-  // From any evaluator, for each run that has made sparks.
+  // Whether the next spark, or the next list of them, should be looked at before its creator can enter it,
+  // and so fetch its input.
+  [[nodiscard]] bool expects_spark() const { return sparks_to_watch_.load(std::memory_order_relaxed) > 0; }
+  [[nodiscard]] bool expects_list() const { return lists_to_watch_.load(std::memory_order_relaxed) > 0; }
+  // These two come from any evaluator: a run has made sparks, and one has ended with a list of this code.
   void on_shown() {
-    if (expects_placement()) --sparks_to_watch_;
+    if (expects_spark()) --sparks_to_watch_;
+    if (expects_list()) --lists_to_watch_;
   }
+  void on_list(uint32_t code) {
+    if (listed(code) != code) listed(code) = code;
+  }
+  bool is_heavy(Value spark, Value sibling);
   void on_spark(Value thunk);
   // Whether the group's first spark, which should take `each`, is to stay here for now. Only a thief that is
   // idle gains by what it would wait.
   bool holds(const SparkQueue::Group& group, std::optional<Duration> each, bool is_thief_idle, Time now);
 
  private:
+  static constexpr int kListedBits = 6;
+
   // Of a group's first spark.
   struct Weighing {
     Duration first_processor_time{};
@@ -59,7 +66,10 @@ class Ballast {
   };
 
   bool is_spread(const SparkQueue::Group& group);
-  size_t weigh(const SparkQueue::Group& group, size_t most_steps);
+  size_t weigh(Value spark, Value sibling, size_t most_steps);
+  std::atomic<uint32_t>& listed(uint32_t code) {
+    return listed_[Grains::Key{code}.hash() >> (64 - kListedBits)];
+  }
 
   const heap::Heap& heap_;
   Clock& clock_;
@@ -68,7 +78,9 @@ class Ballast {
   absl::flat_hash_map<uint32_t, int64_t> unplaced_;    // By code, in a row.
   absl::flat_hash_map<uint32_t, size_t> light_;        // Likewise.
   std::atomic<int64_t> sparks_to_watch_ = 0;
-  size_t sparks_to_learn_ = 0;  // Since an arrival.
+  std::atomic<int64_t> lists_to_watch_ = 0;
+  std::array<std::atomic<uint32_t>, 1 << kListedBits> listed_{};  // The codes of lists, by hash.
+  size_t sparks_to_learn_ = 0;                                    // Since an arrival.
   graph::Inputs inputs_{heap_};
   graph::SizeEstimate estimate_;
   std::vector<Value> pending_;

@@ -23,6 +23,8 @@ class Grains {
     uint64_t depth_words = 0;
 
     bool operator==(const Key&) const = default;
+    // Use its high bits.
+    [[nodiscard]] uint64_t hash() const { return (code + depth_words) * 0x9e3779b97f4a7c15; }
   };
 
   // Some sparks of one kind.
@@ -112,7 +114,7 @@ class OwnTimings {
 
   // A kind that displaces another loses that one's timings.
   Kind& kind_of(Grains::Key key) {
-    Kind& kind = kinds_[(key.code + key.depth_words) * 0x9e3779b97f4a7c15 >> (64 - kKindBits)];
+    Kind& kind = kinds_[key.hash() >> (64 - kKindBits)];
     if (kind.ended.key != key) kind = {{key}};
     return kind;
   }

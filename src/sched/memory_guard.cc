@@ -148,7 +148,7 @@ bool MemoryGuard::may_hold_waste(Time now) const {
 
 void MemoryGuard::park_hoarders(size_t limit_bytes) {
   const size_t budget_bytes = std::min(limit_bytes / 4, kMaxHoardBytes);
-  if (used_bytes() <= budget_bytes) return;
+  if (used_bytes() <= limit_bytes / 2) return;
   Tasks& tasks = scheduler_.tasks();
   std::vector<TaskRecord*> hoarders = tasks.hoarders();
   std::erase_if(hoarders, [&](const TaskRecord* task) {

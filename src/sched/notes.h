@@ -19,6 +19,7 @@ class Notes : private heap::Roots {
     Value thunk;  // Weak.
     Rank rank;
     bool is_wanted = true;  // Otherwise it is only a sample.
+    uint64_t list = 0;      // Those of one whole list have the same, and others 0.
   };
   struct Started {
     Value thunk;  // Weak.

@@ -41,8 +41,12 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   if (is_first_run && !task.grain) task.began_at = now;
   const bool shows_nodes = has_sleepers_ && now >= next_prompt_look_.load();
   const bool shows_keeper = task.is_root && (root_shows_ > 0 || now >= next_root_show_);
-  machine_.set_yields_at_spark(shows_sparks(now) || shows_nodes || shows_keeper ||
-                               ballast_.expects_placement());
+  // A list that is to be dealt is shown whole.
+  const bool awaits_list = ballast_.expects_list();
+  if (awaits_list) self.hides_sparks.store(false, std::memory_order_relaxed);
+  machine_.set_yields_at_spark((!awaits_list && (shows_sparks(now) || shows_nodes)) || shows_keeper ||
+                               ballast_.expects_spark());
+  machine_.sparks().set_awaits_list(awaits_list || ballast_.expects_spark());
   // Choosing it was no work.
   if (!std::exchange(self.is_in_batch, false)) now = clock_.read(now);
   const uint64_t created = machine_.sparks().created();
@@ -55,6 +59,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
     next_root_show_ = now + kGapBeforeShowing;
   }
   machine_.set_yields_at_spark(false);
+  machine_.sparks().set_awaits_list(false);
   const Time start = std::exchange(now, clock_.after_work(now, machine_.safe_points_passed()));
   const Duration took = now - start;
 
@@ -62,7 +67,10 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   share_with_long(Tasks::band(task), took);
   if (drops_sparks_) machine_.sparks().clear();
   const bool made_sparks = machine_.sparks().size() > 0;
-  const bool awaits_loop = made_sparks && publish_sparks(task, took, now);
+  const size_t list_length = machine_.sparks().take_list();
+  if (made_sparks) self.last_code = machine_.sparks().all().back().code;
+  if (list_length > 0) ballast_.on_list(self.last_code);
+  const bool awaits_loop = made_sparks && publish_sparks(task, list_length, took, now);
   if (made_sparks && shows_nodes)
     next_prompt_look_ = std::max(next_prompt_look_.load(), now - kPromptLookCredit) +
                         (are_peers_at_work_ ? kPromptLookCost : kFruitlessLookCost);
@@ -78,9 +86,6 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   } else {
     // Another task has entered its spark first, so it has no work of its own to time or to waste.
     if (outcome.kind == Outcome::Kind::Blocked && outcome.value == goal) task.grain.reset();
-    if (outcome.kind == Outcome::Kind::Blocked && task.grain && task.sparks_made == 0 && has_peers_ &&
-        outcome.value.kind() != Kind::Remote)
-      convoys_.on_blocked(task.grain->code, outcome.value, now);
     if (outcome.kind == Outcome::Kind::NeedsInput) call_loop();
     task.attempter == nullptr ? tasks_.account(outcome, took, made_sparks)
                               : tasks_.account_attempt(outcome, took, made_sparks, now);
@@ -135,13 +140,16 @@ void Scheduler::pay(const TaskRecord& task, const Outcome& outcome, Duration too
   if (ask_at_.load() == kNever) ask_at_ = now + kShowDelay;
 }
 
-bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
+bool Scheduler::publish_sparks(TaskRecord& task, size_t list_length, Duration took, Time now) {
   const std::span<const machine::Spark> made = machine_.sparks().all();
   Stamp creator = Tasks::stamp(task);
   creator.ran += took;
   if (task.is_root) listener_.on_root_sparked(made, task.rank, now);
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
-  const bool awaits_loop = (has_peers_ || is_recovering_) && note_sparks(made, task.rank, task.sparks_made);
+  const bool is_dealt = list_length > evaluators_.size() && list_length <= std::min(made.size(), kMaxDealt) &&
+                        Tasks::urgency(task) == Urgency::kDemanded && ballast_.follows_data(made.back().code);
+  const bool awaits_loop = (has_peers_ || is_recovering_) &&
+                           note_sparks(made, task.rank, task.sparks_made, is_dealt ? list_length : 0);
   const bool is_held = !is_list(made) && ballast_.holds_at_first(made.front().code);
   task.sparks_made += made.size();
   if (held_sparks_.load(std::memory_order_relaxed) > 0) held_sparks_ = 0;
@@ -152,13 +160,14 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
 }
 
 // The loop sees one spark of each kind, and all those that it may recall or send to their data.
-bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial) {
+bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
+                            size_t dealt) {
   constexpr size_t kMaxSamples = 64;
   std::vector<Notes::Spark>& notes = notes_.own().made;
   bool is_pressing = false;
   bool follows_data = false;
   bool matters = false;
-  for (size_t i = 0; i < made.size(); ++i) {
+  for (size_t i = 0; i + dealt < made.size(); ++i) {
     const bool is_first = i == 0 || made[i].depth_words != made[i - 1].depth_words;
     // One spark of a list speaks for those after it.
     if (is_first || (i < kMaxSamples && !matters))
@@ -171,10 +180,13 @@ bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& pa
       notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), is_wanted});
     is_pressing = is_pressing || is_wanted;
   }
+  own().lists += dealt > 0 ? 1 : 0;
+  for (size_t i = made.size() - dealt; i < made.size(); ++i)
+    notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), true, own().lists});
   ballast_.on_shown();
   note_listed(made);
-  if (is_pressing) call_loop();
-  return follows_data && evaluators_.size() > 1;
+  if (is_pressing || dealt > 0) call_loop();
+  return (follows_data || dealt > 0) && evaluators_.size() > 1;
 }
 
 // The sparks of a list may be shown one at a time, so a code that has once made a list is remembered.
@@ -206,7 +218,7 @@ void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took
     const Duration total = was_helped ? now - task.began_at : task.ran.load(std::memory_order_relaxed) + took;
     if (total > kShortestLooking) self.next_look = {};
     self.timings.record(*task.grain, total);
-    if (convoys_.on_ended(task.grain->code, now)) held_sparks_ = 0;
+    if (tasks_.stalls().on_ended(*task.grain)) held_sparks_ = 0;
   }
   if (task.grain && outcome.kind == Outcome::Kind::Finished) {
     self.search_kind.on_result(outcome.value);

@@ -11,7 +11,7 @@
 //   - A spark starts while long tasks wait only if it should be far shorter than any of them has run. Each
 //     further long task doubles that factor. An endless task passes any such mark, and a finite one ends, so
 //     their number is logarithmic in their length.
-//   - While sparks wait for an input, further ones start ever more slowly, if other nodes could take them.
+//   - While sparks wait for an input, those like them start ever more slowly. See Note [Stalls].
 #include "sched/scheduler.h"
 
 #include <algorithm>
@@ -44,11 +44,6 @@ constexpr size_t kMaxDisplaced = 16;
 constexpr int kShorterBy = 4;
 constexpr Duration kUnknownSparkTime = 1s;
 constexpr Duration kShortSpark = 2ms;
-constexpr size_t kMaxStalledShortSparks = 64;
-constexpr Duration kFirstStallDelay = 500us;
-constexpr Duration kFirstInputDelay = 4ms;
-constexpr Duration kColdAfter = 250ms;  // Without a spark that has ended.
-constexpr size_t kMaxStallDoublings = 7;
 // For the whole node. They cost only memory: a chain of them is the stack that one processor would have.
 constexpr size_t kMaxBlocked = size_t{1} << 16;
 
@@ -87,32 +82,15 @@ std::optional<Duration> Scheduler::expected_time(const Group& group) const {
   return group.entered() < 2 || lately == Duration{} ? std::nullopt : std::optional(lately);
 }
 
-bool Scheduler::are_sparks_short() const {
-  const Duration time = last_spark_time_;
-  return time > Duration{} && time < kShortSpark;
-}
-
 Time Scheduler::admission_time() const {
   if (is_full_ || refused_ >= evaluators_.size()) return kNever;
-  if (!has_peers_) return allowance_.next_start();
-  const size_t stalled = tasks_.stalled();
-  const size_t width = evaluators_.size();
-  const Time last_start = last_start_;
-  Time time{};
-  if (last_end_.load() + kColdAfter < last_start && stalled >= width) {
-    // They probably wait for an input that the next would need too, and that its lender has.
-    time = last_start + kFirstInputDelay * (1 << std::min(stalled - width, kMaxStallDoublings));
-  } else if (const size_t allowed = are_sparks_short() ? kMaxStalledShortSparks : 1;
-             stalled / width >= allowed) {
-    time = last_start + kFirstStallDelay * (1 << std::min(stalled / width - allowed, kMaxStallDoublings)) /
-                            std::ssize(evaluators_);
-  }
-  return std::max(time, allowance_.next_start());
+  return std::max(allowance_.next_start(), has_peers_ ? tasks_.stalls().admission() : Time{});
 }
 
 Time Scheduler::next_start(Time now) const {
   const size_t held = held_sparks_.load(std::memory_order_relaxed);
-  return std::max(admission_time(), held > 0 && held == sparks_.size() ? convoys_.first_release(now) : now);
+  return std::max(admission_time(),
+                  held > 0 && held == sparks_.size() ? tasks_.stalls().first_release(now) : now);
 }
 
 Scheduler::Backlog Scheduler::backlog(const Tasks::Outlook& outlook, const TaskRecord* held) const {
@@ -187,7 +165,6 @@ Time Scheduler::run(Time now) {
   if (std::exchange(self.has_results, false)) {
     if (may_stop_early_ != self.search_kind.may_stop_early())
       may_stop_early_ = self.search_kind.may_stop_early();
-    if (last_end_.load() + kColdAfter / 2 < now) last_end_ = now;
   }
   if (tasks_.held() == nullptr && sparks_.empty() && tasks_.waiting() == 0) start_scout(now);
   next_work(now);
@@ -221,7 +198,8 @@ TaskRecord* Scheduler::choose(Time now) {
     if (std::optional<Sparks::Taken> spark = find_spark(nullptr, {}, now))
       return start(std::move(*spark), now);
   }
-  if (now < own().next_look && tasks_.waiting() <= own().ranked_seen && convoys_.first_release(now) == now) {
+  if (now < own().next_look && tasks_.waiting() <= own().ranked_seen &&
+      tasks_.stalls().first_release(now) == now) {
     std::optional<Sparks::Taken> spark = admission_time() <= now ? sparks_.take_own() : std::nullopt;
     if (spark) return start(std::move(*spark), now);
   }
@@ -254,7 +232,7 @@ TaskRecord* Scheduler::look_around(Time now) {
   const bool may_displace = outlook.ranked < kMaxDisplaced * evaluators_.size() &&
                             (!holds_first || held->sparks_made > 0 || is_ordered(now));
   if ((first == nullptr || may_displace) && admission_time() <= now && tasks_.blocked() < kMaxBlocked) {
-    const size_t waiting = convoys_.first_release(now) > now ? sparks_.size() : 0;
+    const size_t waiting = tasks_.stalls().first_release(now) > now ? sparks_.size() : 0;
     if (std::optional<Sparks::Taken> spark = find_spark(first, waiting_long, now))
       return start(std::move(*spark), now);
     if (first == nullptr && waiting != held_sparks_.load(std::memory_order_relaxed)) held_sparks_ = waiting;
@@ -283,9 +261,7 @@ std::optional<Sparks::Taken> Scheduler::find_spark(const Rank* before, const Bac
     return std::min(
         {static_cast<size_t>(kStolenTime / std::max(*each, 1ns)), std::max(share, least), kMaxStolenSparks});
   };
-  const auto is_free = [&](const Group& group) {
-    return !is_queuing(group, now) && may_start(group, backlog);
-  };
+  const auto is_free = [&](const Group& group) { return !is_held(group, now) && may_start(group, backlog); };
   const auto is_consumer = [&](const Group& group) {
     return !pipelines_.is_producer(group) && is_free(group);
   };
@@ -310,7 +286,7 @@ TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
   const Duration expected = own().timings.expect(spark.key, grains_).value_or(Duration{});
   const Duration known = last_spark_time_.load(std::memory_order_relaxed);
   if (has_peers_ && (expected > known * 5 / 4 || expected < known * 3 / 4)) last_spark_time_ = expected;
-  if (has_peers_ && tasks_.stalled() + 1 >= evaluators_.size()) last_start_ = now;
+  if (has_peers_) tasks_.stalls().on_started(spark.key, expected, now);
   note_start(spark.thunk, expected, notes);
   TaskRecord& task = tasks_.begin(spark.thunk, std::move(spark.rank));
   task.grain = spark.key;
@@ -321,7 +297,7 @@ TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
 // A long look is kept for samples, and for the kinds of spark that have left before.
 bool Scheduler::may_leave(Value thunk, uint32_t code, bool is_sample) const {
   constexpr size_t kLongLook = 24;
-  return is_lending_ && !ballast_.seldom_leaves(code) &&
+  return !ballast_.seldom_leaves(code) &&
          reads_absent_data(thunk, is_sample || ballast_.follows_data(code) ? kLongLook : 0);
 }
 

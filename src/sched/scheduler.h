@@ -19,10 +19,10 @@
 #include "sched/allowance.h"
 #include "sched/ballast.h"
 #include "sched/clock.h"
-#include "sched/convoys.h"
 #include "sched/grains.h"
 #include "sched/notes.h"
 #include "sched/pipelines.h"
+#include "sched/rests.h"
 #include "sched/result_samples.h"
 #include "sched/search_kind.h"
 #include "sched/sparks.h"
@@ -40,6 +40,7 @@ struct Batch {
   std::vector<Value> thunks;
   bool is_own = false;  // They were made on the node that gives them.
   uint32_t hops = 0;    // How often in a row they have been sent to their data.
+  size_t list_length = 1;
 };
 
 // How a spark that was sent to its data has come.
@@ -75,7 +76,8 @@ class Scheduler {
     // As in GlobalHeap.
     virtual void on_listed(Value spark, Header header) = 0;
     // The node that has a new spark's input, if the spark should go there; and sending sparks there.
-    virtual std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) = 0;
+    virtual std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender,
+                                               bool is_reluctant) = 0;
     virtual void push(const net::Peer& to, const Batch& batch) = 0;
     virtual void on_root_ended(const machine::Outcome& outcome) = 0;
   };
@@ -117,6 +119,7 @@ class Scheduler {
   Tasks& tasks() { return tasks_; }
   Ballast& ballast() { return ballast_; }
   [[nodiscard]] const Pipelines& pipelines() const { return pipelines_; }
+  Rests& rests() { return rests_; }
   Grains& grains() { return grains_; }
   Sparks& sparks() { return sparks_; }
   // Of each of the group's sparks.
@@ -150,11 +153,13 @@ class Scheduler {
   // Whether other nodes are asleep until this one has sparks to spare.
   void set_has_sleepers(bool has_sleepers) { has_sleepers_ = has_sleepers; }
   [[nodiscard]] bool has_sleepers() const { return has_sleepers_; }
-  // While it is not, no spark leaves the node.
-  void set_lending(bool is_lending) { is_lending_ = is_lending; }
-  [[nodiscard]] bool is_lending() const { return is_lending_; }
+  // The nodes that may be dealt sparks. See Note [Dealing].
+  void on_thief(const net::Peer& thief, size_t evaluators);
+  void on_peer_lost(const net::Peer& peer) { thieves_.erase(peer); }
   // Returns whether the spark belongs on another node. It then leaves at the next settle().
-  bool leave_for_data(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
+  bool leave_for_data(const Rank& rank, Value thunk, Value sibling, Time now, const Arrival& arrival = {});
+  // How often its tasks and sparks have waited for a message.
+  [[nodiscard]] uint64_t round_trips() const { return round_trips_; }
   // The node has spent this long on messages: with the other evaluators stopped, or while they ran.
   void on_served(Duration time) { served_ += time; }
   void on_streamed(Duration time) { served_ += time / std::ssize(evaluators_); }
@@ -167,13 +172,13 @@ class Scheduler {
   [[nodiscard]] Time admission_time() const;
   [[nodiscard]] Duration longest_beside(const Backlog& backlog) const;
   [[nodiscard]] bool may_start(const Group& group, const Backlog& backlog) const;
-  // Whether its sparks would only join a convoy.
-  [[nodiscard]] bool is_queuing(const Group& group, Time now) const {
-    return convoys_.holds(group.code(), now);
+  // Like admission_time(), but later if all the sparks that wait are held. See Note [Stalls].
+  [[nodiscard]] Time next_start(Time now) const;
+  [[nodiscard]] bool is_held(const Group& group, Time now) const {
+    return has_peers_ && tasks_.stalls().holds(group.key(), now);
   }
   // What is expected of the sparks that are starting. Zero if that is unknown.
   [[nodiscard]] Duration spark_time() const { return last_spark_time_; }
-  [[nodiscard]] bool are_sparks_short() const;
   // A lower bound on the work in the sparks that wait.
   Duration waiting_work();
   // Whether the order of sparks matters, since the search may end before it has needed them all.
@@ -183,6 +188,7 @@ class Scheduler {
   // How long its busiest evaluator has run tasks. Upkeep is paced by this, since other jobs may take most of
   // the node's time.
   [[nodiscard]] Duration worked() const;
+  [[nodiscard]] Duration all_worked() const;
   [[nodiscard]] ResultSamples::Counts result_samples() const;
   // Whether it runs anything that may be garbage.
   [[nodiscard]] bool is_speculating() const {
@@ -198,6 +204,8 @@ class Scheduler {
  private:
   static constexpr int kShowsPerRecall = 64;
   static constexpr Duration kWasteMemory = 2s;
+  static constexpr uint32_t kMaxHops = 8;
+  static constexpr size_t kMaxDealt = 4096;
 
   // What one evaluator keeps between runs.
   struct Evaluator {
@@ -206,6 +214,8 @@ class Scheduler {
 
     alignas(heap::kCacheLineBytes) std::atomic<Duration> worked{};
     bool has_shown = false;  // Its last run ended for its sparks.
+    uint32_t last_code = 0;  // Of the last spark that it has shown.
+    uint64_t lists = 0;
     bool is_in_batch = false;
     bool has_woken = false;        // Its last run woke a task.
     bool resumed_in_vain = false;  // A task that it went on with blocked again at once.
@@ -224,7 +234,6 @@ class Scheduler {
   // scheduler.cc: choosing a task.
   Evaluator& own() { return evaluators_[heap::this_evaluator()]; }
   [[nodiscard]] Backlog backlog(const Tasks::Outlook& outlook, const TaskRecord* held) const;
-  [[nodiscard]] Time next_start(Time now) const;
   void ask_for_sparks(Time now);
   TaskRecord* choose(Time now);
   TaskRecord* look_around(Time now);
@@ -241,8 +250,8 @@ class Scheduler {
   bool shows_sparks(Time now);
   void pay(const TaskRecord& task, const machine::Outcome& outcome, Duration took, Time& now);
   // These two return whether the task should wait until the loop has seen its sparks.
-  bool publish_sparks(TaskRecord& task, Duration took, Time now);
-  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial);
+  bool publish_sparks(TaskRecord& task, size_t list_length, Duration took, Time now);
+  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial, size_t dealt);
   void note_listed(std::span<const machine::Spark> made);
   void on_ended(TaskRecord& task, const machine::Outcome& outcome, Duration took, Time now);
   void share_with_long(Band band, Duration took);
@@ -253,8 +262,14 @@ class Scheduler {
   void read_notes(Notes::Page& page, Time now);
   void pass_on(const Tasks::News& news);
   // Returns whether a new spark is still waiting here, and has not been recalled or sent to its data.
-  bool stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
+  bool stays(const Rank& rank, Value thunk, Value sibling, Time now, const Arrival& arrival = {});
+  std::optional<net::Peer> home_of(Value thunk, Value sibling, const net::Peer* sender, Time now);
+  void send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops, size_t list_length);
   void push_leaving();
+  void start_here(const Notes::Spark& spark, Time now);
+
+  // dealing.cc
+  void deal(std::span<const Notes::Spark> list, Time now);
 
   machine::Machine& machine_;
   Clock& clock_;
@@ -274,7 +289,6 @@ class Scheduler {
   std::atomic<int> root_shows_ = 0;  // That are left. See on_recalled().
   std::atomic<bool> has_peers_ = false;
   std::atomic<bool> are_peers_at_work_ = false;
-  std::atomic<bool> is_lending_ = true;
   std::atomic<bool> has_sleepers_ = false;
   Ballast ballast_{machine_.heap(), clock_};
   Pipelines pipelines_;
@@ -284,16 +298,13 @@ class Scheduler {
   std::atomic<bool> may_stop_early_ = true;
   std::atomic<Duration>
       last_spark_time_{};            // What is expected of the sparks that are starting; zero if unknown.
-  std::atomic<Time> last_start_{};   // While any spark has stalled.
-  std::atomic<Time> last_end_{};     // Of any spark, roughly.
   std::atomic<size_t> refused_ = 0;  // In the notes.
   alignas(heap::kCacheLineBytes) std::atomic<size_t> idle_;
   std::atomic<Time> ask_at_ = kNever;  // When an idle evaluator should next ask the others for their sparks.
   alignas(heap::kCacheLineBytes) Allowance allowance_;
   std::atomic<Time> next_prompt_look_{};
-  alignas(heap::kCacheLineBytes) Convoys convoys_{evaluators_.size()};
-  std::array<std::atomic<uint32_t>, 32> listed_codes_{};  // By hash.
-  std::atomic<size_t> held_sparks_ = 0;  // How many there were when a search found only those of convoys.
+  alignas(heap::kCacheLineBytes) std::array<std::atomic<uint32_t>, 32> listed_codes_{};  // By hash.
+  std::atomic<size_t> held_sparks_ = 0;  // How many there were when a search found only held ones.
   alignas(heap::kCacheLineBytes) Grains grains_;
   std::optional<machine::Outcome::Kind> root_end_;
   heap::Handle root_value_;
@@ -303,7 +314,11 @@ class Scheduler {
   Duration served_{};
   uint64_t sparks_made_ = 0;  // By no task of its own.
   uint64_t known_waste_ = 0;
-  std::map<net::Peer, Batch> leaving_;  // For the nodes that have their data.
+  uint64_t round_trips_ = 0;
+  Rests rests_{grains_};
+  std::map<std::pair<net::Peer, uint32_t>, Batch> leaving_;  // By where they go, and their hops.
+  std::map<net::Peer, size_t> thieves_;                      // With their evaluators.
+  absl::flat_hash_map<uint32_t, uint64_t> uneven_lists_;     // By code, in a row.
 };
 
 }  // namespace lazuli::sched

@@ -1,4 +1,5 @@
 // What the loop does for the evaluators: all that concerns the global heap, kept work or other nodes.
+#include <algorithm>
 #include <utility>
 
 #include "sched/scheduler.h"
@@ -11,7 +12,7 @@ void Scheduler::serve(Value value, bool demanded) {
 
 // The data may have moved on, or the sender may have known only the way to it.
 void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time now) {
-  constexpr uint32_t kMaxHops = 8;
+  ++round_trips_;
   const Arrival arrival{batch.hops > 0 && batch.hops < kMaxHops ? &lender : nullptr, batch.hops};
   own().next_look = now;
   held_sparks_ = 0;
@@ -20,7 +21,8 @@ void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time n
     Rank rank = run.rank;
     for (size_t i = 0; i < run.count; ++i, ++thunk, ++rank.steps.back()) {
       const Value sibling = thunk == batch.thunks.begin() ? batch.thunks.back() : batch.thunks.front();
-      if (stays(rank, *thunk, sibling, arrival)) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
+      if (stays(rank, *thunk, sibling, now, arrival))
+        sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
     }
   }
   push_leaving();
@@ -34,7 +36,7 @@ void Scheduler::settle(Time now) {
   if (drops_sparks_) machine_.sparks().clear();
   if (machine_.sparks().size() > 0) {
     sparks_.add_made(machine_.sparks().all(), Rank::awaited(), sparks_made_, {now, {}});
-    note_sparks(machine_.sparks().all(), Rank::awaited(), sparks_made_);
+    note_sparks(machine_.sparks().all(), Rank::awaited(), sparks_made_, 0);
     sparks_made_ += machine_.sparks().size();
     machine_.sparks().clear();
   }
@@ -55,6 +57,7 @@ void Scheduler::settle(Time now) {
 
 void Scheduler::pass_on(const Tasks::News& news) {
   for (const uint64_t token : news.tokens) listener_.on_woken(token);
+  round_trips_ += news.remote_waits.size();
   for (const machine::TaskId id : news.remote_waits) {
     const TaskRecord* task = tasks_.find(id);
     const Value awaited = task == nullptr ? Value{} : machine_.awaited(id).value_or(Value{});
@@ -65,7 +68,14 @@ void Scheduler::pass_on(const Tasks::News& news) {
 }
 
 void Scheduler::read_notes(Notes::Page& page, Time now) {
-  for (const Notes::Spark& spark : page.made) {
+  for (auto next = page.made.begin(); next != page.made.end();) {
+    if (const uint64_t list = next->list; list != 0) {
+      const auto end =
+          std::find_if(next, page.made.end(), [&](const auto& spark) { return spark.list != list; });
+      deal({std::exchange(next, end), end}, now);
+      continue;
+    }
+    const Notes::Spark& spark = *next++;
     if (!SparkQueue::is_waiting(spark.thunk)) continue;
     ballast_.on_spark(spark.thunk);
     if (!spark.is_wanted) {
@@ -74,7 +84,7 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
     }
     // It has not been lent yet, even if it is to leave.
     const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
-    stays(spark.rank, spark.thunk, sibling);
+    stays(spark.rank, spark.thunk, sibling, now);
   }
   page.made.clear();
   for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
@@ -85,53 +95,66 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
       listener_.on_spark_started(started->thunk, started->copy);
   };
   pass_on_start();
-  for (Notes::Spark& spark : page.refused) {
-    if (!SparkQueue::is_waiting(spark.thunk) || leave_for_data(spark.rank, spark.thunk, {})) continue;
-    const Grains::Key key{spark.thunk.header().low(), spark.rank.depth_words};
-    last_spark_time_ = grains_.mean(key).value_or(Duration{});
-    last_start_ = now;
-    TaskRecord& task = tasks_.start(spark.thunk, std::move(spark.rank), Urgency::kSpeculative);
-    task.grain = key;
-    task.began_at = now;
+  for (const Notes::Spark& spark : page.refused) {
+    if (!SparkQueue::is_waiting(spark.thunk) || leave_for_data(spark.rank, spark.thunk, {}, now)) continue;
+    start_here(spark, now);
     note_start(spark.thunk, last_spark_time_, page);
     pass_on_start();
   }
   page.refused.clear();
 }
 
-bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {
-  if (!SparkQueue::is_waiting(thunk) || listener_.recall(thunk)) return false;
-  pipelines_.note(thunk);
-  return !leave_for_data(rank, thunk, sibling, arrival);
+void Scheduler::start_here(const Notes::Spark& spark, Time now) {
+  const Grains::Key key{spark.thunk.header().low(), spark.rank.depth_words};
+  last_spark_time_ = grains_.mean(key).value_or(Duration{});
+  tasks_.stalls().on_started(key, last_spark_time_, now);
+  TaskRecord& task = tasks_.start(spark.thunk, spark.rank, Urgency::kSpeculative);
+  task.grain = key;
+  task.began_at = now;
 }
 
-bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {
+bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling, Time now, const Arrival& arrival) {
+  if (!SparkQueue::is_waiting(thunk) || listener_.recall(thunk)) return false;
+  pipelines_.note(thunk);
+  return !leave_for_data(rank, thunk, sibling, now, arrival);
+}
+
+bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, Time now,
+                               const Arrival& arrival) {
   if (!SparkQueue::is_waiting(thunk)) return false;
-  const std::optional<net::Peer> place =
-      is_lending_ ? listener_.place_for(thunk, sibling, arrival.sender) : std::nullopt;
-  if (!place) {
-    ballast_.on_unplaced(thunk.header().low());
-    return false;
-  }
+  const std::optional<net::Peer> home = home_of(thunk, sibling, arrival.sender, now);
+  if (home) send_to(*home, rank, thunk, arrival.hops + 1, 1);
+  return home.has_value();
+}
+
+std::optional<net::Peer> Scheduler::home_of(Value thunk, Value sibling, const net::Peer* sender, Time now) {
+  const uint32_t code = thunk.header().low();
+  const std::optional<net::Peer> home =
+      listener_.place_for(thunk, sibling, sender, rests_.keeps(code, 1, now));
+  if (!home) ballast_.on_unplaced(code);
+  return home;
+}
+
+void Scheduler::send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops,
+                        size_t list_length) {
   ballast_.on_placed(thunk, /*is_arrival=*/false);
-  Batch& batch = leaving_[*place];
-  batch.hops = std::max(batch.hops, arrival.hops + 1);
+  Batch& batch = leaving_[{node, hops}];
+  batch.list_length = list_length;
   batch.runs.push_back({rank, 1});
   batch.thunks.push_back(thunk);
-  return true;
 }
 
 // Lending one spark may take another along.
 void Scheduler::push_leaving() {
   if (leaving_.empty()) return;
   for (const auto& [place, all] : std::exchange(leaving_, {})) {
-    Batch batch{.hops = all.hops};
+    Batch batch{.hops = place.second, .list_length = all.list_length};
     for (size_t i = 0; i < all.thunks.size(); ++i) {
       if (!SparkQueue::is_waiting(all.thunks[i])) continue;
       batch.runs.push_back(all.runs[i]);
       batch.thunks.push_back(all.thunks[i]);
     }
-    if (!batch.thunks.empty()) listener_.push(place, batch);
+    if (!batch.thunks.empty()) listener_.push(place.first, batch);
   }
 }
 

@@ -30,8 +30,6 @@ constexpr size_t kGonePerSpark = 8;
 constexpr int kWaitParts = 4;
 // In a large roster, a thief takes this part of a list, to pass on.
 constexpr size_t kLargeRosterParts = 8;
-// A node that is truly idle would have come by then.
-constexpr Duration kWaitForIdleThief = 20ms;
 // With more sparks than this, a batch may span groups.
 constexpr size_t kManySparks = 256;
 
@@ -39,21 +37,24 @@ Duration times(Duration time, size_t count) { return time * static_cast<int64_t>
 
 }  // namespace
 
+Duration Sparing::delay() const { return round_trip_ + kHandling; }
+
 Duration Sparing::batch_time() const { return std::max(kLeastBatchTime, kBatchRoundTrips * round_trip_); }
 
 Appetite Sparing::appetite(Time now) {
   const Scheduler::Load load = scheduler_.load();
   const size_t width = scheduler_.evaluators();
   const auto wish = [&](Wish kind, Duration longest = {}, Rank before = {}) {
-    return Appetite{kind, longest, std::move(before), width, width - std::min(load.ready, width - 1)};
+    return Appetite{kind,
+                    longest,
+                    std::move(before),
+                    width,
+                    width - std::min(load.ready, width - 1),
+                    scheduler_.tasks().stalls().held(now)};
   };
   if (scheduler_.admission_time() > now || load.urgent >= width) return {};
-  const auto is_free = [&](const Group& group) { return !scheduler_.is_queuing(group, now); };
-  if (load.ready < width && sparks_.earliest(is_free) == nullptr) {
-    const bool is_stalled =
-        scheduler_.tasks().stalled() >= width - load.ready && !scheduler_.are_sparks_short();
-    return wish(is_stalled ? Wish::kStalled : Wish::kIdle);
-  }
+  const auto is_free = [&](const Group& group) { return !scheduler_.is_held(group, now); };
+  if (load.ready < width && sparks_.earliest(is_free) == nullptr) return wish(Wish::kIdle);
   if (load.backlog.count > 0 && load.backlog.count + load.urgent == load.ready && load.ready >= width) {
     const auto may_start = [&](const Group& group) { return scheduler_.may_start(group, load.backlog); };
     if (load.is_long_due || sparks_.shallowest(may_start) != nullptr) return {};
@@ -104,11 +105,11 @@ bool Sparing::is_worth_lending(const Group& group, Duration each) const {
 }
 
 bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) const {
-  if (sparks_.is_too_new(group, now)) return false;
-  const std::optional<Duration> each = scheduler_.expected_time(group);
-  if (scheduler_.ballast().holds(group, each, appetite.kind == Wish::kIdle || appetite.kind == Wish::kStalled,
-                                 now))
+  if (sparks_.is_too_new(group, now) || std::ranges::count(appetite.held, group.key()) > 0) return false;
+  if (!appetite.is_root && scheduler_.rests().keeps(group.code(), group.size() + group.gone(), now))
     return false;
+  const std::optional<Duration> each = scheduler_.expected_time(group);
+  if (scheduler_.ballast().holds(group, each, appetite.kind == Wish::kIdle, now)) return false;
   switch (appetite.kind) {
     case Wish::kNone:
       return false;
@@ -120,9 +121,6 @@ bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) cons
       if (group.is_borrowed() && each &&
           times(*each, (group.size() + 1) / 2) < times(batch_time(), scheduler_.evaluators()))
         return false;
-      break;
-    case Wish::kStalled:
-      if (sparks_.size() < kManySparks && now - group.made_at() < kWaitForIdleThief) return false;
       break;
     case Wish::kIdle:
       break;
@@ -138,16 +136,18 @@ const SparkQueue::Group* Sparing::find_spare(const Appetite& appetite, Time now)
   const size_t width = scheduler_.evaluators();
   const size_t kept =
       width - (appetite.kind == Wish::kSoon ? 0 : std::min(scheduler_.tasks().ready(), width));
-  if (!scheduler_.is_lending() || sparks_.size() <= kept) return nullptr;
-  bool has_queuing = false;
+  if (sparks_.size() <= kept) return nullptr;
+  bool has_held = false;
   const Group* group = find_among(
       [&](const Group& candidate) {
-        const bool is_queuing = scheduler_.is_queuing(candidate, now);
-        has_queuing = has_queuing || is_queuing;
-        return !is_queuing && suits(candidate, appetite, now);
+        const bool is_held = scheduler_.is_held(candidate, now);
+        has_held = has_held || is_held;
+        return !is_held && suits(candidate, appetite, now);
       },
       appetite, now);
-  if (group != nullptr || !has_queuing) return group;
+  // A job widens only from nodes that are getting on.
+  if (group != nullptr || !has_held || (appetite.is_new && scheduler_.tasks().root() == nullptr))
+    return group;
   return find_among([&](const Group& candidate) { return suits(candidate, appetite, now); }, appetite, now);
 }
 
@@ -200,22 +200,23 @@ Batch Sparing::spare(const Appetite& appetite, size_t thieves, Time now) {
   const size_t count = batch_size(*group, is_scattered, appetite, thieves, now);
   const Grains::Key key = group->key();
   batch.is_own = !group->is_borrowed();
+  batch.list_length = group->size() + group->gone();
   last_lent_group_ = group->number();
   do {
-    move_to(batch, *group, count - batch.thunks.size());
+    move_to(batch, *group, count - batch.thunks.size(), now);
     if (!is_scattered) break;
     group = sparks_.shallowest([&](const Group& candidate) { return candidate.code() == key.code; });
   } while (group != nullptr && batch.thunks.size() < count);
   return batch;
 }
 
-void Sparing::move_to(Batch& batch, const Group& group, size_t count) {
+void Sparing::move_to(Batch& batch, const Group& group, size_t count, Time now) {
   Batch::Run run{group.rank()};
   taken_.clear();
   sparks_.take(group, count, taken_);
   for (const SparkQueue::Spark& spark : taken_) {
     const Value sibling = (&spark == &taken_.front() ? taken_.back() : taken_.front()).thunk;
-    if (scheduler_.leave_for_data(run.rank, spark.thunk, sibling)) continue;
+    if (scheduler_.leave_for_data(run.rank, spark.thunk, sibling, now)) continue;
     batch.thunks.push_back(spark.thunk);
     ++run.count;
   }

@@ -25,7 +25,6 @@ struct Appetite {
   enum class Kind : uint8_t {
     kNone,
     kIdle,     // Anything.
-    kStalled,  // It is idle, but has long tasks that wait for data, and will soon be busy with them.
     kSoon,     // Its work will run out in about a round trip.
     kShort,    // It has only long tasks: sparks known to take less than `longest`.
     kEarlier,  // Sparks before `before`, if they are worth moving.
@@ -34,7 +33,10 @@ struct Appetite {
   Duration longest{};
   Rank before;
   size_t evaluators = 1;
-  size_t idle = 1;  // Of those.
+  size_t idle = 1;                // Of those.
+  std::vector<Grains::Key> held;  // It takes none of these. See Note [Stalls].
+  bool is_new = false;            // It has none of the job's data.
+  bool is_root = false;
 };
 
 class Sparing {
@@ -46,11 +48,14 @@ class Sparing {
   // Of the link to the node that it last dealt with.
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  // With what a message costs its two ends.
+  [[nodiscard]] Duration delay() const;
   void on_sleepers_woken(Time now) { sleepers_woke_at_ = now; }
 
   Appetite appetite(Time now);
   // Whether spare() would give an idle node anything.
-  bool has_spare(Time now) { return find_spare({Appetite::Kind::kIdle}, now) != nullptr; }
+  bool has_spare(Time now) { return has_spare({Appetite::Kind::kIdle}, now); }
+  bool has_spare(const Appetite& appetite, Time now) { return find_spare(appetite, now) != nullptr; }
   // Takes sparks out of the queues, for one of so many thieves. Settle the scheduler once they are lent.
   Batch spare(const Appetite& appetite, size_t thieves, Time now);
   // The rank of the first sparks that a node with later work would get.
@@ -68,7 +73,7 @@ class Sparing {
   const Group* find_among(Sparks::Filter is_suitable, const Appetite& appetite, Time now);
   [[nodiscard]] size_t batch_size(const Group& group, bool is_scattered, const Appetite& appetite,
                                   size_t thieves, Time now) const;
-  void move_to(Batch& batch, const Group& group, size_t count);
+  void move_to(Batch& batch, const Group& group, size_t count, Time now);
 
   Scheduler& scheduler_;
   Sparks& sparks_;

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <mutex>
 
-#include "sched/ledger.h"
 #include "sched/tasks.h"
 
 namespace lazuli::sched {
@@ -24,7 +23,7 @@ bool Tasks::is_starved(const TaskRecord& task, Duration least_age, Time now) con
                      own_work < task.ran_on_copies;
   const Duration age = now - task.began_at;
   return waits && !task.is_root && task.attempter == nullptr && task.sparks_made == 0 && age >= least_age &&
-         own_work * Ledger::kStarvedParts <= age;
+         own_work * 4 <= age;
 }
 
 std::optional<Value> Tasks::abandon(Value blackhole, Duration least_age, Time now) {

@@ -16,8 +16,6 @@ constexpr int kNearAttempts = 3;
 constexpr int kAttempts = 5;
 // A victim that takes longer is collecting, or gone.
 constexpr Duration kPatience = 3ms;
-// A stalled thief may be refused by a node that has just woken it.
-constexpr Duration kStalledPause = 1ms;
 // Lifelines can be lost with a link.
 constexpr Duration kRetryInterval = 1s;
 // About how long before its work runs out a thief asks for more, beside the round trips.
@@ -73,6 +71,7 @@ Stealing::Stealing(Scheduler& scheduler, graph::GlobalHeap& heap, Bundles& bundl
 
 void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& first_victim) {
   const size_t place = roster.place_of(self_).value_or(0);
+  root_ = roster.root();
   near_ = roster.neighbours(place, true, kNearNeighbours);
   far_ = roster.neighbours(place, false, kFarNeighbours);
   lifelines_ = roster.lifelines(place);
@@ -109,7 +108,10 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
       follow_hint(message.refusal());
       return on_no_work();
     case wire::Steal::kLifeline:
-      if (std::ranges::find(sleepers_, from) == sleepers_.end()) sleepers_.push_back(from);
+      sleepers_[from] = {.kind = Wish::kIdle,
+                         .held = read_kinds(message.lifeline().held()),
+                         .is_new = message.lifeline().is_new(),
+                         .is_root = from == root_};
       return;
     case wire::Steal::kWake:
       std::erase(held_lifelines_, from);
@@ -139,6 +141,7 @@ void Stealing::on_peer_lost(const net::Peer& peer) {
   if (question_ && question_->victim == peer) question_->deadline = {};
   forget_waiter(peer);
   audit_.on_peer_lost();
+  scheduler_.on_peer_lost(peer);
   bundles_.on_peer_lost(peer);
   leads_.forget(peer);
   lenders_.erase(peer);
@@ -154,23 +157,30 @@ void Stealing::on_data_received(size_t bytes) {
 
 Time Stealing::step(Time now) {
   if (nodes_ == 1 && !has_heard_) return kNever;
-  const Time next_audit = audit_.step(now);
+  const Time next_audit = audit_.step(sparing_.delay(), now);
   using Peers = Scheduler::Peers;
-  scheduler_.set_peers(audit_.is_alone(now) ? Peers::kNone
-                                            : (audit_.has_all_work(now) ? Peers::kIdle : Peers::kAtWork));
-  scheduler_.set_lending(!audit_.is_root() || now >= audit_.rests_until());
+  const Time rests_until = scheduler_.rests().until();
+  const Peers unless_at_work = now < rests_until ? Peers::kNone : Peers::kIdle;
+  scheduler_.set_peers(audit_.has_all_work(now) ? unless_at_work : Peers::kAtWork);
+  wake_for_spare(now);
+  scheduler_.set_has_sleepers((!sleepers_.empty() || has_waiters()) &&
+                              (now >= rests_until || !audit_.has_all_work(now)));
   return std::min(next_audit, steal(now));
 }
 
-Time Stealing::steal(Time now) {
-  const Time rests_until =
-      std::max({rests_until_, relieved_until_, audit_.is_root() ? Time{} : audit_.rests_until()});
-  if (!sleepers_.empty() && !is_starved() && sparing_.has_spare(now)) {
-    wake_sleepers(self_);
+// A sleeper's holds are few, and mostly the same as the last one's.
+void Stealing::wake_for_spare(Time now) {
+  if (sleepers_.empty() || !sparing_.has_spare(now)) return;
+  std::erase_if(sleepers_, [&](const auto& sleeper) {
+    if (!sparing_.has_spare(sleeper.second, now)) return false;
+    wake(sleeper.first, self_);
     sparing_.on_sleepers_woken(now);
-  }
-  scheduler_.set_has_sleepers((!sleepers_.empty() || has_waiters()) && now >= audit_.rests_until());
+    return true;
+  });
+}
 
+Time Stealing::steal(Time now) {
+  const Time rests_until = std::max(rests_until_, relieved_until_);
   if (question_ && now >= question_->deadline) on_no_work();
   if (question_) return question_->deadline;
   if (is_stopped_ || now < rests_until) withdraw();
@@ -184,8 +194,15 @@ Time Stealing::seek(Time now) {
   if (now >= hungry_at_ + kWithdrawalDelay) withdraw();
   if (appetite.kind == Wish::kNone)
     return scheduler_.admission_time() > now ? scheduler_.admission_time() : kNever;
-  const bool is_idle = appetite.kind == Wish::kIdle || appetite.kind == Wish::kStalled;
-  return is_idle ? seek_while_idle(appetite, now) : seek_while_busy(appetite, now);
+  if (appetite.kind != Wish::kIdle) return seek_while_busy(appetite, now);
+  if (appetite.held != told_held_) {
+    told_held_ = appetite.held;
+    held_lifelines_.clear();
+    refusals_ = 0;
+    if (stands_at_) last_victim_ = std::exchange(stands_at_, std::nullopt);
+  }
+  const Time next = seek_while_idle(appetite, now);
+  return appetite.held.empty() ? next : std::min(next, scheduler_.tasks().stalls().first_release(now));
 }
 
 Time Stealing::seek_while_busy(const Appetite& appetite, Time now) {
@@ -209,14 +226,13 @@ Time Stealing::seek_while_idle(const Appetite& appetite, Time now) {
     last_attempt_ = now;
   }
   if (refusals_ < kAttempts) {
-    if (appetite.kind == Wish::kStalled && refusals_ > 0 && now < last_attempt_ + kStalledPause)
-      return last_attempt_ + kStalledPause;
     ask(choose_victim(now), appetite, now);
     last_attempt_ = now;
     return question_->deadline;
   }
   wire::Steal message;
-  message.mutable_lifeline();
+  write_kinds(*message.mutable_lifeline()->mutable_held(), appetite.held);
+  message.mutable_lifeline()->set_is_new(is_new());
   for (const net::Peer& peer : lifelines_) {
     if (std::ranges::find(held_lifelines_, peer) != held_lifelines_.end()) continue;
     held_lifelines_.push_back(peer);
@@ -235,11 +251,6 @@ net::Peer Stealing::choose_victim(Time now) {
 
 std::optional<net::Peer> Stealing::best_lead(const Rank& before, Time now) const {
   return leads_.best(before, now - kLeadBatches * scheduler_.reorder_time(now));
-}
-
-bool Stealing::is_starved() {
-  const Tasks& tasks = scheduler_.tasks();
-  return !audit_.is_root() && tasks.stalled() > tasks.ready();
 }
 
 void Stealing::withdraw() {
@@ -265,7 +276,8 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
   wire::Request& request = *message.mutable_request();
   request.set_appetite(static_cast<uint32_t>(appetite.kind));
   request.set_evaluators(appetite.evaluators);
-  request.set_is_new(counters_.grants == 0 && !audit_.is_root());
+  request.set_is_new(is_new());
+  write_kinds(*request.mutable_held(), appetite.held);
   request.set_idle(appetite.idle);
   request.set_longest_ns(appetite.longest.count());
   if (appetite.kind == Wish::kEarlier) write_rank(*request.mutable_before(), appetite.before);
@@ -277,6 +289,7 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
   if (is_hungry(appetite.kind) && !stands_at_ && victim == last_victim_) {
     request.set_stands(true);
     stands_at_ = victim;
+    told_held_ = appetite.held;
   }
   write_earliest_spare(message, now);
   send(victim, message);
@@ -332,24 +345,31 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
   const bool is_large = nodes_ > Roster::kLarge;
   const bool has_source = last_victim_ || stands_at_;
   if (is_large ? grant.has_more() : grant.is_own() || (grant.has_more() && !has_source)) last_victim_ = from;
-  if (grant.has_more() && !is_large) wake_sleepers(from);
+  if (!grant.has_more() || is_large) return;
+  for (const auto& [sleeper, appetite] : std::exchange(sleepers_, {})) wake(sleeper, from);
 }
 
 void Stealing::on_request(const net::Peer& from, const wire::Request& request, Time now) {
   if (request.appetite() > static_cast<uint32_t>(Wish::kEarlier)) throw Error("malformed request for sparks");
   read_timing(request.timing());
   const size_t evaluators = std::clamp<size_t>(request.evaluators(), 1, heap::kMaxEvaluators);
-  const Appetite appetite{static_cast<Wish>(request.appetite()), Duration(request.longest_ns()),
-                          read_rank(request.before()), evaluators,
-                          std::clamp<size_t>(request.idle(), 1, evaluators)};
+  const Appetite appetite{static_cast<Wish>(request.appetite()),
+                          Duration(request.longest_ns()),
+                          read_rank(request.before()),
+                          evaluators,
+                          std::clamp<size_t>(request.idle(), 1, evaluators),
+                          read_kinds(request.held()),
+                          request.is_new(),
+                          from == root_};
+  scheduler_.on_thief(from, evaluators);
   sparing_.set_round_trip(host_.estimate(from).round_trip);
-  const Batch batch = request.is_new() && is_starved() ? Batch{} : sparing_.spare(appetite, 1, now);
+  const Batch batch = sparing_.spare(appetite, 1, now);
   const Occasion occasion = request.takes_bundles() ? Occasion::kRequestForBundles : Occasion::kRequest;
   if (!batch.thunks.empty()) return grant(from, batch, occasion, now);
   if (request.stands()) {
     forget_waiter(from);
     const bool is_idle = appetite.kind == Wish::kIdle;
-    waiters_.push_back({from, occasion, evaluators, is_idle ? now : now + kNotice});
+    waiters_.push_back({from, occasion, appetite, is_idle ? now : now + kNotice});
     if (!is_idle) return;
   }
 
@@ -361,12 +381,16 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
 }
 
 void Stealing::serve_waiters(Time now) {
-  while (has_waiters()) {
-    const auto [thief, occasion, evaluators, idle_at] = waiters_.front();
-    const Batch batch = sparing_.spare(
-        {now < idle_at ? Wish::kSoon : Wish::kIdle, {}, {}, evaluators, evaluators}, waiters_.size(), now);
-    if (batch.thunks.empty()) return;
-    grant(thief, batch, occasion, now);
+  for (size_t next = 0; next < waiters_.size();) {
+    Waiter waiter = waiters_[next];
+    waiter.appetite.kind = now < waiter.idle_at ? Wish::kSoon : Wish::kIdle;
+    waiter.appetite.idle = waiter.appetite.evaluators;
+    const Batch batch = sparing_.spare(waiter.appetite, waiters_.size(), now);
+    if (!batch.thunks.empty()) {
+      grant(waiter.thief, batch, waiter.occasion, now);
+    } else if (++next == 1 && !sparing_.has_spare(now)) {
+      return;
+    }
   }
 }
 
@@ -392,7 +416,6 @@ void Stealing::forget_waiter(const net::Peer& thief) {
 
 void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion, Time now) {
   const bool is_unasked = occasion == Occasion::kPlacement;
-  audit_.on_grant();
   wire::Steal message;
   wire::Grant& grant = *message.mutable_grant();
   for (const Batch::Run& run : batch.runs) {
@@ -401,6 +424,12 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
     out.set_count(run.count);
   }
   const Grains::Key key{batch.thunks.front().header().low(), batch.runs.front().rank.depth_words};
+  if (scheduler_.rests().keeps(key.code, batch.list_length, now)) {
+    audit_.on_traffic();
+  } else {
+    scheduler_.rests().on_lent(key.code, batch.list_length);
+    audit_.on_grant();
+  }
   const std::optional<Duration> mean = scheduler_.grains().mean(key);
   if (mean) write_timing(*grant.mutable_timing(), key, *mean, 1);
   if (!is_unasked) forget_waiter(to);
@@ -424,10 +453,24 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   send(to, message);
 }
 
-void Stealing::wake_sleepers(const net::Peer& victim) {
+void Stealing::wake(const net::Peer& sleeper, const net::Peer& victim) {
   wire::Steal message;
   message.mutable_wake()->set_victim(victim.bytes());
-  for (const net::Peer& sleeper : std::exchange(sleepers_, {})) send(sleeper, message);
+  send(sleeper, message);
+}
+
+void Stealing::write_kinds(Kinds& out, const std::vector<Grains::Key>& kinds) const {
+  for (const Grains::Key& key : kinds) {
+    wire::Kind& kind = *out.Add();
+    kind.set_code(code_.number_of(key.code));
+    kind.set_depth_words(key.depth_words);
+  }
+}
+
+std::vector<Grains::Key> Stealing::read_kinds(const Kinds& kinds) const {
+  std::vector<Grains::Key> keys;
+  for (const wire::Kind& kind : kinds) keys.push_back({code_.header(kind.code()).low(), kind.depth_words()});
+  return keys;
 }
 
 void Stealing::write_earliest_spare(wire::Steal& out, Time now) {

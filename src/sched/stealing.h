@@ -21,6 +21,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <random>
 #include <set>
@@ -100,9 +101,10 @@ class Stealing {
   struct Waiter {
     net::Peer thief;
     Occasion occasion;
-    size_t evaluators;
+    Appetite appetite;
     Time idle_at;  // One that has asked ahead will have run out by then.
   };
+  using Kinds = google::protobuf::RepeatedPtrField<wire::Kind>;
 
   // The thief.
   Time steal(Time now);
@@ -119,16 +121,18 @@ class Stealing {
   net::Peer random_victim(bool is_near);
 
   // The victim.
-  // Whether most of its tasks wait for data.
-  bool is_starved();
   void on_request(const net::Peer& from, const wire::Request& request, Time now);
   void grant(const net::Peer& to, const Batch& batch, Occasion occasion, Time now);
 
   void on_straggling(const net::Peer& from, double share, Time now);
   void forget_waiter(const net::Peer& thief);
-  void wake_sleepers(const net::Peer& victim);
+  void wake(const net::Peer& sleeper, const net::Peer& victim);
+  void wake_for_spare(Time now);
 
   void write_timing(wire::Timing& out, Grains::Key key, Duration mean, uint64_t count) const;
+  void write_kinds(Kinds& out, const std::vector<Grains::Key>& kinds) const;
+  [[nodiscard]] std::vector<Grains::Key> read_kinds(const Kinds& kinds) const;
+  [[nodiscard]] bool is_new() const { return counters_.grants == 0 && !audit_.is_root(); }
   void read_timing(const wire::Timing& timing);
   void write_earliest_spare(wire::Steal& out, Time now);
   void send(const net::Peer& to, const wire::Steal& message);
@@ -138,15 +142,16 @@ class Stealing {
   Bundles& bundles_;
   Host& host_;
   net::Peer self_;
+  std::optional<net::Peer> root_;
   const CodeNumbers& code_;
   std::minstd_rand random_;
 
   std::vector<net::Peer> near_;
   std::vector<net::Peer> far_;
   std::vector<net::Peer> lifelines_;
-  std::vector<net::Peer> held_lifelines_;  // Those of lifelines_ that will wake this node.
-  std::vector<net::Peer> sleepers_;        // Bounded by the nodes that have this one as a lifeline.
-  std::deque<Waiter> waiters_;             // One for each node at most.
+  std::vector<net::Peer> held_lifelines_;   // Those of lifelines_ that will wake this node.
+  std::map<net::Peer, Appetite> sleepers_;  // Bounded by the nodes that have this one as a lifeline.
+  std::deque<Waiter> waiters_;              // One for each node at most.
   size_t nodes_ = 1;
   bool has_heard_ = false;  // From any node, which may come before the roster.
   bool is_stopped_ = false;
@@ -159,7 +164,8 @@ class Stealing {
   std::optional<net::Peer> hint_;         // Whom to ask next.
   std::optional<net::Peer> last_victim_;  // Who last gave sparks, and is likely to have more.
   std::optional<net::Peer> stands_at_;
-  Time hungry_at_;  // When it last was.
+  std::vector<Grains::Key> told_held_;  // In its standing request and its lifelines.
+  Time hungry_at_;                      // When it last was.
   Leads leads_;
   int refusals_ = 0;  // Since it last had work.
   bool has_asked_ahead_ = false;

@@ -250,7 +250,7 @@ void Tasks::detach(TaskRecord& task) {
     case State::kBlocked:
       --blocked_;
       if (task.blocker != nullptr) --std::exchange(task.blocker, nullptr)->waiters;
-      if (task.wait == Wait::kInputAsLeaf) --counts_.stalled;
+      if (task.wait == Wait::kInputAsLeaf) stalls_.on_resumed(*task.grain);
       task.state = State::kHeld;  // Or a cycle of waits could renew its claim.
       return pass_on_urgency(replace_claim(task, {}));
     case State::kAside:
@@ -370,7 +370,7 @@ void Tasks::classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote) {
   const bool is_leaf = task.grain && task.sparks_made == 0;
   task.wait = is_input ? (is_leaf ? Wait::kInputAsLeaf : Wait::kInput) : Wait::kTask;
   if (!is_input || !is_leaf) return;
-  ++counts_.stalled;
+  stalls_.on_stalled(*task.grain);
   stall_address_.store(machine_.task(task.id).stack.code_address(), std::memory_order_relaxed);
 }
 

@@ -36,6 +36,7 @@
 #include "machine/machine.h"
 #include "sched/grains.h"
 #include "sched/rank.h"
+#include "sched/stalls.h"
 
 namespace lazuli::sched {
 
@@ -124,7 +125,8 @@ class Tasks {
 
   static constexpr Duration kLongAfter = 100ms;
 
-  Tasks(machine::Machine& machine, size_t evaluators) : machine_(machine), seats_(evaluators) {}
+  Tasks(machine::Machine& machine, size_t evaluators)
+      : machine_(machine), seats_(evaluators), stalls_(evaluators) {}
 
   // The calling evaluator's task. Needs no heap access.
   [[nodiscard]] TaskRecord* held() const { return seat().held.load(std::memory_order_relaxed); }
@@ -165,7 +167,9 @@ class Tasks {
   [[nodiscard]] bool has_fresh_urgent() const { return counts_.fresh > 0; }
   [[nodiscard]] size_t blocked() const { return blocked_; }
   // The sparks that wait for an input and have made no spark, so their work cannot be shared out.
-  [[nodiscard]] size_t stalled() const { return counts_.stalled; }
+  [[nodiscard]] size_t stalled() const { return stalls_.size(); }
+  Stalls& stalls() { return stalls_; }
+  [[nodiscard]] const Stalls& stalls() const { return stalls_; }
   [[nodiscard]] bool has_news() const { return counts_.has_news; }
   [[nodiscard]] size_t holders() const;
   // Those that are held, or ready to be.
@@ -238,7 +242,6 @@ class Tasks {
 
     std::atomic<uint32_t> aside = 0;
     std::atomic<bool> has_news = false;
-    alignas(heap::kCacheLineBytes) std::atomic<uint32_t> stalled = 0;
   };
   // A ready task, with enough of its place in its band that most comparisons need not touch it.
   struct Ticket {
@@ -302,6 +305,7 @@ class Tasks {
   std::array<std::atomic<TaskRecord*>, kShelves> shelves_{};
   std::atomic<TaskRecord*> root_ = nullptr;
   Counts counts_;
+  alignas(heap::kCacheLineBytes) Stalls stalls_;
   alignas(heap::kCacheLineBytes) std::atomic<uint32_t> blocked_ = 0;
 
   alignas(heap::kCacheLineBytes) mutable SpinLock lock_;

@@ -135,8 +135,9 @@ class Evaluation : public Work,
 
   void on_blocked(Value remote, bool demanded, uint64_t task) override;
   void on_woken(uint64_t token) override;
-  std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
-    return global_heap_.place_for(thunk, sibling, sender);
+  std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender,
+                                     bool is_reluctant) override {
+    return global_heap_.place_for(thunk, sibling, sender, is_reluctant);
   }
   void on_listed(Value spark, Header header) override { global_heap_.on_listed(spark, header); }
   void push(const net::Peer& to, const sched::Batch& batch) override { stealing_.push(to, batch, now_); }

@@ -14,6 +14,8 @@ endforeach()
 add_test(NAME simulation COMMAND simulate --seeds 600)
 add_test(NAME simulation_idioms COMMAND simulate --seeds 360 --shapes idioms)
 add_test(NAME simulation_tables COMMAND simulate --seeds 280 --shapes tables)
+add_test(NAME simulation_policies_off COMMAND simulate --first 1000 --seeds 100 --policies off)
+add_test(NAME simulation_policies_random COMMAND simulate --first 2000 --seeds 200 --policies random)
 
 foreach(subject kept_work scheduling memory delivery search lone_node)
   add_executable(${subject}_test ${subject}_test.cc)

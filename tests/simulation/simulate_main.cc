@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "policy/whim.h"
 #include "simulation/scenario.h"
 #include "store/encoding.h"
 
@@ -35,6 +36,7 @@ struct Options {
   uint64_t seeds = 1000;
   std::string shapes;
   Faults faults = Faults::kMixed;
+  policy::Temper temper = policy::Temper::kReasoned;
   size_t workers = std::min<size_t>(std::thread::hardware_concurrency(), 8);
   bool is_verbose = false;
   bool stops_early = false;
@@ -53,6 +55,7 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
        (index = progress.next++) < options.seeds && !(options.stops_early && progress.failures > 0);) {
     const uint64_t seed = progress.current_seeds.at(worker) = options.first + index;
     setitimer(ITIMER_PROF, &kProcessorTimePerSeed, nullptr);
+    const policy::ScopedTemper temper(options.temper, seed);
     const Verdict verdict = run_scenario(seed, shapes[seed % shapes.size()], options.faults);
     const store::Stats& stats = verdict.stats;
     progress.failures += verdict.problem.empty() ? 0 : 1;
@@ -147,6 +150,10 @@ int main(int argc, char** argv) {
       {"rollbacks", Faults::kRollbacks}, {"rollbacks-and-any", Faults::kRollbacksAndAny}};
   app.add_option("--faults", options.faults, "Which faults to inject")
       ->transform(CLI::CheckedTransformer(kinds));
+  using lazuli::policy::Temper;
+  const std::map<std::string, Temper> tempers{{"off", Temper::kOff}, {"random", Temper::kRandom}};
+  app.add_option("--policies", options.temper, "Turn every policy off, or make it random")
+      ->transform(CLI::CheckedTransformer(tempers));
   app.add_option("--workers", options.workers, "Processes")
       ->check(CLI::Range(size_t{1}, lazuli::simulation::kMaxWorkers));
   app.add_flag("--stop", options.stops_early, "Start no seed after a failure");

@@ -21,7 +21,7 @@ import Control.DeepSeq (NFData, deepseq)
 import Control.Exception (evaluate)
 import Control.Monad.Fix (MonadFix (..))
 import Control.Parallel
-import Lazuli.Prim (lazy, spark, sparkHere)
+import Lazuli.Prim (lazy, spark, sparkHere, sparkedList)
 
 infixr 9 `dot`
 infixl 0 `using`, `usingIO`
@@ -102,8 +102,13 @@ parTraversable strategy xs = let ys = fmap (`using` strategy) xs in sparkAll (fo
 -- | A loop, so that all the sparks are made at one depth of the stack, from which the scheduler reads their order.
 sparkAll :: [a] -> ()
 {-# NOINLINE sparkAll #-}
-sparkAll [] = ()
-sparkAll (x : xs) = spark x `seq` sparkAll xs
+sparkAll = sparkFrom 0
+
+-- The last turn passes a safe point, at which the runtime can place the list before any of it is entered.
+sparkFrom :: Int -> [a] -> ()
+sparkFrom 0 [] = ()
+sparkFrom count [] = sparkedList count `seq` sparkFrom 0 []
+sparkFrom !count (x : xs) = spark x `seq` sparkFrom (count + 1) xs
 
 evalList, parList :: Strategy a -> Strategy [a]
 {-# INLINE evalList #-}

@@ -1,0 +1,57 @@
+#include "policy/ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "policy/whim.h"
+
+namespace lazuli::policy {
+namespace {
+
+// The loss may be one part in so many of the time.
+constexpr int kParts = 16;
+// What any trial may lose: a few rounds in which nodes wake, and fetch their first inputs.
+constexpr Duration kFirstBudget = 40ms;
+// Gains beyond this part of the job's age are not saved up for a later phase.
+constexpr int kSavedParts = 4;
+constexpr int kRestGrowthBits = 2;
+constexpr int kMostFailures = 4;
+
+}  // namespace
+
+Ledger::Ledger(Time start, size_t width)
+    : start_(start), booked_until_(start), width_(static_cast<double>(width)), balance_(kFirstBudget) {}
+
+void Ledger::book(const Effort& effort, Duration collected, Time now) {
+  if (now <= booked_until_) return;
+  const Duration period = now - std::exchange(booked_until_, now);
+  const Duration spread = std::max(period - collected, 1ns);
+  const double threads = std::clamp(seconds(effort.work + effort.overhead) / seconds(spread), 1.0, width_);
+  const Duration alone = std::chrono::duration_cast<Duration>(effort.work / threads);
+  const Duration gain = is_open_ ? std::max(alone - spread, -effort.overhead) : Duration{};
+  profit_ += gain;
+  trial_profit_ += gain;
+  balance_ = std::min(balance_ + gain + period / kParts, kFirstBudget + age() / kSavedParts);
+  if (trial_profit_ > kFirstBudget + age() / kParts) {
+    failures_ = 0;
+    trial_profit_ = {};
+  }
+}
+
+void Ledger::forgive() { balance_ = kFirstBudget + age() / kSavedParts; }
+
+void Ledger::reopen() { is_open_ = true; }
+
+Duration Ledger::judge(Duration pending) {
+  if (const std::optional<uint64_t> any = whim()) return *any % 8 == 1 ? kFirstBudget : Duration{};
+  if (balance_ + std::chrono::duration_cast<Duration>(pending / width_) / kParts >= Duration{}) return {};
+  const Duration loss = std::max(-std::exchange(trial_profit_, {}), kFirstBudget);
+  const Duration rest = std::min(loss * (1 << kRestGrowthBits * failures_), loss + 2 * age());
+  // A job that is well ahead can afford to keep trying.
+  failures_ = std::min(failures_ + 1, profit_ > age() ? 1 : kMostFailures);
+  balance_ = kFirstBudget;
+  is_open_ = false;
+  return rest;
+}
+
+}  // namespace lazuli::policy

@@ -1,0 +1,76 @@
+#include "policy/placement.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "policy/whim.h"
+
+namespace lazuli::policy {
+namespace {
+
+// To pack and unpack, and to collect the copy. At any lower price, the copies make more sparks look cheap.
+constexpr Duration kPriceOfObject = 400ns;
+// A wait shows only how long other sparks take, and this one may be no more than a look at its input.
+constexpr int kWaitParts = 8;
+
+// A round may take one part in so many longer than it must.
+constexpr size_t kSlackParts = 8;
+
+constexpr Duration kLongestFirstDelay = 4ms;
+constexpr Duration kLongestDelay = 1s;
+// The delay doubles with so many more tasks for each thread, even if some are ending.
+constexpr size_t kStallsPerDoubling = 16;
+
+size_t turns(size_t sparks, size_t width) { return (sparks + width - 1) / width; }
+
+}  // namespace
+
+std::optional<size_t> best_home(std::span<const size_t> bytes, size_t here, size_t least_gain) {
+  if (bytes.empty()) return std::nullopt;
+  if (const std::optional<uint64_t> any = whim())
+    return *any % 2 == 0 ? std::nullopt : std::optional(*any / 2 % bytes.size());
+  const auto most = std::ranges::max_element(bytes);
+  return *most > here + least_gain ? std::optional(most - bytes.begin()) : std::nullopt;
+}
+
+size_t affordable_objects(Duration each, Duration wait) {
+  if (const std::optional<uint64_t> any = whim()) return *any % 2 == 0 ? SIZE_MAX / 2 : 0;
+  return (each + wait / kWaitParts) / kPriceOfObject;
+}
+
+std::vector<size_t> even_out(std::span<const size_t> homes, std::span<const size_t> widths) {
+  std::vector<size_t> places(homes.begin(), homes.end());
+  if (whim()) {
+    for (size_t& place : places) place = (place + whim().value_or(0)) % widths.size();
+    return places;
+  }
+  std::vector<size_t> counts(widths.size());
+  for (const size_t home : homes) ++counts[home];
+  const size_t fair = turns(homes.size(), std::reduce(widths.begin(), widths.end()));
+  std::vector<bool> is_overloaded;
+  for (size_t node = 0; node < widths.size(); ++node)
+    is_overloaded.push_back(turns(counts[node], widths[node]) > fair + fair / kSlackParts);
+  const auto is_emptier = [&](size_t a, size_t b) {
+    return (counts[a] + 1) * widths[b] < (counts[b] + 1) * widths[a];
+  };
+  for (size_t& place : std::views::reverse(places)) {
+    if (!is_overloaded[place] || turns(counts[place], widths[place]) <= fair) continue;
+    --counts[place];
+    place = std::ranges::min(std::views::iota(size_t{0}, widths.size()), is_emptier);
+    ++counts[place];
+  }
+  return places;
+}
+
+Duration stall_delay(const Stall& stall) {
+  constexpr size_t kMostDoublings = 24;
+  if (stall.tasks < stall.width) return {};
+  if (const std::optional<uint64_t> any = whim()) return *any % 2 == 0 ? Duration{} : kLongestFirstDelay;
+  const Duration first =
+      stall.each > Duration{} ? std::min(stall.each / 2, kLongestFirstDelay) : kLongestFirstDelay;
+  const size_t doublings = 2 * stall.extra_starts + stall.tasks / (kStallsPerDoubling * stall.width);
+  return std::min(first * (1 << std::min(doublings, kMostDoublings)), kLongestDelay);
+}
+
+}  // namespace lazuli::policy
