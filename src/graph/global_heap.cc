@@ -26,7 +26,6 @@
 #include "graph/thunks/families.h"
 #include "graph/thunks/findings.h"
 #include "graph/thunks/overruns.h"
-#include "graph/thunks/recalls.h"
 
 namespace lazuli::graph {
 namespace {
@@ -72,7 +71,6 @@ struct GlobalHeap::Parts {
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
   Overruns overruns{tables};
-  Recalls recalls{tables, fetcher, demands};
   Findings findings{tables};
   Census census{tables};
   Collection collection{tables, census};
@@ -143,8 +141,6 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return read_segment_step(in, from);
     case Item::Region:
       return exchange.on_message(from, in.raw(in.rest().size()));
-    case Item::Recall:
-      return recalls.on_item(in, from);
     case Item::Piece:
       if (const std::optional<std::string> message = tables.links.on_piece(in, from))
         read_message(from, *message);
@@ -272,8 +268,6 @@ std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view 
   return thunks;
 }
 
-void GlobalHeap::recall_loans(bool may_repeat_inputs) { parts_->recalls.recall_all(may_repeat_inputs); }
-
 bool GlobalHeap::take_back(const net::Peer& borrower) {
   return parts_->fetcher.take_back(parts_->tables.links.id_of(borrower));
 }
@@ -351,7 +345,6 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   parts_->intakes.on_peer_lost(id);
   parts_->exchange.on_peer_lost(id);
   parts_->fetcher.on_peer_lost(id);
-  parts_->recalls.on_peer_lost(id);
   tables.copies.on_peer_lost(id);
   parts_->findings.on_peer_lost(id);
   tables.trees.on_peer_lost(id);
@@ -398,13 +391,6 @@ bool GlobalHeap::is_streaming() const {
 bool GlobalHeap::has_seals() const { return parts_->exchange.server().has_seals(); }
 
 bool GlobalHeap::seal() { return parts_->exchange.server().seal(); }
-
-bool GlobalHeap::is_sending_whole() const {
-  return std::ranges::any_of(parts_->segments, [](const Segment& segment) {
-    return !segment.tops.empty() && segment.source == kSelf && segment.state != Segment::State::Broken &&
-           !segment.subscribers.empty();
-  });
-}
 
 bool GlobalHeap::is_stream_pressing() const { return parts_->outlets.has_crowd(); }
 

@@ -38,8 +38,6 @@ class GlobalHeap {
   // One value for each thunk lent, in order; a few may have been entered. Each is kept alive, and written
   // back once any task has updated it, until the lender cancels the loan. Throws Error on malformed bytes.
   std::vector<Value> borrow(const net::Peer& lender, std::string_view bytes);
-  // Asks for all that this node has lent and that others are not getting on with. See Note [Recalls].
-  void recall_loans(bool may_repeat_inputs);
   // Cancels the sparks lent to a straggler, which this node then evaluates as it would after a loss.
   // Returns whether there were any.
   bool take_back(const net::Peer& borrower);
@@ -82,9 +80,6 @@ class GlobalHeap {
 
   // Whether a segment waits to be packed or unpacked. Its readers wait too, so that comes before any slice.
   [[nodiscard]] bool is_streaming() const;
-  // Whether a whole input of this node's is on its way to others. That cost is paid once, whatever they then
-  // do.
-  [[nodiscard]] bool is_sending_whole() const;
   // Whether so many nodes wait for stream() that no task should compete with it, or stop it to collect.
   [[nodiscard]] bool is_stream_pressing() const;
   // Does a chunk of each. It needs only Access, and passes safe points. Returns whether step() is due.

@@ -41,12 +41,6 @@ class Host {
   virtual void park(machine::TaskId task) = 0;
   // The task was blocked, and Machine::detach has taken that wait from it.
   virtual void end_wait(machine::TaskId /*task*/) {}
-  // From the evaluator that has just run the task: so much of its time has gone on thunks that any node may
-  // evaluate.
-  virtual void on_cheap_work(machine::TaskId /*task*/, Duration /*time*/) {}
-  // If the blackhole's task has done little but wait, for `least_age` or more, the host detaches it and parks
-  // the evaluation so far. It gives the new blackhole, as in Machine::detach.
-  virtual std::optional<Value> abandon(Value /*blackhole*/, Duration /*least_age*/) { return std::nullopt; }
   // The attempt that a task waits for. See Note [Attempts].
   virtual std::optional<machine::TaskId> attempt_of(machine::TaskId /*task*/) { return std::nullopt; }
   // That attempt, which is blocked, waits for its own attempter.
@@ -85,8 +79,6 @@ struct Counters {
   Duration ahead_time{};          // Spent evaluating for readers, within step().
   uint64_t loans_made = 0;
   uint64_t loans_cancelled = 0;
-  uint64_t loans_recalled = 0;    // See Note [Recalls].
-  uint64_t abandoned_loans = 0;   // Those of its lenders' that this node had entered.
   uint64_t loans_taken_back = 0;  // They are among the repairs.
   uint64_t standstills = 0;       // See Note [Standstills].
   uint64_t censuses = 0;          // That this node began.

@@ -36,9 +36,8 @@ enum class Item : uint8_t {
   Segment,
   Family,
   Tree,
-  Compressed,  // The rest of the message.
-  Recall,
-  Region,  // Likewise. See regions/protocol.h.
+  Compressed,   // The rest of the message.
+  Region = 15,  // Likewise. See regions/protocol.h.
   Hold,
   Release,
   Acknowledge,

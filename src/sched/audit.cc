@@ -22,7 +22,6 @@ constexpr int kMostExtrapolation = 64;
 constexpr uint64_t kLongestNs = uint64_t{1} << 50;  // Of any time in a message.
 
 Switch kRests{"rests", true};
-Switch kCallingIn{"calling_in", false};
 
 Duration read_time(uint64_t ns) { return Duration(std::min(ns, kLongestNs)); }
 
@@ -117,8 +116,6 @@ Time Audit::decide(Time now) {
     all_work_ += effort_.work;
     spdlog::debug("at {:.3f} s: work {:.3f}, overhead {:.3f}", seconds(now - start_), seconds(effort_.work),
                   seconds(effort_.overhead));
-    if (kCallingIn && now < scheduler_.rests().until() && effort_.overhead > effort_.work)
-      heap_.recall_loans(effort_.overhead > 4 * effort_.work);
     ledger_.book(std::exchange(effort_, {}),
                  scheduler_.collected() - std::exchange(collected_, scheduler_.collected()), now);
     if (std::exchange(has_lent_, false)) ledger_.reopen();

@@ -108,7 +108,7 @@ TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
   task.is_root = task.has_blocked = false;
   task.sparks_made = task.born_old_bytes = 0;
   task.ran.store({}, std::memory_order_relaxed);
-  task.ran_on_copies = task.ran_this_turn = task.ran_alone = {};
+  task.ran_this_turn = task.ran_alone = {};
   task.serial.store(++seat().started << kEvaluatorBits | heap::this_evaluator(), std::memory_order_relaxed);
   task.own_urgency = urgency;
   task.aside = Aside::kNo;

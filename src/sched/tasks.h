@@ -57,7 +57,6 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   TaskRecord* attempter = nullptr;  // The task that waits for its verdict, and for how long.
   Duration patience{};
   std::atomic<Duration> ran{};
-  Duration ran_on_copies{};  // Roughly.
   Duration ran_this_turn{};
   // Since it started or last made a spark, and the memory at that time.
   Duration ran_alone{};
@@ -138,8 +137,6 @@ class Tasks {
   // One of these three follows each run of the held task.
   void account(const machine::Outcome& outcome, Duration took, bool made_sparks);
   void end();
-  // Ignored unless it is the held task.
-  void on_cheap_work(machine::TaskId id, Duration time);
   // It has been found to be garbage, and waits for drop_abandoned().
   void lose();
   // Sets the held task aside, until the loop calls resume_paused().
@@ -201,11 +198,6 @@ class Tasks {
   void fail(TaskRecord& task, Value failure);
   // One round of Note [Eviction]. Gives what it spares, which is dormant.
   std::optional<Stamp> evict(TaskRecord& task, Value failure, int round);
-  // Takes a blackhole from its task, as Machine::detach does, if that is starved. See Note [Starved tasks].
-  // Gives the blackhole that the evaluation so far would update.
-  std::optional<Value> abandon(Value blackhole, Duration least_age, Time now);
-  // For how long those tasks had run.
-  [[nodiscard]] Duration abandoned_time() const { return abandoned_time_; }
   // As in graph::Host.
   [[nodiscard]] std::optional<machine::TaskId> attempt_of(machine::TaskId id) const;
   void give_up_stuck(machine::TaskId attempt);
@@ -270,7 +262,6 @@ class Tasks {
 
   // Whether it has any to update.
   [[nodiscard]] bool has_thunks(const TaskRecord& task) const;
-  [[nodiscard]] bool is_starved(const TaskRecord& task, Duration least_age, Time now) const;
 
   void block(TaskRecord& task, const machine::Outcome& outcome);
   void classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote);
@@ -318,7 +309,6 @@ class Tasks {
   std::vector<std::vector<TaskRecord>> storage_;
   std::atomic<uint32_t> stall_address_ = 0;
   uint64_t wasted_ = 0;
-  Duration abandoned_time_{};
 };
 
 }  // namespace lazuli::sched

@@ -122,12 +122,6 @@ class Evaluation : public Work,
   void respark(Value thunk) override { scheduler_.add_returned(thunk, now_); }
   void park(machine::TaskId task) override { scheduler_.tasks().adopt_dormant(task); }
   void end_wait(machine::TaskId task) override { scheduler_.tasks().end_wait(task); }
-  void on_cheap_work(machine::TaskId task, Duration time) override {
-    scheduler_.tasks().on_cheap_work(task, time);
-  }
-  std::optional<Value> abandon(Value blackhole, Duration least_age) override {
-    return scheduler_.tasks().abandon(blackhole, least_age, now_);
-  }
   std::optional<machine::TaskId> attempt_of(machine::TaskId task) override {
     return scheduler_.tasks().attempt_of(task);
   }

@@ -68,9 +68,6 @@ void Evaluation::count(wire::Tally& tally) {
   more("abandoned_copies", graph.abandoned_copies);
   more("resumed_copies", graph.resumed_copies);
   more("loans_taken_back", graph.loans_taken_back);
-  more("loans_recalled", graph.loans_recalled);
-  more("abandoned_loans", graph.abandoned_loans);
-  (*stats.mutable_more())["abandoned_seconds"] = seconds(scheduler_.tasks().abandoned_time());
   more("rests", stealing_.rests());
   more("loans_cancelled", graph.loans_cancelled);
   more("detours", graph.detours);

@@ -23,7 +23,7 @@ MOST_BLOCK_SENDS = 8
 TRIVIAL_NAME = "mirror-2"
 TELLING_COUNTERS = ("repairs", "restarts", "results_recalled", "entries_recalled", "segments", "wholes_asked",
                     "parts_bought", "trees_sent", "findings_read", "thunks_copied", "abandoned_copies",
-                    "loans_recalled", "abandoned_loans", "loans_taken_back", "standstills")
+                    "loans_taken_back", "standstills")
 # For the store, for memory and for a segment. A fault excuses these standstills, and no other.
 WAITS_THAT_END = ("needs input from the store", "is set aside", "is to come in a segment")
 SUBMITTING = ("submit", "run")

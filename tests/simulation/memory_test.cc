@@ -62,16 +62,11 @@ TEST(Guesses, APipelineOfEndlessListsFillsNoNode) {
   EXPECT_EQ(lab.stats().restarts(), 0);
 }
 
-// core-31. A root that is losing time calls in its loans again and again.
-TEST(Guesses, CallsGatherTheLazyPartsOfResultsButNotWhatThoseLeadTo) {
+TEST(Guesses, EndlessResultsThatNobodyReadsAreNotFetched) {
   const Program program = Program::compile(
       std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Endless.hs", {"50000000"});
   Lab lab(program, 3, 64 * kMiB);
-  while (!lab.run_until_answered(lab.network().now() + 20ms)) {
-    for (graph::GlobalHeap* heap : lab.heaps(lab.root().value_or(0)))
-      heap->recall_loans(/*may_repeat_inputs=*/false);
-  }
-  EXPECT_EQ(lab.answer(), program.evaluate());
+  EXPECT_EQ(lab.final_answer(), program.evaluate());
   EXPECT_GT(lab.stats().sparks_stolen(), 0);
   EXPECT_LT(lab.stats().graph_bytes_sent(), kMiB);
 }

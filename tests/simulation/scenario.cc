@@ -330,11 +330,9 @@ void Scenario::do_chore(size_t node, size_t other) {
   graph::GlobalHeap& heap = *cluster_.heaps(node).front();
   const net::Peer peer = cluster_.network().transport(cluster_.address(other)).self();
   --chores_left_;
-  switch (below(4)) {
+  switch (below(3)) {
     case 0:
       return heap.begin_census();
-    case 2:
-      return heap.recall_loans(/*may_repeat_inputs=*/below(2) == 0);
     case 1:
       return heap.deposit(size_t{1} << (11 + below(8)), {&peer, 1});
     default:

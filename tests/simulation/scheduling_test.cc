@@ -79,17 +79,24 @@ TEST(Scheduling, SoIsOneWhoseProcessorIsSlow) {
 }
 
 // Each spark needs the one before, so nearly all that start elsewhere only wait.
-TEST(Scheduling, StarvedSparksComeHomeWithoutRepairs) {
+TEST(Scheduling, AChainOfSparksCostsLittleAndNoRepairs) {
   const Program program = workload("grain", {"chain", "1000", "3000"});
+  const Duration alone = Trial(program, 1).finish();
   Trial trial(program, 8);
-  while (!trial.run_until_answered(trial.network().now() + 50ms)) {
-    const size_t root = trial.root().value_or(0);
-    for (graph::GlobalHeap* heap : trial.heaps(root)) heap->recall_loans(/*may_repeat_inputs=*/false);
-  }
+  EXPECT_LT(trial.finish(), alone * 10 / 9);
   EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_GT(trial.stats().sparks_stolen(), 0);
   EXPECT_EQ(trial.stats().repairs(), 0);
-  EXPECT_GT(trial.stats().more().at("abandoned_loans"), 0);
-  EXPECT_LT(trial.stats().more().at("abandoned_seconds"), trial.stats().cpu_seconds() / 10);
+  EXPECT_EQ(trial.stats().duplicate_evaluations(), 0);
+}
+
+// The consumers are sparked first and shallowest, so every thief gets one, and waits for the producers.
+TEST(Scheduling, ANodeThatWaitsTakesTheProducers) {
+  const Program program = workload("regroup", {"28", "7", "16"});
+  const Duration alone = Trial(program, 1).finish();
+  Trial trial(program, 8);
+  EXPECT_LT(trial.finish(), alone / 4);
+  EXPECT_EQ(trial.answer(), program.evaluate());
 }
 
 TEST(Threads, ASearchScales) {

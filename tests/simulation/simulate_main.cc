@@ -45,7 +45,7 @@ struct Options {
 // In memory that the workers share.
 struct Progress {
   std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, recalled, kills, restarting_kills;
-  std::atomic<uint64_t> copied, findings, abandoned, resumed, loans_recalled, loans_abandoned, regions;
+  std::atomic<uint64_t> copied, findings, abandoned, resumed, regions;
   std::atomic<uint64_t> rollbacks, shards_lent, mail_missed;
   std::array<std::atomic<uint64_t>, kMaxWorkers> current_seeds;
 };
@@ -73,8 +73,6 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.copied += count("thunks_copied");
     progress.findings += count("findings_read");
     progress.abandoned += count("abandoned_copies");
-    progress.loans_recalled += count("loans_recalled");
-    progress.loans_abandoned += count("abandoned_loans");
     progress.shards_lent += count("table_shards_lent");
     progress.mail_missed += count("table_mail_missed");
     progress.regions += count("regions");
@@ -120,8 +118,7 @@ int run(const Options& options) {
   fmt::print("{} thunks copied, {} findings read, {} copies abandoned, {} of those resumed\n",
              progress.copied.load(), progress.findings.load(), progress.abandoned.load(),
              progress.resumed.load());
-  fmt::print("{} regions sealed, {} loans recalled, {} of those abandoned\n", progress.regions.load(),
-             progress.loans_recalled.load(), progress.loans_abandoned.load());
+  fmt::print("{} regions sealed\n", progress.regions.load());
   fmt::print("{} shards lent, {} missed their mail\n", progress.shards_lent.load(),
              progress.mail_missed.load());
   fmt::print("{} rollbacks\n", progress.rollbacks.load());

@@ -69,7 +69,6 @@ void Overruns::look(machine::TaskId task, Duration worked) {
         Suspect& suspect = is_new ? suspects_.emplace_back(thunk, *code, 0ns, allowed_blame(*code)) : *found;
         if (is_repeated && suspect.stage == Stage::kOpen) {
           if (!tables_.costs.is_pooled(*code)) blamed_ += worked;
-          tables_.host.on_cheap_work(task, worked);
         }
         if (!is_new) suspect.blame += std::min(worked, kMostBlame);
         if (suspect.blame >= suspect.due) is_due_ = true;

@@ -82,8 +82,8 @@ TEST_F(LedgerTest, AJobThatHasGainedMuchRestsBriefly) {
 }
 
 TEST_F(LedgerTest, AWaitForEvaluationIsNoLoss) {
-  run(10s, {kStep}, {});
-  run(10s, {}, {});
+  run(10s, Effort{kStep}, {});
+  run(10s, Effort{}, {});
   EXPECT_EQ(rests_, 0);
 }
 
