@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/packets/packet.h"
+#include "graph/whereabouts.h"
 #include "policy/placement.h"
 
 namespace lazuli::graph {
@@ -24,12 +25,15 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender, bool is_reluc
   shares_.clear();
   pending_.clear();
   next_pending_ = 0;
+  size_t here_bytes = 0;
   for (const Value input : inputs_.of(spark, sibling)) {
-    const Placeholder* record = tables_.placeholders.of(input);
-    if (record != nullptr) count(*record, record->part.bytes > 0 ? record->part.bytes : kUnknownBytes);
-    if (input.is_evaluated()) pending_.push_back(input);
+    if (input.is_evaluated()) {
+      pending_.push_back(input);
+    } else {
+      here_bytes += count(input, kUnknownBytes);
+    }
   }
-  size_t here_bytes = weigh(kHeadObjects);
+  here_bytes += weigh(kHeadObjects);
   if (shares_.empty()) return kNoPeer;
   here_bytes += weigh(kMostObjects);
   if (next_pending_ < pending_.size()) return kNoPeer;
@@ -40,26 +44,49 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender, bool is_reluc
 }
 
 // A thief keeps what it was given, since the lender has weighed that. And no spark goes straight back.
-bool Placement::may_follow(const Placeholder& record) const {
-  if (record.failures > 0 || record.source == kSelf || record.source == kNoPeer ||
-      tables_.links.is_suspected(record.source))
-    return false;
-  if (record.is_lent()) return true;
-  return record.role == Placeholder::Role::Value && record.asked == kNoPeer &&
-         (!is_borrowed_ || (sender_ != kNoPeer && record.source != sender_));
+bool Placement::may_follow(PeerId home, bool is_lent) const {
+  return home != kSelf && (is_lent || !is_borrowed_ || (sender_ != kNoPeer && home != sender_));
 }
 
-void Placement::count(const Placeholder& record, size_t bytes) {
-  if (!may_follow(record)) return;
-  const auto share = std::ranges::find(shares_, record.source, &Share::place);
-  (share == shares_.end() ? shares_.emplace_back(Share{record.source, 0, record.address}) : *share).bytes +=
-      bytes;
+size_t Placement::count(Value remote, size_t unknown_bytes) {
+  const std::optional<Whereabouts> found = whereabouts(tables_, remote);
+  if (!found) return 0;
+  if (found->home == kSelf) return found->bytes;
+  const Placeholder* record = tables_.placeholders.of(remote);
+  const bool is_lent = record != nullptr && record->is_lent();
+  // What has been asked for is on its way here.
+  if (record != nullptr && !is_lent && (record->role != Placeholder::Role::Value || record->asked != kNoPeer))
+    return 0;
+  if (may_follow(found->home, is_lent)) {
+    add(found->home, found->bytes > 0 ? found->bytes : unknown_bytes,
+        {found->name, record == nullptr ? Reference::of(remote).piece : 0});
+  }
+  return 0;
+}
+
+// A look at the top of a shard must not make this node its owner.
+bool Placement::count_decoded(Value object) {
+  const Origin origin = Origins::may_have(object.header()) ? tables_.regions.origins().find(object) : Origin{};
+  if (!origin || origin.piece != piece::kRoot || !may_follow(origin.region->home(), false) ||
+      tables_.links.is_suspected(origin.region->home()))
+    return false;
+  const Region& region = *origin.region;
+  add(region.home(), region.is_known() ? region.manifest().weight_bytes : region.label.estimate_bytes,
+      {region.label.address, origin.piece});
+  return true;
+}
+
+void Placement::add(PeerId home, size_t bytes, Name name) {
+  if (bytes == 0) return;
+  const auto share = std::ranges::find(shares_, home, &Share::place);
+  (share == shares_.end() ? shares_.emplace_back(Share{home, 0, name}) : *share).bytes += bytes;
 }
 
 size_t Placement::weigh(size_t objects) {
   size_t bytes = 0;
   for (; objects > 0 && next_pending_ < pending_.size(); --objects) {
     const Value object = pending_[next_pending_++];
+    if (count_decoded(object)) continue;
     const std::span<const Value> fields = object.pointers();
     bytes += least_bytes(object) + fields.size();
     for (const Value field : fields.first(std::min(fields.size(), kHeadObjects))) {
@@ -67,24 +94,24 @@ size_t Placement::weigh(size_t objects) {
       if (value.is_evaluated()) {
         if (!value.is_immediate() && pending_.size() <= kHeadObjects + kMostObjects)
           pending_.push_back(value);
-      } else if (const Placeholder* record = tables_.placeholders.of(value)) {
-        if (record->role == Placeholder::Role::Spark) count(*record, kFirstPacketBytes);
-        if (record->part) count(*record, std::max<size_t>(record->part.bytes, 1));
+      } else if (value.kind() == Kind::Remote) {
+        const Placeholder* record = tables_.placeholders.of(value);
+        bytes += count(value, record != nullptr && record->role == Placeholder::Role::Spark ? kFirstPacketBytes : 0);
       }
     }
   }
   return bytes;
 }
 
-bool Placement::draws(Address input, Value spark) {
+bool Placement::draws(Name input, Value spark) {
   Directory& directory = tables_.directory;
   if (uses_.size() >= prune_at_) {
     absl::erase_if(uses_, [&](const auto& use) {
-      return directory.find(Address{std::get<0>(use.first), std::get<1>(use.first)}) == kNoEntry;
+      return directory.find(use.first.first.first) == kNoEntry;
     });
     prune_at_ = 2 * uses_.size() + 1024;
   }
-  Use& use = uses_[{input.origin, input.slot, spark.header().low()}];
+  Use& use = uses_[{input, spark.header().low()}];
   const Entry last = use.spark ? directory.find(use.spark) : kNoEntry;
   use.is_shared = use.is_shared || (last != kNoEntry && !directory.value(last).is_evaluated() &&
                                     directory.value(last) != spark);

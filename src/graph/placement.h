@@ -30,22 +30,28 @@ class Placement {
   PeerId place(Value spark, Value sibling, PeerId sender, bool is_reluctant);
 
  private:
+  using Name = std::pair<Address, uint32_t>;  // With a piece, if it is a region's.
+
   // What one node has of a spark's input.
   struct Share {
     PeerId place = kNoPeer;
     size_t bytes = 0;
-    Address first;  // Stands for all of it.
+    Name first;  // Stands for all of it.
   };
   struct Use {
     Address spark;
     bool is_shared = false;
   };
 
-  [[nodiscard]] bool may_follow(const Placeholder& record) const;
-  void count(const Placeholder& record, size_t bytes);
+  [[nodiscard]] bool may_follow(PeerId home, bool is_lent) const;
+  // Returns the bytes that are here. A placeholder of no known size weighs `unknown_bytes`.
+  size_t count(Value remote, size_t unknown_bytes);
+  // Returns whether the object stands for a piece of another node's region.
+  bool count_decoded(Value object);
+  void add(PeerId home, size_t bytes, Name name);
   // Goes on through `pending_`, and returns the bytes that it found here.
   size_t weigh(size_t objects);
-  bool draws(Address input, Value spark);
+  bool draws(Name input, Value spark);
 
   Tables& tables_;
   Inputs inputs_{tables_.heap};
@@ -56,8 +62,8 @@ class Placement {
   std::vector<Value> pending_;
   size_t next_pending_ = 0;
 
-  absl::flat_hash_map<std::tuple<PeerId, uint64_t, uint32_t>, Use>
-      uses_;  // By the input's address and the spark's code.
+  absl::flat_hash_map<std::pair<Name, uint32_t>, Use>
+      uses_;  // By the input's name and the spark's code.
   size_t prune_at_ = 0;
 };
 

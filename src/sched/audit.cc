@@ -80,9 +80,8 @@ Time Audit::step(Duration delay, Time now) {
 void Audit::measure(Duration delay) {
   const graph::Counters& counters = heap_.counters();
   const Duration repeated = is_root_ ? Duration{} : heap_.repeated_work();
-  const auto width = static_cast<int64_t>(scheduler_.evaluators());
   const policy::Effort total{scheduler_.all_worked() + counters.ahead_time - repeated,
-                             scheduler_.served() * width - counters.ahead_time + repeated};
+                             scheduler_.served() - counters.ahead_time + repeated};
   const uint64_t round_trips =
       scheduler_.round_trips() - std::exchange(round_trips_, scheduler_.round_trips());
   has_news_ = has_news_ || (!is_root_ && total.work != measured_.work);

@@ -162,8 +162,10 @@ class Scheduler {
   [[nodiscard]] uint64_t round_trips() const { return round_trips_; }
   // The node has spent this long on messages: with the other evaluators stopped, or while they ran.
   void on_served(Duration time) { served_ += time; }
-  void on_streamed(Duration time) { served_ += time / std::ssize(evaluators_); }
-  [[nodiscard]] Duration served() const { return served_; }
+  // From any evaluator.
+  void on_streamed(Duration time) { streamed_ns_.fetch_add(time.count(), std::memory_order_relaxed); }
+  // Summed over evaluators.
+  [[nodiscard]] Duration served() const { return served_ * std::ssize(evaluators_) + Duration(streamed_ns_); }
   [[nodiscard]] Duration collected() const { return machine_.heap().statistics().collection_time; }
 
   [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
@@ -309,6 +311,7 @@ class Scheduler {
   std::optional<machine::Outcome::Kind> root_end_;
   heap::Handle root_value_;
   std::atomic<uint64_t> root_sparks_ = 0;
+  std::atomic<int64_t> streamed_ns_ = 0;
 
   // The loop's alone.
   Duration served_{};

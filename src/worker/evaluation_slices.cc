@@ -28,6 +28,7 @@ void Evaluation::seal(Time& now) {
     report(kAttention);
   }
   now = context_.clock.read(now);
+  scheduler_.on_streamed(now - start);
   timeline_.add(Activity::kCommunicating, start, now);
 }
 
