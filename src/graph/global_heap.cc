@@ -262,7 +262,7 @@ std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view 
   for (const Value thunk : sparks) {
     thunks.push_back(follow(thunk));
     const Header header = thunks.back().is_evaluated() ? Header{} : thunks.back().header();
-    if (header.is_thunk()) parts_->tables.costs.note_spark(parts_->tables.code.of(header).number);
+    if (header.is_thunk()) parts_->tables.note_spark(header);
     if (const Id request = in.varint(); request != 0) parts_->demands.add_spark(from, request, thunk);
   }
   return thunks;
@@ -278,6 +278,8 @@ std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const
   const PeerId place = parts_->placement.place(thunk, sibling, from, is_reluctant);
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
+
+void GlobalHeap::on_sparked(Header header) { parts_->tables.note_spark(header); }
 
 void GlobalHeap::on_listed(Value spark, Header header) {
   parts_->own_results.watch(spark, parts_->tables.code.of(header).number);

@@ -47,6 +47,8 @@ class GlobalHeap {
   std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr,
                                      bool is_reluctant = false);
 
+  // Thunks with this header are sparked here, so they are left to the scheduler.
+  void on_sparked(Header header);
   // A spark of a list has been made here. It had this header, and may have been entered since.
   void on_listed(Value spark, Header header);
 

@@ -145,6 +145,7 @@ bool Scheduler::publish_sparks(TaskRecord& task, size_t list_length, Duration to
   Stamp creator = Tasks::stamp(task);
   creator.ran += took;
   if (task.is_root) listener_.on_root_sparked(made, task.rank, now);
+  note_codes(made);
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
   const bool is_dealt = list_length > evaluators_.size() && list_length <= std::min(made.size(), kMaxDealt) &&
                         Tasks::urgency(task) == Urgency::kDemanded && ballast_.follows_data(made.back().code);
@@ -187,6 +188,16 @@ bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& pa
   note_listed(made);
   if (is_pressing || dealt > 0) call_loop();
   return (follows_data || dealt > 0) && evaluators_.size() > 1;
+}
+
+// A thunk that went along with another's loan would be a spark no more, so the packer must know their codes.
+void Scheduler::note_codes(std::span<const machine::Spark> made) {
+  std::vector<uint32_t>& codes = notes_.own().codes;
+  for (const machine::Spark& spark : made) {
+    uint32_t& noted = own().noted_codes[(Grains::Key{spark.code}.hash() >> 32) % own().noted_codes.size()];
+    if (std::exchange(noted, spark.code) != spark.code && std::ranges::count(codes, spark.code) == 0)
+      codes.push_back(spark.code);
+  }
 }
 
 // The sparks of a list may be shown one at a time, so a code that has once made a list is remembered.

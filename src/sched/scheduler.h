@@ -74,6 +74,7 @@ class Scheduler {
     virtual bool recall(Value thunk) = 0;
     virtual void on_spark_started(Value thunk, Value copy) = 0;
     // As in GlobalHeap.
+    virtual void on_sparked(Header header) = 0;
     virtual void on_listed(Value spark, Header header) = 0;
     // The node that has a new spark's input, if the spark should go there; and sending sparks there.
     virtual std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender,
@@ -132,6 +133,8 @@ class Scheduler {
   // Tells the listener what the evaluators have left for it. Also call it after a major collection, and after
   // anything else has used the machine.
   void settle(Time now);
+  // The part of that which must come before any loan.
+  void pass_on_codes();
   // While it is full, the node starts no spark.
   void set_full(bool is_full) { is_full_ = is_full; }
   // Before any task has run. Every spark is then dropped as soon as it is made.
@@ -217,6 +220,7 @@ class Scheduler {
     alignas(heap::kCacheLineBytes) std::atomic<Duration> worked{};
     bool has_shown = false;  // Its last run ended for its sparks.
     uint32_t last_code = 0;  // Of the last spark that it has shown.
+    std::array<uint32_t, 16> noted_codes{};  // By hash.
     uint64_t lists = 0;
     bool is_in_batch = false;
     bool has_woken = false;        // Its last run woke a task.
@@ -254,6 +258,7 @@ class Scheduler {
   // These two return whether the task should wait until the loop has seen its sparks.
   bool publish_sparks(TaskRecord& task, size_t list_length, Duration took, Time now);
   bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial, size_t dealt);
+  void note_codes(std::span<const machine::Spark> made);
   void note_listed(std::span<const machine::Spark> made);
   void on_ended(TaskRecord& task, const machine::Outcome& outcome, Duration took, Time now);
   void share_with_long(Band band, Duration took);

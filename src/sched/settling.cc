@@ -36,10 +36,12 @@ void Scheduler::settle(Time now) {
   if (drops_sparks_) machine_.sparks().clear();
   if (machine_.sparks().size() > 0) {
     sparks_.add_made(machine_.sparks().all(), Rank::awaited(), sparks_made_, {now, {}});
+    note_codes(machine_.sparks().all());
     note_sparks(machine_.sparks().all(), Rank::awaited(), sparks_made_, 0);
     sparks_made_ += machine_.sparks().size();
     machine_.sparks().clear();
   }
+  pass_on_codes();
   for (Notes::Page& page : notes_.pages()) read_notes(page, now);
   refused_ = 0;
   push_leaving();
@@ -53,6 +55,13 @@ void Scheduler::settle(Time now) {
   }
   if (tasks_.waiting() != own().ranked_seen) own().next_look = now;
   offer_work(now);
+}
+
+void Scheduler::pass_on_codes() {
+  for (Notes::Page& page : notes_.pages()) {
+    for (const uint32_t code : page.codes) listener_.on_sparked(Header{code});
+    page.codes.clear();
+  }
 }
 
 void Scheduler::pass_on(const Tasks::News& news) {

@@ -416,6 +416,7 @@ void Stealing::forget_waiter(const net::Peer& thief) {
 
 void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion, Time now) {
   const bool is_unasked = occasion == Occasion::kPlacement;
+  scheduler_.pass_on_codes();
   wire::Steal message;
   wire::Grant& grant = *message.mutable_grant();
   for (const Batch::Run& run : batch.runs) {

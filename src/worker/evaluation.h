@@ -133,6 +133,7 @@ class Evaluation : public Work,
                                      bool is_reluctant) override {
     return global_heap_.place_for(thunk, sibling, sender, is_reluctant);
   }
+  void on_sparked(Header header) override { global_heap_.on_sparked(header); }
   void on_listed(Value spark, Header header) override { global_heap_.on_listed(spark, header); }
   void push(const net::Peer& to, const sched::Batch& batch) override { stealing_.push(to, batch, now_); }
   bool recall(Value thunk) override { return keeper_.recall(thunk, now_); }
