@@ -22,6 +22,8 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender, bool is_reluc
   const Entry own = tables_.directory.find(spark);
   is_borrowed_ = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
   sender_ = sender;
+  code_ = tables_.code.of(spark.header()).number;
+  is_link_ = false;
   shares_.clear();
   pending_.clear();
   next_pending_ = 0;
@@ -57,6 +59,10 @@ size_t Placement::count(Value remote, size_t unknown_bytes) {
   // What has been asked for is on its way here.
   if (record != nullptr && !is_lent && (record->role != Placeholder::Role::Value || record->asked != kNoPeer))
     return 0;
+  if (is_lent && record->code == code_) {
+    if (links_.contains(record->address)) return 0;
+    is_link_ = true;
+  }
   if (may_follow(found->home, is_lent)) {
     add(found->home, found->bytes > 0 ? found->bytes : unknown_bytes,
         {found->name, record == nullptr ? Reference::of(remote).piece : 0});
@@ -109,6 +115,7 @@ bool Placement::draws(Name input, Value spark) {
     absl::erase_if(uses_, [&](const auto& use) {
       return directory.find(use.first.first.first) == kNoEntry;
     });
+    absl::erase_if(links_, [&](Address link) { return directory.find(link) == kNoEntry; });
     prune_at_ = 2 * uses_.size() + 1024;
   }
   Use& use = uses_[{input, spark.header().low()}];
@@ -117,6 +124,7 @@ bool Placement::draws(Name input, Value spark) {
                                     directory.value(last) != spark);
   if (use.is_shared) return false;
   use.spark = directory.address(directory.name(spark));
+  if (is_link_) links_.insert(use.spark);
   return true;
 }
 

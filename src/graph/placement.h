@@ -5,10 +5,12 @@
 // other placeholder that the spark holds directly, may be of any size.
 //
 // An input that two unfinished sparks of one code use is shared, and draws no more, since it is better copied
-// once than made the place of all the work.
+// once than made the place of all the work. For the same reason a chain of unfinished sparks draws only its
+// first link.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
@@ -58,12 +60,15 @@ class Placement {
   // Of the spark in hand.
   bool is_borrowed_ = false;
   PeerId sender_ = kNoPeer;
+  uint32_t code_ = 0;  // Its number.
+  bool is_link_ = false;  // It reads an unfinished spark of its own code.
   absl::InlinedVector<Share, 4> shares_;
   std::vector<Value> pending_;
   size_t next_pending_ = 0;
 
   absl::flat_hash_map<std::pair<Name, uint32_t>, Use>
       uses_;  // By the input's name and the spark's code.
+  absl::flat_hash_set<Address> links_;  // Those that have been sent after another.
   size_t prune_at_ = 0;
 };
 
