@@ -72,7 +72,8 @@ size_t Placement::count(Value remote, size_t unknown_bytes) {
 
 // A look at the top of a shard must not make this node its owner.
 bool Placement::count_decoded(Value object) {
-  const Origin origin = Origins::may_have(object.header()) ? tables_.regions.origins().find(object) : Origin{};
+  const Origin origin =
+      Origins::may_have(object.header()) ? tables_.regions.origins().find(object) : Origin{};
   if (!origin || origin.piece != piece::kRoot || !may_follow(origin.region->home(), false) ||
       tables_.links.is_suspected(origin.region->home()))
     return false;
@@ -102,7 +103,8 @@ size_t Placement::weigh(size_t objects) {
           pending_.push_back(value);
       } else if (value.kind() == Kind::Remote) {
         const Placeholder* record = tables_.placeholders.of(value);
-        bytes += count(value, record != nullptr && record->role == Placeholder::Role::Spark ? kFirstPacketBytes : 0);
+        bytes += count(value,
+                       record != nullptr && record->role == Placeholder::Role::Spark ? kFirstPacketBytes : 0);
       }
     }
   }
@@ -112,9 +114,7 @@ size_t Placement::weigh(size_t objects) {
 bool Placement::draws(Name input, Value spark) {
   Directory& directory = tables_.directory;
   if (uses_.size() >= prune_at_) {
-    absl::erase_if(uses_, [&](const auto& use) {
-      return directory.find(use.first.first.first) == kNoEntry;
-    });
+    absl::erase_if(uses_, [&](const auto& use) { return directory.find(use.first.first.first) == kNoEntry; });
     absl::erase_if(links_, [&](Address link) { return directory.find(link) == kNoEntry; });
     prune_at_ = 2 * uses_.size() + 1024;
   }

@@ -60,15 +60,14 @@ class Placement {
   // Of the spark in hand.
   bool is_borrowed_ = false;
   PeerId sender_ = kNoPeer;
-  uint32_t code_ = 0;  // Its number.
+  uint32_t code_ = 0;     // Its number.
   bool is_link_ = false;  // It reads an unfinished spark of its own code.
   absl::InlinedVector<Share, 4> shares_;
   std::vector<Value> pending_;
   size_t next_pending_ = 0;
 
-  absl::flat_hash_map<std::pair<Name, uint32_t>, Use>
-      uses_;  // By the input's name and the spark's code.
-  absl::flat_hash_set<Address> links_;  // Those that have been sent after another.
+  absl::flat_hash_map<std::pair<Name, uint32_t>, Use> uses_;  // By the input's name and the spark's code.
+  absl::flat_hash_set<Address> links_;                        // Those that have been sent after another.
   size_t prune_at_ = 0;
 };
 

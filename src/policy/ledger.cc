@@ -8,7 +8,8 @@
 namespace lazuli::policy {
 namespace {
 
-// The loss may be one part in so many of the time. What is under way when a rest begins may lose as much again.
+// The loss may be one part in so many of the time. What is under way when a rest begins may lose as much
+// again.
 constexpr int kParts = 24;
 // What any trial may lose: a few rounds in which nodes wake, and fetch their first inputs.
 constexpr Duration kFirstBudget = 40ms;

@@ -32,8 +32,8 @@ class Notes : private heap::Roots {
     Header header;
   };
   struct alignas(heap::kCacheLineBytes) Page {
-    std::vector<Spark> made;     // They are in a queue too.
-    std::vector<Spark> refused;  // Taken from a queue and not started, since their input is on another node.
+    std::vector<Spark> made;      // They are in a queue too.
+    std::vector<Spark> refused;   // Taken from a queue and not started, since their input is on another node.
     std::vector<uint32_t> codes;  // Of sparks, each at least the first time that it is seen.
     std::optional<Started> started;
     std::vector<Listed> listed;  // The sparks of long lists.

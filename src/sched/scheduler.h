@@ -218,8 +218,8 @@ class Scheduler {
     std::atomic<bool> hides_sparks = false;  // Its run would not end at a spark.
 
     alignas(heap::kCacheLineBytes) std::atomic<Duration> worked{};
-    bool has_shown = false;  // Its last run ended for its sparks.
-    uint32_t last_code = 0;  // Of the last spark that it has shown.
+    bool has_shown = false;                  // Its last run ended for its sparks.
+    uint32_t last_code = 0;                  // Of the last spark that it has shown.
     std::array<uint32_t, 16> noted_codes{};  // By hash.
     uint64_t lists = 0;
     bool is_in_batch = false;

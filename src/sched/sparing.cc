@@ -157,7 +157,7 @@ const SparkQueue::Group* Sparing::find_among(Sparks::Filter is_suitable, const A
         [&](const Group& group) { return !pipelines.is_producer(group) && is_suitable(group); });
     if (consumer != nullptr || appetite.kind != Wish::kIdle) return consumer;
   }
-  if (scheduler_.is_wasteful(now)) {
+  if (appetite.kind == Wish::kEarlier || scheduler_.is_wasteful(now)) {
     const Group* earliest = sparks_.earliest(
         [&](const Group& group) { return is_suitable(group) && is_worth_reordering(group, now); });
     if (earliest != nullptr) return earliest;
@@ -181,7 +181,7 @@ size_t Sparing::batch_size(const Group& group, bool is_scattered, const Appetite
   const auto sparks_in = [&](Duration time) -> size_t {
     return times(time, appetite.evaluators) / std::max(*each, 1ns);
   };
-  const size_t wanted = !is_hungry || scheduler_.is_wasteful(now)
+  const size_t wanted = !is_hungry || scheduler_.is_ordered(now)
                             ? sparks_in(std::max(scheduler_.reorder_time(now), 2 * round_trip_))
                             : std::clamp(available / (kPartsPerNode * nodes_), sparks_in(batch_time()),
                                          sparks_in(kLongBatches * batch_time()));
