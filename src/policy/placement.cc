@@ -17,7 +17,7 @@ constexpr int kWaitParts = 8;
 // A round may take one part in so many longer than it must.
 constexpr size_t kSlackParts = 8;
 
-constexpr Duration kLongestFirstDelay = 4ms;
+constexpr Duration kLongestFirstDelay = 8ms;
 constexpr Duration kLongestDelay = 1s;
 // The delay doubles with so many more tasks for each thread, even if some are ending.
 constexpr size_t kStallsPerDoubling = 16;
