@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kMaxPlans = 1024;
 // A wait ends once nothing has come of it for so long.
 constexpr Duration kPatience = 1s;
-constexpr int kRestPerRelease = 30;
 
 }  // namespace
 
@@ -149,8 +148,12 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
     }
     case ShardMessage::kTaken:
       return letters_.on_taken(from, in.varint());
-    case ShardMessage::kClose:
-      return end(in.word());
+    case ShardMessage::kClose: {
+      const heap::Heap::Access access(machine_.heap());
+      const uint64_t exchange = in.word();
+      machine_.tables().close(exchange);
+      return end(exchange);
+    }
     default:
       throw Error("malformed message about shards");
   }
@@ -179,12 +182,25 @@ void ShardCourier::step(Time now) {
     }
   }
   end_waits(now);
-  release_old_rounds(now);
+}
+
+// An exchange's targets go where their pieces have gone.
+std::vector<net::Peer> ShardCourier::owners_of(size_t shards, const Plan* plan) const {
+  std::vector<net::Peer> owners = owners_.assign(shards);
+  for (size_t shard = 0, at = 0; plan != nullptr && shard < shards; ++shard) {
+    while (plan->stretches[at].first.last <
+           table::Zone::of_shard(std::countr_zero(shards), shard).stretch().first)
+      ++at;
+    if (owners_.is_able(plan->stretches[at].second)) owners[shard] = plan->stretches[at].second;
+  }
+  return owners;
 }
 
 void ShardCourier::begin(const Round& round) {
   const size_t shards = round.thunks.get().header().pointer_count();
-  const std::vector<net::Peer> owners = owners_.assign(shards);
+  const std::shared_ptr<Plan> earlier = find_plan(round.exchange);
+  const std::vector<net::Peer> owners = owners_of(shards, earlier.get());
+  const uint64_t exchange = earlier ? 0 : round.exchange;
   const auto plan = std::make_shared<Plan>();
   std::map<net::Peer, std::vector<size_t>> shares;
   for (size_t shard = 0; shard < shards; ++shard) {
@@ -195,8 +211,8 @@ void ShardCourier::begin(const Round& round) {
     shares[owners[shard]].push_back(shard);
   }
   ByteWriter head = begin_message(ShardMessage::kAssign);
-  head.word(round.exchange);
-  if (round.exchange != 0) {
+  head.word(exchange);
+  if (exchange != 0) {
     head.varint(plan->stretches.size());
     for (const auto& [stretch, owner] : plan->stretches) {
       head.word(stretch.last);
@@ -214,7 +230,7 @@ void ShardCourier::begin(const Round& round) {
   };
   for (const auto& [owner, share] : shares) {
     const std::vector<Value> thunks = owner == self_ ? std::vector<Value>() : waiting(share);
-    if (owner == self_ || (thunks.empty() && round.exchange == 0)) continue;
+    if (owner == self_ || (thunks.empty() && exchange == 0)) continue;
     ByteWriter out = head;
     if (!thunks.empty()) out.raw(heap_.lend(thunks, owner));
     counters_.shards_lent += thunks.size();
@@ -223,11 +239,10 @@ void ShardCourier::begin(const Round& round) {
   const std::vector<Value> own = waiting(shares[self_]);
   plan->is_own = true;
   plan->sources_left = std::ssize(own);
-  round.exchange != 0 ? add_plan(round.exchange, plan) : letters_.flush();
+  exchange != 0 ? add_plan(exchange, plan) : letters_.flush();
   start(own);
   spdlog::trace("round at {:.6f}: exchange {:x}, {} shards on {} nodes, {} here",
-                seconds(clock_.read({}).time_since_epoch()), round.exchange, shards, shares.size(),
-                own.size());
+                seconds(clock_.read({}).time_since_epoch()), exchange, shards, shares.size(), own.size());
   ++counters_.rounds;
   machine_.resolve(round.wait.get(), table::kPlaced);
 }
@@ -254,14 +269,12 @@ void ShardCourier::on_assign(const net::Peer& from, ByteReader& in) {
 }
 
 void ShardCourier::end(uint64_t exchange) {
-  machine_.tables().mailbox().close(exchange);
   const std::shared_ptr<Plan> plan = find_plan(exchange);
   if (!plan) return;
   {
     const std::scoped_lock lock(mutex_);
     plans_.erase(exchange);
   }
-  has_garbage_ = true;
   if (!plan->is_own) return;
   ByteWriter out = begin_message(ShardMessage::kClose);
   out.word(exchange);
@@ -289,16 +302,6 @@ void ShardCourier::end_waits(Time now) {
       waits_.push_back(std::move(wait));
     }
   }
-}
-
-// The maker's placeholders hold the last round's shards on every node, and its own heap hardly grows.
-void ShardCourier::release_old_rounds(Time now) {
-  if (!has_garbage_ || now < next_release_) return;
-  has_garbage_ = false;
-  const Time start = clock_.read(now);
-  machine_.heap().collect(/*major=*/true);
-  const Time end = clock_.read(start);
-  next_release_ = end + kRestPerRelease * (end - start);
 }
 
 }  // namespace lazuli::sched

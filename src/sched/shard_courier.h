@@ -93,13 +93,13 @@ class ShardCourier : private table::Courier {
   std::shared_ptr<Plan> find_plan(uint64_t exchange);
   void add_plan(uint64_t exchange, std::shared_ptr<Plan> plan);
 
+  [[nodiscard]] std::vector<net::Peer> owners_of(size_t shards, const Plan* plan) const;
   void begin(const Round& round);
   void start(std::span<const Value> thunks);
   void on_assign(const net::Peer& from, ByteReader& in);
   void end(uint64_t exchange);
   bool is_over(Wait& wait, Time now);
   void end_waits(Time now);
-  void release_old_rounds(Time now);
 
   machine::Machine& machine_;
   Scheduler& scheduler_;
@@ -121,11 +121,9 @@ class ShardCourier : private table::Courier {
   // The loop's.
   ShardOwners owners_{self_, links_};
   bool wants_roster_ = false;
-  bool has_garbage_ = false;
   uint64_t shards_started_ = 0;
   Time next_step_ = kNever;
   Time next_letters_ = kNever;
-  Time next_release_{};
   Counters counters_;
 };
 

@@ -39,18 +39,22 @@ Time ShardOwners::call(Time now) {
   return until;
 }
 
+bool ShardOwners::is_able(const net::Peer& peer) const {
+  const auto node = nodes_.find(peer);
+  return peer == self_ || (node != nodes_.end() && node->second.is_present);
+}
+
 std::vector<net::Peer> ShardOwners::assign(size_t shards) const {
   std::vector<net::Peer> peers(shards, self_);
   if (!roster_) return peers;
-  std::vector<bool> is_able;
+  std::vector<bool> are_able;
   for (size_t place = 0; place < roster_->size(); ++place) {
-    const auto node = nodes_.find(roster_->at(place));
-    is_able.push_back(roster_->at(place) == self_ ||
-                      (roster_->is_present(place) && node != nodes_.end() && node->second.is_present));
+    const net::Peer& peer = roster_->at(place);
+    are_able.push_back(is_able(peer) && (peer == self_ || roster_->is_present(place)));
   }
-  if (std::ranges::count(is_able, true) == 0) return peers;
+  if (std::ranges::count(are_able, true) == 0) return peers;
   const size_t founders = std::clamp<size_t>(roster_->members().all().size(), 1, roster_->size());
-  std::ranges::transform(policy::owners(shards, founders, is_able), peers.begin(),
+  std::ranges::transform(policy::owners(shards, founders, are_able), peers.begin(),
                          [&](size_t place) { return roster_->at(place); });
   return peers;
 }

@@ -29,6 +29,7 @@ class ShardOwners {
   // Calls those that are not present. Returns until when a round should wait for them, which only the first
   // does.
   Time call(Time now);
+  [[nodiscard]] bool is_able(const net::Peer& peer) const;
   // One for each shard.
   [[nodiscard]] std::vector<net::Peer> assign(size_t shards) const;
 

@@ -19,8 +19,9 @@ class Courier {
  public:
   virtual ~Courier() = default;
 
-  // Has each thunk of an array evaluated by the owner of the shard with its index. `exchange` is the one to
-  // which they post, or 0. Unless the outcome is kPlaced, the caller makes ordinary sparks of them.
+  // Has each thunk of an array evaluated by the owner of the shard with its index. `exchange` is 0, or the
+  // one whose sources they are, or the second time its targets. Unless the outcome is kPlaced, the caller
+  // makes ordinary sparks.
   virtual Value place(Value thunks, uint64_t exchange) = 0;
   // The entries are grouped by shard. The wait is for room to post more.
   virtual Value post(Origin origin, const Entries& entries, bool is_last) = 0;

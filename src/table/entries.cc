@@ -1,17 +1,14 @@
 #include "table/entries.h"
 
 #include "base/error.h"
+#include "table/finder.h"
 
 namespace lazuli::table {
 namespace {
 
-constexpr size_t kHeadWords = 3;
-constexpr Word kIndexed = ~Word{0};
-
-Word shape_of(Tail tail) { return Word{tail.size} << 32 | tail.key_size; }
-
-size_t block_words(size_t count, Word shape, size_t tail_words) {
-  return kHeadWords + count + (shape == kIndexed ? count + 1 : 0) + tail_words + 1;
+size_t count_below(std::span<const Word> hashes, Word hash) {
+  if (hashes.empty() || hashes.front() >= hash) return 0;
+  return hashes.back() < hash ? hashes.size() : leap(hashes, density_of(hashes), 0, hash);
 }
 
 }  // namespace
@@ -39,12 +36,6 @@ Entries Entries::checked(std::span<const Word> block) {
   return entries;
 }
 
-Entries Entries::bare(std::span<const Word> hashes) {
-  Entries entries;
-  entries.hashes_ = hashes;
-  return entries;
-}
-
 Entries Entries::slice(size_t from, size_t to) const {
   Entries part = *this;
   part.hashes_ = hashes_.subspan(from, to - from);
@@ -57,9 +48,9 @@ Entries Entries::slice(size_t from, size_t to) const {
 }
 
 Entries Entries::within(Stretch stretch) const {
-  const auto from = std::ranges::partition_point(hashes_, [&](Word hash) { return hash < stretch.first; });
-  const auto to = std::partition_point(from, hashes_.end(), [&](Word hash) { return hash <= stretch.last; });
-  return slice(from - hashes_.begin(), to - hashes_.begin());
+  const size_t from = count_below(hashes_, stretch.first);
+  return slice(
+      from, stretch.last == ~Word{0} ? size() : from + count_below(hashes_.subspan(from), stretch.last + 1));
 }
 
 size_t Entries::copy_words() const { return block_words(size(), shape_, weight() - size()); }
@@ -69,49 +60,6 @@ void Entries::copy_to(Word* block) const {
   at = std::ranges::copy(hashes_, at).out;
   for (size_t i = 0; index_ != nullptr && i <= size(); ++i) *at++ = index_[i] - (start(0) << 32);
   *std::copy(tails_ + start(0), tails_ + start(size()), at) = 0;
-}
-
-BlockWriter::BlockWriter(std::span<const Entry> entries)
-    : entries_(entries), shape_(entries.empty() ? 0 : shape_of(entries[0].tail)) {
-  bool are_alike = true;
-  for (const Entry& entry : entries) {
-    tail_words_ += entry.tail.size;
-    are_alike &= shape_of(entry.tail) == shape_;
-  }
-  if (!are_alike) shape_ = kIndexed;
-}
-
-size_t BlockWriter::words() const {
-  return block_words(hashes_.size() + entries_.size(), shape_, tail_words_);
-}
-
-void BlockWriter::write(Word* block) const {
-  bool has_repeats = std::ranges::adjacent_find(hashes_) != hashes_.end();
-  Word* at = std::ranges::copy(hashes_, block + kHeadWords).out;
-  for (size_t i = 0; i < entries_.size(); ++i) {
-    *at++ = entries_[i].hash;
-    has_repeats |= i > 0 && entries_[i].hash == entries_[i - 1].hash;
-  }
-  if (shape_ == kIndexed) {
-    Word start = 0;
-    for (const Entry& entry : entries_) {
-      *at++ = start << 32 | entry.tail.key_size;
-      start += entry.tail.size;
-    }
-    *at++ = start << 32;
-  }
-  for (const Entry& entry : entries_) {
-    // Most tails are too short for a call of memcpy.
-    if (entry.tail.size == 1) {
-      *at++ = entry.tail.words[0];
-    } else {
-      at = std::copy_n(entry.tail.words, entry.tail.size, at);
-    }
-  }
-  *at = 0;
-  block[0] = hashes_.size() + entries_.size();
-  block[1] = shape_;
-  block[2] = has_repeats ? 1 : 0;
 }
 
 }  // namespace lazuli::table

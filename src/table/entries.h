@@ -3,7 +3,7 @@
 // An entry is its key's hash and a tail: the other words of its key, and then those of its value. Entries
 // are ordered by hash, and then by those words of the key. A block is words:
 //
-//   count | shape | has repeats | hashes | index, if any | tails | 0
+//   count | shape | repeated hashes | hashes | index, if any | tails | 0
 //
 // If all tails are alike, the shape is (words of a tail) << 32 | (words of its key), and there is no index.
 // Otherwise the shape is all ones, and the index has (start of the tail) << 32 | (words of its key) for each
@@ -55,6 +55,15 @@ struct Zone {
   }
 };
 
+inline constexpr size_t kHeadWords = 3;
+inline constexpr Word kIndexed = ~Word{0};
+
+constexpr Word shape_of(uint32_t key_size, uint32_t size) { return Word{size} << 32 | key_size; }
+
+constexpr size_t block_words(size_t count, Word shape, size_t tail_words) {
+  return kHeadWords + count + (shape == kIndexed ? count + 1 : 0) + tail_words + 1;
+}
+
 struct Tail {
   const Word* words = nullptr;
   uint32_t key_size = 0;
@@ -79,13 +88,15 @@ class Entries {
   explicit Entries(std::span<const Word> block);
   // Throws Error unless every entry lies inside the words.
   static Entries checked(std::span<const Word> block);
-  static Entries bare(std::span<const Word> hashes);
 
   [[nodiscard]] size_t size() const { return hashes_.size(); }
   [[nodiscard]] bool empty() const { return hashes_.empty(); }
   [[nodiscard]] std::span<const Word> hashes() const { return hashes_; }
-  // Whether they are known to have no tails.
-  [[nodiscard]] bool are_bare() const { return empty() || (index_ == nullptr && shape_ == 0); }
+  [[nodiscard]] Word shape() const { return shape_; }
+  void prefetch() const {
+    __builtin_prefetch(hashes_.data());
+    if (index_ == nullptr) __builtin_prefetch(tails_);
+  }
   [[nodiscard]] Entry operator[](size_t i) const {
     const Word key_size = index_ == nullptr ? shape_ : index_[i];
     return {
@@ -112,22 +123,6 @@ class Entries {
   const Word* index_ = nullptr;
   const Word* tails_ = nullptr;
   Word shape_ = 0;
-};
-
-// Plans a block, whose layout depends on the entries alone.
-class BlockWriter {
- public:
-  explicit BlockWriter(std::span<const Word> hashes) : hashes_(hashes) {}
-  explicit BlockWriter(std::span<const Entry> entries);
-
-  [[nodiscard]] size_t words() const;
-  void write(Word* block) const;
-
- private:
-  std::span<const Word> hashes_;
-  std::span<const Entry> entries_;
-  Word shape_ = 0;
-  size_t tail_words_ = 0;
 };
 
 }  // namespace lazuli::table

@@ -4,12 +4,14 @@
 #include <type_traits>
 #include <vector>
 
+#include "table/finder.h"
+#include "table/items.h"
 #include "table/sorting.h"
 
 namespace lazuli::table {
 namespace {
 
-enum class Shelf : uint8_t { kItems, kSpare, kBlock };
+enum class Shelf : uint8_t { kItems, kSpare };
 
 // What was there is lost.
 template <typename Item, Shelf>
@@ -20,16 +22,48 @@ std::span<Item> scratch(size_t count) {
   return {space.data(), count};
 }
 
-std::span<Entry> read_entries(Draft draft) {
-  const std::span<Entry> entries = scratch<Entry, Shelf::kItems>(draft.words.size() / 2);
-  const Word* const end = draft.words.data() + draft.words.size();
+template <typename Item>
+Item item_of(const Entry& entry) {
+  if constexpr (std::is_same_v<Item, Entry>) {
+    return entry;
+  } else {
+    return Item::of(entry);
+  }
+}
+
+Word common_shape(Draft draft) {
+  if (draft.layout != Layout::kSized || draft.words.empty())
+    return shape_of(0, draft.layout == Layout::kPairs ? 1 : 0);
+  const Word shape = draft.words[0];
+  for (size_t at = 0; at < draft.words.size(); at += 2 + (shape >> 32))
+    if (draft.words[at] != shape) return kIndexed;
+  return shape;
+}
+
+Word common_shape(std::span<const Entries> pieces) {
+  const auto differs = [&](const Entries& piece) { return piece.shape() != pieces[0].shape(); };
+  return pieces.empty() || std::ranges::any_of(pieces, differs) ? kIndexed : pieces[0].shape();
+}
+
+template <typename Item>
+std::span<Item> read_items(Draft draft) {
+  const bool is_sized = draft.layout == Layout::kSized;
+  const std::span<Item> items =
+      scratch<Item, Shelf::kItems>(draft.words.size() / (draft.layout == Layout::kHashes ? 1 : 2));
   size_t count = 0;
-  for (const Word* at = draft.words.data(); at < end; ++count) {
-    const Word shape = draft.layout == Layout::kPairs ? Word{1} << 32 : *at++;
-    entries[count] = {*at, {at + 1, static_cast<uint32_t>(shape), static_cast<uint32_t>(shape >> 32)}};
+  for (const Word* at = draft.words.data(); at < draft.words.data() + draft.words.size(); ++count) {
+    Word shape = 0;
+    if constexpr (std::is_same_v<Item, Entry>) {
+      shape = *at;
+    } else {
+      shape = Item::kShape;
+    }
+    at += is_sized ? 1 : 0;
+    items[count] =
+        item_of<Item>({*at, {at + 1, static_cast<uint32_t>(shape), static_cast<uint32_t>(shape >> 32)}});
     at += 1 + (shape >> 32);
   }
-  return entries.first(count);
+  return items.first(count);
 }
 
 template <typename Item>
@@ -38,147 +72,134 @@ std::span<Item> read_items(std::span<const Entries> pieces) {
   for (const Entries& piece : pieces) count += piece.size();
   const std::span<Item> items = scratch<Item, Shelf::kItems>(count);
   Item* at = items.data();
-  for (const Entries& piece : pieces) {
-    if constexpr (std::is_same_v<Item, Word>) {
-      at = std::ranges::copy(piece.hashes(), at).out;
-    } else {
-      for (size_t i = 0; i < piece.size(); ++i) *at++ = piece[i];
+  for (size_t number = 0; number < pieces.size(); ++number) {
+    if (number + 2 < pieces.size()) pieces[number + 2].prefetch();
+    const Entries piece = pieces[number];
+    const Word* const hashes = piece.hashes().data();
+    const Word* const tails = piece.empty() ? nullptr : piece[0].tail.words;
+    for (size_t i = 0; i < piece.size(); ++i) {
+      if constexpr (std::is_same_v<Item, Entry>) {
+        at[i] = piece[i];
+      } else {
+        at[i] = Item::of({hashes[i], {tails + i * (Item::kShape >> 32)}});
+      }
     }
+    at += piece.size();
   }
   return items;
 }
 
 template <typename Item>
-BlockWriter finish(std::span<Item> items, Repeats repeats) {
-  return BlockWriter(std::span<const Item>(repeats == Repeats::kDrop ? drop_repeats(items) : items));
+void write_block(std::span<const Item> items, Allocate allocate) {
+  const auto shape_at = [&](size_t i) {
+    return shape_of(tail_of(items[i]).key_size, tail_of(items[i]).size);
+  };
+  Word shape = items.empty() ? 0 : shape_at(0);
+  size_t tail_words = 0;
+  for (size_t i = 0; i < items.size(); ++i) {
+    tail_words += tail_of(items[i]).size;
+    if (std::is_same_v<Item, Entry> && shape_at(i) != shape) shape = kIndexed;
+  }
+  Word* const block = allocate(block_words(items.size(), shape, tail_words));
+  Word* const hashes = block + kHeadWords;
+  for (size_t i = 0; i < items.size(); ++i) hashes[i] = items[i].hash;
+  size_t repeats = 0;
+  for (size_t i = 1; i < items.size(); ++i) repeats += hashes[i] == hashes[i - 1] ? 1 : 0;
+  Word* at = hashes + items.size();
+  if (shape == kIndexed) {
+    Word start = 0;
+    for (const Item& item : items) {
+      *at++ = start << 32 | tail_of(item).key_size;
+      start += tail_of(item).size;
+    }
+    *at++ = start << 32;
+  }
+  for (const Item& item : items) {
+    // Most tails are too short for a call of memcpy.
+    const Tail tail = tail_of(item);
+#pragma clang loop vectorize(disable) unroll(disable)
+    for (size_t i = 0; i < tail.size; ++i) *at++ = tail.words[i];
+  }
+  *at = 0;
+  std::ranges::copy(std::initializer_list<Word>{items.size(), shape, repeats}, block);
 }
 
 template <typename Item>
-BlockWriter sorted(std::span<Item> items, Repeats repeats) {
+void finish(std::span<Item> items, Repeats repeats, Allocate allocate) {
+  write_block<Item>(repeats == Repeats::kDrop ? drop_repeats(items) : items, allocate);
+}
+
+template <typename Item>
+std::span<Item> sorted(std::span<Item> items) {
   sort_items(items, scratch<Item, Shelf::kSpare>(items.size()).data());
-  return finish(items, repeats);
+  return items;
 }
 
 template <typename Item>
-BlockWriter unite_as(std::span<const Entries> pieces, Repeats repeats) {
+std::span<Item> united(std::span<const Entries> pieces) {
   const std::span<Item> items = read_items<Item>(pieces);
-  if (pieces.size() != 2) return sorted(items, repeats);
+  if (pieces.size() != 2) return sorted(items);
   const std::span<const Item> first = items.first(pieces[0].size());
   const std::span<const Item> second = items.subspan(first.size());
-  const auto is_before = [](const Item& a, const Item& b) { return precedes(a, b); };
-  if (!std::ranges::is_sorted(first, is_before) || !std::ranges::is_sorted(second, is_before))
-    return sorted(items, repeats);
+  if (!is_sorted(first) || !is_sorted(second)) return sorted(items);
   const std::span<Item> merged = scratch<Item, Shelf::kSpare>(items.size());
   merge_items(first, second, merged.data());
-  return finish(merged, repeats);
+  return merged;
 }
 
-// Finds rising hashes in sorted ones.
-class Finder {
- public:
-  Finder(std::span<const Word> hashes, size_t searches)
-      : hashes_(hashes),
-        is_sparse_(hashes.size() > kSparseGap * searches),
-        density_(static_cast<double>(hashes.size()) / (static_cast<double>(hashes.back() - hashes[0]) + 1)) {}
-
-  // The first that is no less. There must be one.
-  size_t find(Word hash) {
-    if (is_sparse_) leap(hash);
-    const Word* const all = hashes_.data();
-    while (at_ + kStride < hashes_.size() && all[at_ + kStride - 1] < hash) at_ += kStride;
-    size_t less = 0;
-    if (at_ + kStride < hashes_.size()) [[likely]] {
-#pragma GCC unroll 8
-      for (size_t i = 0; i + 1 < kStride; ++i) less += all[at_ + i] < hash ? 1 : 0;
-    } else {
-      while (all[at_ + less] < hash) ++less;
-    }
-    return at_ += less;
-  }
-
- private:
-  static constexpr size_t kStride = 8;
-  static constexpr size_t kSparseGap = 64;
-
-  // Guesses the place from the even spread, and gallops from there to within a stride of it.
-  void leap(Word hash) {
-    if (hashes_[at_] >= hash) return;
-    const auto guess = static_cast<size_t>(static_cast<double>(hash - hashes_[at_]) * density_);
-    size_t high = std::min(at_ + guess, hashes_.size() - 1);
-    size_t low = high;
-    for (size_t step = kStride; hashes_[low] >= hash; step *= 2)
-      high = std::exchange(low, low - std::min(step, low - at_));
-    for (size_t step = kStride; hashes_[high] < hash; step *= 2)
-      low = std::exchange(high, std::min(high + step, hashes_.size() - 1));
-    while (high - low > kStride) (hashes_[(low + high) / 2] < hash ? low : high) = (low + high) / 2;
-    at_ = low;
-  }
-
-  std::span<const Word> hashes_;
-  bool is_sparse_;
-  double density_;
-  size_t at_ = 0;
-};
-
-bool has_key(const Entries& entries, size_t at, Word item) { return entries.hashes()[at] == item; }
-bool has_key(const Entries& entries, size_t at, const Entry& item) {
-  for (; at < entries.size() && entries.hashes()[at] == item.hash; ++at)
-    if (is_same_key(entries[at], item)) return true;
+bool has_key(const Entries& entries, size_t at, Word hash, Tail tail) {
+  for (; at < entries.size() && entries.hashes()[at] == hash; ++at)
+    if (std::is_eq(entries[at].tail.compare_keys(tail))) return true;
   return false;
 }
 
 template <typename Item>
-BlockWriter subtract_as(const Entries& entries, std::span<const Entries> others) {
-  std::span<Item> items = read_items<Item>({&entries, 1});
-  for (const Entries& other : others) {
-    if (other.empty()) continue;
-    const auto hash = [](const Item& item) { return hash_of(item); };
-    const auto from = std::ranges::lower_bound(items, other.hashes().front(), {}, hash);
-    const auto to = std::ranges::upper_bound(items, other.hashes().back(), {}, hash);
-    Finder finder(other.hashes(), to - from);
-    auto kept = from;
-    for (const Item item : std::span(from, to)) {
-      *kept = item;
-      kept += has_key(other, finder.find(hash_of(item)), item) ? 0 : 1;
-    }
-    if (kept != to) items = {items.begin(), std::copy(to, items.end(), kept)};
+std::span<Item> without(std::span<Item> items, const Entries& other) {
+  const auto from = std::ranges::lower_bound(items, other.hashes().front(), {}, &Item::hash);
+  const auto to = std::ranges::upper_bound(items, other.hashes().back(), {}, &Item::hash);
+  const bool are_words = !kHasLongKey<Item> && static_cast<uint32_t>(other.shape()) == 0;
+  Finder finder(other.hashes(), to - from);
+  auto kept = from;
+  for (const Item item : std::span(from, to)) {
+    const size_t at = finder.find(item.hash);
+    *kept = item;
+    kept +=
+        (are_words ? other.hashes()[at] == item.hash : has_key(other, at, item.hash, tail_of(item))) ? 0 : 1;
   }
-  return finish(items, Repeats::kKeep);
+  return kept == to ? items : std::span(items.begin(), std::copy(to, items.end(), kept));
 }
-
-bool are_bare(std::span<const Entries> pieces) { return std::ranges::all_of(pieces, &Entries::are_bare); }
 
 }  // namespace
 
-BlockWriter sort(Draft draft, Repeats repeats) {
-  if (draft.layout != Layout::kHashes) return sorted(read_entries(draft), repeats);
-  const Entries entries = Entries::bare(draft.words);
-  return sorted(read_items<Word>({&entries, 1}), repeats);
+void sort(Draft draft, Repeats repeats, Allocate allocate) {
+  with_item(common_shape(draft),
+            [&]<typename Item>(Item) { finish(sorted(read_items<Item>(draft)), repeats, allocate); });
+}
+
+void unite(std::span<const Entries> pieces, Repeats repeats, Allocate allocate) {
+  with_item(common_shape(pieces),
+            [&]<typename Item>(Item) { finish(united<Item>(pieces), repeats, allocate); });
+}
+
+void subtract(const Entries& entries, std::span<const Entries> others, Allocate allocate) {
+  with_item(entries.shape(), [&]<typename Item>(Item) {
+    std::span<Item> items = read_items<Item>({&entries, 1});
+    for (const Entries& other : others)
+      if (!other.empty()) items = without(items, other);
+    write_block<Item>(items, allocate);
+  });
 }
 
 Entries deal(Draft draft, int depth) {
-  if (draft.layout == Layout::kHashes) {
-    const std::span<Word> dealt = scratch<Word, Shelf::kSpare>(draft.words.size());
-    deal_items(draft.words, dealt.data(), depth);
-    return Entries::bare(dealt);
-  }
-  const std::span<const Entry> entries = read_entries(draft);
-  const std::span<Entry> dealt = scratch<Entry, Shelf::kSpare>(entries.size());
-  deal_items(entries, dealt.data(), depth);
-  const BlockWriter writer{std::span<const Entry>(dealt)};
-  const std::span<Word> block = scratch<Word, Shelf::kBlock>(writer.words());
-  writer.write(block.data());
+  std::span<Word> block;
+  with_item(common_shape(draft), [&]<typename Item>(Item) {
+    const std::span<const Item> items = read_items<Item>(draft);
+    const std::span<Item> dealt = scratch<Item, Shelf::kSpare>(items.size());
+    deal_items(items, dealt.data(), depth);
+    write_block<Item>(dealt,
+                      [&](size_t words) { return (block = scratch<Word, Shelf::kItems>(words)).data(); });
+  });
   return Entries(block);
-}
-
-BlockWriter unite(std::span<const Entries> pieces, Repeats repeats) {
-  return are_bare(pieces) ? unite_as<Word>(pieces, repeats) : unite_as<Entry>(pieces, repeats);
-}
-
-BlockWriter subtract(const Entries& entries, std::span<const Entries> others) {
-  // Even a bare entry may have the hash of a longer key.
-  return entries.are_bare() && are_bare(others) ? subtract_as<Word>(entries, others)
-                                                : subtract_as<Entry>(entries, others);
 }
 
 }  // namespace lazuli::table

@@ -1,8 +1,8 @@
 // The loops over entries that call none of the program's functions. Each call handles about one block's
 // worth, and keeps nothing, so the library passes a safe point between any two.
-//
-// A result lies in the calling thread's scratch space, and in the inputs, until that thread's next call.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <span>
@@ -15,7 +15,7 @@ namespace lazuli::table {
 enum class Layout : uint8_t {
   kHashes,
   kPairs,  // A hash, and a value of one word.
-  kSized,  // (words of the tail) << 32 | (words of its key), the hash, and the tail.
+  kSized,  // The tail's shape, the hash, and the tail.
 };
 
 struct Draft {
@@ -26,13 +26,18 @@ struct Draft {
 // Entries with one key stay in their order, or else only one of them is kept.
 enum class Repeats : uint8_t { kKeep, kDrop };
 
-BlockWriter sort(Draft draft, Repeats repeats);
-// Groups them by the first `depth` bits of their hashes.
-Entries deal(Draft draft, int depth);
+// Gives room for the block that is a kernel's result. Its layout depends on its entries alone.
+using Allocate = absl::FunctionRef<Word*(size_t words)>;
+
+void sort(Draft draft, Repeats repeats, Allocate allocate);
 // Sorts the entries of all the pieces together.
-BlockWriter unite(std::span<const Entries> pieces, Repeats repeats);
+void unite(std::span<const Entries> pieces, Repeats repeats, Allocate allocate);
 // The entries whose keys are in none of the others. Each argument is sorted. The time grows with the first,
 // and only by the logarithm with the others.
-BlockWriter subtract(const Entries& entries, std::span<const Entries> others);
+void subtract(const Entries& entries, std::span<const Entries> others, Allocate allocate);
+
+// Groups them by the first `depth` bits of their hashes. The result lasts until this thread calls a kernel
+// again.
+Entries deal(Draft draft, int depth);
 
 }  // namespace lazuli::table

@@ -36,11 +36,15 @@ Repeats repeats_of(Word argument) { return static_cast<Repeats>(argument & 1); }
 
 Claim claim_of(std::span<const Word> label) { return {label[0], Zone{label[1]}.stretch(), label[2]}; }
 
-Value make_block(heap::Heap& heap, const BlockWriter& writer) {
-  if (writer.words() > max_length(Kind::Bytes) / sizeof(Word))
-    throw heap::OutOfMemory("out of memory: one key of a table has over 4 GiB");
-  const Value block = heap.allocate(Header::of_length(Kind::Bytes, writer.words() * sizeof(Word)));
-  writer.write(block.object() + 1);
+template <typename Kernel>
+Value make_block(heap::Heap& heap, const Kernel& kernel) {
+  Value block;
+  kernel([&](size_t words) {
+    if (words > max_length(Kind::Bytes) / sizeof(Word))
+      throw heap::OutOfMemory("out of memory: one key of a table has over 4 GiB");
+    block = heap.allocate(Header::of_length(Kind::Bytes, words * sizeof(Word)));
+    return block.object() + 1;
+  });
   return block;
 }
 
@@ -77,13 +81,14 @@ Value unite_blocks(heap::Heap& heap, Value blocks, Zone zone, Repeats repeats) {
     return follow(blocks.pointer(0));
   if (weight > max_block_weight() && extent.first != extent.last && zone.depth() < Zone::kMaxDepth)
     return refuse(heap, Refusal::kTooHeavy);
-  return make_block(heap, unite(pieces, repeats));
+  return make_block(heap, [&](Allocate room) { unite(pieces, repeats, room); });
 }
 
 Value subtract_blocks(heap::Heap& heap, Value blocks) {
   const std::optional<Views> views = views_of(blocks);
   if (!views) return refuse(heap, Refusal::kNotHere);
-  return make_block(heap, subtract(views->front(), std::span(*views).subspan(1)));
+  return make_block(heap,
+                    [&](Allocate room) { subtract(views->front(), std::span(*views).subspan(1), room); });
 }
 
 Value make_constructor(heap::Heap& heap, Header header, std::initializer_list<Value> fields) {
@@ -105,7 +110,8 @@ Service::Service(heap::Heap& heap, uint64_t seed)
 uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
   switch (primitive) {
     case Primitive::BlockSort:
-      return make_block(heap_, sort(draft_of(Value{a}, b >> 1), repeats_of(b))).bits;
+      return make_block(heap_, [&](Allocate room) { sort(draft_of(Value{a}, b >> 1), repeats_of(b), room); })
+          .bits;
     case Primitive::BlockUnite:
       return unite_blocks(heap_, Value{a}, Zone{b >> 1}, repeats_of(b)).bits;
     case Primitive::BlockSubtract:
@@ -121,7 +127,7 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
     case Primitive::ExchangeOpen:
       return next_exchange_.fetch_add(2) | 1;
     case Primitive::ExchangeClose:
-      mailbox_.close(a);
+      close(a);
       if (courier_ != nullptr) courier_->close(a);
       return 0;
     case Primitive::MailPost:
@@ -132,6 +138,16 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
     default:
       return collect(Value{a}).bits;
   }
+}
+
+void Service::close(uint64_t exchange) {
+  constexpr size_t kLeastGarbageBytes = size_t{4} << 20;
+  constexpr int kTimePerCollecting = 25;
+  mailbox_.close(exchange);
+  const heap::Statistics& heap = heap_.statistics();
+  if (heap_.old_bytes() > heap.live_bytes + heap.live_bytes / 4 + kLeastGarbageBytes &&
+      kTimePerCollecting * heap.collection_time < now() - start_)
+    heap_.request_collection(/*major=*/true);
 }
 
 // The label is the exchange, the source's zone, the block's number, its layout, and whether it is the last.
@@ -171,7 +187,8 @@ Value Service::collect(Value label) {
     weight += piece.weight();
     if (!piece.empty()) pieces.push_back(piece);
   }
-  return answer(static_cast<int64_t>(next), make_block(heap_, unite(pieces, repeats_of(words[4]))));
+  return answer(static_cast<int64_t>(next),
+                make_block(heap_, [&](Allocate room) { unite(pieces, repeats_of(words[4]), room); }));
 }
 
 }  // namespace lazuli::table

@@ -28,6 +28,9 @@ class Service {
 
   // Not while any task runs. Without one, all shards are here.
   void set_courier(Courier* courier) { courier_ = courier; }
+  // Drops an exchange's mail. Its round has left the last one's blocks dead, here and on other nodes, and
+  // blocks cost next to nothing to trace. So unless collections are dear, it asks for one.
+  void close(uint64_t exchange);
   Mailbox& mailbox() { return mailbox_; }
   // How many targets have had to take their pieces from the sources' thunks.
   [[nodiscard]] uint64_t misses() const { return misses_; }
@@ -41,6 +44,7 @@ class Service {
   Courier* courier_ = nullptr;
   std::atomic<uint64_t> next_exchange_;
   std::atomic<uint64_t> misses_ = 0;
+  const Time start_ = now();
 };
 
 }  // namespace lazuli::table

@@ -1,4 +1,4 @@
-// Stable sorts for entries, whose hashes are spread evenly. An item is an Entry, or the Word of a bare one.
+// Stable sorts for items, whose hashes are spread evenly.
 #pragma once
 
 #include <algorithm>
@@ -9,23 +9,13 @@
 #include <utility>
 #include <vector>
 
-#include "table/entries.h"
+#include "table/items.h"
 
 namespace lazuli::table {
 
-inline Word hash_of(Word item) { return item; }
-inline Word hash_of(const Entry& item) { return item.hash; }
-
-inline bool precedes(Word a, Word b) { return a < b; }
-inline bool precedes(const Entry& a, const Entry& b) {
-  if (a.hash == b.hash) [[unlikely]]
-    return std::is_lt(a.tail.compare_keys(b.tail));
-  return a.hash < b.hash;
-}
-
-inline bool is_same_key(Word a, Word b) { return a == b; }
-inline bool is_same_key(const Entry& a, const Entry& b) {
-  return a.hash == b.hash && std::is_eq(a.tail.compare_keys(b.tail));
+template <typename Item>
+bool is_sorted(std::span<const Item> items) {
+  return std::ranges::is_sorted(items, [](const Item& a, const Item& b) { return precedes(a, b); });
 }
 
 // Moves the items to `out`, in the order of one digit. `counts` has how many there are of each.
@@ -38,7 +28,7 @@ void scatter(std::span<const Item> items, Item* out, std::span<uint32_t> counts,
 // Orders them by the first `depth` bits of their hashes, of which there is at least one.
 template <typename Item>
 void deal_items(std::span<const Item> items, Item* out, int depth) {
-  const auto digit = [shift = 64 - depth](const Item& item) { return hash_of(item) >> shift; };
+  const auto digit = [shift = 64 - depth](const Item& item) { return item.hash >> shift; };
   std::vector<uint32_t> counts(size_t{1} << depth);
   for (const Item& item : items) ++counts[digit(item)];
   scatter(items, out, counts, digit);
@@ -67,14 +57,14 @@ void sort_items(std::span<Item> items, Item* spare) {
   constexpr size_t kFewItems = 12;
   constexpr int kMaxDigitBits = 10;
   if (items.size() <= kFewItems) return finish_sort(items);
-  if (std::ranges::is_sorted(items, [](auto& a, auto& b) { return precedes(a, b); })) return;
+  if (is_sorted<Item>(items)) return;
   Word differing = 0;
-  for (const Item& item : items) differing |= hash_of(item) ^ hash_of(items[0]);
+  for (const Item& item : items) differing |= item.hash ^ items[0].hash;
   const int bits = std::min(static_cast<int>(std::bit_width(items.size()) + 4) / 2, kMaxDigitBits);
   const int shift = std::max(static_cast<int>(std::bit_width(differing)) - 2 * bits, 0);
   const size_t digits = size_t{1} << bits;
-  const auto low = [=](const Item& item) { return hash_of(item) >> shift & (digits - 1); };
-  const auto high = [=](const Item& item) { return hash_of(item) >> (shift + bits) & (digits - 1); };
+  const auto low = [=](const Item& item) { return item.hash >> shift & (digits - 1); };
+  const auto high = [=](const Item& item) { return item.hash >> (shift + bits) & (digits - 1); };
   std::array<uint32_t, 2 << kMaxDigitBits> counts;  // NOLINT(*-member-init): only so many are used.
   std::fill_n(counts.begin(), 2 * digits, 0);
   const std::span lows(counts.data(), digits);

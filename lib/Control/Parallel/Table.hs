@@ -45,20 +45,24 @@ fromList pairs = fromListWith const pairs
 
 fromListWith :: forall k v. (Key k, Key v) => (v -> v -> v) -> [(k, v)] -> Table k v
 {-# INLINE fromListWith #-}
-fromListWith combine pairs = Table 0 (gather (Combine (combineRepeats (undefined :: k) combine)) 0 pairs)
+fromListWith combine pairs = Table 0 (settle (Combine merge) rootZone (gather (Thin merge) 0 pairs))
+  where
+    merge = combineRepeats (undefined :: k) combine
 
-gather :: forall k v. (Key k, Key v) => Tidy -> Int -> [(k, v)] -> Trie
+gather :: forall k v. (Key k, Key v) => Tidy -> Int -> [(k, v)] -> Pile
 {-# INLINE gather #-}
-gather tidy expected pairs = build tidy rootZone layout write expected pairs
+gather tidy expected pairs = pour write add add emptyPile expected pairs
   where
     layout = layoutOf (undefined :: k) (undefined :: v)
+    add = pileDraft tidy rootZone layout
     write (k, v) draft = let !keyed = putKey layout k draft in putValue layout v keyed
 
-build :: Tidy -> Zone -> Layout -> (a -> Draft -> Draft) -> Int -> [a] -> Trie
+-- | From entries that are in order, and have different keys.
+build :: Zone -> Layout -> (a -> Draft -> Draft) -> Int -> [a] -> Trie
 {-# INLINE build #-}
-build tidy zone layout write expected items = settle tidy zone (pour write add add emptyPile expected items)
+build zone layout write expected items = settle KeepAll zone (pour write add add emptyPile expected items)
   where
-    add = pileDraft tidy zone layout
+    add = pileDraft KeepAll zone layout
 
 entries :: (Block -> Int -> a) -> [Span] -> [a]
 {-# INLINE entries #-}
@@ -70,19 +74,18 @@ apply f block i = let !k = keyAt block i; !v = valueAt block i in f k v
 
 regroup :: forall k v j w. (Key k, Key v, Key j, Key w) => (w -> w -> w) -> (k -> v -> [(j, w)]) -> Table k v -> Table j w
 {-# INLINE regroup #-}
-regroup combine f table = exchange tidy (\part -> gather tidy (4 * entriesIn part) (concat (entries (apply f) part))) table
+regroup combine f table = exchange merge (\part -> gather (Thin merge) (16 * entriesIn part) (concat (entries (apply f) part))) table
   where
-    tidy = Combine (combineRepeats (undefined :: j) combine)
+    merge = combineRepeats (undefined :: j) combine
 
-exchange :: Tidy -> ([Span] -> Trie) -> Table k v -> Table j w
+exchange :: (Block -> Block) -> ([Span] -> Pile) -> Table k v -> Table j w
 {-# NOINLINE exchange #-}
-exchange tidy outboxOf table = withTicket sourceDepth $ \ticket ->
-  let sent = overSpans ticket sourceDepth table (Sent 0 Empty) (\zone part -> postTrie ticket zone $! outboxOf part)
-      total = sum [count outbox | Sent _ outbox <- sent]
-      isAllHere = null [() | Sent _ (Away _ _) <- sent]
-      !depth = max (depthFor total) (if isAllHere then 0 else sourceDepth)
-      !inbox = inboxOf (if depth == 0 then noTicket else ticket) sent
-   in assemble depth (overZones noTicket depth (\zone -> Box (stow (receive tidy inbox zone))))
+exchange merge pairsOf table = withTicket sourceDepth $ \ticket ->
+  let source zone = postTries ticket zone (thinned (Thin merge) rootZone . pairsOf)
+      sent = overSpans ticket sourceDepth table (Sent 0 Empty) source
+      !inbox = inboxOf ticket sent
+      !depth = max sourceDepth (depthFor (sum [count outbox | Sent _ outbox <- sent] `quot` 4))
+   in assemble depth (overZones ticket depth (\zone -> Box (stow (receive (Combine merge) inbox zone))))
   where
     sourceDepth = workDepth table
 
@@ -95,14 +98,14 @@ inPlace work table = assemble depth (overSpans noTicket depth table Empty (\zone
 
 mapWithKey :: forall k v w. (Key k, Key v, Key w) => (k -> v -> w) -> Table k v -> Table k w
 {-# INLINE mapWithKey #-}
-mapWithKey f table = inPlace (\zone part -> build KeepAll zone layout write (3 * entriesIn part) (entries (,) part)) table
+mapWithKey f table = inPlace (\zone part -> build zone layout write (3 * entriesIn part) (entries (,) part)) table
   where
     layout = layoutOf (undefined :: k) (undefined :: w)
     write (block, i) draft = let !keyed = copyKey layout block i draft in putValue layout (apply f block i) keyed
 
 filterWithKey :: forall k v. (Key k, Key v) => (k -> v -> Bool) -> Table k v -> Table k v
 {-# INLINE filterWithKey #-}
-filterWithKey keep table = inPlace (\zone part -> build KeepAll zone layout write (entriesIn part) (entries (,) part)) table
+filterWithKey keep table = inPlace (\zone part -> build zone layout write (entriesIn part) (entries (,) part)) table
   where
     layout = layoutOf (undefined :: k) (undefined :: v)
     write (block, i) draft

@@ -7,7 +7,7 @@
 -- src/table/kernels.h. The rules of Lazuli.Flat hold for it.
 module Lazuli.Table.Block
   ( Block, Span (..), Zone, Repeats (..), Layout, entriesIn, rootZone, zoneOf, depthOf
-  , maxWeight, countOf, weightOf, hasRepeats, hashAt, keyAt, valueAt, isSameKey, spanIn, indexOf
+  , maxWeight, countOf, weightOf, repeatsIn, hashAt, keyAt, valueAt, isSameKey, spanIn, indexOf
   , layoutOf, begin, isFull, restart, putKey, copyKey, putValue, copyValue
   , sortDraft, single, uniteBlocks, subtractBlocks, combineRepeats, halve, itemsOf
   ) where
@@ -59,9 +59,9 @@ countOf block = index64 block 0
 weightOf :: Block -> Int
 weightOf block = shiftRight (bytesLength block) 3 - 4 - if index64 block 1 < 0 then countOf block + 1 else 0
 
--- | Of a hash.
-hasRepeats :: Block -> Bool
-hasRepeats block = index64 block 2 /= 0
+-- | How many entries have the hash of the one before.
+repeatsIn :: Block -> Int
+repeatsIn block = index64 block 2
 
 hashAt :: Block -> Int -> Int
 {-# INLINE hashAt #-}
@@ -154,7 +154,7 @@ sized = 2
 -- | A draft with room for about so many words.
 begin :: Int -> Draft
 {-# INLINE begin #-}
-begin expected = newDraft 2 (8 + min 65536 expected)
+begin expected = newDraft 2 (64 + min 65536 expected)
 
 -- | Whether it has about this weight.
 isFull :: Int -> Draft -> Bool
@@ -240,7 +240,7 @@ sortDraft repeats layout draft = blockSort draft (2 * layout + fromEnum repeats)
 -- | A block of just this key.
 single :: Key k => k -> Block
 single k =
-  let !empty = begin 8
+  let !empty = newDraft 2 8
       !keyed = putKey sized k empty
       !full = endValue keyed
    in sortDraft Keep sized full
@@ -307,5 +307,5 @@ combineRepeats key combine = \ !block ->
                 !keyed = copyKey layout block from draft
                 !done = if to == from + 1 then copyValue layout block from keyed else putValue layout (combined from to) keyed
              in go to done
-      !empty = begin (shiftRight (weightOf block) 2)
+      !empty = begin ((countOf block - repeatsIn block) * (if layout == sized then 4 else layout + 1))
    in go 0 empty

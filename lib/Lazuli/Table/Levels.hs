@@ -52,19 +52,29 @@ search layout expand !first = let !box = far [first] in go (Seen 0 (count first)
 step :: Layout -> Expander -> Seen -> Table s () -> (Seen, Table s ())
 step layout expand (Seen old total shards) level = withTicket sourceDepth $ \ticket ->
   let sent = overSpans ticket sourceDepth level (Sent 0 Empty) (source layout expand ticket)
-      !inbox = inboxOf ticket sent
-      !depth = if sourceDepth > 0 then sourceDepth else depthFor (sum [count outbox | Sent _ outbox <- sent] `quot` 8)
-      target zone = case indexItem shards (shiftRight zone (depth - old) - zoneOf old 0) of
-        Box box -> Box (absorb inbox old box zone)
-      !results = overZones noTicket depth target
+      found = sum [count outbox | Sent _ outbox <- sent]
+      !depth = if sourceDepth > 0 then sourceDepth else max least (depthFor (found `quot` 8))
+      before zone = indexItem shards (shiftRight zone (depth - old) - zoneOf old 0)
+      -- A few successors go with the targets that they are for, and the other shards have nothing to do.
+      !target
+        | sourceDepth == 0 && (depth == 0 || depthFor found == 0) =
+            let !few = unite KeepOne rootZone [open rootZone (View rootZone outbox) | Sent _ outbox <- sent]
+             in \zone -> case (before zone, unite KeepAll zone [open zone (View rootZone few)]) of
+                  (Box box, Empty) | depth == old -> Box $! Absorbed Empty box
+                  (Box box, !own) -> Box (absorb old box zone own)
+        | otherwise =
+            let !inbox = inboxOf ticket sent
+             in \zone -> case before zone of Box box -> Box (absorb old box zone (receive KeepOne inbox zone))
+      !results = overZones ticket depth target
       !fresh@(Table _ trie) = assemble depth [new | Absorbed new _ <- results]
       !seen = Seen depth (total + count trie) (itemsOf [box | Absorbed _ box <- results])
    in (seen, fresh)
   where
     -- Many states are a reason to spread, even if the levels are small.
-    sourceDepth = max old (max (workDepth level) (depthFor (total `quot` 1024)))
+    least = max old (depthFor (total `quot` 1024))
+    sourceDepth = if workDepth level == 0 then 0 else max least (workDepth level)
 
--- | What is posted is not kept: the outbox would make it again. Its count then only says that it may have entries.
+-- | The count of an outbox that was posted only says that it may have entries.
 source :: Layout -> Expander -> Ticket -> Zone -> [Span] -> Sent
 source layout expand ticket zone part
   | zone == rootZone = Sent 0 (stow (outboxOf layout expand part))
@@ -80,14 +90,15 @@ outboxOf layout expand part = case expand add (Piled emptyPile) part of Piled pi
     add _ (Piled below) draft = Piled (pileDraft KeepOne rootZone layout below draft)
 
 -- | What has been seen is that of the zone's ancestor at some depth.
-absorb :: Inbox -> Int -> Far [Trie] -> Zone -> Absorbed
+absorb :: Int -> Far [Trie] -> Zone -> Trie -> Absorbed
 {-# NOINLINE absorb #-}
-absorb inbox old box zone = case without zone (receive KeepOne inbox zone) before of
+absorb old box zone found = case without zone found before of
   Empty | ancestor == zone -> Absorbed Empty box
   fresh -> let !after = carry fresh before in Absorbed (stow fresh) (far after)
   where
     ancestor = shiftRight zone (depthOf zone - old)
     !before = if ancestor == zone then near box else foldr share [] (near box)
     share trie !rest = let !own = unite KeepAll zone [open zone (View ancestor trie)] in own : rest
-    carry !a (b : rest) | 2 * count a >= count b = carry (unite KeepAll zone [a, b]) rest
+    -- A merge doubles its memory for a round, so the shards should not all merge at once.
+    carry !a (b : rest) | (16 + 7 * zone `mod` 16) * count a >= 8 * count b = carry (unite KeepAll zone [a, b]) rest
     carry a rest = a : rest

@@ -9,7 +9,7 @@
 -- what was posted to them, or else get the same entries from the sources' outboxes.
 module Lazuli.Table.Rounds
   ( Table (..), Ticket, Sent (..), Inbox, depthFor, workDepth, overZones, overSpans, assemble, viewOf
-  , withTicket, noTicket, postDraft, postTrie, inboxOf, receive
+  , withTicket, noTicket, postDraft, postTries, inboxOf, receive
   ) where
 
 import Control.Parallel (par, pseq)
@@ -111,7 +111,8 @@ withTicket _ exchange =
       result = exchange (Ticket number)
    in result `pseq` exchangeClose number result `pseq` result
 
--- | What a source has posted: how many blocks, and its outbox, which has the same entries.
+-- | How many blocks a source has posted, and its outbox, which has the same entries. What is posted is not kept: such an
+-- outbox makes it again if it is opened.
 data Sent = Sent !Int !Trie
 
 label :: Int -> Int -> Int -> Int -> Int -> Bytes
@@ -126,14 +127,19 @@ postDraft :: Ticket -> Zone -> Layout -> Bool -> Int -> Draft -> Int
 postDraft (Ticket exchange) zone layout isLast number draft =
   case mailPost draft (label exchange zone number layout (fromEnum isLast)) of Box room -> room `pseq` number + 1
 
-postTrie :: Ticket -> Zone -> Trie -> Sent
-{-# NOINLINE postTrie #-}
-postTrie (Ticket 0) _ trie = Sent 0 (stow trie)
-postTrie ticket zone trie = go 0 (blocks trie [])
+-- | The function gives the source's entries, which are to be united in that order.
+postTries :: Ticket -> Zone -> (a -> [Trie]) -> a -> Sent
+{-# NOINLINE postTries #-}
+postTries (Ticket 0) _ make part = Sent 0 (stow (again make part))
+postTries ticket zone make part = go 0 0 (foldr blocks [] (make part))
   where
     sealed = 3
-    go !number [] = Sent number (stow trie)
-    go number (!block : rest) = go (postDraft ticket zone sealed (null rest) number block) rest
+    go !number !entries [] = Sent number (if entries == 0 then Empty else Away entries (far (again make part)))
+    go number entries (!block : rest) = go (postDraft ticket zone sealed (null rest) number block) (entries + countOf block) rest
+
+again :: (a -> [Trie]) -> a -> Trie
+{-# NOINLINE again #-}
+again make part = unite KeepAll rootZone (make part)
 
 -- | All that a target needs to know: the exchange, how many blocks were posted, and the outboxes.
 data Inbox = Inbox !Int !Int !(Far [Trie])
@@ -159,7 +165,7 @@ receive tidy (Inbox exchange posted outboxes) zone
     collect !from !taken
       | from == posted = settle tidy zone taken
       | otherwise = case mailCollect (label exchange zone posted from (fromEnum (repeatsOf tidy))) of
-          (next, block) -> if next < 0 then pull tidy outboxes zone else collect next (pile meanwhile zone taken (leaf block))
+          (next, block) -> if next < 0 then pull tidy outboxes zone else collect next (pile meanwhile zone taken block)
 
 -- | The sparks let it wait for all the outboxes at once.
 pull :: Tidy -> Far [Trie] -> Zone -> Trie

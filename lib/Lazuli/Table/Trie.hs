@@ -7,7 +7,7 @@
 module Lazuli.Table.Trie
   ( Trie (..), Far, View (..), Tidy (..), Pile
   , far, near, count, leaf, branch, stow, isSpread, narrow, open, spans, blocks, blockFor, repeatsOf, unite, without
-  , emptyPile, pile, pileDraft, settle, pour
+  , emptyPile, pile, pileDraft, settle, thinned, pour
   ) where
 
 import Data.List (foldl')
@@ -100,8 +100,13 @@ blockFor _ (Leaf _ block) = Just block
 blockFor hash (Fork _ a b) = blockFor (2 * hash) (if hash < 0 then b else a)
 blockFor hash (Away _ box) = blockFor hash (near box)
 
--- | What becomes of the entries of one key. 'Combine' is given each block that may have several, and 'Rewrite' every block.
-data Tidy = KeepAll | KeepOne | Combine (Block -> Block) | Rewrite (Block -> Block)
+-- | What becomes of the entries of one key.
+data Tidy
+  = KeepAll
+  | KeepOne
+  | Combine (Block -> Block) -- ^ For each block that may have several.
+  | Thin (Block -> Block) -- ^ Only for one that it would shrink by enough to pay.
+  | Rewrite (Block -> Block) -- ^ For every block.
 
 repeatsOf :: Tidy -> Repeats
 repeatsOf KeepOne = Drop
@@ -121,7 +126,8 @@ unite tidy !zone tries = case filter ((> 0) . count) tries of
     isLeaf _ = False
 
 tidied :: Tidy -> Zone -> Block -> Trie
-tidied (Combine f) zone block | hasRepeats block = divided zone (f block)
+tidied (Combine f) zone block | repeatsIn block > 0 = divided zone (f block)
+tidied (Thin f) zone block | 16 * repeatsIn block > countOf block = divided zone (f block)
 tidied (Rewrite f) zone block = divided zone (f block)
 tidied _ _ block = leaf block
 
@@ -137,15 +143,20 @@ without !zone trie others = case trie of
     let half side part = without side (part zone trie) (map (part zone) others)
      in fork zone (half (2 * zone) lower) (half (2 * zone + 1) upper)
 
--- | Tries that are to be united, the latest first. A layer has a rank and a height, and a full one makes a trie of the next rank.
-data Pile = Bottom | Layer !Int !Int [Trie] !Pile
+-- | Tries that are to be united, and how many entries went into them.
+data Pile = Pile !Int !Layers
+
+-- | The latest first. A layer has a rank and a height, and a full one makes a trie of the next rank.
+data Layers = Bottom | Layer !Int !Int [Trie] !Layers
 
 emptyPile :: Pile
-emptyPile = Bottom
+emptyPile = Pile 0 Bottom
 
-pile :: Tidy -> Zone -> Pile -> Trie -> Pile
-pile tidy zone = go 0
+pile :: Tidy -> Zone -> Pile -> Block -> Pile
+{-# NOINLINE pile #-}
+pile tidy zone (Pile entries layers) block = Pile (entries + countOf block) (go 0 layers first)
   where
+    first = if weightOf block > maxWeight zone then unite tidy zone [leaf block] else tidied tidy zone block
     go !rank (Layer same height tries below) !trie
       | same == rank && height == 31 = go (rank + 1) below (unite tidy zone (reverse (trie : tries)))
       | same == rank = Layer rank (height + 1) (trie : tries) below
@@ -153,15 +164,22 @@ pile tidy zone = go 0
 
 pileDraft :: Tidy -> Zone -> Layout -> Pile -> Draft -> Pile
 {-# NOINLINE pileDraft #-}
-pileDraft tidy zone layout below draft =
-  let !block = sortDraft (repeatsOf tidy) layout draft
-   in pile tidy zone below (if weightOf block > maxWeight zone then unite tidy zone [leaf block] else tidied tidy zone block)
+pileDraft tidy zone layout below draft = let !block = sortDraft (repeatsOf tidy) layout draft in pile tidy zone below block
 
-settle :: Tidy -> Zone -> Pile -> Trie
-settle tidy zone = unite tidy zone . go []
+triesOf :: Pile -> [Trie]
+triesOf (Pile _ layers) = go [] layers
   where
     go done Bottom = done
     go done (Layer _ _ tries below) = go (foldl' (flip (:)) done tries) below
+
+settle :: Tidy -> Zone -> Pile -> Trie
+settle tidy zone = unite tidy zone . triesOf
+
+-- | Unites its tries only if keys have repeated within them, and so are likely to repeat between them.
+thinned :: Tidy -> Zone -> Pile -> [Trie]
+thinned tidy zone piled@(Pile entries _)
+  | sum (map count (triesOf piled)) < entries = [settle tidy zone piled]
+  | otherwise = triesOf piled
 
 -- | Writes an entry for each item, and hands on the draft whenever it is full. The last one goes to the second function.
 pour :: (a -> Draft -> Draft) -> (s -> Draft -> s) -> (s -> Draft -> s) -> s -> Int -> [a] -> s
