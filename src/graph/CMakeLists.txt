@@ -1,2 +1,3 @@
 find_library(ZSTD_LIBRARY zstd REQUIRED)
-lazuli_component(graph lazuli_machine lazuli_net lazuli_policy absl::flat_hash_map absl::inlined_vector spdlog::spdlog ${ZSTD_LIBRARY})
+find_library(XXHASH_LIBRARY xxhash REQUIRED)
+lazuli_component(graph lazuli_machine lazuli_net lazuli_policy absl::flat_hash_map absl::inlined_vector spdlog::spdlog ${XXHASH_LIBRARY} ${ZSTD_LIBRARY})

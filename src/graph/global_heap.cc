@@ -24,7 +24,6 @@
 #include "graph/segments/outlets.h"
 #include "graph/tables.h"
 #include "graph/thunks/families.h"
-#include "graph/thunks/findings.h"
 #include "graph/thunks/overruns.h"
 
 namespace lazuli::graph {
@@ -71,7 +70,6 @@ struct GlobalHeap::Parts {
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
   Overruns overruns{tables};
-  Findings findings{tables};
   Census census{tables};
   Collection collection{tables, census};
   Deposits deposits{tables, packer, unpacker, collection};
@@ -125,16 +123,10 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
     case Item::Release:
       collection.note_release();
       return tables.holds.release(from, tables.links.read_address(in, from));
-    case Item::Value:
-      return tables.thunks.on_value(in, from);
-    case Item::Elements:
-      return tables.arrays.on_elements(in, from);
     case Item::Family:
       return on_family(tables, in, from);
     case Item::Tree:
       return tables.trees.on_item(in, from);
-    case Item::Findings:
-      return findings.on_item(in, from);
     case Item::Deposit:
       return deposits.on_item(in, from);
     case Item::Segment:
@@ -223,8 +215,6 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
   Tables& tables = parts_->tables;
   const PeerId to = tables.links.id_of(borrower);
   parts_->meet(to);
-  tables.arrays.wake(to);
-  tables.thunks.look_for_values();
   tables.links.flush(to);
   parts_->own_results.cut_finished();
   ByteWriter out;
@@ -318,15 +308,25 @@ void GlobalHeap::set_parent(const net::Peer& parent) {
 void GlobalHeap::on_woken(uint64_t token) { parts_->demands.on_woken(token & ~kTokenBit); }
 
 void GlobalHeap::on_message(const net::Peer& from, std::string_view bytes) {
+  if (EntryExchange::is_letter(bytes)) return parts_->tables.findings.exchange().on_letter(from, bytes);
   parts_->read_message(parts_->tables.links.id_of(from), bytes);
 }
 
+Time GlobalHeap::push_entries(Time now) {
+  const std::scoped_lock lock(parts_->tables.outside_pause);
+  return parts_->tables.findings.exchange().push(now);
+}
+
 bool GlobalHeap::is_bulk(std::string_view bytes) {
-  return bytes.size() > 1 && static_cast<Item>(bytes[1]) == Item::Region;
+  return EntryExchange::is_letter(bytes) || (bytes.size() > 1 && static_cast<Item>(bytes[1]) == Item::Region);
 }
 
 bool GlobalHeap::on_bulk(const net::Peer& from, std::string_view bytes) {
   const std::scoped_lock lock(parts_->tables.outside_pause);
+  if (EntryExchange::is_letter(bytes)) {
+    on_message(from, bytes);
+    return false;
+  }
   ByteReader in(bytes);
   check_version(in);
   in.byte();
@@ -348,7 +348,7 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   parts_->exchange.on_peer_lost(id);
   parts_->fetcher.on_peer_lost(id);
   tables.copies.on_peer_lost(id);
-  parts_->findings.on_peer_lost(id);
+  tables.findings.exchange().on_peer_lost(peer);
   tables.trees.on_peer_lost(id);
   parts_->deposits.on_peer_lost(id);
   parts_->census.on_peer_lost(id);
@@ -368,9 +368,8 @@ Time GlobalHeap::step(Time now) {
   parts.exchange.buyer().wake();
   Time next = parts.demands.step(now);
   parts.overruns.step();
-  next = std::min(next, parts.tables.thunks.step(now));
   parts.tables.trees.step();
-  next = std::min(next, parts.findings.step(now));
+  next = std::min(next, parts.tables.findings.step(now));
   // A portion must not take in an unfinished object.
   if (parts.deposits.has_offer()) parts.intakes.shed();
   next = std::min(next, parts.intakes.step());
@@ -413,7 +412,7 @@ void GlobalHeap::set_nodes(size_t count) {
 void GlobalHeap::shed(bool is_overfull) {
   parts_->intakes.shed();
   parts_->outlets.shed();
-  parts_->findings.shed();
+  parts_->tables.findings.shed();
   parts_->tables.regions.drop_bytes();
   parts_->tables.trees.shed();
   parts_->tables.directory.drop_cache();
@@ -483,9 +482,8 @@ size_t GlobalHeap::table_bytes() const {
   const Tables& tables = parts_->tables;
   const size_t bytes = tables.directory.bytes() + tables.ranges.bytes() + parts_->segments.bytes() +
                        (tables.placeholders.size() + tables.copies.size()) * sizeof(Placeholder) +
-                       tables.thunks.size() * sizeof(ThunkCopies::Copy) + tables.updates.bytes() +
-                       tables.arrays.bytes() + tables.holds.bytes() + tables.routes.bytes() +
-                       parts_->findings.bytes() + tables.regions.bytes();
+                       tables.thunks.size() * sizeof(ThunkCopies::Copy) + tables.holds.bytes() +
+                       tables.routes.bytes() + tables.findings.bytes() + tables.regions.bytes();
   // Even tables that are nearly empty take their first blocks.
   constexpr size_t kFixedBytes = size_t{1} << 20;
   return bytes - std::min(bytes, kFixedBytes);

@@ -69,10 +69,12 @@ class GlobalHeap {
   void on_woken(uint64_t token);
   // Throws Error on malformed bytes.
   void on_message(const net::Peer& from, std::string_view bytes);
-  // Whether the message is one of regions, which on_bulk() takes with no pause.
+  // Whether the message is one of regions or of entries, which on_bulk() takes with no pause.
   static bool is_bulk(std::string_view bytes);
   // Like on_message(), under mere Access. Returns whether step() is due.
   bool on_bulk(const net::Peer& from, std::string_view bytes);
+  // See Note [Write-once tables]. It needs no pause. Returns when to call it again, unless tasks run.
+  Time push_entries(Time now);
   void on_peer_lost(const net::Peer& peer);
 
   // Answers fetches, evaluates ahead of readers, sends what has been batched, and runs timers. Call it after

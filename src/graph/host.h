@@ -73,7 +73,9 @@ struct Counters {
   uint64_t detours = 0;   // Fetches that followed a route, since their holds did not lead to the value.
   uint64_t repairs = 0;
   uint64_t thunks_copied = 0;
-  uint64_t findings_read = 0;     // See Note [Findings].
+  uint64_t findings_read = 0;  // See Note [Findings].
+  uint64_t findings_made = 0;
+  uint64_t claims_awaited = 0;
   uint64_t abandoned_copies = 0;  // See Note [Overruns].
   uint64_t resumed_copies = 0;    // Those that had to go on after all.
   Duration ahead_time{};          // Spent evaluating for readers, within step().

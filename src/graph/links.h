@@ -41,9 +41,6 @@ enum class Item : uint8_t {
   Hold,
   Release,
   Acknowledge,
-  Value,
-  Elements,
-  Findings,
   Piece,  // Of a large message.
   PieceTaken,
 };

@@ -20,6 +20,7 @@
 #include "graph/tables/placeholders.h"
 #include "graph/thunks/branches.h"
 #include "graph/thunks/costs.h"
+#include "graph/thunks/findings.h"
 #include "graph/thunks/lazy_arrays.h"
 #include "graph/thunks/sampler.h"
 #include "graph/thunks/thunk_copies.h"
@@ -82,10 +83,9 @@ struct Tables {
   CodeTable code{options.code};
   Costs costs{options.code.size()};
   Guesses guesses{heap};
-  Updates updates;
   TreeRecipes trees{*this};
   Branches branches{*this};
-  Sampler sampler{machine, code, costs, updates, trees};
+  Sampler sampler{machine, code, costs, trees};
   Links links{options.self, host, counters};
   Ranges ranges;
   Directory directory{heap, ranges};
@@ -95,6 +95,7 @@ struct Tables {
   Reruns reruns;
   Placeholders placeholders{machine, links, counters};
   Copies copies{heap, placeholders};
+  Findings findings{*this};
   ThunkCopies thunks{*this};
   LazyArrays arrays{*this};
   Regions regions{*this};

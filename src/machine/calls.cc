@@ -76,7 +76,7 @@ void Machine::enter(Evaluator& self, Task& task) {
   self.was_interrupted = regs.is_interrupted && regs.is_interrupted.exchange(false);
   task.stack.suspend(regs);
   drain_logs(self, regs.task_stack + task.stack.bytes());
-  if (interceptor_ != nullptr) interceptor_->after_run();
+  if (interceptor_ != nullptr) interceptor_->after_run(self.current);
   if (sampler_ != nullptr) sampler_->after_run(self.current, self.outcome.kind == Outcome::Kind::Yielded);
 }
 
@@ -112,17 +112,13 @@ void Machine::drain_logs(Evaluator& self, uintptr_t stack_base) {
   self.sparks.add_log(regs.sparks.load(std::memory_order_relaxed), stack_base);
   regs.sparks.store(nullptr, std::memory_order_relaxed);
   self.sparks.add_pars(std::exchange(regs.pars, 0));
-  const bool reports = sampler_ != nullptr && sampler_->wants_old_updates();
   // NOLINTBEGIN(performance-no-int-to-ptr)
   for (uint64_t* cell = std::exchange(regs.written, nullptr); cell != nullptr;
        cell = reinterpret_cast<uint64_t*>(cell[0])) {
     auto* slot = reinterpret_cast<Value*>(cell[1]);
     if (heap_.is_young(*slot)) heap_.remember(slot);
-    if (reports) self.old_updates.push_back({cell[1] - sizeof(Header)});
   }
   // NOLINTEND(performance-no-int-to-ptr)
-  if (reports && !self.old_updates.empty()) sampler_->on_old_updates(self.old_updates);
-  self.old_updates.clear();
 }
 
 Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept {
@@ -166,7 +162,6 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
         self.request_yield();
       }
       link(Value{a}, Value{b});
-      if (!heap_.is_young(Value{a})) self.old_updates.push_back({a});
       private_thunks_.notice();
       poll_requests(self);
       if (heap_.needs_collection() || heap_.should_stop()) return self.stop(Outcome::Kind::Yielded, Value{b});
@@ -277,13 +272,17 @@ std::optional<uint64_t> Machine::await_operation(Evaluator& self, Task& task) {
 
 // If it is shown to a sampler or an interceptor, the thunk's code then starts again, and finds this one thunk
 // private.
-uint64_t Machine::claim_slowly(Evaluator& self, Value thunk) {
+std::optional<uint64_t> Machine::claim_slowly(Evaluator& self, Value thunk) {
   private_thunks_.share(thunk);
   const bool is_shown = self.is_sampled || interceptor_ != nullptr;
   const std::optional<Header> header = is_shown ? claim(thunk, self.current) : std::nullopt;
   if (!header) return self.continue_at(abi::address(abi::Stub::Force), thunk);
   if (std::ranges::count(intercepted_, header->low()) > 0) {
     if (const std::optional<Value> value = interceptor_->intercept(thunk, *header)) {
+      if (!value->is_evaluated()) {
+        unclaim(thunk, *header);
+        return block_on(self, *value);
+      }
       link(thunk, *value);
       return self.continue_at(abi::address(abi::Stub::Force), *value);
     }

@@ -90,7 +90,6 @@ struct alignas(128) Evaluator {
   Outcome outcome;
   std::exception_ptr trouble;  // From a call, which cannot throw through generated code.
   std::string output;
-  std::vector<Value> old_updates;  // For the sampler.
 
   Backoff backoff;
   std::vector<uint64_t> woken;

@@ -8,6 +8,7 @@
 
 #include "code/abi.h"
 #include "code/object.h"
+#include "machine/task.h"
 
 namespace lazuli::machine {
 
@@ -19,9 +20,10 @@ class Interceptor {
 
   virtual ~Interceptor() = default;
   // The task has just claimed the thunk, which had `header`. Its variables are intact. The value must be
-  // evaluated.
+  // evaluated, or else be a Remote: the thunk is then left as it was, and the task blocks on that in its
+  // place.
   virtual std::optional<Value> intercept(Value thunk, Header header) = 0;
-  virtual void after_run() = 0;
+  virtual void after_run(TaskId task) = 0;
 };
 
 }  // namespace lazuli::machine

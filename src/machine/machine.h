@@ -201,7 +201,7 @@ class Machine : private heap::Roots {
   std::optional<uint64_t> serve(Evaluator& self, uint64_t call, uint64_t a, uint64_t b);
   bool renew_limit(Evaluator& self);
   [[nodiscard]] bool must_stop(const Evaluator& self) const;
-  uint64_t claim_slowly(Evaluator& self, Value thunk);
+  std::optional<uint64_t> claim_slowly(Evaluator& self, Value thunk);
   std::optional<uint64_t> read_input(Evaluator& self, uint64_t index);
   std::optional<uint64_t> await_operation(Evaluator& self, Task& task);
   bool puts_off(Evaluator& self, Primitive primitive, uint64_t a, uint64_t b);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 
 #include "code/object.h"
 #include "machine/task.h"
@@ -22,11 +21,8 @@ class Sampler {
   virtual void on_update(Value thunk, Value result, const uint64_t* hp) = 0;
   virtual void end_run() = 0;
 
-  // The rest are for every run, sampled or not. The task's stack may be read.
+  // For every run, sampled or not. The task's stack may be read.
   virtual void after_run(TaskId /*task*/, bool /*has_yielded*/) {}
-  // The old thunks that it updated, among other addresses.
-  [[nodiscard]] virtual bool wants_old_updates() const { return false; }
-  virtual void on_old_updates(std::span<const Value> /*thunks*/) {}
 };
 
 }  // namespace lazuli::machine

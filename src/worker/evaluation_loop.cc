@@ -117,7 +117,7 @@ Time Evaluation::serve(Time& now) {
     is_stream_pressing_ = !is_stream_pressing_;
     if (!is_stream_pressing_) context_.crew.summon_all();
   }
-  return is_streaming_ ? now : std::min(courier_.send_letters(now), due());
+  return is_streaming_ ? now : std::min({courier_.send_letters(now), global_heap_.push_entries(now), due()});
 }
 
 // The other evaluators run meanwhile. Returns whether there is more.

@@ -65,6 +65,8 @@ void Evaluation::count(wire::Tally& tally) {
   more("trees_sent", graph.trees_sent);
   more("thunks_copied", graph.thunks_copied);
   more("findings_read", graph.findings_read);
+  more("findings_made", graph.findings_made);
+  more("claims_awaited", graph.claims_awaited);
   more("abandoned_copies", graph.abandoned_copies);
   more("resumed_copies", graph.resumed_copies);
   more("loans_taken_back", graph.loans_taken_back);

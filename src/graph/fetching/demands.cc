@@ -328,7 +328,6 @@ void Demands::wait(Id id, Value value) {
 void Demands::reply(Id id, Value value, Plan::Roots roots) {
   const Demand& demand = demands_[id];
   const PeerId to = demand.peer;
-  if (demand.is_spark) tables_.thunks.look_for_values();
   Plan plan = roots == Plan::Roots::Loans
                   ? Plan{.reader = to, .budget_bytes = kFirstPacketBytes, .roots = roots, .lends = true}
                   : demand.plan;

@@ -496,7 +496,6 @@ bool Packer::try_lend(Value thunk, Entry entry, bool is_spark) {
     loans_.push_back(Placeholders::id(record));
   }
   tables_.machine.resolve(thunk, record.remote);
-  if (is_spark && tables_.updates.expects_any()) tables_.updates.note({&thunk, 1});
   tables_.directory.bind(address, record.remote);
   result_.has_loans = true;
   // The tree may need a twin of a thunk that has copies.

@@ -56,7 +56,6 @@ void Costs::add(CodeNumber code, const Samples& samples) {
     known.over[limit] = known.over[limit] / fading + samples.over[limit];
   known.cost = known.cost / fading + samples.cost;
   known.elapsed = known.elapsed / fading + samples.elapsed;
-  known.most_made_words = std::max(known.most_made_words, samples.most_made_words);
   known.has_sparked = known.has_sparked || samples.has_sparked;
   for (const auto& pair : samples.siblings) family_epoch_ += known.siblings.insert(pair).second ? 1 : 0;
   for (const CodeNumber leaf : samples.leaves) {
@@ -197,9 +196,7 @@ void Costs::judge(CodeNumber number) {
                                      .is_told = is_told(own),
                                      .is_spark = code.is_spark,
                                      .cost = own.cost / std::max<uint32_t>(own.runs, 1),
-                                     .elapsed = own.runs > 0 ? own.elapsed / own.runs : cheap(),
-                                     .most_made_words = own.most_made_words};
-  code.is_pooled = code.is_vouched && verdict.is_told && !code.is_grown;
+                                     .elapsed = own.runs > 0 ? own.elapsed / own.runs : cheap()};
   verdict.grows_tree =
       family.has_tree && verdict.growth != Growth::Stream && !code.is_spark && !own.has_sparked;
   Judgement judgement = family.judgement;

@@ -26,7 +26,6 @@
 #include <vector>
 
 #include "base/time.h"
-#include "graph/thunks/small_value.h"
 
 namespace lazuli::graph {
 
@@ -42,10 +41,9 @@ struct Samples {
   uint32_t runs = 0;
   std::array<uint32_t, kLimits.size()> over{};
   Duration cost{};
-  Duration elapsed{};           // With every thunk that they forced.
-  uint32_t results = 0;         // That were looked into.
-  uint32_t told_results = 0;    // That are worth passing on.
-  int64_t most_made_words = 0;  // Of one of those. See Note [Made and found].
+  Duration elapsed{};         // With every thunk that they forced.
+  uint32_t results = 0;       // That were looked into.
+  uint32_t told_results = 0;  // That are worth passing on.
   bool has_sparked = false;
   absl::btree_set<CodeNumber> leaves;
   absl::btree_set<std::pair<CodeNumber, CodeNumber>> siblings;  // Left side by side in one result.
@@ -68,13 +66,7 @@ class Costs {
     bool grows_cheap_tree = false;
     Duration cost{};  // These two are means.
     Duration elapsed{};
-    int64_t most_made_words = 0;
 
-    // Of a value that is passed on, if it takes this long to find.
-    [[nodiscard]] int64_t most_words(Duration time) const {
-      return std::min(words_worth(time), words_allowed(most_made_words));
-    }
-    [[nodiscard]] int64_t most_words() const { return most_words(elapsed); }
     [[nodiscard]] bool is_repeatable() const { return is_cheap && growth != Growth::Stream; }
     [[nodiscard]] bool is_copyable() const { return is_repeatable() && !is_spark; }
   };
@@ -100,8 +92,9 @@ class Costs {
   std::vector<CodeNumber> leaves(CodeNumber code);
   // Whether it is in the family of a copy that has come here, so that other nodes may evaluate the same.
   [[nodiscard]] bool is_repeated(CodeNumber code) const { return codes_[code].is_repeated; }
-  // Whether its thunks come as copies and their values are passed on, so that few are really repeated.
+  // Whether its thunks are entries, so that few are really repeated. See Note [Findings].
   [[nodiscard]] bool is_pooled(CodeNumber code) const { return codes_[code].is_pooled; }
+  void set_pooled(CodeNumber code, bool is_pooled) { codes_[code].is_pooled = is_pooled; }
   [[nodiscard]] bool has_repeated() const { return has_repeated_; }
 
  private:

@@ -1,30 +1,32 @@
-// Spreads the values that grow below a tree's recipe. Evaluators call the Interceptor; the rest is the
-// loop's.
+// Makes the thunks that several nodes have, or grow, entries of a write-once table. Evaluators call the
+// Interceptor; the rest is the loop's.
 //
 // Note [Findings]
-// Such a thunk has no address, and most nodes have yet to grow it. So it goes by its key: see thunk_keys.h. A
-// *finding* is a key with its small value. An evaluator that enters a thunk of a code that is worth it looks
-// the key up, and if it has to evaluate the thunk after all, the other nodes get the finding.
+// A cell of a lazy array, a copy in a map and a value below a tree's recipe each go by a key: see
+// thunk_keys.h. An evaluator that enters a thunk of a code that is worth it looks the key up.
 //
-// Findings go up and down the job's tree. A node takes part once it has such a code, and is then sent what it
-// has missed. While too few are read to pay for them, the root has all rest. Nothing waits for a finding, and
-// any may be lost.
+//   it has a value    the thunk gets that
+//   it is claimed     the task waits, and then enters the thunk again. The thunk stays as it was
+//   neither           the task evaluates it. If the run ends first, it claims it. Then it publishes the value
+//
+// A task waits on a Remote whose pointer is the thunk, and which is resolved to that whatever happens.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <atomic>
 #include <cstdint>
-#include <deque>
-#include <memory>
-#include <mutex>
+#include <span>
 #include <string>
-#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/spin_lock.h"
+#include "graph/address.h"
+#include "graph/memo/entry_exchange.h"
+#include "graph/memo/entry_values.h"
+#include "graph/thunks/costs.h"
 #include "graph/thunks/thunk_keys.h"
 #include "machine/interceptor.h"
 
@@ -34,90 +36,80 @@ struct Tables;
 
 class Findings : private machine::Interceptor, private heap::Roots {
  public:
+  static constexpr uint8_t kWaitSubkind = 5;
+
   explicit Findings(Tables& tables);
   ~Findings() override;
 
-  // Throws Error on malformed input.
-  void on_item(ByteReader& in, PeerId from);
-  void on_peer_lost(PeerId peer);
+  // Other nodes have thunks of this code too.
+  void note_shared(CodeNumber code);
+  // Every node that has the object, or one of equal value, may give it this name. It holds from the next
+  // step.
+  void name(Value object, Digest name) { new_names_.emplace_back(object, name); }
+  void name(Value copy, Address address);
+  // For the variables of a lazy array: the names that they have, or new ones. In a pause.
+  std::vector<Digest> names_of(std::span<const Value> objects);
+
+  EntryExchange& exchange() { return exchange_; }
   // Returns when to call it again.
   Time step(Time now);
-  void shed();
-  [[nodiscard]] size_t bytes() const { return bytes_; }
+  void shed() { table_.clear(); }
+  [[nodiscard]] size_t bytes() const { return table_.bytes() + values_.bytes() + names_.bytes(); }
 
  private:
-  // The first byte of an item. The number of hits below its sender follows, and then findings.
-  enum class Word : uint8_t { None, Join, Rest, Resume };
-
-  // Findings, each a sized key and a sized value.
-  struct Batch {
-    std::string bytes;
-    PeerId from = kSelf;
-  };
-  struct alignas(128) Shard {
-    SpinLock lock;
-    absl::flat_hash_map<std::string_view, std::string_view> values;  // Into batches_.
-  };
   struct Open {
     Value thunk;  // Weak.
-    size_t key_end = 0;
-    int64_t most_words = 0;
-    bool is_gone = false;
+    Digest key;
+  };
+  struct Wait {
+    Value remote;
+    Digest key;
+    Time hoped_since{};  // If nobody had claimed it.
   };
   struct alignas(128) Finder {
     ThunkKeys keys;
-    bool has_names = false;
-    std::vector<Open> open;
-    std::string open_keys;
-    ByteWriter value;
-    ByteWriter found;
+    std::vector<Value> keyless;  // Weak. The variables of a thunk that had no key.
+    std::vector<Open> open;      // Entered in this run.
+    std::string value;
+    EntryBatch batch;
     uint64_t hits = 0;
     uint64_t misses = 0;
   };
-  // One that asked for findings.
-  struct Reader {
-    uint64_t next = 0;   // The number of the first batch that it has not been sent.
-    bool rests = false;  // As it was last told.
-    Time free_at{};
-  };
 
   std::optional<Value> intercept(Value thunk, Header header) override;
-  void after_run() override;
+  void after_run(machine::TaskId task) override;
+  void trace(heap::Collector& collector) override;
   void sweep(heap::Collector& collector) override;
 
-  Shard& shard_of(std::string_view key);
-  void file(const Batch& batch);
-  void add(Batch batch);
-  void choose_codes(Time now);
-  void weigh(Time now);
-  [[nodiscard]] PeerId upstream();
-  void send_up();
-  bool send_down(Time now);
-  // Of the batches from `next` on, which it advances.
-  std::string gather(uint64_t& next, PeerId to, size_t most_bytes) const;
-  void send(PeerId to, Word word, std::string_view findings);
+  // Returns false if it is still under way.
+  bool close(const Open& open, bool is_claimed, EntryBatch& batch);
+  void take_new_names();
+  void name_keyless(std::vector<Value> objects);
+  bool hopes_for(Value thunk, const Finder& own);
+  void end_waits(Time now);
+  void choose_codes();
 
   Tables& tables_;
+  WriteOnceTable table_;
+  EntryValues values_;
+  EntryExchange exchange_;
+  ObjectNames names_;  // Changed only in a pause.
+  std::vector<std::pair<Value, Digest>> new_names_;
+  uint64_t names_made_ = 0;
   std::vector<Finder> finders_;
-  std::unique_ptr<std::array<Shard, 16>> shards_;
-  std::deque<Batch> batches_;
-  uint64_t first_batch_ = 0;         // The number of batches_.front().
-  std::atomic<uint64_t> filed_ = 0;  // The first that no evaluator has begun to put in the shards.
-  size_t bytes_ = 0;
 
+  SpinLock lock_;                                                    // For the next four.
+  absl::flat_hash_map<machine::TaskId, std::vector<Open>> claimed_;  // Each task's innermost is last.
+  size_t claims_ = 0;
+  std::vector<Wait> waits_;
+  policy::Patience patience_;
+  std::atomic<Time> waits_checked_at_{};
+
+  absl::btree_set<CodeNumber> shared_;
   Codes codes_{};
-  std::array<int64_t, std::tuple_size_v<Codes>> most_words_{};  // Of each one's findings.
-  Duration cost_{};                                             // Of the dearest.
-  uint64_t hits_ = 0;                                           // These two are since the last weighing.
-  uint64_t handled_ = 0;
-  Time rests_until_{};  // Below the root, kNever until it is told otherwise.
-  Duration next_rest_;
-
-  absl::btree_map<PeerId, Reader> readers_;
-  PeerId joined_ = kNoPeer;  // kSelf once that peer is lost.
-  uint64_t next_up_ = 0;
-  Time step_at_{};
-  uint64_t runs_at_step_ = 0;
+  Duration cost_{};  // Of the dearest.
+  int64_t most_words_ = 0;
+  Time choose_at_{};
 };
 
 }  // namespace lazuli::graph

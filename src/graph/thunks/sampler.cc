@@ -4,9 +4,10 @@
 
 #include <algorithm>
 
+#include "graph/memo/entry_values.h"
 #include "graph/packets/packet.h"
-#include "graph/thunks/small_value.h"
 #include "machine/registers.h"
+#include "policy/pushing.h"
 
 namespace lazuli::graph {
 namespace {
@@ -27,14 +28,8 @@ constexpr Duration kCountedSafePoint = 1us;
 
 }  // namespace
 
-Sampler::Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, Updates& updates,
-                 TreeRecipes& trees)
-    : machine_(machine),
-      code_(code),
-      costs_(costs),
-      updates_(updates),
-      trees_(trees),
-      watches_(machine.evaluators()) {}
+Sampler::Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, TreeRecipes& trees)
+    : machine_(machine), code_(code), costs_(costs), trees_(trees), watches_(machine.evaluators()) {}
 
 Sampler::~Sampler() {
   machine_.set_sampler(nullptr);
@@ -86,7 +81,7 @@ bool Sampler::begin_run(machine::TaskId task, const uint64_t* hp) {
                             ? watch.unfinished->thunk.header()
                             : Header{};
   if (!header.is_blackhole()) watch.unfinished.reset();
-  const bool goes_on = watch.unfinished && header.task() == task;
+  const bool goes_on = watch.unfinished && header.task() == task && watch.credit > -kFullCredit;
   watch.is_watching = std::exchange(watch.is_insisted, false) || goes_on || watch.credit > Duration{};
   if (!watch.is_watching) return false;
 
@@ -242,13 +237,21 @@ void Sampler::end_frame(Watch& watch, bool has_ended) {
   samples.elapsed += std::min(watch.worked - frame.began, cheap);
 }
 
-// Of a small result: how much the innermost thunk has made, or the thunks that it made.
-int64_t Sampler::made_words(Watch& watch, Value value, const uint64_t* hp) {
+// Whether a result is plain data, of which the innermost thunk has made no more than so many words. What it
+// has found is probably a part already, so only a few objects of that are looked at. See Note [Parts].
+bool Sampler::can_be_told(Watch& watch, Value value, const uint64_t* hp, int64_t& made_left,
+                          int64_t& found_left) {
   value = follow(value);
-  if (value.is_immediate() || maker_of(watch, value, hp) != watch.frames.back().maker) return 0;
-  auto words = static_cast<int64_t>(value.header().words());
-  for (const Value field : value.pointers()) words += made_words(watch, field, hp);
-  return words;
+  if (value.is_immediate()) return true;
+  if (!is_data(value)) return false;
+  const auto words = static_cast<int64_t>(value.header().words());
+  if (maker_of(watch, value, hp) == watch.frames.back().maker) {
+    if ((made_left -= words) < 0) return false;
+  } else if (words > kMostSmallWords || --found_left < 0) {
+    return words <= kMostSmallWords;
+  }
+  return std::ranges::all_of(
+      value.pointers(), [&](Value field) { return can_be_told(watch, field, hp, made_left, found_left); });
 }
 
 // Looks at the first few objects of the result, breadth-first.
@@ -272,14 +275,10 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
       seen.push_back({value, is_variable});
   };
   ++samples.results;
-  // A table's first cells are often trivial, and must not count against the rest.
-  if (is_small_value(result, std::max<int64_t>(words_worth(watch.worked - frame.began), kMaxLeafWords))) {
-    const int64_t made = made_words(watch, result, hp);
-    if (is_small_value(result, words_allowed(made))) {
-      ++samples.told_results;
-      samples.most_made_words = std::max(samples.most_made_words, made);
-      return;
-    }
+  int64_t made_left = policy::words_worth(watch.worked - frame.began);
+  if (int64_t found_left = kMaxObjects; can_be_told(watch, result, hp, made_left, found_left)) {
+    ++samples.told_results;
+    return;
   }
   see(result, false);
   for (size_t next = 0; next < seen.size(); ++next) {

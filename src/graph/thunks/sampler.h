@@ -21,7 +21,6 @@
 #include "graph/code_table.h"
 #include "graph/thunks/costs.h"
 #include "graph/thunks/tree_recipes.h"
-#include "graph/thunks/updates.h"
 #include "machine/machine.h"
 
 namespace lazuli::graph {
@@ -31,8 +30,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
   // Told now and then, after a task has yielded, how long the evaluator has run tasks since the last time.
   using Onlooker = std::function<void(machine::TaskId, Duration)>;
 
-  Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, Updates& updates,
-          TreeRecipes& trees);
+  Sampler(machine::Machine& machine, const CodeTable& code, Costs& costs, TreeRecipes& trees);
   ~Sampler() override;
 
   // Until this is called, no run pays anything. Not while any task runs.
@@ -101,8 +99,6 @@ class Sampler : private machine::Sampler, private heap::Roots {
   void on_update(Value thunk, Value result, const uint64_t* hp) override;
   void end_run() override;
   void after_run(machine::TaskId task, bool has_yielded) override;
-  [[nodiscard]] bool wants_old_updates() const override { return updates_.expects_any(); }
-  void on_old_updates(std::span<const Value> thunks) override { updates_.note(thunks); }
 
   void sweep(heap::Collector& collector) override;
 
@@ -113,7 +109,8 @@ class Sampler : private machine::Sampler, private heap::Roots {
   void end_event(Watch& watch, const uint64_t* hp);
   static uint32_t maker_of(Watch& watch, Value object, const uint64_t* hp);
   void end_frame(Watch& watch, bool has_ended);
-  static int64_t made_words(Watch& watch, Value value, const uint64_t* hp);
+  static bool can_be_told(Watch& watch, Value value, const uint64_t* hp, int64_t& made_left,
+                          int64_t& found_left);
   void note_leaves(Watch& watch, Value result, const uint64_t* hp);
   void take_recipe(Watch& watch, Header header);
   void offer_recipes(Watch& watch);
@@ -122,7 +119,6 @@ class Sampler : private machine::Sampler, private heap::Roots {
   machine::Machine& machine_;
   const CodeTable& code_;
   Costs& costs_;
-  Updates& updates_;
   TreeRecipes& trees_;
   Onlooker onlooker_;
   std::vector<Watch> watches_;

@@ -8,19 +8,8 @@
 #include "code/snapshot.h"
 #include "graph/tables.h"
 #include "graph/thunks/families.h"
-#include "graph/thunks/small_value.h"
 
 namespace lazuli::graph {
-namespace {
-
-// Values gather for this long, and for longer while there are none.
-constexpr Duration kBusyRest = 2ms;
-constexpr Duration kIdleRest = 8ms;
-constexpr Duration kRestPerYoungCopy = 100ns;
-
-constexpr ThunkCopies::Copy kDone{.is_open = false};
-
-}  // namespace
 
 bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
   if (header.kind() != Kind::Thunk || reader == kSelf) return false;
@@ -74,28 +63,32 @@ std::optional<Value> ThunkCopies::send(Entry entry, Value thunk, Header header, 
   if (directory.has(entry, Flag::Repeated)) return copy;
   directory.set(entry, Flag::Repeated);
   directory.set(entry, Flag::Shared);
-  add({thunk, directory.address(entry), kNoPeer, tables_.code.of(header).number});
+  share(thunk, header, directory.address(entry));
   return copy;
 }
 
 void ThunkCopies::on_received(Entry entry, Value thunk, bool is_new, PeerId sender) {
   Directory& directory = tables_.directory;
-  const Copy copy{thunk, directory.address(entry), sender, tables_.code.of(thunk.header()).number};
-  if (!is_new) return release(copy);
-  take_word_for(tables_, copy.code, sender);
+  const Copy copy{thunk, directory.address(entry), sender};
+  keep(copy, is_new);
+  if (!is_new) return;
+  take_word_for(tables_, tables_.code.of(thunk.header()).number, sender);
   directory.set(entry, Flag::Repeated);
   directory.set(entry, Flag::Shared);
   directory.add_reader(entry, sender);
-  add(copy);
+  share(thunk, thunk.header(), copy.address);
 }
 
-void ThunkCopies::add(Copy copy) {
-  copy.is_open = copy.is_open && tables_.costs.verdict(copy.code).is_told;
-  if (copy.is_open || copy.holder != kNoPeer)
-    (tables_.heap.is_young(copy.value) ? young_ : old_).push_back(copy);
+void ThunkCopies::share(Value thunk, Header header, Address address) {
+  const CodeNumber code = tables_.code.of(header).number;
+  tables_.findings.note_shared(code);
+  if (tables_.costs.verdict(code).is_told) tables_.findings.name(thunk, address);
 }
 
-void ThunkCopies::keep_grown(const Copy& copy, bool is_new) { is_new ? add(copy) : release(copy); }
+void ThunkCopies::keep(const Copy& copy, bool is_new) {
+  if (!is_new) return release(copy);
+  (tables_.heap.is_young(copy.value) ? young_ : old_).push_back(copy);
+}
 
 void ThunkCopies::release(const Copy& copy) {
   if (copy.holder != kNoPeer) tables_.placeholders.release(copy.holder, copy.address);
@@ -111,98 +104,9 @@ std::optional<ThunkCopies::Copy> ThunkCopies::take(Value blackhole) {
   for (std::vector<Copy>* list : {&young_, &old_}) {
     const auto found = std::ranges::find_if(
         *list, [&](const Copy& copy) { return copy.value == blackhole && copy.holder != kNoPeer; });
-    if (found != list->end()) return std::exchange(*found, kDone);
+    if (found != list->end()) return std::exchange(*found, {});
   }
   return std::nullopt;
-}
-
-void ThunkCopies::tell(PeerId to, Address address, std::string_view value) {
-  if (tables_.links.is_suspected(to)) return;
-  ByteWriter& out = start_news(to, Item::Value);
-  tables_.links.write_address(out, address, to);
-  out.raw(value);
-}
-
-ByteWriter& ThunkCopies::start_news(PeerId to, Item item) {
-  if (std::ranges::find(told_, to) == told_.end()) told_.push_back(to);
-  return tables_.links.add(to, item);
-}
-
-void ThunkCopies::tell_readers(Entry entry, std::string_view value, PeerId except) {
-  const Address address = tables_.directory.address(entry);
-  tables_.directory.for_each_holder(entry, [&](PeerId peer) {
-    if (peer != except && peer != kSelf) tell(peer, address, value);
-  });
-}
-
-void ThunkCopies::give(Value object, Value value) {
-  if (object.is_evaluated()) return;
-  if (Placeholder* record = tables_.placeholders.of(object)) {
-    if (record->role != Placeholder::Role::Spark) tables_.placeholders.resolve(*record, value);
-  } else if (object.header().is_thunk() && tables_.machine.try_claim(object)) {
-    tables_.machine.resolve(object, value);
-  }
-}
-
-void ThunkCopies::on_value(ByteReader& in, PeerId from) {
-  Directory& directory = tables_.directory;
-  const Entry entry = directory.find(tables_.links.read_address(in, from));
-  const std::string_view rest = in.rest();
-  const Value value = read_small_value(in, tables_.heap);
-  if (entry == kNoEntry) return;
-  const Value old = directory.value(entry);
-  give(old, value);
-  // What comes from below goes up with the next look, and what comes from above has no need to.
-  if (!directory.has(entry, Flag::Repeated) || directory.is_held_by(entry, from)) {
-    tables_.updates.note({&old, 1});
-    return runs_at_look_.reset();
-  }
-  directory.clear(entry, Flag::Repeated);
-  tell_readers(entry, rest.substr(0, rest.size() - in.rest().size()), from);
-}
-
-void ThunkCopies::look_at(Copy& copy) {
-  const Value value = copy.is_open ? follow(copy.value) : Value{};
-  if (!copy.is_open || !value.is_evaluated()) return;
-  copy.is_open = false;
-  Directory& directory = tables_.directory;
-  const Entry entry = directory.find(copy.address);
-  scratch_.clear();
-  const bool is_news = entry == kNoEntry || directory.has(entry, Flag::Repeated);
-  const bool is_told =
-      is_news && write_small_value(scratch_, value, tables_.costs.verdict(copy.code).most_words());
-  if (is_told && copy.holder != kNoPeer) tell(copy.holder, copy.address, scratch_.view());
-  if (is_told && entry != kNoEntry) tell_readers(entry, scratch_.view(), copy.holder);
-  if (entry != kNoEntry) directory.clear(entry, Flag::Repeated);
-  // Only what may yet grow can have a thunk that overruns.
-  if (is_told || !is_news || is_leaf(value) || copy.holder == kNoPeer) release(std::exchange(copy, kDone));
-}
-
-void ThunkCopies::look_for_values() {
-  tables_.updates.take([&](Value thunk, const Updates::Stretch& stretch) {
-    if (stretch.list != kNoEntry) return tables_.arrays.on_update(thunk, stretch);
-    for (Copy& copy : std::span(old_).first(stretch.end).subspan(stretch.begin)) {
-      if (copy.value == thunk) look_at(copy);
-    }
-  });
-  for (; expected_ < old_.size(); ++expected_) {
-    Copy& copy = old_[expected_];
-    look_at(copy);
-    if (copy.is_open) tables_.updates.expect(copy.value, kNoEntry, expected_);
-  }
-  tables_.arrays.pass_on_values();
-}
-
-Time ThunkCopies::step(Time now) {
-  const uint64_t runs = tables_.machine.runs();
-  if (told_.empty() && ((size() == 0 && !tables_.arrays.has_open()) || runs_at_look_ == runs)) return kNever;
-  if (now < look_at_) return look_at_;
-  runs_at_look_ = runs;
-  for (Copy& copy : young_) look_at(copy);
-  look_for_values();
-  look_at_ = now + (told_.empty() ? kIdleRest : kBusyRest) + young_.size() * kRestPerYoungCopy;
-  for (const PeerId peer : std::exchange(told_, {})) tables_.links.flush(peer);
-  return look_at_;
 }
 
 void ThunkCopies::sweep(const heap::Collector& collector) {
@@ -210,13 +114,10 @@ void ThunkCopies::sweep(const heap::Collector& collector) {
   if (collector.is_major()) {
     copies.insert(copies.begin(), old_.begin(), old_.end());
     old_.clear();
-    expected_ = 0;
-    tables_.updates.reset();
-    tables_.arrays.on_major_collection();
   }
   for (Copy& copy : copies) {
     if (!copy.address) continue;
-    if (collector.survives(copy.value) && (copy.is_open || !is_leaf(copy.value))) {
+    if (collector.survives(copy.value) && !is_leaf(copy.value)) {
       (collector.is_young(copy.value) ? young_ : old_).push_back(copy);
     } else {
       release(copy);

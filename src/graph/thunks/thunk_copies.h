@@ -2,12 +2,8 @@
 //
 // Note [Copies of thunks]
 // A cheap thunk that is no step of a stream travels as data, under its own address, and stays where it was
-// too. The reader holds the sender's, so that it can ask for that after all: see Note [Overruns]. Holds form
-// a tree, and a small value spreads along it from whichever node finds it first.
-//
-//   open --evaluated or told, to a small value--> passed on, and the hold is released
-//     |  '--evaluated to anything else--> grown --collected--> the hold is released
-//     '--overruns--> its placeholder takes over the hold
+// too. The reader holds the sender's, so that it can ask for that after all: see Note [Overruns]. The hold
+// lasts while anything may yet grow from the copy. Its value spreads as an entry: see Note [Findings].
 #pragma once
 
 #include <cstdint>
@@ -30,9 +26,7 @@ class ThunkCopies {
   struct Copy {
     Value value;  // Weak.
     Address address;
-    PeerId holder = kNoPeer;  // The sender. None at the thunk's home.
-    CodeNumber code = 0;
-    bool is_open = true;  // Its value may yet be passed on.
+    PeerId holder = kNoPeer;  // The sender.
   };
 
   static constexpr size_t kClosedObjects = 64;
@@ -48,18 +42,8 @@ class ThunkCopies {
   std::optional<Value> send(Entry entry, Value thunk, Header header, PeerId reader);
   // `is_new` unless this node had something under the address already.
   void on_received(Entry entry, Value thunk, bool is_new, PeerId sender);
-  // For copies that have no address of their own: holds what they are part of.
-  void keep_grown(const Copy& copy, bool is_new);
-  // Gives an object the value that another node has found for it, unless it is being evaluated.
-  void give(Value object, Value value);
-  // Throws Error on malformed input.
-  void on_value(ByteReader& in, PeerId from);
-  // Passes on the values that have been found, those of lazy arrays too. Returns when to call it again.
-  Time step(Time now);
-  // Adds those of old thunks to the messages that wait, so that they go ahead of a loan or a write-back.
-  void look_for_values();
-  // Starts an item that leaves with the next values.
-  ByteWriter& start_news(PeerId to, Item item);
+  // Also for copies that have no address of their own: holds what they are part of.
+  void keep(const Copy& copy, bool is_new);
 
   // Whether it is a copy that this node was sent.
   [[nodiscard]] bool has(Value blackhole) const;
@@ -80,21 +64,13 @@ class ThunkCopies {
   void sweep(const heap::Collector& collector);
 
  private:
-  void add(Copy copy);
-  void look_at(Copy& copy);
-  void tell(PeerId to, Address address, std::string_view value);
-  void tell_readers(Entry entry, std::string_view value, PeerId except);
+  void share(Value thunk, Header header, Address address);
   void release(const Copy& copy);
 
   Tables& tables_;
-  // One that is done with stays until it is swept, without a value or a holder.
+  // One that has been taken stays until it is swept, without a value or a holder.
   std::vector<Copy> young_;
   std::vector<Copy> old_;
-  size_t expected_ = 0;  // Updates knows of the open ones among so many of old_.
-  std::vector<PeerId> told_;
-  ByteWriter scratch_;
-  Time look_at_{};
-  std::optional<uint64_t> runs_at_look_;  // None if something else may have made values.
 };
 
 }  // namespace lazuli::graph

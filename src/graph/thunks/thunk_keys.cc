@@ -1,98 +1,99 @@
 #include "graph/thunks/thunk_keys.h"
 
 #include <algorithm>
-#include <vector>
+#include <utility>
 
 #include "code/snapshot.h"
 #include "graph/packets/packet.h"
-#include "graph/repair/paths.h"
 
 namespace lazuli::graph {
 namespace {
 
-constexpr size_t kNamesPerTree = 48;
-constexpr size_t kMostKeyBytes = 256;
+constexpr size_t kWordsPerThunk = 256;
+constexpr size_t kWordsPerFunction = 2048;
 
-enum Form : uint8_t { kImmediate, kName, kCode, kConstructor, kBytes };
-
-bool has_fields(Value value) {
-  return value.is_evaluated() && (value.kind() == Kind::Constructor || value.kind() == Kind::Function);
-}
+// The low byte of the first word of a value that is no immediate.
+enum Form : uint8_t { kName, kCode, kData, kEnclosing };
 
 }  // namespace
 
-void ThunkKeys::name(std::span<const TreeRecipes::Sent> trees, const CodeTable& code) {
-  names_.clear();
-  for (const TreeRecipes::Sent& tree : trees) {
-    ByteWriter start;
-    start.varint(tree.slot);
-    names_.try_emplace(follow(tree.value).bits, start.view());
-    std::vector<std::pair<Value, std::string>> named{{tree.recipe, start.take()}};
-    for (size_t next = 0; next < named.size(); ++next) {
-      const auto [object, name] = named[next];
-      if (next > 0 && !has_fields(object)) continue;
-      for (size_t field = 0; field < object.header().pointers() && named.size() < kNamesPerTree; ++field) {
-        const Value value = follow(object.pointer(field));
-        ByteWriter step;
-        step.varint(step_from(object.header(), field, code));
-        const std::string longer = name + step.take();
-        if (!is_leaf(value) && names_.try_emplace(value.bits, longer).second)
-          named.emplace_back(value, longer);
-      }
-    }
-  }
+std::optional<Digest> ThunkKeys::key_of(Value thunk, Header header) {
+  if (const Digest* name = names_.find(thunk)) return *name;
+  words_.assign(1, uint64_t{code_.of(header).number} << Value::kPayloadShift | kCode);
+  most_words_ = kWordsPerThunk;
+  return put_fields(thunk.object() + 1, header) ? std::optional(digest_from(0)) : std::nullopt;
 }
 
-std::optional<std::string_view> ThunkKeys::key_of(Value thunk, Header header, const CodeTable& code) {
-  out_.clear();
-  out_.varint(code.of(header).number);
-  return write_fields(thunk.object() + 1, header, code) ? std::optional(out_.view()) : std::nullopt;
+Digest ThunkKeys::digest_from(size_t begin) const {
+  return Digest::of(Digest::Of::kThunk, {reinterpret_cast<const char*>(&words_[begin]),
+                                         (words_.size() - begin) * sizeof(uint64_t)});
 }
 
-bool ThunkKeys::write_fields(const uint64_t* words, Header header, const CodeTable& code) {
-  for (size_t i = 0; i < header.raws(); ++i)
-    out_.signed_varint(static_cast<int64_t>(words[header.pointers() + i]));
-  return std::all_of(words, words + header.pointers(),
-                     [&](uint64_t word) { return write(Value{word}, code); });
+inline bool ThunkKeys::put(uint64_t word) {
+  words_.push_back(word);
+  return words_.size() < most_words_;
 }
 
-bool ThunkKeys::write(Value value, const CodeTable& code) {
-  if (out_.size() > kMostKeyBytes) return false;
-  value = follow(value);
-  if (value.is_immediate()) {
-    out_.byte(kImmediate);
-    out_.signed_varint(2 * value.payload() + (value == Value::small_word(value.payload()) ? 0 : 1));
-    return true;
+bool ThunkKeys::put_name(Digest name) { return put(kName) && put(name.low) && put(name.high); }
+
+bool ThunkKeys::put_fields(const uint64_t* words, Header header) {
+  const uint64_t* const raws = words + header.pointer_count();
+  return std::all_of(raws, raws + header.raws(), [&](uint64_t word) { return put(word); }) &&
+         std::all_of(words, raws, [&](uint64_t word) { return put_value(Value{word}); });
+}
+
+bool ThunkKeys::put_value(Value value) {
+  const Value end = follow(value);
+  if (end.is_immediate()) return put(end.bits);
+  // Until a collection, the name of a thunk that has been evaluated is still the link's.
+  for (; !is_leaf(end); value = value.pointer(0)) {
+    if (const Digest* name = names_.find(value)) return put_name(*name);
+    if (value == end) break;
   }
-  if (const auto found = names_.find(value.bits); found != names_.end()) {
-    out_.byte(kName);
-    out_.sized(found->second);
-    return true;
-  }
-  const Header header = value.header();
+  const Header header = end.header();
   switch (header.kind()) {
     case Kind::Constructor:
-      out_.byte(kConstructor);
-      out_.varint(header.low());
-      out_.byte(header.pointers());
-      out_.byte(header.raws());
-      return write_fields(value.object() + 1, header, code);
-    case Kind::Function:
-    case Kind::Thunk:
-    case Kind::Selector: {
-      const std::optional<Snapshot> snapshot = Snapshot::of(value, header);
-      out_.byte(kCode);
-      out_.varint(code.of(header).number);
-      return snapshot && write_fields(snapshot->fields().data(), header, code);
-    }
+    case Kind::Array:
+      return put(kData) && put(header.unmarked().bits) && put_fields(end.object() + 1, header);
     case Kind::Bytes:
-      if (value.bytes().size() > kMostKeyBytes) return false;
-      out_.byte(kBytes);
-      out_.sized(value.bytes());
-      return true;
+      return put(kData) && put(header.bits) &&
+             std::all_of(end.object() + 1, end.object() + header.words(),
+                         [&](uint64_t word) { return put(word); });
+    case Kind::Function:
+      return put_function(end);
+    case Kind::Thunk:
+    case Kind::Selector:
+      return put_closure(end, header);
     default:
       return false;
   }
+}
+
+bool ThunkKeys::put_function(Value function) {
+  if (const auto found = std::ranges::find(enclosing_, function); found != enclosing_.end())
+    return put((found - enclosing_.begin()) << Value::kPayloadShift | kEnclosing);
+  const auto spell = [&] {
+    enclosing_.push_back(function);
+    const bool is_spelt = put_closure(function, function.header());
+    enclosing_.pop_back();
+    return is_spelt;
+  };
+  if (!enclosing_.empty()) return spell();
+  Function& known = functions_[function.bits % functions_.size()];
+  if (known.bits != function.bits) {
+    const size_t begin = words_.size();
+    const size_t most_words = std::exchange(most_words_, begin + kWordsPerFunction);
+    known = {function.bits, spell() ? std::optional(digest_from(begin)) : std::nullopt};
+    words_.resize(begin);
+    most_words_ = most_words;
+  }
+  return known.digest && put_name(*known.digest);
+}
+
+bool ThunkKeys::put_closure(Value closure, Header header) {
+  const std::optional<Snapshot> snapshot = Snapshot::of(closure, header);
+  return snapshot && put(uint64_t{code_.of(header).number} << Value::kPayloadShift | kCode) &&
+         put_fields(snapshot->fields().data(), header);
 }
 
 }  // namespace lazuli::graph

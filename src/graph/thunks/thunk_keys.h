@@ -1,38 +1,55 @@
-// Writes what a thunk computes as a string of bytes, which is the same on every node. For one evaluator.
+// Gives a thunk a key for what it computes, which is the same on every node. For one evaluator.
 //
-// A key is the thunk's code and its variables, spelt out. What they have in common with the rest of their
-// tree is too large for that, or cyclic. It goes by a name: the tree's address, and a path from the variables
-// of the tree's recipe (see Note [Paths]). Equal keys mean equal values. Equal values may have different
-// keys, or none.
+// A key is the digest of the thunk's code and its variables, spelt out. What they have in common with the
+// rest of their table is too large for that, or cyclic, and goes by a *name*:
+//
+//   a copy of a thunk                    its address. That is its key too
+//   a variable of a lazy array's cells   the name that came with the array
+//   anything else                        its address, from when a key has failed for want of a name
+//
+// Equal keys mean equal values. Equal values may have different keys, or none.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <array>
 #include <cstdint>
 #include <optional>
-#include <span>
-#include <string>
-#include <string_view>
+#include <vector>
 
-#include "base/bytes.h"
 #include "graph/code_table.h"
-#include "graph/thunks/tree_recipes.h"
+#include "graph/memo/object_names.h"
 
 namespace lazuli::graph {
 
 class ThunkKeys {
  public:
-  // The names last until a collection.
-  void name(std::span<const TreeRecipes::Sent> trees, const CodeTable& code);
-  // It lasts until the next call. The caller has claimed the thunk, which had `header`.
-  std::optional<std::string_view> key_of(Value thunk, Header header, const CodeTable& code);
+  ThunkKeys(const CodeTable& code, const ObjectNames& names) : code_(code), names_(names) {}
+
+  // The caller has claimed the thunk, which had `header`.
+  std::optional<Digest> key_of(Value thunk, Header header);
+  // When objects move, or get names.
+  void forget() { functions_ = {}; }
 
  private:
-  bool write_fields(const uint64_t* words, Header header, const CodeTable& code);
-  bool write(Value value, const CodeTable& code);
+  struct Function {
+    uint64_t bits = 0;
+    std::optional<Digest> digest;
+  };
 
-  absl::flat_hash_map<uint64_t, std::string> names_;
-  ByteWriter out_;
+  [[nodiscard]] Digest digest_from(size_t begin) const;
+  bool put(uint64_t word);
+  bool put_name(Digest name);
+  bool put_fields(const uint64_t* words, Header header);
+  bool put_value(Value value);
+  bool put_function(Value function);
+  bool put_closure(Value closure, Header header);
+
+  const CodeTable& code_;
+  const ObjectNames& names_;
+  std::vector<uint64_t> words_;
+  size_t most_words_ = 0;
+  std::vector<Value> enclosing_;  // The functions that are being spelt.
+  // The thunks of a table share a few functions, which are spelt once.
+  std::array<Function, 61> functions_{};
 };
 
 }  // namespace lazuli::graph

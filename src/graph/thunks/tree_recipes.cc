@@ -72,12 +72,10 @@ bool TreeRecipes::is_unjudged(Address address) const {
 }
 
 std::vector<TreeRecipes::Sent> TreeRecipes::sent() {
-  const std::scoped_lock lock(mutex_);
   std::vector<Sent> sent;
   for (const Tree& tree : trees_) {
-    if (tree.expires_at == kNever) sent.push_back({tree.address.slot, tree.value, tree.recipe});
+    if (tree.expires_at == kNever) sent.push_back({tree.address, tree.value, tree.recipe});
   }
-  std::ranges::sort(sent, {}, &Sent::slot);
   return sent;
 }
 

@@ -1,4 +1,4 @@
-// Sends a lazy tree as the thunk that it grew from. Evaluators call offer() and sent(); the rest is the
+// Sends a lazy tree as the thunk that it grew from. Evaluators call offer(); the rest is the
 // loop's.
 //
 // Note [Tree recipes]
@@ -36,7 +36,7 @@ struct Tables;
 class TreeRecipes : private heap::Roots {
  public:
   struct Sent {
-    uint64_t slot = 0;  // Of its address, which is the root's.
+    Address address;
     Value value;
     Value recipe;
   };
@@ -53,7 +53,7 @@ class TreeRecipes : private heap::Roots {
   [[nodiscard]] bool has(Address address) const { return addresses_.contains(address); }
   // Whether it has yet to be found cheap. It should go only to whoever asks for it, a little later.
   [[nodiscard]] bool is_unjudged(Address address) const;
-  // The trees that other nodes grow too, by slot. Evaluators may call it.
+  // The trees that other nodes grow too.
   std::vector<Sent> sent();
   // Of the same trees, after name().
   [[nodiscard]] std::vector<Entry> entries() const;

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/processor_time.h"
-#include "graph/thunks/small_value.h"
+#include "graph/memo/entry_values.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {

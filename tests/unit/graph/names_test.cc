@@ -51,14 +51,44 @@ TEST(Paths, AKeyNamesTheCodeOfAFunctionThatItPasses) {
   const CodeTable table(code());
   const auto key_below = [&](Header function) {
     const Value variable = heaps[0].list(kLong);
-    const Value recipe = heaps[0].spark(heaps[0].make(function, {variable, {}}));
-    const TreeRecipes::Sent tree{7, heaps[0].list(1), recipe};
-    ThunkKeys keys;
-    keys.name({&tree, 1}, table);
-    return std::string(keys.key_of(heaps[0].spark(variable), kSpark, table).value());
+    ObjectNames names(heaps[0].machine.heap());
+    names.add(variable, Digest::of(Digest::Of::kName, "list"));
+    const Value thunk = heaps[0].spark(heaps[0].make(function, {variable, {}}));
+    return ThunkKeys(table, names).key_of(thunk, kSpark).value();
   };
   EXPECT_EQ(key_below(kFunction), key_below(kFunction));
   EXPECT_NE(key_below(kFunction), key_below(kOtherFunction));
+}
+
+TEST(Keys, NeedANameForLargeDataAndTellNamesApart) {
+  Heaps heaps(1, 0, code());
+  const CodeTable table(code());
+  ObjectNames names(heaps[0].machine.heap());
+  const auto key_of = [&](Value variable) {
+    return ThunkKeys(table, names).key_of(heaps[0].spark(variable), kSpark);
+  };
+  const Value first = heaps[0].list(kLong);
+  const Value second = heaps[0].list(kLong + 1);
+  EXPECT_EQ(key_of(first), std::nullopt);
+  names.add(first, Digest::of(Digest::Of::kName, "first"));
+  names.add(second, Digest::of(Digest::Of::kName, "second"));
+  EXPECT_NE(key_of(first).value(), key_of(second).value());
+  EXPECT_EQ(key_of(heaps[0].list(3)).value(), key_of(heaps[0].list(3)).value());
+  EXPECT_NE(key_of(heaps[0].list(3)).value(), key_of(heaps[0].list(4)).value());
+}
+
+TEST(Keys, TellApartFunctionsThatLeadBackToDifferentOnes) {
+  Heaps heaps(1, 0, code());
+  const CodeTable table(code());
+  const ObjectNames names(heaps[0].machine.heap());
+  const auto key_of = [&](bool leads_to_outer) {
+    const Value inner = heaps[0].make(kOtherFunction, {{}, {}});
+    const Value outer = heaps[0].make(kFunction, {inner, {}});
+    inner.pointer(0) = leads_to_outer ? outer : inner;
+    return ThunkKeys(table, names).key_of(heaps[0].spark(outer), kSpark).value();
+  };
+  EXPECT_EQ(key_of(true), key_of(true));
+  EXPECT_NE(key_of(true), key_of(false));
 }
 
 // crossing-10

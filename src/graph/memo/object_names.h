@@ -1,0 +1,61 @@
+// Gives objects digests for names, and holds them weakly. A name passes from a thunk to its value. Its owner
+// is a Roots. Not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "graph/memo/digest.h"
+#include "heap/heap.h"
+
+namespace lazuli::graph {
+
+class ObjectNames {
+ public:
+  explicit ObjectNames(const heap::Heap& heap) : heap_(heap) {}
+
+  [[nodiscard]] const Digest* find(Value object) const {
+    const Map& map = heap_.is_young(object) ? young_ : old_;
+    const auto found = map.empty() ? map.end() : map.find(object.bits);
+    return found == map.end() ? nullptr : &found->second;
+  }
+  // Of two names it keeps the lesser, as every node does.
+  void add(Value object, Digest name) { add(heap_.is_young(object) ? young_ : old_, object, name); }
+  [[nodiscard]] size_t bytes() const {
+    return (young_.capacity() + old_.capacity()) * sizeof(Map::value_type);
+  }
+
+  // Calls `moved` for each name that the collection may have affected, with its object if that lives.
+  template <typename Moved>
+  void sweep(const heap::Collector& collector, const Moved& moved) {
+    const Map young = std::exchange(young_, {});
+    const Map old = collector.is_major() ? std::exchange(old_, {}) : Map();
+    old_.reserve(old.size());
+    for (const Map* map : {&old, &young}) {
+      for (const auto& [bits, name] : *map) {
+        Value object{bits};
+        const bool lives = collector.survives(object) && !object.is_immediate();
+        if (lives) add(collector.is_young(object) ? young_ : old_, object, name);
+        moved(name, lives ? std::optional(object) : std::nullopt);
+      }
+    }
+  }
+
+ private:
+  using Map = absl::flat_hash_map<uint64_t, Digest>;
+
+  static void add(Map& map, Value object, Digest name) {
+    Digest& kept = map.try_emplace(object.bits, name).first->second;
+    kept = std::min(kept, name);
+  }
+
+  const heap::Heap& heap_;
+  Map young_;
+  Map old_;
+};
+
+}  // namespace lazuli::graph

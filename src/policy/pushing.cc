@@ -1,0 +1,90 @@
+#include "policy/pushing.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "policy/whim.h"
+
+namespace lazuli::policy {
+namespace {
+
+// What an entry costs the node that makes it, each that is sent it, and both for each word of its value.
+constexpr Duration kMakingCost = 300ns;
+constexpr Duration kFilingCost = 60ns;
+constexpr Duration kWordCost = 10ns;
+// Letters to one reader are this far apart for each reader, so that they take a small part of one thread.
+constexpr Duration kIntervalPerReader = 100us;
+// A node is sent about as much as it sends, and one thread files that.
+constexpr double kMostBytesPerSecond = 128e6;
+constexpr Duration kHope = 20ms;
+constexpr Duration kStake = 50ms;
+constexpr int kTimePerStake = 50;
+
+}  // namespace
+
+bool is_worth_an_entry(Duration cost, bool is_chosen) {
+  if (const std::optional<uint64_t> any = whim()) return *any % 4 != 0;
+  return cost >= (is_chosen ? 1 : 2) * kMakingCost;
+}
+
+int64_t words_worth(Duration time) {
+  constexpr int64_t kLeastWords = 8;
+  constexpr int64_t kMostWords = 2048;
+  return std::clamp(time / kWordCost, kLeastWords, kMostWords);
+}
+
+size_t group_size() {
+  constexpr size_t kGroupSize = 32;
+  if (const std::optional<uint64_t> any = whim()) return 1 + *any % kGroupSize;
+  return kGroupSize;
+}
+
+Duration claim_life() {
+  constexpr Duration kLife = 50ms;
+  if (const std::optional<uint64_t> any = whim()) return Duration(*any % (2 * kLife).count());
+  return kLife;
+}
+
+bool is_worth_a_wait(Duration cost) {
+  constexpr Duration kWaitingCost = 20us;
+  if (const std::optional<uint64_t> any = whim()) return *any % 2 != 0;
+  return cost >= kWaitingCost;
+}
+
+bool is_patient(const Patience& patience, Time now) { return now >= patience.rests_until; }
+
+Time end_of_hope(const Patience& patience, Time begun) {
+  return begun < patience.rests_until ? begun : std::max(begun, patience.fulfilled_at) + kHope;
+}
+
+Patience after_hope(Patience patience, bool is_fulfilled, Time now) {
+  if (is_fulfilled) {
+    patience.fulfilled_at = now;
+    patience.rest -= patience.rest / 64;
+  } else if (is_patient(patience, now)) {
+    patience.rest = std::max(2 * patience.rest, kHope);
+    patience.rests_until = now + patience.rest;
+  }
+  return patience;
+}
+
+Duration push_interval(const Push& push) {
+  if (const std::optional<uint64_t> any = whim()) return kIntervalPerReader * (1 + *any % 100);
+  const double rate = std::clamp(push.link_bytes_per_second / 2, 1e5, kMostBytesPerSecond);
+  const std::chrono::duration<double> sending(static_cast<double>(push.bytes) / rate);
+  return std::max(std::chrono::duration_cast<Duration>(sending),
+                  kIntervalPerReader * static_cast<int64_t>(1 + push.readers));
+}
+
+ReaderAccount weigh_entries(ReaderAccount account, const EntriesRead& reading) {
+  if (const std::optional<uint64_t> any = whim()) return {.wants = *any % 16 != 0};
+  const Duration price =
+      kFilingCost + kMakingCost / std::max<int64_t>(static_cast<int64_t>(reading.senders), 1);
+  account.gain += reading.saved - price * static_cast<int64_t>(reading.received);
+  if (account.gain < Duration{})
+    account.gain = std::min(account.gain + reading.elapsed / kTimePerStake, Duration{});
+  account.gain = std::min(account.gain, 4 * kStake);
+  return {account.gain, account.gain >= (account.wants ? -kStake : Duration{})};
+}
+
+}  // namespace lazuli::policy

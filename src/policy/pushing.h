@@ -1,0 +1,57 @@
+// When the entries of a write-once table are worth pushing, and to whom: see Note [Write-once tables].
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace lazuli::policy {
+
+// Whether to look up and push the thunks of a code that cost so much. One that has been chosen stays so
+// through the noise of its samples.
+bool is_worth_an_entry(Duration cost, bool is_chosen);
+// How large a value may be, if pushing it is to cost less than finding it again in this time.
+int64_t words_worth(Duration time);
+
+// The most nodes, beside the root, that push to each other.
+size_t group_size();
+// For how long others wait for an entry that is under way.
+Duration claim_life();
+
+// If every cell of a table is a spark, then a cell that another needs is soon evaluated somewhere, and it is
+// better to wait than to race. A node hopes so until a hope fails, and then not for a time that doubles.
+struct Patience {
+  Time fulfilled_at{};
+  Time rests_until{};
+  Duration rest{};
+};
+bool is_worth_a_wait(Duration cost);
+bool is_patient(const Patience& patience, Time now);
+// A hope lasts for as long as others are fulfilled.
+Time end_of_hope(const Patience& patience, Time begun);
+Patience after_hope(Patience patience, bool is_fulfilled, Time now);
+
+struct Push {
+  size_t readers = 0;
+  size_t bytes = 0;  // To all of them.
+  double link_bytes_per_second = 0;
+};
+// From one push to the next.
+Duration push_interval(const Push& push);
+
+// What the entries that a node was sent have gained it. It wants them until it has lost what it began with,
+// and again once a small share of the time has made up for that.
+struct ReaderAccount {
+  Duration gain{};
+  bool wants = true;
+};
+struct EntriesRead {
+  Duration saved{};
+  size_t received = 0;
+  size_t senders = 0;
+  Duration elapsed{};
+};
+ReaderAccount weigh_entries(ReaderAccount account, const EntriesRead& reading);
+
+}  // namespace lazuli::policy

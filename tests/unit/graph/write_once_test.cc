@@ -1,0 +1,221 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <memory>
+
+#include "graph/memo/entry_exchange.h"
+#include "graph/memo/entry_values.h"
+#include "unit/graph/heaps.h"
+
+namespace lazuli::graph {
+namespace {
+
+constexpr size_t kMiB = size_t{1} << 20;
+constexpr Time kStart = Time{} + 1s;
+
+Digest key(int number) { return Digest::of(Digest::Of::kThunk, std::to_string(number)); }
+
+std::string entry(int number, std::string_view value) {
+  EntryBatch batch;
+  batch.add(key(number), value);
+  return std::string(batch.view());
+}
+
+std::string value_at(WriteOnceTable& table, int number) {
+  std::string value;
+  table.find(key(number), value);
+  return value;
+}
+
+TEST(WriteOnceTable, KeepsTheFirstValueOfAnyLength) {
+  WriteOnceTable table(kMiB);
+  for (int length = 1; length < 200; ++length) {
+    table.file(entry(length, std::string(length, 'a')) + entry(length, "b"), {});
+  }
+  for (int length = 1; length < 200; ++length) EXPECT_EQ(value_at(table, length), std::string(length, 'a'));
+  EXPECT_EQ(value_at(table, 0), "");
+}
+
+TEST(WriteOnceTable, AClaimEndsWithAValueOrAWithdrawalAndHidesNoValue) {
+  WriteOnceTable table(kMiB);
+  EntryBatch batch;
+  batch.add(key(0), "early");
+  for (int number = 0; number < 4; ++number) batch.claim(key(number));
+  batch.add(key(1), "late");
+  batch.withdraw(key(0));
+  batch.withdraw(key(2));
+  table.file(batch.view(), kStart);
+  EXPECT_EQ(value_at(table, 0), "early");
+  EXPECT_EQ(value_at(table, 1), "late");
+  std::string value;
+  for (int number = 0; number < 4; ++number)
+    EXPECT_EQ(table.find(key(number), value).claimed_until, number == 3 ? kStart : Time{});
+}
+
+TEST(WriteOnceTable, DropsEntriesToStayWithinItsLimit) {
+  WriteOnceTable table(kMiB);
+  int kept = 0;
+  for (int number = 0; number < 200'000; ++number) {
+    table.file(entry(number, "a value of some length"), {});
+    ASSERT_LE(table.bytes(), kMiB);
+    kept += value_at(table, number).empty() ? 0 : 1;
+  }
+  EXPECT_GT(kept, 190'000);
+  table.clear();
+  EXPECT_EQ(table.bytes(), 0);
+}
+
+TEST(WriteOnceTable, RefusesABatchThatIsCutShort) {
+  WriteOnceTable table(kMiB);
+  const std::string batch = entry(1, "value");
+  for (size_t size = 1; size < batch.size(); ++size)
+    EXPECT_THROW(table.file(batch.substr(0, size), {}), Error);
+  EXPECT_EQ(value_at(table, 1), "");
+}
+
+class Parts : public testing::Test {
+ protected:
+  // Returns the bytes that were sent.
+  size_t write(int number, Value value, bool is_delivered = true) {
+    EntryBatch batch;
+    EXPECT_TRUE(writer_.write(key(number), value, kMostSmallWords, batch));
+    if (is_delivered) table_.file(batch.view(), {});
+    return batch.view().size();
+  }
+  std::optional<Value> read(int number) { return reader_.read(value_at(table_, number)); }
+
+  Heaps heaps_{2};
+  WriteOnceTable table_{64 * kMiB};
+  EntryValues writer_{heaps_[0].machine.heap(), table_};
+  EntryValues reader_{heaps_[1].machine.heap(), table_};
+};
+
+TEST_F(Parts, WhatValuesShareIsSentOnceAndIsSharedByTheirReader) {
+  const heap::Handle shared = heaps_[0].keep(heaps_[0].list(300));
+  const size_t first_bytes = write(1, heaps_[0].pair(Value::small_word(1), shared.get()));
+  const heap::Handle first = heaps_[1].keep(read(1).value());
+  heaps_.collect_everywhere();
+  EXPECT_LT(write(2, heaps_[0].pair(Value::small_word(2), shared.get())), first_bytes / 10);
+  const Value second = read(2).value();
+  EXPECT_EQ(second.pointer(0), Value::small_word(2));
+  const auto last_cell = [](Value list) {
+    while (!list.pointer(1).is_immediate()) list = list.pointer(1);
+    return list;
+  };
+  EXPECT_EQ(last_cell(second), last_cell(first.get()));
+  EXPECT_EQ(read_list(heaps_[1], second.pointer(1)), 300);
+}
+
+TEST_F(Parts, AValueIsAMissWhileOneIsLost) {
+  const Value shared = heaps_[0].list(300);
+  write(1, shared, /*is_delivered=*/false);
+  write(2, heaps_[0].pair({}, shared));
+  EXPECT_EQ(read(2), std::nullopt);
+}
+
+TEST_F(Parts, AChainOfValuesThatEachExtendTheLastIsReadFromItsEnd) {
+  constexpr int kLength = 50'000;
+  Value list = Value::nullary(0);
+  for (int i = kLength; i > 0; --i) {
+    list = heaps_[0].pair(heaps_[0].machine.heap().make_word(Heaps::element(i - 1)), list);
+    write(i, list);
+  }
+  EXPECT_EQ(read_list(heaps_[1], read(1).value()), kLength);
+}
+
+TEST_F(Parts, ArraysCrossButThunksDoNot) {
+  Heaps::Node& node = heaps_[0];
+  EntryBatch batch;
+  EXPECT_FALSE(writer_.write(key(1), node.pair(node.list(100), node.spark({})), kMostSmallWords, batch));
+  write(2, node.make(Header::make(Kind::Array, 2),
+                     {node.list(100), node.make(Header::make(Kind::Array, 0), {})}));
+  const Value array = read(2).value();
+  EXPECT_EQ(array.pointer(1).header(), Header::make(Kind::Array, 0));
+  EXPECT_EQ(read_list(heaps_[1], array.pointer(0)), 100);
+}
+
+class Exchanges : public testing::Test {
+ protected:
+  struct Node : Host {
+    Node(Exchanges& all, size_t index)
+        : all(all), options{.self = Heaps::peer(index), .root = Heaps::peer(0)} {}
+    void send(const net::Peer& to, std::string bytes, net::Priority) override {
+      all.letters_.emplace_back(options.self, to.incarnation - 1, std::move(bytes));
+    }
+    void watch(const net::Peer&) override {}
+    void unwatch(const net::Peer&) override {}
+    net::LinkEstimate estimate(const net::Peer&) const override { return {}; }
+    Time now() const override { return all.now_; }
+    void evaluate(Value, bool) override {}
+    void respark(Value) override {}
+    void park(machine::TaskId) override {}
+
+    Exchanges& all;
+    Options options;
+    Counters counters;
+    WriteOnceTable table{256 * kMiB};
+    EntryExchange exchange{options, *this, counters, table};
+  };
+
+  Node& join() {
+    Node& node = nodes_.emplace_back(*this, nodes_.size());
+    node.exchange.set_use(true);
+    pass(10ms);
+    return node;
+  }
+  void pass(Duration time) {
+    for (const Time end = now_ + time; now_ < end; now_ += 5ms) {
+      for (Node& node : nodes_) node.exchange.push(now_);
+      for (; !letters_.empty(); letters_.pop_front()) {
+        const auto& [from, to, bytes] = letters_.front();
+        nodes_[to].exchange.on_letter(from, bytes);
+      }
+    }
+  }
+
+  Time now_ = kStart;
+  std::deque<Node> nodes_;
+  std::deque<std::tuple<net::Peer, size_t, std::string>> letters_;
+};
+
+TEST_F(Exchanges, EntriesGoStraightToEveryMemberAndALateOneCatchesUp) {
+  Node& root = join();
+  Node& first = join();
+  Node& second = join();
+  const uint64_t root_bytes = root.counters.bytes_sent;
+  first.exchange.publish(entry(1, "value"));
+  pass(10ms);
+  EXPECT_EQ(value_at(second.table, 1), "value");
+  EXPECT_EQ(root.counters.bytes_sent, root_bytes);
+  EXPECT_EQ(value_at(join().table, 1), "value");
+}
+
+TEST_F(Exchanges, AnEntryIsSentToNoMoreThanAGroup) {
+  while (nodes_.size() < 100) join();
+  nodes_[50].exchange.publish(entry(1, "value"));
+  pass(10ms);
+  EXPECT_EQ(std::ranges::count_if(nodes_, [](Node& node) { return !value_at(node.table, 1).empty(); }),
+            policy::group_size());
+}
+
+TEST_F(Exchanges, ANodeThatReadsNoEntriesRestsAndOneThatGainsDoesNot) {
+  Node& sender = join();
+  Node& idle = join();
+  Node& reader = join();
+  int number = 0;
+  for (int round = 0; round < 700; ++round) {
+    for (int i = 0; i < 1000; ++i) sender.exchange.publish(entry(++number, "v"));
+    reader.exchange.note_saved(1ms);
+    pass(5ms);
+  }
+  pass(100ms);
+  EXPECT_EQ(value_at(idle.table, number), "");
+  EXPECT_EQ(value_at(reader.table, number), "v");
+  pass(5s);
+  sender.exchange.publish(entry(0, "v"));
+  pass(10ms);
+  EXPECT_EQ(value_at(idle.table, 0), "v");
+}
+
+}  // namespace
+}  // namespace lazuli::graph
