@@ -33,6 +33,8 @@ int64_t words_worth(Duration time) {
   return std::clamp(time / kWordCost, kLeastWords, kMostWords);
 }
 
+int64_t key_words(Duration cost) { return 16 + words_worth(cost) / 4; }
+
 size_t group_size() {
   constexpr size_t kGroupSize = 32;
   if (const std::optional<uint64_t> any = whim()) return 1 + *any % kGroupSize;
@@ -78,9 +80,8 @@ Duration push_interval(const Push& push) {
 
 ReaderAccount weigh_entries(ReaderAccount account, const EntriesRead& reading) {
   if (const std::optional<uint64_t> any = whim()) return {.wants = *any % 16 != 0};
-  const Duration price =
-      kFilingCost + kMakingCost / std::max<int64_t>(static_cast<int64_t>(reading.senders), 1);
-  account.gain += reading.saved - price * static_cast<int64_t>(reading.received);
+  account.gain += reading.saved - kFilingCost * static_cast<int64_t>(reading.received) -
+                  kMakingCost * static_cast<int64_t>(reading.lookups);
   if (account.gain < Duration{})
     account.gain = std::min(account.gain + reading.elapsed / kTimePerStake, Duration{});
   account.gain = std::min(account.gain, 4 * kStake);

@@ -14,6 +14,9 @@ bool is_worth_an_entry(Duration cost, bool is_chosen);
 // How large a value may be, if pushing it is to cost less than finding it again in this time.
 int64_t words_worth(Duration time);
 
+// How many words may be spelt to find the key of a thunk that costs so much.
+int64_t key_words(Duration cost);
+
 // The most nodes, beside the root, that push to each other.
 size_t group_size();
 // For how long others wait for an entry that is under way.
@@ -49,7 +52,7 @@ struct ReaderAccount {
 struct EntriesRead {
   Duration saved{};
   size_t received = 0;
-  size_t senders = 0;
+  size_t lookups = 0;
   Duration elapsed{};
 };
 ReaderAccount weigh_entries(ReaderAccount account, const EntriesRead& reading);

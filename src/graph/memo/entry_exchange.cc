@@ -39,7 +39,7 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
       // One that was taken for lost is a member again.
       if (options_.self != options_.root || members_.size() < policy::group_size())
         members_.try_emplace(from);
-      received_ += table_.file(in.rest(), host_.now() + policy::claim_life());
+      read_.received += table_.file(in.rest(), host_.now() + policy::claim_life());
       break;
     case Subject::kGreeting:
       welcome(from);
@@ -79,10 +79,8 @@ void EntryExchange::on_peer_lost(const net::Peer& peer) {
 
 void EntryExchange::weigh(Time now) {
   const bool wanted = account_.wants;
-  account_ = policy::weigh_entries(account_, {.saved = std::exchange(saved_, {}),
-                                              .received = std::exchange(received_, 0),
-                                              .senders = members_.size(),
-                                              .elapsed = now - std::exchange(weighed_at_, now)});
+  read_.elapsed = now - std::exchange(weighed_at_, now);
+  account_ = policy::weigh_entries(account_, std::exchange(read_, {}));
   if (account_.wants == wanted && std::exchange(has_greeted_, true)) return;
   for (const auto& [peer, member] : members_) send(peer, Subject::kEntries);
   if (account_.wants == wanted && options_.self != options_.root) send(options_.root, Subject::kGreeting);

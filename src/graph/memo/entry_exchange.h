@@ -33,8 +33,12 @@ class EntryExchange {
   // As of the last push().
   [[nodiscard]] Time now() const { return now_.load(std::memory_order_relaxed); }
 
-  // Entries that were read have spared this much work.
-  void note_saved(Duration time) { saved_ += time; }
+  // So many keys have been looked up, and the values that were found have spared this much work.
+  void note_use(size_t lookups, Duration saved) {
+    read_.lookups += lookups;
+    read_.saved += saved;
+  }
+
   // Whether this node has a use for entries.
   void set_use(bool has_use) { has_use_ = has_use; }
   // Whether it is sent entries, or any other node wants its own.
@@ -76,8 +80,7 @@ class EntryExchange {
   bool has_greeted_ = false;
   bool owes_shards_ = false;
   policy::ReaderAccount account_;
-  Duration saved_{};  // These two are since the last weighing.
-  size_t received_ = 0;
+  policy::EntriesRead read_;  // Since the last weighing.
   Time weighed_at_{};
   Time push_at_{};
 };

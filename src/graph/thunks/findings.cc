@@ -69,7 +69,8 @@ std::vector<Digest> Findings::names_of(std::span<const Value> objects) {
 
 std::optional<Value> Findings::intercept(Value thunk, Header header) {
   Finder& own = finders_[heap::this_evaluator()];
-  const std::optional<Digest> key = own.keys.key_of(thunk, header);
+  const std::optional<Digest> key = own.keys.key_of(thunk, header, key_words_);
+  ++own.entered;
   if (!key) {
     if (own.keyless.empty()) own.keyless.assign(&thunk.pointer(0), &thunk.pointer(header.pointers()));
     return std::nullopt;
@@ -208,7 +209,7 @@ Time Findings::step(Time now) {
   for (Finder& finder : finders_) {
     tables_.counters.findings_read += finder.hits;
     tables_.counters.findings_made += std::exchange(finder.misses, 0);
-    exchange_.note_saved(cost_ * std::exchange(finder.hits, 0));
+    exchange_.note_use(std::exchange(finder.entered, 0), cost_ * std::exchange(finder.hits, 0));
   }
   const Time next = exchange_.push(now);
   if (!waits_.empty()) end_waits(now);
@@ -250,6 +251,7 @@ void Findings::choose_codes() {
     most_words_ = std::max(most_words_, policy::words_worth(costs.verdict(candidates[i].second).elapsed));
   }
   if (!candidates.empty()) cost_ = candidates.front().first;
+  key_words_ = policy::key_words(cost_);
   for (const CodeNumber code : all)
     costs.set_pooled(code, std::ranges::count(codes, tables_.code.at(code).header.low()) > 0);
   if (std::exchange(codes_, codes) == codes) return;

@@ -72,6 +72,7 @@ class Findings : private machine::Interceptor, private heap::Roots {
     std::vector<Open> open;      // Entered in this run.
     std::string value;
     EntryBatch batch;
+    uint64_t entered = 0;
     uint64_t hits = 0;
     uint64_t misses = 0;
   };
@@ -108,6 +109,7 @@ class Findings : private machine::Interceptor, private heap::Roots {
   absl::btree_set<CodeNumber> shared_;
   Codes codes_{};
   Duration cost_{};  // Of the dearest.
+  int64_t key_words_ = 0;
   int64_t most_words_ = 0;
   Time choose_at_{};
 };

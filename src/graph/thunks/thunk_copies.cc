@@ -82,7 +82,9 @@ void ThunkCopies::on_received(Entry entry, Value thunk, bool is_new, PeerId send
 void ThunkCopies::share(Value thunk, Header header, Address address) {
   const CodeNumber code = tables_.code.of(header).number;
   tables_.findings.note_shared(code);
-  if (tables_.costs.verdict(code).is_told) tables_.findings.name(thunk, address);
+  // Most of a tree grows where it is read, so its values go by what they compute.
+  const Costs::Verdict& verdict = tables_.costs.verdict(code);
+  if (verdict.is_told && verdict.growth == Costs::Growth::None) tables_.findings.name(thunk, address);
 }
 
 void ThunkCopies::keep(const Copy& copy, bool is_new) {

@@ -17,8 +17,10 @@ enum Form : uint8_t { kName, kCode, kData, kEnclosing };
 
 }  // namespace
 
-std::optional<Digest> ThunkKeys::key_of(Value thunk, Header header) {
+std::optional<Digest> ThunkKeys::key_of(Value thunk, Header header, int64_t allowed_words) {
   if (const Digest* name = names_.find(thunk)) return *name;
+  credit_words_ = std::min(credit_words_ + allowed_words, kMostCredit);
+  if (credit_words_ < 0) return std::nullopt;
   words_.assign(1, uint64_t{code_.of(header).number} << Value::kPayloadShift | kCode);
   most_words_ = kWordsPerThunk;
   return put_fields(thunk.object() + 1, header) ? std::optional(digest_from(0)) : std::nullopt;
@@ -30,6 +32,7 @@ Digest ThunkKeys::digest_from(size_t begin) const {
 }
 
 inline bool ThunkKeys::put(uint64_t word) {
+  --credit_words_;
   words_.push_back(word);
   return words_.size() < most_words_;
 }

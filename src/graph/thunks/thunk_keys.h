@@ -24,12 +24,14 @@ class ThunkKeys {
  public:
   ThunkKeys(const CodeTable& code, const ObjectNames& names) : code_(code), names_(names) {}
 
-  // The caller has claimed the thunk, which had `header`.
-  std::optional<Digest> key_of(Value thunk, Header header);
+  // The caller has claimed the thunk, which had `header`. In the mean, no more than so many words are spelt for a call.
+  std::optional<Digest> key_of(Value thunk, Header header, int64_t allowed_words = kMostCredit);
   // When objects move, or get names.
   void forget() { functions_ = {}; }
 
  private:
+  static constexpr int64_t kMostCredit = 32 << 10;
+
   struct Function {
     uint64_t bits = 0;
     std::optional<Digest> digest;
@@ -47,6 +49,7 @@ class ThunkKeys {
   const ObjectNames& names_;
   std::vector<uint64_t> words_;
   size_t most_words_ = 0;
+  int64_t credit_words_ = kMostCredit;
   std::vector<Value> enclosing_;  // The functions that are being spelt.
   // The thunks of a table share a few functions, which are spelt once.
   std::array<Function, 61> functions_{};

@@ -205,7 +205,8 @@ TEST_F(Exchanges, ANodeThatReadsNoEntriesRestsAndOneThatGainsDoesNot) {
   int number = 0;
   for (int round = 0; round < 700; ++round) {
     for (int i = 0; i < 1000; ++i) sender.exchange.publish(entry(++number, "v"));
-    reader.exchange.note_saved(1ms);
+    idle.exchange.note_use(500, {});
+    reader.exchange.note_use(1000, 1ms);
     pass(5ms);
   }
   pass(100ms);
