@@ -212,6 +212,11 @@ std::optional<Value> EntryValues::read(std::string_view bytes) {
   return build(bytes);
 }
 
+void EntryValues::forget_parts() {
+  names_.clear();
+  decltype(parts_)().swap(parts_);
+}
+
 void EntryValues::sweep(heap::Collector& collector) {
   names_.sweep(collector, [&](Digest name, std::optional<Value> object) {
     // One that has been evicted is a placeholder now.

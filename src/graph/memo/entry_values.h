@@ -47,7 +47,8 @@ class EntryValues : private heap::Roots {
   bool write(Digest key, Value value, int64_t most_words, EntryBatch& batch);
   // Gives nothing if a part is missing from the table. Throws Error on malformed input.
   std::optional<Value> read(std::string_view bytes);
-  // In a pause.
+  // These two need a pause.
+  void forget_parts();
   [[nodiscard]] size_t bytes() const { return 2 * names_.bytes(); }
 
  private:

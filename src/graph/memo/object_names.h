@@ -25,6 +25,10 @@ class ObjectNames {
   }
   // Of two names it keeps the lesser, as every node does.
   void add(Value object, Digest name) { add(heap_.is_young(object) ? young_ : old_, object, name); }
+  void clear() {
+    Map().swap(young_);
+    Map().swap(old_);
+  }
   [[nodiscard]] size_t bytes() const {
     return (young_.capacity() + old_.capacity()) * sizeof(Map::value_type);
   }

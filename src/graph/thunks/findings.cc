@@ -173,6 +173,12 @@ void Findings::sweep(heap::Collector& collector) {
   names_.sweep(collector, [](Digest /*name*/, std::optional<Value> /*object*/) {});
 }
 
+void Findings::shed() {
+  table_.clear();
+  values_.forget_parts();
+  names_.clear();
+}
+
 void Findings::take_new_names() {
   if (new_names_.empty()) return;
   for (Finder& finder : finders_) finder.keys.forget();

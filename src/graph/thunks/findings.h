@@ -53,7 +53,7 @@ class Findings : private machine::Interceptor, private heap::Roots {
   EntryExchange& exchange() { return exchange_; }
   // Returns when to call it again.
   Time step(Time now);
-  void shed() { table_.clear(); }
+  void shed();
   [[nodiscard]] size_t bytes() const { return table_.bytes() + values_.bytes() + names_.bytes(); }
 
  private:

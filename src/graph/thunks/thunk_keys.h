@@ -24,7 +24,8 @@ class ThunkKeys {
  public:
   ThunkKeys(const CodeTable& code, const ObjectNames& names) : code_(code), names_(names) {}
 
-  // The caller has claimed the thunk, which had `header`. In the mean, no more than so many words are spelt for a call.
+  // The caller has claimed the thunk, which had `header`. In the mean, no more than so many words are spelt
+  // for a call.
   std::optional<Digest> key_of(Value thunk, Header header, int64_t allowed_words = kMostCredit);
   // When objects move, or get names.
   void forget() { functions_ = {}; }
