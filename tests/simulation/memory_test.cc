@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "graph/memo/write_once_table.h"
 #include "simulation/known_bug.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"
@@ -30,6 +31,25 @@ class Lab : public Trial {
       if (job->is_root() && job->evaluation() != nullptr) job->evaluation()->count(tally);
     }
     return store::counter(tally.stats(), name);
+  }
+  // Once the root of the run with sparks is nearly full, sends it entries that take it over its limit. It can
+  // drop them, so it crawls. Returns whether it sent any.
+  bool top_up_first_run(size_t limit_bytes) {
+    constexpr int kEntries = 5000;
+    constexpr size_t kEntriesBytes = size_t{150} << 10;
+    if (!root()) return false;
+    for (const auto& [run, job] : node(*root())->node().jobs()) {
+      worker::Evaluation* evaluation =
+          job->is_root() && !job->spec().is_frugal() ? job->evaluation() : nullptr;
+      if (evaluation == nullptr || evaluation->used_bytes() + kEntriesBytes < limit_bytes) continue;
+      graph::EntryBatch batch;
+      for (int i = 0; i < kEntries; ++i)
+        batch.add(graph::Digest::of(graph::Digest::Of::kThunk, std::to_string(i)), "v");
+      evaluation->global_heap().on_message({}, std::string("\xfe\0\0", 3).append(batch.view()));
+      evaluation->global_heap().collect();
+      return true;
+    }
+    return false;
   }
   uint64_t deposited_bytes(size_t node) {
     return heaps(node).empty() ? 0 : heaps(node).front()->counters().deposited_bytes;
@@ -207,6 +227,8 @@ TEST(Crawling, AJobDoesNotFailForARunThatWasGivenUp) {
   const Program program =
       Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Brim.hs", {"6500"});
   Lab lab(program, 2, 4 * kMiB);
+  for (int steps = 0; steps < 100 && !lab.run_until_answered(lab.network().now() + 500us);)
+    steps += lab.top_up_first_run(4 * kMiB) ? 1 : 0;
   EXPECT_THAT(lab.final_answer().error, HasSubstr("needs more than its limit"));
   EXPECT_EQ(lab.stats().restarts(), 3);
 }
