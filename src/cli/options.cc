@@ -67,7 +67,8 @@ void ProgramOptions::add_to(CLI::App& parser) {
 }
 
 std::map<std::string, std::shared_ptr<InputFile>> ProgramOptions::open_files() const {
-  constexpr size_t kMostOpen = 64;  // Far below any usual limit on descriptors.
+  net::allow_many_descriptors();
+  const size_t most_open = sysconf(_SC_OPEN_MAX) / 2;
   std::map<std::string, std::shared_ptr<InputFile>> opened;
   auto named = renamed_files;
   for (const std::string& path : files) named.emplace_back(path, path);
@@ -85,7 +86,7 @@ std::map<std::string, std::shared_ptr<InputFile>> ProgramOptions::open_files() c
           fmt::format("the program would know both {} and {} as {}: use --file-as to give one another name",
                       other, path, known_as));
     }
-    opened[known_as] = std::make_shared<InputFile>(path, opened.size() < kMostOpen);
+    opened[known_as] = std::make_shared<InputFile>(path, opened.size() < most_open);
   }
   return opened;
 }
