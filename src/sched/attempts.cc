@@ -37,6 +37,20 @@ void Tasks::begin_attempt(const Outcome& outcome, Duration took, bool made_spark
   if (attempter.attempter != nullptr) set_deadline(attempter, now);
 }
 
+void Tasks::adopt_attempt(TaskRecord& attempter, TaskRecord& task, Time now) {
+  const std::scoped_lock guard(lock_);
+  task.attempter = &attempter;
+  task.may_sleep = true;
+  detach(attempter);
+  attempter.attempt = &task;
+  attempter.state = State::kBlocked;
+  attempter.wait = Wait::kTask;
+  ++blocked_;
+  renew_claim(attempter);
+  if (attempter.attempter != nullptr) set_deadline(attempter, now);
+  if (task.attempt != nullptr) set_deadline(task, now);
+}
+
 TaskRecord& Tasks::conclude(TaskRecord& task, Value verdict) {
   TaskRecord& attempter = *std::exchange(task.attempter, nullptr);
   attempter.attempt = nullptr;

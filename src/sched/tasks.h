@@ -191,6 +191,8 @@ class Tasks {
   void adopt_dormant(machine::TaskId id);
   // A task that has been restored. It is held back, until set_aside().
   TaskRecord& adopt(machine::TaskId id, Rank rank, bool is_root);
+  // Of two such tasks, the first waits again for the second, which is its attempt.
+  void adopt_attempt(TaskRecord& attempter, TaskRecord& task, Time now);
   [[nodiscard]] static bool is_dormant(const TaskRecord& task) { return task.aside == Aside::kDormant; }
   void set_aside(TaskRecord& task, Aside aside);
   // As in graph::Host.

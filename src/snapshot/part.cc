@@ -33,10 +33,11 @@ wire::Summary write_part(const Run& run, const Extras& extras, const Sink& sink)
     return found != extras.replacements.end() ? found->second : crossings.value().replace(remote);
   });
   crossings.emplace(run.global_heap.innards(), [&](Value value) { return heap.keep(value); });
-  if (const sched::TaskRecord* root = run.scheduler.tasks().root()) heap.keep_task(root->id);
-  heap.trace();
-  for (size_t imports = 0; imports < heap.remotes().size(); heap.trace())
-    crossings->add_import(heap.remotes()[imports++]);
+  size_t imports = 0;
+  do {
+    for (heap.trace(); imports < heap.remotes().size(); heap.trace())
+      crossings->add_import(heap.remotes()[imports++]);
+  } while (keep_tasks(run.machine, run.scheduler, heap));
 
   std::vector<Value> returned;
   for (const auto& [remote, value] : extras.replacements) returned.push_back(value);

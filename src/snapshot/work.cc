@@ -7,7 +7,7 @@ using sched::Rank;
 using sched::SparkQueue;
 using sched::TaskRecord;
 
-enum Item : uint8_t { kRoot, kTask, kSpark, kScout };
+enum Item : uint8_t { kRoot, kTask, kAttempt, kSpark, kScout };
 
 void write_rank(ByteWriter& out, const Rank& rank) {
   out.varint(rank.depth_words);
@@ -24,9 +24,22 @@ Rank read_rank(ByteReader& in) {
 
 }  // namespace
 
+bool keep_tasks(machine::Machine& machine, sched::Scheduler& scheduler, HeapWriter& heap) {
+  bool has_kept = false;
+  for (machine::TaskId id = 0; id < machine.task_ids(); ++id) {
+    const TaskRecord* task = scheduler.tasks().find(id);
+    if (task == nullptr || heap.has_task(id)) continue;
+    if (!task->is_root && (task->attempter == nullptr || !heap.has_task(task->attempter->id))) continue;
+    heap.keep_task(id);
+    has_kept = true;
+  }
+  return has_kept;
+}
+
 std::string write_work(machine::Machine& machine, sched::Scheduler& scheduler,
                        std::span<const Value> more_sparks, HeapWriter& heap) {
   ByteWriter out;
+  ByteWriter attempts;
   const auto is_open = [&](Value thunk) { return SparkQueue::is_waiting(thunk) && heap.has(thunk); };
   const auto write_spark = [&](const Rank& rank, Value thunk) {
     if (!is_open(thunk)) return;
@@ -41,12 +54,17 @@ std::string write_work(machine::Machine& machine, sched::Scheduler& scheduler,
     if (!heap.has_task(id)) {
       if (machine.task(id).state == machine::Task::State::Fresh)
         write_spark(task->rank, machine.task(id).value);
-    } else if (task->is_root || (task->attempter == nullptr && !sched::Tasks::is_dormant(*task))) {
+    } else if (!sched::Tasks::is_dormant(*task) || task->attempter != nullptr) {
       out.byte(task->is_root ? kRoot : kTask);
       out.varint(id);
       write_rank(out, task->rank);
       out.varint(task->sparks_made);
       out.varint(task->ran_alone.count());
+      out.varint(task->ran.load().count());
+      if (task->attempter == nullptr || !heap.has_task(task->attempter->id)) continue;
+      attempts.byte(kAttempt);
+      for (const uint64_t number : {uint64_t{task->attempter->id}, uint64_t{id}, static_cast<uint64_t>(task->patience.count())})
+        attempts.varint(number);
     }
   }
   scheduler.sparks().for_each([&](Rank rank, std::span<const SparkQueue::Spark> siblings) {
@@ -64,12 +82,18 @@ std::string write_work(machine::Machine& machine, sched::Scheduler& scheduler,
       out.varint(heap.mention(*scout));
     }
   }
+  out.raw(attempts.view());
   return out.take();
 }
 
 void load_work(machine::Machine& machine, sched::Scheduler& scheduler, std::string_view bytes,
                const LoadedHeap& heap, Time now) {
   sched::Tasks& tasks = scheduler.tasks();
+  // One that has no item runs only once something waits for it.
+  const auto record_of = [&](machine::TaskId id) -> TaskRecord& {
+    if (tasks.find(id) == nullptr) tasks.adopt_dormant(id);
+    return *tasks.find(id);
+  };
   for (ByteReader in(bytes); !in.done();) {
     const uint8_t item = in.byte();
     if (item == kScout) {
@@ -77,19 +101,22 @@ void load_work(machine::Machine& machine, sched::Scheduler& scheduler, std::stri
     } else if (item == kSpark) {
       const Rank rank = read_rank(in);
       scheduler.sparks().add(rank, heap.values.at(in.varint()), {now, {}});
+    } else if (item == kAttempt) {
+      TaskRecord& attempter = record_of(heap.tasks.at(in.varint()));
+      TaskRecord& task = record_of(heap.tasks.at(in.varint()));
+      task.patience = Duration(in.varint());
+      tasks.adopt_attempt(attempter, task, now);
     } else {
       const machine::TaskId id = heap.tasks.at(in.varint());
       TaskRecord& task = tasks.adopt(id, read_rank(in), item == kRoot);
       task.sparks_made = in.varint();
-      task.ran = task.ran_alone = Duration(in.varint());
+      task.ran_alone = Duration(in.varint());
+      task.ran = Duration(in.varint());
       task.began_at = now;
       tasks.set_aside(task, sched::Aside::kNo);
     }
   }
-  // The others run only once something waits for them.
-  for (const auto& [old_id, id] : heap.tasks) {
-    if (tasks.find(id) == nullptr) tasks.adopt_dormant(id);
-  }
+  for (const auto& [old_id, id] : heap.tasks) record_of(id);
 }
 
 }  // namespace lazuli::snapshot

@@ -1,6 +1,6 @@
 // What the scheduler knows of a part's tasks and sparks. But for which task is the root, all of it is hints.
 //
-// No wait is written. A task that was blocked enters its value again, and an attempt comes back overdue.
+// No wait is written, but that for an attempt. A task that was blocked enters its value again.
 #pragma once
 
 #include <span>
@@ -12,6 +12,9 @@
 #include "snapshot/heap_writer.h"
 
 namespace lazuli::snapshot {
+
+// Keeps the root, and the attempts that kept tasks wait for. Returns whether any was new.
+bool keep_tasks(machine::Machine& machine, sched::Scheduler& scheduler, HeapWriter& heap);
 
 // After the heap's last trace(). `more_sparks` are in no queue.
 std::string write_work(machine::Machine& machine, sched::Scheduler& scheduler,

@@ -252,8 +252,9 @@ Lease Dispatcher::next_lease(const Job& job) const {
     if (old.report.progress().needs_frugal_run()) lease.set_is_frugal(true);
     if (old.report.progress().needs_run_in_order()) lease.set_is_in_order(true);
     if (!old.lease.is_over()) add_spending(lease, old.report);
-    if (old.seen_alive)
-      lease.set_quick_restarts(old.heard - old.since < kYoungRoot ? lease.quick_restarts() + 1 : 0);
+    const bool was_futile =
+        old.heard - old.since < kYoungRoot && counter(old.report.stats(), "snapshots") == 0;
+    if (old.seen_alive) lease.set_quick_restarts(was_futile ? lease.quick_restarts() + 1 : 0);
     lease.set_failed_starts(old.report.obstacle().empty() ? 0 : lease.failed_starts() + 1);
     lease.add_failed_on(old.node.incarnation);
     if (lease.failed_starts() == 0) lease.clear_failed_on();

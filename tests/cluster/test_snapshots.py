@@ -1,0 +1,144 @@
+"""Jobs that go on from snapshots, on real processes."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from harness import Lazuli, is_running, wait_for
+
+PROGRAMS = Path(__file__).parent / "programs"
+WORKLOADS = Path(__file__).parents[2] / "bench/workloads"
+SWITCHES = {"LAZULI_SWITCHES": "+snapshots"}
+
+# It holds SIZE numbers and prints LINES lines. Each takes about 10 ms, and says when it is computed.
+COUNTING = """
+import Control.Parallel
+import Debug.Trace
+import System.Environment
+churn :: Int -> Int -> Int
+churn 0 x = x
+churn n x = churn (n - 1) $! (x * 48271 + 1) `rem` 2147483647
+main = do
+  [size, lines] <- map read <$> getArgs
+  seed <- length <$> getContents
+  let held = map (churn 3) [1 .. size]
+      results = [trace ("line " ++ show n) (churn 3000000 (n + seed)) | n <- [1 .. lines]]
+  print (sum held)
+  sequence_ [b `par` print a | (a, b) <- zip results (drop 1 results ++ [0])]
+  print (maximum held)
+"""
+
+
+def await_snapshot(cluster, job, least_bytes=0, count=1):
+    """Returns the job's status once its present root has one, or it has ended."""
+    def ready():
+        status = cluster.status(job)
+        stats = status["stats"]
+        has_one = stats.get("snapshots", 0) >= count and stats["snapshot_bytes"] >= least_bytes
+        return (has_one or status["state"] in ("saved", "failed")) and status
+    return wait_for(ready, "a snapshot", seconds=150)
+
+
+def replace_nodes(cluster, number, *names, count=None):
+    """Their successors have empty disks."""
+    pids = [cluster.members()[name]["pid"] for name in names]
+    cluster.signal(number, *names)
+    wait_for(lambda: not any(map(is_running, pids)), "the nodes to end")
+    for name in names:
+        shutil.rmtree(cluster.folder / "data" / name)
+    cluster.up(*(["--nodes", count, "--threads=1"] if count else []))
+
+
+def files(folder):
+    return [path for path in folder.rglob("*") if path.is_file()]
+
+
+@pytest.mark.parametrize("what", ["constant", "state", "stack", "integers", "stream"])
+def test_what_was_under_way_goes_on_in_other_processes(make_cluster, what):
+    cluster = make_cluster(3, "--threads=2", "--node-memory=1G", **SWITCHES)
+    command = [PROGRAMS / "Midway.hs", "--", what]
+    numbers = "".join(f"{n * n}\n" for n in range(400_000)).encode()
+    job = cluster.submit("--time-limit=150", *command, input=numbers)
+    deaths = 0
+    while deaths < 3 and (status := await_snapshot(cluster, job))["state"] == "running":
+        if status["stats"]["rollbacks"] == deaths:
+            replace_nodes(cluster, signal.SIGKILL, status["root"])
+            deaths += 1
+    assert cluster.ok("result", "--wait", job) == cluster.ok("eval", *command, input=numbers)
+    stats = cluster.status(job)["stats"]
+    assert stats["rollbacks"] > 0
+    assert stats["restarts"] == 0
+
+
+def test_a_node_that_has_run_other_programs_restores_a_part(make_cluster, program):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", **SWITCHES)
+    command = [program(COUNTING), "--", 10, 400]
+    job = cluster.submit("--time-limit=150", *command)
+    await_snapshot(cluster, job)
+    cluster.ok("cancel", job)
+    replace_nodes(cluster, signal.SIGKILL, "node0", "node1")
+    cluster.ok("run", WORKLOADS / "queens/Main.hs", "--", 11, 3)
+    heir = cluster.ok("resume", job, "--time-limit=150").strip()
+    assert cluster.ok("result", "--wait", heir) == cluster.ok("eval", *command)
+    assert cluster.status(heir)["stats"]["restarts"] == 0
+
+
+@pytest.mark.parametrize("number, nodes", [(signal.SIGKILL, 1), (signal.SIGTERM, 4)])
+def test_a_large_job_outlives_all_of_its_nodes(make_cluster, program, tmp_path, number, nodes):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", "--snapshots", tmp_path / "shared", **SWITCHES)
+    command = [program(COUNTING), "--", 2_000_000, 600]
+    job = cluster.submit("--time-limit=150", *command)
+    status = await_snapshot(cluster, job, least_bytes=40_000_000)
+    assert status["progress"]["snapshot_age_seconds"] > 0
+    assert files(tmp_path / "shared")
+    replace_nodes(cluster, number, "node0", "node1", count=nodes)
+    assert cluster.ok("result", "--wait", job) == cluster.ok("eval", *command)
+    stats = cluster.status(job)["stats"]
+    assert (stats["rollbacks"], stats["restarts"]) == (1, 0)
+    wait_for(lambda: not files(tmp_path / "shared"), "the files to go", seconds=120)
+
+
+def test_status_says_when_progress_would_not_outlive_the_nodes(make_cluster, program):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", "--snapshots=", **SWITCHES)
+    job = cluster.submit("--time-limit=150", program(COUNTING), "--", 3_000_000, 100_000)
+    wait_for(lambda: "no --snapshots folder" in "".join(cluster.status(job)["notes"]), "a note", seconds=150)
+
+
+def test_a_job_is_resumed_past_its_limit_and_outlives_the_first(make_cluster, program):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", LAZULI_SMALL_PART_BYTES=1, **SWITCHES)
+    command = [program(COUNTING), "--", 1000, 800]
+    data = b"input\n" * 500_000
+    job = cluster.submit("--cpu-limit=3", *command, input=data)
+    assert "limit" in cluster.fails(1, "result", "--wait", job)
+    replace_nodes(cluster, signal.SIGKILL, "node0", "node1", count=1)
+    cluster.pause("node0")
+    heir = cluster.ok("resume", job, "--time-limit=150").strip()
+    assert cluster.status(job)["state"] == "failed"
+    cluster.ok("delete", job)
+    cluster.resume("node0")
+    assert cluster.ok("result", "--wait", heir) == cluster.ok("eval", *command, input=data)
+    stats = cluster.status(heir)["stats"]
+    assert (stats["rollbacks"], stats["restarts"]) == (0, 0)
+    assert "goes back to a snapshot" in cluster.log("node0")
+    assert "line 1\n" in cluster.ok("log", heir)
+
+
+def test_only_the_owner_resumes_and_only_a_job_that_stopped_with_a_snapshot(make_cluster, program, tmp_path):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", **SWITCHES)
+    users = {}
+    for name in ("ada", "bob"):
+        cluster.ok("user", "add", name, "--output", tmp_path / name)
+        users[name] = Lazuli(LAZULI_CLUSTER=tmp_path / name)
+    job = users["ada"].submit("--time-limit=150", program(COUNTING), "--", 10, 100_000)
+    await_snapshot(cluster, job)
+    assert "cancel it first" in users["ada"].fails(1, "resume", job)
+    users["ada"].ok("cancel", job)
+    assert "no job" in users["bob"].fails(1, "resume", job)
+    heir = users["ada"].ok("resume", job, "--time-limit=150", "--id=again").strip()
+    assert users["ada"].ok("resume", job, "--time-limit=150", "--id=again").strip() == heir
+    users["ada"].ok("cancel", heir)
+
+    saved = cluster.submit(program("main = print 1", "One.hs"))
+    cluster.ok("result", "--wait", saved)
+    assert "no snapshot" in cluster.fails(1, "resume", saved)

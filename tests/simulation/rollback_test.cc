@@ -1,0 +1,260 @@
+// What the loss of a root, or of every node, costs a job, in virtual time.
+#include <gtest/gtest.h>
+
+#include "base/file.h"
+#include "node/snapshots/director.h"
+#include "simulation/scratch_vault.h"
+#include "simulation/trial.h"
+#include "store/encoding.h"
+
+namespace lazuli::simulation {
+namespace {
+
+namespace fs = std::filesystem;
+
+class WithSnapshots : public testing::Environment {
+  void SetUp() override { node::kSnapshots.set(true); }
+};
+const testing::Environment* const kWithSnapshots = testing::AddGlobalTestEnvironment(new WithSnapshots);
+
+double rollbacks(const Cluster& cluster) { return store::counter(cluster.status().stats(), "rollbacks"); }
+
+void kill_root(Cluster& cluster) { cluster.network().crash(cluster.address(cluster.root().value_or(0))); }
+
+// Returns whether the job is still running.
+bool await_snapshots(Cluster& cluster, uint64_t count) {
+  cluster.run_until_answered(cluster.network().now() + 1min, [&] { return cluster.snapshots() >= count; });
+  return cluster.snapshots() >= count;
+}
+
+void replace_all_nodes(Cluster& cluster, size_t count) {
+  const size_t first = cluster.size();
+  for (size_t node = 0; node < first; ++node) {
+    if (cluster.node(node) != nullptr) cluster.network().crash(cluster.address(node));
+  }
+  for (size_t node = first; node < first + count; ++node) cluster.start_node(node);
+}
+
+struct Case {
+  const char* workload;
+  std::vector<std::string> arguments;
+  size_t nodes = 8;
+  size_t evaluators = 1;
+};
+
+class LossTest : public testing::TestWithParam<Case> {};
+
+TEST_P(LossTest, TheRootsDeathCostsLittle) {
+  const auto& [name, arguments, nodes, evaluators] = GetParam();
+  const Program program = workload(name, arguments);
+  const Duration clean = Trial(program, nodes, 10ms, {}, 1, evaluators).finish();
+
+  Trial trial(program, nodes, 10ms, {}, 1, evaluators);
+  trial.network().run_for(clean * 7 / 10);
+  kill_root(trial);
+  const Duration faulty = trial.finish();
+  fmt::print("{}: {:.2f} s, and {:.0f}% more\n", name, seconds(clean),
+             100 * seconds(faulty - clean) / seconds(clean));
+  EXPECT_LT(seconds(faulty), 1.3 * seconds(clean));
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_EQ(rollbacks(trial), 1);
+  EXPECT_EQ(trial.stats().restarts(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Searches, LossTest,
+                         testing::Values(Case{"queens", {"11", "4"}}, Case{"semigroups", {"24", "50"}},
+                                         Case{"prover", {"6000", "3", "1"}},
+                                         Case{"clique", {"count", "170", "50", "7", "1", "2"}}));
+
+INSTANTIATE_TEST_SUITE_P(Threads, LossTest,
+                         testing::Values(Case{"queens", {"11", "4"}, 8, 4},
+                                         Case{"semigroups", {"24", "50"}, 8, 4},
+                                         Case{"prover", {"6000", "3", "1"}, 8, 4},
+                                         Case{"clique", {"count", "170", "50", "7", "1", "2"}, 8, 4}));
+
+// Each round's results stay with their borrowers, and are the next round's input.
+INSTANTIATE_TEST_SUITE_P(Rounds, LossTest, testing::Values(Case{"share", {"rounds", "1", "20", "30"}, 8, 4}));
+
+// The sparks read a large structure that `main` has built.
+INSTANTIATE_TEST_SUITE_P(Input, LossTest, testing::Values(Case{"roads", {"2000", "400", "100", "1"}}));
+
+// They read a lazy table.
+INSTANTIATE_TEST_SUITE_P(Tables, LossTest,
+                         testing::Values(Case{"share", {"table", "1", "2000", "2000"}, 8, 4},
+                                         Case{"closeness", {"300"}}));
+
+// Single steps take so long that what is under way at a death counts.
+INSTANTIATE_TEST_SUITE_P(LongSteps, LossTest,
+                         testing::Values(Case{"sat", {"130", "554", "2", "12"}},
+                                         Case{"prover", {"1000", "4", "1"}}));
+
+// Dead nodes are replaced, so that the time shows the work that was lost.
+Duration time_with_deaths(const Program& program, size_t evaluators, Duration gap, int deaths) {
+  Trial trial(program, 4, 10ms, {}, 1, evaluators);
+  for (int death = 0; death < deaths; ++death) {
+    trial.network().run_for(gap);
+    kill_root(trial);
+    trial.start_node(trial.size());
+  }
+  const Duration time = trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_EQ(rollbacks(trial), deaths);
+  return time;
+}
+
+TEST(Snapshots, TheEntriesOfALazyTableOutliveTwoRoots) {
+  const Program program = workload("share", {"table", "1", "2000", "12000"});
+  const Duration clean = time_with_deaths(program, 2, {}, 0);
+  EXPECT_LT(seconds(time_with_deaths(program, 2, clean / 3, 2)), 1.3 * seconds(clean));
+}
+
+TEST(Snapshots, AJobGetsOnThoughEveryRootDiesYoung) {
+  const Program program = workload("queens", {"11", "4"});
+  const Duration clean = time_with_deaths(program, 1, {}, 0);
+  EXPECT_LT(seconds(time_with_deaths(program, 1, clean / 20, 18)), 1.3 * seconds(clean));
+}
+
+TEST(Snapshots, RoundsOutliveAnotherNodeAndThenTheRoot) {
+  const Program program = workload("share", {"rounds", "1", "8", "30"});
+  const auto time = [&](bool kills_root) {
+    Trial trial(program, 4, 10ms, {}, 1, 4);
+    trial.network().run_for(3s);
+    const size_t root = trial.root().value_or(0);
+    trial.network().crash(trial.address((root + 2) % 4));
+    trial.network().run_for(4s);
+    if (kills_root) kill_root(trial);
+    if (kills_root) trial.start_node(root);
+    const Duration took = trial.finish();
+    EXPECT_EQ(trial.answer(), program.evaluate());
+    EXPECT_EQ(rollbacks(trial), kills_root ? 1 : 0);
+    return took;
+  };
+  EXPECT_LT(time(true), time(false) + 2s);
+}
+
+TEST(Snapshots, AJobOutlivesAllOfItsNodesOnHalfOrTwiceAsMany) {
+  const Program program = workload("queens", {"11", "4"});
+  const Duration clean = Trial(program, 4, 10ms).finish();
+  for (const size_t nodes : {2, 4, 8}) {
+    Trial trial(program, 4, 10ms);
+    trial.network().run_for(clean * 7 / 10);
+    replace_all_nodes(trial, nodes);
+    EXPECT_LT(seconds(trial.finish()), (0.7 + 0.3 * 4 / static_cast<double>(nodes) + 0.1) * seconds(clean))
+        << nodes;
+    EXPECT_EQ(trial.answer(), program.evaluate());
+    EXPECT_EQ(trial.stats().restarts(), 0);
+  }
+}
+
+TEST(Snapshots, ARootThatDrainsHandsItsJobOver) {
+  const Program program = workload("tsp", {"13", "1"});
+  const Duration clean = Trial(program, 4, 10ms).finish();
+  Trial trial(program, 4, 10ms);
+  for (int turn = 0; turn < 10; ++turn) {
+    trial.network().run_for(clean / 14);
+    const size_t root = trial.root().value_or(0);
+    trial.start_node(trial.size());
+    trial.node(root)->node().drain(trial.network().now());
+    trial.network().transport(trial.address(root)).wake();
+  }
+  EXPECT_LT(seconds(trial.finish()), 1.5 * seconds(clean));
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_EQ(rollbacks(trial), 10);
+}
+
+TEST(Snapshots, OutputIsNeitherLostNorRepeated) {
+  const Program program = Program::compile(fs::path(LAZULI_SOURCE_DIR) / "tests/simulation/Printing.hs", {});
+  Trial trial(program, 3, 1ms);
+  while (await_snapshots(trial, 3)) {
+    trial.network().run_for(100ms);
+    if (trial.root()) replace_all_nodes(trial, 3);
+  }
+  trial.finish();
+  EXPECT_TRUE(trial.answer() == program.evaluate());
+  EXPECT_GT(trial.answer().output.size(), 3 * store::kChunkBytes);
+  EXPECT_GT(rollbacks(trial), 4);
+}
+
+// Every part goes to a file.
+class FilesTest : public testing::Test {
+ protected:
+  FilesTest() {
+    spdlog::set_level(spdlog::level::off);
+    cluster_.submit();
+  }
+
+  // The oldest first.
+  [[nodiscard]] std::vector<fs::path> files() const {
+    std::vector<fs::path> found;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(vault_.folder())) {
+      if (entry.is_regular_file()) found.push_back(entry.path());
+    }
+    std::ranges::sort(found);
+    return found;
+  }
+
+  void finish() {
+    EXPECT_TRUE(cluster_.run_until_answered(cluster_.network().now() + 1h));
+    EXPECT_EQ(cluster_.answer(), program_.evaluate());
+  }
+
+  static constexpr size_t kNodes = 3;
+  const Program program_ = workload("queens", {"10", "3"});
+  ScratchVault vault_;
+  Cluster cluster_{1,
+                   {.nodes = kNodes,
+                    .settings = {.snapshots = {.vault = vault_.options(), .small_part_bytes = 0},
+                                 .nursery_bytes = 64 << 10,
+                                 .safe_points_per_run = 500},
+                    .slice = 10ms},
+                   program_};
+};
+
+TEST_F(FilesTest, TwoSnapshotsAreKeptUntilTheJobIsSaved) {
+  ASSERT_TRUE(await_snapshots(cluster_, 5));
+  EXPECT_EQ(files().size(), 2 * kNodes);
+  finish();
+  cluster_.network().run_for(1min);
+  EXPECT_EQ(files().size(), 0);
+}
+
+TEST_F(FilesTest, OneThatIsDamagedIsPassedOverForTheOneBefore) {
+  ASSERT_TRUE(await_snapshots(cluster_, 5));
+  replace_file(files().back(), read_file(files().back()).substr(1));
+  replace_all_nodes(cluster_, kNodes);
+  finish();
+  EXPECT_EQ(rollbacks(cluster_), 2);
+  EXPECT_EQ(cluster_.status().stats().restarts(), 0);
+}
+
+TEST_F(FilesTest, TwoThatAreIncompleteArePassedOverForMain) {
+  ASSERT_TRUE(await_snapshots(cluster_, 5));
+  fs::remove(files().front());
+  fs::remove(files().back());
+  replace_all_nodes(cluster_, kNodes);
+  finish();
+  EXPECT_EQ(cluster_.status().stats().restarts(), 1);
+}
+
+TEST_F(FilesTest, OneThatKeepsLeadingToAFailureIsDropped) {
+  ASSERT_TRUE(await_snapshots(cluster_, 5));
+  kill_root(cluster_);
+  int failures = 0;
+  cluster_.run_until_answered(cluster_.network().now() + 1h, [&] {
+    const std::optional<size_t> root = cluster_.root();
+    if (!root || cluster_.snapshots() == 0) return false;
+    for (const auto& [run, job] : cluster_.node(*root)->node().jobs()) {
+      if (!job->is_root() || !job->is_running() || !job->spec().has_restore()) continue;
+      job->break_off(Error("as if the snapshot were to blame"), cluster_.network().now());
+      cluster_.network().transport(cluster_.address(*root)).wake();
+      ++failures;
+    }
+    return false;
+  });
+  finish();
+  EXPECT_EQ(failures, 3);
+  EXPECT_EQ(cluster_.status().stats().restarts(), 1);
+}
+
+}  // namespace
+}  // namespace lazuli::simulation

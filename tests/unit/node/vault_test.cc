@@ -1,0 +1,104 @@
+#include "node/snapshots/vault.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <semaphore>
+
+#include "base/file.h"
+
+namespace lazuli::node {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+class VaultTest : public testing::Test {
+ protected:
+  ~VaultTest() override { fs::remove_all(folder_); }
+
+  void wait_for(const bool& is_done) {
+    while (!is_done) {
+      woken_.acquire();
+      vault_.poll();
+    }
+  }
+
+  Hash write(const Hash& job, const std::string& name, const std::vector<std::string>& pieces) {
+    const auto draft = vault_.begin(job, name);
+    for (const std::string& piece : pieces) vault_.append(draft, piece, {});
+    Hash written;
+    bool is_done = false;
+    vault_.finish(draft, [&](const Hash& hash, const std::string& obstacle) {
+      written = hash;
+      obstacle_ = obstacle;
+      is_done = true;
+    });
+    wait_for(is_done);
+    return written;
+  }
+
+  std::vector<std::string> read(const Hash& job, const std::string& name, const Hash& hash) {
+    std::vector<std::string> found;
+    bool is_done = false;
+    vault_.read(job, name, hash, [&](std::vector<std::string> pieces, const std::string& obstacle) {
+      found = std::move(pieces);
+      obstacle_ = obstacle;
+      is_done = true;
+    });
+    wait_for(is_done);
+    return found;
+  }
+
+  [[nodiscard]] fs::path path(const Hash& job, const std::string& name) const {
+    return fs::directory_iterator(folder_)->path() / job.hex() / name;
+  }
+
+  const Hash job_ = Hash::of("job");
+  const fs::path folder_ = fs::temp_directory_path() / ("vault-test-" + std::to_string(getpid()));
+  std::counting_semaphore<> woken_{0};
+  Vault vault_{{folder_, Hash::of("key")}, [this] { woken_.release(); }};
+  std::string obstacle_;
+};
+
+TEST_F(VaultTest, GivesBackWhatItHides) {
+  const Hash hash = write(job_, "part", {"a secret", "and another"});
+  EXPECT_THAT(read_file(path(job_, "part")), Not(HasSubstr("secret")));
+  EXPECT_THAT(read(job_, "part", hash), ElementsAre("a secret", "and another"));
+}
+
+TEST_F(VaultTest, RefusesAFileWithAnyByteChangedOrMissing) {
+  const Hash hash = write(job_, "part", {"one", "two"});
+  const std::string sound = read_file(path(job_, "part"));
+  for (size_t at = 0; at < sound.size(); ++at) {
+    std::string changed = sound;
+    changed[at] ^= 4;
+    for (const std::string& damaged : {changed, sound.substr(0, at)}) {
+      replace_file(path(job_, "part"), damaged);
+      EXPECT_THAT(read(job_, "part", hash), IsEmpty()) << at;
+      EXPECT_NE(obstacle_, "");
+    }
+  }
+}
+
+TEST_F(VaultTest, RefusesAnotherJobsFile) {
+  const Hash other = Hash::of("other");
+  const Hash hash = write(job_, "part", {"same"});
+  write(other, "part", {"same"});
+  fs::copy_file(path(other, "part"), path(job_, "part"), fs::copy_options::overwrite_existing);
+  EXPECT_THAT(read(job_, "part", hash), IsEmpty());
+  EXPECT_THAT(obstacle_, HasSubstr("not this job's"));
+}
+
+TEST_F(VaultTest, SaysWhyItCannotWrite) {
+  replace_file(folder_, "no folder");
+  write(job_, "part", {"one"});
+  EXPECT_THAT(obstacle_, HasSubstr("Not a directory"));
+}
+
+}  // namespace
+}  // namespace lazuli::node

@@ -1,0 +1,210 @@
+// Writing a heap, and loading it into another.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "snapshot/heap_loader.h"
+#include "snapshot/heap_writer.h"
+#include "snapshot/writing.h"
+
+namespace lazuli::snapshot {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+struct Place : machine::Host {
+  explicit Place(size_t limit_bytes = size_t{256} << 20)
+      : machine({.heap = {.limit_bytes = limit_bytes}}, *this) {}
+  std::optional<std::string_view> input_chunk(uint64_t /*index*/) override { return ""; }
+
+  Value pair(Value first, Value second) {
+    const Value made = heap.allocate(Header::make(Kind::Constructor, 1, 2));
+    made.pointer(0) = first;
+    made.pointer(1) = second;
+    return made;
+  }
+
+  Value numbers(int64_t count) {
+    Value list;
+    while (count > 0) list = pair(Value::small_word(--count), list);
+    return list;
+  }
+
+  Value cell(Value contents, Value region) {
+    const Value made = heap.allocate(abi::kCell);
+    made.pointer(0) = contents;
+    made.pointer(1) = region;
+    return made;
+  }
+
+  wire::Summary write(const std::vector<Value>& kept, const Sink& sink,
+                      const std::vector<Value>& mentioned = {}) {
+    HeapWriter writer(machine,
+                      [](Value remote) { return remote.pointers().empty() ? remote : remote.pointer(0); });
+    for (const Value value : kept) writer.keep(value);
+    for (const Value value : mentioned) writer.mention(value);
+    writer.trace();
+    Output out(sink);
+    wire::Summary summary;
+    summary.set_heap_bytes(writer.write(out));
+    out.finish();
+    return summary;
+  }
+
+  std::string write(const std::vector<Value>& kept, const std::vector<Value>& mentioned = {}) {
+    std::string bytes;
+    write(kept, [&](std::string_view more) { bytes += more; }, mentioned);
+    return bytes;
+  }
+
+  LoadedHeap load(std::string_view bytes) {
+    Input in(bytes);
+    LoadedHeap loaded = load_heap(machine, in);
+    in.finish();
+    return loaded;
+  }
+
+  machine::Machine machine;
+  heap::Heap& heap = machine.heap();
+};
+
+void expect_numbers(Value list, int64_t count) {
+  int64_t next = 0;
+  for (; !list.is_immediate(); list = list.pointer(1)) ASSERT_EQ(list.pointer(0), Value::small_word(next++));
+  EXPECT_EQ(next, count);
+}
+
+TEST(Heaps, KeepTheirSharingAndCyclesThroughCollections) {
+  Place from;
+  const Value shared = from.numbers(50'000);
+  const Value knot = from.pair(shared, {});
+  knot.pointer(1) = from.pair(shared, knot);
+  Place to;
+  const heap::Handle loaded(to.heap, to.load(from.write({knot})).values[0]);
+  to.heap.collect(true);
+  to.heap.collect(true);
+  EXPECT_EQ(loaded.get().pointer(1).pointer(1), loaded.get());
+  EXPECT_EQ(loaded.get().pointer(1).pointer(0), loaded.get().pointer(0));
+  expect_numbers(loaded.get().pointer(0), 50'000);
+}
+
+TEST(Heaps, HoldObjectsOfEverySize) {
+  Place from;
+  std::vector<Value> objects;
+  for (const uint32_t length : {0, 1, 63, 64, 1022, 1023, 1024, 2047, 16'383, 16'384, 100'000}) {
+    const Value bytes = from.heap.make_bytes(std::string(size_t{length} * 8 + 3, static_cast<char>(length)));
+    const Value array = objects.emplace_back(from.heap.allocate(Header::make(Kind::Array, length + 1)));
+    std::ranges::fill(array.pointers(), bytes);
+  }
+  Place to;
+  std::vector<heap::Handle> loaded;
+  for (const Value value : to.load(from.write(objects)).values) loaded.emplace_back(to.heap, value);
+  to.heap.collect(true);
+  for (size_t i = 0; i < objects.size(); ++i) {
+    ASSERT_EQ(loaded[i].get().header(), objects[i].header());
+    EXPECT_EQ(loaded[i].get().pointers().back().bytes(), objects[i].pointer(0).bytes());
+  }
+}
+
+TEST(Heaps, LeaveOutWhatIsOnlyMentioned) {
+  Place from;
+  const Value inner = from.numbers(3);
+  Place to;
+  const LoadedHeap loaded = to.load(from.write({from.pair({}, inner)}, {inner, from.numbers(3)}));
+  EXPECT_EQ(loaded.values[1], loaded.values[0].pointer(1));
+  EXPECT_TRUE(loaded.values[2].is_immediate());
+}
+
+TEST(Heaps, HaveOneStandInForEachRemoteThatIsNotReplaced) {
+  Place from;
+  const Value unknown = from.machine.make_remote(0, 1);
+  const Value known = from.machine.make_remote(1, 0);
+  known.pointer(0) = from.numbers(4);
+  Place to;
+  const LoadedHeap loaded = to.load(from.write({from.pair(unknown, from.pair(known, unknown))}));
+  ASSERT_EQ(loaded.stand_ins.size(), 1);
+  const heap::Handle top(to.heap, loaded.values[0]);
+  to.machine.resolve(loaded.stand_ins[0], to.numbers(7));
+  to.heap.collect();
+  expect_numbers(follow(top.get().pointer(0)), 7);
+  expect_numbers(top.get().pointer(1).pointer(0), 4);
+  EXPECT_EQ(follow(top.get().pointer(1).pointer(1)), follow(top.get().pointer(0)));
+}
+
+TEST(Heaps, KeepTheStateThatOnlyAKeyNamesApartFromAnotherNodes) {
+  Place to;
+  to.machine.cells().use_range(2);
+  std::vector<Value> keys;
+  for (const int node : {0, 1}) {
+    Place from;
+    from.machine.cells().use_range(node);
+    const Value region = from.heap.make_bytes(std::string(1, 0));
+    keys.push_back(from.machine.cells().key_of(from.cell(from.numbers(5 + node), region)));
+    to.load(from.write({region}));
+  }
+  expect_numbers(to.machine.cells().find(keys[0]).pointer(0), 5);
+  expect_numbers(to.machine.cells().find(keys[1]).pointer(0), 6);
+}
+
+TEST(Heaps, AreRefusedIfTheirKeysClash) {
+  Place from;
+  const Value region = from.heap.make_bytes(std::string(1, 0));
+  from.machine.cells().key_of(from.cell({}, region));
+  Place to;
+  to.machine.cells().use_range(1);
+  to.load(from.write({region}));
+  EXPECT_THAT([&] { to.load(from.write({region})); }, ThrowsMessage<Error>(HasSubstr("the same key")));
+}
+
+TEST(Heaps, AreRefusedIfTheyDoNotFit) {
+  Place from;
+  Place to(size_t{1} << 20);
+  EXPECT_THROW(to.load(from.write({from.numbers(100'000)})), heap::OutOfMemory);
+}
+
+TEST(Heaps, AreRefusedIfTheyEndEarly) {
+  Place from;
+  const std::string bytes = from.write({from.numbers(1000)});
+  for (const size_t size : {size_t{0}, size_t{9}, bytes.size() / 2, bytes.size() - 1})
+    EXPECT_THROW(Place().load(bytes.substr(0, size)), Error) << size;
+}
+
+std::pair<std::string, wire::Summary> take_all(Writing& writing) {
+  for (std::string bytes;; std::this_thread::yield()) {
+    bytes += writing.take(100'000);
+    if (const std::optional<wire::Summary> summary = writing.summary()) return {bytes, *summary};
+  }
+}
+
+TEST(Children, WriteTheHeapAsItWasAtTheFork) {
+  Place from;
+  std::string noise;
+  for (int i = 0; noise.size() < size_t{10} << 20; ++i) noise += Hash::of(std::to_string(i)).view();
+  const Value top = from.pair(from.numbers(1000), from.heap.make_bytes(noise));
+  const auto writing = Writing::in_child([&](const Sink& sink) { return from.write({top}, sink); });
+  top.pointer(1).data()[noise.size() - 1] ^= 1;
+  top.pointer(0) = {};
+  const auto [bytes, summary] = take_all(*writing);
+  EXPECT_EQ(summary.obstacle(), "");
+  EXPECT_GT(summary.heap_bytes(), noise.size());
+  Place to;
+  const Value loaded = to.load(bytes).values[0];
+  expect_numbers(loaded.pointer(0), 1000);
+  EXPECT_TRUE(loaded.pointer(1).bytes() == noise);
+}
+
+TEST(Children, ThatFailOrDieGiveNoPart) {
+  const auto failing =
+      Writing::in_child([](const Sink& /*sink*/) -> wire::Summary { throw Error("no way"); });
+  EXPECT_EQ(take_all(*failing).second.obstacle(), "no way");
+  const auto dying = Writing::in_child([](const Sink& sink) -> wire::Summary {
+    sink("half");
+    _exit(1);
+  });
+  EXPECT_EQ(take_all(*dying).second.obstacle(), "its writer has died");
+}
+
+}  // namespace
+}  // namespace lazuli::snapshot
