@@ -12,7 +12,6 @@
 #include "node/block_exchange.h"
 #include "node/core_shares.h"
 #include "node/free_memory.h"
-#include "node/kept_shelf.h"
 #include "node/snapshots/vault.h"
 #include "node/worker_link.h"
 #include "sched/clock.h"
@@ -55,7 +54,6 @@ struct Context {
   store::NodeLink& store;
   const sched::Members& members;
   BlockExchange& blocks;
-  KeptShelf& kept;
   Vault& vault;
   sched::Clock& clock;
   CoreShares& cores;

@@ -21,7 +21,7 @@ constexpr Duration kLongestWaitForCounters = 2s;
 // An honest worker asks for a few for each reader.
 constexpr size_t kMostInputsAwaited = 256;
 
-// A run keeps to its limit by itself, but needs room for garbage, copies, nurseries and kept work besides.
+// A run keeps to its limit by itself, but needs room for garbage, copies, nurseries and snapshots besides.
 // One that holds more than this has gone wrong.
 size_t most_resident_bytes(const Settings& settings) {
   constexpr size_t kResidentPerLimit = 4;
@@ -58,10 +58,6 @@ Job::Job(const Context& context, RunId run, wire::Spec spec, sched::Roster roste
       spec_(std::move(spec)),
       tree_(context.transport, run, spec_, std::move(roster), start),
       root_of_(tree_.is_root() ? std::optional(Hash::from_bytes(spec_.job())) : std::nullopt),
-      kept_(context.kept.open(Hash::of(spec_.job() + spec_.blocks())), tree_, spec_.is_restart(),
-            std::bind_front(&Job::send_kept_work, this)),
-      root_work_(context.kept.open(Hash::of(spec_.job() + spec_.blocks() + "root")), tree_,
-                 spec_.is_restart(), std::bind_front(&Job::send_root_work, this)),
       last_tally_(context.clock.read(start)) {
   context.cores.add(run, spec_.user());
 }
@@ -79,10 +75,6 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
       return follow_roster({}, now);
     case wire::Control::kReport:
       return tree_.on_report(from, std::move(*control.mutable_report()), now);
-    case wire::Control::kKeptWork:
-      return kept_.on_records(control.kept_work(), now);
-    case wire::Control::kRootWork:
-      return root_work_.on_message(from, control.root_work());
     case wire::Control::kBoardNews: {
       wire::Order news;
       news.set_board_news(control.board_news());
@@ -121,8 +113,6 @@ void Job::on_peer_lost(const net::Peer& peer, Time now) {
 }
 
 void Job::forget(const net::Peer& peer, Time now) {
-  kept_.on_peer_lost(peer);
-  root_work_.on_peer_lost(peer);
   tree_.on_peer_lost(peer, now);
   gathering_.on_peer_lost(peer);
   tell_loss(peer, now);
@@ -140,8 +130,7 @@ Time Job::serve(Time& now) {
   Time next = serve_worker(now);
   if (now >= leaves_at_ && !is_over_ && tree_.state() == JobTree::State::kRunning) leave(now);
   if (is_over_) return kNever;
-  if (tree_.state() == JobTree::State::kRunning)
-    next = std::min({next, leaves_at_, kept_.step(now), root_work_.step(now)});
+  if (tree_.state() == JobTree::State::kRunning) next = std::min(next, leaves_at_);
   if (tree_.take_silence(now)) tree_.report(own_tally());
   next = std::min(next, tree_.step(now, context_.store.may_be_listed(tree_.roster().root())));
   if (tree_.state() == JobTree::State::kEnded && phase_ != Phase::kStopping) on_tree_ended(now);
@@ -154,13 +143,6 @@ Time Job::serve_worker(Time& now) {
   inputs_awaited_ -= input_->size();
   for (const wire::Order& input : std::exchange(*input_, {})) order(input, now);
   if (is_running() && now >= next_room_) follow_room(now);
-  for (KeptBridge& bridge : kept_bridges_) {
-    std::optional<wire::Kept> news = is_running() ? bridge.take_news() : std::nullopt;
-    if (!news) continue;
-    wire::Order kept;
-    *kept.mutable_kept() = std::move(*news);
-    order(kept, now);
-  }
   Time next = kNever;
   do {
     has_new_orders_ = false;
@@ -227,9 +209,6 @@ void Job::on_notice(wire::Notice& notice, Time now) {
     case wire::Notice::kMemory:
       memory_ = notice.memory();
       if (is_running()) follow_room(now);
-      return;
-    case wire::Notice::kKept:
-      for (KeptBridge& bridge : kept_bridges_) bridge.hear(notice.kept());
       return;
     case wire::Notice::kSnapshot:
       return gathering_.on_notice(*notice.mutable_snapshot());
@@ -305,10 +284,6 @@ wire::Order Job::start_order() {
   start.set_nodes(tree_.roster().size());
   start.set_has_peers(context_.members.all().size() > 1);
   start.set_room_bytes(room_bytes_ = context_.room_bytes(run_));
-  start.set_kept_room_bytes(context_.kept.room_bytes());
-  for (KeptBridge& bridge : kept_bridges_) {
-    if (std::optional<wire::Kept> news = bridge.take_news()) *start.add_kept() = std::move(*news);
-  }
   start.set_code(context_.blocks.packed(run_));
   start.set_name(settings.name);
   start.set_evaluators(settings.evaluators);
@@ -324,18 +299,6 @@ wire::Order Job::start_order() {
 void Job::refuse_to_load(const std::string& reason, Time now) {
   spdlog::warn("cannot take part in job {}: {}", Hash::from_bytes(spec_.job()).hex(), reason);
   on_cannot_load(reason, now);
-}
-
-void Job::send_kept_work(const net::Peer& to, std::string_view records) {
-  wire::Control control;
-  control.set_kept_work(records.data(), records.size());
-  send(to, control, net::Priority::kBulk);
-}
-
-void Job::send_root_work(const net::Peer& to, const wire::RootWork& message) {
-  wire::Control control;
-  *control.mutable_root_work() = message;
-  send(to, control, net::Priority::kBulk);
 }
 
 void Job::on_loaded(Time now) { follow_roster(first_parent_, now); }

@@ -22,11 +22,8 @@
 #include "node/context.h"
 #include "node/early_messages.h"
 #include "node/job_tree.h"
-#include "node/kept_bridge.h"
-#include "node/kept_exchange.h"
 #include "node/machine_use.h"
 #include "node/relay.h"
-#include "node/root_work_exchange.h"
 #include "node/snapshots/gathering.h"
 #include "node/worker_link.h"
 #include "worker/ending.h"
@@ -112,8 +109,6 @@ class Job {
             net::Priority priority = net::Priority::kUrgent);
 
   const Context& context() { return context_; }
-  const KeptExchange& kept() { return kept_; }
-  const RootWorkExchange& root_work() { return root_work_; }
   JobTree& tree() { return tree_; }
   wire::Spec& mutable_spec() { return spec_; }
   Gathering& gathering() { return gathering_; }
@@ -134,17 +129,12 @@ class Job {
   void send_gone(const net::Peer& to);
   void note_turns(Duration evaluated);
   void forget(const net::Peer& peer, Time now);
-  void send_kept_work(const net::Peer& to, std::string_view records);
-  void send_root_work(const net::Peer& to, const wire::RootWork& message);
 
   const Context& context_;
   RunId run_;
   wire::Spec spec_;
   JobTree tree_;
   std::optional<Hash> root_of_;
-  KeptExchange kept_;
-  RootWorkExchange root_work_;
-  std::array<KeptBridge, 2> kept_bridges_{{{false, kept_.work()}, {true, root_work_.work()}}};
   Relay relay_{context_.transport, run_, tree_.roster(), context_.members};
   std::unique_ptr<WorkerLink> worker_;  // Null unless it is running or stopping.
   Gathering gathering_{context_, run_, spec_, tree_, [this](snapshot::wire::Order inner, Time now) {

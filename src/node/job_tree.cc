@@ -47,8 +47,7 @@ void JobTree::pulse(Time now) {
   pass_on(now);
 }
 
-void JobTree::end(Duration patience, bool is_for_good, Time now) {
-  is_for_good_ = is_for_good;
+void JobTree::end(Duration patience, Time now) {
   state_ = State::kEnding;
   deadline_ = now + patience;
   pulse(now);
@@ -68,7 +67,6 @@ bool JobTree::on_pulse(const net::Peer& from, const wire::Pulse& pulse, Time now
   sequence_ = pulse.sequence();
   if (state_ == State::kEnding) return false;
   deadline_ = pulse.is_last() ? now + std::min(Duration(pulse.patience_ns()), kOrphanLife) : kNever;
-  is_for_good_ = pulse.is_for_good();
   wants_timelines_ = pulse.wants_timelines();
   cut_ = pulse.cut();
   if (pulse.is_last()) state_ = State::kEnding;
@@ -110,7 +108,6 @@ void JobTree::send_pulse(size_t place, Child& child, Time now) {
   if (cut_.epoch() != 0) *pulse.mutable_cut() = cut_;
   if (state_ != State::kRunning) {
     pulse.set_is_last(true);
-    pulse.set_is_for_good(is_for_good_);
     pulse.set_patience_ns(std::max(deadline_ - now, Duration{}).count() / 8 * 7);
   } else if (!child.is_lost) {
     if (!std::exchange(child.has_spec, true)) {

@@ -47,7 +47,7 @@ class JobTree {
   void pulse(Time now);
   void set_wants_timelines(bool wanted) { wants_timelines_ = wanted; }
   void set_cut(const wire::Cut& cut) { cut_ = cut; }
-  void end(Duration patience, bool is_for_good, Time now);
+  void end(Duration patience, Time now);
 
   // Returns whether to answer it with report(). Throws Error on a malformed one.
   bool on_pulse(const net::Peer& from, const wire::Pulse& pulse, Time now);
@@ -64,8 +64,6 @@ class JobTree {
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool is_root() const { return place_ == 0; }
-  // It has ended, and the job will not run again.
-  [[nodiscard]] bool is_for_good() const { return is_for_good_; }
   [[nodiscard]] bool has_spread() const { return has_spread_; }
   [[nodiscard]] bool wants_timelines() const { return wants_timelines_; }
   [[nodiscard]] size_t place() const { return place_; }
@@ -107,7 +105,6 @@ class JobTree {
   Time start_;
   State state_ = State::kRunning;
   bool has_spread_;
-  bool is_for_good_ = false;
   bool wants_timelines_ = false;
   uint64_t sequence_ = 0;
   wire::Cut cut_;

@@ -13,9 +13,6 @@ namespace {
 
 constexpr size_t kEndedRunsKept = 4096;
 constexpr size_t kLeastRoomParts = 4;
-// For the kept work of all jobs. It is outside the limit, since no job should fail for what it does not need.
-constexpr size_t kLimitPerKept = 8;
-constexpr size_t kLeastKeptBytes = size_t{32} << 20;
 constexpr size_t kMaxEarlyMessages = 512;
 
 std::filesystem::path folder(const Settings& settings, const char* name) {
@@ -29,15 +26,12 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Wo
       transport_(transport),
       store_(transport, settings_.replicas, settings_.name, *this),
       blocks_(transport, store_, folder(settings_, "blocks")),
-      kept_(folder(settings_, "kept"),
-            std::max(kLeastKeptBytes, settings_.memory_limit_bytes / kLimitPerKept)),
       cores_(settings_.evaluators),
       context_{settings_,
                transport,
                store_,
                members_,
                blocks_,
-               kept_,
                vault_,
                clock,
                cores_,
@@ -145,10 +139,10 @@ void Node::run_root(const store::RootOrder& order, Time now) {
   }
 }
 
-void Node::stop_root(const Hash& job, bool has_ended, Time now) {
+void Node::stop_root(const Hash& job, bool /*has_ended*/, Time now) {
   const auto found = roots_.find(job);
   if (found == roots_.end()) return;
-  found->second->cancel(has_ended, now);
+  found->second->cancel(now);
   roots_.erase(found);
 }
 
@@ -270,7 +264,7 @@ bool Node::is_drained() const {
 
 void Node::stop(Time now) {
   for (const auto& [id, root] : std::exchange(roots_, {})) {
-    root->cancel(/*is_for_good=*/false, now);
+    root->cancel(now);
     store_.abandon(id);
   }
   for (const auto& [run, job] : jobs_) job->leave(now);

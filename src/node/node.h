@@ -67,7 +67,6 @@ class Node : public net::Process, private store::NodeLink::Listener {
   store::NodeLink store_;
   sched::Members members_;
   BlockExchange blocks_;
-  KeptShelf kept_;
   Vault vault_{settings_.snapshots.vault, [this] { transport_.wake(); }};
   Sweeper sweeper_{vault_, store_, transport_.self().incarnation};
   CoreShares cores_;

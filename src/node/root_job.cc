@@ -22,7 +22,6 @@ constexpr Duration kMinPatience = 200ms;
 constexpr Duration kMaxPatience = 2s;
 // A change of the roster is told sooner than the next pulse, but changes often come together.
 constexpr Duration kNewsInterval = 20ms;
-constexpr Duration kLongestWaitForKeptWork = 5s;
 // The queue waits for the first report to learn whether the job makes sparks.
 constexpr Duration kFirstPulse = 50ms;
 // Each pulse brings the timelines one level up the tree.
@@ -73,7 +72,6 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       waits_for_nodes_(order.waits_for_nodes()),
       is_excused_(order.is_excused()),
       was_narrow_(order.was_narrow()),
-      lost_(std::chrono::duration_cast<Duration>(order.earlier_seconds() * 1s)),
       last_pulse_(now),
       pulse_interval_(kFirstPulse),
       director_(context, order, mutable_spec(), tree(), gathering()) {
@@ -87,20 +85,12 @@ void RootJob::on_loaded(Time now) {
     repeated_bytes_ = director_.repeated_bytes();
     return follow_roster({}, now);
   }
-  awaits_kept_work_ = spec().is_restart() && !spec().is_frugal() && !spec().takes_snapshots();
-  if (awaits_kept_work_) hold_root(true, now);
   wire::Order start;
   start.mutable_start_root()->set_block(std::string(executable_.entry.block.view()));
   start.mutable_start_root()->set_index(executable_.entry.index);
   order(start, now);
   // A later attempt replaces the earlier one wherever that still runs.
   if (spec().is_restart()) spread(now);
-}
-
-void RootJob::hold_root(bool is_held, Time now) {
-  wire::Order hold;
-  hold.set_hold_root(is_held);
-  order(hold, now);
 }
 
 void RootJob::on_cannot_load(const std::string& reason, Time now) {
@@ -115,7 +105,7 @@ Time RootJob::serve(Time& now) {
   Time next = Job::serve(now);
   next = std::min(next, direct_snapshots(now));
   if (!is_running()) return pulses ? std::min(next, last_pulse_ + pulse_interval_) : next;
-  next = std::min({next, look_for_spare(now), await_kept_work(now)});
+  next = std::min(next, look_for_spare(now));
   return std::min(next, last_pulse_ + pulse_interval_);
 }
 
@@ -189,17 +179,6 @@ void RootJob::on_limit(const std::string& message, Time now) {
   on_ending({Ending::Kind::kClusterError, message}, now);
 }
 
-// A spark that is entered before its record has come is evaluated again.
-Time RootJob::await_kept_work(Time now) {
-  if (!awaits_kept_work_) return kNever;
-  const Time end = std::min(std::max(kept().settles_at(), root_work().settles_at(lost_)),
-                            tree().start() + kLongestWaitForKeptWork);
-  if (now < end) return end;
-  awaits_kept_work_ = false;
-  hold_root(false, now);
-  return now;
-}
-
 void RootJob::on_notice(wire::Notice& notice, Time now) {
   if (notice.has_has_spare()) return spread(now);
   if (!notice.has_output()) return Job::on_notice(notice, now);
@@ -227,14 +206,14 @@ void RootJob::on_members(std::span<const net::Peer> members, Time now) {
   follow_roster({}, now);
 }
 
-void RootJob::cancel(bool is_for_good, Time now) {
-  if (tree().state() == JobTree::State::kRunning) end_run(is_for_good, now);
+void RootJob::cancel(Time now) {
+  if (tree().state() == JobTree::State::kRunning) end_run(now);
   ending_.reset();
 }
 
 void RootJob::on_ending(const Ending& ending, Time now) {
   ending_ = ending;
-  end_run(ending.kind != Ending::Kind::kLost, now);
+  end_run(now);
 }
 
 void RootJob::on_death(const Death& death, Time now) {
@@ -251,9 +230,8 @@ void RootJob::on_death(const Death& death, Time now) {
   on_ending({Ending::Kind::kLost}, now);
 }
 
-void RootJob::end_run(bool is_for_good, Time now) {
-  tree().end(std::clamp((now - tree().start()) / kPatienceParts, kMinPatience, kMaxPatience), is_for_good,
-             now);
+void RootJob::end_run(Time now) {
+  tree().end(std::clamp((now - tree().start()) / kPatienceParts, kMinPatience, kMaxPatience), now);
   stop_worker(now);
 }
 
@@ -267,6 +245,7 @@ void RootJob::on_tree_ended(Time now) {
     stats.add_notes(std::move(note));
   }
   store::NodeLink& store = context().store;
+  if (wait_for_room(tally)) return;
   if (director_.has_failed() || is_troubled(stats)) {
     tally.mutable_progress()->set_troubles(director_.has_failed() ? policy::kTroublesOfDamage : 1);
     store.report(job_, stats, tally.progress());
@@ -306,25 +285,30 @@ bool RootJob::is_troubled(const store::Stats& stats) const {
   return true;
 }
 
+bool RootJob::is_smaller_than(uint64_t node_bytes) {
+  return context().settings.memory_limit_bytes <
+         store::uncrowded_bytes(node_bytes, spec().limits().memory_bytes());
+}
+
+bool RootJob::wait_for_room(wire::Tally& tally) {
+  if (ending_.value().kind != Ending::Kind::kOutOfMemory) return false;
+  store::Progress& progress = *tally.mutable_progress();
+  // A job that had no work for other nodes may use what they have free, but does not wait for their jobs.
+  if (was_narrow_) progress.set_crowded_bytes(own_tally().progress().crowded_bytes());
+  // It might have had more beside fewer jobs or other programs, or with its root on a larger node.
+  if (progress.crowded_bytes() == 0) progress.set_crowded_bytes(room_beside_other_programs(tally));
+  if (progress.crowded_bytes() == 0 && is_smaller_than(largest_node_bytes_))
+    progress.set_crowded_bytes(context().settings.memory_limit_bytes);
+  if (progress.crowded_bytes() == 0) return false;
+  context().store.abandon_crowded(job_, tally.stats(), progress);
+  return true;
+}
+
 bool RootJob::give_back(wire::Tally& tally) {
   store::NodeLink& store = context().store;
   const store::Stats& stats = tally.stats();
   store::Progress& progress = *tally.mutable_progress();
   const bool is_for_memory = ending_.value().kind == Ending::Kind::kOutOfMemory;
-  const size_t node_bytes = context().settings.memory_limit_bytes;
-  const auto is_smaller_than = [&](uint64_t other_bytes) {
-    return node_bytes < store::uncrowded_bytes(other_bytes, spec().limits().memory_bytes());
-  };
-  // A job that had no work for other nodes may use what they have free, but does not wait for their jobs.
-  if (was_narrow_) progress.set_crowded_bytes(own_tally().progress().crowded_bytes());
-  // It might have had more beside fewer jobs or other programs, or with its root on a larger node.
-  if (progress.crowded_bytes() == 0) progress.set_crowded_bytes(room_beside_other_programs(tally));
-  if (is_for_memory && progress.crowded_bytes() == 0 && is_smaller_than(largest_node_bytes_))
-    progress.set_crowded_bytes(node_bytes);
-  if (is_for_memory && progress.crowded_bytes() > 0) {
-    store.abandon_crowded(job_, stats, progress);
-    return true;
-  }
   if (is_past_limit_) return false;
   // A repair can need more memory than the program does, as when it makes a stream again.
   if (stats.repairs() > 0) {

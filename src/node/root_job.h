@@ -28,11 +28,11 @@ class RootJob : public Job {
   // For tests.
   [[nodiscard]] const Director& director() const { return director_; }
   void on_trace_wanted();
-  // Ends the run without an outcome. Its kept work is deleted if the job will not run again.
-  void cancel(bool is_for_good, Time now);
+  // Ends the run without an outcome.
+  void cancel(Time now);
 
  private:
-  void end_run(bool is_for_good, Time now);
+  void end_run(Time now);
   bool is_prepared() override { return director_.has_chosen() && Job::is_prepared(); }
   void on_loaded(Time now) override;
   void on_cannot_load(const std::string& reason, Time now) override;
@@ -41,6 +41,9 @@ class RootJob : public Job {
   void on_death(const Death& death, Time now) override;
   void on_ending(const Ending& ending, Time now) override;
   void on_tree_ended(Time now) override;
+  bool is_smaller_than(uint64_t node_bytes);
+  // Returns whether it has gone back to the queue, since it may have more memory later.
+  bool wait_for_room(wire::Tally& tally);
   // Returns false if the job is to fail.
   bool give_back(wire::Tally& tally);
   // Returns when to call it again.
@@ -49,9 +52,6 @@ class RootJob : public Job {
   [[nodiscard]] bool is_troubled(const store::Stats& stats) const;
   void count_members(size_t members);
   [[nodiscard]] bool has_lacked_nodes(const store::Stats& stats) const;
-  // Returns when to call it again.
-  Time await_kept_work(Time now);
-  void hold_root(bool is_held, Time now);
   // Returns when to call it again.
   Time look_for_spare(Time now);
   // Tells the other nodes of the job.
@@ -70,14 +70,12 @@ class RootJob : public Job {
   bool has_lacked_members_ = false;
   bool was_narrow_;  // As in store::Lease.
   std::string obstacle_;
-  Duration lost_;  // What the earlier runs took.
   Time last_pulse_;
   Duration pulse_interval_;
   int pulses_until_trace_ = 0;
   uint64_t result_bytes_ = 0;
   uint64_t untaken_bytes_ = 0;  // Of that: the worker has not been told to go on.
   bool looks_for_spare_ = false;
-  bool awaits_kept_work_ = false;
   bool is_past_limit_ = false;
   std::optional<Ending> ending_;
   Director director_;

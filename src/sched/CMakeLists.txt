@@ -1,2 +1,1 @@
-find_library(XXHASH_LIBRARY xxhash REQUIRED)
-lazuli_component(sched lazuli_graph lazuli_machine lazuli_net ${XXHASH_LIBRARY})
+lazuli_component(sched lazuli_graph lazuli_machine lazuli_net)

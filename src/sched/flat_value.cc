@@ -1,11 +1,10 @@
 // Values are written depth first. Each is a Kind, with Forwarded for an immediate, and then:
 //   immediate                    its bits
 //   Constructor                  index, pointers, raws, the raw words, the pointers' values
-//   Function, Thunk, Selector    the code's number, the raw words, the pointers' values
+//   Function                     the code's number, the raw words, the pointers' values
 //   Array                        length, the elements
 //   Alias                        an array of small words: length, bytes for each, those of each, lowest first
 //   Bytes                        sized bytes
-//   Blackhole                    the number of the thunk that follows: see recorded_values.h
 #include "sched/flat_value.h"
 
 #include <absl/container/inlined_vector.h>
@@ -63,7 +62,7 @@ bool write_object(Buffer& out, const CodeNumbers& code, Value value, Header head
   out.varint(static_cast<uint8_t>(header.kind()));
   if (header.kind() == Kind::Constructor) {
     for (const uint32_t number : {header.low(), header.pointers(), header.raws()}) out.varint(number);
-  } else if (header.kind() == Kind::Function || header.is_thunk()) {
+  } else if (header.kind() == Kind::Function) {
     out.varint(code.number_of(header.low()));
   } else if (header.kind() == Kind::Array) {
     out.varint(header.low());
@@ -130,17 +129,10 @@ Value read_object(ByteReader& in, heap::Heap& heap, const CodeNumbers& code, Kin
   return object;
 }
 
-// A thunk's number only sets its bytes apart from those of others.
-Kind read_kind(ByteReader& in) {
-  const auto kind = static_cast<Kind>(in.byte());
-  if (kind != Kind::Blackhole) return kind;
-  in.varint();
-  return static_cast<Kind>(in.byte());
-}
+}  // namespace
 
-// Without `numbers`, it refuses thunks.
-bool write_value(ByteWriter& writer, const machine::Machine& machine, const CodeNumbers& code, Value value,
-                 const ThunkNumbers* numbers, size_t limit_bytes) {
+bool write_closed(ByteWriter& writer, const machine::Machine& machine, const CodeNumbers& code, Value value,
+                  size_t limit_bytes) {
   const size_t end = writer.size() + limit_bytes;
   Buffer out(writer);
   absl::InlinedVector<std::span<const Value>, 16> outer;
@@ -155,11 +147,6 @@ bool write_value(ByteWriter& writer, const machine::Machine& machine, const Code
     } else if (const Header header = next.header(); header.kind() != Kind::Array ||
                                                     header.words() > limit_bytes ||
                                                     !write_words(out, next.pointers())) {
-      if (!next.is_evaluated()) {
-        if (numbers == nullptr || !header.is_thunk()) return false;
-        out.varint(static_cast<uint8_t>(Kind::Blackhole));
-        out.varint((*numbers)(next));
-      }
       if (header.words() > limit_bytes || !write_object(out, code, next, header)) return false;
       if (header.pointer_count() > 0) {
         if (!rest.empty()) outer.push_back(rest);
@@ -175,47 +162,12 @@ bool write_value(ByteWriter& writer, const machine::Machine& machine, const Code
   return true;
 }
 
-}  // namespace
-
-std::optional<std::string> flatten(const machine::Machine& machine, const CodeNumbers& code, Value value,
-                                   ThunkNumbers numbers) {
-  ByteWriter out;
-  if (!write_value(out, machine, code, value, &numbers, kMaxFlatBytes)) return std::nullopt;
-  return out.take();
-}
-
-bool write_closed(ByteWriter& out, const machine::Machine& machine, const CodeNumbers& code, Value value,
-                  size_t limit_bytes) {
-  return write_value(out, machine, code, value, nullptr, limit_bytes);
-}
-
-FlatObject skip_flat_object(ByteReader& in, const CodeNumbers& code) {
-  const Kind kind = read_kind(in);
-  if (kind == Kind::Forwarded) {
-    in.signed_varint();
-    return {};
-  }
-  if (kind == Kind::Bytes) return {.words = 1 + in.sized().size() / sizeof(Value)};
-  if (kind == Kind::Alias) {
-    const size_t length = in.count();
-    in.raw(length * in.byte());
-    return {.words = 1 + length};
-  }
-  const Header header = read_header(in, code, kind);
-  for (size_t i = 0; i < header.raws(); ++i) in.signed_varint();
-  return {header.pointer_count(), header.words(), header.is_thunk()};
-}
-
-FlatStep read_flat_object(ByteReader& in, heap::Heap& heap, const CodeNumbers& code) {
-  const Kind kind = read_kind(in);
-  const Value value = read_object(in, heap, code, kind);
-  return {value, value.is_immediate() || kind == Kind::Alias};
-}
-
-Value build_flat(absl::FunctionRef<FlatStep()> step) {
+Value read_flat(ByteReader& in, heap::Heap& heap, const CodeNumbers& code) {
   Value value;
   for (absl::InlinedVector<Value*, 16> slots{&value}; !slots.empty();) {
-    const auto [object, is_whole] = step();
+    const auto kind = static_cast<Kind>(in.byte());
+    const Value object = read_object(in, heap, code, kind);
+    const bool is_whole = object.is_immediate() || kind == Kind::Alias;
     *slots.back() = object;
     slots.pop_back();
     for (size_t i = is_whole ? 0 : object.pointers().size(); i > 0; --i)
@@ -223,10 +175,6 @@ Value build_flat(absl::FunctionRef<FlatStep()> step) {
   }
   if (!value.is_evaluated()) throw Error("malformed value: it is not evaluated");
   return value;
-}
-
-Value read_flat(ByteReader& in, heap::Heap& heap, const CodeNumbers& code) {
-  return build_flat([&] { return read_flat_object(in, heap, code); });
 }
 
 }  // namespace lazuli::sched

@@ -70,9 +70,8 @@ class Scheduler {
     virtual void on_blocked(Value remote, bool demanded, uint64_t task) = 0;
     // For a token with the top bit set.
     virtual void on_woken(uint64_t token) = 0;
-    // As in Keeper.
-    virtual bool recall(Value thunk) = 0;
-    virtual void on_spark_started(Value thunk, Value copy) = 0;
+    virtual bool recall(Value /*thunk*/) { return false; }
+    virtual void on_spark_started(Value /*thunk*/, Value /*copy*/) {}
     // As in GlobalHeap.
     virtual void on_sparked(Header header) = 0;
     virtual void on_listed(Value spark, Header header) = 0;

@@ -63,7 +63,8 @@ std::string write_work(machine::Machine& machine, sched::Scheduler& scheduler,
       out.varint(task->ran.load().count());
       if (task->attempter == nullptr || !heap.has_task(task->attempter->id)) continue;
       attempts.byte(kAttempt);
-      for (const uint64_t number : {uint64_t{task->attempter->id}, uint64_t{id}, static_cast<uint64_t>(task->patience.count())})
+      for (const uint64_t number :
+           {uint64_t{task->attempter->id}, uint64_t{id}, static_cast<uint64_t>(task->patience.count())})
         attempts.varint(number);
     }
   }

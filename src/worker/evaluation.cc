@@ -34,7 +34,7 @@ size_t limit_of(const wire::Spec& spec, const Settings& settings) {
 }  // namespace
 
 Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec, const net::Peer& root,
-                       Timeline& timeline, sched::KeptWork& kept, sched::KeptWork& root_work, Time now)
+                       Timeline& timeline, Time now)
     : context_(context),
       timeline_(timeline),
       limit_bytes_(limit_of(spec, context.settings)),
@@ -64,14 +64,8 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
                    machine_, *this),
       stealing_(scheduler_, global_heap_, bundles_, *this, context.node.self(), code_, now),
       guard_(machine_, scheduler_, global_heap_),
-      keeper_(machine_, scheduler_, global_heap_, code_, kept, context.clock, timeline.start()),
-      root_keeper_(machine_, scheduler_, global_heap_, code_, root_work, context.clock, timeline.start()),
       top_sparks_(machine_.heap()),
       is_root_(root == context.node.self()) {
-  if (spec.takes_snapshots()) {
-    keeper_.turn_off();
-    root_keeper_.turn_off();
-  }
   if (spec.may_crawl()) guard_.let_crawl();
   if (spec.is_frugal()) {
     scheduler_.drop_sparks();
@@ -81,9 +75,6 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
           fmt::format("lazuli: the job ran out of memory, and has started again without its sparks{}\n",
                       spec.is_in_order() ? ", to search in order" : ""));
     }
-  } else if (spec.is_restart() && !spec.takes_snapshots()) {
-    keeper_.on_loss();
-    root_keeper_.on_restart();
   }
   machine_.heap().set_recruiter([this] { context_.crew.summon_all(); });
 }
@@ -96,7 +87,6 @@ void Evaluation::set_roster(const sched::Roster& roster, const std::optional<net
   stealing_.set_roster(roster, first_victim);
   courier_.set_roster(roster);
   crowding_.set_roster(roster, context_.node.self(), context_.settings.machine_cores);
-  if (roster.has_absent()) keeper_.on_loss();
   const size_t above = roster.place_of(context_.node.self()).value_or(0);
   if (above == 0 || nodes_ <= context_.settings.large_job_nodes) return;
   global_heap_.set_parent(roster.at(roster.present_parent(above)));

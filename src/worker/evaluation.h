@@ -19,9 +19,7 @@
 #include "graph/global_heap.h"
 #include "machine/machine.h"
 #include "sched/crowding.h"
-#include "sched/keeper.h"
 #include "sched/memory_guard.h"
-#include "sched/root_keeper.h"
 #include "sched/scheduler.h"
 #include "sched/shard_courier.h"
 #include "sched/stealing.h"
@@ -45,7 +43,7 @@ class Evaluation : public Work,
  public:
   // Throws Error if the blocks are not a whole program, or if there is no room for a heap.
   Evaluation(const Context& context, RunId run, const wire::Spec& spec, const net::Peer& root,
-             Timeline& timeline, sched::KeptWork& kept, sched::KeptWork& root_work, Time now);
+             Timeline& timeline, Time now);
 
   // `first_victim` is the next node to steal from.
   void set_roster(const sched::Roster& roster, const std::optional<net::Peer>& first_victim);
@@ -104,12 +102,7 @@ class Evaluation : public Work,
     int watches = 0;
   };
 
-  Value constant(Value thunk) override {
-    const uint32_t address = thunk.header().low();
-    const Value constant = global_heap_.constant(thunk);
-    if (is_root_ && root_keeper_.on_constant(constant, address)) on_attention();
-    return constant;
-  }
+  Value constant(Value thunk) override { return global_heap_.constant(thunk); }
   void log(std::string_view text) override { log_.append(text); }
   std::optional<std::string_view> input_chunk(uint64_t index) override;
 
@@ -136,13 +129,11 @@ class Evaluation : public Work,
   void on_sparked(Header header) override { global_heap_.on_sparked(header); }
   void on_listed(Value spark, Header header) override { global_heap_.on_listed(spark, header); }
   void push(const net::Peer& to, const sched::Batch& batch) override { stealing_.push(to, batch, now_); }
-  bool recall(Value thunk) override { return keeper_.recall(thunk, now_); }
-  void on_spark_started(Value thunk, Value copy) override { keeper_.on_started(thunk, copy, now_); }
   void on_spark_ended(Value result) override { bundles_.on_result(result); }
   void on_root_ended(const machine::Outcome& outcome) override;
-  void on_root_sparked(std::span<const machine::Spark> made, const sched::Rank& root, Time now) override {
+  void on_root_sparked(std::span<const machine::Spark> made, const sched::Rank& /*root*/,
+                       Time /*now*/) override {
     top_sparks_.add(made);
-    if (root_keeper_.on_sparks(made, root, now)) on_attention();
   }
   void on_attention() override { report(kAttention); }
   void on_work() override { context_.crew.on_work(); }
@@ -169,8 +160,6 @@ class Evaluation : public Work,
   void attend(Time& now);
   void pause_for(Time& now, absl::FunctionRef<void()> work);
   void follow_evaluators(uint8_t news, Time& now);
-  [[nodiscard]] Time keeping_due() const { return std::min(keeper_.due(), root_keeper_.due()); }
-  void keep_work();
   void note_waiting(Time now);
   // Ends the run if `work` runs out of memory, and counts the time that it took.
   template <typename Work>
@@ -184,7 +173,6 @@ class Evaluation : public Work,
   Time now_;
   Time next_graph_step_;
   Time next_timer_;  // Of stealing and of bundles.
-  Time next_keeping_;
   std::optional<Ending> ending_;
   size_t used_bytes_ = 0;
   bool looks_for_spare_ = false;
@@ -210,11 +198,9 @@ class Evaluation : public Work,
   sched::Bundles bundles_{machine_, global_heap_, code_, *this};
   sched::Stealing stealing_;
   sched::MemoryGuard guard_;
-  sched::Keeper keeper_;
   sched::CoreMeter core_meter_{context_.clock};
   sched::Crowding crowding_;
   sched::Pace pace_;
-  sched::RootKeeper root_keeper_;
   sched::TopSparks top_sparks_;
   sched::ShardCourier courier_{machine_,
                                scheduler_,

@@ -95,7 +95,6 @@ void Evaluation::pause_for(Time& now, absl::FunctionRef<void()> work) {
 void Evaluation::on_peer_lost(const net::Peer& peer, Time now) {
   perform(Activity::kCommunicating, now, [&] {
     next_graph_step_ = kAtOnce;
-    if (contacts_.contains(peer)) keeper_.on_loss();
     stealing_.on_peer_lost(peer);
     courier_.on_peer_lost(peer, now_);
     global_heap_.on_peer_lost(peer);
@@ -147,8 +146,7 @@ Time Evaluation::due() const {
   if (courier_.due() == kAtOnce) return kAtOnce;
   const Time routine = pauses_.earliest(Haste::kRoutine);
   const Time timer = std::min({next_graph_step_, next_timer_, courier_.due()});
-  const Time next = std::min(scheduler_.are_peers_at_work() ? timer : std::max(timer, routine),
-                             std::max(next_keeping_, routine));
+  const Time next = scheduler_.are_peers_at_work() ? timer : std::max(timer, routine);
   if ((news & kRan) == 0) return next;
   const bool is_prompt = scheduler_.are_peers_at_work() && (news & kChanged) != 0;
   const bool is_watched = scheduler_.has_sleepers() || looks_for_spare_;
@@ -161,10 +159,6 @@ void Evaluation::attend(Time& now) {
   if (const uint8_t news = news_.fetch_and(kOutput) & ~kOutput; news != 0) follow_evaluators(news, now);
   if (input_.exchange()) scheduler_.tasks().wake_readers_of_input();
   if (input_.is_gone()) end({Ending::Kind::kClusterError, "the store no longer has the job's input"});
-  if (now >= keeping_due()) {
-    perform(Activity::kEvaluating, now, [&] { keep_work(); });
-    next_graph_step_ = std::min(next_graph_step_, now + kWriteBackDelay);
-  }
   if (now >= bundles_.due() || (bundles_.has_results() && scheduler_.next_work(now) > now))
     perform(Activity::kCommunicating, now, [&] { bundles_.answer(now_); });
   if (stealing_.has_waiters()) perform(Activity::kCommunicating, now, [&] { stealing_.serve_waiters(now_); });
@@ -188,7 +182,6 @@ void Evaluation::attend(Time& now) {
   if (use && pace_.note(*use, context_.clock)) stealing_.on_pace(pace_, now);
   stealing_.rest_until(crowding_.rests_until());
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
-  next_keeping_ = keeping_due();
   used_bytes_ = guard_.used_bytes();
   has_waiters_ = stealing_.has_waiters();
   has_spare_ = looks_for_spare_ && (courier_.wants_roster() || stealing_.has_spare(now));
@@ -205,17 +198,11 @@ void Evaluation::follow_evaluators(uint8_t news, Time& now) {
     if (const std::scoped_lock lock(mutex_); trouble_) std::rethrow_exception(trouble_);
     scheduler_.settle(now_);
     if (ending_) return;
-    keep_work();
     guard_.step(room_bytes_, now_);
     const bool can_wait = (news & (kRanUrgently | kChanged)) == 0 && !guard_.is_waiting();
     const Duration delay = scheduler_.is_ordered(now_) ? kOrderedWriteBackDelay : kWriteBackDelay;
     next_graph_step_ = std::min(next_graph_step_, can_wait ? now_ + delay : now_);
   });
-}
-
-void Evaluation::keep_work() {
-  keeper_.step(nodes_, now_);
-  if (is_root_) root_keeper_.step(nodes_, now_);
 }
 
 void Evaluation::note_waiting(Time now) {

@@ -55,11 +55,6 @@ void Evaluation::count(wire::Tally& tally) {
   more("results_sampled", samples.sampled);
   more("results_sampled_lazy", samples.lazy);
   more("results_sampled_large", samples.large);
-  more("results_kept", keeper_.results_kept() + root_keeper_.results_kept());
-  more("results_recalled", keeper_.results_recalled() + root_keeper_.results_recalled());
-  more("entries_kept", root_keeper_.entries().kept);
-  more("entries_recalled", root_keeper_.entries().recalled);
-  (*stats.mutable_more())["keeping_seconds"] = seconds(root_keeper_.time_taken());
   more("wholes_asked", graph.wholes_asked);
   more("parts_bought", graph.parts_bought);
   more("trees_sent", graph.trees_sent);

@@ -54,18 +54,11 @@ Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, const wire::Start& s
       context_{settings_of(start), snapshots_, clock, crew},
       timeline_(Time(Duration(start.start_ns())), timeline_intervals(start.nodes() * start.evaluators()),
                 start.evaluators()),
-      kept_(/*is_of_root=*/false, start.kept_room_bytes()),
-      root_work_(/*is_of_root=*/true, start.kept_room_bytes()),
       processor_time_at_last_count_(clock.process_time()) {
   try {
     load_code(start.code());
-    for (const wire::Kept& kept : start.kept()) {
-      kept_.hear(kept);
-      root_work_.hear(kept);
-    }
-    evaluation_ =
-        std::make_unique<Evaluation>(context_, start.run(), start.spec(), net::Peer::from_bytes(start.root()),
-                                     timeline_, kept_.work(), root_work_.work(), now);
+    evaluation_ = std::make_unique<Evaluation>(context_, start.run(), start.spec(),
+                                               net::Peer::from_bytes(start.root()), timeline_, now);
     snapshots_.open(*evaluation_, start);
     evaluation_->set_room(start.room_bytes());
     crew.open(*evaluation_);
@@ -106,9 +99,6 @@ void Worker::on_order(const wire::Order& order, Time now) {
       return follow_roster(order.roster());
     case wire::Order::kStartRoot:
       return start_root(order.start_root());
-    case wire::Order::kHoldRoot:
-      is_root_held_ = order.hold_root();
-      return hold_root();
     case wire::Order::kLookForSpare:
       owes_spare_ = true;
       return evaluation_->set_looks_for_spare(true);
@@ -126,9 +116,6 @@ void Worker::on_order(const wire::Order& order, Time now) {
       return evaluation_->input().on_arrival(order.input());
     case wire::Order::kRoomBytes:
       return evaluation_->set_room(order.room_bytes());
-    case wire::Order::kKept:
-      kept_.hear(order.kept());
-      return root_work_.hear(order.kept());
     case wire::Order::kCount:
       evaluation_->count(tally_);
       return tell_count(order.count().wants_timelines(), /*is_last=*/false);
@@ -157,12 +144,9 @@ void Worker::start_root(const wire::Order::Entry& order) {
       code::Loader::instance().find({Hash::from_bytes(order.block()), order.index()});
   if (entry == nullptr) return refuse("the compiled program lacks its entry");
   evaluation_->start_root(entry->header);
-  hold_root();
 }
 
-void Worker::hold_root() {
-  evaluation_->hold_root(is_root_held_ || untaken_output_bytes_ >= kOutputWindowBytes);
-}
+void Worker::hold_root() { evaluation_->hold_root(untaken_output_bytes_ >= kOutputWindowBytes); }
 
 Time Worker::serve(Time& now) {
   if (is_stopped_) return kNever;
@@ -174,8 +158,6 @@ Time Worker::serve(Time& now) {
     stop();
     return kNever;
   }
-  kept_.tell(context_.node);
-  root_work_.tell(context_.node);
   tell_state();
   return std::min({next, tell_board_news(now), snapshots_.serve(now)});
 }
@@ -277,8 +259,6 @@ void Worker::stop() {
   snapshots_.close();
   if (evaluation_) evaluation_->count(tally_);
   is_stopped_ = true;
-  kept_.tell(context_.node);
-  root_work_.tell(context_.node);
   tell_count(/*wants_timelines=*/true, /*is_last=*/true);
   if (evaluation_) evaluation_->close();
 }

@@ -12,7 +12,6 @@
 
 #include "worker/context.h"
 #include "worker/evaluation.h"
-#include "worker/kept_copy.h"
 #include "worker/snapshot_seam.h"
 
 namespace lazuli::worker {
@@ -54,12 +53,9 @@ class Worker {
   SnapshotSeam snapshots_;
   Context context_;
   Timeline timeline_;
-  KeptCopy kept_;
-  KeptCopy root_work_;
   std::unique_ptr<Evaluation> evaluation_;
   sched::Members members_;
   bool is_stopped_ = false;
-  bool is_root_held_ = false;  // By order.
   bool is_draining_ = false;
   std::optional<bool> told_idle_;
   bool owes_spare_ = false;

@@ -93,7 +93,10 @@ class Lazuli:
         return self.ok("submit", *words, input=input).strip()
 
     def status(self, job):
-        return json.loads(self.ok("status", "--json", job))
+        """It adds `later_runs`: how often the job has had a new root, from `main` or from a snapshot."""
+        status = json.loads(self.ok("status", "--json", job))
+        status["stats"]["later_runs"] = status["stats"]["restarts"] + status["stats"].get("rollbacks", 0)
+        return status
 
     def node_names(self):
         """None while the store is unavailable."""

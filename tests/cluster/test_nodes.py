@@ -41,7 +41,7 @@ def test_a_changed_byte_in_the_block_cache_is_never_mapped(make_cluster):
             file.write_bytes(contents)
     cluster.up()
     stats = finish_search(cluster, start_search(cluster))
-    assert (stats["nodes_used"], stats["restarts"]) == (3, 0)
+    assert (stats["nodes_used"], stats["later_runs"]) == (3, 0)
     assert all("does not match its hash" in cluster.log(name) for name in nodes_of(cluster))
 
 
@@ -53,7 +53,7 @@ def test_nodes_join_and_leave_during_a_job(make_cluster):
     cluster.up("--nodes", 5)
     cluster.signal(signal.SIGTERM, leaver)
     stats = finish_search(cluster, job, "large")
-    assert (stats["nodes_used"], stats["restarts"]) == (5, 0)
+    assert (stats["nodes_used"], stats["later_runs"]) == (5, 0)
     wait_for(lambda: cluster.members()[leaver]["pid"] is None, "the node to exit")
 
 
@@ -61,14 +61,12 @@ def test_nodes_join_and_leave_during_a_job(make_cluster):
 def test_finished_work_outlives(make_cluster, victims):
     cluster = make_cluster(3)
     job = start_search(cluster, "large")
-    wait_for(lambda: all(files_in(cluster, name, "kept") for name in nodes_of(cluster)), "work to be kept")
-    wait_for(lambda: cluster.status(job)["stats"].get("results_kept", 0) >= 100, "more work to be kept")
+    wait_for(lambda: cluster.status(job)["stats"].get("snapshots", 0) >= 2, "snapshots")
     cluster.kill(*([cluster.status(job)["root"]] if victims == "the root" else cluster.members()))
     wait_for(lambda: any(member["pid"] is None for member in cluster.members().values()), "the kill")
     cluster.up()
     stats = finish_search(cluster, job, "large")
-    assert stats["restarts"] == 1
-    assert stats["results_recalled"] > 0
+    assert (stats["rollbacks"], stats["restarts"]) == (1, 0)
 
 
 def test_results_made_ahead_of_their_reader_stay_within_the_memory_limit(cluster, program):

@@ -9,7 +9,6 @@ from harness import Lazuli, is_running, wait_for
 
 PROGRAMS = Path(__file__).parent / "programs"
 WORKLOADS = Path(__file__).parents[2] / "bench/workloads"
-SWITCHES = {"LAZULI_SWITCHES": "+snapshots"}
 
 # It holds SIZE numbers and prints LINES lines. Each takes about 10 ms, and says when it is computed.
 COUNTING = """
@@ -56,7 +55,7 @@ def files(folder):
 
 @pytest.mark.parametrize("what", ["constant", "state", "stack", "integers", "stream"])
 def test_what_was_under_way_goes_on_in_other_processes(make_cluster, what):
-    cluster = make_cluster(3, "--threads=2", "--node-memory=1G", **SWITCHES)
+    cluster = make_cluster(3, "--threads=2", "--node-memory=1G")
     command = [PROGRAMS / "Midway.hs", "--", what]
     numbers = "".join(f"{n * n}\n" for n in range(400_000)).encode()
     job = cluster.submit("--time-limit=150", *command, input=numbers)
@@ -72,7 +71,7 @@ def test_what_was_under_way_goes_on_in_other_processes(make_cluster, what):
 
 
 def test_a_node_that_has_run_other_programs_restores_a_part(make_cluster, program):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", **SWITCHES)
+    cluster = make_cluster(2, "--threads=1", "--node-memory=1G")
     command = [program(COUNTING), "--", 10, 400]
     job = cluster.submit("--time-limit=150", *command)
     await_snapshot(cluster, job)
@@ -86,7 +85,7 @@ def test_a_node_that_has_run_other_programs_restores_a_part(make_cluster, progra
 
 @pytest.mark.parametrize("number, nodes", [(signal.SIGKILL, 1), (signal.SIGTERM, 4)])
 def test_a_large_job_outlives_all_of_its_nodes(make_cluster, program, tmp_path, number, nodes):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", "--snapshots", tmp_path / "shared", **SWITCHES)
+    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", "--snapshots", tmp_path / "shared")
     command = [program(COUNTING), "--", 2_000_000, 600]
     job = cluster.submit("--time-limit=150", *command)
     status = await_snapshot(cluster, job, least_bytes=40_000_000)
@@ -100,13 +99,13 @@ def test_a_large_job_outlives_all_of_its_nodes(make_cluster, program, tmp_path, 
 
 
 def test_status_says_when_progress_would_not_outlive_the_nodes(make_cluster, program):
-    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", "--snapshots=", **SWITCHES)
+    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", "--snapshots=")
     job = cluster.submit("--time-limit=150", program(COUNTING), "--", 3_000_000, 100_000)
     wait_for(lambda: "no --snapshots folder" in "".join(cluster.status(job)["notes"]), "a note", seconds=150)
 
 
 def test_a_job_is_resumed_past_its_limit_and_outlives_the_first(make_cluster, program):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", LAZULI_SMALL_PART_BYTES=1, **SWITCHES)
+    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", LAZULI_SMALL_PART_BYTES=1)
     command = [program(COUNTING), "--", 1000, 800]
     data = b"input\n" * 500_000
     job = cluster.submit("--cpu-limit=3", *command, input=data)
@@ -125,7 +124,7 @@ def test_a_job_is_resumed_past_its_limit_and_outlives_the_first(make_cluster, pr
 
 
 def test_only_the_owner_resumes_and_only_a_job_that_stopped_with_a_snapshot(make_cluster, program, tmp_path):
-    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", **SWITCHES)
+    cluster = make_cluster(1, "--threads=1", "--node-memory=1G")
     users = {}
     for name in ("ada", "bob"):
         cluster.ok("user", "add", name, "--output", tmp_path / name)

@@ -124,16 +124,17 @@ def test_a_job_outlives_a_node(make_cluster, victim, number):
     root = cluster.status(job)["root"]
     os.kill(cluster.members()[root if victim == "root" else {"node0": "node1", "node1": "node0"}[root]]["pid"], number)
     assert cluster.ok("result", "--wait", job) == QUEENS.sizes["large"].expected
-    assert cluster.status(job)["stats"]["restarts"] == (victim == "root")
+    assert cluster.status(job)["stats"]["later_runs"] == (victim == "root")
 
 
 def test_rounds_with_large_results_outlive_their_only_node(threaded):
     command = [workloads()["share-rounds"].main, "--", "rounds", 1, 12, 10000]
     job = threaded.submit(*command)
-    wait_for(lambda: threaded.status(job)["stats"].get("results_kept", 0) >= 100, "two rounds to be kept")
+    wait_for(lambda: (stats := threaded.status(job)["stats"]).get("snapshots") and stats["sparks_created"] >= 100,
+             "a snapshot, and two rounds")
     threaded.kill("node0")
     wait_for(lambda: threaded.members()["node0"]["pid"] is None, "the kill")
     threaded.up()
     assert threaded.ok("result", "--wait", job) == threaded.ok("run", *command)
     stats = threaded.status(job)["stats"]
-    assert stats["restarts"] == 1 and stats["results_recalled"] >= 48
+    assert (stats["rollbacks"], stats["restarts"]) == (1, 0) and stats["sparks_created"] <= 11 * 48

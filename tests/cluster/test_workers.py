@@ -45,7 +45,7 @@ def unsafe(make_cluster, program, monkeypatch):
     yield cluster
     assert cluster.members()["node0"]["pid"] == cluster.node and is_running(worker)
     status = cluster.status(neighbour)
-    assert (status["state"], status["stats"]["restarts"]) == ("running", 0)
+    assert (status["state"], status["stats"]["later_runs"]) == ("running", 0)
     assert cluster.ok("run", source, "--", 10, "nothing") == "55\n"
 
 
@@ -112,7 +112,7 @@ def test_a_worker_that_is_killed_costs_only_its_work(make_cluster, program):
     victim = min({"node0", "node1", "node2"} - {cluster.status(job)["root"]})
     os.kill(*workers_of(members[victim]["pid"]), signal.SIGKILL)
     assert cluster.ok("result", "--wait", job) == f"{50 * (9227465 + 14930352)}\n"
-    assert cluster.status(job)["stats"]["restarts"] == 0 and cluster.members() == members
+    assert cluster.status(job)["stats"]["later_runs"] == 0 and cluster.members() == members
     assert f"the job's worker on {victim} was ended by signal 9" in cluster.ok("log", job)
 
 

@@ -18,7 +18,7 @@ def test_eight_nodes(cluster, workload):
     job = cluster.submit("--time-limit=150", workload.main, "--", *small.args)
     assert cluster.ok("result", "--wait", job) == small.expected
     stats = cluster.status(job)["stats"]
-    assert (stats["duplicate_evaluations"], stats["repairs"], stats["restarts"]) == (0, 0, 0)
+    assert (stats["duplicate_evaluations"], stats["repairs"], stats["later_runs"]) == (0, 0, 0)
 
 
 def test_later_walks_move_little_of_a_spread_tree(cluster):

@@ -21,7 +21,7 @@ RECOVERY_SECONDS = 5
 REPLICAS = {"replica0", "replica1", "replica2"}
 MOST_BLOCK_SENDS = 8
 TRIVIAL_NAME = "mirror-2"
-TELLING_COUNTERS = ("repairs", "restarts", "results_recalled", "entries_recalled", "segments", "wholes_asked",
+TELLING_COUNTERS = ("repairs", "restarts", "rollbacks", "snapshots", "segments", "wholes_asked",
                     "parts_bought", "trees_sent", "findings_read", "thunks_copied", "abandoned_copies",
                     "loans_taken_back", "standstills")
 # For the store, for memory and for a segment. A fault excuses these standstills, and no other.
@@ -236,8 +236,8 @@ def no_repair_without_a_fault(record):
     first_fault = min(record.of("fault"), key=lambda fault: fault.start, default=None)
     for event in record.of("status"):
         if (not first_fault or before(event, first_fault)) and not event.counters.get("peers_lost"):
-            for counter, most in (("repairs", 0), ("restarts", 0), ("duplicate_evaluations", 0), ("standstills", 0),
-                                  ("max_block_sends", MOST_BLOCK_SENDS)):
+            for counter, most in (("repairs", 0), ("restarts", 0), ("rollbacks", 0), ("duplicate_evaluations", 0),
+                                  ("standstills", 0), ("max_block_sends", MOST_BLOCK_SENDS)):
                 if event.counters.get(counter, 0) > most:
                     yield event, f"{counter} is {event.counters[counter]}"
 

@@ -6,9 +6,15 @@
 
 #include "simulation/program.h"
 #include "simulation/sim_node.h"
+#include "store/encoding.h"
 #include "store/sim/sim_cluster.h"
 
 namespace lazuli::simulation {
+
+// How often the job has been given a new root, from `main` or from a snapshot.
+inline uint64_t later_runs(const store::Stats& stats) {
+  return stats.restarts() + static_cast<uint64_t>(store::counter(stats, "rollbacks"));
+}
 
 struct ClusterOptions {
   size_t nodes = 1;

@@ -97,7 +97,7 @@ TEST_P(HotThunk, ItsRelaysMayDieHalfWay) {
   }
   trial_.finish();
   EXPECT_EQ(trial_.answer(), program_.evaluate());
-  EXPECT_EQ(trial_.stats().restarts(), 0);
+  EXPECT_EQ(later_runs(trial_.stats()), 0);
 }
 
 Program compile(const char* name, const std::string& source) {

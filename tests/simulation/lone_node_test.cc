@@ -34,7 +34,7 @@ TEST(LoneNode, FailsAJobWhoseCodeItCannotLoadAndSaysWhy) {
   Trial trial(program, 1);
   ASSERT_TRUE(trial.run_until_answered(trial.network().now() + 60s));
   EXPECT_THAT(trial.answer().error, testing::HasSubstr("its code cannot be loaded"));
-  EXPECT_EQ(trial.stats().restarts(), 15);
+  EXPECT_EQ(later_runs(trial.stats()), 15);
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ TEST(Garbage, CyclesAcrossNodesDoNotFillThem) {
   Lab lab(program, 3, 2 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
   EXPECT_GT(lab.counter("holds_dropped"), 1000);
-  EXPECT_EQ(lab.stats().repairs() + lab.stats().restarts(), 0);
+  EXPECT_EQ(lab.stats().repairs() + later_runs(lab.stats()), 0);
 }
 
 // scale-10. Evaluating ahead takes no virtual time, so only its bounds in bytes stop it.
@@ -79,7 +79,7 @@ TEST(Guesses, APipelineOfEndlessListsFillsNoNode) {
   Lab lab(program, 4, 64 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
   EXPECT_LE(lab.counter("max_node_live_bytes"), 12 * kMiB);
-  EXPECT_EQ(lab.stats().restarts(), 0);
+  EXPECT_EQ(later_runs(lab.stats()), 0);
 }
 
 TEST(Guesses, EndlessResultsThatNobodyReadsAreNotFetched) {
@@ -119,7 +119,7 @@ TEST_P(SkewedHeap, EightTimesTheLimitIsBuiltAndWalked) {
   Lab lab(program, 20, kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
   EXPECT_LE(lab.counter("max_node_live_bytes"), kMiB);
-  EXPECT_EQ(lab.stats().repairs() + lab.stats().restarts(), 0);
+  EXPECT_EQ(lab.stats().repairs() + later_runs(lab.stats()), 0);
 }
 
 // A list, a map, and rows in arrays. Each is three times the limit or more.
@@ -132,7 +132,7 @@ TEST_P(Hoard, OutgrowsItsNode) {
   Lab lab(program, 20, kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
   EXPECT_GT(lab.counter("deposited_bytes"), kMiB);
-  EXPECT_EQ(lab.stats().duplicate_evaluations() + lab.stats().restarts(), 0);
+  EXPECT_EQ(lab.stats().duplicate_evaluations() + later_runs(lab.stats()), 0);
 }
 
 // core-32. Each array is too long for an ordinary packet, and together they are three times the limit.
@@ -141,7 +141,7 @@ TEST(Deposits, LongUnboxedArraysLeaveAFullNode) {
       Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Slabs.hs", {"48", "256"});
   Lab lab(program, 8, 8 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
-  EXPECT_EQ(lab.stats().restarts(), 0);
+  EXPECT_EQ(later_runs(lab.stats()), 0);
 }
 
 // core-35. The rows take 13 MiB.
@@ -208,7 +208,7 @@ TEST(Deposits, ARunWithoutSparksOutgrowsItsNodeToo) {
       std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Early.hs", {"200", "20000000", "210000"});
   Lab lab(program, 2, 4 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
-  EXPECT_EQ(lab.stats().restarts(), 1);
+  EXPECT_EQ(later_runs(lab.stats()), 1);
 }
 
 // The tables of the spread run keep its root at the limit. In order it needs nine tenths of that.
@@ -230,7 +230,7 @@ TEST(Crawling, AJobDoesNotFailForARunThatWasGivenUp) {
   for (int steps = 0; steps < 100 && !lab.run_until_answered(lab.network().now() + 500us);)
     steps += lab.top_up_first_run(4 * kMiB) ? 1 : 0;
   EXPECT_THAT(lab.final_answer().error, HasSubstr("needs more than its limit"));
-  EXPECT_EQ(lab.stats().restarts(), 3);
+  EXPECT_EQ(later_runs(lab.stats()), 3);
 }
 
 // scale-9. Late in its life the job makes a list of 1.2 times the limit. Before that, guests come and go.
@@ -267,7 +267,7 @@ TEST(Deposits, PeersThatWereAwayForAMomentTakeThem) {
     lab.network().run_for(outage);
     lab.network().heal();
     EXPECT_EQ(lab.final_answer(), expected);
-    EXPECT_EQ(lab.stats().restarts(), 0);
+    EXPECT_EQ(later_runs(lab.stats()), 0);
   }
 }
 
@@ -315,7 +315,7 @@ TEST_F(NodesAway, AJobWaitsForThoseThatArePausedForNearlyFiveMinutes) {
   lab_.network().run_for(280s);
   for_others([&](size_t node) { lab_.network().resume(lab_.address(node)); });
   EXPECT_EQ(lab_.final_answer(), program_.evaluate());
-  EXPECT_EQ(lab_.stats().restarts(), 2);
+  EXPECT_EQ(later_runs(lab_.stats()), 2);
 }
 
 TEST_F(NodesAway, AJobWaitsForThoseThatTakeTheirPlaces) {
@@ -323,13 +323,13 @@ TEST_F(NodesAway, AJobWaitsForThoseThatTakeTheirPlaces) {
   lab_.network().run_for(90s);
   for_others([&](size_t node) { lab_.start_node(node); });
   EXPECT_EQ(lab_.final_answer(), program_.evaluate());
-  EXPECT_EQ(lab_.stats().restarts(), 2);
+  EXPECT_EQ(later_runs(lab_.stats()), 2);
 }
 
 TEST_F(NodesAway, AJobFailsOnceTheyHaveGoneForGood) {
   for_others([&](size_t node) { lab_.network().crash(lab_.address(node)); });
   EXPECT_THAT(lab_.final_answer().error, HasSubstr("out of memory"));
-  EXPECT_EQ(lab_.stats().restarts(), 3);
+  EXPECT_EQ(later_runs(lab_.stats()), 3);
 }
 
 TEST_F(NodesAway, AJobOutlastsLinksThatAreCutForLong) {
@@ -378,7 +378,7 @@ TEST(Deposits, WhatDiesWithItsKeeperIsMadeAgain) {
     lab.start_node(node);
   }
   EXPECT_EQ(lab.final_answer(), program.evaluate());
-  EXPECT_GT(lab.stats().repairs() + lab.stats().restarts(), 0);
+  EXPECT_GT(lab.stats().repairs() + later_runs(lab.stats()), 0);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "base/file.h"
-#include "node/snapshots/director.h"
 #include "simulation/scratch_vault.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"
@@ -11,11 +10,6 @@ namespace lazuli::simulation {
 namespace {
 
 namespace fs = std::filesystem;
-
-class WithSnapshots : public testing::Environment {
-  void SetUp() override { node::kSnapshots.set(true); }
-};
-const testing::Environment* const kWithSnapshots = testing::AddGlobalTestEnvironment(new WithSnapshots);
 
 double rollbacks(const Cluster& cluster) { return store::counter(cluster.status().stats(), "rollbacks"); }
 
@@ -245,7 +239,9 @@ TEST_F(FilesTest, OneThatKeepsLeadingToAFailureIsDropped) {
     if (!root || cluster_.snapshots() == 0) return false;
     for (const auto& [run, job] : cluster_.node(*root)->node().jobs()) {
       if (!job->is_root() || !job->is_running() || !job->spec().has_restore()) continue;
-      job->break_off(Error("as if the snapshot were to blame"), cluster_.network().now());
+      wire::Control control;
+      control.mutable_abort()->set_reason("as if the snapshot were to blame");
+      job->on_control({}, control, cluster_.network().now());
       cluster_.network().transport(cluster_.address(*root)).wake();
       ++failures;
     }

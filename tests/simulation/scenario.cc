@@ -5,7 +5,6 @@
 #include <set>
 
 #include "machine/failure.h"
-#include "node/snapshots/director.h"
 #include "simulation/cluster.h"
 #include "simulation/observer.h"
 #include "simulation/scratch_vault.h"
@@ -370,15 +369,14 @@ std::string Scenario::check_counters() const {
   if (const std::optional<std::string> line = repeated_entry(stats.log()))
     return fmt::format("without a fault, '{}' was logged twice", *line);
   if (stats.more().at("detours") > 0) return "without a fault, a fetch followed a route";
-  if (stats.repairs() + stats.restarts() + stats.duplicate_evaluations() == 0) return "";
+  if (stats.repairs() + later_runs(stats) + stats.duplicate_evaluations() == 0) return "";
   return fmt::format("without a fault: {} repairs, {} restarts, {} duplicate evaluations", stats.repairs(),
-                     stats.restarts(), stats.duplicate_evaluations());
+                     later_runs(stats), stats.duplicate_evaluations());
 }
 
 }  // namespace
 
 Verdict run_scenario(uint64_t seed, const Shape& shape, Faults faults) {
-  const ScopedSwitch snapshots(node::kSnapshots, node::kSnapshots || faults >= Faults::kRollbacks);
   if (faults == Faults::kMixed) {
     constexpr std::array kMixture{Faults::kNone, Faults::kOneKill, Faults::kAny, Faults::kAny, Faults::kAny};
     faults = kMixture.at(std::mt19937_64(~seed)() % kMixture.size());

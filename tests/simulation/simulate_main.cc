@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "policy/whim.h"
+#include "simulation/cluster.h"
 #include "simulation/scenario.h"
 #include "store/encoding.h"
 
@@ -44,7 +45,7 @@ struct Options {
 
 // In memory that the workers share.
 struct Progress {
-  std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, recalled, kills, restarting_kills;
+  std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, kills, restarting_kills;
   std::atomic<uint64_t> copied, findings, abandoned, resumed, regions;
   std::atomic<uint64_t> rollbacks, shards_lent, mail_missed;
   std::array<std::atomic<uint64_t>, kMaxWorkers> current_seeds;
@@ -63,13 +64,12 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.repairs += stats.repairs();
     progress.restarts += stats.restarts();
     progress.kills += verdict.must_be_repaired ? 1 : 0;
-    progress.restarting_kills += verdict.must_be_repaired && stats.restarts() > 0 ? 1 : 0;
+    progress.restarting_kills += verdict.must_be_repaired && later_runs(stats) > 0 ? 1 : 0;
     progress.rollbacks += static_cast<uint64_t>(store::counter(stats, "rollbacks"));
     progress.stolen += stats.sparks_stolen();
     const auto count = [&](const char* name) {
       return stats.more().contains(name) ? static_cast<uint64_t>(stats.more().at(name)) : 0;
     };
-    progress.recalled += count("results_recalled");
     progress.copied += count("thunks_copied");
     progress.findings += count("findings_read");
     progress.abandoned += count("abandoned_copies");
@@ -111,17 +111,15 @@ int run(const Options& options) {
     ++progress.failures;
     start(worker);
   }
-  fmt::print(
-      "{} seeds, {} failed: {} faults, {} sparks stolen, {} repairs, {} restarts, {} results recalled\n",
-      options.seeds, progress.failures.load(), progress.faults.load(), progress.stolen.load(),
-      progress.repairs.load(), progress.restarts.load(), progress.recalled.load());
+  fmt::print("{} seeds, {} failed: {} faults, {} sparks stolen, {} repairs, {} restarts, {} rollbacks\n",
+             options.seeds, progress.failures.load(), progress.faults.load(), progress.stolen.load(),
+             progress.repairs.load(), progress.restarts.load(), progress.rollbacks.load());
   fmt::print("{} thunks copied, {} findings read, {} copies abandoned, {} of those resumed\n",
              progress.copied.load(), progress.findings.load(), progress.abandoned.load(),
              progress.resumed.load());
   fmt::print("{} regions sealed\n", progress.regions.load());
   fmt::print("{} shards lent, {} missed their mail\n", progress.shards_lent.load(),
              progress.mail_missed.load());
-  fmt::print("{} rollbacks\n", progress.rollbacks.load());
   const bool has_few_restarts =
       progress.restarting_kills <= kSpareRestarts + progress.kills / kKillsPerRestart;
   fmt::print("{} of {} single kills restarted the job{}\n", progress.restarting_kills.load(),

@@ -18,9 +18,8 @@
 
 namespace lazuli::node {
 
-// On, a job that loses its root goes back to its last snapshot, and keeps no finished work. It is off until
-// it has passed every test of kept work: see journal/snapshots.md.
-inline Switch kSnapshots{"snapshots", false};
+// Without it, a job that loses its root starts from `main`.
+inline Switch kSnapshots{"snapshots", true};
 
 class Director {
  public:

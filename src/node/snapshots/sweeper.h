@@ -13,7 +13,7 @@ class Sweeper {
 
   // Returns when to call it again.
   Time step(Time now) {
-    constexpr Duration kIntervalPerNode = 10s;
+    constexpr Duration kIntervalPerNode = 3s;
     if (!vault_.exists()) return kNever;
     if (now < next_) return next_;
     const Duration interval = kIntervalPerNode * (1 + std::ssize(store_.members()));

@@ -48,16 +48,16 @@ def test_client_12_run_gives_what_eval_does(lazuli, program, tmp_path, trouble):
         assert (words[0], done.returncode, done.stdout) == (words[0], 0, b"done")
 
 
-def test_node_5_a_cancelled_jobs_kept_work_is_deleted(make_cluster):
-    def kept():
-        return [path for path in cluster.folder.glob("data/node*/kept/**/*") if path.is_file()]
+def test_a_deleted_jobs_snapshots_are_deleted(make_cluster):
+    def files():
+        return [path for path in cluster.folder.glob("snapshots/**/*") if path.is_file()]
     with setting_up():
-        cluster = make_cluster(2, "--threads=1", "--node-memory=1G")
+        cluster = make_cluster(2, "--threads=1", "--node-memory=1G", LAZULI_SMALL_PART_BYTES=1)
         job = cluster.submit("--time-limit=100", PROGRAMS / "EndlessSparks.hs", "--", 10**8)
-        wait_for(kept, "work to be kept")
+        wait_for(files, "a snapshot")
         cluster.ok("cancel", job)
         cluster.ok("delete", job)
-    assert comes_true(lambda: not kept(), seconds=15)
+    assert comes_true(lambda: not files(), seconds=15)
 
 
 def test_operator_15_the_metrics_count_every_input(replicas):

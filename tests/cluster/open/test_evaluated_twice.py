@@ -13,7 +13,7 @@ def finishes(make_cluster):
             cluster = make_cluster(2, "--threads=2", "--node-memory=200M")
             job = cluster.submit("--time-limit=20", PROGRAMS / "TwiceInTrie.hs", "--", mode)
             status = final_status(cluster, job)
-            assert (status["state"], status["stats"]["repairs"], status["stats"]["restarts"]) == ("saved", 0, 0)
+            assert (status["state"], status["stats"]["repairs"], status["stats"]["later_runs"]) == ("saved", 0, 0)
             return cluster.ok("log", job).count("FINISHED"), status["stats"]
     return run
 

@@ -44,7 +44,7 @@ def test_scale_8_a_job_that_is_too_large_in_a_spark_of_a_spark_fails_once(make_c
     for _ in range(3):
         job = cluster.submit("--memory=30M", "--time-limit=10", PROGRAMS / "NestedSparks.hs", "--", 3)
         status = final_status(cluster, job)
-        assert (status["stats"]["restarts"], status["error"].split(":")[0]) == (1, "out of memory")
+        assert (status["stats"]["later_runs"], status["error"].split(":")[0]) == (1, "out of memory")
         assert "without its sparks" in cluster.ok("log", job)  # That is the one restart.
 
 
@@ -106,7 +106,7 @@ def test_k33_a_job_is_given_up_only_for_crashes(make_cluster, keeps_folder):
         starts += 1
         node = cluster.members()["node0"]["pid"]
         wait_for(lambda: has_ended(cluster, job) or (
-            (stats := cluster.status(job)["stats"])["restarts"] >= starts - 1 and stats["cpu_seconds"]
+            (stats := cluster.status(job)["stats"])["later_runs"] >= starts - 1 and stats["cpu_seconds"]
             and workers_of(node)), "a root")
         for pid in [node] if starts == 1 else workers_of(node):
             resource.prlimit(pid, resource.RLIMIT_CORE, (0, 0))
@@ -148,7 +148,7 @@ def test_scale_2_restarted_jobs_are_spread_over_the_nodes(make_cluster):
             cluster.restart(name)
         time.sleep(4)
         cluster.up()
-    wait_for(lambda: all(cluster.status(job)["stats"]["restarts"] == 1 for job in jobs), "the jobs to start again")
+    wait_for(lambda: all(cluster.status(job)["stats"]["later_runs"] == 1 for job in jobs), "the jobs to start again")
     assert len({cluster.status(job)["root"] for job in jobs}) == 4
 
 
@@ -195,9 +195,9 @@ def test_record_12_a_neighbour_on_another_node_does_not_excuse_a_job_that_grows_
     wait_for(lambda: any(node["live_bytes"] > 9 << 20 for node in json.loads(cluster.ok("cluster", "nodes", "--json"))),
              "the neighbour to grow")
     job = cluster.submit("--user=bob", "--time-limit=100", source, "--", 0, 1, 1)
-    comes_true(lambda: has_ended(cluster, job) or cluster.status(job)["stats"]["restarts"] > 3, seconds=90)
+    comes_true(lambda: has_ended(cluster, job) or cluster.status(job)["stats"]["later_runs"] > 3, seconds=90)
     status = cluster.status(job)
-    assert status["stats"]["restarts"] <= 3
+    assert status["stats"]["later_runs"] <= 3
     # If the neighbour's node has stolen its one spark, it really was crowded, and waits.
     assert status["state"] == "queued" or "out of memory" in status["error"]
     assert state_of(cluster, neighbour) == "running"
@@ -226,4 +226,4 @@ def test_client_15_a_job_of_unknown_size_moves_from_a_node_that_is_too_small(rep
     add_nodes(replicas, "large", 1, 1, "2G")
     add_nodes(replicas, "small", 1, 2, "128M")
     status = final_status(replicas, replicas.submit("--time-limit=60", HOLD, "--", 200, 150))
-    assert (status["error"], status["stats"]["restarts"]) == (None, 1)
+    assert (status["error"], status["stats"]["later_runs"]) == (None, 1)

@@ -9,7 +9,7 @@ def test_scale_5_an_expensive_thunk_that_two_lazy_fields_share_finishes_once(mak
     cluster = make_cluster(4, "--threads=1", "--node-memory=200M")
     status = run_as_under_eval(cluster, "HotFields", "trie", seconds=140)
     # A node that is taken for dead on a crowded machine may rightly cost an evaluation.
-    losses = status["stats"]["repairs"] + status["stats"]["restarts"]
+    losses = status["stats"]["repairs"] + status["stats"]["later_runs"]
     assert 1 <= cluster.ok("log", status["id"]).count("FINISHED") <= 1 + losses
 
 
@@ -70,7 +70,7 @@ def restarts_after_a_death(make_cluster, name, *arguments):
         job = cluster.submit("--time-limit=60", PROGRAMS / f"{name}.hs", "--", *arguments)
         wait_for(lambda: "counted" in cluster.ok("log", job), "the list to be counted")
         cluster.kill(*{"node0", "node1"} - {cluster.status(job)["root"]})
-        return final_status(cluster, job)["stats"]["restarts"]
+        return final_status(cluster, job)["stats"]["later_runs"]
 
 
 @known_bug("core-30", "a route of over 4,096 runs is dropped", sometimes=True)

@@ -37,33 +37,32 @@ def test_crossing_12_keeping_results_evaluates_nothing(make_cluster):
     assert "explaining" not in cluster.ok("log", status["id"])
 
 
-def run_with_a_restart(cluster, name, *arguments, results):
-    """Kills the only node once it has kept so many results, and starts it again."""
+def run_with_a_restart(cluster, name, *arguments):
+    """Kills the only node once it has a snapshot, and starts it again."""
     command = [PROGRAMS / f"{name}.hs", "--", *arguments]
     job = cluster.submit("--time-limit=140", *command)
-    wait_for(lambda: cluster.status(job)["stats"].get("results_kept", 0) >= results or has_ended(cluster, job),
-             "results to be kept", seconds=140)
+    wait_for(lambda: cluster.status(job)["stats"].get("snapshots") or has_ended(cluster, job),
+             "a snapshot", seconds=140)
     pid = cluster.members()["node0"]["pid"]
     cluster.kill("node0")
     wait_for(lambda: not cluster.members()["node0"]["pid"] and not is_running(pid), "the node to end")
     cluster.restart("node0")
     status = assert_as_under_eval(cluster, job, command)
-    if not status["stats"].get("results_recalled"):
-        pytest.skip("the kill came before any record was on the disk, or after the job's end")
+    if not status["stats"]["rollbacks"]:
+        pytest.skip("the kill came after the job's end")
     return status
 
 
-def test_crossing_5_recalled_results_share_their_data(make_cluster):
+def test_restored_results_share_their_data(make_cluster):
     cluster = make_cluster(1, "--threads=3", "--node-memory=200M")
-    status = run_with_a_restart(cluster, "RecalledPlans", 800, 6_000_000, 8000, results=80)
+    status = run_with_a_restart(cluster, "RecalledPlans", 800, 6_000_000, 8000)
     assert status["stats"]["max_node_live_bytes"] < 8 * MIB  # The ten plans take 2 MB.
 
 
-def test_crossing_6_recalled_results_share_their_thunks(make_cluster):
+def test_restored_results_share_their_thunks(make_cluster):
     cluster = make_cluster(1, "--threads=2", "--node-memory=256M")
-    status = run_with_a_restart(cluster, "RecalledNorm", 1000, 2_000_000, results=150)
-    # The run's own, and one for each of the two kinds of record.
-    assert cluster.ok("log", status["id"]).count("computing the norm") <= 3
+    status = run_with_a_restart(cluster, "RecalledNorm", 1000, 2_000_000)
+    assert cluster.ok("log", status["id"]).count("computing the norm") == 1
 
 
 @pytest.mark.parametrize("name, arguments", [pytest.param("GarbageTables", ["holds", 200], id="graph-4"),
@@ -71,10 +70,10 @@ def test_crossing_6_recalled_results_share_their_thunks(make_cluster):
 def test_mutable_state_that_nothing_can_use_is_freed(make_cluster, name, arguments):
     cluster = make_cluster(1, "--threads=3", "--node-memory=64M")
     status = run_as_under_eval(cluster, name, *arguments, seconds=140)
-    assert status["stats"].get("restarts", 0) == 0
+    assert status["stats"].get("later_runs", 0) == 0
 
 
 def test_node_4_an_array_that_a_lent_spark_mentioned_is_freed(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=24M")
     status = run_as_under_eval(cluster, "SparksInRegions", 10_000_000, 60, seconds=140)
-    assert status["stats"].get("restarts", 0) == 0
+    assert status["stats"].get("later_runs", 0) == 0

@@ -28,7 +28,7 @@ def case(name, nodes, threads, memory, program, *arguments):
 ])
 def test_work_that_is_not_needed_fails_no_run(make_cluster, layout, name, arguments):
     status = run_as_under_eval(make_cluster(*layout), name, *arguments, seconds=140)
-    assert status["stats"]["restarts"] == 0
+    assert status["stats"]["later_runs"] == 0
 
 
 def test_k34_a_job_whose_sparks_results_do_not_fit_is_run_without_them(make_cluster):

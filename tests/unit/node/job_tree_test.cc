@@ -91,7 +91,7 @@ class JobTreeTest : public testing::Test {
   }
   // The nodes counted, the root too.
   uint64_t end() {
-    members_[0]->tree->end(200ms, true, network_.now());
+    members_[0]->tree->end(200ms, network_.now());
     network_.transport(address(0)).wake();
     EXPECT_TRUE(network_.run_until([&] { return members_[0]->has_ended; }, network_.now() + 201ms));
     return members_[0]->tree->below().stats().nodes_used() + 1;

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "sched/flat_value.h"
-#include "sched/lineage.h"
 #include "unit/sched/site.h"
 
 namespace lazuli::sched {
@@ -22,18 +21,10 @@ TEST(MutableState, NoFlatValueHoldsACellOrItsKey) {
   for (const Value state : {cell, site.machine.inspect(cell)}) {
     ByteWriter out;
     EXPECT_FALSE(write_closed(out, site.machine, site.code, site.pair({}, state), kMaxFlatBytes));
-    EXPECT_FALSE(site.values.write(site.pair(site.thunk(0, state), {})));
   }
-  EXPECT_TRUE(site.values.write(site.pair(Value::nullary(1), Value::small_word(int64_t{1} << 33))));
-}
-
-// node-4
-TEST(MutableState, NamingGivesOutNoKey) {
-  Site site(0x1000);
-  const Value cell = make_cell(site);
-  Lineage(site.machine, site.code).describe(site.thunk(0, cell));
-  EXPECT_EQ(Namer(site.machine, site.code).name(site.thunk(0, cell)).kind, Namer::Result::Kind::kNamed);
-  EXPECT_FALSE(cell.pointer(1).is_immediate());
+  ByteWriter out;
+  EXPECT_TRUE(write_closed(out, site.machine, site.code,
+                           site.pair(Value::nullary(1), Value::small_word(int64_t{1} << 33)), kMaxFlatBytes));
 }
 
 // graph-4

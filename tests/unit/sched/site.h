@@ -1,9 +1,8 @@
-// A machine with two codes of one variable, for tests of names.
+// A machine with two codes of one variable.
 #pragma once
 
 #include "machine/machine.h"
 #include "sched/code_numbers.h"
-#include "sched/recorded_values.h"
 
 namespace lazuli::sched {
 
@@ -32,7 +31,6 @@ struct Site : machine::Host {
 
   CodeNumbers code;
   machine::Machine machine{{.heap = {.limit_bytes = 256 << 20}}, *this};
-  RecordedValues values{machine, code};
 };
 
 }  // namespace lazuli::sched
