@@ -217,6 +217,7 @@ void RootJob::on_ending(const Ending& ending, Time now) {
 }
 
 void RootJob::on_death(const Death& death, Time now) {
+  has_worker_died_ = true;
   // What other jobs have taken of the node comes back in time.
   if (death.kind == Death::Kind::kUnborn && context().blocks.open_runs() == 1)
     obstacle_ = "its worker " + death.cause;
@@ -277,7 +278,7 @@ bool RootJob::is_troubled(const store::Stats& stats) const {
     case Ending::Kind::kProgramError:
       return ending_->message == machine::kLoopMessage;
     case Ending::Kind::kLost:
-      return obstacle_.empty() && store::counter(stats, "peers_lost") == 0;
+      return obstacle_.empty() && !has_worker_died_ && store::counter(stats, "peers_lost") == 0;
     case Ending::Kind::kClusterError:
     case Ending::Kind::kOutOfMemory:
       break;

@@ -81,6 +81,7 @@ class RootJob : public Job {
   Director director_;
   uint64_t repeated_bytes_ = 0;  // The store has what the run prints next.
   bool is_handing_over_ = false;
+  bool has_worker_died_ = false;
 };
 
 }  // namespace lazuli::node
