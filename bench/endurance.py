@@ -93,7 +93,8 @@ class Endurance:
         stats = {}
         with suppress(Failure):
             stats = json.loads(self.ask("status", key))["stats"]
-        return Run(name, start_s, seconds, error, refusals, stats.get("restarts", 0), stats.get("repairs", 0))
+        restarts = stats.get("restarts", 0) + stats.get("rollbacks", 0)
+        return Run(name, start_s, seconds, error, refusals, restarts, stats.get("repairs", 0))
 
     def endure(self, cases: dict[str, Case], seconds: float) -> None:
         threading.Thread(target=self.watch_memory, daemon=True).start()

@@ -127,7 +127,7 @@ def row(name: str, fault: str, pairs: list[Pair]) -> str:
     cleans = [clean.seconds for clean, _ in pairs]
     added_s = [faulty.seconds - clean.seconds for clean, faulty in pairs]
     shares = [seconds / clean for seconds, clean in zip(added_s, cleans)]
-    restarts = max(faulty.details["restarts"] for _, faulty in pairs)
+    restarts = max(faulty.details["restarts"] + faulty.details.get("rollbacks", 0) for _, faulty in pairs)
     return (f"| `{name}` | {FAULTS[fault]} | {statistics.median(cleans):.1f} ({min(cleans):.1f} to {max(cleans):.1f}) "
             f"| {statistics.median(added_s):.1f} | {statistics.median(shares):.0%} | {max(shares):.0%} | {restarts} |")
 
@@ -150,7 +150,7 @@ def main() -> None:
     lacks_size = any(options.size not in known[name].sizes for name in options.workloads)
     if (needs_others and options.nodes.nodes < 2) or lacks_size:
         parser.error(f"it takes two nodes or more, and workloads that have the size {options.size}")
-    print("| Workload | Fault | Clean, s (range) | Added, s | Added, median | Added, worst | Most `restarts` |")
+    print("| Workload | Fault | Clean, s (range) | Added, s | Added, median | Added, worst | Most later runs |")
     print("| --- " * 7 + "|")
     link = [f"--link-round-trip={options.link_round_trip}", f"--link-rate={options.link_rate}"]
     with tempfile.TemporaryDirectory() as scratch, local_cluster(options.lazuli, Path(scratch), options.nodes, link):

@@ -43,10 +43,10 @@ IDLE_SECONDS = 5
 SETTLE_SECONDS = 1
 # By then a job's code is part of the way down its tree.
 CRASH_AFTER_SECONDS = 0.1
-COUNTERS = ("cpu_seconds", "nodes_used", "peers_lost", "repairs", "restarts", "duplicate_evaluations", "sparks_created",
-            "steals", "fetch_round_trips", "graph_bytes_sent", "max_node_bytes_sent", "peak_live_bytes",
-            "max_node_live_bytes", "max_node_contacts", "code_bytes_sent", "max_block_sends", "code_requests_to_store",
-            "nodes_with_code", "max_seconds_to_code")
+COUNTERS = ("cpu_seconds", "nodes_used", "peers_lost", "repairs", "rollbacks", "restarts", "duplicate_evaluations",
+            "sparks_created", "steals", "fetch_round_trips", "graph_bytes_sent", "max_node_bytes_sent",
+            "peak_live_bytes", "max_node_live_bytes", "max_node_contacts", "code_bytes_sent", "max_block_sends",
+            "code_requests_to_store", "nodes_with_code", "max_seconds_to_code")
 
 
 class Lab:

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Lends a Slurm allocation to a Lazuli cluster whose replicas run elsewhere:
-#   LAZULI_CLUSTER=$HOME/lab/cluster.toml sbatch --nodes 20 --time 8:00:00 nodes.sbatch
+#   LAZULI_CLUSTER=$HOME/lab/cluster.toml sbatch --nodes 20 --time 8:00:00 nodes.sbatch [OPTIONS]
+# The options are those of `lazuli node`.
 #SBATCH --job-name=lazuli
 #SBATCH --exclusive
 # All of each machine's memory, which --exclusive does not give.
@@ -10,5 +11,11 @@
 #SBATCH --signal=TERM@30
 
 data=${TMPDIR:-/tmp}/lazuli-$SLURM_JOB_ID
-srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none --wait=0 lazuli node --data "$data"
+# Every machine reads the connection file, so its folder is shared, and outlasts the allocation.
+if [[ -n $LAZULI_CLUSTER && " $*" != *" --snapshots"* ]]; then
+  shared=$LAZULI_CLUSTER
+  [[ -d $shared ]] || shared=$(dirname "$shared")
+  set -- --snapshots "$shared/snapshots" "$@"
+fi
+srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none --wait=0 lazuli node --data "$data" "$@"
 srun --no-kill rm -rf "$data"

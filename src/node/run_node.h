@@ -21,7 +21,7 @@ struct NodeCounters {
 struct NodeOptions {
   net::ClusterConfig config;
   std::string name;
-  // Holds only what can be made again: the block cache and finished work.
+  // Holds only what can be made again: the block cache.
   std::filesystem::path data_dir;
   // Shared by all machines, for large snapshots. Empty for none.
   std::filesystem::path snapshots_dir;

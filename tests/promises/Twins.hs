@@ -1,7 +1,6 @@
 -- Long sparks whose closures are nearly equal, and whose results differ. Arguments: SEED ROUNDS WORK.
 --
--- Finished work is kept under a name for its closure. If two of these got one name, or a kept result came back
--- changed, the output after a lost root would differ.
+-- If two of these were confused, or a restored result came back changed, the output after a lost root would differ.
 module Main (main) where
 
 import Control.Parallel (pseq)
