@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
@@ -29,6 +30,28 @@ class Failure(Exception):
 
 class TooSlow(Failure):
     """A run was stopped at its time limit."""
+
+
+def of_family(pid: int, name: str) -> list[str]:
+    """The files of that name in /proc, for a node and its workers. It may have wildcards."""
+    texts = []
+    with suppress(FileNotFoundError, ProcessLookupError):
+        texts = [path.read_text() for path in Path(f"/proc/{pid}").glob(name)]
+        for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            texts += of_family(int(child), name)
+    return texts
+
+
+def processor_seconds(pid: int) -> float:
+    """Of a node and its workers, with those that have ended."""
+    fields = [text.rpartition(")")[2].split() for text in of_family(pid, "stat")]
+    ended = sum(int(one[13]) + int(one[14]) for one in fields) / os.sysconf("SC_CLK_TCK")
+    return ended + sum(int(text.split()[0]) for text in of_family(pid, "task/*/schedstat")) / 1e9
+
+
+def memory_bytes(pid: int, file: str, field: str) -> int:
+    """Summed over a node and its workers."""
+    return 1024 * sum(map(int, re.findall(rf"^{field}:\s*(\d+)", "".join(of_family(pid, file)), re.M)))
 
 
 @dataclass(frozen=True)

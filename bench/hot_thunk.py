@@ -22,7 +22,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from contenders import Failure, call, local_cluster
+from contenders import Failure, call, local_cluster, processor_seconds
 
 BENCH = Path(__file__).resolve().parent
 MAIN = BENCH / "workloads/hotthunk/Main.hs"
@@ -40,10 +40,6 @@ class Packet:
     sender: str
     receiver: str
     size: int
-
-
-def processor_seconds(pid: int) -> float:
-    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
 
 
 def traced_main(folder: Path) -> Path:

@@ -19,7 +19,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from contenders import Failure, call, local_cluster
+from contenders import Failure, call, local_cluster, memory_bytes
 
 BENCH = Path(__file__).resolve().parent
 SAMPLE_SECONDS = 0.25
@@ -31,11 +31,6 @@ TOTALS = ("run_seconds", "max_node_live_bytes", "graph_bytes_sent", "deposited_b
           "restarts")
 
 Sample = dict[str, float]
-
-
-def memory_bytes(pid: int, field: str) -> int:
-    words = Path(f"/proc/{pid}/status").read_text().split()
-    return int(words[words.index(f"{field}:") + 1]) * 1024
 
 
 def greatest(samples: list[Sample]) -> Sample:
@@ -56,11 +51,13 @@ def follow(options: argparse.Namespace, cluster: Path) -> int:
     print(f"{'seconds':>8}", *(f"{name:>13}" for name, _, _ in COLUMNS))
     start = time.monotonic()
     samples: list[Sample] = []
-    printed = lines = 0
+    printed = lines = peak_bytes = 0
     while True:
         time.sleep(SAMPLE_SECONDS)
         status: Any = json.loads(lazuli("status", "--json", job))
-        samples.append({**status["stats"], "resident_bytes": max(memory_bytes(pid, "VmRSS") for pid in pids)})
+        samples.append({**status["stats"],
+                        "resident_bytes": max(memory_bytes(pid, "status", "VmRSS") for pid in pids)})
+        peak_bytes = max(peak_bytes, *(memory_bytes(pid, "status", "VmHWM") for pid in pids))
         elapsed = time.monotonic() - start
         is_over = status["state"] not in ("queued", "running") or elapsed >= options.seconds
         if is_over or elapsed >= (lines + 1) * options.every:
@@ -72,7 +69,7 @@ def follow(options: argparse.Namespace, cluster: Path) -> int:
     half = (len(samples) + 1) // 2
     print_row("1st half", greatest(samples[:half]))
     print_row("2nd half", greatest(samples[-half:]))
-    print(f"peak resident {max(memory_bytes(pid, 'VmHWM') for pid in pids) / 1e6:.0f} MB,",
+    print(f"peak resident {peak_bytes / 1e6:.0f} MB,",
           ", ".join(f"{name} {status['stats'].get(name, 0):.4g}" for name in TOTALS))
     print(status["state"], lazuli("result", job).strip() if status["state"] == "saved" else status["error"] or "")
     return 0 if status["state"] in ("saved", "running") else 1

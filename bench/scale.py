@@ -36,7 +36,7 @@ from pathlib import Path
 from typing import Any
 
 import catalogue
-from contenders import Failure, Layout, call, local_cluster
+from contenders import Failure, Layout, call, local_cluster, memory_bytes, processor_seconds
 from large_programs import NewModule, known_answer
 
 IDLE_SECONDS = 5
@@ -203,13 +203,8 @@ def damage_data(pid: int, pattern: bytes) -> bool:
     return bool(found)
 
 
-def processor_seconds(pid: int) -> float:
-    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
-
-
 def proportional_bytes(pid: int) -> int:
-    words = Path(f"/proc/{pid}/smaps_rollup").read_text().split()
-    return int(words[words.index("Pss:") + 1]) * 1024
+    return memory_bytes(pid, "smaps_rollup", "Pss")
 
 
 def main() -> int:

@@ -14,7 +14,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from contenders import Failure, Layout, call, local_cluster
+from contenders import Failure, Layout, call, local_cluster, processor_seconds
 
 MAIN = (Path(__file__).parent / "sharing/Main.hs").read_text()
 MODULUS = 2147483647
@@ -130,9 +130,8 @@ def report_narrow_user(user: User) -> None:
 
 def time_cancelling(jobs: list[tuple[User, str]], nodes: list[int]) -> None:
     """Cancels the last job alone, when it has the whole cluster, and waits for the nodes to rest."""
-    def busy_nanoseconds() -> int:
-        files = [file for pid in nodes for file in Path(f"/proc/{pid}/task").glob("*/schedstat")]
-        return sum(int(file.read_text().split()[0]) for file in files)
+    def busy_seconds() -> float:
+        return sum(map(processor_seconds, nodes))
 
     for user, job in jobs[:-1]:
         user.command("cancel", job)
@@ -140,9 +139,9 @@ def time_cancelling(jobs: list[tuple[User, str]], nodes: list[int]) -> None:
     start = time.perf_counter()
     jobs[-1][0].command("cancel", jobs[-1][1])
     while True:
-        before, seconds = busy_nanoseconds(), time.perf_counter() - start
+        before, seconds = busy_seconds(), time.perf_counter() - start
         time.sleep(RESTING_SECONDS)
-        if busy_nanoseconds() - before < RESTING_SECONDS * 1e9 / 4:
+        if busy_seconds() - before < RESTING_SECONDS / 4:
             return print(f"Every node rests {seconds:.2f} s after the start of `lazuli cancel`")
 
 

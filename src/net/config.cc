@@ -43,7 +43,7 @@ Credential parse_credential(const toml::table& table) {
   } catch (const Error&) {
     throw Error("'key' must be 64 hexadecimal digits");
   }
-  if (table.contains("user")) {
+  if (table.contains("user") || table.contains("serial")) {
     credential.identity.user = required<std::string>(table, "user");
     credential.identity.serial = static_cast<uint64_t>(required<int64_t>(table, "serial"));
     if (!is_valid_user_name(credential.identity.user)) throw Error("'user' is not a valid name");

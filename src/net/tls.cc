@@ -14,6 +14,7 @@ namespace {
 
 constexpr const char* kCipherName = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<uint8_t, 2> kCipherCode{0x13, 0x01};
+constexpr int kMostSecurityLevel = 3;  // 128 bits.
 
 std::string key_name(const Identity& identity) {
   return identity.is_member() ? "member" : fmt::format("user {} {}", identity.user, identity.serial);
@@ -105,6 +106,11 @@ TlsContext::TlsContext(Credential credential, bool accept_users)
   LAZULI_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                SSL_CTX_set_ciphersuites(context, kCipherName) == 1 &&
                SSL_CTX_set1_groups_list(context, "X25519") == 1 && SSL_CTX_set_num_tickets(context, 0) == 1);
+  // The system's policy for TLS must not look like a wrong key.
+  if (const auto newest = SSL_CTX_get_max_proto_version(context); newest != 0 && newest < TLS1_3_VERSION)
+    throw Error("Lazuli needs TLS 1.3, which MaxProtocol in openssl.cnf forbids");
+  if (const int level = SSL_CTX_get_security_level(context); level > kMostSecurityLevel)
+    throw Error("Lazuli uses X25519 and AES-128, which security level {} in openssl.cnf forbids", level);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);

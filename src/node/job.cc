@@ -208,6 +208,8 @@ void Job::on_notice(wire::Notice& notice, Time now) {
       return fetch_input(notice.wants_input());
     case wire::Notice::kMemory:
       memory_ = notice.memory();
+      // Younger jobs give way to this claim.
+      memory_.set_used_bytes(std::min(memory_.used_bytes(), 2 * context_.settings.memory_limit_bytes));
       if (is_running()) follow_room(now);
       return;
     case wire::Notice::kSnapshot:

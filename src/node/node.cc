@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kEndedRunsKept = 4096;
 constexpr size_t kLeastRoomParts = 4;
+// A neighbour that takes less than one part in so many excuses no want of memory.
+constexpr size_t kNoticeableParts = 16;
 constexpr size_t kMaxEarlyMessages = 512;
 
 std::filesystem::path folder(const Settings& settings, const char* name) {
@@ -202,32 +204,36 @@ void Node::tell_of_crash(const store::Crash& crash) {
   for (const net::Address& replica : settings_.replicas) rpc.notify(net::Peer::any_at(replica), request);
 }
 
-// A user may use all that the others leave, and an equal part in any case. Of that, a job may use what the
-// user's earlier jobs leave: when they do not all fit, the one that has done least gives way.
+// A job may use what older jobs leave, whoever's they are: when they do not all fit, the one that has done
+// least gives way. A small part is any job's.
 size_t Node::room_for(Job& job) const {
   const size_t limit_bytes = settings_.memory_limit_bytes;
-  size_t others_bytes = 0;
-  size_t earlier_bytes = 0;
-  absl::flat_hash_set<std::string_view> others;
+  size_t older_bytes = 0;
+  size_t largest_older_bytes = 0;
+  size_t younger_bytes = 0;
   for (const auto& [run, other] : jobs_) {
-    if (other->spec().user() != job.spec().user()) {
-      others_bytes += other->used_bytes();
-      others.insert(other->spec().user());
-    } else if (std::pair(other->start(), run) < std::pair(job.start(), job.run_id())) {
-      earlier_bytes += other->used_bytes();
+    if (std::pair(other->start(), run) < std::pair(job.start(), job.run_id())) {
+      older_bytes += other->used_bytes();
+      largest_older_bytes = std::max(largest_older_bytes, other->used_bytes());
+    } else if (other.get() != &job) {
+      younger_bytes += other->used_bytes();
     }
   }
-  const size_t user_bytes =
-      std::max(limit_bytes - std::min(limit_bytes, others_bytes), limit_bytes / (1 + others.size()));
-  size_t room_bytes = std::max(user_bytes - std::min(user_bytes, earlier_bytes),
+  size_t room_bytes = std::max(limit_bytes - std::min(limit_bytes, older_bytes),
                                limit_bytes / kLeastRoomParts / jobs_.size());
   const uint64_t uncrowded_bytes = store::uncrowded_bytes(limit_bytes, job.spec().limits().memory_bytes());
-  const bool is_crowded = room_bytes < uncrowded_bytes;
+  bool is_crowded = room_bytes < uncrowded_bytes;
   MachineUse::Shortage shortage;
   if (job.used_bytes() >= kSmallJobBytes && settings_.free_memory) {
     const FreeMemory free = settings_.free_memory();
-    // A major collection needs as much again as is live.
-    room_bytes = std::min(room_bytes, (job.used_bytes() + free.bytes()) / 2);
+    // A major collection needs as much again as is live. That is kept free for an older job too.
+    const size_t reach_bytes = job.used_bytes() + free.bytes() + younger_bytes;
+    const size_t reserve_bytes =
+        largest_older_bytes > reach_bytes / kNoticeableParts ? largest_older_bytes : 0;
+    const size_t own_bytes =
+        std::max((reach_bytes - std::min(reach_bytes, reserve_bytes)) / 2, kSmallJobBytes);
+    is_crowded = is_crowded || (reserve_bytes > 0 && own_bytes < uncrowded_bytes);
+    room_bytes = std::min({room_bytes, reach_bytes / 2, own_bytes});
     if (room_bytes < uncrowded_bytes && free.is_short()) shortage = {free.lacking_bytes(), room_bytes};
   }
   job.note_neighbours(is_crowded ? room_bytes : 0, shortage);

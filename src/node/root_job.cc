@@ -29,6 +29,7 @@ constexpr int kPulsesForTrace = 10;
 // Behind a cut link a node stays a member, so the store cannot tell for how long it has been away. Between
 // two of these waits, two runs have waited 30 s for it, which comes to as long as the store would wait.
 constexpr uint32_t kMostWaitsForLinks = 5;
+constexpr size_t kMostCauseBytes = 400;
 
 wire::Spec make_spec(const store::RootOrder& order, const code::Executable& executable) {
   wire::Spec spec;
@@ -72,6 +73,7 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       waits_for_nodes_(order.waits_for_nodes()),
       is_excused_(order.is_excused()),
       was_narrow_(order.was_narrow()),
+      restart_cause_(order.restart_cause()),
       last_pulse_(now),
       pulse_interval_(kFirstPulse),
       director_(context, order, mutable_spec(), tree(), gathering()) {
@@ -95,7 +97,7 @@ void RootJob::on_loaded(Time now) {
 
 void RootJob::on_cannot_load(const std::string& reason, Time now) {
   obstacle_ = reason;
-  on_ending({Ending::Kind::kLost}, now);
+  on_ending({Ending::Kind::kLost, reason}, now);
 }
 
 Time RootJob::serve(Time& now) {
@@ -228,7 +230,8 @@ void RootJob::on_death(const Death& death, Time now) {
     crash.set_cause(death.cause);
     context().on_crash(crash);
   }
-  on_ending({Ending::Kind::kLost}, now);
+  on_ending({Ending::Kind::kLost, fmt::format("its worker on {} {}", context().settings.name, death.cause)},
+            now);
 }
 
 void RootJob::end_run(Time now) {
@@ -245,6 +248,8 @@ void RootJob::on_tree_ended(Time now) {
        explain_speedup(tally, own_tally().stats(), tree().roster().peers().size(), executable_)) {
     stats.add_notes(std::move(note));
   }
+  tally.mutable_progress()->set_loss(
+      code::name_places(ending_->message, executable_).substr(0, kMostCauseBytes));
   store::NodeLink& store = context().store;
   if (wait_for_room(tally)) return;
   if (director_.has_failed() || is_troubled(stats)) {
@@ -264,6 +269,7 @@ void RootJob::on_tree_ended(Time now) {
       return store.fail(job_, store::Blame::kCluster, code::name_places(ending_->message, executable_), stats,
                         render_trace(tally, executable_));
     case Ending::Kind::kLost:
+      store.report(job_, stats, tally.progress());
       return store.abandon(job_, obstacle_);
   }
 }
@@ -313,6 +319,7 @@ bool RootJob::give_back(wire::Tally& tally) {
   if (is_past_limit_) return false;
   // A repair can need more memory than the program does, as when it makes a stream again.
   if (stats.repairs() > 0) {
+    store.report(job_, stats, progress);
     store.abandon(job_);
     return true;
   }
@@ -342,6 +349,14 @@ bool RootJob::has_lacked_nodes(const store::Stats& stats) const {
          (store::counter(stats, "unanswered_deposits") > 0 && waits_for_nodes_ < kMostWaitsForLinks);
 }
 
+void RootJob::explain_losses(store::Stats& stats) const {
+  std::string& log = *stats.mutable_log();
+  if (!restart_cause_.empty())
+    log.insert(0, fmt::format("lazuli: the job has started again, because {}\n", restart_cause_));
+  if (stats.repairs() > 0 && store::counter(stats, "peers_lost") > 0)
+    log += "lazuli: a node or a link was lost, so some of the job's work was done again\n";
+}
+
 wire::Tally RootJob::total(Time now) {
   wire::Tally tally = own_tally();
   add_to(tally, tree().below());
@@ -349,6 +364,7 @@ wire::Tally RootJob::total(Time now) {
     note = code::name_places(note, executable_);
   tally.mutable_stats()->set_run_seconds(seconds(now - tree().start()));
   tally.mutable_progress()->set_result_bytes(result_bytes_);
+  explain_losses(*tally.mutable_stats());
   director_.describe(*tally.mutable_stats(), *tally.mutable_progress(), now);
   return tally;
 }

@@ -57,6 +57,8 @@ class RootJob : public Job {
   // Tells the other nodes of the job.
   void spread(Time now);
   void pulse(Time now);
+  // Says in the log why work has been lost.
+  void explain_losses(store::Stats& stats) const;
   wire::Tally total(Time now);
 
   Hash job_;
@@ -70,6 +72,7 @@ class RootJob : public Job {
   bool has_lacked_members_ = false;
   bool was_narrow_;  // As in store::Lease.
   std::string obstacle_;
+  std::string restart_cause_;
   Time last_pulse_;
   Duration pulse_interval_;
   int pulses_until_trace_ = 0;

@@ -55,9 +55,9 @@ pid_t fork_for(const Life& life) {
 }
 
 // What the zygote's process does.
-class Nursery {
+class Spawner {
  public:
-  explicit Nursery(int socket) : socket_(socket) {
+  explicit Spawner(int socket) : socket_(socket) {
     worker::prepare_for_workers();
     worker::SharedMemory::make_file();
     const pid_t trial = fork_for([&] {
@@ -183,15 +183,15 @@ void be_zygote(const Descriptor& inherited_socket, spdlog::level::level_enum log
   logger->set_level(log_level);
   spdlog::set_default_logger(std::move(logger));
 
-  std::optional<Nursery> nursery;
+  std::optional<Spawner> spawner;
   std::string greeting = " ";
   try {
-    nursery.emplace(socket);
+    spawner.emplace(socket);
   } catch (const Error& error) {
     greeting += error.what();
   }
   send(socket, greeting.data(), greeting.size(), MSG_NOSIGNAL);
-  if (nursery) nursery->serve();
+  if (spawner) spawner->serve();
 }
 
 }  // namespace

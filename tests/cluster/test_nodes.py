@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from catalogue import workloads
-from harness import wait_for
+from harness import Lazuli, wait_for
 
 QUEENS = workloads()["queens"]
 
@@ -74,3 +74,12 @@ def test_results_made_ahead_of_their_reader_stay_within_the_memory_limit(cluster
                      "main = print (sum (map (sum . map (`gcd` 360)) lists))\n"
                      "  where lists = parMap rdeepseq (\\i -> [i .. i + 99999 :: Int]) [1, 100001 .. 9000000]\n")
     assert cluster.ok("run", "--memory=40M", source) == "94500000\n"
+
+
+@pytest.mark.parametrize("setting, words", [("MaxProtocol = TLSv1.2", "MaxProtocol in openssl.cnf"),
+                                            ("CipherString = DEFAULT@SECLEVEL=4", "security level 4 in openssl.cnf")])
+def test_a_policy_that_forbids_the_clusters_tls_is_named(cluster, tmp_path, setting, words):
+    policy = tmp_path / "openssl.cnf"
+    policy.write_text(f"openssl_conf = all\n[all]\nssl_conf = ssl\n[ssl]\nsystem_default = it\n[it]\n{setting}\n")
+    done = Lazuli(LAZULI_CLUSTER=cluster.folder, OPENSSL_CONF=policy).call("jobs")
+    assert done.returncode != 0 and words in done.stderr.decode()

@@ -20,6 +20,13 @@ void add_spending(Lease& lease, const Attempt& report) {
   if (report.spent().seconds() >= lease.spent().seconds()) *lease.mutable_spent() = report.spent();
 }
 
+std::string restart_cause(const Lease& lease, const Attempt& report) {
+  if (!report.progress().loss().empty()) return report.progress().loss();
+  if (lease.is_over()) return "it had too little memory";
+  return fmt::format("{}, which ran its main, {}", lease.node_name(),
+                     report.is_abandoned() ? "gave it back" : "was lost");
+}
+
 Task<> try_to_write(Quorum& quorum, Record record) { co_await succeeds(quorum.write(std::move(record))); }
 
 }  // namespace
@@ -279,6 +286,7 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   *order.mutable_files() = job.record.input().files();
   order.set_input_bytes(job.record.input().size_bytes());
   order.set_earlier_starts(lease.starts() - 1);
+  if (job.root) order.set_restart_cause(restart_cause(job.root->lease, job.root->report));
   order.set_is_frugal(lease.is_frugal());
   order.set_troubles(lease.troubles() + lease.crashes_size());
   order.set_rollbacks(lease.rollbacks());

@@ -53,6 +53,21 @@ def test_client_6_a_job_that_fits_outlives_another_users(make_cluster, tmp_path)
     assert_outlives_the_crowd(cluster, job)
 
 
+@pytest.mark.parametrize("younger_mib", [40, 90])
+def test_an_older_job_that_fits_is_not_restarted_for_another_users(make_cluster, younger_mib):
+    cluster = make_cluster(1, "--threads=2", "--node-memory=100M")
+    cluster.ok("run", "--user=bob", HOLD, "--", 1, 1)  # The queue takes his next job to be as small.
+    older = cluster.submit("--user=ada", "--time-limit=140", HOLD, "--", 80, 10**6)
+    wait_for(lambda: cluster.status(older)["stats"].get("max_node_live_bytes", 0) > 80e6, "the job to grow")
+    younger = cluster.submit("--user=bob", "--time-limit=140", HOLD, "--", younger_mib, 100)
+    wait_for(lambda: f"starting job {younger}" in cluster.log("node0") and state_of(cluster, younger) == "queued",
+             "the younger job to give way")
+    assert (state_of(cluster, older), cluster.status(older)["stats"]["restarts"]) == ("running", 0)
+    cluster.ok("cancel", older)
+    cluster.ok("result", "--wait", younger)
+    assert "has started again, because older jobs" in cluster.ok("log", younger)
+
+
 def test_review_3_a_job_that_fits_outlives_the_peak_of_an_earlier_one(make_cluster):
     cluster = make_cluster(1, "--threads=4", "--node-memory=100M")
     cluster.ok("run", CROWDED, "--", "neighbour", 1, 1, 1)  # The queue takes the next jobs to be as small.

@@ -38,6 +38,8 @@ TEST_F(Config, UserFileRoundTripsAndIsPrivate) {
 TEST_F(Config, DamagedFilesAreExplained) {
   expect_refused("version = ", ".toml:1");
   expect_refused("version = 2", "format version 2");
+  expect_refused("version = 1\nreplicas = ['127.0.0.1:1']\nserial = 1\nkey = '" + std::string(64, 'a') + "'",
+                 "'user' is missing");
   expect_refused("version = 1\r\nreplicas = ['nowhere']", "HOST:PORT");
   expect_refused("version = 1\nreplicas = ['127.0.0.1:1', '127.0.0.1:1']", "twice");
   expect_refused("\xef\xbb\xbfversion = 1\nreplicas = ['127.0.0.1:1']\nkey = 'ab'", "64 hexadecimal");

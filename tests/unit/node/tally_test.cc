@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error.h"
+
 namespace lazuli::node {
 namespace {
 
@@ -29,6 +31,26 @@ TEST(Tally, ManyNodesShareTimelinesWithoutLosingTime) {
   }
   EXPECT_EQ(nodes, kNodes);
   EXPECT_EQ(busy_ns, kNodes * 4'000'000);
+}
+
+TEST(Tally, AWorkerCannotSpeakForItsNode) {
+  wire::Tally claimed;
+  claimed.mutable_progress()->set_live_bytes(7);
+  claimed.mutable_progress()->set_crowded_bytes(1);
+  claimed.mutable_stats()->set_restarts(1);
+  (*claimed.mutable_machines())[1].set_lacking_bytes(1);
+  const wire::Tally taken = take_from_worker(claimed);
+  EXPECT_EQ(taken.progress().live_bytes(), 7);
+  EXPECT_EQ(taken.progress().crowded_bytes() + taken.stats().restarts() + taken.machines().size(), 0);
+}
+
+TEST(Tally, SenselessCountersAreRefused) {
+  wire::Tally claimed;
+  claimed.add_timelines();
+  EXPECT_THROW(take_from_worker(claimed), Error);
+  claimed.Clear();
+  claimed.mutable_stats()->set_cpu_seconds(-1);
+  EXPECT_THROW(take_from_worker(claimed), Error);
 }
 
 }  // namespace

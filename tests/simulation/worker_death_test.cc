@@ -1,0 +1,58 @@
+#include <gmock/gmock.h>
+
+#include "simulation/trial.h"
+
+namespace lazuli::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+const Program& queens() {
+  static const Program kProgram = workload("queens", {"10", "3"});
+  return kProgram;
+}
+
+// Returns whether it had one.
+bool crash_worker(Trial& trial, size_t node) {
+  const std::vector<SimWorker*>& workers = trial.node(node)->workers();
+  if (workers.empty() || workers.back()->evaluation() == nullptr) return false;
+  workers.back()->crash();
+  return true;
+}
+
+TEST(WorkerDeath, AwayFromTheRootItCostsOnlyItsWork) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Trial trial(queens(), 4, 200us, {}, seed, 1 + seed % 2);
+    trial.run_until_answered(kNever, [&] { return trial.nodes_at_work() == 4; });
+    const size_t victim = (trial.root().value() + 1 + seed % 3) % 4;
+    ASSERT_TRUE(crash_worker(trial, victim));
+    trial.finish();
+    EXPECT_EQ(trial.answer().output, "724\n");
+    EXPECT_EQ(trial.stats().restarts(), 0);
+    EXPECT_THAT(trial.stats().log(), HasSubstr(fmt::format("worker on node{} crashed", victim)));
+  }
+}
+
+TEST(WorkerDeath, AtTheRootTheJobStartsAgainAndItsLogSaysWhy) {
+  Trial trial(queens(), 4);
+  trial.run_until_answered(kNever, [&] { return trial.nodes_at_work() == 4; });
+  const size_t root = trial.root().value();
+  ASSERT_TRUE(crash_worker(trial, root));
+  trial.finish();
+  EXPECT_EQ(trial.answer().output, "724\n");
+  EXPECT_THAT(trial.stats().log(), HasSubstr(fmt::format("because its worker on node{} crashed", root)));
+}
+
+TEST(WorkerDeath, TheTenthAtARootFailsTheJob) {
+  Trial trial(queens(), 1);
+  int crashes = 0;
+  trial.run_until_answered(trial.network().now() + 1h, [&] {
+    crashes += trial.nodes_at_work() == 1 && crash_worker(trial, 0) ? 1 : 0;
+    return false;
+  });
+  EXPECT_EQ(crashes, 10);
+  EXPECT_THAT(trial.answer().error, HasSubstr("node0 crashed"));
+}
+
+}  // namespace
+}  // namespace lazuli::simulation

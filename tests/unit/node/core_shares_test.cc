@@ -1,0 +1,147 @@
+#include "node/core_shares.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace lazuli::node {
+namespace {
+
+constexpr uint32_t kCores = 8;
+constexpr Duration kStep = 1ms;
+
+// It has work for `width` cores, and uses what it is granted.
+struct FakeWorker : WorkerLink {
+  void order(const wire::Order& /*order*/, Time /*now*/) override {}
+  void deliver(net::Message /*message*/, Time /*now*/) override {}
+  Time serve(Time& /*now*/) override { return kNever; }
+  std::optional<wire::Notice> take_notice() override { return std::nullopt; }
+  [[nodiscard]] std::optional<Death> death() const override { return std::nullopt; }
+  worker::Grant& grant() override { return page; }
+  void on_grant_changed() override {}
+  [[nodiscard]] Duration processor_time() const override { return used; }
+
+  [[nodiscard]] uint32_t running() const { return std::min(width, page.cores.load()); }
+
+  worker::Grant page;
+  uint32_t width = 0;
+  std::optional<uint32_t> claim;
+  Duration used{};
+};
+
+class Shares : public testing::Test {
+ protected:
+  FakeWorker& add(const std::string& user, uint32_t width) {
+    FakeWorker& worker = workers_.emplace_back();
+    worker.width = width;
+    shares_.add(workers_.size(), user);
+    shares_.set_worker(workers_.size(), &worker);
+    due_ = now_;
+    return worker;
+  }
+
+  // The node steps only when it has asked to, when a worker rings, and for its pulses.
+  void run_for(Duration time) {
+    for (const Time end = now_ + time; now_ < end; now_ += kStep) {
+      for (FakeWorker& worker : workers_) {
+        worker.page.wanted = worker.claim.value_or(worker.width);
+        if (worker.page.is_news(worker.page.wanted)) due_ = now_;
+      }
+      if (now_ >= due_ || now_.time_since_epoch() % 250ms == 0ns) {
+        due_ = shares_.step(now_);
+        ++steps_;
+      }
+      uint32_t running = 0;
+      for (FakeWorker& worker : workers_) {
+        running += worker.running();
+        worker.used += worker.running() * kStep;
+      }
+      ASSERT_LE(running, kCores);
+    }
+  }
+
+  // Of the node, over the next 10 s.
+  double share_of(const FakeWorker& worker) {
+    const Duration before = worker.used;
+    run_for(10s);
+    return seconds(worker.used - before) / 10 / kCores;
+  }
+
+  CoreShares shares_{kCores};
+  std::deque<FakeWorker> workers_;
+  Time now_{1s};
+  Time due_;
+  int steps_ = 0;
+};
+
+TEST_F(Shares, ALoneJobHasEveryCoreAndDoesNotWakeItsNode) {
+  add("idle", 0);
+  FakeWorker& job = add("ada", 1);
+  run_for(kStep);
+  const int before = steps_;
+  for (const uint32_t width : {8, 2, 0, 8}) {
+    job.width = width;
+    run_for(10ms);
+    EXPECT_EQ(job.running(), width);
+  }
+  EXPECT_EQ(steps_, before);
+}
+
+TEST_F(Shares, JobsThatFitRunSideBySide) {
+  const FakeWorker& first = add("ada", 1);
+  const FakeWorker& second = add("ada", 7);
+  run_for(1s);
+  EXPECT_EQ(first.used, 1s);
+  EXPECT_EQ(second.used, 7s);
+}
+
+TEST_F(Shares, UsersGetEqualPartsHoweverManyJobsTheyHave) {
+  const FakeWorker& one = add("ada", kCores);
+  const FakeWorker& of_many = add("bob", kCores);
+  for (int more = 0; more < 3; ++more) add("bob", kCores);
+  run_for(5s);
+  EXPECT_NEAR(share_of(one), 0.5, 0.01);
+  EXPECT_NEAR(share_of(of_many), 0.125, 0.01);
+}
+
+TEST_F(Shares, ANewUserRunsAtOnceButNotForLongBeyondTheirShare) {
+  add("ada", kCores);
+  run_for(60s);
+  const FakeWorker& late = add("bob", kCores);
+  run_for(kStep);
+  EXPECT_EQ(late.running(), kCores);
+  run_for(1s);
+  EXPECT_NEAR(share_of(late), 0.5, 0.01);
+}
+
+TEST_F(Shares, CoresThatAJobLeavesGoToAnotherAtOnce) {
+  const FakeWorker& waiting = add("ada", kCores);
+  run_for(5s);
+  FakeWorker& favoured = add("bob", kCores);
+  run_for(kStep);
+  favoured.width = 3;
+  run_for(kStep);
+  EXPECT_EQ(waiting.running(), kCores - 3);
+}
+
+TEST_F(Shares, AnAbsurdClaimGainsNothing) {
+  const FakeWorker& honest = add("ada", kCores);
+  add("bob", kCores).claim = UINT32_MAX;
+  run_for(5s);
+  EXPECT_NEAR(share_of(honest), 0.5, 0.01);
+}
+
+TEST_F(Shares, LostTurnsAreToldApartByUser) {
+  add("ada", kCores);
+  add("ada", kCores);
+  add("bob", kCores);
+  run_for(5s);
+  shares_.take_turns(1);
+  run_for(10s);
+  const CoreShares::Turns turns = shares_.take_turns(1);
+  EXPECT_NEAR(seconds(turns.of_own_user), 2.5, 0.1);
+  EXPECT_NEAR(seconds(turns.of_other_users), 5, 0.1);
+}
+
+}  // namespace
+}  // namespace lazuli::node
