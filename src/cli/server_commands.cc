@@ -34,6 +34,8 @@ struct MemberOptions {
     cluster.add_to(parser);
     parser.add_option("--data", data_dir, "The folder to keep data in")->type_name("DIR")->required();
     parser.add_option("--listen", listen, listen_help)->type_name("HOST:PORT");
+    parser.add_option("--advertise", advertise, "Where others reach it, if its port is forwarded from there")
+        ->type_name("HOST:PORT");
     parser.add_option("--name", name, "For status and logs. The default comes from the host's name");
     parser.add_option("--ready-file", ready_file, "Written once it is serving")->group("");
     parser.add_option("--metrics", metrics, "Serve Prometheus metrics here, over plain HTTP")
@@ -51,6 +53,23 @@ struct MemberOptions {
                       "a node or a replica needs the cluster's key, not a user's connection file");
     }
     return config;
+  }
+
+  [[nodiscard]] std::optional<net::Address> advertised() const {
+    if (advertise.empty()) return std::nullopt;
+    const net::Address address = parse_address(advertise);
+    if (address.ip == 0 || address.port == 0)
+      throw ExitError(kWrongUsage, "--advertise needs a host and a port");
+    return address;
+  }
+
+  // Unset unless an option gives it. The port that is advertised is by default the one that is listened on.
+  [[nodiscard]] std::optional<net::Address> listen_address() const {
+    const std::optional<net::Address> outside = advertised();
+    if (listen.empty() && !outside) return std::nullopt;
+    net::Address address = listen.empty() ? net::Address{} : parse_address(listen);
+    if (outside && address.port == 0) address.port = outside->port;
+    return address;
   }
 
   void make_data_folder() const {
@@ -73,6 +92,7 @@ struct MemberOptions {
   ServerOptions server;
   std::string data_dir;
   std::string listen;
+  std::string advertise;
   std::string name = host_name();
   std::string ready_file;
   std::string metrics;
@@ -113,8 +133,9 @@ void run_replica(const MemberOptions& options) {
   options.make_data_folder();
   // SQLite maps the index of its log, and only a start is sure to build that again.
   start_again_if_a_mapping_fails();
-  replica.listen =
-      options.listen.empty() ? own_replica_address(replica.config) : parse_address(options.listen);
+  const std::optional<net::Address> listen = options.listen_address();
+  replica.listen = listen ? *listen : own_replica_address(replica.config);
+  replica.advertise = options.advertised();
   if (options.metrics.empty()) return replica::run_replica(replica);
   std::mutex mutex;
   Metrics latest;
@@ -131,7 +152,8 @@ void run_replica(const MemberOptions& options) {
 
 // Peers learn a node's address from the node, so it must be one that they can dial.
 net::Address first_node_address(const MemberOptions& options, const net::ClusterConfig& config) {
-  net::Address address = options.listen.empty() ? net::Address{} : parse_address(options.listen);
+  net::Address address = options.listen_address().value_or(net::Address{});
+  if (options.advertised()) return address;
   // A machine that has just started may have no route yet.
   for (size_t tries = 0; address.ip == 0; ++tries) {
     try {
@@ -163,6 +185,7 @@ void serve_as_node(const MemberOptions& options, const net::ClusterConfig& confi
                          .data_dir = folder,
                          .snapshots_dir = options.server.snapshots_folder,
                          .listen = address,
+                         .advertise = options.advertised(),
                          .emulation = options.server.emulation(),
                          .threads = std::max<size_t>(options.layout.threads, 1),
                          .memory_limit_bytes = options.server.node_memory_bytes,
@@ -194,8 +217,11 @@ fs::path metrics_file(const MemberOptions& options, const std::string& node) {
 std::vector<Supervised> plan_nodes(const MemberOptions& options, net::Address address) {
   const std::vector<NodePlan> plans = options.layout.plan();
   std::vector<Supervised> nodes(plans.size());
+  std::optional<net::Address> outside = options.advertised();
   if (address.port + nodes.size() - 1 > UINT16_MAX)
     throw ExitError(kWrongUsage, "--listen leaves too few ports");
+  if (outside && outside->port + nodes.size() - 1 > UINT16_MAX)
+    throw ExitError(kWrongUsage, "--advertise leaves too few ports");
   for (size_t index = 0; index < nodes.size(); ++index) {
     const std::string name = fmt::format("{}-{}", options.name, index);
     std::vector<std::string> arguments = options.server.arguments();
@@ -205,8 +231,10 @@ std::vector<Supervised> plan_nodes(const MemberOptions& options, net::Address ad
     std::ranges::move(arguments_of(plans[index]), std::back_inserter(arguments));
     if (!options.metrics.empty())
       arguments.push_back("--metrics-file=" + metrics_file(options, name).string());
+    if (outside) arguments.push_back("--advertise=" + outside->str());
     nodes[index] = {name, std::move(arguments)};
     if (address.port != 0) ++address.port;
+    if (outside) ++outside->port;
   }
   return nodes;
 }

@@ -39,6 +39,8 @@ struct SocketOptions {
   // The process passes messages on for others, which keep the cores busy. So its thread never polls, and asks
   // to be woken ahead of them. Its steps must be short, and small messages leave at their end.
   bool is_relay = false;
+  // Where others reach it, if that is not where it listens. It is then self().
+  std::optional<Address> advertise;
   // Raise it with any incompatible change to any message.
   uint32_t wire_version = 7;
 };

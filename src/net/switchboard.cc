@@ -33,7 +33,7 @@ Switchboard::Switchboard(SocketOptions options)
   }
   allow_many_descriptors();
   listener_ = listen_at(*options_.listen);
-  self_.address = bound_address(listener_);
+  self_.address = options_.advertise.value_or(bound_address(listener_));
   poller_.add(listener_, EPOLLIN, nullptr);
 }
 

@@ -115,7 +115,8 @@ void run_node(const NodeOptions& options, Zygote& zygote) {
                                                      .listen = options.listen,
                                                      .emulation = options.emulation,
                                                      .stuck_after = net::kServerStuckAfter,
-                                                     .is_relay = true});
+                                                     .is_relay = true,
+                                                     .advertise = options.advertise});
   transport->wake_on(workers.descriptor());
   const net::StopSignals signals(*transport);
   sched::RealClock clock;

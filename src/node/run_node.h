@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "net/config.h"
@@ -27,6 +28,7 @@ struct NodeOptions {
   std::filesystem::path snapshots_dir;
   // Port 0 picks a free port.
   net::Address listen;
+  std::optional<net::Address> advertise;
   net::LinkEmulation emulation;
   size_t threads = 1;
   // For all jobs together. 0 means the machine's memory.

@@ -57,7 +57,8 @@ void run_replica(const ReplicaOptions& options) {
                                                      .listen = options.listen,
                                                      .accept_users = true,
                                                      .emulation = options.emulation,
-                                                     .stuck_after = net::kServerStuckAfter});
+                                                     .stuck_after = net::kServerStuckAfter,
+                                                     .advertise = options.advertise});
   const net::StopSignals stop(*transport);
   const auto wake = [&transport] { transport->wake(); };
   store::SqliteDisk disk(options.data_dir, wake);

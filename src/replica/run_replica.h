@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "net/config.h"
@@ -17,6 +18,7 @@ struct ReplicaOptions {
   std::filesystem::path data_dir;  // It must exist.
   // One of config.replicas: it says which replica this is.
   net::Address listen;
+  std::optional<net::Address> advertise;
   net::LinkEmulation emulation;
   // Called once, when the replica begins to answer clients. That needs one of its peers to be up.
   std::function<void(net::Address)> on_ready;

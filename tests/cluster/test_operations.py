@@ -2,10 +2,13 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 import socket
-from contextlib import ExitStack, contextmanager
+import socketserver
+import threading
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from harness import ENDLESS, EXAMPLES, LAZULI, Lazuli, children_of, is_running, metrics_at, wait_for
@@ -178,3 +181,29 @@ def test_a_cluster_started_piece_by_piece(tmp_path):
     assert not any(map(is_running, second))
     entries = [json.loads(line) for line in (tmp_path / "nodes.log").read_text().splitlines()]
     assert any(entry["level"] == "warning" and "started again" in entry["message"] for entry in entries)
+
+
+class Forwarder(socketserver.BaseRequestHandler):
+    """As a container's published port."""
+
+    def handle(self):
+        with socket.create_connection(self.server.target) as inner, suppress(OSError):
+            other = {inner: self.request, self.request: inner}
+            self.server.has_forwarded = True
+            while data := (ready := select.select(other, [], [])[0][0]).recv(1 << 16):
+                other[ready].sendall(data)
+
+
+def test_a_node_is_reached_where_it_is_advertised(make_cluster, tmp_path):
+    cluster = make_cluster(1)
+    job = cluster.submit("--time-limit=100", *ENDLESS)
+    cluster.wait_until_running(job)
+    inside, = free_addresses(1)
+    with socketserver.ThreadingTCPServer(("127.0.0.3", 0), Forwarder) as outside:
+        outside.daemon_threads, outside.has_forwarded, outside.target = True, False, tuple(inside.split(":"))
+        threading.Thread(target=outside.serve_forever, daemon=True).start()
+        with service(cluster, tmp_path / "log", "node", "--nodes=1", "--data", tmp_path / "nodes", "--listen", inside,
+                     "--advertise", "%s:%d" % outside.server_address):
+            wait_for(lambda: cluster.status(job)["stats"]["nodes_used"] == 2, "the job to reach the new node")
+            assert outside.has_forwarded
+        outside.shutdown()
