@@ -200,7 +200,10 @@ void Job::on_notice(wire::Notice& notice, Time now) {
       // Each node passes on what is new to it, so news floods the job's tree.
       wire::Control control;
       control.set_board_news(notice.board_news());
-      for (const net::Peer& peer : tree_.relatives()) send(peer, control);
+      for (const net::Peer& peer : tree_.relatives()) {
+        send(peer, control);
+        relay_.on_sent(peer);
+      }
       return;
     }
     case wire::Notice::kWantsInput:

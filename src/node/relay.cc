@@ -31,7 +31,7 @@ void Relay::send(const net::Peer& to, net::Channel channel, std::string bytes, n
   if (!is_for_workers(channel)) throw Error("it sent on channel {}", static_cast<int>(channel));
   if (!admit(to)) return;
   send_in_run(transport_, to, channel, run_, std::move(bytes), priority);
-  last_receiver_ = to;
+  on_sent(to);
 }
 
 void Relay::watch(const net::Peer& peer) {
@@ -46,8 +46,9 @@ void Relay::unwatch(const net::Peer& peer) {
 }
 
 bool Relay::is_congested() {
-  if (last_receiver_ && transport_.queued_bytes(*last_receiver_) < kMostQueuedBytes) last_receiver_.reset();
-  return last_receiver_.has_value();
+  std::erase_if(receivers_,
+                [&](const net::Peer& peer) { return transport_.queued_bytes(peer) < kMostQueuedBytes; });
+  return !receivers_.empty();
 }
 
 void Relay::on_delivered(const net::Message& message) {

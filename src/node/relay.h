@@ -19,7 +19,7 @@ bool is_for_workers(net::Channel channel);
 
 class Relay {
  public:
-  // The worker must wait while so much is queued for the peer that it last sent to.
+  // The worker must wait while so much is queued for a peer that it has just sent to.
   static constexpr size_t kMostQueuedBytes = size_t{64} << 20;
 
   Relay(net::Transport& transport, RunId run, const sched::Roster& roster, const sched::Members& members)
@@ -30,6 +30,8 @@ class Relay {
   void send(const net::Peer& to, net::Channel channel, std::string bytes, net::Priority priority);
   void watch(const net::Peer& peer);
   void unwatch(const net::Peer& peer);
+  // The node has sent something in the worker's behalf.
+  void on_sent(const net::Peer& to) { receivers_.push_back(to); }
   bool is_congested();
   [[nodiscard]] net::LinkEstimate estimate(const net::Peer& peer) const { return transport_.estimate(peer); }
   // The worker has been given a message.
@@ -49,7 +51,7 @@ class Relay {
   std::map<net::Peer, net::Watch> contacts_;
   std::set<net::Peer> watched_strangers_;  // They may yet turn out to be nodes.
   std::set<net::Peer> losses_;
-  std::optional<net::Peer> last_receiver_;
+  std::vector<net::Peer> receivers_;
 };
 
 }  // namespace lazuli::node

@@ -187,6 +187,9 @@ void RootJob::on_notice(wire::Notice& notice, Time now) {
   if (!is_running()) return;
   std::string_view output = notice.output();
   untaken_bytes_ += output.size();
+  // What it printed before it was held can only have been in its memory.
+  if (untaken_bytes_ > 2 * worker::kOutputWindowBytes + 2 * context().settings.memory_limit_bytes)
+    throw Error("it went on printing");
   output.remove_prefix(std::min(repeated_bytes_, output.size()));
   repeated_bytes_ -= notice.output().size() - output.size();
   result_bytes_ += output.size();
@@ -307,6 +310,8 @@ bool RootJob::wait_for_room(wire::Tally& tally) {
   if (progress.crowded_bytes() == 0 && is_smaller_than(largest_node_bytes_))
     progress.set_crowded_bytes(context().settings.memory_limit_bytes);
   if (progress.crowded_bytes() == 0) return false;
+  progress.set_loss(fmt::format("older jobs, other programs or a small node left it only {} MB",
+                                progress.crowded_bytes() / 1'000'000));
   context().store.abandon_crowded(job_, tally.stats(), progress);
   return true;
 }

@@ -27,7 +27,10 @@ void SimWorker::deliver(net::Message message, Time now) {
   if (!death_) worker_.value().on_message(std::move(message), now);
 }
 
-Time SimWorker::serve(Time& now) { return death_ ? kNever : worker_.value().serve(now); }
+Time SimWorker::serve(Time& now) {
+  std::ignore = relay_.is_congested();  // It forgets the receivers. No ring can fill up here.
+  return death_ ? kNever : worker_.value().serve(now);
+}
 
 std::optional<wire::Notice> SimWorker::take_notice() {
   if (notices_.empty()) return std::nullopt;
