@@ -14,6 +14,9 @@ constexpr size_t kLeastLetterBytes = size_t{16} << 10;
 constexpr size_t kMostLetterBytes = size_t{64} << 10;
 constexpr Duration kLongestOpen = 50ms;
 
+// What is added to a message on its way out.
+constexpr size_t kEnvelopeBytes = 32;
+
 constexpr size_t kWindowBytes = size_t{2} << 20;
 constexpr size_t kBytesPerAnswer = kWindowBytes / 4;
 constexpr size_t kBacklogBytes = size_t{32} << 20;
@@ -36,9 +39,19 @@ void Letters::add(const net::Peer& to, table::Origin origin, table::Stretch stre
     close(link);
 }
 
+void Letters::add_whole(const net::Peer& to, ShardMessage kind, std::array<uint64_t, 2> head,
+                        table::Letter letter) {
+  Parcel parcel{begin_message(kind), std::move(letter)};
+  for (const uint64_t word : head) parcel.head.word(word);
+  const std::scoped_lock lock(mutex_);
+  unsent_bytes_ += bytes_of(parcel.letter);
+  outgoing_[to].queue.push_back(std::move(parcel));
+  has_news_ = true;
+}
+
 void Letters::close(Link& link) {
   if (link.open.empty()) return;
-  link.queue.push_back(std::exchange(link.open, {}));
+  link.queue.push_back({begin_message(ShardMessage::kLetter), std::exchange(link.open, {})});
   --open_letters_;
   has_news_ = true;
 }
@@ -52,12 +65,12 @@ void Letters::flush() {
 bool Letters::is_backed_up() const { return unsent_bytes_ > kBacklogBytes; }
 
 void Letters::drop_queue(Link& link) {
-  for (const table::Letter& letter : std::exchange(link.queue, {})) unsent_bytes_ -= bytes_of(letter);
+  for (const Parcel& parcel : std::exchange(link.queue, {})) unsent_bytes_ -= bytes_of(parcel.letter);
 }
 
 Time Letters::send(Time now) {
   if (now >= flush_at_) flush();
-  std::vector<std::pair<net::Peer, table::Letter>> leaving;
+  std::vector<std::pair<net::Peer, Parcel>> leaving;
   Time due = kNever;
   {
     const std::scoped_lock lock(mutex_);
@@ -68,7 +81,7 @@ Time Letters::send(Time now) {
     for (auto& [peer, link] : outgoing_) {
       if (!link.queue.empty() && !std::exchange(link.is_watched, true)) links_.watch(peer);
       for (; !link.queue.empty() && link.untaken_bytes < kWindowBytes; link.queue.pop_front()) {
-        link.untaken_bytes += bytes_of(link.queue.front());
+        link.untaken_bytes += bytes_of(link.queue.front().letter);
         leaving.emplace_back(peer, std::move(link.queue.front()));
       }
       if (link.queue.empty()) continue;
@@ -80,8 +93,9 @@ Time Letters::send(Time now) {
       }
     }
   }
-  for (const auto& [peer, letter] : leaving) {
-    ByteWriter out = begin_message(ShardMessage::kLetter);
+  for (auto& [peer, parcel] : leaving) {
+    auto& [out, letter] = parcel;
+    out.reserve(out.size() + bytes_of(letter) + kEnvelopeBytes);
     out.raw({reinterpret_cast<const char*>(letter.data()), bytes_of(letter)});
     unsent_bytes_ -= bytes_of(letter);
     bytes_sent_ += out.size();
@@ -98,12 +112,16 @@ void Letters::on_taken(const net::Peer& from, size_t bytes) {
   if (!link.queue.empty()) has_news_ = true;
 }
 
-void Letters::on_letter(const net::Peer& from, size_t bytes) {
+table::Letter Letters::read(const net::Peer& from, ByteReader& in) {
+  table::Letter letter(in.rest().size() / sizeof(table::Word));
+  std::ranges::copy(in.raw(bytes_of(letter)), reinterpret_cast<char*>(letter.data()));
   size_t& unanswered = unanswered_bytes_[from];
-  if ((unanswered += bytes) < kBytesPerAnswer) return;
-  ByteWriter out = begin_message(ShardMessage::kTaken);
-  out.varint(std::exchange(unanswered, 0));
-  links_.send_about_shards(from, out.take(), net::Priority::kUrgent);
+  if ((unanswered += bytes_of(letter)) >= kBytesPerAnswer) {
+    ByteWriter out = begin_message(ShardMessage::kTaken);
+    out.varint(std::exchange(unanswered, 0));
+    links_.send_about_shards(from, out.take(), net::Priority::kUrgent);
+  }
+  return letter;
 }
 
 void Letters::on_peer_lost(const net::Peer& peer) {

@@ -6,6 +6,7 @@
 //     forgotten
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <deque>
@@ -22,6 +23,8 @@ class Letters {
   explicit Letters(ShardLinks& links) : links_(links) {}
 
   void add(const net::Peer& to, table::Origin origin, table::Stretch stretch, const table::Entries& entries);
+  // It goes by itself, after two words.
+  void add_whole(const net::Peer& to, ShardMessage kind, std::array<uint64_t, 2> head, table::Letter letter);
   // Nothing more is coming for now.
   void flush();
   // Whether sources should wait.
@@ -35,15 +38,19 @@ class Letters {
   // Returns when to call it again, unless has_news().
   Time send(Time now);
   void on_taken(const net::Peer& from, size_t bytes);
-  // A letter has come, which its sender must hear of.
-  void on_letter(const net::Peer& from, size_t bytes);
+  // Takes the rest of a message, and lets its sender know.
+  table::Letter read(const net::Peer& from, ByteReader& in);
   void on_peer_lost(const net::Peer& peer);
   [[nodiscard]] uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
+  struct Parcel {
+    ByteWriter head;
+    table::Letter letter;
+  };
   struct Link {
     table::Letter open;
-    std::deque<table::Letter> queue;
+    std::deque<Parcel> queue;
     size_t untaken_bytes = 0;
     Time stalled_since = kNever;
     bool is_watched = false;

@@ -61,7 +61,7 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
 
 size_t MemoryGuard::held_bytes() const {
   return machine_.stack_bytes() + scheduler_.sparks().bytes() + surge_bytes_ + global_heap_.table_bytes() +
-         machine_.tables().mailbox().bytes();
+         machine_.tables().bytes();
 }
 
 size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
@@ -174,6 +174,7 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   constexpr size_t kLeastGainParts = 64;
   constexpr size_t kRetryParts = 16;
   const std::optional<size_t> before_bytes = std::exchange(deposit_from_bytes_, std::nullopt);
+  if (used_bytes() > full_bytes(limit_bytes)) machine_.tables().spares().clear();
   if (used_bytes() > full_bytes(limit_bytes)) global_heap_.shed(before_bytes || is_overfull(limit_bytes));
   if (used_bytes() > limit_bytes) machine_.tables().mailbox().clear();
   if (before_bytes) spdlog::debug("a deposit took a node from {} to {} bytes", *before_bytes, used_bytes());

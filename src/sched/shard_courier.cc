@@ -4,16 +4,18 @@
 
 #include <algorithm>
 #include <bit>
-#include <set>
+#include <functional>
 #include <utility>
 
 namespace lazuli::sched {
 namespace {
 
-// Of exchanges that were never closed, because their maker failed or died.
-constexpr size_t kMaxPlans = 1024;
+// Some are never closed, because their maker fails or dies.
+constexpr size_t kMaxExchanges = 1024;
 // A wait ends once nothing has come of it for so long.
 constexpr Duration kPatience = 1s;
+// A spare comes in one letter, and without it all the rounds before may have to be repeated.
+constexpr Duration kPatienceForSpare = 10s;
 
 }  // namespace
 
@@ -58,20 +60,20 @@ Value ShardCourier::wait_for(const std::optional<table::Claim>& claim) {
 }
 
 Value ShardCourier::post(table::Origin origin, const table::Entries& entries, bool is_last) {
-  const std::shared_ptr<Plan> plan = find_plan(origin.exchange);
+  const std::shared_ptr<const ShardPlan> plan = find_plan(origin.exchange);
+  const ShardPlan::Share everything{{}, self_};
   table::Letter own;
-  if (!plan) {
-    table::add_piece(own, origin, {}, entries);
-    machine_.tables().mailbox().receive(std::move(own));
-    return {};
-  }
-  for (const auto& [stretch, owner] : plan->stretches) {
+  for (const auto& [stretch, owner] : plan ? plan->shares() : std::span(&everything, 1)) {
     const table::Entries piece = entries.within(stretch);
     owner == self_ ? table::add_piece(own, origin, stretch, piece)
                    : letters_.add(owner, origin, stretch, piece);
   }
   machine_.tables().mailbox().receive(std::move(own));
-  if (is_last && --plan->sources_left <= 0) letters_.flush();
+  if (is_last && is_last_source(origin.exchange)) letters_.flush();
+  return after_posting();
+}
+
+Value ShardCourier::after_posting() {
   if (letters_.has_news()) {
     links_.wake_loop();
     if (heap::this_evaluator() == 0) machine_.request_yield();
@@ -81,34 +83,60 @@ Value ShardCourier::post(table::Origin origin, const table::Entries& entries, bo
 
 Value ShardCourier::await(const table::Claim& claim) {
   const std::optional<size_t> arrived = machine_.tables().mailbox().count(claim);
-  const std::shared_ptr<Plan> plan = arrived && *arrived < claim.blocks ? find_plan(claim.exchange) : nullptr;
-  const bool is_coming = plan && std::ranges::any_of(plan->stretches, [&](const auto& owned) {
-                           return owned.second == self_ && owned.first.covers(claim.stretch);
-                         });
-  return is_coming ? wait_for(claim) : Value{};
+  const std::shared_ptr<const ShardPlan> plan =
+      arrived && *arrived < claim.blocks ? find_plan(claim.exchange) : nullptr;
+  return plan && plan->share_of(claim.zone).second == self_ ? wait_for(claim) : Value{};
+}
+
+bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
+  const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
+  return plan && plan->partner_of(zone);
+}
+
+Value ShardCourier::keep(uint64_t exchange, table::Zone zone, table::Letter pieces) {
+  if (const std::shared_ptr<const ShardPlan> plan = find_plan(exchange))
+    spares_.keep(*plan, exchange, zone, std::move(pieces));
+  return after_posting();
+}
+
+void ShardCourier::add_lease(Value lease, uint64_t exchange) {
+  if (std::shared_ptr<const ShardPlan> plan = find_plan(exchange))
+    spares_.add_lease(lease, exchange, std::move(plan));
+}
+
+Value ShardCourier::recall(uint64_t exchange, const table::Claim& claim) {
+  return spares_.recall(exchange, claim.zone, claim.exchange) ? wait_for(claim) : Value{};
 }
 
 void ShardCourier::close(uint64_t exchange) {
   const std::scoped_lock lock(mutex_);
-  if (!plans_.contains(exchange)) return;
+  if (!exchanges_.contains(exchange)) return;
   closed_.push_back(exchange);
   tell_loop();
 }
 
-std::shared_ptr<ShardCourier::Plan> ShardCourier::find_plan(uint64_t exchange) {
+std::shared_ptr<const ShardPlan> ShardCourier::find_plan(uint64_t exchange) {
   const std::scoped_lock lock(mutex_);
-  const auto found = plans_.find(exchange);
-  return found == plans_.end() ? nullptr : found->second;
+  const auto found = exchanges_.find(exchange);
+  return found == exchanges_.end() ? nullptr : found->second.plan;
+}
+
+bool ShardCourier::is_last_source(uint64_t exchange) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = exchanges_.find(exchange);
+  return found != exchanges_.end() && --found->second.sources_left <= 0;
 }
 
 // The loop's part.
 
-void ShardCourier::add_plan(uint64_t exchange, std::shared_ptr<Plan> plan) {
+// Without a plan, the round may be of targets, which wait for what is still here.
+void ShardCourier::open(uint64_t exchange, std::shared_ptr<const ShardPlan> plan, size_t sources) {
+  if (!plan) return letters_.flush();
   const std::scoped_lock lock(mutex_);
-  plan->serial = ++plans_made_;
-  plans_[exchange] = std::move(plan);
-  if (plans_.size() > kMaxPlans)
-    plans_.erase(std::ranges::min_element(plans_, {}, [](const auto& each) { return each.second->serial; }));
+  exchanges_[exchange] = {std::move(plan), static_cast<int64_t>(sources), ++exchanges_opened_};
+  if (exchanges_.size() > kMaxExchanges)
+    exchanges_.erase(
+        std::ranges::min_element(exchanges_, {}, [](const auto& each) { return each.second.serial; }));
 }
 
 void ShardCourier::set_roster(const Roster& roster) {
@@ -129,7 +157,7 @@ bool ShardCourier::needs_pause(std::string_view bytes) {
 
 void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Time now) {
   ByteReader in(bytes.substr(kShardMessageMark.size()));
-  switch (static_cast<ShardMessage>(in.byte())) {
+  switch (const auto kind = static_cast<ShardMessage>(in.byte())) {
     case ShardMessage::kRollCall:
       return links_.send_about_shards(from, begin_message(ShardMessage::kPresent).take(),
                                       net::Priority::kUrgent);
@@ -139,13 +167,9 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
       return;
     case ShardMessage::kAssign:
       return on_assign(from, in);
-    case ShardMessage::kLetter: {
-      table::Letter letter(in.rest().size() / sizeof(table::Word));
-      std::ranges::copy(in.raw(letter.size() * sizeof(table::Word)), reinterpret_cast<char*>(letter.data()));
-      letters_.on_letter(from, letter.size() * sizeof(table::Word));
-      machine_.tables().mailbox().receive(std::move(letter));
+    case ShardMessage::kLetter:
+      machine_.tables().mailbox().receive(letters_.read(from, in));
       break;
-    }
     case ShardMessage::kTaken:
       return letters_.on_taken(from, in.varint());
     case ShardMessage::kClose: {
@@ -155,7 +179,7 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
       return end(exchange);
     }
     default:
-      throw Error("malformed message about shards");
+      spares_.on_message(from, kind, in);
   }
   const std::scoped_lock lock(mutex_);
   if (std::ranges::any_of(waits_, [&](Wait& wait) { return is_over(wait, now); })) has_news_ = true;
@@ -181,68 +205,50 @@ void ShardCourier::step(Time now) {
       for (const Round& round : std::exchange(rounds_, {})) begin(round);
     }
   }
+  spares_.step(owners_);
   end_waits(now);
 }
 
 // An exchange's targets go where their pieces have gone.
-std::vector<net::Peer> ShardCourier::owners_of(size_t shards, const Plan* plan) const {
+std::vector<net::Peer> ShardCourier::owners_of(size_t shards, const ShardPlan* plan) const {
   std::vector<net::Peer> owners = owners_.assign(shards);
-  for (size_t shard = 0, at = 0; plan != nullptr && shard < shards; ++shard) {
-    while (plan->stretches[at].first.last <
-           table::Zone::of_shard(std::countr_zero(shards), shard).stretch().first)
-      ++at;
-    if (owners_.is_able(plan->stretches[at].second)) owners[shard] = plan->stretches[at].second;
+  for (size_t shard = 0; plan != nullptr && shard < shards; ++shard) {
+    const net::Peer& owner = plan->share_of(table::Zone::of_shard(std::countr_zero(shards), shard)).second;
+    if (owners_.is_able(owner)) owners[shard] = owner;
   }
   return owners;
 }
 
 void ShardCourier::begin(const Round& round) {
-  const size_t shards = round.thunks.get().header().pointer_count();
-  const std::shared_ptr<Plan> earlier = find_plan(round.exchange);
-  const std::vector<net::Peer> owners = owners_of(shards, earlier.get());
-  const uint64_t exchange = earlier ? 0 : round.exchange;
-  const auto plan = std::make_shared<Plan>();
-  std::map<net::Peer, std::vector<size_t>> shares;
-  for (size_t shard = 0; shard < shards; ++shard) {
-    const table::Stretch stretch = table::Zone::of_shard(std::countr_zero(shards), shard).stretch();
-    if (shard == 0 || owners[shard] != owners[shard - 1])
-      plan->stretches.emplace_back(stretch, owners[shard]);
-    plan->stretches.back().first.last = stretch.last;
-    shares[owners[shard]].push_back(shard);
-  }
+  const std::span<const Value> all = round.thunks.get().pointers();
+  const std::shared_ptr<const ShardPlan> earlier = find_plan(round.exchange);
+  const std::vector<net::Peer> owners = owners_of(all.size(), earlier.get());
+  const auto plan =
+      round.exchange != 0 && !earlier ? std::make_shared<const ShardPlan>(self_, owners) : nullptr;
   ByteWriter head = begin_message(ShardMessage::kAssign);
-  head.word(exchange);
-  if (exchange != 0) {
-    head.varint(plan->stretches.size());
-    for (const auto& [stretch, owner] : plan->stretches) {
-      head.word(stretch.last);
-      head.sized(owner.bytes());
-    }
-  }
-  // Lending one thunk may take another along, so each share is looked at last of all.
-  const auto waiting = [&](const std::vector<size_t>& share) {
-    std::vector<Value> thunks;
-    for (const size_t shard : share) {
-      const Value thunk = follow(round.thunks.get().pointer(shard));
-      if (SparkQueue::is_waiting(thunk)) thunks.push_back(thunk);
-    }
-    return thunks;
+  head.word(plan ? round.exchange : 0);
+  if (plan) plan->write(head);
+
+  std::map<net::Peer, std::vector<Value>> shares;
+  for (size_t shard = 0; shard < all.size(); ++shard) shares[owners[shard]].push_back(follow(all[shard]));
+  // Lending one thunk may take another along.
+  const auto drop_taken = [](std::vector<Value>& thunks) {
+    std::erase_if(thunks, std::not_fn(SparkQueue::is_waiting));
   };
-  for (const auto& [owner, share] : shares) {
-    const std::vector<Value> thunks = owner == self_ ? std::vector<Value>() : waiting(share);
-    if (owner == self_ || (thunks.empty() && exchange == 0)) continue;
+  for (auto& [owner, thunks] : shares) {
+    drop_taken(thunks);
+    if (owner == self_ || (thunks.empty() && !plan)) continue;
     ByteWriter out = head;
     if (!thunks.empty()) out.raw(heap_.lend(thunks, owner));
     counters_.shards_lent += thunks.size();
     links_.send_about_shards(owner, out.take(), net::Priority::kUrgent);
   }
-  const std::vector<Value> own = waiting(shares[self_]);
-  plan->is_own = true;
-  plan->sources_left = std::ssize(own);
-  exchange != 0 ? add_plan(exchange, plan) : letters_.flush();
+  std::vector<Value>& own = shares[self_];
+  drop_taken(own);
+  open(round.exchange, plan, own.size());
   start(own);
-  spdlog::trace("round at {:.6f}: exchange {:x}, {} shards on {} nodes, {} here",
-                seconds(clock_.read({}).time_since_epoch()), exchange, shards, shares.size(), own.size());
+  spdlog::trace("round at {:.6f}: exchange {:x}, {} shards, {} here",
+                seconds(clock_.read({}).time_since_epoch()), round.exchange, all.size(), own.size());
   ++counters_.rounds;
   machine_.resolve(round.wait.get(), table::kPlaced);
 }
@@ -255,40 +261,27 @@ void ShardCourier::start(std::span<const Value> thunks) {
 
 void ShardCourier::on_assign(const net::Peer& from, ByteReader& in) {
   const uint64_t exchange = in.word();
-  const auto plan = std::make_shared<Plan>();
-  for (size_t left = exchange == 0 ? 0 : in.count(); left > 0; --left) {
-    const table::Stretch stretch{plan->stretches.empty() ? 0 : plan->stretches.back().first.last + 1,
-                                 in.word()};
-    plan->stretches.emplace_back(stretch, net::Peer::from_bytes(in.sized()));
-  }
+  const auto plan = exchange == 0 ? nullptr : std::make_shared<const ShardPlan>(from, in);
   const std::vector<Value> thunks = in.done() ? std::vector<Value>() : heap_.borrow(from, in.rest());
-  plan->sources_left = std::ssize(thunks);
-  // Targets come after all the sources, so they may be waiting for what is still here.
-  exchange != 0 ? add_plan(exchange, plan) : letters_.flush();
+  open(exchange, plan, thunks.size());
   start(thunks);
 }
 
 void ShardCourier::end(uint64_t exchange) {
-  const std::shared_ptr<Plan> plan = find_plan(exchange);
-  if (!plan) return;
-  {
-    const std::scoped_lock lock(mutex_);
-    plans_.erase(exchange);
-  }
-  if (!plan->is_own) return;
+  const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
+  if (const std::scoped_lock lock(mutex_); exchanges_.erase(exchange) == 0 || plan->maker() != self_) return;
   ByteWriter out = begin_message(ShardMessage::kClose);
   out.word(exchange);
-  std::set<net::Peer> told{self_};
-  for (const auto& [stretch, owner] : plan->stretches)
-    if (told.insert(owner).second)
-      links_.send_about_shards(owner, std::string(out.view()), net::Priority::kUrgent);
+  for (const net::Peer& node : plan->nodes())
+    if (node != self_) links_.send_about_shards(node, std::string(out.view()), net::Priority::kUrgent);
 }
 
 bool ShardCourier::is_over(Wait& wait, Time now) {
-  if (wait.deadline == kNever) wait.deadline = now + kPatience;
+  if (wait.deadline == kNever)
+    wait.deadline = now + (wait.claim && wait.claim->blocks == 0 ? kPatienceForSpare : kPatience);
   if (!wait.claim) return !letters_.is_backed_up() || now >= wait.deadline;
   const std::optional<size_t> arrived = machine_.tables().mailbox().count(*wait.claim);
-  if (!arrived || *arrived >= wait.claim->blocks) return true;
+  if (!arrived || *arrived >= std::max<size_t>(wait.claim->blocks, 1)) return true;
   if (std::exchange(wait.arrived, *arrived) != *arrived) wait.deadline = now + kPatience;
   return now >= wait.deadline;
 }

@@ -26,6 +26,8 @@
 #include "sched/letters.h"
 #include "sched/scheduler.h"
 #include "sched/shard_owners.h"
+#include "sched/shard_plan.h"
+#include "sched/shard_spares.h"
 #include "table/courier.h"
 
 namespace lazuli::sched {
@@ -55,19 +57,18 @@ class ShardCourier : private table::Courier {
   // Sends letters, while the evaluators run. Returns when to call it again.
   Time send_letters(Time now);
   // When step() should next be called, with the evaluators stopped.
-  [[nodiscard]] Time due() const { return has_news_ ? Time{} : next_step_; }
+  [[nodiscard]] Time due() const { return has_news_ || spares_.has_news() ? Time{} : next_step_; }
   void step(Time now);
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
+  [[nodiscard]] uint64_t spares_recalled() const { return spares_.recalled(); }
   [[nodiscard]] uint64_t bytes_sent() const { return letters_.bytes_sent(); }
 
  private:
-  // Who owns the targets of an exchange.
-  struct Plan {
-    std::vector<std::pair<table::Stretch, net::Peer>> stretches;
-    std::atomic<int64_t> sources_left = 0;  // Here.
+  struct Exchange {
+    std::shared_ptr<const ShardPlan> plan;
+    int64_t sources_left = 0;  // Here.
     uint64_t serial = 0;
-    bool is_own = false;  // This node made it.
   };
   struct Round {
     heap::Handle thunks;
@@ -85,15 +86,21 @@ class ShardCourier : private table::Courier {
   Value place(Value thunks, uint64_t exchange) override;
   Value post(table::Origin origin, const table::Entries& entries, bool is_last) override;
   Value await(const table::Claim& claim) override;
+  bool wants_spare(uint64_t exchange, table::Zone zone) override;
+  Value keep(uint64_t exchange, table::Zone zone, table::Letter pieces) override;
+  void add_lease(Value lease, uint64_t exchange) override;
+  Value recall(uint64_t exchange, const table::Claim& claim) override;
   void close(uint64_t exchange) override;
 
   heap::Handle make_wait();
   Value wait_for(const std::optional<table::Claim>& claim);
   void tell_loop();
-  std::shared_ptr<Plan> find_plan(uint64_t exchange);
-  void add_plan(uint64_t exchange, std::shared_ptr<Plan> plan);
+  Value after_posting();
+  std::shared_ptr<const ShardPlan> find_plan(uint64_t exchange);
+  bool is_last_source(uint64_t exchange);
 
-  [[nodiscard]] std::vector<net::Peer> owners_of(size_t shards, const Plan* plan) const;
+  void open(uint64_t exchange, std::shared_ptr<const ShardPlan> plan, size_t sources);
+  [[nodiscard]] std::vector<net::Peer> owners_of(size_t shards, const ShardPlan* plan) const;
   void begin(const Round& round);
   void start(std::span<const Value> thunks);
   void on_assign(const net::Peer& from, ByteReader& in);
@@ -109,11 +116,12 @@ class ShardCourier : private table::Courier {
   const net::Peer self_;
   std::atomic<bool> has_peers_;
   Letters letters_{links_};
+  ShardSpares spares_{machine_, links_, letters_, self_};
   std::atomic<bool> has_news_ = false;
 
   std::mutex mutex_;  // For the next five.
-  std::map<uint64_t, std::shared_ptr<Plan>> plans_;
-  uint64_t plans_made_ = 0;
+  std::map<uint64_t, Exchange> exchanges_;
+  uint64_t exchanges_opened_ = 0;
   std::vector<Round> rounds_;
   std::vector<Wait> waits_;
   std::vector<uint64_t> closed_;

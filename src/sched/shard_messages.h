@@ -6,6 +6,10 @@
 //   Letter              a table::Letter
 //   Taken               how many more bytes of letters have come
 //   Close               exchange
+//   Spare               exchange, zone, a table::Letter
+//   Recall              exchange, zone, the exchange that the answer is for
+//   Recalled            that exchange, zone, a table::Letter or nothing
+//   Forget              exchanges
 #pragma once
 
 #include <cstdint>
@@ -17,7 +21,18 @@
 
 namespace lazuli::sched {
 
-enum class ShardMessage : uint8_t { kRollCall, kPresent, kAssign, kLetter, kTaken, kClose };
+enum class ShardMessage : uint8_t {
+  kRollCall,
+  kPresent,
+  kAssign,
+  kLetter,
+  kTaken,
+  kClose,
+  kSpare,
+  kRecall,
+  kRecalled,
+  kForget
+};
 
 // To protobuf it is field 31, with the kind as its value. So a roll call passes for a hint about stealing,
 // which a node keeps until it has joined the run.

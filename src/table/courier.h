@@ -27,6 +27,13 @@ class Courier {
   virtual Value post(Origin origin, const Entries& entries, bool is_last) = 0;
   // Every block has been posted. The wait is for those on their way.
   virtual Value await(const Claim& claim) = 0;
+  // See Note [Spares].
+  virtual bool wants_spare(uint64_t exchange, Zone zone) = 0;
+  virtual Value keep(uint64_t exchange, Zone zone, Letter pieces) = 0;
+  virtual void add_lease(Value lease, uint64_t exchange) = 0;
+  // The wait is for the zone's spare, which the mailbox then has under the claim's exchange.
+  virtual Value recall(uint64_t exchange, const Claim& claim) = 0;
+
   virtual void close(uint64_t exchange) = 0;
 };
 

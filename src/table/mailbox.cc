@@ -20,7 +20,7 @@ void add_piece(Letter& letter, Origin origin, Stretch stretch, const Entries& en
   entries.copy_to(&letter[letter.size() - words]);
 }
 
-void Mailbox::receive(Letter letter) {
+void Mailbox::receive(Letter letter, std::optional<uint64_t> exchange) {
   const auto shared = std::make_shared<const Letter>(std::move(letter));
   const std::scoped_lock lock(mutex_);
   for (std::span<const Word> rest = *shared; !rest.empty();) {
@@ -29,8 +29,8 @@ void Mailbox::receive(Letter letter) {
     const std::span<const Word> piece = rest.first(kLabelWords + rest[4]);
     rest = rest.subspan(piece.size());
     const Entries entries = Entries::checked(piece.subspan(kLabelWords));
-    if (std::ranges::count(closed_, piece[0]) > 0) continue;
-    Box& box = boxes_[piece[0]];
+    if (std::ranges::count(closed_, exchange.value_or(piece[0])) > 0) continue;
+    Box& box = boxes_[exchange.value_or(piece[0])];
     Tray& tray = box.trays[{piece[2], piece[3]}];
     if (tray.complete || !tray.arrived.try_emplace(piece[1], Piece{piece[1], shared, entries}).second)
       continue;
@@ -48,7 +48,7 @@ Mailbox::Tray* Mailbox::fullest_tray(const Claim& claim) {
   box->second.last_use = ++uses_;
   Tray* fullest = nullptr;
   for (auto& [stretch, tray] : box->second.trays)
-    if (stretch.covers(claim.stretch) && (fullest == nullptr || tray.size() > fullest->size()))
+    if (stretch.covers(claim.zone.stretch()) && (fullest == nullptr || tray.size() > fullest->size()))
       fullest = &tray;
   return fullest;
 }
@@ -56,7 +56,7 @@ Mailbox::Tray* Mailbox::fullest_tray(const Claim& claim) {
 Mailbox::Pieces Mailbox::find(const Claim& claim) {
   const std::scoped_lock lock(mutex_);
   Tray* tray = fullest_tray(claim);
-  if (tray == nullptr || tray->size() != claim.blocks) return nullptr;
+  if (tray == nullptr || (claim.blocks != 0 && tray->size() != claim.blocks)) return nullptr;
   if (!tray->complete) {
     std::vector<Piece> pieces;
     for (auto& [origin, piece] : std::exchange(tray->arrived, {})) pieces.push_back(std::move(piece));

@@ -37,8 +37,8 @@ void add_piece(Letter& letter, Origin origin, Stretch stretch, const Entries& en
 // What a target shard asks for.
 struct Claim {
   uint64_t exchange = 0;
-  Stretch stretch;
-  size_t blocks = 0;
+  Zone zone;
+  size_t blocks = 0;  // Or 0 if they all come in one letter.
 };
 
 class Mailbox {
@@ -53,8 +53,8 @@ class Mailbox {
   // Beyond the limit it drops the exchanges that have been idle for longest.
   explicit Mailbox(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
-  // Throws Error if it is malformed.
-  void receive(Letter letter);
+  // Its pieces count for `exchange`, if that is given. Throws Error if it is malformed.
+  void receive(Letter letter, std::optional<uint64_t> exchange = {});
   // In the order of their origins, or null unless all are here. They may have entries beyond the claim.
   Pieces find(const Claim& claim);
   // How many are here, or nothing if the rest will not be kept.

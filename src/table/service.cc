@@ -34,7 +34,7 @@ Draft draft_of(Value bytes, Word layout) {
 // The low bit of an argument.
 Repeats repeats_of(Word argument) { return static_cast<Repeats>(argument & 1); }
 
-Claim claim_of(std::span<const Word> label) { return {label[0], Zone{label[1]}.stretch(), label[2]}; }
+Claim claim_of(std::span<const Word> label) { return {label[0], {label[1]}, label[2]}; }
 
 template <typename Kernel>
 Value make_block(heap::Heap& heap, const Kernel& kernel) {
@@ -105,7 +105,7 @@ uint64_t box(heap::Heap& heap, Value value) {
 }  // namespace
 
 Service::Service(heap::Heap& heap, uint64_t seed)
-    : heap_(heap), mailbox_(heap.limit_bytes() / 2), next_exchange_(seed) {}
+    : heap_(heap), mailbox_(heap.limit_bytes() / 2), spares_(heap.limit_bytes() / 4), next_exchange_(seed) {}
 
 uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
   switch (primitive) {
@@ -130,6 +130,19 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
       close(a);
       if (courier_ != nullptr) courier_->close(a);
       return 0;
+    case Primitive::SpareLease: {
+      const Value lease = make_constructor(heap_, kFar, {Value{}});
+      if (courier_ != nullptr) courier_->add_lease(lease, a);
+      return lease.bits;
+    }
+    case Primitive::SpareKeep:
+      return box(heap_, keep(Value{a}, Value{b}));
+    case Primitive::SpareRecall: {
+      // The label is a claim, and the exchange that made the spare.
+      const std::span<const Word> label = words_of(Value{a});
+      return box(heap_,
+                 kSpares && courier_ != nullptr ? courier_->recall(label[3], claim_of(label)) : Value{});
+    }
     case Primitive::MailPost:
       return box(heap_, kMail ? post(Value{a}, Value{b}) : Value{});
     case Primitive::MailAwait:
@@ -164,8 +177,22 @@ Value Service::post(Value entries, Value label) {
   return {};
 }
 
-// The label is a claim, the first piece to take, and what to do with repeats. Gives the first piece that it
-// has not taken and a block, or else -1.
+// The label is the exchange and the zone.
+Value Service::keep(Value blocks, Value label) {
+  const Claim claim = claim_of(words_of(label));
+  if (!kSpares || courier_ == nullptr || !courier_->wants_spare(claim.exchange, claim.zone)) return {};
+  std::optional<Views> views = views_of(blocks);
+  if (!views) return {};
+  if (views->empty()) views->emplace_back();
+  Letter pieces;
+  for (uint32_t number = 0; const Entries& view : *views)
+    add_piece(pieces, {.block = number++}, claim.zone.stretch(), view);
+  pieces.shrink_to_fit();
+  return courier_->keep(claim.exchange, claim.zone, std::move(pieces));
+}
+
+// The label is a claim, the first piece to take, and what to do with repeats. Gives a block, and the first
+// piece that it has not taken: 0 if none is left, and -1 if they are not here.
 Value Service::collect(Value label) {
   const std::span<const Word> words = words_of(label);
   const Claim claim = claim_of(words);
@@ -176,18 +203,18 @@ Value Service::collect(Value label) {
   if (!all) {
     spdlog::debug("exchange {:x}: zone {} has {} of its {} pieces", claim.exchange, words[1],
                   mailbox_.count(claim).value_or(0), claim.blocks);
-    ++misses_;
+    misses_ += claim.blocks == 0 ? 0 : 1;
     return answer(-1, refuse(heap_, Refusal::kNotHere));
   }
   Views pieces;
   size_t next = words[3];
   for (size_t weight = 0; next < all->size(); ++next) {
-    const Entries piece = (*all)[next].entries.within(claim.stretch);
+    const Entries piece = (*all)[next].entries.within(claim.zone.stretch());
     if (weight > 0 && weight + piece.weight() > max_block_weight()) break;
     weight += piece.weight();
     if (!piece.empty()) pieces.push_back(piece);
   }
-  return answer(static_cast<int64_t>(next),
+  return answer(next == all->size() ? 0 : static_cast<int64_t>(next),
                 make_block(heap_, [&](Allocate room) { unite(pieces, repeats_of(words[4]), room); }));
 }
 

@@ -10,11 +10,13 @@
 #include "heap/heap.h"
 #include "table/courier.h"
 #include "table/mailbox.h"
+#include "table/spares.h"
 
 namespace lazuli::table {
 
 // Without it every piece is taken from its source's thunk, as after a loss.
 inline Switch kMail{"table-mail", true};
+inline Switch kSpares{"table-spares", true};
 
 class Service {
  public:
@@ -32,15 +34,20 @@ class Service {
   // blocks cost next to nothing to trace. So unless collections are dear, it asks for one.
   void close(uint64_t exchange);
   Mailbox& mailbox() { return mailbox_; }
+  Spares& spares() { return spares_; }
+  // What those two hold, outside the heap.
+  [[nodiscard]] size_t bytes() const { return mailbox_.bytes() + spares_.bytes(); }
   // How many targets have had to take their pieces from the sources' thunks.
   [[nodiscard]] uint64_t misses() const { return misses_; }
 
  private:
   Value post(Value entries, Value label);
+  Value keep(Value blocks, Value label);
   Value collect(Value label);
 
   heap::Heap& heap_;
   Mailbox mailbox_;
+  Spares spares_;
   Courier* courier_ = nullptr;
   std::atomic<uint64_t> next_exchange_;
   std::atomic<uint64_t> misses_ = 0;

@@ -47,7 +47,7 @@ struct Options {
 struct Progress {
   std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, kills, restarting_kills;
   std::atomic<uint64_t> copied, findings, abandoned, resumed, regions;
-  std::atomic<uint64_t> rollbacks, shards_lent, mail_missed;
+  std::atomic<uint64_t> rollbacks, shards_lent, mail_missed, spares;
   std::array<std::atomic<uint64_t>, kMaxWorkers> current_seeds;
 };
 
@@ -75,6 +75,7 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.abandoned += count("abandoned_copies");
     progress.shards_lent += count("table_shards_lent");
     progress.mail_missed += count("table_mail_missed");
+    progress.spares += count("table_spares_recalled");
     progress.regions += count("regions");
     progress.resumed += count("resumed_copies");
     if (verdict.problem.empty() && !options.is_verbose) continue;
@@ -118,8 +119,8 @@ int run(const Options& options) {
              progress.copied.load(), progress.findings.load(), progress.abandoned.load(),
              progress.resumed.load());
   fmt::print("{} regions sealed\n", progress.regions.load());
-  fmt::print("{} shards lent, {} missed their mail\n", progress.shards_lent.load(),
-             progress.mail_missed.load());
+  fmt::print("{} shards lent, {} missed their mail, {} spares recalled\n", progress.shards_lent.load(),
+             progress.mail_missed.load(), progress.spares.load());
   const bool has_few_restarts =
       progress.restarting_kills <= kSpareRestarts + progress.kills / kKillsPerRestart;
   fmt::print("{} of {} single kills restarted the job{}\n", progress.restarting_kills.load(),

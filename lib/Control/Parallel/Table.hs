@@ -36,7 +36,7 @@ instance (Key k, Key v, Show k, Show v) => Show (Table k v) where
   showsPrec precedence table = showParen (precedence > 10) (showString "fromList " . shows (toList table))
 
 empty :: Table k v
-empty = Table 0 Empty
+empty = Table 0 Empty NoLease
 
 -- | A key's last value counts.
 fromList :: (Key k, Key v) => [(k, v)] -> Table k v
@@ -45,7 +45,7 @@ fromList pairs = fromListWith const pairs
 
 fromListWith :: forall k v. (Key k, Key v) => (v -> v -> v) -> [(k, v)] -> Table k v
 {-# INLINE fromListWith #-}
-fromListWith combine pairs = Table 0 (settle (Combine merge) rootZone (gather (Thin merge) 0 pairs))
+fromListWith combine pairs = Table 0 (settle (Combine merge) rootZone (gather (Thin merge) 0 pairs)) NoLease
   where
     merge = combineRepeats (undefined :: k) combine
 
@@ -80,19 +80,21 @@ regroup combine f table = exchange merge (\part -> gather (Thin merge) (16 * ent
 
 exchange :: (Block -> Block) -> ([Span] -> Pile) -> Table k v -> Table j w
 {-# NOINLINE exchange #-}
-exchange merge pairsOf table = withTicket sourceDepth $ \ticket ->
+exchange merge pairsOf table = keeping table $ withTicket sourceDepth $ \ticket ->
   let source zone = postTries ticket zone (thinned (Thin merge) rootZone . pairsOf)
       sent = overSpans ticket sourceDepth table (Sent 0 Empty) source
       !inbox = inboxOf ticket sent
       !depth = max sourceDepth (depthFor (sum [count outbox | Sent _ outbox <- sent] `quot` 4))
-   in assemble depth (overZones ticket depth (\zone -> Box (stow (receive (Combine merge) inbox zone))))
+      !lease = leaseFor ticket inbox
+      target zone = Box (stow (spared ticket zone (receive (Combine merge) inbox zone)))
+   in lease `pseq` assemble depth lease (overZones ticket depth target)
   where
     sourceDepth = workDepth table
 
 -- | Keeps every key in its zone.
 inPlace :: (Zone -> [Span] -> Trie) -> Table k v -> Table k w
 {-# NOINLINE inPlace #-}
-inPlace work table = assemble depth (overSpans noTicket depth table Empty (\zone part -> stow (work zone part)))
+inPlace work table@(Table _ _ leases) = assemble depth leases (overSpans noTicket depth table Empty (\zone part -> stow (work zone part)))
   where
     depth = workDepth table
 
@@ -115,8 +117,9 @@ filterWithKey keep table = inPlace (\zone part -> build zone layout write (entri
 -- | Works on two tables zone by zone, where the test says of their counts that there may be a result.
 zipped :: (Bool -> Bool -> Bool) -> (Zone -> Trie -> Trie -> Trie) -> Table k a -> Table k b -> Table k c
 {-# NOINLINE zipped #-}
-zipped mayHaveAny work left right = left `pseq` right `pseq` assemble depth (overZones noTicket depth task)
+zipped mayHaveAny work left right = left `pseq` right `pseq` assemble depth (leasesOf left <> leasesOf right) (overZones noTicket depth task)
   where
+    leasesOf (Table _ _ leases) = leases
     depth = max (workDepth left) (workDepth right)
     task zone = case (viewOf zone left, viewOf zone right) of
       (a@(View _ first), b@(View _ second))
@@ -150,10 +153,10 @@ difference :: Key k => Table k a -> Table k b -> Table k a
 difference left right = zipped const (\zone a b -> without zone (unite KeepAll zone [a]) [b]) left right
 
 size :: Table k v -> Int
-size (Table _ trie) = count trie
+size (Table _ trie _) = count trie
 
 place :: Key k => k -> Table k v -> Maybe (Block, Int)
-place k (Table _ trie) = do
+place k (Table _ trie _) = do
   let !key = single k
   block <- blockFor (hashAt key 0) trie
   (,) block <$> indexOf key block
@@ -167,15 +170,15 @@ member k table = isJust (place k table)
 -- | In the order of a fixed hash.
 toList :: (Key k, Key v) => Table k v -> [(k, v)]
 {-# INLINE toList #-}
-toList (Table _ trie) = entries (apply (,)) (spans rootZone trie)
+toList (Table _ trie _) = entries (apply (,)) (spans rootZone trie)
 
 keys :: (Key k, Key v) => Table k v -> [k]
 {-# INLINE keys #-}
-keys (Table _ trie) = entries keyAt (spans rootZone trie)
+keys (Table _ trie _) = entries keyAt (spans rootZone trie)
 
 elems :: (Key k, Key v) => Table k v -> [v]
 {-# INLINE elems #-}
-elems (Table _ trie) = entries valueAt (spans rootZone trie)
+elems (Table _ trie _) = entries valueAt (spans rootZone trie)
 
 reduce :: (Key k, Key v) => (a -> a -> a) -> a -> (k -> v -> a) -> Table k v -> a
 {-# INLINE reduce #-}

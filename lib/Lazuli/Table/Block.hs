@@ -9,7 +9,7 @@ module Lazuli.Table.Block
   ( Block, Span (..), Zone, Repeats (..), Layout, entriesIn, rootZone, zoneOf, depthOf
   , maxWeight, countOf, weightOf, repeatsIn, hashAt, keyAt, valueAt, isSameKey, spanIn, indexOf
   , layoutOf, begin, isFull, restart, putKey, copyKey, putValue, copyValue
-  , sortDraft, single, uniteBlocks, subtractBlocks, combineRepeats, halve, itemsOf
+  , sortDraft, single, uniteBlocks, subtractBlocks, combineRepeats, halve, itemsOf, entered
   ) where
 
 import Control.Parallel (pseq)

@@ -4,6 +4,7 @@
 -- | Breadth-first search. Each shard keeps the states that it has seen as a few tries, each under half the size of the next.
 module Lazuli.Table.Levels (levels) where
 
+import Control.Parallel (pseq)
 import Lazuli.Flat (Draft)
 import Lazuli.Key
 import Lazuli.Prim
@@ -35,22 +36,23 @@ levels next starts = search layout expand first
       OneWord -> toWord s /= toWord t
       _ -> True
 
--- | The depth of the shards, the count of states, and each shard's tries, smallest first.
-data Seen = Seen !Int !Int !(Items (Far [Trie]))
+-- | The depth of the shards, the count of states, and each shard's tries, smallest first. The last outboxes
+-- stay for one more round, in case a node dies before its spares have left.
+data Seen = Seen !Int !Int !(Items (Far [Trie])) !Leases [Sent]
 
 -- | A shard's new states, and all that it has seen.
 data Absorbed = Absorbed !Trie !(Far [Trie])
 
 search :: Layout -> Expander -> Trie -> [Table s ()]
 {-# NOINLINE search #-}
-search layout expand !first = let !box = far [first] in go (Seen 0 (count first) (itemsOf [box])) (Table 0 first)
+search layout expand !first = let !box = far [first] in go (Seen 0 (count first) (itemsOf [box]) NoLease []) (Table 0 first NoLease)
   where
-    go seen level@(Table _ trie)
+    go seen level@(Table _ trie _)
       | count trie == 0 = []
       | otherwise = level : case step layout expand seen level of (more, fresh) -> go more fresh
 
 step :: Layout -> Expander -> Seen -> Table s () -> (Seen, Table s ())
-step layout expand (Seen old total shards) level = withTicket sourceDepth $ \ticket ->
+step layout expand earlier@(Seen old total shards leases _) level = keeping earlier $ withTicket sourceDepth $ \ticket ->
   let sent = overSpans ticket sourceDepth level (Sent 0 Empty) (source layout expand ticket)
       found = sum [count outbox | Sent _ outbox <- sent]
       !depth = if sourceDepth > 0 then sourceDepth else max least (depthFor (found `quot` 8))
@@ -61,13 +63,13 @@ step layout expand (Seen old total shards) level = withTicket sourceDepth $ \tic
             let !few = unite KeepOne rootZone [open rootZone (View rootZone outbox) | Sent _ outbox <- sent]
              in \zone -> case (before zone, unite KeepAll zone [open zone (View rootZone few)]) of
                   (Box box, Empty) | depth == old -> Box $! Absorbed Empty box
-                  (Box box, !own) -> Box (absorb old box zone own)
-        | otherwise =
-            let !inbox = inboxOf ticket sent
-             in \zone -> case before zone of Box box -> Box (absorb old box zone (receive KeepOne inbox zone))
-      !results = overZones ticket depth target
-      !fresh@(Table _ trie) = assemble depth [new | Absorbed new _ <- results]
-      !seen = Seen depth (total + count trie) (itemsOf [box | Absorbed _ box <- results])
+                  (Box box, !own) -> Box (absorb noTicket old box zone own)
+        | otherwise = \zone -> case before zone of Box box -> Box (absorb ticket old box zone (receive KeepOne inbox zone))
+      !inbox = inboxOf ticket sent
+      !held = leaseFor ticket inbox <> leases
+      !results = held `pseq` overZones ticket depth target
+      !fresh@(Table _ trie _) = assemble depth held [new | Absorbed new _ <- results]
+      !seen = Seen depth (total + count trie) (itemsOf [box | Absorbed _ box <- results]) held sent
    in (seen, fresh)
   where
     -- Many states are a reason to spread, even if the levels are small.
@@ -79,7 +81,7 @@ source :: Layout -> Expander -> Ticket -> Zone -> [Span] -> Sent
 source layout expand ticket zone part
   | zone == rootZone = Sent 0 (stow (outboxOf layout expand part))
   | otherwise = case expand post (Posted 0) part of
-      Posted posted -> Sent posted (Away 1 (far (outboxOf layout expand part)))
+      Posted posted -> Sent posted (outboxAt zone 1 (outboxOf layout expand part))
   where
     post isLast (Posted number) draft = Posted (postDraft ticket zone layout isLast number draft)
 
@@ -90,9 +92,9 @@ outboxOf layout expand part = case expand add (Piled emptyPile) part of Piled pi
     add _ (Piled below) draft = Piled (pileDraft KeepOne rootZone layout below draft)
 
 -- | What has been seen is that of the zone's ancestor at some depth.
-absorb :: Int -> Far [Trie] -> Zone -> Trie -> Absorbed
+absorb :: Ticket -> Int -> Far [Trie] -> Zone -> Trie -> Absorbed
 {-# NOINLINE absorb #-}
-absorb old box zone found = case without zone found before of
+absorb ticket old box zone found = case spared ticket zone (without zone found before) of
   Empty | ancestor == zone -> Absorbed Empty box
   fresh -> let !after = carry fresh before in Absorbed (stow fresh) (far after)
   where

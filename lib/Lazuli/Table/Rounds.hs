@@ -9,7 +9,7 @@
 -- what was posted to them, or else get the same entries from the sources' outboxes.
 module Lazuli.Table.Rounds
   ( Table (..), Ticket, Sent (..), Inbox, depthFor, workDepth, overZones, overSpans, assemble, viewOf
-  , withTicket, noTicket, postDraft, postTries, inboxOf, receive
+  , withTicket, noTicket, postDraft, postTries, outboxAt, inboxOf, receive, Leases (..), leaseFor, spared, keeping
   ) where
 
 import Control.Parallel (par, pseq)
@@ -22,12 +22,23 @@ import Lazuli.Table.Trie
 foreign import prim "ShardsPlace" shardsPlace :: Items a -> Int -> Box Bool
 foreign import prim "ExchangeOpen" exchangeOpen :: a -> Int
 foreign import prim "ExchangeClose" exchangeClose :: Int -> a -> Int
+foreign import prim "SpareLease" spareLease :: Int -> Far ()
+foreign import prim "SpareKeep" spareKeep :: Items Block -> Bytes -> Box ()
+foreign import prim "SpareRecall" spareRecall :: Bytes -> Box ()
 foreign import prim "MailPost" mailPost :: Bytes -> Bytes -> Box ()
 foreign import prim "MailAwait" mailAwait :: Bytes -> Box ()
 foreign import prim "MailCollect" mailCollect :: Bytes -> (Int, Block)
 
--- | The depth at which its shards lie with their owners, and its entries.
-data Table k v = Table !Int !Trie
+-- | The depth at which its shards lie with their owners, its entries, and the leases of the exchanges that it comes from.
+data Table k v = Table !Int !Trie !Leases
+
+-- | See Note [Spares].
+data Leases = NoLease | Lease !(Far ()) | Both !Leases !Leases
+
+instance Semigroup Leases where
+  NoLease <> b = b
+  a <> NoLease = a
+  a <> b = Both a b
 
 -- | For so many entries. Shards grow with the square root, so that the pieces between any two stay about one size.
 depthFor :: Int -> Int
@@ -39,10 +50,10 @@ depthFor entries
     log2 n = 63 - leadingZeros n
 
 workDepth :: Table k v -> Int
-workDepth (Table depth trie) = max depth (depthFor (count trie))
+workDepth (Table depth trie _) = max depth (depthFor (count trie))
 
 viewOf :: Zone -> Table k v -> View
-viewOf zone (Table _ trie) = narrow zone (View rootZone trie)
+viewOf zone (Table _ trie _) = narrow zone (View rootZone trie)
 
 -- | Evaluates the elements in order, so that the first to fail is the one that counts.
 inOrder :: [a] -> [a]
@@ -68,10 +79,15 @@ overZones (Ticket exchange) depth task
 -- | A result for each zone of a depth, or for each part of a small table. The first is for one without entries.
 overSpans :: Ticket -> Int -> Table k v -> a -> (Zone -> [Span] -> a) -> [a]
 {-# NOINLINE overSpans #-}
-overSpans _ 0 (Table _ trie) _ work = inOrder (sparked [work rootZone part | !part <- parts (count trie) (spans rootZone trie)])
-overSpans ticket depth table !nothing work = overZones ticket depth $ \zone -> case viewOf zone table of
+overSpans _ 0 (Table _ trie _) _ work = inOrder (sparked [work rootZone part | !part <- parts (count trie) (spans rootZone trie)])
+overSpans ticket depth table !nothing work = keeping table $ overZones ticket depth $ \zone -> case viewOf zone table of
   View _ Empty -> Box nothing
   view -> Box (work zone $! spans zone (open zone view))
+
+-- | Has the first argument live until the second has been evaluated.
+keeping :: a -> b -> b
+{-# NOINLINE keeping #-}
+keeping kept result = result `pseq` kept `pseq` result
 
 -- | A few entries may be much work, so they are a part each.
 parts :: Int -> [Span] -> [[Span]]
@@ -86,10 +102,10 @@ parts total = go
       | otherwise = reverse (Span block from (from + room) : done) : go ([Span block (from + room) to | from + room < to] ++ rest)
 
 -- | From the results of a round.
-assemble :: Int -> [Trie] -> Table k v
+assemble :: Int -> Leases -> [Trie] -> Table k v
 {-# NOINLINE assemble #-}
-assemble 0 tries = Table 0 (unite KeepAll rootZone [open rootZone (View rootZone trie) | trie <- tries])
-assemble depth tries = let !trie = joined tries in Table (if isSpread trie then depth else 0) trie
+assemble 0 _ tries = Table 0 (unite KeepAll rootZone [open rootZone (View rootZone trie) | trie <- tries]) NoLease
+assemble depth leases tries = let !trie = joined tries in if isSpread trie then Table depth trie leases else Table 0 trie NoLease
   where
     joined [trie] = trie
     joined more = joined (pairs more)
@@ -110,6 +126,18 @@ withTicket _ exchange =
   let !number = exchangeOpen exchange
       result = exchange (Ticket number)
    in result `pseq` exchangeClose number result `pseq` result
+
+-- | Between the sources and the targets.
+leaseFor :: Ticket -> Inbox -> Leases
+{-# NOINLINE leaseFor #-}
+leaseFor (Ticket exchange) inbox = inbox `pseq` if exchange == 0 then NoLease else Lease (spareLease exchange)
+
+-- | Posts what a target has made to its partner, which 'receive' can then give in place of the mail.
+spared :: Ticket -> Zone -> Trie -> Trie
+{-# NOINLINE spared #-}
+spared (Ticket 0) _ trie = trie
+spared (Ticket exchange) zone trie = case spareKeep (entered 0 (blocks trie [])) (label exchange zone 0 0 0) of
+  Box room -> room `pseq` trie
 
 -- | How many blocks a source has posted, and its outbox, which has the same entries. What is posted is not kept: such an
 -- outbox makes it again if it is opened.
@@ -134,8 +162,16 @@ postTries (Ticket 0) _ make part = Sent 0 (stow (again make part))
 postTries ticket zone make part = go 0 0 (foldr blocks [] (make part))
   where
     sealed = 3
-    go !number !entries [] = Sent number (if entries == 0 then Empty else Away entries (far (again make part)))
+    go !number !entries [] = Sent number (if entries == 0 then Empty else outboxAt zone entries (again make part))
     go number entries (!block : rest) = go (postDraft ticket zone sealed (null rest) number block) (entries + countOf block) rest
+
+-- | For a source that has posted. Once the trie has been evaluated, each target can fetch just its own piece.
+outboxAt :: Zone -> Int -> Trie -> Trie
+outboxAt source entries trie = Away entries (far (cut rootZone trie))
+  where
+    cut zone part
+      | depthOf zone == depthOf source = stow (unite KeepAll zone [part])
+      | otherwise = branch (cut (2 * zone) (lower zone part)) (cut (2 * zone + 1) (upper zone part))
 
 again :: (a -> [Trie]) -> a -> Trie
 {-# NOINLINE again #-}
@@ -157,15 +193,28 @@ receive :: Tidy -> Inbox -> Zone -> Trie
 {-# NOINLINE receive #-}
 receive tidy (Inbox exchange posted outboxes) zone
   | exchange == 0 = pull tidy outboxes zone
-  | otherwise = case mailAwait (label exchange zone posted 0 0) of Box arrival -> arrival `pseq` collect 0 emptyPile
+  | posted == 0 = Empty
+  | Just trie <- mail = trie
+  | Just trie <- spare = trie
+  | otherwise = pull tidy outboxes zone
+  where
+    mail = case mailAwait (label exchange zone posted 0 0) of Box arrival -> arrival `pseq` collect tidy exchange posted zone
+    spare =
+      let !reply = exchangeOpen zone
+          found = case spareRecall (label reply zone 0 exchange 0) of Box arrival -> arrival `pseq` collect tidy reply 0 zone
+       in found `pseq` exchangeClose reply found `pseq` found
+
+collect :: Tidy -> Int -> Int -> Zone -> Maybe Trie
+{-# NOINLINE collect #-}
+collect tidy exchange posted zone = go 0 emptyPile
   where
     meanwhile = case tidy of
       KeepOne -> KeepOne
       _ -> KeepAll
-    collect !from !taken
-      | from == posted = settle tidy zone taken
-      | otherwise = case mailCollect (label exchange zone posted from (fromEnum (repeatsOf tidy))) of
-          (next, block) -> if next < 0 then pull tidy outboxes zone else collect next (pile meanwhile zone taken block)
+    go !from !taken = case mailCollect (label exchange zone posted from (fromEnum (repeatsOf tidy))) of
+      (-1, _) -> Nothing
+      (0, block) -> Just $! settle tidy zone (pile meanwhile zone taken block)
+      (next, block) -> go next (pile meanwhile zone taken block)
 
 -- | The sparks let it wait for all the outboxes at once.
 pull :: Tidy -> Far [Trie] -> Zone -> Trie

@@ -6,7 +6,7 @@
 -- of it is empty and the other a block. So a shard that is made again is the same, however its entries came.
 module Lazuli.Table.Trie
   ( Trie (..), Far, View (..), Tidy (..), Pile
-  , far, near, count, leaf, branch, stow, isSpread, narrow, open, spans, blocks, blockFor, repeatsOf, unite, without
+  , far, near, count, leaf, branch, stow, isSpread, narrow, open, lower, upper, spans, blocks, blockFor, repeatsOf, unite, without
   , emptyPile, pile, pileDraft, settle, thinned, pour
   ) where
 
