@@ -40,8 +40,8 @@ levels next starts = search layout expand first
 -- stay for one more round, in case a node dies before its spares have left.
 data Seen = Seen !Int !Int !(Items (Far [Trie])) !Leases [Sent]
 
--- | A shard's new states, and all that it has seen.
-data Absorbed = Absorbed !Trie !(Far [Trie])
+-- | A shard's new states, and all that it has seen. To enter the second would fetch it.
+data Absorbed = Absorbed !Trie (Far [Trie])
 
 search :: Layout -> Expander -> Trie -> [Table s ()]
 {-# NOINLINE search #-}
@@ -96,7 +96,7 @@ absorb :: Ticket -> Int -> Far [Trie] -> Zone -> Trie -> Absorbed
 {-# NOINLINE absorb #-}
 absorb ticket old box zone found = case spared ticket zone (without zone found before) of
   Empty | ancestor == zone -> Absorbed Empty box
-  fresh -> let !after = carry fresh before in Absorbed (stow fresh) (far after)
+  fresh -> let !after = carry fresh before; !kept = far after in Absorbed (stow fresh) kept
   where
     ancestor = shiftRight zone (depthOf zone - old)
     !before = if ancestor == zone then near box else foldr share [] (near box)
