@@ -238,7 +238,9 @@ void Job::on_notice(wire::Notice& notice, Time now) {
 }
 
 void Job::follow_room(Time now) {
-  next_room_ = now + kRoomInterval;
+  // Working it out takes a look at every job, and a small job's own growth brings that about in any case.
+  const auto runs = static_cast<int64_t>(context_.blocks.open_runs());
+  next_room_ = now + kRoomInterval + (used_bytes() < kSmallJobBytes ? runs * 1ms : 0ms);
   const size_t room_bytes = context_.room_bytes(run_);
   const auto [least, most] = std::minmax(room_bytes, room_bytes_);
   if (most - least <= most / kRoomNewsParts) return;

@@ -20,9 +20,18 @@ using worker::Letter;
 
 constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS};
 constexpr Duration kCongestionInterval = 1ms;
+constexpr Duration kLeastTimeToGrow = 5ms;
 constexpr size_t kLogLineBytes = 4096;
 // Unless the node's log is for debugging.
 constexpr size_t kMostLoggedBytes = size_t{1} << 20;
+
+// As by a debugger, or by swapping. No job can bring that about.
+bool is_held_up(pid_t process) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), line);
+  const std::string state = line.substr(line.rfind(')') + 1, 2);
+  return state == " T" || state == " t" || state == " D";
+}
 
 size_t peak_resident_kibibytes(pid_t process) {
   std::ifstream status(fmt::format("/proc/{}/status", process));
@@ -173,15 +182,20 @@ void WorkerProcess::ring() {
 void WorkerProcess::look(Time now) {
   next_look_ = now + net::Watchdog::kLookInterval;
   if (!watchdog_ || last_news_) return;
-  resident_bytes_ = resident_bytes();
+  // It cannot have grown much without computing, and a node may have thousands that hardly do.
+  if (const Duration time = processor_time(); time >= measured_at_ + kLeastTimeToGrow) {
+    measured_at_ = time;
+    resident_bytes_ = resident_bytes();
+  }
   if (resident_bytes_ >= kLeastBlamedBytes) kills_for_memory_ = kills_for_memory();
   const uint64_t read = writer_.read();
   if (std::exchange(read_at_last_look_, read) != read || read == writer_.written())
     return watchdog_->on_round();
   watchdog_->look(now);
   if (watchdog_->is_spinning()) shop_.least_allowance_ = std::min<Duration>(2 * shop_.least_allowance_, 24h);
-  if (watchdog_->is_stuck())
-    condemn(watchdog_->is_spinning() ? "was stuck, though it computed" : "was stuck");
+  if (!watchdog_->is_stuck()) return;
+  if (is_held_up(pid_)) death_ = {Death::Kind::kKilled, "was stopped, or held up by the system"};
+  condemn(watchdog_->is_spinning() ? "was stuck, though it computed" : "was stuck");
 }
 
 size_t WorkerProcess::resident_bytes() const { return pid_ == 0 ? 0 : lazuli::resident_bytes(pid_); }

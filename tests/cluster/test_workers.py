@@ -116,6 +116,23 @@ def test_a_worker_that_is_killed_costs_only_its_work(make_cluster, program):
     assert f"the job's worker on {victim} was ended by signal 9" in cluster.ok("log", job)
 
 
+def test_a_worker_that_is_stopped_from_outside_is_replaced(make_cluster):
+    cluster = make_cluster(1)
+    job = cluster.submit("--time-limit=100", *ENDLESS)
+    worker, = wait_for(lambda: workers_of(cluster.members()["node0"]["pid"]), "a worker")
+    os.kill(worker, signal.SIGSTOP)
+    wait_for(lambda: "because its worker on node0 was stopped" in cluster.ok("log", job), "another run")
+    assert not is_running(worker)
+
+
+def test_a_node_ends_when_its_zygote_does(make_cluster):
+    cluster = make_cluster(1)
+    node = cluster.members()["node0"]["pid"]
+    os.kill(*children_of(node), signal.SIGKILL)
+    wait_for(lambda: not is_running(node), "the node to end")
+    assert "the process that starts workers has died" in cluster.log("node0")
+
+
 def test_workers_end_with_their_node(make_cluster):
     cluster = make_cluster(1)
     cluster.submit("--time-limit=100", *ENDLESS)
