@@ -70,6 +70,7 @@ class Pipeline {
 
   void conclude() {
     simplify_once(Phase::Last);
+    run_if_useful("constant-branches", float_constant_branches);
     run("float-numbers", float_numbers);
     run("float-in", float_in);
     spell_out_strings(program_, kMostStaticCharacters);

@@ -24,6 +24,7 @@ bool precompute_constants(Program& program);  // Says whether anything changed.
 void normalise(Program& program);
 void float_out(Program& program);                                  // *
 void float_numbers(Program& program);                              // *
+bool float_constant_branches(Program& program);                    // * Says whether anything changed.
 void find_hidden_invariants(Program& program);                     // *
 void float_in(Program& program);                                   // *
 void simplify(Program& program, Phase phase);                      // *
