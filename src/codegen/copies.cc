@@ -1,4 +1,4 @@
-// Gives each value one name, so that the later passes can tell that two accesses are to one array.
+// Gives each value one name, so that what a later pass learns of it holds for all of its uses.
 //
 //   x = move y; ... x ...            =>  ... y ...     if every definition of x gives it y, or x itself
 //   b = write a i v; ... b ...       =>  ... a ...

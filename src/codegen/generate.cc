@@ -41,11 +41,7 @@ struct Plan {
 
 FlatProgram flatten(core::Program& program) {
   FlatProgram flat = lower(program);
-  for (const Group& group : flat.groups) {
-    for (uint32_t id = group.first_procedure; id < group.end_procedure; ++id) {
-      run_passes(flat.procedures[id], id, group.first_procedure);
-    }
-  }
+  run_passes(flat);
   return flat;
 }
 

@@ -21,17 +21,14 @@ bool uses_arrays(const Procedure& procedure) {
 }
 
 void open_arrays(Procedure& procedure) {
-  propagate_copies(procedure);
   if (kShare) share_openings(procedure);
   if (kOpen) open_loops(procedure);
   expand_cell_searches(procedure);
   order_nodes(procedure);
 }
 
-}  // namespace
-
-void run_passes(Procedure& procedure, uint32_t id, uint32_t first_in_group) {
-  order_nodes(procedure);
+void finish(Procedure& procedure, uint32_t id, uint32_t first_in_group) {
+  propagate_copies(procedure);
   if (uses_arrays(procedure)) open_arrays(procedure);
   remove_needless_evaluations(procedure);
   find_live_locals(procedure);
@@ -40,6 +37,17 @@ void run_passes(Procedure& procedure, uint32_t id, uint32_t first_in_group) {
   renumber_locals(procedure);
   find_live_locals(procedure);
   keep_crowds_in_frame(procedure);
+}
+
+}  // namespace
+
+void run_passes(FlatProgram& program) {
+  for (Procedure& procedure : program.procedures) order_nodes(procedure);
+  for (Procedure& procedure : program.procedures) inline_makers(procedure, program.procedures);
+  for (const Group& group : program.groups) {
+    for (uint32_t id = group.first_procedure; id < group.end_procedure; ++id)
+      finish(program.procedures[id], id, group.first_procedure);
+  }
 }
 
 }  // namespace lazuli::codegen

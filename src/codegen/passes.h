@@ -10,11 +10,13 @@ namespace lazuli::codegen {
 // Afterwards every node is reachable, and comes after its predecessors unless they close a loop.
 void order_nodes(Procedure& procedure);
 
-// These three run only where there are arrays or Cells.
+void inline_makers(Procedure& procedure, const std::vector<Procedure>& all);
+
 void propagate_copies(Procedure& procedure);
+
+// These three run only where there are arrays or Cells.
 void share_openings(Procedure& procedure);
 void open_loops(Procedure& procedure);
-
 // Replaces each Op::FindCell by a test, and a call for where that fails.
 void expand_cell_searches(Procedure& procedure);
 
@@ -32,6 +34,6 @@ void renumber_locals(Procedure& procedure);
 // Sets Procedure::slots, and takes those locals out of Node::live and Instruction::roots.
 void keep_crowds_in_frame(Procedure& procedure);
 
-void run_passes(Procedure& procedure, uint32_t id, uint32_t first_in_group);
+void run_passes(FlatProgram& program);
 
 }  // namespace lazuli::codegen

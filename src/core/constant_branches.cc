@@ -24,7 +24,8 @@ constexpr size_t kMostCopiedSize = 4000;  // For one function.
 bool is_scalar(const DataType* type) {
   return type != nullptr && std::ranges::all_of(type->constructors, [](const Constructor* constructor) {
            const std::vector<Field>& fields = constructor->fields;
-           return fields.empty() || (fields.size() == 1 && (fields[0].strict || fields[0].rep != Rep::Pointer));
+           return fields.empty() ||
+                  (fields.size() == 1 && (fields[0].strict || fields[0].rep != Rep::Pointer));
          });
 }
 
@@ -86,9 +87,10 @@ class BranchFloater {
   }
 
   bool may_loop(const Expr* whole, const Expr* branch) {
-    return work_.may_loop(branch) || (whole != branch && std::ranges::any_of(whole->bindings, [&](const Binding& binding) {
-                                        return binding.var->usage.is_loop_breaker || work_.may_loop(binding.value);
-                                      }));
+    return work_.may_loop(branch) ||
+           (whole != branch && std::ranges::any_of(whole->bindings, [&](const Binding& binding) {
+              return binding.var->usage.is_loop_breaker || work_.may_loop(binding.value);
+            }));
   }
 
   bool gives_scalar() {
