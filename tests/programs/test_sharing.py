@@ -146,3 +146,24 @@ main = do
     command = [LAZULI, "eval", "--memory", "64M", tmp_path / "Main.hs"]
     done = subprocess.run(command, input="", capture_output=True, text=True, timeout=120)
     assert (done.stderr, done.stdout) == ("", "19000000\n" * 2)
+
+
+@pytest.mark.parametrize("result, times", [
+    ("sum (map cost (budget quick))", 5),
+    ("sum (map cost [1 .. if quick then 2 else 3])", 5),
+    ("all ((< 100) . cost) (budget quick)", 5),
+    ("sum (map (toInteger . cost) (budget quick))", 5),
+    ("sum (map (sqrt . fromIntegral . cost) (budget quick)) :: Double", 5),
+    ("reverse (map cost (budget quick))", 12),
+])
+def test_a_branch_that_makes_the_rest_constant_is_computed_once_unless_it_gives_a_list(tmp_path, result, times):
+    assert times_traced(tmp_path, Main=f"""
+import Debug.Trace
+cost :: Int -> Int
+cost n = trace "work" (n * n)
+budget :: Bool -> [Int]
+budget quick = if quick then [1 .. 2] else [1 .. 3]
+allowance quick = {result}
+{{-# NOINLINE allowance #-}}
+main = getContents >>= \\text -> print [allowance (odd i) | i <- [1 .. length text]]
+""") == times
