@@ -11,7 +11,6 @@
 
 #include <algorithm>
 
-#include "base/switch.h"
 #include "codegen/definitions.h"
 
 namespace lazuli::codegen {
@@ -20,7 +19,6 @@ namespace {
 
 using enum Primitive;
 
-Switch kCount{"counters", true};
 constexpr uint64_t kMostFactor = uint64_t{1} << 31;  // Below it, `a * b + c` cannot wrap.
 constexpr Atom kOne{Atom::Kind::Number, {}, 1};
 
@@ -54,7 +52,7 @@ class Implier {
       : invariants_(invariants), flow_(invariants.flow), loop_(invariants.loop), guards_(invariants.guards) {}
 
   absl::flat_hash_map<Label, size_t> run() {
-    if (kCount) counter_ = find_counter();
+    counter_ = find_counter();
     absl::flat_hash_map<Label, size_t> ways;
     for (const Label label : loop_.nodes) {
       const std::optional<Test> test = test_at(label);

@@ -2,15 +2,11 @@
 
 #include <algorithm>
 
-#include "base/switch.h"
 #include "codegen/definitions.h"
 
 namespace lazuli::codegen {
 
 namespace {
-
-Switch kShare{"share-openings", true};
-Switch kOpen{"open-loops", true};
 
 bool uses_arrays(const Procedure& procedure) {
   return std::ranges::any_of(procedure.nodes, [](const Node& node) {
@@ -21,8 +17,8 @@ bool uses_arrays(const Procedure& procedure) {
 }
 
 void open_arrays(Procedure& procedure) {
-  if (kShare) share_openings(procedure);
-  if (kOpen) open_loops(procedure);
+  share_openings(procedure);
+  open_loops(procedure);
   expand_cell_searches(procedure);
   order_nodes(procedure);
 }

@@ -373,6 +373,28 @@ size_t total_size(const std::string& text) {
   return size;
 }
 
+// Otherwise a value's path would depend on which of them had made it.
+TEST(Optimise, AStreamAndItsTwinLeaveTheirThunksToTheSameMakers) {
+  const Subject subject("f :: [Int] -> [Int]\nf xs = go xs where { go [] = []; go (y : ys) = y * y : go ys }",
+                        "f (take n (cycle [n, 1]))");
+  std::vector<const Expr*> makers;
+  size_t twins = 0;
+  for_each_node(subject.code(), [&](const Expr* node) {
+    for (const auto& [var, value] : node->bindings) {
+      twins += var->name.ends_with('!') ? 1 : 0;
+      if (value->kind == Kind::Lam && is_let(value->body) && value->body->body->kind == Kind::Tuple &&
+          is_thunk(value->body->bindings[0]))
+        makers.push_back(value);
+    }
+  });
+  const auto makes_thunk = [](const Expr* node) {
+    return node->kind == Kind::Let && is_thunk(node->bindings[0]);
+  };
+  EXPECT_EQ(twins, 1U) << subject.text();
+  EXPECT_EQ(makers.size(), 2U) << subject.text();
+  EXPECT_EQ(count_nodes(subject.code(), makes_thunk), 2U) << subject.text();
+}
+
 TEST(Optimise, StopsInliningRecursionThroughAType) {
   EXPECT_LT(
       total_size("data D = D (D -> Int -> Int)\nh d@(D g) n = if n == 0 then 0 else g d (n - 1) + g d 0\n"
