@@ -13,6 +13,9 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Unseen programs](unseen-programs.md) | The first figures of three sets of programs that nothing was tuned to |
 | [Unseen idioms](unseen-idioms.md) | 28 more, each parallel in another way, and the cliffs that they found |
 | [Code generation](code-generation.md) | A native stack against an explicit one, and a cache of procedures |
+| [Unboxed arrays](unboxed-arrays.md) | A fast copy of each loop over arrays, behind guards that never evaluate |
+| [Eager streams](eager-streams.md) | Streams can run a few cells ahead and still make the same closures, and why that is off |
+| [Constant branches](constant-branches.md) | A choice between constants is worked on once for each |
 | [Tasks and values](tasks-and-values.md) | The layout of values, and the life of a task on one node |
 | [Collector](collector.md) | The nursery's size, dead thunks that keep streams alive, and the copy loop |
 | [Transport](transport.md) | The evaluator reads its own sockets, at a signal |

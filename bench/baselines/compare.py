@@ -49,7 +49,7 @@ def compare(name: str, runs: int, folder: Path) -> tuple[float, float]:
         began = time.monotonic()
         expected = subprocess.check_output([str(rival), *args], text=True)
         theirs.append(time.monotonic() - began)
-        done = subprocess.run([LAZULI, "eval", "--stats", "--threads", "1", *IMPORTS, str(source), "--", *args],
+        done = subprocess.run([LAZULI, "eval", "--stats", *IMPORTS, str(source), "--", *args],
                               stdin=subprocess.DEVNULL, capture_output=True, text=True, check=True)
         if done.stdout != expected:
             raise SystemExit(f"{name}: Lazuli printed {done.stdout!r}, and its rival {expected!r}")

@@ -69,6 +69,7 @@ bool is_stream(const Binding& function) {
 }  // namespace
 
 void Twins::add_to(std::vector<Binding>& group) {
+  if (!kTwins) return;
   for (const Binding& stream : std::vector(group)) {
     if (!is_stream(stream)) continue;
     Expr* copy = clone(program_, stream.value);

@@ -5,9 +5,16 @@
 #include <deque>
 #include <vector>
 
+#include "base/switch.h"
 #include "core/eager_copy.h"
 
 namespace lazuli::core {
+
+// On one core it takes 7% off ordinary list programs and a quarter off `bgenus`, and adds 15% to `golomb`. It
+// is off since it was slower on 32 threads, and since a stream that has been begun then has more cells than
+// `is_barely_begun` in graph/packets/packer.cc allows. Turn it on once both are mended: see
+// journal/eager-streams.md. Only lazuli-compile knows it.
+inline Switch kTwins{"twins", false};
 
 class Twins {
  public:

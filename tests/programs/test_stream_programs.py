@@ -43,7 +43,8 @@ STAGES = [
     "map (+ k)", "map (\\x -> x * x `mod` 101)", "filter odd", "filter (\\x -> x `mod` 13 /= k)",
     "(++ ready [k, 2])",
     "(ready [1 .. k] ++)", "take (3 * k)", "drop 2", "takeWhile (< 90)", "zipWith (-) [k ..]", "scanl (+) k",
-    "delete k", "merge (ready [2, 5 .. 40])", "unlinks . hide . links", "insert k", "ready", "concatMap (\\x -> [x, x + 1])",
+    "delete k", "merge (ready [2, 5 .. 40])", "unlinks . hide . links", "insert k", "ready",
+    "concatMap (\\x -> [x, x + 1])",
     "let go [] = []; go (x : xs) = (if x > k then x - k else x) : go xs in go",
     "let go _ [] = []; go s (x : xs) = let t = s + x in if even t then t : go t xs else go s xs in go 0",
     "let go (x : y : rest) = max x y : go (y : rest); go _ = [] in go",
@@ -80,3 +81,5 @@ def test_generated_pipelines_agree_with_ghc_and_with_no_optimiser(tmp_path, seed
     for options in ([], ["--no-optimise"]):
         command = [LAZULI, "eval", *options, source, "--", *sizes]
         assert subprocess.check_output(command, stdin=subprocess.DEVNULL, timeout=300) == expected, options
+    command = [f"{LAZULI}-compile", source, "--run", "--", *sizes]
+    assert subprocess.check_output(command, env={**os.environ, "LAZULI_SWITCHES": "+twins"}, timeout=300) == expected

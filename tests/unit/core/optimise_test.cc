@@ -11,6 +11,7 @@
 #include "core/print.h"
 #include "core/terms.h"
 #include "core/traverse.h"
+#include "core/twins.h"
 
 namespace lazuli::core {
 namespace {
@@ -375,6 +376,7 @@ size_t total_size(const std::string& text) {
 
 // Otherwise a value's path would depend on which of them had made it.
 TEST(Optimise, AStreamAndItsTwinLeaveTheirThunksToTheSameMakers) {
+  const ScopedSwitch twins_on(kTwins, true);
   const Subject subject("f :: [Int] -> [Int]\nf xs = go xs where { go [] = []; go (y : ys) = y * y : go ys }",
                         "f (take n (cycle [n, 1]))");
   std::vector<const Expr*> makers;
