@@ -45,3 +45,13 @@ def test_k23_a_stream_is_freed_in_the_last_turn_of_a_loop_over_a_literal_list(la
 def test_k23_so_is_one_that_the_loops_own_lambda_reads(lazuli):
     source = Path(__file__).with_name("programs") / "StreamInLoop.hs"
     assert lazuli.ok("eval", "--memory=32M", source, "--", 5_000_000) == "143\n36749239\n2500144502994\n"
+
+
+def test_a_list_whose_tail_is_not_its_last_field_takes_few_round_trips(lazuli, make_cluster):
+    length = 40_000
+    words = [Path(__file__).parent / "programs/TailFirst.hs", "--", str(length)]
+    cluster = make_cluster(3, "--threads", 1)
+    job = cluster.submit(*words)
+    assert cluster.ok("result", "--wait", job) == lazuli.ok("eval", *words)
+    stats = cluster.status(job)["stats"]
+    assert 0 < stats["fetch_round_trips"] < stats["sparks_stolen"] * length / 100

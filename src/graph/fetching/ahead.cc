@@ -141,9 +141,17 @@ inline std::optional<Value> Ahead::take() {
   for (; frame.slot().is_immediate() && !frame.is_last(); ++frame.next) ++bytes_;
   const Value value = frame.slot();
   is_in_array_ = frame.end >= kLeastLazyArrayLength;
-  nesting_ = frame.note + (frame.is_last() || value.is_evaluated() ? 0 : 1);
+  nesting_ = frame.note + (frame.is_last() || value.is_evaluated() || is_stream(value) ? 0 : 1);
   walk_.advance();
   return value;
+}
+
+// Whichever field holds it, the rest of a stream is its spine.
+bool Ahead::is_stream(Value value) const {
+  value = follow(value);
+  const Header header = value.is_evaluated() ? Header{} : value.header();
+  return header.kind() == Kind::Thunk &&
+         tables_.costs.verdict(tables_.code.of(header).number).growth == Costs::Growth::Stream;
 }
 
 bool Ahead::begin_attempt(Value thunk) {

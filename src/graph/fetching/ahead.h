@@ -58,6 +58,7 @@ class Ahead : private heap::Roots, private machine::Goals {
   void charge_nursery();
   [[nodiscard]] size_t earned_bytes() const;
   bool may_guess();
+  [[nodiscard]] bool is_stream(Value value) const;
   bool begin_attempt(Value thunk);
   bool should_try(Value thunk, CodeTable::Code& code);
   [[nodiscard]] bool is_scanned_by_root(const CodeTable::Code& code) const;
