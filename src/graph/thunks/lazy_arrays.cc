@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/switch.h"
 #include "code/snapshot.h"
 #include "graph/memo/entry_values.h"
 #include "graph/tables.h"
@@ -12,6 +13,8 @@
 
 namespace lazuli::graph {
 namespace {
+
+Switch kLazyArrays{"lazy-arrays", true};
 
 // A larger value goes in the packet, where it keeps its sharing.
 constexpr int64_t kInlineWords = 16;
@@ -160,7 +163,8 @@ template <typename Test>
 std::optional<Header> LazyArrays::find_thunk(Value object, const Test& test) {
   constexpr size_t kProbes = 16;
   const Header header = object.is_immediate() ? Header{} : object.header();
-  if (header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength) return std::nullopt;
+  if (!kLazyArrays || header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength)
+    return std::nullopt;
   for (size_t probe = 0; probe <= kProbes; ++probe) {
     const Value element = follow(object.pointer(probe * (header.low() - 1) / kProbes));
     const Header code = element.is_evaluated() ? Header{} : element.header();

@@ -5,14 +5,21 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/switch.h"
 #include "code/snapshot.h"
 #include "graph/tables.h"
 #include "graph/thunks/families.h"
 
 namespace lazuli::graph {
 
+namespace {
+
+Switch kCopies{"thunk-copies", true};
+
+}  // namespace
+
 bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
-  if (header.kind() != Kind::Thunk || reader == kSelf) return false;
+  if (!kCopies || header.kind() != Kind::Thunk || reader == kSelf) return false;
   if (!tables_.costs.verdict(tables_.code.of(header).number).is_copyable()) return false;
   if (tables_.links.peer(reader) != tables_.options.root) return true;
   const std::optional<Snapshot> snapshot = Snapshot::of(object, header);
