@@ -16,7 +16,6 @@ constexpr Duration kWordCost = 10ns;
 constexpr Duration kIntervalPerReader = 100us;
 // A node is sent about as much as it sends, and one thread files that.
 constexpr double kMostBytesPerSecond = 128e6;
-constexpr Duration kHope = 20ms;
 constexpr Duration kStake = 50ms;
 constexpr int kTimePerStake = 50;
 
@@ -45,29 +44,6 @@ Duration claim_life() {
   constexpr Duration kLife = 50ms;
   if (const std::optional<uint64_t> any = whim()) return Duration(*any % (2 * kLife).count());
   return kLife;
-}
-
-bool is_worth_a_wait(Duration cost) {
-  constexpr Duration kWaitingCost = 20us;
-  if (const std::optional<uint64_t> any = whim()) return *any % 2 != 0;
-  return cost >= kWaitingCost;
-}
-
-bool is_patient(const Patience& patience, Time now) { return now >= patience.rests_until; }
-
-Time end_of_hope(const Patience& patience, Time begun) {
-  return begun < patience.rests_until ? begun : std::max(begun, patience.fulfilled_at) + kHope;
-}
-
-Patience after_hope(Patience patience, bool is_fulfilled, Time now) {
-  if (is_fulfilled) {
-    patience.fulfilled_at = now;
-    patience.rest -= patience.rest / 64;
-  } else if (is_patient(patience, now)) {
-    patience.rest = std::max(2 * patience.rest, kHope);
-    patience.rests_until = now + patience.rest;
-  }
-  return patience;
 }
 
 Duration push_interval(const Push& push) {

@@ -22,19 +22,6 @@ size_t group_size();
 // For how long others wait for an entry that is under way.
 Duration claim_life();
 
-// If every cell of a table is a spark, then a cell that another needs is soon evaluated somewhere, and it is
-// better to wait than to race. A node hopes so until a hope fails, and then not for a time that doubles.
-struct Patience {
-  Time fulfilled_at{};
-  Time rests_until{};
-  Duration rest{};
-};
-bool is_worth_a_wait(Duration cost);
-bool is_patient(const Patience& patience, Time now);
-// A hope lasts for as long as others are fulfilled.
-Time end_of_hope(const Patience& patience, Time begun);
-Patience after_hope(Patience patience, bool is_fulfilled, Time now);
-
 struct Push {
   size_t readers = 0;
   size_t bytes = 0;  // To all of them.

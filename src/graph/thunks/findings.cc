@@ -14,7 +14,6 @@ namespace lazuli::graph {
 namespace {
 
 Switch kPushing{"pushing", true};
-Switch kPatience{"patience", true};
 Switch kClaims{"claims", true};
 
 constexpr size_t kLimitPerTable = 16;
@@ -80,29 +79,17 @@ std::optional<Value> Findings::intercept(Value thunk, Header header) {
     ++own.hits;
     return value;
   }
-  const bool is_claimed = found.claimed_until > exchange_.now();
-  if (is_claimed || (!found.has_value && hopes_for(thunk, own))) {
+  if (found.claimed_until > exchange_.now()) {
     const Value remote = tables_.machine.make_remote(1, 0, kWaitSubkind);
     remote.pointer(0) = thunk;
     const std::scoped_lock lock(lock_);
-    waits_.push_back({remote, *key, is_claimed ? Time{} : exchange_.now()});
+    waits_.push_back({remote, *key});
     ++tables_.counters.claims_awaited;
     return remote;
   }
   ++own.misses;
   own.open.push_back({thunk, *key});
   return std::nullopt;
-}
-
-// Whether to wait for an entry that nobody has claimed. Its task must need it for another entry.
-bool Findings::hopes_for(Value thunk, const Finder& own) {
-  if (!kPatience || !policy::is_worth_a_wait(cost_)) return false;
-  const auto is_open = [](const Open& open) { return !follow(open.thunk).is_evaluated(); };
-  const std::scoped_lock lock(lock_);
-  if (!policy::is_patient(patience_, exchange_.now())) return false;
-  const auto earlier = claimed_.find(thunk.header().task());
-  return std::ranges::any_of(own.open, is_open) ||
-         (earlier != claimed_.end() && is_open(earlier->second.front()));
 }
 
 bool Findings::close(const Open& open, bool is_claimed, EntryBatch& batch) {
@@ -144,13 +131,7 @@ void Findings::end_waits(Time now) {
   std::string value;
   const std::scoped_lock lock(lock_);
   std::erase_if(waits_, [&](const Wait& wait) {
-    const WriteOnceTable::Found found = table_.find(wait.key, value);
-    if (found.claimed_until > now) return false;
-    if (wait.hoped_since != Time{}) {
-      const bool has_come = found.has_value || follow(wait.remote.pointer(0)).is_evaluated();
-      if (!has_come && now < policy::end_of_hope(patience_, wait.hoped_since)) return false;
-      patience_ = policy::after_hope(patience_, has_come, now);
-    }
+    if (table_.find(wait.key, value).claimed_until > now) return false;
     tables_.machine.resolve(wait.remote, wait.remote.pointer(0));
     return true;
   });

@@ -64,7 +64,6 @@ class Findings : private machine::Interceptor, private heap::Roots {
   struct Wait {
     Value remote;
     Digest key;
-    Time hoped_since{};  // If nobody had claimed it.
   };
   struct alignas(128) Finder {
     ThunkKeys keys;
@@ -86,7 +85,6 @@ class Findings : private machine::Interceptor, private heap::Roots {
   bool close(const Open& open, bool is_claimed, EntryBatch& batch);
   void take_new_names();
   void name_keyless(std::vector<Value> objects);
-  bool hopes_for(Value thunk, const Finder& own);
   void end_waits(Time now);
   void choose_codes();
 
@@ -99,11 +97,10 @@ class Findings : private machine::Interceptor, private heap::Roots {
   uint64_t names_made_ = 0;
   std::vector<Finder> finders_;
 
-  SpinLock lock_;                                                    // For the next four.
+  SpinLock lock_;                                                    // For the next three.
   absl::flat_hash_map<machine::TaskId, std::vector<Open>> claimed_;  // Each task's innermost is last.
   size_t claims_ = 0;
   std::vector<Wait> waits_;
-  policy::Patience patience_;
   std::atomic<Time> waits_checked_at_{};
 
   absl::btree_set<CodeNumber> shared_;
