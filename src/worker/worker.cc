@@ -229,8 +229,8 @@ void Worker::tell_count(bool wants_timelines, bool is_last) {
   const Duration had = processor_time - std::exchange(processor_time_at_last_count_, processor_time);
   const Duration wanted = totals.busy() - before.busy();
   store::Stats& stats = *tally_.mutable_stats();
-  stats.set_cpu_seconds(stats.cpu_seconds() + seconds(evaluated - evaluated_in(before)) *
-                                                  (had < wanted ? seconds(had) / seconds(wanted) : 1));
+  const double part_had = had < wanted ? seconds(had) / seconds(wanted) : 1;
+  stats.set_cpu_seconds(stats.cpu_seconds() + seconds(evaluated - evaluated_in(before)) * part_had);
   stats.set_nodes_used(totals[Activity::kEvaluating] > Duration{} ? 1 : 0);
   auto& more = *stats.mutable_more();
   // Threads spend much of a collection waiting for each other, so the speedup counts it once.
@@ -240,7 +240,8 @@ void Worker::tell_count(bool wants_timelines, bool is_last) {
       evaluated == Duration{} ? 0 : stats.cpu_seconds() * (1 - waste_seconds / seconds(evaluated));
   more["threads"] = static_cast<double>(context_.settings.evaluators);
   more["threads_used"] = static_cast<double>(timeline_.evaluators_used());
-  more["collecting_seconds"] = collecting_seconds;
+  more["collecting_seconds"] +=
+      seconds(totals[Activity::kCollecting] - before[Activity::kCollecting]) * part_had;
   more["communicating_seconds"] = seconds(totals[Activity::kCommunicating]);
   more["waiting_for_data_seconds"] = seconds(totals[Activity::kWaitingForData]);
   more["waiting_for_turn_seconds"] = seconds(totals[Activity::kWaitingForTurn]);
