@@ -78,19 +78,28 @@ void sort_items(std::span<Item> items, Item* spare) {
   finish_sort(items);
 }
 
-// Which side is next cannot be predicted, so it takes no branch on that.
+// Which side is next cannot be predicted, so it takes no branch on that. Each step then waits for the last,
+// so it works from both ends at once.
 template <typename Item>
 void merge_items(std::span<const Item> first, std::span<const Item> second, Item* out) {
-  size_t i = 0;
-  size_t j = 0;
-  while (i < first.size() && j < second.size()) {
-    const size_t takes_second = precedes(second[j], first[i]) ? 1 : 0;
-    const std::array<const Item*, 2> next{&first[i], &second[j]};
-    *out++ = *next[takes_second];
-    i += 1 - takes_second;
-    j += takes_second;
+  const Item* a = first.data();
+  const Item* b = second.data();
+  const Item* a_end = a + first.size();
+  const Item* b_end = b + second.size();
+  Item* out_end = out + first.size() + second.size();
+  while (const ptrdiff_t steps = std::min(a_end - a, b_end - b) / 2) {
+    for (ptrdiff_t step = 0; step < steps; ++step) {
+      const bool begins_with_b = precedes(*b, *a);
+      const bool ends_with_a = precedes(b_end[-1], a_end[-1]);
+      *out++ = *(__builtin_unpredictable(begins_with_b) ? b : a);
+      *--out_end = (__builtin_unpredictable(ends_with_a) ? a_end : b_end)[-1];
+      a += !begins_with_b;
+      b += begins_with_b;
+      a_end -= ends_with_a;
+      b_end -= !ends_with_a;
+    }
   }
-  std::ranges::copy(second.subspan(j), std::ranges::copy(first.subspan(i), out).out);
+  std::merge(a, a_end, b, b_end, out, [](const Item& x, const Item& y) { return precedes(x, y); });
 }
 
 // Keeps the first item of each key, and returns those.

@@ -1,0 +1,86 @@
+"""Tables on real nodes, with and without faults."""
+
+import json
+import signal
+
+import pytest
+from harness import REPOSITORY, wait_for
+
+BENCH = REPOSITORY / "bench/tables"
+ENTRIES = {entry["name"]: entry for entry in json.loads((BENCH / "manifest.json").read_text())}
+
+# Each level takes a while, however quick the machine, so that a fault can come in the middle.
+SLOW_LEVELS = """\
+import Control.Parallel.Table
+import Data.Bits
+stir :: Int -> Int -> Int
+stir 0 x = x
+stir n x = stir (n - 1) (x * 6364136223846793005 `xor` shiftR x 29)
+next :: Int -> [Int]
+next s = [s + 40000 | s < 60 * 40000, stir 1000 (s + 1) /= 0] ++ [s `div` 2]
+main = print [(size level, reduce (+) 0 const level `mod` 1000) | level <- levels next [0 .. 39999]]
+"""
+SLOW_ANSWER = str([(40000, sum(range(k * 40000, (k + 1) * 40000)) % 1000) for k in range(61)]).replace(" ", "") + "\n"
+
+
+def run(cluster, name, size):
+    entry = ENTRIES[name]
+    job = cluster.submit(BENCH / entry["dir"] / "Main.hs", "--", *entry["sizes"][size]["args"])
+    assert cluster.ok("result", "--wait", job) == entry["sizes"][size]["expected"]
+    return cluster.status(job)["stats"]
+
+
+def start_slow_levels(cluster, program):
+    job = cluster.submit(program(SLOW_LEVELS))
+    wait_for(lambda: cluster.status(job)["stats"].get("table_rounds", 0) >= 9, "a few levels")
+    return job, cluster.status(job)["root"]
+
+
+def test_pieces_go_from_owner_to_owner(cluster):
+    stats = run(cluster, "visited", "medium")
+    assert stats["table_shards_lent"] > 1000
+    assert stats["graph_bytes_sent"] < stats["table_bytes_sent"] / 4
+
+
+@pytest.mark.parametrize("name", ["protocol", "hot", "heavy", "tail"])
+def test_gives_the_answer_of_eval(cluster, name):
+    assert run(cluster, name, "medium")["table_rounds"] > 0
+
+
+def test_a_small_table_has_no_shards(cluster):
+    assert run(cluster, "thousand", "small").get("table_rounds", 0) == 0
+
+
+def test_pieces_are_taken_from_their_sources_if_no_mail_comes(make_cluster):
+    stats = run(make_cluster(3, LAZULI_SWITCHES="-table-mail"), "protocol", "medium")
+    assert stats["table_mail_missed"] > 0
+
+
+def test_a_dead_nodes_shards_come_back_from_their_spares(make_cluster, program):
+    cluster = make_cluster(4, "--threads=1")
+    job, root = start_slow_levels(cluster, program)
+    cluster.kill(next(name for name in cluster.node_names() if name != root))
+    assert cluster.ok("result", "--wait", job) == SLOW_ANSWER
+    stats = cluster.status(job)["stats"]
+    assert (stats["later_runs"], stats["table_spares_recalled"] > 0) == (0, True)
+
+
+def test_a_search_outlives_a_pause_and_the_death_of_its_root(make_cluster, program):
+    cluster = make_cluster(4, "--threads=1")
+    job, root = start_slow_levels(cluster, program)
+    other = next(name for name in cluster.node_names() if name != root)
+    cluster.pause(other)
+    cluster.kill(root)
+    cluster.restart(root)
+    cluster.resume(other)
+    assert cluster.ok("result", "--wait", job) == SLOW_ANSWER
+
+
+def test_nodes_join_and_leave_during_a_search(make_cluster, program):
+    cluster = make_cluster(2, "--threads=1")
+    job, root = start_slow_levels(cluster, program)
+    leaver, = set(cluster.node_names()) - {root}
+    cluster.up("--nodes", 4)
+    cluster.signal(signal.SIGTERM, leaver)
+    assert cluster.ok("result", "--wait", job) == SLOW_ANSWER
+    assert cluster.status(job)["stats"]["later_runs"] == 0

@@ -1,0 +1,13 @@
+"""A table's contents do not depend on how it is cut into blocks and shards, or on how its pieces travel."""
+
+import pytest
+from programs import find_programs
+from test_programs import assert_prints_expected, evaluate
+
+PROGRAMS = {program.name: program for program in find_programs()}
+
+
+@pytest.mark.parametrize("switches", ["+tiny-tables", "-table-mail"])
+@pytest.mark.parametrize("name", ["library/table_model", "library/table_keys", "library/table_laziness"])
+def test_prints_what_ghc_prints(name, switches):
+    assert_prints_expected(PROGRAMS[name], evaluate(PROGRAMS[name], LAZULI_SWITCHES=switches))
