@@ -52,10 +52,6 @@ void add_frame(uint32_t image_address, const CallSite& site) {
   internal::shadow_of(image_address + site.return_offset) = found->second;
 }
 
-void drop_frames(uint32_t begin, uint32_t end) {
-  if (shadow != nullptr) madvise(&internal::shadow_of(begin), end - begin, MADV_DONTNEED);
-}
-
 void clear_frames() {
   if (shadow != nullptr) munmap(shadow, kShadowBytes);
   shadow = nullptr;

@@ -31,8 +31,6 @@ inline const abi::Frame& frame_at(uint32_t return_address) {
 // These two throw Error if the table's addresses are not yet reserved, and cannot be.
 void reserve_frames();
 void add_frame(uint32_t image_address, const CallSite& site);
-// Of whole pages of code.
-void drop_frames(uint32_t begin, uint32_t end);
 void clear_frames();
 
 }  // namespace lazuli::code

@@ -19,11 +19,8 @@ namespace lazuli::code {
 namespace {
 
 constexpr uint32_t kPageBytes = 4096;
-constexpr FreeRanges::Range kAllPages{abi::kBlocksAddress, abi::kBlocksEnd};
-constexpr FreeRanges::Range kAllSlots{0, abi::kMaxConstants};
 
-uint32_t page_below(size_t address) { return address / kPageBytes * kPageBytes; }
-uint32_t page_above(size_t address) { return page_below(address + kPageBytes - 1); }
+uint32_t page_above(size_t address) { return (address + kPageBytes - 1) / kPageBytes * kPageBytes; }
 
 void* pointer_to(uint32_t address) {
   return reinterpret_cast<void*>(uintptr_t{address});  // NOLINT(performance-no-int-to-ptr)
@@ -52,7 +49,7 @@ Loader& Loader::instance() {
   return loader;
 }
 
-Loader::Loader() : free_pages_(kAllPages), free_slots_(kAllSlots) {
+Loader::Loader() {
   if (!__builtin_cpu_supports("x86-64-v3")) {
     throw Error("this processor is too old: Lazuli needs x86-64-v3 (AVX2 and BMI2)");
   }
@@ -80,20 +77,6 @@ void Loader::add(std::span<const BlockView> blocks) {
   publish();
 }
 
-void Loader::release(std::span<const Hash> blocks) {
-  const std::scoped_lock lock(mutex_);
-  for (std::vector<Hash> open(blocks.begin(), blocks.end()); !open.empty();) {
-    const Hash hash = open.back();
-    open.pop_back();
-    if (--uses_.at(hash) > 0) continue;
-    uses_.erase(hash);
-    std::ranges::copy(dependencies(hash), std::back_inserter(open));
-    if (is_held(hash)) forget(hash);
-  }
-  map_ready();
-  publish();
-}
-
 Header Loader::load(const Executable& executable) {
   std::vector<BlockView> blocks;
   blocks.reserve(executable.blocks.size());
@@ -107,29 +90,14 @@ Header Loader::load(const Executable& executable) {
 }
 
 void Loader::hold(const Hash& hash, std::string_view bytes, std::vector<Hash> dependencies) {
-  ++uses_[hash];
   if (is_held(hash)) return;
   Held& held = blocks_.emplace(hash, Held{hash, std::string(bytes), std::move(dependencies)}).first->second;
   for (const Hash& dependency : held.dependencies) {
-    ++uses_[dependency];
     if (is_mapped(dependency)) continue;
     ++held.unmapped_dependencies;
     waiting_for_[dependency].push_back(&held);
   }
   if (held.unmapped_dependencies == 0) ready_.push_back(&held);
-}
-
-void Loader::forget(const Hash& hash) {
-  Held& held = blocks_.at(hash);
-  if (held.address != 0) unmap(held);
-  std::erase(ready_, &held);
-  for (const Hash& dependency : held.dependencies) {
-    const auto waiting = waiting_for_.find(dependency);
-    if (waiting == waiting_for_.end()) continue;
-    std::erase(waiting->second, &held);
-    if (waiting->second.empty()) waiting_for_.erase(waiting);
-  }
-  blocks_.erase(hash);
 }
 
 void Loader::map_ready() {
@@ -146,19 +114,11 @@ void Loader::map_ready() {
 bool Loader::map(Held& held) {
   Block block = Block::parse(held.bytes);
   block.image.resize((block.image.size() / kImageAlignment + 1) * kImageAlignment, kTrapInstruction);
-  if (unpublished_.size() + block.image.size() > filling_.end - filling_.begin) {
-    if (filling_.end != 0) publish();
-    filling_ = free_pages_.take(block.image.size()).value_or(FreeRanges::Range());
-    if (filling_.end == 0) return false;
-  }
-  held.constants = std::ranges::count_if(block.entries, &Entry::is_constant);
-  if (held.constants > 0) {
-    const std::optional<FreeRanges::Range> slots = free_slots_.take(held.constants);
-    if (!slots) return false;
-    held.first_slot = slots->begin;
-    free_slots_.give({slots->begin + held.constants, slots->end});
-  }
-  const uint32_t address = filling_.begin + unpublished_.size();
+  const size_t address = next_page_ + unpublished_.size();
+  const size_t constants = std::ranges::count_if(block.entries, &Entry::is_constant);
+  if (address + block.image.size() > abi::kBlocksEnd || next_slot_ + constants > abi::kMaxConstants)
+    return false;
+  if (constants > 0) held.first_slot = std::exchange(next_slot_, next_slot_ + constants);
   for (const CallSite& site : block.call_sites) add_frame(address, site);
   held.address = address;
   held.size = block.image.size();
@@ -174,24 +134,6 @@ bool Loader::map(Held& held) {
                             entry.is_constant ? slot++ : 0});
   }
   return true;
-}
-
-// A page goes with the last block on it. It keeps its protection, or the kernel would have a mapping for
-// each.
-void Loader::unmap(const Held& held) {
-  FreeRanges::Range pages{page_below(held.address), page_above(held.address + held.size)};
-  const auto after = by_address_.erase(by_address_.find(held.address));
-  if (after != by_address_.end()) pages.end = std::min(pages.end, page_below(after->first));
-  if (after != by_address_.begin()) {
-    const Held& before = *std::prev(after)->second;
-    pages.begin = std::max(pages.begin, page_above(before.address + before.size));
-  }
-  free_slots_.give({held.first_slot, held.first_slot + held.constants});
-  if (pages.begin >= pages.end) return;
-  madvise(pointer_to(pages.begin), pages.end - pages.begin, MADV_DONTNEED);
-  drop_frames(pages.begin, pages.end);
-  mapped_bytes_ -= pages.end - pages.begin;
-  free_pages_.give(pages);
 }
 
 void Loader::relocate(Block& block, const Held& held) const {
@@ -220,14 +162,12 @@ void Loader::relocate(Block& block, const Held& held) const {
 void Loader::publish() {
   unpublished_.resize(page_above(unpublished_.size()), kTrapInstruction);
   if (!unpublished_.empty()) {
-    void* const pages = pointer_to(filling_.begin);
+    void* const pages = pointer_to(next_page_);
     LAZULI_CHECK(mprotect(pages, unpublished_.size(), PROT_READ | PROT_WRITE) == 0);
     std::memcpy(pages, unpublished_.data(), unpublished_.size());
     LAZULI_CHECK(mprotect(pages, unpublished_.size(), PROT_READ | PROT_EXEC) == 0);
   }
-  mapped_bytes_ += unpublished_.size();
-  filling_.begin += unpublished_.size();
-  free_pages_.give(std::exchange(filling_, {}));
+  next_page_ += unpublished_.size();
   std::string().swap(unpublished_);
 }
 
@@ -307,7 +247,7 @@ std::optional<CodeLocation> Loader::locate(uint32_t address) const {
 
 size_t Loader::mapped_bytes() const {
   const std::scoped_lock lock(mutex_);
-  return mapped_bytes_;
+  return next_page_ - abi::kBlocksAddress;
 }
 
 void Loader::clear() {
@@ -317,11 +257,9 @@ void Loader::clear() {
   by_address_.clear();
   waiting_for_.clear();
   blocks_.clear();
-  uses_.clear();
   ready_.clear();
-  free_pages_ = FreeRanges(kAllPages);
-  free_slots_ = FreeRanges(kAllSlots);
-  mapped_bytes_ = 0;
+  next_page_ = abi::kBlocksAddress;
+  next_slot_ = 0;
 }
 
 }  // namespace lazuli::code

@@ -4,11 +4,8 @@
 // executable at once, so each call of add() starts on a fresh page.
 //
 //   unknown --add, if the hash matches--> held --its dependencies are mapped, and there is room--> mapped
-//      ^                                    |                                                        |
-//      +------------------------------------+------------- its last use ends ------------------------+
 //
-// Each add() of a block is a use, until release(). So is each held block that depends on it. The addresses
-// and slots of a block that has gone are given to others.
+// A block stays for as long as the process does, which is one run of one job.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -26,9 +23,9 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "code/abi.h"
 #include "code/block.h"
 #include "code/executable.h"
-#include "code/free_ranges.h"
 #include "code/object.h"
 
 namespace lazuli::code {
@@ -61,8 +58,6 @@ class Loader {
   void add(const Hash& hash, std::string_view bytes);
   // The same for many, at a fraction of the cost. If it throws, it has kept none.
   void add(std::span<const BlockView> blocks);
-  // Undoes one add() of each. No heap or stack that refers to a block may be used after its last use.
-  void release(std::span<const Hash> blocks);
   // Adds every block and returns the entry's header. If LAZULI_PERF_MAP is set, also names the functions in
   // /tmp/perf-PID.map. Throws Error.
   Header load(const Executable& executable);
@@ -73,11 +68,11 @@ class Loader {
   [[nodiscard]] bool is_full() const;
   // What must still be added, as far as is known, before `block` is mapped: itself, if it is not held.
   [[nodiscard]] std::vector<Hash> missing(const Hash& block) const;
-  // Both are empty unless the block is held, and stay valid while it is.
+  // Both are empty unless the block is held.
   [[nodiscard]] std::string_view bytes(const Hash& block) const;
   [[nodiscard]] std::span<const Hash> dependencies(const Hash& block) const;
 
-  // Null unless the block is mapped and has that entry. Valid while it is.
+  // Null unless the block is mapped and has that entry.
   [[nodiscard]] const MappedEntry* find(const EntryName& name) const;
   // The address of a block that is mapped, and its first slot.
   [[nodiscard]] std::pair<uint32_t, uint32_t> place_of(const Hash& block) const;
@@ -97,17 +92,14 @@ class Loader {
     uint32_t address = 0;  // 0 until it is mapped.
     uint32_t size = 0;
     uint32_t first_slot = 0;
-    uint32_t constants = 0;
     std::vector<MappedEntry> entries;
   };
 
   Loader();
   void hold(const Hash& hash, std::string_view bytes, std::vector<Hash> dependencies);
-  void forget(const Hash& hash);
   void map_ready();
   // Returns whether there was room.
   bool map(Held& held);
-  void unmap(const Held& held);
   void relocate(Block& block, const Held& held) const;
   void publish();
   void write_perf_map(const Executable& executable) const;
@@ -115,14 +107,11 @@ class Loader {
   mutable std::recursive_mutex mutex_;
   absl::node_hash_map<Hash, Held> blocks_;
   absl::flat_hash_map<Hash, std::vector<Held*>> waiting_for_;
-  absl::flat_hash_map<Hash, size_t> uses_;  // Also of dependencies that are not held yet.
-  std::vector<Held*> ready_;                // They lack nothing but room.
+  std::vector<Held*> ready_;  // They lack nothing but room.
   std::map<uint32_t, const Held*> by_address_;
-  FreeRanges free_pages_;
-  FreeRanges free_slots_;
-  FreeRanges::Range filling_;  // The pages from which `unpublished_` has its addresses.
-  std::string unpublished_;    // Images that are not there yet.
-  size_t mapped_bytes_ = 0;
+  uint32_t next_page_ = abi::kBlocksAddress;
+  uint32_t next_slot_ = 0;
+  std::string unpublished_;  // Images that are not there yet, from the next page on.
 };
 
 }  // namespace lazuli::code

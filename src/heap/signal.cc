@@ -4,14 +4,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "base/awaiting.h"
-
 namespace lazuli::heap {
 
-void Signal::sleep(uint32_t seen) {
-  const AwaitingThreads awaiting;
-  syscall(SYS_futex, &count_, FUTEX_WAIT_PRIVATE, seen, nullptr);
-}
+void Signal::sleep(uint32_t seen) { syscall(SYS_futex, &count_, FUTEX_WAIT_PRIVATE, seen, nullptr); }
 
 void Signal::wake(int most) {
   ++count_;

@@ -9,7 +9,6 @@
 #include <string>
 #include <utility>
 
-#include "base/awaiting.h"
 #include "base/error.h"
 #include "base/memory.h"
 #include "base/processor_time.h"
@@ -57,7 +56,6 @@ Watchdog::Watchdog(Duration patience)
     : patience_(patience),
       process_(getpid()),
       thread_(gettid()),
-      awaits_threads_(&AwaitingThreads::flag()),
       least_allowance_(usual_allowance(patience)) {
   LAZULI_CHECK(pthread_getcpuclockid(pthread_self(), &clock_) == 0);
 }
@@ -70,16 +68,14 @@ void Watchdog::on_round() {
 }
 
 void Watchdog::look(Time now) {
-  const Reading after{now, read_clock(clock_), process_processor_time() - thread_processor_time()};
+  const Reading after{now, read_clock(clock_)};
   const std::optional<Reading> before = std::exchange(last_, after);
   if (!before) return;
-  const bool awaits_threads = awaits_threads_ != nullptr && *awaits_threads_;
   const Duration span = now - before->when;
-  const Duration computed =
-      awaits_threads ? after.others_time - before->others_time : after.loop_time - before->loop_time;
+  const Duration computed = after.processor_time - before->processor_time;
   const bool has_progressed =
       computed >= span / kLeastBusyParts ||
-      (awaits_threads || thread_ == 0 ? is_another_runnable(process_) : is_runnable(folder_of(thread_)));
+      (thread_ == 0 ? is_another_runnable(process_) : is_runnable(folder_of(thread_)));
   // A longer gap was a pause of the whole process.
   const Duration gap = std::min(span, 2 * kLookInterval);
   without_progress_ = has_progressed ? Duration{} : without_progress_ + gap;

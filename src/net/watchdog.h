@@ -1,8 +1,8 @@
 // Tells a loop that is stuck from one that is busy. It is made on the loop's thread, and then used by one
 // other. Or it watches another process, whose threads then all count as the loop.
 //
-// A loop that does not come round still makes progress while it has a core or waits for one, and while it
-// awaits other threads that do. A loop that is blocked on a file or a lock makes none.
+// A loop that does not come round still makes progress while it has a core or waits for one. A loop that is
+// blocked on a file or a lock makes none.
 //
 // Nor does one that spins. Honest work, such as a collection, is bounded by the memory that it goes through.
 // So each round has an allowance of computing, which grows with what the process holds. If a round passes
@@ -12,7 +12,6 @@
 
 #include <sys/types.h>
 
-#include <atomic>
 #include <ctime>
 #include <optional>
 
@@ -38,16 +37,14 @@ class Watchdog {
  private:
   struct Reading {
     Time when;
-    Duration loop_time;
-    Duration others_time;  // Of all threads but the caller's.
+    Duration processor_time;
   };
 
   void charge(Duration computed);
 
   const Duration patience_;
   const pid_t process_;
-  const pid_t thread_ = 0;  // These two are unset for another process.
-  const std::atomic<bool>* awaits_threads_ = nullptr;
+  const pid_t thread_ = 0;  // Unset for another process.
   clockid_t clock_{};
   std::optional<Reading> last_;
   Duration without_progress_{};

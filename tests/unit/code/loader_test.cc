@@ -5,7 +5,6 @@
 
 #include <atomic>
 #include <fstream>
-#include <random>
 #include <thread>
 
 #include "base/error.h"
@@ -149,57 +148,6 @@ TEST_F(LoaderTest, GivesEachConstantItsOwnSlot) {
   EXPECT_EQ(loader.find({add(first), 0})->slot, 0);
   EXPECT_EQ(loader.find({add(second), 0})->slot, 1);
   EXPECT_EQ(call_at(address_of(name_of(second))), 8);
-}
-
-TEST_F(LoaderTest, KeepsABlockUntilItsLastUseAndThenGivesItsPlaceToAnother) {
-  Block constant = returning(1);
-  constant.entries[0].is_constant = true;
-  const Hash leaf = add(constant);
-  const Hash top = add(jumping_to({leaf}));
-  const Hash other = add(returning(2));
-  const uint32_t address = address_of(leaf);
-  add(jumping_to({leaf}));
-  loader.release(std::array{leaf, top});
-  EXPECT_EQ(call_at(address_of(top)), 1);
-  loader.release(std::array{top});
-  EXPECT_FALSE(loader.is_held(leaf) || loader.locate(address));
-  EXPECT_EQ(loader.mapped_bytes(), 4096);
-
-  constant.image = returning(3).image;
-  constant.image.resize(5000);
-  EXPECT_EQ(loader.find({add(constant), 0})->slot, 0);
-  EXPECT_EQ(address_of(name_of(constant)), address);
-  EXPECT_EQ(call_at(address), 3);
-  EXPECT_EQ(call_at(address_of(other)), 2);
-}
-
-TEST_F(LoaderTest, FreesAPageOnlyWithTheLastBlockOnIt) {
-  std::mt19937 random(1);
-  std::vector<std::pair<Hash, uint8_t>> held;
-  for (int round = 0; round < 200; ++round) {
-    std::vector<std::string> blocks;
-    std::vector<BlockView> views;
-    for (int i = 0; i < 5; ++i) {
-      const uint8_t value = random();
-      Block block = returning(value);
-      block.image.resize(8 + (random() % 6000));
-      held.emplace_back(Hash::of(blocks.emplace_back(block.serialise())), value);
-    }
-    for (const std::string& block : blocks) views.emplace_back(Hash::of(block), block);
-    loader.add(views);
-    std::ranges::shuffle(held, random);
-    for (; held.size() > 20; held.pop_back()) loader.release(std::array{held.back().first});
-    for (const auto& [hash, value] : held) ASSERT_EQ(call_at(address_of(hash)), value);
-  }
-  for (const auto& [hash, value] : held) loader.release(std::array{hash});
-  EXPECT_EQ(loader.mapped_bytes(), 0);
-}
-
-TEST_F(LoaderTest, ForgetsABlockThatWasWaitingForAnother) {
-  const Hash top = add(jumping_to({name_of(returning(1))}));
-  loader.release(std::array{top});
-  EXPECT_TRUE(loader.is_mapped(add(returning(1))));
-  EXPECT_FALSE(loader.is_held(top));
 }
 
 TEST_F(LoaderTest, FindsTheFrameOfEachCall) {

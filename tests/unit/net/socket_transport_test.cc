@@ -7,7 +7,6 @@
 #include <random>
 #include <thread>
 
-#include "base/awaiting.h"
 #include "net/socket.h"
 #include "unit/net/recorder.h"
 
@@ -301,16 +300,11 @@ TEST(Sockets, K16AProcessThatSpinsIsSuspected) {
   EXPECT_TRUE(is_suspected_during([] {}, 300s));
 }
 
-TEST(Sockets, AProcessThatComputesOrAwaitsItsThreadsIsNotStuck) {
+TEST(Sockets, AProcessThatComputesIsNotStuck) {
   const auto compute = [] {
     for (const Time end = now() + 500ms; now() < end;) continue;
   };
-  const auto await_thread = [&] {
-    const AwaitingThreads awaiting;
-    std::thread(compute).join();
-  };
   EXPECT_FALSE(is_suspected_during(compute, 4s));
-  EXPECT_FALSE(is_suspected_during(await_thread, 4s));
 }
 
 TEST(Sockets, ASilentPeerIsSuspected) {

@@ -1,10 +1,10 @@
 #include "net/watchdog.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <thread>
 
-#include "base/awaiting.h"
 #include "base/processor_time.h"
 
 namespace lazuli::net {
@@ -25,7 +25,6 @@ bool is_taken_for_a_spin(Watchdog& watchdog, Duration most, bool is_delegated = 
     is_over = true;
   };
   if (is_delegated) {
-    const AwaitingThreads awaiting;
     std::thread(compute).join();
   } else {
     compute();
@@ -38,7 +37,8 @@ bool is_taken_for_a_spin(Watchdog& watchdog, Duration most, bool is_delegated = 
 
 TEST(Watchdog, K16ALoopThatSpinsOrAwaitsAThreadThatDoesIsStuck) {
   for (const bool is_delegated : {false, true}) {
-    Watchdog watchdog(kPatience);
+    Watchdog watchdog = is_delegated ? Watchdog(kPatience, getpid(), Watchdog::usual_allowance(kPatience))
+                                     : Watchdog(kPatience);
     EXPECT_FALSE(is_taken_for_a_spin(watchdog, 5 * kPatience, is_delegated));
     EXPECT_TRUE(is_taken_for_a_spin(watchdog, 60s, is_delegated));
     EXPECT_FALSE(watchdog.is_stuck());
