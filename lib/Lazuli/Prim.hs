@@ -151,4 +151,6 @@ foreign import prim "BoardOpen" boardOpen :: a -> Int
 foreign import prim "BoardClose" boardClose :: Int -> a -> Int
 foreign import prim "BoardOffer" boardOffer :: Int -> Bytes -> Bytes
 foreign import prim "BoardTurn" boardTurn :: Int -> Int -> Int
+foreign import prim "BoardBound" boardBound :: Int -> Int -> Int
+foreign import prim "BoardShow" boardShow :: Int -> Bytes -> Int
 foreign import prim "Attempt" attemptFor :: a -> Int -> Int

@@ -59,6 +59,13 @@ std::string count_of(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
+std::string costs_of(const store::SearchSoFar& search) {
+  std::string text =
+      search.has_best_cost() ? fmt::format("best cost {}", search.best_cost()) : "no solution yet";
+  if (search.has_lower_bound()) text += fmt::format(", lower bound {}", search.lower_bound());
+  return text;
+}
+
 std::string progress_of(const store::JobStatus& status) {
   const store::Progress& progress = status.progress();
   if (status.state() != store::RUNNING) {
@@ -67,7 +74,10 @@ std::string progress_of(const store::JobStatus& status) {
     return fmt::format("queued, behind {} of yours", count_of(progress.jobs_ahead(), "job"));
   }
   std::string text = count_of(progress.nodes_working(), "node") + " at work";
-  if (progress.top_sparks() > 0)
+  // A search makes new sparks in every turn, and any `main` may make more once these are done.
+  if (status.stats().has_search())
+    text += ", " + costs_of(status.stats().search());
+  else if (progress.top_sparks_done() < progress.top_sparks())
     text += fmt::format(", {} of main's {} done", progress.top_sparks_done(),
                         count_of(progress.top_sparks(), "spark"));
   return text + fmt::format(", sparks {} made {} stolen, heap {}, sent {}", status.stats().sparks_created(),
@@ -124,6 +134,7 @@ Json status_json(const store::JobStatus& status) {
   Json pinned = Json::object();
   for (const store::ModuleVersion& module : status.pinned()) pinned[module.module()] = module.version();
   const store::Progress& progress = status.progress();
+  const store::SearchSoFar& search = status.stats().search();
   return {{"id", id_of(status)},
           {"user", status.user()},
           {"key", text_or_null(status.key())},
@@ -145,6 +156,9 @@ Json status_json(const store::JobStatus& status) {
             {"top_sparks_done", progress.top_sparks_done()},
             {"output_bytes", progress.result_bytes()},
             {"sparks_waiting", progress.sparks_waiting()},
+            {"best_cost", search.has_best_cost() ? Json(search.best_cost()) : Json()},
+            {"lower_bound", search.has_lower_bound() ? Json(search.lower_bound()) : Json()},
+            {"best", search.has_best() ? Json(search.best()) : Json()},
             {"snapshot_age_seconds",
              progress.has_snapshot_age_seconds() ? Json(progress.snapshot_age_seconds()) : Json()},
             {"live_bytes", progress.live_bytes()}}},
@@ -161,6 +175,10 @@ Table status_table(const store::JobStatus& status) {
   if (!status.key().empty()) rows.push_back({"key", status.key()});
   if (!status.label().empty()) rows.push_back({"label", status.label()});
   if (!store::is_finished(status.state())) rows.push_back({"progress", progress_of(status)});
+  const store::SearchSoFar& search = status.stats().search();
+  if (store::is_finished(status.state()) && status.stats().has_search())
+    rows.push_back({"search", costs_of(search)});
+  if (search.has_best()) rows.push_back({"best", search.best()});
   if (!status.root().empty()) rows.push_back({"root", status.root()});
   if (!status.error().empty()) rows.push_back({"error", status.error()});
   for (const store::ModuleVersion& module : status.pinned()) {

@@ -14,6 +14,15 @@ namespace {
 // Only a search's own node learns of its end. Elsewhere it is forgotten once it is among the least used.
 constexpr size_t kMaxSearches = 4096;
 
+constexpr size_t kWordBytes = sizeof(int64_t);
+
+// The first of those that Lazuli.Search.Board has packed.
+int64_t word_of(std::string_view words) {
+  uint64_t bits = 0;
+  for (const char byte : words.substr(0, kWordBytes)) bits = bits << 8 | static_cast<uint8_t>(byte);
+  return static_cast<int64_t>(bits) ^ INT64_MIN;
+}
+
 uint64_t random_seed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
@@ -34,6 +43,7 @@ Board::Search& Board::find(uint64_t id) {
   }
   Search& search = searches_[id];
   search.last_use = ++uses_;
+  if (search.first_use == 0) search.first_use = uses_;
   return search;
 }
 
@@ -61,9 +71,9 @@ void Board::close(uint64_t id) {
   searches_.erase(id);
 }
 
-bool Board::improve(Search& search, std::string_view key) {
-  if (key.empty() || (!search.best.empty() && search.best <= key)) return false;
-  search.best = key;
+bool Board::improve(std::string& best, std::string_view key) {
+  if (key.empty() || (!best.empty() && best <= key)) return false;
+  best = key;
   return true;
 }
 
@@ -72,7 +82,7 @@ std::string Board::offer(uint64_t id, std::string_view key) {
   const std::scoped_lock guard(lock_);
   const bool is_new = !searches_.contains(id);
   Search& search = find(id);
-  if (improve(search, key) || is_new) announce(search);
+  if (improve(search.best, key) || is_new) announce(search);
   return search.best;
 }
 
@@ -90,6 +100,43 @@ Duration Board::share_turn(uint64_t id, uint64_t turn, Duration left) {
   return {};
 }
 
+void Board::bound(uint64_t id, int64_t lowest) {
+  const std::scoped_lock guard(lock_);
+  find(id).lowest = lowest;
+}
+
+void Board::show(uint64_t id, std::string_view shown) {
+  const std::scoped_lock guard(lock_);
+  Search& search = find(id);
+  if (improve(search.shown, shown)) announce(search);
+}
+
+std::optional<Board::Outlook> Board::outlook() {
+  const std::scoped_lock guard(lock_);
+  const Search* oldest = nullptr;
+  for (const auto& [id, search] : searches_) {
+    if (search.lowest && (oldest == nullptr || search.first_use < oldest->first_use)) oldest = &search;
+  }
+  if (oldest == nullptr) return std::nullopt;
+  Outlook outlook;
+  const std::string_view key = oldest->best;
+  // A doubtful key, which ends in -1, is no solution.
+  if (key.size() > kWordBytes && word_of(key.substr(key.size() - kWordBytes)) >= 0)
+    outlook.best_cost = word_of(key);
+  if (oldest->lowest != INT64_MIN)
+    outlook.lower_bound = std::min(oldest->lowest.value_or(0), outlook.best_cost.value_or(INT64_MAX));
+  const std::string_view shown = oldest->shown;
+  for (size_t at = kWordBytes; at + kWordBytes <= shown.size(); at += kWordBytes) {
+    if (word_of(shown.substr(at)) != INT64_MIN) continue;
+    if (word_of(shown) == outlook.best_cost) {
+      const std::string_view text = shown.substr(at + kWordBytes);
+      outlook.best = text.substr(0, text.find('\0'));
+    }
+    break;
+  }
+  return outlook;
+}
+
 std::string Board::take_news() {
   const std::scoped_lock guard(lock_);
   has_news_ = false;
@@ -97,17 +144,22 @@ std::string Board::take_news() {
   for (auto& [id, search] : searches_) {
     if (std::exchange(search.is_news, false)) ids.push_back(id);
   }
-  return encode(std::move(ids));
+  return encode(std::move(ids), /*with_bounds=*/false);
 }
 
 // In a fixed order, so that simulations repeat.
-std::string Board::encode(std::vector<uint64_t> ids) {
+std::string Board::encode(std::vector<uint64_t> ids, bool with_bounds) {
   std::ranges::sort(ids);
   ByteWriter out;
   for (const uint64_t id : ids) {
     out.varint(id);
-    out.varint(searches_[id].turn);
-    out.sized(searches_[id].best);
+    const Search& search = searches_[id];
+    out.varint(search.turn);
+    out.sized(search.best);
+    out.sized(search.shown);
+    const std::optional<int64_t> lowest = with_bounds ? search.lowest : std::nullopt;
+    out.varint(lowest ? 1 : 0);
+    if (lowest) out.varint(static_cast<uint64_t>(*lowest));
   }
   return std::string(out.view());
 }
@@ -124,7 +176,9 @@ void Board::hear(std::string_view news) {
     const bool is_later = turn > search.turn;
     if (is_later) search.turn_ends = kNever;
     search.turn = std::max(search.turn, turn);
-    if (improve(search, key) || is_later || is_new || !was_shared) announce(search);
+    const bool shows_better = improve(search.shown, in.sized());
+    if (in.varint() != 0) search.lowest = static_cast<int64_t>(in.varint());
+    if (improve(search.best, key) || shows_better || is_later || is_new || !was_shared) announce(search);
   }
 }
 

@@ -38,6 +38,19 @@ class Board {
   // Notes that a turn ends within `left`, and gives what is left of it.
   Duration share_turn(uint64_t id, uint64_t turn, Duration left);
 
+  // Notes, on the search's own node, that no solution costs less. The least number means that nothing is
+  // known.
+  void bound(uint64_t id, int64_t lowest);
+  // A solution's key, a word of zeros, and then its text in UTF-8, padded with zeros. The least is kept.
+  void show(uint64_t id, std::string_view shown);
+  struct Outlook {
+    std::optional<int64_t> best_cost;
+    std::optional<int64_t> lower_bound;
+    std::optional<std::string> best;
+  };
+  // Of the oldest search that is under way on this node.
+  std::optional<Outlook> outlook();
+
   // What has changed in the searches that have reached other nodes.
   [[nodiscard]] bool has_news() const { return has_news_; }
   std::string take_news();
@@ -49,6 +62,9 @@ class Board {
  private:
   struct Search {
     std::string best;
+    std::string shown;
+    std::optional<int64_t> lowest;
+    uint64_t first_use = 0;
     uint64_t turn = 0;  // The earlier ones are over.
     Time turn_ends = kNever;
     uint64_t last_use = 0;
@@ -57,9 +73,9 @@ class Board {
   };
 
   Search& find(uint64_t id);
-  static bool improve(Search& search, std::string_view key);
+  static bool improve(std::string& best, std::string_view key);
   void announce(Search& search);
-  std::string encode(std::vector<uint64_t> ids);
+  std::string encode(std::vector<uint64_t> ids, bool with_bounds);
 
   const Options options_;
   std::atomic<bool> has_news_ = false;

@@ -209,6 +209,12 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
       return 0;
     case number(Primitive::BoardOffer):
       return heap_.make_bytes(board_.offer(a, Value{b}.bytes())).bits;
+    case number(Primitive::BoardBound):
+      board_.bound(a, static_cast<int64_t>(b));
+      return 0;
+    case number(Primitive::BoardShow):
+      board_.show(a, Value{b}.bytes());
+      return 0;
     case number(Primitive::BoardTurn):
       return board_.share_turn(a, b >> 48, std::chrono::microseconds(b << 16 >> 16)) / 1us;
     case number(Primitive::Attempt):

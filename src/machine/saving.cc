@@ -75,7 +75,7 @@ std::string Board::save() {
   const std::scoped_lock guard(lock_);
   std::vector<uint64_t> ids;
   for (const auto& [id, search] : searches_) ids.push_back(id);
-  return encode(std::move(ids));
+  return encode(std::move(ids), /*with_bounds=*/true);
 }
 
 }  // namespace lazuli::machine

@@ -5,6 +5,19 @@
 #include "worker/evaluation.h"
 
 namespace lazuli::worker {
+namespace {
+
+void describe_search(machine::Board& board, store::Stats& stats) {
+  stats.clear_search();
+  const std::optional<machine::Board::Outlook> outlook = board.outlook();
+  if (!outlook) return;
+  store::SearchSoFar& search = *stats.mutable_search();
+  if (outlook->best_cost) search.set_best_cost(*outlook->best_cost);
+  if (outlook->lower_bound) search.set_lower_bound(*outlook->lower_bound);
+  if (outlook->best) search.set_best(*outlook->best);
+}
+
+}  // namespace
 
 void Evaluation::count(wire::Tally& tally) {
   const heap::Heap::Exclusive stop(machine_.heap());
@@ -16,6 +29,7 @@ void Evaluation::count(wire::Tally& tally) {
   store::Stats& stats = *tally.mutable_stats();
   stats.set_log(log_.text());
   stats.clear_notes();
+  describe_search(machine_.board(), stats);
   global_heap_.set_wait_for_turns(timeline_.totals()[Activity::kWaitingForTurn]);
   const sched::TaskRecord* root = scheduler_.tasks().root();
   if (std::string note = global_heap_.standstill(root == nullptr ? std::nullopt : std::optional(root->id));

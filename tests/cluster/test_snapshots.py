@@ -141,3 +141,35 @@ def test_only_the_owner_resumes_and_only_a_job_that_stopped_with_a_snapshot(make
     saved = cluster.submit(program("main = print 1", "One.hs"))
     cluster.ok("result", "--wait", saved)
     assert "no snapshot" in cluster.fails(1, "resume", saved)
+
+
+def test_the_best_so_far_outlives_a_cancellation_and_is_resumed(make_cluster):
+    cluster = make_cluster(2, "--threads=1")
+
+    def shown(job):
+        progress = cluster.status(job)["progress"]
+        if progress["best"] is None or progress["lower_bound"] is None:
+            return None
+        assert progress["best"].startswith("\u2264 [0,") and progress["best"].endswith(f",{progress['best_cost']}]")
+        assert progress["lower_bound"] <= 177 <= progress["best_cost"]
+        return progress
+
+    job = cluster.submit("--time-limit=150", PROGRAMS / "Ruler.hs", "--", 16, "marks")
+    first = wait_for(lambda: shown(job), "a solution and a bound", seconds=100)
+    taken = cluster.status(job)["stats"]["snapshots"]
+    wait_for(lambda: cluster.status(job)["stats"]["snapshots"] > taken + 1, "a later snapshot", seconds=100)
+    assert "best cost" in cluster.ok("status", job) and "sparks done" not in cluster.ok("status", job)
+    cluster.ok("cancel", job)
+    assert cluster.status(job)["progress"]["best_cost"] <= first["best_cost"]
+    heir = cluster.ok("resume", job, "--time-limit=150").strip()
+    later = wait_for(lambda: shown(heir), "the resumed search", seconds=100)
+    assert later["best_cost"] <= first["best_cost"] and later["lower_bound"] >= first["lower_bound"]
+    cluster.ok("cancel", heir)
+
+
+def test_showing_a_solution_has_no_effect_on_the_job(make_cluster):
+    cluster = make_cluster(2, "--threads=1")
+    for display in ("marks", "fails", "endless", "spins"):
+        job = cluster.submit("--time-limit=150", PROGRAMS / "Ruler.hs", "--", 8, display)
+        assert cluster.ok("result", "--wait", job) == "Just [0,1,4,9,15,22,32,34]\n"
+        assert cluster.status(job)["progress"]["best_cost"] is None

@@ -2,7 +2,7 @@
 --
 -- This is the plain definition. It takes nodes in order, by cost and then from the left, on one core, and keeps
 -- every open node in memory.
-module Control.Parallel.Search (minimise) where
+module Control.Parallel.Search (minimise, minimiseShowing) where
 
 import Control.Exception
 import qualified Data.Map as Map
@@ -24,6 +24,9 @@ minimise bound isSolution children root = search (Map.singleton (minBound, []) (
         | otherwise -> search (foldr add others (zip [0 :: Int ..] (children node)))
         where
           add (index, child) = Map.insert (cost, path ++ [index]) (Unbounded child)
+
+minimiseShowing :: (node -> String) -> (node -> Int) -> (node -> Bool) -> (node -> [node]) -> node -> Maybe node
+minimiseShowing _ = minimise
 
 -- | Keeps the optimiser from raising another error in its place.
 now :: a -> a

@@ -5,7 +5,7 @@
 -- Two searches take turns, in rounds that grow fourfold, and share the best solution so far. The deep one goes
 -- depth first through the whole tree, and is the quicker on most. The wide one makes passes under a rising ceiling
 -- on cost, so it ends even if the tree, or a node's evaluation, does not. Whichever ends first has proved the answer.
-module Control.Parallel.Search (minimise) where
+module Control.Parallel.Search (minimise, minimiseShowing) where
 
 import Control.Parallel (pseq)
 import Data.Maybe (isNothing)
@@ -19,7 +19,14 @@ import Lazuli.Search.Pass
 minimise :: (node -> Int) -> (node -> Bool) -> (node -> [node]) -> node -> Maybe node
 {-# INLINE minimise #-}
 minimise bound isSolution children root =
-  solve (Problem bound isSolution children (dive bound isSolution children) root [])
+  solve (Problem bound isSolution children (dive bound isSolution children) root [] Nothing)
+
+-- | Means 'minimise'. The first argument shows the best solution so far to @lazuli status@, and has no effect on the
+-- job even if it fails or never ends.
+minimiseShowing :: (node -> String) -> (node -> Int) -> (node -> Bool) -> (node -> [node]) -> node -> Maybe node
+{-# INLINE minimiseShowing #-}
+minimiseShowing display bound isSolution children root =
+  solve (Problem bound isSolution children (dive bound isSolution children) root [] (Just display))
 
 solve :: Problem node -> Maybe node
 {-# NOINLINE solve #-}
@@ -62,7 +69,7 @@ rounds problem board = deep 0 0 (Wide minBound 0 0 unbegun) unbegun
         growth = 4 ^ min 15 number
         micros = 64000 * growth
         turn tag time = Turn board tag time (4096 * growth)
-        after = pass problem (turn first micros) maxBound before {isTroubled = False}
+        after = shareBound board (lowest wide) `pseq` pass problem (turn first micros) maxBound before {isTroubled = False}
         share = if isNothing (best after) || isTroubled after then micros else micros `div` 16
         -- In nodes. It shrinks as turns grow, so that an overshoot among slow nodes is noticed too.
         slack = 100000 `div` growth
@@ -76,7 +83,7 @@ rounds problem board = deep 0 0 (Wide minBound 0 0 unbegun) unbegun
           | otherwise = nextRound current {soFar = report}
           where
             this = turn tag share
-            report = pass problem this (ceilingOf current) (soFar current)
+            report = shareBound board (lowest current) `pseq` pass problem this (ceilingOf current) (soFar current)
             continue whenOver next = if isOver this report then whenOver next else widen tag next
             nextRound next = deep (number + 1) (tag + 1) next after {best = best report}
             -- A turn that possible losers have used up says nothing of how long the winner needs. A ceiling overshoots

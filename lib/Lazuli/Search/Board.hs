@@ -3,9 +3,10 @@
 -- | What a search asks of the runtime. All of it depends on timing, and none of it may decide the answer.
 module Lazuli.Search.Board
   ( Board, Key (..), Verdict (..), openBoard, isInOrder, closeBoard, shareBest, shareTime, attempt, packWords, unpackWords
-  , keyWords, wordsKey, doubtful, isDoubtful
+  , keyWords, wordsKey, doubtful, isDoubtful, shareBound, shareText
   ) where
 
+import Data.Char (ord)
 import Data.Word (byteSwap64)
 import Lazuli.Prim
 
@@ -46,6 +47,32 @@ shareBest (Board board) known = wordsKey (unpackWords (boardOffer board (packWor
 shareTime :: Board -> Int -> Int -> Int
 {-# INLINE shareTime #-}
 shareTime (Board board) turn micros = boardTurn board (shiftLeft turn 48 + micros)
+
+-- | Says that no solution costs less.
+shareBound :: Board -> Int -> Int
+{-# NOINLINE shareBound #-}
+shareBound (Board board) lowest = boardBound board lowest
+
+-- | Shows a solution, unless its text fails or takes over so many microseconds. A long one is cut short.
+shareText :: Board -> Int -> Key -> String -> Int
+{-# NOINLINE shareText #-}
+shareText (Board board) micros key text = case attempt micros (packWords (keyWords (Just key) ++ minBound : letters)) of
+  Ended _ shown -> boardShow board shown
+  _ -> 0
+  where
+    letters = eights (concatMap (utf8 . ord) (take 4096 text))
+    eights [] = []
+    eights bytes = case splitAt 8 bytes of
+      (first, rest) -> xorInt minBound (foldl (\word byte -> 256 * word + byte) 0 (take 8 (first ++ repeat 0))) : eights rest
+
+utf8 :: Int -> [Int]
+utf8 code
+  | code < 0x80 = [code]
+  | code < 0x800 = [0xc0 + code `quot` 0x40, six 1]
+  | code < 0x10000 = [0xe0 + code `quot` 0x1000, six 0x40, six 1]
+  | otherwise = [0xf0 + code `quot` 0x40000, six 0x1000, six 0x40, six 1]
+  where
+    six unit = 0x80 + code `quot` unit `rem` 0x40
 
 -- | What became of an attempt. 'Ended' has its running time, in microseconds. One that is 'Stuck' has run out of
 -- memory, or waits for the search itself.

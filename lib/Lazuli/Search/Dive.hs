@@ -12,6 +12,7 @@ data Problem node = Problem
   , diveOf :: Limits -> Int -> Int -> Int -> [node] -> Dive node
   , rootOf :: node
   , needed :: [Key] -- ^ Doubtful keys that have won. No solution comes before them, so their nodes need no attempt.
+  , showOf :: Maybe (node -> String)
   }
 
 -- | What is left to search among one node's children.

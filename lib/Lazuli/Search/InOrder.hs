@@ -9,7 +9,7 @@ import Lazuli.Search.Dive (Problem (..))
 
 inOrder :: Problem node -> Maybe node
 {-# NOINLINE inOrder #-}
-inOrder (Problem bound isSolution children _ root _) = go (single (Open minBound Root False root))
+inOrder (Problem bound isSolution children _ root _ _) = go (single (Open minBound Root False root))
   where
     go Empty = Nothing
     go (Queue _ (Open cost path isBounded node) left right)

@@ -126,7 +126,10 @@ visit this@(Pass problem (Turn board number turnMicros maxDepth) top) before ind
     limit = maybe maxBound (\(Key cost path) -> if isRightOf path then cost - 1 else cost) current
 
     continue found next todos = case shareBest board (better current (fmap whole found)) of
-      !news -> explore this scene {known = news, fuel = next} todos
+      !news -> showIfBest news found `pseq` explore this scene {known = news, fuel = next} todos
+    showIfBest (Just key@(Key _ path)) (Just found) | Just display <- showOf problem, whole found == key =
+      shareText board patienceMicros key (display (foldl ((!!) . childrenOf problem) (rootOf problem) (drop 1 path)))
+    showIfBest _ _ = 0
     whole (Key cost path) = Key cost (reverse (trail scene) ++ path)
 
 -- | So that a long list of siblings spreads in a few steps.
