@@ -100,6 +100,7 @@ struct MemberOptions {
   LayoutOptions layout;
   std::optional<size_t> region;
   bool single = false;
+  bool is_preemptible = false;
 };
 
 // Secondary addresses too, which no route leaves from.
@@ -184,6 +185,7 @@ void serve_as_node(const MemberOptions& options, const net::ClusterConfig& confi
                          .name = options.name,
                          .data_dir = folder,
                          .snapshots_dir = options.server.snapshots_folder,
+                         .is_preemptible = options.is_preemptible,
                          .listen = address,
                          .advertise = options.advertised(),
                          .emulation = options.server.emulation(),
@@ -231,6 +233,7 @@ std::vector<Supervised> plan_nodes(const MemberOptions& options, net::Address ad
     std::ranges::move(arguments_of(plans[index]), std::back_inserter(arguments));
     if (!options.metrics.empty())
       arguments.push_back("--metrics-file=" + metrics_file(options, name).string());
+    if (options.is_preemptible) arguments.emplace_back("--preemptible");
     if (outside) arguments.push_back("--advertise=" + outside->str());
     nodes[index] = {name, std::move(arguments)};
     if (address.port != 0) ++address.port;
@@ -286,6 +289,8 @@ void add_server_commands(CLI::App& app) {
   node.options->add_to(node.parser,
                        "The first node's address; the others take the next ports. The default is any");
   node.options->server.add_memory_to(node.parser);
+  node.parser.add_flag("--preemptible", node.options->is_preemptible,
+                       "This machine may be taken away, so prefer others as roots");
   node.parser.add_flag("--single", node.options->single, "Be one node, in this process")
       ->excludes(count)
       ->excludes("--metrics");

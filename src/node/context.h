@@ -33,6 +33,7 @@ struct Settings {
   std::vector<net::Address> replicas;
   std::filesystem::path data_dir;  // Empty for none.
   size_t evaluators = 1;
+  bool is_preemptible = false;
   size_t memory_limit_bytes = size_t{1} << 30;
   // Other processes share the machine. Unset if it is not known.
   std::function<FreeMemory()> free_memory;

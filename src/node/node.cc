@@ -161,7 +161,8 @@ store::NodeUse Node::use() const {
                      .busy = busy_in_ended_jobs_,
                      .memory_limit_bytes = settings_.memory_limit_bytes,
                      .resident_bytes = settings_.resident_bytes ? settings_.resident_bytes() : 0,
-                     .crash = last_crash_};
+                     .crash = last_crash_,
+                     .is_preemptible = settings_.is_preemptible};
   for (const auto& [run, job] : jobs_) {
     use.busy += job->busy_time();
     use.live_bytes += job->used_bytes();

@@ -78,6 +78,7 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
           .replicas = options.config.replicas,
           .data_dir = options.data_dir,
           .evaluators = options.threads,
+          .is_preemptible = options.is_preemptible,
           .memory_limit_bytes = options.memory_limit_bytes == 0 ? machine_bytes : options.memory_limit_bytes,
           .free_memory = MemoryGauge(own_bytes),
           .resident_bytes = own_bytes,

@@ -26,6 +26,7 @@ struct NodeOptions {
   std::filesystem::path data_dir;
   // Shared by all machines, for large snapshots. Empty for none.
   std::filesystem::path snapshots_dir;
+  bool is_preemptible = false;
   // Port 0 picks a free port.
   net::Address listen;
   std::optional<net::Address> advertise;

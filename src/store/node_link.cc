@@ -165,6 +165,7 @@ NodeState NodeLink::Impl::measure() {
   NodeState state;
   state.set_name(name_);
   state.set_threads(use.threads);
+  state.set_is_preemptible(use.is_preemptible);
   if (busy > Duration{} && span > Duration{})
     state.set_busy_threads(std::round(kSteps * seconds(busy) / seconds(span)) / kSteps);
   state.set_memory_bytes(use.memory_limit_bytes);

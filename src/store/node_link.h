@@ -39,6 +39,7 @@ struct NodeUse {
   size_t resident_bytes = 0;
   size_t live_bytes = 0;
   Crash crash;
+  bool is_preemptible = false;
 };
 
 class NodeLink {

@@ -173,3 +173,24 @@ def test_showing_a_solution_has_no_effect_on_the_job(make_cluster):
         job = cluster.submit("--time-limit=150", PROGRAMS / "Ruler.hs", "--", 8, display)
         assert cluster.ok("result", "--wait", job) == "Just [0,1,4,9,15,22,32,34]\n"
         assert cluster.status(job)["progress"]["best_cost"] is None
+
+
+def test_roots_prefer_nodes_that_are_not_preemptible(make_cluster, program, tmp_path):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=200M")
+    spot = cluster.start("node", "--preemptible", "--nodes=3", "--name=spot", "--listen=127.0.0.1:0",
+                         "--node-memory=200M", "--data", tmp_path / "spot")
+    try:
+        wait_for(lambda: len(cluster.node_names()) == 4, "the nodes to join")
+
+        def root_of(number):
+            job = cluster.submit("--time-limit=150", program(COUNTING + f"unused = {number}"), "--", 10, 100_000)
+            root = wait_for(lambda: cluster.status(job)["root"], "a root")
+            cluster.ok("cancel", job)
+            return root
+
+        assert {root_of(number) for number in range(4)} == {"node0"}
+        cluster.kill("node0")
+        assert root_of(0).startswith("spot")
+    finally:
+        spot.terminate()
+        spot.wait()

@@ -172,7 +172,7 @@ struct Vault::Queue {
   std::vector<std::function<void()>> results;
 };
 
-Vault::Vault(Options options, std::function<void()> wake)
+Vault::Vault(const Options& options, std::function<void()> wake)
     : key_(options.key), has_thread_(options.has_thread), queue_(std::make_shared<Queue>()) {
   constexpr size_t kNameDigits = 16;
   queue_->wake = std::move(wake);

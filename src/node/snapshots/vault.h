@@ -33,7 +33,7 @@ class Vault {
   using Read = std::function<void(std::vector<std::string> pieces, const std::string& obstacle)>;
 
   // `wake` makes the loop call poll(). It is called from any thread.
-  Vault(Options options, std::function<void()> wake);
+  Vault(const Options& options, std::function<void()> wake);
   Vault(const Vault&) = delete;
   Vault& operator=(const Vault&) = delete;
   ~Vault();

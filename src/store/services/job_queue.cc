@@ -379,7 +379,7 @@ std::optional<net::Peer> JobQueue::choose_node(
     const std::function<bool(const net::Peer&)>& is_shunned) const {
   const Job& job = jobs_.at(id);
   const Tenancy taken = tenancy();
-  std::optional<std::tuple<bool, ptrdiff_t, size_t, Time, double, uint64_t, net::Peer>> best;
+  std::optional<std::tuple<bool, ptrdiff_t, size_t, bool, Time, double, uint64_t, net::Peer>> best;
   for (const auto& [node, state] : nodes_) {
     if (is_shunned(node)) continue;
     const auto found = taken.nodes.find(node);
@@ -390,13 +390,14 @@ std::optional<net::Peer> JobQueue::choose_node(
     const std::tuple candidate{!fits(job, node, taken),
                                std::ranges::count(failed_on, node.incarnation),
                                use.narrow_roots / threads,
+                               state.is_preemptible(),
                                recent == recent_roots_.end() ? Time::min() : recent->second,
                                static_cast<double>(use.roots + 1) / static_cast<double>(threads),
                                affinity(job.program, node),
                                node};
     if (!best || candidate < *best) best = candidate;
   }
-  if (!best || (std::get<bool>(*best) && (!job.start || waits_for_thread))) return std::nullopt;
+  if (!best || (std::get<0>(*best) && (!job.start || waits_for_thread))) return std::nullopt;
   return std::get<net::Peer>(*best);
 }
 
