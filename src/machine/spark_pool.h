@@ -35,10 +35,10 @@ class SparkPool {
   // While a list is awaited, the end of one ends the run. end_list() returns whether it does.
   void set_awaits_list(bool awaits) { awaits_list_ = awaits; }
   bool end_list(size_t length) {
-    if (awaits_list_) list_length_ = length;
+    list_length_ = length;
     return awaits_list_;
   }
-  // The length of the list that has ended the last run, or 0.
+  // The length of the list that was last ended, since the last call, or 0.
   size_t take_list() { return std::exchange(list_length_, 0); }
 
   [[nodiscard]] std::span<const Spark> all() const { return sparks_; }

@@ -29,8 +29,8 @@ void Ballast::on_placed(Value thunk, bool is_arrival) {
   placements_[thunk.header().low()] += is_arrival ? kPlacementsToJudge : 1;
   unplaced_.erase(thunk.header().low());
   const uint32_t code = thunk.header().low();
-  if (is_arrival || listed(code) == code) lists_to_watch_ = kSparksWatched;
-  if (listed(code) != code)
+  if (is_arrival || is_listed(code)) lists_to_watch_ = kSparksWatched;
+  if (!is_listed(code))
     sparks_to_watch_ = is_arrival ? std::max<int64_t>(sparks_to_watch_, kSparksLearnt) : kSparksWatched;
 }
 

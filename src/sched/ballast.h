@@ -46,8 +46,9 @@ class Ballast {
     if (expects_list()) --lists_to_watch_;
   }
   void on_list(uint32_t code) {
-    if (listed(code) != code) listed(code) = code;
+    if (!is_listed(code)) listed_[slot_of(code)] = code;
   }
+  [[nodiscard]] bool is_listed(uint32_t code) const { return listed_[slot_of(code)] == code; }
   bool is_heavy(Value spark, Value sibling);
   void on_spark(Value thunk);
   // Whether the group's first spark, which should take `each`, is to stay here for now. Only a thief that is
@@ -67,9 +68,7 @@ class Ballast {
 
   bool is_spread(const SparkQueue::Group& group);
   size_t weigh(Value spark, Value sibling, size_t most_steps);
-  std::atomic<uint32_t>& listed(uint32_t code) {
-    return listed_[Grains::Key{code}.hash() >> (64 - kListedBits)];
-  }
+  static size_t slot_of(uint32_t code) { return Grains::Key{code}.hash() >> (64 - kListedBits); }
 
   const heap::Heap& heap_;
   Clock& clock_;

@@ -19,13 +19,17 @@ class Notes : private heap::Roots {
     Value thunk;  // Weak.
     Rank rank;
     bool is_wanted = true;  // Otherwise it is only a sample.
-    uint64_t list = 0;      // Those of one whole list have the same, and others 0.
+    bool is_dealt = false;  // See Note [Dealing].
   };
   struct Started {
     Value thunk;  // Weak.
     // As it was. It would pin a lazy input, so a major collection drops the note. A minor one may run it, if
     // it is a selector, and it may then be anything.
     Value copy;
+  };
+  struct List {
+    uint32_t code = 0;
+    size_t length = 0;
   };
   struct Listed {
     Value value;  // Weak. It may have been evaluated.
@@ -35,6 +39,7 @@ class Notes : private heap::Roots {
     std::vector<Spark> made;      // They are in a queue too.
     std::vector<Spark> refused;   // Taken from a queue and not started, since their input is on another node.
     std::vector<uint32_t> codes;  // Of sparks, each at least the first time that it is seen.
+    std::vector<List> ended;  // Of sparks that are dealt.
     std::optional<Started> started;
     std::vector<Listed> listed;  // The sparks of long lists.
   };

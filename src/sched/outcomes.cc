@@ -41,7 +41,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   if (is_first_run && !task.grain) task.began_at = now;
   const bool shows_nodes = has_sleepers_ && now >= next_prompt_look_.load();
   const bool shows_keeper = task.is_root && (root_shows_ > 0 || now >= next_root_show_);
-  // A list that is to be dealt is shown whole.
+  // A list that is to be placed is shown whole, so that the loop stops the others once for it.
   const bool awaits_list = ballast_.expects_list();
   if (awaits_list) self.hides_sparks.store(false, std::memory_order_relaxed);
   machine_.set_yields_at_spark((!awaits_list && (shows_sparks(now) || shows_nodes)) || shows_keeper ||
@@ -67,10 +67,9 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   share_with_long(Tasks::band(task), took);
   if (drops_sparks_) machine_.sparks().clear();
   const bool made_sparks = machine_.sparks().size() > 0;
-  const size_t list_length = machine_.sparks().take_list();
-  if (made_sparks) self.last_code = machine_.sparks().all().back().code;
-  if (list_length > 0) ballast_.on_list(self.last_code);
-  const bool awaits_loop = made_sparks && publish_sparks(task, list_length, took, now);
+  const bool awaits_loop = made_sparks && publish_sparks(task, took, now);
+  if (const size_t length = machine_.sparks().take_list(); length > 0 && has_peers_)
+    note_list(length, Tasks::urgency(task) == Urgency::kDemanded);
   if (made_sparks && shows_nodes)
     next_prompt_look_ = std::max(next_prompt_look_.load(), now - kPromptLookCredit) +
                         (are_peers_at_work_ ? kPromptLookCost : kFruitlessLookCost);
@@ -140,17 +139,16 @@ void Scheduler::pay(const TaskRecord& task, const Outcome& outcome, Duration too
   if (ask_at_.load() == kNever) ask_at_ = now + kShowDelay;
 }
 
-bool Scheduler::publish_sparks(TaskRecord& task, size_t list_length, Duration took, Time now) {
+bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   const std::span<const machine::Spark> made = machine_.sparks().all();
   Stamp creator = Tasks::stamp(task);
   creator.ran += took;
   if (task.is_root) listener_.on_root_sparked(made, task.rank, now);
   note_codes(made);
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
-  const bool is_dealt = list_length > evaluators_.size() && list_length <= std::min(made.size(), kMaxDealt) &&
-                        Tasks::urgency(task) == Urgency::kDemanded && ballast_.follows_data(made.back().code);
+  own().last_code = made.back().code;
   const bool awaits_loop = (has_peers_ || is_recovering_) &&
-                           note_sparks(made, task.rank, task.sparks_made, is_dealt ? list_length : 0);
+ note_sparks(made, task.rank, task.sparks_made, Tasks::urgency(task) == Urgency::kDemanded);
   const bool is_held = !is_list(made) && ballast_.holds_at_first(made.front().code);
   task.sparks_made += made.size();
   if (held_sparks_.load(std::memory_order_relaxed) > 0) held_sparks_ = 0;
@@ -161,33 +159,43 @@ bool Scheduler::publish_sparks(TaskRecord& task, size_t list_length, Duration to
 }
 
 // The loop sees one spark of each kind, and all those that it may recall or send to their data.
-bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
-                            size_t dealt) {
+bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial, bool is_demanded) {
   constexpr size_t kMaxSamples = 64;
   std::vector<Notes::Spark>& notes = notes_.own().made;
   bool is_pressing = false;
   bool follows_data = false;
   bool matters = false;
-  for (size_t i = 0; i + dealt < made.size(); ++i) {
+  bool is_dealt = false;
+  for (size_t i = 0; i < made.size(); ++i) {
     const bool is_first = i == 0 || made[i].depth_words != made[i - 1].depth_words;
     // One spark of a list speaks for those after it.
     if (is_first || (i < kMaxSamples && !matters))
       matters =
           may_leave(made[i].thunk, made[i].code, /*is_sample=*/is_list(made) && i % (kMaxSamples / 2) == 0);
-    follows_data = follows_data || (matters && ballast_.follows_data(made[i].code));
-    const bool is_wanted = matters || is_recovering_;
+    if (is_first) is_dealt = is_demanded && this->is_dealt(made[i].code);
+    follows_data = follows_data || is_dealt || (matters && ballast_.follows_data(made[i].code));
+    const bool is_wanted = matters || is_dealt || is_recovering_;
     const bool is_sample = (is_first || made[i].code != made[i - 1].code) && notes.size() < kMaxSamples;
     if (is_wanted || is_sample)
-      notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), is_wanted});
+      notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), is_wanted, is_dealt});
     is_pressing = is_pressing || is_wanted;
   }
-  own().lists += dealt > 0 ? 1 : 0;
-  for (size_t i = made.size() - dealt; i < made.size(); ++i)
-    notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), true, own().lists});
   ballast_.on_shown();
   note_listed(made);
-  if (is_pressing || dealt > 0) call_loop();
-  return (follows_data || dealt > 0) && evaluators_.size() > 1;
+  if (is_pressing) call_loop();
+  return follows_data && evaluators_.size() > 1;
+}
+
+bool Scheduler::is_dealt(uint32_t code) const {
+  return ballast_.is_listed(code) && ballast_.follows_data(code) && !ballast_.seldom_leaves(code);
+}
+
+void Scheduler::note_list(size_t length, bool is_demanded) {
+  const uint32_t code = own().last_code;
+  ballast_.on_list(code);
+  if (!is_demanded || !is_dealt(code)) return;
+  notes_.own().ended.push_back({code, length});
+  call_loop();
 }
 
 // A thunk that went along with another's loan would be a spark no more, so the packer must know their codes.

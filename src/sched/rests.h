@@ -21,15 +21,17 @@ class Rests {
  public:
   explicit Rests(const Grains& grains) : grains_(grains) {}
 
+  // A list counts as no shorter than the last of its code that was seen whole.
+  void on_list(uint32_t code, size_t length) { kinds_[code].last_length = length; }
   // From a list of so many.
   void on_lent(uint32_t code, size_t length) {
     Kind& kind = kinds_[code];
-    kind.longest_lent = std::max(kind.longest_lent, length);
+    kind.longest_lent = std::max({kind.longest_lent, kind.last_length, length});
   }
   void begin(Time until) {
     until_ = std::max(until_, until);
     for (auto& [code, kind] : kinds_) {
-      if (kind.longest_lent > 0) kind = {.until = until, .failed_work = work_in(code, kind.longest_lent)};
+      if (kind.longest_lent > 0) kind = {.last_length = kind.last_length, .until = until, .failed_work = work_in(code, kind.longest_lent)};
     }
   }
 
@@ -37,7 +39,7 @@ class Rests {
     const auto found = now < until_ ? kinds_.find(code) : kinds_.end();
     if (found == kinds_.end() || now >= found->second.until) return false;
     const Duration failed_work = found->second.failed_work;
-    return failed_work == Duration{} || work_in(code, length) < kFarMore * failed_work;
+    return failed_work == Duration{} || work_in(code, std::max(length, found->second.last_length)) < kFarMore * failed_work;
   }
   // When the last ends.
   [[nodiscard]] Time until() const { return until_; }
@@ -47,6 +49,7 @@ class Rests {
 
   struct Kind {
     size_t longest_lent = 0;  // Since its last rest began.
+    size_t last_length = 0;
     Time until;
     Duration failed_work{};
   };

@@ -19,6 +19,7 @@
 #include "sched/allowance.h"
 #include "sched/ballast.h"
 #include "sched/clock.h"
+#include "sched/dealer.h"
 #include "sched/grains.h"
 #include "sched/notes.h"
 #include "sched/pipelines.h"
@@ -40,7 +41,7 @@ struct Batch {
   std::vector<Value> thunks;
   bool is_own = false;  // They were made on the node that gives them.
   uint32_t hops = 0;    // How often in a row they have been sent to their data.
-  size_t list_length = 1;
+  size_t list_length = 1;  // Of the group that they are from.
 };
 
 // How a spark that was sent to its data has come.
@@ -119,6 +120,7 @@ class Scheduler {
   Tasks& tasks() { return tasks_; }
   Ballast& ballast() { return ballast_; }
   [[nodiscard]] const Pipelines& pipelines() const { return pipelines_; }
+  Dealer& dealer() { return dealer_; }
   Rests& rests() { return rests_; }
   Grains& grains() { return grains_; }
   Sparks& sparks() { return sparks_; }
@@ -155,9 +157,6 @@ class Scheduler {
   // Whether other nodes are asleep until this one has sparks to spare.
   void set_has_sleepers(bool has_sleepers) { has_sleepers_ = has_sleepers; }
   [[nodiscard]] bool has_sleepers() const { return has_sleepers_; }
-  // The nodes that may be dealt sparks. See Note [Dealing].
-  void on_thief(const net::Peer& thief, size_t evaluators);
-  void on_peer_lost(const net::Peer& peer) { thieves_.erase(peer); }
   // Returns whether the spark belongs on another node. It then leaves at the next settle().
   bool leave_for_data(const Rank& rank, Value thunk, Value sibling, Time now, const Arrival& arrival = {});
   // How often its tasks and sparks have waited for a message.
@@ -209,7 +208,6 @@ class Scheduler {
   static constexpr int kShowsPerRecall = 64;
   static constexpr Duration kWasteMemory = 2s;
   static constexpr uint32_t kMaxHops = 8;
-  static constexpr size_t kMaxDealt = 4096;
 
   // What one evaluator keeps between runs.
   struct Evaluator {
@@ -220,7 +218,6 @@ class Scheduler {
     bool has_shown = false;                  // Its last run ended for its sparks.
     uint32_t last_code = 0;                  // Of the last spark that it has shown.
     std::array<uint32_t, 16> noted_codes{};  // By hash.
-    uint64_t lists = 0;
     bool is_in_batch = false;
     bool has_woken = false;        // Its last run woke a task.
     bool resumed_in_vain = false;  // A task that it went on with blocked again at once.
@@ -255,8 +252,10 @@ class Scheduler {
   bool shows_sparks(Time now);
   void pay(const TaskRecord& task, const machine::Outcome& outcome, Duration took, Time& now);
   // These two return whether the task should wait until the loop has seen its sparks.
-  bool publish_sparks(TaskRecord& task, size_t list_length, Duration took, Time now);
-  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial, size_t dealt);
+  bool publish_sparks(TaskRecord& task, Duration took, Time now);
+  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial, bool is_demanded);
+  [[nodiscard]] bool is_dealt(uint32_t code) const;
+  void note_list(size_t length, bool is_demanded);
   void note_codes(std::span<const machine::Spark> made);
   void note_listed(std::span<const machine::Spark> made);
   void on_ended(TaskRecord& task, const machine::Outcome& outcome, Duration took, Time now);
@@ -270,12 +269,12 @@ class Scheduler {
   // Returns whether a new spark is still waiting here, and has not been recalled or sent to its data.
   bool stays(const Rank& rank, Value thunk, Value sibling, Time now, const Arrival& arrival = {});
   std::optional<net::Peer> home_of(Value thunk, Value sibling, const net::Peer* sender, Time now);
-  void send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops, size_t list_length);
+  void send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops);
   void push_leaving();
   void start_here(const Notes::Spark& spark, Time now);
-
-  // dealing.cc
-  void deal(std::span<const Notes::Spark> list, Time now);
+  // See Note [Dealing].
+  void deal(const Notes::Spark& spark, Value sibling, Time now);
+  void end_list(const Notes::List& list, Time now);
 
   machine::Machine& machine_;
   Clock& clock_;
@@ -324,8 +323,7 @@ class Scheduler {
   uint64_t round_trips_ = 0;
   Rests rests_{grains_};
   std::map<std::pair<net::Peer, uint32_t>, Batch> leaving_;  // By where they go, and their hops.
-  std::map<net::Peer, size_t> thieves_;                      // With their evaluators.
-  absl::flat_hash_map<uint32_t, uint64_t> uneven_lists_;     // By code, in a row.
+  Dealer dealer_{evaluators_.size()};
 };
 
 }  // namespace lazuli::sched

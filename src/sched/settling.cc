@@ -2,9 +2,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/switch.h"
 #include "sched/scheduler.h"
 
 namespace lazuli::sched {
+namespace {
+
+Switch kDealing{"dealing", true};
+
+}  // namespace
 
 void Scheduler::serve(Value value, bool demanded) {
   tasks_.start(value, Rank::awaited(), demanded ? Urgency::kDemanded : Urgency::kAwaited);
@@ -37,7 +43,7 @@ void Scheduler::settle(Time now) {
   if (machine_.sparks().size() > 0) {
     sparks_.add_made(machine_.sparks().all(), Rank::awaited(), sparks_made_, {now, {}});
     note_codes(machine_.sparks().all());
-    note_sparks(machine_.sparks().all(), Rank::awaited(), sparks_made_, 0);
+    note_sparks(machine_.sparks().all(), Rank::awaited(), sparks_made_, /*is_demanded=*/false);
     sparks_made_ += machine_.sparks().size();
     machine_.sparks().clear();
   }
@@ -77,14 +83,7 @@ void Scheduler::pass_on(const Tasks::News& news) {
 }
 
 void Scheduler::read_notes(Notes::Page& page, Time now) {
-  for (auto next = page.made.begin(); next != page.made.end();) {
-    if (const uint64_t list = next->list; list != 0) {
-      const auto end =
-          std::find_if(next, page.made.end(), [&](const auto& spark) { return spark.list != list; });
-      deal({std::exchange(next, end), end}, now);
-      continue;
-    }
-    const Notes::Spark& spark = *next++;
+  for (const Notes::Spark& spark : page.made) {
     if (!SparkQueue::is_waiting(spark.thunk)) continue;
     ballast_.on_spark(spark.thunk);
     if (!spark.is_wanted) {
@@ -93,9 +92,15 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
     }
     // It has not been lent yet, even if it is to leave.
     const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
-    stays(spark.rank, spark.thunk, sibling, now);
+    if (spark.is_dealt) {
+ deal(spark, sibling, now);
+ } else {
+ stays(spark.rank, spark.thunk, sibling, now);
+}
   }
   page.made.clear();
+  for (const Notes::List& list : page.ended) end_list(list, now);
+  page.ended.clear();
   for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
   page.listed.clear();
   const auto pass_on_start = [&] {
@@ -132,23 +137,38 @@ bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, Tim
                                const Arrival& arrival) {
   if (!SparkQueue::is_waiting(thunk)) return false;
   const std::optional<net::Peer> home = home_of(thunk, sibling, arrival.sender, now);
-  if (home) send_to(*home, rank, thunk, arrival.hops + 1, 1);
+  home ? send_to(*home, rank, thunk, arrival.hops + 1) : ballast_.on_unplaced(thunk.header().low());
   return home.has_value();
 }
 
 std::optional<net::Peer> Scheduler::home_of(Value thunk, Value sibling, const net::Peer* sender, Time now) {
-  const uint32_t code = thunk.header().low();
-  const std::optional<net::Peer> home =
-      listener_.place_for(thunk, sibling, sender, rests_.keeps(code, 1, now));
-  if (!home) ballast_.on_unplaced(code);
-  return home;
+  return listener_.place_for(thunk, sibling, sender, rests_.keeps(thunk.header().low(), 1, now));
 }
 
-void Scheduler::send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops,
-                        size_t list_length) {
+// One that moves its shard must not go back to it.
+void Scheduler::deal(const Notes::Spark& spark, Value sibling, Time now) {
+  if (listener_.recall(spark.thunk)) return;
+  pipelines_.note(spark.thunk);
+  const uint32_t code = spark.thunk.header().low();
+  const Dealer::Node home = home_of(spark.thunk, sibling, nullptr, now);
+  if (!home && !ballast_.is_heavy(spark.thunk, sibling)) return ballast_.on_unplaced(code);
+  const Dealer::Node node = dealer_.deal(code, home);
+  if (node) return send_to(*node, spark.rank, spark.thunk, node == home ? 1 : kMaxHops);
+  if (home) start_here(spark, now);
+  ballast_.on_placed(spark.thunk, /*is_arrival=*/false);
+}
+
+void Scheduler::end_list(const Notes::List& list, Time now) {
+  // A shorter round gains less than a move would cost it.
+  constexpr Duration kLeastRound = 2ms;
+  const Duration work = grains_.mean_at_any_depth(list.code).value_or(Duration{}) * static_cast<int64_t>(list.length);
+  dealer_.end_list(list.code, kDealing && work > kLeastRound * std::ssize(evaluators_) && !rests_.keeps(list.code, list.length, now));
+  rests_.on_list(list.code, list.length);
+}
+
+void Scheduler::send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops) {
   ballast_.on_placed(thunk, /*is_arrival=*/false);
   Batch& batch = leaving_[{node, hops}];
-  batch.list_length = list_length;
   batch.runs.push_back({rank, 1});
   batch.thunks.push_back(thunk);
 }
@@ -157,7 +177,7 @@ void Scheduler::send_to(const net::Peer& node, const Rank& rank, Value thunk, ui
 void Scheduler::push_leaving() {
   if (leaving_.empty()) return;
   for (const auto& [place, all] : std::exchange(leaving_, {})) {
-    Batch batch{.hops = place.second, .list_length = all.list_length};
+    Batch batch{.hops = place.second};
     for (size_t i = 0; i < all.thunks.size(); ++i) {
       if (!SparkQueue::is_waiting(all.thunks[i])) continue;
       batch.runs.push_back(all.runs[i]);

@@ -141,7 +141,7 @@ void Stealing::on_peer_lost(const net::Peer& peer) {
   if (question_ && question_->victim == peer) question_->deadline = {};
   forget_waiter(peer);
   audit_.on_peer_lost();
-  scheduler_.on_peer_lost(peer);
+  scheduler_.dealer().on_peer_lost(peer);
   bundles_.on_peer_lost(peer);
   leads_.forget(peer);
   lenders_.erase(peer);
@@ -361,7 +361,7 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
                           read_kinds(request.held()),
                           request.is_new(),
                           from == root_};
-  scheduler_.on_thief(from, evaluators);
+  scheduler_.dealer().on_thief(from, evaluators);
   sparing_.set_round_trip(host_.estimate(from).round_trip);
   const Batch batch = sparing_.spare(appetite, 1, now);
   const Occasion occasion = request.takes_bundles() ? Occasion::kRequestForBundles : Occasion::kRequest;
