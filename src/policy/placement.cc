@@ -63,6 +63,18 @@ std::vector<size_t> even_out(std::span<const size_t> homes, std::span<const size
   return places;
 }
 
+// A round waits for each node's collection in turn, unless they overlap. A node that has been idle for a
+// while is probably waiting for another's.
+std::optional<Duration> idleness_before_collecting(const OldSpace& space) {
+  constexpr Duration kLeastCost = 4ms;
+  constexpr int kCostParts = 4;
+  if (space.cost < kLeastCost || 2 * space.bytes < space.live_bytes + space.threshold_bytes)
+    return std::nullopt;
+  if (const std::optional<uint64_t> any = whim())
+    return *any % 2 == 0 ? std::nullopt : std::optional(kLeastCost);
+  return space.cost / kCostParts;
+}
+
 Duration stall_delay(const Stall& stall) {
   constexpr size_t kMostDoublings = 24;
   if (stall.tasks < stall.width) return {};

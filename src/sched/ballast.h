@@ -35,7 +35,6 @@ class Ballast {
   [[nodiscard]] bool follows_data(uint32_t code) const;
   // Whether a spark of this code that is in no list stays for a moment, whatever its input.
   [[nodiscard]] bool holds_at_first(uint32_t code) const;
-  [[nodiscard]] bool has_placed() const { return !placements_.empty(); }
   // Whether the next spark, or the next list of them, should be looked at before its creator can enter it,
   // and so fetch its input.
   [[nodiscard]] bool expects_spark() const { return sparks_to_watch_.load(std::memory_order_relaxed) > 0; }

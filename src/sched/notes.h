@@ -1,10 +1,8 @@
-// What evaluators leave for the node's loop about the sparks that they make and start. Each writes only its
+// What evaluators leave for the node's loop about the sparks that they make. Each writes only its
 // own page, under heap access; the loop reads them all while the evaluators are stopped.
 #pragma once
 
 #include <cstddef>
-#include <optional>
-#include <utility>
 #include <vector>
 
 #include "heap/heap.h"
@@ -21,12 +19,6 @@ class Notes : private heap::Roots {
     bool is_wanted = true;  // Otherwise it is only a sample.
     bool is_dealt = false;  // See Note [Dealing].
   };
-  struct Started {
-    Value thunk;  // Weak.
-    // As it was. It would pin a lazy input, so a major collection drops the note. A minor one may run it, if
-    // it is a selector, and it may then be anything.
-    Value copy;
-  };
   struct List {
     uint32_t code = 0;
     size_t length = 0;
@@ -39,9 +31,8 @@ class Notes : private heap::Roots {
     std::vector<Spark> made;      // They are in a queue too.
     std::vector<Spark> refused;   // Taken from a queue and not started, since their input is on another node.
     std::vector<uint32_t> codes;  // Of sparks, each at least the first time that it is seen.
-    std::vector<List> ended;  // Of sparks that are dealt.
-    std::optional<Started> started;
-    std::vector<Listed> listed;  // The sparks of long lists.
+    std::vector<List> ended;      // Of sparks that are dealt.
+    std::vector<Listed> listed;   // The sparks of long lists.
   };
 
   Notes(heap::Heap& heap, size_t evaluators) : heap_(heap), pages_(evaluators) { heap_.add_roots(this); }
@@ -53,14 +44,8 @@ class Notes : private heap::Roots {
   std::vector<Page>& pages() { return pages_; }
 
  private:
-  void trace_part(heap::Collector& collector, size_t evaluator) override {
-    std::optional<Started>& started = pages_[evaluator].started;
-    if (collector.is_major()) started.reset();
-    if (started) collector.trace(started->copy);
-  }
   void sweep_part(const heap::Collector& collector, size_t evaluator) override {
     Page& page = pages_[evaluator];
-    if (page.started && !collector.survives(page.started->thunk)) page.started.reset();
     for (Listed& listed : page.listed) {
       if (!collector.survives(listed.value)) listed.value = {};
     }

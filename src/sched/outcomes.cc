@@ -15,7 +15,7 @@ constexpr Duration kPromptLookCost = 250us;
 constexpr Duration kPromptLookCredit = 500us;
 // Likewise, while none of them has been given anything.
 constexpr Duration kFruitlessLookCost = 4ms;
-// The root's first spark after so long ends its run, to be named before anything is done to it.
+// The root's first list after so long ends its run, in case it is the first to have its inputs elsewhere.
 constexpr Duration kGapBeforeShowing = 500us;
 constexpr Duration kLongCredit = 20ms;
 // What these cost the evaluators that have useful work. See Note [Allowance].
@@ -40,13 +40,13 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   const Value goal = is_first_run ? machine_.task(task.id).value : Value{};
   if (is_first_run && !task.grain) task.began_at = now;
   const bool shows_nodes = has_sleepers_ && now >= next_prompt_look_.load();
-  const bool shows_keeper = task.is_root && (root_shows_ > 0 || now >= next_root_show_);
   // A list that is to be placed is shown whole, so that the loop stops the others once for it.
   const bool awaits_list = ballast_.expects_list();
   if (awaits_list) self.hides_sparks.store(false, std::memory_order_relaxed);
-  machine_.set_yields_at_spark((!awaits_list && (shows_sparks(now) || shows_nodes)) || shows_keeper ||
+  machine_.set_yields_at_spark((!awaits_list && (shows_sparks(now) || shows_nodes)) ||
                                ballast_.expects_spark());
-  machine_.sparks().set_awaits_list(awaits_list || ballast_.expects_spark());
+  machine_.sparks().set_awaits_list(awaits_list || ballast_.expects_spark() ||
+                                    (task.is_root && are_peers_at_work_ && now >= next_root_list_));
   // Choosing it was no work.
   if (!std::exchange(self.is_in_batch, false)) now = clock_.read(now);
   const uint64_t created = machine_.sparks().created();
@@ -54,10 +54,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   const Outcome outcome = machine_.run_slice(task.id);
   task.born_old_bytes += machine_.heap().own_born_old_bytes() - born_old_bytes;
   if (task.is_root) root_sparks_ += machine_.sparks().created() - created;
-  if (task.is_root && machine_.sparks().created() != created) {
-    if (root_shows_ > 0) --root_shows_;
-    next_root_show_ = now + kGapBeforeShowing;
-  }
+  if (task.is_root && machine_.sparks().created() != created) next_root_list_ = now + kGapBeforeShowing;
   machine_.set_yields_at_spark(false);
   machine_.sparks().set_awaits_list(false);
   const Time start = std::exchange(now, clock_.after_work(now, machine_.safe_points_passed()));
@@ -147,8 +144,8 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   note_codes(made);
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
   own().last_code = made.back().code;
-  const bool awaits_loop = (has_peers_ || is_recovering_) &&
- note_sparks(made, task.rank, task.sparks_made, Tasks::urgency(task) == Urgency::kDemanded);
+  const bool awaits_loop = has_peers_ && note_sparks(made, task.rank, task.sparks_made,
+                                                     Tasks::urgency(task) == Urgency::kDemanded);
   const bool is_held = !is_list(made) && ballast_.holds_at_first(made.front().code);
   task.sparks_made += made.size();
   if (held_sparks_.load(std::memory_order_relaxed) > 0) held_sparks_ = 0;
@@ -158,8 +155,9 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   return awaits_loop;
 }
 
-// The loop sees one spark of each kind, and all those that it may recall or send to their data.
-bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial, bool is_demanded) {
+// The loop sees one spark of each kind, and all those that it may send to their data.
+bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
+                            bool is_demanded) {
   constexpr size_t kMaxSamples = 64;
   std::vector<Notes::Spark>& notes = notes_.own().made;
   bool is_pressing = false;
@@ -174,7 +172,7 @@ bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& pa
           may_leave(made[i].thunk, made[i].code, /*is_sample=*/is_list(made) && i % (kMaxSamples / 2) == 0);
     if (is_first) is_dealt = is_demanded && this->is_dealt(made[i].code);
     follows_data = follows_data || is_dealt || (matters && ballast_.follows_data(made[i].code));
-    const bool is_wanted = matters || is_dealt || is_recovering_;
+    const bool is_wanted = matters || is_dealt;
     const bool is_sample = (is_first || made[i].code != made[i - 1].code) && notes.size() < kMaxSamples;
     if (is_wanted || is_sample)
       notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), is_wanted, is_dealt});
@@ -230,7 +228,6 @@ void Scheduler::note_listed(std::span<const machine::Spark> made) {
 void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took, Time now) {
   if (task.attempter != nullptr) return tasks_.end_attempt(outcome, took);
   Evaluator& self = own();
-  notes_.own().started.reset();
   if (task.grain) {
     // Other evaluators may have done most of its work, in the sparks that it made.
     const bool was_helped = task.sparks_made > 0 && task.has_blocked;

@@ -31,7 +31,9 @@ class Rests {
   void begin(Time until) {
     until_ = std::max(until_, until);
     for (auto& [code, kind] : kinds_) {
-      if (kind.longest_lent > 0) kind = {.last_length = kind.last_length, .until = until, .failed_work = work_in(code, kind.longest_lent)};
+      if (kind.longest_lent > 0)
+        kind = {
+            .last_length = kind.last_length, .until = until, .failed_work = work_in(code, kind.longest_lent)};
     }
   }
 
@@ -39,7 +41,8 @@ class Rests {
     const auto found = now < until_ ? kinds_.find(code) : kinds_.end();
     if (found == kinds_.end() || now >= found->second.until) return false;
     const Duration failed_work = found->second.failed_work;
-    return failed_work == Duration{} || work_in(code, std::max(length, found->second.last_length)) < kFarMore * failed_work;
+    return failed_work == Duration{} ||
+           work_in(code, std::max(length, found->second.last_length)) < kFarMore * failed_work;
   }
   // When the last ends.
   [[nodiscard]] Time until() const { return until_; }

@@ -43,7 +43,6 @@ constexpr size_t kMaxStolenSparks = 1024;
 constexpr size_t kMaxDisplaced = 16;
 constexpr int kShorterBy = 4;
 constexpr Duration kUnknownSparkTime = 1s;
-constexpr Duration kShortSpark = 2ms;
 // For the whole node. They cost only memory: a chain of them is the stack that one processor would have.
 constexpr size_t kMaxBlocked = size_t{1} << 16;
 
@@ -275,9 +274,8 @@ void Scheduler::share_batch(Time now) {
 }
 
 TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
-  Notes::Page& notes = notes_.own();
   if (has_peers_ && may_leave(spark.thunk, spark.key.code, /*is_sample=*/false)) {
-    notes.refused.push_back({spark.thunk, std::move(spark.rank)});
+    notes_.own().refused.push_back({spark.thunk, std::move(spark.rank)});
     ++refused_;
     own().next_look = now;
     call_loop();
@@ -287,7 +285,6 @@ TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
   const Duration known = last_spark_time_.load(std::memory_order_relaxed);
   if (has_peers_ && (expected > known * 5 / 4 || expected < known * 3 / 4)) last_spark_time_ = expected;
   if (has_peers_) tasks_.stalls().on_started(spark.key, expected, now);
-  note_start(spark.thunk, expected, notes);
   TaskRecord& task = tasks_.begin(spark.thunk, std::move(spark.rank));
   task.grain = spark.key;
   task.began_at = now;
@@ -299,13 +296,6 @@ bool Scheduler::may_leave(Value thunk, uint32_t code, bool is_sample) const {
   constexpr size_t kLongLook = 24;
   return !ballast_.seldom_leaves(code) &&
          reads_absent_data(thunk, is_sample || ballast_.follows_data(code) ? kLongLook : 0);
-}
-
-// The result of a spark that may run long is worth keeping, and its name must be taken from it as it is now.
-void Scheduler::note_start(Value thunk, Duration expected, Notes::Page& page) {
-  const bool is_short = expected > Duration{} && expected < kShortSpark / 8;
-  const std::optional<Value> copy = is_short ? std::nullopt : deep_copy_of(machine_.heap(), thunk);
-  page.started = copy ? std::optional(Notes::Started{thunk, *copy}) : std::nullopt;
 }
 
 // The node has nothing to run or to give, and could make more sparks.

@@ -39,8 +39,8 @@ struct Batch {
   };
   std::vector<Run> runs;
   std::vector<Value> thunks;
-  bool is_own = false;  // They were made on the node that gives them.
-  uint32_t hops = 0;    // How often in a row they have been sent to their data.
+  bool is_own = false;     // They were made on the node that gives them.
+  uint32_t hops = 0;       // How often in a row they have been sent to their data.
   size_t list_length = 1;  // Of the group that they are from.
 };
 
@@ -71,8 +71,6 @@ class Scheduler {
     virtual void on_blocked(Value remote, bool demanded, uint64_t task) = 0;
     // For a token with the top bit set.
     virtual void on_woken(uint64_t token) = 0;
-    virtual bool recall(Value /*thunk*/) { return false; }
-    virtual void on_spark_started(Value /*thunk*/, Value /*copy*/) {}
     // As in GlobalHeap.
     virtual void on_sparked(Header header) = 0;
     virtual void on_listed(Value spark, Header header) = 0;
@@ -141,11 +139,6 @@ class Scheduler {
   // Before any task has run. Every spark is then dropped as soon as it is made.
   void drop_sparks() { drops_sparks_ = true; }
   [[nodiscard]] bool drops_sparks() const { return drops_sparks_; }
-  // From now on every new spark is offered to Listener::recall.
-  void set_recovering() { is_recovering_ = true; }
-  // The root does not wait for a recalled spark, so it would enter the next before that had been seen and
-  // looked up. Its next few sparks therefore each end its run.
-  void on_recalled() { root_shows_ = kShowsPerRecall; }
 
   // The job's other nodes. Those of a job that rests count only while they are at work.
   enum class Peers : uint8_t { kNone, kIdle, kAtWork };
@@ -205,7 +198,6 @@ class Scheduler {
   [[nodiscard]] bool is_wasteful(Time now) const { return now < wasteful_until_.load(); }
 
  private:
-  static constexpr int kShowsPerRecall = 64;
   static constexpr Duration kWasteMemory = 2s;
   static constexpr uint32_t kMaxHops = 8;
 
@@ -244,7 +236,6 @@ class Scheduler {
   TaskRecord* start(Sparks::Taken spark, Time now);
   void share_batch(Time now);
   [[nodiscard]] bool may_leave(Value thunk, uint32_t code, bool is_sample) const;
-  void note_start(Value thunk, Duration expected, Notes::Page& page);
   void start_scout(Time now);
 
   // outcomes.cc: running it, and taking its outcome. Returns whether the evaluator may run another at once.
@@ -253,7 +244,8 @@ class Scheduler {
   void pay(const TaskRecord& task, const machine::Outcome& outcome, Duration took, Time& now);
   // These two return whether the task should wait until the loop has seen its sparks.
   bool publish_sparks(TaskRecord& task, Duration took, Time now);
-  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial, bool is_demanded);
+  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
+                   bool is_demanded);
   [[nodiscard]] bool is_dealt(uint32_t code) const;
   void note_list(size_t length, bool is_demanded);
   void note_codes(std::span<const machine::Spark> made);
@@ -266,7 +258,7 @@ class Scheduler {
   // settling.cc: what the loop does for the evaluators.
   void read_notes(Notes::Page& page, Time now);
   void pass_on(const Tasks::News& news);
-  // Returns whether a new spark is still waiting here, and has not been recalled or sent to its data.
+  // Returns whether a new spark is still waiting here, and has not been sent to its data.
   bool stays(const Rank& rank, Value thunk, Value sibling, Time now, const Arrival& arrival = {});
   std::optional<net::Peer> home_of(Value thunk, Value sibling, const net::Peer* sender, Time now);
   void send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops);
@@ -289,9 +281,7 @@ class Scheduler {
   std::atomic<Time> wasteful_until_{};
   std::atomic<bool> is_full_ = false;
   bool drops_sparks_ = false;
-  std::atomic<bool> is_recovering_ = false;
-  Time next_root_show_;              // For the evaluator that runs the root.
-  std::atomic<int> root_shows_ = 0;  // That are left. See on_recalled().
+  Time next_root_list_;  // For the evaluator that runs the root.
   std::atomic<bool> has_peers_ = false;
   std::atomic<bool> are_peers_at_work_ = false;
   std::atomic<bool> has_sleepers_ = false;

@@ -1,4 +1,4 @@
-// What the loop does for the evaluators: all that concerns the global heap, kept work or other nodes.
+// What the loop does for the evaluators: all that concerns the global heap or other nodes.
 #include <algorithm>
 #include <utility>
 
@@ -93,27 +93,19 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
     // It has not been lent yet, even if it is to leave.
     const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
     if (spark.is_dealt) {
- deal(spark, sibling, now);
- } else {
- stays(spark.rank, spark.thunk, sibling, now);
-}
+      deal(spark, sibling, now);
+    } else {
+      stays(spark.rank, spark.thunk, sibling, now);
+    }
   }
   page.made.clear();
   for (const Notes::List& list : page.ended) end_list(list, now);
   page.ended.clear();
   for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
   page.listed.clear();
-  const auto pass_on_start = [&] {
-    const auto started = std::exchange(page.started, std::nullopt);
-    if (started && SparkQueue::is_waiting(started->copy))
-      listener_.on_spark_started(started->thunk, started->copy);
-  };
-  pass_on_start();
   for (const Notes::Spark& spark : page.refused) {
     if (!SparkQueue::is_waiting(spark.thunk) || leave_for_data(spark.rank, spark.thunk, {}, now)) continue;
     start_here(spark, now);
-    note_start(spark.thunk, last_spark_time_, page);
-    pass_on_start();
   }
   page.refused.clear();
 }
@@ -128,7 +120,7 @@ void Scheduler::start_here(const Notes::Spark& spark, Time now) {
 }
 
 bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling, Time now, const Arrival& arrival) {
-  if (!SparkQueue::is_waiting(thunk) || listener_.recall(thunk)) return false;
+  if (!SparkQueue::is_waiting(thunk)) return false;
   pipelines_.note(thunk);
   return !leave_for_data(rank, thunk, sibling, now, arrival);
 }
@@ -147,7 +139,6 @@ std::optional<net::Peer> Scheduler::home_of(Value thunk, Value sibling, const ne
 
 // One that moves its shard must not go back to it.
 void Scheduler::deal(const Notes::Spark& spark, Value sibling, Time now) {
-  if (listener_.recall(spark.thunk)) return;
   pipelines_.note(spark.thunk);
   const uint32_t code = spark.thunk.header().low();
   const Dealer::Node home = home_of(spark.thunk, sibling, nullptr, now);
@@ -161,8 +152,10 @@ void Scheduler::deal(const Notes::Spark& spark, Value sibling, Time now) {
 void Scheduler::end_list(const Notes::List& list, Time now) {
   // A shorter round gains less than a move would cost it.
   constexpr Duration kLeastRound = 2ms;
-  const Duration work = grains_.mean_at_any_depth(list.code).value_or(Duration{}) * static_cast<int64_t>(list.length);
-  dealer_.end_list(list.code, kDealing && work > kLeastRound * std::ssize(evaluators_) && !rests_.keeps(list.code, list.length, now));
+  const Duration work =
+      grains_.mean_at_any_depth(list.code).value_or(Duration{}) * static_cast<int64_t>(list.length);
+  dealer_.end_list(list.code, kDealing && work > kLeastRound * std::ssize(evaluators_) &&
+                                  !rests_.keeps(list.code, list.length, now));
   rests_.on_list(list.code, list.length);
 }
 
