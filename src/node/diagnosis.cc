@@ -21,6 +21,7 @@ constexpr size_t kEnoughSparksPerThread = 4;
 constexpr double kNarrowSpeedup = 1.5;
 constexpr double kLargeResultBytes = 32 << 10;
 constexpr double kMostThreadsInAStretch = 1.25;
+constexpr double kLeastRounds = 4;
 
 // Seconds, by place_in_code.
 using Profile = std::map<uint64_t, double>;
@@ -139,6 +140,14 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
                         capacity.threads, noun, meanwhile)};
   }
 
+  // Then the idleness is the scheduler's choice, and no fault of the sparks' number or size.
+  if (const double share = counter(root, "resting_seconds") / stats.run_seconds(); share > 3 * kNotable) {
+    return {fmt::format(
+        "spreading did not pay, so for {:.0f}% of the run sparks were kept on one node: moving them and "
+        "their data took longer than running them. Give each more work for its input and result",
+        100 * share)};
+  }
+
   std::vector<std::string> notes;
   // Parts of the capacity. Threads that wait for a shared thunk count twice, if one thread evaluates it.
   double unexplained = idle;
@@ -163,6 +172,19 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
   return notes;
 }
 
+// For a job that has lost much of its time to sharing data between nodes.
+void suggest_table(const store::Stats& stats, const Capacity& capacity, std::vector<std::string>& notes) {
+  const double lost = (counter(stats, "communicating_seconds") + counter(stats, "waiting_for_data_seconds")) /
+                          capacity.seconds +
+                      counter(stats, "resting_seconds") / stats.run_seconds();
+  if (counter(stats, "rounds_of_shards") < kLeastRounds || counter(stats, "table_rounds") > 0 ||
+      lost < 2 * kNotable)
+    return;
+  notes.emplace_back(
+      "the sparks work on shards of data in rounds. If those make up a set or a map, "
+      "`Control.Parallel.Table` exchanges them far more cheaply");
+}
+
 }  // namespace
 
 std::vector<std::string> explain_speedup(const wire::Tally& total, const store::Stats& root, size_t nodes,
@@ -170,8 +192,16 @@ std::vector<std::string> explain_speedup(const wire::Tally& total, const store::
   const store::Stats& stats = total.stats();
   const Capacity capacity = capacity_of(stats, root, nodes);
   const double work_seconds = counter(stats, "work_seconds");
-  if (stats.run_seconds() < kShortestExplainedSeconds || work_seconds / capacity.seconds >= kGoodEfficiency)
-    return {};
+  if (stats.run_seconds() < kShortestExplainedSeconds) return {};
+  // Every thread is busy, so nothing else would show it. Samples miss some of it.
+  if (const double share = counter(stats, "repeated_seconds") / work_seconds;
+      share > 3 * kNotable && nodes > 1) {
+    return {fmt::format(
+        "each node filled a shared lazy table for itself, which took {:.0f}% of the evaluation. With "
+        "`Control.Parallel.Memo` they share its entries",
+        100 * std::min(share, 1.0))};
+  }
+  if (work_seconds / capacity.seconds >= kGoodEfficiency) return {};
   const double passed_over = counter(stats, "waiting_for_turn_seconds");
   const double used = (stats.cpu_seconds() + passed_over) / capacity.seconds;
   std::vector<std::string> notes;
@@ -184,11 +214,13 @@ std::vector<std::string> explain_speedup(const wire::Tally& total, const store::
   }
   // The notes so far are then its symptoms.
   if (capacity.threads > 1 && stats.sparks_created() >= kEnoughSparksPerThread * capacity.threads &&
-      has_large_results(stats, root) && (used < kGoodEfficiency || !notes.empty())) {
+      counter(stats, "rounds_of_shards") < kLeastRounds && has_large_results(stats, root) &&
+      (used < kGoodEfficiency || !notes.empty())) {
     notes.insert(notes.begin(),
                  "the sparks' results are too large: moving, keeping and combining them costs more than "
                  "making them. Reduce each inside its spark, such as to a count or the best few");
   }
+  suggest_table(stats, capacity, notes);
   if (const double share = passed_over / (passed_over + stats.cpu_seconds()); share > kNotable) {
     notes.push_back(fmt::format(
         "the cluster was shared: the job's work waited for other jobs {:.0f}% of the time", 100 * share));

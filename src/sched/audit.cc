@@ -109,6 +109,8 @@ Time Audit::report(Time now) {
 
 Time Audit::decide(Time now) {
   const Duration period = kReportsPerPeriod * report_interval(now);
+  const Time last = std::exchange(decided_at_, now);
+  if (now < scheduler_.rests().until() && !scheduler_.sparks().empty()) rested_ += now - last;
   if (std::exchange(has_news_, false)) silent_from_ = now + period;
   if (now >= next_report_) {
     next_report_ = now + period;

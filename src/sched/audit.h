@@ -35,6 +35,8 @@ class Audit {
   [[nodiscard]] bool has_all_work(Time now) const { return is_root_ && now >= silent_from_; }
   [[nodiscard]] bool is_root() const { return is_root_; }
   [[nodiscard]] uint64_t rests() const { return rests_; }
+  // For how long the root has rested while sparks waited there.
+  [[nodiscard]] Duration rested() const { return rested_; }
 
  private:
   [[nodiscard]] Duration report_interval(Time now) const;
@@ -66,6 +68,8 @@ class Audit {
   Duration collected_{};
   Time silent_from_;
   uint64_t rests_ = 0;
+  Duration rested_{};
+  Time decided_at_;
 };
 
 }  // namespace lazuli::sched

@@ -31,6 +31,7 @@ void Dealer::end_list(uint32_t code, bool is_worthwhile) {
   Round& round = rounds_[code];
   const std::vector<Node> list = std::exchange(round.homes, {});
   round.moves.clear();
+  if (std::ranges::adjacent_find(list, std::not_equal_to{}) != list.end()) ++spread_lists_;
   if (std::exchange(round.has_moved, false) || !is_worthwhile || list.size() < 2) return;
   std::vector<Node> nodes;
   std::vector<size_t> widths;

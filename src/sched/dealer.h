@@ -37,6 +37,9 @@ class Dealer {
   // Shards move with the next list only if that `is_worthwhile`.
   void end_list(uint32_t code, bool is_worthwhile);
 
+  // Lists that had shards on several nodes.
+  [[nodiscard]] uint64_t spread_lists() const { return spread_lists_; }
+
  private:
   struct Round {
     std::vector<Node> homes;  // Of this list so far.
@@ -46,6 +49,7 @@ class Dealer {
   };
 
   std::map<Node, size_t> widths_;
+  uint64_t spread_lists_ = 0;
   absl::flat_hash_map<uint32_t, Round> rounds_;  // By code.
 };
 

@@ -85,7 +85,7 @@ class Stealing {
   // Call it after the scheduler has run. Returns when to call it again if nothing else happens.
   Time step(Time now);
 
-  [[nodiscard]] uint64_t rests() const { return audit_.rests(); }
+  [[nodiscard]] const Audit& audit() const { return audit_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:
