@@ -470,6 +470,8 @@ void GlobalHeap::observe(const std::function<void(const net::Peer&, uint64_t, Va
   }
 }
 
+uint64_t GlobalHeap::decoded_bytes() const { return parts_->tables.regions.decoded_bytes(); }
+
 Duration GlobalHeap::repeated_work() const { return parts_->overruns.blamed(); }
 
 const Counters& GlobalHeap::counters() const { return parts_->tables.counters; }

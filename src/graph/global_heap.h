@@ -130,6 +130,8 @@ class GlobalHeap {
 
   // For how long this node has evaluated copies of thunks, which other nodes may evaluate too.
   [[nodiscard]] Duration repeated_work() const;
+  // Of regions, by tasks, as they ran.
+  [[nodiscard]] uint64_t decoded_bytes() const;
   [[nodiscard]] const Counters& counters() const;
   // Lent thunks that have been entered again (see reruns.h), and overruns that could not be stopped.
   uint64_t count_reruns();

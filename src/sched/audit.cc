@@ -16,6 +16,8 @@ constexpr Duration kLeastInterval = 2ms;
 constexpr Duration kLongestInterval = 250ms;
 // The same work takes longer away from its data, and nothing measures by how much.
 constexpr int kWorthPercent = 75;
+// Tasks decode as they run, in steps that are too short to time.
+constexpr Duration kDecodingPerByte = 4ns;
 constexpr int kReportsPerPeriod = 4;
 // The work that waits is taken to be at most so many times that which has been done.
 constexpr int kMostExtrapolation = 64;
@@ -79,9 +81,10 @@ Time Audit::step(Duration delay, Time now) {
 // how many of them are for copies.
 void Audit::measure(Duration delay) {
   const graph::Counters& counters = heap_.counters();
-  const Duration repeated = is_root_ ? Duration{} : heap_.repeated_work();
-  const policy::Effort total{scheduler_.all_worked() + counters.ahead_time - repeated,
-                             scheduler_.served() - counters.ahead_time + repeated};
+  const Duration in_vain = (is_root_ ? Duration{} : heap_.repeated_work()) +
+                           kDecodingPerByte * static_cast<int64_t>(heap_.decoded_bytes());
+  const policy::Effort total{scheduler_.all_worked() + counters.ahead_time - in_vain,
+                             scheduler_.served() - counters.ahead_time + in_vain};
   const uint64_t round_trips =
       scheduler_.round_trips() - std::exchange(round_trips_, scheduler_.round_trips());
   has_news_ = has_news_ || (!is_root_ && total.work != measured_.work);

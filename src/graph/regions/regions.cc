@@ -83,6 +83,7 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
     return std::nullopt;
   }
   const size_t length = piece::prefix_at(bytes).length;
+  decoded_bytes_.fetch_add(length, std::memory_order_relaxed);
   if (region.supply.family != nullptr)
     region.supply.family->decoded_bytes.fetch_add(length, std::memory_order_relaxed);
   if (!result.value.is_evaluated() || result.value.is_immediate()) return result.value;
