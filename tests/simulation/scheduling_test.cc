@@ -33,10 +33,12 @@ TEST(Scheduling, ASearchScales) {
 // The answer is in the sixth branch, so nodes that each kept to a branch would be at most six times faster.
 TEST(Scheduling, ASearchForTheFirstSolutionScales) {
   const Program program = workload("clique", {"first", "200", "50", "11", "1", "2"});
-  const Duration alone = Trial(program, 1).finish();
+  // So that starting the job, and spreading it, are a small part of its time.
+  constexpr Duration kSlice = 400us;
+  const Duration alone = Trial(program, 1, kSlice).finish();
   // The network's delays move one run by a tenth.
   std::vector<Duration> times;
-  for (uint64_t seed = 1; seed <= 31; ++seed) times.push_back(Trial(program, 16, 200us, {}, seed).finish());
+  for (uint64_t seed = 1; seed <= 31; ++seed) times.push_back(Trial(program, 16, kSlice, {}, seed).finish());
   std::ranges::sort(times);
   EXPECT_LT(times[times.size() / 2], alone / 8);
   // K44: nor may the median hide a run that kept to its branches.
