@@ -333,7 +333,7 @@ bool GlobalHeap::on_bulk(const net::Peer& from, std::string_view bytes) {
   const PeerId id = parts_->tables.links.id_of(from);
   parts_->tables.links.hear(id);
   parts_->exchange.on_message(id, in.rest());
-  return parts_->exchange.buyer().can_wake() || parts_->tables.regions.is_bloated();
+  return parts_->exchange.is_step_due();
 }
 
 void GlobalHeap::on_peer_lost(const net::Peer& peer) {
@@ -365,8 +365,8 @@ Time GlobalHeap::step(Time now) {
     parts.forget_at = now + kForgetInterval;
   }
   if (parts.demands.size() > 0 || is_streaming()) parts.own_results.cut_finished();
-  parts.exchange.buyer().wake();
-  Time next = parts.demands.step(now);
+  Time next = parts.exchange.step(now);
+  next = std::min(next, parts.demands.step(now));
   parts.overruns.step();
   parts.tables.trees.step();
   next = std::min(next, parts.tables.findings.step(now));
@@ -386,20 +386,20 @@ Time GlobalHeap::step(Time now) {
 }
 
 bool GlobalHeap::is_streaming() const {
-  return parts_->outlets.can_write() || parts_->intakes.has_chunks() || parts_->exchange.has_steps();
+  return parts_->outlets.can_write() || parts_->intakes.has_chunks() || parts_->exchange.is_streaming();
 }
 
-bool GlobalHeap::has_seals() const { return parts_->exchange.server().has_seals(); }
+bool GlobalHeap::has_seals() const { return parts_->exchange.seals().has_waiting(); }
 
-bool GlobalHeap::seal() { return parts_->exchange.server().seal(); }
+bool GlobalHeap::seal() { return parts_->exchange.seals().run(); }
 
 bool GlobalHeap::is_stream_pressing() const { return parts_->outlets.has_crowd(); }
 
 bool GlobalHeap::stream() {
   const std::scoped_lock lock(parts_->tables.outside_pause);
-  parts_->exchange.step();
+  parts_->exchange.stream();
   const bool has_written = parts_->outlets.write_chunk();
-  return parts_->intakes.unpack_chunk() || has_written || parts_->tables.regions.is_bloated();
+  return parts_->intakes.unpack_chunk() || has_written || parts_->exchange.is_step_due();
 }
 
 void GlobalHeap::set_nodes_per_core(int64_t count) { parts_->collection.set_nodes_per_core(count); }

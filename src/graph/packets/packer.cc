@@ -16,6 +16,7 @@ constexpr size_t kHeadBytesPerRoot = 192;
 // A smaller array is probably a node of a map.
 constexpr size_t kMaxNodeElements = 64;
 constexpr size_t kEstimateSteps = 4096;
+constexpr size_t kMaxRelayedRegions = 8;
 constexpr size_t kManyCuts = 256;
 constexpr size_t kGraphCuts = 8;
 
@@ -38,7 +39,7 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
   tables_.branches.start_packet();
   lent_.clear();
   last_variables_ = {};
-  cuts_ = 0;
+  cuts_ = regions_ = 0;
   estimate_steps_ = kEstimateSteps;
   has_left_bytes_ = false;
   mentions_sealed_ = !plan.resends || std::ranges::none_of(roots, [&](Value root) {
@@ -228,9 +229,15 @@ bool Packer::try_region(Value value, Place place) {
           ? Origins::may_have(value.header()) && !plan_.is_deposit &&
                 (place.is_root ? value.kind() >= Kind::Array : !must_stay_along(value, place.parent))
           : Reference::is(value);
+  // Many regions in one packet are probably the results of many nodes.
+  const Relaying relaying = regions_ >= kMaxRelayedRegions                  ? Relaying::Never
+                            : plan_.is_relay                                ? Relaying::Always
+                            : tables_.parent != kNoPeer && !plan_.is_result ? Relaying::IfCommon
+                                                                            : Relaying::Never;
   const std::optional<RegionMention> mention =
-      may_be_in_region ? mention_region(tables_, value, plan_.reader) : std::nullopt;
+      may_be_in_region ? mention_region(tables_, value, plan_.reader, relaying) : std::nullopt;
   if (!mention) return false;
+  ++regions_;
   // It leaves the budget for what is near.
   const size_t before = writer_.size();
   writer_.put_region(*mention);

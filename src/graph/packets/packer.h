@@ -148,7 +148,8 @@ class Packer {
   absl::flat_hash_set<uint64_t> lent_;  // The recipes whose variables may be branches.
   std::vector<Value> known_;
   std::vector<Address> known_thunks_;
-  size_t cuts_ = 0;  // Evaluated objects that found no room, outside large arrays.
+  size_t cuts_ = 0;     // Evaluated objects that found no room, outside large arrays.
+  size_t regions_ = 0;  // Mentions of them.
   std::array<Value, 16> last_variables_;
   std::vector<Entry> brought_;
   bool has_left_bytes_ = false;  // So a second mention of bytes may not find them there.

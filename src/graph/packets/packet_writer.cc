@@ -167,6 +167,7 @@ void PacketWriter::put_region(const RegionMention& mention) {
   put_varint(mention.label.estimate_bytes);
   put_varint(static_cast<uint32_t>(mention.piece + 1));
   put_varint(mention.span);
+  put_op(mention.is_relayed ? 1 : 0);
   put_op(mention.is_held ? 1 : 0);
 }
 

@@ -11,6 +11,9 @@ namespace {
 // What one family may have asked for and not yet decoded.
 constexpr size_t kMostCreditBytes = size_t{32} << 20;
 constexpr size_t kLimitPerCredit = 64;
+constexpr uint8_t kMaxRedirects = 8;
+// A relay may be waiting for a long seal, or may have lost its core.
+constexpr Duration kPatienceWithRelay = 2s;
 constexpr size_t kRememberedTasks = 4096;
 
 uint32_t column_of(const Region& region, uint32_t piece) {
@@ -105,7 +108,7 @@ Value Buyer::placeholder_for_exit(const Reference& reference) {
 bool Buyer::can_wake() const {
   return std::ranges::any_of(waits_, [](const Wait& wait) {
     const Region& region = Card::region(wait.card.get());
-    return region.is_cut_off ||
+    return region.is_cut_off || region.state() == Region::State::Named ||
            (region.is_known() && (region.index_of(wait.piece) >= region.manifest().pieces ||
                                   !region.supply.is_asked[region.index_of(wait.piece)]));
   });
@@ -171,13 +174,7 @@ void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
          family.is_read_in_columns() ? 0 : std::min(credit_bytes, likely_bytes));
   }
   if (!region.is_known() || region.supply.is_asked[region.index_of(piece)]) return;
-  const uint32_t end = region.index_of(piece) + 1;
-  const bool is_root = piece == piece::kRoot;
-  const uint64_t below =
-      is_root ? (region.manifest().columns.empty() ? end : 1) : std::max<uint32_t>(span, 1);
-  const auto size = static_cast<uint32_t>(
-      std::min({below, uint64_t{end}, 1 + static_cast<uint64_t>(credit_bytes) / region.mean_piece_bytes()}));
-  ask(region, {end - size, end}, true);
+  ask(region, region.below(piece, span, credit_bytes, false), true);
 }
 
 void Buyer::buy_column(Family& family, uint32_t column) {
@@ -239,19 +236,24 @@ void Buyer::spend() {
 
 void Buyer::expect(Region& region, int64_t answers) {
   Supply& supply = region.supply;
-  if (answers > 0 && supply.awaited == 0) tables_.links.watch(supply.source);
+  if (supply.source != region.home() && (answers < 0 || supply.awaited == 0))
+    supply.heard_at = tables_.host.now();
+  if (answers > 0 && supply.awaited == 0) {
+    tables_.links.watch(supply.source);
+    if (supply.source != region.home()) relayed_.push_back(region.label.address);
+  }
   supply.awaited += answers;
   if (answers < 0 && supply.awaited == 0) tables_.links.unwatch(supply.source);
 }
 
-void Buyer::open(Region& region, const Opening& opening, int64_t cost_bytes) {
-  region.set_busy();
+void Buyer::open(Region& region, Opening opening, int64_t cost_bytes) {
+  region.set_state(Region::State::Busy);
+  opening.is_direct = region.supply.is_direct;
   region.supply.family->credit_bytes -= region.supply.charged_bytes = cost_bytes;
   expect(region, 1);
   opening.write(post_.add(region.supply.source, RegionStep::Open, region.label.address));
 }
 
-// It leaves out what is here or on its way.
 void Buyer::ask(Region& region, PieceRange range, bool is_awaited) {
   Supply& supply = region.supply;
   const auto is_lacking = [&](uint32_t index) {
@@ -296,6 +298,8 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
     Region& base = tables_.regions.hear_of(label);
     if (is_held && !base.is_own() && !tables_.regions.is_held(base))
       base.card.pointer(Card::kKeeper) = region->card;
+    if (base.home() == region->home() && base.state() == Region::State::Named && !base.is_cut_off)
+      base.supply.source = from;
     manifest.bases.push_back(&base);
   }
   const Value outlets = tables_.heap.allocate(Header::make(Kind::Array, bases.size()));
@@ -308,8 +312,8 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   const uint64_t bytes = region->manifest().bytes;
   family.mean_bytes = family.mean_bytes == 0 ? bytes : (family.mean_bytes + bytes) / 2;
   family.has_columns = !region->manifest().columns.empty();
-  family.credit_bytes +=
-      supply.charged_bytes - static_cast<int64_t>(promised.size() * region->mean_piece_bytes());
+  family.credit_bytes += std::exchange(supply.charged_bytes, 0) -
+                         static_cast<int64_t>(promised.size() * region->mean_piece_bytes());
   supply.is_asked.resize(pieces);
   std::fill(supply.is_asked.begin() + promised.first, supply.is_asked.begin() + promised.end, true);
   expect(*region, promised.size());
@@ -333,9 +337,56 @@ void Buyer::on_pieces(ByteReader& in, PeerId from, Address address) {
   expect(*region, -answers);
 }
 
+// What was on its way is asked for again by whoever still wants it.
+void Buyer::change_source(Region& region, PeerId source) {
+  Supply& supply = region.supply;
+  expect(region, -static_cast<int64_t>(supply.awaited));
+  supply.source = source;
+  supply.is_asked.assign(supply.is_asked.size(), false);
+  supply.bought = 0;
+  supply.family->credit_bytes += std::exchange(supply.charged_bytes, 0);
+  if (!region.is_known()) region.set_state(Region::State::Named);
+}
+
+void Buyer::turn_to_home(Region& region) {
+  region.supply.is_direct = true;
+  change_source(region, region.home());
+}
+
+void Buyer::on_redirect(ByteReader& in, PeerId from, Address address) {
+  const PeerId relay = tables_.links.read_peer(in, from);
+  Region* region = tables_.regions.find(address);
+  if (region == nullptr || region->state() != Region::State::Busy || region->supply.source != from) return;
+  const bool will_do =
+      relay != kSelf && !tables_.links.is_suspected(relay) && ++region->supply.redirects <= kMaxRedirects;
+  will_do ? change_source(*region, relay) : turn_to_home(*region);
+}
+
 void Buyer::on_missing(PeerId from, Address address) {
   Region* region = tables_.regions.find(address);
-  if (region != nullptr && region->supply.source == from) tables_.regions.cut_off(*region);
+  if (region == nullptr || region->supply.source != from) return;
+  from == region->home() ? tables_.regions.cut_off(*region) : turn_to_home(*region);
+}
+
+void Buyer::on_peer_lost(PeerId peer) {
+  tables_.regions.for_each([&](Region& region) {
+    if (region.home() == peer) tables_.regions.cut_off(region);
+    if (!region.is_cut_off && region.supply.source == peer) turn_to_home(region);
+  });
+}
+
+Time Buyer::check_relays(Time now) {
+  Time next = kNever;
+  std::erase_if(relayed_, [&](Address address) {
+    Region* region = tables_.regions.find(address);
+    if (region == nullptr || region->supply.awaited == 0 || region->supply.source == region->home())
+      return true;
+    const Time overdue_at = region->supply.heard_at + kPatienceWithRelay;
+    now >= overdue_at ? turn_to_home(*region) : static_cast<void>(next = std::min(next, overdue_at));
+    return now >= overdue_at;
+  });
+  checked_relays_ = relayed_.size();
+  return next;
 }
 
 }  // namespace lazuli::graph

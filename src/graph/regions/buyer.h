@@ -31,12 +31,21 @@ class Buyer {
   // These throw Error on malformed input.
   void on_manifest(ByteReader& in, PeerId from, Address address);
   void on_pieces(ByteReader& in, PeerId from, Address address);
+  void on_redirect(ByteReader& in, PeerId from, Address address);
   void on_missing(PeerId from, Address address);
+  void on_peer_lost(PeerId peer);
+  // Gives up on relays that have long been silent. Returns when to call it again.
+  Time check_relays(Time now);
+  [[nodiscard]] bool has_new_relays() const { return checked_relays_ == 0 && !relayed_.empty(); }
   // Whether wake() has something to do.
   [[nodiscard]] bool can_wake() const;
 
   [[nodiscard]] bool can_spend() const;
   void spend();
+  // For a Named region. The family is charged until the manifest shows what comes.
+  void open(Region& region, Opening opening, int64_t cost_bytes);
+  // For a Known one. It leaves out what is here or on its way.
+  void ask(Region& region, PieceRange range, bool is_awaited);
 
  private:
   struct Wait {
@@ -63,16 +72,18 @@ class Buyer {
   void buy_whole(Family& family);
   // Returns whether the region has been bought whole.
   bool buy_rest(Region& region);
-  void open(Region& region, const Opening& opening, int64_t cost_bytes);
-  void ask(Region& region, PieceRange range, bool is_awaited);
+  void change_source(Region& region, PeerId source);
+  void turn_to_home(Region& region);
   void expect(Region& region, int64_t answers);
 
   Tables& tables_;
   RegionPost& post_;
   std::vector<Wait> waits_;
   std::vector<Exit> exits_;
-  std::vector<Family*> buying_;  // Those that a task has waited for.
-  uint64_t heard_ = 0;           // As of the last spend().
+  std::vector<Address> relayed_;  // Regions for which a relay may have been asked.
+  size_t checked_relays_ = 0;     // How many of those the last check left.
+  std::vector<Family*> buying_;   // Those that a task has waited for.
+  uint64_t heard_ = 0;            // As of the last spend().
 };
 
 }  // namespace lazuli::graph

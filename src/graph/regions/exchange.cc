@@ -8,7 +8,7 @@ namespace lazuli::graph {
 
 void RegionExchange::on_message(PeerId from, std::string_view bytes) {
   std::string buffer;
-  bool has_manifests = false;
+  bool can_buy = false;
   for (ByteReader in(expand(bytes, buffer)); !in.done();) {
     const auto step = static_cast<RegionStep>(in.byte());
     const Address address = tables_.links.read_address(in, from);
@@ -20,11 +20,15 @@ void RegionExchange::on_message(PeerId from, std::string_view bytes) {
         server_.on_ask(in, from, address);
         continue;
       case RegionStep::Manifest:
-        has_manifests = true;
+        can_buy = true;
         buyer_.on_manifest(in, from, address);
         continue;
       case RegionStep::Pieces:
         buyer_.on_pieces(in, from, address);
+        continue;
+      case RegionStep::Redirect:
+        can_buy = true;
+        buyer_.on_redirect(in, from, address);
         continue;
       case RegionStep::Missing:
         buyer_.on_missing(from, address);
@@ -32,17 +36,26 @@ void RegionExchange::on_message(PeerId from, std::string_view bytes) {
     }
     throw Error("malformed graph message: an unknown step of a region");
   }
-  if (has_manifests) buyer_.spend();
+  server_.answer();
+  if (can_buy) buyer_.spend();
   post_.flush();
 }
 
 void RegionExchange::on_peer_lost(PeerId peer) {
   server_.on_peer_lost(peer);
-  tables_.regions.on_peer_lost(peer);
+  buyer_.on_peer_lost(peer);
 }
 
-void RegionExchange::step() {
+Time RegionExchange::step(Time now) {
+  buyer_.check_relays(now);
+  buyer_.wake();
   server_.answer();
+  post_.flush();
+  return buyer_.check_relays(now);
+}
+
+void RegionExchange::stream() {
+  if (seals_.take_ended()) server_.answer();
   if (buyer_.can_spend()) buyer_.spend();
   post_.flush();
 }

@@ -1,6 +1,6 @@
 // Both sides of the protocol of regions, as the global heap drives them. See protocol.h.
 //
-// Thread safety: as for RegionServer. Only want() and wake() need a pause.
+// Thread safety: it is the loop's, but for seals(). Only step() and Buyer::want() need a pause.
 #pragma once
 
 #include <string_view>
@@ -17,17 +17,24 @@ class RegionExchange {
   // Takes what follows Item::Region. Throws Error on malformed input.
   void on_message(PeerId from, std::string_view bytes);
   void on_peer_lost(PeerId peer);
-  [[nodiscard]] bool has_steps() const { return server_.has_answers() || buyer_.can_spend(); }
-  void step();
+  // Whether stream() has something to do.
+  [[nodiscard]] bool is_streaming() const { return seals_.has_ended() || buyer_.can_spend(); }
+  void stream();
+  // Resolves what has been waited for. Returns when to call it again.
+  Time step(Time now);
+  [[nodiscard]] bool is_step_due() const {
+    return buyer_.can_wake() || buyer_.has_new_relays() || tables_.regions.is_bloated();
+  }
 
-  RegionServer& server() { return server_; }
+  Seals& seals() { return seals_; }
   Buyer& buyer() { return buyer_; }
 
  private:
   Tables& tables_;
   RegionPost post_{tables_.links, tables_.host, tables_.regions.sizes().message_bytes};
-  RegionServer server_{tables_, post_};
+  Seals seals_{tables_.regions, tables_.counters};
   Buyer buyer_{tables_, post_};
+  RegionServer server_{tables_, post_, buyer_, seals_};
 };
 
 }  // namespace lazuli::graph

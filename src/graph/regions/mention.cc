@@ -19,7 +19,7 @@ void take_hold(Tables& tables, Region& region, PeerId sender) {
 
 }  // namespace
 
-std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId reader) {
+std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId reader, Relaying relaying) {
   Origin origin;
   uint32_t span = 0;
   if (value.is_evaluated()) {
@@ -36,13 +36,21 @@ std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId 
   const Entry card = tables.regions.entry_of(*origin.region);
   const bool is_held = !directory.visit(card);
   if (is_held) tables.holds.add(reader, card);
+  size_t holders = 0;
+  if (relaying == Relaying::IfCommon) directory.for_each_holder(card, [&](PeerId /*holder*/) { ++holders; });
+  const bool is_common = holders > 1 || origin.region->supply.source != origin.region->home();
+  const bool is_relayed = relaying == Relaying::Always || (relaying == Relaying::IfCommon && is_common);
   return RegionMention{origin.region->label, origin.piece, span, directory.address(directory.name(value)),
-                       is_held};
+                       is_relayed,           is_held};
 }
 
 Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, Value route) {
   tables.holds.confirm(mention.label.address);
   Region& region = tables.regions.hear_of(mention.label);
+  if (mention.is_relayed && !region.is_own() && !region.is_cut_off &&
+      region.state() == Region::State::Named && region.supply.source == region.home() &&
+      !region.supply.is_direct && !tables.regions.is_held(region))
+    region.supply.source = sender;
   if (mention.is_held) take_hold(tables, region, sender);
   if (const Value object = region.object(mention.piece); !object.is_immediate()) return object;
   if (const Entry entry = tables.directory.find(mention.name);

@@ -18,12 +18,15 @@ struct RegionMention {
   uint32_t piece = piece::kRoot;
   uint32_t span = 0;
   Address name;
-  bool is_held = false;  // Only the first mention of a region in a packet is.
+  bool is_relayed = false;  // The reader is to ask the sender for its bytes. See Note [Common values].
+  bool is_held = false;     // Only the first mention of a region in a packet is.
 };
+
+enum class Relaying : uint8_t { Never, IfCommon, Always };
 
 // For a reference, or an evaluated object that is no immediate. It takes the reader's hold. Gives nothing if
 // the value is no part of a region that the reader could get.
-std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId reader);
+std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId reader, Relaying relaying);
 // Gives the object if this node has it, and otherwise a reference, whose route goes on with `route`. It reads
 // no field of an ordinary object.
 Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, Value route);

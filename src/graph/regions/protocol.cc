@@ -19,11 +19,16 @@ void Opening::write(ByteWriter& out) const {
   out.varint(budget_bytes);
   out.byte(takes_columns ? 1 : 0);
   out.byte(is_awaited ? 1 : 0);
+  out.byte(is_direct ? 1 : 0);
 }
 
 Opening Opening::read(ByteReader& in) {
-  return {static_cast<uint32_t>(in.varint() - 1), static_cast<uint32_t>(in.varint()), in.varint(),
-          in.byte() != 0, in.byte() != 0};
+  return {static_cast<uint32_t>(in.varint() - 1),
+          static_cast<uint32_t>(in.varint()),
+          in.varint(),
+          in.byte() != 0,
+          in.byte() != 0,
+          in.byte() != 0};
 }
 
 void write_label(ByteWriter& out, const Region::Label& label) {

@@ -2,6 +2,7 @@
 //
 //     reader                                     its source
 //       |---- open: a piece, and a budget ---------->|   which seals the region, if it has yet to
+//       |<--- redirect: a relay ---------------------|   or else:
 //       |<--- manifest, with the range that follows -|
 //       |<--- pieces --------------------------------|
 //       |---- ask: a range ------------------------->|
@@ -22,7 +23,7 @@
 namespace lazuli::graph {
 
 // Each is followed by the region's address.
-enum class RegionStep : uint8_t { Open, Ask, Manifest, Pieces, Missing };
+enum class RegionStep : uint8_t { Open, Ask, Manifest, Pieces, Missing, Redirect };
 
 // What a reader wants of a region of which it has only heard.
 struct Opening {
@@ -31,6 +32,7 @@ struct Opening {
   uint64_t budget_bytes = 0;  // For what lies below the piece, which comes in any case.
   bool takes_columns = false;
   bool is_awaited = false;
+  bool is_direct = false;  // It must not be redirected.
 
   void write(ByteWriter& out) const;
   static Opening read(ByteReader& in);

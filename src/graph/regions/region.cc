@@ -15,6 +15,14 @@ void Region::publish(Manifest manifest, std::vector<PieceBlock> blocks) {
   state_.store(State::Known, std::memory_order_release);
 }
 
+PieceRange Region::below(uint32_t piece, uint32_t span, uint64_t budget_bytes, bool takes_columns) const {
+  const uint32_t end = index_of(piece) + 1;
+  if (piece == piece::kRoot) span = manifest_.columns.empty() || takes_columns ? end : 1;
+  const uint64_t affordable = 1 + std::min(budget_bytes, manifest_.bytes) / mean_piece_bytes();
+  return {end - static_cast<uint32_t>(std::clamp<uint64_t>(span, 1, std::min<uint64_t>(end, affordable))),
+          end};
+}
+
 PieceRange Region::add(uint32_t first, std::string_view pieces) {
   PieceBlock block(pieces.size());
   block.append(pieces.data(), pieces.size());

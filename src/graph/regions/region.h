@@ -49,7 +49,7 @@ struct Manifest {
   uint64_t weight_bytes = 0;
   uint64_t chain_bytes = 0;
   std::vector<Region*> bases;
-  // If its root is a short, wide array: what lies below each element. They may be for different readers.
+  // If its root is a directory: what lies below each element. They may be for different readers.
   std::vector<PieceRange> columns;
 
   // Later regions must not build on it, or the versions of a structure would keep each other for ever.
@@ -104,7 +104,7 @@ class Region {
   [[nodiscard]] bool is_own() const { return home() == kSelf; }
   [[nodiscard]] State state() const { return state_.load(std::memory_order_acquire); }
   [[nodiscard]] bool is_known() const { return state() == State::Known; }
-  void set_busy() { state_ = State::Busy; }
+  void set_state(State state) { state_ = state; }
   // Makes it Known. `blocks` are all of its pieces, or none.
   void publish(Manifest manifest, std::vector<PieceBlock> blocks);
 
@@ -115,6 +115,10 @@ class Region {
     return piece == piece::kRoot ? manifest_.pieces - 1 : piece;
   }
   [[nodiscard]] uint64_t mean_piece_bytes() const { return manifest_.bytes / manifest_.pieces; }
+  // The piece, which it must have, and about `budget_bytes` of the `span` below it. Below a root that has
+  // columns nothing lies, unless it `takes_columns`.
+  [[nodiscard]] PieceRange below(uint32_t piece, uint32_t span, uint64_t budget_bytes,
+                                 bool takes_columns) const;
   // Takes a run of pieces, and returns their range. Throws Error if they are not whole, or not its own.
   PieceRange add(uint32_t first, std::string_view pieces);
   void drop_bytes();
@@ -135,8 +139,9 @@ class Region {
   [[nodiscard]] size_t bytes() const { return bytes_; }
 
   const Label label;
-  Value card;     // Weak.
-  Supply supply;  // At a reader.
+  Value card;  // Weak.
+  Supply supply;
+  bool may_have_columns = false;  // Known at its home from the start.
   std::atomic<bool> is_cut_off = false;
   std::atomic<bool> is_declined = false;  // It turned out lazy or too large, so its root is just an exit.
 

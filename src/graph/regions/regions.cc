@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "graph/regions/decoder.h"
+#include "graph/regions/directories.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
@@ -120,6 +121,7 @@ Origin Regions::declare(Value object, uint32_t family, uint64_t estimate_bytes) 
   const std::scoped_lock lock(mutex_);
   if (declared_ == kMaxRegions || room_bytes() == 0) return {};
   Region& region = add({{kSelf, kFirstCardSlot + declared_++}, family, estimate_bytes});
+  region.may_have_columns = is_directory(object);
   tables_.heap.write(region.card.pointer(Card::kOriginal), object);
   origins_.fill({&region, piece::kRoot}, object, true);
   return {&region, piece::kRoot};
@@ -182,12 +184,6 @@ void Regions::cut_off(Region& region) {
   if (std::exchange(region.supply.awaited, 0) > 0) tables_.links.unwatch(region.supply.source);
   const std::scoped_lock lock(mutex_);
   by_address_.erase(region.label.address);
-}
-
-void Regions::on_peer_lost(PeerId peer) {
-  for_each([&](Region& region) {
-    if (region.home() == peer) cut_off(region);
-  });
 }
 
 void Regions::drop_bytes() {

@@ -37,8 +37,6 @@ struct Tables;
 
 class Regions : public machine::Opener {
  public:
-  static constexpr size_t kLeastColumns = 8;
-
   // They are tiny where a test has fixed the size of packets.
   struct Sizes {
     size_t piece_bytes = 0;
@@ -82,7 +80,6 @@ class Regions : public machine::Opener {
   std::optional<Value> exit_at(Address address);
   Value route_of(const Reference& reference);
   void cut_off(Region& region);
-  void on_peer_lost(PeerId peer);
   template <typename Visit>
   void for_each(const Visit& visit) {
     for (const std::unique_ptr<Region>& region : all_) visit(*region);

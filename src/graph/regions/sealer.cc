@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "graph/packets/packet.h"
+#include "graph/regions/directories.h"
 #include "graph/regions/reference.h"
 #include "graph/tables/placeholders.h"
 
@@ -24,9 +25,6 @@ constexpr size_t kFreeDetours = 8;
 constexpr size_t kBytesPerDetour = 4096;
 constexpr size_t kStretchSteps = 256;
 constexpr size_t kMaxStepBytes = (3 + kMaxFields) * piece::kMaxNumberBytes;
-// An array so near the root, and of such a length, may be a directory of what different readers want.
-constexpr size_t kDirectoryDepth = 3;
-constexpr size_t kMaxColumns = 4096;
 // A smaller element costs less in the directory than a mention of it would.
 constexpr size_t kLeastColumnBytes = 24;
 
@@ -87,7 +85,7 @@ bool Sealer::run(size_t steps) {
       return true;
     }
     know(root);
-    push(root, Role::Fresh);
+    push(root, region_.may_have_columns ? Role::Spine : Role::Fresh);
   }
   for (; steps > 0 && frames_.size() > 0; steps -= std::min(steps, kStretchSteps)) {
     walk(kStretchSteps);
@@ -108,7 +106,6 @@ void Sealer::walk(size_t steps) {
     Frame* top = frames_.reserve(steps) - 1;
     const Frame* const bottom = frames_.begin();
     const Frame* const deepest = bottom + std::min(kMaxDepth, frames_.size() + steps);
-    const Frame* const directory = directory_depth_ == 0 ? nullptr : bottom + directory_depth_ - 1;
     Value unusual;
     for (; steps > 0; --steps) {
       if (top->next == top->count) {
@@ -132,7 +129,8 @@ void Sealer::walk(size_t steps) {
         put_constructor(at, value, header);
       } else {
         Meetings::Place place = meetings_.of(value);
-        if (place.get() != Met::Never || top + 1 >= deepest || top == directory || is_far(header)) break;
+        if (place.get() != Met::Never || top + 1 >= deepest || top->role == Role::Spine || is_far(header))
+          break;
         place.set(Met::Once);
         // A prefetch of an immediate would walk the page tables.
         const Value last = field_of(value, header.pointers() - 1);
@@ -191,7 +189,7 @@ void Sealer::put_unusual(Value value) {
     return push(value, Role::Shared);
   }
   place.set(is_again ? Met::Twice : Met::Once);
-  push(value, is_again ? Role::Again : frames_.size() == directory_depth_ ? Role::Column : Role::Fresh);
+  push(value, is_again ? Role::Again : role_of(value));
 }
 
 bool Sealer::put_met(Value object, Meetings::Place place) {
@@ -272,21 +270,21 @@ void Sealer::push(Value object, Role role) {
                     manifest_.pieces,
                     mentions_,
                     role};
-  if (!is_top_directory()) return;
-  directory_depth_ = frames_.size();
-  manifest_.columns.resize(object.header().low());
+  if (role != Role::Column) return;
+  const Frame& parent = frames_.end()[-2];
+  column_ = parent.object.kind() == Kind::Array ? parent.next - 1 : manifest_.columns.size();
+  manifest_.columns.resize(column_ + 1);
 }
 
-bool Sealer::is_top_directory() const {
-  const Frame& top = frames_.end()[-1];
-  return manifest_.columns.empty() && frames_.size() <= kDirectoryDepth && top.object.kind() == Kind::Array &&
-         top.count >= Regions::kLeastColumns && top.count <= kMaxColumns;
+// For the top frame's last pointer.
+Sealer::Role Sealer::role_of(Value object) const {
+  const Frame& parent = frames_.end()[-1];
+  if (parent.role != Role::Spine) return Role::Fresh;
+  return is_spine(parent.object.header(), parent.next - 1, object.header()) ? Role::Spine : Role::Column;
 }
 
 void Sealer::end_object() {
   const Frame frame = frames_.end()[-1];
-  const bool is_directory = frames_.size() == directory_depth_;
-  if (is_directory) directory_depth_ = 0;
   frames_.set_end(frames_.end() - 1);
   if (frame.object.kind() == Kind::Bytes) return cut(frame);
   put_object(frame.object);
@@ -298,9 +296,7 @@ void Sealer::end_object() {
                                                                                     : cut(frame);
   if (frame.role == Role::Column && (has_mentions || bytes >= kLeastColumnBytes)) return cut(frame);
   // A directory stays with the root, so that one piece shows where all the columns are.
-  const bool is_head = is_directory || (frames_.size() < kDirectoryDepth && !manifest_.columns.empty() &&
-                                        directory_depth_ == 0 && frame.first_piece == 0);
-  if (bytes >= piece_bytes_ && !is_head) cut(frame);
+  if (bytes >= piece_bytes_ && frame.role != Role::Spine) cut(frame);
 }
 
 void Sealer::share_ops(const Frame& frame) {
@@ -329,8 +325,7 @@ void Sealer::cut(const Frame& frame) {
   add_piece(ops, bytes, span);
   ops_.set_end(ops_.begin() + frame.start);
   if (frames_.size() == 0) return;
-  if (frame.role == Role::Column)
-    manifest_.columns[frames_.end()[-1].next - 1] = {frame.first_piece, index + 1};
+  if (frame.role == Role::Column) manifest_.columns[column_] = {frame.first_piece, index + 1};
   put_known(know(frame.object) = {frame.object, Known::Form::Piece, is_notable, index, span});
 }
 

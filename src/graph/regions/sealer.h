@@ -42,7 +42,8 @@ class Sealer : private heap::Roots {
     Fresh,
     Again,   // It lies below a shared one.
     Shared,  // It has been met before.
-    Column,  // It is an element of the region's first wide array.
+    Spine,   // It is a part of the region's directory.
+    Column,  // It hangs from that.
   };
 
   struct Frame {
@@ -80,7 +81,7 @@ class Sealer : private heap::Roots {
   void put_exit(Value value);
   void put_object(Value object);
   void push(Value object, Role role);
-  [[nodiscard]] bool is_top_directory() const;
+  [[nodiscard]] Role role_of(Value object) const;
 
   // For the top frame, whose fields have been written.
   void end_object();
@@ -111,7 +112,7 @@ class Sealer : private heap::Roots {
   std::vector<uint32_t> young_known_;
   absl::flat_hash_map<uint64_t, uint32_t> index_;  // Of known_, by where the object lies.
   std::vector<char8_t> shared_ops_;
-  size_t directory_depth_ = 0;  // Of the frame whose elements are the columns, while it is open.
+  uint32_t column_ = 0;  // The one that is being written.
 
   Manifest manifest_;
   std::vector<PieceBlock> blocks_;

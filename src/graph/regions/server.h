@@ -1,61 +1,58 @@
-// The answering side of regions: has them sealed when they are first asked for, and sends their pieces.
+// The answering side of regions: sends the pieces that it has, and gets those that it lacks. It is the
+// loop's, and needs no pause.
 //
-// Thread safety: has_seals() and seal() are for any evaluator, and the rest are the loop's. None needs a
-// pause.
+// Note [Relaying regions]
+// A node serves the first few who open a region, and sends each later one to an earlier one, so a region
+// spreads down a tree. A relay answers as the home would, and asks its own source for what it lacks. It keeps
+// nothing for the others' sake, so whoever it fails, or keeps waiting, turns to the home.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
-#include <deque>
-#include <memory>
-#include <mutex>
+#include <optional>
 #include <vector>
 
+#include "graph/regions/buyer.h"
 #include "graph/regions/protocol.h"
-#include "graph/regions/sealer.h"
+#include "graph/regions/seals.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
 
 class RegionServer {
  public:
-  RegionServer(Tables& tables, RegionPost& post) : tables_(tables), post_(post) {}
+  RegionServer(Tables& tables, RegionPost& post, Buyer& buyer, Seals& seals)
+      : tables_(tables), post_(post), buyer_(buyer), seals_(seals) {}
 
   // Both throw Error on malformed input.
   void on_open(ByteReader& in, PeerId from, Address address);
   void on_ask(ByteReader& in, PeerId from, Address address);
   void on_peer_lost(PeerId peer);
-
-  // Whether a seal waits for an evaluator. It needs no heap access.
-  [[nodiscard]] bool has_seals() const { return waiting_seals_.load(std::memory_order_relaxed) > 0; }
-  // Does a slice of one, and passes safe points. Returns whether it has ended.
-  bool seal();
-
-  [[nodiscard]] bool has_answers() const { return has_sealed_; }
-  // Those that have waited for seals.
+  // Goes on with the requests that have had to wait.
   void answer();
 
  private:
-  struct Seal {
-    heap::Handle card;
-    std::unique_ptr<Sealer> sealer;  // Once it has begun.
-  };
-  struct Asker {
+  struct Request {
     PeerId peer = kNoPeer;
-    Address address;
-    Opening opening;
+    heap::Handle card;
+    std::optional<Opening> opening;  // Until the manifest has been sent.
+    PieceRange range;                // That is left.
+    bool is_awaited = false;
   };
 
-  void open(const Asker& asker, const Region& region);
-  void send(PeerId to, const Region& region, PieceRange range, bool is_awaited);
+  // Answers with "missing" and gives null, unless this node may serve the region to the peer.
+  Region* find(PeerId peer, Address address);
+  // Gives kNoPeer if this node is to serve it.
+  PeerId relay_for(Region& region, PeerId reader);
+  // Returns whether it has been answered in full.
+  bool answer(Request& request);
+  void send_manifest(PeerId to, const Region& region, PieceRange promised);
+  void send_pieces(Request& request, const Region& region);
 
   Tables& tables_;
   RegionPost& post_;
-  std::vector<Asker> askers_;
-  std::atomic<size_t> waiting_seals_ = 0;
-  std::atomic<bool> has_sealed_ = false;
-  std::mutex mutex_;  // For the next.
-  std::deque<Seal> seals_;
+  Buyer& buyer_;
+  Seals& seals_;
+  std::vector<Request> requests_;
 };
 
 }  // namespace lazuli::graph

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/time.h"
 #include "graph/address.h"
 
 namespace lazuli::graph {
@@ -39,9 +40,13 @@ struct Family {
 
 struct Supply {
   Family* family = nullptr;
-  uint64_t serial = 0;  // Orders the members of a family.
-  uint64_t cohort = 0;  // The same for those that were heard of between two waits.
-  PeerId source = kNoPeer;
+  uint64_t serial = 0;      // Orders the members of a family.
+  uint64_t cohort = 0;      // The same for those that were heard of between two waits.
+  PeerId source = kNoPeer;  // Its home, or a relay. See Note [Relaying regions].
+  uint8_t redirects = 0;
+  bool is_direct = false;       // A relay has failed this node.
+  Time heard_at;                // From the source, or else when it was asked.
+  std::vector<PeerId> readers;  // Who have opened it here, in order.
   uint64_t awaited = 0;       // Answers: the manifest, and pieces. The source is watched while there are any.
   int64_t charged_bytes = 0;  // For what the manifest will promise.
   std::vector<bool> is_asked;     // For each piece: it is on its way.

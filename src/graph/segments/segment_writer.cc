@@ -4,6 +4,8 @@
 #include <array>
 #include <utility>
 
+#include "graph/regions/heads.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -22,7 +24,8 @@ constexpr size_t kAheadPointers = 1024;
 // Evaluating ahead spends the allowance too.
 constexpr Duration kTimePerByte = 20ns;
 
-constexpr uint64_t kNotableMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Named);
+constexpr uint64_t kNotableMarks = static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Named) |
+                                   static_cast<uint64_t>(Mark::Piece);
 
 }  // namespace
 
@@ -197,6 +200,10 @@ void SegmentWriter::put_root() {
     return evaluate_below(value);
   }
   if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader)) return;
+  // What has no thunks goes in regions.
+  if (!is_leaf(value) &&
+      Heads(tables_).cut(value, kLargePacketBytes, Heads::Use::Fetched) == Heads::Verdict::Large)
+    return;
   const Ranges::Found found = may_be_sealed(value) ? tables_.ranges.find_open(value) : Ranges::Found{};
   writer_.put_naming(address);
   if (is_leaf(value)) return writer_.put_leaf(value);
@@ -269,6 +276,11 @@ void SegmentWriter::put_next() {
   if (is_thunk && !is_cut_ && put_copy(value)) return;
   if (is_leaf(value)) return writer_.put_leaf(value);
   if (!value.is_evaluated() || tables_.is_regrown(value, plan_.reader)) return put_exit(value);
+  if (const Origin origin = value.header().has_marks() && Origins::may_have(value.header())
+                                ? tables_.regions.origins().find(value)
+                                : Origin{};
+      origin && origin.piece == piece::kRoot && !origin.region->is_declined)
+    return put_exit(value);
   if (put_mention(value)) return;
   if (!tables_.own_parts.empty() && tables_.part_at(tables_.directory.find(value)) &&
       !must_stay_along(value, parent))
