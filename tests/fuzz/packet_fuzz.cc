@@ -28,17 +28,19 @@ std::vector<Value> sample_values(Heaps::Node& node) {
 std::vector<std::string> seeds() {
   std::vector<std::string> packets;
   for (const size_t packet_bytes : {0, 40}) {
-    Heaps heaps(2, packet_bytes);
-    for (const Value value : sample_values(heaps[0])) {
-      const Value spark = heaps[0].spark(value);
-      packets.push_back(heaps[0].graph.lend({&spark, 1}, Heaps::peer(1)));
+    for (const bool has_regions : {false, true}) {
+      Heaps heaps(2, packet_bytes, {graph::kSpark}, has_regions);
+      for (const Value value : sample_values(heaps[0])) {
+        const Value spark = heaps[0].spark(value);
+        packets.push_back(heaps[0].graph.lend({&spark, 1}, Heaps::peer(1)));
+      }
     }
   }
   return packets;
 }
 
 void try_input(std::string_view input) {
-  Heaps heaps(3);
+  graph::RegionHeaps heaps(3);
   Heaps::Node& node = heaps[1];
   std::vector<heap::Handle> sparks;
   // The second time, the node already has everything that the packet names.

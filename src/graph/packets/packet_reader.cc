@@ -51,7 +51,12 @@ RegionMention PacketReader::read_region(ByteReader& in) {
   const auto number = [&] { return static_cast<uint32_t>(in.varint()); };
   const Address address = read_address(in);
   const Address name = read_address(in);
-  return {{address, number(), number()}, number() - 1, number(), name, in.byte() != 0, in.byte() != 0};
+  return {{address, number(), number(), number() - 1},
+          number() - 1,
+          number(),
+          name,
+          in.byte() != 0,
+          in.byte() != 0};
 }
 
 PeerId PacketReader::read_peer(ByteReader& in) {

@@ -165,6 +165,7 @@ void PacketWriter::put_region(const RegionMention& mention) {
   }
   put_varint(mention.label.family);
   put_varint(mention.label.estimate_bytes);
+  put_varint(static_cast<uint32_t>(mention.label.column + 1));
   put_varint(static_cast<uint32_t>(mention.piece + 1));
   put_varint(mention.span);
   put_op(mention.is_relayed ? 1 : 0);

@@ -17,7 +17,7 @@ constexpr Duration kPatienceWithRelay = 2s;
 constexpr size_t kRememberedTasks = 4096;
 
 uint32_t column_of(const Region& region, uint32_t piece) {
-  if (!region.is_known()) return kNoColumn;
+  if (region.label.column != kNoColumn || !region.is_known()) return region.label.column;
   const std::vector<PieceRange>& columns = region.manifest().columns;
   const auto found = std::ranges::find_if(
       columns, [&](PieceRange column) { return column.first <= piece && piece < column.end; });
@@ -59,7 +59,9 @@ void Buyer::want(Value remote, uint64_t task) {
                     tables_.host.now()});
   ++tables_.counters.fetch_round_trips;
   if (family.waits++ == 0) buying_.push_back(&family);
-  note_place(family, {region.supply.serial, column_of(region, reference.piece)}, task);
+  note_place(family,
+             {region.supply.serial, column_of(region, reference.piece), region.label.column != kNoColumn},
+             task);
   earn(family, region.home(), 1, {});
   ask_for(region, reference.piece, reference.span);
   family.is_read_in_columns() ? buy_column(family, family.last.column) : buy_whole(family);
@@ -137,13 +139,13 @@ void Buyer::wake() {
 void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
   if (family.places.size() == kRememberedTasks) family.places.clear();
   family.last = place;
-  if (task == 0) return;
   const auto [found, is_new] = family.places.try_emplace(task, place);
   const Family::Place before = found->second;
+  const bool is_same_row = before.serial == place.serial || place.is_part;
   family.is_crossed = family.is_crossed || before.serial != place.serial;
   family.is_read_in_rows =
-      family.is_read_in_rows || (before.serial == place.serial && before.column != kNoColumn &&
-                                 place.column != kNoColumn && before.column != place.column);
+      family.is_read_in_rows || (is_same_row && before.column != kNoColumn && place.column != kNoColumn &&
+                                 before.column != place.column);
   // On its way to a column, a task waits for the region's root.
   if (place.column == kNoColumn) family.last.column = before.column;
   found->second = family.last;
@@ -154,14 +156,16 @@ void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited)
   const size_t most_bytes = fixed_bytes != 0
                                 ? 4 * fixed_bytes
                                 : std::min(kMostCreditBytes, tables_.heap.limit_bytes() / kLimitPerCredit);
-  family.credit_bytes = policy::credit_bytes(
-      {.credit_bytes = family.credit_bytes,
-       .waits = waits,
-       .waited = waited,
-       .decoded_bytes = family.decoded_bytes.exchange(0, std::memory_order_relaxed),
-       .link_bytes_per_second =
-           waited > Duration{} ? tables_.host.estimate(tables_.links.peer(source)).bytes_per_second : 0,
-       .most_bytes = static_cast<int64_t>(most_bytes)});
+  const net::LinkEstimate link =
+      source == kSelf ? net::LinkEstimate{} : tables_.host.estimate(tables_.links.peer(source));
+  family.credit_bytes =
+      policy::credit_bytes({.credit_bytes = family.credit_bytes,
+                            .waits = waits,
+                            .waited = waited,
+                            .decoded_bytes = family.decoded_bytes.exchange(0, std::memory_order_relaxed),
+                            .round_trip = link.round_trip,
+                            .link_bytes_per_second = link.bytes_per_second,
+                            .most_bytes = static_cast<int64_t>(most_bytes)});
 }
 
 // The piece itself, whatever the credit, and as much as that buys of what lies below it.
@@ -171,7 +175,9 @@ void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
   if (region.state() == Region::State::Named) {
     const auto likely_bytes = static_cast<int64_t>(std::max(family.mean_bytes, region.label.estimate_bytes));
     open(region, {piece, span, static_cast<uint64_t>(credit_bytes), family.is_read_in_rows, true},
-         family.is_read_in_columns() ? 0 : std::min(credit_bytes, likely_bytes));
+         family.is_read_in_columns() && region.label.column == kNoColumn
+             ? 0
+             : std::min(credit_bytes, likely_bytes));
   }
   if (!region.is_known() || region.supply.is_asked[region.index_of(piece)]) return;
   ask(region, region.below(piece, span, credit_bytes, false), true);
@@ -181,6 +187,7 @@ void Buyer::buy_column(Family& family, uint32_t column) {
   const auto head_bytes = static_cast<int64_t>(2 * tables_.regions.sizes().piece_bytes);
   visit_siblings(family, [&](Region& region) {
     if (family.credit_bytes <= 0) return false;
+    if (region.label.column != kNoColumn) return region.label.column != column || buy_rest(region);
     if (region.state() == Region::State::Named) open(region, {}, head_bytes);
     if (column == kNoColumn) return true;
     if (!region.is_known()) {
@@ -236,10 +243,9 @@ void Buyer::spend() {
 
 void Buyer::expect(Region& region, int64_t answers) {
   Supply& supply = region.supply;
-  if (supply.source != region.home() && (answers < 0 || supply.awaited == 0))
-    supply.heard_at = tables_.host.now();
   if (answers > 0 && supply.awaited == 0) {
     tables_.links.watch(supply.source);
+    supply.heard_at = tables_.host.now();
     if (supply.source != region.home()) relayed_.push_back(region.label.address);
   }
   supply.awaited += answers;
@@ -311,7 +317,7 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   Family& family = *supply.family;
   const uint64_t bytes = region->manifest().bytes;
   family.mean_bytes = family.mean_bytes == 0 ? bytes : (family.mean_bytes + bytes) / 2;
-  family.has_columns = !region->manifest().columns.empty();
+  family.has_columns = !region->manifest().columns.empty() || region->label.column != kNoColumn;
   family.credit_bytes += std::exchange(supply.charged_bytes, 0) -
                          static_cast<int64_t>(promised.size() * region->mean_piece_bytes());
   supply.is_asked.resize(pieces);
@@ -325,10 +331,14 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
 
 void Buyer::on_pieces(ByteReader& in, PeerId from, Address address) {
   const auto first = static_cast<uint32_t>(in.varint());
-  const std::string_view pieces = in.sized();
+  const uint64_t total_bytes = in.varint();
+  const uint64_t offset_bytes = in.varint();
+  const std::string_view bytes = in.sized();
   Region* region = tables_.regions.find(address);
   if (region == nullptr || !region->is_known() || region->supply.source != from) return;
-  const PieceRange range = region->add(first, pieces);
+  if (total_bytes > tables_.heap.limit_bytes()) return tables_.regions.cut_off(*region);
+  region->supply.heard_at = tables_.host.now();
+  const PieceRange range = region->add(first, total_bytes, offset_bytes, bytes);
   int64_t answers = 0;
   for (uint32_t index = range.first; index < range.end; ++index) {
     answers += region->supply.is_asked[index] ? 1 : 0;

@@ -16,10 +16,17 @@ constexpr size_t kEstimateSteps = 256;
 constexpr int kHeadDepth = 3;
 constexpr int kClosureDepth = 3;
 constexpr size_t kMaxRecordFields = 8;
+// Each has a hold of its own, which a column of a longer list's region has not.
+constexpr size_t kMaxListedParts = 128;
 
 // The same on every node.
 uint32_t mix(uint32_t family, uint64_t number) {
   return ((uint64_t{family} << 32 | 1) + number) * 0x9e3779b97f4a7c15 >> 32;
+}
+
+bool is_cell(Value value) {
+  return value.is_evaluated() && !value.is_immediate() &&
+         value.header().unmarked() == Header::make(Kind::Constructor, 1, 2);
 }
 
 // A tree's node has a size or a key, and a pair has neither.
@@ -36,6 +43,7 @@ Heads::Verdict Heads::cut(Value value, size_t least_bytes, Use use, uint32_t cod
   const size_t fixed_bytes = tables_.options.packet_bytes;
   const size_t least_words =
       fixed_bytes == 0 ? std::max(least_bytes / sizeof(Value), kLeastPartWords) : 16 + fixed_bytes / 4;
+  use_ = use;
   if (use == Use::Input) cut_variables(value, least_words, 0);
   if (!value.is_evaluated()) return Verdict::Lazy;
   const Header header = value.header();
@@ -68,6 +76,9 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
     return origin.region->is_declined ? Verdict::Lazy : Verdict::Large;
   Verdict verdict = probe(value, least_words);
   if (verdict == Verdict::Small) return verdict;
+  if (verdict == Verdict::Large && use_ == Use::Result && place.column == kNoColumn &&
+      is_short_list_of_parts(value))
+    return cut_list(value, place, least_words);
   const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
   const bool is_head =
       header.kind() <= Kind::Function &&
@@ -76,7 +87,7 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
   if (!is_head && verdict == Verdict::Large) {
     size_t steps = kEstimateSteps;
     if (!Origins::can_have(value) ||
-        !tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps)))
+        !tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps), place.column))
       return Verdict::Lazy;
   }
   for (size_t i = 0; is_head && i < header.pointers(); ++i) {
@@ -87,6 +98,25 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
         cut(part, {mix(place.family, step), place.depth + 1, header},
             verdict == Verdict::Large ? std::min(least_words, kLeastPartWords) : least_words);
     if (below == Verdict::Lazy) verdict = below;
+  }
+  return verdict;
+}
+
+bool Heads::is_short_list_of_parts(Value value) {
+  size_t cells = 0;
+  Value rest = value;
+  for (; cells <= kMaxListedParts && is_cell(rest); rest = follow(rest.pointer(1))) ++cells;
+  return cells > 1 && rest.is_immediate() && estimate_.is_list_of_parts(value);
+}
+
+Heads::Verdict Heads::cut_list(Value list, Place place, size_t least_words) {
+  Verdict verdict = Verdict::Large;
+  place = {mix(place.family, 0), kHeadDepth, {}, 0};
+  for (; is_cell(list); list = follow(list.pointer(1)), ++place.column) {
+    const Value part = look(tables_.machine, follow_selectors(list.pointer(0)));
+    if (part.is_evaluated() && !is_leaf(part) &&
+        cut(part, place, std::min(least_words, kLeastPartWords)) == Verdict::Lazy)
+      verdict = Verdict::Lazy;
   }
   return verdict;
 }

@@ -32,15 +32,19 @@ class Heads {
     uint32_t family = 0;
     int depth = 0;
     Header above;
+    uint32_t column = kNoColumn;
   };
 
   void cut_variables(Value closure, size_t least_words, int depth);
   Verdict cut(Value value, Place place, size_t least_words);
+  [[nodiscard]] bool is_short_list_of_parts(Value value);
+  Verdict cut_list(Value list, Place place, size_t least_words);
   // It looks at about `least_words` at most.
   Verdict probe(Value value, size_t least_words);
 
   Tables& tables_;
   SizeEstimate estimate_;
+  Use use_ = Use::Result;
   std::vector<Value> pending_;
 };
 

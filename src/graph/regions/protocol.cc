@@ -34,10 +34,12 @@ Opening Opening::read(ByteReader& in) {
 void write_label(ByteWriter& out, const Region::Label& label) {
   out.varint(label.family);
   out.varint(label.estimate_bytes);
+  out.varint(static_cast<uint32_t>(label.column + 1));
 }
 
 Region::Label read_label(ByteReader& in, Address address) {
-  return {address, static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint())};
+  return {address, static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint()),
+          static_cast<uint32_t>(in.varint() - 1)};
 }
 
 void write_range(ByteWriter& out, PieceRange range) {

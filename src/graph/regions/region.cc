@@ -23,13 +23,33 @@ PieceRange Region::below(uint32_t piece, uint32_t span, uint64_t budget_bytes, b
           end};
 }
 
-PieceRange Region::add(uint32_t first, std::string_view pieces) {
-  PieceBlock block(pieces.size());
-  block.append(pieces.data(), pieces.size());
+PieceRange Region::add(uint32_t first, uint64_t total_bytes, uint64_t offset_bytes, std::string_view bytes) {
+  if (total_bytes > manifest_.bytes || offset_bytes > total_bytes ||
+      bytes.size() > total_bytes - offset_bytes)
+    throw Error("malformed region: a bad part of a piece");
+  if (bytes.size() == total_bytes) {
+    PieceBlock block(total_bytes);
+    block.append(bytes.data(), bytes.size());
+    return check_and_take(first, std::move(block));
+  }
+  if (offset_bytes == 0) {
+    unfinished_.emplace(total_bytes);
+    unfinished_piece_ = first;
+  }
+  // Otherwise its beginning went to an earlier record of the region.
+  if (!unfinished_ || unfinished_piece_ != first || unfinished_->capacity() != total_bytes ||
+      unfinished_->size() != offset_bytes)
+    return {};
+  unfinished_->append(bytes.data(), bytes.size());
+  return unfinished_->room() > 0 ? PieceRange{}
+                                 : check_and_take(first, *std::exchange(unfinished_, std::nullopt));
+}
+
+PieceRange Region::check_and_take(uint32_t first, PieceBlock block) {
   uint64_t end = first;
-  for (size_t at = 0; at < pieces.size(); ++end) {
+  for (size_t at = 0; at < block.size(); ++end) {
     at += sizeof(piece::Prefix) + piece::prefix_at(block.begin() + at).length;
-    if (at > pieces.size() || end >= manifest_.pieces) throw Error("malformed region: a bad run of pieces");
+    if (at > block.size() || end >= manifest_.pieces) throw Error("malformed region: a bad run of pieces");
   }
   return {first, take(first, std::move(block))};
 }

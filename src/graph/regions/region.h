@@ -20,6 +20,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -69,6 +70,7 @@ class PieceBlock {
   [[nodiscard]] const char8_t* begin() const { return bytes_.get(); }
   [[nodiscard]] const char8_t* end() const { return begin() + size_; }
   [[nodiscard]] size_t capacity() const { return capacity_; }
+  [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] size_t room() const { return capacity_ - size_; }
   void append(const void* bytes, size_t count) {
     std::memcpy(bytes_.get() + size_, bytes, count);
@@ -90,6 +92,7 @@ class Region {
     Address address;
     uint32_t family = 0;  // Regions that are the same part of the same kind of spark have the same.
     uint64_t estimate_bytes = 0;
+    uint32_t column = kNoColumn;  // If it is an element of a list in a result's head: which.
   };
 
   // `total_bytes` counts the memory of all of a node's regions.
@@ -119,8 +122,9 @@ class Region {
   // columns nothing lies, unless it `takes_columns`.
   [[nodiscard]] PieceRange below(uint32_t piece, uint32_t span, uint64_t budget_bytes,
                                  bool takes_columns) const;
-  // Takes a run of pieces, and returns their range. Throws Error if they are not whole, or not its own.
-  PieceRange add(uint32_t first, std::string_view pieces);
+  // Takes the next `bytes` of a run of pieces, and returns their range once the run is whole. Only a run of
+  // one long piece comes in parts. Throws Error if they are no pieces, or not its own.
+  PieceRange add(uint32_t first, uint64_t total_bytes, uint64_t offset_bytes, std::string_view bytes);
   void drop_bytes();
 
   // Starts at the piece's prefix. Null unless it is here.
@@ -152,6 +156,7 @@ class Region {
   };
 
   [[nodiscard]] bool has(uint32_t piece) const { return is_known() && index_of(piece) < manifest_.pieces; }
+  PieceRange check_and_take(uint32_t first, PieceBlock block);
   // Returns the end of the range.
   uint32_t take(uint32_t first, PieceBlock block);
   void count(size_t bytes) {
@@ -166,6 +171,8 @@ class Region {
   Manifest manifest_;
   std::vector<Slot> slots_;
   std::vector<PieceBlock> blocks_;
+  std::optional<PieceBlock> unfinished_;
+  uint32_t unfinished_piece_ = 0;
 };
 
 }  // namespace lazuli::graph

@@ -18,6 +18,8 @@ constexpr uint64_t kFirstExitSlot = uint64_t{3} << 43;
 constexpr uint64_t kMaxRegions = (uint64_t{1} << 43) / piece::kMaxExits;
 // Sealed bytes cannot be shed or deposited.
 constexpr size_t kLimitPerSealed = 8;
+constexpr uint32_t kRefusalsPerDecline = 16;
+constexpr uint32_t kMostDoublings = 12;
 constexpr size_t kLeastGrowthBytes = size_t{16} << 20;
 
 Regions::Sizes sizes_for(size_t packet_bytes) {
@@ -117,14 +119,26 @@ Region& Regions::add(const Region::Label& label) {
   return region;
 }
 
-Origin Regions::declare(Value object, uint32_t family, uint64_t estimate_bytes) {
+Origin Regions::declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column) {
   const std::scoped_lock lock(mutex_);
   if (declared_ == kMaxRegions || room_bytes() == 0) return {};
-  Region& region = add({{kSelf, kFirstCardSlot + declared_++}, family, estimate_bytes});
-  region.may_have_columns = is_directory(object);
+  if (const auto found = declines_.find(family); found != declines_.end()) {
+    Declines& declines = found->second;
+    if (declines.refusals++ < kRefusalsPerDecline << std::min(declines.seals, kMostDoublings)) return {};
+    declines.refusals = 0;
+  }
+  Region& region = add({{kSelf, kFirstCardSlot + declared_++}, family, estimate_bytes, column});
+  region.may_have_columns = column == kNoColumn && is_directory(object);
   tables_.heap.write(region.card.pointer(Card::kOriginal), object);
   origins_.fill({&region, piece::kRoot}, object, true);
   return {&region, piece::kRoot};
+}
+
+void Regions::note_sealed(const Region& region, uint64_t bytes) {
+  sealed_bytes_ += bytes;
+  const std::scoped_lock lock(mutex_);
+  region.is_declined ? static_cast<void>(++declines_[region.label.family].seals)
+                     : static_cast<void>(declines_.erase(region.label.family));
 }
 
 Region* Regions::find(Address address) {
@@ -147,6 +161,7 @@ Region& Regions::hear_of(const Region::Label& label) {
   Family& family = families_[label.family];
   region.supply = {.family = &family, .serial = ++heard_, .cohort = family.waits, .source = region.home()};
   family.members.push_back(&region);
+  family.has_columns = family.has_columns || label.column != kNoColumn;
   return region;
 }
 

@@ -51,13 +51,14 @@ class Regions : public machine::Opener {
 
   // Decodes a reference's piece, if that is here.
   bool open(Value remote) override;
-  // Gives a region's name to an evaluated object that can have an origin. Gives nothing if memory is short.
-  Origin declare(Value object, uint32_t family, uint64_t estimate_bytes);
+  // Gives a region's name to an evaluated object that can have an origin. Gives nothing if memory is short,
+  // or if the last seals of its family were declined.
+  Origin declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column = kNoColumn);
   // Whether another node can be told of it.
   static bool can_mention(const Reference& reference) { return !reference.region().is_cut_off; }
   // For more sealed bytes, which stay until nobody holds them.
   [[nodiscard]] size_t room_bytes() const;
-  void note_sealed(uint64_t bytes) { sealed_bytes_ += bytes; }
+  void note_sealed(const Region& region, uint64_t bytes);
   // Null if it is unknown, or cut off.
   Region* find(Address address);
   [[nodiscard]] size_t bytes() const { return bytes_ + origins_.bytes(); }
@@ -99,6 +100,12 @@ class Regions : public machine::Opener {
   void sweep(const heap::Collector& collector);
 
  private:
+  // Since a seal last succeeded.
+  struct Declines {
+    uint32_t seals = 0;
+    uint32_t refusals = 0;  // To declare another, since the last of those.
+  };
+
   Region& add(const Region::Label& label);
   std::optional<Value> decode(Value remote, const Reference& reference);
 
@@ -118,6 +125,7 @@ class Regions : public machine::Opener {
   std::vector<std::unique_ptr<Region>> all_;
   absl::flat_hash_map<Address, Region*> by_address_;
   uint64_t declared_ = 0;
+  absl::flat_hash_map<uint32_t, Declines> declines_;  // By family.
 };
 
 }  // namespace lazuli::graph

@@ -391,7 +391,7 @@ void Sealer::finish() {
     manifest_.chain_bytes = std::max(manifest_.chain_bytes, manifest_.bytes + below.chain_bytes);
   }
   const bool is_worn = manifest_.is_worn();
-  regions_.note_sealed(manifest_.bytes);
+  regions_.note_sealed(region_, manifest_.bytes);
   region_.publish(std::move(manifest_), std::move(blocks_));
   __atomic_store_n(&card_.pointer(Card::kOriginal).bits, Value{}.bits, __ATOMIC_RELEASE);
   for (const Known& known : known_) {

@@ -8,6 +8,9 @@ namespace {
 
 // So much of what a task waits for overtakes what was only bought.
 constexpr size_t kUrgentBytes = size_t{64} << 10;
+constexpr size_t kLeastPartBytes = 64;
+// Room for a step's numbers, and for what the host adds, saves a copy.
+constexpr size_t kSpareBytes = 128;
 // A smaller region goes whole, whatever its columns.
 constexpr size_t kPiecesPerWhole = 8;
 // How many readers a node serves: of any region, and of one that takes its link longer than kLongSending.
@@ -130,9 +133,14 @@ void RegionServer::send_pieces(Request& request, const Region& region) {
       run = {before.begin(), run.end()};
     }
     const bool is_urgent = std::exchange(request.is_awaited, false) && run.size() <= kUrgentBytes;
-    ByteWriter& out = post_.add(request.peer, RegionStep::Pieces, region.label.address, is_urgent);
-    out.varint(range.end);
-    out.sized(run);
+    const size_t part_bytes = is_urgent ? run.size() : std::max(message_bytes, kLeastPartBytes);
+    for (size_t offset = 0; offset < run.size(); offset += part_bytes) {
+      ByteWriter& out = post_.add(request.peer, RegionStep::Pieces, region.label.address, is_urgent);
+      const std::string_view part = run.substr(offset, part_bytes);
+      if (2 * part.size() > message_bytes) out.reserve(out.size() + part.size() + kSpareBytes);
+      for (const uint64_t number : {uint64_t{range.end}, run.size(), offset}) out.varint(number);
+      out.sized(part);
+    }
   }
 }
 

@@ -22,6 +22,7 @@ struct Family {
   struct Place {
     uint64_t serial = 0;
     uint32_t column = kNoColumn;
+    bool is_part = false;  // The region is that column, and no more.
   };
 
   std::vector<Region*> members;  // In the order in which this node heard of them.

@@ -20,12 +20,16 @@ class Heaps {
  public:
   class Node : public Host, public machine::Host {
    public:
-    Node(Heaps& heaps, size_t index, size_t packet_bytes, const std::vector<Header>& code)
+    Node(Heaps& heaps, size_t index, size_t packet_bytes, const std::vector<Header>& code, bool has_regions)
         : heaps_(heaps),
           index_(index),
           machine({.heap = {.limit_bytes = size_t{1} << 30}}, *this),
-          graph({.self = peer(index), .root = peer(0), .code = code, .packet_bytes = packet_bytes}, machine,
-                *this) {}
+          graph({.self = peer(index),
+                 .root = peer(0),
+                 .code = code,
+                 .packet_bytes = packet_bytes,
+                 .has_regions = has_regions},
+                machine, *this) {}
 
     Value make(Header header, std::initializer_list<Value> pointers,
                std::initializer_list<uint64_t> raws = {}) {
@@ -82,13 +86,16 @@ class Heaps {
     std::vector<heap::Handle> resparked;
     size_t largest_message_bytes = 0;
     bool is_dead = false;
-    bool is_sealing_held = false;  // The test calls stream() itself.
+    bool is_sealing_held = false;  // The test calls stream() and seal() itself.
     uint64_t task = 0;             // On whose behalf force() waits.
     Duration busy{};               // The real time that its messages and steps have taken.
   };
 
-  explicit Heaps(size_t count, size_t packet_bytes = 0, const std::vector<Header>& code = {kSpark}) {
-    for (size_t i = 0; i < count; ++i) nodes_.push_back(std::make_unique<Node>(*this, i, packet_bytes, code));
+  // Without regions, all data moves as it otherwise does only if it has thunks, or if memory is short.
+  explicit Heaps(size_t count, size_t packet_bytes = 0, const std::vector<Header>& code = {kSpark},
+                 bool has_regions = false) {
+    for (size_t i = 0; i < count; ++i)
+      nodes_.push_back(std::make_unique<Node>(*this, i, packet_bytes, code, has_regions));
   }
 
   static net::Peer peer(size_t index) { return {net::Address::loopback(1000 + index), index + 1}; }
@@ -164,6 +171,15 @@ class Heaps {
     stuck_.pop_front();
     settle();
   }
+  // Those that are on their way to the node.
+  std::vector<std::string> take_messages(size_t to) {
+    std::vector<std::string> messages;
+    for (const Message& message : queue_) {
+      if (message.to == to) messages.push_back(message.bytes);
+    }
+    std::erase_if(queue_, [&](const Message& message) { return message.to == to; });
+    return messages;
+  }
   void kill(size_t index) {
     nodes_[index]->is_dead = true;
     for (const auto& node : nodes_) node->graph.on_peer_lost(peer(index));
@@ -194,6 +210,10 @@ class Heaps {
   std::deque<Message> stuck_;
   bool is_bulk_stuck_ = false;
   std::vector<std::unique_ptr<Node>> nodes_;
+};
+
+struct RegionHeaps : Heaps {
+  explicit RegionHeaps(size_t count, size_t packet_bytes = 0) : Heaps(count, packet_bytes, {kSpark}, true) {}
 };
 
 inline int64_t word_of(Value value) {

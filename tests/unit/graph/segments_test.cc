@@ -4,40 +4,12 @@
 
 #include "machine/failure.h"
 #include "unit/graph/awaited_segment.h"
+#include "unit/graph/trees.h"
 
 namespace lazuli::graph {
 namespace {
 
-constexpr int kDepth = 18;
-constexpr int64_t kLeaves = 1 << kDepth;
-constexpr uint64_t kTreeBytes = 2 * kLeaves;
-
-Value tree(Heaps::Node& node, int depth) {
-  return depth == 0 ? Value::small_word(1) : node.pair(tree(node, depth - 1), tree(node, depth - 1));
-}
-
-// From right to left, which is not the order of any packet.
-int64_t sum(Heaps::Node& node, Value value) {
-  const heap::Handle whole = node.keep(node.force(value));
-  if (whole.get().is_immediate()) return whole.get().payload();
-  const int64_t right = sum(node, whole.get().pointer(1));
-  return right + sum(node, whole.get().pointer(0));
-}
-
-uint64_t key_of(int probe) { return static_cast<uint64_t>(Heaps::element(probe)); }
-
-// Gives the leaf, or the placeholder at which it is stuck.
-Value probe(Heaps::Node& node, Value value, int number) {
-  value = node.force(value);
-  for (int level = 0; value.is_evaluated() && !value.is_immediate(); ++level)
-    value = node.force(value.pointer(key_of(number) >> (63 - level) & 1));
-  return value;
-}
-
-void probe_often(Heaps::Node& node, const heap::Handle& root) {
-  for (int number = 0; number < 20'000; ++number)
-    ASSERT_EQ(probe(node, root.get(), number), Value::small_word(1));
-}
+using namespace trees;  // NOLINT(google-build-using-namespace)
 
 // Returns a placeholder that waits for a segment.
 heap::Handle start_segment(Heaps& heaps, const heap::Handle& root) {
@@ -47,17 +19,6 @@ heap::Handle start_segment(Heaps& heaps, const heap::Handle& root) {
     if (!value.is_evaluated()) return heaps[1].keep(value);
   }
 }
-
-// Node 1 evaluates a spark of node 0.
-heap::Handle result(Heaps& heaps, int depth) {
-  heap::Handle home = heaps[0].keep(heaps[0].spark({}));
-  const heap::Handle borrowed = heaps.lend(0, 1, home.get());
-  heaps[1].machine.resolve(borrowed.get(), tree(heaps[1], depth));
-  heaps.settle();
-  return home;
-}
-
-const Counters& counters(Heaps::Node& node) { return node.graph.counters(); }
 
 TEST(Segments, ALookUpOrTwoBringLittleOfALargeTree) {
   Heaps heaps(2);
@@ -394,7 +355,7 @@ TEST(Segments, ResultsThatAreReadWholeComeBeforeTheyAreNeeded) {
   constexpr int kResults = 200;
   Heaps heaps(2);
   std::vector<heap::Handle> results;
-  for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 12));
+  for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 1, tree(heaps[1], 12)));
   for (const heap::Handle& one : results) ASSERT_EQ(sum(heaps[0], one.get()), 1 << 12);
   EXPECT_LT(counters(heaps[0]).fetch_round_trips, kResults / 4);
 }
@@ -403,7 +364,7 @@ TEST(Segments, ResultsThatAreNotReadStayWhereTheyWereMade) {
   constexpr int kResults = 200;
   Heaps heaps(2);
   std::vector<heap::Handle> results;
-  for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 14));
+  for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 1, tree(heaps[1], 14)));
   ASSERT_EQ(sum(heaps[0], results.front().get()), 1 << 14);
   heaps.pass(1s);
   EXPECT_LT(counters(heaps[1]).bytes_sent, kResults * (2 << 14) / 10);

@@ -1,0 +1,375 @@
+// What a reader of regions asks for, and what becomes of them afterwards.
+#include "graph/regions/reference.h"
+#include "machine/failure.h"
+#include "unit/graph/trees.h"
+
+namespace lazuli::graph {
+namespace {
+
+using namespace trees;  // NOLINT(google-build-using-namespace)
+
+constexpr Header kRecord = Header::make(Kind::Constructor, 0, 2);
+
+Value boxed(Heaps::Node& node, Value value) { return node.make(kRecord, {value, {}}); }
+
+// Adds 1 to the leaf that the key leads to.
+Value update(Heaps::Node& node, Value value, uint64_t key) {
+  value = node.force(value);
+  if (value.is_immediate()) return Value::small_word(value.payload() + 1);
+  const Value child = update(node, value.pointer(key >> 63), key << 1);
+  return key >> 63 == 0 ? node.pair(child, value.pointer(1)) : node.pair(value.pointer(0), child);
+}
+
+TEST(Regions, AShardThatOnlyItsOwnerReadsIsNeverSealed) {
+  RegionHeaps heaps(2);
+  const heap::Handle shard = heaps[1].keep(tree(heaps[1], 14));
+  const heap::Handle pair = result(heaps, 1, heaps[1].make(kRecord, {shard.get(), tree(heaps[1], 14)}));
+  EXPECT_EQ(sum(heaps[0], pair.get().pointer(1)), 1 << 14);
+  heaps.collect_everywhere();
+  EXPECT_EQ(heaps.share(0, 1, pair.get().pointer(0)).value.get(), shard.get());
+  EXPECT_EQ(counters(heaps[1]).regions, 1);
+}
+
+TEST(Regions, ALookUpOrTwoBringLittleOfALargeTree) {
+  RegionHeaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth + 4));
+  for (int number = 0; number < 3; ++number)
+    EXPECT_EQ(probe(heaps[1], shared.value.get(), number), Value::small_word(1));
+  EXPECT_LT(counters(heaps[0]).bytes_sent, 16 * kTreeBytes / 8);
+}
+
+TEST(Regions, ManyProbesCostFewWaitsFewAddressesAndBoundedMessages) {
+  RegionHeaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth + 2));
+  probe_often(heaps[1], shared.value);
+  EXPECT_LT(counters(heaps[1]).fetch_round_trips, 20);
+  EXPECT_LT(heaps[1].graph.sizes().addresses, 1000);
+  EXPECT_LT(counters(heaps[0]).bytes_sent, 5 * kTreeBytes);
+  EXPECT_LT(heaps[0].largest_message_bytes, 600'000);
+}
+
+TEST(Regions, ALongListTakesFewWaitsAndTwelveBytesACell) {
+  constexpr int64_t kCells = 1'000'000;
+  RegionHeaps heaps(2);
+  EXPECT_EQ(read_list(heaps[1], heaps.share(0, 1, heaps[0].list(kCells)).value.get()), kCells);
+  EXPECT_LT(counters(heaps[1]).fetch_round_trips, 20);
+  EXPECT_LT(counters(heaps[0]).bytes_sent, 12 * kCells);
+}
+
+TEST(Regions, LongBytesCrossOnceInBoundedMessages) {
+  RegionHeaps heaps(2);
+  const std::string text(10'000'000, 'x');
+  const heap::Handle bytes = heaps[0].keep(heaps[0].machine.heap().make_bytes(text));
+  std::vector<Heaps::Shared> kept;
+  for (int loan = 0; loan < 3; ++loan)
+    ASSERT_TRUE(heaps[1].force(kept.emplace_back(heaps.share(0, 1, bytes.get())).value.get()).bytes() ==
+                text);
+  EXPECT_LT(counters(heaps[0]).bytes_sent, text.size() + 4000);
+  EXPECT_LT(heaps[0].largest_message_bytes, 600'000);
+}
+
+TEST(Regions, ANewVersionCostsItsChangesWhoeverMakesIt) {
+  constexpr int kChanges = 20;
+  for (const size_t maker : {0, 1}) {
+    RegionHeaps heaps(2);
+    const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth + 2));
+    const auto shared = heaps.share(0, 1, original.get());
+    ASSERT_EQ(sum(heaps[1], shared.value.get()), 4 * kLeaves);
+    heaps.collect_everywhere();
+    Value version = maker == 0 ? original.get() : shared.value.get();
+    for (int change = 0; change < kChanges; ++change) version = update(heaps[maker], version, key_of(change));
+    const uint64_t before = counters(heaps[maker]).bytes_sent;
+    EXPECT_EQ(sum(heaps[1 - maker], heaps.share(maker, 1 - maker, version).value.get()),
+              4 * kLeaves + kChanges);
+    EXPECT_LT(counters(heaps[maker]).bytes_sent - before, kChanges * 2000);
+  }
+}
+
+TEST(Regions, OldVersionsDoNotKeepEachOtherForEver) {
+  RegionHeaps heaps(2);
+  heap::Handle version = heaps[0].keep(tree(heaps[0], kDepth));
+  Heaps::Shared shared;
+  for (int round = 0; round < 60; ++round) {
+    for (int change = 0; change < 300; ++change)
+      version.set(update(heaps[0], version.get(), key_of(300 * round + change)));
+    shared = heaps.share(0, 1, version.get());
+    ASSERT_EQ(sum(heaps[1], shared.value.get()), kLeaves + 300 * (round + 1));
+    heaps.pass(1500ms);
+    heaps.collect_everywhere();
+  }
+  EXPECT_GT(counters(heaps[0]).bytes_sent, 20 * kTreeBytes);
+  EXPECT_LT(heaps[0].graph.table_bytes(), 8 * kTreeBytes);
+}
+
+TEST(Regions, TheyCountAgainstMemoryUntilTheirLastReaderLetsGo) {
+  RegionHeaps heaps(3);
+  heap::Handle second;
+  {
+    const heap::Handle first = result(heaps, 1, tree(heaps[1], kDepth + 3));
+    ASSERT_EQ(sum(heaps[0], first.get()), 8 * kLeaves);
+    const heap::Handle loan = heaps[0].keep(heaps[0].spark(first.get()));
+    second = heaps[2].keep(heaps.lend(0, 2, loan.get()).get().pointer(0));
+  }
+  heaps.collect_everywhere();
+  EXPECT_GT(heaps[1].graph.table_bytes(), 4 * kTreeBytes);
+  EXPECT_EQ(sum(heaps[2], second.get()), 8 * kLeaves);
+  second = {};
+  for (int round = 0; round < 4; ++round) {
+    heaps.pass(2100ms);
+    heaps.collect_everywhere();
+  }
+  for (size_t node = 0; node < 3; ++node) {
+    EXPECT_EQ(heaps[node].graph.table_bytes(), 0);
+    EXPECT_LT(heaps[node].machine.heap().statistics().live_bytes, 10'000);
+    EXPECT_EQ(counters(heaps[node]).detours, 0);
+  }
+}
+
+TEST(Regions, AFullReaderDropsItsCopyAndGetsItAgain) {
+  RegionHeaps heaps(2);
+  const heap::Handle home = result(heaps, 1, tree(heaps[1], kDepth));
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_EQ(sum(heaps[0], home.get()), kLeaves);
+    heaps[0].graph.shed();
+    EXPECT_LT(heaps[0].machine.heap().statistics().live_bytes, 10'000);
+    heaps.collect_everywhere();
+  }
+  EXPECT_EQ(counters(heaps[0]).detours, 0);
+  EXPECT_EQ(counters(heaps[1]).regions, 2);
+}
+
+TEST(Regions, ACycleThroughAnExitIsCollectedByACensus) {
+  RegionHeaps heaps(2);
+  {
+    const heap::Handle back = heaps[0].keep(heaps[0].spark({}));
+    heap::Handle list = heaps[0].keep(heaps[0].pair(back.get(), {}));
+    for (int i = 0; i < 60'000; ++i) list.set(heaps[0].pair({}, list.get()));
+    const auto shared = heaps.share(0, 1, list.get());
+    const heap::Handle copy =
+        heaps[1].keep(heaps[1].make(kRecord, {shared.value.get(), heaps[1].list(60'000)}));
+    heaps[1].force(heaps[1].force(shared.value.get()).pointer(1));
+    heaps[0].machine.resolve(back.get(), heaps.share(1, 0, copy.get()).value.get());
+  }
+  for (int round = 0; round < 5; ++round) {
+    heaps.pass(2100ms);
+    heaps.collect_everywhere();
+  }
+  ASSERT_GT(heaps[1].machine.heap().statistics().live_bytes, 1'000'000);
+  heaps[0].graph.begin_census();
+  heaps.pass(1s);
+  heaps.collect_everywhere();
+  EXPECT_LT(heaps[1].machine.heap().statistics().live_bytes, 10'000);
+}
+
+TEST(Regions, ResultsThatAreReadWholeComeBeforeTheyAreNeeded) {
+  constexpr int kResults = 200;
+  RegionHeaps heaps(2);
+  std::vector<heap::Handle> results;
+  for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 1, tree(heaps[1], 12)));
+  for (const heap::Handle& one : results) ASSERT_EQ(sum(heaps[0], one.get()), 1 << 12);
+  EXPECT_LT(counters(heaps[0]).fetch_round_trips, kResults / 10);
+}
+
+TEST(Regions, ResultsThatAreNotReadStayWhereTheyWereMade) {
+  constexpr int kResults = 200;
+  RegionHeaps heaps(2);
+  std::vector<heap::Handle> results;
+  for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 1, tree(heaps[1], 14)));
+  ASSERT_EQ(sum(heaps[0], results.front().get()), 1 << 14);
+  heaps.pass(1s);
+  EXPECT_LT(counters(heaps[1]).bytes_sent, kResults * (2 << 14) / 10);
+  EXPECT_LT(counters(heaps[1]).regions, 2 * kResults / 10);
+}
+
+// Three nodes have each made many outboxes, with a list for every column.
+class Outboxes : public testing::TestWithParam<std::tuple<Kind, size_t>> {
+ protected:
+  static constexpr size_t kRows = 100;
+  static constexpr int64_t kLength = 100;
+  static constexpr size_t kPartBytes = 11 * kLength;
+
+  Outboxes() {
+    for (size_t row = 0; row < kRows; ++row) {
+      Heaps::Node& maker = heaps_[1 + row % 3];
+      Value box =
+          is_array_ ? maker.machine.heap().allocate(Header::make(Kind::Array, columns_)) : Value::nullary(0);
+      if (is_array_) std::ranges::fill(box.pointers(), Value{});
+      for (size_t column = 0; column < columns_; ++column)
+        is_array_ ? maker.machine.heap().write(box.pointer(column), maker.list(kLength))
+                  : static_cast<void>(box = maker.pair(maker.list(kLength), box));
+      results_.push_back(result(heaps_, 1 + row % 3, boxed(maker, box)));
+    }
+  }
+
+  void read(size_t row, size_t column) {
+    Value place = heaps_[0].force(results_[row].get().pointer(0));
+    for (size_t i = 0; i < column && !is_array_; ++i) place = heaps_[0].force(place.pointer(1));
+    EXPECT_EQ(read_list(heaps_[0], place.pointer(is_array_ ? column : 0)), kLength);
+  }
+  size_t bytes_sent() {
+    return counters(heaps_[1]).bytes_sent + counters(heaps_[2]).bytes_sent + counters(heaps_[3]).bytes_sent;
+  }
+  uint64_t waits() { return counters(heaps_[0]).fetch_round_trips; }
+
+  const bool is_array_ = std::get<0>(GetParam()) == Kind::Array;
+  const size_t columns_ = std::get<1>(GetParam());
+  RegionHeaps heaps_{4};
+  std::vector<heap::Handle> results_;
+};
+INSTANTIATE_TEST_SUITE_P(Shapes, Outboxes,
+                         testing::Values(std::tuple(Kind::Array, 64), std::tuple(Kind::Constructor, 32),
+                                         std::tuple(Kind::Constructor, 140)));
+
+TEST_P(Outboxes, AReaderOfOneColumnGetsLittleElseInAFewWaits) {
+  for (const size_t column : {5, 20}) {
+    ++heaps_[0].task;
+    for (size_t row = 0; row < kRows; ++row) read(row, column);
+  }
+  EXPECT_LE(waits(), 8);
+  EXPECT_LT(bytes_sent(), kRows * (3 * kPartBytes + 30 * columns_));
+}
+
+TEST_P(Outboxes, AReaderOfEverythingSoonStopsWaiting) {
+  for (size_t row = 0; row < kRows; ++row) {
+    for (size_t column = 0; column < columns_; ++column) read(row, column);
+  }
+  EXPECT_LE(waits(), 10);
+}
+
+TEST_P(Outboxes, APurchaseFromANodeThatDiesIsRepairedOnlyWhenItIsNeeded) {
+  heaps_[3].is_dead = true;
+  for (const size_t row : {0, 1, 3}) read(row, 5);
+  heaps_.kill(3);
+  read(4, 5);
+  EXPECT_EQ(counters(heaps_[0]).repairs, 0);
+  Value place = heaps_[0].force(results_[5].get().pointer(0));
+  if (place.is_evaluated()) place = heaps_[0].force(place.pointer(0));
+  if (place.is_evaluated()) heaps_[0].force(place.pointer(1));
+  EXPECT_EQ(counters(heaps_[0]).repairs, 1);
+}
+
+class Relays : public testing::Test {
+ protected:
+  static constexpr size_t kReaders = 12;
+
+  Relays() {
+    for (size_t i = 1; i <= kReaders; ++i) shared_.push_back(heaps_.share(0, i, original_.get()));
+  }
+  int64_t read(size_t node) { return sum(heaps_[node], shared_[node - 1].value.get()); }
+
+  RegionHeaps heaps_{1 + kReaders};
+  heap::Handle original_ = heaps_[0].keep(tree(heaps_[0], kDepth));
+  std::vector<Heaps::Shared> shared_;
+};
+
+TEST_F(Relays, LaterReadersTakeFromEarlierOnesWhatWasSealedOnce) {
+  for (size_t node = 1; node <= kReaders; ++node) ASSERT_EQ(read(node), kLeaves);
+  EXPECT_EQ(counters(heaps_[0]).regions, 2);
+  EXPECT_LT(counters(heaps_[0]).bytes_sent, 8 * kTreeBytes);
+}
+
+TEST_F(Relays, OneGetsWhatItLacks) {
+  for (size_t node = 1; node < kReaders; ++node) probe(heaps_[node], shared_[node - 1].value.get(), 0);
+  heaps_[1].graph.shed();
+  EXPECT_EQ(read(kReaders), kLeaves);
+  EXPECT_GT(counters(heaps_[1]).bytes_sent, kTreeBytes / 4);
+}
+
+TEST_F(Relays, OneThatDiesOrFallsSilentCostsNoRepair) {
+  for (size_t node = 1; node < kReaders - 1; ++node) ASSERT_EQ(read(node), kLeaves);
+  heaps_[1].is_dead = true;
+  for (const size_t node : {kReaders - 1, kReaders}) EXPECT_NE(read(node), kLeaves);
+  heaps_[kReaders].graph.on_peer_lost(Heaps::peer(1));
+  EXPECT_EQ(read(kReaders), kLeaves);
+  heaps_.pass(3s);
+  EXPECT_EQ(read(kReaders - 1), kLeaves);
+  EXPECT_EQ(counters(heaps_[kReaders - 1]).detours + counters(heaps_[kReaders]).detours, 0);
+}
+
+// In a large job. Node 1 has only passed the sparks on.
+TEST(Relay, ALenderPassesOnACommonInputThatItHasNotRead) {
+  RegionHeaps heaps(4);
+  for (const size_t i : {1, 2, 3}) heaps[i].graph.set_parent(Heaps::peer(i - 1));
+  const auto first = heaps.share(0, 1, tree(heaps[0], kDepth));
+  const auto second = heaps.share(1, 2, first.value.get());
+  const heap::Handle left = heaps[1].keep(first.value.get().pointer(0));
+  const auto third = heaps.share(1, 3, left.get());
+  EXPECT_EQ(sum(heaps[3], third.value.get()), kLeaves / 2);
+  EXPECT_GT(counters(heaps[1]).bytes_sent, kTreeBytes / 2);
+  EXPECT_EQ(counters(heaps[1]).regions, 0);
+}
+
+// Node 1 has made a tree whose leaves are all different, and node 0 has read a part of it.
+class LostRegion : public testing::TestWithParam<size_t> {
+ protected:
+  static constexpr int kLevels = 12;
+
+  static Value numbered(Heaps::Node& node, int depth, int64_t first = 0) {
+    if (depth == 0) return node.pair(Value::small_word(first), node.list(first % 40));
+    return node.pair(numbered(node, depth - 1, first), numbered(node, depth - 1, first + (1 << (depth - 1))));
+  }
+  // It evaluates each recipe that node 0 is asked for.
+  Value force(size_t reader, Value value) {
+    const heap::Handle handle = heaps_[reader].keep(value);
+    heaps_[reader].force(value);
+    for (const heap::Handle& recipe : std::exchange(heaps_[0].wanted, {})) {
+      if (recipe.get().header().is_thunk())
+        heaps_[0].machine.resolve(recipe.get(), numbered(heaps_[0], kLevels));
+    }
+    return heaps_[reader].force(handle.get());
+  }
+  void read(size_t reader, const heap::Handle& root, int64_t number) {
+    Value place = force(reader, root.get());
+    for (int level = kLevels; level-- > 0;) place = force(reader, place.pointer(number >> level & 1));
+    const heap::Handle leaf = heaps_[reader].keep(place);
+    ASSERT_EQ(force(reader, place.pointer(0)), Value::small_word(number));
+    int64_t cells = 0;
+    for (place = force(reader, leaf.get().pointer(1)); !place.is_immediate();
+         place = force(reader, place.pointer(1)))
+      ++cells;
+    ASSERT_EQ(cells, number % 40);
+  }
+  void read_all(size_t reader, const heap::Handle& root) {
+    for (int64_t number = 0; number < 1 << kLevels; number += 3) read(reader, root, number);
+    EXPECT_EQ(counters(heaps_[0]).repairs, 1);
+  }
+
+  RegionHeaps heaps_{3, GetParam()};
+  heap::Handle home_ = result(heaps_, 1, numbered(heaps_[1], kLevels));
+};
+INSTANTIATE_TEST_SUITE_P(Sizes, LostRegion, testing::Values(0, 100));
+
+TEST_P(LostRegion, EachReferenceFindsItsOwnPlaceInOneEvaluation) {
+  read(0, home_, 39);
+  heaps_.collect_everywhere();
+  heaps_.kill(1);
+  read_all(0, home_);
+}
+
+TEST_P(LostRegion, AThirdNodeIsServedByTheLender) {
+  const auto shared = heaps_.share(0, 2, home_.get());
+  read(2, shared.value, 39);
+  heaps_.collect_everywhere();
+  heaps_.kill(1);
+  read_all(2, shared.value);
+}
+
+TEST_P(LostRegion, OneThatIsCollectedEarlyIsRepairedLikeADeath) {
+  read(0, home_, 39);
+  heaps_[1].graph.drop_references(0, 1);
+  heaps_.collect_everywhere();
+  read_all(0, home_);
+}
+
+TEST(LostRegions, WithoutARouteItIsAFailureAndNeverAPart) {
+  RegionHeaps heaps(2);
+  const auto shared = heaps.share(0, 1, heaps[0].machine.heap().make_bytes(std::string(1'000'000, 'x')));
+  heaps.stop_bulk();
+  heaps[1].force(shared.value.get());
+  heaps.pass_bulk();
+  heaps.kill(0);
+  EXPECT_TRUE(machine::is_failure(heaps[1].force(shared.value.get())));
+}
+
+}  // namespace
+}  // namespace lazuli::graph
