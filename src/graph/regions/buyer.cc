@@ -192,11 +192,18 @@ void Buyer::buy_column(Family& family, uint32_t column) {
     if (column == kNoColumn) return true;
     if (!region.is_known()) {
       if (std::ranges::count(region.supply.columns, column) == 0) region.supply.columns.push_back(column);
-    } else if (column < region.manifest().columns.size()) {
-      ask(region, region.manifest().columns[column], false);
+    } else {
+      ask_for_column(region, column);
     }
     return true;
   });
+}
+
+void Buyer::ask_for_column(Region& region, uint32_t column) {
+  const std::vector<PieceRange>& columns = region.manifest().columns;
+  const int64_t credit_bytes = region.supply.family->credit_bytes;
+  if (column < columns.size() && columns[column].size() > 0 && credit_bytes > 0)
+    ask(region, region.below(columns[column].end - 1, columns[column].size(), credit_bytes, false), false);
 }
 
 void Buyer::buy_whole(Family& family) {
@@ -324,9 +331,7 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   std::fill(supply.is_asked.begin() + promised.first, supply.is_asked.begin() + promised.end, true);
   expect(*region, promised.size());
   expect(*region, -1);
-  for (const uint32_t column : std::exchange(supply.columns, {})) {
-    if (column < region->manifest().columns.size()) ask(*region, region->manifest().columns[column], false);
-  }
+  for (const uint32_t column : std::exchange(supply.columns, {})) ask_for_column(*region, column);
 }
 
 void Buyer::on_pieces(ByteReader& in, PeerId from, Address address) {

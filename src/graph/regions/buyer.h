@@ -69,6 +69,7 @@ class Buyer {
   void earn(Family& family, PeerId source, uint64_t waits, Duration waited);
   void ask_for(Region& region, uint32_t piece, uint32_t span);
   void buy_column(Family& family, uint32_t column);
+  void ask_for_column(Region& region, uint32_t column);
   void buy_whole(Family& family);
   // Returns whether the region has been bought whole.
   bool buy_rest(Region& region);

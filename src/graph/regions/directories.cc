@@ -36,6 +36,11 @@ bool is_directory(Value value) {
     size_t bytes = 0;
     for (size_t field = 0; field < object.header().pointer_count(); ++field) {
       const Value child = follow(object.pointer(field));
+      // The right edge of a tree ends in a leaf.
+      if (field + 1 == object.header().pointer_count() && object.header().raws() == 0 &&
+          child != Value::nullary(0) &&
+          (child.is_immediate() || !is_spine(object.header(), field, child.header())))
+        return false;
       if (!child.is_evaluated() || child.is_immediate()) continue;
       size_t steps = kStepsPerSample;
       if (is_spine(object.header(), field, child.header())) {

@@ -106,7 +106,7 @@ bool Heads::is_short_list_of_parts(Value value) {
   size_t cells = 0;
   Value rest = value;
   for (; cells <= kMaxListedParts && is_cell(rest); rest = follow(rest.pointer(1))) ++cells;
-  return cells > 1 && rest.is_immediate() && estimate_.is_list_of_parts(value);
+  return cells > 1 && rest == Value::nullary(0) && estimate_.is_list_of_parts(value);
 }
 
 Heads::Verdict Heads::cut_list(Value list, Place place, size_t least_words) {

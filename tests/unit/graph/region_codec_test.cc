@@ -105,7 +105,7 @@ TEST_P(RegionCodec, ACycleIsClosed) {
 }
 
 TEST_P(RegionCodec, CollectionsMayComeBetweenSlices) {
-  const heap::Handle copy = cross(heaps_[0].pair({}, tree(heaps_[0], GetParam() == 0 ? 19 : 13)));
+  const heap::Handle copy = cross(heaps_[0].pair({}, tree(heaps_[0], GetParam() == 0 ? 19 : 15)));
   heaps_[0].is_sealing_held = true;
   heaps_[1].force(heaps_[1].force(copy.get()).pointer(1));
   int slices = 0;
@@ -116,7 +116,7 @@ TEST_P(RegionCodec, CollectionsMayComeBetweenSlices) {
   EXPECT_GT(slices, 6);
   heaps_[0].is_sealing_held = false;
   heaps_.settle();
-  EXPECT_EQ(sum(heaps_[1], copy.get().pointer(1)), GetParam() == 0 ? 1 << 19 : 1 << 13);
+  EXPECT_EQ(sum(heaps_[1], copy.get().pointer(1)), GetParam() == 0 ? 1 << 19 : 1 << 15);
 }
 
 TEST(RegionCodec, ASmallObjectThatManyShareIsDecodedOnce) {

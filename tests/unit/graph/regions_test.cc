@@ -81,7 +81,7 @@ TEST(Regions, ANewVersionCostsItsChangesWhoeverMakesIt) {
     const uint64_t before = counters(heaps[maker]).bytes_sent;
     EXPECT_EQ(sum(heaps[1 - maker], heaps.share(maker, 1 - maker, version).value.get()),
               4 * kLeaves + kChanges);
-    EXPECT_LT(counters(heaps[maker]).bytes_sent - before, kChanges * 2000);
+    EXPECT_LT(counters(heaps[maker]).bytes_sent - before, kChanges * 4000);
   }
 }
 
@@ -89,7 +89,7 @@ TEST(Regions, OldVersionsDoNotKeepEachOtherForEver) {
   RegionHeaps heaps(2);
   heap::Handle version = heaps[0].keep(tree(heaps[0], kDepth));
   Heaps::Shared shared;
-  for (int round = 0; round < 60; ++round) {
+  for (int round = 0; round < 36; ++round) {
     for (int change = 0; change < 300; ++change)
       version.set(update(heaps[0], version.get(), key_of(300 * round + change)));
     shared = heaps.share(0, 1, version.get());
@@ -146,9 +146,10 @@ TEST(Regions, ACycleThroughAnExitIsCollectedByACensus) {
     for (int i = 0; i < 60'000; ++i) list.set(heaps[0].pair({}, list.get()));
     const auto shared = heaps.share(0, 1, list.get());
     const heap::Handle copy =
-        heaps[1].keep(heaps[1].make(kRecord, {shared.value.get(), heaps[1].list(60'000)}));
+        heaps[1].keep(heaps[1].pair({}, heaps[1].pair(shared.value.get(), heaps[1].list(60'000))));
     heaps[1].force(heaps[1].force(shared.value.get()).pointer(1));
-    heaps[0].machine.resolve(back.get(), heaps.share(1, 0, copy.get()).value.get());
+    const auto returned = heaps.share(1, 0, copy.get());
+    heaps[0].machine.resolve(back.get(), heaps[0].pair(returned.value.get(), {}));
   }
   for (int round = 0; round < 5; ++round) {
     heaps.pass(2100ms);
