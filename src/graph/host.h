@@ -47,9 +47,8 @@ class Host {
   virtual void give_up_stuck(machine::TaskId /*attempt*/) {}
 };
 
-// Large data moves in regions. Off until they have been through the simulator's faults: see
-// journal/regions.md.
-inline Switch kRegions{"regions", false};
+// Large data without thunks moves in regions.
+inline Switch kRegions{"regions", true};
 
 struct Options {
   net::Peer self;

@@ -124,15 +124,15 @@ void Packer::set_limits(std::span<const Value> roots) {
            measure_.fits(roots, plan_.reader, scope, plan_.whole_bytes);
   };
   const bool fits_as_it_is = fits(Measure::Scope::All);
-  const bool is_head = !fits_as_it_is && cut_heads(roots);
+  const bool is_strict = !fits_as_it_is && cut_heads(roots);
   if (fixed_bytes != 0) return;
   // A placeholder in a head would keep all that leads to it out of later regions.
-  if (is_head && plan_.budget_bytes > 0) {
+  if (is_strict && plan_.budget_bytes > 0) {
     limit_ = private_limit_ = std::max(limit_, kLargePacketBytes);
     plan_.order = Order::DepthFirst;
     plan_.resends = true;
   }
-  if (plan_.whole_bytes == 0 || is_head) return;
+  if (plan_.whole_bytes == 0 || is_strict) return;
   // The measure leaves out addresses.
   const size_t whole_limit = 4 * plan_.whole_bytes;
   if (fits_as_it_is || (tables_.options.has_regions && fits(Measure::Scope::All))) {
@@ -221,14 +221,18 @@ inline void Packer::put(Value value, Place place) {
   value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);
 }
 
+bool Packer::is_head(Value root) {
+  const Origin origin = root.kind() < Kind::Array ? tables_.regions.origins().find(root) : Origin{};
+  return root.kind() < Kind::Array && !(origin && origin.region->is_graph && origin.piece == piece::kRoot);
+}
+
 // See Note [Heads] for why a root is copied. A deposit must leave nothing here.
 bool Packer::try_region(Value value, Place place) {
   if (plan_.reader == kSelf || (place.is_root && plan_.is_repair)) return false;
   const bool may_be_in_region =
-      value.is_evaluated()
-          ? Origins::may_have(value.header()) && !plan_.is_deposit &&
-                (place.is_root ? value.kind() >= Kind::Array : !must_stay_along(value, place.parent))
-          : Reference::is(value);
+      value.is_evaluated() ? Origins::may_have(value.header()) && !plan_.is_deposit &&
+                                 (place.is_root ? !is_head(value) : !must_stay_along(value, place.parent))
+                           : Reference::is(value);
   // Many regions in one packet are probably the results of many nodes.
   const Relaying relaying = regions_ >= kMaxRelayedRegions                  ? Relaying::Never
                             : plan_.is_relay                                ? Relaying::Always

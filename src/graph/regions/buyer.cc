@@ -291,8 +291,12 @@ void Buyer::ask(Region& region, PieceRange range, bool is_awaited) {
 void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   const uint64_t pieces = in.varint();
   const uint64_t exits = in.varint();
-  Manifest manifest{static_cast<uint32_t>(pieces), static_cast<uint32_t>(exits), in.varint(), in.varint(),
-                    in.varint()};
+  Manifest manifest{static_cast<uint32_t>(pieces),
+                    static_cast<uint32_t>(exits),
+                    in.varint(),
+                    in.varint(),
+                    in.varint(),
+                    in.varint() != 0};
   // Its table takes two words for each piece.
   if (pieces == 0 || pieces >= piece::kFirstExit || exits > piece::kMaxExits || manifest.bytes >> 40 != 0 ||
       manifest.bytes / sizeof(piece::Prefix) < pieces)

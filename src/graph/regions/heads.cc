@@ -1,5 +1,7 @@
 #include "graph/regions/heads.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 namespace lazuli::graph {
@@ -15,6 +17,7 @@ constexpr size_t kSampledElements = 64;
 constexpr size_t kEstimateSteps = 256;
 constexpr int kHeadDepth = 3;
 constexpr int kClosureDepth = 3;
+constexpr size_t kObjectsPerRepeat = 32;
 constexpr size_t kMaxRecordFields = 8;
 // Each has a hold of its own, which a column of a longer list's region has not.
 constexpr size_t kMaxListedParts = 128;
@@ -24,14 +27,33 @@ uint32_t mix(uint32_t family, uint64_t number) {
   return ((uint64_t{family} << 32 | 1) + number) * 0x9e3779b97f4a7c15 >> 32;
 }
 
-bool is_cell(Value value) {
-  return value.is_evaluated() && !value.is_immediate() &&
-         value.header().unmarked() == Header::make(Kind::Constructor, 1, 2);
-}
-
 // A tree's node has a size or a key, and a pair has neither.
 bool is_subtree(Header header, Header above) {
   return header == above && (header.raws() > 0 || header.low() > 0);
+}
+
+// Whether the objects of its own shape, a few levels down, are often met twice.
+bool is_shared_below(Value value) {
+  constexpr size_t kSampledObjects = 96;
+  const Header header = value.header().unmarked();
+  absl::InlinedVector<Value, kSampledObjects + kMaxFields> met{value};
+  size_t repeats = 0;
+  for (size_t next = 0;
+       header.has_marks() && header.pointers() > 1 && next < met.size() && met.size() < kSampledObjects;
+       ++next) {
+    for (const Value field : met[next].pointers()) {
+      const Value child = follow(field);
+      if (!child.is_evaluated() || child.is_immediate() || !is_subtree(child.header().unmarked(), header))
+        continue;
+      std::ranges::count(met, child) > 0 ? static_cast<void>(++repeats) : met.push_back(child);
+    }
+  }
+  return kObjectsPerRepeat * repeats > met.size() && can_mark(value);
+}
+
+bool is_cell(Value value) {
+  return value.is_evaluated() && !value.is_immediate() &&
+         value.header().unmarked() == Header::make(Kind::Constructor, 1, 2);
 }
 
 }  // namespace
@@ -80,15 +102,20 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
       is_short_list_of_parts(value))
     return cut_list(value, place, least_words);
   const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
+  // Each part of a graph would be a copy of most of it.
+  const bool is_graph = verdict == Verdict::Large && is_shared_below(value);
   const bool is_head =
-      header.kind() <= Kind::Function &&
+      header.kind() <= Kind::Function && !is_graph &&
       (place.depth == 0 || (place.depth < kHeadDepth && header.pointers() <= kMaxRecordFields &&
                             (is_record || verdict == Verdict::Lazy || !can_mark(value))));
   if (!is_head && verdict == Verdict::Large) {
     size_t steps = kEstimateSteps;
-    if (!Origins::can_have(value) ||
-        !tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps), place.column))
-      return Verdict::Lazy;
+    const Origin origin =
+        Origins::can_have(value)
+            ? tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps), place.column)
+            : Origin{};
+    if (!origin) return Verdict::Lazy;
+    origin.region->is_graph = is_graph;
   }
   for (size_t i = 0; is_head && i < header.pointers(); ++i) {
     const Value part = look(tables_.machine, follow_selectors(value.pointer(i)));

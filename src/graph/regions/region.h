@@ -49,6 +49,7 @@ struct Manifest {
   // With the parts of its bases that it mentions, and with the longest chain of bases that it keeps alive.
   uint64_t weight_bytes = 0;
   uint64_t chain_bytes = 0;
+  bool is_deep = false;  // As a long list is.
   std::vector<Region*> bases;
   // If its root is a directory: what lies below each element. They may be for different readers.
   std::vector<PieceRange> columns;
@@ -145,7 +146,9 @@ class Region {
   const Label label;
   Value card;  // Weak.
   Supply supply;
-  bool may_have_columns = false;  // Known at its home from the start.
+  // These two are known at its home from the start.
+  bool may_have_columns = false;
+  bool is_graph = false;  // Its root stays out of heads.
   std::atomic<bool> is_cut_off = false;
   std::atomic<bool> is_declined = false;  // It turned out lazy or too large, so its root is just an exit.
 

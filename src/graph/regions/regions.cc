@@ -32,6 +32,16 @@ std::optional<Value> own_exit(const Region& region, uint32_t number) {
   return region.card.pointer(Card::kOutlets).pointer(region.manifest().bases.size() + number);
 }
 
+Switch kOld{"regions-old", true};
+
+// A large tree is mostly kept and probed. A list or a column is mostly read once.
+bool is_table(const Region& region) {
+  constexpr uint32_t kLeastPieces = 32;
+  const Manifest& manifest = region.manifest();
+  return manifest.pieces >= kLeastPieces && !manifest.is_deep && manifest.columns.empty() &&
+         region.label.column == kNoColumn;
+}
+
 Value load(const Value& slot) { return {__atomic_load_n(&slot.bits, __ATOMIC_ACQUIRE)}; }
 
 }  // namespace
@@ -78,7 +88,8 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   if (bytes == nullptr) return std::nullopt;
   Decoder::Result result;
   try {
-    result = decoders_[heap::this_evaluator()]->decode(reference, !tables_.heap.is_young(remote));
+    result = decoders_[heap::this_evaluator()]->decode(
+        reference, !tables_.heap.is_young(remote) || (kOld && is_table(region)));
   } catch (const heap::OutOfMemory&) {
     throw;
   } catch (const Error& error) {

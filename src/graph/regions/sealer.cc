@@ -18,6 +18,7 @@ using piece::put_number;
 
 // What lies deeper is left to a region of its own, so a long list is sealed, sent and freed in stretches.
 constexpr size_t kMaxDepth = size_t{1} << 16;
+constexpr size_t kDeepestTree = 512;
 constexpr size_t kSpareDepth = 1024;  // For the elements of the last cells.
 constexpr size_t kMaxBlockBytes = size_t{256} << 10;
 constexpr size_t kMaxOpsBytes = size_t{1} << 30;
@@ -89,6 +90,7 @@ bool Sealer::run(size_t steps) {
   }
   for (; steps > 0 && frames_.size() > 0; steps -= std::min(steps, kStretchSteps)) {
     walk(kStretchSteps);
+    manifest_.is_deep = manifest_.is_deep || frames_.size() > kDeepestTree;
     if (frames_.size() > 0 && must_decline()) {
       decline();
       return true;

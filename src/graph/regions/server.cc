@@ -107,8 +107,9 @@ bool RegionServer::answer(Request& request) {
 void RegionServer::send_manifest(PeerId to, const Region& region, PieceRange promised) {
   const Manifest& manifest = region.manifest();
   ByteWriter& out = post_.add(to, RegionStep::Manifest, region.label.address);
-  for (const uint64_t number : {uint64_t{manifest.pieces}, uint64_t{manifest.exits}, manifest.bytes,
-                                manifest.weight_bytes, manifest.chain_bytes, manifest.bases.size()})
+  for (const uint64_t number :
+       {uint64_t{manifest.pieces}, uint64_t{manifest.exits}, manifest.bytes, manifest.weight_bytes,
+        manifest.chain_bytes, uint64_t{manifest.is_deep}, manifest.bases.size()})
     out.varint(number);
   for (const Region* base : manifest.bases) {
     tables_.links.write_address(out, base->label.address, to);

@@ -127,6 +127,19 @@ TEST(RegionCodec, ASmallObjectThatManyShareIsDecodedOnce) {
   EXPECT_EQ(std::ranges::count(copy.pointers(), copy.pointer(1)), 70'000 - 1);
 }
 
+TEST(RegionCodec, AGraphThatIsAResultIsOneRegion) {
+  RegionHeaps heaps(2);
+  std::array<Value, 2> layer{Value::small_word(1), Value::small_word(1)};
+  for (int depth = 0; depth < 5000; ++depth) {
+    const Header node = Header::make(Kind::Constructor, 2, 2, 1);
+    layer = {heaps[1].make(node, {layer[0], layer[1]}, {0}), heaps[1].make(node, {layer[1], layer[0]}, {1})};
+  }
+  const heap::Handle graph = result(heaps, 1, layer[0]);
+  for (const size_t field : {0, 1})
+    EXPECT_TRUE(heaps[0].force(heaps[0].force(graph.get()).pointer(field)).is_evaluated());
+  EXPECT_EQ(counters(heaps[1]).regions, 1);
+}
+
 TEST(RegionCodec, AListWhoseTailComesFirstTakesFewWaits) {
   constexpr int64_t kCells = 300'000;
   RegionHeaps heaps(2);
