@@ -123,8 +123,9 @@ void Census::end(Verdict verdict) {
   last_cost_ = static_cast<int64_t>(passes * statistics.live_bytes) * kCostPerLiveByte;
   least_held_bytes_ = held_bytes_;
   if (!has_dropped_) live_held_bytes_ = held_bytes_;
-  // Cached inputs keep the newest garbage, which may be most of it.
-  if (is_eager() || has_dropped_) tables_.directory.age_cache();
+  // Cached inputs keep the newest garbage, which may be most of it, and a reference may keep much more than
+  // it takes here.
+  tables_.directory.age_cache();
 }
 
 void Census::on_eviction() {
