@@ -116,7 +116,17 @@ constexpr std::array kTables{
     Line{"tables", "unneeded 40", 4}, Line{"tables", "loop 30", 2},
 };
 
+constexpr std::array kRegions{
+    Line{"regions", "arrays 600", 8},    Line{"regions", "lists 900", 8},  Line{"regions", "maps 900", 8},
+    Line{"regions", "unboxed 2000", 4},  Line{"regions", "probes 600", 4}, Line{"regions", "versions 800", 8},
+    Line{"regions", "crumbs 900", 4},    Line{"regions", "graph 400", 4},  Line{"regions", "knot 900", 4},
+    Line{"regions", "selectors 500", 4}, Line{"regions", "exits 900", 8},  Line{"regions", "state 900", 4},
+    Line{"regions", "search 700", 4},    Line{"regions", "error 900", 4},  Line{"regions", "unneeded 900", 4},
+    Line{"regions", "loop 900", 4},
+};
+
 std::span<const Line> lines_for(std::string_view text) {
+  if (text.starts_with("regions")) return kRegions;
   if (text.starts_with("tables")) return kTables;
   return text.starts_with("idioms") ? std::span<const Line>(kIdioms) : kLines;
 }
@@ -124,7 +134,8 @@ std::span<const Line> lines_for(std::string_view text) {
 std::filesystem::path main_file(std::string_view folder) {
   const std::filesystem::path source(LAZULI_SOURCE_DIR);
   if (folder == "tangle") return source / "tests/promises/Tangle.hs";
-  const bool is_here = folder == "shapes" || folder == "state" || folder == "idioms" || folder == "tables";
+  const bool is_here = folder == "shapes" || folder == "state" || folder == "idioms" || folder == "tables" ||
+                       folder == "regions";
   return source / (is_here ? "tests/simulation" : "bench/workloads") / folder / "Main.hs";
 }
 
