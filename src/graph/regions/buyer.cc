@@ -11,6 +11,11 @@ namespace {
 // What one family may have asked for and not yet decoded.
 constexpr size_t kMostCreditBytes = size_t{32} << 20;
 constexpr size_t kLimitPerCredit = 64;
+// Beyond its credit, a wait may bring so many pieces.
+constexpr size_t kFreePieces = 16;
+constexpr size_t kSmallPartBytes = size_t{64} << 10;
+// A purchase has all of a region sealed, so the credit must cover one part in so many.
+constexpr int64_t kBytesPerCreditByte = 8;
 constexpr uint8_t kMaxRedirects = 8;
 // A relay may be waiting for a long seal, or may have lost its core.
 constexpr Duration kPatienceWithRelay = 2s;
@@ -22,6 +27,12 @@ uint32_t column_of(const Region& region, uint32_t piece) {
   const auto found = std::ranges::find_if(
       columns, [&](PieceRange column) { return column.first <= piece && piece < column.end; });
   return found == columns.end() ? kNoColumn : found - columns.begin();
+}
+
+// A task may want only a look at the top of each of many large regions, and it waits for their seals too.
+bool earns(const Region& region, uint32_t piece) {
+  return piece != piece::kRoot ||
+         (region.label.column != kNoColumn && region.label.estimate_bytes < kSmallPartBytes);
 }
 
 // Visits the region that was last waited for. If tasks cross the family, the later ones follow, and then the
@@ -62,7 +73,7 @@ void Buyer::want(Value remote, uint64_t task) {
   note_place(family,
              {region.supply.serial, column_of(region, reference.piece), region.label.column != kNoColumn},
              task);
-  earn(family, region.home(), 1, {});
+  earn(family, region.home(), earns(region, reference.piece) ? 1 : 0, {});
   ask_for(region, reference.piece, reference.span);
   family.is_read_in_columns() ? buy_column(family, family.last.column) : buy_whole(family);
   post_.flush();
@@ -130,7 +141,8 @@ void Buyer::wake() {
       ask_for(region, wait.piece, wait.span);
       return false;
     }
-    earn(*region.supply.family, region.home(), 0, tables_.host.now() - wait.since);
+    if (earns(region, wait.piece))
+      earn(*region.supply.family, region.home(), 0, tables_.host.now() - wait.since);
     return true;
   });
   spend();
@@ -151,11 +163,15 @@ void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
   found->second = family.last;
 }
 
-void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited) {
+int64_t Buyer::most_credit_bytes() const {
   const size_t fixed_bytes = tables_.options.packet_bytes;
   const size_t most_bytes = fixed_bytes != 0
                                 ? 4 * fixed_bytes
                                 : std::min(kMostCreditBytes, tables_.heap.limit_bytes() / kLimitPerCredit);
+  return static_cast<int64_t>(most_bytes);
+}
+
+void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited) {
   const net::LinkEstimate link =
       source == kSelf ? net::LinkEstimate{} : tables_.host.estimate(tables_.links.peer(source));
   family.credit_bytes =
@@ -165,13 +181,14 @@ void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited)
                             .decoded_bytes = family.decoded_bytes.exchange(0, std::memory_order_relaxed),
                             .round_trip = link.round_trip,
                             .link_bytes_per_second = link.bytes_per_second,
-                            .most_bytes = static_cast<int64_t>(most_bytes)});
+                            .most_bytes = most_credit_bytes()});
 }
 
 // The piece itself, whatever the credit, and as much as that buys of what lies below it.
 void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
   const Family& family = *region.supply.family;
-  const int64_t credit_bytes = std::max<int64_t>(family.credit_bytes, 0);
+  const int64_t credit_bytes =
+      std::max(family.credit_bytes, static_cast<int64_t>(kFreePieces * tables_.regions.sizes().piece_bytes));
   if (region.state() == Region::State::Named) {
     const auto likely_bytes = static_cast<int64_t>(std::max(family.mean_bytes, region.label.estimate_bytes));
     open(region, {piece, span, static_cast<uint64_t>(credit_bytes), family.is_read_in_rows, true},
@@ -214,6 +231,9 @@ bool Buyer::buy_rest(Region& region) {
   const Family& family = *region.supply.family;
   if (region.state() == Region::State::Named) {
     const uint64_t likely_bytes = family.mean_bytes > 0 ? family.mean_bytes : region.label.estimate_bytes;
+    if (family.credit_bytes <
+        std::min(static_cast<int64_t>(likely_bytes) / kBytesPerCreditByte, most_credit_bytes() / 2))
+      return false;
     const int64_t cost_bytes = std::min(family.credit_bytes, static_cast<int64_t>(likely_bytes));
     open(region,
          {.budget_bytes = 2 * static_cast<uint64_t>(cost_bytes), .takes_columns = family.is_read_in_rows},

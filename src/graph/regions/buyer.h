@@ -66,6 +66,7 @@ class Buyer {
   Value placeholder_for_exit(const Reference& reference);
 
   static void note_place(Family& family, Family::Place place, uint64_t task);
+  [[nodiscard]] int64_t most_credit_bytes() const;
   void earn(Family& family, PeerId source, uint64_t waits, Duration waited);
   void ask_for(Region& region, uint32_t piece, uint32_t span);
   void buy_column(Family& family, uint32_t column);

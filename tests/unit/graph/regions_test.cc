@@ -182,6 +182,17 @@ TEST(Regions, ResultsThatAreNotReadStayWhereTheyWereMade) {
   EXPECT_LT(counters(heaps[1]).regions, 2 * kResults / 10);
 }
 
+TEST(Regions, ALookAtTheTopOfEachResultBringsLittleElse) {
+  constexpr int kResults = 20;
+  RegionHeaps heaps(2);
+  std::vector<heap::Handle> results;
+  for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 1, tree(heaps[1], 17)));
+  for (size_t i = 0; i < kResults / 2; ++i)
+    heaps[0].force(heaps[0].force(results[i].get().pointer(0)).pointer(0));
+  EXPECT_LE(counters(heaps[1]).regions, kResults / 2 + 1);
+  EXPECT_LT(counters(heaps[1]).bytes_sent, kResults * 8192);
+}
+
 // Three nodes have each made many outboxes, with a list for every column.
 class Outboxes : public testing::TestWithParam<std::tuple<Kind, size_t>> {
  protected:
