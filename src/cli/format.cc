@@ -74,6 +74,10 @@ std::string progress_of(const store::JobStatus& status) {
     return fmt::format("queued, behind {} of yours", count_of(progress.jobs_ahead(), "job"));
   }
   std::string text = count_of(progress.nodes_working(), "node") + " at work";
+  if (const double states = store::counter(status.stats(), "table_level_states"); states > 0)
+    text += fmt::format(", level {:.0f} has {:.0f} states, found at {:.0f} a second",
+                        store::counter(status.stats(), "table_level"), states,
+                        store::counter(status.stats(), "table_states_per_second"));
   // A search makes new sparks in every turn, and any `main` may make more once these are done.
   if (status.stats().has_search())
     text += ", " + costs_of(status.stats().search());

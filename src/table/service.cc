@@ -143,6 +143,9 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
       return box(heap_,
                  kSpares && courier_ != nullptr ? courier_->recall(label[3], claim_of(label)) : Value{});
     }
+    case Primitive::LevelNote:
+      note_level(a, b);
+      return 0;
     case Primitive::MailPost:
       return box(heap_, kMail ? post(Value{a}, Value{b}) : Value{});
     case Primitive::MailAwait:
@@ -161,6 +164,17 @@ void Service::close(uint64_t exchange) {
   if (heap_.old_bytes() > heap.live_bytes + heap.live_bytes / 4 + kLeastGarbageBytes &&
       kTimePerCollecting * heap.collection_time < now() - start_)
     heap_.request_collection(/*major=*/true);
+}
+
+void Service::note_level(uint64_t number, uint64_t states) {
+  const std::scoped_lock lock(level_lock_);
+  const Time made_at = now();
+  level_ = {number, states, static_cast<double>(states) / seconds(made_at - level_.made_at + 1ns), made_at};
+}
+
+Service::Level Service::last_level() {
+  const std::scoped_lock lock(level_lock_);
+  return level_;
 }
 
 // The label is the exchange, the source's zone, the block's number, its layout, and whether it is the last.

@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/primitive.h"
+#include "base/spin_lock.h"
 #include "base/switch.h"
 #include "heap/heap.h"
 #include "table/courier.h"
@@ -20,6 +21,14 @@ inline Switch kSpares{"table-spares", true};
 
 class Service {
  public:
+  // The last that a search has made here.
+  struct Level {
+    uint64_t number = 0;
+    uint64_t states = 0;
+    double states_per_second = 0;
+    Time made_at;
+  };
+
   // `seed` must differ between the nodes and the runs of a job.
   Service(heap::Heap& heap, uint64_t seed);
 
@@ -37,11 +46,13 @@ class Service {
   Spares& spares() { return spares_; }
   // What those two hold, outside the heap.
   [[nodiscard]] size_t bytes() const { return mailbox_.bytes() + spares_.bytes(); }
+  [[nodiscard]] Level last_level();
   // How many targets have had to take their pieces from the sources' thunks.
   [[nodiscard]] uint64_t misses() const { return misses_; }
 
  private:
   Value post(Value entries, Value label);
+  void note_level(uint64_t number, uint64_t states);
   Value keep(Value blocks, Value label);
   Value collect(Value label);
 
@@ -52,6 +63,8 @@ class Service {
   std::atomic<uint64_t> next_exchange_;
   std::atomic<uint64_t> misses_ = 0;
   const Time start_ = now();
+  SpinLock level_lock_;
+  Level level_{.made_at = start_};
 };
 
 }  // namespace lazuli::table

@@ -56,6 +56,11 @@ void Evaluation::count(wire::Tally& tally) {
   more("max_node_live_bytes", stats.peak_live_bytes());
   more("nodes_searching", machine_.board().has_been_used() ? 1 : 0);
   more("max_node_contacts", contacts_.size());
+  if (const table::Service::Level level = machine_.tables().last_level(); is_root_ && level.states > 0) {
+    more("table_level", level.number);
+    more("table_level_states", level.states);
+    more("table_states_per_second", static_cast<uint64_t>(level.states_per_second));
+  }
   more("table_rounds", courier_.counters().rounds);
   more("table_shards_lent", courier_.counters().shards_lent);
   more("table_bytes_sent", courier_.bytes_sent());

@@ -1,6 +1,7 @@
 """Tables on real nodes, with and without faults."""
 
 import json
+import re
 import signal
 
 import pytest
@@ -54,6 +55,14 @@ def test_a_small_table_has_no_shards(cluster):
 def test_pieces_are_taken_from_their_sources_if_no_mail_comes(make_cluster):
     stats = run(make_cluster(3, LAZULI_SWITCHES="-table-mail"), "protocol", "medium")
     assert stats["table_mail_missed"] > 0
+
+
+def test_status_shows_the_level(make_cluster, program):
+    cluster = make_cluster(2, "--threads=1")
+    job = cluster.submit(program(SLOW_LEVELS.replace("s < 60 * 40000, ", "")))
+    wait_for(lambda: re.search(r"level [1-9]\d* has 40000 states, found at \d+ a second", cluster.ok("status", job)),
+             "a level")
+    cluster.ok("cancel", job)
 
 
 def test_a_dead_nodes_shards_come_back_from_their_spares(make_cluster, program):

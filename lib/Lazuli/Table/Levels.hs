@@ -12,6 +12,9 @@ import Lazuli.Table.Block
 import Lazuli.Table.Rounds
 import Lazuli.Table.Trie
 
+-- | Tells the job's status of a level's number and size.
+foreign import prim "LevelNote" levelNote :: Int -> Int -> Int
+
 -- | Where the successors of some states have gone so far.
 data Outlet = Posted !Int | Piled !Pile
 
@@ -45,11 +48,12 @@ data Absorbed = Absorbed !Trie (Far [Trie])
 
 search :: Layout -> Expander -> Trie -> [Table s ()]
 {-# NOINLINE search #-}
-search layout expand !first = let !box = far [first] in go (Seen 0 (count first) (itemsOf [box]) NoLease []) (Table 0 first NoLease)
+search layout expand !first = let !box = far [first] in go 0 (Seen 0 (count first) (itemsOf [box]) NoLease []) (Table 0 first NoLease)
   where
-    go seen level@(Table _ trie _)
+    go !number seen level@(Table _ trie _)
       | count trie == 0 = []
-      | otherwise = level : case step layout expand seen level of (more, fresh) -> go more fresh
+      | otherwise = levelNote number (count trie) `pseq` level : case step layout expand seen level of
+          (more, fresh) -> go (number + 1) more fresh
 
 step :: Layout -> Expander -> Seen -> Table s () -> (Seen, Table s ())
 step layout expand earlier@(Seen old total shards leases _) level = keeping earlier $ withTicket sourceDepth $ \ticket ->
