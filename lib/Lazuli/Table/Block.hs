@@ -287,7 +287,7 @@ halve combine item = go
     go !from !to
       | to - from == 1 = item from
       | otherwise =
-          let !middle = shiftRight (from + to) 1; !earlier = go from middle; !later = go middle to in combine earlier later
+          let !middle = shiftRight (from + to) 1; !earlier = go from middle in lazy (combine earlier $! go middle to)
 
 -- | Leaves one entry for each key, of the type of the first argument. The function takes a later value first. Each
 -- result is rebuilt, which takes time in step with its size, so values that can grow are combined in a balanced tree.
