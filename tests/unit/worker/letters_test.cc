@@ -1,18 +1,24 @@
 #include "worker/letters.h"
 
 #include <gtest/gtest.h>
+#include <sys/eventfd.h>
 
 #include <random>
-#include <semaphore>
 #include <thread>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "base/error.h"
 
 namespace lazuli::worker {
 namespace {
 
 constexpr size_t kMostControlBytes = 10'000;
+
+void await(const Descriptor& bell) {
+  eventfd_t rings = 0;
+  eventfd_read(bell.get(), &rings);
+}
 
 class Letters : public testing::Test {
  protected:
@@ -31,27 +37,27 @@ class Letters : public testing::Test {
 // Each end sleeps until the other says that it must be woken, so a lost wake-up hangs it.
 TEST_F(Letters, OfAnySizeArriveWholeAndInOrder) {
   constexpr size_t kCount = 3000;
-  std::counting_semaphore<> for_reader(0);
-  std::counting_semaphore<> for_writer(0);
+  const Descriptor for_reader(eventfd(0, 0));
+  const Descriptor for_writer(eventfd(0, 0));
   const std::jthread writing([&] {
     for (size_t number = 0; number < kCount; ++number) {
       Letter letter = Letter::about(Letter::Kind::kMessage, {{1, 2}, number});
       letter.body = body_of(number);
       writer.post(std::move(letter));
-      for (;; for_writer.acquire()) {
-        if (writer.flush()) for_reader.release();
+      for (;; await(for_writer)) {
+        if (writer.flush()) eventfd_write(for_reader.get(), 1);
         if (writer.backlog_bytes() == 0) break;
       }
     }
   });
   for (size_t number = 0; number < kCount;) {
-    for_reader.acquire();
+    await(for_reader);
     reader.look();
     for (; const std::optional<Letter> letter = reader.take(); ++number) {
       EXPECT_EQ(letter->peer(), (net::Peer{{1, 2}, number}));
       EXPECT_EQ(letter->body, body_of(number));
     }
-    if (reader.release()) for_writer.release();
+    if (reader.release()) eventfd_write(for_writer.get(), 1);
   }
 }
 
