@@ -16,7 +16,7 @@ namespace {
 constexpr Duration kYouth = 2s;
 constexpr Duration kFirstDelay = 100ms;
 constexpr Duration kLongestDelay = 10s;
-constexpr Duration kStopGrace = 20s;
+constexpr Duration kStopGrace = 30s;  // A node may take 27 s over its last snapshots.
 
 struct Child {
   const Supervised* spec = nullptr;

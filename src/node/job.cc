@@ -414,7 +414,8 @@ void Job::take_count(wire::Notice::Counted& counted, Time now) {
   tally_.mutable_progress()->set_waits_for_store(context_.store.is_awaited(Hash::from_bytes(spec_.job())));
   machine_use_.count(context_.settings.machine_id, tally_);
   note_turns(lately);
-  if (counted.is_last() && is_running()) throw Error("it stopped without a reason");
+  if (counted.is_last() && is_running() && !gathering_.has_failed_to_load())
+    throw Error("it stopped without a reason");
   if (counted.is_last()) dismiss_worker();
   if (std::exchange(is_counting_, false)) on_counted(now);
 }

@@ -31,6 +31,8 @@ void let_signals_interrupt() {
   setting.sa_flags = SA_ONSTACK | SA_RESTART;
   for (const int number : {LoopBell::kSignal, SIGALRM})
     LAZULI_CHECK(sigaction(number, &setting, nullptr) == 0);
+  // Some schedulers send these to every process. The node ends the run, after its last snapshot.
+  for (const int number : {SIGTERM, SIGINT, SIGHUP}) std::signal(number, SIG_IGN);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);

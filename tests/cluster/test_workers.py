@@ -89,6 +89,18 @@ def test_a_job_can_send_only_to_its_own_workers(unsafe):
             stranger.accept()
 
 
+def test_a_failed_check_in_a_worker_fails_its_job_at_once(unsafe):
+    job = unsafe.misbehave("garble", size=99)
+    assert "internal error on node0" in unsafe.fails(1, "result", "--wait", job)
+    assert unsafe.status(job)["stats"]["later_runs"] == 0
+
+
+def test_a_worker_leaves_a_request_to_stop_to_its_node(unsafe):
+    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        os.kill(*workers_of(unsafe.node), number)
+    assert unsafe.ok("result", "--wait", unsafe.misbehave("nothing")) == "55\n"
+
+
 def test_a_job_that_sticks_is_ended(unsafe):
     await_death(unsafe, unsafe.misbehave("sleep"), "was stuck")
 

@@ -102,6 +102,9 @@ std::string try_calls_in_child(const std::string& file, pid_t victim) {
   sleep_for_ever();
 }
 
+// The loop then finds that one of its own checks fails.
+void garble() { shared->head().to_worker.written += shared->to_worker().bytes.size() / 2; }
+
 [[noreturn]] void hog(size_t megabytes) {
   std::vector<std::string> pages;
   while (pages.size() < megabytes) pages.emplace_back(1'000'000, 'x');
@@ -117,6 +120,7 @@ std::string misbehave(const Words& words) {
   if (deed == "forge") forge(static_cast<net::Channel>(number(2)), number(3));
   if (deed == "hog") hog(number(2));
   if (deed == "sleep" || (deed == "fork" && fork() == 0)) sleep_for_ever();
+  if (deed == "garble") garble();
   if (deed != "calls") return {};
   return "allowed: [" + try_calls(words.at(2), number(3)) + try_calls_in_child(words.at(2), number(3)) +
          "]\n";

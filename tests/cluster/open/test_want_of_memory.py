@@ -62,7 +62,7 @@ def test_an_older_job_that_fits_is_not_restarted_for_another_users(make_cluster,
     younger = cluster.submit("--user=bob", "--time-limit=140", HOLD, "--", younger_mib, 100)
     wait_for(lambda: f"starting job {younger}" in cluster.log("node0") and state_of(cluster, younger) == "queued",
              "the younger job to give way")
-    assert (state_of(cluster, older), cluster.status(older)["stats"]["restarts"]) == ("running", 0)
+    assert (state_of(cluster, older), cluster.status(older)["stats"]["later_runs"]) == ("running", 0)
     cluster.ok("cancel", older)
     cluster.ok("result", "--wait", younger)
     assert "has started again, because older jobs" in cluster.ok("log", younger)

@@ -130,8 +130,9 @@ TEST(Cores, WorkWithoutACoreIsAskedForAndDoneOnceThereIsOne) {
   Slices job;
   job.grant.most_wanted = 0;
   for (int round = 1; round <= 200; ++round) {
-    job.set_cores(0);
+    // One that waits goes on asking until it is given a core, and finds that the work has been done.
     await([&] { return job.grant.wanted == 0; });
+    job.set_cores(0);
     const int rings = job.rings;
     job.offer(1);
     await([&] { return job.rings > rings; });
