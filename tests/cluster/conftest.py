@@ -26,6 +26,12 @@ def shared(tmp_path_factory, nodes, **environment):
         assert dead == {}
 
 
+@pytest.fixture(autouse=True)
+def own_folder(tmp_path_factory, monkeypatch):
+    """Some commands write to the current folder, as `user add` does its key. That must not be the checkout."""
+    monkeypatch.chdir(tmp_path_factory.mktemp("cwd"))
+
+
 @pytest.fixture
 def lazuli(tmp_path):
     """The program with no cluster named. Its temporary clusters go in tmp_path."""
