@@ -18,7 +18,7 @@ from typing import Iterator
 
 PROGRAMS = Path(__file__).resolve().parent
 REPOSITORY = PROGRAMS.parent.parent
-LAZULI = Path(os.environ.get("LAZULI", REPOSITORY / "build/bin/lazuli"))
+LAZULI = Path(os.environ.get("LAZULI", REPOSITORY / "build/bin/lazuli")).absolute()
 
 
 @dataclass(frozen=True)
