@@ -77,6 +77,7 @@ plan that was written before the code, and is not in the repository. `git show H
 
 One entry for each bug, with its cases. [The costs of correctness](costs-of-correctness.md) has what the fixes cost together.
 
+- [A replica that was resumed with its memory denied a job](bug-resumed-replica.md)
 - [Programs read and wrote outside arrays](bug-array-bounds.md)
 - [One attached file silently stood for another](bug-attached-through-link.md)
 - [`ByteString` input went through a `String`](bug-bytes-after-text.md)
