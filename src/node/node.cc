@@ -162,7 +162,8 @@ store::NodeUse Node::use() const {
                      .memory_limit_bytes = settings_.memory_limit_bytes,
                      .resident_bytes = settings_.resident_bytes ? settings_.resident_bytes() : 0,
                      .crash = last_crash_,
-                     .is_preemptible = settings_.is_preemptible};
+                     .is_preemptible = settings_.is_preemptible,
+                     .has_snapshots_folder = !settings_.snapshots.vault.folder.empty()};
   for (const auto& [run, job] : jobs_) {
     use.busy += job->busy_time();
     use.live_bytes += job->used_bytes();

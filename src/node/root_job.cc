@@ -1,5 +1,7 @@
 #include "node/root_job.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -115,15 +117,18 @@ Time RootJob::direct_snapshots(Time now) {
   if (tree().state() != JobTree::State::kRunning || is_over()) return kNever;
   const Time next = director_.step(now, is_running());
   if (director_.should_end()) {
-    on_ending({Ending::Kind::kLost}, now);
+    const std::string reason = director_.reason_to_end();
+    if (!reason.empty()) spdlog::warn("job {} ends a run, as {}", job_.hex(), reason);
+    on_ending({Ending::Kind::kLost, reason}, now);
     return now;
   }
   if (!director_.take_news()) return next;
-  if (!director_.is_restored() || tree().has_spread()) {
+  if (director_.is_restored() && !tree().has_spread()) {
+    tree().spread(now);
+  } else if (director_.has_chosen()) {
     pulse(now);
-    return now;
+    if (is_running()) return now;
   }
-  tree().spread(now);
   // Or else its death would count it among the starts from `main`.
   const wire::Tally tally = total(now);
   context().store.report(job_, tally.stats(), tally.progress());
@@ -244,6 +249,8 @@ void RootJob::end_run(Time now) {
 
 void RootJob::on_tree_ended(Time now) {
   Job::on_tree_ended(now);
+  const bool is_hindered =
+      ending_ && ending_->kind == Ending::Kind::kOutOfMemory && director_.excuse_want_of_room(now);
   wire::Tally tally = total(now);
   if (!ending_) return context().store.give_trace(job_, render_trace(tally, executable_));
   store::Stats& stats = *tally.mutable_stats();
@@ -256,7 +263,8 @@ void RootJob::on_tree_ended(Time now) {
   store::NodeLink& store = context().store;
   if (wait_for_room(tally)) return;
   if (director_.has_failed() || is_troubled(stats)) {
-    tally.mutable_progress()->set_troubles(director_.has_failed() ? policy::kTroublesOfDamage : 1);
+    if (!is_hindered)
+      tally.mutable_progress()->set_troubles(director_.has_failed() ? policy::kTroublesOfDamage : 1);
     store.report(job_, stats, tally.progress());
     return store.abandon(job_);
   }
@@ -357,7 +365,9 @@ bool RootJob::has_lacked_nodes(const store::Stats& stats) const {
 void RootJob::explain_losses(store::Stats& stats) const {
   std::string& log = *stats.mutable_log();
   if (!restart_cause_.empty())
-    log.insert(0, fmt::format("lazuli: the job has started again, because {}\n", restart_cause_));
+    log.insert(
+        0, fmt::format("lazuli: the job has {}, because {}\n",
+                       director_.has_source() ? "gone back to a snapshot" : "started again", restart_cause_));
   if (stats.repairs() > 0 && store::counter(stats, "peers_lost") > 0)
     log += "lazuli: a node or a link was lost, so some of the job's work was done again\n";
 }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
-#include <queue>
+#include <tuple>
 
 #include "policy/whim.h"
 
@@ -37,30 +37,43 @@ uint64_t probation_length(uint32_t troubles) {
   return kFirstProbation << std::min(troubles, 16U);
 }
 
-Duration wait_for_hosts(std::span<const uint64_t> part_bytes, size_t nodes, uint64_t node_bytes) {
-  std::vector<uint64_t> loads(nodes);
-  for (size_t part = 0; const size_t node : place_parts(part_bytes, nodes)) loads[node] += part_bytes[part++];
-  if (nodes < part_bytes.size() && std::ranges::max(loads) > node_bytes / 4 * 3) return 30s;
-  return 3 * nodes < 2 * part_bytes.size() && nodes + 1 < part_bytes.size() ? 300ms : 0ms;
-}
+Duration patience_with_hindrances(Duration work) { return std::max<Duration>(2min, work); }
 
-std::vector<size_t> place_parts(std::span<const uint64_t> part_bytes, size_t nodes) {
-  std::vector<size_t> hosts(part_bytes.size());
-  std::vector<size_t> order(part_bytes.size() - 1);
-  std::iota(order.begin(), order.end(), 1);
-  std::ranges::stable_sort(order, std::greater{}, [&](size_t part) { return part_bytes[part]; });
-  using Load = std::pair<uint64_t, size_t>;
-  std::priority_queue<Load, std::vector<Load>, std::greater<>> lightest;
-  for (size_t node = 0; node < nodes; ++node)
-    lightest.emplace(node == 0 ? kLeastPartWeight + part_bytes[0] : 0, node);
+Duration hindered_run_length(Duration so_far) { return std::clamp<Duration>(so_far / 2, 250ms, 15s); }
+
+Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes) {
+  const size_t parts = part_bytes.size();
+  const size_t nodes = node_bytes.size();
+  std::vector<size_t> order(parts);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(std::span(order).subspan(1), std::greater{},
+                           [&](size_t part) { return part_bytes[part]; });
+  Placement placement{.hosts = std::vector<size_t>(parts)};
+  std::vector<uint64_t> loads(nodes);
+  std::vector<uint64_t> weights(nodes);
+  bool is_tight = false;
   for (const size_t part : order) {
-    const auto [load, node] = lightest.top();
-    lightest.pop();
-    lightest.emplace(load + kLeastPartWeight + part_bytes[part], node);
-    const std::optional<uint64_t> any = whim();
-    hosts[part] = any ? *any % nodes : node;
+    const auto demerit = [&](size_t node) {
+      const uint64_t load = loads[node] + part_bytes[part];
+      return std::tuple(load >= node_bytes[node], load > node_bytes[node] / 4 * 3, weights[node]);
+    };
+    size_t host = 0;
+    for (size_t node = 1; part > 0 && node < nodes; ++node) {
+      if (demerit(node) < demerit(host)) host = node;
+    }
+    if (const std::optional<uint64_t> any = whim(); any && part > 0 && !std::get<1>(demerit(*any % nodes)))
+      host = *any % nodes;
+    placement.fits = placement.fits && !std::get<0>(demerit(host));
+    is_tight = is_tight || std::get<1>(demerit(host));
+    placement.hosts[part] = host;
+    loads[host] += part_bytes[part];
+    weights[host] += kLeastPartWeight + part_bytes[part];
   }
-  return hosts;
+  if (nodes < parts && is_tight)
+    placement.wait = 30s;
+  else if (3 * nodes < 2 * parts && nodes + 1 < parts)
+    placement.wait = 300ms;
+  return placement;
 }
 
 }  // namespace lazuli::policy

@@ -7,6 +7,11 @@
 // excused, after two only the older snapshot is, and after three the job starts from `main`. A run that
 // begins after a trouble is on probation: its snapshots inherit the old count, and leave the other snapshot
 // alone.
+//
+// Note [Hindrances]
+// Want of room, or a folder that cannot be read, says nothing against a snapshot. Such a run gives the job
+// back after a while, and counts for no trouble until the job has waited for as long as starting again would
+// take.
 #pragma once
 
 #include <cstddef>
@@ -35,9 +40,16 @@ bool may_restore(uint32_t troubles, uint32_t troubles_of_snapshot, bool is_newes
 // In snapshots.
 uint64_t probation_length(uint32_t troubles);
 
-// How long a restore may wait for more nodes to join, after the last one has.
-Duration wait_for_hosts(std::span<const uint64_t> part_bytes, size_t nodes, uint64_t node_bytes);
-// The node of each part. The first is the root's, and goes to node 0.
-std::vector<size_t> place_parts(std::span<const uint64_t> part_bytes, size_t nodes);
+// Before a hindrance counts as damage, given the time that went into the snapshot.
+Duration patience_with_hindrances(Duration work);
+// The length of a hindered run, given that of those before it.
+Duration hindered_run_length(Duration so_far);
+
+struct Placement {
+  std::vector<size_t> hosts;  // The node of each part. The first is the root's, and goes to node 0.
+  bool fits = true;
+  Duration wait{};  // For more nodes to join, after the last one has.
+};
+Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes);
 
 }  // namespace lazuli::policy

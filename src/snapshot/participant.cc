@@ -86,6 +86,7 @@ void Participant::begin(const wire::Begin& order, Time now) {
     } catch (const Error& error) {
       joiner_.reset();
       loaded.set_obstacle(error.what());
+      loaded.set_lacks_room(dynamic_cast<const heap::OutOfMemory*>(&error) != nullptr);
       host_.on_cannot_restore();
     }
   });

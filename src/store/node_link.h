@@ -40,6 +40,7 @@ struct NodeUse {
   size_t live_bytes = 0;
   Crash crash;
   bool is_preemptible = false;
+  bool has_snapshots_folder = false;
 };
 
 class NodeLink {

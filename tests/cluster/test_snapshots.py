@@ -1,11 +1,12 @@
 """Jobs that go on from snapshots, on real processes."""
 
+import os
 import shutil
 import signal
 from pathlib import Path
 
 import pytest
-from harness import Lazuli, is_running, wait_for
+from harness import Lazuli, family_of, is_running, wait_for
 
 PROGRAMS = Path(__file__).parent / "programs"
 WORKLOADS = Path(__file__).parents[2] / "bench/workloads"
@@ -26,6 +27,19 @@ main = do
   print (sum held)
   sequence_ [b `par` print a | (a, b) <- zip results (drop 1 results ++ [0])]
   print (maximum held)
+"""
+
+# Each of SPARKS holds MIB for ever.
+HOLDING = """
+import Control.Parallel.Strategies
+import Data.Array.Unboxed
+import System.Environment
+main = do
+  [sparks, mib] <- map read <$> getArgs
+  let size = mib * 131072
+      work first = let table = listArray (0, size - 1) [first ..] :: UArray Int Int
+                   in until (< 0) (\\x -> (x * 48271 + table ! (x `rem` size)) `rem` 2147483647) 1
+  print (parMap rseq work [1 .. sparks])
 """
 
 
@@ -194,3 +208,51 @@ def test_roots_prefer_nodes_that_are_not_preemptible(make_cluster, program, tmp_
     finally:
         spot.terminate()
         spot.wait()
+
+
+def await_note(cluster, job, text):
+    wait_for(lambda: any(text in note for note in cluster.status(job)["notes"]), f"a note that says: {text}")
+
+
+def check_that_it_goes_back(cluster, job):
+    wait_for(lambda: not cluster.status(job)["notes"] and cluster.status(job)["stats"].get("snapshots"), "a later run")
+    assert cluster.status(job)["stats"]["restarts"] == 0
+    assert "has gone back to a snapshot" in cluster.ok("log", job)
+    cluster.ok("cancel", job)
+
+
+def test_parts_that_do_not_fit_wait_for_their_nodes(make_cluster, program):
+    cluster = make_cluster(3, "--threads=1", "--node-memory=1G")
+    job = cluster.submit("--time-limit=150", "--memory=60M", program(HOLDING), "--", 3, 32)
+    await_snapshot(cluster, job, 96 << 20)
+    cluster.kill("node0", "node1", "node2")
+    cluster.restart("node0")
+    await_note(cluster, job, "too little memory for its parts")
+    wait_for(lambda: cluster.status(job)["stats"].get("rollbacks", 0) > 4, "several tries")
+    cluster.up()
+    check_that_it_goes_back(cluster, job)
+
+
+def test_a_folder_that_is_away_for_a_while_costs_no_snapshot(make_cluster, program):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", LAZULI_SMALL_PART_BYTES=1)
+    job = cluster.submit("--time-limit=150", program(HOLDING), "--", 1, 1)
+    await_snapshot(cluster, job)
+    cluster.kill("node0")
+    (cluster.folder / "snapshots").rename(cluster.folder / "away")
+    cluster.restart("node0")
+    await_note(cluster, job, "No such file")
+    wait_for(lambda: cluster.status(job)["stats"].get("rollbacks", 0) > 4, "several tries")
+    (cluster.folder / "away").replace(cluster.folder / "snapshots")
+    check_that_it_goes_back(cluster, job)
+
+
+def test_sigterm_to_a_nodes_whole_family_leaves_a_last_snapshot(make_cluster, program):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", LAZULI_SMALL_PART_BYTES=1)
+    job = cluster.submit("--time-limit=150", program(HOLDING), "--", 1, 100)
+    await_snapshot(cluster, job, 100 << 20)
+    node = cluster.members()["node0"]["pid"]
+    before = set((cluster.folder / "snapshots").glob("*/*/*"))
+    for pid in family_of(node):
+        os.kill(pid, signal.SIGTERM)
+    wait_for(lambda: not is_running(node), "the node to end")
+    assert set((cluster.folder / "snapshots").glob("*/*/*")) - before

@@ -149,5 +149,5 @@ until_true waits
 available 2000000
 lazuli result --wait $job
 lazuli log $job > log
-[ -z "$(grep -v 'has started again, because .* left it only' log)" ]  # It has kept its sparks.
+[ -z "$(grep -v 'the job has .*, because .* left it only' log)" ]  # It has kept its sparks.
 """)

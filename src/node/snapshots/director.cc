@@ -15,6 +15,8 @@ constexpr Duration kFirstPatience = 2min;
 constexpr Duration kLeastWantedInterval = 20ms;
 constexpr int kBackOff = 4;
 
+Duration duration_of(double seconds) { return std::chrono::duration_cast<Duration>(seconds * 1s); }
+
 // The store sees to it that the input is the same.
 Hash purpose_of(const wire::Spec& spec) {
   ByteWriter out;
@@ -46,6 +48,8 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
       troubles_(order.troubles()),
       rollbacks_(order.rollbacks()),
       is_first_run_(order.earlier_starts() == 0),
+      odd_nodes_(order.odd_nodes().begin(), order.odd_nodes().end()),
+      hindered_(duration_of(order.hindered_seconds())),
       cut_at_(tree.start()),
       patience_(kFirstPatience),
       committed_cut_at_(tree.start()) {
@@ -63,17 +67,11 @@ Time Director::step(Time now, bool is_running) {
   if (state_ == State::kPlacing) return place(now);
 
   std::optional<wire::Gathered> answer = gathering_.take_answer();
-  if (answer && state_ == State::kLoading && !answer->obstacle().empty()) {
-    spdlog::warn("job {} passes over a snapshot: {}", job_.hex(), answer->obstacle());
-    state_ = State::kFailed;
-  } else if (answer && state_ == State::kLoading) {
-    state_ = State::kResting;
-    announce(kLoadingEpoch);
-    committed_cut_at_ = now;
-    next_cut_ = now + std::max(interval(now), now - tree_.start());
-  } else if (answer && state_ == State::kCutting) {
+  if (answer && state_ == State::kLoading)
+    on_loaded(*answer, now);
+  else if (answer && state_ == State::kCutting)
     commit(std::move(*answer), now);
-  }
+  if (state_ == State::kHindered) return endure_hindrance(now);
 
   if (state_ == State::kCutting && now >= cut_at_ + patience_) {
     patience_ *= 2;
@@ -100,9 +98,12 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
     // The first commit replaces one that was passed over. On probation it spares the older.
     slot_ = probation_ > 0 ? slots.front().number() % 2 : (slot.number() + 1) % 2;
     source_ = std::move(*slot.mutable_snapshot());
+    if (!is_first_run_) ++rollbacks_;
     state_ = State::kPlacing;
+    has_news_ = true;
     return;
   }
+  hindered_ = {};
 }
 
 Time Director::place(Time now) {
@@ -115,26 +116,78 @@ Time Director::place(Time now) {
   for (const store::SnapshotPart& part : source_.parts()) part_bytes.push_back(part.heap_bytes());
   if (nodes.size() > nodes_seen_) last_joined_ = now;
   nodes_seen_ = std::max(nodes_seen_, nodes.size());
-  const Time end =
-      last_joined_ + policy::wait_for_hosts(part_bytes, nodes.size(), context_.settings.memory_limit_bytes);
-  if (now < end) return end;
+  std::vector<uint64_t> node_bytes;
+  for (const net::Peer& node : nodes) node_bytes.push_back(room_on(node));
+  const policy::Placement placement = policy::place_parts(part_bytes, node_bytes);
+  if (!placement.fits) {
+    load_obstacle_ = node_bytes.front() == 0 ? context_.settings.name + " has no --snapshots folder"
+                                             : "the nodes have too little memory for its parts";
+    return endure_hindrance(now);
+  }
+  if (const Time end = last_joined_ + placement.wait; now < end && hindered_ < placement.wait) return end;
 
   wire::Restore& restore = *spec_.mutable_restore();
   restore.set_folder(source_.folder());
   restore.set_key_ranges(source_.key_ranges());
-  for (const size_t host : policy::place_parts(part_bytes, nodes.size()))
-    restore.add_hosts(nodes[host].bytes());
+  for (const size_t host : placement.hosts) restore.add_hosts(nodes[host].bytes());
   for (store::SnapshotPart part : source_.parts()) {
     part.clear_bytes();
     *restore.add_parts() = std::move(part);
   }
   gathering_.set_source(source_);
   context_.store.resume_result(job_, source_.output());
-  if (!is_first_run_) ++rollbacks_;
+  load_obstacle_.clear();
+  has_few_hosts_ = std::set(placement.hosts.begin(), placement.hosts.end()).size() < part_bytes.size();
   spdlog::info("job {} goes back to a snapshot of {} parts", job_.hex(), part_bytes.size());
   state_ = State::kLoading;
   announce(kLoadingEpoch);
   return now;
+}
+
+uint64_t Director::room_on(const net::Peer& node) const {
+  const auto odd = std::ranges::find(odd_nodes_, node.bytes(), &store::OddNode::peer);
+  const bool is_odd = odd != odd_nodes_.end();
+  if (!(is_odd ? odd->has_snapshots_folder() : context_.vault.exists()) &&
+      std::ranges::any_of(source_.parts(), &store::SnapshotPart::has_file))
+    return 0;
+  const uint64_t bytes = is_odd ? odd->memory_bytes() : context_.settings.memory_limit_bytes;
+  return spec_.limits().memory_bytes() == 0 ? bytes : std::min(bytes, spec_.limits().memory_bytes());
+}
+
+void Director::on_loaded(const wire::Gathered& answer, Time now) {
+  load_obstacle_ = answer.obstacle();
+  if (!load_obstacle_.empty()) {
+    state_ = answer.is_hindrance() ? State::kHindered : State::kFailed;
+    has_news_ = true;
+    return;
+  }
+  state_ = State::kResting;
+  announce(kLoadingEpoch);
+  committed_cut_at_ = now;
+  next_cut_ = now + std::max(interval(now), now - tree_.start());
+}
+
+bool Director::is_patient() const {
+  return hindered_ < policy::patience_with_hindrances(duration_of(source_.work_seconds()));
+}
+
+Time Director::endure_hindrance(Time now) {
+  const Time end = tree_.start() + policy::hindered_run_length(hindered_);
+  if (is_patient() && now < end) return end;
+  state_ = is_patient() ? State::kGivenBack : State::kFailed;
+  hindered_ += now - tree_.start();
+  return kNever;
+}
+
+bool Director::excuse_want_of_room(Time now) {
+  if (!has_few_hosts_ || commits_ > 0 || !is_patient()) return false;
+  hindered_ += now - tree_.start();
+  return true;
+}
+
+std::string Director::reason_to_end() const {
+  if (state_ == State::kHandedOver) return {};
+  return (has_failed() ? "a snapshot was passed over: " : "its snapshot had to wait: ") + load_obstacle_;
 }
 
 void Director::announce(uint32_t epoch) {
@@ -160,7 +213,7 @@ Time Director::rest(Time now) {
 }
 
 void Director::commit(wire::Gathered gathered, Time now) {
-  cost_ = {.evaluators = std::chrono::duration_cast<Duration>(gathered.cost_seconds() * 1s)};
+  cost_ = {.evaluators = duration_of(gathered.cost_seconds())};
   if (!gathered.obstacle().empty() || gathered.is_interrupted()) return end_cut(gathered.obstacle(), now);
   auto& parts = *gathered.mutable_parts();
   const auto part_of = [&](const std::string& writer) {
@@ -182,6 +235,7 @@ void Director::commit(wire::Gathered gathered, Time now) {
   snapshot.set_printed_bytes(source_.printed_bytes() + gathering_.own_summary().output_bytes());
   snapshot.set_key_ranges(source_.key_ranges() + tree_.roster().size());
   snapshot.set_troubles(probation_ > 0 ? source_.troubles() : troubles_);
+  snapshot.set_work_seconds(source_.work_seconds() + seconds(cut_at_ - tree_.start()));
   heap_bytes_ = 0;
   for (const store::SnapshotPart& part : snapshot.parts()) heap_bytes_ += part.heap_bytes();
   cost_.replica_bytes = snapshot.ByteSizeLong() + snapshot.printed_bytes() % store::kChunkBytes;
@@ -196,6 +250,7 @@ void Director::commit(wire::Gathered gathered, Time now) {
 // until now.
 void Director::on_committed() {
   ++commits_;
+  hindered_ = {};
   committed_cut_at_ = cut_at_;
   if (probation_ > 0) --probation_;
   if (probation_ == 0) slot_ = 1 - slot_;
@@ -224,6 +279,9 @@ void Director::describe(store::Stats& stats, store::Progress& progress, Time now
   more["snapshots"] = static_cast<double>(commits_);
   more["snapshot_bytes"] = static_cast<double>(heap_bytes_);
   progress.set_snapshot_age_seconds(seconds(now - committed_cut_at_));
+  progress.set_hindered_seconds(seconds(hindered_));
+  if (!load_obstacle_.empty() && !has_failed())
+    stats.add_notes("the job waits to go back to its snapshot: " + load_obstacle_);
   if (!obstacle_.empty() && tree_.state() == JobTree::State::kRunning)
     stats.add_notes("the job's progress would not outlive its nodes, since its last snapshot failed: " +
                     obstacle_);

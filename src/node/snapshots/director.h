@@ -1,11 +1,10 @@
 // What only the root does for a run's snapshots: it chooses the one to go back to and where its parts go,
 // says when to cut, and commits. Protocol logic, on the loop's thread.
 //
-//                   the store answers                 every host has its parts
-//     listing --------------------------> placing --> loading ---------------.      due
-//        |                                               '--> failed         +--> resting --> cutting -->
-//        committing
-//        '-- a first run, or there is no snapshot to use --------------------' ^-----------'------------'
+//     listing --> placing --> loading --> resting --> cutting --> committing --> resting, or handed over
+//        |           |           '--> hindered --> given back, or failed
+//        |           '--> given back, or failed
+//        '--> resting, if there is no snapshot to use. A first run begins there.
 #pragma once
 
 #include <array>
@@ -30,8 +29,9 @@ class Director {
   // Returns when to call it again.
   Time step(Time now, bool is_running);
   // Whether the spec is final, so that the worker may start.
-  [[nodiscard]] bool has_chosen() const { return state_ > State::kPlacing; }
+  [[nodiscard]] bool has_chosen() const { return state_ > State::kPlacing && !should_end(); }
   [[nodiscard]] bool is_restored() const { return spec_.has_restore(); }
+  [[nodiscard]] bool has_source() const { return !source_.parts().empty(); }
   // The output that is in the store already, and how much of that the run will print again.
   [[nodiscard]] uint64_t stored_bytes() const { return source_.output().size_bytes(); }
   [[nodiscard]] uint64_t repeated_bytes() const { return stored_bytes() - source_.printed_bytes(); }
@@ -41,7 +41,10 @@ class Director {
   // The run ends once it has had one more snapshot.
   void hand_over();
   // For that reason, or since its snapshot could not be loaded.
-  [[nodiscard]] bool should_end() const { return state_ == State::kFailed || state_ == State::kHandedOver; }
+  [[nodiscard]] bool should_end() const { return state_ >= State::kFailed; }
+  [[nodiscard]] std::string reason_to_end() const;
+  // The run has run out of memory. Returns whether that is a hindrance, as it had too few hosts.
+  bool excuse_want_of_room(Time now);
   [[nodiscard]] bool has_failed() const { return state_ == State::kFailed; }
 
   [[nodiscard]] uint64_t commits() const { return commits_; }
@@ -55,7 +58,9 @@ class Director {
     kResting,
     kCutting,
     kCommitting,
+    kHindered,
     kFailed,
+    kGivenBack,
     kHandedOver
   };
 
@@ -67,6 +72,10 @@ class Director {
 
   void choose(std::vector<store::SnapshotSlot> slots);
   Time place(Time now);
+  [[nodiscard]] uint64_t room_on(const net::Peer& node) const;
+  void on_loaded(const wire::Gathered& answer, Time now);
+  [[nodiscard]] bool is_patient() const;
+  Time endure_hindrance(Time now);
   void announce(uint32_t epoch);
   Time rest(Time now);
   void commit(wire::Gathered gathered, Time now);
@@ -88,6 +97,10 @@ class Director {
   bool has_news_ = false;
 
   store::Snapshot source_;
+  std::vector<store::OddNode> odd_nodes_;
+  Duration hindered_;  // In the runs before, and in this one once it is given back.
+  std::string load_obstacle_;
+  bool has_few_hosts_ = false;
   size_t nodes_seen_ = 0;
   Time last_joined_;
   uint64_t probation_ = 0;  // In snapshots.

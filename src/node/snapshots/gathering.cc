@@ -34,7 +34,10 @@ bool Gathering::prepare() {
     message.set_wants_parts(true);
     send(tree_.roster().root(), std::move(message));
   }
-  if (!shelf_.fetch_obstacle().empty()) load_obstacle_ = shelf_.fetch_obstacle();
+  if (!shelf_.fetch_obstacle().empty()) {
+    load_obstacle_ = shelf_.fetch_obstacle();
+    is_hindered_ = !shelf_.has_fetched_damage();
+  }
   return has_fetched_ && !shelf_.is_fetching() && !load_obstacle_;
 }
 
@@ -97,7 +100,9 @@ size_t Gathering::inline_bytes() const {
 void Gathering::on_notice(snapshot::wire::Notice& notice) {
   if (notice.has_piece()) shelf_.on_piece(*notice.mutable_piece(), inline_bytes());
   if (notice.has_summary()) shelf_.on_summary(std::move(*notice.mutable_summary()));
-  if (notice.has_loaded()) load_obstacle_ = notice.loaded().obstacle();
+  if (!notice.has_loaded()) return;
+  load_obstacle_ = notice.loaded().obstacle();
+  is_hindered_ = notice.loaded().lacks_room();
 }
 
 void Gathering::on_peer_lost(const net::Peer& peer) {
@@ -122,7 +127,10 @@ void Gathering::begin_epoch(uint32_t epoch) {
 }
 
 void Gathering::add(wire::Gathered more) {
-  if (gathered_.obstacle().empty()) gathered_.set_obstacle(more.obstacle());
+  if (gathered_.obstacle().empty()) {
+    gathered_.set_obstacle(more.obstacle());
+    gathered_.set_is_hindrance(more.is_hindrance());
+  }
   gathered_.set_is_interrupted(gathered_.is_interrupted() || more.is_interrupted());
   gathered_.set_cost_seconds(std::max(gathered_.cost_seconds(), more.cost_seconds()));
   for (store::SnapshotPart& part : *more.mutable_parts()) *gathered_.add_parts() = std::move(part);
@@ -148,8 +156,10 @@ void Gathering::step(Time now) {
   for (size_t credit = shelf_.take_credit(); credit > 0; --credit) order_(order, now);
 
   std::optional<wire::Gathered> own = shelf_.take_part(epoch_);
-  if (load_obstacle_ && (epoch_ == kLoadingEpoch || has_failed_to_load()))
+  if (load_obstacle_ && (epoch_ == kLoadingEpoch || has_failed_to_load())) {
     own.emplace().set_obstacle(*load_obstacle_);
+    own->set_is_hindrance(is_hindered_);
+  }
   if (own && std::exchange(awaits_own_, false)) add(std::move(*own));
   const bool is_doomed = epoch_ == kLoadingEpoch && !gathered_.obstacle().empty();
   if (epoch_ != 0 && !answer_ && (is_doomed || (!awaits_own_ && awaited_.empty())))

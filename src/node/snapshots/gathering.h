@@ -77,6 +77,7 @@ class Gathering {
   bool has_asked_root_ = false;
   bool has_fetched_ = false;
   std::optional<std::string> load_obstacle_;  // Empty once the worker has loaded its parts.
+  bool is_hindered_ = false;
   bool has_begun_ = false;
   bool has_joined_ = false;
 

@@ -88,21 +88,24 @@ void PartShelf::fetch(const Hash& folder, const std::vector<store::SnapshotPart>
   for (size_t index = 0; index < parts.size(); ++index) {
     const store::SnapshotPart& part = parts[index];
     if (!part.has_file()) {
-      if (Hash::of(part.bytes()).view() != part.hash())
+      if (Hash::of(part.bytes()).view() != part.hash()) {
         shared_->fetch_obstacle = "one of its parts is damaged";
+        shared_->is_damaged = true;
+      }
       for (size_t at = 0; at < part.bytes().size(); at += kMaxPieceBytes)
         shared_->fetched[index].push_back(part.bytes().substr(at, kMaxPieceBytes));
     } else if (!context_.vault.exists()) {
       shared_->fetch_obstacle = fmt::format("{} has no --snapshots folder", context_.settings.name);
     } else {
       ++shared_->reading;
-      context_.vault.read(
-          folder, part.file(), Hash::from_bytes(part.hash()),
-          [shared = shared_, index](std::vector<std::string> pieces, const std::string& obstacle) {
-            --shared->reading;
-            shared->fetched[index] = std::move(pieces);
-            if (!obstacle.empty()) shared->fetch_obstacle = obstacle;
-          });
+      context_.vault.read(folder, part.file(), Hash::from_bytes(part.hash()),
+                          [shared = shared_, index](std::vector<std::string> pieces,
+                                                    const std::string& obstacle, bool is_damaged) {
+                            shared->is_damaged = shared->is_damaged || is_damaged;
+                            --shared->reading;
+                            shared->fetched[index] = std::move(pieces);
+                            if (!obstacle.empty()) shared->fetch_obstacle = obstacle;
+                          });
     }
   }
 }

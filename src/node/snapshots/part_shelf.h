@@ -38,6 +38,7 @@ class PartShelf {
   void fetch(const Hash& folder, const std::vector<store::SnapshotPart>& parts);
   [[nodiscard]] bool is_fetching() const { return shared_->reading > 0; }
   [[nodiscard]] const std::string& fetch_obstacle() const { return shared_->fetch_obstacle; }
+  [[nodiscard]] bool has_fetched_damage() const { return shared_->is_damaged; }
   // The pieces of each.
   std::vector<std::vector<std::string>> take_fetched() { return std::exchange(shared_->fetched, {}); }
 
@@ -49,6 +50,7 @@ class PartShelf {
     size_t reading = 0;
     std::vector<std::vector<std::string>> fetched;
     std::string fetch_obstacle;
+    bool is_damaged = false;
   };
 
   // Gives up any earlier part.

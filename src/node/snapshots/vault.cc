@@ -20,6 +20,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The file may be sound all the same.
+class Unreadable : public Error {
+ public:
+  using Error::Error;
+};
+
 constexpr size_t kMaxPieceBytes = size_t{4} << 20;
 // What snapshots leave free of the disk, which may be a replica's too: a part of it, up to a bound.
 constexpr uint64_t kSpareParts = 8;
@@ -32,7 +38,8 @@ bool read_fully(const Descriptor& file, std::string& bytes) {
   for (size_t filled = 0; filled < bytes.size();) {
     const ssize_t count = ::read(file.get(), &bytes[filled], bytes.size() - filled);
     if (count == 0 && filled == 0) return false;
-    if (count <= 0) throw Error("{}", count == 0 ? "it ends early" : system_reason());
+    if (count == 0) throw Error("it ends early");
+    if (count < 0) throw Unreadable("{}", system_reason());
     filled += count;
   }
   return true;
@@ -40,7 +47,13 @@ bool read_fully(const Descriptor& file, std::string& bytes) {
 
 std::vector<std::string> read_pieces(const fs::path& path, const Hash& key, const Hash& expected) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (!file.valid()) throw Error("{}", system_reason());
+  if (!file.valid()) {
+    const bool is_missing = errno == ENOENT;
+    const std::string reason = system_reason();
+    if (std::error_code ignored; is_missing && fs::is_directory(path.parent_path(), ignored))
+      throw Error("{}", reason);
+    throw Unreadable("{}", reason);
+  }
   std::vector<std::string> pieces;
   Hash hash;
   for (std::string size(sizeof(uint64_t), 0); read_fully(file, size);) {
@@ -234,9 +247,12 @@ void Vault::read(const Hash& job, const std::string& name, const Hash& hash, Rea
   run([path = folder_ / job.hex() / name, key = key_of(job, name), hash,
        done = std::move(done)]() -> std::function<void()> {
     try {
-      return [done, pieces = read_pieces(path, key, hash)]() mutable { done(std::move(pieces), {}); };
+      return [done, pieces = read_pieces(path, key, hash)]() mutable { done(std::move(pieces), {}, false); };
     } catch (const Error& error) {
-      return [done, obstacle = fmt::format("{}: {}", path.string(), error.what())] { done({}, obstacle); };
+      const bool is_damaged = dynamic_cast<const Unreadable*>(&error) == nullptr;
+      return [done, is_damaged, obstacle = fmt::format("{}: {}", path.string(), error.what())] {
+        done({}, obstacle, is_damaged);
+      };
     }
   });
 }

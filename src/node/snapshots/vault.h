@@ -30,7 +30,9 @@ class Vault {
   class Draft;
   // `obstacle` is empty if all went well.
   using Finished = std::function<void(const Hash& hash, const std::string& obstacle)>;
-  using Read = std::function<void(std::vector<std::string> pieces, const std::string& obstacle)>;
+  // Unless `is_damaged`, the obstacle may pass, as when the folder is not mounted.
+  using Read =
+      std::function<void(std::vector<std::string> pieces, const std::string& obstacle, bool is_damaged)>;
 
   // `wake` makes the loop call poll(). It is called from any thread.
   Vault(const Options& options, std::function<void()> wake);

@@ -29,6 +29,21 @@ std::string restart_cause(const Lease& lease, const Attempt& report) {
 
 Task<> try_to_write(Quorum& quorum, Record record) { co_await succeeds(quorum.write(std::move(record))); }
 
+void list_odd_nodes(const Roster::Nodes& nodes, const net::Peer& root, RootOrder& order) {
+  const auto found = nodes.find(root);
+  if (found == nodes.end()) return;
+  const NodeState& usual = found->second;
+  for (const auto& [node, state] : nodes) {
+    if (state.memory_bytes() == usual.memory_bytes() &&
+        state.has_snapshots_folder() == usual.has_snapshots_folder())
+      continue;
+    OddNode& odd = *order.add_odd_nodes();
+    odd.set_peer(node.bytes());
+    odd.set_memory_bytes(state.memory_bytes());
+    odd.set_has_snapshots_folder(state.has_snapshots_folder());
+  }
+}
+
 }  // namespace
 
 // A queue may be thousands long, and the rest of it needs nothing.
@@ -264,7 +279,10 @@ Lease Dispatcher::next_lease(const Job& job) const {
     if (old.seen_alive) lease.set_quick_restarts(was_futile ? lease.quick_restarts() + 1 : 0);
     lease.set_failed_starts(old.report.obstacle().empty() ? 0 : lease.failed_starts() + 1);
     lease.add_failed_on(old.node.incarnation);
-    if (lease.failed_starts() == 0) lease.clear_failed_on();
+    // The hindrance may be the root's own.
+    const double hindered_seconds = old.report.progress().hindered_seconds();
+    if (lease.failed_starts() == 0 && hindered_seconds <= lease.hindered_seconds()) lease.clear_failed_on();
+    lease.set_hindered_seconds(hindered_seconds);
   }
   lease.mutable_crashes()->Assign(job.crashes.begin(), job.crashes.end());
   *lease.mutable_usual() = usual_capacity();
@@ -291,6 +309,9 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_troubles(lease.troubles() + lease.crashes_size());
   order.set_rollbacks(lease.rollbacks());
   order.set_resumes(!job.record.resumes().empty());
+  order.set_hindered_seconds(lease.hindered_seconds());
+  if (order.resumes() || order.earlier_starts() > 0)
+    list_odd_nodes(roster_.nodes(), net::Peer::from_bytes(lease.node()), order);
   order.set_is_in_order(lease.is_in_order());
   order.set_earlier_seconds(lease.earlier_seconds());
   *order.mutable_spent() = lease.spent();

@@ -65,7 +65,7 @@ def test_an_older_job_that_fits_is_not_restarted_for_another_users(make_cluster,
     assert (state_of(cluster, older), cluster.status(older)["stats"]["later_runs"]) == ("running", 0)
     cluster.ok("cancel", older)
     cluster.ok("result", "--wait", younger)
-    assert "has started again, because older jobs" in cluster.ok("log", younger)
+    assert ", because older jobs" in cluster.ok("log", younger)
 
 
 def test_review_3_a_job_that_fits_outlives_the_peak_of_an_earlier_one(make_cluster):

@@ -69,3 +69,4 @@ main = do
   -- These trees have no bottom, and cost stops rising in their left branches.
   print (minimise (\s -> if take 1 s == "a" then 2 else 1) (== "bbb") (\s -> ['a' : s, 'b' : s]) "b")
   print (minimise (min 3 . abs) (== 2) (\n -> if n == 0 then [-3, 1] else [n + signum n]) (0 :: Int))
+  print (minimiseShowing undefined (min 3 . abs) (== 2) (\n -> if n == 0 then [-3, 1] else [n + signum n]) (0 :: Int))

@@ -45,11 +45,12 @@ class VaultTest : public testing::Test {
   std::vector<std::string> read(const Hash& job, const std::string& name, const Hash& hash) {
     std::vector<std::string> found;
     bool is_done = false;
-    vault_.read(job, name, hash, [&](std::vector<std::string> pieces, const std::string& obstacle) {
-      found = std::move(pieces);
-      obstacle_ = obstacle;
-      is_done = true;
-    });
+    vault_.read(job, name, hash,
+                [&](std::vector<std::string> pieces, const std::string& obstacle, bool /*is_damaged*/) {
+                  found = std::move(pieces);
+                  obstacle_ = obstacle;
+                  is_done = true;
+                });
     wait_for(is_done);
     return found;
   }

@@ -23,16 +23,26 @@ TEST(Snapshots, ArePassedOverAsTroublesMount) {
   EXPECT_FALSE(may_restore(8, 5, /*is_newest=*/false));
 }
 
+using Bytes = std::vector<uint64_t>;
+
 TEST(Snapshots, SpreadTheirPartsByWeight) {
-  EXPECT_THAT(place_parts(std::vector<uint64_t>{1, 1, 1}, 5), ElementsAre(0, 1, 2));
-  EXPECT_THAT(place_parts(std::vector<uint64_t>{1, kGiB, 4 * kGiB, 2 * kGiB}, 2), ElementsAre(0, 0, 1, 0));
+  EXPECT_THAT(place_parts(Bytes{1, 1, 1}, Bytes(5, kGiB)).hosts, ElementsAre(0, 1, 2));
+  EXPECT_THAT(place_parts(Bytes{1, kGiB, 4 * kGiB, 2 * kGiB}, Bytes(2, 64 * kGiB)).hosts,
+              ElementsAre(0, 0, 1, 0));
+}
+
+TEST(Snapshots, PutTheirPartsWhereThereIsRoom) {
+  EXPECT_THAT(place_parts(Bytes(2, kGiB), Bytes{8 * kGiB, kGiB / 2}).hosts, ElementsAre(0, 0));
+  EXPECT_TRUE(place_parts(Bytes(2, kGiB), Bytes{8 * kGiB, 0}).fits);
+  EXPECT_FALSE(place_parts(Bytes(2, kGiB), Bytes{kGiB / 2, 8 * kGiB}).fits);
+  EXPECT_FALSE(place_parts(Bytes(3, 2 * kGiB), Bytes(2, 3 * kGiB)).fits);
 }
 
 TEST(Snapshots, WaitForNodesOnlyIfTooManyAreMissing) {
-  const std::vector<uint64_t> parts(8, kGiB);
-  EXPECT_EQ(wait_for_hosts(parts, 7, 8 * kGiB), 0s);
-  EXPECT_LT(wait_for_hosts(parts, 2, 8 * kGiB), 1s);
-  EXPECT_GT(wait_for_hosts(parts, 2, 4 * kGiB), 10s);
+  const Bytes parts(8, kGiB);
+  EXPECT_EQ(place_parts(parts, Bytes(7, 8 * kGiB)).wait, 0s);
+  EXPECT_LT(place_parts(parts, Bytes(2, 8 * kGiB)).wait, 1s);
+  EXPECT_GT(place_parts(parts, Bytes(2, 5 * kGiB)).wait, 10s);
 }
 
 }  // namespace
