@@ -368,6 +368,9 @@ void RootJob::explain_losses(store::Stats& stats) const {
     log.insert(
         0, fmt::format("lazuli: the job has {}, because {}\n",
                        director_.has_source() ? "gone back to a snapshot" : "started again", restart_cause_));
+  if (director_.has_lost_inheritance())
+    log.insert(0,
+               "lazuli: the job can use none of the snapshots that it was to resume, and starts from main\n");
   if (stats.repairs() > 0 && store::counter(stats, "peers_lost") > 0)
     log += "lazuli: a node or a link was lost, so some of the job's work was done again\n";
 }

@@ -256,3 +256,31 @@ def test_sigterm_to_a_nodes_whole_family_leaves_a_last_snapshot(make_cluster, pr
         os.kill(pid, signal.SIGTERM)
     wait_for(lambda: not is_running(node), "the node to end")
     assert set((cluster.folder / "snapshots").glob("*/*/*")) - before
+
+
+def test_the_files_of_snapshots_that_fail_do_not_pile_up(make_cluster, program):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", LAZULI_SMALL_PART_BYTES=1)
+    await_snapshot(cluster, cluster.submit("--time-limit=150", program(HOLDING), "--", 1, 1), count=2)
+    cluster.kill("replica0", "replica1")
+    seen = set()
+
+    def count_written():
+        present = {path.name for path in (cluster.folder / "snapshots").glob("*/*/*")}
+        assert len(present) <= 5
+        seen.update(present)
+        return len(seen)
+
+    wait_for(lambda: count_written() > 7, "further tries", seconds=150)
+
+
+def test_a_job_that_went_without_its_sparks_is_resumed_without_them(make_cluster):
+    cluster = make_cluster(1, "--threads=2", "--node-memory=64M")
+    command = [Path(__file__).parent / "open/programs/WideResults.hs", "--", 40, 125_000, 300_000_000, 5_000_000]
+    job = cluster.submit("--time-limit=150", *command)
+    wait_for(lambda: "without its sparks" in cluster.ok("log", job), "a run without sparks", seconds=150)
+    await_snapshot(cluster, job)
+    cluster.ok("cancel", job)
+    heir = cluster.ok("resume", job, "--time-limit=150").strip()
+    assert cluster.ok("result", "--wait", heir) == cluster.ok("eval", *command)
+    assert f"job {heir} goes back to a snapshot" in cluster.log("node0")
+    assert cluster.status(heir)["stats"]["later_runs"] == 0

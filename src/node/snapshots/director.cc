@@ -48,6 +48,7 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
       troubles_(order.troubles()),
       rollbacks_(order.rollbacks()),
       is_first_run_(order.earlier_starts() == 0),
+      inherits_manner_(order.resumes() && order.waits_for_nodes() == 0 && !order.is_frugal()),
       odd_nodes_(order.odd_nodes().begin(), order.odd_nodes().end()),
       hindered_(duration_of(order.hindered_seconds())),
       cut_at_(tree.start()),
@@ -85,14 +86,33 @@ Time Director::step(Time now, bool is_running) {
   return state_ == State::kCutting ? cut_at_ + patience_ : kNever;
 }
 
+// A job that resumes one which had run out of memory goes on as leanly as that did.
+bool Director::adopt_purpose(const store::Snapshot& snapshot) {
+  if (snapshot.purpose() == purpose_.view()) return true;
+  if (!inherits_manner_) return false;
+  wire::Spec lean = spec_;
+  lean.set_is_frugal(true);
+  for (const bool is_in_order : {false, true}) {
+    lean.set_is_in_order(is_in_order);
+    if (snapshot.purpose() != purpose_of(lean).view()) continue;
+    spec_.set_is_frugal(true);
+    spec_.set_may_crawl(true);
+    spec_.set_is_in_order(is_in_order);
+    purpose_ = purpose_of(spec_);
+    return true;
+  }
+  return false;
+}
+
 void Director::choose(std::vector<store::SnapshotSlot> slots) {
   state_ = State::kResting;
   for (const store::SnapshotSlot& slot : slots)
     files_.at(slot.number() % files_.size()) = files_of(slot.snapshot());
   for (store::SnapshotSlot& slot : slots) {
     const store::Snapshot& snapshot = slot.snapshot();
-    if (snapshot.purpose() != purpose_.view() || snapshot.parts().empty() ||
-        !policy::may_restore(troubles_, snapshot.troubles(), &slot == &slots.front()))
+    if (snapshot.parts().empty() ||
+        !policy::may_restore(troubles_, snapshot.troubles(), &slot == &slots.front()) ||
+        !adopt_purpose(snapshot))
       continue;
     if (troubles_ > snapshot.troubles()) probation_ = policy::probation_length(troubles_);
     // The first commit replaces one that was passed over. On probation it spares the older.
@@ -104,6 +124,7 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
     return;
   }
   hindered_ = {};
+  has_lost_inheritance_ = is_first_run_;
 }
 
 Time Director::place(Time now) {
@@ -239,22 +260,27 @@ void Director::commit(wire::Gathered gathered, Time now) {
   heap_bytes_ = 0;
   for (const store::SnapshotPart& part : snapshot.parts()) heap_bytes_ += part.heap_bytes();
   cost_.replica_bytes = snapshot.ByteSizeLong() + snapshot.printed_bytes() % store::kChunkBytes;
-  files_.at(slot_) = files_of(snapshot);
+  offered_files_ = files_of(snapshot);
   state_ = State::kCommitting;
   context_.store.commit_snapshot(job_, std::move(slot), [answers = answers_](std::string refusal) {
     answers->refusal = std::move(refusal);
   });
 }
 
-// A commit that failed may have been stored all the same, so its slot stays the next, and its files stay
-// until now.
+// A commit that failed may have been stored all the same, so its slot stays the next.
 void Director::on_committed() {
+  files_.at(slot_) = std::exchange(offered_files_, {});
   ++commits_;
   hindered_ = {};
   committed_cut_at_ = cut_at_;
   if (probation_ > 0) --probation_;
   if (probation_ == 0) slot_ = 1 - slot_;
+}
+
+// Also after a failure, or files would fill the folder while nothing can be committed.
+void Director::remove_old_files() {
   std::set<std::string> kept(files_[0].begin(), files_[0].end());
+  kept.insert(offered_files_.begin(), offered_files_.end());
   kept.insert(files_[1].begin(), files_[1].end());
   context_.vault.remove_if(
       job_, [kept = std::move(kept), next = part_file_prefix(spec_.attempt(), tree_.cut().epoch() + 1)](
@@ -262,6 +288,7 @@ void Director::on_committed() {
 }
 
 void Director::end_cut(std::string obstacle, Time now) {
+  remove_old_files();
   cost_.elapsed = obstacle.empty() ? now - cut_at_ : Duration{};
   next_cut_ = cut_at_ + interval(now) * (!obstacle.empty() && obstacle == obstacle_ ? kBackOff : 1);
   if (!obstacle.empty() && obstacle != obstacle_)

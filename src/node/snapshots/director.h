@@ -32,6 +32,8 @@ class Director {
   [[nodiscard]] bool has_chosen() const { return state_ > State::kPlacing && !should_end(); }
   [[nodiscard]] bool is_restored() const { return spec_.has_restore(); }
   [[nodiscard]] bool has_source() const { return !source_.parts().empty(); }
+  // It was to resume another job, and can use none of its snapshots.
+  [[nodiscard]] bool has_lost_inheritance() const { return has_lost_inheritance_; }
   // The output that is in the store already, and how much of that the run will print again.
   [[nodiscard]] uint64_t stored_bytes() const { return source_.output().size_bytes(); }
   [[nodiscard]] uint64_t repeated_bytes() const { return stored_bytes() - source_.printed_bytes(); }
@@ -70,6 +72,7 @@ class Director {
     std::optional<std::string> refusal;  // Empty if the commit has succeeded.
   };
 
+  bool adopt_purpose(const store::Snapshot& snapshot);
   void choose(std::vector<store::SnapshotSlot> slots);
   Time place(Time now);
   [[nodiscard]] uint64_t room_on(const net::Peer& node) const;
@@ -80,6 +83,7 @@ class Director {
   Time rest(Time now);
   void commit(wire::Gathered gathered, Time now);
   void on_committed();
+  void remove_old_files();
   void end_cut(std::string obstacle, Time now);
   [[nodiscard]] Duration interval(Time now) const;
 
@@ -92,6 +96,8 @@ class Director {
   uint32_t troubles_;
   uint64_t rollbacks_;
   bool is_first_run_;
+  bool inherits_manner_;
+  bool has_lost_inheritance_ = false;
   State state_ = State::kResting;
   std::shared_ptr<Answers> answers_ = std::make_shared<Answers>();
   bool has_news_ = false;
@@ -106,6 +112,7 @@ class Director {
   uint64_t probation_ = 0;  // In snapshots.
 
   std::array<std::vector<std::string>, 2> files_;  // Of each slot.
+  std::vector<std::string> offered_files_;         // Of the last commit that was tried.
   uint32_t slot_ = 0;                              // The next to be written.
   Time cut_at_;
   Time next_cut_;
