@@ -89,7 +89,7 @@ sanitize:
 	$(call sanitized,asan,address$(COMMA)undefined,$(notdir $(wildcard tests/unit/*)))
 	ninja -C $(BUILD)-asan -j $(JOBS) fuzzers simulate
 	setarch -R $(CTEST) --test-dir $(BUILD)-asan -R '^(fuzz\.|simulation$$)'
-	$(call sanitized,tsan,thread,code heap machine $(notdir $(wildcard tests/unit/net tests/unit/node tests/unit/store tests/unit/replica)))
+	$(call sanitized,tsan,thread,code heap machine $(notdir $(wildcard tests/unit/net tests/unit/worker tests/unit/node tests/unit/store tests/unit/replica)))
 	ninja -C $(BUILD)-tsan -j $(JOBS) codegen_test
 	setarch -R $(BUILD)-tsan/bin/codegen_test --gtest_filter='Threads.*'
 
