@@ -12,7 +12,7 @@ namespace {
 // To pack and unpack, and to collect the copy. At any lower price, the copies make more sparks look cheap.
 constexpr Duration kPriceOfObject = 400ns;
 // A wait shows only how long other sparks take, and this one may be no more than a look at its input.
-constexpr int kWaitParts = 8;
+constexpr int kWaitParts = 128;
 
 // A round may take one part in so many longer than it must.
 constexpr size_t kSlackParts = 8;

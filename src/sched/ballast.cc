@@ -18,7 +18,8 @@ constexpr size_t kBytesPerObject = 16;
 constexpr size_t kMostSteps = 16384;
 constexpr Duration kLeastWait = 2ms;
 constexpr size_t kLightObjects = 256;
-// After each placement. Each costs a few microseconds.
+// Each costs a few microseconds. They are renewed by a placement, and one by one with work.
+constexpr Duration kWorkPerLook = 25us;
 constexpr int64_t kSparksWatched = 256;
 constexpr size_t kSparksLearnt = 8;
 constexpr size_t kSearchedObjects = 1024;
@@ -32,9 +33,32 @@ void Ballast::on_placed(Value thunk, bool is_arrival) {
   placements_[thunk.header().low()] += is_arrival ? kPlacementsToJudge : 1;
   unplaced_.erase(thunk.header().low());
   const uint32_t code = thunk.header().low();
-  if (is_arrival || is_listed(code)) lists_to_watch_ = kSparksWatched;
-  if (!is_listed(code))
-    sparks_to_watch_ = is_arrival ? std::max<int64_t>(sparks_to_watch_, kSparksLearnt) : kSparksWatched;
+  lists_to_watch_ = kSparksWatched;
+  if (!is_listed(code)) sparks_to_watch_ = kSparksWatched;
+}
+
+// One spark that its maker enters unseen can draw a whole subtree, so a kind that follows its data is watched
+// for as long as that takes a small part of the time.
+void Ballast::on_shown(uint32_t code, Duration took) {
+  const int64_t earned = follows_data(code) ? took / kWorkPerLook : 0;
+  const auto renew = [](std::atomic<int64_t>& left, int64_t more) {
+    const int64_t before = left.load(std::memory_order_relaxed);
+    const int64_t after = std::clamp<int64_t>(before + more - 1, 0, kSparksWatched);
+    if (after != before) left.store(after, std::memory_order_relaxed);
+  };
+  renew(lists_to_watch_, earned);
+  renew(sparks_to_watch_, is_listed(code) ? 0 : earned);
+}
+
+// The short lists of a tree's nodes are many, and write nothing.
+void Ballast::on_list(uint32_t code, size_t length) {
+  constexpr size_t kLeastShards = 8;
+  Lists& lists = lists_[slot_of(code)];
+  if (length < kLeastShards) length = 0;
+  if (lists.code != code) lists.code = code;
+  const bool is_steady = length > 0 && lists.length == length;
+  if (lists.length != length) lists.length = length;
+  if (lists.is_steady != is_steady) lists.is_steady = is_steady;
 }
 
 bool Ballast::seldom_leaves(uint32_t code) const {
@@ -82,7 +106,8 @@ bool Ballast::holds(const SparkQueue::Group& group, std::optional<Duration> each
   if (!is_thief_idle) return true;
   if (now >= weighing.next) {
     const Duration wait = clock_.processor_time() - weighing.first_processor_time;
-    const size_t affordable = policy::affordable_objects(each.value_or(0ns), wait);
+    // The mean of a recursion's sparks says little of one, as that of a list's does.
+    const size_t affordable = policy::affordable_objects(group.size() > 1 ? each.value_or(0ns) : 0ns, wait);
     // A list is longer than a short look shows.
     if (*weighing.objects <= affordable)
       weighing.objects = weigh(group.thunk(), group.sibling(), std::min(affordable + 1, kMostSteps));

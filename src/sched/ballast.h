@@ -40,14 +40,13 @@ class Ballast {
   [[nodiscard]] bool expects_spark() const { return sparks_to_watch_.load(std::memory_order_relaxed) > 0; }
   [[nodiscard]] bool expects_list() const { return lists_to_watch_.load(std::memory_order_relaxed) > 0; }
   // These two come from any evaluator: a run has made sparks, and one has ended with a list of this code.
-  void on_shown() {
-    if (expects_spark()) --sparks_to_watch_;
-    if (expects_list()) --lists_to_watch_;
+  void on_shown(uint32_t code, Duration took);
+  void on_list(uint32_t code, size_t length);
+  [[nodiscard]] bool is_listed(uint32_t code) const { return lists_[slot_of(code)].code == code; }
+  // Whether its lists are long, and each as long as the last, as those of a program with shards are.
+  [[nodiscard]] bool is_in_rounds(uint32_t code) const {
+    return is_listed(code) && lists_[slot_of(code)].is_steady;
   }
-  void on_list(uint32_t code) {
-    if (!is_listed(code)) listed_[slot_of(code)] = code;
-  }
-  [[nodiscard]] bool is_listed(uint32_t code) const { return listed_[slot_of(code)] == code; }
   bool is_heavy(Value spark, Value sibling);
   void on_spark(Value thunk);
   // Whether the group's first spark, which should take `each`, is to stay here for now. Only a thief that is
@@ -57,6 +56,11 @@ class Ballast {
  private:
   static constexpr int kListedBits = 6;
 
+  struct Lists {
+    std::atomic<uint32_t> code = 0;
+    std::atomic<size_t> length = 0;
+    std::atomic<bool> is_steady = false;
+  };
   // Of a group's first spark.
   struct Weighing {
     Duration first_processor_time{};
@@ -77,8 +81,8 @@ class Ballast {
   absl::flat_hash_map<uint32_t, size_t> light_;        // Likewise.
   std::atomic<int64_t> sparks_to_watch_ = 0;
   std::atomic<int64_t> lists_to_watch_ = 0;
-  std::array<std::atomic<uint32_t>, 1 << kListedBits> listed_{};  // The codes of lists, by hash.
-  size_t sparks_to_learn_ = 0;                                    // Since an arrival.
+  std::array<Lists, 1 << kListedBits> lists_;  // By the hash of their code.
+  size_t sparks_to_learn_ = 0;                 // Since an arrival.
   graph::Inputs inputs_{heap_};
   graph::SizeEstimate estimate_;
   std::vector<Value> pending_;

@@ -144,6 +144,7 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   note_codes(made);
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
   own().last_code = made.back().code;
+  if (has_peers_) ballast_.on_shown(made.back().code, took);
   const bool awaits_loop = has_peers_ && note_sparks(made, task.rank, task.sparks_made,
                                                      Tasks::urgency(task) == Urgency::kDemanded);
   const bool is_held = !is_list(made) && ballast_.holds_at_first(made.front().code);
@@ -178,19 +179,18 @@ bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& pa
       notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), is_wanted, is_dealt});
     is_pressing = is_pressing || is_wanted;
   }
-  ballast_.on_shown();
   note_listed(made);
   if (is_pressing) call_loop();
   return follows_data && evaluators_.size() > 1;
 }
 
 bool Scheduler::is_dealt(uint32_t code) const {
-  return ballast_.is_listed(code) && ballast_.follows_data(code) && !ballast_.seldom_leaves(code);
+  return ballast_.is_in_rounds(code) && ballast_.follows_data(code) && !ballast_.seldom_leaves(code);
 }
 
 void Scheduler::note_list(size_t length, bool is_demanded) {
   const uint32_t code = own().last_code;
-  ballast_.on_list(code);
+  ballast_.on_list(code, length);
   if (!is_demanded || !is_dealt(code)) return;
   notes_.own().ended.push_back({code, length});
   call_loop();
