@@ -153,4 +153,5 @@ foreign import prim "BoardOffer" boardOffer :: Int -> Bytes -> Bytes
 foreign import prim "BoardTurn" boardTurn :: Int -> Int -> Int
 foreign import prim "BoardBound" boardBound :: Int -> Int -> Int
 foreign import prim "BoardShow" boardShow :: Int -> Bytes -> Int
+foreign import prim "BoardSpend" boardSpend :: Int -> Int -> Int
 foreign import prim "Attempt" attemptFor :: a -> Int -> Int

@@ -111,6 +111,16 @@ void Board::show(uint64_t id, std::string_view shown) {
   if (improve(search.shown, shown)) announce(search);
 }
 
+bool Board::spend_on_showing(Duration time) {
+  constexpr Duration kFree = 100ms;
+  constexpr int kTimeParts = 100;
+  const Time now = options_.clock();
+  const std::scoped_lock guard(lock_);
+  first_shown_ = first_shown_.value_or(now);
+  showing_ += time;
+  return showing_ < kFree + (now - *first_shown_) / kTimeParts;
+}
+
 std::optional<Board::Outlook> Board::outlook() {
   const std::scoped_lock guard(lock_);
   const Search* oldest = nullptr;

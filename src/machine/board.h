@@ -43,6 +43,8 @@ class Board {
   void bound(uint64_t id, int64_t lowest);
   // A solution's key, a word of zeros, and then its text in UTF-8, padded with zeros. The least is kept.
   void show(uint64_t id, std::string_view shown);
+  // Returns whether there is time for more. All searches share it.
+  bool spend_on_showing(Duration time);
   struct Outlook {
     std::optional<int64_t> best_cost;
     std::optional<int64_t> lower_bound;
@@ -82,6 +84,8 @@ class Board {
   SpinLock lock_;
   uint64_t next_id_;
   uint64_t uses_ = 0;
+  std::optional<Time> first_shown_;
+  Duration showing_{};
   absl::flat_hash_map<uint64_t, Search> searches_;
 };
 

@@ -53,12 +53,15 @@ shareBound :: Board -> Int -> Int
 {-# NOINLINE shareBound #-}
 shareBound (Board board) lowest = boardBound board lowest
 
--- | Shows a solution, unless its text fails or takes over so many microseconds. A long one is cut short.
+-- | Shows a solution, unless its text fails or takes over so many microseconds, or texts have had their share of the
+-- time. A long one is cut short.
 shareText :: Board -> Int -> Key -> String -> Int
 {-# NOINLINE shareText #-}
-shareText (Board board) micros key text = case attempt micros (packWords (keyWords (Just key) ++ minBound : letters)) of
-  Ended _ shown -> boardShow board shown
-  _ -> 0
+shareText (Board board) micros key text
+  | boardSpend board 0 == 0 = 0
+  | otherwise = case attempt micros (packWords (keyWords (Just key) ++ minBound : letters)) of
+      Ended took shown -> boardShow board shown + boardSpend board took
+      _ -> boardSpend board micros
   where
     letters = eights (concatMap (utf8 . ord) (take 4096 text))
     eights [] = []

@@ -220,7 +220,11 @@ void Director::announce(uint32_t epoch) {
 }
 
 Duration Director::interval(Time now) const {
-  return context_.settings.snapshots.interval.value_or(policy::snapshot_interval(now - tree_.start(), cost_));
+  // A test's own grows too, or a long run would do little else.
+  constexpr int kAgeParts = 8;
+  const Duration age = now - tree_.start();
+  const std::optional<Duration>& least = context_.settings.snapshots.interval;
+  return least ? std::max(*least, age / kAgeParts) : policy::snapshot_interval(age, cost_);
 }
 
 Time Director::rest(Time now) {
