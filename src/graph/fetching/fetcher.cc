@@ -18,7 +18,6 @@ using Relay = Placeholder::Relay;
 using Role = Placeholder::Role;
 
 Switch kSegments{"segments", true};
-Switch kSheets{"sheets", true};
 
 constexpr size_t kEvictableBytes = 1024;
 constexpr uint8_t kMaxRedirects = 12;
@@ -74,8 +73,7 @@ void Fetcher::fetch_deferred() {
 
 void Fetcher::enter(Value remote, bool demanded, uint64_t task) {
   Placeholder* record = tables_.placeholders.of(remote);
-  if (record != nullptr && !std::exchange(record->is_entered, true) && kSheets)
-    sheets_.on_wait(*record, task);
+  if (record != nullptr && !std::exchange(record->is_entered, true)) sheets_.on_wait(*record, task);
   want(remote, demanded, task);
 }
 

@@ -16,6 +16,7 @@ constexpr size_t kFreePieces = 16;
 constexpr size_t kSmallPartBytes = size_t{64} << 10;
 // A purchase has all of a region sealed, so the credit must cover one part in so many.
 constexpr int64_t kBytesPerCreditByte = 8;
+constexpr size_t kMembersPerBought = 16;  // When a family is pruned.
 constexpr uint8_t kMaxRedirects = 8;
 // A relay may be waiting for a long seal, or may have lost its core.
 constexpr Duration kPatienceWithRelay = 2s;
@@ -35,6 +36,10 @@ bool earns(const Region& region, uint32_t piece) {
          (region.label.column != kNoColumn && region.label.estimate_bytes < kSmallPartBytes);
 }
 
+bool is_bought(const Region* region) {
+  return region->is_known() && region->supply.bought == region->manifest().pieces;
+}
+
 // Visits the region that was last waited for. If tasks cross the family, the later ones follow, and then the
 // earlier ones of its cohort. It stops when `visit` returns false.
 template <typename Visit>
@@ -49,8 +54,8 @@ void visit_siblings(Family& family, const Visit& visit) {
   for (size_t index = first; index < members.size(); ++index) {
     if (!goes_on(index)) return;
   }
-  for (size_t index = first; has_last && index-- > 0;) {
-    if (members[index]->supply.cohort != members[first]->supply.cohort || !goes_on(index)) return;
+  for (size_t index = first; index-- > 0;) {
+    if (members[index]->supply.cohort != family.last.cohort || !goes_on(index)) return;
   }
 }
 
@@ -71,7 +76,8 @@ void Buyer::want(Value remote, uint64_t task) {
   ++tables_.counters.fetch_round_trips;
   if (family.waits++ == 0) buying_.push_back(&family);
   note_place(family,
-             {region.supply.serial, column_of(region, reference.piece), region.label.column != kNoColumn},
+             {region.supply.serial, region.supply.cohort, column_of(region, reference.piece),
+              region.label.column != kNoColumn},
              task);
   earn(family, region.home(), earns(region, reference.piece) ? 1 : 0, {});
   ask_for(region, reference.piece, reference.span);
@@ -224,7 +230,13 @@ void Buyer::ask_for_column(Region& region, uint32_t column) {
 }
 
 void Buyer::buy_whole(Family& family) {
-  visit_siblings(family, [&](Region& region) { return family.credit_bytes > 0 && buy_rest(region); });
+  size_t bought = 0;
+  visit_siblings(family, [&](Region& region) {
+    const bool goes_on = family.credit_bytes > 0 && buy_rest(region);
+    bought += is_bought(&region) ? 1 : 0;
+    return goes_on;
+  });
+  if (kMembersPerBought * bought > family.members.size()) std::erase_if(family.members, is_bought);
 }
 
 bool Buyer::buy_rest(Region& region) {

@@ -14,6 +14,9 @@ namespace {
 using piece::take_number;
 
 constexpr size_t kSharedEntries = 512;
+constexpr size_t kSparePieces = 4;
+// It bounds the depth of the recursion.
+constexpr size_t kLeastCostBytes = 32;
 
 constexpr std::array<Header, piece::kShapes> kHeaders = [] {
   std::array<Header, piece::kShapes> headers;
@@ -27,13 +30,14 @@ constexpr std::array<Header, piece::kShapes> kHeaders = [] {
 
 }  // namespace
 
-Decoder::Result Decoder::decode(const Reference& reference, bool is_lasting) {
+Value Decoder::decode(const Reference& reference, bool is_lasting) {
   region_ = &reference.region();
   index_ = region_->index_of(reference.piece);
   is_lasting_ = is_lasting;
   has_mentions_ = false;
   words_ = 0;
   nodes_.clear();
+  others_.clear();
   open_.clear();
   const char8_t* const bytes = region_->bytes_of(reference.piece);
   const char8_t* const ops = bytes + sizeof(piece::Prefix);
@@ -41,14 +45,19 @@ Decoder::Result Decoder::decode(const Reference& reference, bool is_lasting) {
   // Every value takes a byte at least. Bytes at the start are the only value that may be long.
   const char8_t* contents = ops + 1;
   const uint64_t unread = length > 0 && *ops == piece::kBytes ? take_number(contents) : 0;
-  Value* const floor = stack_.reserve(length - std::min<uint64_t>(unread, length) + 1);
+  read_bytes_ = length;
+  // The columns of a directory may be for other readers.
+  spare_bytes_ = reference.piece == piece::kRoot && !region_->manifest().columns.empty()
+                     ? 0
+                     : kSparePieces * piece_bytes_;
+  Value* const floor = stack_.reserve(length - std::min<uint64_t>(unread, length) + spare_bytes_ + 1);
   run(ops, ops + length, floor);
   const Value value = *floor;
   stack_.clear();
   if (!nodes_.empty()) give_routes(reference);
   // Some of it will not last.
   if (is_lasting) heap_.note_lasting(words_ * sizeof(Value) / 2);
-  return {value, has_mentions_};
+  return value;
 }
 
 // The fields of an object are on the stack, and it takes their place.
@@ -167,7 +176,7 @@ Value Decoder::take_shared(const char8_t*& at, const char8_t* end, Value* top) {
   return shared.value = *top;
 }
 
-Value Decoder::take_mention(uint8_t op, const char8_t*& at, const Value* place) {
+Value Decoder::take_mention(uint8_t op, const char8_t*& at, Value* place) {
   const Manifest& manifest = region_->manifest();
   const uint64_t number = take_number(at);
   Reference reference{.card = region_->card};
@@ -184,9 +193,31 @@ Value Decoder::take_mention(uint8_t op, const char8_t*& at, const Value* place) 
     reference.span = static_cast<uint32_t>(take_number(at));
     if (const Value object = reference.region().object(reference.piece); !object.is_immediate())
       return object;
+    if (op == piece::kPiece && try_small(reference.piece, place)) return *place;
   }
   open_.push_back({place, static_cast<uint32_t>(nodes_.size())});
   return nodes_.emplace_back(reference.make(heap_, is_lasting_)).object;
+}
+
+// A reference to it would cost more than it does.
+bool Decoder::try_small(uint32_t piece, Value* place) {
+  const char8_t* const bytes = spare_bytes_ == 0 ? nullptr : region_->bytes_of(piece);
+  if (bytes == nullptr) return false;
+  const size_t length = piece::prefix_at(bytes).length;
+  if (!piece::is_small(length, piece_bytes_)) return false;
+  if (const auto found = std::ranges::find(others_, piece, &Decoded::piece); found != others_.end()) {
+    *place = found->value;
+    return true;
+  }
+  const size_t cost_bytes = std::max(length, kLeastCostBytes);
+  if (cost_bytes > spare_bytes_) return false;
+  spare_bytes_ -= cost_bytes;
+  read_bytes_ += length;
+  const uint32_t index = std::exchange(index_, piece);
+  run(bytes + sizeof(piece::Prefix), bytes + sizeof(piece::Prefix) + length, place);
+  index_ = index;
+  if (place->is_evaluated() && !place->is_immediate()) others_.push_back({piece, *place});
+  return true;
 }
 
 void Decoder::adopt(Value object, const Value* fields) {

@@ -1,11 +1,12 @@
 // Turns pieces into objects. Each evaluator has one, and uses it under heap access. See Note [Pieces].
 //
-// What a piece mentions becomes a reference, unless its object is here. The reference's route is the piece's,
-// and then the path to it, so it can be repaired when nothing else is left of the region.
+// What a piece mentions becomes a reference, unless its object is here, or it is small. The reference's route
+// is the piece's, and then the path to it, so it can be repaired when nothing else is left of the region.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "graph/code_table.h"
@@ -19,16 +20,20 @@ namespace lazuli::graph {
 
 class alignas(heap::kCacheLineBytes) Decoder {
  public:
-  struct Result {
+  struct Decoded {
+    uint32_t piece = 0;
     Value value;
-    bool has_mentions = false;
   };
 
-  Decoder(heap::Heap& heap, CodeTable& code, Routes& routes) : heap_(heap), code_(code), routes_(routes) {}
+  Decoder(heap::Heap& heap, CodeTable& code, Routes& routes, size_t piece_bytes)
+      : heap_(heap), code_(code), routes_(routes), piece_bytes_(piece_bytes) {}
 
   // The piece must be here. No other thread can reach the objects until the caller shows them. `is_lasting`
   // says that they will outlive the nursery. Throws Error on malformed bytes.
-  Result decode(const Reference& reference, bool is_lasting);
+  Value decode(const Reference& reference, bool is_lasting);
+  // The small pieces that the last call decoded on its way, and all the bytes that it read.
+  [[nodiscard]] std::span<const Decoded> others() const { return others_; }
+  [[nodiscard]] size_t read_bytes() const { return read_bytes_; }
   // A step of a collection.
   void sweep(const heap::Collector& collector);
 
@@ -60,7 +65,8 @@ class alignas(heap::kCacheLineBytes) Decoder {
   Value* make(Header header, const char8_t*& at, const char8_t* end, const Value* floor, Value* top);
   Value* make_array(uint64_t length, const Value* floor, Value* top);
   Value take_shared(const char8_t*& at, const char8_t* end, Value* top);
-  Value take_mention(uint8_t op, const char8_t*& at, const Value* place);
+  Value take_mention(uint8_t op, const char8_t*& at, Value* place);
+  bool try_small(uint32_t piece, Value* place);
   void adopt(Value object, const Value* fields);
   void give_routes(const Reference& reference);
   void extend(Node& node);
@@ -68,12 +74,16 @@ class alignas(heap::kCacheLineBytes) Decoder {
   heap::Heap& heap_;
   CodeTable& code_;
   Routes& routes_;
+  size_t piece_bytes_;
 
   Region* region_ = nullptr;
   uint32_t index_ = 0;
   bool is_lasting_ = false;
   bool has_mentions_ = false;
   size_t words_ = 0;
+  size_t read_bytes_ = 0;
+  size_t spare_bytes_ = 0;  // For small pieces.
+  std::vector<Decoded> others_;
   Scratch<Value> stack_;
   std::vector<Node> nodes_;
   std::vector<Open> open_;

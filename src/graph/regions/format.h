@@ -37,6 +37,9 @@ inline Prefix prefix_at(const char8_t* piece) {
   return prefix;
 }
 
+// It was cut off only for being shared. It is copied, where a larger one would be mentioned.
+constexpr bool is_small(size_t length, size_t usual_bytes) { return 4 * length < usual_bytes; }
+
 // An op may be read or written so far beyond the end before that is checked.
 inline constexpr size_t kSlackBytes = 64;
 inline constexpr size_t kMaxSharedBytes = 48;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace lazuli::graph {
 namespace {
@@ -21,6 +22,7 @@ constexpr size_t kObjectsPerRepeat = 32;
 constexpr size_t kMaxRecordFields = 8;
 // Each has a hold of its own, which a column of a longer list's region has not.
 constexpr size_t kMaxListedParts = 128;
+constexpr size_t kLeastListedWords = 4 * kLeastPartWords;
 
 // The same on every node.
 uint32_t mix(uint32_t family, uint64_t number) {
@@ -99,7 +101,7 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
   Verdict verdict = probe(value, least_words);
   if (verdict == Verdict::Small) return verdict;
   if (verdict == Verdict::Large && use_ == Use::Result && place.column == kNoColumn &&
-      is_short_list_of_parts(value))
+      is_short_list_of_parts(value, least_words))
     return cut_list(value, place, least_words);
   const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
   // Each part of a graph would be a copy of most of it.
@@ -129,11 +131,19 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
   return verdict;
 }
 
-bool Heads::is_short_list_of_parts(Value value) {
+bool Heads::is_short_list_of_parts(Value value, size_t least_words) {
   size_t cells = 0;
   Value rest = value;
   for (; cells <= kMaxListedParts && is_cell(rest); rest = follow(rest.pointer(1))) ++cells;
-  return cells > 1 && rest == Value::nullary(0) && estimate_.is_list_of_parts(value);
+  if (cells < 2 || rest != Value::nullary(0)) return false;
+  size_t samples = 0;
+  size_t large = 0;
+  for (size_t cell = 1; is_cell(value); value = follow(value.pointer(1)), ++cell) {
+    if (!std::has_single_bit(cell)) continue;
+    ++samples;
+    large += probe(value.pointer(0), std::min(4 * least_words, kLeastListedWords)) == Verdict::Large ? 1 : 0;
+  }
+  return 2 * large > samples;
 }
 
 Heads::Verdict Heads::cut_list(Value list, Place place, size_t least_words) {

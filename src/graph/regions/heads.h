@@ -37,7 +37,7 @@ class Heads {
 
   void cut_variables(Value closure, size_t least_words, int depth);
   Verdict cut(Value value, Place place, size_t least_words);
-  [[nodiscard]] bool is_short_list_of_parts(Value value);
+  [[nodiscard]] bool is_short_list_of_parts(Value value, size_t least_words);
   Verdict cut_list(Value list, Place place, size_t least_words);
   // It looks at about `least_words` at most.
   Verdict probe(Value value, size_t least_words);

@@ -32,8 +32,6 @@ std::optional<Value> own_exit(const Region& region, uint32_t number) {
   return region.card.pointer(Card::kOutlets).pointer(region.manifest().bases.size() + number);
 }
 
-Switch kOld{"regions-old", true};
-
 // A large tree is mostly kept and probed. A list or a column is mostly read once.
 bool is_table(const Region& region) {
   constexpr uint32_t kLeastPieces = 32;
@@ -49,7 +47,8 @@ Value load(const Value& slot) { return {__atomic_load_n(&slot.bits, __ATOMIC_ACQ
 Regions::Regions(Tables& tables)
     : tables_(tables), sizes_(sizes_for(tables.options.packet_bytes)), origins_(tables.heap.evaluators()) {
   for (size_t i = 0; i < tables.heap.evaluators(); ++i)
-    decoders_.push_back(std::make_unique<Decoder>(tables.heap, tables.code, tables.routes));
+    decoders_.push_back(
+        std::make_unique<Decoder>(tables.heap, tables.code, tables.routes, sizes_.piece_bytes));
   tables.machine.set_opener(this);
   tables.directory.set_exits([this](Address address) { return exit_at(address); });
 }
@@ -86,10 +85,10 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   Region& region = reference.region();
   const char8_t* const bytes = region.bytes_of(reference.piece);
   if (bytes == nullptr) return std::nullopt;
-  Decoder::Result result;
+  Decoder& decoder = *decoders_[heap::this_evaluator()];
+  Value value;
   try {
-    result = decoders_[heap::this_evaluator()]->decode(
-        reference, !tables_.heap.is_young(remote) || (kOld && is_table(region)));
+    value = decoder.decode(reference, !tables_.heap.is_young(remote) || is_table(region));
   } catch (const heap::OutOfMemory&) {
     throw;
   } catch (const Error& error) {
@@ -97,15 +96,16 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
     return std::nullopt;
   }
   const size_t length = piece::prefix_at(bytes).length;
-  decoded_bytes_.fetch_add(length, std::memory_order_relaxed);
+  decoded_bytes_.fetch_add(decoder.read_bytes(), std::memory_order_relaxed);
   if (region.supply.family != nullptr)
     region.supply.family->decoded_bytes.fetch_add(length, std::memory_order_relaxed);
-  if (!result.value.is_evaluated() || result.value.is_immediate()) return result.value;
+  for (const auto& [piece, object] : decoder.others()) origins_.fill({&region, piece}, object, false);
+  if (!value.is_evaluated() || value.is_immediate()) return value;
   const bool is_root = reference.piece == piece::kRoot;
   const bool is_notable =
-      is_root || (!region.manifest().is_worn() && (result.has_mentions || 4 * length >= sizes_.piece_bytes));
-  const Value object = origins_.fill({&region, reference.piece}, result.value, is_notable);
-  if (is_root && object == result.value && !region.is_own())
+      is_root || (!region.manifest().is_worn() && !piece::is_small(length, sizes_.piece_bytes));
+  const Value object = origins_.fill({&region, reference.piece}, value, is_notable);
+  if (is_root && object == value && !region.is_own())
     tables_.heap.write(reference.card.pointer(Card::kRoute), route_of(reference));
   return object;
 }

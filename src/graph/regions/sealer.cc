@@ -323,7 +323,8 @@ void Sealer::cut(const Frame& frame) {
   const std::span<const char8_t> ops(ops_.begin() + frame.start, ops_.end());
   const uint32_t index = manifest_.pieces;
   const uint32_t span = index + 1 - frame.first_piece;
-  const bool is_notable = 4 * (ops.size() + bytes.size()) >= piece_bytes_ || mentions_ != frame.mentions;
+  const bool is_notable =
+      !piece::is_small(ops.size() + bytes.size(), piece_bytes_) || frame.role == Role::Column;
   add_piece(ops, bytes, span);
   ops_.set_end(ops_.begin() + frame.start);
   if (frames_.size() == 0) return;
@@ -397,8 +398,8 @@ void Sealer::finish() {
   region_.publish(std::move(manifest_), std::move(blocks_));
   __atomic_store_n(&card_.pointer(Card::kOriginal).bits, Value{}.bits, __ATOMIC_RELEASE);
   for (const Known& known : known_) {
-    if (known.form == Known::Form::Piece)
-      regions_.origins().fill({&region_, known.first}, known.object, known.is_notable && !is_worn);
+    if (known.form == Known::Form::Piece && known.is_notable)
+      regions_.origins().fill({&region_, known.first}, known.object, !is_worn);
   }
 }
 

@@ -21,11 +21,13 @@ struct Family {
   // Where a task last waited.
   struct Place {
     uint64_t serial = 0;
+    uint64_t cohort = 0;
     uint32_t column = kNoColumn;
     bool is_part = false;  // The region is that column, and no more.
   };
 
-  std::vector<Region*> members;  // In the order in which this node heard of them.
+  std::vector<Region*>
+      members;  // Those that have yet to be bought whole, in the order in which it heard of them.
   std::atomic<uint64_t> decoded_bytes = 0;
   int64_t credit_bytes = 0;
   uint64_t waits = 0;
