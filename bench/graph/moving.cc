@@ -21,7 +21,7 @@ void measure(std::string_view name, const std::function<Value(Node&)>& make,
   Duration receiving = Duration::max();
   uint64_t bytes = 0;
   for (int run = 0; run < kRuns; ++run) {
-    Heaps heaps(2);
+    RegionHeaps heaps(2);
     const heap::Handle value = heaps[0].keep(make(heaps[0]));
     heaps[0].machine.heap().collect(true);
     const Heaps::Shared shared = heaps.share(0, 1, value.get());

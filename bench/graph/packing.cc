@@ -58,7 +58,7 @@ struct Case {
 };
 
 void measure(const Case& shape) {
-  Heaps heaps(2);
+  RegionHeaps heaps(2);
   const heap::Handle value = heaps[0].keep(shape.make(heaps[0]));
   heaps[0].machine.heap().collect(true);
   const std::clock_t start = std::clock();

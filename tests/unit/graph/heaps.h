@@ -55,7 +55,9 @@ class Heaps {
       const heap::Handle handle = keep(value);
       for (int tries = 0; tries < 100 && !handle.get().is_evaluated() && handle.get().kind() == Kind::Remote;
            ++tries) {
+        const Time start = lazuli::now();
         graph.on_blocked(handle.get(), true, task);
+        busy += lazuli::now() - start;
         heaps_.settle();
       }
       return handle.get();
