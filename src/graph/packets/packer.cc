@@ -215,24 +215,21 @@ void Packer::put_extras(std::span<const Address> extras) {
 
 inline void Packer::put(Value value, Place place) {
   value = look(tables_.machine, place.is_root ? value : follow_selectors(value));
+  if (Reference::is(value)) value = look(tables_.machine, tables_.regions.see_through(value));
   if (is_leaf(value)) return writer_.put_leaf(value);
   if (try_region(value, place)) return;
   if (place.is_variable && !lent_.empty() && try_branch(value, place.parent)) return;
   value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);
 }
 
-bool Packer::is_head(Value root) {
-  const Origin origin = root.kind() < Kind::Array ? tables_.regions.origins().find(root) : Origin{};
-  return root.kind() < Kind::Array && !(origin && origin.region->is_graph && origin.piece == piece::kRoot);
-}
-
 // See Note [Heads] for why a root is copied. A deposit must leave nothing here.
 bool Packer::try_region(Value value, Place place) {
   if (plan_.reader == kSelf || (place.is_root && plan_.is_repair)) return false;
   const bool may_be_in_region =
-      value.is_evaluated() ? Origins::may_have(value.header()) && !plan_.is_deposit &&
-                                 (place.is_root ? !is_head(value) : !must_stay_along(value, place.parent))
-                           : Reference::is(value);
+      value.is_evaluated()
+          ? Origins::may_have(value.header()) && !plan_.is_deposit &&
+                (place.is_root ? value.kind() >= Kind::Array : !must_stay_along(value, place.parent))
+          : Reference::is(value);
   // Many regions in one packet are probably the results of many nodes.
   const Relaying relaying = regions_ >= kMaxRelayedRegions                  ? Relaying::Never
                             : plan_.is_relay                                ? Relaying::Always

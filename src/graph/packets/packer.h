@@ -112,7 +112,6 @@ class Packer {
   void walk();
   void put_extras(std::span<const Address> extras);
   void put(Value value, Place place);
-  bool is_head(Value root);
   bool try_region(Value value, Place place);
   bool put_sealed(Value value);
   void put_evaluated(Value value, Place place);

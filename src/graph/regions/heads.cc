@@ -50,7 +50,7 @@ bool is_shared_below(Value value) {
       std::ranges::count(met, child) > 0 ? static_cast<void>(++repeats) : met.push_back(child);
     }
   }
-  return kObjectsPerRepeat * repeats > met.size() && can_mark(value);
+  return kObjectsPerRepeat * repeats > met.size();
 }
 
 bool is_cell(Value value) {
@@ -104,10 +104,10 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
       is_short_list_of_parts(value, least_words))
     return cut_list(value, place, least_words);
   const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
-  // Each part of a graph would be a copy of most of it.
-  const bool is_graph = verdict == Verdict::Large && is_shared_below(value);
+  // See Note [Sealing].
+  if (verdict == Verdict::Large && is_shared_below(value)) return Verdict::Lazy;
   const bool is_head =
-      header.kind() <= Kind::Function && !is_graph &&
+      header.kind() <= Kind::Function &&
       (place.depth == 0 || (place.depth < kHeadDepth && header.pointers() <= kMaxRecordFields &&
                             (is_record || verdict == Verdict::Lazy || !can_mark(value))));
   if (!is_head && verdict == Verdict::Large) {
@@ -117,7 +117,6 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
             ? tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps), place.column)
             : Origin{};
     if (!origin) return Verdict::Lazy;
-    origin.region->is_graph = is_graph;
   }
   for (size_t i = 0; is_head && i < header.pointers(); ++i) {
     const Value part = look(tables_.machine, follow_selectors(value.pointer(i)));
@@ -167,7 +166,8 @@ Heads::Verdict Heads::probe(Value value, size_t least_words) {
   for (size_t steps = 0; !pending_.empty() && (words < least_words || steps < least_steps); ++steps) {
     Value object = pending_.back();
     pending_.pop_back();
-    if (!object.is_evaluated()) object = Tripwire::past(follow_selectors(object));
+    if (!object.is_evaluated())
+      object = tables_.regions.see_through(Tripwire::past(follow_selectors(object)));
     if (object.is_immediate()) continue;
     const Placeholder* record = tables_.placeholders.of(object);
     if (record != nullptr && record->is_ready() && ++holes <= kMostHoles) continue;

@@ -4,7 +4,7 @@
 // Whoever gets a result usually looks at its top: it takes a pair apart, or asks a map for its size. That
 // must not seal what lies below, which may be for another node or for none. So the records at the top stay a
 // head that packets copy, and each large part below them is declared a region of its own. That costs only a
-// name. The spine of a short list of large elements belongs to a result's head too. A graph has no head.
+// name. The spine of a short list of large elements belongs to a result's head too.
 #pragma once
 
 #include <cstdint>

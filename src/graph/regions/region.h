@@ -146,11 +146,10 @@ class Region {
   const Label label;
   Value card;  // Weak.
   Supply supply;
-  // These two are known at its home from the start.
-  bool may_have_columns = false;
-  bool is_graph = false;  // Its root stays out of heads.
+  bool may_have_columns = false;  // Known at its home from the start.
   std::atomic<bool> is_cut_off = false;
-  std::atomic<bool> is_declined = false;  // It turned out lazy or too large, so its root is just an exit.
+  std::atomic<bool> is_declined =
+      false;  // It turned out lazy, a graph or too large, so its root is just an exit.
 
  private:
   struct Slot {

@@ -59,8 +59,7 @@ heap::Heap& Regions::heap() { return tables_.heap; }
 
 CodeTable& Regions::code() { return tables_.code; }
 
-bool Regions::open(Value remote) {
-  if (!Reference::is(remote)) return remote.header().is_link();
+Value Regions::value_of(Value remote) {
   const Reference reference = Reference::of(remote);
   Value value = reference.region().object(reference.piece);
   if (value.is_immediate() && reference.piece == piece::kRoot)
@@ -71,6 +70,13 @@ bool Regions::open(Value remote) {
                                          : decode(remote, reference))
             .value_or(remote);
   }
+  return value;
+}
+
+bool Regions::open(Value remote) {
+  if (!Reference::is(remote)) return remote.header().is_link();
+  const Reference reference = Reference::of(remote);
+  const Value value = value_of(remote);
   if (follow(value) == remote) return false;
   if (!tables_.machine.try_resolve(remote, value) || reference.parent.is_immediate()) return true;
   // Only a major collection would remove the indirection.

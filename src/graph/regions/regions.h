@@ -56,6 +56,11 @@ class Regions : public machine::Opener {
   Origin declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column = kNoColumn);
   // Whether another node can be told of it.
   static bool can_mention(const Reference& reference) { return !reference.region().is_cut_off; }
+  // What a reference that cannot be mentioned stands for, if its piece is here. Otherwise the value itself. A
+  // reader would need a round trip for each such piece.
+  Value see_through(Value value) {
+    return Reference::is(value) && !can_mention(Reference::of(value)) ? follow(value_of(value)) : value;
+  }
   // For more sealed bytes, which stay until nobody holds them.
   [[nodiscard]] size_t room_bytes() const;
   void note_sealed(const Region& region, uint64_t bytes);
@@ -107,6 +112,8 @@ class Regions : public machine::Opener {
   };
 
   Region& add(const Region::Label& label);
+  // Gives the reference itself unless its piece is here.
+  Value value_of(Value remote);
   std::optional<Value> decode(Value remote, const Reference& reference);
 
   Tables& tables_;

@@ -24,6 +24,8 @@ constexpr size_t kMaxBlockBytes = size_t{256} << 10;
 constexpr size_t kMaxOpsBytes = size_t{1} << 30;
 constexpr size_t kFreeDetours = 8;
 constexpr size_t kBytesPerDetour = 4096;
+constexpr size_t kFreeSmallPieces = 1024;
+constexpr size_t kBytesPerSmallPiece = 256;
 constexpr size_t kStretchSteps = 256;
 constexpr size_t kMaxStepBytes = (3 + kMaxFields) * piece::kMaxNumberBytes;
 // A smaller element costs less in the directory than a mention of it would.
@@ -150,7 +152,7 @@ void Sealer::walk(size_t steps) {
 }
 
 void Sealer::put_unusual(Value value) {
-  value = Tripwire::past(follow_selectors(value));
+  value = regions_.see_through(Tripwire::past(follow_selectors(value)));
   if (value.is_immediate()) {
     char8_t* at = ops_.reserve(kMaxStepBytes);
     put_immediate(at, value);
@@ -166,8 +168,8 @@ void Sealer::put_unusual(Value value) {
   const Header header = value.header();
   const Frame& parent = frames_.end()[-1];
   if (is_far(header)) return put_exit(value);
-  if (header.pointer_count() == 0 && (header.kind() != Kind::Bytes || header.byte_count() < piece_bytes_ ||
-                                      must_stay_along(value, parent.object)))
+  const bool is_bytes = header.kind() == Kind::Bytes;
+  if (is_bytes ? !has_identity(header) || must_stay_along(value, parent.object) : header.pointer_count() == 0)
     return put_object(value);
 
   Meetings::Place place = meetings_.of(value);
@@ -177,6 +179,10 @@ void Sealer::put_unusual(Value value) {
     if (origin) return put_foreign(origin, origin.span());
   }
   if (put_met(value, place)) return;
+  if (is_bytes && header.byte_count() < piece_bytes_ && place.get() == Met::Never) {
+    place.set(Met::Once);
+    return put_object(value);
+  }
 
   const bool goes_on = header.unmarked() == parent.object.header().unmarked();
   if (frames_.size() >= kMaxDepth + (goes_on ? 0 : kSpareDepth) && Origins::can_have(value)) {
@@ -185,7 +191,7 @@ void Sealer::put_unusual(Value value) {
     return rest ? put_foreign(rest, 0) : put_exit(value);
   }
   const bool is_again =
-      place.get() == Met::Once && (parent.role == Role::Again || parent.role == Role::Shared);
+      !is_bytes && place.get() == Met::Once && (parent.role == Role::Again || parent.role == Role::Shared);
   if (place.get() != Met::Never && !is_again) {
     know(value);
     return push(value, Role::Shared);
@@ -325,6 +331,7 @@ void Sealer::cut(const Frame& frame) {
   const uint32_t span = index + 1 - frame.first_piece;
   const bool is_notable =
       !piece::is_small(ops.size() + bytes.size(), piece_bytes_) || frame.role == Role::Column;
+  small_pieces_ += is_notable ? 0 : 1;
   add_piece(ops, bytes, span);
   ops_.set_end(ops_.begin() + frame.start);
   if (frames_.size() == 0) return;
@@ -355,7 +362,8 @@ Sealer::Known& Sealer::know(Value object) {
 
 bool Sealer::must_decline() const {
   const size_t bytes = manifest_.bytes + ops_.size();
-  return detours_ > kFreeDetours + bytes / kBytesPerDetour ||
+  const bool is_graph = small_pieces_ > kFreeSmallPieces + bytes / kBytesPerSmallPiece;
+  return is_graph || detours_ > kFreeDetours + bytes / kBytesPerDetour ||
          exits_.size() + kStretchSteps > piece::kMaxExits || ops_.size() > kMaxOpsBytes ||
          bytes > regions_.room_bytes();
 }

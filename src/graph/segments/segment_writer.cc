@@ -268,7 +268,8 @@ bool SegmentWriter::put_stretch(size_t bytes) {
 void SegmentWriter::put_next() {
   Frame& frame = frames_.end()[-1];
   const Value value =
-      look(tables_.machine, follow_selectors(range_.objects[frame.number].pointer(frame.next)));
+      look(tables_.machine,
+           tables_.regions.see_through(follow_selectors(range_.objects[frame.number].pointer(frame.next))));
   const Value parent = range_.objects[frame.number];
   const bool is_thunk = !value.is_evaluated() && value.header().is_thunk();
   if (is_thunk && should_evaluate()) return begin_evaluating();

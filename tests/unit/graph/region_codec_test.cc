@@ -127,7 +127,7 @@ TEST(RegionCodec, ASmallObjectThatManyShareIsDecodedOnce) {
   EXPECT_EQ(std::ranges::count(copy.pointers(), copy.pointer(1)), 70'000 - 1);
 }
 
-TEST(RegionCodec, AGraphThatIsAResultIsOneRegion) {
+TEST(RegionCodec, AGraphIsNeverSealed) {
   RegionHeaps heaps(2);
   std::array<Value, 2> layer{Value::small_word(1), Value::small_word(1)};
   for (int depth = 0; depth < 5000; ++depth) {
@@ -135,9 +135,21 @@ TEST(RegionCodec, AGraphThatIsAResultIsOneRegion) {
     layer = {heaps[1].make(node, {layer[0], layer[1]}, {0}), heaps[1].make(node, {layer[1], layer[0]}, {1})};
   }
   const heap::Handle graph = result(heaps, 1, layer[0]);
-  for (const size_t field : {0, 1})
-    EXPECT_TRUE(heaps[0].force(heaps[0].force(graph.get()).pointer(field)).is_evaluated());
-  EXPECT_EQ(counters(heaps[1]).regions, 1);
+  Value place = graph.get();
+  for (int depth = 0; depth < 5000; ++depth) place = heaps[0].force(place).pointer(depth % 2);
+  EXPECT_EQ(heaps[0].force(place), Value::small_word(1));
+  EXPECT_EQ(counters(heaps[1]).regions, 0);
+  EXPECT_LT(counters(heaps[0]).fetch_round_trips, 50);
+}
+
+TEST(RegionCodec, BytesThatManyShareCrossTwiceAtMost) {
+  constexpr uint32_t kSlices = 70'000;
+  RegionHeaps heaps(2);
+  const Value array = heaps[0].machine.heap().allocate(Header::make(Kind::Array, kSlices));
+  std::ranges::fill(array.pointers(), heaps[0].machine.heap().make_bytes(std::string(500, 'x')));
+  const heap::Handle copy = heaps[1].keep(heaps[1].force(heaps.share(0, 1, array).value.get()));
+  EXPECT_EQ(heaps[1].force(copy.get().pointer(1)), heaps[1].force(copy.get().pointer(kSlices - 1)));
+  EXPECT_LT(counters(heaps[0]).bytes_sent, 4 * kSlices);
 }
 
 TEST(RegionCodec, AListWhoseTailComesFirstTakesFewWaits) {

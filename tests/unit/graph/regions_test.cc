@@ -58,7 +58,7 @@ TEST(Regions, ALongListTakesFewWaitsAndTwelveBytesACell) {
 
 TEST(Regions, LongBytesCrossOnceInBoundedMessages) {
   RegionHeaps heaps(2);
-  const std::string text(10'000'000, 'x');
+  const std::string text(8'000'000, 'x');
   const heap::Handle bytes = heaps[0].keep(heaps[0].machine.heap().make_bytes(text));
   std::vector<Heaps::Shared> kept;
   for (int loan = 0; loan < 3; ++loan)
@@ -371,6 +371,16 @@ TEST_P(LostRegion, OneThatIsCollectedEarlyIsRepairedLikeADeath) {
   heaps_[1].graph.drop_references(0, 1);
   heaps_.collect_everywhere();
   read_all(0, home_);
+}
+
+TEST(LostRegions, WhatHasArrivedIsPassedOnInFewWaits) {
+  RegionHeaps heaps(3);
+  const heap::Handle home = result(heaps, 1, tree(heaps[1], kDepth));
+  for (int number = 0; number < 30; ++number) probe(heaps[0], home.get(), number);
+  heaps.kill(1);
+  EXPECT_EQ(sum(heaps[2], heaps.share(0, 2, home.get()).value.get()), kLeaves);
+  EXPECT_LT(counters(heaps[2]).fetch_round_trips, 20);
+  EXPECT_EQ(counters(heaps[0]).repairs, 0);
 }
 
 TEST(LostRegions, WithoutARouteItIsAFailureAndNeverAPart) {
