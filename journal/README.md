@@ -35,6 +35,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Spark order](spark-order.md) | Four orders of stealing, for searches that may or may not stop early |
 | [Code distribution](code-distribution.md) | The whole program goes down the job's tree |
 | [Kept work](kept-work.md) | Results named by content, against snapshots of tasks |
+| [Snapshots](snapshots.md) | They replace kept work |
 | [Scaling](scaling.md) | What stopped 1,000 nodes on one machine: where sparks run, and kept work |
 | [Many machines](many-machines.md) | A roster that is not sent, and what 16, 64 and 300 machines showed |
 | [Store](store.md) | Ranked records without a leader, on disks that may come back old or empty |
