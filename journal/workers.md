@@ -64,9 +64,10 @@ pass `--node-memory` by half. The price is that a large job waits behind an olde
 
 ## What to do next
 
-1. Bound what a worker's children hold, and how many there are. The node measures only the worker itself, so a snapshot's writer is not counted either. Seccomp's user notification
+1. Let a node join a run again after its worker has died. A job of days now loses that machine until its next run. A worker needs an incarnation of its own for that, apart from its node's.
+2. Bound what a worker's children hold, and how many there are. The node measures only the worker itself, so a snapshot's writer is not counted either. Seccomp's user notification
    could put each `fork` to the node.
-2. Stop a worker that overdraws its cores, and take `cpu_seconds` from the kernel. The node has that figure already.
-3. Keep the compiler's cache apart for each user, or have the helper store only what a second compiler agrees with.
-4. Look replicas' names up again when they move, and show a node that others cannot reach. The first needs a name for a replica that is not its address.
-5. `live_bytes` is that of the last major collection, so it can show half of what a job holds.
+3. Stop a worker that overdraws its cores, and take `cpu_seconds` from the kernel. The node has that figure already.
+4. Keep the compiler's cache apart for each user, or have the helper store only what a second compiler agrees with.
+5. Look replicas' names up again when they move, and show a node that others cannot reach. The first needs a name for a replica that is not its address.
+6. `live_bytes` is that of the last major collection, so it can show half of what a job holds.
