@@ -42,13 +42,15 @@ def trivial_ms(lazuli: Path) -> float:
         return 1e3 * statistics.median(times)
 
 
-def read_from_busy_root(command: Command, kind: str, size: int) -> tuple[dict[str, float], float]:
+def read_from_busy_root(command: Command, kind: str, size: int, tries: int = 4) -> tuple[dict[str, float], float]:
     """The job's counters, and for how many seconds the reader was on its way through the data."""
-    job = command("submit", "--time-limit=10", HERE / "workers/Reader.hs", "--", kind, size).strip()
+    job = command("submit", "--time-limit=6", HERE / "workers/Reader.hs", "--", kind, size).strip()
     while True:
         is_read = "read" in command("log", job)
         status = json.loads(command("status", "--json", job))
-        assert status["state"] != "failed", status
+        if status["state"] == "failed":  # The root may take the spark back, and then never comes to it.
+            assert tries > 1, status["error"]
+            return read_from_busy_root(command, kind, size, tries - 1)
         if is_read:
             break
         time.sleep(0.3)
