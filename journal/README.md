@@ -19,6 +19,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Tasks and values](tasks-and-values.md) | The layout of values, and the life of a task on one node |
 | [Collector](collector.md) | The nursery's size, dead thunks that keep streams alive, and the copy loop |
 | [Transport](transport.md) | The evaluator reads its own sockets, at a signal |
+| [Workers](workers.md) | A confined process for each run, what its messages cost, and how cores are granted |
 | [Failure detection](failure-detection.md) | Heartbeats to watched peers only, with a deadline that stretches |
 | [Sharing](sharing.md) | How objects keep their identity between nodes |
 | [Packing](packing.md) | Packets that adapt to their reader, against fixed breadth-first ones |

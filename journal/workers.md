@@ -37,7 +37,19 @@ this one, and the node then chases it: hence the longer polling. Polling in the 
 
 A reply is often three messages, and each woke the receiver. So the node writes once for each peer at the end of its step. I could not measure that gain by itself in the noise.
 
-FIGURES
+In the end a trip at 0.3 ms takes 918 µs against 865, and on loopback 364 against 199 (medians of three, in turn). So the target is met on a real link, and missed between nodes of one machine: a trip
+has four more switches, and its reader no longer polls the socket itself. I found no way round that while only the node may hold a socket.
+
+One run of each on an idle machine, with eight nodes of four threads at `medium`, shows nothing beyond the noise, nor that keeping to the worker's core helps whole programs. Its switch, `escort`, stays until that is known.
+
+| Seconds | `queens` | `kdtree` | `roads` | `kalah` | `topspin` | Mean |
+| --- | --- | --- | --- | --- | --- | --- |
+| Inside the node (3648f53b) | 0.33 | 1.38 | 1.66 | 1.34 | 2.14 | 1.17 |
+| Workers (71c29af4) | 0.30 | 1.21 | 1.78 | 0.97 | 2.26 | 1.07 |
+| The same, with the node placed by the kernel | 0.34 | 1.09 | 1.17 | 2.10 | 2.00 | 1.13 |
+
+A thousand nodes start in 1.2 s and take 2.3 MB each, with their zygotes, where they took 1.8. All had the code of `queens` within 0.19 s. The benchmark of bulk data is bound by the receiver's page faults, at 240 to 430 MB/s,
+so it does not show that the rings carry a GB/s.
 
 ## Sharing cores
 
@@ -70,4 +82,5 @@ pass `--node-memory` by half. The price is that a large job waits behind an olde
 3. Stop a worker that overdraws its cores, and take `cpu_seconds` from the kernel. The node has that figure already.
 4. Keep the compiler's cache apart for each user, or have the helper store only what a second compiler agrees with.
 5. Look replicas' names up again when they move, and show a node that others cannot reach. The first needs a name for a replica that is not its address.
-6. `live_bytes` is that of the last major collection, so it can show half of what a job holds.
+6. Measure `escort` on whole programs, several times over, and the rings' own rate.
+7. `live_bytes` is that of the last major collection, so it can show half of what a job holds.
