@@ -39,7 +39,9 @@ grow :: Int -> Draft -> Draft
 {-# NOINLINE grow #-}
 grow !at !old = let !new = newBytes (16 * at) in copy 0 new
   where
-    copy !i !new = if 8 * i == bytesLength old then new else let !written = write64 new i (index64 old i) in copy (i + 1) written
+    copy !i !new
+      | 8 * i == bytesLength old = new
+      | otherwise = let !written = write64 new i (index64 old i) in copy (i + 1) written
 
 -- | Goes on at the start of a word.
 seek :: Int -> Draft -> Draft
@@ -82,7 +84,8 @@ getWord :: Bytes -> Int -> Int
 getWord bytes from =
   let !at = shiftRight from 6
       !offset = andInt from 63
-   in orInt (shiftRightUnsigned (index64 bytes at) offset) (shiftLeft (shiftLeft (index64 bytes (at + 1)) 1) (63 - offset))
+      !high = shiftLeft (shiftLeft (index64 bytes (at + 1)) 1) (63 - offset)
+   in orInt (shiftRightUnsigned (index64 bytes at) offset) high
 
 -- | From 1 to 64 of them.
 getBits :: Int -> Bytes -> Int -> Int

@@ -171,7 +171,9 @@ instance Key Integer where
   put (Small n) draft = let !tagged = putBits 1 0 draft in putInt n tagged
   put (Big limbs) draft = let !tagged = putBits 1 1 draft; !begun = putInt (index64 limbs 0) tagged in go 1 begun
     where
-      go !i !rest = if i > abs (index64 limbs 0) then rest else let !more = putWord (index64 limbs i) rest in go (i + 1) more
+      go !i !rest
+        | i > abs (index64 limbs 0) = rest
+        | otherwise = let !more = putWord (index64 limbs i) rest in go (i + 1) more
   get bytes at = case getInt bytes (at + 1) of
     Got start n
       | getBits 1 bytes at == 0 -> Got start (Small n)
@@ -180,7 +182,8 @@ instance Key Integer where
         magnitude from count
           | count <= 1 = toInteger (coerce (getWord bytes (start + 64 * from)) :: Word)
           | otherwise =
-              let half = count `quot` 2 in magnitude from half .|. shiftL (magnitude (from + half) (count - half)) (64 * half)
+              let half = count `quot` 2
+               in magnitude from half .|. shiftL (magnitude (from + half) (count - half)) (64 * half)
 
 instance Key Natural where
   put n draft = put (toInteger n) draft

@@ -5,8 +5,8 @@
 --
 -- This is the plain definition: a table is a Map from flat forms, on one core.
 module Control.Parallel.Table
-  ( Key, Table, empty, fromList, fromListWith, regroup, mapWithKey, filterWithKey, unionWith, intersectionWith, difference
-  , size, lookup, member, toList, keys, elems, reduce, levels, shortestPath
+  ( Key, Table, empty, fromList, fromListWith, regroup, mapWithKey, filterWithKey
+  , unionWith, intersectionWith, difference, size, lookup, member, toList, keys, elems, reduce, levels, shortestPath
   ) where
 
 import Control.DeepSeq (NFData (..))
@@ -66,7 +66,8 @@ unionWith f left@(Table a) right@(Table b) = case intersectionWith f left right 
   Table both -> Table (Map.unions [both, a, b])
 
 intersectionWith :: (Key k, Key a, Key b, Key c) => (a -> b -> c) -> Table k a -> Table k b -> Table k c
-intersectionWith f left (Table !right) = update (\key _ a -> (\(Entry _ b) -> rebuilt (f a b)) <$> Map.lookup key right) left
+intersectionWith f left (Table !right) =
+  update (\key _ a -> (\(Entry _ b) -> rebuilt (f a b)) <$> Map.lookup key right) left
 
 difference :: Key k => Table k a -> Table k b -> Table k a
 difference (Table !left) (Table !right) = Table (Map.difference left right)

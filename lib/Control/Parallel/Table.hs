@@ -72,9 +72,11 @@ apply :: (Key k, Key v) => (k -> v -> a) -> Block -> Int -> a
 {-# INLINE apply #-}
 apply f block i = let !k = keyAt block i; !v = valueAt block i in f k v
 
-regroup :: forall k v j w. (Key k, Key v, Key j, Key w) => (w -> w -> w) -> (k -> v -> [(j, w)]) -> Table k v -> Table j w
+regroup ::
+  forall k v j w. (Key k, Key v, Key j, Key w) => (w -> w -> w) -> (k -> v -> [(j, w)]) -> Table k v -> Table j w
 {-# INLINE regroup #-}
-regroup combine f table = exchange merge (\part -> gather (Thin merge) (16 * entriesIn part) (concat (entries (apply f) part))) table
+regroup combine f table =
+  exchange merge (\part -> gather (Thin merge) (16 * entriesIn part) (concat (entries (apply f) part))) table
   where
     merge = combineRepeats (undefined :: j) combine
 
@@ -94,7 +96,8 @@ exchange merge pairsOf table = keeping table $ withTicket sourceDepth $ \ticket 
 -- | Keeps every key in its zone.
 inPlace :: (Zone -> [Span] -> Trie) -> Table k v -> Table k w
 {-# NOINLINE inPlace #-}
-inPlace work table@(Table _ _ leases) = assemble depth leases (overSpans noTicket depth table Empty (\zone part -> stow (work zone part)))
+inPlace work table@(Table _ _ leases) =
+  assemble depth leases (overSpans noTicket depth table Empty (\zone part -> stow (work zone part)))
   where
     depth = workDepth table
 
@@ -117,7 +120,8 @@ filterWithKey keep table = inPlace (\zone part -> build zone layout write (entri
 -- | Works on two tables zone by zone, where the test says of their counts that there may be a result.
 zipped :: (Bool -> Bool -> Bool) -> (Zone -> Trie -> Trie -> Trie) -> Table k a -> Table k b -> Table k c
 {-# NOINLINE zipped #-}
-zipped mayHaveAny work left right = left `pseq` right `pseq` assemble depth (leasesOf left <> leasesOf right) (overZones noTicket depth task)
+zipped mayHaveAny work left right =
+  left `pseq` right `pseq` assemble depth (leasesOf left <> leasesOf right) (overZones noTicket depth task)
   where
     leasesOf (Table _ _ leases) = leases
     depth = max (workDepth left) (workDepth right)

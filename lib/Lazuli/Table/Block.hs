@@ -76,7 +76,9 @@ withTail block i continue = continue start (start + lowBits 32 sizes) end
     !shape = index64 block 1
     !sizes = if shape < 0 then index64 block (3 + count + i) else shape
     !start = if shape < 0 then 4 + 2 * count + shiftRight sizes 32 else 3 + count + i * shiftRight shape 32
-    !end = if shape < 0 then 4 + 2 * count + shiftRight (index64 block (4 + count + i)) 32 else start + shiftRight shape 32
+    !end
+      | shape < 0 = 4 + 2 * count + shiftRight (index64 block (4 + count + i)) 32
+      | otherwise = start + shiftRight shape 32
 
 -- | See Note [The hash].
 keyAt :: forall k. Key k => Block -> Int -> k
@@ -103,7 +105,9 @@ valueAt block i = withTail block i (\_ at _ -> getWhole block at)
 
 isSameKey :: Block -> Int -> Block -> Int -> Bool
 {-# INLINE isSameKey #-}
-isSameKey a i b j = hashAt a i == hashAt b j && (index64 a 1 == shiftLeft 1 32 && index64 b 1 == shiftLeft 1 32 || haveSameRest a i b j)
+isSameKey a i b j = hashAt a i == hashAt b j && (hasWordKeys a && hasWordKeys b || haveSameRest a i b j)
+  where
+    hasWordKeys block = lowBits 32 (index64 block 1) == 0
 
 haveSameRest :: Block -> Int -> Block -> Int -> Bool
 haveSameRest a i b j = withTail a i $ \from to _ -> withTail b j $ \start end _ ->
@@ -270,7 +274,8 @@ entered tries blocks = go tries blocks
     go !total (block : rest) = go (total + bytesLength block) rest
     go total [] = itemsOf (if total < 0 then [] else blocks)
 
--- | Their entries in a zone, in order. Those of one key are in the order of the blocks. Nothing if the zone must be divided.
+-- | Their entries in a zone, in order. Those of one key are in the order of the blocks. Nothing if the zone
+-- must be divided.
 uniteBlocks :: Repeats -> Zone -> [Block] -> Maybe Block
 uniteBlocks repeats zone blocks = case withBlocks blockUnite (2 * zone + fromEnum repeats) blocks of
   result -> if bytesLength result == 1 then Nothing else Just result
@@ -296,7 +301,9 @@ combineRepeats :: forall k v. (Key k, Key v) => k -> (v -> v -> v) -> Block -> B
 combineRepeats key combine = \ !block ->
   let layout = layoutOf key (undefined :: v)
       endOf !from !i = if i < countOf block && isSameKey block from block i then endOf from (i + 1) else i
-      fold !total !i !to = if i == to then total else let !v = valueAt block i in fold (rebuilt (combine v total)) (i + 1) to
+      fold !total !i !to
+        | i == to = total
+        | otherwise = let !v = valueAt block i in fold (rebuilt (combine v total)) (i + 1) to
       combined from to = case form (undefined :: v) of
         SomeBits -> halve (\earlier later -> rebuilt (combine later earlier)) (valueAt block) from to
         _ -> fold (valueAt block from) (from + 1) to
@@ -305,7 +312,9 @@ combineRepeats key combine = \ !block ->
         | otherwise =
             let !to = endOf from (from + 1)
                 !keyed = copyKey layout block from draft
-                !done = if to == from + 1 then copyValue layout block from keyed else putValue layout (combined from to) keyed
+                !done
+                  | to == from + 1 = copyValue layout block from keyed
+                  | otherwise = putValue layout (combined from to) keyed
              in go to done
       !empty = begin ((countOf block - repeatsIn block) * (if layout == sized then 4 else layout + 1))
    in go 0 empty

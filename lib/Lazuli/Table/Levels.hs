@@ -1,7 +1,7 @@
 {-# LANGUAGE BangPatterns #-}
 {-# LANGUAGE ScopedTypeVariables #-}
 
--- | Breadth-first search. Each shard keeps the states that it has seen as a few tries, each under half the size of the next.
+-- | Breadth-first search. Each shard keeps the states that it has seen as a few tries of growing sizes.
 module Lazuli.Table.Levels (levels) where
 
 import Control.Parallel (pseq)
@@ -48,7 +48,8 @@ data Absorbed = Absorbed !Trie (Far [Trie])
 
 search :: Layout -> Expander -> Trie -> [Table s ()]
 {-# NOINLINE search #-}
-search layout expand !first = let !box = far [first] in go 0 (Seen 0 (count first) (itemsOf [box]) NoLease []) (Table 0 first NoLease)
+search layout expand !first =
+  let !box = far [first] in go 0 (Seen 0 (count first) (itemsOf [box]) NoLease []) (Table 0 first NoLease)
   where
     go !number seen level@(Table _ trie _)
       | count trie == 0 = []
@@ -56,7 +57,8 @@ search layout expand !first = let !box = far [first] in go 0 (Seen 0 (count firs
           (more, fresh) -> go (number + 1) more fresh
 
 step :: Layout -> Expander -> Seen -> Table s () -> (Seen, Table s ())
-step layout expand earlier@(Seen old total shards leases _) level = keeping earlier $ withTicket sourceDepth $ \ticket ->
+step layout expand earlier@(Seen old total shards leases _) level =
+  keeping earlier $ withTicket sourceDepth $ \ticket ->
   let sent = overSpans ticket sourceDepth level (Sent 0 Empty) (source layout expand ticket)
       found = sum [count outbox | Sent _ outbox <- sent]
       !depth = if sourceDepth > 0 then sourceDepth else max least (depthFor (found `quot` 8))
@@ -68,7 +70,8 @@ step layout expand earlier@(Seen old total shards leases _) level = keeping earl
              in \zone -> case (before zone, unite KeepAll zone [open zone (View rootZone few)]) of
                   (Box box, Empty) | depth == old -> Box $! Absorbed Empty box
                   (Box box, !own) -> Box (absorb noTicket old box zone own)
-        | otherwise = \zone -> case before zone of Box box -> Box (absorb ticket old box zone (receive KeepOne inbox zone))
+        | otherwise = \zone ->
+            case before zone of Box box -> Box (absorb ticket old box zone (receive KeepOne inbox zone))
       !inbox = inboxOf ticket sent
       !held = leaseFor ticket inbox <> leases
       !results = held `pseq` overZones ticket depth target

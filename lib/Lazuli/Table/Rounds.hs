@@ -29,7 +29,7 @@ foreign import prim "MailPost" mailPost :: Bytes -> Bytes -> Box ()
 foreign import prim "MailAwait" mailAwait :: Bytes -> Box ()
 foreign import prim "MailCollect" mailCollect :: Bytes -> (Int, Block)
 
--- | The depth at which its shards lie with their owners, its entries, and the leases of the exchanges that it comes from.
+-- | The depth at which its shards lie with their owners, its entries, and the leases of the exchanges behind it.
 data Table k v = Table !Int !Trie !Leases
 
 -- | See Note [Spares].
@@ -79,7 +79,8 @@ overZones (Ticket exchange) depth task
 -- | A result for each zone of a depth, or for each part of a small table. The first is for one without entries.
 overSpans :: Ticket -> Int -> Table k v -> a -> (Zone -> [Span] -> a) -> [a]
 {-# NOINLINE overSpans #-}
-overSpans _ 0 (Table _ trie _) _ work = inOrder (sparked [work rootZone part | !part <- parts (count trie) (spans rootZone trie)])
+overSpans _ 0 (Table _ trie _) _ work =
+  inOrder (sparked [work rootZone part | !part <- parts (count trie) (spans rootZone trie)])
 overSpans ticket depth table !nothing work = keeping table $ overZones ticket depth $ \zone -> case viewOf zone table of
   View _ Empty -> Box nothing
   view -> Box (work zone $! spans zone (open zone view))
@@ -99,13 +100,15 @@ parts total = go
     fill !_ done [] = [reverse done]
     fill room done (Span block from to : rest)
       | to - from < room = fill (room - (to - from)) (Span block from to : done) rest
-      | otherwise = reverse (Span block from (from + room) : done) : go ([Span block (from + room) to | from + room < to] ++ rest)
+      | otherwise =
+          reverse (Span block from (from + room) : done) : go ([Span block (from + room) to | from + room < to] ++ rest)
 
 -- | From the results of a round.
 assemble :: Int -> Leases -> [Trie] -> Table k v
 {-# NOINLINE assemble #-}
 assemble 0 _ tries = Table 0 (unite KeepAll rootZone [open rootZone (View rootZone trie) | trie <- tries]) NoLease
-assemble depth leases tries = let !trie = joined tries in if isSpread trie then Table depth trie leases else Table 0 trie NoLease
+assemble depth leases tries =
+  let !trie = joined tries in if isSpread trie then Table depth trie leases else Table 0 trie NoLease
   where
     joined [trie] = trie
     joined more = joined (pairs more)
@@ -139,14 +142,15 @@ spared (Ticket 0) _ trie = trie
 spared (Ticket exchange) zone trie = case spareKeep (entered 0 (blocks trie [])) (label exchange zone 0 0 0) of
   Box room -> room `pseq` trie
 
--- | How many blocks a source has posted, and its outbox, which has the same entries. What is posted is not kept: such an
--- outbox makes it again if it is opened.
+-- | How many blocks a source has posted, and its outbox, which has the same entries. What is posted is not kept:
+-- such an outbox makes it again if it is opened.
 data Sent = Sent !Int !Trie
 
 label :: Int -> Int -> Int -> Int -> Int -> Bytes
 {-# INLINE label #-}
 label a b c d e =
-  let !empty = newBytes 40; !one = write64 empty 0 a; !two = write64 one 1 b; !three = write64 two 2 c; !four = write64 three 3 d
+  let !empty = newBytes 40; !one = write64 empty 0 a; !two = write64 one 1 b
+      !three = write64 two 2 c; !four = write64 three 3 d
    in write64 four 4 e
 
 -- | Posts a source's block of this number, and gives the next number. The flag is for its last.
@@ -163,7 +167,8 @@ postTries ticket zone make part = go 0 0 (foldr blocks [] (make part))
   where
     sealed = 3
     go !number !entries [] = Sent number (if entries == 0 then Empty else outboxAt zone entries (again make part))
-    go number entries (!block : rest) = go (postDraft ticket zone sealed (null rest) number block) (entries + countOf block) rest
+    go number entries (!block : rest) =
+      go (postDraft ticket zone sealed (null rest) number block) (entries + countOf block) rest
 
 -- | For a source that has posted. Once the trie has been evaluated, each target can fetch just its own piece.
 outboxAt :: Zone -> Int -> Trie -> Trie
@@ -198,10 +203,12 @@ receive tidy (Inbox exchange posted outboxes) zone
   | Just trie <- spare = trie
   | otherwise = pull tidy outboxes zone
   where
-    mail = case mailAwait (label exchange zone posted 0 0) of Box arrival -> arrival `pseq` collect tidy exchange posted zone
+    mail = case mailAwait (label exchange zone posted 0 0) of
+      Box arrival -> arrival `pseq` collect tidy exchange posted zone
     spare =
       let !reply = exchangeOpen zone
-          found = case spareRecall (label reply zone 0 exchange 0) of Box arrival -> arrival `pseq` collect tidy reply 0 zone
+          found = case spareRecall (label reply zone 0 exchange 0) of
+            Box arrival -> arrival `pseq` collect tidy reply 0 zone
        in found `pseq` exchangeClose reply found `pseq` found
 
 collect :: Tidy -> Int -> Int -> Zone -> Maybe Trie

@@ -6,8 +6,8 @@
 -- of it is empty and the other a block. So a shard that is made again is the same, however its entries came.
 module Lazuli.Table.Trie
   ( Trie (..), Far, View (..), Tidy (..), Pile
-  , far, near, count, leaf, branch, stow, isSpread, narrow, open, lower, upper, spans, blocks, blockFor, repeatsOf, unite, without
-  , emptyPile, pile, pileDraft, settle, thinned, pour
+  , far, near, count, leaf, branch, stow, isSpread, narrow, open, lower, upper, spans, blocks, blockFor
+  , repeatsOf, unite, without, emptyPile, pile, pileDraft, settle, thinned, pour
   ) where
 
 import Data.List (foldl')
@@ -45,7 +45,8 @@ leaf block = if countOf block == 0 then Empty else Leaf (countOf block) block
 fork :: Zone -> Trie -> Trie -> Trie
 fork _ Empty b@(Leaf _ _) = b
 fork _ a@(Leaf _ _) Empty = a
-fork zone (Leaf _ a) (Leaf _ b) | weightOf a + weightOf b <= maxWeight zone, Just both <- uniteBlocks Keep zone [a, b] = leaf both
+fork zone (Leaf _ a) (Leaf _ b)
+  | weightOf a + weightOf b <= maxWeight zone, Just both <- uniteBlocks Keep zone [a, b] = leaf both
 fork _ a b = branch a b
 
 -- | Reads no block.
@@ -70,7 +71,8 @@ data View = View !Zone !Trie
 -- | Goes down to a smaller zone, as far as it can without leaving this node.
 narrow :: Zone -> View -> View
 narrow zone (View at (Fork _ a b))
-  | at < zone = let next = shiftRight zone (depthOf zone - depthOf at - 1) in narrow zone (View next (if even next then a else b))
+  | at < zone =
+      let next = shiftRight zone (depthOf zone - depthOf at - 1) in narrow zone (View next (if even next then a else b))
 narrow _ view = view
 
 -- | The trie of a zone. If that is a leaf, it may have entries of other zones too, as in the arguments below.
@@ -117,7 +119,8 @@ unite :: Tidy -> Zone -> [Trie] -> Trie
 unite tidy !zone tries = case filter ((> 0) . count) tries of
   [] -> Empty
   some
-    | all isLeaf some, Just block <- uniteBlocks (repeatsOf tidy) zone [block | Leaf _ block <- some] -> tidied tidy zone block
+    | all isLeaf some, Just block <- uniteBlocks (repeatsOf tidy) zone [block | Leaf _ block <- some] ->
+        tidied tidy zone block
     | otherwise ->
         let !a = unite tidy (2 * zone) (map (lower zone) some)
          in lazy (fork zone a $! unite tidy (2 * zone + 1) (map (upper zone) some))
@@ -164,7 +167,8 @@ pile tidy zone (Pile entries layers) block = Pile (entries + countOf block) (go 
 
 pileDraft :: Tidy -> Zone -> Layout -> Pile -> Draft -> Pile
 {-# NOINLINE pileDraft #-}
-pileDraft tidy zone layout below draft = let !block = sortDraft (repeatsOf tidy) layout draft in pile tidy zone below block
+pileDraft tidy zone layout below draft =
+  let !block = sortDraft (repeatsOf tidy) layout draft in pile tidy zone below block
 
 triesOf :: Pile -> [Trie]
 triesOf (Pile _ layers) = go [] layers
@@ -181,7 +185,7 @@ thinned tidy zone piled@(Pile entries _)
   | sum (map count (triesOf piled)) < entries = [settle tidy zone piled]
   | otherwise = triesOf piled
 
--- | Writes an entry for each item, and hands on the draft whenever it is full. The last one goes to the second function.
+-- | Writes an entry for each item, and hands on the draft whenever it is full. `finish` gets the last one.
 pour :: (a -> Draft -> Draft) -> (s -> Draft -> s) -> (s -> Draft -> s) -> s -> Int -> [a] -> s
 {-# INLINE pour #-}
 pour write flush finish start expected items = let !empty = begin expected in foldr step end items start empty
