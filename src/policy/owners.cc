@@ -17,6 +17,14 @@ uint64_t scramble(uint64_t a, uint64_t b) {
 
 }  // namespace
 
+bool spreads(const TableRound& round) {
+  constexpr size_t kFewShards = 32;
+  constexpr Duration kLongSpark = 500ms;
+  constexpr Duration kAmpleWork = 50ms;
+  if (const std::optional<uint64_t> any = whim()) return *any % 4 != 0;
+  return round.shards > kFewShards || (round.spark_age >= kLongSpark && round.waiting_work < kAmpleWork);
+}
+
 std::vector<size_t> owners(size_t shards, size_t founders, const std::vector<bool>& is_able) {
   std::vector<size_t> able;
   for (size_t place = 0; place < is_able.size(); ++place)

@@ -8,7 +8,19 @@
 #include <cstddef>
 #include <vector>
 
+#include "base/time.h"
+
 namespace lazuli::policy {
+
+struct TableRound {
+  size_t shards = 0;
+  Duration spark_age = Duration::max();  // Of the task that makes it, unless that is `main`.
+  Duration waiting_work{};               // In the sparks that wait on its node.
+};
+
+// Whether a round has owners beyond its maker's node. Where each of many sparks makes modest tables, the
+// nodes have work enough, and an exchange would only add its cost.
+bool spreads(const TableRound& round);
 
 // Gives each shard's place in the roster, which is one that is able. One place at least must be. The first
 // `founders` places are the run's first nodes, and `shards` is a power of two.

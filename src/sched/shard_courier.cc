@@ -7,6 +7,8 @@
 #include <functional>
 #include <utility>
 
+#include "policy/owners.h"
+
 namespace lazuli::sched {
 namespace {
 
@@ -16,6 +18,20 @@ constexpr size_t kMaxExchanges = 1024;
 constexpr Duration kPatience = 1s;
 // A spare comes in one letter, and without it all the rounds before may have to be repeated.
 constexpr Duration kPatienceForSpare = 10s;
+
+constexpr Duration kWorkMemory = 100ms;
+
+// A spark whose kind has not been timed may be long.
+Duration waiting_work(Scheduler& scheduler) {
+  constexpr Duration kUntimed = 10ms;
+  Duration work{};
+  scheduler.sparks().shallowest([&](const Scheduler::Group& group) {
+    if (SparkQueue::is_waiting(group.thunk()))
+      work += scheduler.expected_time(group).value_or(kUntimed) * static_cast<int64_t>(group.size());
+    return false;
+  });
+  return work;
+}
 
 }  // namespace
 
@@ -44,10 +60,19 @@ void ShardCourier::tell_loop() {
   links_.wake_loop();
 }
 
-Value ShardCourier::place(Value thunks, uint64_t exchange) {
+// A task that waits here looks stalled, and its node starts another spark. So one that need not ask does not.
+Value ShardCourier::place(Value thunks, uint64_t exchange, bool are_targets) {
   if (!has_peers_ || scheduler_.drops_sparks()) return {};
+  const bool has_plan = are_targets && find_plan(exchange);
+  const TaskRecord* task = scheduler_.tasks().held();
+  const Time now = clock_.read({});
+  Duration age{};  // Targets whose sources have stayed stay too, if they may.
+  if (task != nullptr && (!are_targets || exchange == 0))
+    age = task->is_root ? Duration::max() : task->began_at == Time{} ? age : now - task->began_at;
   const std::scoped_lock lock(mutex_);
-  rounds_.push_back({{machine_.heap(), thunks}, exchange, make_wait()});
+  const Duration work = now < waiting_work_seen_at_ + kWorkMemory ? waiting_work_ : Duration{};
+  if (!has_plan && !policy::spreads({thunks.header().pointer_count(), age, work})) return table::kNotYet;
+  rounds_.push_back({{machine_.heap(), thunks}, exchange, make_wait(), are_targets, age});
   tell_loop();
   return rounds_.back().wait.get();
 }
@@ -202,6 +227,8 @@ void ShardCourier::step(Time now) {
     if (const Time until = owners_.call(now); until > now) {
       next_step_ = until;
     } else {
+      waiting_work_ = waiting_work(scheduler_);
+      waiting_work_seen_at_ = now;
       for (const Round& round : std::exchange(rounds_, {})) begin(round);
     }
   }
@@ -210,7 +237,8 @@ void ShardCourier::step(Time now) {
 }
 
 // An exchange's targets go where their pieces have gone.
-std::vector<net::Peer> ShardCourier::owners_of(size_t shards, const ShardPlan* plan) const {
+std::vector<net::Peer> ShardCourier::owners_of(const Round& round, const ShardPlan* plan) const {
+  const size_t shards = round.thunks.get().header().pointer_count();
   std::vector<net::Peer> owners = owners_.assign(shards);
   for (size_t shard = 0; plan != nullptr && shard < shards; ++shard) {
     const net::Peer& owner = plan->share_of(table::Zone::of_shard(std::countr_zero(shards), shard)).second;
@@ -222,9 +250,11 @@ std::vector<net::Peer> ShardCourier::owners_of(size_t shards, const ShardPlan* p
 void ShardCourier::begin(const Round& round) {
   const std::span<const Value> all = round.thunks.get().pointers();
   const std::shared_ptr<const ShardPlan> earlier = find_plan(round.exchange);
-  const std::vector<net::Peer> owners = owners_of(all.size(), earlier.get());
+  if (!earlier && !policy::spreads({all.size(), round.spark_age, waiting_work_}))
+    return machine_.resolve(round.wait.get(), table::kNotYet);
+  const std::vector<net::Peer> owners = owners_of(round, earlier.get());
   const auto plan =
-      round.exchange != 0 && !earlier ? std::make_shared<const ShardPlan>(self_, owners) : nullptr;
+      round.exchange != 0 && !round.are_targets ? std::make_shared<const ShardPlan>(self_, owners) : nullptr;
   ByteWriter head = begin_message(ShardMessage::kAssign);
   head.word(plan ? round.exchange : 0);
   if (plan) plan->write(head);

@@ -74,6 +74,8 @@ class ShardCourier : private table::Courier {
     heap::Handle thunks;
     uint64_t exchange = 0;
     heap::Handle wait;
+    bool are_targets = false;
+    Duration spark_age{};
   };
   // For pieces, or without a claim for room to post.
   struct Wait {
@@ -83,7 +85,7 @@ class ShardCourier : private table::Courier {
     Time deadline = kNever;
   };
 
-  Value place(Value thunks, uint64_t exchange) override;
+  Value place(Value thunks, uint64_t exchange, bool are_targets) override;
   Value post(table::Origin origin, const table::Entries& entries, bool is_last) override;
   Value await(const table::Claim& claim) override;
   bool wants_spare(uint64_t exchange, table::Zone zone) override;
@@ -100,7 +102,7 @@ class ShardCourier : private table::Courier {
   bool is_last_source(uint64_t exchange);
 
   void open(uint64_t exchange, std::shared_ptr<const ShardPlan> plan, size_t sources);
-  [[nodiscard]] std::vector<net::Peer> owners_of(size_t shards, const ShardPlan* plan) const;
+  [[nodiscard]] std::vector<net::Peer> owners_of(const Round& round, const ShardPlan* plan) const;
   void begin(const Round& round);
   void start(std::span<const Value> thunks);
   void on_assign(const net::Peer& from, ByteReader& in);
@@ -119,12 +121,14 @@ class ShardCourier : private table::Courier {
   ShardSpares spares_{machine_, links_, letters_, self_};
   std::atomic<bool> has_news_ = false;
 
-  std::mutex mutex_;  // For the next five.
+  std::mutex mutex_;  // For all up to the loop's, which needs it only while evaluators run.
   std::map<uint64_t, Exchange> exchanges_;
   uint64_t exchanges_opened_ = 0;
   std::vector<Round> rounds_;
   std::vector<Wait> waits_;
   std::vector<uint64_t> closed_;
+  Duration waiting_work_{};  // In this node's sparks.
+  Time waiting_work_seen_at_{};
 
   // The loop's.
   ShardOwners owners_{self_, links_};

@@ -14,15 +14,16 @@ namespace lazuli::table {
 
 inline constexpr uint8_t kWaitSubkind = 4;
 inline constexpr Value kPlaced = Value::nullary(1);
+inline constexpr Value kNotYet = Value::nullary(2);
 
 class Courier {
  public:
   virtual ~Courier() = default;
 
-  // Has each thunk of an array evaluated by the owner of the shard with its index. `exchange` is 0, or the
-  // one whose sources they are, or the second time its targets. Unless the outcome is kPlaced, the caller
-  // makes ordinary sparks.
-  virtual Value place(Value thunks, uint64_t exchange) = 0;
+  // Has each thunk of an array evaluated by the owner of the shard with its index. They are the sources or
+  // the targets of `exchange`, unless that is 0. After kNotYet the caller evaluates one, and asks again.
+  // After anything else but kPlaced it makes ordinary sparks of them.
+  virtual Value place(Value thunks, uint64_t exchange, bool are_targets) = 0;
   // The entries are grouped by shard. The wait is for room to post more.
   virtual Value post(Origin origin, const Entries& entries, bool is_last) = 0;
   // Every block has been posted. The wait is for those on their way.

@@ -123,9 +123,11 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
     case Primitive::FarOpen:
       return box(heap_, Value{a}.pointer(0));
     case Primitive::ShardsPlace:
-      return box(heap_, courier_ == nullptr ? Value{} : courier_->place(Value{a}, b));
+      return box(heap_,
+                 courier_ == nullptr ? Value{} : courier_->place(Value{a}, b & ~Word{1}, (b & 1) != 0));
     case Primitive::ExchangeOpen:
-      return next_exchange_.fetch_add(2) | 1;
+      // It is never 0, and its low bit is free for ShardsPlace to mark targets with.
+      return (next_exchange_.fetch_add(4) & ~Word{3}) | 2;
     case Primitive::ExchangeClose:
       close(a);
       if (courier_ != nullptr) courier_->close(a);

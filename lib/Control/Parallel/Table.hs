@@ -89,7 +89,7 @@ exchange merge pairsOf table = keeping table $ withTicket sourceDepth $ \ticket 
       !depth = max sourceDepth (depthFor (sum [count outbox | Sent _ outbox <- sent] `quot` 4))
       !lease = leaseFor ticket inbox
       target zone = Box (stow (spared ticket zone (receive (Combine merge) inbox zone)))
-   in lease `pseq` assemble depth lease (overZones ticket depth target)
+   in lease `pseq` assemble depth lease (overZones (forTargets ticket) depth target)
   where
     sourceDepth = workDepth table
 

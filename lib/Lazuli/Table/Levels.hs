@@ -74,7 +74,7 @@ step layout expand earlier@(Seen old total shards leases _) level =
             case before zone of Box box -> Box (absorb ticket old box zone (receive KeepOne inbox zone))
       !inbox = inboxOf ticket sent
       !held = leaseFor ticket inbox <> leases
-      !results = held `pseq` overZones ticket depth target
+      !results = held `pseq` overZones (forTargets ticket) depth target
       !fresh@(Table _ trie _) = assemble depth held [new | Absorbed new _ <- results]
       !seen = Seen depth (total + count trie) (itemsOf [box | Absorbed _ box <- results]) held sent
    in (seen, fresh)

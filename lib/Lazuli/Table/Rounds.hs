@@ -9,7 +9,7 @@
 -- what was posted to them, or else get the same entries from the sources' outboxes.
 module Lazuli.Table.Rounds
   ( Table (..), Ticket, Sent (..), Inbox, depthFor, workDepth, overZones, overSpans, assemble, viewOf
-  , withTicket, noTicket, postDraft, postTries, outboxAt, inboxOf, receive, Leases (..), leaseFor, spared, keeping
+  , withTicket, noTicket, forTargets, postDraft, postTries, outboxAt, inboxOf, receive, Leases (..), leaseFor, spared, keeping
   ) where
 
 import Control.Parallel (par, pseq)
@@ -19,7 +19,7 @@ import Lazuli.Table.Block
 import Lazuli.Table.Trie
 
 -- A Box holds what the task must enter before it goes on. See src/table/courier.h.
-foreign import prim "ShardsPlace" shardsPlace :: Items a -> Int -> Box Bool
+foreign import prim "ShardsPlace" shardsPlace :: Items a -> Int -> Box Placement
 foreign import prim "ExchangeOpen" exchangeOpen :: a -> Int
 foreign import prim "ExchangeClose" exchangeClose :: Int -> a -> Int
 foreign import prim "SpareLease" spareLease :: Int -> Far ()
@@ -28,6 +28,8 @@ foreign import prim "SpareRecall" spareRecall :: Bytes -> Box ()
 foreign import prim "MailPost" mailPost :: Bytes -> Bytes -> Box ()
 foreign import prim "MailAwait" mailAwait :: Bytes -> Box ()
 foreign import prim "MailCollect" mailCollect :: Bytes -> (Int, Block)
+
+data Placement = AsSparks | Placed | NotYet
 
 -- | The depth at which its shards lie with their owners, its entries, and the leases of the exchanges behind it.
 data Table k v = Table !Int !Trie !Leases
@@ -70,9 +72,13 @@ overZones :: Ticket -> Int -> (Zone -> Box a) -> [a]
 {-# NOINLINE overZones #-}
 overZones (Ticket exchange) depth task
   | depth == 0 = inOrder thunks
-  | otherwise = case shardsPlace (itemsOf thunks) exchange of
-      Box isPlaced -> if isPlaced then inOrder thunks else inOrder (sparked thunks)
+  | otherwise = place (itemsOf thunks) thunks
   where
+    place _ [] = thunks
+    place items left@(next : rest) = case shardsPlace items exchange of
+      Box AsSparks -> sparked left `pseq` inOrder thunks
+      Box Placed -> inOrder thunks
+      Box NotYet -> next `pseq` place items rest
     !thunks = go (zoneOf (depth + 1) 0 - 1) []
     go zone done = if zone < zoneOf depth 0 then done else case task zone of Box x -> go (zone - 1) (x : done)
 
@@ -120,6 +126,10 @@ newtype Ticket = Ticket Int
 
 noTicket :: Ticket
 noTicket = Ticket 0
+
+-- | For its second round.
+forTargets :: Ticket -> Ticket
+forTargets (Ticket exchange) = Ticket (exchange + 1)
 
 -- | For an exchange whose sources have this depth.
 withTicket :: Int -> (Ticket -> a) -> a

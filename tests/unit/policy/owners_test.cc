@@ -9,6 +9,14 @@ namespace {
 
 constexpr size_t kShards = 1024;
 
+TEST(Owners, AModestTableStaysHomeWhileSparksKeepTheNodesBusy) {
+  EXPECT_TRUE(spreads({.shards = 32}));
+  EXPECT_FALSE(spreads({.shards = 32, .spark_age = 10ms}));
+  EXPECT_FALSE(spreads({.shards = 32, .waiting_work = 1s}));
+  EXPECT_TRUE(spreads({.shards = 32, .spark_age = 1s}));
+  EXPECT_TRUE(spreads({.shards = 64, .spark_age = 10ms, .waiting_work = 1s}));
+}
+
 TEST(Owners, TheFirstNodesOwnEqualStretchesThatOutlastASplit) {
   const std::vector<bool> eight(8, true);
   const std::vector<size_t> coarse = owners(32, 8, eight);

@@ -1,0 +1,64 @@
+# Tables: flat shards with owners
+
+## The problem
+
+`visited 5` did 0.25 million states a second on one node and 0.23 on four, against 6 and 16 for C++ with MPI. Over half of one node's time was
+collecting sets, and on several nodes about one core was busy. A prototype with one-word keys had shown that sorted runs, fixed owners and pushed pieces
+reach 5.8 and 17. It had no general keys, no `regroup`, no flow control, waits without deadlines, and a death cost it four to six times the run.
+
+## Decisions
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Flat forms | A walk of the heap in C++ (52 ns to freeze 8 Ints in the prototype, and it sees shapes); methods that the compiler derives | Methods. They are specialised and inlined, and the same bits are easy to give under GHC |
+| Bytes or bits | | Bits, in whole words. `protocol`'s list of 8 Ints takes 49, so it is one word like a packed state |
+| Where the hash goes | Beside the key; in place of its first word | In place: the hash has an inverse. The kernels then never hash, and need no second path for packed keys |
+| Safe points in kernels | Kernels that can be resumed; bounded blocks | A trie of blocks of 512 kB. No kernel has state, so snapshots need nothing. Splitting a shard is taking a subtree |
+| Shards | By nodes; by data | By data, about √n / 16. A repair follows paths into a result, so even `levels`, whose sets would not care, must have one shape |
+| One round a level or two | The prototype fused absorbing with expanding | Two. Fused, a level that nobody demands is expanded, and may fail or take twice the memory. Two also make the wait for mail short, since all of it has been posted |
+| Small tables | One task; parts as ordinary sparks | Parts: a thousand seeds that each make 10^5 pairs is the natural way to make a large table |
+| A death | Recipes alone; a snapshot; a copy on a partner | A copy, as a cache that the recipe asks for. It needed no change to repair |
+
+## What each change gave
+
+One thread under `eval` on a shared machine, unless it says otherwise.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Together: sorting one-word tails with their hashes and not by pointer, finding a zone by interpolation and not by halves, not uniting a source's blocks unless keys repeat, and keeping no posted outbox. `regroup even 4000000 2` | 13.2 s, 1.8 GB | 4.9 s, 0.9 GB |
+| Of that, the search for a zone, by the profile | 2.6 s | 0.33 s |
+| A level of a few states is expanded by its maker, and empty shards are skipped. Eight nodes, a level | 3.8 ms | 1.8 ms |
+| Not entering a skipped shard's box, which a strict field had done. Fetches for 1,000 levels | 1,047 | 36 |
+| Spares, one node killed in a crowded machine's `visited`: repairs; the time over a clean run's | 1,152; 1.85 (four nodes) | 112 to 132; 1.05 to 1.23 (eight) |
+| Spares in a clean run, 8x1 on an idle machine, one run each | 2.92 s | 4.09 s |
+| 100 sparks with a search of 200,000 states each, by `predict` on eight nodes; one node takes 2.33 s. Their shards stay, but wait for the loop to say so | | 1.5 s |
+| They are ordinary sparks, with no wait | 1.5 s | 1.1 s |
+| The maker evaluates them, and asks again after each | 1.1 s | 0.46 s |
+
+Merging from both ends, and merging at ratios that differ by shard, were not timed by themselves.
+
+## Wrong guesses
+
+- **A primitive's lazy result would be entered.** Generated code takes whatever the runtime returns to be evaluated, so no task waited for its loans to leave. Answers
+  were right, and the only sign was a count of missed mail without a fault. The runtime now returns a box.
+- **A short wait is free.** A task that blocks for the loop looks stalled, so its node starts another spark. The root began 70 of 100 sparks at once.
+- **Stolen shards of an exchange do little harm.** Their mail goes nowhere, so every target makes its pieces again.
+- **Keeping `regroup`'s outbox saves work.** It doubles the memory of every round to halve the cost of a rare one.
+
+## What is missed
+
+docs/tables.md has the figures. Eight nodes take 3.7 times MPI's time, and are 2.4 times one. They are busy for half of the run, and a fifth of that is collecting, though collections hardly show
+in a profile of the processor. My guess, not tested, is first touches of pages, which stall one node in each round while all wait. The workers hold 53 bytes a state for 8 of data and 8 of spares.
+The runs with a death were on a crowded machine, and need repeating.
+
+## What to do next
+
+1. Find where eight nodes wait. Time each round on each node, with warm pages and cold. Then touch less memory: make lasting blocks old at once (566 MB are copied for `visited 5 1`),
+   use drafts and letters again, and build a letter in the buffer that is sent.
+2. Spares cost 40% in one run. Send them while the node is idle, or only every few levels.
+3. Let a node that has run out of shards take sources that another has not begun, with their plan. That would mend `heavy`, and nodes of unequal speed.
+4. Spill blocks to disk. They are immutable and bounded, so only `Far` and `Leaf` need to know.
+5. After a death, post spares again for the shards whose partner has gone.
+6. A small table whose `regroup` explodes has its pieces fetched in whole blocks, 4.5 times over on eight nodes. Post them.
+7. Beyond 64 nodes, send loans and plans along the job's tree. Nothing over eight real nodes has been run.
+8. Memo tables can use `Lazuli.Key` as it is: `putWhole`, `getWhole` and `rebuilt`.
