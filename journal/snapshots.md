@@ -41,4 +41,5 @@ Kept work can still be better for a short job with a large heap and small result
 3. Take a last snapshot on `cancel` and at a limit, as on SIGTERM.
 4. Hand over from a slow root. `Director::hand_over` does the work; what is missing is to notice, and to keep the store from choosing that node again.
 5. A node whose worker has died does not join that run again. A rollback would bring it back.
-6. Partners' disks, for clusters with no shared folder; splitting a part; an estimate of the time left.
+6. The check that a root's part needs no lost value has no test: 1,000 seeds pass without it. The long `prover` now loses 26%, against 0% above, and its test allows 30%.
+7. Partners' disks, for clusters with no shared folder; splitting a part; an estimate of the time left.
