@@ -196,10 +196,10 @@ std::vector<std::string> explain_speedup(const wire::Tally& total, const store::
   // Every thread is busy, so nothing else would show it. Samples miss some of it.
   if (const double share = counter(stats, "repeated_seconds") / work_seconds;
       share > 3 * kNotable && nodes > 1) {
-    return {fmt::format(
-        "each node filled a shared lazy table for itself, which took {:.0f}% of the evaluation. With "
-        "`Control.Parallel.Memo` they share its entries",
-        100 * std::min(share, 1.0))};
+    return {
+        fmt::format("each node filled a shared lazy table for itself, which took {:.0f}% of the evaluation: "
+                    "fill it first, with sparks that each take a part",
+                    100 * std::min(share, 1.0))};
   }
   if (work_seconds / capacity.seconds >= kGoodEfficiency) return {};
   const double passed_over = counter(stats, "waiting_for_turn_seconds");

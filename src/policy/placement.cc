@@ -17,6 +17,8 @@ constexpr int kWaitParts = 128;
 // A round may take one part in so many longer than it must.
 constexpr size_t kSlackParts = 8;
 
+// Of a spark's time.
+constexpr int kFirstDelayParts = 16;
 constexpr Duration kLongestFirstDelay = 8ms;
 constexpr Duration kLongestDelay = 1s;
 // The delay doubles with so many more tasks for each thread, even if some are ending.
@@ -63,24 +65,12 @@ std::vector<size_t> even_out(std::span<const size_t> homes, std::span<const size
   return places;
 }
 
-// A round waits for each node's collection in turn, unless they overlap. A node that has been idle for a
-// while is probably waiting for another's.
-std::optional<Duration> idleness_before_collecting(const OldSpace& space) {
-  constexpr Duration kLeastCost = 4ms;
-  constexpr int kCostParts = 4;
-  if (space.cost < kLeastCost || 2 * space.bytes < space.live_bytes + space.threshold_bytes)
-    return std::nullopt;
-  if (const std::optional<uint64_t> any = whim())
-    return *any % 2 == 0 ? std::nullopt : std::optional(kLeastCost);
-  return space.cost / kCostParts;
-}
-
 Duration stall_delay(const Stall& stall) {
   constexpr size_t kMostDoublings = 24;
   if (stall.tasks < stall.width) return {};
   if (const std::optional<uint64_t> any = whim()) return *any % 2 == 0 ? Duration{} : kLongestFirstDelay;
-  const Duration first =
-      stall.each > Duration{} ? std::min(stall.each / 2, kLongestFirstDelay) : kLongestFirstDelay;
+  const Duration first = stall.each > Duration{} ? std::min(stall.each / kFirstDelayParts, kLongestFirstDelay)
+                                                 : kLongestFirstDelay;
   const size_t doublings = 2 * stall.extra_starts + stall.tasks / (kStallsPerDoubling * stall.width);
   return std::min(first * (1 << std::min(doublings, kMostDoublings)), kLongestDelay);
 }

@@ -22,16 +22,6 @@ size_t affordable_objects(Duration each, Duration wait);
 // `widths`, which are the nodes' threads. Sparks move only off a node that would make the round much longer.
 std::vector<size_t> even_out(std::span<const size_t> homes, std::span<const size_t> widths);
 
-struct OldSpace {
-  size_t bytes = 0;
-  size_t live_bytes = 0;       // After the last major collection.
-  size_t threshold_bytes = 0;  // At which the next cannot wait.
-  Duration cost{};             // Of a major collection now.
-};
-
-// For how long a node should have been idle before it makes its next major collection early, if at all.
-std::optional<Duration> idleness_before_collecting(const OldSpace& space);
-
 // Of one kind of spark, on one node.
 struct Stall {
   size_t tasks = 0;         // That wait for an input.

@@ -6,10 +6,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/switch.h"
 #include "machine/eviction.h"
 #include "machine/heap_summary.h"
-#include "policy/placement.h"
 
 namespace lazuli::sched {
 namespace {
@@ -21,8 +19,6 @@ constexpr size_t kCandidates = 32;
 // For one that is a member and does not answer. A cut link can last, and the job may fit in some other way.
 // If it does not, it starts again: see Note [Nodes that are away].
 constexpr Duration kPatienceWithCandidates = 30s;
-
-Switch kIdleCollections{"idle_collections", true};
 
 size_t full_bytes(size_t limit_bytes) { return limit_bytes / 4 * 3; }
 
@@ -106,12 +102,11 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   const heap::Heap& heap = machine_.heap();
   const size_t before_bytes = std::exchange(spark_bytes_, scheduler_.sparks().bytes());
   surge_bytes_ = std::max(spark_bytes_ - std::min(spark_bytes_, before_bytes), surge_bytes_ / 2);
-  if (std::exchange(worked_, scheduler_.all_worked()) != scheduler_.all_worked()) worked_at_ = now;
   global_heap_.accept_deposits(limit_bytes / 8 * 5);
   if (global_heap_.is_depositing() || (awaits_census_ && global_heap_.is_in_census())) return;
 
   const bool has_collected = heap.statistics().major_collections != collections_;
-  if (!has_collected && (has_outgrown(limit_bytes) || may_hold_waste(now) || now >= idle_due())) collect(now);
+  if (!has_collected && (has_outgrown(limit_bytes) || may_hold_waste(now))) collect(now);
 
   if (heap.statistics().major_collections != collections_) {
     worked_at_collection_ = scheduler_.worked();
@@ -131,17 +126,6 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   collections_ = heap.statistics().major_collections;
   held_bytes_ = held_bytes();
   shed_bytes_ = found_bytes - std::min(found_bytes, held_bytes_);
-}
-
-Time MemoryGuard::idle_due() const {
-  if (!kIdleCollections || !scheduler_.are_peers_at_work() || scheduler_.tasks().ready() > 0 ||
-      global_heap_.is_depositing() || awaits_census_ || scheduler_.worked() == worked_at_collection_)
-    return kNever;
-  const heap::Heap& heap = machine_.heap();
-  const std::optional<Duration> idleness = policy::idleness_before_collecting(
-      {heap.old_bytes(), heap.statistics().live_bytes, heap.threshold_bytes(),
-       collection_cost(heap) / static_cast<int64_t>(machine_.evaluators())});
-  return idleness ? worked_at_ + *idleness : kNever;
 }
 
 // A check on a full node takes a collection. Some of what it frees, such as an index of the heap, is back

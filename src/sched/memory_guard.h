@@ -54,9 +54,6 @@ class MemoryGuard {
   // heap::OutOfMemory if the job cannot go on.
   void step(size_t limit_bytes, Time now);
 
-  // When step() is due, for a node that has nothing else to do.
-  [[nodiscard]] Time idle_due() const;
-
   // Whether tasks must wait for memory to be freed. The global heap has work to do when this begins.
   [[nodiscard]] bool is_waiting() const { return awaits_census_ || deposit_from_bytes_; }
   // Live data as of the last major collection, and stacks.
@@ -109,8 +106,6 @@ class MemoryGuard {
   size_t surge_bytes_ =
       0;  // What sparks have lately grown by between two steps. The next lot needs room too.
   Duration worked_at_collection_{};
-  Duration worked_{};  // By all evaluators, at the last step.
-  Time worked_at_;
 };
 
 }  // namespace lazuli::sched

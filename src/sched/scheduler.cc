@@ -260,7 +260,10 @@ std::optional<Sparks::Taken> Scheduler::find_spark(const Rank* before, const Bac
     return std::min(
         {static_cast<size_t>(kStolenTime / std::max(*each, 1ns)), std::max(share, least), kMaxStolenSparks});
   };
-  const auto is_free = [&](const Group& group) { return !is_held(group, now) && may_start(group, backlog); };
+  const auto is_free = [&](const Group& group) {
+    // One that is earlier than a task that can run is needed sooner, whatever its kind waits for.
+    return (before != nullptr || !is_held(group, now)) && may_start(group, backlog);
+  };
   const auto is_consumer = [&](const Group& group) {
     return !pipelines_.is_producer(group) && is_free(group);
   };

@@ -45,12 +45,13 @@ Appetite Sparing::appetite(Time now) {
   const Scheduler::Load load = scheduler_.load();
   const size_t width = scheduler_.evaluators();
   const auto wish = [&](Wish kind, Duration longest = {}, Rank before = {}) {
-    return Appetite{kind,
-                    longest,
-                    std::move(before),
-                    width,
-                    width - std::min(load.ready, width - 1),
-                    scheduler_.tasks().stalls().held(now)};
+    return Appetite{
+        kind,
+        longest,
+        std::move(before),
+        width,
+        width - std::min(load.ready, width - 1),
+        kind == Wish::kEarlier ? std::vector<Grains::Key>{} : scheduler_.tasks().stalls().held(now)};
   };
   if (scheduler_.admission_time() > now || load.urgent >= width) return {};
   const auto is_free = [&](const Group& group) { return !scheduler_.is_held(group, now); };

@@ -37,7 +37,7 @@ constexpr Duration kLongestBundledSpark = 250us;
 // A question for earlier work, and a grant of it, delay the next question by these parts of a batch. Fetching
 // a byte delays it by some five times its cost.
 constexpr int kQuestionParts = 4;
-constexpr int kGrantParts = 4;
+constexpr int kGrantParts = 8;
 constexpr Duration kReorderCredit = 5ms;
 constexpr Duration kMaxReorderDelay = 1s;
 constexpr Duration kReorderDelayPerByte = 50ns;
@@ -194,7 +194,11 @@ Time Stealing::seek(Time now) {
   if (now >= hungry_at_ + kWithdrawalDelay) withdraw();
   if (appetite.kind == Wish::kNone)
     return scheduler_.admission_time() > now ? scheduler_.admission_time() : kNever;
+  const bool is_stalled = appetite.kind == Wish::kIdle && !appetite.held.empty();
+  helps_from_ = is_stalled ? std::min(helps_from_, now + 2 * sparing_.delay()) : kNever;
   if (appetite.kind != Wish::kIdle) return seek_while_busy(appetite, now);
+  // Most waits are for a fetch, and are over before other work could come.
+  if (is_stalled && now < helps_from_) return helps_from_;
   if (appetite.held != told_held_) {
     told_held_ = appetite.held;
     held_lifelines_.clear();
@@ -214,7 +218,9 @@ Time Stealing::seek_while_busy(const Appetite& appetite, Time now) {
     delay_reordering(scheduler_.reorder_time(now) / kQuestionParts);
     const std::optional<net::Peer> known =
         appetite.kind == Wish::kEarlier ? best_lead(appetite.before, now) : last_victim_;
-    ask(known ? *known : random_victim(random_() % 2 == 0), appetite, now);
+    // The earliest work is as likely to be on any node.
+    const bool is_near = random_() % (near_.size() + far_.size()) < near_.size();
+    ask(known ? *known : random_victim(is_near), appetite, now);
   }
   return question_ ? question_->deadline : kNever;
 }

@@ -165,6 +165,7 @@ class Stealing {
   std::optional<net::Peer> last_victim_;  // Who last gave sparks, and is likely to have more.
   std::optional<net::Peer> stands_at_;
   std::vector<Grains::Key> told_held_;  // In its standing request and its lifelines.
+  Time helps_from_ = kNever;            // While its tasks are stalled.
   Time hungry_at_;                      // When it last was.
   Leads leads_;
   int refusals_ = 0;  // Since it last had work.

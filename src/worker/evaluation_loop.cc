@@ -182,7 +182,6 @@ void Evaluation::attend(Time& now) {
   if (use && pace_.note(*use, context_.clock)) stealing_.on_pace(pace_, now);
   stealing_.rest_until(crowding_.rests_until());
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
-  next_graph_step_ = std::min(next_graph_step_, guard_.idle_due());
   used_bytes_ = guard_.used_bytes();
   has_waiters_ = stealing_.has_waiters();
   has_spare_ = looks_for_spare_ && (courier_.wants_roster() || stealing_.has_spare(now));
