@@ -80,6 +80,8 @@ The iterative deepening that took 1.6 to 8.6 s on four nodes was not the order. 
 1. Measure on an idle machine, five runs a cell. Nothing here shows that the slowest run is within 1.5 of the fastest. Then delete `pipelines` and `settling` if they gain nothing, and the other switches.
 2. `transpose`. Each consumer pulls the tails of all rows through the root, so visited is still slower on 8x4 than on 1x4. Evaluate a column's spine before its spark is lent.
 3. Jobs that lose by spreading (redeal, tardy, typable) are still under 0.9. The loss is in what is out when a rest begins, and in the root's collections, which the ledger leaves out.
+   Near the memory limit it is far worse: lazy maps of strings that 96 sparks read took 13 to 40 s in half of the runs on four nodes of 64 MB, where 9238bc0 took 1.5 to 4.1.
+   The job rests, and the loans that are out probably thrash. That may be the case in which calling in earned its place.
 4. detach and lemmas rest five times at 8x4 although they gain. Find which phase overdraws the ledger.
 5. A round of 32 tiny producers and 32 consumers costs about 10 round trips on a simulated link of 2 ms with 8x4, and 15 with 8x1. The aim is 8. At 0.3 ms the root's handling costs more than the link.
 6. Give `src/sched` its folders. `Ballast` still learns by five counts, where one rule might do.

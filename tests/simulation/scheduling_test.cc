@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simulation/known_bug.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -31,19 +32,22 @@ TEST(Scheduling, ASearchScales) {
 }
 
 // The answer is in the sixth branch, so nodes that each kept to a branch would be at most six times faster.
-TEST(Scheduling, ASearchForTheFirstSolutionScales) {
+void expect_first_solution_to_scale(Duration slice) {
   const Program program = workload("clique", {"first", "200", "50", "11", "1", "2"});
-  // So that starting the job, and spreading it, are a small part of its time.
-  constexpr Duration kSlice = 400us;
-  const Duration alone = Trial(program, 1, kSlice).finish();
+  const Duration alone = Trial(program, 1, slice).finish();
   // The network's delays move one run by a tenth.
   std::vector<Duration> times;
-  for (uint64_t seed = 1; seed <= 31; ++seed) times.push_back(Trial(program, 16, kSlice, {}, seed).finish());
+  for (uint64_t seed = 1; seed <= 31; ++seed) times.push_back(Trial(program, 16, slice, {}, seed).finish());
   std::ranges::sort(times);
   EXPECT_LT(times[times.size() / 2], alone / 8);
   // K44: nor may the median hide a run that kept to its branches.
   EXPECT_LT(times.back(), alone / 6);
 }
+
+TEST(Scheduling, ASearchForTheFirstSolutionScales) { expect_first_solution_to_scale(400us); }
+
+// It takes 440 ms on one node.
+TEST(Scheduling, SoDoesAShorterOne) { KNOWN_BUG(expect_first_solution_to_scale(258us), "alone / 8"); }
 
 // Every leaf runs for so long that it might be endless. A node that started one after another would hold
 // many at the end, which no other node can take.
