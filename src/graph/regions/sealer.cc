@@ -188,6 +188,7 @@ void Sealer::put_unusual(Value value) {
   if (frames_.size() >= kMaxDepth + (goes_on ? 0 : kSpareDepth) && Origins::can_have(value)) {
     ++detours_;
     const Origin rest = regions_.declare(value, region_.label.family, manifest_.bytes + ops_.size());
+    if (rest) rests_.push_back(rest.region);
     return rest ? put_foreign(rest, 0) : put_exit(value);
   }
   const bool is_again =
@@ -207,7 +208,10 @@ bool Sealer::put_met(Value object, Meetings::Place place) {
 }
 
 void Sealer::put_known(const Known& known) {
-  if (known.form == Known::Form::Open) return put_exit(known.object);
+  if (known.form == Known::Form::Open) {
+    has_cycle_ = true;
+    return put_exit(known.object);
+  }
   char8_t* at = ops_.reserve(kMaxStepBytes);
   if (known.form == Known::Form::Ops) {
     at = std::copy_n(shared_ops_.data() + known.first, known.size, at);
@@ -362,7 +366,7 @@ Sealer::Known& Sealer::know(Value object) {
 
 bool Sealer::must_decline() const {
   const size_t bytes = manifest_.bytes + ops_.size();
-  const bool is_graph = small_pieces_ > kFreeSmallPieces + bytes / kBytesPerSmallPiece;
+  const bool is_graph = has_cycle_ || small_pieces_ > kFreeSmallPieces + bytes / kBytesPerSmallPiece;
   return is_graph || detours_ > kFreeDetours + bytes / kBytesPerDetour ||
          exits_.size() + kStretchSteps > piece::kMaxExits || ops_.size() > kMaxOpsBytes ||
          bytes > regions_.room_bytes();
@@ -373,6 +377,7 @@ void Sealer::decline() {
   for (const Frame& frame : frames_) {
     if (can_mark(frame.object)) add_hint(frame.object, Mark::Loose);
   }
+  for (Region* rest : rests_) rest->is_declined = true;
   frames_.clear();
   manifest_ = {};
   blocks_.clear();

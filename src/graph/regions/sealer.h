@@ -7,10 +7,11 @@
 //
 // Sharing is found without a table of objects. One that is met a second time is written again, down to the
 // next pieces, as a piece of its own or, if it is small, as ops that a reader keeps one copy of. So no object
-// is written more than three times between two collections. A cycle is closed by an exit.
+// is written more than three times between two collections.
 //
 // A thunk is an exit too, which costs its reader a round trip. So the seal is declined if there are many,
-// and also if much is shared: a graph costs several times less as a segment, which numbers every object.
+// and also if there is a cycle, or much is shared: a graph costs several times less as a segment, which
+// numbers every object.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -107,8 +108,10 @@ class Sealer : private heap::Roots {
   Scratch<Frame> frames_;
   Scratch<char8_t> ops_;  // Of the open frames, not yet cut.
   uint32_t mentions_ = 0;
-  size_t detours_ = 0;  // Exits, and the regions that it has left its deep parts to.
+  size_t detours_ = 0;          // Exits, and the regions that it has left its deep parts to.
+  std::vector<Region*> rests_;  // Those regions. They are among its bases.
   size_t small_pieces_ = 0;
+  bool has_cycle_ = false;
   Meetings meetings_;
   std::vector<Known> known_;
   std::vector<uint32_t> young_known_;

@@ -96,7 +96,7 @@ TEST_P(RegionCodec, ADenseGraphGrowsThreefoldAtMost) {
   EXPECT_LE(expect_same(cross(array)), 3 * kObjects);
 }
 
-TEST_P(RegionCodec, ACycleIsClosed) {
+TEST_P(RegionCodec, ACycleStaysACycle) {
   const Value list = heaps_[0].list(20'000);
   Value last = list;
   while (!last.pointer(1).is_immediate()) last = last.pointer(1);
