@@ -27,7 +27,7 @@ struct AwaitedRegion {
         std::initializer_list<Value>{
             node.list(60), heap.make_bytes(std::string(50, 'x')), node.pair(small, node.pair(small, small)),
             machine::make_failure(heap, machine::Reason::Error, "boom"), array_of(3),
-            node.make(Header::make(Kind::Constructor, 300, 1, 2), {array}, {7, ~uint64_t{0} / 3}),
+            node.make(Header::make(Kind::Constructor, 300, 1, 2), {small}, {7, ~uint64_t{0} / 3}),
             heaps.share(1, 0, base.value.get()).value.get()},
         array.pointers().begin());
     shared = heaps.share(0, 1, array);
