@@ -87,6 +87,9 @@ class CrossingsJoiner {
 
   // `hosts` gives the node that restores each writer's part.
   CrossingsJoiner(Innards heap, std::map<net::Peer, net::Peer> hosts, Send send);
+  CrossingsJoiner(const CrossingsJoiner&) = delete;
+  CrossingsJoiner& operator=(const CrossingsJoiner&) = delete;
+  ~CrossingsJoiner();
 
   // For each part, with no collection until after join_here(). Throws Error on malformed bytes.
   void add_part(std::string_view bytes, std::span<const Value> values, std::span<const Value> stand_ins);

@@ -21,7 +21,13 @@ const auto& item(const Items& items, uint64_t index) {
 }  // namespace
 
 CrossingsJoiner::CrossingsJoiner(Innards heap, std::map<net::Peer, net::Peer> hosts, Send send)
-    : heap_(std::move(heap)), hosts_(std::move(hosts)), send_(std::move(send)) {}
+    : heap_(std::move(heap)), hosts_(std::move(hosts)), send_(std::move(send)) {
+  heap_.tables.drop_unneeded = [this] {
+    if (is_done()) drop_exports();
+  };
+}
+
+CrossingsJoiner::~CrossingsJoiner() { heap_.tables.drop_unneeded = nullptr; }
 
 void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> values,
                                std::span<const Value> stand_ins) {

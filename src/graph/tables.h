@@ -4,6 +4,7 @@
 // a constant. Each holds `outside_pause` meanwhile.
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <utility>
 
@@ -79,6 +80,8 @@ struct Tables {
   heap::Heap& heap = machine.heap();
   std::mutex outside_pause;
   Counters counters;
+  // Set by a restore, whose parts may hold much that nobody needs: lets go of that, if it can.
+  std::function<void()> drop_unneeded;
   PeerId parent = kNoPeer;  // In the job's tree, if the job is large. See Note [Common values].
   CodeTable code{options.code};
   Costs costs{options.code.size()};

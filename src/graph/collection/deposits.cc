@@ -21,6 +21,7 @@ ByteWriter& Deposits::write(PeerId to, Kind kind) {
 
 void Deposits::start(size_t bytes, std::vector<PeerId> candidates, bool insists) {
   if (!is_idle()) return;
+  if (tables_.drop_unneeded) tables_.drop_unneeded();
   insists_ = insists;
   has_missed_peer_ = false;
   wanted_bytes_ = bytes;
@@ -75,6 +76,10 @@ void Deposits::on_ask(PeerId from, size_t bytes) {
   size_t room_bytes = ceiling_bytes_ - std::min(ceiling_bytes_, tables_.heap.old_bytes());
   for (const auto& [peer, promised] : promised_bytes_) room_bytes -= std::min(room_bytes, promised);
   const size_t offer_bytes = room_bytes < bytes / kLeastOfferParts ? 0 : std::min(room_bytes, bytes);
+  if (offer_bytes < bytes && tables_.drop_unneeded) {
+    put_off_.emplace_back(from, bytes);
+    return;
+  }
   write(from, Kind::Offer).varint(offer_bytes);
   if (offer_bytes < bytes) ++tables_.counters.short_offers;
   if (offer_bytes == 0) return;
@@ -105,6 +110,11 @@ void Deposits::on_peer_lost(PeerId peer) {
 }
 
 void Deposits::step() {
+  if (!put_off_.empty()) {
+    if (tables_.drop_unneeded) std::exchange(tables_.drop_unneeded, nullptr)();
+    tables_.heap.collect(true);
+    for (const auto& [peer, bytes] : std::exchange(put_off_, {})) on_ask(peer, bytes);
+  }
   if (offered_bytes_ == 0) return;
   const size_t offered_bytes = std::exchange(offered_bytes_, 0);
   const std::vector<Portion> portions = choose_portions(tables_, collection_, offered_bytes);

@@ -72,6 +72,8 @@ class Deposits {
   size_t offered_bytes_ = 0;  // Until the portions are sent.
 
   size_t ceiling_bytes_ = 0;
+  // Askers and their bytes. A node that has been restored collects once before it turns any down.
+  std::vector<std::pair<PeerId, size_t>> put_off_;
   absl::flat_hash_map<PeerId, size_t> promised_bytes_;  // Those peers are watched.
 };
 

@@ -54,6 +54,10 @@ void PartShelf::on_summary(snapshot::wire::Summary summary) {
   wire::Gathered own;
   own.set_epoch(epoch_);
   own.set_obstacle(summary_.obstacle());
+  // A full node is over its limit now and then. What it wrote at such a time would fit nowhere.
+  const uint64_t job_bytes = spec_.limits().memory_bytes() == 0 ? UINT64_MAX : spec_.limits().memory_bytes();
+  if (summary_.heap_bytes() >= std::min<uint64_t>(context_.settings.memory_limit_bytes, job_bytes))
+    own.set_obstacle(fmt::format("{} was past its limit of memory", context_.settings.name));
   own.set_cost_seconds(summary_.paused_seconds() +
                        summary_.aside_seconds() / static_cast<double>(context_.settings.evaluators));
   store::SnapshotPart& part = *own.add_parts();
