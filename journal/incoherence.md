@@ -14,6 +14,9 @@ Almost every function puts an incoherent class beside a given, so the share that
 | Refuse a given with no variables, and a type that is found inside an inferred `let` | 3,600 | 4 | 1,675 |
 | Refuse an instance's context that needs a given, if an instance solves that elsewhere | 9,600 | 0 | 4,534 |
 
+A tester's generator, with functional dependencies and top-level constants, then found two more ways in about 1,300 programs. What a dependency finds, and what another
+binding finds for a constant, now count as found late.
+
 **Wrong guess.** That the `let` was the whole of it. GHC also puts off what it learns under a match about an outer type, and reuses solved goals across givens.
 
 **Options.** Following GHC further would need its order of work, which also differs between `-O0` and `-O` (`-fsolve-constant-dicts`). Refusing `INCOHERENT` altogether

@@ -8,7 +8,8 @@
 //     without those givens;
 //   - an instance's context needs a given that is elsewhere solved by an instance. GHC may reuse that
 //   solution;
-//   - several instances match a type that may have been found late: for an Unknown from outside an inferred
+//   - several instances match a type that may have been found late: by a dependency, or for an Unknown from
+//   outside an inferred
 //     binding, or outside a match or a signature that brings in variables or givens. GHC may have chosen
 //     before it looks there.
 #include <algorithm>

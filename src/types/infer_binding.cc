@@ -218,8 +218,8 @@ EvidenceList Inference::with_context(const Polytype& opened, Position position,
   const uint32_t outer_scope = store_.set_scope(level_);
   if (opened.variables.empty() && own.empty()) store_.set_scope(outer_scope);
   body(opened.type);
-  store_.set_scope(outer_scope);
   defer(solver_.solve(std::exchange(wanted_, std::move(outer_wanted)), givens_, level_, module_));
+  store_.set_scope(outer_scope);
   givens_.erase(givens_.begin(), givens_.begin() + std::ssize(own));
   return parameters;
 }
@@ -238,7 +238,6 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
         binding->is_simple() ? open_.at(binding->variables[0]).type : declared_polytype(*binding->pattern);
     check_binding(*binding, type != nullptr ? type : hole());
   }
-  store_.set_scope(outer_scope);
   // A pattern synonym is always generalised.
   const bool is_monomorphic = mono_local_binds_ && outermost_use_ < level_ && !is_matcher(*group[0]);
   outermost_use_ = std::min(outermost_use_, outer_use);
@@ -256,6 +255,7 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
     defer(solver_.solve(std::exchange(wanted, {}), givens_, level_, module_));
   }
   generalise(group, wanted);
+  store_.set_scope(outer_scope);
   --level_;
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) {

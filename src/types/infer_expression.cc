@@ -413,8 +413,8 @@ void Inference::open_scope(const syntax::Pattern& pattern, const std::vector<Pre
 void Inference::close_existentials(size_t left_open) {
   for (; openings_.size() > left_open; openings_.pop_back(), --level_) {
     Opening& last = openings_.back();
-    store_.set_scope(last.outer_scope);
     defer(solver_.solve(std::exchange(wanted_, std::move(last.outer_wanted)), givens_, level_, module_));
+    store_.set_scope(last.outer_scope);
     givens_.erase(givens_.begin(), givens_.begin() + static_cast<ptrdiff_t>(last.givens));
   }
 }

@@ -247,7 +247,10 @@ void Solver::improve(const Wanted& wanted, Type* other, size_t other_variables) 
     ++improvements_;
     for (const size_t i : dependency.to) {
       Type* determined = store_.substitute(theirs[i], complete(variables), wanted.position);
-      if (store_.unify(ours[i], determined, wanted.position) == TypeStore::Outcome::Unified) continue;
+      const uint32_t scope = store_.set_scope(UINT32_MAX);  // Whatever a dependency finds is found late.
+      const TypeStore::Outcome outcome = store_.unify(ours[i], determined, wanted.position);
+      store_.set_scope(scope);
+      if (outcome == TypeStore::Outcome::Unified) continue;
       Printer printer;
       const std::string needed = printer.show(wanted.predicate);
       fail(wanted.position,

@@ -173,7 +173,7 @@ class TypeStore::Walk {
     });
     if (outcome != Outcome::Unified) return outcome;
     unknown->link = type;
-    if (is_late) store_.late_.push_back(type);
+    if (is_late) (unknown->level == 0 ? store_.late_at_top_ : store_.late_).push_back(type);
     return outcome;
   }
 
@@ -312,7 +312,8 @@ void TypeStore::for_each_variable(Type* type, absl::FunctionRef<void(Type*)> vis
 
 bool TypeStore::may_be_late(Type* type, Position position) {
   type = follow(type);
-  return std::ranges::any_of(late_, [&](Type* late) { return equal(late, type, position); }) ||
+  const auto is_it = [&](Type* late) { return equal(late, type, position); };
+  return std::ranges::any_of(late_, is_it) || std::ranges::any_of(late_at_top_, is_it) ||
          (type->kind == Kind::App &&
           (may_be_late(type->function, position) || may_be_late(type->argument, position)));
 }

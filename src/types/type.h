@@ -159,6 +159,7 @@ class TypeStore {
   absl::flat_hash_map<const Entity*, Type*> kinds_;
   uint32_t scope_ = 0;
   std::vector<Type*> late_;
+  std::vector<Type*> late_at_top_;  // For restricted top-level bindings. They are never forgotten.
   Type* arrow_;
   Type* any_kind_ = unknown(0);
   Type* forall_ = add({.kind = Type::Kind::Forall, .has_forall = true});
