@@ -51,9 +51,9 @@ regroup combine f = fromListWith combine . concatMap (uncurry f) . toList
 
 -- | Goes through the entries in order, so that the first to fail is the one that counts.
 update :: (Flat -> k -> v -> Maybe w) -> Table k v -> Table k w
-update f (Table entries) = Table (Map.fromDistinctAscList (reverse (Map.foldlWithKey' step [] entries)))
+update f (Table entries) = Table (Map.fromDistinctAscList (reverse (foldl' step [] (Map.toAscList entries))))
   where
-    step done key (Entry k v) = maybe done (\ !w -> (key, Entry k w) : done) (f key k v)
+    step done (key, Entry k v) = maybe done (\ !w -> (key, Entry k w) : done) (f key k v)
 
 mapWithKey :: (Key k, Key v, Key w) => (k -> v -> w) -> Table k v -> Table k w
 mapWithKey f = update (\_ k v -> Just (rebuilt (f k v)))
