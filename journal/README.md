@@ -53,6 +53,8 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Sparks on threads](sparks-on-threads.md) | An ordered queue for each thread, an allowance for sparks that do not pay, and the long tail |
 | [Segments](segments.md) | Large evaluated data is packed once, and bought with waits |
 | [Regions](regions.md) | Large data without thunks is sealed once by any thread, and served as bytes |
+| [Placement](placement.md) | Sparks go to their data, and rests are by kind of spark |
+| [Tables](tables.md) | Flat shards with fixed owners, and pushed mail |
 | [Cheap thunks](cheap-thunks.md) | Copying by sampled cost, and stopping a copy that proves expensive |
 | [Whether spreading pays](ledger.md) | One ledger at the root, and a first way of taking sparks back that failed |
 | [A shared bound](shared-bound.md) | Flat reports, and two searches in growing rounds |
