@@ -11,7 +11,11 @@ Mentions::Taken Mentions::take_reference(const Reference& reference, Place place
   Placeholder* record = tables_.placeholders.of(old);
   if (entry != kNoEntry) note_sighting(directory.value(entry), place);
   // An evicted copy's placeholder may have another address of the value, which nothing holds any more.
-  const bool is_stale = record != nullptr && record->is_let_go && record->address != address;
+  // Nor does anything hold a loan that was let go here, while the sender has a hold elsewhere.
+  const bool is_stale =
+      record != nullptr && record->is_let_go &&
+      (record->address != address ||
+       (source == kSelf && record->role == Placeholder::Role::Loan && record->asked == kNoPeer));
   if (entry == kNoEntry || is_lost(old) || is_stale) {
     // If the sender names this node as the source, then it has been collected here.
     Placeholder& made = tables_.placeholders.make({.address = address,
