@@ -50,12 +50,14 @@ class Demands {
 
   // What a request waits for, if it is still open.
   std::optional<Value> awaited(PeerId from, Id request);
-  // Calls `visit` with the lender, the request and the value of each borrowed spark.
+  // Calls `visit` with the lender, the request and the value of each borrowed spark, also if its
+  // write-back may still be on its way and it was long.
   template <typename Visit>
   void for_each_spark(const Visit& visit) {
     for (const Id id : demands_.ids()) {
       if (const Demand& one = demands_[id]; one.is_spark) visit(one.peer, one.fetch.request, one.value.get());
     }
+    for (const WriteBack& one : write_backs_) visit(one.lender, one.request, one.value.get());
   }
   [[nodiscard]] size_t size() const { return demands_.size(); }
 
@@ -72,12 +74,21 @@ class Demands {
     Fetch fetch;
     heap::Handle value;
     bool is_spark = false;
+    Time borrowed_at{};
     Stage stage = Stage::Ready;
     bool was_tried = false;  // The thunk that it is at has had its chance to be cheap.
     int postponements = 0;
     Plan plan;
     uint64_t last_packet = 0;  // To the asker, when the plan was made.
     std::unique_ptr<Ahead> ahead;
+  };
+
+  // A snapshot that is cut while it travels would otherwise have only the spark's recipe.
+  struct WriteBack {
+    PeerId lender = kNoPeer;
+    Id request = 0;
+    heap::Handle value;
+    Time kept_until;
   };
 
   Id add(PeerId peer, Fetch fetch, Value value);
@@ -106,6 +117,7 @@ class Demands {
   Fetcher& fetcher_;
   Slab<Demand> demands_;
   absl::flat_hash_map<std::pair<PeerId, Id>, Id> ids_;
+  std::deque<WriteBack> write_backs_;
   std::deque<Id> ready_;
   std::vector<Id> polled_sparks_;  // Nobody is in a hurry for these.
   std::vector<Id> polled_;
