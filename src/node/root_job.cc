@@ -168,6 +168,7 @@ void RootJob::on_counted(Time now) {
   if (!is_running()) return;
   const wire::Tally tally = total(now);
   context().store.report(job_, tally.stats(), tally.progress());
+  director_.on_counted(tally.stats());
   if (pulses_until_trace_ == 0) return;
   if (--pulses_until_trace_ > 0) return;
   tree().set_wants_timelines(false);

@@ -14,17 +14,29 @@ constexpr Duration kLeastInterval = 250ms;
 constexpr int kAgeParts = 32;
 constexpr Duration kLongestCheapInterval = 30s;
 constexpr int kIntervalPerCost = 50;
+// A run may end before it has paid for this much of its last snapshot.
+constexpr Duration kCredit = 64ms;
 constexpr int kIntervalPerElapsed = 3;
 constexpr Duration kIntervalPerReplicaByte = 500ns;
 
 // Started tasks cannot move, so even the smallest part weighs something.
 constexpr uint64_t kLeastPartWeight = uint64_t{64} << 20;
 
+// The price of a byte starts as a guess, which weighs as much as having written a small heap.
+Duration expected_cost(const SnapshotCost& last, uint64_t heap_bytes) {
+  constexpr uint64_t kGuessBytes = uint64_t{16} << 20;
+  constexpr Duration kGuessTime = 16ms;
+  const double growth = (static_cast<double>(heap_bytes) - static_cast<double>(last.heap_bytes)) /
+                        static_cast<double>(last.heap_bytes + kGuessBytes);
+  return last.evaluators + std::chrono::duration_cast<Duration>((last.evaluators + kGuessTime) * growth);
+}
+
 }  // namespace
 
-Duration snapshot_interval(Duration age, const SnapshotCost& last) {
-  return std::max({kLeastInterval, std::min(age / kAgeParts, kLongestCheapInterval),
-                   kIntervalPerCost * last.evaluators, kIntervalPerElapsed * last.elapsed,
+Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap_bytes) {
+  const Duration cost = std::max(last.evaluators, expected_cost(last, heap_bytes) - kCredit);
+  return std::max({kLeastInterval, std::min(age / kAgeParts, kLongestCheapInterval), kIntervalPerCost * cost,
+                   kIntervalPerElapsed * last.elapsed,
                    kIntervalPerReplicaByte * static_cast<int64_t>(last.replica_bytes)});
 }
 

@@ -30,10 +30,12 @@ struct SnapshotCost {
   Duration evaluators{};  // What the slowest node's evaluators lost.
   Duration elapsed{};     // From the cut to the commit.
   size_t replica_bytes = 0;
+  uint64_t heap_bytes = 0;  // Of the fullest node, at the cut.
 };
 
-// From one cut to the next, or from the run's start to its first. `age` is the run's.
-Duration snapshot_interval(Duration age, const SnapshotCost& last);
+// From one cut to the next, or from the run's start to its first. `age` is the run's, and `heap_bytes` what
+// its fullest node has now.
+Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap_bytes = 0);
 
 // `is_newest` of the job's snapshots, or else it is the older.
 bool may_restore(uint32_t troubles, uint32_t troubles_of_snapshot, bool is_newest);

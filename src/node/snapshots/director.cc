@@ -52,9 +52,9 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
       odd_nodes_(order.odd_nodes().begin(), order.odd_nodes().end()),
       hindered_(duration_of(order.hindered_seconds())),
       cut_at_(tree.start()),
+      rested_since_(tree.start()),
       patience_(kFirstPatience),
       committed_cut_at_(tree.start()) {
-  next_cut_ = tree.start() + interval(tree.start());
   if (!spec.takes_snapshots() || (is_first_run_ && !order.resumes())) return;
   state_ = State::kListing;
   context.store.list_snapshots(job_, [answers = answers_](std::vector<store::SnapshotSlot> slots) {
@@ -184,8 +184,8 @@ void Director::on_loaded(const wire::Gathered& answer, Time now) {
   }
   state_ = State::kResting;
   announce(kLoadingEpoch);
-  committed_cut_at_ = now;
-  next_cut_ = now + std::max(interval(now), now - tree_.start());
+  committed_cut_at_ = cut_at_ = rested_since_ = now;
+  earliest_cut_ = now + (now - tree_.start());
 }
 
 bool Director::is_patient() const {
@@ -219,17 +219,23 @@ void Director::announce(uint32_t epoch) {
   has_news_ = true;
 }
 
-Duration Director::interval(Time now) const {
+void Director::on_counted(const store::Stats& stats) {
+  fullest_bytes_ = static_cast<uint64_t>(store::counter(stats, "max_node_live_bytes"));
+}
+
+Time Director::next_cut() const {
   // A test's own grows too, or a long run would do little else.
   constexpr int kAgeParts = 8;
-  const Duration age = now - tree_.start();
+  const Duration age = rested_since_ - tree_.start();
   const std::optional<Duration>& least = context_.settings.snapshots.interval;
-  return least ? std::max(*least, age / kAgeParts) : policy::snapshot_interval(age, cost_);
+  const Duration interval =
+      least ? std::max(*least, age / kAgeParts) : policy::snapshot_interval(age, cost_, fullest_bytes_);
+  return std::max(earliest_cut_, cut_at_ + interval * back_off_);
 }
 
 Time Director::rest(Time now) {
   const Time due =
-      gathering_.is_cut_wanted() ? std::min(next_cut_, cut_at_ + kLeastWantedInterval) : next_cut_;
+      gathering_.is_cut_wanted() ? std::min(next_cut(), cut_at_ + kLeastWantedInterval) : next_cut();
   if (now < due) return due;
   state_ = State::kCutting;
   cut_at_ = now;
@@ -238,7 +244,8 @@ Time Director::rest(Time now) {
 }
 
 void Director::commit(wire::Gathered gathered, Time now) {
-  cost_ = {.evaluators = duration_of(gathered.cost_seconds())};
+  cost_ = {.evaluators = duration_of(gathered.cost_seconds()), .heap_bytes = fullest_bytes_};
+  spent_ += cost_.evaluators;
   if (!gathered.obstacle().empty() || gathered.is_interrupted()) return end_cut(gathered.obstacle(), now);
   auto& parts = *gathered.mutable_parts();
   const auto part_of = [&](const std::string& writer) {
@@ -294,7 +301,8 @@ void Director::remove_old_files() {
 void Director::end_cut(std::string obstacle, Time now) {
   remove_old_files();
   cost_.elapsed = obstacle.empty() ? now - cut_at_ : Duration{};
-  next_cut_ = cut_at_ + interval(now) * (!obstacle.empty() && obstacle == obstacle_ ? kBackOff : 1);
+  rested_since_ = now;
+  back_off_ = !obstacle.empty() && obstacle == obstacle_ ? kBackOff : 1;
   if (!obstacle.empty() && obstacle != obstacle_)
     spdlog::info("job {} has no new snapshot: {}", job_.hex(), obstacle);
   obstacle_ = std::move(obstacle);
@@ -309,6 +317,7 @@ void Director::describe(store::Stats& stats, store::Progress& progress, Time now
   if (!spec_.takes_snapshots()) return;
   more["snapshots"] = static_cast<double>(commits_);
   more["snapshot_bytes"] = static_cast<double>(heap_bytes_);
+  more["snapshot_seconds"] = seconds(spent_);
   progress.set_snapshot_age_seconds(seconds(now - committed_cut_at_));
   progress.set_hindered_seconds(seconds(hindered_));
   if (!load_obstacle_.empty() && !has_failed())

@@ -40,6 +40,9 @@ class Director {
   // Whether the other nodes should hear at once of what the tree's cut has become.
   bool take_news() { return std::exchange(has_news_, false); }
 
+  // Of the whole run.
+  void on_counted(const store::Stats& stats);
+
   // The run ends once it has had one more snapshot.
   void hand_over();
   // For that reason, or since its snapshot could not be loaded.
@@ -85,7 +88,7 @@ class Director {
   void on_committed();
   void remove_old_files();
   void end_cut(std::string obstacle, Time now);
-  [[nodiscard]] Duration interval(Time now) const;
+  [[nodiscard]] Time next_cut() const;
 
   const Context& context_;
   wire::Spec& spec_;
@@ -115,13 +118,17 @@ class Director {
   std::vector<std::string> offered_files_;         // Of the last commit that was tried.
   uint32_t slot_ = 0;                              // The next to be written.
   Time cut_at_;
-  Time next_cut_;
+  Time rested_since_;
+  Time earliest_cut_;
+  int back_off_ = 1;
+  uint64_t fullest_bytes_ = 0;
   Duration patience_;
   policy::SnapshotCost cost_;
   uint32_t last_epoch_ = UINT32_MAX;  // Once it is handing over.
 
   Time committed_cut_at_;
   uint64_t commits_ = 0;
+  Duration spent_{};
   uint64_t heap_bytes_ = 0;
   std::string obstacle_;  // Of the last one.
 };

@@ -16,6 +16,13 @@ TEST(Snapshots, CostAFiftiethAtMostAndRiskLittleOfTheRun) {
   EXPECT_EQ(snapshot_interval(100h, {.evaluators = 1ms}), 30s);
 }
 
+TEST(Snapshots, WaitUntilTheHeapsPresentSizeIsPaidFor) {
+  EXPECT_GT(snapshot_interval(0s, {}, kGiB), 10s);
+  const SnapshotCost last{.evaluators = 1s, .heap_bytes = kGiB};
+  EXPECT_EQ(snapshot_interval(0s, last, kGiB), 50s);
+  EXPECT_GT(snapshot_interval(0s, last, 4 * kGiB), 190s);
+}
+
 TEST(Snapshots, ArePassedOverAsTroublesMount) {
   EXPECT_TRUE(may_restore(6, 5, /*is_newest=*/true));
   EXPECT_FALSE(may_restore(7, 5, /*is_newest=*/true));
