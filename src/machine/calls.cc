@@ -49,6 +49,7 @@ void Machine::enter(Evaluator& self, Task& task) {
   const Task::State state = task.state.load(std::memory_order_relaxed);
   task.state.store(Task::State::Yielded, std::memory_order_relaxed);
   task.awaited.store({}, std::memory_order_relaxed);
+  task.is_put_off = false;
   if (state == Task::State::NeedsInput) {
     const std::optional<uint64_t> chunk = read_input(self, task.value.payload());
     if (!chunk) return;
@@ -289,6 +290,7 @@ std::optional<uint64_t> Machine::claim_slowly(Evaluator& self, Value thunk) {
     if (const std::optional<Value> value = interceptor_->intercept(thunk, *header)) {
       if (!value->is_evaluated()) {
         unclaim(thunk, *header);
+        self.task->is_put_off = true;
         return block_on(self, *value);
       }
       link(thunk, *value);

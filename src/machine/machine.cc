@@ -10,6 +10,18 @@
 #include "machine/registers.h"
 
 namespace lazuli::machine {
+namespace {
+
+// Then it has no blackhole by which it could be found to be needed.
+bool has_yet_to_begin(const Task& task) {
+  if (task.state != Task::State::Blocked || !task.is_put_off) return task.state == Task::State::Fresh;
+  bool has_none = true;
+  task.stack.for_each_thunk(SIZE_MAX,
+                            [&](Value /*thunk*/, uint32_t /*address*/) { return has_none = false; });
+  return has_none;
+}
+
+}  // namespace
 
 Machine::Machine(Options options, Host& host)
     : options_(std::move(options)),
@@ -240,7 +252,7 @@ void Machine::trace_part(heap::Collector& collector, size_t evaluator) {
     Task& task = tasks_[id];
     const Task::State state = task.state;
     task.is_dirty = false;
-    task.is_reached = state == Task::State::Fresh || (state != Task::State::Failed && !task.is_weak);
+    task.is_reached = has_yet_to_begin(task) || (state != Task::State::Failed && !task.is_weak);
     if (task.is_reached && state != Task::State::Free) trace_task(part, id, collector);
   }
 }

@@ -83,6 +83,7 @@ struct alignas(64) Task {
   uint16_t last_evaluator = 0;
   bool is_dirty = false;
   bool is_promoter = false;
+  bool is_put_off = false;  // Its last run ended as an Interceptor kept it out of a thunk.
   bool is_reached = false;  // In the major collection under way.
 };
 

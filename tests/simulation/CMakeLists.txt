@@ -13,6 +13,8 @@ endforeach()
 
 add_test(NAME simulation COMMAND simulate --seeds 600)
 add_test(NAME simulation_idioms COMMAND simulate --seeds 360 --shapes idioms)
+# A major collection comes while the task for a request waits for a claim on its very goal.
+add_test(NAME simulation_claimed_goals COMMAND simulate --first 41000310 --seeds 2 --shapes idioms)
 add_test(NAME simulation_rollbacks COMMAND simulate --seeds 300 --faults rollbacks)
 add_test(NAME simulation_rollbacks_and_faults COMMAND simulate --seeds 300 --faults rollbacks-and-any)
 add_test(NAME simulation_rollbacks_of_idioms COMMAND simulate --seeds 120 --faults rollbacks --shapes idioms)
