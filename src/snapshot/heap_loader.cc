@@ -26,15 +26,20 @@ class HeapLoader {
     read_cells(index);
     loaded_.values.resize(index.count());
     for (Value& value : loaded_.values) value = decode(index.word());
-    for (const std::span<uint64_t> slab : slabs_) read_slab(slab);
+    for (size_t number = 0; number < slabs_.size(); number += 2) {
+      const uint64_t place = (number / 2 + 1) << 32;
+      read_objects(slabs_[number], place);
+      read_objects(slabs_[number + 1], place + slabs_[number].size_bytes());
+    }
     return std::move(loaded_);
   }
 
  private:
   void allocate_slabs(ByteReader& index) {
-    slabs_.resize(index.count());
+    slabs_.resize(2 * index.count());
     for (std::span<uint64_t>& slab : slabs_) {
       const size_t words = index.varint();
+      if (words == 0) continue;
       if (words > heap_.limit_bytes() || heap_.old_bytes() + words * sizeof(uint64_t) > heap_.limit_bytes())
         throw heap::OutOfMemory("it needs more than the node's {} MiB", heap_.limit_bytes() >> 20);
       heap_.note_lasting(words * sizeof(uint64_t));
@@ -46,7 +51,10 @@ class HeapLoader {
     if (is_written_as_it_is(Value{bits})) return {bits};
     const auto offset = static_cast<uint32_t>(bits);
     if (bits >> 32 == kRemoteSlab) return loaded_.stand_ins.at(offset / sizeof(uint64_t));
-    return {reinterpret_cast<uint64_t>(slabs_.at((bits >> 32) - 1).data()) + offset};
+    const size_t number = 2 * ((bits >> 32) - 1);
+    const std::span<uint64_t> small = slabs_.at(number);
+    if (offset < small.size_bytes()) return {reinterpret_cast<uint64_t>(small.data()) + offset};
+    return {reinterpret_cast<uint64_t>(slabs_.at(number + 1).data()) + Value{bits}.tag()};
   }
 
   void read_tasks(ByteReader& index) {
@@ -73,14 +81,19 @@ class HeapLoader {
     machine_.cells().restore(cells);
   }
 
-  void read_slab(std::span<uint64_t> slab) {
+  // `place` is how a pointer to the first of them is written in another slab.
+  void read_objects(std::span<uint64_t> slab, uint64_t place) {
     in_.read(slab.data(), slab.size_bytes());
     while (!slab.empty()) {
       const Header header{slab[0]};
       if (header.words() > slab.size()) throw Error("a part of a snapshot is malformed");
       if (header.is_blackhole()) slab[0] += (uint64_t{loaded_.tasks.at(header.task())} - header.task()) << 32;
-      for (uint64_t& field : slab.subspan(1, header.pointer_count()))
-        heap_.write(reinterpret_cast<Value&>(field), decode(field));
+      for (uint64_t& field : slab.subspan(1, header.pointer_count())) {
+        if (!is_written_as_it_is(Value{field}))
+          heap_.write(reinterpret_cast<Value&>(field),
+                      decode(field >> 32 == 0 ? place + field - kNear : field));
+      }
+      place += header.words() * sizeof(uint64_t);
       slab = slab.subspan(header.words());
     }
   }
@@ -88,7 +101,7 @@ class HeapLoader {
   machine::Machine& machine_;
   heap::Heap& heap_ = machine_.heap();
   Input& in_;
-  std::vector<std::span<uint64_t>> slabs_;
+  std::vector<std::span<uint64_t>> slabs_;  // The small objects of each, and then its large one.
   LoadedHeap loaded_;
 };
 

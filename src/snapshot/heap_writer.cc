@@ -1,28 +1,21 @@
 #include "snapshot/heap_writer.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "snapshot/heap_format.h"
+#include "snapshot/marking.h"
 
 namespace lazuli::snapshot {
 namespace {
-
-constexpr size_t kBufferWords = size_t{16} << 10;
 
 std::string_view bytes_of(std::span<const uint64_t> words) {
   return {reinterpret_cast<const char*>(words.data()), words.size_bytes()};
 }
 
-template <size_t kGranuleWords>
-size_t index_of(const uint64_t* object) {
-  return reinterpret_cast<uintptr_t>(object) / sizeof(uint64_t) % kGranuleWords;
-}
-
 }  // namespace
 
-HeapWriter::HeapWriter(machine::Machine& machine, Replace replace)
-    : machine_(machine), replace_(std::move(replace)), cells_(machine.cells().save()) {}
+HeapWriter::HeapWriter(machine::Machine& machine, Replace replace, size_t threads)
+    : machine_(machine), replace_(std::move(replace)), threads_(threads), cells_(machine.cells().save()) {}
 
 uint64_t HeapWriter::keep(Value value) {
   push(value);
@@ -41,7 +34,8 @@ void HeapWriter::keep_task(machine::TaskId id) {
   task.for_each_value([&](uint64_t bits) { push(Value{bits}); });
 }
 
-// Skips links. The blackhole of a task that has failed is that failure.
+// Skips links. The blackhole of a task that has failed is that failure. It changes nothing if the value has
+// been traced, so any thread may then call it.
 Value HeapWriter::settle(Value value) const {
   while (!value.is_evaluated()) {
     const Header header = value.header();
@@ -50,8 +44,8 @@ Value HeapWriter::settle(Value value) const {
     } else if (header.is_blackhole() && machine_.task(header.task()).state == machine::Task::State::Failed) {
       value = machine_.task(header.task()).value;
     } else if (header.kind() == Kind::Remote) {
-      const auto [found, is_new] = replaced_.try_emplace(value.bits);
-      if (is_new) found->second = replace_(value);
+      auto found = replaced_.find(value.bits);
+      if (found == replaced_.end()) found = replaced_.emplace(value.bits, replace_(value)).first;
       if (std::exchange(value, found->second) == found->second) break;
     } else {
       break;
@@ -61,54 +55,26 @@ Value HeapWriter::settle(Value value) const {
 }
 
 void HeapWriter::push(Value value) {
-  if (is_written_as_it_is(value)) return;
-  __builtin_prefetch(value.object());
-  pending_.push_back(value);
+  if (!is_written_as_it_is(value)) pending_.push_back(value);
 }
 
 void HeapWriter::trace() {
   do {
     while (!pending_.empty()) {
-      const Value value = pending_.back();
-      pending_.pop_back();
-      visit(settle(value));
+      for (const Value left : mark_from(std::exchange(pending_, {}), slabs_, threads_)) visit(left);
     }
   } while (keep_used_cells());
 }
 
 void HeapWriter::visit(Value value) {
-  if (is_written_as_it_is(value)) return;
+  if (const Value settled = settle(value); settled != value) return push(settled);
   const Header header = value.header();
-  if (header.kind() == Kind::Remote) {
-    if (remote_numbers_.try_emplace(value.bits, remotes_.size()).second) remotes_.push_back(value);
-    return;
+  if (header.is_blackhole()) {
+    slabs_.cover(value.object()).mark(value.object(), header.words());
+    keep_task(header.task());
+  } else if (remote_numbers_.try_emplace(value.bits, remotes_.size()).second) {
+    remotes_.push_back(value);
   }
-  if (!mark(value.object(), header.words())) return;
-  if (header.is_blackhole()) return keep_task(header.task());
-  for (size_t index = header.pointer_count(); index-- > 0;) push(value.pointer(index));
-}
-
-HeapWriter::Slab& HeapWriter::add_slab(const uint64_t* start) {
-  return slabs_.emplace_back(Slab{.start = start, .number = slabs_.size()});
-}
-
-bool HeapWriter::mark(const uint64_t* object, size_t words) {
-  if (words >= kLargeWords) {
-    Slab*& slab = large_[object];
-    if (slab != nullptr) return false;
-    slab = &add_slab(object);
-    slab->is_large = true;
-    slab->words = words;
-    return true;
-  }
-  size_t at = index_of<kGranuleWords>(object);
-  Slab*& slab = granules_[object - at];
-  if (slab == nullptr) slab = &add_slab(object - at);
-  if ((slab->marks[at / 64] >> at % 64 & 1) != 0) return false;
-  slab->words += words;
-  for (const size_t end = std::min(at + words, kGranuleWords); at < end; at = (at | 63) + 1)
-    slab->marks[at / 64] |= UINT64_MAX >> (64 - std::min<size_t>(end - at, 64)) << at % 64;
-  return true;
 }
 
 // A key may be anywhere, so its Cell is kept while the `runST` may go on. See Note [Cells].
@@ -131,18 +97,10 @@ uint64_t HeapWriter::encode(Value value) const {
 }
 
 std::optional<uint64_t> HeapWriter::find(Value value) const {
-  value = settle(value);
+  if (!value.is_evaluated()) value = settle(value);
   if (is_written_as_it_is(value)) return value.bits;
-  const size_t at = index_of<kGranuleWords>(value.object());
-  if (const auto found = granules_.find(value.object() - at); found != granules_.end()) {
-    const Slab& slab = *found->second;
-    if (const uint64_t marks = slab.marks[at / 64] << (63 - at % 64); marks >> 63 != 0) {
-      const uint64_t words_before = slab.marks_before[at / 64] + std::popcount(marks) - 1;
-      return (slab.number + 1) << 32 | words_before * sizeof(uint64_t) | value.tag();
-    }
-  }
-  if (const auto found = large_.find(value.object()); found != large_.end())
-    return (found->second->number + 1) << 32 | value.tag();
+  if (const Slab* slab = slabs_.find(value.object()); slab != nullptr && slab->has(value.object()))
+    return (slab->number() + 1) << 32 | slab->words_before(value.object()) * sizeof(uint64_t) | value.tag();
   const auto found = remote_numbers_.find(value.bits);
   if (found == remote_numbers_.end()) return std::nullopt;
   return kRemoteSlab << 32 | found->second * sizeof(uint64_t);
@@ -152,12 +110,12 @@ size_t HeapWriter::write(Output& out) {
   if (remotes_.size() * sizeof(uint64_t) > UINT32_MAX) throw Error("it has too many placeholders");
   ByteWriter index;
   size_t words = 0;
-  index.varint(slabs_.size());
-  for (Slab& slab : slabs_) {
-    for (size_t i = 1; i < slab.marks.size(); ++i)
-      slab.marks_before[i] = slab.marks_before[i - 1] + std::popcount(slab.marks[i - 1]);
-    index.varint(slab.words);
-    words += slab.words;
+  index.varint(slabs_.all().size());
+  for (Slab& slab : slabs_.all()) {
+    slab.count();
+    index.varint(slab.words() - slab.large().size());
+    index.varint(slab.large().size());
+    words += slab.words();
   }
   for (const auto& [id, task] : tasks_) words += task.stack.size();
   index.varint(remotes_.size());
@@ -174,8 +132,12 @@ size_t HeapWriter::write(Output& out) {
     index.word(is_kept ? encode(value) : find(value).value_or(Value{}.bits));
   out.write_sized(index.view());
 
-  for (const Slab& slab : slabs_) write_slab(slab, out);
-  flush(out);
+  const std::vector<Batch> batches = plan_batches();
+  out.write_frames(batches.size(), threads_, [&](size_t number, uint64_t* to) {
+    for (const auto& [slab, large] : batches[number])
+      to = large.empty() ? write_small(*slab, to) : write_large(slab->large().data(), large, to);
+    return to;
+  });
   return words * sizeof(uint64_t);
 }
 
@@ -193,47 +155,62 @@ void HeapWriter::write_tasks(ByteWriter& out) {
   }
 }
 
-void HeapWriter::write_slab(const Slab& slab, Output& out) {
-  if (slab.is_large) return write_object(slab.start, out);
-  for (size_t at = 0; at < kGranuleWords;) {
-    const uint64_t marks = slab.marks[at / 64] >> at % 64;
-    if (marks == 0) {
-      at = (at | 63) + 1;
-      continue;
+std::vector<HeapWriter::Batch> HeapWriter::plan_batches() {
+  std::vector<Batch> batches;
+  size_t room = 0;
+  const auto add = [&](const Stretch& stretch, size_t words) {
+    if (words == 0) return;
+    if (words > room) {
+      batches.emplace_back();
+      room = Output::kFrameWords;
     }
-    at += std::countr_zero(marks);
-    write_object(slab.start + at, out);
-    at += Header{slab.start[at]}.words();
+    batches.back().push_back(stretch);
+    room -= words;
+  };
+  for (const Slab& slab : slabs_.all()) {
+    add({&slab, {}}, slab.words() - slab.large().size());
+    for (std::span rest = slab.large(); !rest.empty();) {
+      const size_t words = std::min(rest.size(), room > 0 ? room : Output::kFrameWords);
+      add({&slab, rest.first(words)}, words);
+      rest = rest.subspan(words);
+    }
   }
+  return batches;
 }
 
-void HeapWriter::write_object(const uint64_t* object, Output& out) {
+uint64_t* HeapWriter::write_small(const Slab& slab, uint64_t* first) const {
+  uint64_t* to = first;
+  const auto encode_field = [&](Value field) {
+    if (is_written_as_it_is(field)) return field.bits;
+    field = follow(field);
+    if (field.is_immediate() || !slab.covers(field.object()) || !slab.has(field.object()))
+      return encode(field);
+    return kNear + (slab.words_before(field.object()) - (to - first)) * sizeof(uint64_t) + field.tag();
+  };
+  slab.for_each_small([&](const uint64_t* object) {
+    const Header header = Header{*object}.unmarked();
+    const size_t words = header.words();
+    if (header.is_blackhole()) {
+      // Whoever was watching it will enter it again.
+      to[0] = Header::make(Kind::Blackhole, header.low()).bits | uint64_t{header.task()} << 32;
+      to[1] = Value{}.bits;
+    } else {
+      to[0] = header.bits;
+      const size_t pointers = header.pointer_count();
+      for (size_t i = 1; i < words; ++i) to[i] = i <= pointers ? encode_field({object[i]}) : object[i];
+    }
+    to += words;
+    return words;
+  });
+  return to;
+}
+
+uint64_t* HeapWriter::write_large(const uint64_t* object, std::span<const uint64_t> words,
+                                  uint64_t* to) const {
   const Header header = Header{*object}.unmarked();
-  if (header.is_blackhole()) {
-    // Whoever was watching it will enter it again.
-    put(Header::make(Kind::Blackhole, header.low()).bits | uint64_t{header.task()} << 32, out);
-    return put(Value{}.bits, out);
-  }
-  put(header.bits, out);
-  const size_t pointers = header.pointer_count();
-  for (size_t i = 1; i <= pointers; ++i) put(encode(Value{object[i]}), out);
-  const std::span raws(object + 1 + pointers, header.words() - 1 - pointers);
-  if (raws.size() < kLargeWords) {
-    for (const uint64_t word : raws) put(word, out);
-    return;
-  }
-  flush(out);
-  out.write(bytes_of(raws));
-}
-
-void HeapWriter::put(uint64_t word, Output& out) {
-  buffer_.push_back(word);
-  if (buffer_.size() == kBufferWords) flush(out);
-}
-
-void HeapWriter::flush(Output& out) {
-  out.write(bytes_of(buffer_));
-  buffer_.clear();
+  if (header.kind() == Kind::Bytes) return std::ranges::copy(words, to).out;
+  for (const uint64_t& word : words) *to++ = &word == object ? header.bits : encode({word});
+  return to;
 }
 
 }  // namespace lazuli::snapshot

@@ -1,11 +1,10 @@
 // Writes what some roots reach in a stopped machine: objects, the tasks that are evaluating its blackholes,
-// and the mutable state that may yet be used. It changes nothing in the heap. Not thread-safe.
+// and the mutable state that may yet be used. It changes nothing in the heap. It is for one thread, and
+// starts others of its own if the heap is large.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
-#include <deque>
 #include <functional>
 #include <map>
 #include <span>
@@ -13,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "machine/machine.h"
+#include "snapshot/slabs.h"
 #include "snapshot/stream.h"
 
 namespace lazuli::snapshot {
@@ -22,7 +22,7 @@ class HeapWriter {
   // Gives a value that means the same as a Remote, or the Remote itself if it is to be numbered.
   using Replace = std::function<Value(Value remote)>;
 
-  HeapWriter(machine::Machine& machine, Replace replace);
+  HeapWriter(machine::Machine& machine, Replace replace, size_t threads = 1);
 
   // Both give an index into LoadedHeap::values. What is only mentioned becomes an immediate, unless something
   // that is kept reaches it.
@@ -41,51 +41,42 @@ class HeapWriter {
   size_t write(Output& out);
 
  private:
-  static constexpr size_t kGranuleWords = 2048;
-  static constexpr size_t kLargeWords = 1024;
-
-  struct Slab {
-    const uint64_t* start = nullptr;
-    uint64_t number = 0;
-    size_t words = 0;
-    // A bit for each live word of the granule, and how many come before each 64. A large object has none.
-    std::array<uint64_t, kGranuleWords / 64> marks{};
-    std::array<uint16_t, kGranuleWords / 64> marks_before{};
-    bool is_large = false;
+  // A slab's small objects, or else some words of its large one.
+  struct Stretch {
+    const Slab* slab = nullptr;
+    std::span<const uint64_t> large;
   };
+  // What one thread writes at a time.
+  using Batch = std::vector<Stretch>;
 
   [[nodiscard]] Value settle(Value value) const;
   void push(Value value);
+  // For a Remote or a blackhole.
   void visit(Value value);
-  // Returns false if it was marked already.
-  bool mark(const uint64_t* object, size_t words);
-  Slab& add_slab(const uint64_t* start);
   bool keep_used_cells();
 
   // Nothing unless it has been traced. The second throws Error then.
   [[nodiscard]] std::optional<uint64_t> find(Value value) const;
   [[nodiscard]] uint64_t encode(Value value) const;
   void write_tasks(ByteWriter& out);
-  void write_slab(const Slab& slab, Output& out);
-  void write_object(const uint64_t* object, Output& out);
-  void put(uint64_t word, Output& out);
-  void flush(Output& out);
+  std::vector<Batch> plan_batches();
+  // These return where they have got to.
+  uint64_t* write_small(const Slab& slab, uint64_t* first) const;
+  uint64_t* write_large(const uint64_t* object, std::span<const uint64_t> words, uint64_t* to) const;
 
   machine::Machine& machine_;
   Replace replace_;
+  size_t threads_;
   std::vector<std::pair<Value, bool>> values_;  // And whether each is kept.
   std::vector<Value> pending_;
 
-  std::deque<Slab> slabs_;
-  absl::flat_hash_map<const uint64_t*, Slab*> granules_;
-  absl::flat_hash_map<const uint64_t*, Slab*> large_;
+  Slabs slabs_;
   mutable absl::flat_hash_map<uint64_t, Value> replaced_;
   absl::flat_hash_map<uint64_t, uint64_t> remote_numbers_;
   std::vector<Value> remotes_;
   std::map<machine::TaskId, machine::SavedTask> tasks_;
   machine::Cells::Saved cells_;
   std::vector<machine::Cells::Entry> used_cells_;
-  std::vector<uint64_t> buffer_;
 };
 
 }  // namespace lazuli::snapshot

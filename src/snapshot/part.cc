@@ -8,7 +8,7 @@
 namespace lazuli::snapshot {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 }  // namespace
 
@@ -26,17 +26,21 @@ Hash fingerprint_of(std::span<const Hash> blocks) {
   return Hash::of(out.view());
 }
 
-wire::Summary write_part(const Run& run, const Extras& extras, const Sink& sink) {
+wire::Summary write_part(const Run& run, const Extras& extras, size_t threads, const Sink& sink) {
   std::optional<graph::CrossingsWriter> crossings;
-  HeapWriter heap(run.machine, [&](Value remote) {
-    const auto found = extras.replacements.find(remote.bits);
-    return found != extras.replacements.end() ? found->second : crossings.value().replace(remote);
-  });
+  HeapWriter heap(
+      run.machine,
+      [&](Value remote) {
+        const auto found = extras.replacements.find(remote.bits);
+        return found != extras.replacements.end() ? found->second : crossings.value().replace(remote);
+      },
+      threads);
   crossings.emplace(run.global_heap.innards(), [&](Value value) { return heap.keep(value); });
   size_t imports = 0;
   do {
-    for (heap.trace(); imports < heap.remotes().size(); heap.trace())
-      crossings->add_import(heap.remotes()[imports++]);
+    for (heap.trace(); imports < heap.remotes().size(); heap.trace()) {
+      while (imports < heap.remotes().size()) crossings->add_import(heap.remotes()[imports++]);
+    }
   } while (keep_tasks(run.machine, run.scheduler, heap));
 
   std::vector<Value> returned;

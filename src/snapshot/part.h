@@ -36,7 +36,7 @@ struct Extras {
 };
 
 // It changes nothing that a task or another node could see. Throws Error.
-wire::Summary write_part(const Run& run, const Extras& extras, const Sink& sink);
+wire::Summary write_part(const Run& run, const Extras& extras, size_t threads, const Sink& sink);
 
 // Returns the log. It never collects. If it throws Error, the machine must not run again.
 std::string load_part(const Run& run, std::string_view bytes, graph::CrossingsJoiner& joiner, Time now);

@@ -9,9 +9,10 @@ constexpr size_t kPieceBytes = size_t{512} << 10;
 constexpr size_t kMostUntakenPieces = 8;
 constexpr Duration kPollInterval = 2ms;
 
-// A fork costs the evaluators more than writing this much does. Most of an old space may be garbage.
-constexpr size_t kSmallPartBytes = size_t{2} << 20;
-constexpr size_t kSmallOldBytes = size_t{48} << 20;
+// A fork costs the evaluators several times what writing does: each page that they change is copied, which
+// interrupts them all. But a child needs no room for the part, and makes no long pause.
+constexpr size_t kUncountedBytes = size_t{48} << 20;
+constexpr size_t kMostPauseBytesPerThread = size_t{2} << 30;
 
 // A stamp is one of these and then the epoch. To protobuf it is an unknown field.
 constexpr std::string_view kRunMark = "\x85\x7d";
@@ -81,7 +82,6 @@ void Participant::begin(const wire::Begin& order, Time now) {
       std::string log;
       for (std::string& part : parts_) log += load_part(run_, std::exchange(part, {}), *joiner_, now);
       joiner_->join_here();
-      last_heap_bytes_ = run_.machine.heap().old_bytes();
       host_.on_restored(log);
     } catch (const Error& error) {
       joiner_.reset();
@@ -97,6 +97,7 @@ void Participant::cut(uint32_t epoch, Time now) {
   if (epoch <= epoch_) return;
   const Time start = now;
   writing_.reset();
+  part_bytes_ = 0;
   host_.pause_for(now, [&] {
     writing_ = start_writing();
     epoch_ = epoch;
@@ -110,11 +111,17 @@ std::unique_ptr<Writing> Participant::start_writing() {
   const auto write = [&](const Sink& sink) {
     if (joiner_ && !joiner_->is_done()) throw Error("the last one is still being restored");
     if (is_root_ && run_.scheduler.tasks().root() == nullptr) throw Error("`main` is not running");
-    return write_part(run_, extras, sink);
+    return write_part(run_, extras, may_fork_ ? run_.machine.evaluators() : 1, sink);
   };
-  const size_t bytes = run_.machine.heap().old_bytes() + run_.machine.stack_bytes();
-  const bool is_small = last_heap_bytes_ < kSmallPartBytes && bytes < kSmallOldBytes;
-  return is_small || !may_fork_ ? Writing::at_once(write) : Writing::in_child(write);
+  return may_fork_ && is_too_large_for_a_pause() ? Writing::in_child(write) : Writing::at_once(write);
+}
+
+bool Participant::is_too_large_for_a_pause() const {
+  const heap::Heap& heap = run_.machine.heap();
+  const size_t bytes = heap.old_bytes() + run_.machine.stack_bytes();
+  const size_t free_bytes = heap.limit_bytes() - std::min(bytes, heap.limit_bytes());
+  return static_cast<size_t>(static_cast<double>(bytes) * compression_) > kUncountedBytes + free_bytes / 2 ||
+         bytes > kMostPauseBytesPerThread * heap.evaluators();
 }
 
 Time Participant::serve(Time now) {
@@ -122,6 +129,7 @@ Time Participant::serve(Time now) {
   for (; untaken_pieces_ < kMostUntakenPieces; ++untaken_pieces_) {
     std::string bytes = writing_->take(kPieceBytes);
     if (bytes.empty()) break;
+    part_bytes_ += bytes.size();
     wire::Notice notice;
     notice.mutable_piece()->set_number(epoch_);
     notice.mutable_piece()->set_bytes(std::move(bytes));
@@ -130,7 +138,8 @@ Time Participant::serve(Time now) {
   std::optional<wire::Summary> summary = writing_->summary();
   if (!summary) return now + kPollInterval;
   writing_.reset();
-  last_heap_bytes_ = summary->heap_bytes();
+  if (summary->heap_bytes() > kUncountedBytes)
+    compression_ = static_cast<double>(part_bytes_) / static_cast<double>(summary->heap_bytes());
   summary->set_epoch(epoch_);
   summary->set_paused_seconds(seconds(paused_));
   summary->set_output_bytes(output_bytes_);

@@ -36,7 +36,7 @@ class Participant {
     virtual void tell_node(wire::Notice notice) = 0;
   };
 
-  // Without `may_fork`, every part is written in a pause.
+  // Without `may_fork`, every part is written in a pause, by one thread.
   Participant(const Run& run, Host& host, bool is_root, bool may_fork)
       : run_(run), host_(host), is_root_(is_root), may_fork_(may_fork) {}
 
@@ -53,6 +53,7 @@ class Participant {
   void begin(const wire::Begin& order, Time now);
   void cut(uint32_t epoch, Time now);
   std::unique_ptr<Writing> start_writing();
+  [[nodiscard]] bool is_too_large_for_a_pause() const;
 
   Run run_;
   Host& host_;
@@ -67,7 +68,8 @@ class Participant {
   Duration paused_{};
   uint64_t output_bytes_ = 0;
   size_t untaken_pieces_ = 0;
-  size_t last_heap_bytes_ = 0;
+  size_t part_bytes_ = 0;
+  double compression_ = 1;  // Of the last large part.
 };
 
 }  // namespace lazuli::snapshot

@@ -1,32 +1,38 @@
-// The bytes of a part, which are one Zstandard frame. Each object is for one thread.
+// The bytes of a part, which are Zstandard frames. A word before each says how many words are packed in it,
+// or is 0 if they are not packed. Each object is for one thread.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
-struct ZSTD_CCtx_s;
 struct ZSTD_DCtx_s;
 
 namespace lazuli::snapshot {
 
-using Sink = std::function<void(std::string_view)>;
+// It is called from one thread at a time.
+using Sink = std::function<void(std::string)>;
 
 class Output {
  public:
-  explicit Output(Sink sink);
+  // A frame stays in a core's own cache from being filled to being compressed.
+  static constexpr size_t kFrameWords = size_t{32} << 10;
+  // Writes at most kFrameWords, and returns their end. It is called from any thread.
+  using Fill = std::function<uint64_t*(size_t number, uint64_t* to)>;
 
-  void write(std::string_view bytes);
+  explicit Output(Sink sink) : sink_(std::move(sink)) {}
+
   void write_sized(std::string_view bytes);
+  // They reach the sink in order.
+  void write_frames(size_t count, size_t threads, const Fill& fill);
   void finish();
 
  private:
-  void compress(std::string_view bytes, bool is_last);
-
   Sink sink_;
-  std::unique_ptr<ZSTD_CCtx_s, size_t (*)(ZSTD_CCtx_s*)> context_;
-  std::string buffer_;
+  std::string unwritten_;
 };
 
 // Every call throws Error if the bytes are damaged or end early.
@@ -36,16 +42,19 @@ class Input {
 
   void read(void* to, size_t bytes);
   std::string read_sized();
-  // Checks the frame's checksum.
-  void finish();
+  // Checks that nothing is left.
+  void finish() const;
 
  private:
-  // Returns how many it has given.
-  size_t expand(void* to, size_t most_bytes);
+  // At least one.
+  std::string_view take(size_t most_bytes);
+  void expand_frame();
 
   std::string_view rest_;
   std::unique_ptr<ZSTD_DCtx_s, size_t (*)(ZSTD_DCtx_s*)> context_;
-  bool has_ended_ = false;
+  std::string frame_;
+  std::vector<uint64_t> words_;
+  std::string_view unread_;  // Of one of those two.
 };
 
 }  // namespace lazuli::snapshot

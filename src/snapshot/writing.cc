@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -9,12 +10,12 @@
 #include <array>
 #include <atomic>
 #include <csignal>
-#include <ctime>
+#include <deque>
 #include <thread>
 
 #include "base/descriptor.h"
 #include "base/error.h"
-#include "base/time.h"
+#include "base/processor_time.h"
 #include "heap/region.h"
 
 namespace lazuli::snapshot {
@@ -37,20 +38,27 @@ wire::Summary try_to(const Writing::Write& write, const Sink& sink) {
 class Written : public Writing {
  public:
   explicit Written(const Write& write)
-      : summary_(try_to(write, [this](std::string_view bytes) { bytes_ += bytes; })) {}
+      : summary_(try_to(write, [this](std::string frame) { frames_.push_back(std::move(frame)); })) {}
 
   std::string take(size_t bytes) override {
-    std::string piece = bytes_.substr(taken_, bytes);
-    taken_ += piece.size();
+    std::string piece;
+    while (!frames_.empty() && piece.size() < bytes) {
+      const size_t count = bytes - piece.size();
+      piece.append(frames_.front(), taken_, count);
+      taken_ += count;
+      if (taken_ < frames_.front().size()) break;
+      frames_.pop_front();
+      taken_ = 0;
+    }
     return piece;
   }
   std::optional<wire::Summary> summary() override {
-    return taken_ == bytes_.size() ? std::optional(summary_) : std::nullopt;
+    return frames_.empty() ? std::optional(summary_) : std::nullopt;
   }
 
  private:
-  std::string bytes_;
-  size_t taken_ = 0;
+  std::deque<std::string> frames_;
+  size_t taken_ = 0;  // Of the first.
   wire::Summary summary_;
 };
 
@@ -93,13 +101,17 @@ struct Ring {
   closefrom(STDERR_FILENO + 1);
 
   wire::Summary summary = try_to(write, [&](std::string_view bytes) { ring.put(bytes); });
-  timespec used{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-  summary.set_aside_seconds(seconds(used.tv_sec * 1s + used.tv_nsec * 1ns));
+  summary.set_aside_seconds(seconds(process_processor_time()));
   ring.part_bytes = ring.written.load();
   ring.put(summary.SerializeAsString());
   ring.is_whole = true;
   _exit(0);
+}
+
+Duration kernel_time() {
+  rusage used{};
+  getrusage(RUSAGE_SELF, &used);
+  return used.ru_stime.tv_sec * 1s + used.ru_stime.tv_usec * 1us;
 }
 
 bool has_exited(pid_t child) { return waitpid(child, nullptr, WNOHANG) != 0; }
@@ -139,6 +151,8 @@ class Child : public Writing {
     if (ring_->taken < ring_->part_bytes) return std::nullopt;
     wire::Summary summary;
     LAZULI_CHECK_JOB(summary.ParseFromString(ring_->get(ring_->written - ring_->taken)));
+    // Most of that went into copying the pages that the two shared.
+    summary.set_aside_seconds(summary.aside_seconds() + seconds(kernel_time() - kernel_time_before_));
     return summary;
   }
 
@@ -154,6 +168,7 @@ class Child : public Writing {
   }
 
   std::unique_ptr<Ring, Unmap> ring_;
+  Duration kernel_time_before_ = kernel_time();
   pid_t pid_ = 0;
   bool has_exited_ = false;
 };

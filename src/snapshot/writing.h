@@ -1,7 +1,8 @@
 // One part, while it is being written and taken away. For one thread.
 //
-// A forked child writes it from the heap as it was at the fork, while the evaluators go on. The two share
-// only a ring of bytes, so the child never gets far ahead of whoever stores them.
+// It is written into memory in a pause, or else a forked child writes it from the heap as it was at the fork,
+// while the evaluators go on. The two share only a ring of bytes, so the child never gets far ahead of
+// whoever stores them.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,7 @@
 #include "node/snapshots/part_shelf.h"
 
+#include <spdlog/spdlog.h>
+
 #include "store/encoding.h"
 
 namespace lazuli::node {
@@ -8,6 +10,8 @@ namespace {
 constexpr size_t kMaxPieceBytes = size_t{1} << 20;
 // A part holds a heap, its stacks and its tables.
 constexpr size_t kMostPartBytesPerLimit = 4;
+// Of a processor: to pass it on, hash it, encrypt it and write it.
+constexpr Duration kStoringPerByte = 3ns;
 
 }  // namespace
 
@@ -58,8 +62,12 @@ void PartShelf::on_summary(snapshot::wire::Summary summary) {
   const uint64_t job_bytes = spec_.limits().memory_bytes() == 0 ? UINT64_MAX : spec_.limits().memory_bytes();
   if (summary_.heap_bytes() >= std::min<uint64_t>(context_.settings.memory_limit_bytes, job_bytes))
     own.set_obstacle(fmt::format("{} was past its limit of memory", context_.settings.name));
+  spdlog::debug("a part of a snapshot: heap_bytes={} written_bytes={} paused_s={:.4f} aside_s={:.3f}",
+                summary_.heap_bytes(), size_bytes_, summary_.paused_seconds(), summary_.aside_seconds());
+  const double aside_seconds =
+      summary_.aside_seconds() + seconds(kStoringPerByte * static_cast<int64_t>(size_bytes_));
   own.set_cost_seconds(summary_.paused_seconds() +
-                       summary_.aside_seconds() / static_cast<double>(context_.settings.evaluators));
+                       aside_seconds / static_cast<double>(context_.settings.evaluators));
   store::SnapshotPart& part = *own.add_parts();
   part.set_writer(context_.transport.self().bytes());
   part.set_heap_bytes(summary_.heap_bytes());

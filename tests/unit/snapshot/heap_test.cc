@@ -6,6 +6,7 @@
 
 #include "snapshot/heap_loader.h"
 #include "snapshot/heap_writer.h"
+#include "snapshot/packing.h"
 #include "snapshot/writing.h"
 
 namespace lazuli::snapshot {
@@ -41,8 +42,9 @@ struct Place : machine::Host {
 
   wire::Summary write(const std::vector<Value>& kept, const Sink& sink,
                       const std::vector<Value>& mentioned = {}) {
-    HeapWriter writer(machine,
-                      [](Value remote) { return remote.pointers().empty() ? remote : remote.pointer(0); });
+    HeapWriter writer(
+        machine, [](Value remote) { return remote.pointers().empty() ? remote : remote.pointer(0); },
+        threads);
     for (const Value value : kept) writer.keep(value);
     for (const Value value : mentioned) writer.mention(value);
     writer.trace();
@@ -68,6 +70,7 @@ struct Place : machine::Host {
 
   machine::Machine machine;
   heap::Heap& heap = machine.heap();
+  size_t threads = 1;
 };
 
 void expect_numbers(Value list, int64_t count) {
@@ -106,6 +109,52 @@ TEST(Heaps, HoldObjectsOfEverySize) {
     ASSERT_EQ(loaded[i].get().header(), objects[i].header());
     EXPECT_EQ(loaded[i].get().pointers().back().bytes(), objects[i].pointer(0).bytes());
   }
+}
+
+TEST(Heaps, AreWrittenAlikeBySeveralThreads) {
+  constexpr uint32_t kRows = 5000;
+  Place from;
+  const Value shared = from.numbers(20'000);
+  const Value rows = from.heap.allocate(Header::make(Kind::Array, kRows));
+  Value list;
+  for (uint32_t row = kRows; row-- > 0;) {
+    const Value remote = from.machine.make_remote(1, 0);
+    remote.pointer(0) = from.numbers(row % 50);
+    rows.pointer(row) = from.pair(from.pair(from.numbers(row % 70), remote), shared);
+    list = from.pair(rows.pointer(row), list);
+  }
+  const size_t bytes = from.write({rows, list}, [](auto) {}).heap_bytes();
+  from.threads = 4;
+  EXPECT_EQ(from.write({rows, list}, [](auto) {}).heap_bytes(), bytes);
+
+  Place to;
+  const LoadedHeap loaded = to.load(from.write({rows, list, shared}));
+  expect_numbers(loaded.values[2], 20'000);
+  list = loaded.values[1];
+  for (uint32_t row = 0; row < kRows; ++row, list = list.pointer(1)) {
+    const Value item = loaded.values[0].pointer(row);
+    ASSERT_EQ(list.pointer(0), item);
+    ASSERT_EQ(item.pointer(1), loaded.values[2]);
+    expect_numbers(item.pointer(0).pointer(0), row % 70);
+    expect_numbers(item.pointer(0).pointer(1), row % 50);
+  }
+}
+
+TEST(Words, OfEveryLengthArePackedAndRepeatsTakeOneByte) {
+  std::vector<uint64_t> words;
+  for (int bits = 0; bits < 64; ++bits)
+    words.insert(words.end(), {0, UINT64_MAX >> bits, uint64_t{1} << bits});
+  std::string bytes(most_packed_bytes(words.size() + 100), 0);
+  const size_t before = pack(words, bytes.data());
+  words.insert(words.end(), 100, words.back());
+  bytes.resize(pack(words, bytes.data()));
+  EXPECT_EQ(bytes.size(), before + 100);
+  std::vector<uint64_t> again(words.size());
+  unpack(bytes, again);
+  EXPECT_EQ(again, words);
+  EXPECT_THROW(unpack(bytes + 'x', again), Error);
+  EXPECT_THROW(unpack(bytes.substr(0, bytes.size() - 1), again), Error);
+  EXPECT_THROW(unpack(bytes.substr(0, 5), again), Error);
 }
 
 TEST(Heaps, LeaveOutWhatIsOnlyMentioned) {

@@ -1,0 +1,117 @@
+// Which objects of a heap are to be written, and where each will be. It is kept beside the heap.
+//
+// Any threads may call cover(), find() and mark() together.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <deque>
+#include <mutex>
+
+#include "snapshot/heap_format.h"
+
+namespace lazuli::snapshot {
+
+class Slab {
+ public:
+  Slab(const uint64_t* object, size_t number) : start_(object - index_of(object)), number_(number) {}
+
+  [[nodiscard]] size_t number() const { return number_; }
+  [[nodiscard]] bool covers(const uint64_t* object) const { return object - index_of(object) == start_; }
+  [[nodiscard]] bool has(const uint64_t* object) const { return marks_up_to(object) >> 63 != 0; }
+
+  // Returns false if it was marked already.
+  bool mark(const uint64_t* object, size_t words) {
+    size_t at = index_of(object);
+    const size_t end = at + words;
+    const auto add = [&] {
+      return marks_[at / 64].fetch_or(UINT64_MAX >> (64 - std::min<size_t>(end - at, 64)) << at % 64,
+                                      kRelaxed);
+    };
+    if ((add() >> at % 64 & 1) != 0) return false;
+    while ((at = (at | 63) + 1) < std::min(end, kGranuleWords)) add();
+    if (end > kGranuleWords) overhanging_ = {object, words};
+    return true;
+  }
+
+  // Once all are marked, and before the rest.
+  void count();
+  [[nodiscard]] size_t words() const { return words_; }
+  [[nodiscard]] size_t words_before(const uint64_t* object) const {
+    return marks_before_[index_of(object) / 64] + std::popcount(marks_up_to(object)) - 1;
+  }
+  // Empty unless its last object is larger than a granule.
+  [[nodiscard]] std::span<const uint64_t> large() const {
+    return overhanging_.first(overhanging_.size() > kGranuleWords ? overhanging_.size() : 0);
+  }
+  // `visit` returns the object's words.
+  template <typename Visit>
+  void for_each_small(const Visit& visit) const {
+    const size_t end = large().empty() ? kGranuleWords : index_of(large().data());
+    for (size_t at = 0; at < end;) {
+      const uint64_t marks = marks_[at / 64].load(kRelaxed) >> at % 64;
+      if ((marks & 1) != 0)
+        at += visit(start_ + at);
+      else
+        at = marks == 0 ? (at | 63) + 1 : at + std::countr_zero(marks);
+    }
+  }
+
+ private:
+  static constexpr auto kRelaxed = std::memory_order_relaxed;
+
+  static size_t index_of(const uint64_t* object) {
+    return reinterpret_cast<uintptr_t>(object) / sizeof(uint64_t) % kGranuleWords;
+  }
+  // The object's own is the highest bit.
+  [[nodiscard]] uint64_t marks_up_to(const uint64_t* object) const {
+    return marks_[index_of(object) / 64].load(kRelaxed) << (63 - index_of(object) % 64);
+  }
+
+  const uint64_t* start_;
+  size_t number_;
+  size_t words_ = 0;
+  std::span<const uint64_t> overhanging_;
+  // A bit for each live word of the granule, and how many come before each 64.
+  std::array<uint16_t, kGranuleWords / 64> marks_before_{};
+  std::array<std::atomic<uint64_t>, kGranuleWords / 64> marks_{};
+};
+
+class Slabs {
+ public:
+  // Null if nothing of that granule has been covered.
+  [[nodiscard]] Slab* find(const uint64_t* object) const {
+    const Middle* middle = top_[digit(object, 2)];
+    const Bottom* bottom = middle == nullptr ? nullptr : (*middle)[digit(object, 1)].load();
+    return bottom == nullptr ? nullptr : (*bottom)[digit(object, 0)].load();
+  }
+  Slab& cover(const uint64_t* object) {
+    Slab* slab = find(object);
+    return slab != nullptr ? *slab : add(object);
+  }
+  // By number. One thread numbers them alike wherever the heap lies.
+  std::deque<Slab>& all() { return slabs_; }
+
+ private:
+  // Three digits span all 47 bits of an address.
+  static constexpr int kDigitBits = 11;
+  template <typename Below>
+  using Level = std::array<std::atomic<Below*>, size_t{1} << kDigitBits>;
+  using Bottom = Level<Slab>;
+  using Middle = Level<Bottom>;
+
+  static size_t digit(const uint64_t* object, int place) {
+    return (reinterpret_cast<uintptr_t>(object) >> (kGranuleShift + place * kDigitBits)) %
+           (size_t{1} << kDigitBits);
+  }
+  Slab& add(const uint64_t* object);
+
+  Level<Middle> top_{};
+  alignas(64) std::mutex mutex_;
+  std::deque<Middle> middles_;
+  std::deque<Bottom> bottoms_;
+  std::deque<Slab> slabs_;
+};
+
+}  // namespace lazuli::snapshot
