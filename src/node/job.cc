@@ -237,13 +237,18 @@ void Job::on_notice(wire::Notice& notice, Time now) {
   throw Error("it gave a senseless notice");
 }
 
+bool Job::is_new_room(size_t room_bytes) const {
+  const auto [least, most] = std::minmax(room_bytes, room_bytes_);
+  return most - least > most / kRoomNewsParts;
+}
+
 void Job::follow_room(Time now) {
   // Working it out takes a look at every job, and a small job's own growth brings that about in any case.
   const auto runs = static_cast<int64_t>(context_.blocks.open_runs());
   next_room_ = now + kRoomInterval + (used_bytes() < kSmallJobBytes ? runs * 1ms : 0ms);
   const size_t room_bytes = context_.room_bytes(run_);
-  const auto [least, most] = std::minmax(room_bytes, room_bytes_);
-  if (most - least <= most / kRoomNewsParts) return;
+  if (!is_new_room(room_bytes)) return;
+  ++rooms_ordered_;
   wire::Order room;
   room.set_room_bytes(room_bytes_ = room_bytes);
   order(room, now);
@@ -353,14 +358,19 @@ void Job::on_tree_ended(Time now) {
 }
 
 // `main` may meet the failure of an ended task long after the crowd has gone, so the run stays crowded.
-// Likewise if the crowd has kept another node's data out.
-void Job::note_neighbours(size_t crowded_bytes, MachineUse::Shortage shortage) {
+// Likewise if the crowd has kept another node's data out. And a worker can fail in its old room until it has
+// heard of the new one.
+void Job::note_neighbours(size_t room_bytes, size_t crowded_bytes, MachineUse::Shortage shortage) {
   const uint64_t shortages = memory_.shortages();
   if (std::exchange(shortages_seen_, shortages) != shortages) {
     ran_short_at_bytes_ = crowded_bytes_;
     machine_use_.on_ran_short();
   }
-  crowded_bytes_ = std::max(crowded_bytes, ran_short_at_bytes_);
+  if (memory_.rooms_heard() == rooms_ordered_ && !is_new_room(room_bytes)) {
+    crowded_bytes_ = ran_short_at_bytes_;
+    machine_use_.on_room_known();
+  }
+  if (crowded_bytes > 0) crowded_bytes_ = std::max(crowded_bytes, ran_short_at_bytes_);
   machine_use_.note(used_bytes(), shortage);
 }
 

@@ -53,8 +53,8 @@ class Job {
   // All but evaluation. Advances `now`, and returns when to call it again.
   virtual Time serve(Time& now);
 
-  // `crowded_bytes` is its room on this node if other jobs hold much of the memory, and otherwise 0.
-  void note_neighbours(size_t crowded_bytes, MachineUse::Shortage shortage);
+  // `crowded_bytes` is `room_bytes` if other jobs hold much of the memory, and otherwise 0.
+  void note_neighbours(size_t room_bytes, size_t crowded_bytes, MachineUse::Shortage shortage);
 
   // Takes no more work from other nodes.
   virtual void drain(Time now);
@@ -123,6 +123,7 @@ class Job {
   void hear_worker(Time now);
   void dismiss_worker();
   void tell_loss(const net::Peer& peer, Time now);
+  [[nodiscard]] bool is_new_room(size_t room_bytes) const;
   void follow_room(Time now);
   void fetch_input(uint64_t index);
   void take_count(wire::Notice::Counted& counted, Time now);
@@ -160,9 +161,10 @@ class Job {
   Duration evaluated_{};
   Duration busy_{};
   wire::Notice::Memory memory_;
-  size_t room_bytes_ = 0;  // As the worker knows it.
+  size_t room_bytes_ = 0;  // As the worker was last told.
   size_t crowded_bytes_ = 0;
   size_t ran_short_at_bytes_ = 0;  // What that was when a task or the run last ended here.
+  uint64_t rooms_ordered_ = 0;
   uint64_t shortages_seen_ = 0;
   MachineUse machine_use_;
   bool is_draining_ = false;

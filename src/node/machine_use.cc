@@ -17,7 +17,7 @@ MachineUse::Shortage worse(const MachineUse::Shortage& one, const MachineUse::Sh
 
 void MachineUse::note(size_t used_bytes, Shortage shortage) {
   peak_bytes_ = std::max(peak_bytes_, used_bytes);
-  present_ = shortage;
+  if (shortage.lacking_bytes > 0) present_ = shortage;
 }
 
 void MachineUse::on_ran_short() { suffered_ = worse(suffered_, present_); }

@@ -19,6 +19,8 @@ class MachineUse {
   };
 
   void note(size_t used_bytes, Shortage shortage);
+  // The worker has heard of its room, so no shortage that was noted before binds it any longer.
+  void on_room_known() { present_ = {}; }
   // The run has paid for the last shortage, as by losing a task, and may fail for it much later.
   void on_ran_short();
   void count(uint64_t machine, wire::Tally& tally) const;

@@ -238,7 +238,7 @@ size_t Node::room_for(Job& job) const {
     room_bytes = std::min({room_bytes, reach_bytes / 2, own_bytes});
     if (room_bytes < uncrowded_bytes && free.is_short()) shortage = {free.lacking_bytes(), room_bytes};
   }
-  job.note_neighbours(is_crowded ? room_bytes : 0, shortage);
+  job.note_neighbours(room_bytes, is_crowded ? room_bytes : 0, shortage);
   return room_bytes;
 }
 

@@ -115,6 +115,7 @@ void Worker::on_order(const wire::Order& order, Time now) {
     case wire::Order::kInput:
       return evaluation_->input().on_arrival(order.input());
     case wire::Order::kRoomBytes:
+      if (!evaluation_->ending()) ++rooms_heard_;
       return evaluation_->set_room(order.room_bytes());
     case wire::Order::kCount:
       evaluation_->count(tally_);
@@ -186,7 +187,10 @@ void Worker::tell_memory() {
   const size_t used_bytes = evaluation_->used_bytes();
   const uint64_t shortages = evaluation_->evictions() + evaluation_->global_heap().counters().short_offers;
   const auto [least, most] = std::minmax({used_bytes, told_memory_.used_bytes()});
-  if (shortages == told_memory_.shortages() && most - least <= most / kMemoryNewsParts) return;
+  if (shortages == told_memory_.shortages() && rooms_heard_ == told_memory_.rooms_heard() &&
+      most - least <= most / kMemoryNewsParts)
+    return;
+  told_memory_.set_rooms_heard(rooms_heard_);
   told_memory_.set_used_bytes(used_bytes);
   told_memory_.set_shortages(shortages);
   wire::Notice notice;

@@ -61,6 +61,7 @@ class Worker {
   bool owes_spare_ = false;
   uint64_t untaken_output_bytes_ = 0;
   wire::Notice::Memory told_memory_;
+  uint64_t rooms_heard_ = 0;
   Time next_board_news_;
   wire::Tally tally_;
   Timeline::Totals totals_at_last_count_;

@@ -135,6 +135,22 @@ lazuli result --wait $job
 """)
 
 
+def test_a_job_does_not_fail_at_whatever_moment_the_machines_memory_comes_back(script):
+    script(f"""
+available() {{ printf 'MemTotal: 2000000 kB\\nMemAvailable: %7d kB\\n' $1 1<> meminfo; }}
+available 2000000
+mount --bind meminfo /proc/meminfo
+lazuli cluster up lab --nodes 1 --node-memory 1G
+for delay in $(seq 0 0.007 0.28); do
+  available 20000
+  job=$(lazuli submit --time-limit 60 {REPOSITORY}/tests/cluster/open/programs/Walker.hs -- 3000000 3 0)
+  sleep $delay
+  available 2000000
+  lazuli result --wait $job
+done
+""")
+
+
 def test_a_job_on_two_nodes_waits_while_another_program_holds_their_machines_memory(script):
     """Its list of 96 MB needs both, and each may have only about 32 MiB of it meanwhile."""
     script(f"""

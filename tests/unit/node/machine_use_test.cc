@@ -35,11 +35,21 @@ TEST(MachineUse, AShortageThatHasEndedCountsOnlyIfTheRunPaidForIt) {
     MachineUse use;
     use.note(kGiB, {.lacking_bytes = 1, .room_bytes = kGiB});
     if (has_paid) use.on_ran_short();
+    use.on_room_known();
     use.note(kGiB, {});
     wire::Tally tally;
     use.count(1, tally);
     EXPECT_EQ(room_beside_other_programs(tally), has_paid ? kGiB : 0);
   }
+}
+
+TEST(MachineUse, AShortageCountsUntilTheWorkerKnowsThatItHasEnded) {
+  MachineUse use;
+  use.note(kGiB, {.lacking_bytes = 1, .room_bytes = kGiB});
+  use.note(kGiB, {});
+  wire::Tally tally;
+  use.count(1, tally);
+  EXPECT_EQ(room_beside_other_programs(tally), kGiB);
 }
 
 }  // namespace
