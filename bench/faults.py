@@ -7,7 +7,8 @@ examples:
 
 Each round is one clean run and then one run for each fault, so that drift in the machine affects all alike. The
 fault comes at 70% of that round's clean time. Its victims stay away until the job ends, except after `everything`.
-`churn` takes every node in turn, in a random order, for as long as the job runs.
+`churn` takes every node in turn, in a random order, for as long as the job runs. `turnover` is spread over the first
+70%. A node that is replaced has a successor at once, with an empty disk.
 """
 
 import argparse
@@ -16,17 +17,19 @@ import json
 import math
 import os
 import random
+import shutil
 import signal
 import statistics
 import sys
 import tempfile
 import time
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
 import catalogue
-from contenders import Case, Cluster, Failure, Layout, Sample, call, local_cluster
+from contenders import Case, Cluster, Failure, Layout, Sample, call, local_cluster, of_family
 
 FAULTS = {
     "kill": "One node killed",
@@ -35,7 +38,13 @@ FAULTS = {
     "root": "The root killed",
     "everything": "Every process killed and started again",
     "churn": "A node killed and started again every 2 s",
+    "replaced": "The root killed and replaced",
+    "wiped": "Every node killed and replaced",
+    "drained": "Every node drained and replaced",
+    "resumed": "Cancelled and resumed",
+    "turnover": "The root drained and replaced ten times",
 }
+TURNS = 10
 CHURN_INTERVAL_S = 2
 MOMENT = 0.7
 # A clean run, and the run with a fault from the same round.
@@ -66,9 +75,11 @@ class Saboteur:
         count = math.ceil(len(nodes) / 10) if fault == "tenth" else 1
         return self.chance.sample([pid for name, pid in nodes.items() if name != root], count)
 
-    def restart(self, killed: list[int]) -> None:
+    def restart(self, killed: list[int], wiped: Sequence[str] = ()) -> None:
         while any(member["pid"] in killed for member in self.members()):
             time.sleep(0.002)
+        for name in wiped:
+            shutil.rmtree(self.folder / "data" / name)
         call([self.lazuli, "cluster", "up", self.folder])
 
     def churn(self, run: Future[Sample]) -> Sample:
@@ -83,8 +94,36 @@ class Saboteur:
             self.restart(victims)
         return run.result()
 
+    def replace(self, number: int, only_root: bool) -> None:
+        root = self.ask("jobs", self.cluster.option)[-1]["root"]
+        nodes = [one for one in self.members() if one["role"] == "node" and (one["name"] == root or not only_root)]
+        pids = [node["pid"] for node in nodes]
+        send(pids, number)
+        self.restart(pids, [node["name"] for node in nodes])
+
+    def roll_back(self, case: Case, fault: str, delay_s: float) -> Sample | None:
+        start = time.monotonic()
+        size = case.workload.sizes[case.size]
+        job = call([self.lazuli, "submit", *self.cluster.command(case)[2:]], stdin=size.stdin).stdout.strip()
+        turns = TURNS if fault == "turnover" else 1
+        for _ in range(turns):
+            time.sleep(delay_s / turns)
+            if self.ask("status", self.cluster.option, job)["state"] == "saved":
+                return None
+            if fault == "resumed":
+                call([self.lazuli, "cancel", self.cluster.option, job])
+                limit = f"--time-limit={case.timeout_s}"
+                job = call([self.lazuli, "resume", self.cluster.option, limit, job]).stdout.strip()
+            else:
+                number = signal.SIGKILL if fault in ("replaced", "wiped") else signal.SIGTERM
+                self.replace(number, only_root=fault in ("replaced", "turnover"))
+        case.time([self.lazuli, "result", "--wait", self.cluster.option, job])
+        return Sample(time.monotonic() - start, self.ask("status", self.cluster.option, job)["stats"])
+
     def measure(self, case: Case, fault: str, delay_s: float) -> Sample | None:
         """Gives nothing if the job ended before the fault was due."""
+        if fault in ("replaced", "wiped", "drained", "resumed", "turnover"):
+            return self.roll_back(case, fault, delay_s)
         with ThreadPoolExecutor(1) as pool:
             due = time.monotonic() + delay_s
             run = pool.submit(self.cluster.measure, case)
@@ -96,6 +135,8 @@ class Saboteur:
             if run.done():
                 run.result()
                 return None
+            if fault == "pause":
+                victims = [int(text.split()[0]) for pid in victims for text in of_family(pid, "stat")]
             send(victims, signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
             if fault == "everything":
                 self.restart(victims)
@@ -128,8 +169,10 @@ def row(name: str, fault: str, pairs: list[Pair]) -> str:
     added_s = [faulty.seconds - clean.seconds for clean, faulty in pairs]
     shares = [seconds / clean for seconds, clean in zip(added_s, cleans)]
     restarts = max(faulty.details["restarts"] + faulty.details.get("rollbacks", 0) for _, faulty in pairs)
+    spent = statistics.median(clean.details.get("snapshot_seconds", 0) / clean.seconds for clean, _ in pairs)
     return (f"| `{name}` | {FAULTS[fault]} | {statistics.median(cleans):.1f} ({min(cleans):.1f} to {max(cleans):.1f}) "
-            f"| {statistics.median(added_s):.1f} | {statistics.median(shares):.0%} | {max(shares):.0%} | {restarts} |")
+            f"| {statistics.median(added_s):.1f} | {statistics.median(shares):.0%} | {max(shares):.0%} | {restarts} "
+            f"| {spent:.1%} |")
 
 
 def main() -> None:
@@ -150,8 +193,9 @@ def main() -> None:
     lacks_size = any(options.size not in known[name].sizes for name in options.workloads)
     if (needs_others and options.nodes.nodes < 2) or lacks_size:
         parser.error(f"it takes two nodes or more, and workloads that have the size {options.size}")
-    print("| Workload | Fault | Clean, s (range) | Added, s | Added, median | Added, worst | Most later runs |")
-    print("| --- " * 7 + "|")
+    print("| Workload | Fault | Clean, s (range) | Added, s | Added, median | Added, worst | Most later runs "
+          "| Snapshots of a clean run |")
+    print("| --- " * 8 + "|")
     link = [f"--link-round-trip={options.link_round_trip}", f"--link-rate={options.link_rate}"]
     with tempfile.TemporaryDirectory() as scratch, local_cluster(options.lazuli, Path(scratch), options.nodes, link):
         saboteur = Saboteur(options.lazuli, Path(scratch))
