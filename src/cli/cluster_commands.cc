@@ -97,14 +97,16 @@ void down(const ClusterOptions& options) {
 
 void init(const ClusterOptions& options) {
   net::ClusterConfig config{{}, net::Credential::generate()};
-  for (const std::string& text : options.replicas) config.replicas.push_back(parse_address(text));
-  if (config.replicas.size() != store::kReplicas ||
-      std::set(config.replicas.begin(), config.replicas.end()).size() != store::kReplicas ||
-      std::ranges::any_of(config.replicas, [](net::Address at) { return at.ip == 0 || at.port == 0; })) {
+  std::set<net::Address> addresses;
+  for (const std::string& text : options.replicas) {
+    addresses.insert(parse_address(text));
+    config.replicas.push_back(net::Address::parse_keeping_name(text));
+  }
+  if (config.replicas.size() != store::kReplicas || addresses.size() != store::kReplicas ||
+      std::ranges::any_of(addresses, [](net::Address at) { return at.ip == 0 || at.port == 0; })) {
     throw ExitError(kWrongUsage, "--replicas takes three different addresses, each HOST:PORT");
   }
-  const auto loopbacks =
-      std::ranges::count(config.replicas, 127U, [](net::Address at) { return at.ip >> 24; });
+  const auto loopbacks = std::ranges::count_if(addresses, &net::Address::is_loopback);
   if (loopbacks != 0 && loopbacks != store::kReplicas) {
     throw ExitError(kWrongUsage,
                     "a replica's name resolves to a loopback address here: give its IP address instead");

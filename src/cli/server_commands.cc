@@ -116,13 +116,25 @@ std::set<uint32_t> own_ips() {
   return ips;
 }
 
-net::Address own_replica_address(const net::ClusterConfig& config) {
-  std::vector<net::Address> here = config.replicas;
-  std::erase_if(here, [ips = own_ips()](const net::Address& address) { return !ips.contains(address.ip); });
+using Found = net::ClusterConfig::Found;
+
+net::Address own_replica_address(std::vector<Found> here) {
+  std::erase_if(here, [ips = own_ips()](const Found& each) {
+    return each.real.ip != 0 && !ips.contains(each.real.ip);
+  });
   if (here.empty()) throw ExitError(kWrongUsage, "this machine has none of the replicas' addresses");
   if (here.size() != 1)
     throw ExitError(kWrongUsage, "say which of the cluster's replicas this is, with --listen");
-  return here[0];
+  return here[0].real;
+}
+
+// A replica that is listed by name goes by that name.
+std::optional<net::Address> name_at(const net::Address& address, const std::vector<Found>& replicas) {
+  for (const auto& [listed, real] : replicas) {
+    if (listed.is_named() && real.port == address.port && (real.ip == address.ip || real.ip == 0))
+      return listed;
+  }
+  return std::nullopt;
 }
 
 void run_replica(const MemberOptions& options) {
@@ -135,8 +147,10 @@ void run_replica(const MemberOptions& options) {
   // SQLite maps the index of its log, and only a start is sure to build that again.
   start_again_if_a_mapping_fails();
   const std::optional<net::Address> listen = options.listen_address();
-  replica.listen = listen ? *listen : own_replica_address(replica.config);
+  const std::vector<Found> found = replica.config.find_replicas();
+  replica.listen = listen ? *listen : own_replica_address(found);
   replica.advertise = options.advertised();
+  if (const auto name = name_at(replica.advertise.value_or(replica.listen), found)) replica.advertise = name;
   if (options.metrics.empty()) return replica::run_replica(replica);
   std::mutex mutex;
   Metrics latest;
@@ -158,7 +172,10 @@ net::Address first_node_address(const MemberOptions& options, const net::Cluster
   // A machine that has just started may have no route yet.
   for (size_t tries = 0; address.ip == 0; ++tries) {
     try {
-      address.ip = net::local_ip_towards(config.replicas[tries % config.replicas.size()]);
+      const std::vector<Found> found = config.find_replicas();
+      const net::Address replica = found[tries % found.size()].real;
+      if (replica.ip == 0) throw Error("no replica on another machine can be found");
+      address.ip = net::local_ip_towards(replica);
     } catch (const Error& error) {
       if (tries + 1 == config.replicas.size()) spdlog::warn("waiting for the network: {}", error.what());
       if (tries + 1 >= config.replicas.size()) std::this_thread::sleep_for(kRoutePause);

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "net/names.h"
 
 namespace lazuli::net {
 namespace {
@@ -29,7 +30,8 @@ std::vector<Address> parse_replicas(const toml::table& table) {
   const toml::array* list = table["replicas"].as_array();
   if (list == nullptr || list->empty()) throw Error("'replicas' must be a list of addresses");
   std::vector<Address> replicas;
-  for (const toml::node& item : *list) replicas.push_back(Address::parse(item.value_or(std::string())));
+  for (const toml::node& item : *list)
+    replicas.push_back(Address::parse_keeping_name(item.value_or(std::string())));
   if (std::set(replicas.begin(), replicas.end()).size() != replicas.size()) {
     throw Error("'replicas' lists an address twice");
   }
@@ -67,6 +69,7 @@ ClusterConfig parse(const std::string& text) {
   }
   ClusterConfig config{parse_replicas(table), parse_credential(table)};
   if (config.credential.identity.is_member()) config.id = parse_id(table, config.credential.key);
+  std::ignore = config.find_replicas();
   return config;
 }
 
@@ -111,6 +114,22 @@ ClusterConfig ClusterConfig::load(const std::filesystem::path& path) {
   } catch (const Error& error) {
     throw Error("{}: {}", file.string(), error.what());
   }
+}
+
+std::vector<ClusterConfig::Found> ClusterConfig::find_replicas() const {
+  std::vector<Found> found;
+  for (const Address& replica : replicas) {
+    try {
+      found.push_back({replica, look_up(replica)});
+    } catch (const Error&) {
+      if (found.empty() && replica == replicas.back()) throw;
+    }
+  }
+  if (std::ranges::count_if(found, &Address::is_loopback, &Found::real) > 1) return found;
+  for (Found& each : found) {
+    if (each.listed.is_named() && each.real.is_loopback()) each.real.ip = 0;
+  }
+  return found;
 }
 
 void ClusterConfig::save(const std::filesystem::path& file) const {

@@ -32,6 +32,12 @@ struct Credential {
 bool is_valid_user_name(std::string_view name);
 
 struct ClusterConfig {
+  struct Found {
+    Address listed;
+    // With the IP address 0 if this name alone gives a loopback address, as Debian has a machine's own do.
+    Address real;
+  };
+
   std::vector<Address> replicas;
   Credential credential;
   // Names the cluster in its replicas' folders. For a file without one, load() gives a one-way function of
@@ -40,6 +46,8 @@ struct ClusterConfig {
 
   // Reads a file, or cluster.toml in a folder. Throws Error, naming the file and the fault.
   static ClusterConfig load(const std::filesystem::path& path);
+  // Waits for the resolver, and leaves out the names that it does not know. Throws Error if it knows none.
+  [[nodiscard]] std::vector<Found> find_replicas() const;
   // Writes a file that only its owner can read.
   void save(const std::filesystem::path& file) const;
 };

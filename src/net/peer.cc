@@ -2,29 +2,17 @@
 
 #include <absl/strings/numbers.h>
 #include <arpa/inet.h>
-#include <netdb.h>
 
 #include <limits>
+
+#include "net/names.h"
 
 namespace lazuli::net {
 namespace {
 
 constexpr int kAddressBytes = 6;
 
-uint32_t resolve(const std::string& host) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int failure = getaddrinfo(host.c_str(), nullptr, &hints, &found); failure != 0) {
-    throw Error("cannot find an IPv4 address for '{}': {}", host, gai_strerror(failure));
-  }
-  const uint32_t ip = ntohl(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
-  freeaddrinfo(found);
-  return ip;
-}
-
-}  // namespace
-
-Address Address::parse(std::string_view text) {
+std::pair<std::string, uint16_t> split(std::string_view text) {
   const size_t colon = text.rfind(':');
   uint32_t port = 0;
   if (colon == std::string_view::npos || colon == 0 ||
@@ -32,10 +20,24 @@ Address Address::parse(std::string_view text) {
       port > std::numeric_limits<uint16_t>::max()) {
     throw Error("'{}' is not an address of the form HOST:PORT", text);
   }
-  return {resolve(std::string(text.substr(0, colon))), static_cast<uint16_t>(port)};
+  return {std::string(text.substr(0, colon)), static_cast<uint16_t>(port)};
+}
+
+}  // namespace
+
+Address Address::parse(std::string_view text) {
+  const auto [host, port] = split(text);
+  return {resolve(host), port};
+}
+
+Address Address::parse_keeping_name(std::string_view text) {
+  const auto [host, port] = split(text);
+  in_addr number{};
+  return {inet_aton(host.c_str(), &number) != 0 ? ntohl(number.s_addr) : stand_in_for(host), port};
 }
 
 std::string Address::host() const {
+  if (std::optional<std::string> name = name_of(ip)) return *std::move(name);
   return fmt::format("{}.{}.{}.{}", ip >> 24, (ip >> 16) & 0xff, (ip >> 8) & 0xff, ip & 0xff);
 }
 

@@ -16,12 +16,19 @@ struct Address {
   uint32_t ip = 0;
   uint16_t port = 0;
 
+  static constexpr uint32_t kFirstStandIn = 0xe0000000;
+  static constexpr uint32_t kStandIns = 1 << 28;
+
   // Reads "host:port", resolving a host name. Throws Error.
   static Address parse(std::string_view text);
+  // Likewise, but a name gets a stand-in for its IP address, as net/names.h explains.
+  static Address parse_keeping_name(std::string_view text);
   static constexpr Address loopback(uint16_t port) { return {0x7f000001, port}; }
 
   [[nodiscard]] std::string host() const;
   [[nodiscard]] std::string str() const;
+  [[nodiscard]] bool is_named() const { return ip - kFirstStandIn < kStandIns; }
+  [[nodiscard]] bool is_loopback() const { return ip >> 24 == 127; }
   [[nodiscard]] bool same_machine(const Address& other) const { return ip == other.ip; }
 
   auto operator<=>(const Address&) const = default;

@@ -1,6 +1,7 @@
 // The switchboard's connections, from dial or accept to a clean finish or a break.
 #include <spdlog/spdlog.h>
 
+#include "net/names.h"
 #include "net/switchboard.h"
 
 namespace lazuli::net {
@@ -35,7 +36,7 @@ bool Switchboard::poll(Time now) {
 void Switchboard::dial(Link& link) {
   link.retry_at = kNever;
   try {
-    Line& line = add_line(start_connecting(link.key.address), /*dialled=*/true);
+    Line& line = add_line(start_connecting(last_known(link.key.address)), /*dialled=*/true);
     line.link = &link;
     link.lines.push_back(&line);
     serve(line, /*readable=*/false);
@@ -87,7 +88,15 @@ void Switchboard::on_hello(Connection& connection, std::string_view bytes) {
         hello.wire_version, options_.wire_version);
   }
   if (hello.sender.incarnation == self_.incarnation) throw Error("it is this process itself");
-  if (line.dialled()) return adopt(*line.link, line, hello);
+  if (line.dialled()) {
+    // One replica may have moved to where another was, and must not count as both.
+    const Address wanted = line.link->key.address;
+    const Address found = hello.sender.address;
+    const bool knows_true_names = self_.address.is_named() || name_of(found.ip).has_value();
+    if (wanted.is_named() && found != wanted && knows_true_names)
+      throw Error("{} answers there", found.str());
+    return adopt(*line.link, line, hello);
+  }
 
   Peer sender = hello.sender;
   if (!line.identity().is_member() && !sender.is_client()) throw Error("a user cannot join as a member");

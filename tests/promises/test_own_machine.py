@@ -104,6 +104,60 @@ lazuli replica --data replica1 --listen 10.2.0.1:7400 &
 """)
 
 
+NAMED = """
+hosts() { printf '%s r0.test\\n%s r1.test\\n%s r2.test\\n' "$@" > hosts; }
+replica() { : > r$1.log; lazuli replica --data r$1 --listen r$1.test:7400 2> r$1.log & pids[$1]=$!; }
+merged() { for i in "$@"; do until_true grep -q 'merged from both' r$i.log; done; }
+stop() { kill -KILL ${pids[$1]}; wait ${pids[$1]} || true; }
+hosts 127.1.0.1 127.1.0.2 127.1.0.3
+mount --bind hosts /etc/hosts
+lazuli cluster init lab --replicas r0.test:7400,r1.test:7400,r2.test:7400
+"""
+
+
+def test_replicas_that_are_listed_by_name_move_one_by_one(script):
+    script(NAMED + """
+for i in 0 1 2; do replica $i; done
+lazuli node --data node --nodes 1 --threads 1 --node-memory 256M &
+merged 0 1 2
+lazuli user add ada --output ada.toml
+[ "$(echo abc | lazuli run -q --id first Length.hs)" = 4 ]
+stop 0; hosts 127.2.0.1 127.1.0.2 127.1.0.3; replica 0; merged 0
+stop 1; hosts 127.2.0.1 127.1.0.1 127.1.0.3; replica 1; merged 1
+stop 2; hosts 127.2.0.1 127.1.0.1 127.1.0.2; replica 2; merged 2
+[ "$(lazuli result first)" = 4 ]
+stop 0; sed 1d hosts > rest; cat rest > hosts
+[ "$(echo ab | lazuli run -q --cluster ada.toml --time-limit 60 Length.hs)" = 3 ]
+""")
+
+
+def test_a_replica_at_the_address_of_another_does_not_count_as_both(script):
+    script(NAMED + """
+hosts 127.1.0.1 127.1.0.2 127.1.0.2
+replica 0; replica 1
+sleep 3
+if grep 'merged from both' r0.log r1.log; then exit 1; fi
+hosts 127.1.0.1 127.1.0.2 127.1.0.3
+replica 2; merged 0 1 2
+""")
+
+
+def test_a_machine_may_have_a_loopback_address_for_its_own_name(script):
+    script(NAMED + """
+ip link add first type veth peer name second
+ip link set first up
+ip link set second up
+for host in 2 3; do ip address add 10.1.0.$host/24 dev first; done
+sed -i 's/r0.test:7400/r0.test:7401/' lab/cluster.toml
+hosts 127.0.1.1 10.1.0.2 10.1.0.3
+lazuli replica --data r0 --listen 0.0.0.0:7401 2> r0.log &
+replica 1; replica 2; merged 0 1 2
+lazuli node --data node --nodes 1 --threads 1 --node-memory 256M 2> node.log &
+until_true grep -q 'has joined' node.log
+grep 'has joined, at 10.1.0' node.log
+""")
+
+
 @pytest.mark.parametrize("layout", ["--single", "--nodes 1 --listen 127.0.0.1:0"])
 def test_a_node_starts_on_a_disk_that_has_no_room_for_its_folder(script, layout):
     script(f"""
