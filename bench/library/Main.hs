@@ -5,7 +5,7 @@ module Main (main) where
 
 import Control.Monad (foldM, forM_, guard, replicateM)
 import Data.Array
-import Data.Bits (shiftR, xor)
+import Data.Bits (xor)
 import qualified Data.IntMap.Strict as IntMap
 import qualified Data.IntSet as IntSet
 import Data.List
@@ -13,11 +13,9 @@ import qualified Data.Map.Strict as Map
 import Data.Maybe (fromMaybe)
 import Data.Ratio ((%))
 import qualified Data.Set as Set
+import Noise
 import System.Environment (getArgs)
-
--- | A pseudo-random number below the limit.
-noise :: Int -> Int -> Int
-noise limit i = let x = i * 0x2545f4914f6cdd1d in shiftR (xor x (shiftR x 29) * 0x1b873593cc9e2d51) 20 `mod` limit
+import qualified Vectors
 
 mapCount, mapLookup, mapUnion, setSearch, setQueue, setOfLists :: Int -> Int
 mapCount n = Map.size (Map.fromListWith (+) [(noise 100000 i, 1 :: Int) | i <- [1 .. 20000 * n]])
@@ -109,8 +107,9 @@ reading n = sum (map read (words (unwords (map show [1 .. 3000 * n]))))
 cases :: [(String, Int -> IO ())]
 cases =
   ("printing", \n -> forM_ [1 .. 20000 * n] print)
-    : map
-      (fmap (print .))
+    : map (fmap (print .)) (own ++ Vectors.cases)
+  where
+    own =
       [ ("mapCount", mapCount), ("mapLookup", mapLookup), ("mapUnion", mapUnion)
       , ("setSearch", setSearch), ("setQueue", setQueue), ("setOfLists", setOfLists)
       , ("intMapCount", intMapCount), ("intMapLookup", intMapLookup), ("intMapFold", intMapFold)

@@ -55,7 +55,8 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=1, help="cases to run at once")
     options = parser.parse_args()
     RIVAL.parent.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["ghc", "-v0", "-O2", "-rtsopts", "-outputdir", RIVAL.parent, "-o", RIVAL, SOURCE], check=True)
+    build = ["ghc", "-v0", "-O2", "-rtsopts", f"-i{SOURCE.parent}", "-outputdir", str(RIVAL.parent)]
+    subprocess.run([*build, "-o", RIVAL, SOURCE], check=True)
     names = options.cases or subprocess.check_output([RIVAL], text=True).split()
     print(f"{'case':16}{'ghc s':>10}{'gc s':>7}{'MB':>7}{'lazuli s':>10}{'gc s':>7}{'MB':>7}{'speedup':>9}")
     speedups = []

@@ -122,7 +122,11 @@ foldl1' f xs = reduce "foldl1'" f xs
 -- | 'foldl1'' for a function of the given name.
 reduce :: Located => String -> (a -> a -> a) -> [a] -> a
 {-# INLINE reduce #-}
-reduce function combine xs = foldr step (\ !_ -> oneShot (\acc -> acc)) xs False (emptyList function)
+reduce function combine xs = reduceOr (emptyList function) combine xs
+
+reduceOr :: a -> (a -> a -> a) -> [a] -> a
+{-# INLINE reduceOr #-}
+reduceOr none combine xs = foldr step (\ !_ -> oneShot (\acc -> acc)) xs False none
   where
     {-# INLINE step #-}
     step x next = oneShot $ \started -> oneShot $ \acc ->

@@ -4,7 +4,7 @@
 module Lazuli.Mutable
   ( MArray (..), STArray, STUArray, runSTArray, runSTUArray
   , newListArray, readArray, writeArray, unsafeRead, unsafeWrite
-  , getElems, getAssocs, mapArray, mapIndices, freeze, thaw
+  , getElems, getAssocs, mapArray, mapIndices, freeze, thaw, readAt, writeAt
   ) where
 
 import Lazuli.Array
@@ -76,15 +76,10 @@ readAt :: Storage e a => Cell (Store a e) -> Int -> Token -> Step e
 {-# INLINE readAt #-}
 readAt cell !at token = let !store = cellOpen cell token in case getNow store at of Box x -> done token x
 
--- | An unboxed item is evaluated first, so that the store is not held across a call.
 writeAt :: Storage e a => Cell (Store a e) -> Int -> e -> Token -> Step ()
 {-# INLINE writeAt #-}
-writeAt cell !at x token
-  | isPacked (cellOpen cell token) = x `seq` write token
-  | otherwise = write token
-  where
-    {-# INLINE write #-}
-    write now = let !store = cellOpen cell now in put store at x `seq` done now ()
+writeAt cell !at x token =
+  prepared (cellOpen cell token) x (let !store = cellOpen cell token in put store at x `seq` done token ())
 
 readArray :: (Located, MArray a e m, Ix i) => a i e -> i -> m e
 {-# INLINE readArray #-}

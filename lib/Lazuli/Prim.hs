@@ -98,6 +98,7 @@ foreign import prim "ArrayCopy" copyItems :: Items a -> Items a
 foreign import prim "ArrayWrite" writeItem :: Items a -> Int -> a -> Items a
 foreign import prim "ArrayRead" readItem :: Items a -> Int -> Box a
 foreign import prim "ArrayIndex" indexItem :: Items a -> Int -> Box a
+foreign import prim "ArrayLength" itemCount :: Items a -> Int
 foreign import prim "BytesLength" bytesLength :: Bytes -> Int
 foreign import prim "BytesNew" newBytes :: Int -> Bytes
 foreign import prim "BytesWrite" writeByte :: Bytes -> Int -> Int -> Bytes

@@ -5,7 +5,9 @@
 --
 -- A store under construction is threaded through its writes, each of which returns it. It is always a function's last
 -- argument, so that no partial application can capture it.
-module Lazuli.Storage (Store (..), Shaped (..), Array (..), UArray (..), Storage (..), Unboxed (..), writeList) where
+module Lazuli.Storage
+  ( Store (..), Shaped (..), Array (..), UArray (..), Storage (..), Unboxed (..), writeList, undefinedElement
+  ) where
 
 import Lazuli.Base (oneShot)
 import Lazuli.Prim
@@ -34,6 +36,17 @@ class Storage e a where
   -- | The argument is not evaluated.
   isPacked :: Store a e -> Bool
 
+  -- | Whether it is known to have room for so many items, and no more.
+  holdsJust :: Int -> Store a e -> Bool
+
+  -- | Evaluates as much of an item as 'put' would, so that a store need not be held across a call. The store is not
+  -- evaluated.
+  prepared :: Store a e -> e -> b -> b
+
+  {-# INLINE prepared #-}
+  holdsJust _ _ = False
+  prepared store x y = if isPacked store then x `seq` y else y
+
 undefinedElement :: a
 {-# NOINLINE undefinedElement #-}
 undefinedElement = error "(Array.!): undefined array element"
@@ -48,6 +61,7 @@ instance Storage e Array where
   get = coerce indexItem
   getNow = coerce readItem
   isPacked _ = False
+  holdsJust count (Store items) = itemCount items == count
 
 class Unboxed e where
   -- | The argument is not evaluated.

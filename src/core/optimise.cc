@@ -42,6 +42,7 @@ class Pipeline {
 
   void fuse() {
     settle(Phase::Fusion, 2);
+    if (run_if_useful("fuse-vectors", fuse_vectors)) settle(Phase::Fusion, 3);
     run("outline", outline_failures);
     run_if_useful("defer-items", defer_items);
     run("remake-lists", remake_lists);

@@ -34,6 +34,7 @@ bool transform_static_arguments(Program& program);                 // * Says whe
 void copy_thunks(Program& program);                                // *
 void remake_lists(Program& program);                               // *
 bool defer_items(Program& program);                                // * Says whether anything changed.
+bool fuse_vectors(Program& program);                               // * Says whether anything changed.
 bool unroll_readers(Program& program);                             // * Says whether anything changed.
 void localise_constants(Program& program);                         // *
 void add_action_barriers(Program& program);                        // *

@@ -30,12 +30,20 @@ class Environment::Converter {
 
   Scheme signature(const syntax::QualifiedType& written) {
     scheme_.variables.insert(scheme_.variables.end(), written.variables.begin(), written.variables.end());
+    quantifies_ = !written.has_forall;
+    is_signature_ = true;
+    add_context(written.context);
+    Type* body = type(*written.type);
+    // Type arguments are for the variables that were written.
+    if (!written.has_forall && !std::ranges::is_partitioned(scheme_.variables, is_written)) {
+      std::ranges::stable_partition(scheme_.variables, is_written);
+      scheme_.context.clear();
+      return signature(written);
+    }
     if (written.has_forall && module_.extensions.has(syntax::Extension::ScopedTypeVariables)) {
       scheme_.scoped = scheme_.variables.size();
     }
-    quantifies_ = !written.has_forall;
-    add_context(written.context);
-    Type* result = hoist(type(*written.type), written.type->position);
+    Type* result = hoist(body, written.type->position);
     if (!written.context.empty()) refuse_ambiguity(result, written.context[0]->position);
     return finish(result);
   }
@@ -72,7 +80,8 @@ class Environment::Converter {
   Type* type(const TypeExpr& written) {
     if (written.kind == TypeExpr::Kind::Qualified) return polytype(*written.qualified);
     const TypeExpr& head = written.head();
-    Type* const head_variable = head.kind == TypeExpr::Kind::Var ? variable(head) : nullptr;
+    Type* const head_variable =
+        head.kind == TypeExpr::Kind::Var ? variable(head.name.name, head.position, quantifies_) : nullptr;
     std::vector<Type*> arguments;
     for (size_t i = 1; i < written.items.size(); ++i) arguments.push_back(type(*written.items[i]));
     Type* function = head_variable != nullptr ? head_variable : constructor(head, arguments);
@@ -96,6 +105,8 @@ class Environment::Converter {
   }
 
  private:
+  static constexpr std::string_view kPrimState = "PrimState";
+
   void add_context(const std::vector<const TypeExpr*>& written, std::vector<Predicate>& out) {
     for (const TypeExpr* constraint : written) {
       add_predicates(monotype(type(*constraint), constraint->position), constraint->position, out);
@@ -152,8 +163,7 @@ class Environment::Converter {
     return store_.close(result);
   }
 
-  Type* variable(const TypeExpr& written) {
-    const Name name = written.name.name;
+  Type* variable(Name name, Position position, bool may_be_new) {
     for (size_t i = inner_.size(); i-- > 0;) {
       if (inner_[i]->name == name) return inner_[i];
     }
@@ -165,7 +175,7 @@ class Environment::Converter {
     for (size_t i = outer_ == nullptr ? 0 : outer_->size(); i-- > 0;) {
       if ((*outer_)[i].first == name) return (*outer_)[i].second;
     }
-    if (!quantifies_) fail(written.position, "the type variable `{}` is not in scope", name);
+    if (!may_be_new) fail(position, "the type variable `{}` is not in scope", name);
     variables.push_back(name);
     return store_.bound(variables.size() - 1, name);
   }
@@ -181,9 +191,41 @@ class Environment::Converter {
     return store_.map_variables(type, copy, position);
   }
 
+  Name intern(std::string_view text) { return environment_.modules().arena().intern(text); }
+
+  static bool is_written(Name variable) { return !variable.text().starts_with(kPrimState); }
+
+  // GHC's family `PrimState m` is a further variable of the signature here, which `PrimMonad m` fixes by a
+  // functional dependency: see lib/Lazuli/Primitive.hs. So the rest of the checker knows of no families.
+  Type* thread_of(const std::vector<Type*>& monad, Position position) {
+    if (monad.size() == 1) {
+      const Spine spine = spine_of(monad[0]);
+      const Entity* head = spine.head->constructor;
+      if (head != nullptr && head->module->file->is_library() && !spine.arguments.empty()) {
+        Type* last = spine.arguments.back();
+        return head->name.text() == "ST" ? last : thread_of({last}, position);
+      }
+      if (head == nullptr && spine.arguments.empty() && is_signature_ &&
+          std::ranges::count(inner_, monad[0]) == 0) {
+        return variable(intern(fmt::format("{} {}", kPrimState, monad[0]->name)), position, true);
+      }
+    }
+    syntax::unsupported(position,
+                        "type families (this `PrimState` or `PrimMonad`): they work only on a variable of a "
+                        "whole signature, or on `ST s`. Write `MVector s` and `ST s`");
+  }
+
   // A synonym uses up its arguments.
   Type* constructor(const TypeExpr& written, std::vector<Type*>& arguments) {
     const Entity* entity = module_.scope.resolve(syntax::Namespace::Type, written.name, written.position);
+    if (entity->module->file->is_library() && entity->name.text() == kPrimState) {
+      return thread_of(std::exchange(arguments, {}), written.position);
+    }
+    if (entity->module->file->is_library() && entity->name.text() == "PrimMonad") {
+      arguments.insert(arguments.begin(), thread_of(arguments, written.position));
+      entity = entity->module->scope.resolve(syntax::Namespace::Type, {.name = intern("InThread")},
+                                             written.position);
+    }
     if (entity->kind != Entity::Kind::Synonym) return store_.constructor(entity);
     const Scheme& synonym = environment_.scheme_of(*entity);
     const size_t arity = synonym.variables.size();
@@ -202,6 +244,7 @@ class Environment::Converter {
   Scheme scheme_;
   std::vector<Type*> inner_;  // The variables of the enclosing polytypes.
   bool quantifies_ = false;
+  bool is_signature_ = false;
 };
 
 namespace {

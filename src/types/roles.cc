@@ -24,6 +24,8 @@ constexpr auto kDeclared = std::to_array<Declared>({{"Map", "nr"},
                                                     {"STRef", "nr"},
                                                     {"STArray", "nnr"},
                                                     {"STUArray", "nnn"},
+                                                    {"Mutable", "nnn"},
+                                                    {"Pointers", "r"},
                                                     {"Narrow", "n"},
                                                     {"Proxy", "p"},
                                                     {"Const", "rp"}});

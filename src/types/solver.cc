@@ -165,6 +165,13 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
 // With a variable at the head of an argument, it may yet become part of a context.
 void Solver::refuse_if_hopeless(const Wanted& wanted) {
   const std::vector<Type*> arguments = spine_of(wanted.predicate.type).arguments;
+  const Entity& type_class = *wanted.predicate.type_class;
+  if (type_class.module->file->is_library() && type_class.name.text() == "InThread" &&
+      spine_of(arguments.back()).head->constructor == environment_.modules().builtin_type("IO")) {
+    syntax::unsupported(
+        wanted.position,
+        "mutable state outside runST (a mutable vector in IO): use `runST`, `create` or `modify`");
+  }
   if (std::ranges::any_of(arguments, [](Type* type) { return spine_of(type).head->constructor == nullptr; }))
     return;
   fail(wanted.position, "there is no instance `{}`{}", Printer().show(wanted.predicate),

@@ -31,6 +31,7 @@ NOT_PROBED = re.compile(
 )
 # docs/library.md says how these differ.
 DIFFERENT = re.compile(r".* (getN|n)umCapabilities .*")
+NO_SAMPLES = re.compile(r"forall|PrimState|MVector|Vector v")
 MOST_ARGUMENTS = 4
 VARIABLE = re.compile(r"(?<![\w'])(?!forall)[a-z_][\w']*")
 
@@ -50,6 +51,8 @@ BY_MONAD_CLASS = {
     "MonadWriter": ["(WriterT [Int] Maybe)", "(StateT Int (WriterT [Int] Identity))", "(MaybeT (WriterT [Int] []))"],
     "MonadError": ["(ExceptT Int [])", "(StateT Int (Either Int))"],
 }
+# Types whose name means something else in another module.
+OWN_TYPES = {"Data.Vector": "Vector", "Data.Vector.Unboxed": "Vector"}
 BY_ARITY = {False: ["Int"], True: ["Maybe", "[]"]}
 
 
@@ -68,8 +71,14 @@ def split_type(text: str) -> tuple[list[str], str]:
     return [one for one in context if one != "Located" and "CallStack" not in one], body
 
 
+def without_families(text: str) -> str:
+    """GHC's PrimState and Mutable are type families. The library has a functional dependency and a plain type."""
+    text = re.sub(r"\(PrimState (\w+)\)|PrimState (\w+)", r"s_\1\2", text)
+    return re.sub(r"PrimMonad (\w+)", r"InThread s_\1 \1", text).replace("Mutable Vector", "MVector")
+
+
 def canonical(text: str) -> str:
-    context, body = split_type(text)
+    context, body = split_type(without_families(text))
     body = body.replace("IOException", "IOError")
     names = list(dict.fromkeys(VARIABLE.findall(" ".join([body, *context]))))
     renamed = [VARIABLE.sub(lambda found: f"t{names.index(found[0])}", part) for part in [body, *context]]
@@ -113,6 +122,7 @@ def probe_program(rows: Sequence[Row], statements: Sequence[str], *imports: str)
     form = "Strict" if rows[0][0].endswith("Strict") else "Lazy"
     lines = [f"import {module}" for module in ("Probe", *imports)]
     lines += [f"import Control.Monad.{monad}.{form} ({monad}T)" for monad in ("State", "Writer", "RWS")]
+    lines += [f"import {module} ({name})" for module, name in OWN_TYPES.items() if module == rows[0][0]]
     lines += [f"import qualified {module}" for module in sorted({row[0] for row in rows} - {"Prelude"})]
     lines += [f"main = sequence_ [{', '.join(f'row{i}' for i in range(len(rows)))}]"]
     for i, (row, statement) in enumerate(zip(rows, statements)):
@@ -160,7 +170,7 @@ def probe_rows(types: list[Row]) -> Iterator[Row]:
     for module, name, _, text in sorted(types, key=lambda row: row[0] != "Prelude"):
         key = (name, canonical(text), module.endswith(".Strict"))
         if key not in seen and not NOT_PROBED.fullmatch(name) and count_arguments(text) <= MOST_ARGUMENTS:
-            rows = ([module, name, one] for one in instances(text) if "forall" not in one)
+            rows = ([module, name, one] for one in instances(text) if not NO_SAMPLES.search(text))
             yield from (row for row in rows if not DIFFERENT.fullmatch(" ".join(row)))
         seen.add(key)
 

@@ -37,6 +37,8 @@ import qualified Data.Sequence as Seq
 import Data.Set as Types (Set)
 import qualified Data.Set as Set
 import Data.Tree as Types (Tree (..))
+import qualified Data.Vector as Boxed
+import qualified Data.Vector.Unboxed as Unboxed
 import Data.Word as Types
 
 class Sample a where
@@ -134,6 +136,13 @@ instance Sample a => Sample (Seq a) where
 instance Sample a => Sample (Array Int a) where
   whole n = listArray (0, n `mod` 3) (map whole [n ..])
   partial = [listArray (0, 2) [undefined, whole 1]]
+
+instance Sample a => Sample (Boxed.Vector a) where
+  whole = Boxed.tail . Boxed.fromList . (undefined :) . whole
+  partial = [Boxed.fromList [undefined, whole 1]]
+
+instance (Sample a, Unboxed.Unbox a) => Sample (Unboxed.Vector a) where
+  whole n = Unboxed.tail (Unboxed.fromList (whole 4 : whole n))
 
 instance Sample a => Sample (Tree a) where
   whole n = Node (whole n) [Node (whole k) [] | k <- [1 .. n `mod` 3]]

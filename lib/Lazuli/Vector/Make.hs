@@ -1,0 +1,325 @@
+{-# LANGUAGE AllowAmbiguousTypes #-}
+{-# LANGUAGE BangPatterns #-}
+{-# LANGUAGE ScopedTypeVariables #-}
+
+-- | Indexing, slicing, building and updating vectors.
+module Lazuli.Vector.Make where
+
+import qualified Control.Monad as Monad
+import qualified Data.List as List
+import qualified Data.Vector.Generic.Mutable as Mutable
+import Lazuli.Base (Located (..), build)
+import Lazuli.Prim
+import Lazuli.Primitive
+import Lazuli.ST
+import Lazuli.Storage
+import Lazuli.Text (failAt)
+import Lazuli.Vector.Slice
+import Prelude hiding
+  (concat, drop, enumFromThenTo, enumFromTo, head, init, last, length, null, replicate, splitAt, tail, take, (++))
+
+infixl 9 !, !?
+infixr 5 ++
+
+-- Items
+
+length :: Vector v a => v a -> Int
+{-# INLINE length #-}
+length v = reading v $ \shape xs -> case shape of
+  Indexed size _ -> size
+  About _ -> List.length xs
+
+null :: Vector v a => v a -> Bool
+{-# INLINE null #-}
+null v = List.null (toList v)
+
+toList :: Vector v a => v a -> [a]
+{-# INLINE toList #-}
+toList v = build (\more end -> reading v (\_ xs -> foldr more end xs))
+
+(!), unsafeIndex :: (Located, Vector v a) => v a -> Int -> a
+{-# INLINE (!) #-}
+{-# INLINE unsafeIndex #-}
+v ! at = case itemAt v (checkIndex (sizeOf v) at) of Box x -> x
+unsafeIndex v at = v ! at
+
+(!?) :: Vector v a => v a -> Int -> Maybe a
+{-# INLINE (!?) #-}
+v !? at = if at >= 0 && at < sizeOf v then case itemAt v at of Box x -> Just x else Nothing
+
+head, last, unsafeHead, unsafeLast :: (Located, Vector v a) => v a -> a
+{-# INLINE head #-}
+{-# INLINE last #-}
+{-# INLINE unsafeHead #-}
+{-# INLINE unsafeLast #-}
+head v = v ! 0
+last v = v ! (sizeOf v - 1)
+unsafeHead v = head v
+unsafeLast v = last v
+
+indexM, unsafeIndexM :: (Located, Vector v a, Monad m) => v a -> Int -> m a
+{-# INLINE indexM #-}
+{-# INLINE unsafeIndexM #-}
+indexM v at = case itemAt v (checkIndex (sizeOf v) at) of Box x -> return x
+unsafeIndexM v at = indexM v at
+
+headM, lastM :: (Located, Vector v a, Monad m) => v a -> m a
+headM v = indexM v 0
+lastM v = indexM v (sizeOf v - 1)
+
+-- Slices
+
+slice, unsafeSlice :: (Located, Vector v a) => Int -> Int -> v a -> v a
+{-# INLINE slice #-}
+{-# INLINE unsafeSlice #-}
+slice from count v = checkSlice from count (sizeOf v) (cut from count v)
+unsafeSlice from count v = slice from count v
+
+init, tail, unsafeInit, unsafeTail :: (Located, Vector v a) => v a -> v a
+{-# INLINE init #-}
+{-# INLINE tail #-}
+{-# INLINE unsafeInit #-}
+{-# INLINE unsafeTail #-}
+init v = slice 0 (sizeOf v - 1) v
+tail v = slice 1 (sizeOf v - 1) v
+unsafeInit v = init v
+unsafeTail v = tail v
+
+take, drop, unsafeTake, unsafeDrop :: Vector v a => Int -> v a -> v a
+{-# INLINE take #-}
+{-# INLINE drop #-}
+{-# INLINE unsafeTake #-}
+{-# INLINE unsafeDrop #-}
+take n v = cut 0 (clamp (sizeOf v) n) v
+drop n v = let !from = clamp (sizeOf v) n in cut from (sizeOf v - from) v
+unsafeTake n v = take n v
+unsafeDrop n v = drop n v
+
+splitAt :: Vector v a => Int -> v a -> (v a, v a)
+{-# INLINE splitAt #-}
+splitAt n v = (take n v, drop n v)
+
+uncons :: Vector v a => v a -> Maybe (a, v a)
+{-# INLINE uncons #-}
+uncons v = fmap (\x -> (x, drop 1 v)) (v !? 0)
+
+unsnoc :: Vector v a => v a -> Maybe (v a, a)
+{-# INLINE unsnoc #-}
+unsnoc v = fmap (\x -> (take (sizeOf v - 1) v, x)) (v !? (sizeOf v - 1))
+
+-- Building
+
+empty :: Vector v a => v a
+empty = vectorOf 0 0 $! blank 0
+
+singleton :: Vector v a => a -> v a
+{-# INLINE singleton #-}
+singleton x = replicate 1 x
+
+replicate :: Vector v a => Int -> a -> v a
+{-# INLINE replicate #-}
+replicate n x = generate n (\_ -> x)
+
+generate :: Vector v a => Int -> (Int -> a) -> v a
+{-# INLINE generate #-}
+generate n f = tabulate (max 0 n) (\at -> Box (f at))
+
+fromList :: Vector v a => [a] -> v a
+{-# INLINE fromList #-}
+fromList xs = making (About 8) xs
+
+-- | The count may be far more than the list has.
+fromListN :: Vector v a => Int -> [a] -> v a
+{-# INLINE fromListN #-}
+fromListN n xs = making (About (clamp 4096 n)) (List.take n xs)
+
+-- | From a list that has at least so many items.
+firstOf :: Vector v a => Int -> [a] -> v a
+{-# INLINE firstOf #-}
+firstOf n xs = making (About (max 0 n)) (List.take n xs)
+
+-- | Evaluates an item if this kind of vector would.
+asItem :: forall v a b. Vector v a => a -> b -> b
+{-# INLINE asItem #-}
+asItem x y = prepared (undefined :: Store (Mutable v) a) x y
+
+iterateN :: Vector v a => Int -> (a -> a) -> a -> v a
+{-# INLINE iterateN #-}
+iterateN n f start = firstOf n (iterate f start)
+
+unfoldr :: Vector v a => (b -> Maybe (a, b)) -> b -> v a
+{-# INLINE unfoldr #-}
+unfoldr f seed = fromList (List.unfoldr f seed)
+
+unfoldrN :: Vector v a => Int -> (b -> Maybe (a, b)) -> b -> v a
+{-# INLINE unfoldrN #-}
+unfoldrN n f seed = fromListN n (List.unfoldr f seed)
+
+unfoldrExactN :: Vector v a => Int -> (b -> (a, b)) -> b -> v a
+{-# INLINE unfoldrExactN #-}
+unfoldrExactN n f seed = firstOf n (List.unfoldr (\s -> Just (f s)) seed)
+
+enumFromN :: (Vector v a, Num a) => a -> Int -> v a
+{-# INLINE enumFromN #-}
+enumFromN start n = enumFromStepN start 1 n
+
+enumFromStepN :: (Vector v a, Num a) => a -> a -> Int -> v a
+{-# INLINE enumFromStepN #-}
+enumFromStepN start step n = making (About (max 0 n)) $ build $ \more end ->
+  let go !left x = if left <= 0 then end else more x (go (left - 1) (x + step)) in go n start
+
+enumFromTo :: (Vector v a, Enum a) => a -> a -> v a
+{-# INLINE enumFromTo #-}
+enumFromTo from to = fromList [from .. to]
+
+enumFromThenTo :: (Vector v a, Enum a) => a -> a -> a -> v a
+{-# INLINE enumFromThenTo #-}
+enumFromThenTo from next to = fromList [from, next .. to]
+
+cons :: Vector v a => a -> v a -> v a
+cons x v = let !start = blank (sizeOf v + 1); !headed = put start 0 x in vectorOf 0 (sizeOf v + 1) $! place 1 v headed
+
+snoc :: Vector v a => v a -> a -> v a
+snoc v x = case sliceOf v of
+  Slice offset size store -> let !longer = resized (size + 1) offset size store in vectorOf 0 (size + 1) $! put longer size x
+
+(++) :: Vector v a => v a -> v a -> v a
+a ++ b = concat [a, b]
+
+concat :: Vector v a => [v a] -> v a
+concat vs = let !start = blank (List.sum (map sizeOf vs)) in go 0 vs start
+  where
+    go !at [] !store = vectorOf 0 at store
+    go at (v : rest) store = go (at + sizeOf v) rest $! place at v store
+
+place :: Vector v a => Int -> v a -> Store (Mutable v) a -> Store (Mutable v) a
+{-# INLINE place #-}
+place to v !target = case sliceOf v of Slice offset size store -> transfer size offset to store target
+
+storeCopy :: Vector v a => v a -> Store (Mutable v) a
+{-# INLINE storeCopy #-}
+storeCopy v = case sliceOf v of Slice offset size store -> copied offset size store
+
+force :: Vector v a => v a -> v a
+force v = vectorOf 0 (sizeOf v) $! storeCopy v
+
+convert :: (Vector v a, Vector w a) => v a -> w a
+{-# INLINE convert #-}
+convert v = reading v making
+
+-- Building in a monad
+
+-- | From the items, last first.
+fromReversed :: Vector v a => [a] -> v a
+fromReversed xs = let !size = List.length xs; !start = blank size in vectorOf 0 size $! go (size - 1) xs start
+  where
+    go !_ [] !store = store
+    go at (x : rest) store = go (at - 1) rest $! put store at x
+
+-- | Runs an action for each of a list, and keeps the results that there are.
+collect :: (Monad m, Vector v b) => (a -> m (Maybe b)) -> [a] -> m (v b)
+{-# INLINE collect #-}
+collect f xs = Monad.foldM step [] xs >>= \kept -> return (fromReversed kept)
+  where
+    step kept x = f x >>= maybe (return kept) (\y -> return (y : kept))
+
+collectAll :: (Monad m, Vector v b) => (a -> m b) -> [a] -> m (v b)
+{-# INLINE collectAll #-}
+collectAll f xs = collect (\x -> f x >>= \y -> return (Just y)) xs
+
+replicateM :: (Monad m, Vector v a) => Int -> m a -> m (v a)
+{-# INLINE replicateM #-}
+replicateM n m = generateM n (\_ -> m)
+
+generateM :: (Monad m, Vector v a) => Int -> (Int -> m a) -> m (v a)
+{-# INLINE generateM #-}
+generateM n f = collectAll f [0 .. max 0 n - 1]
+
+iterateNM :: (Monad m, Vector v a) => Int -> (a -> m a) -> a -> m (v a)
+iterateNM n f start = unfoldrExactNM n (\m -> m >>= \x -> return (x, f x)) (return start)
+
+unfoldrM :: (Monad m, Vector v a) => (b -> m (Maybe (a, b))) -> b -> m (v a)
+{-# INLINE unfoldrM #-}
+unfoldrM f seed = unfoldrNM maxBound f seed
+
+unfoldrNM :: (Monad m, Vector v a) => Int -> (b -> m (Maybe (a, b))) -> b -> m (v a)
+{-# INLINE unfoldrNM #-}
+unfoldrNM n f start = go n [] start
+  where
+    go !left kept seed
+      | left <= 0 = return (fromReversed kept)
+      | otherwise = f seed >>= maybe (return (fromReversed kept)) (\(x, next) -> go (left - 1) (x : kept) next)
+
+unfoldrExactNM :: (Monad m, Vector v a) => Int -> (b -> m (a, b)) -> b -> m (v a)
+{-# INLINE unfoldrExactNM #-}
+unfoldrExactNM n f seed = unfoldrNM n (\s -> f s >>= \step -> return (Just step)) seed
+
+-- Updating
+
+(//), unsafeUpd :: (Located, Vector v a) => v a -> [(Int, a)] -> v a
+{-# INLINE (//) #-}
+{-# INLINE unsafeUpd #-}
+v // changes = modify (\target -> Monad.forM_ changes (\(at, x) -> Mutable.write target at x)) v
+unsafeUpd v changes = v // changes
+
+update, unsafeUpdate :: (Located, Vector v a, Vector v (Int, a)) => v a -> v (Int, a) -> v a
+{-# INLINE update #-}
+{-# INLINE unsafeUpdate #-}
+update v changes = v // toList changes
+unsafeUpdate v changes = update v changes
+
+update_ :: (Located, Vector v a, Vector v Int) => v a -> v Int -> v a -> v a
+{-# INLINE update_ #-}
+update_ v places xs = v // zip (toList places) (toList xs)
+
+accum, unsafeAccum :: (Located, Vector v a) => (a -> b -> a) -> v a -> [(Int, b)] -> v a
+{-# INLINE accum #-}
+{-# INLINE unsafeAccum #-}
+accum f v changes = modify (\target -> Monad.forM_ changes (\(at, y) -> Mutable.modify target (`f` y) at)) v
+unsafeAccum f v changes = accum f v changes
+
+accumulate, unsafeAccumulate :: (Located, Vector v a, Vector v (Int, b)) => (a -> b -> a) -> v a -> v (Int, b) -> v a
+{-# INLINE accumulate #-}
+{-# INLINE unsafeAccumulate #-}
+accumulate f v changes = accum f v (toList changes)
+unsafeAccumulate f v changes = accumulate f v changes
+
+accumulate_ :: (Located, Vector v a, Vector v Int, Vector v b) => (a -> b -> a) -> v a -> v Int -> v b -> v a
+{-# INLINE accumulate_ #-}
+accumulate_ f v places ys = accum f v (zip (toList places) (toList ys))
+
+-- Mutable vectors
+
+-- | The vector as it is now, with a function of its offset, length and store.
+frozenBy :: Vector v a => (Int -> Int -> Store (Mutable v) a -> v a) -> Mutable v s a -> ST s (v a)
+{-# INLINE frozenBy #-}
+frozenBy keep (Mutable (Window offset size _ cell)) = action $ \token ->
+  let !store = cellOpen cell token; !kept = keep offset size store in done token kept
+
+-- | Nothing can write the store after its region has ended, so this needs no copy.
+create :: Vector v a => (forall s. ST s (Mutable v s a)) -> v a
+{-# INLINE create #-}
+create m = runST (m >>= frozenBy vectorOf)
+
+createT :: (Traversable f, Vector v a) => (forall s. ST s (f (Mutable v s a))) -> f (v a)
+createT m = runST (m >>= traverse (frozenBy vectorOf))
+
+modify :: Vector v a => (forall s. Mutable v s a -> ST s ()) -> v a -> v a
+{-# INLINE modify #-}
+modify change v = create (thaw v >>= \target -> change target >> return target)
+
+freeze, unsafeFreeze :: (InThread s m, Vector v a) => Mutable v s a -> m (v a)
+freeze v = stToPrim (frozenBy (\offset size store -> vectorOf 0 size $! copied offset size store) v)
+unsafeFreeze = freeze
+
+thaw, unsafeThaw :: (InThread s m, Vector v a) => v a -> m (Mutable v s a)
+{-# INLINE thaw #-}
+{-# INLINE unsafeThaw #-}
+thaw v = stToPrim (allocate (sizeOf v) (\_ -> storeCopy v))
+unsafeThaw v = thaw v
+
+copy, unsafeCopy :: (Located, InThread s m, Vector v a) => Mutable v s a -> v a -> m ()
+copy (Mutable (Window offset size _ cell)) v
+  | size /= sizeOf v = failAt site "length mismatch"
+  | otherwise = stToPrim (action (\token -> let !store = cellOpen cell token in place offset v store `seq` done token ()))
+unsafeCopy = copy

@@ -1,0 +1,173 @@
+{-# LANGUAGE BangPatterns #-}
+{-# LANGUAGE ScopedTypeVariables #-}
+
+-- | What every vector is, and the two functions by which vectors fuse. As in "Lazuli.Storage", a store that is being
+-- written is threaded through its writes, and is never captured.
+module Lazuli.Vector.Slice where
+
+import Lazuli.Base (Located (..), build, oneShot)
+import Lazuli.Prim
+import Lazuli.ST
+import Lazuli.Storage
+import Lazuli.Text (failAt)
+
+-- | The offset and the length.
+data Slice v a = Slice !Int !Int !(Store (Mutable v) a)
+
+-- | The offset, the length, and a cell with its number.
+data Window v a = Window !Int !Int !Int (Cell (Store v a))
+
+-- | In GHC this is a type family.
+newtype Mutable (v :: * -> *) s a = Mutable (Window (Mutable v) a)
+
+-- A program can have no instances of these two. So each type of the first is a 'Window', and of the second a 'Slice'.
+
+class Storage a v => MVector v a
+
+class MVector (Mutable v) a => Vector v a
+
+sliceOf :: Vector v a => v a -> Slice v a
+{-# INLINE sliceOf #-}
+sliceOf v = coerce v
+
+vectorOf :: Vector v a => Int -> Int -> Store (Mutable v) a -> v a
+{-# INLINE vectorOf #-}
+vectorOf offset size store = coerce (Slice offset size store)
+
+windowOf :: MVector v a => v s a -> Window v a
+{-# INLINE windowOf #-}
+windowOf v = coerce v
+
+sizeOf :: Vector v a => v a -> Int
+{-# INLINE sizeOf #-}
+sizeOf v = case sliceOf v of Slice _ size _ -> size
+
+itemAt :: Vector v a => v a -> Int -> Box a
+{-# INLINE itemAt #-}
+itemAt v at = case sliceOf v of Slice offset _ store -> get store (offset + at)
+
+-- | So many items from a position on, which the caller has checked.
+cut :: Vector v a => Int -> Int -> v a -> v a
+{-# INLINE cut #-}
+cut from count v = case sliceOf v of Slice offset _ store -> vectorOf (offset + from) count store
+
+-- Checks
+
+checkIndex :: Located => Int -> Int -> Int
+{-# INLINE checkIndex #-}
+checkIndex size at = if ltUnsigned at size then at else badIndex site at size
+
+badIndex :: Bytes -> Int -> Int -> a
+{-# NOINLINE badIndex #-}
+badIndex place !at !size = failAt place ("index out of bounds " ++ show (at, size))
+
+checkSlice :: Located => Int -> Int -> Int -> a -> a
+{-# INLINE checkSlice #-}
+checkSlice from count size x =
+  if leUnsigned from size && leUnsigned count (size - from) then x else badSlice site from count size
+
+badSlice :: Bytes -> Int -> Int -> Int -> a
+{-# NOINLINE badSlice #-}
+badSlice place !from !count !size = failAt place ("invalid slice " ++ show (from, count, size))
+
+clamp :: Int -> Int -> Int
+{-# INLINE clamp #-}
+clamp size n = max 0 (min n size)
+
+-- Fusion
+
+-- | What is known of a vector beside the list of its items: its length and how to find each, or a guess at its length.
+data Shape a = Indexed Int (Int -> Box a) | About Int
+
+-- | The function may walk the list or look up each item, but not both, and at most once.
+reading :: Vector v a => v a -> (Shape a -> [a] -> r) -> r
+{-# INLINE reading #-}
+reading v use = consume open v (oneShot (\shape -> oneShot (\xs -> use shape xs)))
+
+making :: Vector v a => Shape a -> [a] -> v a
+{-# INLINE making #-}
+making shape xs = produce pack shape xs
+
+-- | src/core/fuse_vectors.cc rewrites @consume _ (produce _ shape xs) use@ to @use shape xs@, and inlines the rest.
+consume :: (v -> k -> r) -> v -> k -> r
+{-# NOINLINE consume #-}
+consume how v use = how v use
+
+produce :: (s -> l -> v) -> s -> l -> v
+{-# NOINLINE produce #-}
+produce how shape xs = how shape xs
+
+open :: Vector v a => v a -> (Shape a -> [a] -> r) -> r
+{-# INLINE open #-}
+open v use = case sliceOf v of
+  Slice offset size store ->
+    use (Indexed size (\at -> get store (offset + at))) (itemsBetween offset (offset + size) (\at -> get store at))
+
+itemsBetween :: Int -> Int -> (Int -> Box a) -> [a]
+{-# INLINE itemsBetween #-}
+itemsBetween from to find = build $ \cons nil ->
+  let go !at = if at >= to then nil else case find at of Box x -> cons x (go (at + 1)) in to `seq` go from
+
+-- | The size is not negative.
+tabulate :: Vector v a => Int -> (Int -> Box a) -> v a
+{-# INLINE tabulate #-}
+tabulate !size find = making (Indexed size find) (itemsBetween 0 size find)
+
+guess :: Shape a -> Int
+{-# INLINE guess #-}
+guess (Indexed size _) = size
+guess (About size) = size
+
+-- | For a function that looks up each item at most once.
+indexing :: forall v a r. Vector v a => v a -> (Int -> (Int -> Box a) -> r) -> r
+{-# INLINE indexing #-}
+indexing v use = reading v $ \shape xs -> case shape of
+  Indexed size find -> use size find
+  About size -> let !made = packList size xs :: v a in use (sizeOf made) (itemAt made)
+
+packList :: Vector v a => Int -> [a] -> v a
+{-# NOINLINE packList #-}
+packList size xs = pack (About size) xs
+
+pack :: Vector v a => Shape a -> [a] -> v a
+{-# INLINE pack #-}
+pack (Indexed size find) _ = let !start = blank size in vectorOf 0 size (writeEach 0 size find start)
+pack (About size) xs = let !start = blank size in foldr step finish xs 0 size start
+  where
+    {-# INLINE step #-}
+    step x next = oneShot $ \ !at -> oneShot $ \ !room -> oneShot $ \ !store ->
+      let write !most !target = let !written = put target at x in next (at + 1) most written
+       in if at < room then write room store else write (2 * at + 4) $! resized (2 * at + 4) 0 at store
+    finish !count = oneShot $ \ !room -> oneShot $ \ !store ->
+      if room > 2 * count + 8 then vectorOf 0 count $! resized count 0 count store else vectorOf 0 count store
+
+-- Stores
+
+-- | Writes so many items from a position on. The function counts from 0.
+writeEach :: Storage a v => Int -> Int -> (Int -> Box a) -> Store v a -> Store v a
+{-# INLINE writeEach #-}
+writeEach !to !count find !start = go 0 start
+  where
+    go !at !store = if at >= count then store else case find at of Box x -> go (at + 1) $! put store (to + at) x
+
+-- | Copies so many items from a position in one store to a position in another, upwards.
+transfer :: Storage a v => Int -> Int -> Int -> Store v a -> Store v a -> Store v a
+transfer !count !from !to !source !target
+  | count <= 0 = target
+  | otherwise = case getNow source from of
+      Box x -> let !written = put target to x in transfer (count - 1) (from + 1) (to + 1) source written
+
+-- | A new store of a size, which starts with so many items from a position in another.
+resized :: Storage a v => Int -> Int -> Int -> Store v a -> Store v a
+resized !size !from !count !source = let !target = blank size in transfer count from 0 source target
+
+-- | A copy of so many items from a position on.
+copied :: Storage a v => Int -> Int -> Store v a -> Store v a
+{-# INLINE copied #-}
+copied !from !count !store = if holdsJust count store then copyStore store else resized count from count store
+
+-- | The function makes a store of the size. It runs after the token is touched, and so once for each vector.
+allocate :: MVector v a => Int -> (Int -> Store v a) -> ST s (v s a)
+{-# INLINE allocate #-}
+allocate size new = action $ \token -> case touch token of
+  Box next -> let !store = new size in withNewCell store next (\number cell -> coerce (Window 0 size number cell))
