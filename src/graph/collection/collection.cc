@@ -1,5 +1,7 @@
 #include "graph/collection/collection.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace lazuli::graph {
@@ -145,6 +147,10 @@ void Collection::sweep(heap::Collector& collector) {
   if (!collector.is_major()) return;
   is_mostly_spare_ = collector.kept_bytes() > 2 * used_bytes_;
   last_cost_ = tables_.host.now() - collected_at_;
+  spdlog::debug(
+      "kept in {} ms: {} MiB for tasks, {} with holds, {} with the cache, {} with recipes; regions {}",
+      last_cost_ / 1ms, task_bytes_ >> 20, used_bytes_ >> 20, needed_bytes_ >> 20,
+      collector.kept_bytes() >> 20, tables_.regions.bytes() >> 20);
 }
 
 }  // namespace lazuli::graph

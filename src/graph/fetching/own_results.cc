@@ -10,7 +10,7 @@ namespace lazuli::graph {
 namespace {
 
 // Every collection visits them.
-constexpr size_t kMostWatched = 1024;
+constexpr size_t kMostWatched = 4096;
 // About what a write-back's head has.
 constexpr size_t kHeadObjects = 31;
 constexpr size_t kLeastElements = 8;

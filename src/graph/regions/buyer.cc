@@ -85,6 +85,14 @@ void Buyer::want(Value remote, uint64_t task) {
   post_.flush();
 }
 
+bool Buyer::hand_over(Value remote) {
+  const Reference reference = Reference::of(remote);
+  const char8_t* const bytes = reference.region().bytes_of(reference.piece);
+  if (bytes == nullptr || !tables_.regions.is_long(bytes)) return false;
+  tables_.machine.resolve(remote, reference.make(tables_.heap));
+  return true;
+}
+
 bool Buyer::settle(Value remote) {
   if (tables_.regions.open(remote)) return true;
   const Reference reference = Reference::of(remote);
@@ -143,7 +151,7 @@ void Buyer::wake() {
     const Value remote = wait.remote.get();
     const bool is_same = Reference::is(remote) && Reference::of(remote).card == region.card &&
                          Reference::of(remote).piece == wait.piece;
-    if (is_same && !settle(remote)) {
+    if (is_same && !hand_over(remote) && !settle(remote)) {
       ask_for(region, wait.piece, wait.span);
       return false;
     }
@@ -225,8 +233,11 @@ void Buyer::buy_column(Family& family, uint32_t column) {
 void Buyer::ask_for_column(Region& region, uint32_t column) {
   const std::vector<PieceRange>& columns = region.manifest().columns;
   const int64_t credit_bytes = region.supply.family->credit_bytes;
-  if (column < columns.size() && columns[column].size() > 0 && credit_bytes > 0)
-    ask(region, region.below(columns[column].end - 1, columns[column].size(), credit_bytes, false), false);
+  if (column >= columns.size() || columns[column].size() == 0 || credit_bytes <= 0) return;
+  if (const uint32_t commons = region.manifest().commons;
+      commons > 0 && region.bytes_of(commons - 1) == nullptr)
+    ask(region, region.below(commons - 1, commons, credit_bytes, false), false);
+  ask(region, region.below(columns[column].end - 1, columns[column].size(), credit_bytes, false), false);
 }
 
 void Buyer::buy_whole(Family& family) {
@@ -328,10 +339,11 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
                     in.varint(),
                     in.varint(),
                     in.varint(),
-                    in.varint() != 0};
+                    in.varint() != 0,
+                    static_cast<uint32_t>(in.varint())};
   // Its table takes two words for each piece.
-  if (pieces == 0 || pieces >= piece::kFirstExit || exits > piece::kMaxExits || manifest.bytes >> 40 != 0 ||
-      manifest.bytes / sizeof(piece::Prefix) < pieces)
+  if (pieces <= manifest.commons || pieces >= piece::kFirstExit || exits > piece::kMaxExits ||
+      manifest.bytes >> 40 != 0 || manifest.bytes / sizeof(piece::Prefix) < pieces)
     throw Error("malformed region: a bad manifest");
   std::vector<Region::Label> bases(in.count());
   for (Region::Label& base : bases) base = read_label(in, tables_.links.read_address(in, from));

@@ -61,6 +61,8 @@ class Buyer {
     heap::Handle card;
   };
 
+  // If its piece is here and is long, resolves the reference to a twin, which a task decodes after the pause.
+  bool hand_over(Value remote);
   // Returns whether the reference is no longer one.
   bool settle(Value remote);
   Value placeholder_for_exit(const Reference& reference);

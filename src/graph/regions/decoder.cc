@@ -36,6 +36,7 @@ Value Decoder::decode(const Reference& reference, bool is_lasting) {
   is_lasting_ = is_lasting;
   has_mentions_ = false;
   words_ = 0;
+  numbered_.clear();
   nodes_.clear();
   others_.clear();
   open_.clear();
@@ -47,9 +48,8 @@ Value Decoder::decode(const Reference& reference, bool is_lasting) {
   const uint64_t unread = length > 0 && *ops == piece::kBytes ? take_number(contents) : 0;
   read_bytes_ = length;
   // The columns of a directory may be for other readers.
-  spare_bytes_ = reference.piece == piece::kRoot && !region_->manifest().columns.empty()
-                     ? 0
-                     : kSparePieces * piece_bytes_;
+  is_directory_ = reference.piece == piece::kRoot && !region_->manifest().columns.empty();
+  spare_bytes_ = is_directory_ ? 0 : kSparePieces * piece_bytes_;
   Value* const floor = stack_.reserve(length - std::min<uint64_t>(unread, length) + spare_bytes_ + 1);
   run(ops, ops + length, floor);
   const Value value = *floor;
@@ -131,7 +131,18 @@ void Decoder::run(const char8_t* at, const char8_t* end, Value* floor) {
     case piece::kShared:
       *top = take_shared(at, end, top);
       return top + 1;
+    case piece::kNumber:
+      if (top == floor) malformed_piece("a number for no value");
+      numbered_.push_back(top[-1]);
+      return top;
+    case piece::kRepeat: {
+      const uint64_t back = take_number(at);
+      if (back >= numbered_.size()) malformed_piece("a repeat of no value");
+      *top = numbered_[numbered_.size() - 1 - back];
+      return top + 1;
+    }
     case piece::kPiece:
+    case piece::kCommon:
     case piece::kForeign:
     case piece::kExit:
       *top = take_mention(op, at, top);
@@ -187,10 +198,18 @@ Value Decoder::take_mention(uint8_t op, const char8_t*& at, Value* place) {
       return region_->card.pointer(Card::kOutlets).pointer(manifest.bases.size() + number);
     reference.piece = piece::kFirstExit + number;
   } else {
-    if (number >= (op == piece::kPiece ? index_ : manifest.bases.size())) malformed_piece("a bad mention");
+    // One of the commons may mention a piece that was written before it, and lies after it.
+    const uint32_t before = index_ < manifest.commons ? manifest.pieces - 1 : index_;
+    const size_t bound = op == piece::kForeign  ? manifest.bases.size()
+                         : op == piece::kCommon ? std::min(index_, manifest.commons)
+                                                : before - manifest.commons;
+    if (number >= bound) malformed_piece("a bad mention");
     if (op == piece::kForeign) reference.card = manifest.bases[number]->card;
-    reference.piece = static_cast<uint32_t>(op == piece::kPiece ? number : take_number(at) - 1);
-    reference.span = static_cast<uint32_t>(take_number(at));
+    reference.piece = static_cast<uint32_t>(op == piece::kForeign  ? take_number(at) - 1
+                                            : op == piece::kCommon ? number
+                                                                   : manifest.commons + number);
+    reference.span = op == piece::kCommon ? 1 : static_cast<uint32_t>(take_number(at));
+    reference.is_column = is_directory_ && op == piece::kPiece;
     if (const Value object = reference.region().object(reference.piece); !object.is_immediate())
       return object;
     if (op == piece::kPiece && try_small(reference.piece, place)) return *place;

@@ -79,12 +79,14 @@ class alignas(heap::kCacheLineBytes) Decoder {
   Region* region_ = nullptr;
   uint32_t index_ = 0;
   bool is_lasting_ = false;
+  bool is_directory_ = false;
   bool has_mentions_ = false;
   size_t words_ = 0;
   size_t read_bytes_ = 0;
   size_t spare_bytes_ = 0;  // For small pieces.
   std::vector<Decoded> others_;
   Scratch<Value> stack_;
+  std::vector<Value> numbered_;
   std::vector<Node> nodes_;
   std::vector<Open> open_;
   std::vector<Shared> shared_;  // By a hash of the ops.

@@ -49,12 +49,14 @@ void RegionExchange::on_peer_lost(PeerId peer) {
 Time RegionExchange::step(Time now) {
   buyer_.check_relays(now);
   buyer_.wake();
+  tables_.regions.empty_outboxes();
   server_.answer();
   post_.flush();
   return buyer_.check_relays(now);
 }
 
 void RegionExchange::stream() {
+  for (Region* outbox : tables_.regions.take_outboxes()) seals_.add(*outbox, false);
   if (seals_.take_ended()) server_.answer();
   if (buyer_.can_spend()) buyer_.spend();
   post_.flush();

@@ -18,7 +18,9 @@ class RegionExchange {
   void on_message(PeerId from, std::string_view bytes);
   void on_peer_lost(PeerId peer);
   // Whether stream() has something to do.
-  [[nodiscard]] bool is_streaming() const { return seals_.has_ended() || buyer_.can_spend(); }
+  [[nodiscard]] bool is_streaming() const {
+    return seals_.has_ended() || tables_.regions.has_outboxes() || buyer_.can_spend();
+  }
   void stream();
   // Resolves what has been waited for. Returns when to call it again.
   Time step(Time now);

@@ -5,6 +5,9 @@
 // object comes after its fields, so it is whole when it is made. A piece comes after the pieces that it
 // mentions, so what lies below it is mostly the `span` of pieces that ends with it, and the root is last.
 //
+// What the columns of a directory share are its commons. Those pieces come first, so that the reader of one
+// column needs two ranges. A graph is one piece, in which an object can be numbered and then repeated.
+//
 //   piece    length and span, 32 bits each, and then so many bytes of ops
 //   number   its first byte has as many low zeros as more bytes follow. After a zero byte come 8 plain ones
 #pragma once
@@ -50,10 +53,13 @@ enum Op : uint8_t {
   kFunction,     // the number of its code, and its raws
   kArray,        // length
   kBytes,        // length, and the bytes
-  kPiece,        // the index of an earlier piece, and its span
+  kPiece,        // the index of a piece, counted from the end of the commons, and its span
   kForeign,      // the number of a base, one more than a piece of that (so 0 is its root), and its span
   kExit,         // its number
   kShared,       // a byte of length, and ops that leave a value without mentions. A reader may keep one copy
+  kCommon,       // the index of one of the commons
+  kNumber,       // gives the last value the next number
+  kRepeat,       // the value that was numbered so many before the last
   kFirstNullary = 16,
   kFirstLongWord = 24,  // Plus the bytes of the signed word that follows.
   kFirstWord = 32,

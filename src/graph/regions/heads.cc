@@ -105,7 +105,7 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
     return cut_list(value, place, least_words);
   const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
   // See Note [Sealing].
-  if (verdict == Verdict::Large && is_shared_below(value)) return Verdict::Lazy;
+  if (verdict == Verdict::Large && !is_cell(value) && is_shared_below(value)) return Verdict::Lazy;
   const bool is_head =
       header.kind() <= Kind::Function &&
       (place.depth == 0 || (place.depth < kHeadDepth && header.pointers() <= kMaxRecordFields &&
@@ -117,6 +117,7 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
             ? tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps), place.column)
             : Origin{};
     if (!origin) return Verdict::Lazy;
+    if (use_ == Use::Result) tables_.regions.note_result(*origin.region);
   }
   for (size_t i = 0; is_head && i < header.pointers(); ++i) {
     const Value part = look(tables_.machine, follow_selectors(value.pointer(i)));

@@ -56,7 +56,8 @@ struct Reference {
   Value route;
   uint32_t field = 0;
   uint32_t count = 0;
-  Value parent;  // An old object that has it in that field, or an immediate.
+  Value parent;            // An old object that has it in that field, or an immediate.
+  bool is_column = false;  // One that has yet to be read. See Note [Outboxes].
 
   static bool is(Value value) { return !value.is_evaluated() && value.header() == kHeader; }
   // For an object that has been one since the last collection.
@@ -64,11 +65,12 @@ struct Reference {
     const uint64_t* raws = object.object() + 1 + kPointers;
     return {.card = object.pointer(1),
             .piece = static_cast<uint32_t>(raws[0]),
-            .span = static_cast<uint32_t>(raws[0] >> 32),
+            .span = static_cast<uint32_t>(raws[0] >> 33),
             .route = object.pointer(2),
             .field = static_cast<uint32_t>(raws[1]),
             .count = static_cast<uint32_t>(raws[1] >> 32),
-            .parent = object.pointer(3)};
+            .parent = object.pointer(3),
+            .is_column = (raws[0] >> 32 & 1) != 0};
   }
 
   [[nodiscard]] Region& region() const { return Card::region(card); }
@@ -79,7 +81,7 @@ struct Reference {
     heap.write(object.pointer(2), route);
     object.pointer(3) = parent;
     uint64_t* raws = object.object() + 1 + kPointers;
-    raws[0] = uint64_t{span} << 32 | piece;
+    raws[0] = uint64_t{span} << 33 | uint64_t{is_column} << 32 | piece;
     raws[1] = uint64_t{count} << 32 | field;
     raws[2] = Value{}.bits;
   }

@@ -16,9 +16,10 @@ void Region::publish(Manifest manifest, std::vector<PieceBlock> blocks) {
 }
 
 PieceRange Region::below(uint32_t piece, uint32_t span, uint64_t budget_bytes, bool takes_columns) const {
-  const uint32_t end = index_of(piece) + 1;
-  if (piece == piece::kRoot) span = manifest_.columns.empty() || takes_columns ? end : 1;
   const uint64_t affordable = 1 + std::min(budget_bytes, manifest_.bytes) / mean_piece_bytes();
+  uint32_t end = index_of(piece) + 1;
+  if (end <= manifest_.commons) span = end = std::min<uint64_t>(manifest_.commons, end + affordable / 2);
+  if (piece == piece::kRoot) span = manifest_.columns.empty() || takes_columns ? end : 1;
   return {end - static_cast<uint32_t>(std::clamp<uint64_t>(span, 1, std::min<uint64_t>(end, affordable))),
           end};
 }

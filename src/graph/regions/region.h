@@ -20,6 +20,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -50,6 +51,7 @@ struct Manifest {
   uint64_t weight_bytes = 0;
   uint64_t chain_bytes = 0;
   bool is_deep = false;  // As a long list is.
+  uint32_t commons = 0;  // The first so many pieces. See Note [Pieces].
   std::vector<Region*> bases;
   // If its root is a directory: what lies below each element. They may be for different readers.
   std::vector<PieceRange> columns;
@@ -146,7 +148,11 @@ class Region {
   const Label label;
   Value card;  // Weak.
   Supply supply;
+  std::mutex decoding_root;       // If that is long. Its holder passes no safe point.
   bool may_have_columns = false;  // Known at its home from the start.
+  bool is_self_contained =
+      false;  // It is Known, and it and its bases are this node's, so no loss affects it.
+  bool is_sealed_unasked = false;  // And nobody has asked since. See Note [Outboxes].
   std::atomic<bool> is_cut_off = false;
   std::atomic<bool> is_declined =
       false;  // It turned out lazy, a graph or too large, so its root is just an exit.

@@ -20,6 +20,8 @@ constexpr uint64_t kMaxRegions = (uint64_t{1} << 43) / piece::kMaxExits;
 constexpr size_t kLimitPerSealed = 8;
 constexpr uint32_t kRefusalsPerDecline = 16;
 constexpr uint32_t kMostDoublings = 12;
+constexpr size_t kPiecesPerLong = 64;
+constexpr size_t kPiecesPerOutbox = 64;
 constexpr size_t kLeastGrowthBytes = size_t{16} << 20;
 
 Regions::Sizes sizes_for(size_t packet_bytes) {
@@ -75,14 +77,18 @@ Value Regions::value_of(Value remote) {
 
 bool Regions::open(Value remote) {
   if (!Reference::is(remote)) return remote.header().is_link();
-  const Reference reference = Reference::of(remote);
+  Reference reference = Reference::of(remote);
   const Value value = value_of(remote);
   if (follow(value) == remote) return false;
   if (!tables_.machine.try_resolve(remote, value) || reference.parent.is_immediate()) return true;
-  // Only a major collection would remove the indirection.
-  if (Value& field = reference.parent.pointer(reference.field);
-      load(field) == remote && value.is_evaluated() && !tables_.heap.is_young(value))
+  Value& field = reference.parent.pointer(reference.field);
+  if (load(field) != remote) return true;
+  if (std::exchange(reference.is_column, false) && !reference.region().is_cut_off) {
+    __atomic_store_n(&field.bits, reference.make(tables_.heap, true).bits, __ATOMIC_RELEASE);
+  } else if (value.is_evaluated() && !tables_.heap.is_young(value)) {
+    // Only a major collection would remove the indirection.
     __atomic_store_n(&field.bits, value.bits, __ATOMIC_RELEASE);
+  }
   return true;
 }
 
@@ -91,10 +97,17 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   Region& region = reference.region();
   const char8_t* const bytes = region.bytes_of(reference.piece);
   if (bytes == nullptr) return std::nullopt;
+  const bool is_root = reference.piece == piece::kRoot;
+  std::unique_lock lock(region.decoding_root, std::defer_lock);
+  if (is_root && is_long(bytes)) {
+    lock.lock();
+    if (const Value root = region.object(piece::kRoot); !root.is_immediate()) return root;
+  }
+  const bool is_directory = is_root && !region.manifest().columns.empty();
   Decoder& decoder = *decoders_[heap::this_evaluator()];
   Value value;
   try {
-    value = decoder.decode(reference, !tables_.heap.is_young(remote) || is_table(region));
+    value = decoder.decode(reference, !tables_.heap.is_young(remote) || is_directory || is_table(region));
   } catch (const heap::OutOfMemory&) {
     throw;
   } catch (const Error& error) {
@@ -107,9 +120,9 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
     region.supply.family->decoded_bytes.fetch_add(length, std::memory_order_relaxed);
   for (const auto& [piece, object] : decoder.others()) origins_.fill({&region, piece}, object, false);
   if (!value.is_evaluated() || value.is_immediate()) return value;
-  const bool is_root = reference.piece == piece::kRoot;
-  const bool is_notable =
-      is_root || (!region.manifest().is_worn() && !piece::is_small(length, sizes_.piece_bytes));
+  const bool is_small =
+      reference.piece >= region.manifest().commons && piece::is_small(length, sizes_.piece_bytes);
+  const bool is_notable = is_root || (!region.manifest().is_worn() && !is_small);
   const Value object = origins_.fill({&region, reference.piece}, value, is_notable);
   if (is_root && object == value && !region.is_own())
     tables_.heap.write(reference.card.pointer(Card::kRoute), route_of(reference));
@@ -149,6 +162,66 @@ Origin Regions::declare(Value object, uint32_t family, uint64_t estimate_bytes, 
   tables_.heap.write(region.card.pointer(Card::kOriginal), object);
   origins_.fill({&region, piece::kRoot}, object, true);
   return {&region, piece::kRoot};
+}
+
+bool Regions::is_long(const char8_t* piece) const {
+  return piece::prefix_at(piece).length > kPiecesPerLong * sizes_.piece_bytes;
+}
+
+void Regions::note_result(const Region& region) {
+  if (region.may_have_columns && region.label.estimate_bytes >= kPiecesPerOutbox * sizes_.piece_bytes &&
+      foresight_[region.label.family] >= 0)
+    outboxes_.push_back(region.label.address);
+}
+
+// Half of the room is kept for what is asked for.
+std::vector<Region*> Regions::take_outboxes() {
+  std::vector<Region*> regions;
+  const bool has_room = room_bytes() > tables_.heap.limit_bytes() / kLimitPerSealed / 2;
+  for (const Address address : std::exchange(outboxes_, {})) {
+    Region* region = find(address);
+    if (!has_room || region == nullptr || region->state() != Region::State::Named) continue;
+    region->is_sealed_unasked = true;
+    regions.push_back(region);
+    full_outboxes_.push_back(address);
+  }
+  return regions;
+}
+
+void Regions::note_opened(Region& region) {
+  if (std::exchange(region.is_sealed_unasked, false)) ++foresight_[region.label.family];
+}
+
+void Regions::empty_outboxes() {
+  std::erase_if(full_outboxes_, [&](Address address) {
+    Region* region = find(address);
+    if (region == nullptr || !region->is_known()) return region == nullptr;
+    const Value array = region->object(piece::kRoot);
+    if (array.is_immediate() || array.kind() != Kind::Array || !region->is_self_contained) return true;
+    const std::vector<PieceRange>& columns = region->manifest().columns;
+    for (uint32_t index = 0; index < columns.size(); ++index) {
+      if (columns[index].size() == 0) continue;
+      const Reference reference{.card = region->card,
+                                .piece = columns[index].end - 1,
+                                .span = columns[index].size(),
+                                .field = index,
+                                .parent = tables_.heap.is_young(array) ? Value{} : array,
+                                .is_column = true};
+      array.pointer(index) = reference.make(tables_.heap, true);
+    }
+    return true;
+  });
+}
+
+void Regions::note_graph(uint32_t family, bool shared_much) {
+  const std::scoped_lock lock(mutex_);
+  shared_much ? static_cast<void>(graph_families_.insert(family))
+              : static_cast<void>(graph_families_.erase(family));
+}
+
+bool Regions::has_graphs(uint32_t family) {
+  const std::scoped_lock lock(mutex_);
+  return graph_families_.contains(family);
 }
 
 void Regions::note_sealed(const Region& region, uint64_t bytes) {
@@ -280,6 +353,7 @@ void Regions::sweep(const heap::Collector& collector) {
   std::erase_if(all_, [&](const std::unique_ptr<Region>& region) {
     if (collector.survives(region->card)) return false;
     if (region->is_own() && region->is_known()) sealed_bytes_ -= region->manifest().bytes;
+    if (region->is_sealed_unasked) --foresight_[region->label.family];
     return true;
   });
   swept_bytes_ = bytes_;

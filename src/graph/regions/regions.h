@@ -8,6 +8,13 @@
 // A card is also kept while the object of its root lives: at a reader, so that the copy can be dropped again
 // and the next version can mention it, and at its home for as long as it has cost nothing.
 //
+// Note [Outboxes]
+// A spark's result that is a large directory is likely to be an outbox, each of whose columns is read once,
+// somewhere else. As objects it takes several times the room, and every major collection traces it. So it is
+// sealed before anybody asks, unless those of its family have mostly died unasked. Then references take
+// the place of its elements. And when a column is first read, the directory gets a new reference to it, so
+// only a second reading makes its objects stay.
+//
 // Thread safety: the first group of calls is for any evaluator under heap access, and the rest are the
 // loop's.
 #pragma once
@@ -64,6 +71,11 @@ class Regions : public machine::Opener {
   // For more sealed bytes, which stay until nobody holds them.
   [[nodiscard]] size_t room_bytes() const;
   void note_sealed(const Region& region, uint64_t bytes);
+  // After a seal as a graph. The family's next seals begin as graphs if it `shared_much`.
+  void note_graph(uint32_t family, bool shared_much);
+  bool has_graphs(uint32_t family);
+  // Whether a piece takes so long to decode that it should not be done in a pause, or twice at once.
+  [[nodiscard]] bool is_long(const char8_t* piece) const;
   // Null if it is unknown, or cut off.
   Region* find(Address address);
   [[nodiscard]] size_t bytes() const { return bytes_ + origins_.bytes(); }
@@ -73,6 +85,14 @@ class Regions : public machine::Opener {
   heap::Heap& heap();
   CodeTable& code();
 
+  // For one that has just been declared of a spark's result. See Note [Outboxes].
+  void note_result(const Region& region);
+  [[nodiscard]] bool has_outboxes() const { return !outboxes_.empty(); }
+  // Those that should be sealed now.
+  std::vector<Region*> take_outboxes();
+  void note_opened(Region& region);
+  // Puts references in place of the elements of the arrays that have been sealed so. It needs a pause.
+  void empty_outboxes();
   // Finds another node's region, or makes a record of it, with no keeper yet.
   Region& hear_of(const Region::Label& label);
   // How many of those there have been.
@@ -126,6 +146,10 @@ class Regions : public machine::Opener {
   std::vector<std::unique_ptr<Decoder>> decoders_;  // By evaluator.
   absl::node_hash_map<uint32_t, Family> families_;
   uint64_t heard_ = 0;
+  std::vector<Address> outboxes_;
+  std::vector<Address> full_outboxes_;  // Their seals have begun.
+  // By family: how many that were sealed unasked have been opened since, less those that have died first.
+  absl::flat_hash_map<uint32_t, int64_t> foresight_;
   std::optional<std::vector<Region*>> unreached_;  // During a major collection.
 
   std::mutex mutex_;  // For the rest, outside a pause.
@@ -133,6 +157,7 @@ class Regions : public machine::Opener {
   absl::flat_hash_map<Address, Region*> by_address_;
   uint64_t declared_ = 0;
   absl::flat_hash_map<uint32_t, Declines> declines_;  // By family.
+  absl::flat_hash_set<uint32_t> graph_families_;
 };
 
 }  // namespace lazuli::graph

@@ -1,5 +1,8 @@
 #include "graph/regions/sealer.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 #include <numeric>
@@ -26,6 +29,14 @@ constexpr size_t kFreeDetours = 8;
 constexpr size_t kBytesPerDetour = 4096;
 constexpr size_t kFreeSmallPieces = 1024;
 constexpr size_t kBytesPerSmallPiece = 256;
+constexpr size_t kBytesPerCommon = 32;
+// A larger part of one column that another shares is not written again among the commons.
+constexpr uint32_t kMaxCommonSpan = 4;
+constexpr size_t kMaxGraphDepth = kMaxDepth / 4;
+// A graph is decoded without a safe point, or a look at the memory limit.
+constexpr size_t kMaxGraphBytes = size_t{8} << 20;
+constexpr size_t kLimitPerGraph = 256;
+constexpr size_t kVerticesPerRepeat = 64;
 constexpr size_t kStretchSteps = 256;
 constexpr size_t kMaxStepBytes = (3 + kMaxFields) * piece::kMaxNumberBytes;
 // A smaller element costs less in the directory than a mention of it would.
@@ -66,11 +77,6 @@ constexpr size_t kLeastColumnBytes = 24;
   put_raws(at, object, header);
 }
 
-// Other evaluators may replace a field by what it leads to.
-[[gnu::always_inline]] inline Value field_of(Value object, size_t index) {
-  return {__atomic_load_n(&object.pointer(index).bits, __ATOMIC_ACQUIRE)};
-}
-
 }  // namespace
 
 Sealer::Sealer(Regions& regions, Region& region) : regions_(regions), region_(region) {
@@ -79,20 +85,31 @@ Sealer::Sealer(Regions& regions, Region& region) : regions_(regions), region_(re
 
 Sealer::~Sealer() { heap_.remove_roots(this); }
 
+bool Sealer::begin() {
+  // It may have been deposited since it was declared.
+  const Value root = follow(card_.pointer(Card::kOriginal));
+  if (!root.is_evaluated() || regions_.room_bytes() < root.header().words() * sizeof(Value)) return false;
+  may_be_graph_ = root.kind() == Kind::Constructor;
+  is_graph_ = may_be_graph_ && (is_graph_ || regions_.has_graphs(region_.label.family));
+  has_columns_ = region_.may_have_columns && !is_graph_;
+  know(root);
+  push(root, has_columns_ ? Role::Spine : Role::Fresh);
+  return true;
+}
+
 bool Sealer::run(size_t steps) {
-  if (!std::exchange(has_begun_, true)) {
-    // It may have been deposited since it was declared.
-    const Value root = follow(card_.pointer(Card::kOriginal));
-    if (!root.is_evaluated() || regions_.room_bytes() < root.header().words() * sizeof(Value)) {
-      decline();
-      return true;
-    }
-    know(root);
-    push(root, region_.may_have_columns ? Role::Spine : Role::Fresh);
+  if (!std::exchange(has_begun_, true) && !begin()) {
+    decline();
+    return true;
   }
   for (; steps > 0 && frames_.size() > 0; steps -= std::min(steps, kStretchSteps)) {
     walk(kStretchSteps);
     manifest_.is_deep = manifest_.is_deep || frames_.size() > kDeepestTree;
+    if (may_be_graph_ && !is_graph_ && shares_much()) {
+      forget();
+      is_graph_ = true;
+      return has_begun_ = false;
+    }
     if (frames_.size() > 0 && must_decline()) {
       decline();
       return true;
@@ -109,7 +126,7 @@ void Sealer::walk(size_t steps) {
     const char8_t* const ops = ops_.begin();
     Frame* top = frames_.reserve(steps) - 1;
     const Frame* const bottom = frames_.begin();
-    const Frame* const deepest = bottom + std::min(kMaxDepth, frames_.size() + steps);
+    const Frame* const deepest = is_graph_ ? bottom : bottom + std::min(kMaxDepth, frames_.size() + steps);
     Value unusual;
     for (; steps > 0; --steps) {
       if (top->next == top->count) {
@@ -121,7 +138,7 @@ void Sealer::walk(size_t steps) {
         --top;
         continue;
       }
-      const Value value = field_of(top->object, top->next++);
+      const Value value = load_field(top->object, top->next++);
       if (value.is_immediate()) {
         put_immediate(at, value);
         continue;
@@ -137,7 +154,7 @@ void Sealer::walk(size_t steps) {
           break;
         place.set(Met::Once);
         // A prefetch of an immediate would walk the page tables.
-        const Value last = field_of(value, header.pointers() - 1);
+        const Value last = load_field(value, header.pointers() - 1);
         __builtin_prefetch(__builtin_unpredictable(last.is_immediate()) ? value.object() : last.object());
         *++top = {value, 0, header.pointers(), static_cast<uint32_t>(at - ops), manifest_.pieces, mentions_};
       }
@@ -173,38 +190,79 @@ void Sealer::put_unusual(Value value) {
     return put_object(value);
 
   Meetings::Place place = meetings_.of(value);
-  if (place.get() != Met::AsPiece && Origins::may_have(header)) {
-    const Origin origin = regions_.origins().find(value);
-    if (origin && origin.region->is_declined) return put_exit(value);
-    if (origin) return put_foreign(origin, origin.span());
-  }
+  if (place.get() != Met::AsPiece && Origins::may_have(header) && put_sealed(value)) return;
   if (put_met(value, place)) return;
-  if (is_bytes && header.byte_count() < piece_bytes_ && place.get() == Met::Never) {
+  if (is_bytes && !is_graph_ && header.byte_count() < piece_bytes_ && place.get() == Met::Never) {
     place.set(Met::Once);
     return put_object(value);
   }
 
-  const bool goes_on = header.unmarked() == parent.object.header().unmarked();
-  if (frames_.size() >= kMaxDepth + (goes_on ? 0 : kSpareDepth) && Origins::can_have(value)) {
+  if (is_too_deep(header) && Origins::can_have(value)) {
     ++detours_;
     const Origin rest = regions_.declare(value, region_.label.family, manifest_.bytes + ops_.size());
     if (rest) rests_.push_back(rest.region);
     return rest ? put_foreign(rest, 0) : put_exit(value);
   }
+  if (is_graph_) {
+    if (can_mark(value)) {
+      sent_vertices_ += (header.bits & kSealedMarks) != 0 ? 1 : 0;
+      add_hint(value, Mark::Sent);
+    }
+    know(value);
+    return push(value, Role::Vertex);
+  }
   const bool is_again =
       !is_bytes && place.get() == Met::Once && (parent.role == Role::Again || parent.role == Role::Shared);
   if (place.get() != Met::Never && !is_again) {
-    know(value);
+    know(value).form = Known::Form::Open;
+    ++shared_frames_;
     return push(value, Role::Shared);
   }
   place.set(is_again ? Met::Twice : Met::Once);
   push(value, is_again ? Role::Again : role_of(value));
 }
 
+// A list is cut in its spine, even if its elements are lists.
+bool Sealer::is_too_deep(Header header) const {
+  const size_t most = is_graph_ ? kMaxGraphDepth : kMaxDepth;
+  if (frames_.size() < most) return false;
+  const Frame& parent = frames_.end()[-1];
+  return frames_.size() >= most + kSpareDepth ||
+         (header.unmarked() == parent.object.header().unmarked() &&
+          std::all_of(std::reverse_iterator(frames_.end()),
+                      std::reverse_iterator(frames_.end() - kSpareDepth),
+                      [&](const Frame& frame) { return frame.next == parent.next; }));
+}
+
 bool Sealer::put_met(Value object, Meetings::Place place) {
   const auto found = place.get() == Met::AsPiece ? index_.find(object.bits) : index_.end();
-  if (found != index_.end()) put_known(known_[found->second]);
-  return found != index_.end();
+  if (found == index_.end()) return false;
+  const Known& known = known_[found->second];
+  const bool is_in_other_column =
+      known.form == Known::Form::Piece && (known.first < column_start_ || is_in_commons());
+  if (is_in_other_column && known.size <= kMaxCommonSpan && object.kind() == Kind::Constructor) return false;
+  put_known(known);
+  return true;
+}
+
+// One that is met again is likely to be met often, and asking for its origin takes a lock.
+bool Sealer::put_sealed(Value object) {
+  const Origin origin = regions_.origins().find(object);
+  if (!origin) return false;
+  if (origin.region->is_declined) {
+    put_exit(object);
+    return true;
+  }
+  const size_t start = ops_.size();
+  put_foreign(origin, origin.span());
+  if (Meetings::Place place = meetings_.of(object); place.get() == Met::Never) {
+    place.set(Met::Once);
+    return true;
+  }
+  know(object) = {object, Known::Form::Foreign, false, static_cast<uint32_t>(shared_ops_.size()),
+                  static_cast<uint32_t>(ops_.size() - start)};
+  shared_ops_.insert(shared_ops_.end(), ops_.begin() + start, ops_.end());
+  return true;
 }
 
 void Sealer::put_known(const Known& known) {
@@ -213,13 +271,20 @@ void Sealer::put_known(const Known& known) {
     return put_exit(known.object);
   }
   char8_t* at = ops_.reserve(kMaxStepBytes);
-  if (known.form == Known::Form::Ops) {
+  mentions_ += known.form == Known::Form::Ops ? 0 : 1;
+  if (known.form == Known::Form::Ops || known.form == Known::Form::Foreign) {
     at = std::copy_n(shared_ops_.data() + known.first, known.size, at);
+  } else if (known.form == Known::Form::Vertex) {
+    *at++ = piece::kRepeat;
+    put_number(at, vertices_ - 1 - known.first);
+    ++repeats_;
+  } else if (known.form == Known::Form::Common) {
+    *at++ = piece::kCommon;
+    put_number(at, known.first);
   } else {
     *at++ = piece::kPiece;
     put_number(at, known.first);
     put_number(at, known.size);
-    ++mentions_;
   }
   ops_.set_end(at);
 }
@@ -286,6 +351,8 @@ void Sealer::push(Value object, Role role) {
   const Frame& parent = frames_.end()[-2];
   column_ = parent.object.kind() == Kind::Array ? parent.next - 1 : manifest_.columns.size();
   manifest_.columns.resize(column_ + 1);
+  column_start_ = manifest_.pieces;
+  if (parent.object.kind() == Kind::Array) scout_.come_to(parent.object, column_);
 }
 
 // For the top frame's last pointer.
@@ -298,6 +365,13 @@ Sealer::Role Sealer::role_of(Value object) const {
 void Sealer::end_object() {
   const Frame frame = frames_.end()[-1];
   frames_.set_end(frames_.end() - 1);
+  const absl::Cleanup leave = [&] { shared_frames_ -= frame.role == Role::Shared ? 1 : 0; };
+  if (frame.role == Role::Vertex) {
+    put_object(frame.object);
+    ops_.push() = piece::kNumber;
+    know(frame.object) = {frame.object, Known::Form::Vertex, false, vertices_++};
+    return;
+  }
   if (frame.object.kind() == Kind::Bytes) return cut(frame);
   put_object(frame.object);
   const size_t bytes = ops_.size() - frame.start;
@@ -331,6 +405,11 @@ void Sealer::cut(const Frame& frame) {
     ops_.set_end(at);
   }
   const std::span<const char8_t> ops(ops_.begin() + frame.start, ops_.end());
+  if (is_in_commons()) {
+    add_piece(ops, bytes, 1, true);
+    ops_.set_end(ops_.begin() + frame.start);
+    return put_known(know(frame.object) = {frame.object, Known::Form::Common, true, manifest_.commons - 1});
+  }
   const uint32_t index = manifest_.pieces;
   const uint32_t span = index + 1 - frame.first_piece;
   const bool is_notable =
@@ -343,18 +422,20 @@ void Sealer::cut(const Frame& frame) {
   put_known(know(frame.object) = {frame.object, Known::Form::Piece, is_notable, index, span});
 }
 
-void Sealer::add_piece(std::span<const char8_t> ops, std::string_view bytes, uint32_t span) {
+void Sealer::add_piece(std::span<const char8_t> ops, std::string_view bytes, uint32_t span, bool is_common) {
+  std::vector<PieceBlock>& blocks = is_common ? common_blocks_ : blocks_;
   const piece::Prefix prefix{static_cast<uint32_t>(ops.size() + bytes.size()), span};
   const size_t size = sizeof prefix + prefix.length;
-  if (blocks_.empty() || blocks_.back().room() < size) {
-    const size_t usual_bytes = std::clamp(manifest_.bytes / 4, 8 * piece_bytes_, kMaxBlockBytes);
-    blocks_.emplace_back(frames_.size() == 0 ? size : std::max(size, usual_bytes));
+  if (blocks.empty() || blocks.back().room() < size) {
+    const size_t usual_bytes = std::clamp(is_common ? manifest_.commons * sizeof prefix : manifest_.bytes / 4,
+                                          8 * piece_bytes_, kMaxBlockBytes);
+    blocks.emplace_back(frames_.size() == 0 ? size : std::max(size, usual_bytes));
   }
-  blocks_.back().append(&prefix, sizeof prefix);
-  blocks_.back().append(ops.data(), ops.size());
-  blocks_.back().append(bytes.data(), bytes.size());
+  blocks.back().append(&prefix, sizeof prefix);
+  blocks.back().append(ops.data(), ops.size());
+  blocks.back().append(bytes.data(), bytes.size());
   manifest_.bytes += size;
-  ++manifest_.pieces;
+  ++(is_common ? manifest_.commons : manifest_.pieces);
 }
 
 Sealer::Known& Sealer::know(Value object) {
@@ -364,27 +445,51 @@ Sealer::Known& Sealer::know(Value object) {
   return is_new ? known_.emplace_back(object) : known_[found->second];
 }
 
+// Later outboxes will mention the commons of this one.
+bool Sealer::shares_much() const {
+  const size_t bytes = manifest_.bytes + ops_.size();
+  return small_pieces_ + manifest_.commons >
+         kFreeSmallPieces / (may_be_graph_ ? 4 : 1) +
+             bytes / (has_columns_ && !may_be_graph_ ? kBytesPerCommon : kBytesPerSmallPiece);
+}
+
 bool Sealer::must_decline() const {
   const size_t bytes = manifest_.bytes + ops_.size();
-  const bool is_graph = has_cycle_ || small_pieces_ > kFreeSmallPieces + bytes / kBytesPerSmallPiece;
-  return is_graph || detours_ > kFreeDetours + bytes / kBytesPerDetour ||
+  if (is_graph_ && (bytes > std::min(kMaxGraphBytes, heap_.limit_bytes() / kLimitPerGraph) ||
+                    sent_vertices_ > kFreeSmallPieces + known_.size() / 2))
+    return true;
+  return has_cycle_ || shares_much() || detours_ > kFreeDetours + bytes / kBytesPerDetour ||
          exits_.size() + kStretchSteps > piece::kMaxExits || ops_.size() > kMaxOpsBytes ||
          bytes > regions_.room_bytes();
 }
 
+void Sealer::forget() {
+  frames_.clear();
+  ops_.clear();
+  rests_.clear();
+  detours_ = small_pieces_ = shared_frames_ = repeats_ = column_start_ = 0;
+  meetings_.wipe([](Value /*object*/) { return true; });
+  known_.clear();
+  young_known_.clear();
+  index_.clear();
+  manifest_ = {};
+  common_blocks_.clear();
+  blocks_.clear();
+  bases_.clear();
+  base_numbers_.clear();
+  base_cards_.clear();
+  exits_.clear();
+}
+
 // What leads to the place is not worth declaring again.
 void Sealer::decline() {
+  spdlog::debug("declined family {} at {} bytes: {} small pieces, {} detours", region_.label.family,
+                manifest_.bytes + ops_.size(), small_pieces_, detours_);
   for (const Frame& frame : frames_) {
     if (can_mark(frame.object)) add_hint(frame.object, Mark::Loose);
   }
   for (Region* rest : rests_) rest->is_declined = true;
-  frames_.clear();
-  manifest_ = {};
-  blocks_.clear();
-  known_.clear();
-  young_known_.clear();
-  bases_.clear();
-  base_cards_.clear();
+  forget();
   exits_ = {card_.pointer(Card::kOriginal)};
   constexpr std::array<char8_t, 2> kFirstExit{piece::kExit, 1};
   add_piece(kFirstExit, "", 1);
@@ -397,6 +502,11 @@ void Sealer::finish() {
   std::ranges::copy(exits_, std::ranges::copy(base_cards_, outlets.pointers().begin()).out);
   heap_.write(card_.pointer(Card::kOutlets), outlets);
 
+  const uint32_t commons = manifest_.commons;
+  manifest_.pieces += commons;
+  for (PieceRange& column : manifest_.columns) column = {commons + column.first, commons + column.end};
+  blocks_.insert(blocks_.begin(), std::move_iterator(common_blocks_.begin()),
+                 std::move_iterator(common_blocks_.end()));
   manifest_.exits = exits_.size();
   manifest_.weight_bytes = manifest_.chain_bytes = manifest_.bytes;
   for (const auto& [base, pieces] : bases_) {
@@ -406,13 +516,17 @@ void Sealer::finish() {
     manifest_.weight_bytes += below.weight_bytes / below.pieces * std::min<uint64_t>(pieces, below.pieces);
     manifest_.chain_bytes = std::max(manifest_.chain_bytes, manifest_.bytes + below.chain_bytes);
   }
+  region_.is_self_contained = std::ranges::all_of(
+      manifest_.bases, [](const Region* base) { return base->is_known() && base->is_self_contained; });
+  if (is_graph_) regions_.note_graph(region_.label.family, kVerticesPerRepeat * repeats_ > vertices_);
   const bool is_worn = manifest_.is_worn();
   regions_.note_sealed(region_, manifest_.bytes);
   region_.publish(std::move(manifest_), std::move(blocks_));
   __atomic_store_n(&card_.pointer(Card::kOriginal).bits, Value{}.bits, __ATOMIC_RELEASE);
   for (const Known& known : known_) {
-    if (known.form == Known::Form::Piece && known.is_notable)
-      regions_.origins().fill({&region_, known.first}, known.object, !is_worn);
+    if (!known.is_notable) continue;
+    const uint32_t index = known.first + (known.form == Known::Form::Piece ? commons : 0);
+    regions_.origins().fill({&region_, index}, known.object, !is_worn);
   }
 }
 

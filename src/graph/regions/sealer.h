@@ -9,9 +9,11 @@
 // next pieces, as a piece of its own or, if it is small, as ops that a reader keeps one copy of. So no object
 // is written more than three times between two collections.
 //
-// A thunk is an exit too, which costs its reader a round trip. So the seal is declined if there are many,
-// and also if there is a cycle, or much is shared: a graph costs several times less as a segment, which
-// numbers every object.
+// If much is shared it begins again, and writes a graph: one piece, in which every object has a number. No
+// later region can mention a part of that. So it declines a graph that is large, or has mostly been sent
+// before, and leaves it to segments.
+//
+// A thunk is an exit, which costs its reader a round trip. So it also declines if there are many, or a cycle.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,6 +25,7 @@
 #include "graph/regions/meetings.h"
 #include "graph/regions/origins.h"
 #include "graph/regions/regions.h"
+#include "graph/regions/scout.h"
 
 namespace lazuli::graph {
 
@@ -46,6 +49,7 @@ class Sealer : private heap::Roots {
     Shared,  // It has been met before.
     Spine,   // It is a part of the region's directory.
     Column,  // It hangs from that.
+    Vertex,  // Of a graph.
   };
 
   struct Frame {
@@ -60,12 +64,12 @@ class Sealer : private heap::Roots {
 
   // An object that is not written out again.
   struct Known {
-    enum class Form : uint8_t { Open, Piece, Ops };
+    enum class Form : uint8_t { Open, Piece, Common, Ops, Foreign, Vertex };
 
     Value object;
     Form form = Form::Open;
     bool is_notable = false;
-    uint32_t first = 0;  // The piece and its span, or else a range of shared_ops_.
+    uint32_t first = 0;  // A piece and its span, a range of shared_ops_, or the number of a vertex.
     uint32_t size = 0;
   };
 
@@ -74,25 +78,31 @@ class Sealer : private heap::Roots {
     uint64_t pieces = 0;  // That are mentioned.
   };
 
+  bool begin();
   void walk(size_t steps);
   // Each of these writes the next pointer of the top frame, or pushes a frame for it.
   void put_unusual(Value value);
   bool put_met(Value object, Meetings::Place place);
+  bool put_sealed(Value object);
   void put_known(const Known& known);
   void put_foreign(Origin origin, uint32_t span);
   void put_exit(Value value);
   void put_object(Value object);
   void push(Value object, Role role);
+  [[nodiscard]] bool is_too_deep(Header header) const;
   [[nodiscard]] Role role_of(Value object) const;
 
   // For the top frame, whose fields have been written.
   void end_object();
   void share_ops(const Frame& frame);
   void cut(const Frame& frame);
-  void add_piece(std::span<const char8_t> ops, std::string_view bytes, uint32_t span);
+  void add_piece(std::span<const char8_t> ops, std::string_view bytes, uint32_t span, bool is_common = false);
   Known& know(Value object);
 
+  [[nodiscard]] bool is_in_commons() const { return has_columns_ && shared_frames_ > 0; }
+  [[nodiscard]] bool shares_much() const;
   [[nodiscard]] bool must_decline() const;
+  void forget();
   void decline();
   void finish();
   void trace(heap::Collector& collector) override;
@@ -104,6 +114,12 @@ class Sealer : private heap::Roots {
   Region& region_;
   Value card_ = region_.card;
   bool has_begun_ = false;
+  bool has_columns_ = false;
+  bool may_be_graph_ = false;
+  bool is_graph_ = false;
+  uint32_t vertices_ = 0;
+  uint32_t sent_vertices_ = 0;
+  uint32_t repeats_ = 0;
 
   Scratch<Frame> frames_;
   Scratch<char8_t> ops_;  // Of the open frames, not yet cut.
@@ -111,15 +127,19 @@ class Sealer : private heap::Roots {
   size_t detours_ = 0;          // Exits, and the regions that it has left its deep parts to.
   std::vector<Region*> rests_;  // Those regions. They are among its bases.
   size_t small_pieces_ = 0;
+  size_t shared_frames_ = 0;
   bool has_cycle_ = false;
   Meetings meetings_;
+  Scout scout_;
   std::vector<Known> known_;
   std::vector<uint32_t> young_known_;
   absl::flat_hash_map<uint64_t, uint32_t> index_;  // Of known_, by where the object lies.
   std::vector<char8_t> shared_ops_;
-  uint32_t column_ = 0;  // The one that is being written.
+  uint32_t column_ = 0;        // The one that is being written.
+  uint32_t column_start_ = 0;  // Its first piece.
 
-  Manifest manifest_;
+  Manifest manifest_;  // Until the end, its pieces are counted without the commons.
+  std::vector<PieceBlock> common_blocks_;
   std::vector<PieceBlock> blocks_;
   std::vector<Base> bases_;
   absl::flat_hash_map<const Region*, uint32_t> base_numbers_;

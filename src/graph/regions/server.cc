@@ -44,6 +44,7 @@ void RegionServer::on_open(ByteReader& in, PeerId from, Address address) {
   const Opening opening = Opening::read(in);
   Region* region = find(from, address);
   if (region == nullptr) return;
+  tables_.regions.note_opened(*region);
   if (const PeerId relay = opening.is_direct ? kNoPeer : relay_for(*region, from); relay != kNoPeer)
     return tables_.links.write_peer(post_.add(from, RegionStep::Redirect, address), relay, from);
   Request request{from, {tables_.heap, region->card}, opening, {}, opening.is_awaited};
@@ -109,7 +110,7 @@ void RegionServer::send_manifest(PeerId to, const Region& region, PieceRange pro
   ByteWriter& out = post_.add(to, RegionStep::Manifest, region.label.address);
   for (const uint64_t number :
        {uint64_t{manifest.pieces}, uint64_t{manifest.exits}, manifest.bytes, manifest.weight_bytes,
-        manifest.chain_bytes, uint64_t{manifest.is_deep}, manifest.bases.size()})
+        manifest.chain_bytes, uint64_t{manifest.is_deep}, uint64_t{manifest.commons}, manifest.bases.size()})
     out.varint(number);
   for (const Region* base : manifest.bases) {
     tables_.links.write_address(out, base->label.address, to);
