@@ -22,7 +22,7 @@ Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json
 Json stats_json(const store::Stats& stats) {
   Json json{{"compile_seconds", stats.compile_seconds()},
             {"run_seconds", stats.run_seconds()},
-            {"cpu_seconds", stats.cpu_seconds()},
+            {"cpu_seconds", stats.cpu_seconds() + store::counter(stats, "earlier_cpu_seconds")},
             {"nodes_used", stats.nodes_used()},
             {"sparks_created", stats.sparks_created()},
             {"sparks_stolen", stats.sparks_stolen()},

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "code/code_place.h"
+#include "node/profile.h"
 #include "node/tally.h"
 #include "store/encoding.h"
 
@@ -30,8 +30,7 @@ using Profile = std::map<uint64_t, double>;
 template <typename Seconds>
 std::string chief_function(std::string_view lead, const Seconds& profile,
                            const code::Executable& executable) {
-  std::map<std::string, double> by_name;
-  for (const auto& [place, time] : profile) by_name[function_at(place, executable)] += time;
+  std::map<std::string, double> by_name = by_function(profile, executable);
   by_name.erase("");
   if (by_name.empty()) return "";
   const auto chief = std::ranges::max_element(by_name, {}, [](const auto& entry) { return entry.second; });

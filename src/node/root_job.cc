@@ -8,6 +8,7 @@
 #include "code/code_place.h"
 #include "machine/failure.h"
 #include "node/diagnosis.h"
+#include "node/profile.h"
 #include "node/tally.h"
 #include "node/trace.h"
 #include "store/encoding.h"
@@ -76,6 +77,7 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       is_excused_(order.is_excused()),
       was_narrow_(order.was_narrow()),
       restart_cause_(order.restart_cause()),
+      earlier_cpu_seconds_(order.spent().cpu_seconds()),
       last_pulse_(now),
       pulse_interval_(kFirstPulse),
       director_(context, order, mutable_spec(), tree(), gathering()) {
@@ -383,6 +385,9 @@ wire::Tally RootJob::total(Time now) {
     note = code::name_places(note, executable_);
   tally.mutable_stats()->set_run_seconds(seconds(now - tree().start()));
   tally.mutable_progress()->set_result_bytes(result_bytes_);
+  name_profile(tally, executable_);
+  if (earlier_cpu_seconds_ > 0)
+    (*tally.mutable_stats()->mutable_more())["earlier_cpu_seconds"] = earlier_cpu_seconds_;
   explain_losses(*tally.mutable_stats());
   director_.describe(*tally.mutable_stats(), *tally.mutable_progress(), now);
   return tally;

@@ -73,6 +73,7 @@ class RootJob : public Job {
   bool was_narrow_;  // As in store::Lease.
   std::string obstacle_;
   std::string restart_cause_;
+  const double earlier_cpu_seconds_;
   Time last_pulse_;
   Duration pulse_interval_;
   int pulses_until_trace_ = 0;

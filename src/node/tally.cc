@@ -18,7 +18,7 @@ constexpr int kMaxNotes = 4;
 constexpr size_t kMaxNoteBytes = size_t{64} << 10;
 constexpr size_t kMaxNameBytes = 512;
 constexpr size_t kMaxCounters = 256;
-constexpr size_t kMaxWaits = size_t{1} << 16;
+constexpr size_t kMaxPlaces = size_t{1} << 16;
 
 bool is_amount(double value) { return value >= 0 && value < 0x1p63; }
 
@@ -34,6 +34,11 @@ bool is_sound(const wire::Timeline& timeline) {
                                         timeline.waiting_for_data_size(), timeline.waiting_for_turn_size(),
                                         timeline.places_size()},
                              [&](int other) { return other == size; });
+}
+
+bool is_sound(const google::protobuf::Map<uint64_t, double>& by_place) {
+  return by_place.size() <= kMaxPlaces &&
+         std::ranges::all_of(by_place, [](const auto& one) { return is_amount(one.second); });
 }
 
 bool is_sound(const store::Stats& stats) {
@@ -122,10 +127,9 @@ void merge_smallest_pair(google::protobuf::RepeatedPtrField<wire::Timeline>& tim
 }  // namespace
 
 wire::Tally take_from_worker(wire::Tally claimed) {
-  const auto is_wait = [](const auto& one) { return is_amount(one.second); };
   if (!is_sound(claimed.stats()) || static_cast<size_t>(claimed.timelines_size()) > heap::kMaxEvaluators ||
       !std::ranges::all_of(claimed.timelines(), [](const auto& one) { return is_sound(one); }) ||
-      claimed.waits().size() > kMaxWaits || !std::ranges::all_of(claimed.waits(), is_wait))
+      !is_sound(claimed.waits()) || !is_sound(claimed.profile()))
     throw Error("its counters make no sense");
   wire::Tally tally;
   add_to(*tally.mutable_stats(), claimed.stats());
@@ -133,6 +137,7 @@ wire::Tally take_from_worker(wire::Tally claimed) {
     note.resize(std::min(note.size(), kMaxNoteBytes));
   tally.mutable_timelines()->Swap(claimed.mutable_timelines());
   tally.mutable_waits()->swap(*claimed.mutable_waits());
+  tally.mutable_profile()->swap(*claimed.mutable_profile());
   store::Progress& progress = *tally.mutable_progress();
   progress.set_top_sparks(claimed.progress().top_sparks());
   progress.set_top_sparks_done(claimed.progress().top_sparks_done());
@@ -148,6 +153,7 @@ void add_to(wire::Tally& total, const wire::Tally& part) {
   while (static_cast<size_t>(total.timelines_size()) > kMaxTimelines)
     merge_smallest_pair(*total.mutable_timelines());
   for (const auto& [function, seconds] : part.waits()) (*total.mutable_waits())[function] += seconds;
+  for (const auto& [place, seconds] : part.profile()) (*total.mutable_profile())[place] += seconds;
   for (const auto& [id, machine] : part.machines()) add_to((*total.mutable_machines())[id], machine);
 }
 

@@ -62,8 +62,7 @@ void Evaluation::run(Time& now) {
   timeline_.add(Activity::kEvaluating, start, stopped);
   timeline_.add(Activity::kCommunicating, stopped, collecting);
   timeline_.add(Activity::kCollecting, collecting, now);
-  if (const std::optional<uint32_t> address = may_run_ ? scheduler_.code_address() : std::nullopt)
-    timeline_.sample(*address);
+  if (may_run_) timeline_.sample(scheduler_.code_address().value_or(0));
   report(news);
 }
 

@@ -107,6 +107,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("copies", sizes.copies);
   (*stats.mutable_more())["max_collection_seconds"] = seconds(heap.collection_time);
   (*stats.mutable_more())["max_pause_seconds"] = seconds(pauses_.total());
+  timeline_.encode_profile(tally);
   tally.clear_waits();
   for (const auto& [address, time] : waits_)
     (*tally.mutable_waits())[code::place_in_code(address)] += seconds(time);

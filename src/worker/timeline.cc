@@ -40,7 +40,9 @@ void Timeline::add(Lane& lane, Activity activity, Time from, Time to) const {
 void Timeline::sample(uint32_t address) {
   Lane& lane = lanes_[heap::this_evaluator()];
   const std::scoped_lock lock(lane.lock);
-  if (!lane.intervals.empty()) lane.intervals.back().address = address;
+  if (address != 0 && !lane.intervals.empty()) lane.intervals.back().address = address;
+  const Duration evaluated = lane.totals[Activity::kEvaluating];
+  lane.profile[address] += evaluated - std::exchange(lane.sampled, evaluated);
 }
 
 void Timeline::set_waiting(bool is_waiting, Time now) {
@@ -104,6 +106,22 @@ void Timeline::encode(const std::string& node, wire::Tally& tally) const {
     if (lane.totals[Activity::kEvaluating] == Duration{}) continue;
     *tally.add_timelines() = lane.encode(lanes_.size() == 1 ? node : fmt::format("{}/{}", node, index));
   }
+}
+
+void Timeline::encode_profile(wire::Tally& tally) const {
+  constexpr size_t kMostPlaces = 128;
+  absl::flat_hash_map<uint32_t, Duration> sums;
+  for (const Lane& lane : lanes_) {
+    const std::scoped_lock lock(lane.lock);
+    for (const auto& [address, time] : lane.profile) sums[address] += time;
+  }
+  std::vector<std::pair<Duration, uint32_t>> dearest;
+  for (const auto& [address, time] : sums) dearest.emplace_back(time, address);
+  std::ranges::sort(dearest, std::greater{});
+  auto& profile = *tally.mutable_profile();
+  profile.clear();
+  for (const auto& [time, address] : dearest)
+    profile[profile.size() < kMostPlaces ? code::place_in_code(address) : 0] += seconds(time);
 }
 
 wire::Timeline Timeline::Lane::encode(const std::string& name) const {

@@ -2,6 +2,8 @@
 // intervals. When they run out, each two become one. Thread-safe: a change concerns the calling evaluator.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -38,7 +40,7 @@ class Timeline {
       : start_(start), max_intervals_(max_intervals), lanes_(evaluators) {}
 
   void add(Activity activity, Time from, Time to);
-  // Code that was running in the last interval.
+  // Code that is running, or 0 if none is. It gets the time of evaluation since the last sample.
   void sample(uint32_t address);
   // Whether every evaluator waits for data from now on, until it does something else.
   void set_waiting(bool is_waiting, Time now);
@@ -51,6 +53,8 @@ class Timeline {
   [[nodiscard]] size_t evaluators_used() const;
   // Adds a timeline for each of those.
   void encode(const std::string& node, wire::Tally& tally) const;
+  // Replaces the tally's profile.
+  void encode_profile(wire::Tally& tally) const;
 
  private:
   struct Interval {
@@ -66,6 +70,8 @@ class Timeline {
     Duration interval = kFirstInterval;
     std::vector<Interval> intervals;
     Totals totals;
+    absl::flat_hash_map<uint32_t, Duration> profile;
+    Duration sampled{};
     std::optional<Time> waiting_since;
   };
 

@@ -142,6 +142,7 @@ Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
     if (stored && !ledger_.is_shared(stored->key())) unshared.push_back(*stored);
     *reply.add_jobs() = status_of(id, *job, lease, outcome);
     reply.mutable_jobs()->rbegin()->mutable_stats()->clear_log();
+    reply.mutable_jobs()->rbegin()->mutable_stats()->clear_profile();
     bytes += reply.jobs().rbegin()->ByteSizeLong();
   }
   if (!unshared.empty()) co_await share_outcomes(reply, std::move(unshared));
