@@ -132,12 +132,8 @@ void rekey(const ClusterOptions& options) {
 
 void nodes(const ClusterOptions& options) {
   const store::NodeList list = store::Client(options.cluster.load()).nodes();
-  Table rows{{"NAME", "THREADS", "LOAD", "LIVE", "RESIDENT", "MEMORY"}};
   Json json = Json::array();
   for (const store::NodeState& node : list.nodes) {
-    rows.push_back({node.name(), std::to_string(node.threads()), fmt::format("{:.2f}", node.busy_threads()),
-                    format_bytes(node.live_bytes()), format_bytes(node.resident_bytes()),
-                    format_bytes(node.memory_bytes())});
     json.push_back({{"name", node.name()},
                     {"threads", node.threads()},
                     {"load", node.busy_threads()},
@@ -146,7 +142,7 @@ void nodes(const ClusterOptions& options) {
                     {"memory_bytes", node.memory_bytes()},
                     {"results_may_be_lost", list.results_may_be_lost}});
   }
-  options.json ? print_json(json) : print_table(rows);
+  options.json ? print_json(json) : print_table(nodes_table(list.nodes));
   for (const std::string& replica : list.absent_replicas)
     tell("Warning: the replica at {} is away. If another stops or restarts, jobs are refused.\n", replica);
   if (list.results_may_be_lost) tell("Warning: {}.\n", store::kLossMessage);

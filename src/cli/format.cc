@@ -22,7 +22,7 @@ Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json
 Json stats_json(const store::Stats& stats) {
   Json json{{"compile_seconds", stats.compile_seconds()},
             {"run_seconds", stats.run_seconds()},
-            {"cpu_seconds", stats.cpu_seconds() + store::counter(stats, "earlier_cpu_seconds")},
+            {"cpu_seconds", store::cpu_seconds_of_all_runs(stats)},
             {"nodes_used", stats.nodes_used()},
             {"sparks_created", stats.sparks_created()},
             {"sparks_stolen", stats.sparks_stolen()},
@@ -191,6 +191,16 @@ Table status_table(const store::JobStatus& status) {
   const Json stats = stats_json(status.stats());
   for (const auto& [name, value] : stats.items()) rows.push_back({name, format_counter(name, value)});
   for (const std::string& note : status.stats().notes()) rows.push_back({"note", note});
+  return rows;
+}
+
+Table nodes_table(const std::vector<store::NodeState>& nodes) {
+  Table rows{{"NAME", "THREADS", "LOAD", "LIVE", "RESIDENT", "MEMORY"}};
+  for (const store::NodeState& node : nodes) {
+    rows.push_back({node.name(), std::to_string(node.threads()), fmt::format("{:.2f}", node.busy_threads()),
+                    format_bytes(node.live_bytes()), format_bytes(node.resident_bytes()),
+                    format_bytes(node.memory_bytes())});
+  }
   return rows;
 }
 

@@ -26,6 +26,7 @@ std::string printable(std::string_view text);
 
 Json status_json(const store::JobStatus& status);
 Table status_table(const store::JobStatus& status);
+Table nodes_table(const std::vector<store::NodeState>& nodes);
 Table jobs_table(const std::vector<store::JobStatus>& jobs);
 std::string job_line(const store::JobStatus& status);
 // One line, for a job that is under way.

@@ -30,6 +30,7 @@ void add_commands(CLI::App& app, const Arguments& arguments) {
   add_run_command(app, arguments);
   add_job_commands(app, arguments);
   add_get_command(app);
+  add_usage_commands(app);
   add_profile_command(app);
   add_resume_command(app);
   add_module_commands(app);

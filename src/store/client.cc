@@ -252,6 +252,28 @@ NodeList Client::nodes() {
   return list;
 }
 
+Usage Client::usage(std::initializer_list<GetUsage::Jobs> kinds) {
+  Usage sums;
+  for (const GetUsage::Jobs jobs : kinds) {
+    Request request;
+    request.mutable_get_usage()->set_jobs(jobs);
+    for (bool more = true; more;) {
+      const Reply page = impl_->ask(request);
+      for (const auto& [user, part] : page.usage().users()) {
+        Usage::Account& account = (*sums.mutable_users())[user];
+        account.set_jobs(account.jobs() + part.jobs());
+        account.set_cpu_seconds(account.cpu_seconds() + part.cpu_seconds());
+      }
+      sums.mutable_unfinished()->MergeFrom(page.usage().unfinished());
+      if (page.incomplete()) sums.set_is_incomplete(true);
+      request.mutable_get_usage()->set_after(page.next_page());
+      more = page.more();
+    }
+  }
+  std::ranges::sort(*sums.mutable_unfinished(), {}, &JobStatus::submitted_unix_ms);
+  return sums;
+}
+
 void Client::accept_loss() {
   Request request;
   request.mutable_accept_loss();

@@ -15,6 +15,7 @@
 #include "base/hash.h"
 #include "base/time.h"
 #include "net/config.h"
+#include "store/protocol.pb.h"
 #include "store/records.pb.h"
 #include "store/store_error.h"
 #include "store/submission.h"
@@ -121,9 +122,12 @@ class Client {
   net::Identity add_user(const std::string& name);
   void revoke_user(const std::string& name);
   std::vector<User> users();
-  NodeList nodes();
   // Ends the warning that results may be lost.
   void accept_loss();
+
+  NodeList nodes();
+  // The sums over jobs of these kinds. The unfinished ones are oldest first.
+  Usage usage(std::initializer_list<GetUsage::Jobs> kinds);
 
   // Makes the current call, or else the next, throw Interrupted. Safe in a signal handler.
   // A commit that has been sent is awaited, since a cancellation could overtake it.

@@ -47,4 +47,8 @@ Hash job_id(std::string_view user, const Commit& commit);
 void check_limits(const Program& program);
 void check_limits(const Commit& commit);
 
+inline double cpu_seconds_of_all_runs(const Stats& stats) {
+  return stats.cpu_seconds() + counter(stats, "earlier_cpu_seconds");
+}
+
 }  // namespace lazuli::store

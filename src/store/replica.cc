@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxRequestsForEachUser = 2048;
 
-bool is_for_users(Request::BodyCase body) { return body < Request::kAddUser; }
+bool is_for_users(Request::BodyCase body) { return body < Request::kAddUser || body > Request::kLossAlarm; }
 bool is_for_replicas(Request::BodyCase body) { return body >= Request::kWrite; }
 
 }  // namespace
@@ -155,6 +155,10 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
       co_return co_await modules_.get(request.get_module().module(), request.get_module().version());
     case Request::kListJobs:
       co_return co_await jobs_.list(identity, request.list_jobs());
+    case Request::kGetUsage:
+      co_return co_await usage_.answer(identity, request.get_usage());
+    case Request::kListNodes:
+      co_return list_nodes();
     case Request::kCancel:
       co_return co_await jobs_.cancel(identity, Hash::from_bytes(request.cancel().job()));
     case Request::kGetTrace:
@@ -173,6 +177,17 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
       refuse("the replica does not know that request");
   }
   co_return Reply();
+}
+
+Reply Replica::list_nodes() const {
+  Reply reply;
+  // A crash names a job, which may be another user's.
+  for (const auto& [node, state] : roster_.nodes()) (*reply.add_nodes() = state).clear_crash();
+  for (const size_t peer : peers_.others()) {
+    if (!peers_.up(peer)) reply.add_data(peers_.peer(peer).address.str());
+  }
+  reply.set_results_may_be_lost(loss_alarm_.is_raised());
+  return reply;
 }
 
 Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
@@ -232,13 +247,6 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
       co_return co_await users_.set_user(request.revoke_user(), true);
     case Request::kListUsers:
       co_return co_await users_.list();
-    case Request::kListNodes:
-      for (const auto& [node, state] : roster_.nodes()) *reply.add_nodes() = state;
-      for (const size_t peer : peers_.others()) {
-        if (!peers_.up(peer)) reply.add_data(peers_.peer(peer).address.str());
-      }
-      reply.set_results_may_be_lost(loss_alarm_.is_raised());
-      break;
     case Request::kAcceptLoss:
       co_await loss_alarm_.accept();
       break;

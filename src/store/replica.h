@@ -10,6 +10,7 @@
 #include "store/services/job_service.h"
 #include "store/services/snapshot_service.h"
 #include "store/services/submit_service.h"
+#include "store/services/usage_service.h"
 
 namespace lazuli::store {
 
@@ -39,6 +40,7 @@ class Replica : public net::Process {
 
  private:
   void watch_clock();
+  [[nodiscard]] Reply list_nodes() const;
   Task<> handle(Incoming incoming);
   Task<Reply> answer_user(const net::Peer& from, const net::Identity& identity, Request& request);
   Task<Reply> answer_member(const net::Peer& from, Request& request);
@@ -66,6 +68,7 @@ class Replica : public net::Process {
   UserService users_;
   SubmitService submissions_;
   JobService jobs_;
+  UsageService usage_{ledger_, merger_, jobs_};
   SnapshotService snapshots_{executor_, ledger_, merger_, quorum_, clock_};
 
   std::map<std::string, size_t> user_requests_;  // In hand, by user.

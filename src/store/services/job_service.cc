@@ -7,10 +7,6 @@ constexpr Duration kLinger = 250ms;
 constexpr size_t kListPageJobs = 256;
 constexpr size_t kListPageBytes = size_t{4} << 20;
 
-bool may_see(const net::Identity& identity, const JobRecord& job) {
-  return identity.is_member() || identity.user == job.user();
-}
-
 [[noreturn]] void no_such_job(const Hash& id) { reject("{}", no_such_job_message(id.hex())); }
 
 [[noreturn]] void deleted_job(const Hash& id) { reject("{}", deleted_job_message(id)); }
@@ -359,6 +355,7 @@ Task<> JobService::remove(const net::Identity& identity, const Remove& request) 
   JobRecord remains;
   remains.set_user(seen.job.value().user());
   remains.set_key(seen.job->key());
+  remains.set_cpu_seconds(cpu_seconds_of_all_runs(seen.outcome->stats()));
   if (const std::optional<Hash> upload = upload_of(*seen.job))
     remains.mutable_input()->set_folder(bytes_of(*upload));
   co_await quorum_.write(make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString()));

@@ -11,6 +11,10 @@
 
 namespace lazuli::store {
 
+inline bool may_see(const net::Identity& identity, const JobRecord& job) {
+  return identity.is_member() || identity.user == job.user();
+}
+
 class JobService {
  public:
   JobService(Executor& executor, Ledger& ledger, Merger& merger, Quorum& quorum, Dispatcher& dispatcher,
@@ -39,6 +43,9 @@ class JobService {
   Task<> put_result(PutChunk& request);
   Task<> put_remains(const Attempt& remains);
 
+  [[nodiscard]] JobStatus status_of(const Hash& id, const JobRecord& job, const std::optional<Lease>& lease,
+                                    const std::optional<Outcome>& outcome) const;
+
  private:
   // Throws if the asker may not be told what is returned.
   Task<JobView> read_for(const net::Identity& identity, Hash id, bool followed = false);
@@ -53,8 +60,6 @@ class JobService {
   Task<JobRecord> fetch_job(const net::Identity& identity, Hash id);
   Task<std::optional<std::string>> find_chunk(const Manifest& manifest, uint64_t index);
   Task<Reply> chunk_of(const Manifest& manifest, uint64_t index);
-  [[nodiscard]] JobStatus status_of(const Hash& id, const JobRecord& job, const std::optional<Lease>& lease,
-                                    const std::optional<Outcome>& outcome) const;
 
   Ledger& ledger_;
   Merger& merger_;

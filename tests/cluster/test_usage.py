@@ -1,4 +1,4 @@
-"""What a job has used: its time by function, and its processor time over all runs."""
+"""What jobs have used: `profile`, `top`, `usage`, and processor time over all runs."""
 
 import json
 
@@ -35,3 +35,25 @@ def test_a_running_job_has_a_profile_and_keeps_its_time_when_its_root_dies(make_
     wait_for(lambda: "earlier_cpu_seconds" in cluster.status(job)["stats"], "the next run's report")
     stats = cluster.status(job)["stats"]
     assert stats["cpu_seconds"] >= stats["earlier_cpu_seconds"] > 4
+
+
+def test_a_user_sees_what_all_have_used_but_not_what_others_run(make_cluster, program, tmp_path):
+    cluster = make_cluster(2)
+    ada, bob = ([f"--cluster={tmp_path}/{name}.toml"] for name in ("ada", "bob"))
+    for name in ("ada", "bob"):
+        cluster.ok("user", "add", name, "--output", tmp_path / f"{name}.toml")
+    done = cluster.submit(*ada, program(LOPSIDED))
+    cluster.ok("result", "--wait", done)
+    used = [{"user": "ada", "jobs": 1, "cpu_seconds": cluster.status(done)["stats"]["cpu_seconds"]}]
+    assert json.loads(cluster.ok("usage", "--json", *bob)) == used
+    cluster.ok("delete", done)
+    assert json.loads(cluster.ok("usage", "--json", *bob)) == used
+
+    job = cluster.submit(*ada, "--time-limit=120", "--label=secret", *ENDLESS)
+    wait_for(lambda: job[:16] in cluster.ok("top", "--once", *ada), "the job to be shown")
+    users, jobs, nodes = ([line.split() for line in table.splitlines()[1:]]
+                          for table in cluster.ok("top", "--once", *bob).strip().split("\n\n"))
+    assert [row[:3] for row in users] == [["ada", "1", "0"]]
+    assert [(row[0], row[1], row[-1]) for row in jobs] == [("-", "ada", "-")]
+    assert [row[0] for row in nodes] == ["node0", "node1"]
+    assert len(json.loads(cluster.ok("cluster", "nodes", "--json", *bob))) == 2

@@ -1,0 +1,120 @@
+// lazuli top, usage
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/format.h"
+#include "cli/streams.h"
+#include "store/client.h"
+#include "store/encoding.h"
+
+namespace lazuli::cli {
+namespace {
+
+constexpr Duration kRefreshInterval = 2s;
+constexpr size_t kShortIdDigits = 16;
+
+struct UsageOptions {
+  ClusterOption cluster;
+  bool json = false;
+  bool once = false;
+};
+
+using Accounts = std::map<std::string, store::Usage::Account>;
+
+void usage(const UsageOptions& options) {
+  const store::Usage found =
+      store::Client(options.cluster.load()).usage({store::GetUsage::STORED, store::GetUsage::DELETED});
+  Table rows{{"USER", "JOBS", "CPU"}};
+  Json json = Json::array();
+  for (const auto& [user, account] : Accounts(found.users().begin(), found.users().end())) {
+    rows.push_back({printable(user), std::to_string(account.jobs()), format_seconds(account.cpu_seconds())});
+    json.push_back({{"user", user}, {"jobs", account.jobs()}, {"cpu_seconds", account.cpu_seconds()}});
+  }
+  options.json ? print_json(json) : print_table(rows);
+  if (found.is_incomplete()) tell("Warning: a replica is away, so some jobs may be missing.\n");
+}
+
+Table users_table(const store::Usage& found) {
+  struct Sums {
+    size_t running = 0;
+    size_t queued = 0;
+    double cpu_seconds = 0;
+    uint64_t live_bytes = 0;
+  };
+  std::map<std::string, Sums> users;
+  for (const store::JobStatus& job : found.unfinished()) {
+    Sums& sums = users[job.user()];
+    ++(job.state() == store::RUNNING ? sums.running : sums.queued);
+    sums.cpu_seconds += job.stats().cpu_seconds();
+    sums.live_bytes += job.progress().live_bytes();
+  }
+  Table rows{{"USER", "RUNNING", "QUEUED", "CPU", "LIVE"}};
+  for (const auto& [user, sums] : users) {
+    rows.push_back({printable(user), std::to_string(sums.running), std::to_string(sums.queued),
+                    format_seconds(sums.cpu_seconds), format_bytes(sums.live_bytes)});
+  }
+  return rows;
+}
+
+Table running_table(const store::Usage& found) {
+  Table rows{{"JOB", "USER", "NODES", "TIME", "CPU", "LIVE", "PROGRAM"}};
+  for (const store::JobStatus& job : found.unfinished()) {
+    if (job.state() != store::RUNNING) continue;
+    const bool is_own = !job.id().empty();
+    rows.push_back({is_own ? Hash::from_bytes(job.id()).hex().substr(0, kShortIdDigits) : "-",
+                    printable(job.user()), std::to_string(job.progress().nodes_working()),
+                    format_seconds(job.stats().run_seconds()), format_seconds(job.stats().cpu_seconds()),
+                    format_bytes(job.progress().live_bytes()), is_own ? printable(job.main_file()) : "-"});
+  }
+  return rows;
+}
+
+// Shortens the longest first.
+void fit_to_terminal(std::span<Table> tables) {
+  winsize window{};
+  if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) != 0 || window.ws_row == 0) return;
+  size_t lines = 0;
+  for (const Table& table : tables) lines += table.size() + 1;
+  for (; lines >= window.ws_row && lines > 2 * tables.size(); --lines)
+    std::ranges::max_element(tables, {}, &Table::size)->pop_back();
+}
+
+void top(const UsageOptions& options) {
+  store::Client client(options.cluster.load());
+  const bool redraws = !options.once && isatty(STDOUT_FILENO) == 1;
+  for (;; std::this_thread::sleep_for(kRefreshInterval)) {
+    const store::Usage found = client.usage({store::GetUsage::UNFINISHED});
+    std::array tables{users_table(found), running_table(found), nodes_table(client.nodes().nodes)};
+    if (redraws) {
+      fit_to_terminal(tables);
+      print("\033[H\033[J");
+    }
+    for (const Table& table : tables) {
+      print_table(table);
+      print("\n");
+    }
+    if (options.once) return;
+  }
+}
+
+}  // namespace
+
+void add_usage_commands(CLI::App& app) {
+  const Command<UsageOptions> watching(app, "top",
+                                       "Show the cluster's users, running jobs and nodes, until interrupted",
+                                       "  lazuli top --once", top);
+  watching.parser.add_flag("--once", watching.options->once, "Show them once, and exit");
+  watching.options->cluster.add_to(watching.parser);
+
+  const Command<UsageOptions> counting(app, "usage",
+                                       "Show each user's processor time so far, with that of deleted jobs",
+                                       "  lazuli usage --json", usage);
+  counting.parser.add_flag("--json", counting.options->json, "Print JSON");
+  counting.options->cluster.add_to(counting.parser);
+}
+
+}  // namespace lazuli::cli
