@@ -1,4 +1,4 @@
-"""Marks the tests of bugs that are still open. The README lists them under its known issues."""
+"""Marks the tests of bugs that are still open. docs/known-issues.md lists them."""
 
 import pytest
 
