@@ -4,7 +4,7 @@
 -- | Flat forms. docs/tables.md defines them, and ghc/Lazuli/Key.hs must agree.
 --
 -- The methods of an instance that has none are written by src/types/derive_key.cc, with the names of this module.
-module Lazuli.Key (Key (..), Form (..), putWhole, getWhole, rebuilt, sameFlat) where
+module Lazuli.Key (Key (..), Form (..), form, putWhole, getWhole, rebuilt, sameFlat) where
 
 import Data.Bits (shiftL, (.|.))
 import Data.Complex (Complex (..))
@@ -37,15 +37,20 @@ class Key a where
 
   get :: Bytes -> Int -> Got a
 
-  -- | The argument is not evaluated.
-  form :: a -> Form
+  -- | For 'form'. It looks through at most so many wrappers, since those of @newtype R = R R@ have no end.
+  formWithin :: Int -> a -> Form
 
   toWord :: a -> Int
   fromWord :: Int -> a
 
-  form _ = SomeBits
+  formWithin _ _ = SomeBits
   toWord _ = 0
   fromWord _ = error "fromWord: not a word"
+
+-- | The argument is not evaluated.
+form :: Key a => a -> Form
+{-# INLINE form #-}
+form x = formWithin 1000 x
 
 -- | For a key or a value that is no part of another.
 putWhole :: Key a => a -> Draft -> Draft
@@ -90,14 +95,14 @@ instance Key Int where
   {-# INLINE get #-}
   put n draft = putInt n draft
   get bytes at = getInt bytes at
-  form _ = OneWord
+  formWithin _ _ = OneWord
   toWord n = n
   fromWord n = n
 
 instance Key Word where
   put n draft = putInt (coerce n) draft
   get bytes at = through coerce (getInt bytes at)
-  form _ = OneWord
+  formWithin _ _ = OneWord
   toWord n = coerce n
   fromWord n = coerce n
 
@@ -113,14 +118,14 @@ getLow count bytes at = Got (at + count) (fromIntegral (getBits count bytes at))
 instance Key Word64 where
   put n draft = putLow 64 n draft
   get bytes at = getLow 64 bytes at
-  form _ = OneWord
+  formWithin _ _ = OneWord
   toWord n = coerce n
   fromWord n = coerce n
 
 instance Key Int64 where
   put n draft = putLow 64 n draft
   get bytes at = getLow 64 bytes at
-  form _ = OneWord
+  formWithin _ _ = OneWord
   toWord n = coerce n
   fromWord n = coerce n
 
@@ -158,7 +163,7 @@ instance Key Char where
 instance Key Double where
   put x draft = putWord (toWord x) draft
   get bytes at = Got (at + 64) (bitsToDouble (getWord bytes at))
-  form _ = OneWord
+  formWithin _ _ = OneWord
   toWord x = if x /= x then -0x8000000000000 else doubleToBits x
   fromWord n = bitsToDouble n
 
@@ -192,7 +197,7 @@ instance Key Natural where
 instance Key () where
   put () draft = draft
   get _ at = Got at ()
-  form _ = NoBits
+  formWithin _ _ = NoBits
 
 instance Key a => Key [a] where
   put [] draft = putBits 1 0 draft

@@ -54,7 +54,7 @@ std::string derive_key(const Entity& type) {
   text += format("get bytes p0 = {}\n", get(*type.members[0]));
   if (arity(*type.members[0]) != 1) return text;
   return text +
-         "form a = form (case a of K0 a0 -> a0)\n"
+         "formWithin n a = if n == 0 then SomeBits else formWithin (n - 1) (case a of K0 a0 -> a0)\n"
          "toWord (K0 a0) = toWord a0\n"
          "fromWord n = K0 $! fromWord n\n";
 }

@@ -56,6 +56,7 @@ Instances::Instances(Environment& environment) : environment_(environment), stor
       }
     }
   }
+  for (const Instance& instance : instances_) check_key(instance);
   for (; !unsettled.empty(); unsettled.pop_front()) {
     if (!grow_context(*unsettled.front())) continue;
     std::ranges::copy(std::exchange(readers_[unsettled.front()], {}), std::back_inserter(unsettled));
@@ -187,6 +188,18 @@ void Instances::add_declared(const syntax::InstanceDecl& decl, syntax::Module& m
 bool Instances::is_generic(const Instance& instance) const {
   const auto found = generic_.find(instance.type);
   return found != generic_.end() && seen_.at(instance.module).contains(found->second->module);
+}
+
+// No program can write the methods of Key, so GHC needs Generic for them. Its libraries' types have that.
+void Instances::check_key(const Instance& instance) const {
+  const Entity& type_class = *instance.type_class;
+  if (type_class.name.text() != "Key" || !type_class.module->file->is_library()) return;
+  if (instance.module->file->is_library() || instance.source == Source::Borrowed) return;
+  if (instance.source == Source::Generated &&
+      (is_generic(instance) || instance.type->module->file->is_library()))
+    return;
+  fail(instance.position, "`{}` needs a type that has constructors and derives `Generic`",
+       Printer().show(instance.predicate()));
 }
 
 // The type leaves off as many parameters as the class gives it.

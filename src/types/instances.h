@@ -77,6 +77,7 @@ class Instances {
   Instance derived_instance(const syntax::DerivedClass& derived, const Entity& type);
   void choose_source(Instance& instance, const syntax::Derivation& derivation);
   [[nodiscard]] bool is_generic(const Instance& instance) const;
+  void check_key(const Instance& instance) const;
   Type* wrapped_type(const Instance& instance);
   void borrow(Instance& instance, const syntax::TypeExpr* via);
   void find_incoherent_classes();
