@@ -8,10 +8,10 @@
 namespace lazuli::sched {
 namespace {
 
-// Open letters share this much, within the bounds for one.
+// Open letters share this much, within the bounds for one. Each that leaves wakes threads in four processes.
 constexpr size_t kOpenBytes = size_t{4} << 20;
 constexpr size_t kLeastLetterBytes = size_t{16} << 10;
-constexpr size_t kMostLetterBytes = size_t{64} << 10;
+constexpr size_t kMostLetterBytes = size_t{512} << 10;
 constexpr Duration kLongestOpen = 50ms;
 
 // What is added to a message on its way out.
@@ -33,10 +33,11 @@ void Letters::add(const net::Peer& to, table::Origin origin, table::Stretch stre
   Link& link = outgoing_[to];
   const size_t before = bytes_of(link.open);
   if (before == 0 && open_letters_++ == 0) has_news_ = true;
+  const size_t full_bytes = std::clamp(kOpenBytes / outgoing_.size(), kLeastLetterBytes, kMostLetterBytes);
+  if (before > full_bytes / 16) link.open.reserve(5 * full_bytes / 4 / sizeof(table::Word));
   table::add_piece(link.open, origin, stretch, entries);
   unsent_bytes_ += bytes_of(link.open) - before;
-  if (bytes_of(link.open) >= std::clamp(kOpenBytes / outgoing_.size(), kLeastLetterBytes, kMostLetterBytes))
-    close(link);
+  if (bytes_of(link.open) >= full_bytes) close(link);
 }
 
 void Letters::add_whole(const net::Peer& to, ShardMessage kind, std::array<uint64_t, 2> head,

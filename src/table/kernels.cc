@@ -1,6 +1,8 @@
 #include "table/kernels.h"
 
 #include <algorithm>
+#include <bit>
+#include <functional>
 #include <type_traits>
 #include <vector>
 
@@ -89,6 +91,26 @@ std::span<Item> read_items(std::span<const Entries> pieces) {
   return items;
 }
 
+// Most successors in a search are repeats, and to drop one here costs a fraction of sorting it. A hash is
+// dropped if it was the last to take its slot, so some repeats stay.
+std::span<Bare> read_thinned(std::span<const Entries> pieces) {
+  size_t count = 0;
+  for (const Entries& piece : pieces) count += piece.size();
+  const std::span<Bare> items = scratch<Bare, Shelf::kItems>(count);
+  const std::span<Bare> slots = scratch<Bare, Shelf::kSpare>(std::bit_floor(count + 2));
+  for (size_t slot = 0; slot < slots.size(); ++slot) slots[slot].hash = ~slot;  // It belongs in another.
+  size_t kept = 0;
+  for (size_t number = 0; number < pieces.size(); ++number) {
+    const Word* ahead = pieces[std::min(number + 1, pieces.size() - 1)].hashes().data();
+    for (uintptr_t line = reinterpret_cast<uintptr_t>(ahead); const Word hash : pieces[number].hashes()) {
+      __builtin_prefetch(reinterpret_cast<const void*>(std::exchange(line, line + sizeof(Word))));
+      items[kept].hash = hash;
+      kept += std::exchange(slots[hash & (slots.size() - 1)].hash, hash) == hash ? 0 : 1;
+    }
+  }
+  return items.first(kept);
+}
+
 template <typename Item>
 void write_block(std::span<const Item> items, Allocate allocate) {
   const auto shape_at = [&](size_t i) {
@@ -169,6 +191,13 @@ std::span<Item> without(std::span<Item> items, const Entries& other) {
   return kept == to ? items : std::span(items.begin(), std::copy(to, items.end(), kept));
 }
 
+Entries deal_hashes(std::span<const Word> hashes, int depth) {
+  const std::span<Word> block = scratch<Word, Shelf::kItems>(block_words(hashes.size(), Bare::kShape, 0));
+  std::ranges::copy(std::initializer_list<Word>{hashes.size(), Bare::kShape, 0}, block.begin());
+  deal_items(hashes, &block[kHeadWords], depth, std::identity());
+  return Entries(block);
+}
+
 }  // namespace
 
 void sort(Draft draft, Repeats repeats, Allocate allocate) {
@@ -177,6 +206,8 @@ void sort(Draft draft, Repeats repeats, Allocate allocate) {
 }
 
 void unite(std::span<const Entries> pieces, Repeats repeats, Allocate allocate) {
+  if (repeats == Repeats::kDrop && pieces.size() > 2 && common_shape(pieces) == Bare::kShape)
+    return finish(sorted(read_thinned(pieces)), repeats, allocate);
   with_item(common_shape(pieces),
             [&]<typename Item>(Item) { finish(united<Item>(pieces), repeats, allocate); });
 }
@@ -191,11 +222,12 @@ void subtract(const Entries& entries, std::span<const Entries> others, Allocate 
 }
 
 Entries deal(Draft draft, int depth) {
+  if (draft.layout == Layout::kHashes) return deal_hashes(draft.words, depth);
   std::span<Word> block;
   with_item(common_shape(draft), [&]<typename Item>(Item) {
     const std::span<const Item> items = read_items<Item>(draft);
     const std::span<Item> dealt = scratch<Item, Shelf::kSpare>(items.size());
-    deal_items(items, dealt.data(), depth);
+    deal_items(items, dealt.data(), depth, [](const Item& item) { return item.hash; });
     write_block<Item>(dealt,
                       [&](size_t words) { return (block = scratch<Word, Shelf::kItems>(words)).data(); });
   });

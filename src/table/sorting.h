@@ -26,9 +26,9 @@ void scatter(std::span<const Item> items, Item* out, std::span<uint32_t> counts,
 }
 
 // Orders them by the first `depth` bits of their hashes, of which there is at least one.
-template <typename Item>
-void deal_items(std::span<const Item> items, Item* out, int depth) {
-  const auto digit = [shift = 64 - depth](const Item& item) { return item.hash >> shift; };
+template <typename Item, typename HashOf>
+void deal_items(std::span<const Item> items, Item* out, int depth, HashOf hash_of) {
+  const auto digit = [hash_of, shift = 64 - depth](const Item& item) { return hash_of(item) >> shift; };
   std::vector<uint32_t> counts(size_t{1} << depth);
   for (const Item& item : items) ++counts[digit(item)];
   scatter(items, out, counts, digit);
