@@ -101,9 +101,9 @@ std::span<Bare> read_thinned(std::span<const Entries> pieces) {
   for (size_t slot = 0; slot < slots.size(); ++slot) slots[slot].hash = ~slot;  // It belongs in another.
   size_t kept = 0;
   for (size_t number = 0; number < pieces.size(); ++number) {
-    const Word* ahead = pieces[std::min(number + 1, pieces.size() - 1)].hashes().data();
-    for (uintptr_t line = reinterpret_cast<uintptr_t>(ahead); const Word hash : pieces[number].hashes()) {
-      __builtin_prefetch(reinterpret_cast<const void*>(std::exchange(line, line + sizeof(Word))));
+    const std::span<const Word> ahead = pieces[std::min(number + 1, pieces.size() - 1)].hashes();
+    for (size_t at = 0; const Word hash : pieces[number].hashes()) {
+      __builtin_prefetch(ahead.data() + std::min(at++, ahead.size()));
       items[kept].hash = hash;
       kept += std::exchange(slots[hash & (slots.size() - 1)].hash, hash) == hash ? 0 : 1;
     }

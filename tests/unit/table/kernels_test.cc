@@ -56,6 +56,24 @@ TEST(Kernels, ABlocksBytesDoNotDependOnHowItsEntriesCame) {
   }
 }
 
+TEST(Kernels, UniteCanKeepOneOfEachHash) {
+  for (const size_t count : kCounts) {
+    // Those near 0, from either side, are what an empty slot could be taken for. The rest share a slot.
+    std::set<Word> expected;
+    std::vector<Block> blocks;
+    for (const Word step : {Word{1}, ~Word{0}, Word{1} << 40, Word{3}, Word{1} << 41}) {
+      std::vector<Word> hashes;
+      for (Word i = 0; i < count; ++i) hashes.push_back(i * step);
+      expected.insert(hashes.begin(), hashes.end());
+      const Entries dealt = deal({hashes, Layout::kHashes}, 3);
+      blocks.push_back(block_from([&](Allocate room) { dealt.copy_to(room(dealt.copy_words())); }));
+    }
+    const std::vector<Entries> pieces(blocks.begin(), blocks.end());
+    const Block united = block_from([&](Allocate room) { unite(pieces, Repeats::kDrop, room); });
+    ASSERT_TRUE(std::ranges::equal(Entries::checked(united).hashes(), expected)) << count;
+  }
+}
+
 TEST(Kernels, SubtractGoesByKeysAlone) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     for (const size_t count : kCounts) {
