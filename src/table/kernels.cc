@@ -179,14 +179,16 @@ template <typename Item>
 std::span<Item> without(std::span<Item> items, const Entries& other) {
   const auto from = std::ranges::lower_bound(items, other.hashes().front(), {}, &Item::hash);
   const auto to = std::ranges::upper_bound(items, other.hashes().back(), {}, &Item::hash);
+  if (from == to) return items;
   const bool are_words = !kHasLongKey<Item> && static_cast<uint32_t>(other.shape()) == 0;
-  Finder finder(other.hashes(), to - from);
+  const std::span<const Word> hashes = other.hashes();
+  Finder finder(hashes);
   auto kept = from;
-  for (const Item item : std::span(from, to)) {
-    const size_t at = finder.find(item.hash);
-    *kept = item;
-    kept +=
-        (are_words ? other.hashes()[at] == item.hash : has_key(other, at, item.hash, tail_of(item))) ? 0 : 1;
+  for (auto next = from; next != to;) {
+    for (const ptrdiff_t at : finder.find<Item>({next, std::min<size_t>(to - next, Finder::kBatch)})) {
+      const Item item = *kept = *next++;
+      kept += (are_words ? hashes[at] == item.hash : has_key(other, at, item.hash, tail_of(item))) ? 0 : 1;
+    }
   }
   return kept == to ? items : std::span(items.begin(), std::copy(to, items.end(), kept));
 }
