@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstddef>
 #include <span>
 #include <utility>
@@ -34,61 +33,35 @@ inline size_t leap(std::span<const Word> hashes, double density, size_t low, Wor
   return high;
 }
 
-// Finds a batch of hashes in sorted ones. Each gets a guess, which is then corrected by what lies there. The
-// steps go over the whole batch and take no branch, so their misses of the cache overlap.
+// Finds rising hashes in sorted ones.
 class Finder {
  public:
-  static constexpr size_t kBatch = 256;
+  Finder(std::span<const Word> hashes, size_t searches)
+      : hashes_(hashes), is_sparse_(hashes.size() > kSparseGap * searches), density_(density_of(hashes)) {}
 
-  explicit Finder(std::span<const Word> hashes) : hashes_(hashes), density_(density_of(hashes)) {}
-
-  // For each item, the first hash that is no less. Theirs must lie between the first and the last.
-  template <typename Item>
-  std::span<const ptrdiff_t> find(std::span<const Item> batch) {
-    const std::span places = std::span(places_).first(batch.size());
+  // The first that is no less. There must be one.
+  [[gnu::always_inline]] size_t find(Word hash) {
     const Word* const all = hashes_.data();
-    const ptrdiff_t most = std::ssize(hashes_) - 1 - kReach;
-    if (most < kReach) {
-      for (size_t i = 0; i < batch.size(); ++i) places[i] = find_alone(batch[i].hash);
-      return places;
+    if (is_sparse_) return at_ = all[at_] < hash ? leap(hashes_, density_, at_, hash) : at_;
+    while (at_ + kStride < hashes_.size() && all[at_ + kStride - 1] < hash) at_ += kStride;
+    size_t less = 0;
+    if (at_ + kStride < hashes_.size()) [[likely]] {
+#pragma GCC unroll 8
+      for (size_t i = 0; i + 1 < kStride; ++i) less += all[at_ + i] < hash ? 1 : 0;
+    } else {
+      while (all[at_ + less] < hash) ++less;
     }
-    const double per_two = 2 * density_;
-    const auto better = [=](ptrdiff_t place, Word hash) {
-      const auto twos = static_cast<int64_t>(hash / 2 - all[place] / 2);
-      return std::clamp(place + static_cast<ptrdiff_t>(static_cast<double>(twos) * per_two), kReach, most);
-    };
-    const Word middle = batch[batch.size() / 2].hash;
-    const ptrdiff_t anchor = better(better(kReach, middle), middle);
-    for (size_t i = 0; i < batch.size(); ++i) {
-      places[i] = better(anchor, batch[i].hash);
-      __builtin_prefetch(all + places[i]);
-    }
-    for (int pass = 0; pass < kCorrections; ++pass)
-      for (size_t i = 0; i < batch.size(); ++i) places[i] = better(places[i], batch[i].hash);
-    for (size_t i = 0; i < batch.size(); ++i) places[i] = find_near(places[i], batch[i].hash);
-    return places;
+    return at_ += less;
   }
 
  private:
-  static constexpr int kCorrections = 2;
-  static constexpr ptrdiff_t kReach = 8;
-
-  [[nodiscard]] ptrdiff_t find_near(ptrdiff_t place, Word hash) const {
-    const Word* low = &hashes_[place - kReach];
-    if (low[0] >= hash || low[2 * kReach] < hash) [[unlikely]]
-      return find_alone(hash);
-    for (const ptrdiff_t step : {kReach / 2, kReach / 8})
-      low += step *
-             ((low[step] < hash ? 1 : 0) + (low[2 * step] < hash ? 1 : 0) + (low[3 * step] < hash ? 1 : 0));
-    return low + 1 - hashes_.data();
-  }
-  [[nodiscard]] ptrdiff_t find_alone(Word hash) const {
-    return std::ranges::lower_bound(hashes_, hash) - hashes_.begin();
-  }
+  static constexpr size_t kStride = 8;
+  static constexpr size_t kSparseGap = 128;
 
   std::span<const Word> hashes_;
+  bool is_sparse_;
   double density_;
-  std::array<ptrdiff_t, kBatch> places_{};
+  size_t at_ = 0;
 };
 
 }  // namespace lazuli::table

@@ -1,7 +1,6 @@
 #include "table/kernels.h"
 
 #include <algorithm>
-#include <bit>
 #include <functional>
 #include <type_traits>
 #include <vector>
@@ -91,26 +90,6 @@ std::span<Item> read_items(std::span<const Entries> pieces) {
   return items;
 }
 
-// Most successors in a search are repeats, and to drop one here costs a fraction of sorting it. A hash is
-// dropped if it was the last to take its slot, so some repeats stay.
-std::span<Bare> read_thinned(std::span<const Entries> pieces) {
-  size_t count = 0;
-  for (const Entries& piece : pieces) count += piece.size();
-  const std::span<Bare> items = scratch<Bare, Shelf::kItems>(count);
-  const std::span<Bare> slots = scratch<Bare, Shelf::kSpare>(std::bit_floor(count + 2));
-  for (size_t slot = 0; slot < slots.size(); ++slot) slots[slot].hash = ~slot;  // It belongs in another.
-  size_t kept = 0;
-  for (size_t number = 0; number < pieces.size(); ++number) {
-    const std::span<const Word> ahead = pieces[std::min(number + 1, pieces.size() - 1)].hashes();
-    for (size_t at = 0; const Word hash : pieces[number].hashes()) {
-      __builtin_prefetch(ahead.data() + std::min(at++, ahead.size()));
-      items[kept].hash = hash;
-      kept += std::exchange(slots[hash & (slots.size() - 1)].hash, hash) == hash ? 0 : 1;
-    }
-  }
-  return items.first(kept);
-}
-
 template <typename Item>
 void write_block(std::span<const Item> items, Allocate allocate) {
   const auto shape_at = [&](size_t i) {
@@ -179,16 +158,14 @@ template <typename Item>
 std::span<Item> without(std::span<Item> items, const Entries& other) {
   const auto from = std::ranges::lower_bound(items, other.hashes().front(), {}, &Item::hash);
   const auto to = std::ranges::upper_bound(items, other.hashes().back(), {}, &Item::hash);
-  if (from == to) return items;
   const bool are_words = !kHasLongKey<Item> && static_cast<uint32_t>(other.shape()) == 0;
-  const std::span<const Word> hashes = other.hashes();
-  Finder finder(hashes);
+  Finder finder(other.hashes(), to - from);
   auto kept = from;
-  for (auto next = from; next != to;) {
-    for (const ptrdiff_t at : finder.find<Item>({next, std::min<size_t>(to - next, Finder::kBatch)})) {
-      const Item item = *kept = *next++;
-      kept += (are_words ? hashes[at] == item.hash : has_key(other, at, item.hash, tail_of(item))) ? 0 : 1;
-    }
+  for (const Item item : std::span(from, to)) {
+    const size_t at = finder.find(item.hash);
+    *kept = item;
+    kept +=
+        (are_words ? other.hashes()[at] == item.hash : has_key(other, at, item.hash, tail_of(item))) ? 0 : 1;
   }
   return kept == to ? items : std::span(items.begin(), std::copy(to, items.end(), kept));
 }
@@ -208,8 +185,6 @@ void sort(Draft draft, Repeats repeats, Allocate allocate) {
 }
 
 void unite(std::span<const Entries> pieces, Repeats repeats, Allocate allocate) {
-  if (repeats == Repeats::kDrop && pieces.size() > 2 && common_shape(pieces) == Bare::kShape)
-    return finish(sorted(read_thinned(pieces)), repeats, allocate);
   with_item(common_shape(pieces),
             [&]<typename Item>(Item) { finish(united<Item>(pieces), repeats, allocate); });
 }

@@ -58,7 +58,6 @@ TEST(Kernels, ABlocksBytesDoNotDependOnHowItsEntriesCame) {
 
 TEST(Kernels, UniteCanKeepOneOfEachHash) {
   for (const size_t count : kCounts) {
-    // Those near 0, from either side, are what an empty slot could be taken for. The rest share a slot.
     std::set<Word> expected;
     std::vector<Block> blocks;
     for (const Word step : {Word{1}, ~Word{0}, Word{1} << 40, Word{3}, Word{1} << 41}) {
