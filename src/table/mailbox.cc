@@ -1,6 +1,9 @@
 #include "table/mailbox.h"
 
+#include <malloc.h>
+
 #include <algorithm>
+#include <climits>
 
 #include "base/error.h"
 
@@ -75,7 +78,20 @@ std::optional<size_t> Mailbox::count(const Claim& claim) {
 
 void Mailbox::close(uint64_t exchange) {
   const std::scoped_lock lock(mutex_);
+  keep_pages();
   drop(exchange);
+}
+
+// The next exchange will have about as much mail. So glibc should not give its pages back, only to take a
+// fault on each. Nothing counts those that it keeps, until a full node trims them.
+void Mailbox::keep_pages() {
+  constexpr size_t kLimitPerKept = 4;
+  constexpr int kLeastMappedBytes = 16 << 20;
+  const size_t wanted_bytes = std::min({2 * bytes_, limit_bytes_ / kLimitPerKept, size_t{INT_MAX}});
+  if (wanted_bytes <= std::max<size_t>(kept_bytes_, kLeastMappedBytes)) return;
+  kept_bytes_ = wanted_bytes;
+  mallopt(M_MMAP_THRESHOLD, kLeastMappedBytes);  // Setting the other stops this one from adapting.
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(kept_bytes_));
 }
 
 void Mailbox::clear() {

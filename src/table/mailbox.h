@@ -79,6 +79,7 @@ class Mailbox {
   };
 
   Tray* fullest_tray(const Claim& claim);
+  void keep_pages();
   void drop(uint64_t exchange);
 
   const size_t limit_bytes_;
@@ -87,6 +88,7 @@ class Mailbox {
   std::map<uint64_t, Box> boxes_;
   std::deque<uint64_t> closed_;  // The latest.
   uint64_t uses_ = 0;
+  size_t kept_bytes_ = 0;
 };
 
 }  // namespace lazuli::table
