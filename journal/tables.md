@@ -44,6 +44,41 @@ Merging from both ends, and merging at ratios that differ by shard, were not tim
 - **A short wait is free.** A task that blocks for the loop looks stalled, so its node starts another spark. The root began 70 of 100 sparks at once.
 - **Stolen shards of an exchange do little harm.** Their mail goes nowhere, so every target makes its pieces again.
 - **Keeping `regroup`'s outbox saves work.** It doubles the memory of every round to halve the cost of a rare one.
+- **A fifth of eight nodes' time was collecting.** The counter said 2.0 s in a run whose collections added up to 0.4 s. It also takes in the time from the loop's last look at the clock to the next slice, in which letters are sent.
+
+## Where eight nodes wait
+
+Each node logged when it got each round of `visited 5 4` and when it ended its last shard. These are milliseconds over the 138 rounds, on eight cores of a shared machine, without snapshots.
+The machine's other load moved MPI's own time between 1.0 and 3.3 s, so only runs of the same minute are compared, and counts are better evidence than times.
+
+| Part of a round | As the kernel places threads | Workers kept to a core each | Whole nodes kept so |
+| --- | --- | --- | --- |
+| Until the mean node has its shards | 141 | 96 | 99 |
+| The mean node's work, with its node's sending and receiving | 1,747 | 1,613 | 1,619 |
+| From the mean node's end to the last one's | 816 | 483 | 373 |
+| From there to the next round | 308 | 160 | 202 |
+
+The first column also logged its collections. So there is no one cause. A level has two barriers, and whatever holds up one node holds up all:
+
+| Cause | Evidence |
+| --- | --- |
+| The workers only look idle: their cores are passing 1.3 GB through rings, TLS and TCP | A third of the profile's samples were in the nodes' own threads, which no job's counter has |
+| glibc gave back the pages of each round's letters | 612,000 page faults a run, and 1.8 core-seconds in the kernel's handler |
+| The kernel moves workers onto each other's cores | The table above. Inferred from what pinning gains, not from a trace of the scheduler |
+| The virtual machine returns free memory to its host | The first touch of 2 MB takes 4 ms, against 0.11 for memory that was just freed. It is up to 2 s of one thread's run, and single collections of 1 ms take 20 |
+| Snapshots | Two or three in a run, of up to 466 MB in all |
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Letters of up to 512 kB for 64. The sources' part of the work, one run each | 997 ms | 780 ms | Yes |
+| With those, nodes and workers keep 16 MB of freed buffers. Page faults on eight nodes, measured with 8 and 32 MB | 612,000 | 141,000; 109,000 | Yes |
+| A worker keeps the pages of its largest round's mail. One thread: page faults; seconds, in two pairs of runs | 164,000 to 307,000; 10.8, 8.9 | 43,000; 10.0, 8.5 | Yes |
+| One-word states are dealt straight from the draft. Samples for each 100 in generated code, on eight nodes | 26 | 17 | Yes |
+| Repeats are dropped by a table of slots before the sort (b510f3a0). Likewise, on one node; on eight | 41; 54 | 42; 45 | No |
+| Subtracting finds 256 hashes at a time by corrected guesses, with no branch (28abd5fb). Likewise, on one | 43 | 70 | No |
+| It prefetches the block that it walks; it counts strides with no branch | 43 | 44; 40 | No |
+| The maker collects three times as readily as owners, so that they learn sooner what is dead; all collect their young at each level | | No gain in time or live bytes | No |
+| No huge pages | 2.9 to 4.2 s | 3.5 to 3.7 s | No |
 
 ## What is missed
 
