@@ -84,6 +84,8 @@ std::string progress_of(const store::JobStatus& status) {
   else if (progress.top_sparks_done() < progress.top_sparks())
     text += fmt::format(", {} of main's {} done", progress.top_sparks_done(),
                         count_of(progress.top_sparks(), "spark"));
+  if (progress.has_top_sparks_seconds_left())
+    text += fmt::format(", the rest of those in about {:.0f} s", progress.top_sparks_seconds_left());
   return text + fmt::format(", sparks {} made {} stolen, heap {}, sent {}", status.stats().sparks_created(),
                             status.stats().sparks_stolen(), format_bytes(progress.live_bytes()),
                             format_bytes(status.stats().graph_bytes_sent()));
@@ -158,6 +160,8 @@ Json status_json(const store::JobStatus& status) {
             {"jobs_ahead", progress.jobs_ahead()},
             {"top_sparks", progress.top_sparks()},
             {"top_sparks_done", progress.top_sparks_done()},
+            {"top_sparks_seconds_left",
+             progress.has_top_sparks_seconds_left() ? Json(progress.top_sparks_seconds_left()) : Json()},
             {"output_bytes", progress.result_bytes()},
             {"sparks_waiting", progress.sparks_waiting()},
             {"best_cost", search.has_best_cost() ? Json(search.best_cost()) : Json()},

@@ -102,8 +102,9 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   const heap::Heap& heap = machine_.heap();
   const size_t before_bytes = std::exchange(spark_bytes_, scheduler_.sparks().bytes());
   surge_bytes_ = std::max(spark_bytes_ - std::min(spark_bytes_, before_bytes), surge_bytes_ / 2);
-  global_heap_.accept_deposits(limit_bytes / 8 * 5);
-  if (global_heap_.is_depositing() || (awaits_census_ && global_heap_.is_in_census())) return;
+  global_heap_.accept_deposits(
+      std::max(limit_bytes / 8 * 5, static_cast<size_t>(crowded_share_ * static_cast<double>(limit_bytes))));
+  if (is_held_ || global_heap_.is_depositing() || (awaits_census_ && global_heap_.is_in_census())) return;
 
   const bool has_collected = heap.statistics().major_collections != collections_;
   if (!has_collected && (has_outgrown(limit_bytes) || may_hold_waste(now))) collect(now);
@@ -210,7 +211,8 @@ bool MemoryGuard::awaits_candidate(Time now) {
 void MemoryGuard::deposit(size_t limit_bytes, bool insists) {
   if (puts_off_deposits_ && used_bytes() <= limit_bytes) return;
   std::ranges::shuffle(others_, random_);
-  global_heap_.deposit(used_bytes() - limit_bytes / 4, others_, insists);
+  global_heap_.deposit(crowded_share_ > 0 ? limit_bytes / 4 : used_bytes() - limit_bytes / 4, others_,
+                       insists);
   if (global_heap_.is_depositing()) deposit_from_bytes_ = used_bytes();
 }
 

@@ -40,6 +40,10 @@ class MemoryGuard {
   // For a run without sparks, which must fit wherever `eval` would: a deposit can keep garbage alive, so it
   // makes one only where it would otherwise end.
   void put_off_deposits() { puts_off_deposits_ = true; }
+  // For a run that is restored on too few nodes: each takes deposits up to this part of its limit.
+  void close_ranks(double share) { crowded_share_ = share; }
+  // Until those nodes know of the run, it does nothing, and no task runs.
+  void set_held(bool is_held) { is_held_ = is_held; }
 
   // These two are for Note [Crawling].
   void let_crawl() { may_crawl_ = true; }
@@ -55,7 +59,7 @@ class MemoryGuard {
   void step(size_t limit_bytes, Time now);
 
   // Whether tasks must wait for memory to be freed. The global heap has work to do when this begins.
-  [[nodiscard]] bool is_waiting() const { return awaits_census_ || deposit_from_bytes_; }
+  [[nodiscard]] bool is_waiting() const { return is_held_ || awaits_census_ || deposit_from_bytes_; }
   // Live data as of the last major collection, and stacks.
   [[nodiscard]] size_t used_bytes() const;
   [[nodiscard]] uint64_t evictions() const { return evictions_; }
@@ -92,6 +96,8 @@ class MemoryGuard {
   std::optional<size_t> deposit_from_bytes_;  // What was used when the deposit under way began.
   std::optional<Time> patient_until_;         // With candidates that do not answer. Until a deposit helps.
   bool puts_off_deposits_ = false;
+  double crowded_share_ = 0;
+  bool is_held_ = false;
   bool may_crawl_ = false;
   int vain_reliefs_ = 0;
   Duration worked_at_overflow_{};

@@ -114,6 +114,8 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
   } else if (request.has_probe_root()) {
     reply.set_running(roots_.contains(Hash::from_bytes(request.probe_root().job())));
     rpc_.reply(incoming, reply);
+  } else if (request.update_root().wants_snapshot()) {
+    listener_.on_snapshot_wanted(Hash::from_bytes(request.update_root().job()));
   } else if (request.has_update_root()) {
     const Hash job = Hash::from_bytes(request.update_root().job());
     if (running(job)) listener_.on_user_breadth(job, request.update_root().user_breadth());

@@ -62,6 +62,8 @@ class NodeLink {
     [[nodiscard]] virtual NodeUse use() const = 0;
     // RootOrder::user_breadth has changed.
     virtual void on_user_breadth(const Hash& /*job*/, double /*breadth*/) {}
+    // The job is about to be cancelled. The store waits until Progress::parting_seconds is 0.
+    virtual void on_snapshot_wanted(const Hash& /*job*/) {}
     // result_has_room has become true again.
     virtual void on_result_room(const Hash& job, Time now) = 0;
     // After save or fail: the job's outcome is final, so work kept for it can be dropped.

@@ -250,6 +250,23 @@ Task<> Dispatcher::await_end(Hash id, Duration limit) {
   awaiting_end_.erase(waiter);
 }
 
+Task<> Dispatcher::await_last_snapshot(Hash id) {
+  const auto patience = [&] {
+    const auto found = jobs_.find(id);
+    if (found == jobs_.end()) return 0.0;
+    const std::optional<Root>& root = found->second->root;
+    return root && !root->lost ? root->report.progress().parting_seconds() : 0;
+  };
+  const double most_seconds = patience();
+  if (most_seconds <= 0) co_return;
+  Request request;
+  request.mutable_update_root()->set_job(bytes_of(id));
+  request.mutable_update_root()->set_wants_snapshot(true);
+  rpc_.notify(jobs_.at(id)->root.value().node, request);
+  for (const Time start = now(); patience() > 0 && seconds(now() - start) < most_seconds;)
+    co_await rpc_.executor().sleep(10ms);
+}
+
 Future<Reply> Dispatcher::ask_root(const Lease& lease, const Request& request) {
   return rpc_.call(net::Peer::from_bytes(lease.node()), request, kAskTimeout);
 }

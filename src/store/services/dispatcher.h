@@ -58,6 +58,8 @@ class Dispatcher {
   Task<> cancel_jobs(User revocation);
   // Returns when this replica has the job's outcome, or after the limit.
   Task<> await_end(Hash id, Duration limit);
+  // Returns at once unless the job's root has said that one is worth waiting for.
+  Task<> await_last_snapshot(Hash id);
   Future<Reply> ask_root(const Lease& lease, const Request& request);
   // Adds what the root last reported.
   void describe(const Hash& id, JobStatus& status) const;

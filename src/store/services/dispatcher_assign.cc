@@ -281,7 +281,9 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease.add_failed_on(old.node.incarnation);
     // The hindrance may be the root's own.
     const double hindered_seconds = old.report.progress().hindered_seconds();
-    if (lease.failed_starts() == 0 && hindered_seconds <= lease.hindered_seconds()) lease.clear_failed_on();
+    if (lease.failed_starts() == 0 && hindered_seconds <= lease.hindered_seconds() &&
+        !old.report.progress().is_root_slow())
+      lease.clear_failed_on();
     lease.set_hindered_seconds(hindered_seconds);
   }
   lease.mutable_crashes()->Assign(job.crashes.begin(), job.crashes.end());

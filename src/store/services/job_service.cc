@@ -321,6 +321,7 @@ Task<Reply> JobService::trace(const net::Identity& identity, const JobId& wanted
 
 Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
   const JobView seen = co_await look_up(identity, id);
+  co_await dispatcher_.await_last_snapshot(id);
   Outcome outcome;
   outcome.set_kind(Outcome::CANCELLED);
   *outcome.mutable_stats() = status_of(id, seen.job.value(), seen.lease, std::nullopt).stats();
