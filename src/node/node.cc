@@ -152,6 +152,10 @@ void Node::on_limit(const Hash& job, const std::string& message, Time now) {
   if (const auto found = roots_.find(job); found != roots_.end()) found->second->on_limit(message, now);
 }
 
+void Node::on_snapshot_wanted(const Hash& job) {
+  if (const auto found = roots_.find(job); found != roots_.end()) found->second->on_snapshot_wanted();
+}
+
 void Node::on_trace_wanted(const Hash& job, Time /*now*/) {
   if (const auto found = roots_.find(job); found != roots_.end()) found->second->on_trace_wanted();
 }

@@ -45,6 +45,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   void on_members(std::span<const net::Peer> joined, std::span<const net::Peer> left, Time now) override;
   void run_root(const store::RootOrder& order, Time now) override;
   void stop_root(const Hash& job, bool has_ended, Time now) override;
+  void on_snapshot_wanted(const Hash& job) override;
   void on_limit(const Hash& job, const std::string& message, Time now) override;
   void on_trace_wanted(const Hash& job, Time now) override;
   [[nodiscard]] store::NodeUse use() const override;

@@ -117,7 +117,11 @@ Time RootJob::serve(Time& now) {
 
 Time RootJob::direct_snapshots(Time now) {
   if (tree().state() != JobTree::State::kRunning || is_over()) return kNever;
-  const Time next = director_.step(now, is_running());
+  const Time next = std::min(director_.step(now, is_running()), parted_by_);
+  if (passed_limit_ && (now >= parted_by_ || director_.parting_patience(now) == Duration{})) {
+    on_ending({}, now);
+    return now;
+  }
   if (director_.should_end()) {
     const std::string reason = director_.reason_to_end();
     if (!reason.empty()) spdlog::warn("job {} ends a run, as {}", job_.hex(), reason);
@@ -168,9 +172,11 @@ void RootJob::pulse(Time now) {
 
 void RootJob::on_counted(Time now) {
   if (!is_running()) return;
+  const store::Progress& progress = own_tally().progress();
+  forecast_.note(progress.top_sparks(), progress.top_sparks_done(), now);
   const wire::Tally tally = total(now);
   context().store.report(job_, tally.stats(), tally.progress());
-  director_.on_counted(tally.stats());
+  director_.on_counted(own_tally().stats(), tally.stats(), now);
   if (pulses_until_trace_ == 0) return;
   if (--pulses_until_trace_ > 0) return;
   tree().set_wants_timelines(false);
@@ -184,9 +190,11 @@ void RootJob::on_trace_wanted() {
 }
 
 void RootJob::on_limit(const std::string& message, Time now) {
-  if (tree().state() != JobTree::State::kRunning) return;
-  is_past_limit_ = true;
-  on_ending({Ending::Kind::kClusterError, message}, now);
+  if (tree().state() != JobTree::State::kRunning || passed_limit_) return;
+  passed_limit_ = message;
+  parted_by_ = now + director_.parting_patience(now);
+  if (parted_by_ == now) return on_ending({}, now);
+  director_.part();
 }
 
 void RootJob::on_notice(wire::Notice& notice, Time now) {
@@ -225,7 +233,7 @@ void RootJob::cancel(Time now) {
 }
 
 void RootJob::on_ending(const Ending& ending, Time now) {
-  ending_ = ending;
+  ending_ = passed_limit_ ? Ending{Ending::Kind::kClusterError, *passed_limit_} : ending;
   end_run(now);
 }
 
@@ -291,7 +299,7 @@ void RootJob::on_tree_ended(Time now) {
 // A job fails for the cluster's reasons only in a run from `main`. So it does for a cycle of waits, which the
 // joining of parts could have closed.
 bool RootJob::is_troubled(const store::Stats& stats) const {
-  if (!director_.is_restored() || is_past_limit_ || director_.should_end()) return false;
+  if (!director_.is_restored() || passed_limit_ || director_.should_end()) return false;
   switch (ending_.value().kind) {
     case Ending::Kind::kFinished:
       return false;
@@ -332,7 +340,7 @@ bool RootJob::give_back(wire::Tally& tally) {
   const store::Stats& stats = tally.stats();
   store::Progress& progress = *tally.mutable_progress();
   const bool is_for_memory = ending_.value().kind == Ending::Kind::kOutOfMemory;
-  if (is_past_limit_) return false;
+  if (passed_limit_) return false;
   // A repair can need more memory than the program does, as when it makes a stream again.
   if (stats.repairs() > 0) {
     store.report(job_, stats, progress);
@@ -388,6 +396,9 @@ wire::Tally RootJob::total(Time now) {
   name_profile(tally, executable_);
   if (earlier_cpu_seconds_ > 0)
     (*tally.mutable_stats()->mutable_more())["earlier_cpu_seconds"] = earlier_cpu_seconds_;
+  // A search makes new sparks in every turn.
+  if (const std::optional<Duration> left = forecast_.time_left(now); left && !tally.stats().has_search())
+    tally.mutable_progress()->set_top_sparks_seconds_left(seconds(*left));
   explain_losses(*tally.mutable_stats());
   director_.describe(*tally.mutable_stats(), *tally.mutable_progress(), now);
   return tally;

@@ -9,6 +9,7 @@
 #include "code/executable.h"
 #include "node/job.h"
 #include "node/snapshots/director.h"
+#include "policy/forecast.h"
 
 namespace lazuli::node {
 
@@ -25,6 +26,7 @@ class RootJob : public Job {
   void on_members(std::span<const net::Peer> members, Time now);
   void on_result_room(Time now);
   void on_limit(const std::string& message, Time now);
+  void on_snapshot_wanted() { director_.part(); }
   // For tests.
   [[nodiscard]] const Director& director() const { return director_; }
   void on_trace_wanted();
@@ -80,7 +82,9 @@ class RootJob : public Job {
   uint64_t result_bytes_ = 0;
   uint64_t untaken_bytes_ = 0;  // Of that: the worker has not been told to go on.
   bool looks_for_spare_ = false;
-  bool is_past_limit_ = false;
+  std::optional<std::string> passed_limit_;  // The message.
+  Time parted_by_ = kNever;                  // With a last snapshot, after that.
+  policy::Forecast forecast_;
   std::optional<Ending> ending_;
   Director director_;
   uint64_t repeated_bytes_ = 0;  // The store has what the run prints next.

@@ -65,6 +65,8 @@ SnapshotSettings snapshot_settings(const NodeOptions& options) {
   const net::Key& key = options.config.credential.key;
   SnapshotSettings settings{
       {options.snapshots_dir, Hash::of("snapshots " + std::string(key.begin(), key.end()))}};
+  if (const size_t count = bytes_from_environment("LAZULI_SNAPSHOT_MILLISECONDS"))
+    settings.interval = std::chrono::milliseconds(count);
   if (const size_t bytes = bytes_from_environment("LAZULI_SMALL_PART_BYTES"))
     settings.small_part_bytes = bytes;
   return settings;

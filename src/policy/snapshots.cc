@@ -14,10 +14,14 @@ constexpr Duration kLeastInterval = 250ms;
 constexpr int kAgeParts = 32;
 constexpr Duration kLongestCheapInterval = 30s;
 constexpr int kIntervalPerCost = 50;
-// A run may end before it has paid for this much of its last snapshot.
-constexpr Duration kCredit = 64ms;
+// So much of a run's first snapshot is paid for afterwards, so that most jobs soon have one.
+constexpr uint64_t kCreditBytes = uint64_t{64} << 20;
 constexpr int kIntervalPerElapsed = 3;
 constexpr Duration kIntervalPerReplicaByte = 500ns;
+
+// Deposits cannot fill the nodes quite evenly.
+constexpr double kDepositSlack = 1.0 / 8;
+constexpr double kMostCrowdedShare = 15.0 / 16;
 
 // Started tasks cannot move, so even the smallest part weighs something.
 constexpr uint64_t kLeastPartWeight = uint64_t{64} << 20;
@@ -25,19 +29,43 @@ constexpr uint64_t kLeastPartWeight = uint64_t{64} << 20;
 // The price of a byte starts as a guess, which weighs as much as having written a small heap.
 Duration expected_cost(const SnapshotCost& last, uint64_t heap_bytes) {
   constexpr uint64_t kGuessBytes = uint64_t{16} << 20;
-  constexpr Duration kGuessTime = 16ms;
+  constexpr Duration kGuessTime = 80ms;
+  constexpr int64_t kMostUsefulThreads = 10;
+  const Duration guess = kGuessTime / std::min(static_cast<int64_t>(last.threads), kMostUsefulThreads);
   const double growth = (static_cast<double>(heap_bytes) - static_cast<double>(last.heap_bytes)) /
                         static_cast<double>(last.heap_bytes + kGuessBytes);
-  return last.evaluators + std::chrono::duration_cast<Duration>((last.evaluators + kGuessTime) * growth);
+  return last.evaluators + std::chrono::duration_cast<Duration>((last.evaluators + guess) * growth);
 }
+
+// From the cut to the commit.
+Duration expected_time(const SnapshotCost& last, uint64_t heap_bytes) {
+  return std::max(last.elapsed, 2 * expected_cost(last, heap_bytes));
+}
+
+double sum_of(std::span<const uint64_t> bytes) { return std::accumulate(bytes.begin(), bytes.end(), 0.0); }
 
 }  // namespace
 
 Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap_bytes) {
-  const Duration cost = std::max(last.evaluators, expected_cost(last, heap_bytes) - kCredit);
+  if (last.elapsed == Duration{}) heap_bytes -= std::min(heap_bytes, kCreditBytes);
+  const Duration cost = std::max(last.evaluators, expected_cost(last, heap_bytes));
   return std::max({kLeastInterval, std::min(age / kAgeParts, kLongestCheapInterval), kIntervalPerCost * cost,
                    kIntervalPerElapsed * last.elapsed,
                    kIntervalPerReplicaByte * static_cast<int64_t>(last.replica_bytes)});
+}
+
+Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes) {
+  constexpr int kNegligibleParts = 20;
+  if (unsaved < std::max<Duration>(1s, work / kNegligibleParts)) return {};
+  const Duration expected = expected_time(last, heap_bytes);
+  const Duration most = std::min<Duration>(unsaved / 2, 1min);
+  return expected > most ? Duration{} : std::min(most, 1s + 8 * expected);
+}
+
+// It rises, in case the job takes the slowness with it.
+Duration price_of_moving(uint64_t rollbacks, const SnapshotCost& last, uint64_t heap_bytes) {
+  constexpr uint64_t kMostDoublings = 7;
+  return (1500ms + 4 * expected_time(last, heap_bytes)) * (1 << std::min(rollbacks, kMostDoublings));
 }
 
 bool may_restore(uint32_t troubles, uint32_t troubles_of_snapshot, bool is_newest) {
@@ -64,10 +92,12 @@ Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint
   std::vector<uint64_t> loads(nodes);
   std::vector<uint64_t> weights(nodes);
   bool is_tight = false;
+  bool is_overloaded = false;
   for (const size_t part : order) {
     const auto demerit = [&](size_t node) {
       const uint64_t load = loads[node] + part_bytes[part];
-      return std::tuple(load >= node_bytes[node], load > node_bytes[node] / 4 * 3, weights[node]);
+      return std::tuple(load >= node_bytes[node], load > node_bytes[node] / 4 * 3,
+                        load >= most_loaded_bytes(node_bytes[node]), weights[node]);
     };
     size_t host = 0;
     for (size_t node = 1; part > 0 && node < nodes; ++node) {
@@ -75,13 +105,19 @@ Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint
     }
     if (const std::optional<uint64_t> any = whim(); any && part > 0 && !std::get<1>(demerit(*any % nodes)))
       host = *any % nodes;
-    placement.fits = placement.fits && !std::get<0>(demerit(host));
+    placement.fits = placement.fits && part_bytes[part] < node_bytes[host] &&
+                     loads[host] + part_bytes[part] < most_loaded_bytes(node_bytes[host]);
+    is_overloaded = is_overloaded || std::get<0>(demerit(host));
     is_tight = is_tight || std::get<1>(demerit(host));
     placement.hosts[part] = host;
     loads[host] += part_bytes[part];
     weights[host] += kLeastPartWeight + part_bytes[part];
   }
-  if (nodes < parts && is_tight)
+  const double share = sum_of(part_bytes) / sum_of(node_bytes);
+  if (is_overloaded || share > 0.5)
+    placement.crowded_share = std::min(share + kDepositSlack, kMostCrowdedShare);
+  if (is_overloaded && share + kDepositSlack / 2 > kMostCrowdedShare) placement.fits = false;
+  if ((nodes < parts && is_tight) || is_overloaded)
     placement.wait = 30s;
   else if (3 * nodes < 2 * parts && nodes + 1 < parts)
     placement.wait = 300ms;

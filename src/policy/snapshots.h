@@ -31,11 +31,18 @@ struct SnapshotCost {
   Duration elapsed{};     // From the cut to the commit.
   size_t replica_bytes = 0;
   uint64_t heap_bytes = 0;  // Of the fullest node, at the cut.
+  size_t threads = 1;       // Of a node.
 };
 
 // From one cut to the next, or from the run's start to its first. `age` is the run's, and `heap_bytes` what
 // its fullest node has now.
 Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap_bytes = 0);
+
+// For how long a job that is to stop should wait for a last snapshot. `work` is all of its time so far, and
+// `unsaved` is the part of that which is in no snapshot.
+Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes);
+// The time that a slow root must have lost before it hands its job over.
+Duration price_of_moving(uint64_t rollbacks, const SnapshotCost& last, uint64_t heap_bytes);
 
 // `is_newest` of the job's snapshots, or else it is the older.
 bool may_restore(uint32_t troubles, uint32_t troubles_of_snapshot, bool is_newest);
@@ -47,9 +54,14 @@ Duration patience_with_hindrances(Duration work);
 // The length of a hindered run, given that of those before it.
 Duration hindered_run_length(Duration so_far);
 
+// A host may load more than its limit, since it deposits the excess on other nodes before any task runs.
+constexpr uint64_t most_loaded_bytes(uint64_t limit_bytes) { return limit_bytes + limit_bytes / 8 * 5; }
+
 struct Placement {
   std::vector<size_t> hosts;  // The node of each part. The first is the root's, and goes to node 0.
   bool fits = true;
+  // Unless it is 0, the nodes will be so full that each must take deposits up to this part of its limit.
+  double crowded_share = 0;
   Duration wait{};  // For more nodes to join, after the last one has.
 };
 Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes);

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "policy/snapshots.h"
 #include "snapshot/heap_format.h"
 
 namespace lazuli::snapshot {
@@ -40,7 +41,8 @@ class HeapLoader {
     for (std::span<uint64_t>& slab : slabs_) {
       const size_t words = index.varint();
       if (words == 0) continue;
-      if (words > heap_.limit_bytes() || heap_.old_bytes() + words * sizeof(uint64_t) > heap_.limit_bytes())
+      if (words > heap_.limit_bytes() ||
+          heap_.old_bytes() + words * sizeof(uint64_t) > policy::most_loaded_bytes(heap_.limit_bytes()))
         throw heap::OutOfMemory("it needs more than the node's {} MiB", heap_.limit_bytes() >> 20);
       heap_.note_lasting(words * sizeof(uint64_t));
       slab = {heap_.allocate_words(words), words};

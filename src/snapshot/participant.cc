@@ -53,6 +53,7 @@ void Participant::on_order(const wire::Order& order, Time now) {
       return begin(order.begin(), now);
     case wire::Order::kJoin:
       if (joiner_) host_.pause_for(now, [&] { joiner_->join_others(); });
+      if (is_crowded_) host_.pause_for(now, [&] { host_.on_all_loaded(); });
       return;
     case wire::Order::kCut:
       return cut(order.cut(), now);
@@ -73,6 +74,8 @@ void Participant::begin(const wire::Begin& order, Time now) {
   host_.pause_for(now, [&] {
     try {
       run_.machine.cells().use_range(order.key_range());
+      is_crowded_ = order.crowded_share() > 0;
+      if (is_crowded_) host_.on_crowded(order.crowded_share());
       if (parts_.empty()) return;
       joiner_.emplace(run_.global_heap.innards(), std::move(hosts),
                       [this](const net::Peer& to, std::string bytes) {

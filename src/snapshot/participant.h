@@ -28,6 +28,9 @@ class Participant {
     virtual void pause_for(Time& now, absl::FunctionRef<void()> work) = 0;
     // In that pause. It also passes on all the output so far, and says how much that is.
     virtual Extras extras(uint64_t& output_bytes) = 0;
+    // As in policy::Placement.
+    virtual void on_crowded(double share) = 0;
+    virtual void on_all_loaded() = 0;
     virtual void on_restored(std::string_view log) = 0;
     // What is left of the parts must neither run nor be collected.
     virtual void on_cannot_restore() = 0;
@@ -63,6 +66,7 @@ class Participant {
 
   std::vector<std::string> parts_;  // To restore.
   std::optional<graph::CrossingsJoiner> joiner_;
+  bool is_crowded_ = false;
 
   std::unique_ptr<Writing> writing_;
   Duration paused_{};

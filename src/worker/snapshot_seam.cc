@@ -56,6 +56,13 @@ snapshot::Extras SnapshotSeam::extras(uint64_t& output_bytes) {
 
 void SnapshotSeam::on_cannot_restore() { evaluation_->end({Ending::Kind::kLost}); }
 
+void SnapshotSeam::on_crowded(double share) {
+  evaluation_->guard_.close_ranks(share);
+  evaluation_->guard_.set_held(true);
+}
+
+void SnapshotSeam::on_all_loaded() { evaluation_->guard_.set_held(false); }
+
 void SnapshotSeam::on_restored(std::string_view log) {
   evaluation_->log_.append(log);
   evaluation_->context_.crew.summon_all();

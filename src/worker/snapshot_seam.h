@@ -44,6 +44,8 @@ class SnapshotSeam : public Seam, private snapshot::Participant::Host {
  private:
   void pause_for(Time& now, absl::FunctionRef<void()> work) override;
   snapshot::Extras extras(uint64_t& output_bytes) override;
+  void on_crowded(double share) override;
+  void on_all_loaded() override;
   void on_restored(std::string_view log) override;
   void on_cannot_restore() override;
   void send_stamped(const net::Peer& to, std::string bytes) override;

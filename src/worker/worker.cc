@@ -242,6 +242,8 @@ void Worker::tell_count(bool wants_timelines, bool is_last) {
   const double waste_seconds = std::max(collecting_seconds - more["max_collection_seconds"], 0.0);
   more["work_seconds"] =
       evaluated == Duration{} ? 0 : stats.cpu_seconds() * (1 - waste_seconds / seconds(evaluated));
+  more["core_seconds_wanted"] += seconds(wanted);
+  more["core_seconds_had"] += seconds(wanted) * part_had * context_.clock.speed();
   more["threads"] = static_cast<double>(context_.settings.evaluators);
   more["threads_used"] = static_cast<double>(timeline_.evaluators_used());
   more["collecting_seconds"] +=

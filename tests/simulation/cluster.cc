@@ -87,6 +87,7 @@ void Cluster::submit(const store::JobLimits& limits) {
 store::Task<> Cluster::follow_job(store::Session& session, store::JobLimits limits) {
   const Hash job = co_await session.submit(
       {.program = program_.source, .arguments = program_.arguments, .key = "key", .limits = limits}, "");
+  job_ = job;
   is_submitted_ = true;
   status_ = co_await session.wait(job, {});
   answer_.error = status_.error();
@@ -94,6 +95,13 @@ store::Task<> Cluster::follow_job(store::Session& session, store::JobLimits limi
     co_await session.result(job, [&](std::string_view piece) { answer_.output += piece; });
   }
   is_answered_ = true;
+}
+
+void Cluster::cancel() {
+  store::Session& session = store_.connect();
+  session.executor().spawn(
+      [](store::Session* asker, Hash job) -> store::Task<> { co_await asker->cancel(job); }(&session, job_));
+  network_.transport(store_.last_client()).wake();
 }
 
 std::string Cluster::trace() {

@@ -48,6 +48,8 @@ class Cluster {
 
   // Returns once the job is acknowledged.
   void submit(const store::JobLimits& limits = {});
+  // It takes effect as the network runs.
+  void cancel();
   // Runs the network until the job has ended and its answer has been read, or the deadline.
   // `must_stop` is asked after every event.
   bool run_until_answered(Time deadline, const std::function<bool()>& must_stop = {});
@@ -70,6 +72,7 @@ class Cluster {
   net::SimNetwork network_;
   store::SimCluster store_;
   std::map<size_t, SimNode*> nodes_;
+  Hash job_;
   bool is_submitted_ = false;
   bool is_answered_ = false;
   store::JobStatus status_;

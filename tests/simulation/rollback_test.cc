@@ -169,6 +169,90 @@ TEST(Snapshots, OutputIsNeitherLostNorRepeated) {
   EXPECT_GT(rollbacks(trial), 4);
 }
 
+TEST(Snapshots, ASlowRootHandsItsJobOver) {
+  const Program program = workload("share", {"rounds", "1", "8", "30"});
+  const auto time = [&](size_t steps_from_root) {
+    Trial trial(program, 4, 10ms);
+    trial.network().run_for(1s);
+    trial.node((trial.root().value_or(0) + steps_from_root) % 4)->slow_down(5);
+    const Duration took = trial.finish();
+    EXPECT_EQ(trial.answer(), program.evaluate());
+    EXPECT_EQ(rollbacks(trial), steps_from_root == 0 ? 1 : 0);
+    EXPECT_EQ(trial.stats().restarts(), 0);
+    return seconds(took);
+  };
+  EXPECT_LT(time(0), 1.1 * time(1));
+}
+
+TEST(Snapshots, AJobThatIsCancelledOrPassesItsLimitTakesALastOne) {
+  const Program program = workload("queens", {"12", "4"});
+  spdlog::set_level(spdlog::level::off);
+  for (const bool is_cancelled : {false, true}) {
+    for (const bool is_a_node_paused : {false, true}) {
+      Cluster cluster(1,
+                      {.nodes = 3,
+                       .settings = {.snapshots = {.interval = 1h}, .safe_points_per_run = 500},
+                       .slice = 10ms},
+                      program);
+      store::JobLimits limits;
+      limits.set_seconds(is_cancelled ? 100 : 3);
+      cluster.submit(limits);
+      cluster.network().run_for(2990ms);
+      if (is_a_node_paused) cluster.network().pause(cluster.address((cluster.root().value_or(0) + 1) % 3));
+      if (is_cancelled) cluster.cancel();
+      ASSERT_TRUE(cluster.run_until_answered(cluster.network().now() + (is_a_node_paused ? 2s : 300ms)));
+      EXPECT_EQ(cluster.status().state(), is_cancelled ? store::CANCELLED : store::FAILED);
+      if (!is_a_node_paused) EXPECT_EQ(store::counter(cluster.status().stats(), "snapshots"), 1);
+    }
+  }
+}
+
+// The root's node does not come back. `fill` is the part of all nodes' memory that the snapshot has.
+void lose_one_of_full_nodes(const Program& program, size_t nodes, uint64_t limit_bytes, double fill) {
+  spdlog::set_level(spdlog::level::off);
+  const ScratchVault vault;
+  Cluster cluster(1,
+                  {.nodes = nodes,
+                   .settings = {.memory_limit_bytes = limit_bytes,
+                                .snapshots = {.vault = vault.options(), .interval = 50ms},
+                                .nursery_bytes = 64 << 10,
+                                .safe_points_per_run = 500},
+                   .slice = 1ms},
+                  program);
+  cluster.submit();
+  const auto await = [&](const auto& condition) {
+    const auto holds = [&] {
+      const std::optional<size_t> root = cluster.root();
+      return root && std::ranges::any_of(cluster.node(*root)->node().jobs(), [&](const auto& entry) {
+               return entry.second->is_root() && condition(static_cast<const node::RootJob&>(*entry.second));
+             });
+    };
+    cluster.run_until_answered(cluster.network().now() + 1h, holds);
+    return holds();
+  };
+  ASSERT_TRUE(await([&](const node::RootJob& root) {
+    return static_cast<double>(root.director().heap_bytes()) >
+           fill * static_cast<double>(nodes * limit_bytes);
+  }));
+  kill_root(cluster);
+  ASSERT_TRUE(await([](const node::RootJob& root) { return root.spec().restore().crowded_share() > 0; }));
+  EXPECT_TRUE(cluster.run_until_answered(cluster.network().now() + 1h));
+  EXPECT_EQ(cluster.answer(), program.evaluate());
+  EXPECT_EQ(cluster.status().stats().restarts(), 0) << cluster.status().stats().log();
+}
+
+TEST(FullNodes, MakeRoomForTheResultsOfOneThatIsLost) {
+  lose_one_of_full_nodes(
+      Program::compile(fs::path(LAZULI_SOURCE_DIR) / "tests/simulation/Shelves.hs", {"62", "32", "6"}), 6,
+      size_t{8} << 20, 0.64);
+}
+
+TEST(FullNodes, MakeRoomForWhatMainHadDeposited) {
+  lose_one_of_full_nodes(
+      Program::compile(fs::path(LAZULI_SOURCE_DIR) / "tests/simulation/Slabs.hs", {"240", "64"}), 6,
+      size_t{8} << 20, 0.55);
+}
+
 // Every part goes to a file.
 class FilesTest : public testing::Test {
  protected:

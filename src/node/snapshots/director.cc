@@ -54,6 +54,7 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
       cut_at_(tree.start()),
       rested_since_(tree.start()),
       patience_(kFirstPatience),
+      cost_{.threads = context.settings.evaluators},
       committed_cut_at_(tree.start()) {
   if (!spec.takes_snapshots() || (is_first_run_ && !order.resumes())) return;
   state_ = State::kListing;
@@ -150,16 +151,20 @@ Time Director::place(Time now) {
   wire::Restore& restore = *spec_.mutable_restore();
   restore.set_folder(source_.folder());
   restore.set_key_ranges(source_.key_ranges());
+  restore.set_crowded_share(placement.crowded_share);
   for (const size_t host : placement.hosts) restore.add_hosts(nodes[host].bytes());
   for (store::SnapshotPart part : source_.parts()) {
     part.clear_bytes();
     *restore.add_parts() = std::move(part);
   }
   gathering_.set_source(source_);
+  fullest_bytes_ = std::ranges::max(part_bytes);
   context_.store.resume_result(job_, source_.output());
   load_obstacle_.clear();
   has_few_hosts_ = std::set(placement.hosts.begin(), placement.hosts.end()).size() < part_bytes.size();
   spdlog::info("job {} goes back to a snapshot of {} parts", job_.hex(), part_bytes.size());
+  spdlog::debug("they have {} bytes, and go to nodes {}", fmt::join(part_bytes, " "),
+                fmt::join(placement.hosts, " "));
   state_ = State::kLoading;
   announce(kLoadingEpoch);
   return now;
@@ -207,6 +212,7 @@ bool Director::excuse_want_of_room(Time now) {
 }
 
 std::string Director::reason_to_end() const {
+  if (has_moved_) return context_.settings.name + ", which ran its main, was far slower than the other nodes";
   if (state_ == State::kHandedOver) return {};
   return (has_failed() ? "a snapshot was passed over: " : "its snapshot had to wait: ") + load_obstacle_;
 }
@@ -219,8 +225,34 @@ void Director::announce(uint32_t epoch) {
   has_news_ = true;
 }
 
-void Director::on_counted(const store::Stats& stats) {
-  fullest_bytes_ = static_cast<uint64_t>(store::counter(stats, "max_node_live_bytes"));
+void Director::on_counted(const store::Stats& own, const store::Stats& all, Time now) {
+  fullest_bytes_ =
+      std::max(fullest_bytes_, static_cast<uint64_t>(store::counter(all, "max_node_live_bytes")));
+  const auto use_in = [](const store::Stats& stats) {
+    return policy::SlowRoot::Use{store::counter(stats, "core_seconds_wanted"),
+                                 store::counter(stats, "core_seconds_had")};
+  };
+  const Duration lost = slowness_.note(use_in(own), use_in(all) - use_in(own), now);
+  if (state_ != State::kResting || !obstacle_.empty() ||
+      lost < policy::price_of_moving(rollbacks_, cost_, fullest_bytes_))
+    return;
+  moving_epoch_ = next_epoch();
+  gathering_.ask_for_cut();
+}
+
+Duration Director::parting_patience(Time now) const {
+  const bool has_parted = state_ == State::kResting && tree_.cut().epoch() == parting_epoch_;
+  if (!spec_.takes_snapshots() || state_ < State::kResting || state_ > State::kCommitting ||
+      !obstacle_.empty() || has_parted)
+    return {};
+  return policy::parting_patience(duration_of(source_.work_seconds()) + (now - tree_.start()),
+                                  now - committed_cut_at_, cost_, fullest_bytes_);
+}
+
+// One that is under way will do.
+void Director::part() {
+  parting_epoch_ = state_ == State::kResting ? next_epoch() : tree_.cut().epoch();
+  if (state_ == State::kResting) gathering_.ask_for_cut();
 }
 
 Time Director::next_cut() const {
@@ -239,12 +271,14 @@ Time Director::rest(Time now) {
   if (now < due) return due;
   state_ = State::kCutting;
   cut_at_ = now;
-  announce(std::max(tree_.cut().epoch(), kLoadingEpoch) + 1);
+  announce(next_epoch());
   return now;
 }
 
 void Director::commit(wire::Gathered gathered, Time now) {
-  cost_ = {.evaluators = duration_of(gathered.cost_seconds()), .heap_bytes = fullest_bytes_};
+  cost_ = {.evaluators = duration_of(gathered.cost_seconds()),
+           .heap_bytes = fullest_bytes_,
+           .threads = cost_.threads};
   spent_ += cost_.evaluators;
   if (!gathered.obstacle().empty() || gathered.is_interrupted()) return end_cut(gathered.obstacle(), now);
   auto& parts = *gathered.mutable_parts();
@@ -268,8 +302,8 @@ void Director::commit(wire::Gathered gathered, Time now) {
   snapshot.set_key_ranges(source_.key_ranges() + tree_.roster().size());
   snapshot.set_troubles(probation_ > 0 ? source_.troubles() : troubles_);
   snapshot.set_work_seconds(source_.work_seconds() + seconds(cut_at_ - tree_.start()));
-  heap_bytes_ = 0;
-  for (const store::SnapshotPart& part : snapshot.parts()) heap_bytes_ += part.heap_bytes();
+  offered_heap_bytes_ = 0;
+  for (const store::SnapshotPart& part : snapshot.parts()) offered_heap_bytes_ += part.heap_bytes();
   cost_.replica_bytes = snapshot.ByteSizeLong() + snapshot.printed_bytes() % store::kChunkBytes;
   offered_files_ = files_of(snapshot);
   state_ = State::kCommitting;
@@ -282,6 +316,8 @@ void Director::commit(wire::Gathered gathered, Time now) {
 void Director::on_committed() {
   files_.at(slot_) = std::exchange(offered_files_, {});
   ++commits_;
+  heap_bytes_ = offered_heap_bytes_;
+  has_moved_ = tree_.cut().epoch() == moving_epoch_;
   hindered_ = {};
   committed_cut_at_ = cut_at_;
   if (probation_ > 0) --probation_;
@@ -306,10 +342,11 @@ void Director::end_cut(std::string obstacle, Time now) {
   if (!obstacle.empty() && obstacle != obstacle_)
     spdlog::info("job {} has no new snapshot: {}", job_.hex(), obstacle);
   obstacle_ = std::move(obstacle);
-  state_ = tree_.cut().epoch() >= last_epoch_ ? State::kHandedOver : State::kResting;
+  has_news_ = has_news_ || tree_.cut().epoch() == parting_epoch_;
+  state_ = has_moved_ || tree_.cut().epoch() >= last_epoch_ ? State::kHandedOver : State::kResting;
 }
 
-void Director::hand_over() { last_epoch_ = std::max(tree_.cut().epoch(), kLoadingEpoch) + 1; }
+void Director::hand_over() { last_epoch_ = next_epoch(); }
 
 void Director::describe(store::Stats& stats, store::Progress& progress, Time now) const {
   auto& more = *stats.mutable_more();
@@ -319,6 +356,9 @@ void Director::describe(store::Stats& stats, store::Progress& progress, Time now
   more["snapshot_bytes"] = static_cast<double>(heap_bytes_);
   more["snapshot_seconds"] = seconds(spent_);
   progress.set_snapshot_age_seconds(seconds(now - committed_cut_at_));
+  progress.set_parting_seconds(tree_.state() == JobTree::State::kRunning ? seconds(parting_patience(now))
+                                                                         : 0);
+  progress.set_is_root_slow(has_moved_);
   progress.set_hindered_seconds(seconds(hindered_));
   if (!load_obstacle_.empty() && !has_failed())
     stats.add_notes("the job waits to go back to its snapshot: " + load_obstacle_);

@@ -13,6 +13,7 @@
 
 #include "base/switch.h"
 #include "node/snapshots/gathering.h"
+#include "policy/slow_root.h"
 #include "policy/snapshots.h"
 
 namespace lazuli::node {
@@ -40,8 +41,11 @@ class Director {
   // Whether the other nodes should hear at once of what the tree's cut has become.
   bool take_news() { return std::exchange(has_news_, false); }
 
-  // Of the whole run.
-  void on_counted(const store::Stats& stats);
+  void on_counted(const store::Stats& own, const store::Stats& all, Time now);
+
+  // For a job that is about to stop. It is 0 if a last snapshot is not worth waiting for, or has been taken.
+  [[nodiscard]] Duration parting_patience(Time now) const;
+  void part();
 
   // The run ends once it has had one more snapshot.
   void hand_over();
@@ -53,6 +57,8 @@ class Director {
   [[nodiscard]] bool has_failed() const { return state_ == State::kFailed; }
 
   [[nodiscard]] uint64_t commits() const { return commits_; }
+  // In the last snapshot that was committed.
+  [[nodiscard]] uint64_t heap_bytes() const { return heap_bytes_; }
   void describe(store::Stats& stats, store::Progress& progress, Time now) const;
 
  private:
@@ -89,6 +95,7 @@ class Director {
   void remove_old_files();
   void end_cut(std::string obstacle, Time now);
   [[nodiscard]] Time next_cut() const;
+  [[nodiscard]] uint32_t next_epoch() const { return std::max(tree_.cut().epoch(), kLoadingEpoch) + 1; }
 
   const Context& context_;
   wire::Spec& spec_;
@@ -125,11 +132,16 @@ class Director {
   Duration patience_;
   policy::SnapshotCost cost_;
   uint32_t last_epoch_ = UINT32_MAX;  // Once it is handing over.
+  uint32_t parting_epoch_ = UINT32_MAX;
+  policy::SlowRoot slowness_;
+  uint32_t moving_epoch_ = UINT32_MAX;  // A slow root hands over only if this is committed.
+  bool has_moved_ = false;
 
   Time committed_cut_at_;
   uint64_t commits_ = 0;
   Duration spent_{};
   uint64_t heap_bytes_ = 0;
+  uint64_t offered_heap_bytes_ = 0;
   std::string obstacle_;  // Of the last one.
 };
 

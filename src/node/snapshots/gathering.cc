@@ -56,6 +56,7 @@ void Gathering::begin(Time now) {
   const wire::Restore& restore = spec_.restore();
   snapshot::wire::Order order;
   order.mutable_begin()->set_key_range(restore.key_ranges() + tree_.place());
+  order.mutable_begin()->set_crowded_share(restore.crowded_share());
   for (int index = 0; !parts.empty() && index < std::min(restore.hosts_size(), restore.parts_size());
        ++index) {
     snapshot::wire::Host& host = *order.mutable_begin()->add_hosts();

@@ -45,6 +45,22 @@ TEST(Snapshots, PutTheirPartsWhereThereIsRoom) {
   EXPECT_FALSE(place_parts(Bytes(3, 2 * kGiB), Bytes(2, 3 * kGiB)).fits);
 }
 
+TEST(Snapshots, OverloadAHostIfTheOthersHaveRoomForTheExcess) {
+  const Placement placement = place_parts(Bytes(8, 5 * kGiB), Bytes(7, 8 * kGiB));
+  EXPECT_TRUE(placement.fits);
+  EXPECT_GT(placement.crowded_share, 40.0 / 56);
+  EXPECT_GT(placement.wait, 10s);
+  EXPECT_FALSE(place_parts(Bytes(8, 5 * kGiB), Bytes(5, 8 * kGiB)).fits);
+  EXPECT_EQ(place_parts(Bytes(8, kGiB), Bytes(7, 8 * kGiB)).crowded_share, 0);
+}
+
+TEST(Snapshots, HoldUpAStopOnlyToSaveMuchMoreTimeThanThat) {
+  EXPECT_GT(parting_patience(10min, 2min, {}, kGiB), 2s);
+  EXPECT_LE(parting_patience(100h, 50h, {.elapsed = 50s}, kGiB), 1min);
+  EXPECT_EQ(parting_patience(1h, 30s, {}, 0), 0s);
+  EXPECT_EQ(parting_patience(10s, 10s, {}, 20 * kGiB), 0s);
+}
+
 TEST(Snapshots, WaitForNodesOnlyIfTooManyAreMissing) {
   const Bytes parts(8, kGiB);
   EXPECT_EQ(place_parts(parts, Bytes(7, 8 * kGiB)).wait, 0s);
