@@ -25,6 +25,7 @@ import tempfile
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -178,7 +179,8 @@ def row(name: str, fault: str, pairs: list[Pair]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     known = catalogue.workloads()
-    parser.add_argument("workloads", nargs="+", choices=known, metavar="WORKLOAD")
+    parser.add_argument("workloads", nargs="+", type=lambda text: text.split(":"), metavar="WORKLOAD[:ARG...]",
+                        help="with arguments, the answer to expect is that of a first run")
     parser.add_argument("--size", choices=catalogue.SIZES, default="huge")
     parser.add_argument("--nodes", type=Layout.parse, default=Layout(len(os.sched_getaffinity(0))),
                         metavar="N", help="8, or 4x8 for 4 nodes of 8 threads")
@@ -188,19 +190,26 @@ def main() -> None:
     parser.add_argument("--lazuli", type=Path, default=Path(__file__).resolve().parents[1] / "build/bin/lazuli")
     parser.add_argument("--link-round-trip", default="0", metavar="MS")
     parser.add_argument("--link-rate", default="0", metavar="MB/S")
+    parser.add_argument("--node-memory", metavar="SIZE")
     options = parser.parse_args()
     needs_others = options.faults != ["everything"]
-    lacks_size = any(options.size not in known[name].sizes for name in options.workloads)
+    lacks_size = any(name not in known or not (args or options.size in known[name].sizes)
+                     for name, *args in options.workloads)
     if (needs_others and options.nodes.nodes < 2) or lacks_size:
         parser.error(f"it takes two nodes or more, and workloads that have the size {options.size}")
     print("| Workload | Fault | Clean, s (range) | Added, s | Added, median | Added, worst | Most later runs "
           "| Snapshots of a clean run |")
     print("| --- " * 8 + "|")
-    link = [f"--link-round-trip={options.link_round_trip}", f"--link-rate={options.link_rate}"]
-    with tempfile.TemporaryDirectory() as scratch, local_cluster(options.lazuli, Path(scratch), options.nodes, link):
+    more = [f"--link-round-trip={options.link_round_trip}", f"--link-rate={options.link_rate}"]
+    more += [f"--node-memory={options.node_memory}"] if options.node_memory else []
+    with tempfile.TemporaryDirectory() as scratch, local_cluster(options.lazuli, Path(scratch), options.nodes, more):
         saboteur = Saboteur(options.lazuli, Path(scratch))
-        for name in options.workloads:
+        for name, *args in options.workloads:
             case = Case(known[name], options.size, options.timeout)
+            if args:
+                answer = call([options.lazuli, "run", saboteur.cluster.option, f"--time-limit={options.timeout}",
+                               known[name].main, "--", *args], options.timeout).stdout
+                known[name].sizes[options.size] = replace(known[name].sizes["small"], args=args, expected=answer)
             for fault, pairs in saboteur.rounds(case, options.faults, options.runs).items():
                 print(row(name, fault, pairs), flush=True)
 

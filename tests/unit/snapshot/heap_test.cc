@@ -123,9 +123,9 @@ TEST(Heaps, AreWrittenAlikeBySeveralThreads) {
     rows.pointer(row) = from.pair(from.pair(from.numbers(row % 70), remote), shared);
     list = from.pair(rows.pointer(row), list);
   }
-  const size_t bytes = from.write({rows, list}, [](auto) {}).heap_bytes();
+  const size_t bytes = from.write({rows, list}, [](const auto&) {}).heap_bytes();
   from.threads = 4;
-  EXPECT_EQ(from.write({rows, list}, [](auto) {}).heap_bytes(), bytes);
+  EXPECT_EQ(from.write({rows, list}, [](const auto&) {}).heap_bytes(), bytes);
 
   Place to;
   const LoadedHeap loaded = to.load(from.write({rows, list, shared}));
