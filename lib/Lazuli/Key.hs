@@ -4,7 +4,7 @@
 -- | Flat forms. docs/tables.md defines them, and ghc/Lazuli/Key.hs must agree.
 --
 -- The methods of an instance that has none are written by src/types/derive_key.cc, with the names of this module.
-module Lazuli.Key (Key (..), Form (..), form, putWhole, getWhole, rebuilt, sameFlat) where
+module Lazuli.Key (Key (..), Form (..), form, putWhole, getWhole, flat, rebuilt, sameFlat) where
 
 import Data.Bits (shiftL, (.|.))
 import Data.Complex (Complex (..))

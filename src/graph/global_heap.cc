@@ -14,6 +14,7 @@
 #include "graph/fetching/demands.h"
 #include "graph/fetching/fetcher.h"
 #include "graph/fetching/own_results.h"
+#include "graph/memo/entry_claims.h"
 #include "graph/packets/compression.h"
 #include "graph/packets/packer.h"
 #include "graph/packets/unpacker.h"
@@ -49,6 +50,8 @@ struct GlobalHeap::Parts {
   // For a loan, either way, and for the first message.
   void meet(PeerId peer);
   void read_message(PeerId from, std::string_view bytes);
+  // Returns whether a step is due.
+  bool read_letter(const net::Peer& from, std::string_view letter);
   void read_item(ByteReader& in, PeerId from);
   void read_segment_step(ByteReader& in, PeerId from);
   void on_fetch(PeerId from, Fetch fetch);
@@ -70,6 +73,8 @@ struct GlobalHeap::Parts {
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
   Overruns overruns{tables};
+  SharedTables memo_tables{tables.options, tables.host, tables.counters, tables.machine.memo()};
+  EntryClaims memo_claims{tables, memo_tables, overruns};
   Census census{tables};
   Collection collection{tables, census};
   Deposits deposits{tables, packer, unpacker, collection};
@@ -94,6 +99,13 @@ void GlobalHeap::Parts::read_message(PeerId from, std::string_view bytes) {
   if (in.rest().starts_with(static_cast<char>(Item::Compressed)))
     in = ByteReader(expand(in.rest().substr(1), buffer));
   while (!in.done()) read_item(in, from);
+}
+
+bool GlobalHeap::Parts::read_letter(const net::Peer& from, std::string_view letter) {
+  const auto sort = static_cast<Letter>(letter[0]);
+  if (sort == Letter::kFindings) tables.findings.exchange().on_letter(from, letter.substr(1));
+  if (sort == Letter::kMemoTable) memo_tables.on_letter(from, letter);
+  return sort == Letter::kClaims && memo_claims.on_letter(from, letter);
 }
 
 void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
@@ -308,25 +320,22 @@ void GlobalHeap::set_parent(const net::Peer& parent) {
 void GlobalHeap::on_woken(uint64_t token) { parts_->demands.on_woken(token & ~kTokenBit); }
 
 void GlobalHeap::on_message(const net::Peer& from, std::string_view bytes) {
-  if (EntryExchange::is_letter(bytes)) return parts_->tables.findings.exchange().on_letter(from, bytes);
+  if (is_letter(bytes)) return static_cast<void>(parts_->read_letter(from, bytes));
   parts_->read_message(parts_->tables.links.id_of(from), bytes);
 }
 
 Time GlobalHeap::push_entries(Time now) {
   const std::scoped_lock lock(parts_->tables.outside_pause);
-  return parts_->tables.findings.exchange().push(now);
+  return std::min(parts_->tables.findings.exchange().push(now), parts_->memo_tables.push(now));
 }
 
 bool GlobalHeap::is_bulk(std::string_view bytes) {
-  return EntryExchange::is_letter(bytes) || (bytes.size() > 1 && static_cast<Item>(bytes[1]) == Item::Region);
+  return is_letter(bytes) || (bytes.size() > 1 && static_cast<Item>(bytes[1]) == Item::Region);
 }
 
 bool GlobalHeap::on_bulk(const net::Peer& from, std::string_view bytes) {
   const std::scoped_lock lock(parts_->tables.outside_pause);
-  if (EntryExchange::is_letter(bytes)) {
-    on_message(from, bytes);
-    return false;
-  }
+  if (is_letter(bytes)) return parts_->read_letter(from, bytes);
   ByteReader in(bytes);
   check_version(in);
   in.byte();
@@ -349,6 +358,8 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   parts_->fetcher.on_peer_lost(id);
   tables.copies.on_peer_lost(id);
   tables.findings.exchange().on_peer_lost(peer);
+  parts_->memo_tables.on_peer_lost(peer);
+  parts_->memo_claims.on_peer_lost(peer);
   tables.trees.on_peer_lost(id);
   parts_->deposits.on_peer_lost(id);
   parts_->census.on_peer_lost(id);
@@ -368,6 +379,8 @@ Time GlobalHeap::step(Time now) {
   Time next = parts.exchange.step(now);
   next = std::min(next, parts.demands.step(now));
   parts.overruns.step();
+  next = std::min(next, parts.memo_claims.step(now));
+  parts.memo_tables.drop_unheld();
   parts.tables.trees.step();
   next = std::min(next, parts.tables.findings.step(now));
   // A portion must not take in an unfinished object.
@@ -409,10 +422,15 @@ void GlobalHeap::set_nodes(size_t count) {
   tables.guesses.set_sharers(tables.options.self == tables.options.root ? 1 : count - 1);
 }
 
+void GlobalHeap::set_key_owners(std::vector<net::Peer> nodes) {
+  parts_->memo_tables.set_nodes(std::move(nodes));
+}
+
 void GlobalHeap::shed(bool is_overfull) {
   parts_->intakes.shed();
   parts_->outlets.shed();
   parts_->tables.findings.shed();
+  parts_->memo_claims.shed();
   parts_->tables.regions.drop_bytes();
   parts_->tables.trees.shed();
   parts_->tables.directory.drop_cache();

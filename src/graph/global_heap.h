@@ -99,6 +99,8 @@ class GlobalHeap {
   void set_nodes_per_core(int64_t count);
   // How many the job has now. See Note [Guesses].
   void set_nodes(size_t count);
+  // Those that are present. See Note [Claims on entries].
+  void set_key_owners(std::vector<net::Peer> nodes);
   // Near the memory limit: turns copies back into placeholders, and gives up large recipes. If this
   // node's tasks reach much, they would fetch the copies again, so those stay until it `is_overfull`.
   void shed(bool is_overfull = true);

@@ -75,6 +75,8 @@ struct Counters {
   uint64_t findings_read = 0;  // See Note [Findings].
   uint64_t findings_made = 0;
   uint64_t claims_awaited = 0;
+  uint64_t memo_entries_read = 0;  // That other nodes had pushed.
+  uint64_t memo_claims = 0;
   uint64_t abandoned_copies = 0;  // See Note [Overruns].
   uint64_t resumed_copies = 0;    // Those that had to go on after all.
   Duration ahead_time{};          // Spent evaluating for readers, within step().

@@ -220,6 +220,16 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
       return board_.spend_on_showing(std::chrono::microseconds(b)) ? 1 : 0;
     case number(Primitive::BoardTurn):
       return board_.share_turn(a, b >> 48, std::chrono::microseconds(b << 16 >> 16)) / 1us;
+    case number(Primitive::MemoOpen):
+      if (self.is_sampled) sampler_->on_unrepeatable();
+      return memo_.open().bits;
+    case number(Primitive::MemoFind):
+      return memo_.find(Value{a}, Value{b}).bits;
+    case number(Primitive::MemoBegin):
+      return memo_.begin(Value{a}, Value{b}).bits;
+    case number(Primitive::MemoStore):
+      memo_.store(Value{a}, Value{b});
+      return 0;
     case number(Primitive::Attempt):
       self.task->patience = std::chrono::microseconds(b);
       return self.stop(Outcome::Kind::Attempting, Value{a});

@@ -40,6 +40,7 @@
 #include "machine/task.h"
 #include "machine/task_table.h"
 #include "machine/watches.h"
+#include "memo/service.h"
 #include "table/service.h"
 
 namespace lazuli::machine {
@@ -75,6 +76,7 @@ class Machine : private heap::Roots {
   Board& board() { return board_; }
   Cells& cells() { return cells_; }
   table::Service& tables() { return tables_; }
+  memo::Service& memo() { return memo_; }
   [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
   SparkPool& sparks() { return self().sparks; }
   SparkPool& sparks(size_t evaluator) { return evaluators_[evaluator]->sparks; }
@@ -242,6 +244,10 @@ class Machine : private heap::Roots {
   Interceptor::Codes intercepted_{};
   heap::Heap heap_;
   table::Service tables_{heap_, options_.board.seed.value_or(0)};
+  memo::Service memo_{heap_, options_.board.seed.value_or(0), [this](Value thunk) {
+                        const Value value = peek(thunk);
+                        return is_failure(value) && reason_of(value) != Reason::Error;
+                      }};
   std::vector<std::unique_ptr<Evaluator>> evaluators_;
   PrivateThunks private_thunks_{heap_};
   TaskTable tasks_;

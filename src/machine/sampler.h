@@ -19,6 +19,8 @@ class Sampler {
   virtual void on_entry(Value thunk, Header header, const uint64_t* hp) = 0;
   // The thunk may have been entered in an earlier run.
   virtual void on_update(Value thunk, Value result, const uint64_t* hp) = 0;
+  // The innermost thunk has made something of which all nodes should share one.
+  virtual void on_unrepeatable() {}
   virtual void end_run() = 0;
 
   // For every run, sampled or not. The task's stack may be read.

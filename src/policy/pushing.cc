@@ -46,6 +46,11 @@ Duration claim_life() {
   return kLife;
 }
 
+Duration time_to_claim(Duration round_trip) {
+  if (const std::optional<uint64_t> any = whim()) return round_trip * static_cast<int64_t>(*any % 8);
+  return 4 * round_trip;
+}
+
 Duration push_interval(const Push& push) {
   if (const std::optional<uint64_t> any = whim()) return kIntervalPerReader * (1 + *any % 100);
   const double rate = std::clamp(push.link_bytes_per_second / 2, 1e5, kMostBytesPerSecond);

@@ -21,6 +21,8 @@ int64_t key_words(Duration cost);
 size_t group_size();
 // For how long others wait for an entry that is under way.
 Duration claim_life();
+// For how long an entry of a memo table is under way before its node claims it.
+Duration time_to_claim(Duration round_trip);
 
 struct Push {
   size_t readers = 0;

@@ -54,6 +54,9 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
     if (const size_t place = (own + step) % roster.size(); roster.is_present(place)) present.push_back(place);
   }
   global_heap_.set_nodes(present.size() + 1);
+  std::vector<net::Peer> nodes{roster.at(own)};
+  for (const size_t place : present) nodes.push_back(roster.at(place));
+  global_heap_.set_key_owners(std::move(nodes));
   const size_t count = std::min(present.size(), kCandidates);
   for (size_t i = 1; i <= count; ++i)
     others_.push_back(roster.at(present[i * (present.size() + 1) / (count + 1) - 1]));
@@ -61,7 +64,7 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
 
 size_t MemoryGuard::held_bytes() const {
   return machine_.stack_bytes() + scheduler_.sparks().bytes() + surge_bytes_ + global_heap_.table_bytes() +
-         machine_.tables().bytes();
+         machine_.tables().bytes() + machine_.memo().bytes();
 }
 
 size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
@@ -176,6 +179,8 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   constexpr size_t kRetryParts = 16;
   const std::optional<size_t> before_bytes = std::exchange(deposit_from_bytes_, std::nullopt);
   if (used_bytes() > full_bytes(limit_bytes)) machine_.tables().spares().clear();
+  while (used_bytes() > full_bytes(limit_bytes) && machine_.memo().shed()) {
+  }
   if (used_bytes() > full_bytes(limit_bytes)) global_heap_.shed(before_bytes || is_overfull(limit_bytes));
   if (used_bytes() > limit_bytes) machine_.tables().mailbox().clear();
   if (before_bytes) spdlog::debug("a deposit took a node from {} to {} bytes", *before_bytes, used_bytes());

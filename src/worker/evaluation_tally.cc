@@ -82,6 +82,10 @@ void Evaluation::count(wire::Tally& tally) {
   more("findings_read", graph.findings_read);
   more("findings_made", graph.findings_made);
   more("claims_awaited", graph.claims_awaited);
+  more("memo_entries_made", machine_.memo().counts().made);
+  more("memo_entries_dropped", machine_.memo().counts().dropped);
+  more("memo_entries_read", graph.memo_entries_read);
+  more("memo_claims", graph.memo_claims);
   more("abandoned_copies", graph.abandoned_copies);
   more("resumed_copies", graph.resumed_copies);
   more("loans_taken_back", graph.loans_taken_back);

@@ -20,10 +20,11 @@ add_test(NAME simulation_rollbacks_and_faults COMMAND simulate --seeds 300 --fau
 add_test(NAME simulation_rollbacks_of_idioms COMMAND simulate --seeds 120 --faults rollbacks --shapes idioms)
 add_test(NAME simulation_regions COMMAND simulate --seeds 320 --shapes regions)
 add_test(NAME simulation_tables COMMAND simulate --seeds 280 --shapes tables)
+add_test(NAME simulation_memos COMMAND simulate --seeds 144 --shapes memos)
 add_test(NAME simulation_policies_off COMMAND simulate --first 1000 --seeds 100 --policies off)
 add_test(NAME simulation_policies_random COMMAND simulate --first 2000 --seeds 200 --policies random)
 
-foreach(subject rollback scheduling memory delivery search lone_node worker_death)
+foreach(subject rollback scheduling memory memo delivery search lone_node worker_death)
   add_executable(${subject}_test ${subject}_test.cc)
   target_link_libraries(${subject}_test PRIVATE simulation GTest::gmock GTest::gtest_main)
   add_dependencies(${subject}_test lazuli-compile)

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "graph/memo/write_once_table.h"
+#include "memo/write_once_table.h"
 #include "simulation/known_bug.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"

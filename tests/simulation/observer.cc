@@ -11,11 +11,17 @@ namespace {
 
 constexpr size_t kFields = 24;
 
+// Each evaluation of `memo` names a table of its own, which no program can see. Simulated nodes are in 10/8.
+bool is_name_of_table(std::string_view bytes) {
+  return bytes.size() == sizeof(uint64_t) + net::Peer::kWireBytes &&
+         net::Peer::from_bytes(memo::maker_in(bytes)).address.ip >> 24 == 10;
+}
+
 // All the nodes of a simulation map code at the same addresses, so headers can be compared.
 uint64_t head_of(Value value) {
   if (value.is_immediate()) return value.bits;
   const Header header = value.header();
-  if (header.kind() == Kind::Bytes) return absl::HashOf(value.bytes());
+  if (header.kind() == Kind::Bytes) return is_name_of_table(value.bytes()) ? 0 : absl::HashOf(value.bytes());
   return absl::HashOf(header.unmarked().bits, absl::MakeConstSpan(&value.raw(0), header.raws()));
 }
 

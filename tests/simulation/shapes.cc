@@ -125,7 +125,17 @@ constexpr std::array kRegions{
     Line{"regions", "loop 900", 4},
 };
 
+constexpr std::array kMemos{
+    Line{"memos", "words 40", 8},     Line{"memos", "forms 40", 4},       Line{"memos", "constant 30", 4},
+    Line{"memos", "hot 12", 8},       Line{"memos", "ladder 12", 8},      Line{"memos", "sparking 6", 8},
+    Line{"memos", "private 10", 8},   Line{"memos", "returned 12", 8},    Line{"memos", "rounds 12", 8},
+    Line{"memos", "full 24", 8, 256}, Line{"memos", "error 12", 4},       Line{"memos", "unneeded 30", 4},
+    Line{"memos", "loop 10", 4},      Line{"memos", "sparked-loop 6", 4}, Line{"memos", "state 16", 4},
+    Line{"memos", "selectors 16", 4}, Line{"memos", "search 6", 8},       Line{"memos", "levels 600", 4},
+};
+
 std::span<const Line> lines_for(std::string_view text) {
+  if (text.starts_with("memos")) return kMemos;
   if (text.starts_with("regions")) return kRegions;
   if (text.starts_with("tables")) return kTables;
   return text.starts_with("idioms") ? std::span<const Line>(kIdioms) : kLines;
@@ -135,14 +145,14 @@ std::filesystem::path main_file(std::string_view folder) {
   const std::filesystem::path source(LAZULI_SOURCE_DIR);
   if (folder == "tangle") return source / "tests/promises/Tangle.hs";
   const bool is_here = folder == "shapes" || folder == "state" || folder == "idioms" || folder == "tables" ||
-                       folder == "regions";
+                       folder == "regions" || folder == "memos";
   return source / (is_here ? "tests/simulation" : "bench/workloads") / folder / "Main.hs";
 }
 
 }  // namespace
 
 std::vector<Shape> compile_shapes(std::string_view text) {
-  if (text.starts_with("tables")) table::kTinyTables.set(true);
+  if (text.starts_with("tables") || text.starts_with("memos")) table::kTinyTables.set(true);
   std::vector<Shape> shapes;
   for (const Line& line : lines_for(text)) {
     std::string name = fmt::format("{} {}", line.folder, line.arguments);

@@ -129,6 +129,7 @@ bool Collection::trace_dependents(heap::Collector& collector) {
       tables_.placeholders.let_go_of_unreached(collector);
       tables_.copies.sweep(collector);
       tables_.thunks.sweep(collector);
+      tables_.machine.memo().forget_unreached(collector);
       tables_.routes.begin_collection(collector);
       phase_ = Phase::Recipes;
       return true;

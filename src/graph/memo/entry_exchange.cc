@@ -20,40 +20,59 @@ void EntryExchange::publish(std::string_view batch) {
 }
 
 bool EntryExchange::is_active() const {
-  return account_.wants || std::ranges::any_of(members_, [](const auto& each) { return each.second.wants; });
+  return account_.wants ||
+         std::ranges::any_of(members_, [](const auto& each) { return (each.second.flags & kWants) != 0; });
+}
+
+bool EntryExchange::is_used_elsewhere() const {
+  return std::ranges::any_of(members_, [](const auto& each) { return (each.second.flags & kHasUse) != 0; });
+}
+
+uint8_t EntryExchange::flags() const {
+  return (has_had_use_ && account_.wants ? kWants : 0) | (has_use_ ? kHasUse : 0);
 }
 
 void EntryExchange::send(const net::Peer& to, Subject subject, std::string_view body) {
-  std::string letter{kLetterByte, has_use_ && account_.wants ? '\1' : '\0', static_cast<char>(subject)};
+  std::string letter = heading_ + static_cast<char>(subject) + static_cast<char>(flags());
   letter += body;
   counters_.bytes_sent += letter.size();
   host_.send(to, std::move(letter), net::Priority::kUrgent);
 }
 
+bool EntryExchange::is_farewell(std::string_view letter) {
+  return static_cast<Subject>(ByteReader(letter).byte()) == Subject::kFarewell;
+}
+
 void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
-  ByteReader in(letter.substr(1));
-  const bool wants = in.byte() != 0;
+  ByteReader in(letter);
   const auto subject = static_cast<Subject>(in.byte());
+  const uint8_t its_flags = in.byte();
   switch (subject) {
     case Subject::kEntries:
       // One that was taken for lost is a member again.
-      if (options_.self != options_.root || members_.size() < policy::group_size())
-        members_.try_emplace(from);
+      if (options_.self != options_.root || members_.size() < policy::group_size()) meet(from);
       read_.received += table_.file(in.rest(), host_.now() + policy::claim_life());
       break;
     case Subject::kGreeting:
       welcome(from);
       break;
     case Subject::kGroup:
-      while (!in.done()) {
-        const net::Peer peer = net::Peer::read(in);
-        if (peer != options_.self && members_.try_emplace(peer).second) send(peer, Subject::kEntries);
-      }
+      has_greeted_ = true;
+      while (!in.done()) meet(net::Peer::read(in));
       break;
+    case Subject::kFarewell:
+      return on_peer_lost(from);
     default:
       throw Error("malformed graph message: a letter on an unknown subject");
   }
-  if (const auto member = members_.find(from); member != members_.end()) member->second.wants = wants;
+  if (const auto member = members_.find(from); member != members_.end()) member->second.flags = its_flags;
+}
+
+void EntryExchange::meet(const net::Peer& peer) {
+  const Member member{.shards_owed = is_source_ ? WriteOnceTable::kShards : 0};
+  if (peer == options_.self || !members_.try_emplace(peer, member).second) return;
+  owes_shards_ = owes_shards_ || is_source_;
+  send(peer, Subject::kEntries);
 }
 
 void EntryExchange::welcome(const net::Peer& joiner) {
@@ -62,14 +81,15 @@ void EntryExchange::welcome(const net::Peer& joiner) {
     is_first_group_ = false;
   }
   ByteWriter group;
-  if (is_first_group_) {
-    options_.self.write(group);
-    members_[joiner].shards_owed = WriteOnceTable::kShards;
-    owes_shards_ = true;
-  }
+  if (is_first_group_) options_.self.write(group);
   for (const net::Peer& peer : last_group_) peer.write(group);
   send(joiner, Subject::kGroup, group.view());
+  if (is_first_group_) meet(joiner);
   if (std::ranges::count(last_group_, joiner) == 0) last_group_.push_back(joiner);
+}
+
+void EntryExchange::leave() {
+  for (const auto& [peer, member] : members_) send(peer, Subject::kFarewell);
 }
 
 void EntryExchange::on_peer_lost(const net::Peer& peer) {
@@ -78,16 +98,17 @@ void EntryExchange::on_peer_lost(const net::Peer& peer) {
 }
 
 void EntryExchange::weigh(Time now) {
-  const bool wanted = account_.wants;
   read_.elapsed = now - std::exchange(weighed_at_, now);
   account_ = policy::weigh_entries(account_, std::exchange(read_, {}));
-  if (account_.wants == wanted && std::exchange(has_greeted_, true)) return;
-  for (const auto& [peer, member] : members_) send(peer, Subject::kEntries);
-  if (account_.wants == wanted && options_.self != options_.root) send(options_.root, Subject::kGreeting);
+  if (std::exchange(told_flags_, flags()) != flags()) {
+    for (const auto& [peer, member] : members_) send(peer, Subject::kEntries);
+  }
+  if (!std::exchange(has_greeted_, true) && options_.self != options_.root)
+    send(options_.root, Subject::kGreeting);
 }
 
 Time EntryExchange::push(Time now) {
-  if (!has_use_) return kNever;
+  if (!has_had_use_) return kNever;
   now_.store(now, std::memory_order_relaxed);
   if (now < push_at_) return has_news_ || owes_shards_ ? push_at_ : kNever;
   weigh(now);
@@ -97,13 +118,12 @@ Time EntryExchange::push(Time now) {
     const std::scoped_lock lock(lock_);
     batch.swap(outbox_);
   }
-  table_.file(batch, {});
 
   const uint64_t sent_before = counters_.bytes_sent;
   policy::Push done;
   owes_shards_ = false;
   for (auto& [peer, member] : members_) {
-    if (!member.wants) continue;
+    if ((member.flags & kWants) == 0) continue;
     ++done.readers;
     done.link_bytes_per_second = host_.estimate(peer).bytes_per_second;
     if (!batch.empty()) send(peer, Subject::kEntries, batch);

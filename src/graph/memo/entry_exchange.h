@@ -17,18 +17,36 @@
 
 #include "base/spin_lock.h"
 #include "graph/host.h"
-#include "graph/memo/write_once_table.h"
+#include "memo/write_once_table.h"
 #include "policy/pushing.h"
 
 namespace lazuli::graph {
 
+using memo::Digest;
+using memo::EntryBatch;
+using memo::WriteOnceTable;
+
+// The first byte of a letter. No other message of the graph begins with one of these.
+enum class Letter : uint8_t { kClaims = 0xfc, kMemoTable, kFindings };
+
+inline bool is_letter(std::string_view message) {
+  return !message.empty() && static_cast<Letter>(message[0]) >= Letter::kClaims &&
+         static_cast<Letter>(message[0]) <= Letter::kFindings;
+}
+
 class EntryExchange {
  public:
-  static bool is_letter(std::string_view message) { return message.starts_with(kLetterByte); }
+  // Each letter begins with `heading`. A table's maker sends new members what it has, as the root does.
+  EntryExchange(const Options& options, Host& host, Counters& counters, WriteOnceTable& table,
+                std::string heading = {}, bool is_maker = false)
+      : options_(options),
+        host_(host),
+        counters_(counters),
+        table_(table),
+        heading_(std::move(heading)),
+        is_source_(is_maker || options.self == options.root) {}
 
-  EntryExchange(const Options& options, Host& host, Counters& counters, WriteOnceTable& table)
-      : options_(options), host_(host), counters_(counters), table_(table) {}
-
+  // What this node's copy has been given already.
   void publish(std::string_view batch);
   // As of the last push().
   [[nodiscard]] Time now() const { return now_.load(std::memory_order_relaxed); }
@@ -39,34 +57,45 @@ class EntryExchange {
     read_.saved += saved;
   }
 
-  // Whether this node has a use for entries.
-  void set_use(bool has_use) { has_use_ = has_use; }
+  // Whether this node has a use for entries. One that has had goes on taking them, since it may have again.
+  void set_use(bool has_use) {
+    has_use_ = has_use;
+    has_had_use_ = has_had_use_ || has_use;
+  }
+  [[nodiscard]] bool is_used_elsewhere() const;
   // Whether it is sent entries, or any other node wants its own.
   [[nodiscard]] bool is_active() const;
-  // Throws Error on malformed input.
+  // These two take a letter without its heading, and throw Error on malformed input.
   void on_letter(const net::Peer& from, std::string_view letter);
+  static bool is_farewell(std::string_view letter);
+  // At the root: puts a node in a group.
+  void welcome(const net::Peer& joiner);
+  void leave();
   void on_peer_lost(const net::Peer& peer);
   // Returns when to call it again, unless more is published.
   Time push(Time now);
 
  private:
-  static constexpr char kLetterByte = '\xfe';
-  // Follows that byte and whether the sender wants entries.
-  enum class Subject : uint8_t { kEntries, kGreeting, kGroup };
+  // A letter's heading is followed by these two.
+  enum class Subject : uint8_t { kEntries, kGreeting, kGroup, kFarewell };
+  enum Flags : uint8_t { kWants = 1, kHasUse = 2 };
 
   struct Member {
-    bool wants = true;
+    uint8_t flags = kWants;
     size_t shards_owed = 0;  // Of this node's copy, from before it joined.
   };
 
   void send(const net::Peer& to, Subject subject, std::string_view body = {});
-  void welcome(const net::Peer& joiner);
+  [[nodiscard]] uint8_t flags() const;
+  void meet(const net::Peer& peer);
   void weigh(Time now);
 
   const Options& options_;
   Host& host_;
   Counters& counters_;
   WriteOnceTable& table_;
+  const std::string heading_;
+  const bool is_source_;
 
   SpinLock lock_;  // For the outbox.
   std::string outbox_;
@@ -77,6 +106,8 @@ class EntryExchange {
   std::vector<net::Peer> last_group_;  // At the root: the group that is filling.
   bool is_first_group_ = true;         // The root is a member of that one only.
   bool has_use_ = false;
+  bool has_had_use_ = false;
+  uint8_t told_flags_ = 0;
   bool has_greeted_ = false;
   bool owes_shards_ = false;
   policy::ReaderAccount account_;

@@ -203,11 +203,11 @@ std::optional<Value> EntryValues::read(std::string_view bytes) {
     if (parts_.contains(name) || !part.empty()) {
       if (!parts_.contains(name)) add_part(build(part), name);
       missing.pop_back();
-    } else if (++searched <= kMostPartsRead && table_.find(name, part).has_value) {
-      for_each_part(std::string(part), note_missing);
-    } else {
-      return std::nullopt;
+      continue;
     }
+    part = table_.find(name).value;
+    if (++searched > kMostPartsRead || part.empty()) return std::nullopt;
+    for_each_part(std::string(part), note_missing);
   }
   return build(bytes);
 }

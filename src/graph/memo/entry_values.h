@@ -19,10 +19,13 @@
 #include "base/bytes.h"
 #include "base/spin_lock.h"
 #include "graph/memo/object_names.h"
-#include "graph/memo/write_once_table.h"
 #include "heap/heap.h"
+#include "memo/write_once_table.h"
 
 namespace lazuli::graph {
+
+using memo::EntryBatch;
+using memo::WriteOnceTable;
 
 // No value begins with this byte, or a higher one.
 inline constexpr uint8_t kFirstFreeForm = 6;

@@ -9,10 +9,12 @@
 #include <optional>
 #include <utility>
 
-#include "graph/memo/digest.h"
 #include "heap/heap.h"
+#include "memo/digest.h"
 
 namespace lazuli::graph {
+
+using memo::Digest;
 
 class ObjectNames {
  public:

@@ -26,9 +26,10 @@ constexpr Duration kChoosingInterval = 2ms;
 
 Findings::Findings(Tables& tables)
     : tables_(tables),
-      table_(tables.heap.limit_bytes() / kLimitPerTable),
+      budget_{tables.heap.limit_bytes() / kLimitPerTable},
+      table_(budget_, WriteOnceTable::Marks::kClaims, tables.options.self.incarnation),
       values_(tables.heap, table_),
-      exchange_(tables.options, tables.host, tables.counters, table_),
+      exchange_(tables.options, tables.host, tables.counters, table_, {static_cast<char>(Letter::kFindings)}),
       names_(tables.heap),
       finders_(tables.machine.evaluators(), {.keys = {tables.code, names_}}) {
   tables_.heap.add_roots(this);
@@ -74,12 +75,12 @@ std::optional<Value> Findings::intercept(Value thunk, Header header) {
     if (own.keyless.empty()) own.keyless.assign(&thunk.pointer(0), &thunk.pointer(header.pointers()));
     return std::nullopt;
   }
-  const WriteOnceTable::Found found = table_.find(*key, own.value);
-  if (const std::optional<Value> value = found.has_value ? values_.read(own.value) : std::nullopt) {
+  const WriteOnceTable::Found found = table_.find(*key);
+  if (const std::optional<Value> value = found.value.empty() ? std::nullopt : values_.read(found.value)) {
     ++own.hits;
     return value;
   }
-  if (found.claimed_until > exchange_.now()) {
+  if (found.is_marked && is_claimed(*key, exchange_.now())) {
     const Value remote = tables_.machine.make_remote(1, 0, kWaitSubkind);
     remote.pointer(0) = thunk;
     const std::scoped_lock lock(lock_);
@@ -92,10 +93,14 @@ std::optional<Value> Findings::intercept(Value thunk, Header header) {
   return std::nullopt;
 }
 
-bool Findings::close(const Open& open, bool is_claimed, EntryBatch& batch) {
+bool Findings::is_claimed(Digest key, Time now) {
+  return Time{Duration(WriteOnceTable::Place(table_, key).mark().value_or(0))} > now;
+}
+
+bool Findings::close(const Open& open, bool has_claim, EntryBatch& batch) {
   const Value value = tables_.machine.peek(open.thunk);
   if (!value.is_evaluated() && value.header().is_blackhole()) return false;
-  if (!values_.write(open.key, open.thunk, most_words_, batch) && is_claimed) batch.withdraw(open.key);
+  if (!values_.write(open.key, open.thunk, most_words_, batch) && has_claim) batch.withdraw(open.key);
   return true;
 }
 
@@ -120,6 +125,7 @@ void Findings::after_run(machine::TaskId task) {
     claims_ += claimed.size();
     claimed_[task] = std::move(claimed);
   }
+  table_.file(own.batch.view(), {});
   exchange_.publish(own.batch.view());
   own.batch.clear();
   end_waits(exchange_.now());
@@ -128,10 +134,9 @@ void Findings::after_run(machine::TaskId task) {
 void Findings::end_waits(Time now) {
   if (now < waits_checked_at_.load() + kWaitsInterval) return;
   waits_checked_at_ = now;
-  std::string value;
   const std::scoped_lock lock(lock_);
   std::erase_if(waits_, [&](const Wait& wait) {
-    if (table_.find(wait.key, value).claimed_until > now) return false;
+    if (is_claimed(wait.key, now)) return false;
     tables_.machine.resolve(wait.remote, wait.remote.pointer(0));
     return true;
   });
@@ -142,6 +147,9 @@ void Findings::trace(heap::Collector& collector) {
 }
 
 void Findings::sweep(heap::Collector& collector) {
+  table_.tidy();
+  for (size_t turn = 0; turn < WriteOnceTable::kShards && budget_.is_spent(); ++turn) table_.thin();
+  if (budget_.is_spent()) table_.clear();
   for (Finder& finder : finders_) {
     finder.keys.forget();
     std::erase_if(finder.keyless, [&](Value& object) { return !collector.survives(object); });

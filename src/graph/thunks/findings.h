@@ -69,7 +69,6 @@ class Findings : private machine::Interceptor, private heap::Roots {
     ThunkKeys keys;
     std::vector<Value> keyless;  // Weak. The variables of a thunk that had no key.
     std::vector<Open> open;      // Entered in this run.
-    std::string value;
     EntryBatch batch;
     uint64_t entered = 0;
     uint64_t hits = 0;
@@ -81,14 +80,16 @@ class Findings : private machine::Interceptor, private heap::Roots {
   void trace(heap::Collector& collector) override;
   void sweep(heap::Collector& collector) override;
 
+  bool is_claimed(Digest key, Time now);
   // Returns false if it is still under way.
-  bool close(const Open& open, bool is_claimed, EntryBatch& batch);
+  bool close(const Open& open, bool has_claim, EntryBatch& batch);
   void take_new_names();
   void name_keyless(std::vector<Value> objects);
   void end_waits(Time now);
   void choose_codes();
 
   Tables& tables_;
+  memo::Budget budget_;
   WriteOnceTable table_;
   EntryValues values_;
   EntryExchange exchange_;

@@ -15,9 +15,9 @@
 #include <vector>
 
 #include "graph/links.h"
-#include "graph/memo/digest.h"
 #include "graph/tables/directory.h"
 #include "graph/thunks/costs.h"
+#include "memo/digest.h"
 
 namespace lazuli::graph {
 
@@ -29,7 +29,7 @@ class LazyArrays {
   struct Image {
     std::string_view bytes;                           // The other elements.
     Value variables;                                  // An array.
-    std::vector<Digest> names;                        // Of the variables.
+    std::vector<memo::Digest> names;                  // Of the variables.
     std::vector<std::pair<uint32_t, uint32_t>> gaps;  // Where each begins and ends.
 
     void write(ByteWriter& out) const;

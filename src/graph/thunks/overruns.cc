@@ -90,9 +90,7 @@ void Overruns::step() {
   const heap::Heap::Exclusive exclusive(tables_.heap);
   for (Suspect& suspect : suspects_) {
     suspect.due = std::max(suspect.due, allowed_blame(suspect.code));
-    if (suspect.blame >= suspect.due && can_overrun(suspect.thunk) &&
-        can_give_up(tables_.machine.task(suspect.thunk.header().task())))
-      examine(suspect);
+    if (suspect.blame >= suspect.due && can_stop(suspect.thunk)) examine(suspect);
   }
 }
 
@@ -176,17 +174,35 @@ Overruns::Dependents Overruns::find_dependents(Value thunk, const GrownNames& na
   return dependents;
 }
 
-bool Overruns::stop(Value thunk, const GrownNames* names) {
+bool Overruns::can_stop(Value thunk) const {
+  return can_overrun(thunk) && can_give_up(tables_.machine.task(thunk.header().task()));
+}
+
+std::optional<Value> Overruns::set_aside(Value thunk) {
   machine::Machine& machine = tables_.machine;
   const machine::TaskId task = thunk.header().task();
   const bool was_blocked = machine.task(task).state == State::Blocked;
-  const Entry entry = tables_.directory.find(thunk);
   const std::optional<machine::Machine::Detached> begun = machine.detach(task, thunk);
-  if (!begun) return false;
+  if (!begun) return std::nullopt;
   machine.set_weak(begun->task, true);
   tables_.host.park(begun->task);
   if (was_blocked) tables_.host.end_wait(task);
+  ++tables_.counters.abandoned_copies;
+  return begun->blackhole;
+}
 
+Placeholder& Overruns::ask_for(Value thunk, Value begun, PeerId holder, Value route) {
+  Routes& routes = tables_.routes;
+  Placeholder& record = tables_.placeholders.make({.source = holder, .role = Placeholder::Role::Overrun},
+                                                  routes.either(routes.from_recipe(begun), route));
+  tables_.machine.resolve(thunk, record.remote);
+  return record;
+}
+
+bool Overruns::stop(Value thunk, const GrownNames* names) {
+  const Entry entry = tables_.directory.find(thunk);
+  const std::optional<Value> begun = set_aside(thunk);
+  if (!begun) return false;
   const std::optional<ThunkCopies::Copy> copy = entry != kNoEntry ? tables_.thunks.take(thunk) : std::nullopt;
   const std::optional<GrownNames::Name> name = copy ? GrownNames::Name{*copy} : names->name_of(thunk);
   LAZULI_CHECK_JOB(name.has_value());
@@ -194,12 +210,9 @@ bool Overruns::stop(Value thunk, const GrownNames* names) {
   Routes& routes = tables_.routes;
   Value route = routes.through_peer(holder, name->copy.address, {});
   for (const Run& run : name->path | std::views::reverse) route = routes.extend(route, run);
-  Placeholder& record = tables_.placeholders.make({.source = holder, .role = Placeholder::Role::Overrun},
-                                                  routes.either(routes.from_recipe(begun->blackhole), route));
+  Placeholder& record = ask_for(thunk, *begun, holder, route);
   if (name->path.empty()) tables_.placeholders.set_hold(record, holder, name->copy.address);
-  machine.resolve(thunk, record.remote);
   if (entry != kNoEntry) tables_.directory.bind(tables_.directory.address(entry), record.remote);
-  ++tables_.counters.abandoned_copies;
   const auto suspect = std::ranges::find(suspects_, thunk, &Suspect::thunk);
   if (suspect != suspects_.end()) suspect->stage = Stage::kCleared;
   return true;

@@ -41,6 +41,12 @@ class Overruns : private heap::Roots {
   // Thunks that have finished here, though their home had been asked for something that needs its own.
   uint64_t count_duplicates();
 
+  // The steps of an overrun, in a pause. The second gives the blackhole of the evaluation that it has set
+  // aside, and leaves the thunk for the third, or to be resolved.
+  [[nodiscard]] bool can_stop(Value thunk) const;
+  std::optional<Value> set_aside(Value thunk);
+  Placeholder& ask_for(Value thunk, Value begun, PeerId holder, Value route);
+
  private:
   //   kOpen --has no name--> kNameless --those that need it overrun--> kCutOff --goes on--> kDuplicate
   //     '--is what other nodes ask for, or has been stopped--> kCleared

@@ -97,6 +97,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
   bool begin_run(machine::TaskId task, const uint64_t* hp) override;
   void on_entry(Value thunk, Header header, const uint64_t* hp) override;
   void on_update(Value thunk, Value result, const uint64_t* hp) override;
+  void on_unrepeatable() override { own().frames.back().has_sparked = true; }
   void end_run() override;
   void after_run(machine::TaskId task, bool has_yielded) override;
 

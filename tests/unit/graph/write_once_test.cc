@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <thread>
 
 #include "graph/memo/entry_exchange.h"
 #include "graph/memo/entry_values.h"
@@ -11,6 +12,7 @@ namespace lazuli::graph {
 namespace {
 
 constexpr size_t kMiB = size_t{1} << 20;
+constexpr auto kClaims = WriteOnceTable::Marks::kClaims;
 constexpr Time kStart = Time{} + 1s;
 
 Digest key(int number) { return Digest::of(Digest::Of::kThunk, std::to_string(number)); }
@@ -21,14 +23,11 @@ std::string entry(int number, std::string_view value) {
   return std::string(batch.view());
 }
 
-std::string value_at(WriteOnceTable& table, int number) {
-  std::string value;
-  table.find(key(number), value);
-  return value;
-}
+std::string value_at(WriteOnceTable& table, int number) { return std::string(table.find(key(number)).value); }
 
 TEST(WriteOnceTable, KeepsTheFirstValueOfAnyLength) {
-  WriteOnceTable table(kMiB);
+  memo::Budget budget{kMiB};
+  WriteOnceTable table(budget, kClaims, 0);
   for (int length = 1; length < 200; ++length) {
     table.file(entry(length, std::string(length, 'a')) + entry(length, "b"), {});
   }
@@ -37,7 +36,8 @@ TEST(WriteOnceTable, KeepsTheFirstValueOfAnyLength) {
 }
 
 TEST(WriteOnceTable, AClaimEndsWithAValueOrAWithdrawalAndHidesNoValue) {
-  WriteOnceTable table(kMiB);
+  memo::Budget budget{kMiB};
+  WriteOnceTable table(budget, kClaims, 0);
   EntryBatch batch;
   batch.add(key(0), "early");
   for (int number = 0; number < 4; ++number) batch.claim(key(number));
@@ -47,16 +47,19 @@ TEST(WriteOnceTable, AClaimEndsWithAValueOrAWithdrawalAndHidesNoValue) {
   table.file(batch.view(), kStart);
   EXPECT_EQ(value_at(table, 0), "early");
   EXPECT_EQ(value_at(table, 1), "late");
-  std::string value;
   for (int number = 0; number < 4; ++number)
-    EXPECT_EQ(table.find(key(number), value).claimed_until, number == 3 ? kStart : Time{});
+    EXPECT_EQ(Time{Duration(WriteOnceTable::Place(table, key(number)).mark().value_or(0))},
+              number == 3 ? kStart : Time{});
 }
 
 TEST(WriteOnceTable, DropsEntriesToStayWithinItsLimit) {
-  WriteOnceTable table(kMiB);
+  memo::Budget budget{kMiB};
+  WriteOnceTable table(budget, kClaims, 0);
   int kept = 0;
   for (int number = 0; number < 200'000; ++number) {
     table.file(entry(number, "a value of some length"), {});
+    table.tidy();
+    while (budget.is_spent()) table.thin();
     ASSERT_LE(table.bytes(), kMiB);
     kept += value_at(table, number).empty() ? 0 : 1;
   }
@@ -65,8 +68,50 @@ TEST(WriteOnceTable, DropsEntriesToStayWithinItsLimit) {
   EXPECT_EQ(table.bytes(), 0);
 }
 
+TEST(WriteOnceTable, FilesNothingMoreIfNobodyThinsIt) {
+  memo::Budget budget{kMiB};
+  WriteOnceTable table(budget, kClaims, 0);
+  for (int number = 0; number < 100'000; ++number) table.file(entry(number, "a value of some length"), {});
+  EXPECT_LT(table.bytes(), kMiB * 5 / 4);
+}
+
+TEST(WriteOnceTable, AnOwnMarkOutlastsBatchesAndThinning) {
+  memo::Budget budget{kMiB};
+  WriteOnceTable table(budget, WriteOnceTable::Marks::kOwn, 0);
+  WriteOnceTable::Place(table, key(1)).set_mark(77);
+  EntryBatch batch;
+  batch.claim(key(1));
+  batch.withdraw(key(1));
+  batch.add(key(1), "value");
+  table.file(batch.view(), kStart);
+  for (size_t turn = 0; turn < 20 * WriteOnceTable::kShards; ++turn) table.thin();
+  EXPECT_EQ(WriteOnceTable::Place(table, key(1)).mark(), 77);
+}
+
+TEST(WriteOnceTable, AReaderSeesOnlyWholeValuesWhileOthersMakeItGrow) {
+  constexpr int kEntries = 40'000;
+  constexpr int kThreads = 4;
+  memo::Budget budget{64 * kMiB};
+  WriteOnceTable table(budget, kClaims, 0);
+  const auto value_for = [](int number) { return std::to_string(number) + std::string(number % 9, 'x'); };
+  std::vector<std::jthread> threads(kThreads);
+  for (int first = 0; first < kThreads; ++first) {
+    threads[first] = std::jthread([&, first] {
+      for (int number = first; number < kEntries; number += kThreads) {
+        WriteOnceTable::Place(table, key(number)).set_mark(1);
+        table.file(entry(number, value_for(number)), {});
+        const std::string next = value_at(table, number + 1);
+        EXPECT_TRUE(next.empty() || next == value_for(number + 1));
+      }
+    });
+  }
+  threads.clear();
+  for (int number = 0; number < kEntries; ++number) ASSERT_EQ(value_at(table, number), value_for(number));
+}
+
 TEST(WriteOnceTable, RefusesABatchThatIsCutShort) {
-  WriteOnceTable table(kMiB);
+  memo::Budget budget{kMiB};
+  WriteOnceTable table(budget, kClaims, 0);
   const std::string batch = entry(1, "value");
   for (size_t size = 1; size < batch.size(); ++size)
     EXPECT_THROW(table.file(batch.substr(0, size), {}), Error);
@@ -85,7 +130,8 @@ class Parts : public testing::Test {
   std::optional<Value> read(int number) { return reader_.read(value_at(table_, number)); }
 
   Heaps heaps_{2};
-  WriteOnceTable table_{64 * kMiB};
+  memo::Budget budget_{64 * kMiB};
+  WriteOnceTable table_{budget_, kClaims, 0};
   EntryValues writer_{heaps_[0].machine.heap(), table_};
   EntryValues reader_{heaps_[1].machine.heap(), table_};
 };
@@ -153,7 +199,8 @@ class Exchanges : public testing::Test {
     Exchanges& all;
     Options options;
     Counters counters;
-    WriteOnceTable table{256 * kMiB};
+    memo::Budget budget{256 * kMiB};
+    WriteOnceTable table{budget, kClaims, options.self.incarnation};
     EntryExchange exchange{options, *this, counters, table};
   };
 
@@ -192,6 +239,7 @@ TEST_F(Exchanges, EntriesGoStraightToEveryMemberAndALateOneCatchesUp) {
 
 TEST_F(Exchanges, AnEntryIsSentToNoMoreThanAGroup) {
   while (nodes_.size() < 100) join();
+  nodes_[50].table.file(entry(1, "value"), {});
   nodes_[50].exchange.publish(entry(1, "value"));
   pass(10ms);
   EXPECT_EQ(std::ranges::count_if(nodes_, [](Node& node) { return !value_at(node.table, 1).empty(); }),

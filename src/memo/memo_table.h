@@ -1,0 +1,46 @@
+// What one node has of the table of one evaluation of `memo`.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/spin_lock.h"
+#include "code/object.h"
+#include "memo/write_once_table.h"
+
+namespace lazuli::memo {
+
+// A table's *name* is its number, and then the node that made it. The memoised function holds that as Bytes.
+inline uint64_t number_in(std::string_view name) { return ByteReader(name).word(); }
+inline std::string_view maker_in(std::string_view name) { return name.substr(sizeof(uint64_t)); }
+
+struct MemoTable {
+  // What one evaluator has done since the loop last looked.
+  struct alignas(128) Outbox {
+    SpinLock lock;  // For the next two.
+    EntryBatch batch;
+    uint64_t made = 0;
+    std::atomic<uint64_t> news_read = 0;
+  };
+
+  MemoTable(std::string_view name, Budget& budget, uint64_t salt)
+      : name(name), entries(budget, WriteOnceTable::Marks::kOwn, salt) {}
+
+  const std::string name;
+  const uint64_t number = number_in(name);
+  std::atomic<bool> is_shared = false;  // Other nodes have the table too. It then has an Outbox for each.
+  std::atomic<bool> is_held = false;    // The function may be alive on this node.
+  std::vector<Outbox> outboxes;
+  WriteOnceTable entries;  // A mark is the address of an OpenEntry.
+
+  // These two are the Service's.
+  absl::InlinedVector<Value, 1> holders;  // Weak. Some of the objects that have its name.
+  bool is_listed = false;
+};
+
+}  // namespace lazuli::memo

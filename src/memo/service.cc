@@ -1,0 +1,325 @@
+#include "memo/service.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <queue>
+#include <utility>
+
+namespace lazuli::memo {
+namespace {
+
+// The constructors of Control.Parallel.Memo's Lookup.
+constexpr Header kFound = Header::make(Kind::Constructor, 0, 1);
+constexpr Header kTicket = Header::make(Kind::Constructor, 1, 0, 3);
+
+// What an evaluator makes beyond this, while the link is behind, is not pushed.
+constexpr size_t kMostOutboxBytes = size_t{256} << 10;
+
+// In a table, a word is its 1 to 8 low bytes. A draft is longer: it is all of its bytes that are in use, with
+// the last of its first word before them, and zeros after them if they are few.
+constexpr size_t kLeastDraftBytes = sizeof(uint64_t) + 1;
+constexpr size_t kDraftStart = sizeof(uint64_t) - 1;
+
+bool is_word(Value flat) { return flat.is_immediate() || flat.kind() == Kind::Constructor; }
+uint64_t word_in(Value flat) { return flat.is_immediate() ? flat.payload() : flat.raw(0); }
+size_t end_of(Value draft) { return (draft.object()[1] + 7) / 8; }
+
+Digest key_in(Value ticket) { return {ticket.raw(1), ticket.raw(2)}; }
+
+OpenEntry* entry_at(const WriteOnceTable::Place& place) {
+  return reinterpret_cast<OpenEntry*>(place.mark().value_or(0));  // NOLINT(performance-no-int-to-ptr)
+}
+
+// It is a Box too.
+Value found(heap::Heap& heap, Value value) {
+  const Value box = heap.allocate_small(kFound, /*is_lasting=*/false);
+  heap.write(box.pointer(0), value);
+  return box;
+}
+
+size_t least_budget_bytes(const heap::Heap& heap) { return heap.limit_bytes() / 32; }
+
+// Tables give way to the heap before the node counts as full.
+size_t budget_bytes(const heap::Heap& heap) {
+  const size_t room_bytes = heap.limit_bytes() / 8 * 5;
+  return std::clamp(room_bytes - std::min(room_bytes, heap.statistics().live_bytes), least_budget_bytes(heap),
+                    heap.limit_bytes() / 2);
+}
+
+}  // namespace
+
+Service::Service(heap::Heap& heap, uint64_t seed, std::function<bool(Value)> is_spoilt)
+    : heap_(heap),
+      seed_(seed),
+      is_spoilt_(std::move(is_spoilt)),
+      budget_{budget_bytes(heap)},
+      desks_(heap.evaluators()),
+      open_(heap) {
+  heap_.add_roots(this);
+}
+
+Service::~Service() { heap_.remove_roots(this); }
+
+Value Service::open() {
+  const std::scoped_lock lock(mutex_);
+  ByteWriter out;
+  out.word(seed_ + ++tables_made_);
+  out.raw(node_);
+  const Value name = heap_.make_bytes(out.view());
+  const TablePointer table = add(out.view());
+  hold(*table, name);
+  recent(table->number) = {name, table};
+  if (budget_.is_spent()) heap_.request_collection(/*major=*/false);
+  return name;
+}
+
+Value Service::find(Value name, Value key) {
+  const uint64_t number = name.object()[1];
+  Recent& known = recent(number);
+  if (known.name != name) known = {name, table_named(name)};
+  MemoTable& table = *known.table;
+  const Digest digest = is_word(key)
+                            ? Digest::of_word(word_in(key), number)
+                            : Digest::of(Digest::Of::kFlatForm,
+                                         key.bytes().substr(0, end_of(key)).substr(sizeof(uint64_t)), number);
+  const WriteOnceTable::Found entry = table.entries.find(digest);
+  if (entry.is_news && table.is_shared) ++table.outboxes[heap::this_evaluator()].news_read;
+  if (!entry.value.empty()) return found(heap_, value_of(entry.value));
+  const Value ticket = heap_.allocate_small(kTicket, /*is_lasting=*/false);
+  std::ranges::copy(std::array{number, digest.low, digest.high}, ticket.object() + 1);
+  return ticket;
+}
+
+Value Service::begin(Value ticket, Value thunk) {
+  MemoTable* const table = table_numbered(ticket.raw(0));
+  if (table == nullptr) return found(heap_, thunk);
+  WriteOnceTable::Place place(table->entries, key_in(ticket));
+  if (!place.value().empty()) return found(heap_, value_of(place.value()));
+  if (OpenEntry* const first = entry_at(place)) {
+    if (!is_spoilt_(first->thunk)) return found(heap_, first->thunk);
+    open_.end(*first, {});
+  }
+  place.set_mark(reinterpret_cast<uint64_t>(&open_.add(thunk, table->number, key_in(ticket))));
+  return found(heap_, thunk);
+}
+
+void Service::store(Value ticket, Value value) {
+  MemoTable* const table = table_numbered(ticket.raw(0));
+  if (table == nullptr) return;
+  const uint64_t word = is_word(value) ? word_in(value) : 0;
+  const std::string_view bytes =
+      is_word(value)
+          ? std::string_view(reinterpret_cast<const char*>(&word), (std::bit_width(word | 1) + 7) / 8)
+          : value.bytes().substr(kDraftStart, std::max(end_of(value) - kDraftStart, kLeastDraftBytes));
+  {
+    WriteOnceTable::Place place(table->entries, key_in(ticket));
+    OpenEntry* const entry = entry_at(place);
+    place.set_value(bytes);
+    if (entry == nullptr) return;
+    const bool was_made_here = entry->stage != OpenEntry::Stage::kSetAside;
+    open_.end(*entry, bytes);
+    if (!was_made_here) return;
+  }
+  ++desks_[heap::this_evaluator()].made;
+  if (budget_.is_spent()) heap_.request_collection(/*major=*/false);
+  if (!table->is_shared) return;
+  MemoTable::Outbox& outbox = table->outboxes[heap::this_evaluator()];
+  const std::scoped_lock lock(outbox.lock);
+  ++outbox.made;
+  if (outbox.batch.view().size() + bytes.size() < kMostOutboxBytes) outbox.batch.add(key_in(ticket), bytes);
+}
+
+Value Service::value_of(std::string_view bytes) {
+  if (bytes.size() < kLeastDraftBytes) {
+    int64_t word = 0;
+    for (size_t i = bytes.size(); i-- > 0;) word = word << 8 | static_cast<uint8_t>(bytes[i]);
+    return Value::fits(word) ? Value::small_word(word) : heap_.make_word(word);
+  }
+  // Its reader needs a word to spare, even after a last field of no bits.
+  const size_t length = heap::round_up(kDraftStart + bytes.size(), sizeof(uint64_t)) + 2 * sizeof(uint64_t);
+  const Value draft = heap_.allocate(Header::of_length(Kind::Bytes, length));
+  std::memset(draft.data(), 0, length);
+  std::ranges::copy(bytes, draft.data() + kDraftStart);
+  draft.object()[1] = 8 * (kDraftStart + bytes.size());
+  return draft;
+}
+
+Service::Recent& Service::recent(uint64_t number) {
+  auto& all = desks_[heap::this_evaluator()].recent;
+  return all[number % all.size()];
+}
+
+MemoTable* Service::table_numbered(uint64_t number) {
+  Recent& known = recent(number);
+  if (known.table != nullptr && known.table->number == number) return known.table.get();
+  const std::scoped_lock lock(mutex_);
+  const auto found = tables_.find(number);
+  known = {{}, found == tables_.end() ? nullptr : found->second};
+  return known.table.get();
+}
+
+Service::TablePointer Service::table_named(Value name) {
+  const std::scoped_lock lock(mutex_);
+  const bool is_new = !tables_.contains(number_in(name.bytes()));
+  TablePointer table = add(name.bytes());
+  hold(*table, name);
+  if (is_new) {
+    begin_sharing(*table);
+    newcomers_.push_back(table);
+    has_newcomers_ = true;
+  }
+  return table;
+}
+
+Service::TablePointer Service::add(std::string_view name) {
+  TablePointer& table = tables_[number_in(name)];
+  if (table == nullptr) {
+    table = std::make_shared<MemoTable>(name, budget_, seed_);
+    budget_.bytes += sizeof(MemoTable);
+  }
+  return table;
+}
+
+void Service::remove(const MemoTable& table) {
+  budget_.bytes -= sizeof(MemoTable);
+  tables_.erase(uint64_t{table.number});
+}
+
+// Each packet may bring a copy of the name. The oldest copies and the newest are the likeliest to last.
+void Service::hold(MemoTable& table, Value name) {
+  constexpr size_t kMostHolders = 16;
+  if (std::ranges::count(table.holders, name) > 0) return;
+  if (table.holders.size() == kMostHolders) table.holders.erase(table.holders.begin() + kMostHolders / 2);
+  table.holders.push_back(name);
+  table.is_held = true;
+  if (!std::exchange(table.is_listed, true)) young_.push_back(&table);
+}
+
+void Service::begin_sharing(MemoTable& table) {
+  if (table.outboxes.empty()) table.outboxes = std::vector<MemoTable::Outbox>(desks_.size());
+  table.is_shared = true;
+}
+
+std::vector<Service::TablePointer> Service::take_newcomers() {
+  if (!has_newcomers_) return {};
+  const std::scoped_lock lock(mutex_);
+  has_newcomers_ = false;
+  return std::exchange(newcomers_, {});
+}
+
+Service::TablePointer Service::share(std::string_view name) {
+  const std::scoped_lock lock(mutex_);
+  TablePointer table = add(name);
+  begin_sharing(*table);
+  return table;
+}
+
+void Service::unshare(MemoTable& table) {
+  const std::scoped_lock lock(mutex_);
+  table.is_shared = false;
+  for (Desk& desk : desks_) desk.recent = {};
+  if (!table.is_held) remove(table);
+}
+
+void Service::own(Digest key, std::string_view value) {
+  EntryBatch batch;
+  batch.add(key, value);
+  owned_.file(batch.view(), {});
+}
+
+OpenEntry* Service::open_entry(uint64_t table, Digest key) {
+  MemoTable* const found = table_numbered(table);
+  return found == nullptr ? nullptr : entry_at({found->entries, key});
+}
+
+Service::Counts Service::counts() const {
+  Counts counts{.dropped = dropped_};
+  for (const Desk& desk : desks_) counts.made += desk.made;
+  return counts;
+}
+
+void Service::forget_unreached(const heap::Collector& collector) {
+  const std::scoped_lock lock(mutex_);
+  open_.end_unreached(collector, [&](const OpenEntry& entry) {
+    const auto table = tables_.find(entry.table);
+    if (table == tables_.end()) return;
+    WriteOnceTable::Place place(table->second->entries, entry.key);
+    if (entry_at(place) == &entry) place.withdraw();
+  });
+}
+
+void Service::sweep(heap::Collector& collector) {
+  constexpr size_t kLeastGrowthBytes = size_t{32} << 20;
+  forget_unreached(collector);
+  const std::scoped_lock lock(mutex_);
+  for (Desk& desk : desks_) desk.recent = {};
+  open_.sweep(collector);
+  sweep_tables(collector);
+  if (budget_.bytes > bytes_after_tidying_ + bytes_after_tidying_ / 32) thin_to(SIZE_MAX);
+  bytes_after_tidying_ = std::min<size_t>(bytes_after_tidying_, budget_.bytes);
+  budget_.limit_bytes = budget_bytes(heap_);
+
+  // Only a major collection finds that an old table has gone, and tables alone would never bring one.
+  const size_t growth_bytes = budget_.bytes - std::min<size_t>(budget_.bytes, bytes_after_major_);
+  const size_t live_bytes = heap_.statistics().live_bytes;
+  const bool wants_major =
+      !collector.is_major() && tables_.size() > 1 &&
+      growth_bytes > (budget_.is_spent() ? live_bytes / 4
+                                         : std::max({live_bytes, bytes_after_major_, kLeastGrowthBytes}));
+  if (wants_major) return heap_.request_collection(/*major=*/true);
+  const size_t before_bytes = budget_.bytes;
+  if (budget_.is_spent()) thin_to(budget_.easy_bytes());
+  bytes_after_major_ -= std::min<size_t>(bytes_after_major_, before_bytes - budget_.bytes);
+  if (collector.is_major()) bytes_after_major_ = budget_.bytes;
+  // What is left may be marks, which cannot be dropped. They must not bring a collection for each entry.
+  budget_.limit_bytes = std::max<size_t>(budget_.limit_bytes, budget_.bytes + budget_.bytes / 8);
+}
+
+void Service::sweep_tables(const heap::Collector& collector) {
+  if (collector.is_major()) {
+    young_.clear();
+    for (const auto& [number, table] : tables_) young_.push_back(table.get());
+  }
+  std::erase_if(young_, [&](MemoTable* table) {
+    auto& holders = table->holders;
+    holders.erase(
+        std::ranges::remove_if(holders, [&](Value& name) { return !collector.survives(name); }).begin(),
+        holders.end());
+    table->is_held = !holders.empty();
+    table->is_listed = std::ranges::any_of(holders, [&](Value name) { return collector.is_young(name); });
+    if (table->is_listed) return false;
+    if (!table->is_held && !table->is_shared) remove(*table);
+    return true;
+  });
+}
+
+bool Service::shed() {
+  const std::scoped_lock lock(mutex_);
+  const size_t goal_bytes = budget_.bytes / 4 * 3;
+  if (goal_bytes < least_budget_bytes(heap_)) return false;
+  thin_to(goal_bytes);
+  return budget_.bytes <= goal_bytes;
+}
+
+// The largest table gives way first, but what this node owns may be the only copy.
+void Service::thin_to(size_t bytes) {
+  constexpr size_t kMostHalvings = 8;
+  constexpr size_t kOwnedWorth = 4;
+  std::vector<WriteOnceTable*> all{&owned_};
+  for (const auto& [number, table] : tables_) all.push_back(&table->entries);
+  for (WriteOnceTable* table : all) table->tidy();
+  const auto weight = [&](size_t i) { return all[i]->bytes() / (all[i] == &owned_ ? kOwnedWorth : 1); };
+  std::priority_queue<std::pair<size_t, size_t>> largest;
+  for (size_t i = 0; budget_.bytes > bytes && i < all.size(); ++i) largest.emplace(weight(i), i);
+  for (std::vector<size_t> turns(largest.size()); budget_.bytes > bytes && !largest.empty();) {
+    const size_t next = largest.top().second;
+    largest.pop();
+    dropped_ += all[next]->thin();
+    if (++turns[next] < kMostHalvings * WriteOnceTable::kShards && all[next]->bytes() > 0)
+      largest.emplace(weight(next), next);
+  }
+  bytes_after_tidying_ = budget_.bytes;
+}
+
+}  // namespace lazuli::memo

@@ -1,0 +1,121 @@
+// The primitives of Control.Parallel.Memo, for one job on one node. Thread-safe under heap access, but for
+// the calls that say that they need a pause.
+//
+// Note [Memo tables]
+// A finished entry is bytes, outside the heap. One that is under way is an ordinary thunk, to which its mark
+// leads. So whoever else needs it waits for a blackhole, and urgency, failures, <<loop>> and garbage are what
+// they are for any thunk.
+//
+//   MemoFind    gives the value, or else a *ticket*: the table's number and the key's digest
+//   MemoBegin   takes a ticket and a thunk, and gives what to enter: that thunk, or one that was first
+//   MemoStore   takes the ticket and the value
+//
+// A key or a value is an Int, or a finished draft of Lazuli.Flat. Any of these calls may find that the table
+// or the mark has gone, as after a restore.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "heap/heap.h"
+#include "memo/memo_table.h"
+#include "memo/open_entries.h"
+
+namespace lazuli::memo {
+
+class Service : private heap::Roots {
+ public:
+  using TablePointer = std::shared_ptr<MemoTable>;
+  struct Counts {
+    uint64_t made = 0;
+    uint64_t dropped = 0;
+  };
+
+  // `seed` must differ between the nodes and the runs of a job. `is_spoilt` says whether a thunk has failed
+  // for a reason that is not the program's.
+  Service(heap::Heap& heap, uint64_t seed, std::function<bool(Value)> is_spoilt);
+  ~Service() override;
+
+  Value open();
+  Value find(Value name, Value key);
+  Value begin(Value ticket, Value thunk);
+  void store(Value ticket, Value value);
+
+  // For the names of new tables. Not while any task runs.
+  void set_node(std::string node) { node_ = std::move(node); }
+  // The tables from elsewhere that tasks have used since the last call. They are shared. It needs no access.
+  std::vector<TablePointer> take_newcomers();
+  // A table that is shared stays, though nothing here holds it. The second needs a pause.
+  TablePointer share(std::string_view name);
+  void unshare(MemoTable& table);
+
+  // The values of expensive entries, of any table, that this node keeps as their keys' owner.
+  void own(Digest key, std::string_view value);
+  [[nodiscard]] std::string_view owned(Digest key) const { return owned_.find(key).value; }
+  // These four need a pause. The second gives null if there is none. The third drops some entries, and
+  // returns false if too few are left.
+  OpenEntries& open_entries() { return open_; }
+  OpenEntry* open_entry(uint64_t table, Digest key);
+  bool shed();
+  [[nodiscard]] Counts counts() const;
+
+  // In a collection: the entries under way that it has not kept so far can no longer be found.
+  void forget_unreached(const heap::Collector& collector);
+
+  // What an entry's thunk would give.
+  Value value_of(std::string_view bytes);
+  [[nodiscard]] size_t bytes() const { return budget_.bytes; }
+
+ private:
+  struct Recent {
+    Value name;
+    TablePointer table;
+  };
+  struct alignas(128) Desk {
+    std::array<Recent, 8> recent;  // By the table's number, until the next collection.
+    uint64_t made = 0;
+  };
+
+  void sweep(heap::Collector& collector) override;
+
+  Recent& recent(uint64_t number);
+  // Null if it has gone.
+  MemoTable* table_numbered(uint64_t number);
+  TablePointer table_named(Value name);
+  // These four are called under the mutex.
+  TablePointer add(std::string_view name);
+  void remove(const MemoTable& table);
+  void hold(MemoTable& table, Value name);
+  void begin_sharing(MemoTable& table);
+
+  void sweep_tables(const heap::Collector& collector);
+  void thin_to(size_t bytes);
+
+  heap::Heap& heap_;
+  const uint64_t seed_;
+  const std::function<bool(Value)> is_spoilt_;
+  std::string node_;
+  alignas(128) Budget budget_;
+  WriteOnceTable owned_{budget_, WriteOnceTable::Marks::kOwn, seed_};
+  std::vector<Desk> desks_;
+  OpenEntries open_;
+  uint64_t dropped_ = 0;
+  size_t bytes_after_major_ = 0;
+  size_t bytes_after_tidying_ = 0;
+
+  alignas(128) std::mutex mutex_;  // For all that follows.
+  uint64_t tables_made_ = 0;
+  absl::btree_map<uint64_t, TablePointer> tables_;
+  std::vector<MemoTable*> young_;  // Those with a young holder.
+  std::vector<TablePointer> newcomers_;
+  std::atomic<bool> has_newcomers_ = false;
+};
+
+}  // namespace lazuli::memo

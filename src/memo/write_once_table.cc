@@ -1,0 +1,255 @@
+#include "memo/write_once_table.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+#include <new>
+#include <utility>
+
+#include "heap/region.h"
+
+namespace lazuli::memo {
+namespace {
+
+// A change is a key and one of these. The last has the length of its value added, and the value follows.
+enum Change : uint8_t { kWithdrawal, kClaim, kValue };
+
+constexpr size_t kLeastSlots = 4;
+
+std::align_val_t alignment_for(size_t bytes) {
+  return std::align_val_t{bytes >= heap::kHugePageBytes ? heap::kHugePageBytes : alignof(std::max_align_t)};
+}
+
+}  // namespace
+
+void EntryBatch::add(Digest key, std::string_view value) {
+  out_.raw(key.view());
+  out_.varint(kValue + value.size());
+  out_.raw(value);
+}
+
+void EntryBatch::claim(Digest key) {
+  out_.raw(key.view());
+  out_.varint(kClaim);
+}
+
+void EntryBatch::withdraw(Digest key) {
+  out_.raw(key.view());
+  out_.varint(kWithdrawal);
+}
+
+std::string_view WriteOnceTable::Slot::value(uint8_t form) const {
+  if (form != kApart) return {reinterpret_cast<const char*>(&word), form < kApart ? form : size_t{0}};
+  const auto* const start = reinterpret_cast<const char*>(word);  // NOLINT(performance-no-int-to-ptr)
+  uint32_t length = 0;
+  std::memcpy(&length, start, sizeof length);
+  return {start + sizeof length, length};
+}
+
+WriteOnceTable::Slot* WriteOnceTable::first_slot(Block& block, Digest key) const {
+  const __uint128_t hash = uint64_t{(key.low ^ salt_) * 0x9e3779b97f4a7c15};
+  return block.slots().data() + static_cast<size_t>(hash * block.capacity >> 64);
+}
+
+WriteOnceTable::Slot& WriteOnceTable::slot_for(Block& block, Digest key) const {
+  const std::span<Slot> slots = block.slots();
+  Slot* slot = first_slot(block, key);
+  while (slot->form() != kEmpty && slot->key() != key) slot = slot == &slots.back() ? slots.data() : slot + 1;
+  return *slot;
+}
+
+WriteOnceTable::Found WriteOnceTable::find(Digest key) const {
+  Block* const block = blocks_[key.low % kShards];
+  if (block == nullptr) return {};
+  Slot& slot = slot_for(*block, key);
+  const uint64_t high = slot.high;
+  const uint8_t form = high & kFormMask;
+  // Another key may just have taken the slot.
+  if (form == kEmpty || slot.key() != key) return {};
+  const bool is_news = (high & kNews) != 0;
+  if (is_news) slot.high.store(high - kNews, std::memory_order_release);
+  return {slot.value(form), form == kMarked, is_news};
+}
+
+WriteOnceTable::Place::Place(WriteOnceTable& table, Digest key)
+    : table_(table), key_(key), shard_(table.shards_[key.low % kShards]), lock_(shard_.lock) {
+  Block* const block = table.blocks_[key.low % kShards];
+  const bool has_room = block != nullptr && 4 * (shard_.used_slots + 1) <= 3 * block->capacity;
+  slot_ = &table.slot_for(has_room ? *block : table.grow(key.low % kShards), key);
+}
+
+std::string_view WriteOnceTable::Place::value() const { return slot_->value(slot_->form()); }
+
+std::optional<uint64_t> WriteOnceTable::Place::mark() const {
+  return slot_->form() == kMarked ? std::optional(slot_->word) : std::nullopt;
+}
+
+void WriteOnceTable::Place::set(uint8_t form, uint64_t word) {
+  if (slot_->form() == kEmpty) {
+    slot_->low = key_.low;
+    ++shard_.used_slots;
+  }
+  slot_->word = word;
+  slot_->high.store(key_.high | form, std::memory_order_release);
+}
+
+void WriteOnceTable::Place::set_value(std::string_view value, bool is_news) {
+  if (!this->value().empty()) return;
+  if (value.size() > UINT32_MAX) return withdraw();
+  const uint8_t news = is_news ? kNews : 0;
+  uint64_t word = 0;
+  if (value.size() > sizeof word) return set(kApart | news, table_.put_apart(shard_, value));
+  std::memcpy(&word, value.data(), value.size());
+  set(value.size() | news, word);
+}
+
+void WriteOnceTable::Place::set_mark(uint64_t mark) {
+  if (value().empty()) set(kMarked, mark);
+}
+
+void WriteOnceTable::Place::withdraw() {
+  if (mark()) set(kWithdrawn, 0);
+}
+
+void WriteOnceTable::count(ptrdiff_t bytes) {
+  bytes_ += bytes;
+  budget_.bytes += bytes;
+}
+
+WriteOnceTable::Block* WriteOnceTable::make_block(size_t capacity) {
+  const size_t bytes = sizeof(Block) + capacity * sizeof(Slot);
+  void* const memory = operator new(bytes, alignment_for(bytes));
+  if (bytes >= heap::kHugePageBytes) madvise(memory, bytes - bytes % heap::kHugePageBytes, MADV_HUGEPAGE);
+  std::memset(memory, 0, bytes);
+  count(static_cast<ptrdiff_t>(bytes));
+  return new (memory) Block{capacity, nullptr};
+}
+
+void WriteOnceTable::free_blocks(Block* first) {
+  while (first != nullptr) {
+    const size_t bytes = sizeof(Block) + first->slots().size_bytes();
+    count(-static_cast<ptrdiff_t>(bytes));
+    operator delete(std::exchange(first, first->outgrown), alignment_for(bytes));
+  }
+}
+
+// Shards have different sizes, so that they do not all grow at once.
+WriteOnceTable::Block& WriteOnceTable::grow(size_t shard) {
+  Block* const old = blocks_[shard];
+  Block* const block = make_block(old == nullptr ? kLeastSlots + shard % kLeastSlots : 2 * old->capacity);
+  if (old != nullptr) {
+    for (const Slot& from : old->slots()) {
+      if (from.form() != kEmpty)
+        std::memcpy(static_cast<void*>(&slot_for(*block, from.key())), &from, sizeof from);
+    }
+    block->outgrown = old;
+    has_outgrown_ = true;
+  }
+  blocks_[shard] = block;
+  return *block;
+}
+
+uint64_t WriteOnceTable::put_apart(Shard& shard, std::string_view value) {
+  constexpr size_t kLeastBytes = 64;
+  const auto length = static_cast<uint32_t>(value.size());
+  const size_t bytes = sizeof length + length;
+  if (shard.values.empty() || shard.values.front().size() + bytes > shard.values.front().capacity()) {
+    shard.values.emplace_front().reserve(std::max({bytes, kLeastBytes, shard.value_bytes / 8}));
+    shard.value_bytes += shard.values.front().capacity();
+    count(static_cast<ptrdiff_t>(shard.values.front().capacity()));
+  }
+  std::string& chunk = shard.values.front();
+  const char* const start = chunk.data() + chunk.size();
+  chunk.append(reinterpret_cast<const char*>(&length), sizeof length).append(value);
+  return reinterpret_cast<uint64_t>(start);
+}
+
+size_t WriteOnceTable::file(std::string_view batch, Time claimed_until) {
+  // Each change misses the cache, so several are under way at once.
+  constexpr size_t kAtOnce = 16;
+  struct Pending {
+    Digest key;
+    uint64_t change = 0;
+    std::string_view value;
+  };
+  std::array<Pending, kAtOnce> pending;
+  size_t total = 0;
+  for (ByteReader in(batch); !in.done();) {
+    size_t count = 0;
+    for (; count < kAtOnce && !in.done(); ++count) {
+      Pending& next = pending[count] = {Digest::read(in), in.varint()};
+      if (next.change == kValue) throw Error("malformed graph message: an entry has an empty value");
+      if (next.change > kValue) next.value = in.raw(next.change - kValue);
+      if (Block* const block = blocks_[next.key.low % kShards]) {
+        __builtin_prefetch(first_slot(*block, next.key), 1);
+        __builtin_prefetch(first_slot(*block, next.key) + 2, 1);
+      }
+    }
+    total += count;
+    if (budget_.bytes > budget_.limit_bytes / 8 * 9) continue;
+    for (const auto& [key, change, value] : std::span(pending).first(count)) {
+      Place place(*this, key);
+      if (marks_ == Marks::kOwn && (change < kValue || place.mark())) continue;
+      if (change == kWithdrawal) place.withdraw();
+      if (change == kClaim) place.set_mark(claimed_until.time_since_epoch().count());
+      if (change > kValue) place.set_value(value, /*is_news=*/true);
+    }
+  }
+  return total;
+}
+
+void WriteOnceTable::copy_shard(size_t shard, EntryBatch& batch) {
+  const std::scoped_lock lock(shards_[shard].lock);
+  Block* const block = blocks_[shard];
+  if (block == nullptr) return;
+  for (const Slot& slot : block->slots()) {
+    if (const std::string_view value = slot.value(slot.form()); !value.empty()) batch.add(slot.key(), value);
+  }
+}
+
+void WriteOnceTable::tidy() {
+  if (!has_outgrown_.exchange(false)) return;
+  for (Block* const block : blocks_) {
+    if (block != nullptr) free_blocks(std::exchange(block->outgrown, nullptr));
+  }
+}
+
+size_t WriteOnceTable::thin() {
+  const size_t number = thinnings_++ % kShards;
+  Shard& shard = shards_[number];
+  const std::scoped_lock lock(shard.lock);
+  Block* const old = blocks_[number];
+  if (old == nullptr) return 0;
+  const auto stays = [&](const Slot& slot) {
+    return slot.form() == kMarked || (slot.form() != kEmpty && slot.form() != kWithdrawn &&
+                                      Digest::of_word(slot.low, salt_ + thinnings_).low % 2 == 0);
+  };
+  const size_t kept = std::ranges::count_if(old->slots(), stays);
+  const std::forward_list<std::string> old_values = std::exchange(shard.values, {});
+  count(-static_cast<ptrdiff_t>(std::exchange(shard.value_bytes, 0)));
+  Block* const block = kept == 0 ? nullptr : make_block(std::max(kLeastSlots, kept * 7 / 4));
+  for (const Slot& from : old->slots()) {
+    if (block == nullptr || !stays(from)) continue;
+    Slot& to = slot_for(*block, from.key());
+    std::memcpy(static_cast<void*>(&to), &from, sizeof from);
+    if (from.form() == kApart) to.word = put_apart(shard, from.value(kApart));
+  }
+  blocks_[number] = block;
+  free_blocks(old);
+  return std::exchange(shard.used_slots, kept) - kept;
+}
+
+void WriteOnceTable::clear() {
+  for (size_t number = 0; number < kShards; ++number) {
+    if (blocks_[number] == nullptr) continue;
+    Shard& shard = shards_[number];
+    const std::scoped_lock lock(shard.lock);
+    free_blocks(blocks_[number].exchange(nullptr));
+    count(-static_cast<ptrdiff_t>(std::exchange(shard.value_bytes, 0)));
+    shard.values.clear();
+    shard.used_slots = 0;
+  }
+}
+
+}  // namespace lazuli::memo

@@ -1,0 +1,161 @@
+// One node's copy of a table from digests to bytes. It holds no object of the heap.
+//
+// Thread-safe. A lookup takes no lock and seldom writes, so it may still be reading slots that the table has
+// outgrown. The calls that free memory therefore need a pause, or a collection.
+//
+// Note [Write-once tables]
+// Every node of a run keeps its own copy, and pushes what it adds to the others: see
+// graph/memo/entry_exchange.h. Equal keys mean equal values, so it does not matter whose entry comes first.
+// An entry is a hint: it may come late, or never, or be dropped, and whoever misses it computes it again.
+//
+// An entry that is under way has a *mark*, which is a word. Only clear() drops marks.
+//
+//   absent --mark--> marked --value--> done
+//     ^ '--------------|-----value------^
+//     '---withdrawn----'
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <forward_list>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/spin_lock.h"
+#include "base/time.h"
+#include "memo/digest.h"
+
+namespace lazuli::memo {
+
+// Changes to a table, as they travel.
+class EntryBatch {
+ public:
+  // The value is not empty.
+  void add(Digest key, std::string_view value);
+  void claim(Digest key);
+  void withdraw(Digest key);
+
+  [[nodiscard]] std::string_view view() const { return out_.view(); }
+  void clear() { out_.clear(); }
+
+ private:
+  ByteWriter out_;
+};
+
+// The memory of one table or several. Their owner thins them when it is spent.
+struct Budget {
+  std::atomic<size_t> limit_bytes = 0;
+  std::atomic<size_t> bytes = 0;
+
+  [[nodiscard]] bool is_spent() const { return bytes > limit_bytes; }
+  // What to thin them to.
+  [[nodiscard]] size_t easy_bytes() const { return limit_bytes / 8 * 7; }
+};
+
+class WriteOnceTable {
+  struct Slot;
+  struct Shard;
+
+ public:
+  static constexpr size_t kShards = 64;
+
+  enum class Marks : uint8_t {
+    kClaims,  // Each is the Time at which another node's claim lapses.
+    kOwn,     // No batch makes one or replaces one.
+  };
+  struct Found {
+    std::string_view value;  // Empty if there is none. It lasts until the next pause or collection.
+    bool is_marked = false;
+    bool is_news = false;  // It came in a batch, and this is the first lookup since.
+  };
+
+  // Where a key's entry is or would be, under a lock.
+  class Place {
+   public:
+    Place(WriteOnceTable& table, Digest key);
+
+    [[nodiscard]] std::string_view value() const;
+    [[nodiscard]] std::optional<uint64_t> mark() const;
+    // These three leave a value as it is.
+    void set_value(std::string_view value, bool is_news = false);
+    void set_mark(uint64_t mark);
+    void withdraw();
+
+   private:
+    void set(uint8_t form, uint64_t word);
+
+    WriteOnceTable& table_;
+    Digest key_;
+    Shard& shard_;
+    std::scoped_lock<SpinLock> lock_;
+    Slot* slot_;
+  };
+
+  // `salt` should differ between nodes, or one's entries would come to another in the order of its slots.
+  WriteOnceTable(Budget& budget, Marks marks, uint64_t salt) : budget_(budget), marks_(marks), salt_(salt) {}
+  ~WriteOnceTable() { clear(); }
+
+  Found find(Digest key) const;
+  // Applies an EntryBatch, unless the budget is far overspent, and returns how many changes it had. Its
+  // claims last until the given time. Throws Error on malformed input.
+  size_t file(std::string_view batch, Time claimed_until);
+  // Adds one shard's values to the batch.
+  void copy_shard(size_t shard, EntryBatch& batch);
+  [[nodiscard]] size_t bytes() const { return bytes_; }
+
+  // These three need a pause. The first frees what the table has outgrown. The second drops about half of the
+  // values of the next shard, and returns how many.
+  void tidy();
+  size_t thin();
+  void clear();
+
+ private:
+  // In the free bits of a key. From 1 to 8 it is the length of a value that is in the slot's word.
+  enum Form : uint8_t { kEmpty = 0, kApart = 9, kMarked, kWithdrawn, kFormMask = 0x0f, kNews = 0x10 };
+
+  struct Slot {
+    uint64_t low;
+    std::atomic<uint64_t> high;  // It is written last.
+    uint64_t word;               // Of kApart: the address of a 32-bit length, which the value follows.
+
+    [[nodiscard]] Digest key() const { return {low, high & ~Digest::kFreeBits}; }
+    [[nodiscard]] uint8_t form() const { return high & kFormMask; }
+    [[nodiscard]] std::string_view value(uint8_t form) const;
+  };
+  // Its slots follow it. A key is in the first that is empty, from its own on.
+  struct Block {
+    size_t capacity;
+    Block* outgrown;
+
+    [[nodiscard]] std::span<Slot> slots() { return {reinterpret_cast<Slot*>(this + 1), capacity}; }
+  };
+  struct Shard {
+    SpinLock lock;
+    size_t used_slots = 0;
+    size_t value_bytes = 0;
+    std::forward_list<std::string> values;  // None grows beyond its first capacity.
+  };
+
+  [[nodiscard]] Slot* first_slot(Block& block, Digest key) const;
+  [[nodiscard]] Slot& slot_for(Block& block, Digest key) const;
+  Block* make_block(size_t capacity);
+  void free_blocks(Block* first);
+  Block& grow(size_t shard);
+  uint64_t put_apart(Shard& shard, std::string_view value);
+  void count(ptrdiff_t bytes);
+
+  Budget& budget_;
+  const Marks marks_;
+  const uint64_t salt_;
+  std::array<std::atomic<Block*>, kShards> blocks_{};
+  std::array<Shard, kShards> shards_;
+  std::atomic<size_t> bytes_ = 0;
+  std::atomic<bool> has_outgrown_ = false;
+  uint64_t thinnings_ = 0;
+};
+
+}  // namespace lazuli::memo
