@@ -48,6 +48,19 @@ TEST(Memo, ATableThatOutgrowsItsNodeDropsEntries) {
   EXPECT_EQ(trial.stats().restarts(), 0);
 }
 
+// What a search's sparks return depends on timing, so the simulator's observer cannot watch it.
+TEST(Memo, ASearchWithMemoisedCostsOutlivesADeath) {
+  const Program program = memos("search", 6);
+  const Answer answer = program.evaluate();
+  for (int seed = 1; seed <= 12; ++seed) {
+    Trial trial(program, 4, 2ms, {}, seed, 1 + seed % 3);
+    trial.network().run_for(seed * 15ms);
+    trial.network().crash(trial.address((trial.root().value_or(0) + 1) % 4));
+    trial.finish();
+    EXPECT_EQ(trial.answer(), answer);
+  }
+}
+
 // Together they are many times the limit.
 TEST(Memo, ATableGoesFromEveryNodeWhenItsFunctionDoes) {
   const Program program = memos("rounds", 1000);

@@ -1,0 +1,1 @@
+../../../../../lib/Data/MemoTrie.hs
