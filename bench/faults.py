@@ -149,11 +149,22 @@ class Saboteur:
                 elif fault != "everything":
                     self.restart(victims)
 
-    def rounds(self, case: Case, faults: list[str], runs: int) -> dict[str, list[Pair]]:
+    def learn_answer(self, case: Case, args: list[str]) -> Sample:
+        """Gives the case these arguments, and the answer of a clean run."""
+        self.cluster.prepare(case)
+        sizes = case.workload.sizes
+        sizes[case.size] = replace(sizes["small"], args=args)
+        start = time.monotonic()
+        done = call(self.cluster.command(case), case.timeout_s, sizes[case.size].stdin)
+        sizes[case.size] = replace(sizes[case.size], expected=done.stdout)
+        seconds = time.monotonic() - start
+        return Sample(seconds, self.ask("status", self.cluster.option, done.stderr.split()[-1])["stats"])
+
+    def rounds(self, case: Case, faults: list[str], runs: int, first: Sample | None) -> dict[str, list[Pair]]:
         pairs: dict[str, list[Pair]] = {fault: [] for fault in faults}
         self.cluster.prepare(case)
         while wanted := [fault for fault in faults if len(pairs[fault]) < runs]:
-            clean = self.cluster.measure(case)
+            clean, first = first or self.cluster.measure(case), None
             for fault in wanted:
                 if sample := self.measure(case, fault, MOMENT * clean.seconds):
                     pairs[fault].append((clean, sample))
@@ -206,11 +217,8 @@ def main() -> None:
         saboteur = Saboteur(options.lazuli, Path(scratch))
         for name, *args in options.workloads:
             case = Case(known[name], options.size, options.timeout)
-            if args:
-                answer = call([options.lazuli, "run", saboteur.cluster.option, f"--time-limit={options.timeout}",
-                               known[name].main, "--", *args], options.timeout).stdout
-                known[name].sizes[options.size] = replace(known[name].sizes["small"], args=args, expected=answer)
-            for fault, pairs in saboteur.rounds(case, options.faults, options.runs).items():
+            first = saboteur.learn_answer(case, args) if args else None
+            for fault, pairs in saboteur.rounds(case, options.faults, options.runs, first).items():
                 print(row(name, fault, pairs), flush=True)
 
 
