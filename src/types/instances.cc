@@ -195,6 +195,7 @@ void Instances::check_key(const Instance& instance) const {
   const Entity& type_class = *instance.type_class;
   if (type_class.name.text() != "Key" || !type_class.module->file->is_library()) return;
   if (instance.module->file->is_library() || instance.source == Source::Borrowed) return;
+  if (instance.methods != nullptr && !instance.methods->bindings.empty()) return;  // That has its own error.
   if (instance.source == Source::Generated &&
       (is_generic(instance) || instance.type->module->file->is_library()))
     return;
