@@ -106,8 +106,7 @@ bool Buyer::settle(Value remote) {
                         (!region.is_known() || region.index_of(reference.piece) < region.manifest().pieces);
   if (can_come && !region.is_cut_off) return false;
   tables_.regions.cut_off(region);
-  tables_.machine.resolve(
-      remote, tables_.placeholders.make({.failures = 1}, tables_.regions.route_of(reference)).remote);
+  tables_.machine.resolve(remote, tables_.regions.repair(reference));
   return true;
 }
 

@@ -212,6 +212,12 @@ Value Decoder::take_mention(uint8_t op, const char8_t*& at, Value* place) {
     reference.is_column = is_directory_ && op == piece::kPiece;
     if (const Value object = reference.region().object(reference.piece); !object.is_immediate())
       return object;
+    if (op == piece::kForeign && region_->is_own()) {
+      if (const auto found = region_->stand_ins.find({number, reference.piece});
+          found != region_->stand_ins.end())
+        return region_->card.pointer(Card::kOutlets)
+            .pointer(manifest.bases.size() + manifest.exits + found->second);
+    }
     if (op == piece::kPiece && try_small(reference.piece, place)) return *place;
   }
   open_.push_back({place, static_cast<uint32_t>(nodes_.size())});

@@ -56,7 +56,7 @@ Time RegionExchange::step(Time now) {
 }
 
 void RegionExchange::stream() {
-  for (Region* outbox : tables_.regions.take_outboxes()) seals_.add(*outbox, false);
+  for (Region* region : tables_.regions.take_foreseen()) seals_.add(*region, false);
   if (seals_.take_ended()) server_.answer();
   if (buyer_.can_spend()) buyer_.spend();
   post_.flush();

@@ -19,7 +19,7 @@ class RegionExchange {
   void on_peer_lost(PeerId peer);
   // Whether stream() has something to do.
   [[nodiscard]] bool is_streaming() const {
-    return seals_.has_ended() || tables_.regions.has_outboxes() || buyer_.can_spend();
+    return seals_.has_ended() || tables_.regions.has_foreseen() || buyer_.can_spend();
   }
   void stream();
   // Resolves what has been waited for. Returns when to call it again.

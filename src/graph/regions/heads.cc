@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "graph/regions/directories.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr size_t kLeastPartWords = 96;
 constexpr size_t kLeastProbeSteps = 256;
 // Placeholders for data are what earlier packets have left, and a seal gets over a few.
 constexpr size_t kMostHoles = 4;
+constexpr size_t kStepsPerHole = 4;
 constexpr size_t kMentionWords = 8;
 constexpr size_t kSampledElements = 64;
 constexpr size_t kEstimateSteps = 256;
@@ -163,6 +166,9 @@ Heads::Verdict Heads::probe(Value value, size_t least_words) {
   const size_t least_steps = std::max(least_words / 2, kLeastProbeSteps);
   size_t words = 0;
   size_t holes = 0;
+  // Its seal will show whether the thunks below it are its own, or an input's.
+  const bool may_be_outbox = use_ != Use::Input && value.is_evaluated() && !value.is_immediate() &&
+                             value.kind() == Kind::Array && is_directory(value);
   pending_.assign(1, value);
   for (size_t steps = 0; !pending_.empty() && (words < least_words || steps < least_steps); ++steps) {
     Value object = pending_.back();
@@ -171,11 +177,13 @@ Heads::Verdict Heads::probe(Value value, size_t least_words) {
       object = tables_.regions.see_through(Tripwire::past(follow_selectors(object)));
     if (object.is_immediate()) continue;
     const Placeholder* record = tables_.placeholders.of(object);
-    if (record != nullptr && record->is_ready() && ++holes <= kMostHoles) continue;
+    if (record != nullptr && record->is_ready() && !may_be_outbox && ++holes <= kMostHoles) continue;
     const Header header = object.header();
     if (object.is_evaluated() ? is_far(header) || (header.has_marks() && has_mark(header, Mark::Loose))
-                              : !Reference::is(object) || !Regions::can_mention(Reference::of(object)))
+                              : !Reference::is(object) || !Regions::can_mention(Reference::of(object))) {
+      if (may_be_outbox && kStepsPerHole * ++holes <= steps) continue;
       return Verdict::Lazy;
+    }
     if (!object.is_evaluated() || (Origins::may_have(header) && tables_.regions.origins().find(object))) {
       words += kMentionWords;
       continue;
@@ -187,7 +195,7 @@ Heads::Verdict Heads::probe(Value value, size_t least_words) {
       if (!object.pointer(i - 1).is_immediate()) pending_.push_back(object.pointer(i - 1));
     }
   }
-  return words < least_words ? Verdict::Small : Verdict::Large;
+  return words < least_words ? (may_be_outbox && holes > 0 ? Verdict::Lazy : Verdict::Small) : Verdict::Large;
 }
 
 }  // namespace lazuli::graph

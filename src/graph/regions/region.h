@@ -16,6 +16,8 @@
 // under heap access, and fill cells. Bytes go only while the evaluators are stopped.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -90,6 +92,9 @@ class Region {
  public:
   enum class State : uint8_t { Named, Busy, Known };
 
+  // By the number of a base and one of its pieces: a place among the outlets that follow the exits.
+  using StandIns = absl::flat_hash_map<std::pair<uint32_t, uint32_t>, uint32_t>;
+
   // What a mention says.
   struct Label {
     Address address;
@@ -150,9 +155,11 @@ class Region {
   Supply supply;
   std::mutex decoding_root;       // If that is long. Its holder passes no safe point.
   bool may_have_columns = false;  // Known at its home from the start.
-  bool is_self_contained =
-      false;  // It is Known, and it and its bases are this node's, so no loss affects it.
-  bool is_sealed_unasked = false;  // And nobody has asked since. See Note [Outboxes].
+  // These four are for its home. See Note [Outboxes].
+  bool is_outbox = false;
+  bool is_unasked = false;         // It was sealed before anybody asked, and nobody has since.
+  bool is_self_contained = false;  // Decoding it here needs no route, whatever is lost.
+  StandIns stand_ins;              // What an outbox's mentions of other regions stood for, to make it so.
   std::atomic<bool> is_cut_off = false;
   std::atomic<bool> is_declined =
       false;  // It turned out lazy, a graph or too large, so its root is just an exit.

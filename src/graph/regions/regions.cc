@@ -22,6 +22,7 @@ constexpr uint32_t kRefusalsPerDecline = 16;
 constexpr uint32_t kMostDoublings = 12;
 constexpr size_t kPiecesPerLong = 64;
 constexpr size_t kPiecesPerOutbox = 64;
+constexpr size_t kPiecesPerLongSeal = 8192;
 constexpr size_t kLeastGrowthBytes = size_t{16} << 20;
 
 Regions::Sizes sizes_for(size_t packet_bytes) {
@@ -134,6 +135,14 @@ Value Regions::route_of(const Reference& reference) {
                               : tables_.routes.extend(reference.route, {reference.field, reference.count});
 }
 
+// A repair that is under way is not joined, since it may be waiting for this one.
+Value Regions::repair(const Reference& reference) {
+  Value& repair = repairs_[{reference.region().label.address, reference.piece}];
+  const Value value = follow(repair);
+  if (value.is_evaluated() && !value.is_immediate()) return value;
+  return repair = tables_.placeholders.make({.failures = 1}, route_of(reference)).remote;
+}
+
 size_t Regions::room_bytes() const {
   const size_t limit_bytes = tables_.heap.limit_bytes();
   const size_t used_bytes = tables_.heap.statistics().live_bytes + bytes_;
@@ -169,27 +178,29 @@ bool Regions::is_long(const char8_t* piece) const {
 }
 
 void Regions::note_result(const Region& region) {
-  if (region.may_have_columns && region.label.estimate_bytes >= kPiecesPerOutbox * sizes_.piece_bytes &&
+  const size_t least_pieces = region.may_have_columns ? kPiecesPerOutbox : kPiecesPerLongSeal;
+  if (region.label.estimate_bytes >= least_pieces * sizes_.piece_bytes &&
       foresight_[region.label.family] >= 0)
-    outboxes_.push_back(region.label.address);
+    foreseen_.push_back(region.label.address);
 }
 
 // Half of the room is kept for what is asked for.
-std::vector<Region*> Regions::take_outboxes() {
+std::vector<Region*> Regions::take_foreseen() {
   std::vector<Region*> regions;
   const bool has_room = room_bytes() > tables_.heap.limit_bytes() / kLimitPerSealed / 2;
-  for (const Address address : std::exchange(outboxes_, {})) {
+  for (const Address address : std::exchange(foreseen_, {})) {
     Region* region = find(address);
     if (!has_room || region == nullptr || region->state() != Region::State::Named) continue;
-    region->is_sealed_unasked = true;
+    region->is_unasked = true;
+    region->is_outbox = region->may_have_columns;
     regions.push_back(region);
-    full_outboxes_.push_back(address);
+    if (region->is_outbox) full_outboxes_.push_back(address);
   }
   return regions;
 }
 
 void Regions::note_opened(Region& region) {
-  if (std::exchange(region.is_sealed_unasked, false)) ++foresight_[region.label.family];
+  if (std::exchange(region.is_unasked, false)) ++foresight_[region.label.family];
 }
 
 void Regions::empty_outboxes() {
@@ -197,7 +208,7 @@ void Regions::empty_outboxes() {
     Region* region = find(address);
     if (region == nullptr || !region->is_known()) return region == nullptr;
     const Value array = region->object(piece::kRoot);
-    if (array.is_immediate() || array.kind() != Kind::Array || !region->is_self_contained) return true;
+    if (array.is_immediate() || array.kind() != Kind::Array) return true;
     const std::vector<PieceRange>& columns = region->manifest().columns;
     for (uint32_t index = 0; index < columns.size(); ++index) {
       if (columns[index].size() == 0) continue;
@@ -343,6 +354,7 @@ void Regions::cut_off_unreached(const heap::Collector& collector) {
     });
   }
   origins_.sweep(collector);
+  absl::erase_if(repairs_, [&](auto& repair) { return !collector.survives(repair.second); });
   for (const std::unique_ptr<Decoder>& decoder : decoders_) decoder->sweep(collector);
 }
 
@@ -353,7 +365,7 @@ void Regions::sweep(const heap::Collector& collector) {
   std::erase_if(all_, [&](const std::unique_ptr<Region>& region) {
     if (collector.survives(region->card)) return false;
     if (region->is_own() && region->is_known()) sealed_bytes_ -= region->manifest().bytes;
-    if (region->is_sealed_unasked) --foresight_[region->label.family];
+    if (region->is_unasked) --foresight_[region->label.family];
     return true;
   });
   swept_bytes_ = bytes_;

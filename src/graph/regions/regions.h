@@ -11,9 +11,11 @@
 // Note [Outboxes]
 // A spark's result that is a large directory is likely to be an outbox, each of whose columns is read once,
 // somewhere else. As objects it takes several times the room, and every major collection traces it. So it is
-// sealed before anybody asks, unless those of its family have mostly died unasked. Then references take
-// the place of its elements. And when a column is first read, the directory gets a new reference to it, so
-// only a second reading makes its objects stay.
+// sealed before anybody asks, and references then take the place of an array's elements. When a column is
+// first read, its directory gets a new reference to it, so only a second reading makes its objects stay.
+//
+// A very large result is sealed unasked too, or a reader of several would wait for each seal in turn. Both
+// stop once those of a family have mostly died unasked.
 //
 // Thread safety: the first group of calls is for any evaluator under heap access, and the rest are the
 // loop's.
@@ -87,9 +89,9 @@ class Regions : public machine::Opener {
 
   // For one that has just been declared of a spark's result. See Note [Outboxes].
   void note_result(const Region& region);
-  [[nodiscard]] bool has_outboxes() const { return !outboxes_.empty(); }
+  [[nodiscard]] bool has_foreseen() const { return !foreseen_.empty(); }
   // Those that should be sealed now.
-  std::vector<Region*> take_outboxes();
+  std::vector<Region*> take_foreseen();
   void note_opened(Region& region);
   // Puts references in place of the elements of the arrays that have been sealed so. It needs a pause.
   void empty_outboxes();
@@ -105,6 +107,9 @@ class Regions : public machine::Opener {
   // If the address is one of those, and its region is this node's.
   std::optional<Value> exit_at(Address address);
   Value route_of(const Reference& reference);
+  // What takes the place of a reference whose piece cannot come: a placeholder, or the value that one for the
+  // same piece has brought.
+  Value repair(const Reference& reference);
   void cut_off(Region& region);
   template <typename Visit>
   void for_each(const Visit& visit) {
@@ -146,8 +151,9 @@ class Regions : public machine::Opener {
   std::vector<std::unique_ptr<Decoder>> decoders_;  // By evaluator.
   absl::node_hash_map<uint32_t, Family> families_;
   uint64_t heard_ = 0;
-  std::vector<Address> outboxes_;
-  std::vector<Address> full_outboxes_;  // Their seals have begun.
+  absl::flat_hash_map<std::pair<Address, uint32_t>, Value> repairs_;  // By region and piece. Weak.
+  std::vector<Address> foreseen_;                                     // To be sealed unasked.
+  std::vector<Address> full_outboxes_;                                // Their seals have begun.
   // By family: how many that were sealed unasked have been opened since, less those that have died first.
   absl::flat_hash_map<uint32_t, int64_t> foresight_;
   std::optional<std::vector<Region*>> unreached_;  // During a major collection.

@@ -26,6 +26,8 @@ constexpr size_t kSpareDepth = 1024;  // For the elements of the last cells.
 constexpr size_t kMaxBlockBytes = size_t{256} << 10;
 constexpr size_t kMaxOpsBytes = size_t{1} << 30;
 constexpr size_t kFreeDetours = 8;
+constexpr size_t kDoubtfulDetours = 512;
+constexpr size_t kDetoursPerShared = 4;
 constexpr size_t kBytesPerDetour = 4096;
 constexpr size_t kFreeSmallPieces = 1024;
 constexpr size_t kBytesPerSmallPiece = 256;
@@ -105,7 +107,7 @@ bool Sealer::run(size_t steps) {
   for (; steps > 0 && frames_.size() > 0; steps -= std::min(steps, kStretchSteps)) {
     walk(kStretchSteps);
     manifest_.is_deep = manifest_.is_deep || frames_.size() > kDeepestTree;
-    if (may_be_graph_ && !is_graph_ && shares_much()) {
+    if (may_be_graph_ && !is_graph_ && (shares_much() || is_open_list_)) {
       forget();
       is_graph_ = true;
       return has_begun_ = false;
@@ -115,7 +117,7 @@ bool Sealer::run(size_t steps) {
       return true;
     }
   }
-  if (frames_.size() == 0) finish();
+  if (frames_.size() == 0) is_array_of_columns() && has_many_detours() ? decline() : finish();
   return frames_.size() == 0;
 }
 
@@ -179,7 +181,7 @@ void Sealer::put_unusual(Value value) {
     if (!Reference::is(value)) return put_exit(value);
     const Reference reference = Reference::of(value);
     return regions_.can_mention(reference)
-               ? put_foreign({&reference.region(), reference.piece}, reference.span)
+               ? put_foreign(value, {&reference.region(), reference.piece}, reference.span)
                : put_exit(value);
   }
   const Header header = value.header();
@@ -198,10 +200,9 @@ void Sealer::put_unusual(Value value) {
   }
 
   if (is_too_deep(header) && Origins::can_have(value)) {
-    ++detours_;
     const Origin rest = regions_.declare(value, region_.label.family, manifest_.bytes + ops_.size());
     if (rest) rests_.push_back(rest.region);
-    return rest ? put_foreign(rest, 0) : put_exit(value);
+    return rest ? put_foreign(value, rest, 0) : put_exit(value);
   }
   if (is_graph_) {
     if (can_mark(value)) {
@@ -225,13 +226,16 @@ void Sealer::put_unusual(Value value) {
 // A list is cut in its spine, even if its elements are lists.
 bool Sealer::is_too_deep(Header header) const {
   const size_t most = is_graph_ ? kMaxGraphDepth : kMaxDepth;
-  if (frames_.size() < most) return false;
-  const Frame& parent = frames_.end()[-1];
+  if (frames_.size() < most && !(is_graph_ && 2 * ops_.size() > most_graph_bytes())) return false;
   return frames_.size() >= most + kSpareDepth ||
-         (header.unmarked() == parent.object.header().unmarked() &&
-          std::all_of(std::reverse_iterator(frames_.end()),
-                      std::reverse_iterator(frames_.end() - kSpareDepth),
-                      [&](const Frame& frame) { return frame.next == parent.next; }));
+         (header.unmarked() == frames_.end()[-1].object.header().unmarked() && is_on_spine());
+}
+
+// Whether the last frames have all gone on in the same field.
+bool Sealer::is_on_spine() const {
+  const std::span last(frames_.end() - std::min(frames_.size(), kSpareDepth), frames_.end());
+  return std::all_of(last.rbegin(), last.rend(),
+                     [&](const Frame& frame) { return frame.next == last.back().next; });
 }
 
 bool Sealer::put_met(Value object, Meetings::Place place) {
@@ -254,7 +258,7 @@ bool Sealer::put_sealed(Value object) {
     return true;
   }
   const size_t start = ops_.size();
-  put_foreign(origin, origin.span());
+  put_foreign(object, origin, origin.span());
   if (Meetings::Place place = meetings_.of(object); place.get() == Met::Never) {
     place.set(Met::Once);
     return true;
@@ -289,16 +293,10 @@ void Sealer::put_known(const Known& known) {
   ops_.set_end(at);
 }
 
-void Sealer::put_foreign(Origin origin, uint32_t span) {
-  const auto [found, is_new] = base_numbers_.try_emplace(origin.region, bases_.size());
-  if (is_new) {
-    bases_.push_back({origin.region});
-    base_cards_.push_back(origin.region->card);
-  }
-  bases_[found->second].pieces += origin.piece == piece::kRoot ? UINT32_MAX : span;
+void Sealer::put_foreign(Value value, Origin origin, uint32_t span) {
   char8_t* at = ops_.reserve(kMaxStepBytes);
   *at++ = piece::kForeign;
-  put_number(at, found->second);
+  put_number(at, ways_out_.add_mention(region_, value, origin, span));
   put_number(at, static_cast<uint32_t>(origin.piece + 1));
   put_number(at, span);
   ops_.set_end(at);
@@ -306,15 +304,12 @@ void Sealer::put_foreign(Origin origin, uint32_t span) {
 }
 
 void Sealer::put_exit(Value value) {
-  const auto found = std::ranges::find(exits_, value);
   char8_t* at = ops_.reserve(kMaxStepBytes);
   *at++ = piece::kExit;
-  put_number(at, found - exits_.begin());
+  put_number(at, ways_out_.add_exit(value));
   ops_.set_end(at);
   ++mentions_;
-  if (found != exits_.end()) return;
-  exits_.push_back(value);
-  ++detours_;
+  is_open_list_ = is_open_list_ || (!value.is_evaluated() && manifest_.bytes > 0 && is_on_spine());
 }
 
 // All but its pointers.
@@ -450,16 +445,28 @@ bool Sealer::shares_much() const {
   const size_t bytes = manifest_.bytes + ops_.size();
   return small_pieces_ + manifest_.commons >
          kFreeSmallPieces / (may_be_graph_ ? 4 : 1) +
-             bytes / (has_columns_ && !may_be_graph_ ? kBytesPerCommon : kBytesPerSmallPiece);
+             bytes / (is_array_of_columns() ? kBytesPerCommon : kBytesPerSmallPiece);
+}
+
+size_t Sealer::most_graph_bytes() const {
+  return std::min(kMaxGraphBytes, heap_.limit_bytes() / kLimitPerGraph);
+}
+
+// In an outbox, a placeholder or a shared thunk is most likely in an input, where nobody has needed it. Which
+// thunks are shared is not known until the end.
+bool Sealer::has_many_detours() const {
+  const size_t most = kFreeDetours + (manifest_.bytes + ops_.size()) / kBytesPerDetour;
+  if (!is_array_of_columns()) return rests_.size() + ways_out_.exits() > most;
+  return rests_.size() + ways_out_.private_exits() >
+         most + (frames_.size() > 0 ? kDoubtfulDetours : 0) + kDetoursPerShared * ways_out_.shared_exits();
 }
 
 bool Sealer::must_decline() const {
   const size_t bytes = manifest_.bytes + ops_.size();
-  if (is_graph_ && (bytes > std::min(kMaxGraphBytes, heap_.limit_bytes() / kLimitPerGraph) ||
-                    sent_vertices_ > kFreeSmallPieces + known_.size() / 2))
+  if (is_graph_ && (bytes > most_graph_bytes() || sent_vertices_ > kFreeSmallPieces + known_.size() / 2))
     return true;
-  return has_cycle_ || shares_much() || detours_ > kFreeDetours + bytes / kBytesPerDetour ||
-         exits_.size() + kStretchSteps > piece::kMaxExits || ops_.size() > kMaxOpsBytes ||
+  return has_cycle_ || shares_much() || has_many_detours() ||
+         ways_out_.exits() + kStretchSteps > piece::kMaxExits || ops_.size() > kMaxOpsBytes ||
          bytes > regions_.room_bytes();
 }
 
@@ -467,7 +474,7 @@ void Sealer::forget() {
   frames_.clear();
   ops_.clear();
   rests_.clear();
-  detours_ = small_pieces_ = shared_frames_ = repeats_ = column_start_ = 0;
+  small_pieces_ = shared_frames_ = repeats_ = column_start_ = 0;
   meetings_.wipe([](Value /*object*/) { return true; });
   known_.clear();
   young_known_.clear();
@@ -475,22 +482,19 @@ void Sealer::forget() {
   manifest_ = {};
   common_blocks_.clear();
   blocks_.clear();
-  bases_.clear();
-  base_numbers_.clear();
-  base_cards_.clear();
-  exits_.clear();
+  ways_out_ = {};
 }
 
 // What leads to the place is not worth declaring again.
 void Sealer::decline() {
-  spdlog::debug("declined family {} at {} bytes: {} small pieces, {} detours", region_.label.family,
-                manifest_.bytes + ops_.size(), small_pieces_, detours_);
+  spdlog::debug("declined family {} at {} bytes: {} small pieces, {} exits", region_.label.family,
+                manifest_.bytes + ops_.size(), small_pieces_, ways_out_.exits());
   for (const Frame& frame : frames_) {
     if (can_mark(frame.object)) add_hint(frame.object, Mark::Loose);
   }
   for (Region* rest : rests_) rest->is_declined = true;
   forget();
-  exits_ = {card_.pointer(Card::kOriginal)};
+  ways_out_.add_exit(card_.pointer(Card::kOriginal));
   constexpr std::array<char8_t, 2> kFirstExit{piece::kExit, 1};
   add_piece(kFirstExit, "", 1);
   region_.is_declined = true;
@@ -498,26 +502,12 @@ void Sealer::decline() {
 }
 
 void Sealer::finish() {
-  const Value outlets = heap_.allocate(Header::make(Kind::Array, base_cards_.size() + exits_.size()));
-  std::ranges::copy(exits_, std::ranges::copy(base_cards_, outlets.pointers().begin()).out);
-  heap_.write(card_.pointer(Card::kOutlets), outlets);
-
   const uint32_t commons = manifest_.commons;
   manifest_.pieces += commons;
   for (PieceRange& column : manifest_.columns) column = {commons + column.first, commons + column.end};
   blocks_.insert(blocks_.begin(), std::move_iterator(common_blocks_.begin()),
                  std::move_iterator(common_blocks_.end()));
-  manifest_.exits = exits_.size();
-  manifest_.weight_bytes = manifest_.chain_bytes = manifest_.bytes;
-  for (const auto& [base, pieces] : bases_) {
-    manifest_.bases.push_back(base);
-    if (!base->is_known()) continue;
-    const Manifest& below = base->manifest();
-    manifest_.weight_bytes += below.weight_bytes / below.pieces * std::min<uint64_t>(pieces, below.pieces);
-    manifest_.chain_bytes = std::max(manifest_.chain_bytes, manifest_.bytes + below.chain_bytes);
-  }
-  region_.is_self_contained = std::ranges::all_of(
-      manifest_.bases, [](const Region* base) { return base->is_known() && base->is_self_contained; });
+  ways_out_.hand_to(region_, manifest_, heap_);
   if (is_graph_) regions_.note_graph(region_.label.family, kVerticesPerRepeat * repeats_ > vertices_);
   const bool is_worn = manifest_.is_worn();
   regions_.note_sealed(region_, manifest_.bytes);
@@ -533,8 +523,7 @@ void Sealer::finish() {
 void Sealer::trace(heap::Collector& collector) {
   collector.trace(card_);
   for (Frame& frame : frames_) collector.trace(frame.object);
-  for (Value& card : base_cards_) collector.trace(card);
-  for (Value& exit : exits_) collector.trace(exit);
+  ways_out_.trace(collector);
 
   meetings_.wipe([&](Value object) { return collector.is_major() || collector.is_young(object); });
   std::vector<uint32_t> moved = std::exchange(young_known_, {});

@@ -11,7 +11,8 @@
 //
 // If much is shared it begins again, and writes a graph: one piece, in which every object has a number. No
 // later region can mention a part of that. So it declines a graph that is large, or has mostly been sent
-// before, and leaves it to segments.
+// before, and leaves it to segments. A list that ends in a thunk is one piece too, if its elements would have
+// pieces: a reference to one of those would keep the thunk, and the stream that it grows into.
 //
 // A thunk is an exit, which costs its reader a round trip. So it also declines if there are many, or a cycle.
 #pragma once
@@ -26,6 +27,7 @@
 #include "graph/regions/origins.h"
 #include "graph/regions/regions.h"
 #include "graph/regions/scout.h"
+#include "graph/regions/ways_out.h"
 
 namespace lazuli::graph {
 
@@ -73,11 +75,6 @@ class Sealer : private heap::Roots {
     uint32_t size = 0;
   };
 
-  struct Base {
-    Region* region = nullptr;
-    uint64_t pieces = 0;  // That are mentioned.
-  };
-
   bool begin();
   void walk(size_t steps);
   // Each of these writes the next pointer of the top frame, or pushes a frame for it.
@@ -85,11 +82,12 @@ class Sealer : private heap::Roots {
   bool put_met(Value object, Meetings::Place place);
   bool put_sealed(Value object);
   void put_known(const Known& known);
-  void put_foreign(Origin origin, uint32_t span);
+  void put_foreign(Value value, Origin origin, uint32_t span);
   void put_exit(Value value);
   void put_object(Value object);
   void push(Value object, Role role);
   [[nodiscard]] bool is_too_deep(Header header) const;
+  [[nodiscard]] bool is_on_spine() const;
   [[nodiscard]] Role role_of(Value object) const;
 
   // For the top frame, whose fields have been written.
@@ -100,7 +98,10 @@ class Sealer : private heap::Roots {
   Known& know(Value object);
 
   [[nodiscard]] bool is_in_commons() const { return has_columns_ && shared_frames_ > 0; }
+  [[nodiscard]] bool is_array_of_columns() const { return has_columns_ && !may_be_graph_; }
+  [[nodiscard]] size_t most_graph_bytes() const;
   [[nodiscard]] bool shares_much() const;
+  [[nodiscard]] bool has_many_detours() const;
   [[nodiscard]] bool must_decline() const;
   void forget();
   void decline();
@@ -124,11 +125,12 @@ class Sealer : private heap::Roots {
   Scratch<Frame> frames_;
   Scratch<char8_t> ops_;  // Of the open frames, not yet cut.
   uint32_t mentions_ = 0;
-  size_t detours_ = 0;          // Exits, and the regions that it has left its deep parts to.
-  std::vector<Region*> rests_;  // Those regions. They are among its bases.
+  std::vector<Region*> rests_;  // The regions that it has left its deep parts to. They are among its bases.
   size_t small_pieces_ = 0;
   size_t shared_frames_ = 0;
   bool has_cycle_ = false;
+  bool is_open_list_ = false;
+  bool is_self_contained_ = true;
   Meetings meetings_;
   Scout scout_;
   std::vector<Known> known_;
@@ -141,10 +143,7 @@ class Sealer : private heap::Roots {
   Manifest manifest_;  // Until the end, its pieces are counted without the commons.
   std::vector<PieceBlock> common_blocks_;
   std::vector<PieceBlock> blocks_;
-  std::vector<Base> bases_;
-  absl::flat_hash_map<const Region*, uint32_t> base_numbers_;
-  std::vector<Value> base_cards_;
-  std::vector<Value> exits_;
+  WaysOut ways_out_;
 };
 
 }  // namespace lazuli::graph

@@ -16,8 +16,16 @@ void Seals::push(Seal seal, bool is_first) {
   waiting_ = seals_.size();
 }
 
+// Small ones that end together are answered in one message.
 bool Seals::run() {
   constexpr int kStretchesPerSlice = 16;
+  bool has_ended = false;
+  for (int stretches = kStretchesPerSlice; stretches > 0 && run_next(stretches);) has_ended = true;
+  if (has_ended) has_ended_ = true;
+  return has_ended;
+}
+
+bool Seals::run_next(int& stretches) {
   std::unique_lock lock(mutex_);
   if (seals_.empty()) return false;
   Seal seal = std::move(seals_.front());
@@ -26,9 +34,11 @@ bool Seals::run() {
   lock.unlock();
 
   if (!seal.sealer) seal.sealer = std::make_unique<Sealer>(regions_, Card::region(seal.card.get()));
-  for (int stretch = 0; stretch < kStretchesPerSlice; ++stretch) {
-    if (seal.sealer->run(regions_.sizes().slice_steps)) return has_ended_ = true;
+  while (stretches-- > 0) {
+    const bool has_ended = seal.sealer->run(regions_.sizes().slice_steps);
+    if (has_ended) seal.sealer.reset();
     regions_.heap().safe_point();
+    if (has_ended) return true;
   }
   push(std::move(seal), true);
   return false;

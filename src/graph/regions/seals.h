@@ -17,7 +17,7 @@ class Seals {
 
   // For the loop. It is one of this node's, and Named.
   void add(Region& region, bool is_awaited);
-  // Does a slice of one, and passes safe points. Returns whether it has ended.
+  // Does a slice, and passes safe points. Returns whether any has ended.
   bool run();
 
   // These three need no heap access.
@@ -33,6 +33,8 @@ class Seals {
   };
 
   void push(Seal seal, bool is_first);
+  // Returns whether there was one, and it has ended.
+  bool run_next(int& stretches);
 
   Regions& regions_;
   Counters& counters_;

@@ -1,10 +1,8 @@
 """What a reader keeps of another node's stream keeps no more than it would on one machine."""
 
-from known_bugs import known_bug
 from stage import run_as_under_eval, setting_up
 
 
-@known_bug("kept-row", "a reference keeps its region's exits, and so the rest of the stream", sometimes=True)
 def test_an_unread_row_does_not_keep_the_rest_of_its_stream(make_cluster):
     stats = run_as_under_eval(make_cluster(2, "--threads=1", "--node-memory=1G"), "KeptRow")["stats"]
     with setting_up():

@@ -96,6 +96,22 @@ TEST_P(RegionCodec, ADenseGraphGrowsThreefoldAtMost) {
   EXPECT_LE(expect_same(cross(array)), 3 * kObjects);
 }
 
+TEST_P(RegionCodec, ListsThatShareTheirTailsStillDo) {
+  Heaps::Node& node = heaps_[0];
+  std::vector<Value> paths{node.list(60)};
+  for (int level = 0; level < 13; ++level) {
+    std::vector<Value> longer;
+    for (const Value path : paths) {
+      for (const int64_t turn : {0, 1}) longer.push_back(node.pair(Value::small_word(turn), path));
+    }
+    paths = std::move(longer);
+  }
+  Value list = Value::nullary(0);
+  for (const Value path : paths) list = node.pair(path, list);
+  EXPECT_LE(expect_same(cross(list)), 3 * paths.size() + 1000);
+  EXPECT_EQ(counters(node).segments, 0);
+}
+
 TEST_P(RegionCodec, ACycleStaysACycle) {
   const Value list = heaps_[0].list(20'000);
   Value last = list;

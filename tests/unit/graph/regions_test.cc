@@ -260,6 +260,86 @@ TEST_P(Outboxes, APurchaseFromANodeThatDiesIsRepairedOnlyWhenItIsNeeded) {
   EXPECT_EQ(counters(heaps_[0]).repairs, 1);
 }
 
+// Node 1 has made outboxes, whose lists of trees share a few of them between all their columns.
+class SharedOutboxes : public testing::Test {
+ protected:
+  static constexpr size_t kRows = 20;
+  static constexpr size_t kColumns = 64;
+  static constexpr int64_t kLength = 200;
+  static constexpr size_t kKinds = 50;
+
+  void make(const heap::Handle& kinds) {
+    Heaps::Node& maker = heaps_[1];
+    for (size_t row = 0; row < kRows; ++row) {
+      const Value box = maker.machine.heap().allocate(Header::make(Kind::Array, kColumns));
+      for (size_t column = 0; column < kColumns; ++column) {
+        Value list = Value::nullary(0);
+        for (int64_t i = kLength; i-- > 0;)
+          list = maker.pair(kinds.get().pointer((row + column + i) % kKinds), list);
+        box.pointer(column) = list;
+      }
+      boxes_.push_back(maker.keep(box));
+      results_.push_back(result(heaps_, 1, box));
+    }
+  }
+  static heap::Handle make_kinds(Heaps::Node& node, int64_t least_length) {
+    const Value kinds = node.machine.heap().allocate(Header::make(Kind::Array, kKinds));
+    for (size_t kind = 0; kind < kKinds; ++kind)
+      kinds.pointer(kind) = node.list(least_length + static_cast<int64_t>(kind));
+    return node.keep(kinds);
+  }
+  static void read(Heaps::Node& node, const heap::Handle& box, size_t row, size_t column,
+                   size_t least_length) {
+    heap::Handle cell = node.keep(node.force(box.get()).pointer(column));
+    for (size_t i = 0; i < kLength; ++i, cell.set(cell.get().pointer(1)))
+      ASSERT_EQ(read_list(node, node.force(cell.get()).pointer(0)),
+                least_length + (row + column + i) % kKinds);
+  }
+  size_t live_bytes(size_t node) {
+    heaps_[node].machine.heap().collect(true);
+    return heaps_[node].machine.heap().statistics().live_bytes;
+  }
+
+  static constexpr size_t kCells = kRows * kColumns * kLength;
+
+  RegionHeaps heaps_{3};
+  std::vector<heap::Handle> boxes_;
+  std::vector<heap::Handle> results_;
+};
+
+TEST_F(SharedOutboxes, AReaderOfOneColumnGetsThatAndWhatAllShare) {
+  make(make_kinds(heaps_[1], 10));
+  for (size_t row = 0; row < kRows; ++row) read(heaps_[0], results_[row], row, 40, 10);
+  EXPECT_LE(counters(heaps_[0]).fetch_round_trips, 12);
+  EXPECT_LT(counters(heaps_[1]).bytes_sent, kCells / 2);
+}
+
+TEST_F(SharedOutboxes, ColumnsStayAsObjectsOnlyOnceTheyHaveBeenReadTwice) {
+  make(make_kinds(heaps_[1], 10));
+  EXPECT_LT(live_bytes(1), 4 * kCells);
+  for (const bool is_again : {false, true}) {
+    for (size_t row = 0; row < kRows; ++row) {
+      for (size_t column = 0; column < kColumns; ++column) read(heaps_[0], results_[row], row, column, 10);
+    }
+    EXPECT_EQ(live_bytes(0) > 4 * kCells, is_again);
+  }
+}
+
+TEST_F(SharedOutboxes, TheirMakerLosesNothingWithTheHomeOfWhatTheyShare) {
+  const heap::Handle original = make_kinds(heaps_[2], 300);
+  {
+    const auto kinds = heaps_.share(2, 1, original.get());
+    for (size_t kind = 0; kind < kKinds; ++kind)
+      read_list(heaps_[1], heaps_[1].force(kinds.value.get()).pointer(kind));
+    for (size_t kind = 0; kind < kKinds; ++kind) heaps_[1].force(kinds.value.get().pointer(kind));
+    make(kinds.value);
+  }
+  heaps_[1].graph.shed();
+  heaps_.kill(2);
+  heaps_.collect_everywhere();
+  for (size_t row = 0; row < kRows; ++row) read(heaps_[1], boxes_[row], row, 7, 300);
+}
+
 class Relays : public testing::Test {
  protected:
   static constexpr size_t kReaders = 12;
@@ -381,6 +461,32 @@ TEST(LostRegions, WhatHasArrivedIsPassedOnInFewWaits) {
   EXPECT_EQ(sum(heaps[2], heaps.share(0, 2, home.get()).value.get()), kLeaves);
   EXPECT_LT(counters(heaps[2]).fetch_round_trips, 20);
   EXPECT_EQ(counters(heaps[0]).repairs, 0);
+}
+
+TEST(LostRegions, BytesThatManyShareAreRepairedOnce) {
+  constexpr size_t kSlices = 100;
+  const std::string text(1'000'000, 'x');
+  RegionHeaps heaps(3);
+  const auto slices = [&](Heaps::Node& node) {
+    const Value bytes = node.machine.heap().make_bytes(text);
+    const Value array = node.machine.heap().allocate(Header::make(Kind::Array, 50 * kSlices));
+    for (Value& slice : array.pointers()) slice = boxed(node, bytes);
+    return array;
+  };
+  const heap::Handle home = result(heaps, 1, slices(heaps[1]));
+  const auto shared = heaps.share(0, 2, home.get());
+  ASSERT_TRUE(heaps[2].force(shared.value.get()).is_evaluated());
+  const heap::Handle array = heaps[2].keep(shared.value.get());
+  heaps[2].graph.shed();
+  heaps.kill(1);
+  const auto bytes_of = [&](size_t slice) {
+    return heaps[2].force(heaps[2].force(array.get().pointer(slice)).pointer(0));
+  };
+  bytes_of(0);
+  ASSERT_FALSE(heaps[0].wanted.empty());
+  heaps[0].machine.resolve(heaps[0].wanted.front().get(), slices(heaps[0]));
+  for (size_t slice = 0; slice < kSlices; ++slice) ASSERT_TRUE(bytes_of(slice).bytes() == text);
+  EXPECT_LT(counters(heaps[0]).bytes_sent, 2 * text.size());
 }
 
 TEST(LostRegions, WithoutARouteItIsAFailureAndNeverAPart) {
