@@ -41,11 +41,19 @@ joined :: [ByteString] -> ByteString
 joined pieces = let !empty = newBytes (sum [n | Slice _ _ n <- pieces]) in whole (fill 0 pieces empty)
   where
     fill !_ [] !bytes = bytes
-    fill at (piece@(Slice _ _ n) : rest) bytes = copy 0 bytes
-      where
-        copy !i !target
-          | i == n = fill (at + n) rest target
-          | otherwise = let !written = writeByte target (at + i) (byteAt piece i) in copy (i + 1) written
+    fill at (piece@(Slice _ _ n) : rest) bytes = let !written = copyTo at piece bytes in fill (at + n) rest written
+
+-- | A word at a time, if both sides are aligned.
+copyTo :: Int -> ByteString -> Bytes -> Bytes
+{-# INLINE copyTo #-}
+copyTo at piece@(Slice source offset n) start = if andInt (orInt at offset) 7 == 0 then wide 0 start else narrow 0 start
+  where
+    wide !i !target
+      | i + 8 > n = narrow i target
+      | otherwise = let !written = write64 target (quot (at + i) 8) (index64 source (quot (offset + i) 8)) in wide (i + 8) written
+    narrow !i !target
+      | i == n = target
+      | otherwise = let !written = writeByte target (at + i) (byteAt piece i) in narrow (i + 1) written
 
 chunksFrom :: (Int -> Bytes) -> Int -> [ByteString]
 chunksFrom chunk number = case chunk number of
@@ -74,7 +82,19 @@ rawLine = action $ \token input ->
    in atNextByte token input (\number bytes at -> search [] number bytes at at)
 
 rawFile :: FilePath -> IO ByteString
-rawFile path = fileChunks path >>= \first -> pure $! concatenate (chunksFrom fileChunk first)
+rawFile path = fileChunks path >>= \first -> pure $! wholeFile first
+
+-- | Each chunk is copied to its place as it comes, so the file is in memory once. It may have changed its size.
+wholeFile :: Int -> ByteString
+{-# NOINLINE wholeFile #-}
+wholeFile first = let !empty = newBytes expected in fill 0 first empty
+  where
+    expected = index64 (fileChunk (first + 0xffffffff)) 0
+    fill !at !number !bytes = case whole (fileChunk number) of
+      piece@(Slice _ _ n)
+        | n == 0 -> Slice bytes 0 at
+        | at + n > expected -> let !start = Slice bytes 0 at in joined (start : piece : chunksFrom fileChunk (number + 1))
+        | otherwise -> let !written = copyTo at piece bytes in fill (at + n) (number + 1) written
 
 putRaw, logRaw :: ByteString -> IO ()
 putRaw text@(Slice _ _ n) = output (go 0 0 0)

@@ -26,6 +26,7 @@ void add_usage_commands(CLI::App& app);
 void add_profile_command(CLI::App& app);
 void add_resume_command(CLI::App& app);
 void add_module_commands(CLI::App& app);
+void add_data_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_server_commands(CLI::App& app);
 void add_user_commands(CLI::App& app);
@@ -66,6 +67,8 @@ struct ProgramOptions {
   [[nodiscard]] store::FindModules finder() const;
   [[nodiscard]] syntax::Lookup lookup() const;
   [[nodiscard]] store::Versions versions() const;
+  // Of stored data. Version 0 is the newest.
+  [[nodiscard]] store::Versions data_versions() const;
   // By the names that the program knows them by.
   [[nodiscard]] std::map<std::string, std::shared_ptr<InputFile>> open_files() const;
 
@@ -73,6 +76,7 @@ struct ProgramOptions {
   std::vector<std::string> folders;
   std::vector<std::string> pins;
   std::vector<std::string> files;
+  std::vector<std::string> data;
   std::vector<std::pair<std::string, std::string>> renamed_files;  // Names, with their paths.
 };
 
@@ -115,6 +119,8 @@ CLI::Validator number_between(double least, double most);
 CLI::Option* add_size_option(CLI::App& parser, const std::string& name, uint64_t& bytes,
                              const std::string& help);
 CLI::Option* add_node_count_option(CLI::App& parser, size_t& count, const std::string& help);
+// Takes NAME or NAME=VERSION apart. The version is 0 if none is given. Throws ExitError.
+std::pair<std::string, uint64_t> parse_data_name(const std::string& text);
 // Throws ExitError.
 net::Address parse_address(const std::string& text);
 

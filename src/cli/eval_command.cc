@@ -1,6 +1,8 @@
 // lazuli eval
 #include <algorithm>
+#include <fstream>
 
+#include "base/descriptor.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/streams.h"
@@ -61,6 +63,25 @@ bool may_search(const code::Executable& executable) {
   });
 }
 
+// Into a file that has no name.
+std::shared_ptr<InputFile> download(const ClusterOption& cluster, const std::string& name, uint64_t version) {
+  store::Client client(cluster.load());
+  const store::DataVersion data = client.find_data(name, version);
+  std::string path = std::filesystem::temp_directory_path() / "lazuli-data-XXXXXX";
+  const auto require = [&](bool is_done) {
+    if (!is_done)
+      throw Error("cannot hold {} in a temporary file (set TMPDIR to choose where): {}", name,
+                  system_reason());
+  };
+  const Descriptor file(mkstemp(path.data()));
+  require(file.valid());
+  std::ofstream out(path, std::ios::binary);
+  std::filesystem::remove(path);
+  client.read_data(data, std::nullopt,
+                   [&](std::string_view bytes) { require((out << bytes << std::flush).good()); });
+  return std::make_shared<InputFile>(fmt::format("/proc/self/fd/{}", file.get()), /*stays_open=*/true);
+}
+
 void evaluate(const EvalOptions& options, const Arguments& arguments) {
   const Time start = now();
   const code::Executable executable = build(options);
@@ -71,7 +92,9 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
   settings.heap.limit_bytes = options.memory_bytes;
   machine::Streams streams{
       .input = input_file(), .output = output_file(), .keeps_input = may_search(executable)};
-  const auto files = options.program.open_files();
+  auto files = options.program.open_files();
+  for (const auto& [name, version] : options.program.data_versions())
+    files[name] = download(options.cluster, name, version);
   for (const auto& [name, file] : files) {
     settings.files.push_back(name);
     streams.files.push_back(file.get());

@@ -139,6 +139,8 @@ std::string printable(std::string_view text) {
 Json status_json(const store::JobStatus& status) {
   Json pinned = Json::object();
   for (const store::ModuleVersion& module : status.pinned()) pinned[module.module()] = module.version();
+  Json data = Json::object();
+  for (const store::DataVersion& used : status.data()) data[used.name()] = used.version();
   const store::Progress& progress = status.progress();
   const store::SearchSoFar& search = status.stats().search();
   return {{"id", id_of(status)},
@@ -155,6 +157,7 @@ Json status_json(const store::JobStatus& status) {
           {"input_bytes", status.input_bytes()},
           {"result_bytes", status.result_bytes()},
           {"pinned", pinned},
+          {"data", data},
           {"progress",
            {{"nodes_working", progress.nodes_working()},
             {"jobs_ahead", progress.jobs_ahead()},
@@ -192,6 +195,8 @@ Table status_table(const store::JobStatus& status) {
   for (const store::ModuleVersion& module : status.pinned()) {
     rows.push_back({"pinned", fmt::format("{}={}", module.module(), module.version())});
   }
+  for (const store::DataVersion& data : status.data())
+    rows.push_back({"data", fmt::format("{}={}", data.name(), data.version())});
   const Json stats = stats_json(status.stats());
   for (const auto& [name, value] : stats.items()) rows.push_back({name, format_counter(name, value)});
   for (const std::string& note : status.stats().notes()) rows.push_back({"note", note});

@@ -145,16 +145,21 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
 
   std::string command = "lazuli run" + options_of(job);
   std::deque<std::pair<fs::path, uint64_t>> parts;  // Of the input, with the bytes that each still lacks.
-  for (const store::AttachedFile& file : job.input().files()) {
-    const bool could_be_imported = file.name().ends_with(".hs") || file.name().ends_with(".lhs");
-    const fs::path wanted = file.name() + (could_be_imported ? ".txt" : "");
-    const fs::path& name = parts.emplace_back(delivery.add(wanted), file.size_bytes()).first;
-    const bool is_relative = !file.name().empty() && !file.name().starts_with('/');
-    command += fmt::format(" --file-as {} {}", shell_word((is_relative ? "./" : "") + file.name()),
-                           script_path(name));
-    if (name == file.name()) continue;
-    tell("The program reads {}, which was written to {}.\n", printable(file.name()),
-         printable(name.string()));
+  const auto attach = [&](const std::string& known_as) {
+    const bool could_be_imported = known_as.ends_with(".hs") || known_as.ends_with(".lhs");
+    fs::path name = delivery.add(known_as + (could_be_imported ? ".txt" : ""));
+    const bool is_relative = !known_as.empty() && !known_as.starts_with('/');
+    command +=
+        fmt::format(" --file-as {} {}", shell_word((is_relative ? "./" : "") + known_as), script_path(name));
+    if (name != known_as)
+      tell("The program reads {}, which was written to {}.\n", printable(known_as), printable(name.string()));
+    return name;
+  };
+  for (const store::AttachedFile& file : job.input().files())
+    parts.emplace_back(attach(file.name()), file.size_bytes());
+  for (const store::DataVersion& data : job.data()) {
+    const fs::path name = attach(data.name());
+    client.read_data(data, id, [&](std::string_view bytes) { delivery.append(name, bytes); });
   }
   parts.emplace_back(input, UINT64_MAX);
   command += R"( "$@" )" + script_path(main);

@@ -34,6 +34,7 @@ void add_commands(CLI::App& app, const Arguments& arguments) {
   add_profile_command(app);
   add_resume_command(app);
   add_module_commands(app);
+  add_data_commands(app);
   add_cluster_commands(app);
   add_server_commands(app);
   add_user_commands(app);

@@ -64,6 +64,34 @@ void ProgramOptions::add_to(CLI::App& parser) {
   parser.add_option("--file-as", renamed_files, "Attach the file at PATH, which the program reads as NAME")
       ->type_name("NAME PATH")
       ->allow_extra_args(false);
+  parser.add_option("--data", data, "Attach stored data, which the program can read with readFile NAME")
+      ->type_name("NAME[=VERSION]")
+      ->allow_extra_args(false);
+}
+
+std::pair<std::string, uint64_t> parse_data_name(const std::string& text) {
+  const size_t equals = text.find('=');
+  uint64_t version = 0;
+  if (text.empty() || equals == 0 ||
+      (equals != std::string::npos && (!absl::SimpleAtoi(text.substr(equals + 1), &version) || version == 0)))
+    throw ExitError(kWrongUsage, fmt::format("data is named as NAME or NAME=VERSION, not '{}'", text));
+  return {machine::attached_name(text.substr(0, equals)), version};
+}
+
+store::Versions ProgramOptions::data_versions() const {
+  store::Versions versions;
+  for (const std::string& text : data) {
+    const auto [name, version] = parse_data_name(text);
+    if (versions.try_emplace(name, version).first->second != version)
+      throw ExitError(kWrongUsage, fmt::format("--data gives two versions of {}", name));
+  }
+  std::vector<std::string> names = files;
+  for (const auto& [name, path] : renamed_files) names.push_back(name);
+  for (const std::string& name : names) {
+    if (versions.contains(machine::attached_name(name)))
+      throw ExitError(kWrongUsage, fmt::format("{} is attached both as a file and as data", name));
+  }
+  return versions;
 }
 
 std::map<std::string, std::shared_ptr<InputFile>> ProgramOptions::open_files() const {
@@ -155,6 +183,7 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
       return size;
     };
   }
+  submission.data = program.data_versions();
   submission.limits.set_memory_bytes(memory_bytes);
   submission.limits.set_seconds(seconds);
   submission.limits.set_cpu_seconds(cpu_seconds);

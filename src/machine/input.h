@@ -11,6 +11,12 @@ namespace lazuli::machine {
 struct InputPiece {
   explicit InputPiece(uint64_t number) : file(number >> 32), index(static_cast<uint32_t>(number)) {}
 
+  // The last index gives the size that an attached file is expected to have, as a word.
+  [[nodiscard]] bool is_size() const { return index == UINT32_MAX; }
+  static std::string_view of_size(const uint64_t& bytes) {
+    return {reinterpret_cast<const char*>(&bytes), sizeof bytes};
+  }
+
   uint64_t file;  // 0 is standard input, and then come the attached files.
   uint64_t index;
 };

@@ -35,8 +35,13 @@ void StreamedInput::read(uint64_t number) {
     fill(of_input_, number, streams_.input);
     return keep(of_input_);
   }
-  of_file_.bytes.resize(kChunkBytes);
-  of_file_.bytes.resize(streams_.files.at(piece.file - 1)->read(piece.index * kChunkBytes, of_file_.bytes));
+  const InputFile& file = *streams_.files.at(piece.file - 1);
+  if (piece.is_size()) {
+    of_file_.bytes = InputPiece::of_size(file.size_bytes());
+  } else {
+    of_file_.bytes.resize(kChunkBytes);
+    of_file_.bytes.resize(file.read(piece.index * kChunkBytes, of_file_.bytes));
+  }
   of_file_.number = number;
 }
 

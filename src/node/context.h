@@ -11,6 +11,7 @@
 #include "net/transport.h"
 #include "node/block_exchange.h"
 #include "node/core_shares.h"
+#include "node/data_cache.h"
 #include "node/free_memory.h"
 #include "node/snapshots/vault.h"
 #include "node/worker_link.h"
@@ -55,6 +56,7 @@ struct Context {
   store::NodeLink& store;
   const sched::Members& members;
   BlockExchange& blocks;
+  DataCache& data;
   Vault& vault;
   sched::Clock& clock;
   CoreShares& cores;

@@ -255,14 +255,18 @@ void Job::follow_room(Time now) {
 }
 
 void Job::fetch_input(uint64_t index) {
-  context_.store.read_input(Hash::from_bytes(spec_.job()), index,
-                            [weak = std::weak_ptr(input_), index](std::optional<std::string> bytes) {
-                              const auto orders = weak.lock();
-                              if (!orders) return;
-                              wire::Order::Input& input = *orders->emplace_back().mutable_input();
-                              input.set_index(index);
-                              if (bytes) input.set_chunk(std::move(*bytes));
-                            });
+  const auto deliver = [weak = std::weak_ptr(input_), index](std::optional<std::string> bytes) {
+    const auto orders = weak.lock();
+    if (!orders) return;
+    wire::Order::Input& input = *orders->emplace_back().mutable_input();
+    input.set_index(index);
+    if (bytes) input.set_chunk(std::move(*bytes));
+  };
+  const Hash job = Hash::from_bytes(spec_.job());
+  const uint64_t data = index >> 32;
+  if (data == 0) return context_.store.read_input(job, index, deliver);
+  if (data > static_cast<uint64_t>(spec_.data_size())) return deliver(std::nullopt);
+  context_.data.read(job, spec_.data(static_cast<int>(data - 1)), static_cast<uint32_t>(index), deliver);
 }
 
 void Job::load(Time now) {

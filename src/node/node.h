@@ -68,6 +68,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   store::NodeLink store_;
   sched::Members members_;
   BlockExchange blocks_;
+  DataCache data_;
   Vault vault_{settings_.snapshots.vault, [this] { transport_.wake(); }};
   Sweeper sweeper_{vault_, store_, transport_.self().incarnation};
   CoreShares cores_;

@@ -47,6 +47,7 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   *spec.mutable_arguments() = order.arguments();
   *spec.mutable_limits() = order.limits();
   *spec.mutable_files() = order.files();
+  *spec.mutable_data() = order.data();
   spec.set_input_bytes(order.input_bytes());
   for (const code::NamedBlock& block : executable.blocks) spec.mutable_blocks()->append(block.hash.view());
   return spec;

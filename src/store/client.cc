@@ -188,6 +188,29 @@ void Client::input(const Hash& job, const Manifest& manifest, const Sink& sink) 
   impl_->run(impl_->session().download(job, ChunkWriter::Stream::kInput, manifest, sink));
 }
 
+DataVersion Client::put(const NewData& data) { return impl_->run(impl_->session().put(data)); }
+
+DataVersion Client::find_data(const std::string& name, uint64_t version) {
+  return impl_->run(impl_->session().find_data(name, version, {}));
+}
+
+std::vector<DataVersion> Client::list_data(const std::string& name) {
+  Request request;
+  request.mutable_data()->set_list(name);
+  const Reply reply = impl_->ask(request);
+  return {reply.data_versions().begin(), reply.data_versions().end()};
+}
+
+void Client::read_data(const DataVersion& data, const std::optional<Hash>& job, const Sink& sink) {
+  impl_->run(impl_->session().read_data(data, job, sink));
+}
+
+void Client::remove_data(const DataVersion& data) {
+  Request request;
+  *request.mutable_data()->mutable_remove() = data;
+  impl_->ask(request);
+}
+
 JobList Client::list(const JobFilter& filter) { return impl_->run(impl_->session().list(filter)); }
 
 JobStatus Client::cancel(const Hash& job) { return impl_->run(impl_->session().cancel(job)); }

@@ -117,6 +117,16 @@ class Client {
   // Every version of one module, oldest first; or, given no name, the newest version of every module.
   std::vector<ModuleVersion> modules(const std::string& name = {});
 
+  // Returns once a majority has stored it.
+  DataVersion put(const NewData& data);
+  // What a job of the user's would get. Version 0 is the newest.
+  DataVersion find_data(const std::string& name, uint64_t version);
+  // Every version that the user may use, of one name or of all, oldest first.
+  std::vector<DataVersion> list_data(const std::string& name = {});
+  // Gives each piece, checked, as it comes. Through a job that has it, it can be read after its deletion.
+  void read_data(const DataVersion& data, const std::optional<Hash>& job, const Sink& sink);
+  void remove_data(const DataVersion& data);
+
   // These need the cluster key. add_user returns the identity for Credential::for_user, and revokes any
   // earlier credential of that name.
   net::Identity add_user(const std::string& name);

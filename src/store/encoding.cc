@@ -1,7 +1,10 @@
 #include "store/encoding.h"
 
+#include <absl/strings/ascii.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
+#include <algorithm>
 
 #include "base/bytes.h"
 #include "store/limits.h"
@@ -69,6 +72,10 @@ Hash job_id(std::string_view user, const Commit& commit) {
   out.sized(commit.input().tail());
   for (const std::string& chunk : commit.input().chunks()) out.sized(chunk);
   for (const AttachedFile& file : commit.input().files()) out.sized(file.SerializeAsString());
+  for (const DataVersion& data : commit.data()) {
+    out.sized(data.name());
+    out.varint(data.version());
+  }
   return Hash::of(out.view());
 }
 
@@ -88,6 +95,18 @@ void check_limits(const Commit& commit) {
   check_size("the key has", commit.key().size(), kMaxKeyBytes);
   check_size("the label has", commit.label().size(), kMaxKeyBytes);
   check_shape(commit.input());
+  if (static_cast<size_t>(commit.data_size()) > kMaxDataOfJob)
+    refuse("the job has {} names of data, and the limit is {}", commit.data_size(), kMaxDataOfJob);
+  if (std::ranges::count(commit.data(), 0U, &DataVersion::version) > 0)
+    refuse("the job's data has no version");
+}
+
+void check_limits(const DataRequest::Put& put) {
+  const std::string& name = put.name();
+  check_size("the name has", name.size(), kMaxKeyBytes);
+  if (name.empty() || std::ranges::any_of(name, [](char c) { return c == '=' || absl::ascii_iscntrl(c); }))
+    reject("a name for data cannot be empty, or contain = or a control character");
+  check_shape(put.manifest());
 }
 
 }  // namespace lazuli::store

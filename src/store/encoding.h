@@ -46,6 +46,7 @@ Hash job_id(std::string_view user, const Commit& commit);
 // Each throws StoreError (kRefused) if its argument is malformed or past a limit.
 void check_limits(const Program& program);
 void check_limits(const Commit& commit);
+void check_limits(const DataRequest::Put& put);
 
 inline double cpu_seconds_of_all_runs(const Stats& stats) {
   return stats.cpu_seconds() + counter(stats, "earlier_cpu_seconds");

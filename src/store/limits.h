@@ -21,6 +21,7 @@ using syntax::kMaxModules;
 inline constexpr size_t kMaxArgumentBytes = size_t{1} << 20;  // All arguments together.
 inline constexpr size_t kMaxKeyBytes = 1024;                  // And of a label.
 inline constexpr uint64_t kMaxInputBytes = uint64_t{4} << 30;
+inline constexpr size_t kMaxDataOfJob = 64;  // Names.
 inline constexpr uint64_t kMaxResultBytes = uint64_t{4} << 30;
 inline constexpr size_t kMaxErrorBytes = size_t{1} << 20;  // A longer message is cut short.
 inline constexpr size_t kMaxTraceBytes = size_t{48} << 20;

@@ -526,6 +526,17 @@ void NodeLink::read_input(const Hash& job, uint64_t index,
   }));
 }
 
+void NodeLink::read_data(const Hash& job, const DataVersion& data, const std::string& hash,
+                         std::function<void(std::optional<std::string>)> done) {
+  Request request;
+  *request.mutable_data()->mutable_read()->mutable_data() = data;
+  request.mutable_data()->mutable_read()->set_hash(hash);
+  impl_->executor_.spawn(impl_->fetch(job, std::move(request), [done = std::move(done), hash](auto found) {
+    done(found && Hash::of(found->at(0)).view() == hash ? std::optional(std::move(found->at(0)))
+                                                        : std::nullopt);
+  }));
+}
+
 void NodeLink::fetch_blocks(const Hash& job, const std::vector<Hash>& hashes,
                             std::function<void(std::optional<std::vector<std::string>>)> done) {
   Request request;

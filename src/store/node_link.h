@@ -122,6 +122,9 @@ class NodeLink {
   // These two work on any node, and give nothing only if the job or the data no longer exists.
   // Bytes [index * kChunkBytes, (index + 1) * kChunkBytes) of the input: fewer, or none, at its end.
   void read_input(const Hash& job, uint64_t index, std::function<void(std::optional<std::string>)> done);
+  // The chunk of stored data with that hash, checked.
+  void read_data(const Hash& job, const DataVersion& data, const std::string& hash,
+                 std::function<void(std::optional<std::string>)> done);
   // The blocks of the job's executable with these hashes, in order, or all of them if none is named.
   // The caller checks each against its hash.
   void fetch_blocks(const Hash& job, const std::vector<Hash>& hashes,

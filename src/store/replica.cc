@@ -42,7 +42,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       pushes_(ledger_, quorum_, {quorum_, executor_, random_}, code_, modules_, clock_),
       users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_),
       submissions_(peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
-                   modules_, shares_),
+                   modules_, shares_, data_),
       jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_) {}
 
 void Replica::on_message(net::Message message, Time now) {
@@ -116,7 +116,8 @@ Task<> Replica::handle(Incoming incoming) {
 Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& identity, Request& request) {
   merger_.require_serving();
   users_.screen(identity);
-  if (request.has_prepare() || request.has_commit() || request.has_push() || request.has_discard_upload())
+  if (request.has_prepare() || request.has_commit() || request.has_push() || request.has_discard_upload() ||
+      request.data().has_put())
     users_.charge(identity, request);
   if (request.has_ping()) co_return Reply();
   co_await users_.admit(identity);
@@ -139,6 +140,7 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
     case Request::kSweepUploads:
       co_await submissions_.sweep_uploads(identity,
                                           std::chrono::milliseconds(request.sweep_uploads().least_age_ms()));
+      co_await data_.sweep(identity);
       break;
     case Request::kDiscardUpload:
       co_await submissions_.discard_upload(identity, request.discard_upload().name());
@@ -163,14 +165,18 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
       co_return co_await jobs_.cancel(identity, Hash::from_bytes(request.cancel().job()));
     case Request::kGetTrace:
       co_return co_await jobs_.trace(identity, request.get_trace());
-    case Request::kRemove:
-      co_await jobs_.remove(identity, request.remove());
+    case Request::kRemove: {
+      const JobRecord job = co_await jobs_.remove(identity, request.remove());
+      for (const DataVersion& data : job.data()) co_await succeeds(data_.release(data));
       break;
+    }
     case Request::kPush:
       shares_.require_room(identity.user);
       (co_await quorum_.read({})).require_room();
       co_return co_await pushes_.push(identity, {acting_user(identity, request.push().user()), from},
                                       request.push());
+    case Request::kData:
+      co_return co_await answer_about_data(identity, request.data());
     case Request::kListModules:
       co_return co_await modules_.list(request.list_modules().name());
     default:
@@ -188,6 +194,19 @@ Reply Replica::list_nodes() const {
   }
   reply.set_results_may_be_lost(loss_alarm_.is_raised());
   return reply;
+}
+
+Task<Reply> Replica::answer_about_data(const net::Identity& identity, const DataRequest& request) {
+  if (request.has_put()) shares_.require_room(identity.user);
+  if (request.has_copy()) {
+    Reply chunk = co_await jobs_.result_chunk(identity, request.copy().chunk());
+    PutChunk put;
+    put.set_folder(request.copy().nonce());
+    put.set_data(std::move(*chunk.mutable_data(0)));
+    co_await submissions_.put_input(identity, put);
+    co_return Reply();
+  }
+  co_return co_await data_.answer(identity, request);
 }
 
 Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {

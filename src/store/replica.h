@@ -43,6 +43,7 @@ class Replica : public net::Process {
   [[nodiscard]] Reply list_nodes() const;
   Task<> handle(Incoming incoming);
   Task<Reply> answer_user(const net::Peer& from, const net::Identity& identity, Request& request);
+  Task<Reply> answer_about_data(const net::Identity& identity, const DataRequest& request);
   Task<Reply> answer_member(const net::Peer& from, Request& request);
   Task<Reply> answer_when_serving(Request& request);
 
@@ -66,6 +67,7 @@ class Replica : public net::Process {
   ModuleService modules_;
   PushService pushes_;
   UserService users_;
+  DataService data_{ledger_, merger_, quorum_, {quorum_, executor_, random_}, clock_};
   SubmitService submissions_;
   JobService jobs_;
   UsageService usage_{ledger_, merger_, jobs_};

@@ -94,6 +94,8 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
   if (user.empty()) user = submission.user.empty() ? kOperator : submission.user;
   // Users spread over the replicas, and each edit of a program goes to the one that has its blocks cached.
   caller_.prefer(Hash::of(user + submission.program.sources(0).file_name()).prefix());
+  for (const auto& [name, version] : submission.data)
+    *commit.add_data() = co_await find_data(name, version, submission.user);
   Request prepare;
   *prepare.mutable_resolve() = with_pins(submission.program, submission.versions);
   // Only a `prepare` counts against the user's rate, so the files are found first.
@@ -215,6 +217,10 @@ Task<> Session::fetch_chunk(Hash job, ChunkWriter::Stream stream, uint64_t index
   request.mutable_get_result()->set_index(index);
   request.mutable_get_result()->set_of_input(stream == ChunkWriter::Stream::kInput);
   request.mutable_get_result()->set_followed(followed_ == job);
+  return transfer(job, std::move(request), std::move(reply));
+}
+
+Task<> Session::transfer(Hash job, Request request, Future<Reply> reply) {
   try {
     reply.set(co_await caller_.call(std::move(request), patience_for(job, kTransferPatience)));
   } catch (const StoreError& error) {
@@ -232,19 +238,26 @@ Task<> Session::result(Hash job, Client::Sink sink) {
 }
 
 Task<> Session::download(Hash job, ChunkWriter::Stream stream, Manifest manifest, Client::Sink sink) {
+  return for_each_chunk(std::move(manifest), std::bind_front(&Session::fetch_chunk, this, job, stream),
+                        std::move(sink));
+}
+
+Task<> Session::for_each_chunk(Manifest manifest, std::function<Task<>(int, Future<Reply>)> ask_about,
+                               Client::Sink sink) {
   std::deque<Future<Reply>> ahead;
   int asked = 0;
   for (const std::string& hash : manifest.chunks()) {
     while (asked < manifest.chunks_size() && ahead.size() < kChunksAhead) {
-      executor_.spawn(fetch_chunk(job, stream, asked++, ahead.emplace_back(executor_)));
+      executor_.spawn(ask_about(asked++, ahead.emplace_back(executor_)));
     }
     const Reply reply = co_await ahead.front();
     ahead.pop_front();
     if (failed(reply)) throw error_of(reply);
+    if (!sink) continue;
     if (Hash::of(reply.data(0)).view() != hash) unavailable("a part of the job's data arrived damaged");
     sink(reply.data(0));
   }
-  sink(manifest.tail());
+  if (sink) sink(manifest.tail());
 }
 
 Task<JobStatus> Session::watch(Hash job, Client::Sink sink, Client::Observer observer) {

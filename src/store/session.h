@@ -45,6 +45,9 @@ class Session : public net::Process {
   Task<JobStatus> cancel(Hash job);
   Task<ModuleVersion> push(Source module, std::string user);
   Task<Program> resolve(Program program, Versions versions, FindModules find_modules = {});
+  Task<DataVersion> put(NewData data);
+  Task<DataVersion> find_data(std::string name, uint64_t version, std::string user);
+  Task<> read_data(DataVersion data, std::optional<Hash> job, Client::Sink sink);
   Task<> remove(Hash job);
   Task<size_t> prune(Duration age);
   Task<> sweep_uploads(Duration age);
@@ -58,6 +61,11 @@ class Session : public net::Process {
   Task<> discard_upload(std::string nonce);
   Task<Reply> send_commit(Request request, Hash job);
   Task<> fetch_chunk(Hash job, ChunkWriter::Stream stream, uint64_t index, Future<Reply> reply);
+  Task<> transfer(Hash job, Request request, Future<Reply> reply);
+  // Has several requests under way. If there is a sink, it gets the chunks in their replies, and the tail.
+  Task<> for_each_chunk(Manifest manifest, std::function<Task<>(int, Future<Reply>)> ask_about,
+                        Client::Sink sink);
+  Task<Manifest> copy_result(Hash job, std::string nonce);
   Task<Reply> get_status(Hash job, bool linger, bool followed);
   [[nodiscard]] Duration patience_for(const Hash& job, Duration otherwise) const;
   std::string fresh_name();

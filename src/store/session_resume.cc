@@ -17,6 +17,7 @@ Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
   *commit.mutable_program() = decode<Program>(old.program());
   *commit.mutable_arguments() = old.arguments();
   *commit.mutable_input() = old.input();
+  *commit.mutable_data() = old.data();
   commit.mutable_input()->set_folder(nonce);
   commit.set_first_use_of_key(key.empty());
   commit.set_key(key.empty() ? fresh_name() : key);

@@ -4,10 +4,12 @@
 #include <cstddef>
 #include <functional>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/hash.h"
 #include "store/job.pb.h"
 
 namespace lazuli::store {
@@ -28,6 +30,7 @@ struct Submission {
   // Called only if the compiled program can use its input. Unset means an empty input.
   Reader read_input;
   std::map<std::string, Reader> files;  // By name.
+  Versions data;                        // Stored data to attach. Version 0 is the newest.
   // As far as they are known beforehand, so that a refusal need not wait for the upload.
   uint64_t input_bytes = 0;
   uint64_t file_bytes = 0;
@@ -41,6 +44,16 @@ struct Submission {
   std::string user;
   // For what pushed modules import. Unset means that the user has no further files.
   FindModules find_modules;
+};
+
+// What a user hands over to store data.
+struct NewData {
+  std::string name;
+  Reader read;
+  uint64_t size_bytes = 0;  // As far as it is known beforehand.
+  std::optional<Hash> job;  // If set, the data is its result.
+  bool is_shared = false;
+  std::string user;  // As in Submission.
 };
 
 }  // namespace lazuli::store

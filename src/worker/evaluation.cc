@@ -23,6 +23,7 @@ std::vector<Header> code_of(const wire::Spec& spec) {
 std::vector<std::string> file_names(const wire::Spec& spec) {
   std::vector<std::string> names;
   for (const store::AttachedFile& file : spec.files()) names.push_back(file.name());
+  for (const store::DataVersion& data : spec.data()) names.push_back(data.name());
   return names;
 }
 
@@ -41,7 +42,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       room_bytes_(limit_bytes_),
       now_(now),
       code_(code_of(spec)),
-      input_(context.node, spec.input_bytes(), spec.files()),
+      input_(context.node, spec),
       machine_({{.nursery_bytes = context.settings.nursery_bytes,
                  .limit_bytes = limit_bytes_,
                  .evaluators = context.settings.evaluators},

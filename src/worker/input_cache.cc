@@ -13,18 +13,23 @@ constexpr uint64_t kChunksAhead = 2;
 
 }  // namespace
 
-InputCache::InputCache(Seam& node, uint64_t input_bytes, const Files& files) : node_(node) {
-  uint64_t end = 0;
-  for (const store::AttachedFile& file : files) ends_.push_back(end += file.size_bytes());
-  ends_.push_back(input_bytes);
+InputCache::InputCache(Seam& node, const wire::Spec& spec) : node_(node), files_(1) {
+  uint64_t begin = 0;
+  for (const store::AttachedFile& file : spec.files()) {
+    files_.push_back({begin, file.size_bytes()});
+    begin += file.size_bytes();
+  }
+  files_[0] = {begin, spec.input_bytes() - begin};
+  for (uint64_t number = 1; const store::DataVersion& data : spec.data())
+    files_.push_back({(number++ << 32) * store::kChunkBytes, data.size_bytes()});
 }
 
 std::optional<std::string_view> InputCache::chunk(uint64_t number) {
   using store::kChunkBytes;
   const machine::InputPiece piece(number);
-  const size_t part = (piece.file == 0 ? ends_.size() : piece.file) - 1;
-  const uint64_t begin = part == 0 ? 0 : ends_[part - 1];
-  const uint64_t end = ends_.at(part);
+  const auto& [begin, size_bytes] = files_.at(piece.file);
+  if (piece.is_size()) return machine::InputPiece::of_size(size_bytes);
+  const uint64_t end = begin + size_bytes;
   const uint64_t index = begin / kChunkBytes + piece.index;
   const uint64_t from = std::max(begin, index * kChunkBytes);
   if (from >= end) return "";

@@ -19,9 +19,7 @@ namespace lazuli::worker {
 
 class InputCache {
  public:
-  using Files = google::protobuf::RepeatedPtrField<store::AttachedFile>;
-
-  InputCache(Seam& node, uint64_t input_bytes, const Files& files);
+  InputCache(Seam& node, const wire::Spec& spec);
 
   // A machine::InputPiece: the part of one chunk that is in its file. Empty from the end on. If the chunk is
   // not here, it is on its way.
@@ -36,10 +34,16 @@ class InputCache {
   [[nodiscard]] bool is_gone() const { return is_gone_; }
 
  private:
+  // A range of bytes, in the chunks as Notice.wants_input numbers them.
+  struct File {
+    uint64_t begin = 0;
+    uint64_t size_bytes = 0;
+  };
+
   const std::string* find_or_ask(uint64_t index);
 
   Seam& node_;
-  std::vector<uint64_t> ends_;  // Of each file in the input, and then of standard input.
+  std::vector<File> files_;  // Standard input, the attached files, and then the stored data.
   std::deque<std::pair<uint64_t, std::string>> chunks_;
   std::set<uint64_t> wanted_;
   std::vector<uint64_t> wishes_;  // Those that have not been asked for.

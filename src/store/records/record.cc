@@ -29,6 +29,7 @@ Room room_needed(const Record& record) {
   const bool frees = kind == Kind::kTombstone || kind == Kind::kUser || kind == Kind::kUpload ||
                      kind == Kind::kSerial || kind == Kind::kEpoch || kind == Kind::kPromise ||
                      kind == Kind::kProposal || kind == Kind::kDecision ||
+                     (kind == Kind::kData && record.rank() > 0) ||
                      (kind == Kind::kOutcome && record.rank() == Outcome::CANCELLED);
   return frees ? Room::kLast : Room::kReserve;
 }

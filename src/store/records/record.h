@@ -27,6 +27,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kUpload = 'I',          // upload                            condemned       Upload
   kTombstone = 'D',       // job or upload                     0               A job's user, key, upload
   kModule = 'M',          // module's name   a hash            version         ModuleRecord
+  kData = 'K',            // data's name     a hash            1 once deleted  DataVersion
   kPush = 'N',            // user's name     a hash            1 once ended    ModuleRecord, until then
   kPromise = 'B',         // question or job                   ballot
   kProposal = 'A',        // question                          ballot          an answer

@@ -19,7 +19,8 @@ Duration timeout_for(const Request& request) {
 
 bool is_change(const Request& request) {
   return request.has_remove() || request.push().version() != 0 || request.add_user().serial() != 0 ||
-         request.revoke_user().serial() != 0;
+         request.revoke_user().serial() != 0 || request.data().has_remove() ||
+         request.data().put().version() != 0;
 }
 
 }  // namespace

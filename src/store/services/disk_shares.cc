@@ -45,7 +45,7 @@ void DiskShares::check(const Account& account) const {
   if (const uint64_t free_bytes = merger_.free_bytes(UINT64_MAX); bytes > free_bytes) {
     refuse(
         "{} keeps {} MiB in the store, and no user may keep more than is free, which is {} MiB: delete old "
-        "jobs",
+        "jobs or data",
         user, bytes >> 20, free_bytes >> 20);
   }
 }
@@ -90,6 +90,10 @@ void DiskShares::count(const Record& summary) {
     const auto job = ledger_.get_as<JobRecord>(summary.key());
     if (const std::optional<Hash> upload = job ? upload_of(*job) : std::nullopt)
       set_owner(folders_[*upload], job->user());
+  }
+  if (kind_of(summary.key()) == Kind::kData) {
+    const auto data = ledger_.get_as<DataVersion>(summary.key());
+    if (data) set_owner(folders_[Hash::from_bytes(data->folder())], data->owner());
   }
   Folder& folder = folders_[id];
   if (folder.owner == nullptr) set_owner(folder, owner_named_by(summary));

@@ -56,6 +56,7 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   *status.mutable_arguments() = job.arguments();
   status.set_input_bytes(job.input().size_bytes());
   *status.mutable_pinned() = job.pinned();
+  *status.mutable_data() = job.data();
   if (outcome) {
     status.set_state(state_of(outcome->kind()));
     status.set_root(outcome->root());
@@ -340,14 +341,14 @@ Task<Reply> JobService::read_clocks(const Clock& client) {
   co_return reply;
 }
 
-Task<> JobService::remove(const net::Identity& identity, const Remove& request) {
+Task<JobRecord> JobService::remove(const net::Identity& identity, const Remove& request) {
   const Hash id = Hash::from_bytes(request.job());
   // The records that are about to go need no second copy, for which there may be no room.
   JobView seen = co_await read_for(identity, id);
   if (const auto remains = seen.view.get<JobRecord>(Kind::kTombstone, id)) {
     co_await quorum_.write_back(seen.view);
     co_await remove_upload(*remains);
-    if (request.is_retry() && !remains->user().empty()) co_return;
+    if (request.is_retry() && !remains->user().empty()) co_return JobRecord();
     deleted_job(id);
   }
   if (!seen.job || !seen.outcome) seen = co_await look_up(identity, id);
@@ -361,6 +362,7 @@ Task<> JobService::remove(const net::Identity& identity, const Remove& request) 
     remains.mutable_input()->set_folder(bytes_of(*upload));
   co_await quorum_.write(make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString()));
   co_await remove_upload(remains);
+  co_return *seen.job;
 }
 
 // Only once the job's tombstone is at a majority: of two records in one write, either may be stored alone.

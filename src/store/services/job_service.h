@@ -34,7 +34,8 @@ class JobService {
   Task<Reply> submitted(const net::Identity& identity, Hash id);
   Task<Reply> trace(const net::Identity& identity, const JobId& wanted);
   Task<Reply> cancel(const net::Identity& identity, Hash id);
-  Task<> remove(const net::Identity& identity, const Remove& request);
+  // Returns what the job was, unless an earlier try deleted it.
+  Task<JobRecord> remove(const net::Identity& identity, const Remove& request);
   // What `prune` judges ages by: see Note [Clocks].
   Task<Reply> read_clocks(const Clock& client);
 

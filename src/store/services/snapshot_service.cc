@@ -40,6 +40,8 @@ bool is_snapshot(const Record& summary) { return summary.value_bytes() > 0; }
 bool is_same_work(const JobRecord& job, const Commit& commit) {
   return job.program_hash() == program_hash(commit.program()).view() &&
          std::ranges::equal(job.arguments(), commit.arguments()) &&
+         std::ranges::equal(job.data(), commit.data(), {}, &DataVersion::SerializeAsString,
+                            &DataVersion::SerializeAsString) &&
          job.input().tail() == commit.input().tail() &&
          std::ranges::equal(job.input().chunks(), commit.input().chunks()) &&
          std::ranges::equal(job.input().files(), commit.input().files(), {}, &AttachedFile::SerializeAsString,

@@ -81,6 +81,8 @@ Task<JobRecord> SubmitService::create(const net::Identity& identity, const Commi
   job.set_user_serial(identity.serial);
   if (identity.is_member() && job.user() != kOperator)
     job.set_user_serial((co_await read_user(quorum_, job.user())).user.serial());
+  for (const DataVersion& data : request.data())
+    *job.add_data() = co_await data_.attach(job.user(), data, !request.resumes().empty());
   // Records spread one by one, so a program written beside the job's record could be lost without it.
   if (std::string program = request.program().SerializeAsString(); program.size() <= kMaxTailBytes) {
     job.set_program(std::move(program));
@@ -101,6 +103,8 @@ Task<JobRecord> SubmitService::create(const net::Identity& identity, const Commi
     throw StoreError(StoreError::Kind::kUnknown, error.what());
   }
   if (!agreed && (co_await read_job(quorum_, id)).deleted) refuse_deleted(id);
+  if (!agreed && !job.data().empty())
+    refuse("its data was deleted, or its upload pruned, while the job was submitted");
   if (!agreed) refuse_swept();
   job = decode<JobRecord>(*agreed);
   if (job.coordinator() == peers_.self()) dispatcher_.start(id, job);
@@ -130,7 +134,7 @@ Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& r
 }
 
 Task<> SubmitService::discard_upload(const net::Identity& identity, std::string_view nonce) {
-  return quorum_.write(tombstone(upload_folder(identity, nonce)));
+  return uploads_.discard(upload_folder(identity, nonce));
 }
 
 }  // namespace lazuli::store

@@ -14,6 +14,7 @@
 // replica.
 #pragma once
 
+#include "store/services/data_service.h"
 #include "store/services/disk_shares.h"
 #include "store/services/dispatcher.h"
 #include "store/services/module_service.h"
@@ -25,7 +26,8 @@ namespace lazuli::store {
 class SubmitService {
  public:
   SubmitService(const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum, Decider decider,
-                CodeService& code, Dispatcher& dispatcher, ModuleService& modules, DiskShares& shares)
+                CodeService& code, Dispatcher& dispatcher, ModuleService& modules, DiskShares& shares,
+                DataService& data)
       : peers_(peers),
         quorum_(quorum),
         decider_(decider),
@@ -33,7 +35,8 @@ class SubmitService {
         code_(code),
         dispatcher_(dispatcher),
         modules_(modules),
-        shares_(shares) {}
+        shares_(shares),
+        data_(data) {}
 
   // Appends the pushed modules that the program needs, and returns them, unless the client must look for
   // files first.
@@ -60,6 +63,7 @@ class SubmitService {
   Dispatcher& dispatcher_;
   ModuleService& modules_;
   DiskShares& shares_;
+  DataService& data_;
 };
 
 }  // namespace lazuli::store

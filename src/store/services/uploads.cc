@@ -9,6 +9,13 @@ constexpr std::chrono::milliseconds kAbandonedUploadAge = 24h;
 constexpr uint64_t kCondemned = 1;
 // An upload's fate is this, or the id of the job that keeps it.
 constexpr const char* kSwept = "swept";
+// Or it is this, and then a DataVersion, which makes it longer than an id.
+constexpr std::string_view kKeptAsData = "data:";
+
+std::optional<DataVersion> data_in(std::string_view fate) {
+  if (fate.size() <= sizeof(Hash)) return std::nullopt;
+  return decode<DataVersion>(fate.substr(kKeptAsData.size()));
+}
 
 // No clock is asked about an age of 0, since the stamp may lie ahead.
 bool is_as_old_as(const Upload& upload, std::chrono::milliseconds age, uint64_t now_ms) {
@@ -40,6 +47,22 @@ Task<> Uploads::stage(std::string user, Record record) {
   }
 }
 
+Task<DataVersion> Uploads::keep_as(DataVersion data) {
+  const Question question{Hash::from_bytes(data.folder())};
+  const std::string wanted = std::string(kKeptAsData) + data.SerializeAsString();
+  const std::optional<DataVersion> kept =
+      data_in((co_await decider_.decide(question, wanted)).value_or(kSwept));
+  if (!kept) refuse("the upload was pruned before it had ended");
+  co_await quorum_.write(data_record(*kept));
+  co_return *kept;
+}
+
+Task<> Uploads::discard(Hash folder) {
+  const View view = co_await quorum_.read({key_of(Kind::kProposal, folder)});
+  const Record* fate = view.find(Kind::kProposal, folder);
+  if (fate == nullptr || !data_in(fate->value())) co_await quorum_.write(tombstone(folder));
+}
+
 Task<bool> Uploads::is_gone(const JobRecord& job) {
   const std::optional<Hash> folder = upload_of(job);
   if (!folder) co_return false;
@@ -54,7 +77,11 @@ Question Uploads::question_of(const Hash& job) {
 }
 
 Task<bool> Uploads::is_kept(Hash id, std::string proposal) {
-  const std::optional<Hash> folder = upload_of(decode<JobRecord>(proposal));
+  const auto job = decode<JobRecord>(proposal);
+  for (const DataVersion& data : job.data()) {
+    if (!co_await data_.is_kept(data)) co_return false;
+  }
+  const std::optional<Hash> folder = upload_of(job);
   if (!folder) co_return true;
   const View view =
       co_await quorum_.read({key_of(Kind::kUpload, *folder), key_of(Kind::kTombstone, *folder)});
@@ -82,6 +109,10 @@ Task<> Uploads::leave_out_used(std::map<Hash, Record>& uploads, uint64_t now_ms)
     if (uploads.empty()) co_return;
     if (!co_await merger_.catch_up()) throw_uncertain();
   }
+  for (const Record& summary : ledger_.scan(prefix_of(Kind::kData))) {
+    if (const auto data = ledger_.get_as<DataVersion>(summary.key()))
+      uploads.erase(Hash::from_bytes(data->folder()));
+  }
   std::set<Hash> jobs;
   std::map<Hash, JobRecord> unfinished;
   for (const Kind kind : {Kind::kJob, Kind::kJobProposal}) {
@@ -103,6 +134,10 @@ Task<bool> Uploads::may_delete(Hash folder) {
   const Question question{folder};
   const std::string fate = (co_await decider_.decide(question, kSwept)).value_or(kSwept);
   if (fate == kSwept) co_return true;
+  if (const std::optional<DataVersion> data = data_in(fate)) {
+    co_await quorum_.write(data_record(*data));
+    co_return false;
+  }
   // The job that it was kept for may have taken another.
   const JobView seen = co_await read_job(quorum_, Hash::from_bytes(fate));
   co_return seen.deleted || (seen.job && upload_of(*seen.job) != folder);

@@ -18,7 +18,7 @@
 
 #include <map>
 
-#include "store/records/decision.h"
+#include "store/services/data_records.h"
 #include "store/services/job_records.h"
 
 namespace lazuli::store {
@@ -33,6 +33,10 @@ class Uploads {
 
   // Stores a part of an upload, which nothing reads until a job's record names it.
   Task<> stage(std::string user, Record record);
+  // Makes an upload into stored data, and returns that as the first try made it.
+  Task<DataVersion> keep_as(DataVersion data);
+  // For one that will not be committed. It stays if it has become stored data.
+  Task<> discard(Hash folder);
   // Whether the job has parts in an upload that has been deleted.
   Task<bool> is_gone(const JobRecord& job);
   // What the job's record is. Only an answer whose upload is kept stands.
@@ -51,6 +55,7 @@ class Uploads {
   Merger& merger_;
   Quorum& quorum_;
   Decider decider_;
+  DataKeepers data_{ledger_, merger_, quorum_, decider_};
 };
 
 }  // namespace lazuli::store

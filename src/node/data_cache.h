@@ -1,0 +1,56 @@
+// Chunks of stored data on a node's disk, each in a file. It is only a cache: nothing is synced, errors are
+// logged, and what is missing or damaged comes from the store. One thread.
+//
+// A chunk is checked against its SHA-256 once in a node's life, and after that against a fingerprint that is
+// ten times as quick. A file's name depends on the data's folder too, so knowing a hash gives nobody
+// another's chunk.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <filesystem>
+#include <functional>
+#include <list>
+#include <optional>
+#include <string>
+
+#include "store/node_link.h"
+
+namespace lazuli::node {
+
+class DataCache {
+ public:
+  // It also takes no more than it leaves free.
+  static constexpr uint64_t kMaxBytes = uint64_t{16} << 30;
+
+  // Gets nothing if the store does not have it.
+  using Done = std::function<void(std::optional<std::string>)>;
+
+  // An empty path caches nothing.
+  DataCache(store::NodeLink& store, std::filesystem::path folder);
+
+  // As NodeLink::read_input, but it may call `done` at once.
+  void read(const Hash& job, const store::DataVersion& data, uint64_t index, const Done& done);
+
+ private:
+  struct File {
+    Hash name;
+    uint64_t bytes = 0;
+    std::optional<size_t> fingerprint;
+  };
+
+  void get(const Hash& job, const store::DataVersion& data, const std::string& hash, Done done);
+  std::optional<std::string> load(const Hash& name, const std::string& hash);
+  void save(const Hash& name, const std::string& bytes);
+  void add(const File& file);
+  void remove(Hash name);
+
+  store::NodeLink& store_;
+  std::filesystem::path folder_;
+  std::list<File> files_;  // The one that was used last is last.
+  absl::flat_hash_map<Hash, std::list<File>::iterator> by_name_;
+  absl::flat_hash_map<Hash, std::vector<Done>> awaited_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace lazuli::node

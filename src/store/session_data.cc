@@ -1,0 +1,80 @@
+// A client's side of stored data: see services/data_service.h.
+#include "store/encoding.h"
+#include "store/session.h"
+
+namespace lazuli::store {
+
+Task<DataVersion> Session::put(NewData data) {
+  Request request;
+  request.mutable_data()->set_user(data.user);
+  DataRequest::Put& put = *request.mutable_data()->mutable_put();
+  put.set_name(data.name);
+  put.set_is_shared(data.is_shared);
+  // A refusal should not wait for the upload.
+  co_await ask(request);
+  const std::string nonce = fresh_name();
+  std::exception_ptr refusal;
+  Reply reply;
+  try {
+    const Submission source{.read_input = data.read, .input_bytes = data.size_bytes};
+    if (data.job) {
+      *put.mutable_manifest() = co_await copy_result(*data.job, nonce);
+    } else {
+      *put.mutable_manifest() = co_await upload(source, nonce);
+    }
+    reply = co_await ask(request);
+  } catch (const StoreError&) {
+    refusal = std::current_exception();
+  }
+  if (reply.next_number() == 0) {
+    co_await succeeds(discard_upload(nonce));
+    if (refusal) std::rethrow_exception(refusal);
+  } else {
+    put.set_version(reply.next_number());
+    reply = co_await ask(request);
+  }
+  co_return reply.data_versions(0);
+}
+
+Task<Manifest> Session::copy_result(Hash job, std::string nonce) {
+  const Reply saved = co_await get_status(job, false, false);
+  require_saved(saved.jobs(0));
+  const auto copy_chunk = [this, job, nonce](int index, Future<Reply> reply) {
+    Request request;
+    DataRequest::Copy& copy = *request.mutable_data()->mutable_copy();
+    copy.set_nonce(nonce);
+    copy.mutable_chunk()->set_job(bytes_of(job));
+    copy.mutable_chunk()->set_index(index);
+    return transfer({}, std::move(request), std::move(reply));
+  };
+  Manifest manifest = saved.result();
+  co_await for_each_chunk(manifest, copy_chunk, nullptr);
+  manifest.set_folder(nonce);
+  co_return manifest;
+}
+
+Task<DataVersion> Session::find_data(std::string name, uint64_t version, std::string user) {
+  Request request;
+  request.mutable_data()->set_user(std::move(user));
+  request.mutable_data()->mutable_find()->set_name(std::move(name));
+  request.mutable_data()->mutable_find()->set_version(version);
+  co_return (co_await ask(std::move(request))).data_versions(0);
+}
+
+Task<> Session::read_data(DataVersion data, std::optional<Hash> job, Client::Sink sink) {
+  Request request;
+  DataRequest::Read& read = *request.mutable_data()->mutable_read();
+  *read.mutable_data() = data;
+  read.set_hash(data.hash());
+  if (job) read.set_job(bytes_of(*job));
+  const std::string bytes = (co_await ask(request)).data(0);
+  if (Hash::of(bytes).view() != data.hash()) unavailable("a part of the data arrived damaged");
+  const auto manifest = decode<Manifest>(bytes);
+  const auto read_chunk = [&](int index, Future<Reply> reply) {
+    read.set_hash(manifest.chunks(index));
+    return transfer({}, request, std::move(reply));
+  };
+  co_await for_each_chunk(manifest, read_chunk, std::move(sink));
+}
+
+}  // namespace lazuli::store
