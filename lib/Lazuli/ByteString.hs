@@ -3,7 +3,7 @@
 -- | Slices of bytes, and reading and writing them without decoding.
 module Lazuli.ByteString
   ( ByteString (..), byteAt, slice, whole, fromBytes, concatenate
-  , rawContents, rawLine, rawFile, putRaw, logRaw
+  , rawContents, rawLine, rawFile, rawPieces, putRaw, logRaw
   ) where
 
 import Lazuli.IO
@@ -95,6 +95,9 @@ wholeFile first = let !empty = newBytes expected in fill 0 first empty
         | n == 0 -> Slice bytes 0 at
         | at + n > expected -> let !start = Slice bytes 0 at in joined (start : piece : chunksFrom fileChunk (number + 1))
         | otherwise -> let !written = copyTo at piece bytes in fill (at + n) (number + 1) written
+
+rawPieces :: FilePath -> IO [ByteString]
+rawPieces path = fmap (chunksFrom fileChunk) (fileChunks path)
 
 putRaw, logRaw :: ByteString -> IO ()
 putRaw text@(Slice _ _ n) = output (go 0 0 0)
