@@ -167,6 +167,23 @@ def test_a_job_that_races_a_deletion_has_its_data_or_is_refused(replicas, readin
     assert stored_mib(replicas) == 0
 
 
+def test_a_resumed_job_inherits_data_that_has_been_deleted(replicas, program):
+    main = program('main = readFile "t" >>= \\text -> print (until (< 0) (\\n -> (n + 1) `mod` 9999) (length text))\n')
+    replicas.ok("put", "t", "-", input=b"x" * MIB)
+    job = replicas.submit("--time-limit=150", "--data=t", main)
+    wait_for(lambda: any(key.startswith(b"Z") for key, *_ in replicas.records(0) or ()), "a snapshot", 140)
+    replicas.ok("cancel", job)
+    replicas.stop("node")
+    replicas.ok("data", "--delete", "t")
+    heir = replicas.ok("resume", job, "--time-limit=60").strip()
+    replicas.ok("delete", job)
+    replicas.ok("get", heir, "again")
+    assert Path("again/t").read_bytes() == b"x" * MIB
+    replicas.ok("cancel", heir)
+    replicas.ok("delete", heir)
+    assert stored_mib(replicas) == 0
+
+
 def test_a_node_keeps_its_cache_and_mends_it(replicas, reading):
     def chunks_after_a_job():
         assert replicas.ok("run", "--time-limit=60", *reading("t")) == digest(table)

@@ -9,7 +9,7 @@ import qualified Data.IntMap as IntMap
 import qualified Data.IntSet as IntSet
 import qualified Data.Map as Map
 import qualified Data.Set as Set
-import System.IO
+import System.IO (stdout)
 
 data Tree = Leaf | Fork Tree Int16 Tree deriving (Eq)
 
