@@ -74,6 +74,14 @@ def test_a_lazy_string_has_the_same_chunks_wherever_it_is_read(replicas, program
         assert json.loads(replicas.ok(*command, "--data=t", main)) == [32752] * 33 + [7760]
 
 
+def test_an_encoded_value_is_decoded_from_data(replicas, program):
+    main = program('import Data.Binary\nmain = decodeFile "t" >>= \\x -> print (x :: (Bool, Word16))\n')
+    replicas.ok("put", "t", "-", input=b"\1\1\2")
+    assert replicas.ok("run", "--time-limit=60", "--data=t", main) == "(True,258)\n"
+    replicas.ok("put", "t", "-", input=b"\1\1")
+    assert "not enough bytes" in replicas.fails(1, "eval", "--data=t", main)
+
+
 def test_a_result_becomes_data_that_is_stored_once(replicas, reading, program):
     table = noise(3 * MIB + 9)
     copier = program("import qualified Data.ByteString as B\nmain = B.interact id\n", "Copy.hs")

@@ -31,6 +31,8 @@ NOT_PROBED = re.compile(
 )
 # docs/library.md says how these differ.
 DIFFERENT = re.compile(r".* (getN|n)umCapabilities .*")
+# The samples are of the strict type with the same name.
+UNSAMPLED_MODULES = ("Data.ByteString.Lazy", "Data.ByteString.Builder", "Data.Binary")
 NO_SAMPLES = re.compile(r"forall|PrimState|MVector|Vector v")
 MOST_ARGUMENTS = 4
 VARIABLE = re.compile(r"(?<![\w'])(?!forall)[a-z_][\w']*")
@@ -79,7 +81,7 @@ def without_families(text: str) -> str:
 
 def canonical(text: str) -> str:
     context, body = split_type(without_families(text))
-    body = body.replace("IOException", "IOError")
+    body = body.replace("IOException", "IOError").replace("Data.ByteString.Lazy.", "").replace("Lazuli.ByteString.", "")
     names = list(dict.fromkeys(VARIABLE.findall(" ".join([body, *context]))))
     renamed = [VARIABLE.sub(lambda found: f"t{names.index(found[0])}", part) for part in [body, *context]]
     return " => ".join([*sorted(set(renamed[1:])), renamed[0]])
@@ -168,6 +170,8 @@ def probe_rows(types: list[Row]) -> Iterator[Row]:
     """A name that several modules export at one type is probed once, and once more in a strict form."""
     seen = set()
     for module, name, _, text in sorted(types, key=lambda row: row[0] != "Prelude"):
+        if module in UNSAMPLED_MODULES:
+            continue
         key = (name, canonical(text), module.endswith(".Strict"))
         if key not in seen and not NOT_PROBED.fullmatch(name) and count_arguments(text) <= MOST_ARGUMENTS:
             rows = ([module, name, one] for one in instances(text) if not NO_SAMPLES.search(text))

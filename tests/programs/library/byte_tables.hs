@@ -46,3 +46,7 @@ main = do
   coded (Map.fromList [(1 :: Word8, Set.fromList [False, True])], IntMap.singleton (-1) (IntSet.fromList [2, -2]))
   coded (listArray (0, 8) (B.unpack s) :: UArray Int Word8, listArray (False, True) [1, 2] :: Array Bool Word32)
   coded (Fork Leaf (-3) (Fork Leaf 4 Leaf))
+  print (unsafeHead s, unsafeTail s, unsafeTake 2 s, unsafeDrop 7 s)
+  print (toLazyByteString (mconcat [int16LE (-2), int64LE (-9), string8 "\233", charUtf8 maxBound, int64Dec minBound, wordDec maxBound]))
+  L.hPut stdout (toLazyByteString (word8Dec 255 <> word64Dec 77)) >> B.hPut stdout (B.singleton 10)
+  mapM_ (\path -> decodeFile path >>= \x -> print (x :: Int)) []
