@@ -16,14 +16,12 @@ constexpr Header kTicket = Header::make(Kind::Constructor, 1, 0, 3);
 // What an evaluator makes beyond this, while the link is behind, is not pushed.
 constexpr size_t kMostOutboxBytes = size_t{256} << 10;
 
-// In a table, a word is its 1 to 8 low bytes. A draft is longer: it is all of its bytes that are in use, with
-// the last of its first word before them, and zeros after them if they are few.
-constexpr size_t kLeastDraftBytes = sizeof(uint64_t) + 1;
-constexpr size_t kDraftStart = sizeof(uint64_t) - 1;
+// In a table, a word is its 1 to 8 low bytes that are in use. A draft has a zero after its own, at least one.
+bool is_draft(std::string_view bytes) { return bytes.size() > 1 && bytes.back() == 0; }
 
 bool is_word(Value flat) { return flat.is_immediate() || flat.kind() == Kind::Constructor; }
 uint64_t word_in(Value flat) { return flat.is_immediate() ? flat.payload() : flat.raw(0); }
-size_t end_of(Value draft) { return (draft.object()[1] + 7) / 8; }
+size_t used_bytes(Value draft) { return (draft.object()[1] + 7) / 8 - sizeof(uint64_t); }
 
 Digest key_in(Value ticket) { return {ticket.raw(1), ticket.raw(2)}; }
 
@@ -79,10 +77,10 @@ Value Service::find(Value name, Value key) {
   Recent& known = recent(number);
   if (known.name != name) known = {name, table_named(name)};
   MemoTable& table = *known.table;
-  const Digest digest = is_word(key)
-                            ? Digest::of_word(word_in(key), number)
-                            : Digest::of(Digest::Of::kFlatForm,
-                                         key.bytes().substr(0, end_of(key)).substr(sizeof(uint64_t)), number);
+  const Digest digest =
+      is_word(key)
+          ? Digest::of_word(word_in(key), number)
+          : Digest::of(Digest::Of::kFlatForm, key.bytes().substr(sizeof(uint64_t), used_bytes(key)), number);
   const WriteOnceTable::Found entry = table.entries.find(digest);
   if (entry.is_news && table.is_shared) ++table.outboxes[heap::this_evaluator()].news_read;
   if (!entry.value.empty()) return found(heap_, value_of(entry.value));
@@ -111,7 +109,7 @@ void Service::store(Value ticket, Value value) {
   const std::string_view bytes =
       is_word(value)
           ? std::string_view(reinterpret_cast<const char*>(&word), (std::bit_width(word | 1) + 7) / 8)
-          : value.bytes().substr(kDraftStart, std::max(end_of(value) - kDraftStart, kLeastDraftBytes));
+          : value.bytes().substr(sizeof(uint64_t), std::max<size_t>(used_bytes(value), 1) + 1);
   {
     WriteOnceTable::Place place(table->entries, key_in(ticket));
     OpenEntry* const entry = entry_at(place);
@@ -131,17 +129,18 @@ void Service::store(Value ticket, Value value) {
 }
 
 Value Service::value_of(std::string_view bytes) {
-  if (bytes.size() < kLeastDraftBytes) {
+  if (!is_draft(bytes)) {
     int64_t word = 0;
     for (size_t i = bytes.size(); i-- > 0;) word = word << 8 | static_cast<uint8_t>(bytes[i]);
     return Value::fits(word) ? Value::small_word(word) : heap_.make_word(word);
   }
   // Its reader needs a word to spare, even after a last field of no bits.
-  const size_t length = heap::round_up(kDraftStart + bytes.size(), sizeof(uint64_t)) + 2 * sizeof(uint64_t);
+  const size_t length =
+      heap::round_up(sizeof(uint64_t) + bytes.size(), sizeof(uint64_t)) + 2 * sizeof(uint64_t);
   const Value draft = heap_.allocate(Header::of_length(Kind::Bytes, length));
   std::memset(draft.data(), 0, length);
-  std::ranges::copy(bytes, draft.data() + kDraftStart);
-  draft.object()[1] = 8 * (kDraftStart + bytes.size());
+  std::ranges::copy(bytes, draft.data() + sizeof(uint64_t));
+  draft.object()[1] = 8 * (sizeof(uint64_t) + bytes.size());
   return draft;
 }
 

@@ -134,10 +134,14 @@ void WriteOnceTable::free_blocks(Block* first) {
   }
 }
 
-// Shards have different sizes, so that they do not all grow at once.
+// Small shards have different sizes, so that they do not all grow at once. Large ones fill huge pages.
 WriteOnceTable::Block& WriteOnceTable::grow(size_t shard) {
   Block* const old = blocks_[shard];
-  Block* const block = make_block(old == nullptr ? kLeastSlots + shard % kLeastSlots : 2 * old->capacity);
+  size_t capacity = old == nullptr ? kLeastSlots + shard % kLeastSlots : 2 * old->capacity;
+  if (const size_t pages = (capacity * sizeof(Slot) + heap::kHugePageBytes / 4) / heap::kHugePageBytes;
+      pages > 0)
+    capacity = (pages * heap::kHugePageBytes - sizeof(Block)) / sizeof(Slot);
+  Block* const block = make_block(capacity);
   if (old != nullptr) {
     for (const Slot& from : old->slots()) {
       if (from.form() != kEmpty)
@@ -165,7 +169,7 @@ uint64_t WriteOnceTable::put_apart(Shard& shard, std::string_view value) {
   return reinterpret_cast<uint64_t>(start);
 }
 
-size_t WriteOnceTable::file(std::string_view batch, Time claimed_until) {
+WriteOnceTable::Filed WriteOnceTable::file(std::string_view batch, Time claimed_until) {
   // Each change misses the cache, so several are under way at once.
   constexpr size_t kAtOnce = 16;
   struct Pending {
@@ -174,7 +178,7 @@ size_t WriteOnceTable::file(std::string_view batch, Time claimed_until) {
     std::string_view value;
   };
   std::array<Pending, kAtOnce> pending;
-  size_t total = 0;
+  Filed filed;
   for (ByteReader in(batch); !in.done();) {
     size_t count = 0;
     for (; count < kAtOnce && !in.done(); ++count) {
@@ -186,17 +190,19 @@ size_t WriteOnceTable::file(std::string_view batch, Time claimed_until) {
         __builtin_prefetch(first_slot(*block, next.key) + 2, 1);
       }
     }
-    total += count;
+    filed.changes += count;
     if (budget_.bytes > budget_.limit_bytes / 8 * 9) continue;
     for (const auto& [key, change, value] : std::span(pending).first(count)) {
       Place place(*this, key);
+      if (change == kClaim || !place.value().empty() || (marks_ == Marks::kOwn && place.mark()))
+        ++filed.contested;
       if (marks_ == Marks::kOwn && (change < kValue || place.mark())) continue;
       if (change == kWithdrawal) place.withdraw();
       if (change == kClaim) place.set_mark(claimed_until.time_since_epoch().count());
       if (change > kValue) place.set_value(value, /*is_news=*/true);
     }
   }
-  return total;
+  return filed;
 }
 
 void WriteOnceTable::copy_shard(size_t shard, EntryBatch& batch) {

@@ -72,6 +72,10 @@ class WriteOnceTable {
     bool is_marked = false;
     bool is_news = false;  // It came in a batch, and this is the first lookup since.
   };
+  struct Filed {
+    size_t changes = 0;
+    size_t contested = 0;  // Claims, and values that this node had, or had begun.
+  };
 
   // Where a key's entry is or would be, under a lock.
   class Place {
@@ -100,9 +104,9 @@ class WriteOnceTable {
   ~WriteOnceTable() { clear(); }
 
   Found find(Digest key) const;
-  // Applies an EntryBatch, unless the budget is far overspent, and returns how many changes it had. Its
-  // claims last until the given time. Throws Error on malformed input.
-  size_t file(std::string_view batch, Time claimed_until);
+  // Applies an EntryBatch, unless the budget is far overspent. Its claims last until the given time. Throws
+  // Error on malformed input.
+  Filed file(std::string_view batch, Time claimed_until);
   // Adds one shard's values to the batch.
   void copy_shard(size_t shard, EntryBatch& batch);
   [[nodiscard]] size_t bytes() const { return bytes_; }

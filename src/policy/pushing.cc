@@ -51,12 +51,21 @@ Duration time_to_claim(Duration round_trip) {
   return 4 * round_trip;
 }
 
+double next_delay(double delay, size_t changes, size_t contested) {
+  constexpr double kCostWithoutDelay = 0.2;  // Of a thread.
+  constexpr double kMostDelay = 16;
+  if (const std::optional<uint64_t> any = whim()) return static_cast<double>(1 + *any % 16);
+  const double repeated = static_cast<double>(contested) / static_cast<double>(changes);
+  const double cost = kCostWithoutDelay / delay;
+  return std::clamp(delay * (1 + std::max(1 - repeated / cost, -8.0) / 64), 1.0, kMostDelay);
+}
+
 Duration push_interval(const Push& push) {
   if (const std::optional<uint64_t> any = whim()) return kIntervalPerReader * (1 + *any % 100);
   const double rate = std::clamp(push.link_bytes_per_second / 2, 1e5, kMostBytesPerSecond);
   const std::chrono::duration<double> sending(static_cast<double>(push.bytes) / rate);
-  return std::max(std::chrono::duration_cast<Duration>(sending),
-                  kIntervalPerReader * static_cast<int64_t>(1 + push.readers));
+  const std::chrono::duration<double> least = kIntervalPerReader * static_cast<int64_t>(1 + push.readers);
+  return std::chrono::duration_cast<Duration>(std::max(sending, push.delay * least));
 }
 
 ReaderAccount weigh_entries(ReaderAccount account, const EntriesRead& reading) {

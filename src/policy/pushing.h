@@ -24,7 +24,12 @@ Duration claim_life();
 // For how long an entry of a memo table is under way before its node claims it.
 Duration time_to_claim(Duration round_trip);
 
+// How many times further apart letters may be than they could, after one has come with so many changes. They
+// are put off until the work that is repeated meanwhile is about what they cost.
+double next_delay(double delay, size_t changes, size_t contested);
+
 struct Push {
+  double delay = 1;
   size_t readers = 0;
   size_t bytes = 0;  // To all of them.
   double link_bytes_per_second = 0;

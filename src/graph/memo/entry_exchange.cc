@@ -51,7 +51,7 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
     case Subject::kEntries:
       // One that was taken for lost is a member again.
       if (options_.self != options_.root || members_.size() < policy::group_size()) meet(from);
-      read_.received += table_.file(in.rest(), host_.now() + policy::claim_life());
+      file(in.rest());
       break;
     case Subject::kGreeting:
       welcome(from);
@@ -66,6 +66,12 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
       throw Error("malformed graph message: a letter on an unknown subject");
   }
   if (const auto member = members_.find(from); member != members_.end()) member->second.flags = its_flags;
+}
+
+void EntryExchange::file(std::string_view batch) {
+  const WriteOnceTable::Filed filed = table_.file(batch, host_.now() + policy::claim_life());
+  read_.received += filed.changes;
+  if (filed.changes > 0) delay_ = policy::next_delay(delay_, filed.changes, filed.contested);
 }
 
 void EntryExchange::meet(const net::Peer& peer) {
@@ -120,7 +126,7 @@ Time EntryExchange::push(Time now) {
   }
 
   const uint64_t sent_before = counters_.bytes_sent;
-  policy::Push done;
+  policy::Push done{.delay = delay_};
   owes_shards_ = false;
   for (auto& [peer, member] : members_) {
     if ((member.flags & kWants) == 0) continue;

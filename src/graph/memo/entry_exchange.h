@@ -87,6 +87,7 @@ class EntryExchange {
 
   void send(const net::Peer& to, Subject subject, std::string_view body = {});
   [[nodiscard]] uint8_t flags() const;
+  void file(std::string_view batch);
   void meet(const net::Peer& peer);
   void weigh(Time now);
 
@@ -112,6 +113,7 @@ class EntryExchange {
   bool owes_shards_ = false;
   policy::ReaderAccount account_;
   policy::EntriesRead read_;  // Since the last weighing.
+  double delay_ = 1;
   Time weighed_at_{};
   Time push_at_{};
 };
