@@ -75,6 +75,7 @@ struct ProgramOptions {
   std::string file;
   std::vector<std::string> folders;
   std::vector<std::string> pins;
+  std::vector<std::string> extensions;
   std::vector<std::string> files;
   std::vector<std::string> data;
   std::vector<std::pair<std::string, std::string>> renamed_files;  // Names, with their paths.
@@ -115,6 +116,7 @@ struct ServerOptions {
   std::vector<const CLI::Option*> options;
 };
 
+void add_extension_option(CLI::App& parser, std::vector<std::string>& extensions);
 CLI::Validator number_between(double least, double most);
 CLI::Option* add_size_option(CLI::App& parser, const std::string& name, uint64_t& bytes,
                              const std::string& help);

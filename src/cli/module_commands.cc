@@ -14,13 +14,15 @@ struct ModuleOptions {
   ClusterOption cluster;
   std::string file;
   std::string user;
+  std::vector<std::string> extensions;
   std::string module;
   bool json = false;
 };
 
 void push(const ModuleOptions& options) {
   store::Client client(options.cluster.load());
-  const store::ModuleVersion pushed = client.push(read_source(options.file), options.user);
+  const store::ModuleVersion pushed =
+      client.push(read_source(options.file, {.extensions = options.extensions}), options.user);
   print(fmt::format("{}={}\n", pushed.module(), pushed.version()));
 }
 
@@ -51,6 +53,7 @@ void add_module_commands(CLI::App& app) {
       ->check(CLI::ExistingFile);
   pushing.parser.add_option("--user", pushing.options->user, "With the cluster key: whose module it is")
       ->type_name("NAME");
+  add_extension_option(pushing.parser, pushing.options->extensions);
   pushing.options->cluster.add_to(pushing.parser);
 
   const Command<ModuleOptions> listing(app, "modules", "List the pushed modules, or every version of one",

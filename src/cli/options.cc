@@ -1,6 +1,8 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/descriptor.h"
@@ -52,6 +54,7 @@ void ProgramOptions::add_to(CLI::App& parser) {
       ->delimiter(':')
       ->allow_extra_args(false)
       ->check(CLI::ExistingDirectory.description(""));
+  add_extension_option(parser, extensions);
   parser
       .add_option("--pin", pins, "Import this version of a pushed module, with the imports that it had then")
       ->type_name("MODULE=VERSION")
@@ -120,7 +123,7 @@ std::map<std::string, std::shared_ptr<InputFile>> ProgramOptions::open_files() c
 }
 
 syntax::Lookup ProgramOptions::lookup() const {
-  syntax::Lookup lookup{.folders = {folders.begin(), folders.end()}};
+  syntax::Lookup lookup{.folders = {folders.begin(), folders.end()}, .extensions = extensions};
   for (const auto& [module, version] : versions()) lookup.skipped.insert(module);
   return lookup;
 }
@@ -229,6 +232,16 @@ std::vector<std::string> ServerOptions::arguments() const {
     if (!option->empty()) arguments.push_back(option->get_name() + "=" + option->results().back());
   }
   return arguments;
+}
+
+void add_extension_option(CLI::App& parser, std::vector<std::string>& extensions) {
+  parser.add_option("-X", extensions, "Turn this extension on in every file that is read")
+      ->type_name("EXTENSION")
+      ->allow_extra_args(false)
+      ->check([](const std::string& name) {
+        const bool is_name = absl::ascii_isupper(name[0]) && std::ranges::all_of(name, absl::ascii_isalnum);
+        return is_name ? "" : name + " is not the name of an extension";
+      });
 }
 
 CLI::Validator number_between(double least, double most) {

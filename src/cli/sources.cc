@@ -24,8 +24,8 @@ auto refusing_large(const auto& read) {
 
 }  // namespace
 
-store::Source read_source(const std::filesystem::path& file) {
-  return to_source(refusing_large([&] { return syntax::read_module(file); }));
+store::Source read_source(const std::filesystem::path& file, const syntax::Lookup& lookup) {
+  return to_source(refusing_large([&] { return syntax::read_module(file, lookup); }));
 }
 
 store::Program gather_program(const std::filesystem::path& main_file, const syntax::Lookup& lookup) {

@@ -8,7 +8,7 @@
 
 namespace lazuli::cli {
 
-store::Source read_source(const std::filesystem::path& file);
+store::Source read_source(const std::filesystem::path& file, const syntax::Lookup& lookup = {});
 
 // The modules that syntax::read_program finds.
 store::Program gather_program(const std::filesystem::path& main_file, const syntax::Lookup& lookup = {});

@@ -1,2 +1,3 @@
 find_library(UTF8PROC_LIBRARY utf8proc REQUIRED)
-lazuli_component(syntax lazuli_base ${UTF8PROC_LIBRARY})
+find_library(MCPP_LIBRARY mcpp REQUIRED)
+lazuli_component(syntax lazuli_base ${UTF8PROC_LIBRARY} ${MCPP_LIBRARY})

@@ -36,7 +36,8 @@ constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
                                                          "ParallelListComp",
                                                          "UnicodeSyntax",
                                                          "MonoLocalBinds",
-                                                         "PostfixOperators"});
+                                                         "PostfixOperators",
+                                                         "CPP"});
 
 constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>({
     {"ScopedTypeVariables", Extension::ExplicitForAll},
@@ -99,7 +100,7 @@ void Extensions::enable(std::string_view name, Position position) {
     if (cause == name) turn_on(implied);
   }
   if (!is_known && !position.file->is_library()) {
-    unsupported(position, name == "CPP" ? "the C preprocessor (CPP)" : fmt::format("the extension {}", name));
+    unsupported(position, fmt::format("the extension {}", name));
   }
 }
 

@@ -38,6 +38,7 @@ enum class Extension : uint8_t {
   UnicodeSyntax,
   MonoLocalBinds,
   PostfixOperators,
+  CPP,
 };
 
 class Extensions {

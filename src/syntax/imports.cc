@@ -1,13 +1,17 @@
 #include "syntax/imports.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
 #include <optional>
 
 #include "base/file.h"
+#include "syntax/lexer.h"
 #include "syntax/limits.h"
 #include "syntax/parser.h"
+#include "syntax/preprocess.h"
 
 namespace lazuli::syntax {
 namespace {
@@ -32,6 +36,24 @@ void check_size(const fs::path& file, size_t bytes) {
                           kMaxProgramBytes >> 20);
 }
 
+std::string self_contained(const fs::path& path, std::string text, Lookup lookup) {
+  const auto as_code = [&](const std::string& code) {
+    return absl::EndsWithIgnoreCase(path.string(), ".lhs") ? "\\begin{code}\n" + code + "\\end{code}\n"
+                                                           : code;
+  };
+  const bool is_literate = !as_code("").empty();
+  const SourceFile file(path.string(), text, SourceFile::Origin::User);
+  if (std::ranges::count(lookup.extensions, "CPP") > 0 || leading_extensions(file).has(Extension::CPP)) {
+    lookup.folders.push_back(path.parent_path());
+    text = as_code((is_literate ? line_marker(1) : "") + preprocess(file, lookup.folders));
+  }
+  if (lookup.extensions.empty()) return text;
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  return as_code(fmt::format("{{-# LANGUAGE {} #-}}\n{}", absl::StrJoin(lookup.extensions, ", "),
+                             line_marker(is_literate ? 0 : 1))) +
+         text;
+}
+
 }  // namespace
 
 ModuleSummary summarise_module(const std::string& file_name, std::string_view text) {
@@ -46,15 +68,16 @@ ModuleSummary summarise_module(const std::string& file_name, std::string_view te
   return summary;
 }
 
-ModuleFile read_module(const fs::path& file) {
+ModuleFile read_module(const fs::path& file, const Lookup& lookup) {
   ModuleFile module{file.string(), read_file(file, kMaxProgramBytes)};
   check_size(file, module.text.size());
+  module.text = self_contained(file, std::move(module.text), lookup);
   module.summary = summarise_module(module.file_name, module.text);
   return module;
 }
 
 std::vector<ModuleFile> read_program(const fs::path& main_file, const Lookup& lookup) {
-  ModuleFile main = read_module(main_file);
+  ModuleFile main = read_module(main_file, lookup);
   Lookup others = lookup;
   others.skipped.insert(main.summary.name);
   std::vector<ModuleFile> modules = read_imports(main_file, main.summary.imports, others);
@@ -75,7 +98,8 @@ std::vector<ModuleFile> read_imports(const fs::path& main_file, std::vector<std:
     const std::string name = names[next];
     const std::optional<fs::path> file = seen.insert(name).second ? find_module(folders, name) : std::nullopt;
     if (!file) continue;
-    const ModuleFile& found = modules.emplace_back(read_module(*file));
+    const ModuleFile& found =
+        modules.emplace_back(read_module(*file, {.folders = folders, .extensions = lookup.extensions}));
     check_size(main_file, total_bytes += found.text.size());
     if (found.summary.name != name) {
       throw Error("{}:1:1: error: this file is imported as `{}`, but it holds the module `{}`",

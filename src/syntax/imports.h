@@ -30,13 +30,16 @@ struct ProgramTooLarge : Error {
   using Error::Error;
 };
 
-// Both throw ProgramTooLarge past the limit on a program's bytes, and Error for anything else.
-ModuleFile read_module(const std::filesystem::path& file);
-
 struct Lookup {
   std::vector<std::filesystem::path> folders;  // Searched in order, after the main module's.
   std::set<std::string> skipped;               // Modules that are not to come from files.
+  std::vector<std::string> extensions;         // For every file.
 };
+
+// These throw ProgramTooLarge past the limit on a program's bytes, and Error for anything else. A text that
+// they give stands by itself: it names the further extensions, and has been through the C preprocessor if it
+// needs that.
+ModuleFile read_module(const std::filesystem::path& file, const Lookup& lookup = {});
 
 // The main module first, then each module that it needs and that has a file: A.B is A/B.hs or A/B.lhs. Other
 // imports are left for the library and for pushed modules.

@@ -45,6 +45,11 @@ class Lexer {
     return std::move(out_);
   }
 
+  Extensions run_to_first_token() && {
+    while (offset_ < text_.size() && out_.tokens.empty() && !out_.extensions.has(Extension::CPP)) step();
+    return out_.extensions;
+  }
+
  private:
   [[nodiscard]] Position here() const { return {&file_, offset_}; }
   [[nodiscard]] std::string_view rest() const { return text_.substr(offset_); }
@@ -147,7 +152,7 @@ class Lexer {
       in_pragma_ = false;
       emit(Kind::Reserved, "#-}", offset_ + 3);
     } else if (text == "#" && column_ == 1) {
-      unsupported(here(), "the C preprocessor (CPP)");
+      fail(here(), "this needs {{-# LANGUAGE CPP #-}} at the top of the file");
     } else if (is_reserved(text) || ((text == "!" || text == "~") && is_prefix(end))) {
       emit(Kind::Reserved, text, end);
     } else {
@@ -255,6 +260,11 @@ class Lexer {
 };
 
 }  // namespace
+
+Extensions leading_extensions(const SourceFile& file) {
+  Names names;
+  return Lexer(file, names).run_to_first_token();
+}
 
 Tokens lex(const SourceFile& file, Names& names) { return Lexer(file, names).run(); }
 

@@ -58,5 +58,7 @@ struct Tokens {
 };
 
 Tokens lex(const SourceFile& file, Names& names);
+// Those that the file turns on before its first token, up to CPP.
+Extensions leading_extensions(const SourceFile& file);
 
 }  // namespace lazuli::syntax

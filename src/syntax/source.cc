@@ -15,7 +15,7 @@ namespace lazuli::syntax {
 
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+constexpr std::string_view kMarkerStart = "{-# LINE ";
 constexpr size_t kShownBytes = 120;  // Of a long line, on each side of the error.
 
 struct Line {
@@ -63,9 +63,23 @@ SourceFile::SourceFile(std::string name, std::string_view text, Origin origin)
   if (absl::EndsWithIgnoreCase(name_, ".lhs")) remove_commentary();
   for (size_t end = text_.find('\n'); end != std::string::npos; end = text_.find('\n', end + 1))
     line_ends_.push_back(end);
+  for (size_t at = text_.find(kMarkerStart); at != std::string::npos; at = text_.find(kMarkerStart, at + 1)) {
+    const size_t number = std::strtoul(text_.c_str() + at + kMarkerStart.size(), nullptr, 10);
+    if (const std::string marker = line_marker(number); text_.compare(at, marker.size(), marker) == 0)
+      marked_lines_[at + marker.size()] = number;
+  }
 }
 
+std::string line_marker(size_t number) { return fmt::format("{}{} \"\" #-}}\n", kMarkerStart, number); }
+
 size_t SourceFile::line_of(uint32_t offset) const {
+  const auto next = marked_lines_.upper_bound(offset);
+  if (next == marked_lines_.begin()) return physical_line_of(offset);
+  const auto& [start, number] = *std::prev(next);
+  return number + physical_line_of(offset) - physical_line_of(start);
+}
+
+size_t SourceFile::physical_line_of(uint32_t offset) const {
   return 1 + (std::ranges::lower_bound(line_ends_, offset) - line_ends_.begin());
 }
 

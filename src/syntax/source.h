@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -16,6 +17,7 @@
 namespace lazuli::syntax {
 
 inline constexpr uint32_t kTabWidth = 8;
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 class SourceFile {
  public:
@@ -31,7 +33,8 @@ class SourceFile {
   }
   [[nodiscard]] std::string_view text() const { return text_; }
   [[nodiscard]] bool is_library() const { return origin_ == Origin::Library; }
-  [[nodiscard]] size_t line_of(uint32_t offset) const;  // From 1.
+  [[nodiscard]] size_t line_of(uint32_t offset) const;  // From 1, and as line markers say.
+  [[nodiscard]] size_t physical_line_of(uint32_t offset) const;
 
  private:
   void remove_commentary();
@@ -39,8 +42,12 @@ class SourceFile {
   std::string name_;
   std::string text_;
   std::vector<uint32_t> line_ends_;
+  std::map<uint32_t, size_t> marked_lines_;  // The number of the line that begins at each offset.
   Origin origin_;
 };
+
+// A line that gives the next one this number.
+std::string line_marker(size_t number);
 
 struct Position {
   const SourceFile* file = nullptr;

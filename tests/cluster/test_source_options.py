@@ -1,0 +1,45 @@
+"""-X and the C preprocessor, which act where the files are read."""
+
+import pytest
+
+CASE = "main = print ((\\case { 0 -> 1; n -> n }) 0)\n"
+
+
+@pytest.mark.parametrize("name, start", [("Main.hs", "\ufeff"), ("Main.hs", "#!/bin/sh\r\n"), ("Main.lhs", "Hi\n\n> ")])
+@pytest.mark.parametrize("more", [[], ["-X", "CPP"]])
+def test_an_extension_is_turned_on_and_lines_keep_their_numbers(lazuli, program, name, start, more):
+    assert lazuli.ok("eval", "-XLambdaCase", *more, program(start + CASE, name)) == "1\n"
+    wrong = program(start + "main = absent\n", name)
+    assert lazuli.fails(1, "eval", "-XLambdaCase", *more, wrong) == lazuli.fails(1, "eval", wrong)
+
+
+def test_an_unknown_extension_is_named(lazuli, program):
+    assert "the extension Arrows" in lazuli.fails(1, "eval", "-XArrows", program(CASE))
+    assert "not the name" in lazuli.fails(2, "eval", "-X", "A #-}", program(CASE))
+
+
+def test_a_pushed_module_keeps_its_extensions(cluster, program):
+    module = program("module Cased where\n#define N 4\nf :: Int -> Int\nf = \\case _ -> N\n", "lib/Cased.hs")
+    cluster.ok("push", "-XLambdaCase", "-XCPP", module)
+    assert cluster.ok("run", "--time-limit=60", program("import Cased\nmain = print (f 0)\n")) == "4\n"
+
+
+def test_only_the_programs_own_files_are_included(lazuli, program):
+    outside = program("#define N 1\n", "outside.h")
+    inside = program("#ifndef N\n#define N 2\none = 1\n\n\n#include \"own.h\"\n#endif\n", "src/own.h")
+    inside.with_name("link.h").symlink_to(outside)
+    for name in (outside, "../outside.h", "link.h"):
+        main = program(f'#include "{name}"\nmain = print N\n', "src/Main.hs")
+        assert "Main.hs:1: error: cannot find" in lazuli.fails(1, "eval", "-XCPP", main)
+    assert lazuli.ok("eval", "-XCPP", "-i", outside.parent, main) == "1\n"
+    assert lazuli.ok("eval", "-XCPP", program('#include "own.h"\nmain = print (N + one)\n', "src/Main.hs")) == "3\n"
+    assert "Main.hs:2:8" in lazuli.fails(1, "eval", "-XCPP", program('#include "own.h"\nmain = no\n', "src/Main.hs"))
+
+
+@pytest.mark.parametrize("text, message", [
+    ("\n#error too old\n", "Main.hs:2: error: too old"), ("#if 1\n", "#if"), ("#iff\n", "no directive #iff"),
+    ('#include "Main.hs"\n', "too often"), ("/*\n", "no */"),
+    ("".join(f"#define A{i} A{i + 1} A{i + 1}\n" for i in range(40)) + "A0\n", "error"),
+], ids=["error", "open", "unknown", "cycle", "comment", "growth"])
+def test_a_wrong_directive_is_reported(lazuli, program, text, message):
+    assert message in lazuli.fails(1, "eval", "-XCPP", program(text + "main = print 1\n"))
