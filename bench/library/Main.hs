@@ -13,8 +13,11 @@ import qualified Data.Map.Strict as Map
 import Data.Maybe (fromMaybe)
 import Data.Ratio ((%))
 import qualified Data.Set as Set
+import qualified Hashes
 import Noise
+import qualified Randoms
 import System.Environment (getArgs)
+import qualified Texts
 import qualified Vectors
 
 mapCount, mapLookup, mapUnion, setSearch, setQueue, setOfLists :: Int -> Int
@@ -107,7 +110,7 @@ reading n = sum (map read (words (unwords (map show [1 .. 3000 * n]))))
 cases :: [(String, Int -> IO ())]
 cases =
   ("printing", \n -> forM_ [1 .. 20000 * n] print)
-    : map (fmap (print .)) (own ++ Vectors.cases)
+    : map (fmap (print .)) (own ++ Vectors.cases ++ Randoms.cases ++ Hashes.cases ++ Texts.cases)
   where
     own =
       [ ("mapCount", mapCount), ("mapLookup", mapLookup), ("mapUnion", mapUnion)

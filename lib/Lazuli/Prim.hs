@@ -104,6 +104,7 @@ foreign import prim "BytesNew" newBytes :: Int -> Bytes
 foreign import prim "BytesWrite" writeByte :: Bytes -> Int -> Int -> Bytes
 foreign import prim "BytesIndex" indexByte :: Bytes -> Int -> Int
 foreign import prim "BytesCopy" copyBytes :: Bytes -> Bytes
+foreign import prim "BytesMove" moveBytes :: Bytes -> Int -> Bytes -> Int -> Int -> Bytes
 foreign import prim "BytesIndex16" index16 :: Bytes -> Int -> Int
 foreign import prim "BytesIndex32" index32 :: Bytes -> Int -> Int
 foreign import prim "BytesIndex64" index64 :: Bytes -> Int -> Int

@@ -43,9 +43,17 @@ class Storage e a where
   -- evaluated.
   prepared :: Store a e -> e -> b -> b
 
+  -- | Copies so many items from a position in one store to a position in another, going upwards.
+  transfer :: Int -> Int -> Int -> Store a e -> Store a e -> Store a e
+
   {-# INLINE prepared #-}
   holdsJust _ _ = False
   prepared store x y = if isPacked store then x `seq` y else y
+  transfer !count !from !to !source !target = go 0 target
+    where
+      go !at !store
+        | at >= count = store
+        | otherwise = case getNow source (from + at) of Box x -> go (at + 1) $! put store (to + at) x
 
 undefinedElement :: a
 {-# NOINLINE undefinedElement #-}

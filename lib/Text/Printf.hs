@@ -10,20 +10,11 @@ import Data.Int
 import Data.Maybe (fromMaybe, isNothing)
 import Data.Word
 import Lazuli.Base (Same)
+import Lazuli.Format
 import Lazuli.Prim (coerce)
 import Numeric
 import Numeric.Natural (Natural)
 import System.IO (Handle, hPutStr)
-
--- | A whole number has its type's width in bits, if it has one, and the verb that 'v' stands for.
-data Argument
-  = Whole Integer (Maybe Int) Char
-  | Real (Char -> Bool -> Maybe Int -> String)
-  | Letter Char
-  | Text String
-
-class PrintfArg a where
-  argument :: a -> Argument
 
 class IsChar c where
   toChar :: c -> Char

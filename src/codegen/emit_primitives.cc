@@ -136,15 +136,17 @@ Emitter::Word Emitter::object_primitive(const Instruction& instruction) {
       write_pointer(instruction, args[0], ir_.CreateAdd(element_of(args[0], args[1]), number(kFirstElement)),
                     args[2]);
       return args[0];
+    case Primitive::BytesMove:
+      move_bytes(args);
+      return args[0];
     case Primitive::ArrayRead:
       return load(element_of(args[0], args[1]), kFirstElement);
     case Primitive::ArrayIndex:
       return index_array(instruction, element_of(args[0], args[1]));
     case Primitive::ArrayLength:
       return load(args[0], offset_of(0, kSequenceTag), 32);
-    case Primitive::BytesLength:  // As Header::byte_count().
-      return ir_.CreateOr(ir_.CreateShl(load(args[0], offset_of(0, kSequenceTag) + 6, 8), 32),
-                          load(args[0], offset_of(0, kSequenceTag), 32));
+    case Primitive::BytesLength:
+      return byte_count(args[0]);
     case Primitive::Spark:
       store_register(offsetof(abi::Registers, pars),
                      ir_.CreateAdd(load_register(offsetof(abi::Registers, pars)), number(1)));
@@ -196,6 +198,46 @@ Emitter::Word Emitter::bytes_primitive(const Instruction& instruction, const Wor
   if (args.size() == 2) return load(item, kFirstElement, 8 * bytes);
   store(item, kFirstElement, ir_.CreateTrunc(args[2], ir_.getIntNTy(8 * bytes)));
   return args[0];
+}
+
+// As Header::byte_count().
+Emitter::Word Emitter::byte_count(Word bytes) {
+  return ir_.CreateOr(ir_.CreateShl(load(bytes, offset_of(0, kSequenceTag) + 6, 8), 32),
+                      load(bytes, offset_of(0, kSequenceTag), 32));
+}
+
+// One loop for each size of piece, the largest first.
+void Emitter::move_bytes(const Words& args) {
+  Word count = args[4];
+  for (const size_t side : {0, 2}) {
+    const Word room =
+        ir_.CreateBinaryIntrinsic(llvm::Intrinsic::usub_sat, byte_count(args[side]), args[side + 1]);
+    count = ir_.CreateBinaryIntrinsic(llvm::Intrinsic::umin, count, room);
+  }
+  const Word target = ir_.CreateAdd(args[0], args[1]);
+  const Word source = ir_.CreateAdd(args[2], args[3]);
+  Word moved = number(0);
+  for (const unsigned size : {32U, 8U, 1U}) {
+    llvm::BasicBlock* before = ir_.GetInsertBlock();
+    llvm::BasicBlock* test = llvm::BasicBlock::Create(ir_.getContext(), "", function_);
+    llvm::BasicBlock* body = llvm::BasicBlock::Create(ir_.getContext(), "", function_);
+    llvm::BasicBlock* after = llvm::BasicBlock::Create(ir_.getContext(), "", function_);
+    ir_.CreateBr(test);
+    ir_.SetInsertPoint(test);
+    llvm::PHINode* at = ir_.CreatePHI(ir_.getInt64Ty(), 2);
+    const Word next = ir_.CreateAdd(at, number(size));
+    at->addIncoming(moved, before);
+    at->addIncoming(next, body);
+    ir_.CreateCondBr(ir_.CreateICmpULE(next, count), body, after);
+    ir_.SetInsertPoint(body);
+    const Word piece =
+        ir_.CreateAlignedLoad(llvm::FixedVectorType::get(ir_.getInt8Ty(), size),
+                              address(ir_.CreateAdd(source, at), kFirstElement), llvm::Align(1));
+    ir_.CreateAlignedStore(piece, address(ir_.CreateAdd(target, at), kFirstElement), llvm::Align(1));
+    ir_.CreateBr(test);
+    ir_.SetInsertPoint(after);
+    moved = at;
+  }
 }
 
 Emitter::Word Emitter::cell_primitive(const Instruction& instruction, const Words& args) {

@@ -99,6 +99,8 @@ class Emitter {
   Word element_of(Word array, Word index) { return ir_.CreateAdd(array, ir_.CreateShl(index, 3)); }
   Word index_array(const Instruction& instruction, Word element);
   Word bytes_primitive(const Instruction& instruction, const Words& args);
+  Word byte_count(Word bytes);
+  void move_bytes(const Words& args);
   Word cell_primitive(const Instruction& instruction, const Words& args);
   Word new_sequence(Kind kind, Word length, llvm::function_ref<Word(Word word_index)> element);
   void write_pointer(const Instruction& instruction, Word object, Word slot, Word value);

@@ -10,25 +10,52 @@ struct Feature {
   std::string_view description;
   std::string_view modules;  // Each stands between spaces, and covers the modules below it too.
   std::string_view names;
+  std::string_view instead;
 };
 
 constexpr auto kFeatures = std::to_array<Feature>({
     {"unsafePerformIO and other unsafe operations", " System.IO.Unsafe Unsafe.Coerce ",
-     " unsafePerformIO unsafeInterleaveIO unsafeCoerce "},
+     " unsafePerformIO unsafeInterleaveIO unsafeCoerce ", "use `runST`, `coerce` or `Debug.Trace`"},
     {"mutable state outside runST", " Data.IORef Data.Array.IO Data.Array.Storable ",
-     " IORef newIORef IOArray IOUArray stToIO RealWorld "},
+     " IORef newIORef IOArray IOUArray IOVector stToIO RealWorld ", "use `ST`, or `StateT` over `IO`"},
     {"lazy ST", " Control.Monad.ST.Lazy Data.STRef.Lazy Control.Monad.ST.Unsafe ",
-     " unsafeInterleaveST fixST "},
+     " unsafeInterleaveST fixST ", "use `Control.Monad.ST`, or the lazy `State`"},
     {"catching exceptions", " System.IO.Error ",
-     " catch catches handle try bracket finally onException SomeException "},
-    {"threads", " Control.Concurrent Control.Monad.STM ", " forkIO MVar newMVar "},
-    {"clocks", " Data.Time System.CPUTime System.Timeout GHC.Clock ", " getCPUTime getCurrentTime "},
-    {"random devices", " System.Random ", " randomIO randomRIO "},
+     " catch catches handle try bracket finally onException SomeException ", "use `Either` or `ExceptT`"},
+    {"threads", " Control.Concurrent Control.Monad.STM ", " forkIO MVar newMVar ",
+     "use `Control.Parallel.Strategies`"},
+    {"clocks", " Data.Time System.CPUTime System.Timeout GHC.Clock ", " getCPUTime getCurrentTime ",
+     "count steps instead"},
+    {"the global random generator", "",
+     " randomIO randomRIO getStdGen newStdGen initStdGen setStdGen getStdRandom ",
+     "pass along a generator from `mkStdGen`"},
+    {"random generators other than System.Random's pure ones", " System.Random Control.Monad.Random ",
+     " StatefulGen uniformM uniformRM genByteString ",
+     "use `mkStdGen`, and `state (uniformR range)` in a monad"},
+    {"vectors other than boxed and unboxed ones",
+     " Data.Vector.Storable Data.Vector.Primitive Data.Primitive ", "", "use `Data.Vector.Unboxed`"},
+    {"the streams inside the package vector", " Data.Vector.Fusion Data.Vector.Generic.New ", " unstream ",
+     "use `toList` and `fromList`, which fuse"},
+    {"a vector that reads itself while it is made, unless it is boxed", "", " constructN constructrN ",
+     "use `create`, or the function of `Data.Vector`"},
+    {"rarer functions on vectors", "",
+     " izipWith4 izipWith5 izipWith6 iscanr iscanr' imapMaybeM fold1M_ fold1M'_ ifoldrM ifoldrM' unsafeHeadM"
+     " unsafeLastM unsafeUpdate_ unsafeAccumulate_ growFront concatNE ",
+     "use `generate`, `indexed` or the plain function"},
+    {"the rest of lazy Text", " Data.Text.Lazy ", "", "use `Data.Text`, and its `concat` for a builder"},
+    {"encodings other than valid UTF-8 and Latin-1", " Data.Text.Encoding.Error ",
+     " decodeUtf8' decodeUtf8With decodeUtf16LE decodeUtf16BE encodeUtf16LE encodeUtf16BE ",
+     "use `decodeUtf8` or `decodeLatin1`"},
+    {"the insides of Text and HashMap",
+     " Data.Text.Array Data.Text.Foreign Data.Text.Internal Data.Text.Unsafe Data.HashMap.Internal"
+     " Data.HashSet.Internal ",
+     "", "use the public module"},
     {"files other than attached ones", " System.Directory System.Process ",
-     " writeFile appendFile openFile withFile "},
-    {"the foreign function interface (FFI)", " Foreign ", ""},
-    {"Template Haskell", " Language.Haskell.TH ", ""},
-    {"generic deriving", " Data.Data Data.Typeable ", " Generic1 Typeable "},
+     " writeFile appendFile openFile withFile ", "use `readFile` with `--file`, and standard output"},
+    {"the foreign function interface (FFI)", " Foreign ", "",
+     "use `Data.Bits`, `Data.Word` and unboxed arrays"},
+    {"Template Haskell", " Language.Haskell.TH ", "", "generate the source beforehand"},
+    {"generic deriving", " Data.Data Data.Typeable ", " Generic1 Typeable ", "write the instances"},
 });
 
 bool lists(std::string_view list, std::string_view word) {
@@ -42,7 +69,7 @@ void refuse_if_unsupported_module(std::string_view module, Position position) {
        end = module.rfind('.', end - 1)) {
     for (const Feature& feature : kFeatures) {
       if (!lists(feature.modules, module.substr(0, end))) continue;
-      unsupported(position, fmt::format("{} (module {})", feature.description, module));
+      unsupported(position, fmt::format("{} (module {}); {}", feature.description, module, feature.instead));
     }
   }
 }
@@ -50,7 +77,7 @@ void refuse_if_unsupported_module(std::string_view module, Position position) {
 void refuse_if_unsupported_name(std::string_view name, Position position) {
   for (const Feature& feature : kFeatures) {
     if (lists(feature.names, name))
-      unsupported(position, fmt::format("{} (`{}`)", feature.description, name));
+      unsupported(position, fmt::format("{} (`{}`); {}", feature.description, name, feature.instead));
   }
 }
 

@@ -158,10 +158,20 @@ const Entity* Checker::default_of(const Entity& method) const { return defaults_
 std::vector<const Entity*> Checker::define_methods(const Instance& instance) {
   syntax::Module& module = *instance.module;
   const std::string owner = fmt::format("{}.{}", instance.type_class->name, instance.type_name());
-  if (instance.source != Instance::Source::Generated) {
-    if (instance.methods == nullptr) return std::vector<const Entity*>(instance.type_class->members.size());
-    return define_methods(*instance.type_class, *instance.methods, module, module.scope, owner);
+  if (instance.source == Instance::Source::Generated) return generate_methods(instance, owner);
+  if (instance.methods == nullptr) return std::vector<const Entity*>(instance.type_class->members.size());
+  std::vector<const Entity*> methods =
+      define_methods(*instance.type_class, *instance.methods, module, module.scope, owner);
+  // The method that has a generic default is its class's first.
+  if (instance.source == Instance::Source::Written && has_generic_default(instance) &&
+      methods[0] == nullptr && instances_.is_generic(instance)) {
+    methods[0] = generate_methods(instance, owner)[0];
   }
+  return methods;
+}
+
+std::vector<const Entity*> Checker::generate_methods(const Instance& instance, const std::string& owner) {
+  syntax::Module& module = *instance.module;
   syntax::Arena& arena = modules_.arena();
   syntax::Scope& scope = derived_scopes_.emplace_back();
   const bool is_key = instance.type_class->name.text() == "Key";

@@ -277,6 +277,19 @@ std::string derive_rnf(const Entity& type) {
   return text;
 }
 
+// As the package hashable: the constructor's index if there are several, and then each field, or else ().
+std::string derive_hash(const Entity& type) {
+  std::string text;
+  for (const Entity* constructor : type.members) {
+    const size_t count = arity(*constructor);
+    std::string start = type.members.size() > 1 ? "hashWithSalt s (constructorIndex a)" : "s";
+    if (count == 0) start = format("hashWithSalt ({}) ()", start);
+    const auto link = [&](size_t i) { return Link{"hashWithSalt ", format(" a{}", count - 1 - i)}; };
+    text += format("hashWithSalt s a@{} = {}\n", applied(*constructor, 'a'), chain(count, link, start));
+  }
+  return text;
+}
+
 // Derives Functor, Foldable and Traversable, whose methods pass a function `f` through the type of each
 // field.
 class Mapper {
@@ -477,6 +490,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"Traversable", Use::AlsoForNewtypes, Shape::Container},
     {"Generic", Use::AlsoForNewtypes, Shape::Any},
     {"NFData", Use::GenericDefault, Shape::Any, derive_rnf},
+    {"Hashable", Use::GenericDefault, Shape::Any, derive_hash},
     {"Key", Use::GenericDefault, Shape::Any, derive_key},
 });
 

@@ -35,6 +35,13 @@ void require_constructors(const Instance& instance) {
   if (!sees_constructors(instance)) refuse_derivation(instance, "its constructors are not all in scope");
 }
 
+// GHC's methods for these need a module or a feature that is left out.
+bool hides_its_methods(const Entity& type_class) {
+  const std::string_view name = type_class.name.text();
+  return type_class.module->file->is_library() &&
+         (name == "Uniform" || name == "UniformRange" || name == "Unbox" || name == "InThread");
+}
+
 }  // namespace
 
 // The context of a `deriving` clause is the least that gives its methods what they need.
@@ -154,7 +161,8 @@ Instance& Instances::add(Instance instance) {
     fail(instance.position, "`{}` is a type, not a class", Printer().show(spine_of(instance.head.type).head));
   }
   // Values are converted on the word of these, which only the library may give.
-  if (!instance.module->file->is_library() && environment_.vouches_for_representation(*instance.type_class))
+  const bool vouches = environment_.vouches_for_representation(*instance.type_class);
+  if (!instance.module->file->is_library() && (vouches || hides_its_methods(*instance.type_class)))
     fail(instance.position, "a program cannot have instances of `{}`", instance.type_class->name);
   if (const Type* head = last_head(instance.head.type)) instance.type = head->constructor;
   if (instance.module->extensions.has(syntax::Extension::ScopedTypeVariables)) {

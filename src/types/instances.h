@@ -70,13 +70,13 @@ class Instances {
 
   // All the library's positions share one.
   const Instance& site(const Entity& located, Position position);
+  [[nodiscard]] bool is_generic(const Instance& instance) const;
 
  private:
   Instance& add(Instance instance);
   void add_declared(const syntax::InstanceDecl& decl, syntax::Module& module);
   Instance derived_instance(const syntax::DerivedClass& derived, const Entity& type);
   void choose_source(Instance& instance, const syntax::Derivation& derivation);
-  [[nodiscard]] bool is_generic(const Instance& instance) const;
   void check_key(const Instance& instance) const;
   Type* wrapped_type(const Instance& instance);
   void borrow(Instance& instance, const syntax::TypeExpr* via);

@@ -17,6 +17,7 @@ struct Declared {
 // Keys and indices have their order, a thread its state, and an unboxed element or a narrow integer its
 // width.
 constexpr auto kDeclared = std::to_array<Declared>({{"Map", "nr"},
+                                                    {"HashMap", "nr"},
                                                     {"Table", "nn"},
                                                     {"Array", "nr"},
                                                     {"UArray", "nn"},

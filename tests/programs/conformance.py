@@ -54,7 +54,7 @@ BY_MONAD_CLASS = {
     "MonadError": ["(ExceptT Int [])", "(StateT Int (Either Int))"],
 }
 # Types whose name means something else in another module.
-OWN_TYPES = {"Data.Vector": "Vector", "Data.Vector.Unboxed": "Vector"}
+OWN_TYPES = {"Data.Vector": "Vector", "Data.Vector.Unboxed": "Vector", "Data.Text": "Text", "Data.Text.Lazy": "Text"}
 BY_ARITY = {False: ["Int"], True: ["Maybe", "[]"]}
 
 
@@ -81,7 +81,7 @@ def without_families(text: str) -> str:
 
 def canonical(text: str) -> str:
     context, body = split_type(without_families(text))
-    body = body.replace("IOException", "IOError").replace("Data.ByteString.Lazy.", "").replace("Lazuli.ByteString.", "")
+    body = re.sub(r"\b([A-Z]\w*\.)+", "", body).replace("IOException", "IOError")
     names = list(dict.fromkeys(VARIABLE.findall(" ".join([body, *context]))))
     renamed = [VARIABLE.sub(lambda found: f"t{names.index(found[0])}", part) for part in [body, *context]]
     return " => ".join([*sorted(set(renamed[1:])), renamed[0]])

@@ -13,8 +13,9 @@ MANUAL = REPOSITORY / "docs/library.md"
 INTRODUCTION = """\
 # The library
 
-Each name has the type, the meaning and the laziness that it has in GHC 9.0. A type or class is followed by its
-constructors or methods.
+Each name has the type, the meaning and the laziness that it has in GHC 9.0, with Debian 12's packages: vector 0.12.3.1,
+random 1.2.1.1, hashable 1.3.5.0, unordered-containers 0.2.17.0 and text 1.2.5.0. So seeded random numbers, hashes and
+the order of a `HashMap` are GHC's too. A type or class is followed by its constructors or methods.
 `tests/programs/library_manual.py` writes this page from the source in `lib/`.
 
 Results differ from GHC's in these places:
@@ -26,7 +27,12 @@ Results differ from GHC's in these places:
 | A strict fold or a test for a submap, over undefined values | The order of evaluation can decide which fails |
 | `seq` on an `Eval` | Takes its steps |
 | `unsafeAt`, `unsafeRead`, `unsafeWrite`; `unsafeFreeze`, `unsafeThaw` | Check the index; copy |
-| `castDoubleToWord64` | Every NaN has the bits of `0 / 0` |
+| Other `unsafe` functions on vectors | Do as the safe ones |
+| `PrimMonad m`, `PrimState m` | Only in signatures. `m` is `ST s` or transformers over it, and never `IO` |
+| `zip` and `unzip` of unboxed vectors | Copy, unless they fuse. The parts of a tuple are stored side by side |
+| `Unbox`, `Vector`, `MVector`, `Uniform`, `UniformRange` | No instances but the library's |
+| Inserting an equal key in a `HashMap` | Replaces it. GHC keeps the old if both values are at one address |
+| `castDoubleToWord64`, `hash` | Every NaN has the bits of `0 / 0` |
 | `numCapabilities` | Always 64, since an answer must not depend on the cluster |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |

@@ -181,7 +181,8 @@ cons x v = let !start = blank (sizeOf v + 1); !headed = put start 0 x in vectorO
 
 snoc :: Vector v a => v a -> a -> v a
 snoc v x = case sliceOf v of
-  Slice offset size store -> let !longer = resized (size + 1) offset size store in vectorOf 0 (size + 1) $! put longer size x
+  Slice offset size store ->
+    let !longer = resized (size + 1) offset size store in vectorOf 0 (size + 1) $! put longer size x
 
 (++) :: Vector v a => v a -> v a -> v a
 a ++ b = concat [a, b]
@@ -321,5 +322,6 @@ unsafeThaw v = thaw v
 copy, unsafeCopy :: (Located, InThread s m, Vector v a) => Mutable v s a -> v a -> m ()
 copy (Mutable (Window offset size _ cell)) v
   | size /= sizeOf v = failAt site "length mismatch"
-  | otherwise = stToPrim (action (\token -> let !store = cellOpen cell token in place offset v store `seq` done token ()))
+  | otherwise =
+      stToPrim (action (\token -> let !store = cellOpen cell token in place offset v store `seq` done token ()))
 unsafeCopy = copy

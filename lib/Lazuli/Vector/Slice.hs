@@ -121,9 +121,13 @@ guess (About size) = size
 -- | For a function that looks up each item at most once.
 indexing :: forall v a r. Vector v a => v a -> (Int -> (Int -> Box a) -> r) -> r
 {-# INLINE indexing #-}
-indexing v use = reading v $ \shape xs -> case shape of
-  Indexed size find -> use size find
-  About size -> let !made = packList size xs :: v a in use (sizeOf made) (itemAt made)
+indexing v use =
+  reading v (\shape xs -> consume byIndex (shape, xs) (oneShot (\size -> oneShot (\find -> use size find))))
+  where
+    -- The second 'consume' hides these two branches, so that what the function makes can fuse too.
+    {-# INLINE byIndex #-}
+    byIndex (Indexed size find, _) next = next size find
+    byIndex (About size, xs) next = let !made = packList size xs :: v a in next (sizeOf made) (itemAt made)
 
 packList :: Vector v a => Int -> [a] -> v a
 {-# NOINLINE packList #-}
@@ -149,13 +153,6 @@ writeEach :: Storage a v => Int -> Int -> (Int -> Box a) -> Store v a -> Store v
 writeEach !to !count find !start = go 0 start
   where
     go !at !store = if at >= count then store else case find at of Box x -> go (at + 1) $! put store (to + at) x
-
--- | Copies so many items from a position in one store to a position in another, upwards.
-transfer :: Storage a v => Int -> Int -> Int -> Store v a -> Store v a -> Store v a
-transfer !count !from !to !source !target
-  | count <= 0 = target
-  | otherwise = case getNow source from of
-      Box x -> let !written = put target to x in transfer (count - 1) (from + 1) (to + 1) source written
 
 -- | A new store of a size, which starts with so many items from a position in another.
 resized :: Storage a v => Int -> Int -> Int -> Store v a -> Store v a

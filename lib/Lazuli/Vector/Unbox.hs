@@ -36,13 +36,18 @@ instance Unbox a => Storage a Packed where
   {-# INLINE put #-}
   {-# INLINE prepared #-}
   blank size = coerce (newBytes (min size (shiftLeft 1 40) * (slots @a * slotBytes @a)))
-  filled size x = let !start = blank size in go 0 start
+  filled size x = let !start = blank size in if size == 0 then start else repeated 1 $! put start 0 x
     where
-      go !at !store = if at == size then store else go (at + 1) $! put store at x
+      repeated !count !store
+        | count >= size = store
+        | otherwise = let !more = min 1024 count in repeated (count + more) $! transfer more 0 count store store
   copyStore = coerce copyBytes
   put store at x = coerce (save (slotBytes @a) (coerce store) (at * slots @a) x)
   get store at = let !x = load (slotBytes @a) (coerce store) (at * slots @a) in Box x
   getNow store at = get store at
+  transfer count from to source target =
+    let !width = slots @a * slotBytes @a
+     in coerce (moveBytes (coerce target) (to * width) (coerce source) (from * width) (count * width))
   isPacked _ = True
   holdsJust count store = bytesLength (coerce store) == count * (slots @a * slotBytes @a)
   prepared _ x y = whole x y

@@ -23,6 +23,11 @@ import Data.Array.Unboxed as Types (UArray)
 import Data.ByteString.Char8 as Types (ByteString)
 import qualified Data.ByteString.Char8 as Bytes
 import Data.Complex as Types (Complex (..))
+import Data.HashMap.Lazy as Types (HashMap)
+import qualified Data.HashMap.Lazy as HashMap
+import Data.HashSet as Types (HashSet)
+import qualified Data.HashSet as HashSet
+import Data.Hashable (Hashable (..))
 import Data.Int as Types
 import Data.IntMap as Types (IntMap)
 import qualified Data.IntMap as IntMap
@@ -36,6 +41,8 @@ import Data.Sequence as Types (Seq, ViewL, ViewR)
 import qualified Data.Sequence as Seq
 import Data.Set as Types (Set)
 import qualified Data.Set as Set
+import qualified Data.Text as Text
+import qualified Data.Text.Lazy as LazyText
 import Data.Tree as Types (Tree (..))
 import qualified Data.Vector as Boxed
 import qualified Data.Vector.Unboxed as Unboxed
@@ -76,6 +83,7 @@ data Tie = Tie Int Int deriving (Show)
 
 instance Eq Tie where Tie a _ == Tie b _ = a == b
 instance Ord Tie where compare (Tie a _) (Tie b _) = compare a b
+instance Hashable Tie where hashWithSalt salt (Tie a _) = hashWithSalt salt a
 instance Sample Tie where whole n = Tie ([0, 1, 1, 0, 1] !! (n `mod` 5)) (n `mod` 7)
 
 instance Sample () where whole _ = ()
@@ -93,8 +101,11 @@ instance Integral a => Sample (Ratio a) where whole n = fromInteger (whole n) / 
 instance Sample a => Sample (Complex a) where whole n = whole n :+ whole (n + 1)
 instance Sample a => Sample (Eval a) where whole = pure . whole
 instance Sample IntSet where whole = IntSet.fromList . whole
+instance Sample Text.Text where whole = Text.pack . whole
+instance Sample LazyText.Text where whole = LazyText.fromChunks . Text.chunksOf 2 . whole
 instance Sample ByteString where whole = Bytes.pack . whole
 instance (Sample a, Ord a) => Sample (Set a) where whole = Set.fromList . whole
+instance (Sample a, Eq a, Hashable a) => Sample (HashSet a) where whole = HashSet.fromList . whole
 instance Sample (UArray Int Int) where whole n = listArray (0, n `mod` 3) (map whole [n ..])
 
 instance Sample a => Sample [a] where
@@ -124,6 +135,10 @@ instance (Sample a, Sample b, Sample c) => Sample (a, b, c) where
 instance (Sample k, Ord k, Sample a) => Sample (Map k a) where
   whole = Map.fromList . whole
   partial = [Map.singleton (whole 1) undefined]
+
+instance (Sample k, Eq k, Hashable k, Sample a) => Sample (HashMap k a) where
+  whole = HashMap.fromList . whole
+  partial = [HashMap.singleton (whole 1) undefined]
 
 instance Sample a => Sample (IntMap a) where
   whole = IntMap.fromList . whole

@@ -41,7 +41,8 @@ main = do
   print (U.unfoldr down 20, U.unfoldrN 3 down 20, V.unfoldrExactN 3 (\n -> (n, n * 2)) (1 :: Int), V.last fibs)
   U.unfoldrM (\n -> print n >> return (down n)) 2 >>= print
   print (U.unfoldrNM 2 (\n -> [down n, Nothing]) 5, V.unfoldrExactNM 3 down 5, V.unfoldrExactNM 3 down 2)
-  print (V.constructN 6 ((+ 1) . V.sum), V.constructrN 4 V.length, runState (U.mapM (\x -> state (\s -> (s, s + x))) v) 0)
+  print (V.constructN 6 ((+ 1) . V.sum), V.constructrN 4 V.length)
+  print (runState (U.mapM (\x -> state (\s -> (s, s + x))) v) 0)
   print (U.unsafeIndex v 2, U.unsafeHead v, U.unsafeLast v, U.unsafeIndexM v 1 :: Maybe Int, U.unsafeSlice 1 2 v)
   print (U.unsafeInit v, U.unsafeTail v, U.unsafeTake 2 v, U.unsafeDrop 6 v, U.unsafeBackpermute v (U.take 3 v))
   print (U.unsafeUpd v [(0, 7)], U.unsafeUpdate v (stored [(1, 8)]), U.unsafeAccum (+) v [(2, 1), (2, 2)])

@@ -1,3 +1,3 @@
 import System.Random
 main :: IO ()
-main = return ()
+main = newStdGen >>= print

@@ -1,0 +1,34 @@
+-- | Input and output of `Text`, as UTF-8.
+module Data.Text.IO
+  ( getContents, getLine, readFile, interact, putStr, putStrLn, hGetContents, hGetLine, hPutStr, hPutStrLn
+  ) where
+
+import qualified Data.ByteString.Char8 as Bytes
+import Lazuli.Handle (Handle)
+import Lazuli.Utf8
+import Prelude hiding (getContents, getLine, interact, putStr, putStrLn, readFile)
+
+decoding :: IO Bytes.ByteString -> IO Text
+decoding input = input >>= maybe (fail "the input is not valid UTF-8") return . decoded
+
+getContents, getLine :: IO Text
+getContents = decoding Bytes.getContents
+getLine = decoding Bytes.getLine
+
+readFile :: FilePath -> IO Text
+readFile = decoding . Bytes.readFile
+
+interact :: (Text -> Text) -> IO ()
+interact respond = getContents >>= putStr . respond
+
+putStr, putStrLn :: Text -> IO ()
+putStr = Bytes.putStr . encoded
+putStrLn = Bytes.putStrLn . encoded
+
+hGetContents, hGetLine :: Handle -> IO Text
+hGetContents = decoding . Bytes.hGetContents
+hGetLine = decoding . Bytes.hGetLine
+
+hPutStr, hPutStrLn :: Handle -> Text -> IO ()
+hPutStr handle = Bytes.hPutStr handle . encoded
+hPutStrLn handle = Bytes.hPutStrLn handle . encoded

@@ -1,0 +1,3 @@
+import qualified Data.Text.IO as T
+
+main = T.getContents >>= print
