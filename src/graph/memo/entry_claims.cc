@@ -128,9 +128,8 @@ Time EntryClaims::claim_expensive(Time now) {
   size_t claimed = 0;
   service_.open_entries().visit(kMostSeenAtOnce, [&](memo::OpenEntry& entry) {
     entry.seen_at = std::min(entry.seen_at, now);
-    entry.thunk = follow(entry.thunk);
-    if (entry.stage == Stage::kClaimed || !shared_.has(entry.table) || !overruns_.can_stop(entry.thunk))
-      return;
+    const Value thunk = follow(entry.thunk);
+    if (entry.stage == Stage::kClaimed || !shared_.has(entry.table) || !overruns_.can_stop(thunk)) return;
     const Time due = entry.seen_at + policy::time_to_claim(tables_.costs.cheap());
     if (due > now || claimed == kMostClaimedAtOnce) {
       next = std::min(next, due);
@@ -138,7 +137,7 @@ Time EntryClaims::claim_expensive(Time now) {
     }
     ++claimed;
     entry.stage = Stage::kClaimed;
-    const Entry name = tables_.directory.add(entry.thunk);
+    const Entry name = tables_.directory.add(thunk);
     tables_.directory.set(name, Flag::Settled);
     ByteWriter& out = write(owner_of(entry.key), Subject::kClaim, entry.key);
     out.word(entry.table);
@@ -152,7 +151,7 @@ void EntryClaims::give_way(const Answer& answer) {
   memo::OpenEntry* const entry = service_.open_entry(answer.table, answer.key);
   if (entry == nullptr || entry->stage != Stage::kClaimed) return;
   if (answer.value.empty() && entry->waits == kMostWaits) return;
-  const Value thunk = entry->thunk;
+  const Value thunk = follow(entry->thunk);
   const std::optional<Value> begun = overruns_.can_stop(thunk) ? overruns_.set_aside(thunk) : std::nullopt;
   entry->stage = begun ? Stage::kSetAside : Stage::kOpen;
   if (!begun) return;
