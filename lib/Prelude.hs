@@ -32,7 +32,7 @@ module Prelude
   , zip, zip3, zipWith, zipWith3, unzip, unzip3, lines, words, unlines, unwords
     -- * Text
   , ShowS, Show (..), shows, showChar, showString, showParen
-  , ReadS, Read (..), reads, readParen, read, lex
+  , ReadS, Read (readsPrec, readList), reads, readParen, read, lex
     -- * Input and output
   , IO, putChar, putStr, putStrLn, print, getChar, getLine, getContents, interact, readIO, readLn
   , FilePath, readFile, IOError, ioError, userError

@@ -1,6 +1,6 @@
 -- | Wrappers that choose a semigroup.
 module Data.Semigroup
-  ( Semigroup (..), sconcat, stimesMonoid, stimesIdempotent, stimesIdempotentMonoid, mtimesDefault
+  ( Semigroup (..), stimesMonoid, stimesIdempotent, stimesIdempotentMonoid, mtimesDefault
   , Min (..), Max (..), First (..), Last (..), Arg (..), ArgMin, ArgMax
   , Dual (..), Endo (..), All (..), Any (..), Sum (..), Product (..)
   ) where
@@ -9,12 +9,9 @@ import Control.DeepSeq (NFData (..))
 import Control.Monad.Fix (MonadFix)
 import Data.Bifunctor (Bifunctor (..))
 import Data.Functor.Identity (Identity (..))
-import Data.List.NonEmpty (NonEmpty (..))
+import Data.List.NonEmpty ()
 import Data.Monoid hiding (First (..), Last (..))
 import Lazuli.Monad (Semigroup (..), stimesIdempotent, stimesIdempotentMonoid, stimesMonoid)
-
-sconcat :: Semigroup a => NonEmpty a -> a
-sconcat = foldr1 (<>)
 
 mtimesDefault :: (Integral b, Monoid a) => b -> a -> a
 mtimesDefault n x = stimesMonoid n x

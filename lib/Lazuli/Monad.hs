@@ -11,15 +11,20 @@ import Lazuli.Real
 import Lazuli.Text (error)
 
 infixr 6 <>
+infixr 5 :|
 infixl 4 <$>, <$, <*>, <*, *>
 infixl 3 <|>
 infixl 1 >>, >>=
 infixr 1 =<<
 
+data NonEmpty a = a :| [a]
+
 class Semigroup a where
   (<>) :: a -> a -> a
+  sconcat :: NonEmpty a -> a
   stimes :: Integral b => b -> a -> a
 
+  sconcat (x :| xs) = foldr1 (<>) (x : xs)
   stimes n x = stimesIdempotent n (bySquaring (<>) x n)
 
 class Semigroup a => Monoid a where

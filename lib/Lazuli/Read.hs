@@ -2,7 +2,9 @@
 
 -- | The class Read and its instances.
 module Lazuli.Read
-  (Read (..), reads, read, readParen, parseWhole, readsApplied, readsDerived, readsField, afterLexemes) where
+  ( Read (..), ReadPrec (..), reads, read, readParen, parseWhole, readsApplied, readsDerived, readsField, readsList
+  , afterLexemes
+  ) where
 
 import Lazuli.Base
 import Lazuli.Char
@@ -19,7 +21,18 @@ import Lazuli.Text
 class Read a where
   readsPrec :: Int -> ReadS a
   readList :: ReadS [a]
-  readList = readParen False (bracketed reads)
+  readPrec :: ReadPrec a
+  readListPrec :: ReadPrec [a]
+
+  readsPrec = case readPrec of ReadPrec parser -> parser
+  readList = readsList reads
+  readPrec = ReadPrec readsPrec
+  readListPrec = ReadPrec (\_ -> readList)
+
+newtype ReadPrec a = ReadPrec (Int -> ReadS a)
+
+readsList :: ReadS a -> ReadS [a]
+readsList item = readParen False (bracketed item)
 
 reads :: Read a => ReadS a
 reads = readsPrec 0

@@ -55,7 +55,8 @@ constexpr auto kFeatures = std::to_array<Feature>({
     {"the foreign function interface (FFI)", " Foreign ", "",
      "use `Data.Bits`, `Data.Word` and unboxed arrays"},
     {"Template Haskell", " Language.Haskell.TH ", "", "generate the source beforehand"},
-    {"generic deriving", " Data.Data Data.Typeable ", " Generic1 Typeable ", "write the instances"},
+    {"generic programming", " Data.Dynamic Data.Generics Type.Reflection ",
+     " Generic1 typeOf typeRep gfoldl gunfold gmapT toConstr mkDataType ", "write the instances"},
 });
 
 bool lists(std::string_view list, std::string_view word) {

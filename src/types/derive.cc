@@ -489,6 +489,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"Foldable", Use::Stock, Shape::Container},
     {"Traversable", Use::AlsoForNewtypes, Shape::Container},
     {"Generic", Use::AlsoForNewtypes, Shape::Any},
+    {"Data", Use::AlsoForNewtypes, Shape::Any},
     {"NFData", Use::GenericDefault, Shape::Any, derive_rnf},
     {"Hashable", Use::GenericDefault, Shape::Any, derive_hash},
     {"Key", Use::GenericDefault, Shape::Any, derive_key},

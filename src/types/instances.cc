@@ -232,6 +232,9 @@ Instance Instances::derived_instance(const syntax::DerivedClass& derived, const 
 }
 
 void Instances::choose_source(Instance& instance, const syntax::Derivation& derivation) {
+  // Every type has this class, which has no methods.
+  if (instance.type_class->module->file->is_library() && instance.type_class->name.text() == "Typeable")
+    return;
   using enum syntax::Derivation::Strategy;
   if (instance.type == nullptr) refuse_derivation(instance, "it is not a data type");
   const syntax::Extensions& extensions = instance.module->extensions;

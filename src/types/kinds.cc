@@ -114,7 +114,9 @@ void Kinds::check_constraint(const TypeExpr& constraint, Context& context) {
   if (entity->kind != Entity::Kind::Class && entity->kind != Entity::Kind::Synonym) {
     fail(head.position, "`{}` is a type, not a class", entity->name);
   }
-  Type* kind = apply_kind(kinds_.at(entity), constraint, context);
+  const bool takes_any_kind = entity->module->file->is_library() && entity->name.text() == "Typeable";
+  Type* kind = apply_kind(takes_any_kind ? store_.function(store_.unknown(0), star_) : kinds_.at(entity),
+                          constraint, context);
   if (store_.unify(kind, star_, head.position) != TypeStore::Outcome::Unified) {
     fail(head.position, "the class `{}` is given too few arguments", entity->name);
   }

@@ -32,6 +32,22 @@ bool is_standard(const Entity& type_class) {
        Printer().show(wanted.predicate));
 }
 
+// Says why the library lacks an instance that GHC has, if it is one of those.
+void refuse_if_left_out(const Wanted& wanted, const Entity* type) {
+  const Entity& type_class = *wanted.predicate.type_class;
+  if (type == nullptr || !type->module->file->is_library() || !type_class.module->file->is_library()) return;
+  const std::string instance = fmt::format("{} {}", type_class.name, type->name);
+  const auto refuse = [&](std::string_view feature, std::string_view part, std::string_view instead) {
+    syntax::unsupported(wanted.position, fmt::format("{} ({}); {}", feature, part, instead));
+  };
+  if (instance == "InThread IO")
+    refuse("mutable state outside runST", "a mutable vector in IO", "use `runST`, `create` or `modify`");
+  if (instance == "Alternative IO" || instance == "MonadPlus IO")
+    refuse("catching exceptions", "the instance " + instance, "use `MaybeT IO`, or `unless` and `fail`");
+  if (instance == "MonadFix IO" || instance == "MonadFix ST")
+    refuse("actions inside a thunk", "the instance " + instance, "tie the knot with `let`, or an `STRef`");
+}
+
 }  // namespace
 
 Wanted Solver::want(Predicate predicate, Position position, const syntax::Module& module) {
@@ -165,13 +181,7 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
 // With a variable at the head of an argument, it may yet become part of a context.
 void Solver::refuse_if_hopeless(const Wanted& wanted) {
   const std::vector<Type*> arguments = spine_of(wanted.predicate.type).arguments;
-  const Entity& type_class = *wanted.predicate.type_class;
-  if (type_class.module->file->is_library() && type_class.name.text() == "InThread" &&
-      spine_of(arguments.back()).head->constructor == environment_.modules().builtin_type("IO")) {
-    syntax::unsupported(
-        wanted.position,
-        "mutable state outside runST (a mutable vector in IO): use `runST`, `create` or `modify`");
-  }
+  if (!arguments.empty()) refuse_if_left_out(wanted, spine_of(arguments.back()).head->constructor);
   if (std::ranges::any_of(arguments, [](Type* type) { return spine_of(type).head->constructor == nullptr; }))
     return;
   fail(wanted.position, "there is no instance `{}`{}", Printer().show(wanted.predicate),

@@ -20,16 +20,19 @@ import Data.Function (on)
 import qualified Data.List as List
 import Data.Ord (comparing)
 import Lazuli.Base (Located)
+import Lazuli.Monad (NonEmpty (..))
 import Prelude hiding
   ( break, cycle, drop, dropWhile, filter, head, init, iterate, last, length, map, repeat, reverse, scanl, scanl1
   , scanr, scanr1, span, splitAt, tail, take, takeWhile, unzip, zip, zipWith, (!!)
   )
 
-infixr 5 :|, <|
+infixr 5 <|
 infixl 9 !!
 
-data NonEmpty a = a :| [a]
-  deriving (Eq, Ord, Show, Read)
+deriving instance Eq a => Eq (NonEmpty a)
+deriving instance Ord a => Ord (NonEmpty a)
+deriving instance Show a => Show (NonEmpty a)
+deriving instance Read a => Read (NonEmpty a)
 
 instance Functor NonEmpty where
   fmap = map
