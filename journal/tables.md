@@ -64,9 +64,10 @@ The first column also logged its collections. So there is no one cause. A level 
 | --- | --- |
 | The workers only look idle: their cores are passing 1.3 GB through rings, TLS and TCP | A third of the profile's samples were in the nodes' own threads, which no job's counter has |
 | glibc gave back the pages of each round's letters | 612,000 page faults a run, and 1.8 core-seconds in the kernel's handler |
-| The kernel moves workers onto each other's cores | The table above. Inferred from what pinning gains, not from a trace of the scheduler |
+| The kernel moves workers onto each other's cores | Only a guess from the table above, which an idle machine did not bear out |
 | The virtual machine returns free memory to its host | The first touch of 2 MB takes 4 ms, against 0.11 for memory that was just freed. It is up to 2 s of one thread's run, and single collections of 1 ms take 20 |
-| Snapshots | Two or three in a run, of up to 466 MB in all |
+| Snapshots | Two or three in a run, of up to 466 MB in all. On an idle machine they cost 3% |
+| Spares | 13% on an idle machine: 2.42 and 2.32 s, against 2.11 and 2.09 |
 
 | Change | Before | After | Kept |
 | --- | --- | --- | --- |
@@ -78,22 +79,25 @@ The first column also logged its collections. So there is no one cause. A level 
 | Subtracting finds 256 hashes at a time by corrected guesses, with no branch (28abd5fb). Likewise, on one | 43 | 70 | No |
 | It prefetches the block that it walks; it counts strides with no branch | 43 | 44; 40 | No |
 | The maker collects three times as readily as owners, so that they learn sooner what is dead; all collect their young at each level | | No gain in time or live bytes | No |
+| A local cluster with a thread for each core keeps each node's workers to cores of its own, by its zygote's affinity. The mean of six table programs on 8x1, idle machine, three runs | 2.65 s | 2.60 s | No |
+| The same on an overloaded machine, for `visited` | 4.0 to 5.4 s | 5.4 to 6.3 s | |
 | No huge pages | 2.9 to 4.2 s | 3.5 to 3.7 s | No |
 
 ## What is missed
 
-docs/tables.md has the figures. Eight nodes take 3.7 times MPI's time, and are 2.4 times one. They are busy for half of the run, and a fifth of that is collecting, though collections hardly show
-in a profile of the processor. My guess, not tested, is first touches of pages, which stall one node in each round while all wait. The workers hold 53 bytes a state for 8 of data and 8 of spares.
-The runs with a death were on a crowded machine, and need repeating.
+docs/tables.md has the figures, which were taken before workers kept the pages of their mail. Eight nodes take 2.3 times MPI's time, and are 3.0 times one. Before the changes above, and a fix to
+the interval of snapshots, single runs gave 3.7 and 2.4. The aim leaves 13 core-seconds, and evaluating and passing letters take about that with no waiting at all. So both the work and the barriers must shrink.
+
+The workers hold 53 bytes a state for 8 of data and 8 of spares. At the end, a collection finds 74 MB alive on the maker and up to 112 on other nodes, for 37 of states. My guess is that the recipes
+of the targets hold the outboxes, and so every level. With one of eight nodes killed after 1.1 s, three runs took 0.8 to 1.1 times the clean run before them. The machine was crowded, so that needs repeating.
 
 ## What to do next
 
-1. Find where eight nodes wait. Time each round on each node, with warm pages and cold. Then touch less memory: make lasting blocks old at once (566 MB are copied for `visited 5 1`),
-   use drafts and letters again, and build a letter in the buffer that is sent.
-2. Spares cost 40% in one run. Send them while the node is idle, or only every few levels.
-3. Let a node that has run out of shards take sources that another has not begun, with their plan. That would mend `heavy`, and nodes of unequal speed.
-4. Spill blocks to disk. They are immutable and bounded, so only `Far` and `Leaf` need to know.
-5. After a death, post spares again for the shards whose partner has gone.
-6. A small table whose `regroup` explodes has its pieces fetched in whole blocks, 4.5 times over on eight nodes. Post them.
-7. Beyond 64 nodes, send loans and plans along the job's tree. Nothing over eight real nodes has been run.
-8. Memo tables can use `Lazuli.Key` as it is: `putWhole`, `getWhole` and `rebuilt`.
+1. Spill blocks to disk. They are immutable and bounded, so only `Far` and `Leaf` need to know. The node must open the file, and blocks need checksums.
+2. Copy letters less. One is copied about ten times between the draft and the target's block. Build it in the buffer that is sent, and keep the one that arrives.
+3. Remove a level's second barrier: let an owner begin to expand its new states as a guess, once the last level was demanded at once.
+4. Find what keeps old levels alive. Blocks also take whole chunks of 256 kB, which wastes about a quarter.
+5. Let a node that has run out of shards take sources that another has not begun, with their plan. `heavy` is at the edge of its aim, and nodes of unequal speed need it too.
+6. After a death, post spares again for the shards whose partner has gone.
+7. A small table whose `regroup` explodes has its pieces fetched in whole blocks, 4.5 times over on eight nodes. Post them.
+8. Beyond 64 nodes, send loans and plans along the job's tree. Nothing over eight real nodes has been run.

@@ -142,8 +142,7 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
     case Primitive::SpareRecall: {
       // The label is a claim, and the exchange that made the spare.
       const std::span<const Word> label = words_of(Value{a});
-      return box(heap_,
-                 kSpares && courier_ != nullptr ? courier_->recall(label[3], claim_of(label)) : Value{});
+      return box(heap_, courier_ != nullptr ? courier_->recall(label[3], claim_of(label)) : Value{});
     }
     case Primitive::LevelNote:
       note_level(a, b);
@@ -196,7 +195,7 @@ Value Service::post(Value entries, Value label) {
 // The label is the exchange and the zone.
 Value Service::keep(Value blocks, Value label) {
   const Claim claim = claim_of(words_of(label));
-  if (!kSpares || courier_ == nullptr || !courier_->wants_spare(claim.exchange, claim.zone)) return {};
+  if (courier_ == nullptr || !courier_->wants_spare(claim.exchange, claim.zone)) return {};
   std::optional<Views> views = views_of(blocks);
   if (!views) return {};
   if (views->empty()) views->emplace_back();

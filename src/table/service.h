@@ -17,7 +17,6 @@ namespace lazuli::table {
 
 // Without it every piece is taken from its source's thunk, as after a loss.
 inline Switch kMail{"table-mail", true};
-inline Switch kSpares{"table-spares", true};
 
 class Service {
  public:
