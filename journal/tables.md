@@ -72,7 +72,7 @@ The first column also logged its collections. So there is no one cause. A level 
 | Change | Before | After | Kept |
 | --- | --- | --- | --- |
 | Letters of up to 512 kB for 64. The sources' part of the work, one run each | 997 ms | 780 ms | Yes |
-| With those, nodes and workers keep 16 MB of freed buffers. Page faults on eight nodes, measured with 8 and 32 MB | 612,000 | 141,000; 109,000 | Yes |
+| With those, nodes and workers keep 16 MB of freed buffers. Page faults on eight nodes, measured with 8 and 32 MB | 612,000 | 141,000; 109,000 | No: a job without tables then passed its memory bound in a test, and this was the suspect |
 | A worker keeps the pages of its largest round's mail. One thread: page faults; seconds, in two pairs of runs | 164,000 to 307,000; 10.8, 8.9 | 43,000; 10.0, 8.5 | Yes |
 | One-word states are dealt straight from the draft. Samples for each 100 in generated code, on eight nodes | 26 | 17 | Yes |
 | Repeats are dropped by a table of slots before the sort (b510f3a0). Likewise, on one node; on eight | 41; 54 | 42; 45 | No |
@@ -85,7 +85,8 @@ The first column also logged its collections. So there is no one cause. A level 
 
 ## What is missed
 
-docs/tables.md has the figures, which were taken before workers kept the pages of their mail. Eight nodes take 2.3 times MPI's time, and are 3.0 times one. Before the changes above, and a fix to
+docs/tables.md has the figures, which were taken while nodes and workers kept 16 MB of freed buffers, and before workers kept the pages of their mail.
+A node now takes its faults again, which were 180,000 of the 612,000. Eight nodes take 2.3 times MPI's time, and are 3.0 times one. Before the changes above, and a fix to
 the interval of snapshots, single runs gave 3.7 and 2.4. The aim leaves 13 core-seconds, and evaluating and passing letters take about that with no waiting at all. So both the work and the barriers must shrink.
 
 The workers hold 53 bytes a state for 8 of data and 8 of spares. At the end, a collection finds 74 MB alive on the maker and up to 112 on other nodes, for 37 of states. My guess is that the recipes
@@ -94,7 +95,7 @@ of the targets hold the outboxes, and so every level. With one of eight nodes ki
 ## What to do next
 
 1. Spill blocks to disk. They are immutable and bounded, so only `Far` and `Leaf` need to know. The node must open the file, and blocks need checksums.
-2. Copy letters less. One is copied about ten times between the draft and the target's block. Build it in the buffer that is sent, and keep the one that arrives.
+2. Copy letters less. One is copied about ten times between the draft and the target's block. Build it in the buffer that is sent, and keep the one that arrives. Let the node use its buffers again.
 3. Remove a level's second barrier: let an owner begin to expand its new states as a guess, once the last level was demanded at once.
 4. Find what keeps old levels alive. Blocks also take whole chunks of 256 kB, which wastes about a quarter.
 5. Let a node that has run out of shards take sources that another has not begun, with their plan. `heavy` is at the edge of its aim, and nodes of unequal speed need it too.

@@ -9,7 +9,6 @@
 #include <set>
 #include <thread>
 
-#include "base/allocator.h"
 #include "base/descriptor.h"
 #include "base/file.h"
 #include "base/memory.h"
@@ -220,7 +219,6 @@ void serve_as_node(const MemberOptions& options, const net::ClusterConfig& confi
 }
 
 void run_one_node(const MemberOptions& options) {
-  keep_freed_buffers();  // Workers inherit it.
   const Processors processors;
   if (options.region) processors.keep_to(*options.region);
   node::Zygote zygote(spdlog::level::from_str(options.server.log_level));

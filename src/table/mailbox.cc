@@ -85,10 +85,13 @@ void Mailbox::close(uint64_t exchange) {
 // The next exchange will have about as much mail. So glibc should not give its pages back, only to take a
 // fault on each. Nothing counts those that it keeps, until a full node trims them.
 void Mailbox::keep_pages() {
+  constexpr size_t kLeastMailBytes = size_t{1} << 20;
+  constexpr size_t kKeptPerMail = 4;  // Letters also leave, and are copied on the way.
   constexpr size_t kLimitPerKept = 4;
-  constexpr int kLeastMappedBytes = 16 << 20;
-  const size_t wanted_bytes = std::min({2 * bytes_, limit_bytes_ / kLimitPerKept, size_t{INT_MAX}});
-  if (wanted_bytes <= std::max<size_t>(kept_bytes_, kLeastMappedBytes)) return;
+  constexpr int kLeastMappedBytes = 4 << 20;
+  const size_t wanted_bytes =
+      std::min({kKeptPerMail * bytes_, limit_bytes_ / kLimitPerKept, size_t{INT_MAX}});
+  if (bytes_ < kLeastMailBytes || wanted_bytes <= kept_bytes_) return;
   kept_bytes_ = wanted_bytes;
   mallopt(M_MMAP_THRESHOLD, kLeastMappedBytes);  // Setting the other stops this one from adapting.
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(kept_bytes_));
