@@ -42,9 +42,9 @@ class Lab : public Trial {
       worker::Evaluation* evaluation =
           job->is_root() && !job->spec().is_frugal() ? job->evaluation() : nullptr;
       if (evaluation == nullptr || evaluation->used_bytes() + kEntriesBytes < limit_bytes) continue;
-      graph::EntryBatch batch;
+      memo::EntryBatch batch;
       for (int i = 0; i < kEntries; ++i)
-        batch.add(graph::Digest::of(graph::Digest::Of::kThunk, std::to_string(i)), "v");
+        batch.add(memo::Digest::of(memo::Digest::Of::kThunk, std::to_string(i)), "v");
       evaluation->global_heap().on_message({}, std::string("\xfe\0\0", 3).append(batch.view()));
       evaluation->global_heap().collect();
       return true;
