@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 import urllib.request
+from contextlib import suppress
 from pathlib import Path
 
 from programs import LAZULI, REPOSITORY
@@ -44,6 +45,15 @@ def children_of(pid):
 def workers_of(node):
     """The live processes in which a node's jobs run, by the node's id."""
     return [worker for zygote in children_of(node) for worker in children_of(zygote) if is_running(worker)]
+
+
+def signal_workers(node, number):
+    """Each leads a process group of its own. Returns how many there were."""
+    workers = workers_of(node)
+    for worker in workers:
+        with suppress(ProcessLookupError):
+            os.killpg(worker, number)
+    return len(workers)
 
 
 def family_of(pid):
@@ -131,10 +141,17 @@ class Cluster(Lazuli):
         self.signal(signal.SIGKILL, *names)
 
     def pause(self, *names):
-        self.signal(signal.SIGSTOP, *names)
+        """With their workers, as when a machine stands still."""
+        members = self.members()
+        for name in names:
+            os.kill(members[name]["pid"], signal.SIGSTOP)
+            signal_workers(members[name]["pid"], signal.SIGSTOP)
 
     def resume(self, *names):
-        self.signal(signal.SIGCONT, *names)
+        members = self.members()
+        for name in names:
+            signal_workers(members[name]["pid"], signal.SIGCONT)
+            os.kill(members[name]["pid"], signal.SIGCONT)
 
     def restart(self, name):
         """Does not wait for it."""

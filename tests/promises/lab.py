@@ -12,7 +12,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from harness import Lazuli, wait_for
+from harness import Lazuli, signal_workers, wait_for
 from history import CLIENT, Event
 from programs import LAZULI
 
@@ -98,12 +98,18 @@ class Member:
         if self.is_up() and not self.away_since:
             os.killpg(self.process.pid, signal.SIGSTOP)
             os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            self.signal_workers(signal.SIGSTOP)
             self.go_away()
 
     def resume(self):
         if self.is_up():
             self.come_back()
+            self.signal_workers(signal.SIGCONT)
             os.killpg(self.process.pid, signal.SIGCONT)
+
+    def signal_workers(self, number):
+        """Returns how many there were."""
+        return signal_workers(self.process.pid, number) if self.is_up() and not self.is_replica else 0
 
     def go_away(self):
         self.away_since = self.away_since or time.time()
@@ -139,7 +145,11 @@ class Member:
 class Lab:
     def __init__(self, folder: Path, nodes, threads, node_memory, history):
         self.folder, self.history = folder, history
-        self.operator = Lazuli(LAZULI_CLUSTER=folder)
+        # Parts of snapshots then go both to the replicas and to the folder.
+        self.operator = Lazuli(LAZULI_CLUSTER=folder, LAZULI_SMALL_PART_BYTES=2000)
+        self.snapshots = folder / "snapshots"
+        self.snapshots.mkdir()
+        system("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "snapshots", self.snapshots)
         self.cut_since = None
         self.cut_links = set()
         system("ip", "link", "add", "switch", "type", "bridge")
@@ -147,7 +157,7 @@ class Lab:
         system("ip", "link", "set", "switch", "up")
         system("nft", FILTER)
         self.replicas = [Member(self, f"replica{index}", f"10.0.0.{10 + index}", ["replica"]) for index in range(3)]
-        node_words = ["node", "--single", "--node-memory", node_memory, "--threads"]
+        node_words = ["node", "--single", "--node-memory", node_memory, "--snapshots", self.snapshots, "--threads"]
         self.nodes = [Member(self, f"node{index}", f"10.0.0.{20 + index}", [*node_words, count])
                       for index, count in zip(range(nodes), itertools.cycle(threads))]
         self.members = self.replicas + self.nodes

@@ -4,8 +4,11 @@ Faults overlap, and are limited only by the manual's one assumption: one replica
 yet merged from both peers.
 """
 
+import itertools
+import random
 import re
 import shutil
+import signal
 import time
 from contextlib import ExitStack, contextmanager
 
@@ -16,6 +19,8 @@ MERGED = "merged from both peers"
 # Shorter than failure detection, about as long, and longer.
 HOLD_SECONDS = (0.2, 0.6, 1.2, 1.8, 2.6)
 REST_CHANCE = 0.25
+# The nodes may have no job for a while.
+WORKER_PATIENCE_SECONDS = 2
 
 
 def hosts(members):
@@ -73,6 +78,16 @@ class Nemesis:
         victims = self.some(self.lab.members, 2)
         self.lab.cut(hosts(victims), self.lab.entrances)
         yield from self.crash(victims)
+
+    def kill_workers(self):
+        """Those of the first node that is seen to have any. The node lives on."""
+        nodes = self.chance.sample(self.lab.nodes, len(self.lab.nodes))
+        deadline = time.monotonic() + WORKER_PATIENCE_SECONDS
+        for node in itertools.cycle(nodes):
+            if (count := node.signal_workers(signal.SIGKILL)) or time.monotonic() > deadline:
+                break
+            time.sleep(0.005)
+        yield [node] if count else []
 
     def drain_a_node(self):
         node = self.chance.choice(self.lab.nodes)
@@ -224,13 +239,26 @@ class Nemesis:
         node.start()
         yield [node]
 
+    def damage_snapshots(self):
+        """Just when they are needed."""
+        with contextmanager(self.crash)(self.lab.nodes) as victims:
+            # How many files there are depends on timing, and must not shift the later choices.
+            chance = random.Random(self.chance.random())
+            for path in sorted(self.lab.snapshots.glob("*/*/*")):
+                if (draw := chance.random()) < 0.1:
+                    path.unlink()
+                elif draw < 0.3:
+                    flip_bit(path, chance)
+            yield victims
+
     def deck(self):
         """Every fault once, in a random order."""
         faults = [self.kill_a_node, self.kill_some, self.kill_everything, self.kill_silently, self.drain_a_node,
                   self.pause_a_node, self.pause_some, self.lose_the_majority, self.partition, self.cut_one_way,
                   self.cut_between_nodes, self.reset_connections, self.fill_disks, self.old_disk, self.empty_disk,
                   self.flip_bits_in_a_replica, self.damage_a_nodes_disk, self.lose_a_replica,
-                  self.cut_off_the_majority, self.forget_a_revocation, self.revoke_beside_a_full_disk]
+                  self.cut_off_the_majority, self.forget_a_revocation, self.revoke_beside_a_full_disk,
+                  self.kill_workers, self.damage_snapshots]
         return self.chance.sample(faults, len(faults))
 
     def strike(self, faults):
@@ -258,7 +286,8 @@ class Nemesis:
             while deck:
                 time.sleep(self.chance.uniform(0.2, 1.5))
                 count = self.chance.choice([1, 1, 2, 3])
-                self.strike(deck[:count])
+                # Workers go first, while there are any.
+                self.strike(sorted(deck[:count], key=lambda fault: fault != self.kill_workers))
                 del deck[:count]
                 if self.chance.random() < REST_CHANCE:
                     self.rest()
