@@ -25,6 +25,11 @@ Duration SlowRoot::note(Use root, Use others, Time now) {
   if (share_of(lately) > kHealthyShare) healthy_ = reading;
   const Use own = root - healthy_.root;
   const Use theirs = others - healthy_.others;
+  if (theirs.wanted < kSampleSeconds &&
+      now - std::max(healthy_.time, probed_at_) > 1s * (int64_t{1} << probes_)) {
+    ++probes_;
+    probed_at_ = now;
+  }
   if (theirs.wanted < kSampleSeconds || share_of(own) > kFarSlower * share_of(theirs)) return {};
   return std::min(now - healthy_.time, std::chrono::duration_cast<Duration>((own.wanted - own.had) * 1s));
 }

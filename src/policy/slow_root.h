@@ -20,6 +20,10 @@ class SlowRoot {
 
   // Returns the time that the root has lost since it became far slower than the others, if it has.
   Duration note(Use root, Use others, Time now);
+  // How often the other nodes should by now have tried out their processors, for want of work to judge them
+  // by.
+  [[nodiscard]] uint32_t probes() const { return probes_; }
+  static constexpr Duration kProbeLength = 250ms;
 
  private:
   struct Reading {
@@ -30,6 +34,8 @@ class SlowRoot {
 
   std::optional<Reading> last_;
   Reading healthy_;  // The last at which the root was.
+  uint32_t probes_ = 0;
+  Time probed_at_;
 };
 
 }  // namespace lazuli::policy

@@ -65,7 +65,7 @@ Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& l
 // It rises, in case the job takes the slowness with it.
 Duration price_of_moving(uint64_t rollbacks, const SnapshotCost& last, uint64_t heap_bytes) {
   constexpr uint64_t kMostDoublings = 7;
-  return (1500ms + 4 * expected_time(last, heap_bytes)) * (1 << std::min(rollbacks, kMostDoublings));
+  return (1500ms + expected_time(last, heap_bytes)) * (1 << std::min(rollbacks, kMostDoublings));
 }
 
 bool may_restore(uint32_t troubles, uint32_t troubles_of_snapshot, bool is_newest) {

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "policy/slow_root.h"
+
 namespace lazuli::snapshot {
 namespace {
 
@@ -18,6 +20,11 @@ constexpr size_t kMostPauseBytesPerThread = size_t{2} << 30;
 constexpr std::string_view kRunMark = "\x85\x7d";
 constexpr std::string_view kOwnMark = "\x8d\x7d";
 constexpr size_t kStampBytes = kRunMark.size() + sizeof(uint32_t);
+
+void spin_for_a_probe() {
+  for (const Time end = now() + policy::SlowRoot::kProbeLength; now() < end;) {
+  }
+}
 
 }  // namespace
 
@@ -59,6 +66,9 @@ void Participant::on_order(const wire::Order& order, Time now) {
       return cut(order.cut(), now);
     case wire::Order::kPieceTaken:
       --untaken_pieces_;
+      return;
+    case wire::Order::kProbe:
+      if (is_real_) host_.pause_for(now, spin_for_a_probe);
       return;
     case wire::Order::BODY_NOT_SET:
       throw Error("empty order about a snapshot");
@@ -114,9 +124,9 @@ std::unique_ptr<Writing> Participant::start_writing() {
   const auto write = [&](const Sink& sink) {
     if (joiner_ && !joiner_->is_done()) throw Error("the last one is still being restored");
     if (is_root_ && run_.scheduler.tasks().root() == nullptr) throw Error("`main` is not running");
-    return write_part(run_, extras, may_fork_ ? run_.machine.evaluators() : 1, sink);
+    return write_part(run_, extras, is_real_ ? run_.machine.evaluators() : 1, sink);
   };
-  return may_fork_ && is_too_large_for_a_pause() ? Writing::in_child(write) : Writing::at_once(write);
+  return is_real_ && is_too_large_for_a_pause() ? Writing::in_child(write) : Writing::at_once(write);
 }
 
 bool Participant::is_too_large_for_a_pause() const {

@@ -39,9 +39,9 @@ class Participant {
     virtual void tell_node(wire::Notice notice) = 0;
   };
 
-  // Without `may_fork`, every part is written in a pause, by one thread.
-  Participant(const Run& run, Host& host, bool is_root, bool may_fork)
-      : run_(run), host_(host), is_root_(is_root), may_fork_(may_fork) {}
+  // Unless it `is_real`, and not simulated, every part is written in a pause, by one thread.
+  Participant(const Run& run, Host& host, bool is_root, bool is_real)
+      : run_(run), host_(host), is_root_(is_root), is_real_(is_real) {}
 
   void stamp(std::string& message) const { stamp(message, /*is_own=*/false); }
   // Takes the stamp off, and returns whether the message is for the rest of the run. Throws Error.
@@ -61,7 +61,7 @@ class Participant {
   Run run_;
   Host& host_;
   bool is_root_;
-  bool may_fork_;
+  bool is_real_;
   uint32_t epoch_ = 0;
 
   std::vector<std::string> parts_;  // To restore.

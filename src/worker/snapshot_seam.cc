@@ -11,7 +11,7 @@ void SnapshotSeam::open(Evaluation& evaluation, const wire::Start& start) {
   participant_.emplace(snapshot::Run{evaluation.machine_, evaluation.scheduler_, evaluation.global_heap_,
                                      snapshot::fingerprint_of(wire::split_hashes(start.spec().blocks()))},
                        static_cast<Host&>(*this), evaluation.is_root_,
-                       /*may_fork=*/!evaluation.machine_.counts_safe_points());
+                       /*is_real=*/!evaluation.machine_.counts_safe_points());
 }
 
 void SnapshotSeam::on_peer_lost(const net::Peer& peer, Time now) {

@@ -221,6 +221,7 @@ void Director::announce(uint32_t epoch) {
   wire::Cut cut;
   cut.set_epoch(epoch);
   cut.set_may_join(state_ != State::kLoading);
+  cut.set_probes(slowness_.probes());
   tree_.set_cut(cut);
   has_news_ = true;
 }
@@ -233,6 +234,7 @@ void Director::on_counted(const store::Stats& own, const store::Stats& all, Time
                                  store::counter(stats, "core_seconds_had")};
   };
   const Duration lost = slowness_.note(use_in(own), use_in(all) - use_in(own), now);
+  if (slowness_.probes() > tree_.cut().probes()) announce(tree_.cut().epoch());
   if (state_ != State::kResting || !obstacle_.empty() ||
       lost < policy::price_of_moving(rollbacks_, cost_, fullest_bytes_))
     return;

@@ -153,6 +153,10 @@ void Gathering::step(Time now) {
     order.set_cut(epoch_);
     order_(order, now);
   }
+  if (has_begun_ && !tree_.is_root() && std::exchange(probes_, cut.probes()) < cut.probes()) {
+    order.set_probe(true);
+    order_(order, now);
+  }
   order.set_piece_taken(true);
   for (size_t credit = shelf_.take_credit(); credit > 0; --credit) order_(order, now);
 

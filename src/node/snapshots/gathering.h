@@ -90,6 +90,7 @@ class Gathering {
   std::optional<wire::Gathered> answer_;
   std::optional<net::Peer> answered_;  // The parent that has it.
   uint32_t last_wanted_ = 0;
+  uint32_t probes_ = 0;
 };
 
 }  // namespace lazuli::node

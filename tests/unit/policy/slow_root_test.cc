@@ -40,5 +40,16 @@ TEST(SlowRoots, StayWhereNoNodeIsKnownToBeFaster) {
   EXPECT_EQ(idle.go_on(1min, 0.1, 1, 0), 0s);
 }
 
+TEST(SlowRoots, HaveIdleNodesTryTheirProcessorsEverMoreRarely) {
+  Pulses run;
+  run.go_on(1min, 1, 1, 0);
+  EXPECT_EQ(run.judge.probes(), 0);
+  run.go_on(2s, 0.2, 1, 0);
+  EXPECT_EQ(run.judge.probes(), 1);
+  run.go_on(1h, 0.2, 1, 0);
+  EXPECT_LT(run.judge.probes(), 13);
+  EXPECT_GT(run.go_on(SlowRoot::kProbeLength, 0.2, 1, 1), 1min);
+}
+
 }  // namespace
 }  // namespace lazuli::policy
