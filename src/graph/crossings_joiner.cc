@@ -208,7 +208,12 @@ void CrossingsJoiner::on_answer(const net::Peer& host, ByteReader& in) {
       settle(import, std::nullopt);
     } else if (const Entry entry = tables.directory.find(address); entry != kNoEntry) {
       tables.placeholders.release(source, address);
-      settle(import, tables.directory.value(entry));
+      const Value known = tables.directory.value(entry);
+      // A lent selector and its field are one value by now, and the selector's recipe only leads to the
+      // field.
+      if (Placeholder* record = tables.placeholders.of(known))
+        tables.placeholders.set_route(*record, tables.routes.either(record->route(), import.route.get()));
+      settle(import, known);
     } else {
       Placeholder& record = tables.placeholders.make(
           {.address = address, .source = source, .is_lazy = finding == kUnevaluated}, import.route.get());
