@@ -132,6 +132,8 @@ class CrossingsJoiner {
   Neighbour& meet(const net::Peer& host);
   void part_from(const net::Peer& host, bool is_lost);
   [[nodiscard]] std::optional<Value> find_export(const Name& name, uint8_t role) const;
+  [[nodiscard]] std::optional<Value> lent_thunk(const Import& import) const;
+  [[nodiscard]] bool is_lent_selector(const Import& import) const;
   void answer(const net::Peer& asker, ByteReader& in);
   void on_answer(const net::Peer& host, ByteReader& in);
   // Without a value, it falls back on its route.

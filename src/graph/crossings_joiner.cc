@@ -75,13 +75,24 @@ std::vector<Value> CrossingsJoiner::read_links(ByteReader in, std::span<const Va
   return links;
 }
 
+std::optional<Value> CrossingsJoiner::lent_thunk(const Import& import) const {
+  if (import.role != kLoanImport && import.role != kSparkImport) return std::nullopt;
+  return heap_.tables.routes.find_anchor(import.route.get(), 0).value_or(Anchor{}).value;
+}
+
+// It costs nothing to run again. Its export may be its field by now, which must not go by its address.
+bool CrossingsJoiner::is_lent_selector(const Import& import) const {
+  const std::optional<Value> thunk = lent_thunk(import);
+  return thunk && !thunk->is_evaluated() && thunk->kind() == Kind::Selector;
+}
+
 void CrossingsJoiner::join_here() {
   for (size_t number = 0; number < imports_.size(); ++number) {
     Import& import = imports_[number];
     const auto host = hosts_.find(std::get<0>(import.name));
     if (import.role == kConstantImport) {
       settle(import, heap_.constant(std::get<2>(import.name)));
-    } else if (import.role == kRouteImport) {
+    } else if (import.role == kRouteImport || is_lent_selector(import)) {
       settle(import, std::nullopt);
     } else if (host == hosts_.end() || host->second == heap_.tables.options.self) {
       settle(import, find_export(import.name, import.role));
@@ -101,13 +112,11 @@ std::optional<Value> CrossingsJoiner::find_export(const Name& name, uint8_t role
 
 void CrossingsJoiner::settle(Import& import, std::optional<Value> value) {
   Tables& tables = heap_.tables;
+  const std::optional<Value> recipe = lent_thunk(import);
   const Value stand_in = std::exchange(import.stand_in, {}).get();
   const Value route = std::exchange(import.route, {}).get();
   if (value && follow(*value) != stand_in) return tables.machine.resolve(stand_in, *value);
 
-  const bool is_lent = import.role == kLoanImport || import.role == kSparkImport;
-  const std::optional<Value> recipe =
-      is_lent ? tables.routes.find_anchor(route, 0).value_or(Anchor{}).value : std::nullopt;
   if (!recipe || *recipe == stand_in)
     return tables.machine.resolve(
         stand_in, tables.placeholders.make({.role = Placeholder::Role::Branch}, route).remote);

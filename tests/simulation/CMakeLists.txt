@@ -18,6 +18,8 @@ add_test(NAME simulation_claimed_goals COMMAND simulate --first 41000310 --seeds
 add_test(NAME simulation_rollbacks COMMAND simulate --seeds 300 --faults rollbacks)
 add_test(NAME simulation_rollbacks_and_faults COMMAND simulate --seeds 300 --faults rollbacks-and-any)
 add_test(NAME simulation_rollbacks_of_idioms COMMAND simulate --seeds 120 --faults rollbacks --shapes idioms)
+add_test(NAME simulation_rollbacks_of_selectors COMMAND simulate --seeds 500 --faults rollbacks --shapes
+                                                        "idioms selectors")
 add_test(NAME simulation_regions COMMAND simulate --seeds 320 --shapes regions)
 add_test(NAME simulation_tables COMMAND simulate --seeds 280 --shapes tables)
 add_test(NAME simulation_memos COMMAND simulate --seeds 144 --shapes memos)
@@ -30,3 +32,8 @@ foreach(subject rollback scheduling memory memo delivery search lone_node worker
   add_dependencies(${subject}_test lazuli-compile)
   add_test(NAME ${subject} COMMAND ${subject}_test)
 endforeach()
+
+# These two take as long as the rest of it.
+set(long_rollbacks *OutliveTwoRoots:*ARootThatDrains*)
+add_test(NAME rollback_long COMMAND rollback_test --gtest_filter=${long_rollbacks})
+set_tests_properties(rollback PROPERTIES ENVIRONMENT GTEST_FILTER=-${long_rollbacks})
