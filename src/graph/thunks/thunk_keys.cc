@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "code/snapshot.h"
+#include "graph/memo/entry_values.h"
 #include "graph/packets/packet.h"
 
 namespace lazuli::graph {
@@ -11,6 +12,8 @@ namespace {
 
 constexpr size_t kWordsPerThunk = 256;
 constexpr size_t kWordsPerFunction = 2048;
+// A larger variable is probably shared by many thunks.
+constexpr int64_t kOwnWords = 48;
 
 // The low byte of the first word of a value that is no immediate.
 enum Form : uint8_t { kName, kCode, kData, kEnclosing };
@@ -23,7 +26,8 @@ std::optional<Digest> ThunkKeys::key_of(Value thunk, Header header, int64_t allo
   if (credit_words_ < 0) return std::nullopt;
   words_.assign(1, uint64_t{code_.of(header).number} << Value::kPayloadShift | kCode);
   most_words_ = kWordsPerThunk;
-  return put_fields(thunk.object() + 1, header) ? std::optional(digest_from(0)) : std::nullopt;
+  return put_fields<&ThunkKeys::put_variable>(thunk.object() + 1, header) ? std::optional(digest_from(0))
+                                                                          : std::nullopt;
 }
 
 Digest ThunkKeys::digest_from(size_t begin) const {
@@ -39,10 +43,46 @@ inline bool ThunkKeys::put(uint64_t word) {
 
 bool ThunkKeys::put_name(Digest name) { return put(kName) && put(name.low) && put(name.high); }
 
+template <bool (ThunkKeys::*kPutField)(Value)>
 bool ThunkKeys::put_fields(const uint64_t* words, Header header) {
   const uint64_t* const raws = words + header.pointer_count();
   return std::all_of(raws, raws + header.raws(), [&](uint64_t word) { return put(word); }) &&
-         std::all_of(words, raws, [&](uint64_t word) { return put_value(Value{word}); });
+         std::all_of(words, raws, [&](uint64_t word) { return (this->*kPutField)(Value{word}); });
+}
+
+template <bool (ThunkKeys::*kPutField)(Value)>
+bool ThunkKeys::put_data(Value data) {
+  const Header header = data.header();
+  if (!put(kData) || !put(header.unmarked().bits)) return false;
+  if (header.kind() != Kind::Bytes) return put_fields<kPutField>(data.object() + 1, header);
+  return std::all_of(data.object() + 1, data.object() + header.words(),
+                     [&](uint64_t word) { return put(word); });
+}
+
+template <typename Spell>
+std::optional<Digest> ThunkKeys::digest_of(const Spell& spell) {
+  const size_t begin = words_.size();
+  const size_t most_words = std::exchange(most_words_, begin + kWordsPerFunction);
+  const std::optional<Digest> digest = spell() ? std::optional(digest_from(begin)) : std::nullopt;
+  words_.resize(begin);
+  most_words_ = most_words;
+  return digest;
+}
+
+bool ThunkKeys::put_variable(Value value) {
+  const Value end = follow(value);
+  if (end.is_immediate() || !is_data(end)) return put_value(value);
+  Known& known = known_[end.bits % known_.size()];
+  if (known.bits != end.bits) {
+    if (is_small_value(end, kOwnWords)) return put_contents(end);
+    known = {end.bits, digest_of([&] { return is_small_value(end, kWordsPerThunk) && put_contents(end); })};
+  }
+  return known.digest ? put_name(*known.digest) : put_value(value);
+}
+
+bool ThunkKeys::put_contents(Value value) {
+  value = follow(value);
+  return value.is_immediate() ? put(value.bits) : put_data<&ThunkKeys::put_contents>(value);
 }
 
 bool ThunkKeys::put_value(Value value) {
@@ -57,11 +97,8 @@ bool ThunkKeys::put_value(Value value) {
   switch (header.kind()) {
     case Kind::Constructor:
     case Kind::Array:
-      return put(kData) && put(header.unmarked().bits) && put_fields(end.object() + 1, header);
     case Kind::Bytes:
-      return put(kData) && put(header.bits) &&
-             std::all_of(end.object() + 1, end.object() + header.words(),
-                         [&](uint64_t word) { return put(word); });
+      return put_data<&ThunkKeys::put_value>(end);
     case Kind::Function:
       return put_function(end);
     case Kind::Thunk:
@@ -82,21 +119,15 @@ bool ThunkKeys::put_function(Value function) {
     return is_spelt;
   };
   if (!enclosing_.empty()) return spell();
-  Function& known = functions_[function.bits % functions_.size()];
-  if (known.bits != function.bits) {
-    const size_t begin = words_.size();
-    const size_t most_words = std::exchange(most_words_, begin + kWordsPerFunction);
-    known = {function.bits, spell() ? std::optional(digest_from(begin)) : std::nullopt};
-    words_.resize(begin);
-    most_words_ = most_words;
-  }
+  Known& known = known_[function.bits % known_.size()];
+  if (known.bits != function.bits) known = {function.bits, digest_of(spell)};
   return known.digest && put_name(*known.digest);
 }
 
 bool ThunkKeys::put_closure(Value closure, Header header) {
   const std::optional<Snapshot> snapshot = Snapshot::of(closure, header);
   return snapshot && put(uint64_t{code_.of(header).number} << Value::kPayloadShift | kCode) &&
-         put_fields(snapshot->fields().data(), header);
+         put_fields<&ThunkKeys::put_variable>(snapshot->fields().data(), header);
 }
 
 }  // namespace lazuli::graph

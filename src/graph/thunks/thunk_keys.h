@@ -7,6 +7,9 @@
 //   a variable of a lazy array's cells   the name that came with the array
 //   anything else                        its address, from when a key has failed for want of a name
 //
+// A node may name what others do not. So a variable that is evaluated throughout, and not large, goes by the
+// digest of its contents even if it has a name.
+//
 // Equal keys mean equal values. Equal values may have different keys, or none.
 #pragma once
 
@@ -28,12 +31,12 @@ class ThunkKeys {
   // for a call.
   std::optional<Digest> key_of(Value thunk, Header header, int64_t allowed_words = kMostCredit);
   // When objects move, or get names.
-  void forget() { functions_ = {}; }
+  void forget() { known_ = {}; }
 
  private:
   static constexpr int64_t kMostCredit = 32 << 10;
 
-  struct Function {
+  struct Known {
     uint64_t bits = 0;
     std::optional<Digest> digest;
   };
@@ -41,7 +44,14 @@ class ThunkKeys {
   [[nodiscard]] Digest digest_from(size_t begin) const;
   bool put(uint64_t word);
   bool put_name(Digest name);
+  template <bool (ThunkKeys::*kPutField)(Value)>
   bool put_fields(const uint64_t* words, Header header);
+  template <bool (ThunkKeys::*kPutField)(Value)>
+  bool put_data(Value data);
+  template <typename Spell>
+  std::optional<Digest> digest_of(const Spell& spell);
+  bool put_variable(Value value);
+  bool put_contents(Value value);
   bool put_value(Value value);
   bool put_function(Value function);
   bool put_closure(Value closure, Header header);
@@ -52,8 +62,8 @@ class ThunkKeys {
   size_t most_words_ = 0;
   int64_t credit_words_ = kMostCredit;
   std::vector<Value> enclosing_;  // The functions that are being spelt.
-  // The thunks of a table share a few functions, which are spelt once.
-  std::array<Function, 61> functions_{};
+  // The thunks of a table share a few functions and variables, which are spelt once.
+  std::array<Known, 61> known_{};
 };
 
 }  // namespace lazuli::graph

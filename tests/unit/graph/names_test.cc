@@ -77,6 +77,20 @@ TEST(Keys, NeedANameForLargeDataAndTellNamesApart) {
   EXPECT_NE(key_of(heaps[0].list(3)).value(), key_of(heaps[0].list(4)).value());
 }
 
+TEST(Keys, AgreeThoughOnlyOneNodeHasNamedAVariableOfSomeSize) {
+  Heaps heaps(1, 0, code());
+  const CodeTable table(code());
+  ObjectNames names(heaps[0].machine.heap());
+  ThunkKeys keys(table, names);
+  const auto key_of = [&](Value variable) { return keys.key_of(heaps[0].spark(variable), kSpark).value(); };
+  for (const int length : {3, 40}) {
+    const Value named = heaps[0].list(length);
+    names.add(named, Digest::of(Digest::Of::kName, "named"));
+    EXPECT_EQ(key_of(named), key_of(heaps[0].list(length)));
+    EXPECT_NE(key_of(named), key_of(heaps[0].list(length + 1)));
+  }
+}
+
 TEST(Keys, TellApartFunctionsThatLeadBackToDifferentOnes) {
   Heaps heaps(1, 0, code());
   const CodeTable table(code());
