@@ -27,7 +27,9 @@ void OpenEntries::visit(size_t most, absl::FunctionRef<void(OpenEntry&)> see) {
   for (Part& part : parts_) {
     for (size_t left = std::min(part.entries.size(), 1 + most / parts_.size()); left > 0; --left) {
       OpenEntry& entry = part.entries[part.next_visit++ % part.entries.size()];
-      if (entry.stage != OpenEntry::Stage::kFree) see(entry);
+      if (entry.stage == OpenEntry::Stage::kFree) continue;
+      see(entry);
+      LAZULI_CHECK_JOB(entry.is_listed || !heap_.is_young(entry.thunk));
     }
   }
 }

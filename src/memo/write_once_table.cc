@@ -59,6 +59,14 @@ WriteOnceTable::Slot& WriteOnceTable::slot_for(Block& block, Digest key) const {
   return *slot;
 }
 
+WriteOnceTable::Slot& WriteOnceTable::copy_slot(const Slot& from, Block& block) const {
+  Slot& to = slot_for(block, from.key());
+  to.low = from.low;
+  to.word = from.word;
+  to.high.store(from.high, std::memory_order_relaxed);
+  return to;
+}
+
 WriteOnceTable::Found WriteOnceTable::find(Digest key) const {
   Block* const block = blocks_[key.low % kShards];
   if (block == nullptr) return {};
@@ -144,8 +152,7 @@ WriteOnceTable::Block& WriteOnceTable::grow(size_t shard) {
   Block* const block = make_block(capacity);
   if (old != nullptr) {
     for (const Slot& from : old->slots()) {
-      if (from.form() != kEmpty)
-        std::memcpy(static_cast<void*>(&slot_for(*block, from.key())), &from, sizeof from);
+      if (from.form() != kEmpty) copy_slot(from, *block);
     }
     block->outgrown = old;
     has_outgrown_ = true;
@@ -237,8 +244,7 @@ size_t WriteOnceTable::thin() {
   Block* const block = kept == 0 ? nullptr : make_block(std::max(kLeastSlots, kept * 7 / 4));
   for (const Slot& from : old->slots()) {
     if (block == nullptr || !stays(from)) continue;
-    Slot& to = slot_for(*block, from.key());
-    std::memcpy(static_cast<void*>(&to), &from, sizeof from);
+    Slot& to = copy_slot(from, *block);
     if (from.form() == kApart) to.word = put_apart(shard, from.value(kApart));
   }
   blocks_[number] = block;

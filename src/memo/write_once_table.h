@@ -146,6 +146,7 @@ class WriteOnceTable {
 
   [[nodiscard]] Slot* first_slot(Block& block, Digest key) const;
   [[nodiscard]] Slot& slot_for(Block& block, Digest key) const;
+  Slot& copy_slot(const Slot& from, Block& block) const;
   Block* make_block(size_t capacity);
   void free_blocks(Block* first);
   Block& grow(size_t shard);

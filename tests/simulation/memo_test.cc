@@ -6,9 +6,8 @@
 namespace lazuli::simulation {
 namespace {
 
-Program memos(std::string name, int size) {
-  return Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/memos/Main.hs",
-                          {std::move(name), std::to_string(size)});
+Program memos(const std::string& name, int size) {
+  return Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/memos/Main.hs", {name, std::to_string(size)});
 }
 
 double count(const Trial& trial, const std::string& name) { return trial.stats().more().at(name); }
