@@ -11,7 +11,8 @@ OpenEntry& OpenEntries::add(Value thunk, uint64_t table, Digest key) {
   OpenEntry& entry = *own.free.back();
   own.free.pop_back();
   if (!entry.is_listed) own.young.push_back(&entry);
-  return entry = {thunk, table, key, kNever, OpenEntry::Stage::kOpen, true};
+  return entry = {
+             .thunk = thunk, .table = table, .key = key, .stage = OpenEntry::Stage::kOpen, .is_listed = true};
 }
 
 void OpenEntries::end(OpenEntry& entry, std::string_view value) {

@@ -27,7 +27,7 @@ struct OpenEntry {
   Value thunk;  // Weak.
   uint64_t table = 0;
   Digest key;
-  Time seen_at{};  // When the loop first saw it, or kNever.
+  Time seen_at = kNever;  // When the loop first saw it.
   Stage stage = Stage::kFree;
   uint8_t waits = 0;       // For the claims of others.
   bool is_listed = false;  // Among the young.
