@@ -14,7 +14,7 @@ namespace {
 struct Pace {
   size_t growth;  // Times what seems to be live.
   size_t least_growth_bytes;
-  int rest_per_cost;  // Of the last one's collections.
+  int rest_per_cost;  // Of the last one's collections, or of what the next one's will take.
   size_t limit_parts;
 };
 constexpr Pace kEager{1, size_t{64} << 20, 8, 8};
@@ -28,6 +28,7 @@ constexpr Duration kEagerTime = 1min;
 constexpr Duration kRestPerHold = 500ns;
 // Guessing keeps a simulation repeatable.
 constexpr Duration kCostPerLiveByte = 1ns;
+constexpr int kLeastPasses = 4;
 constexpr Duration kWaveInterval = 2ms;
 constexpr Duration kRetryInterval = 100ms;
 
@@ -42,7 +43,9 @@ Time Census::due_at() const {
   if (growth_bytes > heap.limit_bytes() / pace.limit_parts)
     return was_in_vain_ ? std::max(rests_until_, ended_at_ + kLeastRestPerCost * last_cost_) : rests_until_;
   if (growth_bytes <= std::max(pace.growth * live_held_bytes_, pace.least_growth_bytes)) return kNever;
-  return std::max(rests_until_, ended_at_ + pace.rest_per_cost * last_cost_);
+  const Duration least_cost = static_cast<int64_t>(heap.statistics().live_bytes) * kCostPerLiveByte;
+  const Duration cost = std::max(last_cost_, is_eager() ? Duration{} : kLeastPasses * least_cost);
+  return std::max(rests_until_, ended_at_ + pace.rest_per_cost * cost);
 }
 
 void Census::note_unreached(const heap::Collector& collector) {
