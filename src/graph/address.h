@@ -41,17 +41,6 @@ struct Address {
   }
 };
 
-// What a reference says of the part of a spark's result that it stands for. See Note [Sheets]. All are 0 for
-// anything else.
-struct Part {
-  uint32_t sheet = 0;
-  uint32_t row = 0;
-  uint32_t column = 0;
-  uint32_t bytes = 0;  // In packets, roughly. 0 if it was not evaluated.
-
-  explicit operator bool() const { return sheet != 0 || bytes != 0; }
-};
-
 // Selects the same pointer `count` times.
 struct Run {
   uint64_t field = 0;  // A step: see Note [Paths].

@@ -66,10 +66,9 @@ struct GlobalHeap::Parts {
   Outlets outlets{tables, segments,
                   [this](PeerId asker, auto tops) { return intakes.order_for(asker, tops); }};
   Intakes intakes{tables, segments, outlets};
-  Sheets sheets{tables};
-  OwnResults own_results{tables, sheets};
+  OwnResults own_results{tables};
   RegionExchange exchange{tables};
-  Fetcher fetcher{tables, unpacker, intakes, sheets, exchange.buyer()};
+  Fetcher fetcher{tables, unpacker, intakes, exchange.buyer()};
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
   Overruns overruns{tables};
@@ -239,7 +238,6 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
        .lends = true},
       thunks);
 
-  parts_->sheets.on_lent(result.sparks);
   out.varint(result.number);
   out.raw(result.bytes);
   for (const Id request : result.sparks) out.varint(request);

@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "base/switch.h"
 #include "base/time.h"
 #include "code/object.h"
 #include "machine/task.h"
@@ -47,9 +46,6 @@ class Host {
   virtual void give_up_stuck(machine::TaskId /*attempt*/) {}
 };
 
-// Large data without thunks moves in regions.
-inline Switch kRegions{"regions", true};
-
 struct Options {
   net::Peer self;
   net::Peer root;  // The home of the job's top-level constants.
@@ -57,15 +53,14 @@ struct Options {
   std::vector<Header> code;
   // If not 0, the budget of every packet (LAZULI_PACKET_BYTES). With 1, a packet holds one object.
   size_t packet_bytes = 0;
-  bool has_peers = false;  // When the job began.
-  bool has_regions = static_cast<bool>(kRegions);
+  bool has_peers = false;   // When the job began.
+  bool has_regions = true;  // Without, data moves as lazy data does. For tests that run no code.
 };
 
 struct Counters {
   uint64_t fetch_round_trips = 0;
   uint64_t wholes_asked = 0;
-  uint64_t parts_bought = 0;  // Of sheets, before anything waited for them.
-  uint64_t trees_sent = 0;    // See Note [Tree recipes].
+  uint64_t trees_sent = 0;  // See Note [Tree recipes].
   uint64_t bytes_sent = 0;
   uint64_t segments = 0;  // That this node sealed.
   uint64_t regions = 0;   // Likewise.

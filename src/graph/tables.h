@@ -66,10 +66,6 @@ struct Tables {
     return source == kNoPeer || links.is_suspected(source) ? kSelf : source;
   }
 
-  [[nodiscard]] Part part_at(Entry entry) const {
-    return entry != kNoEntry && directory.has(entry, Flag::Part) ? own_parts.at(directory.address(entry).slot)
-                                                                 : Part{};
-  }
   Placeholder* placeholder_at(Entry entry) {
     return entry == kNoEntry ? nullptr : placeholders.of(directory.value(entry));
   }
@@ -92,7 +88,6 @@ struct Tables {
   Links links{options.self, host, counters};
   Ranges ranges;
   Directory directory{heap, ranges};
-  absl::flat_hash_map<uint64_t, Part> own_parts;  // By slot.
   Holds holds{directory};
   Routes routes{heap};
   Reruns reruns;

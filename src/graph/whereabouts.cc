@@ -22,7 +22,7 @@ std::optional<Whereabouts> whereabouts(Tables& tables, Value remote) {
   if (record == nullptr || record->failures > 0 || record->source == kNoPeer ||
       tables.links.is_suspected(record->source))
     return std::nullopt;
-  return Whereabouts{.home = record->source, .bytes = record->part.bytes, .name = record->address};
+  return Whereabouts{.home = record->source, .bytes = record->part_bytes, .name = record->address};
 }
 
 }  // namespace lazuli::graph

@@ -76,7 +76,6 @@ void Evaluation::count(wire::Tally& tally) {
   more("results_sampled_lazy", samples.lazy);
   more("results_sampled_large", samples.large);
   more("wholes_asked", graph.wholes_asked);
-  more("parts_bought", graph.parts_bought);
   more("trees_sent", graph.trees_sent);
   more("thunks_copied", graph.thunks_copied);
   more("findings_read", graph.findings_read);

@@ -34,7 +34,7 @@ SHARING = {
     "both": {"knots": "60000 100", "kalah": "7 80 1", "deartrie": "120 30 1000"},
     "wholes": {"spelling": "50000 200 2", "influence": "4 48 50", "joins": "50000 6000", "postings": "30000 120 0",
                "share-stream": "stream 1 20000 2000"},
-    "sheets": {"visited": "4 32", "bcayley": "17 2 11 32 1", "bsynth": "8 3 1", "bufferedtext": "100000"},
+    "exchanges": {"visited": "4 32", "bcayley": "17 2 11 32 1", "bsynth": "8 3 1", "bufferedtext": "100000"},
     "trees": {"gametree": "4 6 1500", "bchomp": "8 10 1000 1"},
     "kept": {"bsteiner": "16 11 8 100 1", "ramp": "400 5000", "alignment": "64 120 1"},
     "minimise": {"tsp": "16 1", "jobshop": "8 6 2", "maxclique": "150 80 1"},

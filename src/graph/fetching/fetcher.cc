@@ -17,8 +17,6 @@ using Interest = Placeholder::Interest;
 using Relay = Placeholder::Relay;
 using Role = Placeholder::Role;
 
-Switch kSegments{"segments", true};
-
 constexpr size_t kEvictableBytes = 1024;
 constexpr uint8_t kMaxRedirects = 12;
 constexpr uint8_t kMaxRounds = 8;
@@ -30,7 +28,6 @@ void Fetcher::want(Value remote, bool demanded, uint64_t task) {
   if (Tripwire::is(remote)) {
     const Value next = Tripwire::next(remote);
     intakes_.on_use(Tripwire::sample(remote));
-    sheets_.on_use(Tripwire::sample(remote));
     tables_.machine.resolve(remote, Tripwire::value(remote));
     return fetch_ahead(tables_.placeholders.of(next), true);
   }
@@ -52,10 +49,9 @@ void Fetcher::want(Value remote, bool demanded, uint64_t task) {
   note_miss(tables_.placeholders, *record);
   const std::vector<Placeholder*> followers = scattered_followers(tables_.placeholders, *record);
   for (Placeholder* follower : followers) fetch_ahead(follower, false);
-  if (!kSegments) return record->asked == kNoPeer ? ask(*record) : void();
   // A scan grows by itself. A small one may only be the first branch of many.
   const Wish& wish = record->wish;
-  // A part of a sheet has a wish even without a frontier.
+  // A region's exit has a wish even without a frontier.
   const bool is_only_way = record->frontier && record->frontier->members.size() == 1;
   const bool is_scan =
       wish.order == Order::Spine || (wish.goes_on && (wish.budget_bytes >= kLargePacketBytes || is_only_way));
@@ -64,7 +60,6 @@ void Fetcher::want(Value remote, bool demanded, uint64_t task) {
 }
 
 void Fetcher::fetch_deferred() {
-  for (const Id id : sheets_.take_purchases()) fetch_ahead(tables_.placeholders.find(id), false);
   for (const Id id : intakes_.take_awaited()) {
     Placeholder* record = tables_.placeholders.find(id);
     if (record != nullptr && record->is_wanted() && record->asked == kNoPeer) ask(*record);
@@ -73,7 +68,7 @@ void Fetcher::fetch_deferred() {
 
 void Fetcher::enter(Value remote, bool demanded, uint64_t task) {
   Placeholder* record = tables_.placeholders.of(remote);
-  if (record != nullptr && !std::exchange(record->is_entered, true)) sheets_.on_wait(*record, task);
+  if (record != nullptr) record->is_entered = true;
   want(remote, demanded, task);
 }
 
@@ -290,13 +285,13 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
   }
   keep(asked, route, reply);
   if (reply.value.is_evaluated()) intakes_.on_fetched(asked, reply.bytes);
-  if (reply.next.is_evaluated() && reply.sample.bytes == 0) return;
+  if (reply.next.is_evaluated()) return;
   if (asked.is_wanted()) return fetch_ahead(tables_.placeholders.of(reply.next), true);
   if (reply.value.is_evaluated()) {
     // Nothing has seen the link yet, so it can still be led through a tripwire.
     *asked.remote.object() = abi::kAlias.bits;
     tables_.heap.write(asked.remote.pointer(0),
-                       tables_.placeholders.make_tripwire(reply.value, reply.next, reply.sample));
+                       tables_.placeholders.make_tripwire(reply.value, reply.next, {}));
   }
 }
 
@@ -309,8 +304,7 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
   if (asked.wish.goes_on) frontier.bytes = reply.bytes;
   if (asked.role == Role::Spark || !reply.value.is_evaluated()) frontier.bytes = 0;
   const bool is_scan = asked.wish.goes_on || asked.wish.order == Order::Spine;
-  if (asked.part.sheet != 0) reply.sample = sheets_.on_reply(asked, frontier.members, reply.bytes);
-  if (is_scan && asked.part.sheet == 0 && reply.bytes >= kLargePacketBytes && !frontier.members.empty()) {
+  if (is_scan && reply.bytes >= kLargePacketBytes && !frontier.members.empty()) {
     const Placeholder* next =
         tables_.placeholders.find(asked.wish.goes_on ? frontier.members.front() : frontier.spine);
     if (next != nullptr) reply.next = next->remote;

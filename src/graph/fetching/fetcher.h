@@ -26,7 +26,6 @@
 
 #include "base/bytes.h"
 #include "graph/fetching/read_ahead.h"
-#include "graph/fetching/sheets.h"
 #include "graph/messages.h"
 #include "graph/packets/unpacker.h"
 #include "graph/regions/buyer.h"
@@ -39,8 +38,8 @@ namespace lazuli::graph {
 
 class Fetcher {
  public:
-  Fetcher(Tables& tables, Unpacker& unpacker, Intakes& intakes, Sheets& sheets, Buyer& buyer)
-      : tables_(tables), unpacker_(unpacker), intakes_(intakes), sheets_(sheets), buyer_(buyer) {}
+  Fetcher(Tables& tables, Unpacker& unpacker, Intakes& intakes, Buyer& buyer)
+      : tables_(tables), unpacker_(unpacker), intakes_(intakes), buyer_(buyer) {}
 
   // Something waits for a Remote. It may be resolved within the call.
   void want(Value remote, bool demanded, uint64_t task = 0);
@@ -61,7 +60,7 @@ class Fetcher {
   bool take_back(PeerId borrower);
   void on_peer_lost(PeerId peer);
 
-  // Fetches what has waited for a segment in vain, and what sheets buy.
+  // Fetches what has waited for a segment in vain.
   void fetch_deferred();
 
   // The requests that have become demanded since the last call.
@@ -76,7 +75,6 @@ class Fetcher {
     Value value;
     Value next;  // What to fetch ahead, unless it is evaluated.
     size_t bytes = 0;
-    Tripwire::Sample sample;
     bool leaves_own = false;  // It names something that this node has made, and no longer has.
   };
 
@@ -99,7 +97,6 @@ class Fetcher {
   Waypoints waypoints_{tables_};
   Unpacker& unpacker_;
   Intakes& intakes_;
-  Sheets& sheets_;
   Buyer& buyer_;
   OpenWays open_ways_{tables_.placeholders};
   std::vector<Id> demanded_;

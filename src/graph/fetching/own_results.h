@@ -1,18 +1,12 @@
-// Cuts the large results of a node's own sparks into parts, as a write-back would. Not thread-safe.
+// Declares regions in the large results of a node's own sparks, as a write-back would. Not thread-safe.
 //
-// The maker of a list of sparks evaluates some of them itself. Without labels those results would be part of
-// the input that all the next sparks share, and every node would be sent all of them. See Note [Sheets].
-//
-// An array or a list of large elements is always cut. Anything else is cut only if others of its code have
-// come back in parts, since a tree that all read is better sent whole.
+// The maker of a list of sparks evaluates some of them itself. Those results would otherwise be part of the
+// input that all the next sparks share, and every node would be sent all of them.
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <vector>
 
-#include "graph/fetching/sheets.h"
-#include "graph/packets/size_estimate.h"
 #include "graph/regions/heads.h"
 #include "graph/tables.h"
 
@@ -20,7 +14,7 @@ namespace lazuli::graph {
 
 class OwnResults : private heap::Roots {
  public:
-  OwnResults(Tables& tables, Sheets& sheets);
+  explicit OwnResults(Tables& tables);
   OwnResults(const OwnResults&) = delete;
   OwnResults& operator=(const OwnResults&) = delete;
   ~OwnResults() override;
@@ -29,30 +23,20 @@ class OwnResults : private heap::Roots {
   void watch(Value spark, uint32_t code);
   // Call it before anything is packed.
   void cut_finished();
-  // The parts become ordinary data again, which a deposit can take along.
-  void forget();
+  // Results that are no regions can go along with a deposit.
+  void forget() { watched_.clear(); }
 
  private:
   struct Watched {
     Value value;  // Weak.
     uint32_t code = 0;
   };
-  struct Place {
-    Value value;
-    Trail trail;
-  };
 
-  void cut(Value result, uint32_t code);
-  void label(const Place& place, Part part);
   void sweep(heap::Collector& collector) override;
 
   Tables& tables_;
-  Sheets& sheets_;
   Heads heads_{tables_};
-  SizeEstimate estimate_;
   std::vector<Watched> watched_;
-  std::vector<Place> places_;
-  size_t prune_at_ = 0;
 };
 
 }  // namespace lazuli::graph

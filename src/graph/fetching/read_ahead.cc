@@ -67,9 +67,7 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
   fetch.read_bytes = wish.read_bytes;
   fetch.order = wish.order;
   fetch.goes_on = wish.goes_on;
-  // A part of a sheet brings no neighbours, and its few readers need no relay.
-  if (record.part.sheet != 0) fetch.serving = std::max(fetch.serving, Fetch::Serving::NoRelay);
-  if (!record.frontier || record.failures > 0 || record.part.sheet != 0) return;
+  if (!record.frontier || record.failures > 0) return;
 
   Frontier& frontier = *record.frontier;
   fetch.is_first = frontier.is_input;
@@ -89,8 +87,7 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
   for (size_t i = 1; i < members.size() && i <= kSearchedPerExtra * wanted && fetch.extras.size() < wanted;
        ++i) {
     const Placeholder* other = placeholders.find(members[(record.index + i) % members.size()]);
-    if (is_idle(other) && other->part.sheet == 0 && other->source == record.source &&
-        other->was_dropped == record.was_dropped) {
+    if (is_idle(other) && other->source == record.source && other->was_dropped == record.was_dropped) {
       fetch.extras.push_back(other->address);
     }
   }
@@ -98,14 +95,13 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
 
 std::vector<Placeholder*> scattered_followers(Placeholders& placeholders, const Placeholder& record) {
   std::vector<Placeholder*> followers;
-  if (!record.frontier || record.frontier->scan_length < 2 || record.part.sheet != 0) return followers;
+  if (!record.frontier || record.frontier->scan_length < 2) return followers;
   const std::vector<Id>& members = record.frontier->members;
   const size_t wanted = std::min(4 * record.frontier->scan_length, kMaxScattered);
   for (size_t i = record.index + 1; i < std::min(record.index + 1 + wanted, members.size()); ++i) {
     Placeholder* other = placeholders.find(members[i]);
     // Those on the same node go as extras.
-    if (is_idle(other) && other->part.sheet == 0 && other->source != record.source)
-      followers.push_back(other);
+    if (is_idle(other) && other->source != record.source) followers.push_back(other);
   }
   return followers;
 }

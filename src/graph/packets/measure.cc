@@ -27,8 +27,8 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
     const Entry entry = directory_.find(object);
     const bool is_for_loan = !roots.front().is_evaluated();
     if ((entry != kNoEntry &&
-         (directory_.has(entry, Flag::Part) || directory_.is_reader(entry, reader) ||
-          (is_for_loan && directory_.is_widespread(entry)) || directory_.address(entry).origin == reader ||
+         (directory_.is_reader(entry, reader) || (is_for_loan && directory_.is_widespread(entry)) ||
+          directory_.address(entry).origin == reader ||
           ((scope == Scope::Private || !object.is_evaluated()) && directory_.has(entry, Flag::Shared)))))
       return true;
     const bool is_sealed = static_cast<bool>(directory_.find_sealed(object, reader));

@@ -24,7 +24,7 @@ class Mentions {
     bool is_known = false;  // The sender thinks that this node has it.
     bool is_lazy = false;   // It was not evaluated.
     uint32_t length = 0;    // Of a long array.
-    Part part;
+    uint32_t part_bytes = 0;
   };
   struct Taken {
     Entry entry = kNoEntry;

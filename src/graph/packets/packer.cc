@@ -272,9 +272,8 @@ void Packer::put_evaluated(Value value, Place place) {
   if (!place.is_root && !is_familiar && mentions_sealed_ && put_sealed(value)) return;
   if (is_new) entry = directory.add_unnamed(value);
   // Large bytes in a result may be for a third node, or for none.
-  const bool is_part =
-      is_far(header) || directory.has(entry, Flag::Part) ||
-      (plan_.is_result && header.kind() == Kind::Bytes && header.byte_count() > kFirstPacketBytes);
+  const bool is_part = is_far(header) || (plan_.is_result && header.kind() == Kind::Bytes &&
+                                          header.byte_count() > kFirstPacketBytes);
   const bool goes_along =
       !place.is_root && (is_part ? must_stay_along(value, place.parent)
                                  : must_go_along(value, place.parent, tables_.options.packet_bytes));
@@ -315,7 +314,7 @@ void Packer::put_evaluated(Value value, Place place) {
   if (is_known) return put_known(value, entry);
   directory.assign(entry, Flag::Private, is_private && plan_.lends);
   if (!place.is_element) ++cuts_;
-  plan_.is_result ? put_size(value) : writer_.put_part(tables_.part_at(entry));
+  if (plan_.is_result) put_size(value);
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   put_reference(entry);
 }
@@ -372,7 +371,7 @@ void Packer::put_unevaluated(Value value, Place place) {
       !place.is_element &&
       (plan_.is_relay || (tables_.parent != kNoPeer && record != nullptr && record->is_common()));
   const PeerId source = relays ? kSelf : tables_.source_for_others(entry, record);
-  if (source != kSelf) writer_.put_part(record->part);
+  if (source != kSelf) writer_.put_part(record->part_bytes);
   put_reference(entry, record == nullptr || !record->is_ready(), source);
 }
 
@@ -457,7 +456,7 @@ void Packer::put_size(Value value) {
   constexpr size_t kLeastSteps = 8;
   size_t steps = estimate_steps_ / 2 + kLeastSteps;
   estimate_steps_ -= estimate_steps_ / 2;
-  writer_.put_part({.bytes = static_cast<uint32_t>(estimate_.bytes_behind(value, steps))});
+  writer_.put_part(static_cast<uint32_t>(estimate_.bytes_behind(value, steps)));
   estimate_steps_ += steps - std::min(steps, kLeastSteps);
 }
 

@@ -69,7 +69,7 @@ enum : uint8_t {
 
   kLazy,  // Before a reference to something that is not evaluated
   kLong,  // varint: before a reference to an array or bytes too long for a packet
-  kPart,  // varints: a Part. Before a reference, and before those two
+  kPart,  // varint: the rough size of a part of a result. Before a reference, and before those two
 
   kBranch = 23,  // A path, and then a reference to the tree that it leads from
   kRegion,       // A RegionMention

@@ -32,9 +32,7 @@ uint8_t PacketReader::read_op(ByteReader& in) {
 PacketReader::Reference PacketReader::read_reference(ByteReader& in, uint8_t op) {
   Reference reference{.source = sender_};
   if (op == op::kPart) {
-    Part& part = reference.part;
-    for (uint32_t* field : {&part.sheet, &part.row, &part.column, &part.bytes})
-      *field = static_cast<uint32_t>(in.varint());
+    reference.part_bytes = static_cast<uint32_t>(in.varint());
     op = read_op(in);
   }
   reference.is_lazy = op == op::kLazy;

@@ -43,7 +43,7 @@ class PacketReader {
     bool is_known = false;
     bool is_lazy = false;
     uint32_t length = 0;  // Of a long array.
-    Part part;
+    uint32_t part_bytes = 0;
   };
 
   PacketReader(Links& links, CodeTable& code, heap::Heap& heap) : links_(links), code_(code), heap_(heap) {}

@@ -53,10 +53,10 @@ void PacketWriter::put_length(Value value) {
   put_varint(long_length(value));
 }
 
-void PacketWriter::put_part(Part part) {
-  if (!part) return;
+void PacketWriter::put_part(uint32_t bytes) {
+  if (bytes == 0) return;
   put_op(op::kPart);
-  for (const uint32_t field : {part.sheet, part.row, part.column, part.bytes}) put_varint(field);
+  put_varint(bytes);
 }
 
 void PacketWriter::put_bytes_head(size_t size) {

@@ -129,7 +129,7 @@ class PacketWriter {
   // May come before a reference.
   void put_length(Value value);
   // May come before that.
-  void put_part(Part part);
+  void put_part(uint32_t bytes);
   // The reader is to fetch it from `source`.
   void put_reference(Address address, bool is_lazy, PeerId source = kSelf);
   // The reader is thought to have it.

@@ -366,13 +366,13 @@ void Unpacker::keep_borrowed(Entry entry, bool is_root) {
 }
 
 Value Unpacker::read_reference(uint8_t op, Place place) {
-  const auto [address, source, is_known, is_lazy, length, part] = reader_.read_reference(*in_, op);
+  const auto [address, source, is_known, is_lazy, length, part_bytes] = reader_.read_reference(*in_, op);
   if (const Ranges::Found found = tables_.ranges.find(address); found && is_known && !has_sparks_) {
     mentions_.note_sighting(found.value(), place);
     return found.value();
   }
-  const auto [entry, made] =
-      mentions_.take_reference({address, sender_, source, !is_known, is_known, is_lazy, length, part}, place);
+  const auto [entry, made] = mentions_.take_reference(
+      {address, sender_, source, !is_known, is_known, is_lazy, length, part_bytes}, place);
   if (made != 0) {
     Frontier& frontier = yield_.frontier;
     if (place.is_spine && !frontier.members.empty()) frontier.spine = made;

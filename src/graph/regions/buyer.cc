@@ -40,8 +40,8 @@ bool is_bought(const Region* region) {
   return region->is_known() && region->supply.bought == region->manifest().pieces;
 }
 
-// Visits the region that was last waited for. If tasks cross the family, the later ones follow, and then the
-// earlier ones of its cohort. It stops when `visit` returns false.
+// Visits the region that was last waited for, and the later parts of its result. If tasks cross the family,
+// the later ones follow, and then the earlier ones of its cohort. It stops when `visit` returns false.
 template <typename Visit>
 void visit_siblings(Family& family, const Visit& visit) {
   const std::vector<Region*>& members = family.members;
@@ -50,10 +50,13 @@ void visit_siblings(Family& family, const Visit& visit) {
                        members.begin();
   const auto goes_on = [&](size_t index) { return members[index]->is_cut_off || visit(*members[index]); };
   const bool has_last = first < members.size() && members[first]->supply.serial == family.last.serial;
-  if (!family.is_crossed) return static_cast<void>(has_last && goes_on(first));
   for (size_t index = first; index < members.size(); ++index) {
-    if (!goes_on(index)) return;
+    const uint32_t column = members[index]->label.column;
+    const bool is_in_row =
+        index == first ? has_last : column != kNoColumn && column > members[index - 1]->label.column;
+    if (!(family.is_crossed || is_in_row) || !goes_on(index)) return;
   }
+  if (!family.is_crossed) return;
   for (size_t index = first; index-- > 0;) {
     if (members[index]->supply.cohort != family.last.cohort || !goes_on(index)) return;
   }
@@ -166,8 +169,10 @@ void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
   family.last = place;
   const auto [found, is_new] = family.places.try_emplace(task, place);
   const Family::Place before = found->second;
+  const bool is_later_part = place.is_part && place.column > before.column &&
+                             place.serial - before.serial <= place.column - before.column;
   const bool is_same_row = before.serial == place.serial || place.is_part;
-  family.is_crossed = family.is_crossed || before.serial != place.serial;
+  family.is_crossed = family.is_crossed || (before.serial != place.serial && !is_later_part);
   family.is_read_in_rows =
       family.is_read_in_rows || (is_same_row && before.column != kNoColumn && place.column != kNoColumn &&
                                  before.column != place.column);

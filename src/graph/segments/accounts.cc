@@ -28,7 +28,7 @@ constexpr size_t kAsksPerWait = 4;
 // Asking the source itself lets it build the tree, but a large job keeps to the links that are open.
 Accounts::Key Accounts::key_of(const Placeholder& record) const {
   if (record.role != Placeholder::Role::Value || record.failures > 0 || !record.frontier ||
-      record.part.sheet != 0 || (record.is_lazy && record.frontier->family != Frontier::kInputs))
+      (record.is_lazy && record.frontier->family != Frontier::kInputs))
     return {};
   const PeerId source =
       record.is_relayed() && tables_.parent == kNoPeer ? record.address.origin : record.source;

@@ -210,7 +210,7 @@ Value SegmentReader::read_reference(ByteReader& in, uint8_t op, const Frame& par
     is_known = tables_.ranges.range_of(address) != nullptr;
   }
   exits_.push_back({{address, sender_, reference.source, false, is_known, reference.is_lazy, reference.length,
-                     reference.part},
+                     reference.part_bytes},
                     parent.number,
                     {position_of_top(), parent.next}});
   return {};

@@ -283,9 +283,6 @@ void SegmentWriter::put_next() {
       origin && origin.piece == piece::kRoot && !origin.region->is_declined)
     return put_exit(value);
   if (put_mention(value)) return;
-  if (!tables_.own_parts.empty() && tables_.part_at(tables_.directory.find(value)) &&
-      !must_stay_along(value, parent))
-    return put_exit(value);
   const bool is_bytes = must_go_along(value, parent, tables_.options.packet_bytes);
   if (!is_bytes && (is_cut_ || value.kind() == Kind::Bytes || value.header().pointer_count() > most_bytes_))
     return put_exit(value);
@@ -378,7 +375,7 @@ void SegmentWriter::put_exit(Value value) {
   const bool is_lazy =
       !value.is_evaluated() && !Reference::is(value) && (record == nullptr || !record->is_ready());
   const PeerId source = tables_.source_for_others(entry, record);
-  writer_.put_part(source != kSelf ? record->part : tables_.part_at(entry));
+  if (source != kSelf) writer_.put_part(record->part_bytes);
   if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   segment_.add_exit(entry);
   writer_.put_reference(directory.address(entry), is_lazy, source);

@@ -43,7 +43,6 @@ enum class Flag : uint8_t {
   Selector,  // Bound to one, now or before.
   Joint,     // Made for a joint, and not for a thunk that has become one. See Note [Joints].
   Partial,   // A result that was written back in part.
-  Part,      // Of a result of this node, and sent only when it is asked for. See Note [Sheets].
   Private,   // Mentioned once, in what is probably one reader's alone.
   Visited,   // In the packet being made.
   Count,

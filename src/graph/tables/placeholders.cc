@@ -12,7 +12,6 @@ Placeholder& Placeholders::make(const Placeholder& record, Value route) {
   remote.raw(0) = id;
   records_[id].remote = remote;
   young_.push_back(id);
-  if (record.part.sheet != 0) parts_.push_back(id);
   return records_[id];
 }
 

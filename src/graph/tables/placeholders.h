@@ -111,7 +111,7 @@ struct Placeholder {
   bool was_dropped = false;  // The source thinks that this node has it.
   bool is_lazy = false;      // It was not evaluated when it was last mentioned.
   uint32_t length = 0;       // See long_length().
-  Part part;
+  uint32_t part_bytes = 0;   // Roughly, if it is an evaluated part of a spark's result.
 
   Relay relay = Relay::None;
   uint8_t redirects = 0;
@@ -200,8 +200,6 @@ class Placeholders {
   [[nodiscard]] std::vector<Id> ids() const { return records_.ids(); }
   [[nodiscard]] size_t size() const { return records_.size(); }
 
-  // Those of a sheet that have been made since the last call.
-  std::vector<Id> take_parts() { return std::exchange(parts_, {}); }
   // Whether a thunk of this code has gone with a spark, and this node has then had no use for it.
   [[nodiscard]] bool has_dropped_loan(uint32_t code) const { return dropped_loans_.contains(code); }
   // Gives null if it has no members.
@@ -248,7 +246,6 @@ class Placeholders {
   Slab<Placeholder> records_;
   std::vector<Id> young_;
   std::vector<Id> unreached_;
-  std::vector<Id> parts_;
   absl::flat_hash_set<uint32_t> dropped_loans_;
   std::vector<Id> lapsed_;
   heap::WeakList<Laid> tripwires_;

@@ -38,7 +38,7 @@ struct AwaitedSegment {
     heaps.share(1, 2, shared.value.get());
   }
 
-  Heaps heaps{3};
+  PacketHeaps heaps{3};
   Heaps::Shared shared;
 };
 

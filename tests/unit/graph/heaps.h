@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <deque>
 #include <initializer_list>
 #include <memory>
@@ -93,9 +94,9 @@ class Heaps {
     Duration busy{};               // The real time that its messages and steps have taken.
   };
 
-  // Without regions, all data moves as it otherwise does only if it has thunks, or if memory is short.
+  // A test that leaves out `has_regions` is run both ways.
   explicit Heaps(size_t count, size_t packet_bytes = 0, const std::vector<Header>& code = {kSpark},
-                 bool has_regions = false) {
+                 bool has_regions = std::getenv("LAZULI_TEST_WITHOUT_REGIONS") == nullptr) {
     for (size_t i = 0; i < count; ++i)
       nodes_.push_back(std::make_unique<Node>(*this, i, packet_bytes, code, has_regions));
   }
@@ -212,6 +213,12 @@ class Heaps {
   std::deque<Message> stuck_;
   bool is_bulk_stuck_ = false;
   std::vector<std::unique_ptr<Node>> nodes_;
+};
+
+// All data moves as it otherwise does only if it has thunks, or if memory is short.
+struct PacketHeaps : Heaps {
+  explicit PacketHeaps(size_t count, size_t packet_bytes = 0, const std::vector<Header>& code = {kSpark})
+      : Heaps(count, packet_bytes, code, false) {}
 };
 
 struct RegionHeaps : Heaps {

@@ -56,7 +56,7 @@ size_t addresses(Heaps::Node& node) {
 uint64_t bytes_sent(Heaps::Node& node) { return node.graph.counters().bytes_sent; }
 
 TEST(Landmarks, FewObjectsOfATreeGetAnAddress) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
   EXPECT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
   EXPECT_LT(addresses(heaps[1]), kLeaves / 20);
@@ -66,7 +66,7 @@ TEST(Landmarks, FewObjectsOfATreeGetAnAddress) {
 TEST(Landmarks, TheSpinesOfResultsComeWithoutTheirElements) {
   constexpr int kRows = 20;
   constexpr int kColumns = 100;
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   std::vector<heap::Handle> rows;
   for (int i = 0; i < kRows; ++i) {
     rows.push_back(heaps[0].keep(heaps[0].spark({})));
@@ -84,7 +84,7 @@ TEST(Landmarks, TheSpinesOfResultsComeWithoutTheirElements) {
 }
 
 TEST(Landmarks, PackingLeavesTheObjectsAsTheyWere) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const Value array = heaps[0].machine.heap().allocate(Header::make(Kind::Array, 3));
   std::ranges::fill(array.pointers(), heaps[0].make(Header::make(Kind::Constructor, 300, 1), {{}}));
   const heap::Handle value = heaps[0].keep(heaps[0].pair(array, array));
@@ -100,7 +100,7 @@ TEST(Landmarks, PackingLeavesTheObjectsAsTheyWere) {
 // Either node makes a new version, as an insertion into a map does, and sends it to the other.
 TEST(Landmarks, ANewVersionOfATreeCostsLittle) {
   for (const size_t from : {0, 1}) {
-    Heaps heaps(2);
+    PacketHeaps heaps(2);
     const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
     const auto shared = heaps.share(0, 1, original.get());
     ASSERT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
@@ -119,7 +119,7 @@ TEST(Landmarks, ANewVersionOfATreeCostsLittle) {
 }
 
 TEST(Graphs, AGraphCrossesAfterAFewWaitsWithFewAddresses) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const heap::Handle graph = ring(heaps[0]);
   const auto shared = heaps.share(0, 1, graph.get());
   EXPECT_EQ(wander(heaps[1], shared.value.get()), wander(heaps[0], graph.get()));
@@ -131,7 +131,7 @@ TEST(Graphs, AGraphCrossesAfterAFewWaitsWithFewAddresses) {
 TEST(Graphs, ManyWaysIntoAGraphDoNotCopyItManyTimes) {
   constexpr size_t kReaders = 8;
   constexpr int kWays = 10;
-  Heaps heaps(1 + kReaders);
+  PacketHeaps heaps(1 + kReaders);
   const heap::Handle graph = ring(heaps[0]);
   const auto total_bytes = [&] {
     uint64_t bytes = 0;

@@ -162,7 +162,7 @@ class Repair : public testing::Test {
     return read_list(heaps_[reader], handle.get());
   }
 
-  Heaps heaps_{3};
+  PacketHeaps heaps_{3};
   heap::Handle home_ = heaps_[0].keep(heaps_[0].spark(heaps_[0].list(2000)));
 };
 

@@ -10,13 +10,13 @@ class AnyPacketSize : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Packets, AnyPacketSize, testing::Values(0, 1, 40));
 
 TEST_P(AnyPacketSize, AListArrivesWhole) {
-  Heaps heaps(2, GetParam());
+  PacketHeaps heaps(2, GetParam());
   const auto shared = heaps.share(0, 1, heaps[0].list(3000));
   EXPECT_EQ(read_list(heaps[1], shared.value.get()), 3000);
 }
 
 TEST_P(AnyPacketSize, ACycleStaysACycle) {
-  Heaps heaps(2, GetParam());
+  PacketHeaps heaps(2, GetParam());
   const Value list = heaps[0].list(1000);
   Value last = list;
   while (!last.pointer(1).is_immediate()) last = last.pointer(1);
@@ -28,7 +28,7 @@ TEST_P(AnyPacketSize, ACycleStaysACycle) {
 }
 
 TEST_P(AnyPacketSize, ADagIsNotUnfolded) {
-  Heaps heaps(2, GetParam());
+  PacketHeaps heaps(2, GetParam());
   Value dag = Value::nullary(0);
   for (int i = 0; i < 2000; ++i) dag = heaps[0].pair(dag, dag);
   const auto shared = heaps.share(0, 1, dag);
@@ -43,7 +43,7 @@ TEST_P(AnyPacketSize, ADagIsNotUnfolded) {
 
 // review-6
 TEST(Packets, NoMessageIsAsLargeAsAHugeObject) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   std::string text(5 * Pieces::kBytes + 3, 'x');
   for (size_t i = 0; i < text.size(); i += 1000) text[i] = static_cast<char>(i / 1000);
   const auto shared = heaps.share(0, 1, heaps[0].machine.heap().make_bytes(text));
@@ -81,7 +81,7 @@ TEST(Packets, SmallMessagesDoNotOverfillALinkThatNobodyReads) {
 }
 
 TEST_P(AnyPacketSize, ArraysBytesAndFailuresCross) {
-  Heaps heaps(2, GetParam());
+  PacketHeaps heaps(2, GetParam());
   heap::Heap& heap = heaps[0].machine.heap();
   const std::string text(100'000, 'x');
   const Value array = heap.allocate(Header::make(Kind::Array, 50'000));
@@ -100,7 +100,7 @@ TEST_P(AnyPacketSize, ArraysBytesAndFailuresCross) {
 }
 
 TEST(Packets, ALongListTakesFewWaitsAndTenBytesACell) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const auto shared = heaps.share(0, 1, heaps[0].list(1'000'000));
   EXPECT_EQ(read_list(heaps[1], shared.value.get()), 1'000'000);
   EXPECT_LE(heaps[1].graph.counters().fetch_round_trips, 10);
@@ -108,14 +108,14 @@ TEST(Packets, ALongListTakesFewWaitsAndTenBytesACell) {
 }
 
 TEST(Packets, APeekCostsOneSmallPacket) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const auto shared = heaps.share(0, 1, heaps[0].list(100'000));
   EXPECT_EQ(read_list(heaps[1], shared.value.get(), 10), 10);
   EXPECT_LE(heaps[0].graph.counters().bytes_sent, 4096);
 }
 
 TEST(Packets, AnInputCrossesOnceWhoeverLendsIt) {
-  Heaps heaps(3);
+  PacketHeaps heaps(3);
   const heap::Handle list = heaps[0].keep(heaps[0].list(20'000));
   const auto first = heaps.share(0, 1, list.get());
   const auto second = heaps.share(0, 2, list.get());
@@ -131,7 +131,7 @@ TEST(Packets, AnInputCrossesOnceWhoeverLendsIt) {
 }
 
 TEST(Packets, ACopyThatWasDroppedIsSentAgainInLargePackets) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const heap::Handle list = heaps[0].keep(heaps[0].list(50'000));
   for (int round = 0; round < 2; ++round) {
     {
@@ -148,7 +148,7 @@ TEST(Packets, ACopyThatWasDroppedIsSentAgainInLargePackets) {
 
 TEST(Packets, ARandomGraphTakesFewWaitsWhateverTheOrder) {
   constexpr size_t kCells = 100'000;
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   std::mt19937_64 random(1);
   std::vector<Value> cells(kCells);
   for (Value& cell : cells) cell = heaps[0].pair({}, {});
@@ -165,7 +165,7 @@ TEST(Packets, ARandomGraphTakesFewWaitsWhateverTheOrder) {
 TEST(Packets, TheHomeOfAHotValueSendsFewCopies) {
   constexpr size_t kReaders = 40;
   constexpr int64_t kLength = 50'000;
-  Heaps heaps(kReaders + 1);
+  PacketHeaps heaps(kReaders + 1);
   const heap::Handle list = heaps[0].keep(heaps[0].list(kLength));
   std::vector<Heaps::Shared> shared;
   for (size_t i = 1; i <= kReaders; ++i) shared.push_back(heaps.share(0, i, list.get()));
@@ -184,7 +184,7 @@ Value radix_tree(Heaps::Node& node, int depth) {
 TEST(Packets, ReadersOfAHotMapStayWithTheirRelays) {
   constexpr size_t kReaders = 24;
   constexpr size_t kLeaves = size_t{1} << 16;
-  Heaps heaps(kReaders + 1);
+  PacketHeaps heaps(kReaders + 1);
   const heap::Handle map = heaps[0].keep(heaps[0].pair({}, radix_tree(heaps[0], 4)));
   std::vector<Heaps::Shared> shared;
   for (size_t i = 1; i <= kReaders; ++i) shared.push_back(heaps.share(0, i, map.get()));
@@ -200,7 +200,7 @@ TEST(Packets, ReadersOfAHotMapStayWithTheirRelays) {
 
 TEST(Packets, DamageIsAnErrorAndNeverACrash) {
   std::mt19937_64 random(7);
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const Value spark =
       heaps[0].spark(heaps[0].pair(heaps[0].list(300), heaps[0].machine.heap().make_bytes("abc")));
   const std::string bytes = heaps[0].graph.lend({&spark, 1}, Heaps::peer(1));
@@ -223,7 +223,7 @@ TEST(Packets, DamageIsAnErrorAndNeverACrash) {
 }
 
 TEST(Selectors, TheRestOfTheRecordStaysAtHome) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const Value record = heaps[0].pair(heaps[0].list(3), heaps[0].list(1000));
   const Value front = heaps[0].make(Header::make(Kind::Selector, kSpark.low(), 1, 0, 0), {record});
   const auto shared = heaps.share(0, 1, front);

@@ -16,7 +16,7 @@ class Placement : public testing::Test {
     return heaps_[0].graph.place_for(heaps_[0].spark(input), sibling);
   }
 
-  Heaps heaps_{4};
+  PacketHeaps heaps_{4};
 };
 
 TEST_F(Placement, ASparkFindsItsInputThroughAPair) {

@@ -241,6 +241,13 @@ TEST_P(Outboxes, AReaderOfOneColumnGetsLittleElseInAFewWaits) {
   EXPECT_LT(bytes_sent(), kRows * (3 * kPartBytes + 30 * columns_));
 }
 
+TEST_P(Outboxes, AReaderOfOneRowGetsThatAndNoOther) {
+  const size_t before = bytes_sent();
+  for (size_t column = 0; column < columns_; ++column) read(7, column);
+  EXPECT_LE(waits(), 3);
+  EXPECT_LT(bytes_sent() - before, 2 * columns_ * kPartBytes);
+}
+
 TEST_P(Outboxes, AReaderOfEverythingSoonStopsWaiting) {
   for (size_t row = 0; row < kRows; ++row) {
     for (size_t column = 0; column < columns_; ++column) read(row, column);
@@ -258,6 +265,30 @@ TEST_P(Outboxes, APurchaseFromANodeThatDiesIsRepairedOnlyWhenItIsNeeded) {
   if (place.is_evaluated()) place = heaps_[0].force(place.pointer(0));
   if (place.is_evaluated()) heaps_[0].force(place.pointer(1));
   EXPECT_EQ(counters(heaps_[0]).repairs, 1);
+}
+
+TEST(OwnResults, AReaderOfOneColumnGetsNoOtherFromTheMakerOfTheSparks) {
+  constexpr size_t kSide = 16;
+  constexpr int64_t kLength = 300;
+  RegionHeaps heaps(2);
+  Heaps::Node& maker = heaps[0];
+  heap::Handle rows = maker.keep(Value::nullary(0));
+  for (size_t row = 0; row < kSide; ++row) {
+    const Value spark = maker.spark({});
+    maker.graph.on_listed(spark, spark.header());
+    Value parts = Value::nullary(0);
+    for (size_t column = 0; column < kSide; ++column) parts = maker.pair(maker.list(kLength), parts);
+    maker.machine.resolve(spark, parts);
+    rows.set(maker.pair(spark, rows.get()));
+  }
+  const auto shared = heaps.share(0, 1, rows.get());
+  heap::Handle rest = heaps[1].keep(shared.value.get());
+  for (size_t row = 0; row < kSide; ++row) {
+    const Value parts = heaps[1].force(heaps[1].force(rest.get()).pointer(0));
+    EXPECT_EQ(read_list(heaps[1], parts.pointer(0)), kLength);
+    rest.set(heaps[1].force(rest.get()).pointer(1));
+  }
+  EXPECT_LT(maker.graph.counters().bytes_sent, 2 * kSide * kLength * 9);
 }
 
 // Node 1 has made outboxes, whose lists of trees share a few of them between all their columns.

@@ -1,4 +1,7 @@
 #include <spdlog/spdlog.h>
+#include "graph/fetching/fetcher.h"
+#include "graph/regions/exchange.h"
+#include "graph/segments/outlets.h"
 
 #include <random>
 
@@ -21,7 +24,7 @@ heap::Handle start_segment(Heaps& heaps, const heap::Handle& root) {
 }
 
 TEST(Segments, ALookUpOrTwoBringLittleOfALargeTree) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
   for (int number = 0; number < 3; ++number)
     EXPECT_EQ(probe(heaps[1], shared.value.get(), number), Value::small_word(1));
@@ -29,7 +32,7 @@ TEST(Segments, ALookUpOrTwoBringLittleOfALargeTree) {
 }
 
 TEST(Segments, ManyProbesCostFewWaitsFewAddressesAndBoundedMessages) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth + 2));
   probe_often(heaps[1], shared.value);
   EXPECT_LT(counters(heaps[1]).fetch_round_trips, 100);
@@ -40,7 +43,7 @@ TEST(Segments, ManyProbesCostFewWaitsFewAddressesAndBoundedMessages) {
 
 TEST(Segments, LaterReadersTakeWhatWasSealedForTheFirstAndMostlyFromEachOther) {
   constexpr size_t kReaders = 8;
-  Heaps heaps(1 + kReaders);
+  PacketHeaps heaps(1 + kReaders);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth + 2));
   std::vector<Heaps::Shared> kept;
   for (size_t i = 1; i <= kReaders; ++i)
@@ -52,7 +55,7 @@ TEST(Segments, LaterReadersTakeWhatWasSealedForTheFirstAndMostlyFromEachOther) {
 
 TEST(Segments, AnInputThatIsProbedComesWholeInOneSegmentForAllItsReaders) {
   constexpr size_t kReaders = 5;
-  Heaps heaps(1 + kReaders);
+  PacketHeaps heaps(1 + kReaders);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
   heaps.pass(100ms);
   std::vector<Heaps::Shared> kept;
@@ -64,7 +67,7 @@ TEST(Segments, AnInputThatIsProbedComesWholeInOneSegmentForAllItsReaders) {
 }
 
 TEST(Segments, TasksThatMakeOneLookUpEachBringLittleAndOneThatMakesManyBringsAll) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth + 3));
   const auto shared = heaps.share(0, 1, original.get());
   heaps.pass(500ms);
@@ -79,7 +82,7 @@ TEST(Segments, TasksThatMakeOneLookUpEachBringLittleAndOneThatMakesManyBringsAll
 }
 
 TEST(Segments, AYoungJobSendsNoMoreOfAWholeThanItHasHadTimeFor) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth + 3));
   const auto shared = heaps.share(0, 1, original.get());
   heaps.pass(5ms);
@@ -91,7 +94,7 @@ TEST(Segments, AYoungJobSendsNoMoreOfAWholeThanItHasHadTimeFor) {
 
 // In a large job. Node 1 has only passed the spark on.
 TEST(Segments, ALenderThatLacksAWholeOrdersItAndPassesItOn) {
-  Heaps heaps(3);
+  PacketHeaps heaps(3);
   for (const size_t i : {1, 2}) heaps[i].graph.set_parent(Heaps::peer(i - 1));
   const auto first = heaps.share(0, 1, tree(heaps[0], kDepth));
   const auto second = heaps.share(1, 2, first.value.get());
@@ -103,7 +106,7 @@ TEST(Segments, ALenderThatLacksAWholeOrdersItAndPassesItOn) {
 }
 
 TEST(Segments, ALenderSendsNothingToAReaderThatHasGivenUpMeanwhile) {
-  Heaps heaps(3);
+  PacketHeaps heaps(3);
   for (const size_t i : {1, 2}) heaps[i].graph.set_parent(Heaps::peer(i - 1));
   const auto first = heaps.share(0, 1, tree(heaps[0], kDepth));
   const auto second = heaps.share(1, 2, first.value.get());
@@ -119,7 +122,7 @@ TEST(Segments, ALenderSendsNothingToAReaderThatHasGivenUpMeanwhile) {
 }
 
 TEST(Segments, TheWaitForAWholeEndsWithItsSource) {
-  Heaps heaps(3);
+  PacketHeaps heaps(3);
   for (const size_t i : {1, 2}) heaps[i].graph.set_parent(Heaps::peer(i - 1));
   const auto first = heaps.share(0, 1, tree(heaps[0], kDepth));
   const auto second = heaps.share(1, 2, first.value.get());
@@ -134,7 +137,7 @@ TEST(Segments, TheWaitForAWholeEndsWithItsSource) {
 }
 
 TEST(Segments, NoLookUpWaitsLongForOneThatDoesNotCome) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
   heaps.pass(100ms);
   heaps[0].is_sealing_held = true;
@@ -150,7 +153,7 @@ TEST(Segments, NoLookUpWaitsLongForOneThatDoesNotCome) {
 // K17.
 TEST(Segments, NorDoesALongArray) {
   constexpr uint32_t kLength = 500'000;
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const Value array = heaps[0].machine.heap().allocate(Header::make(Kind::Array, kLength));
   std::ranges::fill(array.pointers(), Value::small_word(1));
   const auto shared = heaps.share(0, 1, array);
@@ -167,7 +170,7 @@ TEST(Segments, NorDoesALongArray) {
 }
 
 TEST(Segments, ANewVersionCostsItsChangesAlsoAfterCollections) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
   const auto shared = heaps.share(0, 1, original.get());
   ASSERT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
@@ -188,7 +191,7 @@ TEST(Segments, ANewVersionCostsItsChangesAlsoAfterCollections) {
 
 // Node 2 knows it by its address in a segment, for which its origin has no entry.
 TEST(Segments, APacketMayMentionOneOfItsObjectsTwice) {
-  Heaps heaps(3);
+  PacketHeaps heaps(3);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
   const auto shared = heaps.share(0, 1, original.get());
   ASSERT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
@@ -203,7 +206,7 @@ TEST(Segments, APacketMayMentionOneOfItsObjectsTwice) {
 }
 
 TEST(Segments, LongBytesCrossOnceInBoundedMessagesButTheDigitsOfAnIntegerGoAlong) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const std::string text(1'000'000, 'x');
   const heap::Handle bytes = heaps[0].keep(heaps[0].machine.heap().make_bytes(text));
   std::vector<Heaps::Shared> kept;
@@ -220,7 +223,7 @@ TEST(Segments, LongBytesCrossOnceInBoundedMessagesButTheDigitsOfAnIntegerGoAlong
 }
 
 TEST(Segments, AReaderThatHasDroppedOneGetsItAgain) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
   for (int round = 0; round < 3; ++round) {
     EXPECT_EQ(sum(heaps[1], heaps.share(0, 1, original.get()).value.get()), kLeaves);
@@ -232,7 +235,7 @@ TEST(Segments, AReaderThatHasDroppedOneGetsItAgain) {
 
 TEST(Segments, AListThatItsReaderHasDroppedComesAgainInFewWaits) {
   constexpr int64_t kCells = 100'000;
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   Value list = Value::nullary(0);
   for (int64_t cell = 0; cell < kCells; ++cell)
     list = heaps[0].pair(heaps[0].pair(Value::small_word(cell), {}), list);
@@ -256,7 +259,7 @@ TEST(Segments, AListThatItsReaderHasDroppedComesAgainInFewWaits) {
 }
 
 TEST(Segments, CollectionsMayComeBetweenChunks) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
   start_segment(heaps, shared.value);
   for (bool is_major = false; heaps.has_stuck_bulk(); is_major = !is_major) {
@@ -269,7 +272,7 @@ TEST(Segments, CollectionsMayComeBetweenChunks) {
 
 // As when a whole arrives, and its top takes the new fields.
 TEST(Segments, WhatIsBeingSealedMayLoseItsLastReference) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const heap::Handle original = heaps[0].keep(tree(heaps[0], kDepth));
   const auto shared = heaps.share(0, 1, original.get());
   heaps.pass(100ms);
@@ -287,7 +290,7 @@ TEST(Segments, WhatIsBeingSealedMayLoseItsLastReference) {
 }
 
 TEST(Segments, SoMayBytesThatGoInPieces) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   heap::Heap& heap = heaps[0].machine.heap();
   const std::string digits(size_t{1} << 20, '7');
   const heap::Handle original = heaps[0].keep(heap.allocate(Header::make(Kind::Array, 8200)));
@@ -306,7 +309,7 @@ TEST(Segments, SoMayBytesThatGoInPieces) {
 }
 
 TEST(Segments, NothingOfOneThatBreaksOffIsUsed) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
   const heap::Handle awaited = start_segment(heaps, shared.value);
   heaps.pass_bulk();
@@ -342,7 +345,7 @@ TEST(Segments, DamageIsAnErrorAndNeverACrash) {
 }
 
 TEST(Segments, AFetchFromAnotherFamilyDoesNotWaitForOne) {
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
   const heap::Handle home = heaps[1].keep(heaps[1].spark({}));
   const heap::Handle borrowed = heaps.lend(1, 0, home.get());
@@ -351,9 +354,30 @@ TEST(Segments, AFetchFromAnotherFamilyDoesNotWaitForOne) {
   EXPECT_EQ(read_list(heaps[1], home.get()), 500);
 }
 
+// A region's exit belongs to no packet's frontier.
+TEST(LazyPart, MayBeScannedThoughItHasNoFrontier) {
+  Heaps heaps(2);
+  Tables tables({.self = Heaps::peer(0), .root = Heaps::peer(0)}, heaps[0].machine, heaps[0]);
+  Unpacker unpacker(tables);
+  Segments segments(tables);
+  Outlets outlets(tables, segments, {});
+  Intakes intakes(tables, segments, outlets);
+  RegionExchange exchange(tables);
+  Fetcher fetcher(tables, unpacker, intakes, exchange.buyer());
+  const PeerId maker = tables.links.id_of(Heaps::peer(1));
+  const Placeholder& part =
+      tables.placeholders.make({.address = {maker, 1},
+                                .source = maker,
+                                .is_lazy = true,
+                                .wish = {.budget_bytes = kFirstPacketBytes, .goes_on = true}},
+                               {});
+  fetcher.want(part.remote, /*demanded=*/true);
+  EXPECT_EQ(part.asked, maker);
+}
+
 TEST(Segments, ResultsThatAreReadWholeComeBeforeTheyAreNeeded) {
   constexpr int kResults = 200;
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   std::vector<heap::Handle> results;
   for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 1, tree(heaps[1], 12)));
   for (const heap::Handle& one : results) ASSERT_EQ(sum(heaps[0], one.get()), 1 << 12);
@@ -362,7 +386,7 @@ TEST(Segments, ResultsThatAreReadWholeComeBeforeTheyAreNeeded) {
 
 TEST(Segments, ResultsThatAreNotReadStayWhereTheyWereMade) {
   constexpr int kResults = 200;
-  Heaps heaps(2);
+  PacketHeaps heaps(2);
   std::vector<heap::Handle> results;
   for (int i = 0; i < kResults; ++i) results.push_back(result(heaps, 1, tree(heaps[1], 14)));
   ASSERT_EQ(sum(heaps[0], results.front().get()), 1 << 14);
