@@ -6,6 +6,7 @@
 #include <ranges>
 #include <string_view>
 
+#include "graph/regions/origins.h"
 #include "graph/repair/paths.h"
 
 namespace lazuli::graph {
@@ -121,7 +122,7 @@ void Decoder::run(const char8_t* at, const char8_t* end, Value* floor) {
     case piece::kBytes: {
       const uint64_t length = take_number(at);
       if (at > end || length > static_cast<size_t>(end - at)) malformed_piece("bytes beyond their piece");
-      *top = heap_.make_bytes({reinterpret_cast<const char*>(at), length});
+      *top = make_bytes({reinterpret_cast<const char*>(at), length});
       at += length;
       return top + 1;
     }
@@ -150,6 +151,18 @@ void Decoder::run(const char8_t* at, const char8_t* end, Value* floor) {
     default:
       malformed_piece("an unknown op");
   }
+}
+
+// Those that have an origin are mostly kept, and would be copied twice.
+Value Decoder::make_bytes(std::string_view bytes) {
+  if (bytes.size() < Origins::kLeastBytes || bytes.size() >= heap::OldSpace::kLargeWords * sizeof(Value))
+    return heap_.make_bytes(bytes);
+  const Header header = Header::of_length(Kind::Bytes, bytes.size());
+  uint64_t* const object = heap_.allocate_words(header.words());
+  object[0] = header.bits;
+  object[header.words() - 1] = 0;
+  std::memcpy(object + 1, bytes.data(), bytes.size());
+  return Value::of(object);
 }
 
 Value* Decoder::make_array(uint64_t length, const Value* floor, Value* top) {
@@ -184,6 +197,7 @@ Value Decoder::take_shared(const char8_t*& at, const char8_t* end, Value* top) {
   if (std::exchange(has_mentions_, had_mentions)) malformed_piece("a mention in shared ops");
   std::ranges::copy(ops, shared.ops.begin());
   shared.length = length;
+  has_young_ = true;
   return shared.value = *top;
 }
 
@@ -285,9 +299,11 @@ void Decoder::give_routes(const Reference& top) {
 }
 
 void Decoder::sweep(const heap::Collector& collector) {
+  if (!std::exchange(has_young_, false) && !collector.is_major()) return;
   for (Shared& shared : shared_) {
     if (shared.length > 0 && !(collector.survives(shared.value) && shared.value.is_evaluated()))
       shared.length = 0;
+    has_young_ = has_young_ || (shared.length > 0 && collector.is_young(shared.value));
   }
 }
 

@@ -63,6 +63,7 @@ class alignas(heap::kCacheLineBytes) Decoder {
   void run(const char8_t* at, const char8_t* end, Value* floor);
   Value* take_unusual(uint8_t op, const char8_t*& at, const char8_t* end, const Value* floor, Value* top);
   Value* make(Header header, const char8_t*& at, const char8_t* end, const Value* floor, Value* top);
+  Value make_bytes(std::string_view bytes);
   Value* make_array(uint64_t length, const Value* floor, Value* top);
   Value take_shared(const char8_t*& at, const char8_t* end, Value* top);
   Value take_mention(uint8_t op, const char8_t*& at, Value* place);
@@ -90,6 +91,7 @@ class alignas(heap::kCacheLineBytes) Decoder {
   std::vector<Node> nodes_;
   std::vector<Open> open_;
   std::vector<Shared> shared_;  // By a hash of the ops.
+  bool has_young_ = false;      // Among those.
 };
 
 }  // namespace lazuli::graph

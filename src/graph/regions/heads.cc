@@ -13,8 +13,6 @@ namespace {
 // Less costs more as a region than as a copy. Once a value is large, all its other parts are regions.
 constexpr size_t kLeastPartWords = 96;
 constexpr size_t kLeastProbeSteps = 256;
-// Placeholders for data are what earlier packets have left, and a seal gets over a few.
-constexpr size_t kMostHoles = 4;
 constexpr size_t kStepsPerHole = 4;
 constexpr size_t kMentionWords = 8;
 constexpr size_t kSampledElements = 64;
@@ -176,8 +174,12 @@ Heads::Verdict Heads::probe(Value value, size_t least_words) {
     if (!object.is_evaluated())
       object = tables_.regions.see_through(Tripwire::past(follow_selectors(object)));
     if (object.is_immediate()) continue;
+    // If one that a packet has left made this look lazy, packets would cut it too, and leave more.
     const Placeholder* record = tables_.placeholders.of(object);
-    if (record != nullptr && record->is_ready() && !may_be_outbox && ++holes <= kMostHoles) continue;
+    if (record != nullptr && record->is_ready()) {
+      words += kMentionWords;
+      continue;
+    }
     const Header header = object.header();
     if (object.is_evaluated() ? is_far(header) || (header.has_marks() && has_mark(header, Mark::Loose))
                               : !Reference::is(object) || !Regions::can_mention(Reference::of(object))) {

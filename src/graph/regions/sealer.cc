@@ -28,6 +28,7 @@ constexpr size_t kMaxOpsBytes = size_t{1} << 30;
 constexpr size_t kFreeDetours = 8;
 constexpr size_t kDoubtfulDetours = 512;
 constexpr size_t kDetoursPerShared = 4;
+constexpr size_t kHolesPerDetour = 16;
 constexpr size_t kBytesPerDetour = 4096;
 constexpr size_t kFreeSmallPieces = 1024;
 constexpr size_t kBytesPerSmallPiece = 256;
@@ -38,6 +39,7 @@ constexpr size_t kMaxGraphDepth = kMaxDepth / 4;
 // A graph is decoded without a safe point, or a look at the memory limit.
 constexpr size_t kMaxGraphBytes = size_t{8} << 20;
 constexpr size_t kLimitPerGraph = 256;
+constexpr size_t kFreeSentVertices = size_t{1} << 16;
 constexpr size_t kVerticesPerRepeat = 64;
 constexpr size_t kStretchSteps = 256;
 constexpr size_t kMaxStepBytes = (3 + kMaxFields) * piece::kMaxNumberBytes;
@@ -456,14 +458,16 @@ size_t Sealer::most_graph_bytes() const {
 // thunks are shared is not known until the end.
 bool Sealer::has_many_detours() const {
   const size_t most = kFreeDetours + (manifest_.bytes + ops_.size()) / kBytesPerDetour;
-  if (!is_array_of_columns()) return rests_.size() + ways_out_.exits() > most;
+  const size_t thunks = ways_out_.private_exits() + ways_out_.shared_exits();
+  if (!is_array_of_columns())
+    return rests_.size() + thunks + (ways_out_.exits() - thunks) / kHolesPerDetour > most;
   return rests_.size() + ways_out_.private_exits() >
          most + (frames_.size() > 0 ? kDoubtfulDetours : 0) + kDetoursPerShared * ways_out_.shared_exits();
 }
 
 bool Sealer::must_decline() const {
   const size_t bytes = manifest_.bytes + ops_.size();
-  if (is_graph_ && (bytes > most_graph_bytes() || sent_vertices_ > kFreeSmallPieces + known_.size() / 2))
+  if (is_graph_ && (bytes > most_graph_bytes() || sent_vertices_ > kFreeSentVertices + known_.size() / 2))
     return true;
   return has_cycle_ || shares_much() || has_many_detours() ||
          ways_out_.exits() + kStretchSteps > piece::kMaxExits || ops_.size() > kMaxOpsBytes ||
