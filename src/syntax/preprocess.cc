@@ -3,6 +3,8 @@
 // is put back afterwards. Each line also begins with a string that has its number:
 //
 //     f x' = N        "@7" f "20" x "27" "20" "3d" "20" N
+//
+// Conditions need numbers and operators as they are. So each macro N has a twin, IF_N, for them.
 #include "syntax/preprocess.h"
 
 #include <absl/strings/ascii.h>
@@ -73,7 +75,10 @@ std::string disguised(std::string_view text) {
 
 class Disguiser {
  public:
-  explicit Disguiser(std::span<const fs::path> folders) : folders_(folders) {}
+  explicit Disguiser(std::span<const fs::path> folders) : folders_(folders) {
+    for (std::string_view rest = kPredefined; !rest.empty(); out_ += '\n')
+      add_directive(take_line(rest, true).substr(1));
+  }
 
   void add_file(const SourceFile& file) {
     open_.push_back(fs::weakly_canonical(file.name()));
@@ -114,16 +119,48 @@ class Disguiser {
 
   // No directive that could name a file is passed on.
   void add_directive(std::string_view line) {
-    static const std::set<std::string_view> kPlain{"if", "ifdef", "ifndef", "elif", "else", "endif", "undef"};
     const std::string_view word = line.substr(0, name_length(line));
     const std::string_view rest = without_indent(line.substr(word.size()));
     if (word == "define") return add_definition(rest.substr(0, rest.find_last_not_of(" \t") + 1));
     if (word == "include") return add_include(rest);
-    if (kPlain.contains(word)) {
-      out_ += fmt::format("#{} {} ", word, rest);
+    const std::string condition = as_condition(rest);
+    const std::string_view name = rest.substr(0, name_length(rest));
+    if (word == "if" || word == "elif") {
+      out_ += fmt::format("#{} {}", word, condition);
+    } else if (word == "ifdef" || word == "ifndef") {
+      out_ += fmt::format("#{} {}", word, name);
+    } else if (word == "else" || word == "endif") {
+      out_ += fmt::format("#{}", word);
+    } else if (word == "undef") {
+      out_ += fmt::format("#undef {0}\n#undef IF_{0}", name);
     } else if (word != "pragma" && word != "warning" && word != "line") {
       add_error(word == "error" ? std::string(rest) : fmt::format("there is no directive #{}", word));
     }
+  }
+
+  std::string as_condition(std::string_view text) {
+    constexpr std::string_view kOperators = "()+-*/%<>=!&|^~?:, \t";
+    std::string condition;
+    while (!text.empty()) {
+      if (text.starts_with("/*")) {
+        skip_comment(text);
+        condition += ' ';
+        continue;
+      }
+      const size_t length = name_length(text);
+      const std::string_view token = text.substr(0, std::max<size_t>(length, 1));
+      text.remove_prefix(token.size());
+      if (length > 0 && !absl::ascii_isdigit(token[0]) && token != "defined") condition += "IF_";
+      condition += length > 0 || kOperators.find(token) != std::string_view::npos ? std::string(token)
+                                                                                  : disguised(token);
+    }
+    return condition;
+  }
+
+  void skip_comment(std::string_view& text) {
+    const size_t end = text.find("*/", is_in_comment_ ? 0 : 2);
+    is_in_comment_ = end == std::string_view::npos;
+    text.remove_prefix(is_in_comment_ ? text.size() : end + 2);
   }
 
   // It counts only where no condition leaves it out.
@@ -142,7 +179,8 @@ class Disguiser {
         head += std::max<size_t>(length, 1);
       }
     }
-    out_ += fmt::format("#define {} ", text.substr(0, head));
+    out_ += fmt::format("#define {}\n#define {} ", as_condition(text), text.substr(0, head));
+    is_in_comment_ = false;  // The same text is read again.
     add_text(without_indent(text.substr(head)), parameters);
   }
 
@@ -173,9 +211,7 @@ class Disguiser {
   void add_text(std::string_view text, const std::set<std::string_view>& parameters) {
     for (char quote = 0; !text.empty();) {
       if (is_in_comment_ || (quote == 0 && text.starts_with("/*"))) {
-        const size_t end = text.find("*/", is_in_comment_ ? 0 : 2);
-        is_in_comment_ = end == std::string_view::npos;
-        text.remove_prefix(is_in_comment_ ? text.size() : end + 2);
+        skip_comment(text);
         continue;
       }
       const size_t length = name_length(text);
@@ -198,7 +234,7 @@ class Disguiser {
   size_t includes_ = 0;
   size_t outer_line_ = 0;  // An error in an included file is reported at its #include.
   bool is_in_comment_ = false;
-  std::string out_{kPredefined};
+  std::string out_;
 };
 
 [[noreturn]] void run_mcpp(const Descriptor& input, const Descriptor& output, const Descriptor& errors) {

@@ -1,0 +1,21 @@
+{-# LANGUAGE CPP #-}
+#define DEBUG 0
+#define N 10 /* cells */
+#define TWICE(x) (2 * (x))
+#define NEW MIN_VERSION_base(4,9,0)
+#define NAME "a /* b"
+
+main :: IO ()
+main = do
+#if DEBUG
+  putStrLn "debugging"
+#elif TWICE(N) > 15 && NEW && defined(NAME) /* a comment
+  over two lines */
+  print (TWICE(N), NAME, __GLASGOW_HASKELL__)
+#else -- it isn't
+  putStrLn "small"
+#endif
+#undef N
+#if N || defined N
+  putStrLn "still there"
+#endif
