@@ -279,6 +279,12 @@ std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
 
+bool GlobalHeap::is_input(Value remote, Header spark) {
+  const Placeholder* record = parts_->tables.placeholders.of(remote);
+  if (record == nullptr) return Reference::is(remote);
+  return record->role != Placeholder::Role::Spark || record->code != parts_->tables.code.of(spark).number;
+}
+
 void GlobalHeap::on_sparked(Header header) { parts_->tables.note_spark(header); }
 
 void GlobalHeap::on_listed(Value spark, Header header) {

@@ -49,6 +49,8 @@ class GlobalHeap {
 
   // Thunks with this header are sparked here, so they are left to the scheduler.
   void on_sparked(Header header);
+  // Whether it stands for data or a thunk, but for no spark with that header.
+  bool is_input(Value remote, Header spark);
   // A spark of a list has been made here. It had this header, and may have been entered since.
   void on_listed(Value spark, Header header);
 
