@@ -15,6 +15,8 @@ constexpr int kParts = 24;
 constexpr Duration kFirstBudget = 40ms;
 // Gains beyond this part of the job's age are not saved up for a later phase.
 constexpr int kSavedParts = 4;
+// The rest of the other nodes' collections is taken to be for copies.
+constexpr int kCollectedParts = 2;
 constexpr int kRestGrowthBits = 2;
 constexpr int kMostFailures = 4;
 
@@ -28,7 +30,8 @@ void Ledger::book(const Effort& effort, Duration collected, Time now) {
   const Duration period = now - std::exchange(booked_until_, now);
   const Duration spread = std::max(period - collected, 1ns);
   const double threads = std::clamp(seconds(effort.work + effort.overhead) / seconds(spread), 1.0, width_);
-  const Duration alone = std::chrono::duration_cast<Duration>(effort.work / threads);
+  const Duration alone =
+      std::chrono::duration_cast<Duration>(effort.work / threads) + effort.collected / kCollectedParts;
   const Duration gain = is_open_ ? std::max(alone - spread, -effort.overhead) : Duration{};
   profit_ += gain;
   trial_profit_ += gain;

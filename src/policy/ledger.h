@@ -4,7 +4,8 @@
 // In each period the job's threads do some *work*, and some of their time is *overhead*: it goes on messages,
 // or on round trips. Alone, the root's node would have kept as many threads at work as those two together,
 // but no more than it has. That gives the time that the same work would have taken there, and the rest of the
-// period is lost. A wait for evaluation is neither, since it is the same on one node.
+// period is lost. A wait for evaluation is neither, since it is the same on one node. The root would also
+// have had a part of the other nodes' collections.
 //
 // The loss may be a small part of the job's age and of the work that waits. Past that the job rests (see Note
 // [Rests]). A first rest is short, since the loss may have been paid once, for an input. Each further one in
@@ -18,10 +19,10 @@
 
 namespace lazuli::policy {
 
-// Summed over threads.
 struct Effort {
-  Duration work{};
+  Duration work{};  // These two are summed over threads.
   Duration overhead{};
+  Duration collected{};  // Summed over all nodes but the root.
 };
 
 class Ledger {

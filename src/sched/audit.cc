@@ -55,6 +55,7 @@ void Audit::on_report(const wire::Report& report) {
   const Duration work = read_time(report.work_ns());
   effort_.work += is_root_ ? work * kWorthPercent / 100 : work;
   effort_.overhead += read_time(report.overhead_ns());
+  effort_.collected += read_time(report.collected_ns());
 }
 
 void Audit::on_grant() { has_news_ = has_lent_ = true; }
@@ -77,8 +78,7 @@ Time Audit::step(Duration delay, Time now) {
   return is_root_ ? decide(now) : report(now);
 }
 
-// Work on copies of thunks may be work that every node does. Collections are left out, since it is not known
-// how many of them are for copies.
+// Work on copies of thunks may be work that every node does.
 void Audit::measure(Duration delay) {
   const graph::Counters& counters = heap_.counters();
   const Duration in_vain = (is_root_ ? Duration{} : heap_.repeated_work()) +
@@ -91,6 +91,11 @@ void Audit::measure(Duration delay) {
   effort_.work += total.work - measured_.work;
   effort_.overhead += total.overhead - measured_.overhead + delay * static_cast<int64_t>(round_trips);
   measured_ = total;
+  if (!is_root_) effort_.collected += take_collected();
+}
+
+Duration Audit::take_collected() {
+  return scheduler_.collected() - std::exchange(collected_, scheduler_.collected());
 }
 
 Time Audit::report(Time now) {
@@ -102,6 +107,7 @@ Time Audit::report(Time now) {
   wire::Steal message;
   message.mutable_report()->set_work_ns(work.count());
   message.mutable_report()->set_overhead_ns(std::max(effort_.overhead, Duration{}).count());
+  message.mutable_report()->set_collected_ns(effort_.collected.count());
   message.mutable_report()->set_has_lent(std::exchange(has_lent_, false));
   send_(*parent_, message);
   effort_ = {effort_.work - work};
@@ -120,8 +126,7 @@ Time Audit::decide(Time now) {
     all_work_ += effort_.work;
     spdlog::debug("at {:.3f} s: work {:.3f}, overhead {:.3f}", seconds(now - start_), seconds(effort_.work),
                   seconds(effort_.overhead));
-    ledger_.book(std::exchange(effort_, {}),
-                 scheduler_.collected() - std::exchange(collected_, scheduler_.collected()), now);
+    ledger_.book(std::exchange(effort_, {}), take_collected(), now);
     if (std::exchange(has_lent_, false)) ledger_.reopen();
     const Duration pending = ledger_.is_overdrawn() ? scheduler_.waiting_work() : Duration{};
     const Duration time =

@@ -41,6 +41,7 @@ class Audit {
  private:
   [[nodiscard]] Duration report_interval(Time now) const;
   void measure(Duration delay);
+  Duration take_collected();
   Time report(Time now);
   Time decide(Time now);
   void rest(Duration time, Time now);

@@ -58,7 +58,7 @@ void Evaluation::run(Time& now) {
   const Time stopped = std::max(now - collected - paused, start);
   const Time collecting = std::max(now - collected, start);
   timeline_.add(Activity::kCommunicating, arrival, resumed);
-  timeline_.add(Activity::kCollecting, resumed, start);
+  timeline_.add(machine_.evaluators() > 1 ? Activity::kCollecting : Activity::kCommunicating, resumed, start);
   timeline_.add(Activity::kEvaluating, start, stopped);
   timeline_.add(Activity::kCommunicating, stopped, collecting);
   timeline_.add(Activity::kCollecting, collecting, now);
