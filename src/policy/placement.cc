@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kPriceOfObject = 400ns;
 // A wait shows only how long other sparks take, and this one may be no more than a look at its input.
 constexpr int kWaitParts = 128;
+// The thief pays most of that price, while the lender gets on with a long list. But the lender's part must
+// stay under the spark's own time.
+constexpr int64_t kMostWorth = 8;
 
 // A round may take one part in so many longer than it must.
 constexpr size_t kSlackParts = 8;
@@ -36,9 +39,10 @@ std::optional<size_t> best_home(std::span<const size_t> bytes, size_t here, size
   return *most > here + least_gain ? std::optional(most - bytes.begin()) : std::nullopt;
 }
 
-size_t affordable_objects(Duration each, Duration wait) {
+size_t affordable_objects(Duration each, size_t turns, Duration wait) {
   if (const std::optional<uint64_t> any = whim()) return *any % 2 == 0 ? SIZE_MAX / 2 : 0;
-  return (each + wait / kWaitParts) / kPriceOfObject;
+  const int64_t worth = std::clamp<int64_t>(static_cast<int64_t>(turns), 1, kMostWorth);
+  return (each * worth + wait / kWaitParts) / kPriceOfObject;
 }
 
 std::vector<size_t> even_out(std::span<const size_t> homes, std::span<const size_t> widths) {

@@ -14,9 +14,9 @@ namespace lazuli::policy {
 // unless one has `least_gain` more than are `here`.
 std::optional<size_t> best_home(std::span<const size_t> bytes, size_t here, size_t least_gain);
 
-// How many objects of input a spark may take away from its data, if it should run for `each` and a thief has
-// wanted it for `wait`.
-size_t affordable_objects(Duration each, Duration wait);
+// How many objects of input a spark may take away from its data, if it should run for `each`, its list takes
+// its node's threads so many `turns`, and a thief has wanted it for `wait`.
+size_t affordable_objects(Duration each, size_t turns, Duration wait);
 
 // Gives a node to each spark of a list. `homes` are the nodes that have their inputs, as indices into
 // `widths`, which are the nodes' threads. Sparks move only off a node that would make the round much longer.

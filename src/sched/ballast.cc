@@ -89,8 +89,7 @@ bool Ballast::holds_at_first(uint32_t code) const {
   return light == light_.end() || light->second < kLightInARow;
 }
 
-bool Ballast::holds(const SparkQueue::Group& group, std::optional<Duration> each, bool is_thief_idle,
-                    Time now) {
+bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief_idle, Time now) {
   if (!kBallast) return false;
   const bool follows = follows_data(group.code());
   if (holds_at_first(group.code()) && group.size() == 1 && now < group.made_at() + kLeastWait) return true;
@@ -106,8 +105,7 @@ bool Ballast::holds(const SparkQueue::Group& group, std::optional<Duration> each
   if (!is_thief_idle) return true;
   if (now >= weighing.next) {
     const Duration wait = clock_.processor_time() - weighing.first_processor_time;
-    // The mean of a recursion's sparks says little of one, as that of a list's does.
-    const size_t affordable = policy::affordable_objects(group.size() > 1 ? each.value_or(0ns) : 0ns, wait);
+    const size_t affordable = policy::affordable_objects(each, group.size() / heap_.evaluators(), wait);
     // A list is longer than a short look shows.
     if (*weighing.objects <= affordable)
       weighing.objects = weigh(group.thunk(), group.sibling(), std::min(affordable + 1, kMostSteps));

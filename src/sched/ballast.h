@@ -51,7 +51,7 @@ class Ballast {
   void on_spark(Value thunk);
   // Whether the group's first spark, which should take `each`, is to stay here for now. Only a thief that is
   // idle gains by what it would wait.
-  bool holds(const SparkQueue::Group& group, std::optional<Duration> each, bool is_thief_idle, Time now);
+  bool holds(const SparkQueue::Group& group, Duration each, bool is_thief_idle, Time now);
 
  private:
   static constexpr int kListedBits = 6;

@@ -143,7 +143,7 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   if (task.is_root) listener_.on_root_sparked(made, task.rank, now);
   note_codes(made);
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
-  own().last_code = made.back().code;
+  own().last_code = task.last_code = made.back().code;
   if (has_peers_) ballast_.on_shown(made.back().code, took);
   const bool awaits_loop = has_peers_ && note_sparks(made, task.rank, task.sparks_made,
                                                      Tasks::urgency(task) == Urgency::kDemanded);

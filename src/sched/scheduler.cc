@@ -81,6 +81,15 @@ std::optional<Duration> Scheduler::expected_time(const Group& group) const {
   return group.entered() < 2 || lately == Duration{} ? std::nullopt : std::optional(lately);
 }
 
+// The mean of a recursion's sparks says little of one, as that of a list's does. But its maker has been
+// working on the other half.
+Duration Scheduler::likely_time(const Group& group) const {
+  constexpr int kLopsidedness = 2;
+  return group.size() > 1
+             ? expected_time(group).value_or(Duration{})
+             : tasks_.ran_since(group.stamp()) / (kLopsidedness * std::max<int64_t>(group.gone(), 1));
+}
+
 Time Scheduler::admission_time() const {
   if (is_full_ || refused_ >= evaluators_.size()) return kNever;
   return std::max(allowance_.next_start(), has_peers_ ? tasks_.stalls().admission() : Time{});

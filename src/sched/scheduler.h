@@ -21,6 +21,7 @@
 #include "sched/clock.h"
 #include "sched/dealer.h"
 #include "sched/grains.h"
+#include "sched/loot.h"
 #include "sched/notes.h"
 #include "sched/pipelines.h"
 #include "sched/rests.h"
@@ -73,6 +74,8 @@ class Scheduler {
     virtual void on_woken(uint64_t token) = 0;
     // As in GlobalHeap.
     virtual void on_sparked(Header header) = 0;
+    // Whether it stands for data or a thunk, but for no spark with that header.
+    virtual bool is_input(Value remote, Header spark) = 0;
     virtual void on_listed(Value spark, Header header) = 0;
     // The node that has a new spark's input, if the spark should go there; and sending sparks there.
     virtual std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender,
@@ -124,9 +127,14 @@ class Scheduler {
   Sparks& sparks() { return sparks_; }
   // Of each of the group's sparks.
   [[nodiscard]] std::optional<Duration> expected_time(const SparkQueue::Group& group) const;
+  // What its first spark can be counted on to take. Zero if that is unknown.
+  [[nodiscard]] Duration likely_time(const SparkQueue::Group& group) const;
 
   // Gets a thunk or a blackhole evaluated for another node.
   void serve(Value value, bool demanded);
+  // Takes over a task that nothing has asked for. It sleeps, once it has finished any spark that it has
+  // entered.
+  void park(machine::TaskId task);
   void add_borrowed(const Batch& batch, const net::Peer& lender, Time now);
   void add_returned(Value thunk, Time now);
   // Tells the listener what the evaluators have left for it. Also call it after a major collection, and after
@@ -286,6 +294,7 @@ class Scheduler {
   std::atomic<bool> are_peers_at_work_ = false;
   std::atomic<bool> has_sleepers_ = false;
   Ballast ballast_{machine_.heap(), clock_};
+  Loot loot_;
   Pipelines pipelines_;
 
   // Evaluators write these, but not for every spark.

@@ -16,12 +16,29 @@ void Scheduler::serve(Value value, bool demanded) {
   tasks_.start(value, Rank::awaited(), demanded ? Urgency::kDemanded : Urgency::kAwaited);
 }
 
+// A spark that slept with it would run only when it is needed, after all its siblings. Among many, one
+// matters less than the search for it costs.
+void Scheduler::park(machine::TaskId task) {
+  constexpr size_t kMostSearched = 1024;
+  tasks_.adopt_dormant(task);
+  if (sparks_.size() > kMostSearched) return;
+  sparks_.for_each([&](const Rank& /*rank*/, const auto& sparks) {
+    for (const SparkQueue::Spark& spark : sparks) {
+      const Value thunk = follow(spark.thunk);
+      if (!thunk.is_evaluated() && thunk.header().is_blackhole() && thunk.header().task() == task)
+        serve(thunk, /*demanded=*/false);
+    }
+  });
+}
+
 // The data may have moved on, or the sender may have known only the way to it.
 void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time now) {
   ++round_trips_;
   const Arrival arrival{batch.hops > 0 && batch.hops < kMaxHops ? &lender : nullptr, batch.hops};
   own().next_look = now;
   held_sparks_ = 0;
+  if (batch.hops == 0 && batch.thunks.size() == 1 && SparkQueue::is_waiting(batch.thunks.front()))
+    loot_.add(batch.thunks.front().header().low(), batch.runs.back().rank);
   auto thunk = batch.thunks.begin();
   for (const Batch::Run& run : batch.runs) {
     Rank rank = run.rank;
@@ -74,11 +91,14 @@ void Scheduler::pass_on(const Tasks::News& news) {
   for (const uint64_t token : news.tokens) listener_.on_woken(token);
   round_trips_ += news.remote_waits.size();
   for (const machine::TaskId id : news.remote_waits) {
-    const TaskRecord* task = tasks_.find(id);
+    TaskRecord* task = tasks_.find(id);
     const Value awaited = task == nullptr ? Value{} : machine_.awaited(id).value_or(Value{});
-    if (!awaited.is_evaluated() && awaited.kind() == Kind::Remote)
-      listener_.on_blocked(awaited, Tasks::urgency(*task) == Urgency::kDemanded,
-                           id + static_cast<uint64_t>(task->began_at.time_since_epoch().count()));
+    if (awaited.is_evaluated() || awaited.kind() != Kind::Remote) continue;
+    if (task->sparks_made > 0 && task->last_code != 0 &&
+        !listener_.is_input(awaited, Header{task->last_code}))
+      tasks_.on_joining(*task);
+    listener_.on_blocked(awaited, Tasks::urgency(*task) == Urgency::kDemanded,
+                         id + static_cast<uint64_t>(task->began_at.time_since_epoch().count()));
   }
 }
 
@@ -128,7 +148,8 @@ bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling, Time now, co
 bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, Time now,
                                const Arrival& arrival) {
   if (!SparkQueue::is_waiting(thunk)) return false;
-  const std::optional<net::Peer> home = home_of(thunk, sibling, arrival.sender, now);
+  const std::optional<net::Peer> home =
+      loot_.has(thunk.header().low(), rank) ? std::nullopt : home_of(thunk, sibling, arrival.sender, now);
   home ? send_to(*home, rank, thunk, arrival.hops + 1) : ballast_.on_unplaced(thunk.header().low());
   return home.has_value();
 }

@@ -106,11 +106,14 @@ bool Sparing::is_worth_lending(const Group& group, Duration each) const {
 }
 
 bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) const {
-  if (sparks_.is_too_new(group, now) || std::ranges::count(appetite.held, group.key()) > 0) return false;
+  if (sparks_.is_too_new(group, now) || std::ranges::count(appetite.held, group.key()) > 0 ||
+      std::ranges::count(appetite.held, Stalls::any_depth(group.code())) > 0)
+    return false;
   if (!appetite.is_root && scheduler_.rests().keeps(group.code(), group.size() + group.gone(), now))
     return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
-  if (scheduler_.ballast().holds(group, each, appetite.kind == Wish::kIdle, now)) return false;
+  if (scheduler_.ballast().holds(group, scheduler_.likely_time(group), appetite.kind == Wish::kIdle, now))
+    return false;
   switch (appetite.kind) {
     case Wish::kNone:
       return false;

@@ -23,6 +23,7 @@ void Stalls::note_start(Count& count, size_t width, Duration each, Time now) {
 
 void Stalls::on_started(Grains::Key kind, Duration each, Time now) {
   note_start(counts_[slot_of(kind)], width_, each, now);
+  note_start(counts_[slot_of(any_depth(kind.code))], width_, each, now);
   note_start(all_, kKindsAtOnce * width_, each, now);
 }
 
@@ -41,8 +42,12 @@ void Stalls::on_resumed(Grains::Key kind) {
 
 bool Stalls::on_ended(Grains::Key kind) {
   if (all_.extra_starts > 0) all_.extra_starts = 0;
-  Count& count = counts_[slot_of(kind)];
-  return count.extra_starts > 0 && count.extra_starts.exchange(0) > 0;
+  bool had_extra_starts = false;
+  for (const Grains::Key key : {kind, any_depth(kind.code)}) {
+    Count& count = counts_[slot_of(key)];
+    if (count.extra_starts > 0 && count.extra_starts.exchange(0) > 0) had_extra_starts = true;
+  }
+  return had_extra_starts;
 }
 
 Time Stalls::release(const Count& count, size_t width) {

@@ -20,6 +20,8 @@ constexpr int kActionBits = 2;
 constexpr int kEvaluatorBits = 16;
 // As in a wavefront, where starting further sparks finds further work.
 constexpr uint32_t kFewWaiters = 3;
+// Tasks that have run for longer cannot pile up during one wait.
+constexpr Duration kBarelyBegun = 1ms;
 
 uint64_t make_token(machine::TaskId id, Urgency action, uint64_t epoch) {
   return (epoch << kActionBits | static_cast<uint64_t>(action)) << kIdBits | id;
@@ -27,6 +29,11 @@ uint64_t make_token(machine::TaskId id, Urgency action, uint64_t epoch) {
 
 size_t index(Urgency urgency) { return static_cast<size_t>(urgency); }
 size_t index(Band band) { return static_cast<size_t>(band); }
+
+Grains::Key stalled_kind(const TaskRecord& task) {
+  const Grains::Key kind = task.grain.value_or(Grains::Key{});
+  return task.sparks_made == 0 ? kind : Stalls::any_depth(kind.code);
+}
 
 }  // namespace
 
@@ -107,6 +114,7 @@ TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
   task.began_at = {};
   task.is_root = task.has_blocked = false;
   task.sparks_made = task.born_old_bytes = 0;
+  task.last_code = 0;
   task.ran.store({}, std::memory_order_relaxed);
   task.ran_this_turn = task.ran_alone = {};
   task.serial.store(++seat().started << kEvaluatorBits | heap::this_evaluator(), std::memory_order_relaxed);
@@ -250,7 +258,7 @@ void Tasks::detach(TaskRecord& task) {
     case State::kBlocked:
       --blocked_;
       if (task.blocker != nullptr) --std::exchange(task.blocker, nullptr)->waiters;
-      if (task.wait == Wait::kInputAsLeaf) stalls_.on_resumed(*task.grain);
+      if (task.wait == Wait::kStalled) stalls_.on_resumed(stalled_kind(task));
       task.state = State::kHeld;  // Or a cycle of waits could renew its claim.
       return pass_on_urgency(replace_claim(task, {}));
     case State::kAside:
@@ -367,11 +375,19 @@ void Tasks::classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote) {
   const bool is_input =
       is_remote || (owner != nullptr && (++owner->waiters > kFewWaiters ||
                                          (owner->state == State::kBlocked && owner->wait != Wait::kTask)));
-  const bool is_leaf = task.grain && task.sparks_made == 0;
-  task.wait = is_input ? (is_leaf ? Wait::kInputAsLeaf : Wait::kInput) : Wait::kTask;
-  if (!is_input || !is_leaf) return;
-  stalls_.on_stalled(*task.grain);
+  // A recursion could unfold completely before the loop has looked at this wait. See on_joining().
+  const bool is_stalled =
+      is_input && task.grain && (task.sparks_made == 0 || (is_remote && task.ran.load() < kBarelyBegun));
+  task.wait = is_stalled ? Wait::kStalled : (is_input ? Wait::kInput : Wait::kTask);
+  if (!is_stalled) return;
+  stalls_.on_stalled(stalled_kind(task));
   stall_address_.store(machine_.task(task.id).stack.code_address(), std::memory_order_relaxed);
+}
+
+void Tasks::on_joining(TaskRecord& task) {
+  if (task.state != State::kBlocked || task.wait != Wait::kStalled) return;
+  task.wait = Wait::kInput;
+  stalls_.on_resumed(stalled_kind(task));
 }
 
 void Tasks::hurry(Value blackhole, TaskRecord* owner, TaskRecord& waiter) {

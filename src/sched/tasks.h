@@ -54,6 +54,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   bool is_root = false;
   bool has_blocked = false;
   uint64_t sparks_made = 0;
+  uint32_t last_code = 0;           // Of those, or 0 if it is unknown.
   TaskRecord* attempter = nullptr;  // The task that waits for its verdict, and for how long.
   Duration patience{};
   std::atomic<Duration> ran{};
@@ -70,8 +71,9 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   friend class Tasks;
 
   enum class State : uint8_t { kEnded, kHeld, kReady, kBlocked, kAside };
-  // What it is blocked on in the end. An input is on another node, or is a task that many wait for.
-  enum class Wait : uint8_t { kTask, kInput, kInputAsLeaf };
+  // What it is blocked on in the end. An input is on another node, or is a task that many wait for. Stalls
+  // counts those that are stalled on one.
+  enum class Wait : uint8_t { kTask, kInput, kStalled };
   struct Claim {
     TaskRecord* owner = nullptr;
     Urgency level = Urgency::kSpeculative;
@@ -189,6 +191,8 @@ class Tasks {
   TaskRecord& start(Value goal, Rank rank, Urgency urgency);
   TaskRecord& start_root(Value goal);
   void adopt_dormant(machine::TaskId id);
+  // The loop has found that the task waits for one of its own sparks, so it is not stalled.
+  void on_joining(TaskRecord& task);
   // A task that has been restored. It is held back, until set_aside().
   TaskRecord& adopt(machine::TaskId id, Rank rank, bool is_root);
   // Of two such tasks, the first waits again for the second, which is its attempt.

@@ -113,7 +113,7 @@ class Evaluation : public Work,
   [[nodiscard]] Time now() const override { return context_.clock.read(now_); }
   void evaluate(Value value, bool demanded) override { scheduler_.serve(value, demanded); }
   void respark(Value thunk) override { scheduler_.add_returned(thunk, now_); }
-  void park(machine::TaskId task) override { scheduler_.tasks().adopt_dormant(task); }
+  void park(machine::TaskId task) override { scheduler_.park(task); }
   void end_wait(machine::TaskId task) override { scheduler_.tasks().end_wait(task); }
   std::optional<machine::TaskId> attempt_of(machine::TaskId task) override {
     return scheduler_.tasks().attempt_of(task);
@@ -126,6 +126,7 @@ class Evaluation : public Work,
                                      bool is_reluctant) override {
     return global_heap_.place_for(thunk, sibling, sender, is_reluctant);
   }
+  bool is_input(Value remote, Header spark) override { return global_heap_.is_input(remote, spark); }
   void on_sparked(Header header) override { global_heap_.on_sparked(header); }
   void on_listed(Value spark, Header header) override { global_heap_.on_listed(spark, header); }
   void push(const net::Peer& to, const sched::Batch& batch) override { stealing_.push(to, batch, now_); }
