@@ -1,6 +1,7 @@
 """Jobs that go on from snapshots, on real processes."""
 
 import os
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -244,6 +245,17 @@ def test_a_folder_that_is_away_for_a_while_costs_no_snapshot(make_cluster, progr
     await_note(cluster, job, "No such file")
     wait_for(lambda: cluster.status(job)["stats"].get("rollbacks", 0) > 4, "several tries")
     (cluster.folder / "away").replace(cluster.folder / "snapshots")
+    check_that_it_goes_back(cluster, job)
+
+
+def test_a_child_writes_a_part_for_which_there_is_no_room(make_cluster, program):
+    cluster = make_cluster(1, "--threads=3", "--node-memory=128M", LAZULI_LOG="debug", LAZULI_SNAPSHOT_MILLISECONDS=500)
+    job = cluster.submit("--time-limit=150", program(HOLDING), "--", 1, 90)
+    await_snapshot(cluster, job, 90 << 20)
+    assert any(map(float, re.findall(r"aside_s=([\d.]+)", cluster.log("node0"))))
+    cluster.kill("node0")
+    cluster.restart("node0")
+    wait_for(lambda: cluster.status(job)["stats"].get("rollbacks"), "a rollback")
     check_that_it_goes_back(cluster, job)
 
 
