@@ -10,12 +10,14 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <cstdio>
+#include <map>
 #include <set>
 #include <sstream>
 
@@ -39,26 +41,40 @@ constexpr size_t kMaxIncludes = 1000;
 
 // GHC 9.0.2, with the packages of Debian 12 that the library follows.
 constexpr std::string_view kPredefined = R"(#define __LAZULI__ 1
+#define linux_HOST_OS 1
+#define x86_64_HOST_ARCH 1
 #define __GLASGOW_HASKELL__ 900
 #define __GLASGOW_HASKELL_PATCHLEVEL1__ 2
 #define LAZULI_AT_LEAST(x,y,z,a,b,c) ((a) < x || (a) == x && ((b) < y || (b) == y && (c) <= z))
 #define MIN_VERSION_GLASGOW_HASKELL(a,b,c,d) LAZULI_AT_LEAST(9,0,2,a,b,(c) + ((d) > 0))
-#define MIN_VERSION_base(a,b,c) LAZULI_AT_LEAST(4,15,1,a,b,c)
-#define MIN_VERSION_array(a,b,c) LAZULI_AT_LEAST(0,5,4,a,b,c)
-#define MIN_VERSION_binary(a,b,c) LAZULI_AT_LEAST(0,8,8,a,b,c)
-#define MIN_VERSION_bytestring(a,b,c) LAZULI_AT_LEAST(0,10,12,a,b,c)
-#define MIN_VERSION_containers(a,b,c) LAZULI_AT_LEAST(0,6,4,a,b,c)
-#define MIN_VERSION_deepseq(a,b,c) LAZULI_AT_LEAST(1,4,5,a,b,c)
-#define MIN_VERSION_ghc_prim(a,b,c) LAZULI_AT_LEAST(0,7,0,a,b,c)
-#define MIN_VERSION_hashable(a,b,c) LAZULI_AT_LEAST(1,3,5,a,b,c)
-#define MIN_VERSION_mtl(a,b,c) LAZULI_AT_LEAST(2,2,2,a,b,c)
-#define MIN_VERSION_parallel(a,b,c) LAZULI_AT_LEAST(3,2,2,a,b,c)
-#define MIN_VERSION_random(a,b,c) LAZULI_AT_LEAST(1,2,1,a,b,c)
-#define MIN_VERSION_text(a,b,c) LAZULI_AT_LEAST(1,2,5,a,b,c)
-#define MIN_VERSION_transformers(a,b,c) LAZULI_AT_LEAST(0,5,6,a,b,c)
-#define MIN_VERSION_unordered_containers(a,b,c) LAZULI_AT_LEAST(0,2,17,a,b,c)
-#define MIN_VERSION_vector(a,b,c) LAZULI_AT_LEAST(0,12,3,a,b,c)
 )";
+constexpr auto kPackages =
+    std::to_array<std::pair<const char*, const char*>>({{"base", "4.15.1.0"},
+                                                        {"array", "0.5.4.0"},
+                                                        {"binary", "0.8.8.0"},
+                                                        {"bytestring", "0.10.12.1"},
+                                                        {"containers", "0.6.4.1"},
+                                                        {"deepseq", "1.4.5.0"},
+                                                        {"ghc_prim", "0.7.0"},
+                                                        {"hashable", "1.3.5.0"},
+                                                        {"mtl", "2.2.2"},
+                                                        {"parallel", "3.2.2.0"},
+                                                        {"random", "1.2.1.1"},
+                                                        {"text", "1.2.5.0"},
+                                                        {"transformers", "0.5.6.2"},
+                                                        {"unordered_containers", "0.2.17.0"},
+                                                        {"vector", "0.12.3.1"}});
+
+std::string predefined() {
+  std::string text(kPredefined);
+  for (const auto& [name, version] : kPackages) {
+    const std::vector<std::string> parts = absl::StrSplit(version, '.');
+    text += fmt::format("#define VERSION_{} \"{}\"\n", name, version);
+    text += fmt::format("#define MIN_VERSION_{}(a,b,c) LAZULI_AT_LEAST({},{},{},a,b,c)\n", name, parts[0],
+                        parts[1], parts[2]);
+  }
+  return text;
+}
 
 size_t name_length(std::string_view text) {
   return std::ranges::find_if(text, [](char c) { return c != '_' && !absl::ascii_isalnum(c); }) -
@@ -76,20 +92,24 @@ std::string disguised(std::string_view text) {
 class Disguiser {
  public:
   explicit Disguiser(std::span<const fs::path> folders) : folders_(folders) {
-    for (std::string_view rest = kPredefined; !rest.empty(); out_ += '\n')
+    const std::string definitions = predefined();
+    for (std::string_view rest = definitions; !rest.empty(); out_ += '\n')
       add_directive(take_line(rest, true).substr(1));
   }
 
   void add_file(const SourceFile& file) {
     open_.push_back(fs::weakly_canonical(file.name()));
     const std::string name = absl::StrReplaceAll(file.name(), {{"\"", "?"}, {"\\", "?"}, {"\n", "?"}});
+    bool follows_directive = true;
     for (std::string_view rest = file.text(); !rest.empty();) {
       const size_t number = file.physical_line_of(file.text().size() - rest.size());
       const bool is_directive =
           !is_in_comment_ && rest.starts_with('#') && name_length(without_indent(rest.substr(1))) > 0;
       const std::string line = take_line(rest, is_directive);
       if (open_.size() == 1) outer_line_ = number;
-      out_ += fmt::format("#line {} \"{}\"\n", outer_line_, name);
+      // Between two lines of text, it could be among a macro's arguments.
+      if (std::exchange(follows_directive, is_directive) || is_directive)
+        out_ += fmt::format("#line {} \"{}\"\n", outer_line_, name);
       if (is_directive) {
         add_directive(without_indent(std::string_view(line).substr(1)));
       } else {
@@ -171,8 +191,9 @@ class Disguiser {
   void add_definition(std::string_view text) {
     size_t head = name_length(text);
     std::set<std::string_view> parameters;
+    const std::string name(text.substr(0, head));
     if (text.substr(head).starts_with('(')) {
-      functions_.emplace(text.substr(0, head));
+      functions_.insert(name);
       while (head < text.size() && text[head - 1] != ')') {
         const size_t length = name_length(text.substr(head));
         parameters.insert(text.substr(head, length));
@@ -181,7 +202,20 @@ class Disguiser {
     }
     out_ += fmt::format("#define {}\n#define {} ", as_condition(text), text.substr(0, head));
     is_in_comment_ = false;  // The same text is read again.
-    add_text(without_indent(text.substr(head)), parameters);
+    last_names_.emplace(name, add_text(without_indent(text.substr(head)), parameters));
+  }
+
+  // It may stand for text that ends with a macro which does.
+  [[nodiscard]] bool takes_arguments(std::string_view name) const {
+    std::set<std::string_view> seen{name};
+    for (std::vector names{name}; !names.empty();) {
+      if (functions_.contains(names.back())) return true;
+      auto [each, end] = last_names_.equal_range(names.back());
+      for (names.pop_back(); each != end; ++each) {
+        if (seen.insert(each->second).second) names.emplace_back(each->second);
+      }
+    }
+    return false;
   }
 
   void add_include(std::string_view text) {
@@ -207,8 +241,10 @@ class Disguiser {
   }
 
   // As under GHC, a quote or a prime hides macros until its match or the line's end, but does not hide
-  // parameters.
-  void add_text(std::string_view text, const std::set<std::string_view>& parameters) {
+  // parameters. Those become strings after the string "#", so that they are not expanded. Returns the last
+  // token.
+  std::string_view add_text(std::string_view text, const std::set<std::string_view>& parameters) {
+    std::string_view token;
     for (char quote = 0; !text.empty();) {
       if (is_in_comment_ || (quote == 0 && text.starts_with("/*"))) {
         skip_comment(text);
@@ -216,21 +252,24 @@ class Disguiser {
       }
       const size_t length = name_length(text);
       const bool is_escape = text.starts_with("\\\\") || text.starts_with("\\\"") || text.starts_with("\\'");
-      const std::string_view token = text.substr(0, std::max<size_t>(length, is_escape ? 2 : 1));
+      token = text.substr(0, std::max<size_t>(length, is_escape ? 2 : 1));
       text.remove_prefix(token.size());
       const bool is_name = length > 0 && !absl::ascii_isdigit(token[0]);
       const bool is_shown = quote == 0 ? is_name || token == "(" || token == ")" || token == ","
                                        : is_name && parameters.contains(token);
+      if (is_shown && quote != 0) out_ += " \"#\" #";
       out_ += is_shown ? fmt::format(" {} ", token) : disguised(token);
       if (token == "\"" || token == "'") quote = quote == 0 ? token[0] : quote == token[0] ? '\0' : quote;
-      if (is_shown && functions_.contains(token) && without_indent(text).starts_with('('))
+      if (is_shown && without_indent(text).starts_with('(') && takes_arguments(token))
         text = without_indent(text);
     }
+    return token;
   }
 
   std::span<const fs::path> folders_;
   std::vector<fs::path> open_;
-  std::set<std::string, std::less<>> functions_;  // The macros that have parameters.
+  std::set<std::string, std::less<>> functions_;                     // The macros that have parameters.
+  std::multimap<std::string, std::string, std::less<>> last_names_;  // Of each definition.
   size_t includes_ = 0;
   size_t outer_line_ = 0;  // An error in an included file is reported at its #include.
   bool is_in_comment_ = false;
@@ -277,6 +316,15 @@ std::string expand(const std::string& text, const std::string& file_name) {
   return read_file(path_of(output));
 }
 
+// Reads what the operator # has made.
+std::string take_string(std::string_view& text) {
+  std::string inside;
+  size_t at = text.find('"') + 1;
+  for (; at + 1 < text.size() && text[at] != '"'; ++at) inside += text[text[at] == '\\' ? ++at : at];
+  text.remove_prefix(std::min(at + 1, text.size()));
+  return inside;
+}
+
 std::string undisguise(std::string_view text) {
   std::string out;
   size_t line = 1;
@@ -286,6 +334,8 @@ std::string undisguise(std::string_view text) {
     const std::string inside = token.substr(1, token.size() - 2);
     if (token.size() == 1) {
       if (!absl::ascii_isspace(token[0])) out += token;
+    } else if (inside == "#") {
+      out += undisguise(take_string(text));
     } else if (inside == "@0") {
       out += '\n';
       ++line;
@@ -297,7 +347,7 @@ std::string undisguise(std::string_view text) {
       out += std::ranges::all_of(inside, absl::ascii_isxdigit) ? absl::HexStringToBytes(inside) : token;
     }
   }
-  return out + '\n';
+  return out;
 }
 
 }  // namespace
@@ -305,7 +355,7 @@ std::string undisguise(std::string_view text) {
 std::string preprocess(const SourceFile& file, std::span<const fs::path> folders) {
   Disguiser disguiser(folders);
   disguiser.add_file(file);
-  return undisguise(expand(disguiser.text(), file.name()));
+  return undisguise(expand(disguiser.text(), file.name())) + '\n';
 }
 
 }  // namespace lazuli::syntax

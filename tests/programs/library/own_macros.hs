@@ -9,12 +9,17 @@ main :: IO ()
 main = do
 #if DEBUG
   putStrLn "debugging"
-#elif TWICE(N) > 15 && NEW && defined(NAME) /* a comment
+#elif TWICE(N) > 15 && NEW && linux_HOST_OS && defined(NAME) /* a comment
   over two lines */
   print (TWICE(N), NAME, __GLASGOW_HASKELL__)
 #else -- it isn't
   putStrLn "small"
 #endif
+#define DOUBLE TWICE
+#define SHOWN(x) ("x", x)
+#define BOTH(a,b) (a, b)
+  print (DOUBLE (3), SHOWN(N + 1), VERSION_base, BOTH(1,
+    2))
 #undef N
 #if N || defined N
   putStrLn "still there"
