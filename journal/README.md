@@ -69,6 +69,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Later walks](later-walks.md) | Why sparks seemed to miss a spread tree, and the price of holding a spark with its data |
 | [Whole inputs](whole-inputs.md) | A shared input goes to all its readers in one segment |
 | [Trees as recipes](tree-recipes.md) | A lazy tree travels as the thunk that it grew from, and its values are passed on |
+| [Memo tables](memo-tables.md) | A finished entry is bytes, one under way is a thunk, and a later claim overruns |
 | [Write-once tables](write-once-tables.md) | Nodes push the values of shared cheap thunks straight to each other |
 | [Sheets](sheets.md) | Fetching the like parts of sibling results together, and what still limits exchanges |
 | [Calling in starved loans](starved-loans.md) | Why the lender uses its recipe and stacks do not move, and what still loses |

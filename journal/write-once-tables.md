@@ -57,6 +57,8 @@ and only in the simulator, so it was deleted. `6f603fd2` has it. Claims were not
 
 - **Names by paths from a recipe.** Nodes are sent different sets of recipes, so they named one closure differently, and `kalah` sometimes read 2,600 entries in place of 750,000.
   Functions are now spelt out, and only data goes by a name.
+- **Each node names what it has trouble with.** In `elimtree` the root met its graph while that was being evaluated, and named it. The others spelt it out, so the root shared no key with them
+  and grew the whole trie alone. Small evaluated variables now go by their contents: under `predict` with `21 25 1`, eight nodes went from 2.1 million entries and 2.8 s to 1.2 million and 0.5 s. A variable that keeps a thunk, or one of 256 to 2,048 words below a function, can still divide the nodes.
 - **Keys without a budget.** In `ckronecker` each key walked a lazy subtree that had no name, and that took half of the processor time.
 - **Claims alone do not order a wavefront.** Two tasks that enter a cell within a round trip of each other stay in step, and each claim arrives after its cell is done.
 - **Judging a value by 100 ns a word.** The first cells of a chart are quick and as large as the later ones, so the whole array was taken for one whose values cannot be pushed.
@@ -66,7 +68,8 @@ and only in the simulator, so it was deleted. `6f603fd2` has it. Claims were not
 1. **A tree that moves as data is the largest loss.** `ckronecker` picks subtrees out of its trie into a shared list, so they have no recipe, and readers chase the root's growth. It also happens to
    `kalah` on a crowded machine, where its recipe is misjudged. Send a branch for any field of a packet, or refuse to move a tree that grows faster than it is packed.
 2. **Streams.** `carmichael` and `kolakoski` are as they were. Give a scanned stream a forcing task on an evaluator at its home, and seal what that has made as regions.
-3. Lend the sparks of a wavefront in small batches. A thief takes a whole diagonal of `chartparse` at once. At `large` its cells also pass the limit for cheap thunks, and it has not been profiled there.
+3. Lend the sparks of a wavefront in small batches. A thief takes a whole diagonal of `chartparse` at once. With 170 words it evaluates a third of its cells twice, since a claim leaves only at the end of a slice.
 4. Measure `claims`, `branches`, `tree-recipes`, `lazy-arrays` and `thunk-copies` by their switches, on programs that they were not tuned on, and delete the losers.
 5. One thread of a node files all its letters, and a lazy array is written afresh for each reader, in a pause. `tardy` loses by the second.
-6. For `Control.Parallel.Memo`: an expensive entry needs a claim that is granted by its key's owner. Here overruns do that job.
+6. Publish the names that a node gives for want of a key, so that all nodes take the same.
+7. Sparks that read lazy maps crawl near the memory limit. That has not been looked into.

@@ -1,4 +1,4 @@
--- | Memo functions as lazy tries, for results of any type. "Control.Parallel.Memo" is faster, and takes a program's own types as keys.
+-- | Memo functions as lazy tries, for results of any type. "Control.Parallel.Memo" shares better between nodes, and takes a program's own types as keys.
 module Data.MemoTrie (HasTrie, memo, memo2, memo3, mup, memoFix) where
 
 import Data.Bits
