@@ -129,7 +129,7 @@ constexpr std::array kMemos{
     Line{"memos", "words 40", 8},    Line{"memos", "dense 9", 8},      Line{"memos", "forms 40", 4},
     Line{"memos", "constant 30", 4}, Line{"memos", "hot 12", 8},       Line{"memos", "ladder 12", 8},
     Line{"memos", "sparking 6", 8},  Line{"memos", "private 10", 8},   Line{"memos", "returned 12", 8},
-    Line{"memos", "rounds 5", 8},   Line{"memos", "full 24", 8, 256}, Line{"memos", "error 12", 4},
+    Line{"memos", "rounds 5", 8},    Line{"memos", "full 24", 8, 256}, Line{"memos", "error 12", 4},
     Line{"memos", "unneeded 30", 4}, Line{"memos", "loop 10", 4},      Line{"memos", "sparked-loop 6", 4},
     Line{"memos", "state 16", 4},    Line{"memos", "selectors 16", 4}, Line{"memos", "levels 600", 4},
 };
