@@ -38,6 +38,7 @@ a trie keeps neighbouring keys together, and a hash does not.
   an entry that only a recipe reaches can no longer be found in its table.
 - **The loop followed a link in an old record**, which minor collections do not visit. The simulator never showed it, and a dense recursion under `predict` crashed at once. A check now guards it,
   and that found a second slip on its first run.
+- **Every later claim was set aside.** Each time copies the stack above the entry, so a recursion of 360,000 that four nodes shared took ten times their memory.
 - **Letters as often as possible.** At one letter a member each 0.8 ms, the kernel took a third of a node of one thread. They are now put off until the work that is repeated costs as much.
 - The simulator's observer cannot watch `minimise` across a fault, with or without memo tables, since what its sparks return depends on timing.
 

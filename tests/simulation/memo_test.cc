@@ -36,6 +36,16 @@ TEST(Memo, AHundredNodesWaitForOneEvaluationOfAnExpensiveEntry) {
   EXPECT_EQ(entries_made(memos("hot", 600), 100), 2);
 }
 
+// Each time copies the stack.
+TEST(Memo, ADeepRecursionIsSeldomSetAside) {
+  const Program program = memos("deep", 30'000);
+  Trial trial(program, 4);
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_GT(count(trial, "memo_claims"), 3000);
+  EXPECT_LT(count(trial, "abandoned_copies"), 1000);
+}
+
 TEST(Memo, ATableThatOutgrowsItsNodeDropsEntries) {
   const Program program = memos("full", 100);
   store::JobLimits limits;

@@ -119,7 +119,7 @@ Time EntryClaims::step(Time now) {
     due_ = kMemoClaims && shared_.nodes().size() > 1 ? std::max(claim_expensive(now), look_at_) : kNever;
   }
   send_letters();
-  for (const Answer& answer : std::exchange(answers_, {})) give_way(answer);
+  for (const Answer& answer : std::exchange(answers_, {})) give_way(answer, now);
   return due_;
 }
 
@@ -147,13 +147,31 @@ Time EntryClaims::claim_expensive(Time now) {
   return next;
 }
 
-void EntryClaims::give_way(const Answer& answer) {
+// To set an entry aside copies the stack above it. Doing so for each entry of a deep recursion would take
+// quadratic time and memory.
+bool EntryClaims::may_split(machine::TaskId task, Time now) {
+  constexpr size_t kShallowBytes = 8 << 10;
+  constexpr Duration kRestPerByte = 20ns;
+  const size_t bytes = tables_.machine.task(task).stack.bytes();
+  if (bytes <= kShallowBytes) return true;
+  const auto is_of_task = [&](const Aside& aside) {
+    return !aside.begun.is_evaluated() && aside.begun.header().is_blackhole() &&
+           aside.begun.header().task() == task;
+  };
+  if (now < deep_split_at_ || std::ranges::any_of(aside_, is_of_task)) return false;
+  deep_split_at_ = now + kRestPerByte * static_cast<int64_t>(bytes);
+  return true;
+}
+
+void EntryClaims::give_way(const Answer& answer, Time now) {
   memo::OpenEntry* const entry = service_.open_entry(answer.table, answer.key);
   if (entry == nullptr || entry->stage != Stage::kClaimed) return;
   if (answer.value.empty() && entry->waits == kMostWaits) return;
   const Value thunk = follow(entry->thunk);
-  const std::optional<Value> begun = overruns_.can_stop(thunk) ? overruns_.set_aside(thunk) : std::nullopt;
+  const bool can_stop = overruns_.can_stop(thunk) && may_split(thunk.header().task(), now);
+  const std::optional<Value> begun = can_stop ? overruns_.set_aside(thunk) : std::nullopt;
   entry->stage = begun ? Stage::kSetAside : Stage::kOpen;
+  entry->seen_at = now;
   if (!begun) return;
   if (!answer.value.empty()) return tables_.machine.resolve(thunk, service_.value_of(answer.value));
   const PeerId node = tables_.links.id_of(answer.first.node);

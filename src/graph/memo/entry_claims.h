@@ -77,7 +77,8 @@ class EntryClaims : private heap::Roots {
   void read(const net::Peer& from, std::string_view letter);
   void on_claim(Digest key, uint64_t table, const Claim& claim);
   Time claim_expensive(Time now);
-  void give_way(const Answer& answer);
+  bool may_split(machine::TaskId task, Time now);
+  void give_way(const Answer& answer, Time now);
 
   Tables& tables_;
   memo::Service& service_;
@@ -89,6 +90,7 @@ class EntryClaims : private heap::Roots {
   std::deque<Kept> kept_;
   std::vector<Aside> aside_;
   Time look_at_{};
+  Time deep_split_at_{};
   Time due_ = kNever;
 };
 
