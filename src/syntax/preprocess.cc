@@ -237,7 +237,7 @@ class Disguiser {
     }
     if (name != "MachDeps.h")
       return add_error(fmt::format("cannot find {} in the folders of the program", name));
-    out_ += "#define WORD_SIZE_IN_BITS 64";
+    add_definition("WORD_SIZE_IN_BITS 64");
   }
 
   // As under GHC, a quote or a prime hides macros until its match or the line's end, but does not hide
