@@ -61,11 +61,15 @@ machineFromThenTo :: (Num a, Ord a) => a -> a -> a -> [a]
 machineFromThenTo first second limit = build $ \cons nil ->
   let !step = second - first
       !rising = second >= first
-      !stride = coerce (if rising then step else negate step) :: Int
-      go !n !room = cons n (if ltUnsigned room stride then nil else go (n + step) (room - stride))
-   in if (if rising then first > limit else first < limit)
-        then nil
-        else go first (coerce (if rising then limit - first else first - limit))
+      !final = if rising then limit - leftOver (limit - first) step else limit + leftOver (first - limit) (negate step)
+      go !n = cons n (if n == final && step /= 0 then nil else go (n + step))
+   in if (if rising then first > limit else first < limit) then nil else go first
+
+-- | What whole strides leave of a distance. Both are unsigned.
+leftOver :: a -> a -> a
+{-# INLINE leftOver #-}
+leftOver distance stride =
+  coerce (if leUnsigned (coerce stride) 1 then 0 else remUnsigned (coerce distance) (coerce stride))
 
 -- | Converts between Int and an unsigned type, where both must agree on the value.
 sameNatural :: String -> a -> b

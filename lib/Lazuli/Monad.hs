@@ -7,6 +7,7 @@ import Lazuli.Base
 import Lazuli.List
 import Lazuli.Num
 import Lazuli.Ord
+import Lazuli.Prim (Bool (..))
 import Lazuli.Real
 import Lazuli.Text (error)
 
@@ -60,7 +61,7 @@ class Functor f => Applicative f where
   a *> b = (id <$ a) <*> b
   a <* b = liftA2 const a b
 
--- | The last method is hidden from programs.
+-- | The last two methods are hidden from programs.
 class Applicative m => Monad m where
   (>>=) :: m a -> (a -> m b) -> m b
   (>>) :: m a -> m b -> m b
@@ -69,10 +70,14 @@ class Applicative m => Monad m where
   -- | 'foldM' over a list.
   foldActions :: (b -> a -> m b) -> b -> [a] -> m b
 
+  -- | Whether this is ST, perhaps under another name. The argument is not evaluated.
+  isST :: m a -> Bool
+
   {-# INLINE (>>) #-}
   {-# INLINE foldActions #-}
   a >> b = a >>= \_ -> b
   return = pure
+  isST _ = False
   foldActions f start list = go start list
     where
       go acc [] = return acc

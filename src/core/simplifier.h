@@ -127,6 +127,7 @@ class Simplifier {
   // simplify_sharing.cc: common subexpressions.
   void assume_computed(const Expr* node);
   Expr* existing_result(const Expr* expr);
+  Expr* known_difference(const Expr* left, const Expr* right);
   Expr* existing_value(const Expr* expr);
 
   // simplify_fusion.cc: foldr.

@@ -181,6 +181,9 @@ Simplifier::Step Simplifier::primitive(Expr* expr, const Frame* frames) {
     case Primitive::Spark:
       if (first->kind != Kind::Var || is_evaluated(first->var)) return {program_.word(0), frames};
       break;
+    case Primitive::Sub:
+      if (Expr* difference = known_difference(first, expr->args[1])) return {difference, frames};
+      [[fallthrough]];
     default:
       if (Expr* folded = fold_constants(program_, expr)) return {folded, frames};
   }

@@ -60,6 +60,21 @@ Expr* Simplifier::existing_result(const Expr* expr) {
   return nullptr;
 }
 
+// (x + k) - x and (x - k) - x, for a literal k. So a range such as [n, n - 1 .. 0] has a constant step.
+Expr* Simplifier::known_difference(const Expr* left, const Expr* right) {
+  if (left->kind != Kind::Var || right->kind != Kind::Var) return nullptr;
+  const Computed* candidate = facts_[right->var].computed;
+  for (size_t i = 0; candidate != nullptr && i < kMostCandidates; ++i, candidate = candidate->next) {
+    const Expr* sum = candidate->expr;
+    if (!is_var(candidate->result, left->var) || sum->kind != Kind::Prim) continue;
+    const bool adds = sum->primitive == Primitive::Add;
+    if ((!adds && sum->primitive != Primitive::Sub) || sum->args[1]->kind != Kind::Word) break;
+    const auto amount = static_cast<uint64_t>(sum->args[1]->word);
+    return program_.word(static_cast<int64_t>(adds ? amount : 0 - amount));
+  }
+  return nullptr;
+}
+
 Expr* Simplifier::existing_value(const Expr* expr) {
   if (expr->kind != Kind::Con || expr->args.empty() || expr->args[0]->kind != Kind::Var) return nullptr;
   Var* whole = facts_[expr->args[0]->var].whole;

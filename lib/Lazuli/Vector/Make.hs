@@ -9,6 +9,7 @@ import qualified Control.Monad as Monad
 import qualified Data.List as List
 import qualified Data.Vector.Generic.Mutable as Mutable
 import Lazuli.Base (Located (..), build)
+import Lazuli.Monad (isST)
 import Lazuli.Prim
 import Lazuli.Primitive
 import Lazuli.ST
@@ -185,7 +186,9 @@ snoc v x = case sliceOf v of
     let !longer = resized (size + 1) offset size store in vectorOf 0 (size + 1) $! put longer size x
 
 (++) :: Vector v a => v a -> v a -> v a
-a ++ b = concat [a, b]
+a ++ b =
+  let !size = sizeOf a + sizeOf b; !start = blank size; !front = place 0 a start
+   in vectorOf 0 size $! place (sizeOf a) b front
 
 concat :: Vector v a => [v a] -> v a
 concat vs = let !start = blank (List.sum (map sizeOf vs)) in go 0 vs start
@@ -224,17 +227,16 @@ collect f xs = Monad.foldM step [] xs >>= \kept -> return (fromReversed kept)
   where
     step kept x = f x >>= maybe (return kept) (\y -> return (y : kept))
 
-collectAll :: (Monad m, Vector v b) => (a -> m b) -> [a] -> m (v b)
-{-# INLINE collectAll #-}
-collectAll f xs = collect (\x -> f x >>= \y -> return (Just y)) xs
-
 replicateM :: (Monad m, Vector v a) => Int -> m a -> m (v a)
 {-# INLINE replicateM #-}
 replicateM n m = generateM n (\_ -> m)
 
-generateM :: (Monad m, Vector v a) => Int -> (Int -> m a) -> m (v a)
+-- | Another monad may continue more than once, and so cannot write as it goes.
+generateM :: forall m v a. (Monad m, Vector v a) => Int -> (Int -> m a) -> m (v a)
 {-# INLINE generateM #-}
-generateM n f = collectAll f [0 .. max 0 n - 1]
+generateM n f
+  | isST (undefined :: m a) = coerce (Mutable.generateM n (coerce f) >>= frozenBy vectorOf :: ST () (v a))
+  | otherwise = collect (\at -> f at >>= \x -> return (Just x)) [0 .. max 0 n - 1]
 
 iterateNM :: (Monad m, Vector v a) => Int -> (a -> m a) -> a -> m (v a)
 iterateNM n f start = unfoldrExactNM n (\m -> m >>= \x -> return (x, f x)) (return start)

@@ -58,11 +58,11 @@ unsafeBackpermute v places = backpermute v places
 
 mapM :: (Monad m, Vector v a, Vector v b) => (a -> m b) -> v a -> m (v b)
 {-# INLINE mapM #-}
-mapM f v = collectAll f (toList v)
+mapM f v = imapM (\_ -> f) v
 
 imapM :: (Monad m, Vector v a, Vector v b) => (Int -> a -> m b) -> v a -> m (v b)
 {-# INLINE imapM #-}
-imapM f v = collectAll (\(at, x) -> f at x) (entries v)
+imapM f v = generateM (sizeOf v) (\at -> case itemAt v at of Box x -> f at x)
 
 forM :: (Monad m, Vector v a, Vector v b) => v a -> (a -> m b) -> m (v b)
 {-# INLINE forM #-}
@@ -90,7 +90,7 @@ zipWithM f as bs = izipWithM (\_ -> f) as bs
 
 izipWithM :: (Monad m, Vector v a, Vector v b, Vector v c) => (Int -> a -> b -> m c) -> v a -> v b -> m (v c)
 {-# INLINE izipWithM #-}
-izipWithM f as bs = zipping f as bs (\size item -> collectAll id (itemsBetween 0 size item))
+izipWithM f as bs = zipping f as bs (\size item -> generateM size (\at -> case item at of Box m -> m))
 
 zipWithM_ :: (Monad m, Vector v a, Vector v b) => (a -> b -> m c) -> v a -> v b -> m ()
 {-# INLINE zipWithM_ #-}
