@@ -58,7 +58,9 @@ member :: (Eq a, Hashable a) => a -> HashSet a -> Bool
 member x (HashSet m) = search (hash x) x m False (\_ -> True)
 
 insert, delete :: (Eq a, Hashable a) => a -> HashSet a -> HashSet a
-insert x (HashSet m) = let code = hash x in HashSet (change code x (Leaf code x) (Leaf code) m)
+insert x (HashSet m) = HashSet (searchBy (\_ -> Empty) code x m (change code x (Leaf code x) (Leaf code) m) (\_ -> m))
+  where
+    code = hash x
 delete x (HashSet m) = HashSet (remove x m)
 
 union, difference, intersection :: (Eq a, Hashable a) => HashSet a -> HashSet a -> HashSet a

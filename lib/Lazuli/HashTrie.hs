@@ -93,20 +93,26 @@ withoutChild !digits !children !digit =
 
 search :: Eq k => Int -> k -> HashMap k v -> r -> (v -> r) -> r
 {-# INLINE search #-}
-search !code !key trie absent found = go code trie
+search code key trie absent found = searchBy (among key) code key trie absent found
+
+-- | The function chooses among the leaves of a clash.
+searchBy :: Eq k => ([HashMap k v] -> HashMap k v) -> Int -> k -> HashMap k v -> r -> (v -> r) -> r
+{-# INLINE searchBy #-}
+searchBy choose !code !key trie absent found = go code trie
   where
     go !rest (Branch digits children)
       | hasDigit digits (digitAt 0 rest) =
           go (shiftRightUnsigned rest (deeper 0)) (slot children (slotOf digits (digitAt 0 rest)))
     go _ (Leaf c k x) | c == code && key == k = found x
-    go _ (Clash c leaves) | c == code, Leaf _ _ x <- among key leaves = found x
+    go _ (Clash c leaves) | c == code, Leaf _ _ x <- choose leaves = found x
     go _ _ = absent
 
 among :: Eq k => k -> [HashMap k v] -> HashMap k v
 {-# NOINLINE among #-}
 among key = foldr (\one rest -> if hasKey key one then one else rest) Empty
 
--- | Puts a leaf for the key, or Empty, in the key's place: the first if it is absent, and otherwise the function's.
+-- | Puts a leaf for the key, or Empty, in the key's place: the first if it is absent, and otherwise the function's. That
+-- is given the key that GHC's sets keep: the old one, unless it is in a clash.
 change :: Eq k => Int -> k -> (() -> HashMap k v) -> (k -> v -> HashMap k v) -> HashMap k v -> HashMap k v
 {-# INLINE change #-}
 change code key fresh revise trie = changeBy replace code key fresh revise trie
@@ -128,7 +134,7 @@ changeBy replace !code !key fresh revise trie = go 0 trie
         !digit = digitAt shift code
     go _ old@(Leaf c k x) | c == code = if key == k then revise k x else adding old (\new -> Clash code [old, new])
     go _ old@(Clash c leaves) | c == code = case among key leaves of
-      Leaf _ k x -> replaceIn code key leaves $! revise k x
+      Leaf _ _ x -> replaceIn code key leaves $! revise key x
       _ -> adding old (\new -> clash code (leaves ++ [new]))
     go _ Empty = fresh ()
     go shift old = adding old (fork shift old)
@@ -214,9 +220,14 @@ unite combine left right = go 0 left right
     go shift a b | codeOf a /= codeOf b = fork shift a b
     go _ (Leaf code key x) (Leaf _ other y) | key == other = leaf code key (combine key x y)
     go _ a@(Leaf _ _ _) b@Clash {} = absorb combine b a
-    go _ a (Clash _ leaves) = foldl' (absorb (\key y x -> combine key x y)) a leaves
+    go _ a (Clash _ leaves) = foldl' (absorb (\key y x -> combine key x y)) a (map (withKeyFrom a) leaves)
     go _ a b = absorb (\key y x -> combine key x y) a b
     alone shift !child = Branch (bitOf (digitAt shift (codeOf child))) (newItems 1 child)
+
+-- | Gives a leaf the equal key of a clash, if that has one.
+withKeyFrom :: Eq k => HashMap k v -> HashMap k v -> HashMap k v
+withKeyFrom (Clash _ leaves) (Leaf code key x) | Leaf _ k _ <- among key leaves = Leaf code k x
+withKeyFrom _ one = one
 
 -- | Adds a leaf to a leaf or a clash of the same hash.
 absorb :: Eq k => (k -> v -> v -> Box v) -> HashMap k v -> HashMap k v -> HashMap k v

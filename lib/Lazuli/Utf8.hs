@@ -200,7 +200,13 @@ instance Hashable Text where
     where
       ascii !code !at
         | at >= to = code
-        | indexByte bytes at < 0x80 = ascii (add code (indexByte bytes at)) (at + 1)
-        | otherwise = let units = concatMap (unitsOf . ord) (unpack text) in foldl' add (mix salt (length units)) units
-      add code unit = mix (mix code (andInt unit 0xff)) (shiftRight unit 8)
-      unitsOf code = if code < 0x10000 then [code] else [0xd7c0 + shiftRight code 10, 0xdc00 + andInt code 0x3ff]
+        | indexByte bytes at < 0x80 = ascii (mixUnit code (indexByte bytes at)) (at + 1)
+        | otherwise = let units = utf16 (unpack text) in foldl' mixUnit (mix salt (length units)) units
+
+mixUnit :: Int -> Int -> Int
+mixUnit salt unit = mix (mix salt (andInt unit 0xff)) (shiftRight unit 8)
+
+utf16 :: String -> [Int]
+utf16 = concatMap (unitsOf . ord)
+  where
+    unitsOf code = if code < 0x10000 then [code] else [0xd7c0 + shiftRight code 10, 0xdc00 + andInt code 0x3ff]

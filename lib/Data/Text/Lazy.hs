@@ -11,6 +11,8 @@ import qualified Data.List as List
 import qualified Data.Text as Strict
 import Lazuli.Base (IsString (..))
 import qualified Lazuli.Format as Format
+import Lazuli.Hash
+import Lazuli.Utf8 (mixUnit, utf16)
 import Prelude hiding (break, concat, filter, length, lines, map, null, span, unlines, unwords, words)
 
 infixr 5 `cons`
@@ -33,6 +35,9 @@ instance Show Text where
 
 instance Format.PrintfArg Text where
   argument text = Format.Text (unpack text)
+
+instance Hashable Text where
+  hashWithSalt salt text = let units = utf16 (unpack text) in mix (List.foldl' mixUnit salt units) (List.length units)
 
 instance IsString Text where
   fromString = pack

@@ -13,6 +13,15 @@ instance Hashable Key where
   hashWithSalt salt key = hashWithSalt salt (hash key)
   hash (Key n) = [n `mod` 7, n * 1024, n * 2 ^ 57, n * 0x2545f4914f6cdd1d, n] !! (n `mod` 5)
 
+-- Equal keys that can be told apart.
+data Tagged = Tagged Int Char deriving (Show)
+
+instance Eq Tagged where
+  Tagged a _ == Tagged b _ = a == b
+
+instance Hashable Tagged where
+  hashWithSalt salt _ = salt
+
 noise :: Int -> Int -> Int
 noise limit i = (i * i * 7919 + i * 104729) `div` 13 `mod` limit
 
@@ -48,5 +57,10 @@ main = do
   print (and [m == M.fromList (reverse (M.toList m)) && read (show m) == m | m <- take 100 maps])
   print (hash [getSum (foldMap (\x -> Sum (1 / (0.1 + fromIntegral x))) m) :: Double | m <- maps])
   print (hash [(M.foldl (flip (:)) [] m, M.foldr' (:) [] m, fst (traverse (\x -> ([x], x)) m), sum m) | m <- maps])
+  let tagged tag = [[Tagged n tag | n <- ns] | ns <- [[1], [2], [1, 2], [3, 2, 1]]]
+      mapOf keys = M.fromList (zip keys (map show keys))
+      joined as bs = M.unionWithKey (\key x y -> show key ++ x ++ y) (mapOf as) (mapOf bs)
+  mapM_ print
+    [(S.fromList (as ++ bs), foldr S.insert (S.fromList as) bs, joined as bs) | as <- tagged 'a', bs <- tagged 'b']
   let big = M.fromList [(show n, n) | n <- [1 .. 30000 :: Int]]
   print (hash (M.keys big), M.size (force big), big M.! "777", S.map (`div` 3) (S.fromList [-40, -33 .. 200 :: Int]))

@@ -26,7 +26,7 @@ main = do
   each (\t -> (encodeUtf8 t, decodeUtf8 (encodeUtf8 t), decodeLatin1 (encodeUtf8 t), read (show t) == t))
   pairs (\a b -> (T.splitOn a b, T.breakOn a b, T.breakOnEnd a b, T.breakOnAll a b, T.count a b, T.replace a "λ" b))
   pairs (\a b -> (compare a b, T.commonPrefixes a b, T.stripPrefix a b, T.stripSuffix a b, T.isInfixOf a b, T.zip a b))
-  pairs (\a b -> let t = L.fromChunks [a, b, a] in (L.words t, compare t (L.fromChunks [b, a, a]), L.toChunks t))
+  pairs (\a b -> let t = L.fromChunks [a, b, a] in (L.words t, compare t (L.fromChunks [b, a, a]), L.toChunks t, hash t))
   print [hash [f (T.singleton c) | c <- ['\0' .. '\x1ffff']] | f <- [T.toUpper, T.toLower, T.toCaseFold]]
   print (hash (sort samples), T.pack "a\xd800", T.lines "a\r\n\nb\n", take 3 (L.unpack (L.pack (cycle "ab"))))
   let letters c = if c > 'f' then Nothing else Just (c, succ c)
