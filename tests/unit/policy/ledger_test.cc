@@ -81,6 +81,17 @@ TEST_F(LedgerTest, AJobThatHasGainedMuchRestsBriefly) {
   EXPECT_GT(spread_ - before, 500ms);
 }
 
+TEST_F(LedgerTest, APhaseThatGainsPaysForASlowOneAsLong) {
+  run(2s, 4);
+  run(2s, 0.25);
+  EXPECT_EQ(rests_, 0);
+}
+
+TEST_F(LedgerTest, CollectionsThatTheRootIsSparedAreAGain) {
+  run(10s, {.work = kStep, .overhead = kWidth * kStep, .collected = 4 * kStep}, {kWidth * kStep});
+  EXPECT_EQ(rests_, 0);
+}
+
 TEST_F(LedgerTest, AWaitForEvaluationIsNoLoss) {
   run(10s, Effort{kStep}, {});
   run(10s, Effort{}, {});
