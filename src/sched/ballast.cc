@@ -3,13 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/switch.h"
 #include "policy/placement.h"
 
 namespace lazuli::sched {
 namespace {
-
-Switch kBallast{"ballast", true};
 
 // The first spark to use an input that all share is also sent to it.
 constexpr size_t kPlacementsToJudge = 2;
@@ -90,7 +87,6 @@ bool Ballast::holds_at_first(uint32_t code) const {
 }
 
 bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief_idle, Time now) {
-  if (!kBallast) return false;
   const bool follows = follows_data(group.code());
   if (holds_at_first(group.code()) && group.size() == 1 && now < group.made_at() + kLeastWait) return true;
   if (weighings_.size() >= kMaxWeighings) weighings_.clear();

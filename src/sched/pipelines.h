@@ -8,19 +8,16 @@
 #include <cstdint>
 #include <utility>
 
-#include "base/switch.h"
 #include "sched/spark_queue.h"
 
 namespace lazuli::sched {
-
-inline Switch kPipelines{"pipelines", true};
 
 class Pipelines {
  public:
   void note(Value spark) {
     const uint32_t code = spark.header().low();
     if (std::exchange(last_code_, code) != code) sparked_.insert(code);
-    if (sparked_.size() == 1 || !kPipelines) return;
+    if (sparked_.size() == 1) return;
     for (const Value variable : spark.pointers()) {
       const Value input = follow(variable);
       if (!SparkQueue::is_waiting(input) || input.header().low() == code) continue;

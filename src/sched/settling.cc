@@ -2,15 +2,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/switch.h"
 #include "sched/scheduler.h"
 
 namespace lazuli::sched {
-namespace {
-
-Switch kDealing{"dealing", true};
-
-}  // namespace
 
 void Scheduler::serve(Value value, bool demanded) {
   tasks_.start(value, Rank::awaited(), demanded ? Urgency::kDemanded : Urgency::kAwaited);
@@ -175,8 +169,8 @@ void Scheduler::end_list(const Notes::List& list, Time now) {
   constexpr Duration kLeastRound = 2ms;
   const Duration work =
       grains_.mean_at_any_depth(list.code).value_or(Duration{}) * static_cast<int64_t>(list.length);
-  dealer_.end_list(list.code, kDealing && work > kLeastRound * std::ssize(evaluators_) &&
-                                  !rests_.keeps(list.code, list.length, now));
+  dealer_.end_list(
+      list.code, work > kLeastRound * std::ssize(evaluators_) && !rests_.keeps(list.code, list.length, now));
   rests_.on_list(list.code, list.length);
 }
 

@@ -4,12 +4,8 @@
 #include <array>
 #include <utility>
 
-#include "base/switch.h"
-
 namespace lazuli::sched {
 namespace {
-
-Switch kSettling{"settling", true};
 
 constexpr size_t kProbes = 8;
 constexpr Duration kLeastSettling = 500us;
@@ -72,8 +68,7 @@ void Sparks::add_made(std::span<const machine::Spark> made, const Rank& parent, 
 
 bool Sparks::is_too_new(const Group& group, Time now) const {
   const Store& store = stores_[group.evaluator()];
-  return kSettling && now < store.newest_may_leave_at && !group.is_borrowed() &&
-         store.queue.is_only_newest(group);
+  return now < store.newest_may_leave_at && !group.is_borrowed() && store.queue.is_only_newest(group);
 }
 
 void Sparks::add(const Rank& rank, Value thunk, const SparkQueue::Origin& origin) {

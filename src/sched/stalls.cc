@@ -2,15 +2,9 @@
 
 #include <algorithm>
 
-#include "base/switch.h"
 #include "policy/placement.h"
 
 namespace lazuli::sched {
-namespace {
-
-Switch kStalls{"stalls", true};
-
-}  // namespace
 
 // Short sparks that do not stall seldom write.
 void Stalls::note_start(Count& count, size_t width, Duration each, Time now) {
@@ -51,7 +45,7 @@ bool Stalls::on_ended(Grains::Key kind) {
 }
 
 Time Stalls::release(const Count& count, size_t width) {
-  if (count.tasks < width || !kStalls) return {};
+  if (count.tasks < width) return {};
   return count.last_start.load() + policy::stall_delay({count.tasks, width, count.extra_starts, count.each});
 }
 
