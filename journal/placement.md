@@ -75,13 +75,69 @@ gained under 3% or lost. Without copies of thunks it has 8.5. Not holding earlie
 
 The iterative deepening that took 1.6 to 8.6 s on four nodes was not the order. The sampler kept watching one long leaf.
 
+## Where the time went after that
+
+The method: draw a trace as one row a node, with the number of busy threads in each hundredth of the run, and log why each waiting spark is refused to a sleeper. Unless they say otherwise, figures are
+simulated 8x4 at `medium`, one to three runs each, on a loaded machine. The same work took 9 to 13 processor seconds there, so I give the mean number of busy threads, which is steadier than the time.
+
+### A recursion that one node keeps (implicates)
+
+| Rules, each added to the last | Busy threads, of 32 | What the trace showed then |
+| --- | --- | --- |
+| None | 9.9 | Thieves sent the sparks of a stolen branch back to the root, whose ballast kept them |
+| A lone spark pays with its maker's time; no following an input of unknown size | 7.9, 9.1 | The same, so the second rule went again |
+| A stolen branch stays (`Loot`) | 7.0 to 8.1 | **Worse.** Up to 178 started tasks on the root, and no spark left |
+| The loop counts tasks that have made sparks as stalls | 8.9 to 9.7 | The root waited for sparks of another code, which I took for its own |
+| It tells those apart by their code | 9.4 to 10.8 | Still 80 tasks: a tree of 512 leaves unfolds in 0.3 ms, before the loop looks |
+| Earlier sparks are held too | 9.3 to 10.6 | A wrong guess, and went again |
+| The evaluator counts the stall, and the loop takes it back | 12.2 to 12.9 | All nodes end each phase together |
+
+The lone spark's time and `Loot` were not measured again after the last step, so they have yet to earn their place. Without any ballast the last row was as good.
+
+### The others
+
+| Program | Cause | Done |
+| --- | --- | --- |
+| filterlock | The root had half of 128 shards, and ballast kept them beside idle nodes. Rests grew to 8 s from failures on tiny levels | A long list pays more; collections in the ledger. Together, at depth 24: 5.1 s, then 4.7 with a factor of up to 4, then 3.8 with 4 and with 8 |
+| rotations | It collects for 60% of its time on one node, and the ledger saw no gain in spreading that | 2 rests and 1.6 s became none and 1.4 to 1.6. Real 8x1 still rested 4 times |
+| rotations, visited | A node that collects serves nothing, so every consumer waits out each node's pauses in turn | Open |
+| topspin, filterlock | In slow runs, one census stopped the root for 7 to 9 s | See [regions](regions.md) |
+| topspin | In one run the root built its second table only after all the others, 5 s late. I infer that an evaluation ahead entered that spark and slept | `Scheduler::park`. No test reproduces it |
+| carmichael | In the slow mode another node has the spine of the primes, and evaluates it ahead for the root, for 10 s with its other threads stopped | Open |
+| endgame | Each short spark waits for a few fetches in a row | Holding no kind whose waiting tasks are under 8 ms of work gave 1.54 for 1.65. Left out |
+| circuits | `main` fetches 1,400 tiny values one by one, for the last 40% | Open |
+
+A job that is ahead now saves up to its age, not a quarter, since cospectral took over 25 s with rests and 12 without. Only the ledger's unit tests show what that does.
+
+### The switches
+
+Idle machine, 8x4 at `large`, 7e7217d4, one run a cell:
+
+| | All on | No rests | No settling | No dealing | No pipelines | No ballast | No stalls |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| lemmas | 6.1 | 7.8 | 7.0 | 4.2 | 8.0 | 9.8 | 4.5 |
+| runway | 3.5 | 3.2 | 3.4 | 4.6 | 3.1 | 6.1 | 3.0 |
+| circuits | 4.2 | 4.3 | 11.3 | 4.0 | 4.7 | 4.5 | 7.1 |
+
+Without ballast runway sends 50 times the bytes, and without dealing 4 times. Without stalls, real 8x1 takes 7.0 for 3.4 on implicates, and 8.5 for 5.5 on endgame. Without pipelines, stages takes 0.48 for 0.40.
+All five stay, and their switches are gone, but **the case for dealing and pipelines is thin**. Rests gained nothing on seven of eight sharing programs, and keep their switch. They are for redeal and its like.
+
+### The first solution again
+
+The median of `Scheduling.SoDoesAShorterOne` is 7.9, where it needs 8. Forty more settings gave 7.3 to 7.94. Without copies of thunks it is 8.6, so that is where to look.
+
+About one seed in 40 takes a third longer than the median, which is near the test's other limit. Three changes together ended that (the worst of 80 seeds took 56 ms for 70): in an ordered search,
+a first hold of 1 ms for an untimed kind, lending held kinds to those who ask for earlier work, and giving idle thieves the earliest sparks. I left them out. Single runs of golomb, sat and egyptian
+were 8 to 15% slower, and without the third a chain of sparks lost more than its ninth.
+
 ## What to do next
 
-1. Measure on an idle machine, five runs a cell. Nothing here shows that the slowest run is within 1.5 of the fastest. Then delete `pipelines` and `settling` if they gain nothing, and the other switches.
-2. `transpose`. Each consumer pulls the tails of all rows through the root, so visited is still slower on 8x4 than on 1x4. Evaluate a column's spine before its spark is lent.
-3. Jobs that lose by spreading (redeal, tardy, typable) are still under 0.9. The loss is in what is out when a rest begins, and in the root's collections, which the ledger leaves out.
+1. Measure on an idle machine, five runs a cell. Nothing here shows that the slowest run is within 1.5 of the fastest. Decide on rests, dealing, pipelines and `Loot`.
+2. carmichael's slow mode: keep a stream that the root holds on the root, or evaluate ahead in an ordinary task.
+3. Serve sealed bytes during a collection, or have the nodes of an exchange collect together.
+4. `transpose`. Each consumer pulls the tails of all rows through the root (visited). Evaluate a column's spine before its spark is lent.
+5. Jobs that lose by spreading (redeal, tardy, typable) are still under 0.9. The loss is in what is out when a rest begins, and in the root's collections, which the ledger leaves out. In typable, thunks that were lent with the first chunks are evaluated ahead for the root all through its rests.
    Near the memory limit it is far worse: lazy maps of strings that 96 sparks read took 13 to 40 s in half of the runs on four nodes of 64 MB, where 9238bc0 took 1.5 to 4.1.
    The job rests, and the loans that are out probably thrash. That may be the case in which calling in earned its place.
-4. detach and lemmas rest five times at 8x4 although they gain. Find which phase overdraws the ledger.
-5. A round of 32 tiny producers and 32 consumers costs about 10 round trips on a simulated link of 2 ms with 8x4, and 15 with 8x1. The aim is 8. At 0.3 ms the root's handling costs more than the link.
-6. Give `src/sched` its folders. `Ballast` still learns by five counts, where one rule might do.
+6. A round of 32 tiny producers and 32 consumers costs about 10 round trips on a simulated link of 2 ms with 8x4, and 15 with 8x1. The aim is 8. `Placement::place` takes 60 to 100 µs a spark, with the root stopped.
+7. Give `src/sched` its folders. `Ballast` still learns by five counts, where one rule might do.

@@ -32,6 +32,16 @@ TEST(Stalls, AKindHoldsOnlyItselfAndOnlyWhileItsTasksWait) {
   EXPECT_FALSE(stalls.holds(kKind, kStart));
 }
 
+TEST(Stalls, ARecursionIsHeldAtEveryDepth) {
+  Stalls stalls(4);
+  for (uint64_t depth = 1; depth <= 4; ++depth) {
+    stalls.on_started({kKind.code, depth}, {}, kStart);
+    stalls.on_stalled(Stalls::any_depth(kKind.code));
+  }
+  EXPECT_TRUE(stalls.holds(kKind, kStart));
+  EXPECT_FALSE(stalls.holds(kOther, kStart));
+}
+
 TEST(Stalls, OneThatNeverMovesLetsFewerAndFewerSparksStart) {
   Stalls stalls(4);
   int starts = 0;
