@@ -17,6 +17,7 @@ constexpr size_t kSmallPartBytes = size_t{64} << 10;
 // A purchase has all of a region sealed, so the credit must cover one part in so many.
 constexpr int64_t kBytesPerCreditByte = 8;
 constexpr size_t kMembersPerBought = 16;  // When a family is pruned.
+constexpr uint32_t kReadingsOfAColumn = 4;
 constexpr uint8_t kMaxRedirects = 8;
 // A relay may be waiting for a long seal, or may have lost its core.
 constexpr Duration kPatienceWithRelay = 2s;
@@ -166,18 +167,24 @@ void Buyer::wake() {
 
 void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
   if (family.places.size() == kRememberedTasks) family.places.clear();
+  place.readings = family.readings_of(place.column);
   family.last = place;
   const auto [found, is_new] = family.places.try_emplace(task, place);
   const Family::Place before = found->second;
   const bool is_later_part = place.is_part && place.column > before.column &&
                              place.serial - before.serial <= place.column - before.column;
-  const bool is_same_row = before.serial == place.serial || place.is_part;
+  // A task that reads one whole column after another also waits in the same row each time.
+  const bool has_read_column = family.readings_of(before.column) - before.readings >= kReadingsOfAColumn;
+  const bool is_same_row = (before.serial == place.serial && !has_read_column) || place.is_part;
   family.is_crossed = family.is_crossed || (before.serial != place.serial && !is_later_part);
   family.is_read_in_rows =
       family.is_read_in_rows || (is_same_row && before.column != kNoColumn && place.column != kNoColumn &&
                                  before.column != place.column);
   // On its way to a column, a task waits for the region's root.
-  if (place.column == kNoColumn) family.last.column = before.column;
+  if (place.column == kNoColumn) {
+    family.last.column = before.column;
+    family.last.readings = before.readings;
+  }
   found->second = family.last;
 }
 

@@ -85,6 +85,7 @@ bool Regions::open(Value remote) {
   Value& field = reference.parent.pointer(reference.field);
   if (load(field) != remote) return true;
   if (std::exchange(reference.is_column, false) && !reference.region().is_cut_off) {
+    if (Family* family = reference.region().supply.family) ++family->readings_of(reference.field);
     __atomic_store_n(&field.bits, reference.make(tables_.heap, true).bits, __ATOMIC_RELEASE);
   } else if (value.is_evaluated() && !tables_.heap.is_young(value)) {
     // Only a major collection would remove the indirection.

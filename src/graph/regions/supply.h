@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <vector>
@@ -23,12 +24,15 @@ struct Family {
     uint64_t serial = 0;
     uint64_t cohort = 0;
     uint32_t column = kNoColumn;
-    bool is_part = false;  // The region is that column, and no more.
+    bool is_part = false;   // The region is that column, and no more.
+    uint32_t readings = 0;  // Of that column, by then.
   };
 
   std::vector<Region*>
       members;  // Those that have yet to be bought whole, in the order in which it heard of them.
   std::atomic<uint64_t> decoded_bytes = 0;
+  std::array<std::atomic<uint32_t>, 256>
+      readings{};  // Of the columns of arrays, by the low byte of the index.
   int64_t credit_bytes = 0;
   uint64_t waits = 0;
   Place last;
@@ -38,6 +42,7 @@ struct Family {
   bool is_crossed = false;                      // A task has waited for two of them.
   bool is_read_in_rows = false;                 // A task has waited for two columns of one.
 
+  std::atomic<uint32_t>& readings_of(uint32_t column) { return readings[column % readings.size()]; }
   [[nodiscard]] bool is_read_in_columns() const { return has_columns && !is_read_in_rows; }
 };
 

@@ -345,6 +345,14 @@ TEST_F(SharedOutboxes, AReaderOfOneColumnGetsThatAndWhatAllShare) {
   EXPECT_LT(counters(heaps_[1]).bytes_sent, kCells / 2);
 }
 
+TEST_F(SharedOutboxes, SoDoesOneTaskThatReadsSeveralInTurn) {
+  make(make_kinds(heaps_[1], 10));
+  for (size_t column = 40; column < 44; ++column) {
+    for (size_t row = 0; row < kRows; ++row) read(heaps_[0], results_[row], row, column, 10);
+  }
+  EXPECT_LT(counters(heaps_[1]).bytes_sent, kCells);
+}
+
 TEST_F(SharedOutboxes, ColumnsStayAsObjectsOnlyOnceTheyHaveBeenReadTwice) {
   make(make_kinds(heaps_[1], 10));
   EXPECT_LT(live_bytes(1), 4 * kCells);
