@@ -115,9 +115,6 @@ void Pacing::plan_next_major(const Collection::Result& result, size_t old_before
   // New pages must be cleared, which can take as long as the copying.
   spare_bytes_ =
       std::max(kMinSpareBytes, growth + std::min(tally.promoted_words * kWordBytes, limit_bytes_ / 16));
-  // In a job of rounds, the heap will soon be as large again as it was.
-  recent_bytes_ = std::max(live_bytes + spare_bytes_, recent_bytes_ - recent_bytes_ / 16);
-  spare_bytes_ = std::max(spare_bytes_, std::min(recent_bytes_ - live_bytes, limit_bytes_ / 16));
 }
 
 // A dead old thunk that was updated with a list keeps all the cells since alive, and has them promoted, the

@@ -59,7 +59,6 @@ class Pacing {
   size_t threshold_bytes_;
   std::atomic<size_t> lasting_bytes_ = 0;
   size_t spare_bytes_ = 0;
-  size_t recent_bytes_ = 0;  // The most of those and the live ones together, fading.
   size_t major_credit_bytes_ = 0;
   // These four are of the last major collection.
   size_t live_bytes_ = 0;
