@@ -39,7 +39,7 @@ constexpr size_t kMaxGraphDepth = kMaxDepth / 4;
 // A graph is decoded without a safe point, or a look at the memory limit.
 constexpr size_t kMaxGraphBytes = size_t{8} << 20;
 constexpr size_t kLimitPerGraph = 256;
-constexpr size_t kFreeSentVertices = size_t{1} << 16;
+constexpr size_t kFreeSentVertices = 1024;
 constexpr size_t kVerticesPerRepeat = 64;
 constexpr size_t kStretchSteps = 256;
 constexpr size_t kMaxStepBytes = (3 + kMaxFields) * piece::kMaxNumberBytes;
