@@ -55,10 +55,46 @@ An exchange of unboxed arrays between four nodes, once and on a crowded machine,
 - **Segments could go at once.** Without them `rules` took 1.0 s for 0.57, and `postings` 2.5 for 1.2. They and sheets stay for lazy data and graphs.
 - **Cached inputs are as large as they look.** A cached reference keeps much more at its home, so a full home's censuses found nothing. Every census now ages the cache.
 
+## Outboxes, commons and graphs
+
+Profiles on eight cores, with `large` inputs, found five causes. Counts are given where the machine was too crowded for times. All are single runs.
+
+| Cause | Change | By itself |
+| --- | --- | --- |
+| `jobshop`'s lists share their tails. Their seals were declined as graphs, so they went in packets, inside pauses | A graph is one piece with numbered objects | 4x2: the worst node's pauses from 9.9 to 2.6 s, and 0.9 once lists were no longer judged by a sample. 944 MB to 305 |
+| `cospectral`'s columns share small trees, whose pieces lay in other columns. A wait for one looked like reading a row, so each node bought all | Commons | 3.5 GB to 0.65 on four nodes, and 6.7 to 0.9 on eight |
+| `rotations` kept each element twice as objects, for as long as any cache or recipe kept the round | Outboxes are sealed at once, and a column stays only after two readings. Then they are also emptied | 4x2: 4.0 GB live on the worst node (with rests), 1.9, and 0.39. 32.9, 29.6 and 22.3 s |
+| An outbox's objects lie scattered, so its seal took 50 ns an object | A breadth-first scout | 12.1 s of sealing to 9.3 |
+| The first census had no budget, and took 7 to 9 s of `topspin` and `filterlock` | It waits for its share of the time | Not timed alone |
+
+Two more changes were not measured alone. A placeholder for data no longer makes a value look lazy: with that and more patience for shared thunks, `cospectral` made 8 segments, for 63 to 1,820.
+And a task that reads several columns in turn no longer counts as reading rows, which had taken `rotations` from 2.2 GB to 3.4 in some runs.
+
+| Seconds on 8x4, idle 32 cores | 2854fcf6 | 03bbaea5 | Without rests | f7282a91 | Its worst node's pauses | 1x4, at 2854fcf6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| cospectral | 23.1 | over 25 | 12.4 | 6.3 | 1.0 | 31.3 |
+| rotations | 14.3 | 9.3 | 8.4 | 16.2, with 8 rests | 2.7 | 30.8 |
+| endgame | 15.4 | 14.8 | 14.3 | 15.1 | 4.2 | 36.1 |
+| implicates | 12.1 | 12.5 | 12.0 | 11.0 | 0.6 | 27.7 |
+| jobshop | 22.8 | 7.4 | 6.4 | 5.4 | 1.5 | 30.7 |
+| topspin | 20.5 | | | 9.7 | 0.6 | 26.6 |
+
+The middle columns are one run a cell, include changes to scheduling and snapshots, and are of programs that this work was tuned on. The last two rows begin and end with 56e67cf1.
+The exchange of unboxed arrays takes 3.6 to 4.4 s, about 6% of the link. Half of its processor time is the kernel's, mostly for new pages.
+
+**Sheets are gone.** Of 64 workloads at `medium` on 4x2, only `bsynth` and `bufferedtext` still bought a part. Neither took measurably longer without them, though `bufferedtext` waits more often. 1615b844 has them.
+**Segments stay.** Fourteen of the 64 make some, for lazy inputs and dense graphs, and regions have no answer to those yet.
+
+More wrong guesses:
+
+- **Keeping the free pages of earlier rounds** would save clearing them. No gain showed, so it was taken out. Nor did ageing the cache by the growth of regions gain anything.
+- **`detach` falls back on segments because of placeholders.** Its inputs have thunks and blackholes. Letting a graph repeat 65,536 objects that had been sent did not help it, and made rounds over one DAG three times as slow, since each way into it was sealed in full.
+
 ## Next
 
-1. Profile the stops. Waking a task decodes its piece in one, and so does declaring.
-2. Let a reader's waits have the home evaluate a lazy structure whole, and then declare it. Measure sheets by themselves. Then delete sheets, own results and the accounts, and keep of segments only a codec for graphs.
-3. Split the seal of a large tree between threads, and send pieces while it runs: `kdtree` and `topspin` wait for one thread.
-4. Decode ahead of a single reader on idle threads, for `listing` and `jobshop`.
-5. Serve long bytes from the heap, and receive them into it. They are now copied at least five times.
+1. `endgame` makes 120,000 regions of 6 kB. The root stops to pack 6,561 mentions for each node in each round, and the nodes' own processes spend 8 ns on each byte. Make one region of a result's short arrays, and declare an array of references as a region.
+2. Pauses are still 16 to 28% at the root. For `detach` they are packing loans (three measures of each, 1.3 ms a loan), weighing inputs, and unpacking. Merely stopping the evaluators takes 0.4 s of `rotations`.
+3. Let a reader's waits have the home evaluate a lazy structure whole, and then declare it. Decode graphs in slices. Then delete segments and their accounts.
+4. Serve sealed bytes during a collection. A consumer now waits out each node's major collections in turn.
+5. Serve long bytes from the heap, and receive them into it. They are copied at least five times, into new pages.
+6. Split the seal of a large tree between threads, and decode ahead of a single reader.
