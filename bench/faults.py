@@ -203,6 +203,7 @@ def main() -> None:
     parser.add_argument("--link-rate", default="0", metavar="MB/S")
     parser.add_argument("--node-memory", metavar="SIZE")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the cluster is stopped.
     needs_others = options.faults != ["everything"]
     lacks_size = any(name not in known or not (args or options.size in known[name].sizes)
                      for name, *args in options.workloads)
