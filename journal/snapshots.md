@@ -69,6 +69,10 @@ Of what is left, Zstandard takes 42%, marking 28%, encoding 20% and packing 10%.
 
 ## What to do first
 
+A committed snapshot can lack a value that `main` needs. The job then goes back further, with the right answer. About one seed in 200 of
+`simulate --faults rollbacks --shapes 'idioms chains map'` shows it, such as 53, and so does seed 990000151 of `--shapes memos`. Each restore logs "no way is left ... role 5".
+A guess, not checked: where two parts share a host, the root's import becomes a plain link and loses its route, so a loss in the other part reaches `main`. After that:
+
 1. Write only what has changed. A whole snapshot costs about 4 s a gigabyte and thread, so at 2% of the time a death costs a job of under a minute with a large heap
    most of its work, and a growing heap gets no snapshot. Regions and large `Bytes` seldom change, and could be files of their own that several snapshots name.
 2. Partners' disks, for clusters with no shared folder. Nothing of that is built.
