@@ -20,6 +20,7 @@ GHC_MODULES = Path(__file__).resolve().parent.parent / "ghc"
 GHC_SEQUENTIAL_SETTINGS = ["-A1m", "-A16m", "-A64m"]
 GHC_THREADED_SETTINGS = ["-A64m -n2m", "-A256m -n4m", "-A64m", "-A16m", "-A4m", "-A1m"]
 EAGER = "-feager-blackholing "
+BIT_INSTRUCTIONS = "-msse4.2 -mbmi2 "
 # A setting that is this much slower than the best so far is not waited for.
 GIVE_UP_FACTOR = 1.3
 
@@ -191,8 +192,8 @@ class Ghc(Contender):
         self.best = ""
 
     def command(self, case: Case, setting: str) -> Command:
-        """A setting is the runtime's options, with the compiler's -f options among them."""
-        flags = [word for word in setting.split() if word.startswith("-f")]
+        """A setting is the runtime's options, with the compiler's -f and -m options among them."""
+        flags = [word for word in setting.split() if word.startswith(("-f", "-m"))]
         options = [word for word in setting.split() if word not in flags]
         if self.cores is not None:
             flags.append("-threaded")
@@ -215,7 +216,7 @@ class Ghc(Contender):
             list(pool.map(build_both, {case.workload.main: case for case in cases}.values()))
 
     def search(self, case: Case, settings: list[str]) -> str:
-        """Tries each setting, and then the best without eager blackholing."""
+        """Tries each setting, then the best without eager blackholing, then the best with newer instructions."""
         times = {settings[0]: case.timeout_s}
 
         def attempt(setting: str) -> None:
@@ -227,6 +228,7 @@ class Ghc(Contender):
             attempt(setting)
         if self.cores is not None:
             attempt(min(times, key=times.__getitem__).removeprefix(EAGER))
+        attempt(BIT_INSTRUCTIONS + min(times, key=times.__getitem__))
         return min(times, key=times.__getitem__)
 
     def prepare(self, case: Case) -> None:
