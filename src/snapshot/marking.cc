@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "snapshot/scratch.h"
 #include "snapshot/team.h"
 
 namespace lazuli::snapshot {
@@ -20,11 +21,11 @@ constexpr Duration kNap = 20us;
 // The work that no thread has.
 struct Pool {
   std::mutex mutex;
-  std::vector<std::vector<Value>> stacks;
+  std::vector<Scratch<Value>> stacks;
   std::vector<std::span<const Value>> arrays;
   size_t busy = 0;
   std::atomic<ptrdiff_t> wanted = 0;  // Idle threads, less the stacks.
-  std::vector<Value> left;
+  Scratch<Value> left;
 };
 
 class Marker {
@@ -79,7 +80,7 @@ class Marker {
     if (size_ < 3) return;
     const auto first = stack_.begin() + 1;
     const auto last = first + static_cast<ptrdiff_t>(size_ / 2);
-    std::vector<Value> half(first, last);
+    Scratch<Value> half(first, last);
     size_ -= half.size();
     std::copy_n(last, size_ - 1, first);
     const std::scoped_lock lock(pool_.mutex);
@@ -134,22 +135,23 @@ class Marker {
 
   Pool& pool_;
   Slabs& slabs_;
-  std::vector<Value> stack_;
+  Scratch<Value> stack_;
   size_t size_ = 0;  // Of the part of it that is in use.
   size_t fuel_ = kVisitsPerTurn;
-  std::vector<Value> left_;
+  Scratch<Value> left_;
 };
 
 }  // namespace
 
 std::vector<Value> mark_from(std::vector<Value> roots, Slabs& slabs, size_t threads) {
   Pool pool;
-  pool.stacks.push_back(std::move(roots));
+  pool.stacks.emplace_back(roots.begin(), roots.end());
   --pool.wanted;
   Team team(threads, [&] { Marker(pool, slabs).run(nullptr); });
   Marker(pool, slabs).run(&team);
   team.wait();
-  return std::move(pool.left);
+  roots.assign(pool.left.begin(), pool.left.end());
+  return roots;
 }
 
 }  // namespace lazuli::snapshot

@@ -1,5 +1,7 @@
 #include "snapshot/participant.h"
 
+#include <malloc.h>
+
 #include <cstring>
 
 #include "policy/slow_root.h"
@@ -130,6 +132,8 @@ std::unique_ptr<Writing> Participant::start_writing() {
 }
 
 bool Participant::is_too_large_for_a_pause() const {
+  constexpr size_t kCopiesOfStacks = 4;  // On their way to being compressed.
+  if (kCopiesOfStacks * run_.machine.stack_bytes() > kUncountedBytes) return true;
   const heap::Heap& heap = run_.machine.heap();
   const size_t bytes = heap.old_bytes() + run_.machine.stack_bytes();
   const size_t free_bytes = heap.limit_bytes() - std::min(bytes, heap.limit_bytes());
@@ -151,8 +155,10 @@ Time Participant::serve(Time now) {
   std::optional<wire::Summary> summary = writing_->summary();
   if (!summary) return now + kPollInterval;
   writing_.reset();
-  if (summary->heap_bytes() > kUncountedBytes)
+  if (summary->heap_bytes() > kUncountedBytes) {
     compression_ = static_cast<double>(part_bytes_) / static_cast<double>(summary->heap_bytes());
+    if (is_real_) malloc_trim(0);
+  }
   summary->set_epoch(epoch_);
   summary->set_paused_seconds(seconds(paused_));
   summary->set_output_bytes(output_bytes_);

@@ -17,6 +17,7 @@
 #include "base/error.h"
 #include "base/processor_time.h"
 #include "heap/region.h"
+#include "snapshot/scratch.h"
 
 namespace lazuli::snapshot {
 namespace {
@@ -38,26 +39,33 @@ wire::Summary try_to(const Writing::Write& write, const Sink& sink) {
 class Written : public Writing {
  public:
   explicit Written(const Write& write)
-      : summary_(try_to(write, [this](std::string frame) { frames_.push_back(std::move(frame)); })) {}
+      : summary_(try_to(write, [this](std::string_view frame) { add(frame); })) {}
 
   std::string take(size_t bytes) override {
     std::string piece;
-    while (!frames_.empty() && piece.size() < bytes) {
-      const size_t count = bytes - piece.size();
-      piece.append(frames_.front(), taken_, count);
+    while (!blocks_.empty() && piece.size() < bytes) {
+      const size_t count = std::min(bytes - piece.size(), blocks_.front().size() - taken_);
+      piece.append(blocks_.front().data() + taken_, count);
       taken_ += count;
-      if (taken_ < frames_.front().size()) break;
-      frames_.pop_front();
+      if (taken_ < blocks_.front().size()) break;
+      blocks_.pop_front();
       taken_ = 0;
     }
     return piece;
   }
   std::optional<wire::Summary> summary() override {
-    return frames_.empty() ? std::optional(summary_) : std::nullopt;
+    return blocks_.empty() ? std::optional(summary_) : std::nullopt;
   }
 
  private:
-  std::deque<std::string> frames_;
+  void add(std::string_view frame) {
+    constexpr size_t kBlockBytes = size_t{1} << 20;
+    if (blocks_.empty() || blocks_.back().size() + frame.size() > blocks_.back().capacity())
+      blocks_.emplace_back().reserve(std::max(frame.size(), kBlockBytes));
+    blocks_.back().insert(blocks_.back().end(), frame.begin(), frame.end());
+  }
+
+  std::deque<Scratch<char>> blocks_;
   size_t taken_ = 0;  // Of the first.
   wire::Summary summary_;
 };
