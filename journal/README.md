@@ -10,6 +10,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Incoherence](incoherence.md) | What depends on the order of GHC's solver is refused |
 | [Library](library.md) | The structures behind maps, sets and sorting, and how numbers match GHC's |
 | [Packages](packages.md) | Vectors without type families, how they fuse, and hashes and random numbers that are GHC's |
+| [Stored data](stored-data.md) | An upload that its name and its jobs keep, and that nodes cache by hash |
 | [Optimiser](optimiser.md) | A simplifier in one pass, thunks avoided at run time, and the sharing that GHC's programs count on |
 | [Unseen programs](unseen-programs.md) | The first figures of three sets of programs that nothing was tuned to |
 | [Unseen idioms](unseen-idioms.md) | 28 more, each parallel in another way, and the cliffs that they found |
