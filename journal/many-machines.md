@@ -96,3 +96,11 @@ On 300 machines `decipher` went from 18.5 s to 3.3 s, and on 64 `multiplier` fro
 long, 9.0 s against 8.8 s, so that is more processor time and no gain.
 
 **Wrong guess.** We tuned mostly with `predict`, and expected its speedups on real machines. `digrams` and `heat` have 2.1 and 2.9 there, and 0.7 to 0.8 here. The cause is not known.
+
+## Questions for separate machines, with regions and workers
+
+1. Does the emulated link predict what eight machines gain? On one machine all nodes share a memory system, and the link costs no processor time.
+   The smallest cluster that answers it: eight machines of 4 cores, and one for the replicas.
+2. Does a job go on from its snapshot after a real loss of power, which drops unsynced writes and closes no connection? The same eight will do.
+3. Do tables keep their speed when no machine could hold a level? The 15-puzzle on a few machines, and then on four times as many.
+4. Do the figures for 1,000 threads still hold, now that each run has a process on each node and takes snapshots? First on 64 machines, and on more only if those pass.
