@@ -12,7 +12,7 @@ Cases: node-10, found by the node tester; scale-6 (K22), by the scale tester; co
 | core-3 | A search that needed its own answer hung, where GHC says `<<loop>>` | Its attempt was overdue for ever |
 
 **Fix.** A claim now belongs to the waiter. It follows the waiter's urgency, ends with the wait, and also leads from an attempter to its
-attempt (`src/sched/claims.cc`). Attempts are parked and ended like other tasks, under `eval` too, and every wait of one has a deadline.
+attempt (`src/sched/local/claims.cc`). Attempts are parked and ended like other tasks, under `eval` too, and every wait of one has a deadline.
 
 An attempt that is out of memory, or waits for itself, is *stuck*. Its node counts as a solution with a mark. If that key wins, no solution
 comes before the node, so the search is repeated and evaluates it with no attempt. It then fails, or turns out to fit.

@@ -93,7 +93,7 @@ The clusters ran alternately, twice each:
 
 With 200 ms all three are within 1.5, but only because a job of three seconds ends before half the nodes have begun. A job
 of thirty would gain nothing, so that figure would be fitted to the benchmark. We kept 30 ms (21eb81b), which only lets the
-code go ahead of the thieves, and **the target stays missed** for `semigroups` and `sat`. `kTurn` in `sched/crowding.h`
+code go ahead of the thieves, and **the target stays missed** for `semigroups` and `sat`. `kTurn` in `sched/remote/crowding.h`
 gives the other rows. We did not build the rule that would be right, to steal only while a core is free: `/proc/loadavg`
 counts the whole host, whatever the affinity or container.
 

@@ -16,8 +16,8 @@
 #include "node/snapshots/vault.h"
 #include "node/worker_link.h"
 #include "sched/clock.h"
-#include "sched/members.h"
-#include "sched/roster.h"
+#include "sched/members/members.h"
+#include "sched/members/roster.h"
 #include "store/node_link.h"
 
 namespace lazuli::node {

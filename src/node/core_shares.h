@@ -15,7 +15,7 @@
 
 #include "base/time.h"
 #include "node/worker_link.h"
-#include "sched/fair_share.h"
+#include "sched/members/fair_share.h"
 
 namespace lazuli::node {
 

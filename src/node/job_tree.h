@@ -23,7 +23,7 @@
 #include "net/transport.h"
 #include "node/envelope.h"
 #include "node/node.pb.h"
-#include "sched/roster.h"
+#include "sched/members/roster.h"
 
 namespace lazuli::node {
 

@@ -9,8 +9,8 @@
 
 #include "net/transport.h"
 #include "node/envelope.h"
-#include "sched/members.h"
-#include "sched/roster.h"
+#include "sched/members/members.h"
+#include "sched/members/roster.h"
 
 namespace lazuli::node {
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "heap/heap.h"
-#include "sched/grains.h"
-#include "sched/rank.h"
+#include "sched/local/grains.h"
+#include "sched/local/rank.h"
 
 namespace lazuli::sched {
 

@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "sched/local/thunks.h"
 #include "sched/scheduler.h"
-#include "sched/thunks.h"
 
 namespace lazuli::sched {
 namespace {

@@ -18,7 +18,7 @@
 #include <cmath>
 #include <utility>
 
-#include "sched/thunks.h"
+#include "sched/local/thunks.h"
 
 namespace lazuli::sched {
 namespace {

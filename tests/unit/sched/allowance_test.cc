@@ -1,4 +1,4 @@
-#include "sched/allowance.h"
+#include "sched/local/allowance.h"
 
 #include <gtest/gtest.h>
 

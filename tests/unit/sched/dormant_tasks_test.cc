@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "sched/tasks.h"
+#include "sched/local/tasks.h"
 
 namespace lazuli::sched {
 namespace {

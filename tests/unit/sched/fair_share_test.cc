@@ -1,4 +1,4 @@
-#include "sched/fair_share.h"
+#include "sched/members/fair_share.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "sched/loot.h"
+#include "sched/remote/loot.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // See Note [Cells].
 #include <gtest/gtest.h>
 
-#include "sched/flat_value.h"
+#include "sched/remote/flat_value.h"
 #include "unit/sched/site.h"
 
 namespace lazuli::sched {

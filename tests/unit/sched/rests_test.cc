@@ -1,4 +1,4 @@
-#include "sched/rests.h"
+#include "sched/remote/rests.h"
 
 #include <gtest/gtest.h>
 

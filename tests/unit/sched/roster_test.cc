@@ -1,4 +1,4 @@
-#include "sched/roster.h"
+#include "sched/members/roster.h"
 
 #include <gtest/gtest.h>
 

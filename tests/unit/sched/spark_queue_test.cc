@@ -1,4 +1,4 @@
-#include "sched/sparks.h"
+#include "sched/local/sparks.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

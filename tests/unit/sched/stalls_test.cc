@@ -1,4 +1,4 @@
-#include "sched/stalls.h"
+#include "sched/local/stalls.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,0 +1,280 @@
+#include "sched/memory/memory_guard.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "machine/eviction.h"
+#include "machine/heap_summary.h"
+
+namespace lazuli::sched {
+namespace {
+
+constexpr size_t kMaxHoardBytes = size_t{512} << 20;
+constexpr size_t kLeastTrimmedBytes = size_t{64} << 20;
+// For deposits. They are always the same, so a leak on one node fills no more than these before it fails.
+constexpr size_t kCandidates = 32;
+// For one that is a member and does not answer. A cut link can last, and the job may fit in some other way.
+// If it does not, it starts again: see Note [Nodes that are away].
+constexpr Duration kPatienceWithCandidates = 30s;
+
+size_t full_bytes(size_t limit_bytes) { return limit_bytes / 4 * 3; }
+
+// A collection that looks for useless sparks may take one part in so many of the time. Once one has found
+// some, more are likely.
+struct Pace {
+  Duration least_interval;
+  int64_t parts;
+};
+constexpr Pace kCalm{40ms, 100};
+constexpr Pace kAfterWaste{4ms, 20};
+
+// A guess that does not depend on the clock.
+Duration collection_cost(const heap::Heap& heap) {
+  const size_t live_bytes = heap.statistics().live_bytes;
+  return 30us + Duration(live_bytes / 2 + std::max(live_bytes, heap.old_bytes()) / 4);
+}
+
+}  // namespace
+
+MemoryGuard::MemoryGuard(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap)
+    : machine_(machine), scheduler_(scheduler), global_heap_(global_heap) {}
+
+void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t cores) {
+  nodes_per_core_ = std::max<int64_t>(static_cast<int64_t>(roster.on_machine_of(self).size() / cores), 1);
+  global_heap_.set_nodes_per_core(nodes_per_core_);
+  random_.seed(self.incarnation);
+  others_.clear();
+  // A roster keeps the places of nodes that have left, so the candidates are spread over the rest.
+  const size_t own = roster.place_of(self).value_or(0);
+  std::vector<size_t> present;
+  for (size_t step = 1; step < roster.size(); ++step) {
+    if (const size_t place = (own + step) % roster.size(); roster.is_present(place)) present.push_back(place);
+  }
+  global_heap_.set_nodes(present.size() + 1);
+  std::vector<net::Peer> nodes{roster.at(own)};
+  for (const size_t place : present) nodes.push_back(roster.at(place));
+  global_heap_.set_key_owners(std::move(nodes));
+  const size_t count = std::min(present.size(), kCandidates);
+  for (size_t i = 1; i <= count; ++i)
+    others_.push_back(roster.at(present[i * (present.size() + 1) / (count + 1) - 1]));
+}
+
+size_t MemoryGuard::held_bytes() const {
+  return machine_.stack_bytes() + scheduler_.sparks().bytes() + surge_bytes_ + global_heap_.table_bytes() +
+         machine_.tables().bytes() + machine_.memo().bytes();
+}
+
+size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
+
+// Data that is in use comes straight back, so none leaves a node on which it fits. The heap itself must stay
+// within the limit, and grows between two steps.
+bool MemoryGuard::is_overfull(size_t limit_bytes) const {
+  constexpr size_t kLeastStepBytes = size_t{192} << 10;
+  const size_t step_bytes = std::max(limit_bytes / 32, kLeastStepBytes);
+  return used_bytes() > limit_bytes || machine_.heap().statistics().live_bytes + step_bytes > limit_bytes;
+}
+
+// Speculation must be stopped before it has passed the limit. Young objects and packets come on top of what
+// this sees, so the steps shorten as the limit nears.
+bool MemoryGuard::has_outgrown(size_t limit_bytes) const {
+  const size_t old_bytes = machine_.heap().old_bytes();
+  const size_t live_bytes = machine_.heap().statistics().live_bytes;
+  const size_t room_bytes = limit_bytes - std::min(limit_bytes, live_bytes + held_bytes_);
+  const size_t step_bytes = std::min(std::max(room_bytes / 8, limit_bytes / 32), room_bytes / 2);
+  return old_bytes + held_bytes_ > full_bytes(limit_bytes) &&
+         old_bytes > live_bytes + std::max(step_bytes, limit_bytes / 128);
+}
+
+bool MemoryGuard::is_pressed(size_t limit_bytes) const {
+  return machine_.heap().statistics().major_collections != collections_ || has_outgrown(limit_bytes);
+}
+
+// The sum reads every evaluator's count, so it is taken only by one that has many.
+bool MemoryGuard::is_flooded(size_t limit_bytes) const {
+  constexpr size_t kLeastGrowthParts = 64;
+  if (has_outgrown(limit_bytes)) return true;
+  const Sparks& sparks = scheduler_.sparks();
+  return sparks.bytes_of(heap::this_evaluator()) > limit_bytes / 4 / machine_.evaluators() &&
+         sparks.bytes() > spark_bytes_ + limit_bytes / kLeastGrowthParts;
+}
+
+void MemoryGuard::step(size_t limit_bytes, Time now) {
+  const heap::Heap& heap = machine_.heap();
+  const size_t before_bytes = std::exchange(spark_bytes_, scheduler_.sparks().bytes());
+  surge_bytes_ = std::max(spark_bytes_ - std::min(spark_bytes_, before_bytes), surge_bytes_ / 2);
+  global_heap_.accept_deposits(
+      std::max(limit_bytes / 8 * 5, static_cast<size_t>(crowded_share_ * static_cast<double>(limit_bytes))));
+  if (is_held_ || global_heap_.is_depositing() || (awaits_census_ && global_heap_.is_in_census())) return;
+
+  const bool has_collected = heap.statistics().major_collections != collections_;
+  if (!has_collected && (has_outgrown(limit_bytes) || may_hold_waste(now))) collect(now);
+
+  if (heap.statistics().major_collections != collections_) {
+    worked_at_collection_ = scheduler_.worked();
+  } else if (!is_waiting() && !has_held_changed(limit_bytes)) {
+    return;
+  }
+  const size_t found_bytes = held_bytes();
+  scheduler_.settle(now);
+  park_hoarders(limit_bytes);
+  if (!is_waiting() && used_bytes() > limit_bytes) note_overflow();
+  relieve(limit_bytes, now);
+  if (used_bytes() <= limit_bytes / 8 * 7) vain_reliefs_ = 0;
+  if (!is_waiting() && used_bytes() > limit_bytes / 8 * 7) park_all();
+  // Queues and tables that have grown leave their old copies with the allocator, and nothing counts those.
+  if (used_bytes() > std::max(full_bytes(limit_bytes), kLeastTrimmedBytes)) malloc_trim(0);
+  scheduler_.set_full(used_bytes() > full_bytes(limit_bytes));
+  collections_ = heap.statistics().major_collections;
+  held_bytes_ = held_bytes();
+  shed_bytes_ = found_bytes - std::min(found_bytes, held_bytes_);
+}
+
+// A check on a full node takes a collection. Some of what it frees, such as an index of the heap, is back
+// with the next fetch, and that alone must not bring the next check.
+bool MemoryGuard::has_held_changed(size_t limit_bytes) const {
+  const size_t most_bytes = std::min(limit_bytes, kMaxHoardBytes);
+  const size_t step_bytes = most_bytes / (used_bytes() > full_bytes(limit_bytes) ? 64 : 16);
+  const size_t bytes = held_bytes();
+  return bytes + step_bytes <= held_bytes_ ||
+         bytes >= held_bytes_ + std::min(shed_bytes_, limit_bytes / 16) + step_bytes;
+}
+
+bool MemoryGuard::may_hold_waste(Time now) const {
+  const Pace pace = scheduler_.is_wasteful(now) ? kAfterWaste : kCalm;
+  const Duration since = (scheduler_.worked() - worked_at_collection_) / nodes_per_core_;
+  if (since < pace.least_interval || since < pace.parts * collection_cost(machine_.heap())) return false;
+  return scheduler_.is_speculating() ||
+         (scheduler_.tasks().ready() > 0 && global_heap_.counters().loans_made > 0);
+}
+
+void MemoryGuard::park_hoarders(size_t limit_bytes) {
+  const size_t budget_bytes = std::min(limit_bytes / 4, kMaxHoardBytes);
+  if (used_bytes() <= limit_bytes / 2) return;
+  Tasks& tasks = scheduler_.tasks();
+  std::vector<TaskRecord*> hoarders = tasks.hoarders();
+  std::erase_if(hoarders, [&](const TaskRecord* task) {
+    return tasks.hoard_bytes(*task) < budget_bytes / 8 || Tasks::urgency(*task) != Urgency::kSpeculative;
+  });
+  size_t total_bytes = 0;
+  for (const TaskRecord* task : hoarders) total_bytes += tasks.hoard_bytes(*task);
+  // Each evaluator has a budget, as if it were a node.
+  if (total_bytes <= std::min(limit_bytes / 4, machine_.evaluators() * budget_bytes))
+    std::erase_if(hoarders, [&](const TaskRecord* task) { return tasks.hoard_bytes(*task) <= budget_bytes; });
+  for (TaskRecord* task : hoarders) tasks.set_aside(*task, Aside::kParked);
+}
+
+// Whoever holds the memory, what is left of it is for the work that is needed.
+void MemoryGuard::park_all() {
+  Tasks& tasks = scheduler_.tasks();
+  for (TaskRecord* task : tasks.hoarders()) {
+    if (Tasks::urgency(*task) == Urgency::kSpeculative) tasks.set_aside(*task, Aside::kParked);
+  }
+}
+
+void MemoryGuard::relieve(size_t limit_bytes, Time now) {
+  constexpr size_t kLeastGainParts = 64;
+  constexpr size_t kRetryParts = 16;
+  const std::optional<size_t> before_bytes = std::exchange(deposit_from_bytes_, std::nullopt);
+  if (used_bytes() > full_bytes(limit_bytes)) machine_.tables().spares().clear();
+  while (used_bytes() > full_bytes(limit_bytes) && machine_.memo().shed()) {
+  }
+  if (used_bytes() > full_bytes(limit_bytes)) global_heap_.shed(before_bytes || is_overfull(limit_bytes));
+  if (used_bytes() > limit_bytes) machine_.tables().mailbox().clear();
+  if (before_bytes) spdlog::debug("a deposit took a node from {} to {} bytes", *before_bytes, used_bytes());
+  if (!std::exchange(awaits_census_, false) && !before_bytes && used_bytes() > full_bytes(limit_bytes)) {
+    if (used_bytes() > limit_bytes || global_heap_.is_census_due()) global_heap_.begin_census();
+    awaits_census_ = global_heap_.is_in_census();
+    if (awaits_census_) return;
+  }
+  const bool is_stuck = before_bytes && used_bytes() + limit_bytes / kLeastGainParts > *before_bytes;
+  if (before_bytes) stuck_at_bytes_ = is_stuck ? used_bytes() : 0;
+  if (before_bytes && !is_stuck) patient_until_.reset();
+  const size_t retry_bytes = std::min(stuck_at_bytes_ + limit_bytes / kRetryParts, limit_bytes);
+  if (!is_stuck && is_overfull(limit_bytes) && used_bytes() > retry_bytes) deposit(limit_bytes, false);
+  if (!is_waiting() && used_bytes() > limit_bytes && awaits_candidate(now)) deposit(limit_bytes, true);
+  if (!is_waiting() && used_bytes() > limit_bytes) make_room(limit_bytes, now);
+}
+
+// The last relief was in vain if the tasks have since worked for less than the time of one collection.
+void MemoryGuard::note_overflow() {
+  const Duration worked = scheduler_.worked() - std::exchange(worked_at_overflow_, scheduler_.worked());
+  vain_reliefs_ = worked < collection_cost(machine_.heap()) ? vain_reliefs_ + 1 : vain_reliefs_ / 2;
+  if (has_given_up()) throw heap::OutOfMemory("out of memory: the job stays at its limit on one node");
+}
+
+// A peer that is away for a moment may cost time, but not the run.
+bool MemoryGuard::awaits_candidate(Time now) {
+  if (!global_heap_.has_deposit_missed_peer()) return false;
+  if (!patient_until_) patient_until_ = now + kPatienceWithCandidates;
+  return now < *patient_until_;
+}
+
+// Each deposit costs a few collections, so it makes room for much.
+void MemoryGuard::deposit(size_t limit_bytes, bool insists) {
+  if (puts_off_deposits_ && used_bytes() <= limit_bytes) return;
+  std::ranges::shuffle(others_, random_);
+  global_heap_.deposit(crowded_share_ > 0 ? limit_bytes / 4 : used_bytes() - limit_bytes / 4, others_,
+                       insists);
+  if (global_heap_.is_depositing()) deposit_from_bytes_ = used_bytes();
+}
+
+void MemoryGuard::make_room(size_t limit_bytes, Time now) {
+  constexpr double kBytesPerMiB = 1 << 20;
+  collect(now);
+  if (used_bytes() <= limit_bytes) return;
+  if (global_heap_.has_deposit_missed_peer()) ++unanswered_deposits_;
+  Tasks& tasks = scheduler_.tasks();
+  const uint64_t large_bytes = limit_bytes / 32;
+  std::vector<TaskRecord*> suspects = tasks.victims(large_bytes);
+  if (suspects.empty()) suspects = tasks.hoarders();
+  const uint32_t running = suspects.empty() ? scheduler_.code_address().value_or(0)
+                                            : machine_.task(suspects.front()->id).stack.code_address();
+  const std::string message = fmt::format(
+      "out of memory: the job needs more than its limit of {:.0f} MiB on one node{}",
+      static_cast<double>(limit_bytes) / kBytesPerMiB, machine::summarise_heap(machine_, running));
+  scheduler_.settle(now);  // The summary has collected.
+  const uint64_t evictions_before = evictions_;
+  for (int turn = 0; turn <= machine::kLoneVictims && used_bytes() > limit_bytes; ++turn) {
+    std::vector<TaskRecord*> victims = tasks.victims(large_bytes);
+    if (turn < machine::kLoneVictims && !victims.empty()) victims.resize(1);
+    for (int round = 0; !victims.empty() && used_bytes() > limit_bytes; ++round)
+      victims = evict(victims, message, round, now);
+  }
+  if (used_bytes() <= limit_bytes) return;
+  // A hoard of which a part was deposited is garbage now, but other nodes still have holds on it.
+  if (evictions_ > evictions_before) global_heap_.begin_census();
+  awaits_census_ = evictions_ > evictions_before && global_heap_.is_in_census();
+  if (awaits_census_) return;
+  for (const size_t percent : {50, 75, 100}) {
+    if (used_bytes() > limit_bytes && machine_.cells().let_go(percent)) collect(now);
+  }
+  if (used_bytes() > limit_bytes) throw heap::OutOfMemory("{}", message);
+}
+
+std::vector<TaskRecord*> MemoryGuard::evict(const std::vector<TaskRecord*>& victims,
+                                            const std::string& message, int round, Time now) {
+  Tasks& tasks = scheduler_.tasks();
+  const Value failure = machine::make_failure(machine_.heap(), machine::Reason::Memory, message);
+  std::vector<Stamp> spared;
+  for (TaskRecord* task : victims) {
+    if (const std::optional<Stamp> inner = tasks.evict(*task, failure, round)) spared.push_back(*inner);
+  }
+  evictions_ += victims.size();
+  collect(now);
+  std::vector<TaskRecord*> left;
+  for (const Stamp& inner : spared) {
+    TaskRecord* task = tasks.find(inner.task);
+    if (task != nullptr && Tasks::stamp(*task).serial == inner.serial) left.push_back(task);
+  }
+  return left;
+}
+
+void MemoryGuard::collect(Time now) {
+  machine_.heap().collect(true);
+  scheduler_.settle(now);
+}
+
+}  // namespace lazuli::sched

@@ -1,0 +1,117 @@
+// Keeps one job's heap on one node within its limit, and collects it often enough that useless sparks stop.
+// It is the loop's, under Exclusive, but for is_pressed() and is_flooded().
+//
+//   live data and stacks          what happens
+//   speculation holds a quarter   the tasks that hold most are parked until they are demanded
+//   over three quarters           no spark starts, caches are shed, and so are copies unless tasks reach much
+//   over seven eighths            every speculative task is parked
+//   at the limit                  all copies are shed. If that is not enough, no task runs until a census has
+//                                 ended, and data has gone to nodes under five eighths
+//   over it still                 attempts and undemanded tasks that hold much are ended: see
+//                                 Note [Eviction]. Then Cells that only keys keep are freed: see Note
+//                                 [Cells]. If that is not enough, the run is ended
+//
+// Note [Crawling]
+// A node can hover at its limit: each relief takes several collections, and frees only what the next moment's
+// work needs. Often the tables of a spread run are what fills it. So such a run is given up, for the one
+// without sparks. That shows no want of memory: if the leaner run does not fit, the job starts once more, and
+// is then left to crawl.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "graph/global_heap.h"
+#include "machine/machine.h"
+#include "sched/members/roster.h"
+#include "sched/scheduler.h"
+
+namespace lazuli::sched {
+
+class MemoryGuard {
+ public:
+  MemoryGuard(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap);
+
+  void set_roster(const Roster& roster, const net::Peer& self, size_t cores);
+  // For a run without sparks, which must fit wherever `eval` would: a deposit can keep garbage alive, so it
+  // makes one only where it would otherwise end.
+  void put_off_deposits() { puts_off_deposits_ = true; }
+  // For a run that is restored on too few nodes: each takes deposits up to this part of its limit.
+  void close_ranks(double share) { crowded_share_ = share; }
+  // Until those nodes know of the run, it does nothing, and no task runs.
+  void set_held(bool is_held) { is_held_ = is_held; }
+
+  // These two are for Note [Crawling].
+  void let_crawl() { may_crawl_ = true; }
+  [[nodiscard]] bool has_given_up() const { return !may_crawl_ && vain_reliefs_ >= kMostVainReliefs; }
+
+  // Whether step() should come at once. For any evaluator, under Access.
+  [[nodiscard]] bool is_pressed(size_t limit_bytes) const;
+  // Whether no task should run until then, however late the loop is: the heap has grown near the limit, or
+  // the sparks have, which can take ten times the memory of their thunks.
+  [[nodiscard]] bool is_flooded(size_t limit_bytes) const;
+  // Call it after slices of work, and settle the scheduler afterwards. It may collect. Throws
+  // heap::OutOfMemory if the job cannot go on.
+  void step(size_t limit_bytes, Time now);
+
+  // Whether tasks must wait for memory to be freed. The global heap has work to do when this begins.
+  [[nodiscard]] bool is_waiting() const { return is_held_ || awaits_census_ || deposit_from_bytes_; }
+  // Live data as of the last major collection, and stacks.
+  [[nodiscard]] size_t used_bytes() const;
+  [[nodiscard]] uint64_t evictions() const { return evictions_; }
+  // How often it has had to do without a member that might have taken a deposit.
+  [[nodiscard]] uint64_t unanswered_deposits() const { return unanswered_deposits_; }
+
+ private:
+  static constexpr int kMostVainReliefs = 16;
+
+  // Outside the heap.
+  [[nodiscard]] size_t held_bytes() const;
+  [[nodiscard]] bool is_overfull(size_t limit_bytes) const;
+  [[nodiscard]] bool has_outgrown(size_t limit_bytes) const;
+  [[nodiscard]] bool has_held_changed(size_t limit_bytes) const;
+  [[nodiscard]] bool may_hold_waste(Time now) const;
+  void park_hoarders(size_t limit_bytes);
+  void park_all();
+  void relieve(size_t limit_bytes, Time now);
+  void note_overflow();
+  bool awaits_candidate(Time now);
+  void deposit(size_t limit_bytes, bool insists);
+  void make_room(size_t limit_bytes, Time now);
+  // One round. Gives the tasks that are left of them, after a collection.
+  std::vector<TaskRecord*> evict(const std::vector<TaskRecord*>& victims, const std::string& message,
+                                 int round, Time now);
+  void collect(Time now);
+
+  machine::Machine& machine_;
+  Scheduler& scheduler_;
+  graph::GlobalHeap& global_heap_;
+  std::vector<net::Peer> others_;
+  std::minstd_rand random_;
+  int64_t nodes_per_core_ = 1;
+  std::optional<size_t> deposit_from_bytes_;  // What was used when the deposit under way began.
+  std::optional<Time> patient_until_;         // With candidates that do not answer. Until a deposit helps.
+  bool puts_off_deposits_ = false;
+  double crowded_share_ = 0;
+  bool is_held_ = false;
+  bool may_crawl_ = false;
+  int vain_reliefs_ = 0;
+  Duration worked_at_overflow_{};
+  bool awaits_census_ = false;
+  size_t stuck_at_bytes_ = 0;  // What was used after the last one, if it did not help.
+  uint64_t collections_ = 0;
+  uint64_t evictions_ = 0;
+  uint64_t unanswered_deposits_ = 0;
+  size_t held_bytes_ = 0;   // At the last check.
+  size_t shed_bytes_ = 0;   // What that check took off it.
+  size_t spark_bytes_ = 0;  // At the last step.
+  size_t surge_bytes_ =
+      0;  // What sparks have lately grown by between two steps. The next lot needs room too.
+  Duration worked_at_collection_{};
+};
+
+}  // namespace lazuli::sched

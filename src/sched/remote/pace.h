@@ -1,0 +1,48 @@
+// How much of the processor time that a job wants on this node it gets, times the processor's speed. Not
+// thread-safe.
+//
+// Note [Stragglers]
+// A node that is slow, but answers, is never taken for failed, and its started tasks cannot be stolen. So it
+// tells its lenders how slow it is, once it has lost as much time as would go to waste if they began those
+// tasks again. A lender that is idle and far faster then takes its sparks back. Where all are slow, nothing
+// happens.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/time.h"
+#include "sched/remote/core_meter.h"
+
+namespace lazuli::sched {
+
+class Pace {
+ public:
+  static constexpr double kFarSlower = 0.125;
+
+  // Returns whether there is a new figure.
+  bool note(const CoreUse& use, const Clock& clock) {
+    recent_ = {recent_.wanted + use.wanted, recent_.had + use.had};
+    if (recent_.wanted < kSample) return false;
+    const auto [wanted, had] = std::exchange(recent_, {});
+    share_ = std::min(seconds(had) / seconds(wanted), 1.0) * clock.speed();
+    lag_ =
+        share_ < kFarSlower ? lag_ + std::chrono::duration_cast<Duration>(wanted * (1 - share_)) : Duration{};
+    return true;
+  }
+
+  // Zero until it has been measured.
+  [[nodiscard]] double share() const { return share_; }
+  // What it has lost since it became far too slow.
+  [[nodiscard]] Duration lag() const { return lag_; }
+
+ private:
+  // Far longer than the operating system's turns.
+  static constexpr Duration kSample = 200ms;
+
+  CoreUse recent_;
+  double share_ = 0;
+  Duration lag_{};
+};
+
+}  // namespace lazuli::sched

@@ -1,0 +1,230 @@
+#include "sched/remote/sparing.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sched/members/roster.h"
+
+namespace lazuli::sched {
+namespace {
+
+using Wish = Appetite::Kind;
+
+// What a message costs its two ends, beside the link's delay: waking, packing and unpacking.
+constexpr Duration kHandling = 400us;
+// What any spark costs its lender.
+constexpr Duration kCostOfSpark = 1us;
+// A batch lasts at least so long, and up to five times that if the list has several such for every node.
+constexpr Duration kLeastBatchTime = 4ms;
+constexpr int kBatchRoundTrips = 6;
+constexpr int kLongBatches = 5;
+constexpr size_t kPartsPerNode = 8;
+constexpr size_t kMaxBatchSparks = 4096;
+// For this long after sleepers are woken, many thieves are expected, so each gets less of a short list.
+constexpr Duration kCrowdTime = 2ms;
+// Keeping to the order of smaller sparks costs more than it saves.
+constexpr Duration kLeastReorderedSpark = 250us;
+// The first sparks of a list are often far larger than the mean, and the end of the search may wait for them.
+// So there a batch has two sparks, and one more for every so many that have left the list.
+constexpr size_t kGonePerSpark = 8;
+constexpr int kWaitParts = 4;
+// In a large roster, a thief takes this part of a list, to pass on.
+constexpr size_t kLargeRosterParts = 8;
+// With more sparks than this, a batch may span groups.
+constexpr size_t kManySparks = 256;
+
+Duration times(Duration time, size_t count) { return time * static_cast<int64_t>(count); }
+
+}  // namespace
+
+Duration Sparing::delay() const { return round_trip_ + kHandling; }
+
+Duration Sparing::batch_time() const { return std::max(kLeastBatchTime, kBatchRoundTrips * round_trip_); }
+
+Appetite Sparing::appetite(Time now) {
+  const Scheduler::Load load = scheduler_.load();
+  const size_t width = scheduler_.evaluators();
+  const auto wish = [&](Wish kind, Duration longest = {}, Rank before = {}) {
+    return Appetite{
+        kind,
+        longest,
+        std::move(before),
+        width,
+        width - std::min(load.ready, width - 1),
+        kind == Wish::kEarlier ? std::vector<Grains::Key>{} : scheduler_.tasks().stalls().held(now)};
+  };
+  if (scheduler_.admission_time() > now || load.urgent >= width) return {};
+  const auto is_free = [&](const Group& group) { return !scheduler_.is_held(group, now); };
+  if (load.ready < width && sparks_.earliest(is_free) == nullptr) return wish(Wish::kIdle);
+  if (load.backlog.count > 0 && load.backlog.count + load.urgent == load.ready && load.ready >= width) {
+    const auto may_start = [&](const Group& group) { return scheduler_.may_start(group, load.backlog); };
+    if (load.is_long_due || sparks_.shallowest(may_start) != nullptr) return {};
+    return wish(Wish::kShort, scheduler_.longest_beside(load.backlog));
+  }
+
+  const Duration to_cover = times(2 * round_trip_ + kHandling, width);
+  if (const Duration each = scheduler_.spark_time(); each > Duration{} && load.ready <= width) {
+    const Duration left = times(each, sparks_.size() + load.ready) - load.ran;
+    if (left < to_cover && load.ran < times(4 * batch_time(), width)) return wish(Wish::kSoon);
+  }
+  const std::optional<Rank> rank =
+      scheduler_.is_ordered(now) ? rank_after(2 * round_trip_ + kHandling) : std::nullopt;
+  return rank ? wish(Wish::kEarlier, {}, *rank) : Appetite{};
+}
+
+// Where this node will be in the order once its evaluators have worked for so long.
+std::optional<Rank> Sparing::rank_after(Duration time) {
+  Duration left = time;
+  size_t evaluator = 0;
+  std::optional<Rank> last;
+  const Group* reached = sparks_.earliest([&](const Group& group) {
+    if (std::exchange(evaluator, group.evaluator()) != group.evaluator()) left = time;
+    last = group.rank();
+    const std::optional<Duration> each = scheduler_.expected_time(group);
+    return !each || (left -= times(*each, group.size())) < Duration{};
+  });
+  return reached != nullptr ? reached->rank() : last;
+}
+
+std::optional<Rank> Sparing::earliest_spare(Time now) {
+  const Group* group = find_spare({Wish::kEarlier, {}, Rank::last()}, now);
+  return group == nullptr ? std::nullopt : std::optional(group->rank());
+}
+
+bool Sparing::is_worth_reordering(const Group& group, Time now) const {
+  const std::optional<Duration> each = scheduler_.expected_time(group);
+  return !each ||
+         (times(*each, group.size()) >= scheduler_.reorder_time(now) && *each > kLeastReorderedSpark);
+}
+
+// The waits for further loans from one list overlap with the first.
+bool Sparing::is_worth_lending(const Group& group, Duration each) const {
+  const bool is_further = !group.is_borrowed() && group.number() == last_lent_group_;
+  const Duration price = (round_trip_ + kHandling) / (is_further ? 2 : 1);
+  const size_t turns = (group.size() - 1) / (2 * scheduler_.evaluators()) + 1;
+  return times(each - kCostOfSpark, turns) > price;
+}
+
+bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) const {
+  if (sparks_.is_too_new(group, now) || std::ranges::count(appetite.held, group.key()) > 0 ||
+      std::ranges::count(appetite.held, Stalls::any_depth(group.code())) > 0)
+    return false;
+  if (!appetite.is_root && scheduler_.rests().keeps(group.code(), group.size() + group.gone(), now))
+    return false;
+  const std::optional<Duration> each = scheduler_.expected_time(group);
+  if (scheduler_.ballast().holds(group, scheduler_.likely_time(group), appetite.kind == Wish::kIdle, now))
+    return false;
+  switch (appetite.kind) {
+    case Wish::kNone:
+      return false;
+    case Wish::kShort:
+      return each && *each < appetite.longest;
+    case Wish::kEarlier:
+      return group.rank().is_before(appetite.before) && is_worth_reordering(group, now);
+    case Wish::kSoon:
+      if (group.is_borrowed() && each &&
+          times(*each, (group.size() + 1) / 2) < times(batch_time(), scheduler_.evaluators()))
+        return false;
+      break;
+    case Wish::kIdle:
+      break;
+  }
+  // A mean says little of one spark. Its own wait says how long its siblings are taking.
+  const Duration waited = group.is_borrowed() ? Duration{} : (now - group.made_at()) / kWaitParts;
+  return !each ||
+         is_worth_lending(group, std::max(*each, waited / static_cast<int64_t>(group.size() + group.gone())));
+}
+
+const SparkQueue::Group* Sparing::find_spare(const Appetite& appetite, Time now) {
+  // Or this node would be idle itself.
+  const size_t width = scheduler_.evaluators();
+  const size_t kept =
+      width - (appetite.kind == Wish::kSoon ? 0 : std::min(scheduler_.tasks().ready(), width));
+  if (sparks_.size() <= kept) return nullptr;
+  bool has_held = false;
+  const Group* group = find_among(
+      [&](const Group& candidate) {
+        const bool is_held = scheduler_.is_held(candidate, now);
+        has_held = has_held || is_held;
+        return !is_held && suits(candidate, appetite, now);
+      },
+      appetite, now);
+  // A job widens only from nodes that are getting on.
+  if (group != nullptr || !has_held || (appetite.is_new && scheduler_.tasks().root() == nullptr))
+    return group;
+  return find_among([&](const Group& candidate) { return suits(candidate, appetite, now); }, appetite, now);
+}
+
+const SparkQueue::Group* Sparing::find_among(Sparks::Filter is_suitable, const Appetite& appetite, Time now) {
+  if (const Pipelines& pipelines = scheduler_.pipelines(); pipelines.has_producers()) {
+    const Group* consumer = sparks_.shallowest(
+        [&](const Group& group) { return !pipelines.is_producer(group) && is_suitable(group); });
+    if (consumer != nullptr || appetite.kind != Wish::kIdle) return consumer;
+  }
+  if (appetite.kind == Wish::kEarlier || scheduler_.is_wasteful(now)) {
+    const Group* earliest = sparks_.earliest(
+        [&](const Group& group) { return is_suitable(group) && is_worth_reordering(group, now); });
+    if (earliest != nullptr) return earliest;
+  }
+  return sparks_.shallowest(is_suitable);
+}
+
+size_t Sparing::batch_size(const Group& group, bool is_scattered, const Appetite& appetite, size_t thieves,
+                           Time now) const {
+  const bool is_hungry = appetite.kind != Wish::kEarlier && appetite.kind != Wish::kShort;
+  const size_t available = is_scattered ? sparks_.size() : group.size();
+  if (now < sleepers_woke_at_ + kCrowdTime + 2 * round_trip_) thieves = std::max(thieves, nodes_ / 2);
+  const size_t share = (available + thieves - 1) / thieves;
+  size_t least = std::min(appetite.idle, share);
+  if (is_hungry && nodes_ > Roster::kLarge) least = std::max(least, available / kLargeRosterParts);
+  const size_t most = std::min((available + 1) / 2, kMaxBatchSparks);
+  std::optional<Duration> each = scheduler_.expected_time(group);
+  if (!each && is_scattered) each = scheduler_.grains().mean_at_any_depth(group.code());
+  if (!each) return std::min(least, most);
+
+  const auto sparks_in = [&](Duration time) -> size_t {
+    return times(time, appetite.evaluators) / std::max(*each, 1ns);
+  };
+  const size_t wanted = !is_hungry || scheduler_.is_ordered(now)
+                            ? sparks_in(std::max(scheduler_.reorder_time(now), 2 * round_trip_))
+                            : std::clamp(available / (kPartsPerNode * nodes_), sparks_in(batch_time()),
+                                         sparks_in(kLongBatches * batch_time()));
+  const size_t fair = std::max(share, sparks_in(kHandling / 2) + 1);
+  const bool is_risky = scheduler_.is_ordered(now) && !group.is_borrowed();
+  const size_t safe = is_risky ? 2 * appetite.evaluators + group.gone() / kGonePerSpark : wanted;
+  return std::min(std::max(std::min({wanted, fair, safe}), least), most);
+}
+
+Batch Sparing::spare(const Appetite& appetite, size_t thieves, Time now) {
+  Batch batch;
+  const Group* group = find_spare(appetite, now);
+  if (group == nullptr) return batch;
+  const bool is_scattered =
+      group->size() == 1 && sparks_.size() > kManySparks && appetite.kind != Wish::kEarlier;
+  const size_t count = batch_size(*group, is_scattered, appetite, thieves, now);
+  const Grains::Key key = group->key();
+  batch.is_own = !group->is_borrowed();
+  batch.list_length = group->size() + group->gone();
+  last_lent_group_ = group->number();
+  do {
+    move_to(batch, *group, count - batch.thunks.size(), now);
+    if (!is_scattered) break;
+    group = sparks_.shallowest([&](const Group& candidate) { return candidate.code() == key.code; });
+  } while (group != nullptr && batch.thunks.size() < count);
+  return batch;
+}
+
+void Sparing::move_to(Batch& batch, const Group& group, size_t count, Time now) {
+  Batch::Run run{group.rank()};
+  taken_.clear();
+  sparks_.take(group, count, taken_);
+  for (const SparkQueue::Spark& spark : taken_) {
+    const Value sibling = (&spark == &taken_.front() ? taken_.back() : taken_.front()).thunk;
+    if (scheduler_.leave_for_data(run.rank, spark.thunk, sibling, now)) continue;
+    batch.thunks.push_back(spark.thunk);
+    ++run.count;
+  }
+  if (run.count > 0) batch.runs.push_back(std::move(run));
+}
+
+}  // namespace lazuli::sched

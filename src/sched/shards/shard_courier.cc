@@ -1,0 +1,330 @@
+#include "sched/shards/shard_courier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+#include <utility>
+
+#include "policy/owners.h"
+
+namespace lazuli::sched {
+namespace {
+
+// Some are never closed, because their maker fails or dies.
+constexpr size_t kMaxExchanges = 1024;
+// A wait ends once nothing has come of it for so long.
+constexpr Duration kPatience = 1s;
+// A spare comes in one letter, and without it all the rounds before may have to be repeated.
+constexpr Duration kPatienceForSpare = 10s;
+
+constexpr Duration kWorkMemory = 100ms;
+
+// A spark whose kind has not been timed may be long.
+Duration waiting_work(Scheduler& scheduler) {
+  constexpr Duration kUntimed = 10ms;
+  Duration work{};
+  scheduler.sparks().shallowest([&](const Scheduler::Group& group) {
+    if (SparkQueue::is_waiting(group.thunk()))
+      work += scheduler.expected_time(group).value_or(kUntimed) * static_cast<int64_t>(group.size());
+    return false;
+  });
+  return work;
+}
+
+}  // namespace
+
+ShardCourier::ShardCourier(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& heap,
+                           ShardLinks& links, Clock& clock, const net::Peer& self, bool has_peers)
+    : machine_(machine),
+      scheduler_(scheduler),
+      heap_(heap),
+      links_(links),
+      clock_(clock),
+      self_(self),
+      has_peers_(has_peers) {
+  machine_.tables().set_courier(this);
+}
+
+ShardCourier::~ShardCourier() { machine_.tables().set_courier(nullptr); }
+
+// What evaluators ask.
+
+heap::Handle ShardCourier::make_wait() {
+  return {machine_.heap(), machine_.make_remote(0, 1, table::kWaitSubkind)};
+}
+
+void ShardCourier::tell_loop() {
+  has_news_ = true;
+  links_.wake_loop();
+}
+
+// A task that waits here looks stalled, and its node starts another spark. So one that need not ask does not.
+Value ShardCourier::place(Value thunks, uint64_t exchange, bool are_targets) {
+  if (!has_peers_ || scheduler_.drops_sparks()) return {};
+  const bool has_plan = are_targets && find_plan(exchange);
+  const TaskRecord* task = scheduler_.tasks().held();
+  const Time now = clock_.read({});
+  Duration age{};  // Targets whose sources have stayed stay too, if they may.
+  if (task != nullptr && (!are_targets || exchange == 0))
+    age = task->is_root ? Duration::max() : task->began_at == Time{} ? age : now - task->began_at;
+  const std::scoped_lock lock(mutex_);
+  const Duration work = now < waiting_work_seen_at_ + kWorkMemory ? waiting_work_ : Duration{};
+  if (!has_plan && !policy::spreads({thunks.header().pointer_count(), age, work})) return table::kNotYet;
+  rounds_.push_back({{machine_.heap(), thunks}, exchange, make_wait(), are_targets, age});
+  tell_loop();
+  return rounds_.back().wait.get();
+}
+
+Value ShardCourier::wait_for(const std::optional<table::Claim>& claim) {
+  const std::scoped_lock lock(mutex_);
+  waits_.push_back({make_wait(), claim});
+  tell_loop();
+  return waits_.back().remote.get();
+}
+
+Value ShardCourier::post(table::Origin origin, const table::Entries& entries, bool is_last) {
+  const std::shared_ptr<const ShardPlan> plan = find_plan(origin.exchange);
+  const ShardPlan::Share everything{{}, self_};
+  table::Letter own;
+  for (const auto& [stretch, owner] : plan ? plan->shares() : std::span(&everything, 1)) {
+    const table::Entries piece = entries.within(stretch);
+    owner == self_ ? table::add_piece(own, origin, stretch, piece)
+                   : letters_.add(owner, origin, stretch, piece);
+  }
+  machine_.tables().mailbox().receive(std::move(own));
+  if (is_last && is_last_source(origin.exchange)) letters_.flush();
+  return after_posting();
+}
+
+Value ShardCourier::after_posting() {
+  if (letters_.has_news()) {
+    links_.wake_loop();
+    if (heap::this_evaluator() == 0) machine_.request_yield();
+  }
+  return letters_.is_backed_up() ? wait_for(std::nullopt) : Value{};
+}
+
+Value ShardCourier::await(const table::Claim& claim) {
+  const std::optional<size_t> arrived = machine_.tables().mailbox().count(claim);
+  const std::shared_ptr<const ShardPlan> plan =
+      arrived && *arrived < claim.blocks ? find_plan(claim.exchange) : nullptr;
+  return plan && plan->share_of(claim.zone).second == self_ ? wait_for(claim) : Value{};
+}
+
+bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
+  const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
+  return plan && plan->partner_of(zone);
+}
+
+Value ShardCourier::keep(uint64_t exchange, table::Zone zone, table::Letter pieces) {
+  if (const std::shared_ptr<const ShardPlan> plan = find_plan(exchange))
+    spares_.keep(*plan, exchange, zone, std::move(pieces));
+  return after_posting();
+}
+
+void ShardCourier::add_lease(Value lease, uint64_t exchange) {
+  if (std::shared_ptr<const ShardPlan> plan = find_plan(exchange))
+    spares_.add_lease(lease, exchange, std::move(plan));
+}
+
+Value ShardCourier::recall(uint64_t exchange, const table::Claim& claim) {
+  return spares_.recall(exchange, claim.zone, claim.exchange) ? wait_for(claim) : Value{};
+}
+
+void ShardCourier::close(uint64_t exchange) {
+  const std::scoped_lock lock(mutex_);
+  if (!exchanges_.contains(exchange)) return;
+  closed_.push_back(exchange);
+  tell_loop();
+}
+
+std::shared_ptr<const ShardPlan> ShardCourier::find_plan(uint64_t exchange) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = exchanges_.find(exchange);
+  return found == exchanges_.end() ? nullptr : found->second.plan;
+}
+
+bool ShardCourier::is_last_source(uint64_t exchange) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = exchanges_.find(exchange);
+  return found != exchanges_.end() && --found->second.sources_left <= 0;
+}
+
+// The loop's part.
+
+// Without a plan, the round may be of targets, which wait for what is still here.
+void ShardCourier::open(uint64_t exchange, std::shared_ptr<const ShardPlan> plan, size_t sources) {
+  if (!plan) return letters_.flush();
+  const std::scoped_lock lock(mutex_);
+  exchanges_[exchange] = {std::move(plan), static_cast<int64_t>(sources), ++exchanges_opened_};
+  if (exchanges_.size() > kMaxExchanges)
+    exchanges_.erase(
+        std::ranges::min_element(exchanges_, {}, [](const auto& each) { return each.second.serial; }));
+}
+
+void ShardCourier::set_roster(const Roster& roster) {
+  owners_.set_roster(roster);
+  has_peers_ = roster.size() > 1;
+  if (std::exchange(wants_roster_, false)) has_news_ = true;
+}
+
+void ShardCourier::on_peer_lost(const net::Peer& peer, Time now) {
+  owners_.on_peer_lost(peer, now);
+  letters_.on_peer_lost(peer);
+  if (next_step_ != kNever) has_news_ = true;
+}
+
+bool ShardCourier::needs_pause(std::string_view bytes) {
+  return bytes.substr(kShardMessageMark.size()).starts_with(static_cast<char>(ShardMessage::kAssign));
+}
+
+void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Time now) {
+  ByteReader in(bytes.substr(kShardMessageMark.size()));
+  switch (const auto kind = static_cast<ShardMessage>(in.byte())) {
+    case ShardMessage::kRollCall:
+      return links_.send_about_shards(from, begin_message(ShardMessage::kPresent).take(),
+                                      net::Priority::kUrgent);
+    case ShardMessage::kPresent:
+      owners_.on_present(from);
+      if (next_step_ != kNever) has_news_ = true;
+      return;
+    case ShardMessage::kAssign:
+      return on_assign(from, in);
+    case ShardMessage::kLetter:
+      machine_.tables().mailbox().receive(letters_.read(from, in));
+      break;
+    case ShardMessage::kTaken:
+      return letters_.on_taken(from, in.varint());
+    case ShardMessage::kClose: {
+      const heap::Heap::Access access(machine_.heap());
+      const uint64_t exchange = in.word();
+      machine_.tables().close(exchange);
+      return end(exchange);
+    }
+    default:
+      spares_.on_message(from, kind, in);
+  }
+  const std::scoped_lock lock(mutex_);
+  if (std::ranges::any_of(waits_, [&](Wait& wait) { return is_over(wait, now); })) has_news_ = true;
+}
+
+Time ShardCourier::send_letters(Time now) {
+  if (!letters_.has_news() && now < next_letters_) return next_letters_;
+  const bool was_backed_up = letters_.is_backed_up();
+  next_letters_ = letters_.send(now);
+  if (was_backed_up && !letters_.is_backed_up()) has_news_ = true;
+  return next_letters_;
+}
+
+void ShardCourier::step(Time now) {
+  has_news_ = false;
+  next_step_ = kNever;
+  for (const uint64_t exchange : std::exchange(closed_, {})) end(exchange);
+  if (!rounds_.empty()) {
+    wants_roster_ = !owners_.has_roster();
+    if (const Time until = owners_.call(now); until > now) {
+      next_step_ = until;
+    } else {
+      waiting_work_ = waiting_work(scheduler_);
+      waiting_work_seen_at_ = now;
+      for (const Round& round : std::exchange(rounds_, {})) begin(round);
+    }
+  }
+  spares_.step(owners_);
+  end_waits(now);
+}
+
+// An exchange's targets go where their pieces have gone.
+std::vector<net::Peer> ShardCourier::owners_of(const Round& round, const ShardPlan* plan) const {
+  const size_t shards = round.thunks.get().header().pointer_count();
+  std::vector<net::Peer> owners = owners_.assign(shards);
+  for (size_t shard = 0; plan != nullptr && shard < shards; ++shard) {
+    const net::Peer& owner = plan->share_of(table::Zone::of_shard(std::countr_zero(shards), shard)).second;
+    if (owners_.is_able(owner)) owners[shard] = owner;
+  }
+  return owners;
+}
+
+void ShardCourier::begin(const Round& round) {
+  const std::span<const Value> all = round.thunks.get().pointers();
+  const std::shared_ptr<const ShardPlan> earlier = find_plan(round.exchange);
+  if (!earlier && !policy::spreads({all.size(), round.spark_age, waiting_work_}))
+    return machine_.resolve(round.wait.get(), table::kNotYet);
+  const std::vector<net::Peer> owners = owners_of(round, earlier.get());
+  const auto plan =
+      round.exchange != 0 && !round.are_targets ? std::make_shared<const ShardPlan>(self_, owners) : nullptr;
+  ByteWriter head = begin_message(ShardMessage::kAssign);
+  head.word(plan ? round.exchange : 0);
+  if (plan) plan->write(head);
+
+  std::map<net::Peer, std::vector<Value>> shares;
+  for (size_t shard = 0; shard < all.size(); ++shard) shares[owners[shard]].push_back(follow(all[shard]));
+  // Lending one thunk may take another along.
+  const auto drop_taken = [](std::vector<Value>& thunks) {
+    std::erase_if(thunks, std::not_fn(SparkQueue::is_waiting));
+  };
+  for (auto& [owner, thunks] : shares) {
+    drop_taken(thunks);
+    if (owner == self_ || (thunks.empty() && !plan)) continue;
+    ByteWriter out = head;
+    if (!thunks.empty()) out.raw(heap_.lend(thunks, owner));
+    counters_.shards_lent += thunks.size();
+    links_.send_about_shards(owner, out.take(), net::Priority::kUrgent);
+  }
+  std::vector<Value>& own = shares[self_];
+  drop_taken(own);
+  open(round.exchange, plan, own.size());
+  start(own);
+  spdlog::trace("round at {:.6f}: exchange {:x}, {} shards, {} here",
+                seconds(clock_.read({}).time_since_epoch()), round.exchange, all.size(), own.size());
+  ++counters_.rounds;
+  machine_.resolve(round.wait.get(), table::kPlaced);
+}
+
+// A task that has been started is never moved.
+void ShardCourier::start(std::span<const Value> thunks) {
+  for (const Value thunk : thunks)
+    scheduler_.tasks().start(thunk, Rank::awaited().child(0, shards_started_++), Urgency::kSpeculative);
+}
+
+void ShardCourier::on_assign(const net::Peer& from, ByteReader& in) {
+  const uint64_t exchange = in.word();
+  const auto plan = exchange == 0 ? nullptr : std::make_shared<const ShardPlan>(from, in);
+  const std::vector<Value> thunks = in.done() ? std::vector<Value>() : heap_.borrow(from, in.rest());
+  open(exchange, plan, thunks.size());
+  start(thunks);
+}
+
+void ShardCourier::end(uint64_t exchange) {
+  const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
+  if (const std::scoped_lock lock(mutex_); exchanges_.erase(exchange) == 0 || plan->maker() != self_) return;
+  ByteWriter out = begin_message(ShardMessage::kClose);
+  out.word(exchange);
+  for (const net::Peer& node : plan->nodes())
+    if (node != self_) links_.send_about_shards(node, std::string(out.view()), net::Priority::kUrgent);
+}
+
+bool ShardCourier::is_over(Wait& wait, Time now) {
+  if (wait.deadline == kNever)
+    wait.deadline = now + (wait.claim && wait.claim->blocks == 0 ? kPatienceForSpare : kPatience);
+  if (!wait.claim) return !letters_.is_backed_up() || now >= wait.deadline;
+  const std::optional<size_t> arrived = machine_.tables().mailbox().count(*wait.claim);
+  if (!arrived || *arrived >= std::max<size_t>(wait.claim->blocks, 1)) return true;
+  if (std::exchange(wait.arrived, *arrived) != *arrived) wait.deadline = now + kPatience;
+  return now >= wait.deadline;
+}
+
+void ShardCourier::end_waits(Time now) {
+  for (Wait& wait : std::exchange(waits_, {})) {
+    if (is_over(wait, now)) {
+      machine_.resolve(wait.remote.get(), Value{});
+    } else {
+      next_step_ = std::min(next_step_, wait.deadline);
+      waits_.push_back(std::move(wait));
+    }
+  }
+}
+
+}  // namespace lazuli::sched

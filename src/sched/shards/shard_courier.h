@@ -1,0 +1,142 @@
+// Takes the rounds of one run's tables to the shards' owners, and their pieces from owner to owner.
+// docs/tables.md has the design. The calls of table::Courier come from any evaluator, and the rest from the
+// loop.
+//
+//     the table's maker          an owner                       another owner
+//       |-- Assign: plan, sources -->|                                |
+//       |                            |---------- Letter ------------->|
+//       |<-------- results ----------|<--------- Letter --------------|
+//       |-- Assign: targets -------->|  each takes its pieces
+//       |<-------- results ----------|
+//       |-- Close ------------------>|
+//
+// Loans and results are the global heap's, and are repaired as any are. All else may be lost, and every wait
+// here has a deadline.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string_view>
+#include <vector>
+
+#include "graph/global_heap.h"
+#include "sched/scheduler.h"
+#include "sched/shards/letters.h"
+#include "sched/shards/shard_owners.h"
+#include "sched/shards/shard_plan.h"
+#include "sched/shards/shard_spares.h"
+#include "table/courier.h"
+
+namespace lazuli::sched {
+
+class ShardCourier : private table::Courier {
+ public:
+  struct Counters {
+    uint64_t rounds = 0;
+    uint64_t shards_lent = 0;
+  };
+
+  ShardCourier(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& heap, ShardLinks& links,
+               Clock& clock, const net::Peer& self, bool has_peers);
+  ~ShardCourier() override;
+
+  void set_roster(const Roster& roster);
+  // Whether a round waits for the job to spread.
+  [[nodiscard]] bool wants_roster() const { return wants_roster_; }
+  void on_peer_lost(const net::Peer& peer, Time now);
+
+  static bool is_message(std::string_view bytes) { return bytes.starts_with(kShardMessageMark); }
+  // Whether on_message() needs the evaluators stopped.
+  static bool needs_pause(std::string_view bytes);
+  // Throws Error on malformed bytes.
+  void on_message(const net::Peer& from, std::string_view bytes, Time now);
+
+  // Sends letters, while the evaluators run. Returns when to call it again.
+  Time send_letters(Time now);
+  // When step() should next be called, with the evaluators stopped.
+  [[nodiscard]] Time due() const { return has_news_ || spares_.has_news() ? Time{} : next_step_; }
+  void step(Time now);
+
+  [[nodiscard]] const Counters& counters() const { return counters_; }
+  [[nodiscard]] uint64_t spares_recalled() const { return spares_.recalled(); }
+  [[nodiscard]] uint64_t bytes_sent() const { return letters_.bytes_sent(); }
+
+ private:
+  struct Exchange {
+    std::shared_ptr<const ShardPlan> plan;
+    int64_t sources_left = 0;  // Here.
+    uint64_t serial = 0;
+  };
+  struct Round {
+    heap::Handle thunks;
+    uint64_t exchange = 0;
+    heap::Handle wait;
+    bool are_targets = false;
+    Duration spark_age{};
+  };
+  // For pieces, or without a claim for room to post.
+  struct Wait {
+    heap::Handle remote;
+    std::optional<table::Claim> claim;
+    size_t arrived = 0;
+    Time deadline = kNever;
+  };
+
+  Value place(Value thunks, uint64_t exchange, bool are_targets) override;
+  Value post(table::Origin origin, const table::Entries& entries, bool is_last) override;
+  Value await(const table::Claim& claim) override;
+  bool wants_spare(uint64_t exchange, table::Zone zone) override;
+  Value keep(uint64_t exchange, table::Zone zone, table::Letter pieces) override;
+  void add_lease(Value lease, uint64_t exchange) override;
+  Value recall(uint64_t exchange, const table::Claim& claim) override;
+  void close(uint64_t exchange) override;
+
+  heap::Handle make_wait();
+  Value wait_for(const std::optional<table::Claim>& claim);
+  void tell_loop();
+  Value after_posting();
+  std::shared_ptr<const ShardPlan> find_plan(uint64_t exchange);
+  bool is_last_source(uint64_t exchange);
+
+  void open(uint64_t exchange, std::shared_ptr<const ShardPlan> plan, size_t sources);
+  [[nodiscard]] std::vector<net::Peer> owners_of(const Round& round, const ShardPlan* plan) const;
+  void begin(const Round& round);
+  void start(std::span<const Value> thunks);
+  void on_assign(const net::Peer& from, ByteReader& in);
+  void end(uint64_t exchange);
+  bool is_over(Wait& wait, Time now);
+  void end_waits(Time now);
+
+  machine::Machine& machine_;
+  Scheduler& scheduler_;
+  graph::GlobalHeap& heap_;
+  ShardLinks& links_;
+  Clock& clock_;
+  const net::Peer self_;
+  std::atomic<bool> has_peers_;
+  Letters letters_{links_};
+  ShardSpares spares_{machine_, links_, letters_, self_};
+  std::atomic<bool> has_news_ = false;
+
+  std::mutex mutex_;  // For all up to the loop's, which needs it only while evaluators run.
+  std::map<uint64_t, Exchange> exchanges_;
+  uint64_t exchanges_opened_ = 0;
+  std::vector<Round> rounds_;
+  std::vector<Wait> waits_;
+  std::vector<uint64_t> closed_;
+  Duration waiting_work_{};  // In this node's sparks.
+  Time waiting_work_seen_at_{};
+
+  // The loop's.
+  ShardOwners owners_{self_, links_};
+  bool wants_roster_ = false;
+  uint64_t shards_started_ = 0;
+  Time next_step_ = kNever;
+  Time next_letters_ = kNever;
+  Counters counters_;
+};
+
+}  // namespace lazuli::sched

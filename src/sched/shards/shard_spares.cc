@@ -1,0 +1,94 @@
+#include "sched/shards/shard_spares.h"
+
+#include <utility>
+
+namespace lazuli::sched {
+
+ShardSpares::ShardSpares(machine::Machine& machine, ShardLinks& links, Letters& letters,
+                         const net::Peer& self)
+    : machine_(machine), links_(links), letters_(letters), self_(self) {
+  machine_.heap().add_roots(this);
+}
+
+ShardSpares::~ShardSpares() { machine_.heap().remove_roots(this); }
+
+void ShardSpares::keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone, table::Letter pieces) {
+  const std::optional<net::Peer> partner = plan.partner_of(zone);
+  if (!partner) return;
+  if (*partner == self_) return machine_.tables().spares().keep(exchange, zone, std::move(pieces));
+  letters_.add_whole(*partner, ShardMessage::kSpare, {exchange, zone.number}, std::move(pieces));
+}
+
+void ShardSpares::add_lease(Value lease, uint64_t exchange, std::shared_ptr<const ShardPlan> plan) {
+  const std::scoped_lock lock(mutex_);
+  if (leases_.try_emplace(exchange, Lease{lease, std::move(plan)}).second) young_.push_back(exchange);
+}
+
+bool ShardSpares::recall(uint64_t exchange, table::Zone zone, uint64_t reply) {
+  const std::scoped_lock lock(mutex_);
+  const auto lease = leases_.find(exchange);
+  const std::optional<net::Peer> partner =
+      lease == leases_.end() ? std::nullopt : lease->second.plan->partner_of(zone);
+  if (!partner) return false;
+  recalls_.push_back({*partner, exchange, zone, reply});
+  has_news_ = true;
+  return true;
+}
+
+void ShardSpares::sweep(heap::Collector& collector) {
+  if (collector.is_major()) {
+    young_.clear();
+    for (const auto& [exchange, lease] : leases_) young_.push_back(exchange);
+  }
+  std::erase_if(young_, [&](uint64_t exchange) {
+    Lease& lease = leases_.at(exchange);
+    if (collector.survives(lease.object)) return !collector.is_young(lease.object);
+    expired_.emplace_back(exchange, std::move(lease.plan));
+    leases_.erase(exchange);
+    has_news_ = true;
+    return true;
+  });
+}
+
+void ShardSpares::step(const ShardOwners& owners) {
+  has_news_ = false;
+  for (const Recall& recall : std::exchange(recalls_, {})) {
+    if (recall.partner == self_ || !owners.is_able(recall.partner)) {
+      deliver(recall.reply, machine_.tables().spares().find(recall.exchange, recall.zone));
+      continue;
+    }
+    ByteWriter out = begin_message(ShardMessage::kRecall);
+    for (const uint64_t word : {recall.exchange, recall.zone.number, recall.reply}) out.word(word);
+    links_.send_about_shards(recall.partner, out.take(), net::Priority::kUrgent);
+  }
+  std::map<net::Peer, ByteWriter> messages;
+  for (const auto& [exchange, plan] : std::exchange(expired_, {})) {
+    machine_.tables().spares().forget(exchange);
+    for (const net::Peer& node : plan->nodes())
+      if (node != self_ && owners.is_able(node))
+        messages.try_emplace(node, begin_message(ShardMessage::kForget)).first->second.word(exchange);
+  }
+  for (auto& [node, out] : messages) links_.send_about_shards(node, out.take(), net::Priority::kUrgent);
+}
+
+void ShardSpares::deliver(uint64_t reply, table::Letter pieces) {
+  if (pieces.empty()) return machine_.tables().mailbox().close(reply);
+  ++recalled_;
+  machine_.tables().mailbox().receive(std::move(pieces), reply);
+}
+
+void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReader& in) {
+  table::Spares& spares = machine_.tables().spares();
+  if (kind == ShardMessage::kForget) {
+    while (!in.done()) spares.forget(in.word());
+    return;
+  }
+  const uint64_t exchange = in.word();
+  const table::Zone zone{in.word()};
+  if (kind == ShardMessage::kSpare) return spares.keep(exchange, zone, letters_.read(from, in));
+  if (kind == ShardMessage::kRecalled) return deliver(exchange, letters_.read(from, in));
+  if (kind != ShardMessage::kRecall) throw Error("malformed message about shards");
+  letters_.add_whole(from, ShardMessage::kRecalled, {in.word(), zone.number}, spares.find(exchange, zone));
+}
+
+}  // namespace lazuli::sched

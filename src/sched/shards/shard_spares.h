@@ -1,0 +1,66 @@
+// Sends spares to their partners, asks for them back, and has them forgotten once their lease has died. See
+// Note [Spares]. The first three calls come from any evaluator, and the rest from the loop.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "machine/machine.h"
+#include "sched/shards/letters.h"
+#include "sched/shards/shard_owners.h"
+#include "sched/shards/shard_plan.h"
+
+namespace lazuli::sched {
+
+class ShardSpares : private heap::Roots {
+ public:
+  ShardSpares(machine::Machine& machine, ShardLinks& links, Letters& letters, const net::Peer& self);
+  ~ShardSpares() override;
+
+  void keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone, table::Letter pieces);
+  void add_lease(Value lease, uint64_t exchange, std::shared_ptr<const ShardPlan> plan);
+  // Has the pieces delivered to this node's mailbox as exchange `reply`, or that closed. Returns whether
+  // either may happen.
+  bool recall(uint64_t exchange, table::Zone zone, uint64_t reply);
+
+  [[nodiscard]] bool has_news() const { return has_news_; }
+  // With the evaluators stopped.
+  void step(const ShardOwners& owners);
+  // For the kinds from kSpare on. Throws Error.
+  void on_message(const net::Peer& from, ShardMessage kind, ByteReader& in);
+  [[nodiscard]] uint64_t recalled() const { return recalled_; }
+
+ private:
+  struct Lease {
+    Value object;  // Weak.
+    std::shared_ptr<const ShardPlan> plan;
+  };
+  struct Recall {
+    net::Peer partner;
+    uint64_t exchange = 0;
+    table::Zone zone;
+    uint64_t reply = 0;
+  };
+
+  void sweep(heap::Collector& collector) override;
+  void deliver(uint64_t reply, table::Letter pieces);
+
+  machine::Machine& machine_;
+  ShardLinks& links_;
+  Letters& letters_;
+  const net::Peer self_;
+  std::atomic<bool> has_news_ = false;
+  uint64_t recalled_ = 0;
+
+  std::mutex mutex_;
+  std::map<uint64_t, Lease> leases_;
+  std::vector<uint64_t> young_;
+  std::vector<std::pair<uint64_t, std::shared_ptr<const ShardPlan>>> expired_;
+  std::vector<Recall> recalls_;
+};
+
+}  // namespace lazuli::sched
