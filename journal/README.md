@@ -8,6 +8,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | --- | --- |
 | [Language](language.md) | Overloading is removed while translating, and the library is checked on demand |
 | [Incoherence](incoherence.md) | What depends on the order of GHC's solver is refused |
+| [GADTs](equalities.md) | Temporary links in the unifier, and conversions that the optimiser cannot follow |
 | [Library](library.md) | The structures behind maps, sets and sorting, and how numbers match GHC's |
 | [Packages](packages.md) | Vectors without type families, how they fuse, and hashes and random numbers that are GHC's |
 | [Stored data](stored-data.md) | An upload that its name and its jobs keep, and that nodes cache by hash |

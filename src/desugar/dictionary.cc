@@ -70,6 +70,11 @@ const Dictionary* Dictionaries::evaluate(const types::Evidence& evidence, const 
     return &cycle;
   }
   DictionaryList parts = evaluate(evidence.parts, substitution);
+  if (evidence.kind == types::Evidence::Kind::Converted) {
+    if (std::ranges::all_of(std::span(parts).subspan(1), &Dictionary::is_closed)) return parts[0];
+    return &all_.emplace_back(
+        Dictionary{.type_class = evidence.type_class, .parts = parts, .is_converted = true});
+  }
   if (evidence.kind == types::Evidence::Kind::Instance && checker_.is_coercible(*evidence.type_class)) {
     std::erase_if(parts, [](const Dictionary* part) { return part->is_closed; });
   }

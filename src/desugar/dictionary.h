@@ -18,9 +18,9 @@ namespace lazuli::desugar {
 struct Dictionary;
 using DictionaryList = std::vector<const Dictionary*>;
 
-// One of four: an instance applied to parts, a parameter, superclass `index` of parts[0], or a cycle. That is
-// parts[0], in which it occurs itself, and is never closed. The parts of the instance of Coercible are the
-// assumptions that it rests on.
+// One of five: an instance applied to parts, a parameter, superclass `index` of parts[0], parts[0] converted
+// by the equalities in the other parts, or a cycle. That is parts[0], in which it occurs itself, and is never
+// closed. The parts of the instance of Coercible are the assumptions that it rests on.
 struct Dictionary {
   const syntax::Entity* type_class = nullptr;
   const types::Instance* instance = nullptr;
@@ -28,6 +28,7 @@ struct Dictionary {
   uint32_t index = 0;
   DictionaryList parts;
   bool is_cycle = false;
+  bool is_converted = false;
   bool is_closed = false;
   uint32_t depth = 1;
 };

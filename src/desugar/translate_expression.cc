@@ -40,7 +40,7 @@ Expr* Translator::expression(const syntax::Expr& expr) {
   DictionaryList dictionaries;
   std::vector<Var*> variables = dictionary_parameters(parameters, dictionaries);
   substitute(parameters, dictionaries, substitution_);
-  return program_.lam(std::move(variables), monomorphic(expr));
+  return converted(expr, program_.lam(std::move(variables), monomorphic(expr)));
 }
 
 Expr* Translator::monomorphic(const syntax::Expr& expr) {

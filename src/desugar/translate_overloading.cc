@@ -142,10 +142,22 @@ Expr* Translator::on_the_word_of(std::span<const Dictionary* const> dictionaries
   return value;
 }
 
+// Any term but a variable is converted as a function that gives it, so that a tail call stays one.
+Expr* Translator::converted(const syntax::Expr& expr, Expr* value) {
+  const DictionaryList equalities = dictionaries_.evaluate(checker_.conversions(expr), substitution_);
+  if (equalities.empty() || expr.kind == syntax::Expr::Kind::Var) return on_the_word_of(equalities, value);
+  Var* ignored = program_.new_var("ignored");
+  ignored->is_one_shot = true;
+  return program_.app(on_the_word_of(equalities, program_.lam({ignored}, value)),
+                      {program_.con(representation_.tuple(0), {})});
+}
+
 Expr* Translator::materialise(const Dictionary& dictionary) {
   count_term(current_global_->position);
   if (dictionary.parameter != nullptr) return program_.ref(dictionary.parameter);
   if (dictionary.is_cycle) return materialise_cycle(dictionary);
+  if (dictionary.is_converted)
+    return on_the_word_of(std::span(dictionary.parts).subspan(1), materialise(*dictionary.parts[0]));
   if (dictionary.instance != nullptr) {
     Expr* function = program_.ref(instance_function(*dictionary.instance));
     return checker_.is_coercible(*dictionary.type_class) ? on_the_word_of(dictionary.parts, function)

@@ -94,6 +94,7 @@ class Translator {
   std::vector<core::Var*> dictionary_parameters(const types::EvidenceList& parameters, DictionaryList& out);
   core::Expr* pass(core::Expr* function, std::span<const Dictionary* const> dictionaries);
   core::Expr* on_the_word_of(std::span<const Dictionary* const> dictionaries, core::Expr* value);
+  core::Expr* converted(const syntax::Expr& expr, core::Expr* value);
   core::Expr* materialise(const Dictionary& dictionary);
   core::Expr* materialise_cycle(const Dictionary& cycle);
   core::Var* instance_function(const types::Instance& instance);

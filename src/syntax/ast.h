@@ -28,6 +28,9 @@ struct TypeExpr {
   std::vector<const TypeExpr*> items;        // App: a Var or Con, and then its arguments.
   const QualifiedType* qualified = nullptr;  // Qualified
   const TypeExpr* written_kind = nullptr;    // Var: it is made of arrows and names.
+  bool is_promoted = false;                  // Con: it is written as a constructor of values.
+  // App: the operands and operators that its first three items stand for, if there are several operators.
+  std::vector<const TypeExpr*> chain;
 
   [[nodiscard]] const TypeExpr& head() const { return kind == Kind::App ? *items[0] : *this; }
 };

@@ -54,6 +54,11 @@ class Definer {
 
   void fixities(const Declarations& declarations) {
     for (const auto& fixity : declarations.fixities) {
+      // It is for both a type and a value of its name.
+      if (const auto type = by_name_.find(std::pair(Namespace::Type, fixity.name)); type != by_name_.end()) {
+        type->second->fixity = fixity.value;
+        if (!by_name_.contains(std::pair(Namespace::Value, fixity.name))) continue;
+      }
       Entity& entity = subject(fixity, "fixity declaration");
       if (entity.fixity) fail(fixity.position, "`{}` has a fixity already", fixity.name);
       entity.fixity = fixity.value;
@@ -93,7 +98,8 @@ class Definer {
 
  private:
   Entity* define(Kind kind, Name name, Position position) {
-    const bool is_syntax = name.text() == ":" || name.text() == "->" || name.text().find_first_of("([") == 0;
+    const bool is_syntax = name.text() == ":" || name.text() == "->" ||
+                           (name.text() == "~" && kind >= Kind::Data) || name.text().find_first_of("([") == 0;
     if (is_syntax && !position.file->is_library())
       fail(position, "`{}` is built-in syntax, and cannot be defined", name);
     Entity* entity = arena_.add(Entity{.kind = kind, .name = name, .position = position, .module = module_});

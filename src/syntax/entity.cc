@@ -26,6 +26,17 @@ std::string qualified_name(const Entity& entity) {
   return to_text(QualifiedName{entity.module->name, entity.name});
 }
 
+Entity* resolve_type(const TypeExpr& name, const Module& module) {
+  const Scope& scope = module.scope;
+  const bool is_promoted = name.is_promoted || (module.extensions.has(Extension::DataKinds) &&
+                                                scope.find(Namespace::Type, name.name).empty() &&
+                                                !scope.find(Namespace::Value, name.name).empty());
+  Entity* entity = scope.resolve(is_promoted ? Namespace::Value : Namespace::Type, name.name, name.position);
+  if (is_promoted && entity->kind != Entity::Kind::Constructor)
+    fail(name.position, "`{}` is no constructor, so it cannot be used as a type", entity->name);
+  return entity;
+}
+
 void Scope::add(QualifiedName name, Entity* entity) {
   auto& entities = table_[{entity->space(), name.qualifier, name.name}];
   if (std::ranges::count(entities, entity) == 0) entities.push_back(entity);

@@ -37,16 +37,22 @@ constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
                                                          "UnicodeSyntax",
                                                          "MonoLocalBinds",
                                                          "PostfixOperators",
-                                                         "CPP"});
+                                                         "CPP",
+                                                         "GADTs",
+                                                         "DataKinds",
+                                                         "TypeOperators"});
 
 constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>({
     {"ScopedTypeVariables", Extension::ExplicitForAll},
     {"RankNTypes", Extension::ExplicitForAll},
+    {"PolymorphicComponents", Extension::ExplicitForAll},
     {"Rank2Types", Extension::ExplicitForAll},
     {"ExistentialQuantification", Extension::ExplicitForAll},
     {"GeneralisedNewtypeDeriving", Extension::GeneralizedNewtypeDeriving},
     {"Strict", Extension::StrictData},
     {"GADTs", Extension::MonoLocalBinds},
+    {"GADTs", Extension::ExplicitForAll},
+    {"GADTSyntax", Extension::GADTs},
     {"TypeFamilies", Extension::MonoLocalBinds},
 });
 
@@ -80,10 +86,10 @@ constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
                                                                  "DeriveGeneric",
                                                                  "NondecreasingIndentation"});
 constexpr auto kRefusedAtUse = std::to_array<std::string_view>(
-    {"GADTs", "TypeFamilies", "TypeOperators", "DataKinds", "DeriveDataTypeable", "DefaultSignatures",
-     "GADTSyntax", "PartialTypeSignatures", "DuplicateRecordFields", "DisambiguateRecordFields",
-     "EmptyDataDeriving", "ExplicitNamespaces", "PolyKinds", "NoStarIsType", "DeriveLift",
-     "QuantifiedConstraints", "LiberalTypeSynonyms", "StandaloneKindSignatures", "RoleAnnotations"});
+    {"TypeFamilies", "DeriveDataTypeable", "DefaultSignatures", "PartialTypeSignatures",
+     "DuplicateRecordFields", "DisambiguateRecordFields", "EmptyDataDeriving", "ExplicitNamespaces",
+     "PolyKinds", "NoStarIsType", "DeriveLift", "QuantifiedConstraints", "LiberalTypeSynonyms",
+     "StandaloneKindSignatures", "RoleAnnotations"});
 
 }  // namespace
 

@@ -39,6 +39,9 @@ enum class Extension : uint8_t {
   MonoLocalBinds,
   PostfixOperators,
   CPP,
+  GADTs,
+  DataKinds,
+  TypeOperators,
 };
 
 class Extensions {
@@ -52,9 +55,9 @@ class Extensions {
   void require(Extension extension, Position position) const;
 
  private:
-  static uint32_t bit(Extension extension) { return 1U << static_cast<uint32_t>(extension); }
+  static uint64_t bit(Extension extension) { return uint64_t{1} << static_cast<uint32_t>(extension); }
 
-  uint32_t bits_ = 0;
+  uint64_t bits_ = 0;
 };
 
 }  // namespace lazuli::syntax

@@ -64,10 +64,34 @@ class Associator {
   size_t next_ = 0;
 };
 
+// `shape` has a leaf for each item of the chain from `next` on.
+const TypeExpr* type_of_shape(const Expr& shape, const std::vector<const TypeExpr*>& chain, size_t& next,
+                              Arena& arena) {
+  if (shape.items.empty()) return chain[next++];
+  const TypeExpr* left = type_of_shape(*shape.items[1], chain, next, arena);
+  const TypeExpr* op = chain[next++];
+  const TypeExpr* right = type_of_shape(*shape.items[2], chain, next, arena);
+  return arena.add(
+      TypeExpr{.kind = TypeExpr::Kind::App, .position = left->position, .items = {op, left, right}});
+}
+
 }  // namespace
 
 Expr* associate(const std::vector<Expr*>& chain, Arena& arena) {
   return Associator(chain, arena).operand_after(nullptr);
+}
+
+void associate_types(Module& module, Arena& arena) {
+  for (TypeExpr* type : module.type_chains) {
+    std::vector<Expr*> chain;
+    for (const TypeExpr* item : type->chain) {
+      Entity* entity = chain.size() % 2 == 1 ? resolve_type(*item, module) : nullptr;
+      chain.push_back(arena.add(Expr{.position = item->position, .name = item->name, .entity = entity}));
+    }
+    size_t next = 0;
+    std::ranges::copy(type_of_shape(*associate(chain, arena), type->chain, next, arena)->items,
+                      type->items.begin());
+  }
 }
 
 }  // namespace lazuli::syntax

@@ -177,6 +177,9 @@ class Lexer {
     } else if (first == '"') {
       const Literal string = read_string(here());
       emit(Kind::String, string.text, string.end);
+    } else if (first == '\'' && at_promotion()) {
+      out_.extensions.require(Extension::DataKinds, here());
+      emit(Kind::Reserved, "'", offset_ + 1);
     } else if (first == '\'') {
       const Literal character = read_character(here());
       emit(Kind::Char, "", character.end).code = character.code;
@@ -187,6 +190,16 @@ class Lexer {
     } else {
       fail(here(), "unexpected character U+{:04X}", static_cast<uint32_t>(decode_utf8(rest()).code));
     }
+  }
+
+  // Whether this quote makes a type of a constructor, and begins no character literal.
+  [[nodiscard]] bool at_promotion() const {
+    const uint32_t next = offset_ + 1;
+    const uint32_t after = next + decode_utf8(text_.substr(next)).size;
+    if (next == text_.size() || text_.substr(after).starts_with('\'')) return false;
+    const bool is_name = class_at(next) == CharClass::Large;
+    if (out_.extensions.has(Extension::DataKinds)) return is_name || is_one_of(text_[next], ":([");
+    return is_name && text_[end_of_name(next) - 1] != '\'';
   }
 
   void skip_line() { move_to(std::min(text_.find('\n', offset_), text_.size())); }

@@ -51,6 +51,10 @@ struct ConstructorDecl {
   bool is_infix = false;
   std::vector<FieldDecl> fields;
   QualifiedType hidden;  // Its existential variables and its context. The type is null.
+  // Only of one that is declared by its signature.
+  const TypeExpr* result = nullptr;
+  std::vector<Name> signature_variables;  // In the order of type arguments.
+  std::vector<Name> parameters;           // Its own names for those of the type.
 
   [[nodiscard]] bool is_existential() const { return !hidden.variables.empty() || !hidden.context.empty(); }
 };
@@ -87,6 +91,10 @@ struct TypeDecl {
   std::vector<Dependency> dependencies;
   Declarations methods;  // Their signatures and defaults.
   Entity* entity = nullptr;
+
+  [[nodiscard]] const std::vector<Name>& parameters_in(const ConstructorDecl& constructor) const {
+    return constructor.result != nullptr ? constructor.parameters : parameters;
+  }
 };
 
 struct InstanceDecl {
@@ -132,11 +140,15 @@ struct Module {
   std::vector<Specialisation> specialisations;
   std::optional<std::vector<const TypeExpr*>> default_types;
   Declarations values;
+  std::vector<TypeExpr*> type_chains;  // To be associated once fixities are known.
 
   std::vector<Entity*> entities;  // Those that it defines.
   Scope scope;
   Scope exports;  // Unqualified.
 };
+
+// What a Con names: a type, a class, or a constructor that is used as a type.
+Entity* resolve_type(const TypeExpr& name, const Module& module);
 
 class Arena {
  public:

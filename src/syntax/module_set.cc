@@ -4,6 +4,8 @@
 
 #include "base/error.h"
 #include "syntax/define.h"
+#include "syntax/fixity.h"
+#include "syntax/gadts.h"
 #include "syntax/limits.h"
 #include "syntax/parser.h"
 #include "syntax/unsupported.h"
@@ -30,6 +32,15 @@ Module* special_types(Arena& arena) {
   };
 
   declare("->", 2);
+  // The solver decides which types are equal, and gives them all this instance.
+  TypeDecl* equality = declare("~", 2);
+  equality->kind = Entity::Kind::Class;
+  equality->dependencies = {{{0}, {1}}};
+  const TypeExpr* side = type(TypeExpr::Kind::Var, equality->parameters[0]);
+  const TypeExpr* same =
+      type(TypeExpr::Kind::App, {}, {type(TypeExpr::Kind::Con, equality->name), side, side});
+  module->instances.push_back(arena.add(InstanceDecl{.head = arena.add(QualifiedType{.type = same})}));
+  module->values.fixities.push_back({position, equality->name, {Fixity::Associativity::None, 4}});
   TypeDecl* list = declare("[]", 1);
   const TypeExpr* head = type(TypeExpr::Kind::Var, list->parameters[0]);
   const TypeExpr* tail = type(TypeExpr::Kind::App, {}, {type(TypeExpr::Kind::Con, list->name), head});
@@ -146,6 +157,8 @@ void ModuleSet::load(Module& module) {
   define_top_level(module, arena_);
   add_imports(module);
   add_exports(module);
+  associate_types(module, arena_);
+  lower_gadts(module, arena_);
   modules_.push_back(&module);
 }
 

@@ -33,6 +33,7 @@ Module* Parser::module(Extent extent) {
   } while (in_.accept_separator());
   in_.close_block();
   if (in_.peek().kind != Kind::End) refuse_leftover();
+  module->type_chains = std::move(type_chains_);
   return module;
 }
 
@@ -69,7 +70,8 @@ ListItem Parser::list_item() {
   }
   if (at_pattern_keyword()) {
     in_.take();
-  } else if (in_.peek().kind == Kind::ConId) {
+  } else if (in_.accept("type") || in_.peek().kind == Kind::ConId ||
+             (in_.peek().is("(") && in_.peek_without_layout(1).kind == Kind::ConSym)) {
     item.kind = ListItem::Kind::Type;
   }
   item.name = variable_or_constructor();
@@ -132,8 +134,8 @@ void Parser::top_declaration(Module& module) {
 TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
   const TypeExpr* name = &head->head();
   if (name->name.name.text() == "family") unsupported(head->position, "type families");
-  if (name->kind != TypeExpr::Kind::Con ||
-      std::string_view("([-").find(name->name.name.text()[0]) != std::string_view::npos) {
+  if (name->kind != TypeExpr::Kind::Con || name->is_promoted || name->name.name.text() == "->" ||
+      name->name.name.text().find_first_of("([") == 0) {
     fail(head->position, "the name of a type or class must start with a capital letter");
   }
   TypeDecl* decl = arena_.add(
@@ -148,7 +150,7 @@ TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
     decl->written_kinds.push_back(parameter->written_kind);
   }
   const TypeExpr* result = in_.accept("::") ? written_kind() : nullptr;
-  if (result == nullptr || kind != Entity::Kind::Data || in_.peek().is("=")) return decl;
+  if (result == nullptr || kind > Entity::Kind::Newtype || in_.peek().is("=")) return decl;
   // `data Nil :: Type -> Type` has a parameter without a name.
   for (; result->kind == TypeExpr::Kind::App; result = result->items[2]) {
     decl->parameters.push_back(arena_.intern(fmt::format("parameter {}", decl->parameters.size())));
@@ -159,21 +161,11 @@ TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
 
 TypeDecl* Parser::data_declaration(Entity::Kind kind) {
   if (in_.peek().is("instance")) unsupported(in_.position(), "type families");
-  const TypeExpr* head = applied_type();
+  const TypeExpr* head = operator_type();
   if (in_.peek().is("=>")) unsupported(head->position, "contexts on data types");
   TypeDecl* decl = type_head(kind, head);
-  if (in_.peek().is("where")) unsupported(in_.position(), "GADTs");
-  for (bool more = in_.accept("="); more; more = in_.accept("|")) {
-    QualifiedType hidden = in_.peek().is_word("forall") ? forall() : QualifiedType{};
-    if (at_context()) {
-      hidden.context = {applied_type()};
-      in_.expect("=>");
-    }
-    ConstructorDecl& added = decl->constructors.emplace_back(constructor());
-    added.hidden = std::move(hidden);
-    if (added.is_existential() && kind == Entity::Kind::Newtype) {
-      fail(added.position, "the constructor of a newtype cannot have a `forall` or a context");
-    }
+  constructors(*decl);
+  for (const ConstructorDecl& added : decl->constructors) {
     if (added.fields.size() > kMaxConstructorFields) {
       fail(added.position,
            "the constructor `{}` has {} fields, and the limit is 255 pointers and 255 unboxed fields",
@@ -190,6 +182,28 @@ TypeDecl* Parser::data_declaration(Entity::Kind kind) {
     if (field.is_strict) fail(field.position, "the field of a newtype cannot be strict");
   }
   return decl;
+}
+
+void Parser::constructors(TypeDecl& decl) {
+  for (bool more = in_.accept("="); more; more = in_.accept("|")) {
+    QualifiedType hidden = hidden_part();
+    decl.constructors.emplace_back(constructor()).hidden = std::move(hidden);
+  }
+  if (!decl.constructors.empty() || !in_.peek().is("where")) return;
+  in_.extensions().require(Extension::GADTs, in_.position());
+  in_.take();
+  block(TokenStream::Block::Items, [&] {
+    if (!in_.peek().is("deriving")) constructor_signature(decl.constructors);
+  });
+}
+
+QualifiedType Parser::hidden_part() {
+  QualifiedType hidden = in_.peek().is_word("forall") ? forall() : QualifiedType{};
+  if (at_context()) {
+    hidden.context = {operator_type()};
+    in_.expect("=>");
+  }
+  return hidden;
 }
 
 ConstructorDecl Parser::constructor() {
@@ -282,7 +296,7 @@ void Parser::deriving_clause(std::vector<DerivedClass>& out) {
 TypeDecl* Parser::synonym_declaration() {
   if (in_.peek().is_word("role")) unsupported(in_.position(), "role annotations");
   if (in_.peek().is("instance")) unsupported(in_.position(), "type families");
-  TypeDecl* decl = type_head(Entity::Kind::Synonym, applied_type());
+  TypeDecl* decl = type_head(Entity::Kind::Synonym, operator_type());
   in_.expect("=");
   decl->expansion = type();
   return decl;

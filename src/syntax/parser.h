@@ -68,7 +68,10 @@ class Parser {
   void default_declaration(Module& module);
   PrimitiveDecl primitive_declaration();
   Specialisation specialisation();
+  void constructors(TypeDecl& decl);
+  QualifiedType hidden_part();
   ConstructorDecl constructor();
+  void constructor_signature(std::vector<ConstructorDecl>& out);
   FieldDecl positional_field();
   void record_fields(ConstructorDecl& constructor);
   bool field_is_strict();
@@ -89,11 +92,15 @@ class Parser {
   const TypeExpr* qualify(QualifiedType qualified, Position position);
   const TypeExpr* written_kind();
   const TypeExpr* type();
+  const TypeExpr* operator_type();
+  const TypeExpr* type_operator();
   const TypeExpr* applied_type();
   const TypeExpr* atomic_type();
-  const TypeExpr* parenthesised_type();
+  const TypeExpr* parenthesised_type(bool is_promoted);
+  const TypeExpr* bracketed_type(bool is_promoted);
   [[nodiscard]] bool at_atomic_type() const;
-  const TypeExpr* type_constructor(QualifiedName name, Position position);
+  const TypeExpr* type_constructor(QualifiedName name, Position position, bool is_promoted = false);
+  const TypeExpr* add_type(TypeExpr type);
   const TypeExpr* apply_type(const TypeExpr* function, const std::vector<const TypeExpr*>& arguments);
 
   // Bindings.
@@ -140,6 +147,7 @@ class Parser {
   const SourceFile& file_;
   Arena& arena_;
   TokenStream in_;
+  std::vector<TypeExpr*> type_chains_;
   size_t depth_ = 0;
   bool in_type_argument_ = false;  // Where `_` is a type.
 };

@@ -54,6 +54,8 @@ constexpr auto kFeatures = std::to_array<Feature>({
      " writeFile appendFile openFile withFile ", "use `readFile` with `--file`, and standard output"},
     {"the foreign function interface (FFI)", " Foreign ", "",
      "use `Data.Bits`, `Data.Word` and unboxed arrays"},
+    {"numbers and strings as types", " GHC.TypeLits GHC.TypeNats ", " KnownNat natVal ",
+     "promote a type such as `data Nat = Z | S Nat`"},
     {"Template Haskell", " Language.Haskell.TH ", "", "generate the source beforehand"},
     {"generic programming", " Data.Dynamic Data.Generics Type.Reflection ",
      " Generic1 typeOf typeRep gfoldl gunfold gmapT toConstr mkDataType ", "write the instances"},

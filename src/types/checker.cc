@@ -108,6 +108,10 @@ const EvidenceList& Checker::polytype_parameters(const syntax::Expr& expr) const
   return find_or_none(overloading_.polytype_parameters, &expr);
 }
 
+const EvidenceList& Checker::conversions(const syntax::Expr& expr) const {
+  return find_or_none(overloading_.conversions, &expr);
+}
+
 const EvidenceList& Checker::arguments(const syntax::Expr& use) const {
   return find_or_none(overloading_.arguments, &use);
 }

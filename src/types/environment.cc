@@ -217,7 +217,7 @@ class Environment::Converter {
 
   // A synonym uses up its arguments.
   Type* constructor(const TypeExpr& written, std::vector<Type*>& arguments) {
-    const Entity* entity = module_.scope.resolve(syntax::Namespace::Type, written.name, written.position);
+    const Entity* entity = resolve_type(written, module_);
     if (entity->module->file->is_library() && entity->name.text() == kPrimState) {
       return thread_of(std::exchange(arguments, {}), written.position);
     }
@@ -252,9 +252,21 @@ namespace {
 // The type's parameters, and then the existential variables, which hide parameters of the same name.
 std::vector<Name> variables_of(const Entity& constructor) {
   const std::vector<Name>& hidden = constructor.constructor->hidden.variables;
-  std::vector<Name> variables = constructor.parent->declaration->parameters;
+  std::vector<Name> variables = constructor.parent->declaration->parameters_in(*constructor.constructor);
   for (const Name name : hidden) std::ranges::replace(variables, name, Name{});
   variables.insert(variables.end(), hidden.begin(), hidden.end());
+  return variables;
+}
+
+bool mentions(const TypeExpr& type, Name variable) {
+  return type.name.name == variable ||
+         std::ranges::any_of(type.items, [&](const TypeExpr* part) { return mentions(*part, variable); });
+}
+
+// Of a constructor that is declared by its signature.
+std::vector<Name> selector_variables(const syntax::ConstructorDecl& constructor) {
+  std::vector<Name> variables = constructor.signature_variables;
+  std::erase_if(variables, [&](Name name) { return !mentions(*constructor.result, name); });
   return variables;
 }
 
@@ -276,8 +288,8 @@ bool Environment::vouches_for_representation(const Entity& type_class) {
     return vouches_for_representation(*superclass.type_class);
   };
   return type_class.module->file->is_library() &&
-         (&type_class == modules_.builtin_type("Coercible") || type_class.name.text() == "Storage" ||
-          std::ranges::any_of(superclasses(type_class), vouches));
+         (&type_class == modules_.builtin_type("Coercible") || &type_class == modules_.builtin_type("~") ||
+          type_class.name.text() == "Storage" || std::ranges::any_of(superclasses(type_class), vouches));
 }
 
 Scheme Environment::declared_scheme(const Entity& entity) {
@@ -329,9 +341,12 @@ Scheme Environment::selector_scheme(const Entity& field) {
     const auto found = std::ranges::find(constructor->fields, &field);
     if (found == constructor->fields.end()) continue;
     const syntax::FieldDecl& decl = constructor->constructor->fields[found - constructor->fields.begin()];
-    Converter converter(*this, *field.module, scheme.variables);
+    const TypeExpr* result = constructor->constructor->result;
+    Converter converter(*this, *field.module,
+                        result != nullptr ? selector_variables(*constructor->constructor) : scheme.variables);
+    Type* record = result != nullptr ? converter.type(*result) : scheme.type;
     return converter.finish(
-        converter.hoist(store_.function(scheme.type, converter.type(*decl.type)), decl.position));
+        converter.hoist(store_.function(record, converter.type(*decl.type)), decl.position));
   }
   return scheme;
 }

@@ -19,6 +19,7 @@ struct Evidence {
     Instance,    // `instance`, with parts for its context.
     Superclass,  // Superclass `index` of parts[0].
     Again,       // `parameter`, an Instance that this is a part of. So its dictionary is cyclic.
+    Converted,   // parts[0], for a type that the equalities in the other parts have changed.
   };
   Kind kind = Kind::Parameter;
   bool is_cyclic = false;  // An Again leads back to it.
@@ -42,6 +43,8 @@ struct Overloading {
   absl::node_hash_map<const syntax::Expr*, EvidenceList> annotation_parameters;
   // Of an expression that stands where a polytype with a context is expected. It takes them at run time.
   absl::node_hash_map<const syntax::Expr*, EvidenceList> polytype_parameters;
+  // Of an expression that is converted: the equalities. See infer_equalities.cc.
+  absl::node_hash_map<const syntax::Expr*, EvidenceList> conversions;
 };
 
 }  // namespace lazuli::types

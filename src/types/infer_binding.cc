@@ -83,6 +83,7 @@ Inference::Inference(Environment& environment, Solver& solver, Overloading& out,
     : environment_(environment), store_(environment.store()), solver_(solver), out_(out), module_(module) {}
 
 void Inference::finish() {
+  pay_debts();
   const std::vector<Wanted> left = solver_.solve(std::exchange(wanted_, {}), {}, 0, module_);
   if (!left.empty())
     syntax::fail(left[0].position, "there is no instance `{}`", Printer().show(left[0].predicate));
@@ -217,8 +218,9 @@ EvidenceList Inference::with_context(const Polytype& opened, Position position,
   givens_.insert(givens_.begin(), own.begin(), own.end());
   const uint32_t outer_scope = store_.set_scope(level_);
   if (opened.variables.empty() && own.empty()) store_.set_scope(outer_scope);
+  refine(own.size(), position);
   body(opened.type);
-  defer(solver_.solve(std::exchange(wanted_, std::move(outer_wanted)), givens_, level_, module_));
+  solve_level(std::move(outer_wanted));
   store_.set_scope(outer_scope);
   givens_.erase(givens_.begin(), givens_.begin() + std::ssize(own));
   return parameters;
@@ -241,15 +243,16 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
   // A pattern synonym is always generalised.
   const bool is_monomorphic = mono_local_binds_ && outermost_use_ < level_ && !is_matcher(*group[0]);
   outermost_use_ = std::min(outermost_use_, outer_use);
-  // As in GHC, inferring a type chooses incoherent instances by what is known so far.
-  std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_,
-                                              is_monomorphic ? UINT32_MAX : 0);
-  if (!is_monomorphic) solver_.refuse_contests(first_contest, givens_, group[0]->position);
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) {
       if (is_monomorphic) solver_.lift(open_.at(variable).type, level_, binding->position);
     }
   }
+  keep_debts(pay_debts());
+  // As in GHC, inferring a type chooses incoherent instances by what is known so far.
+  std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_,
+                                              is_monomorphic ? UINT32_MAX : 0);
+  if (!is_monomorphic) solver_.refuse_contests(first_contest, givens_, group[0]->position);
   if (is_monomorphic || is_restricted(group)) {
     for (const Wanted& one : wanted) solver_.lift(one.predicate.type, level_, one.position);
     defer(solver_.solve(std::exchange(wanted, {}), givens_, level_, module_));

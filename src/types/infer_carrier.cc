@@ -57,6 +57,8 @@ Type* Inference::infer_carried(const Expr& result) {
 // For a matcher without a signature. That is at level 1, so only its pattern makes a deeper Rigid, or a
 // given. It hides those that its results have, and provides each given that is about no other.
 Type* Inference::package_if_needed(Type* results, const Expr& carrier) {
+  if (!refinements_.empty())
+    syntax::fail(carrier.position, "a pattern synonym that refines a type needs a signature");
   Polytype contents;
   absl::flat_hash_map<const Type*, Type*> hidden;
   const auto is_hidden = [](const Type* variable) {
@@ -94,6 +96,7 @@ void Inference::check_carrier_pattern(syntax::Pattern& pattern, Type* expected) 
       solver_.assume(contents.context, out_.annotation_parameters[&pattern], pattern.position);
     } else {
       open_scope(pattern, contents.context);
+      refine(openings_.back().givens, pattern.position);
     }
   }
   for (size_t i = 0; i < pattern.items.size(); ++i) check_pattern(*pattern.items[i], held[i]);

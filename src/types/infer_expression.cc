@@ -32,6 +32,11 @@ std::vector<const Expr*> parts_of_call(const Expr& call) {
   return {reversed.rbegin(), reversed.rend()};
 }
 
+bool looks_inside(const syntax::Pattern& pattern) {
+  return (pattern.kind == Kind::Con && !pattern.only_carries) || pattern.kind == Kind::Char ||
+         pattern.kind == Kind::Equal || pattern.kind == Kind::View;
+}
+
 bool is_polymorphic(const Scheme& scheme) {
   return !scheme.variables.empty() || !scheme.context.empty() || follow(scheme.type)->has_forall;
 }
@@ -62,8 +67,9 @@ void Inference::unify(Type* expected, Type* actual, Position position) {
 }
 
 void Inference::want(Predicate predicate, const Expr& use) {
-  out_.arguments[&use].push_back(
-      wanted_.emplace_back(solver_.want(predicate, use.position, module_)).evidence);
+  const Wanted wanted = solver_.want(predicate, use.position, module_);
+  out_.arguments[&use].push_back(wanted.evidence);
+  solver_.is_equality(predicate) ? solver_.solve_equality(wanted) : wanted_.push_back(wanted);
 }
 
 Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
@@ -73,8 +79,15 @@ Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
   const auto choose = [&](Name /*variable*/) {
     return next++ < use.type_arguments.size() ? type_argument(*use.type_arguments[next - 1]) : fresh();
   };
-  std::vector<Type*> variables;
-  std::ranges::transform(scheme.variables, std::back_inserter(variables), choose);
+  std::vector<Type*> variables(scheme.variables.size());
+  if (use.kind == Kind::Con && use.entity->constructor != nullptr &&
+      use.entity->constructor->result != nullptr) {
+    std::ranges::generate(variables, [&] { return fresh(); });
+    for (const Name name : use.entity->constructor->signature_variables)
+      variables[std::ranges::find(scheme.variables, name) - scheme.variables.begin()] = choose(name);
+  } else {
+    std::ranges::transform(scheme.variables, variables.begin(), choose);
+  }
   for (const Predicate& predicate : scheme.context)
     want(store_.substitute(predicate, variables, use.position), use);
   Type* type = store_.substitute(scheme.type, variables, use.position);
@@ -117,8 +130,8 @@ Type* Inference::infer(const Expr& expr) {
     outermost_use_ = std::min(outermost_use_, found->second);
   }
   const Scheme& scheme = environment_.scheme_of(*expr.entity);
-  return expr.leaves_branch && is_polymorphic(scheme) ? stand_in(scheme, expr.position)
-                                                      : instantiate(scheme, expr);
+  if (expr.leaves_branch && is_polymorphic(scheme)) return stand_in(scheme, expr.position);
+  return convert(expr, scheme, instantiate(scheme, expr), 0);
 }
 
 // A polymorphic variable leaves its branch as it is, and the one that receives it gets its scheme. Only
@@ -264,6 +277,7 @@ void Inference::check_function(const std::vector<syntax::Clause>& clauses, Type*
 void Inference::check_clauses(const std::vector<syntax::Clause>& clauses, std::span<Type* const> arguments,
                               Type* result) {
   const bool was_lazy = std::exchange(is_in_lazy_pattern_, false);
+  const size_t outer_refinements = refinements_.size();
   for (const syntax::Clause& clause : clauses) {
     const size_t outer_variables = type_variables_.size();
     const size_t outer_openings = openings_.size();
@@ -273,7 +287,7 @@ void Inference::check_clauses(const std::vector<syntax::Clause>& clauses, std::s
       const size_t clause_variables = type_variables_.size();
       const size_t clause_openings = openings_.size();
       for (const syntax::Statement& guard : guarded.guards) check_guard(guard);
-      check(*guarded.body, result);
+      check(*guarded.body, convert(*guarded.body, {.type = result}, result, outer_refinements));
       close_existentials(clause_openings);
       type_variables_.resize(clause_variables);
     }
@@ -287,7 +301,7 @@ void Inference::check_guard(const syntax::Statement& guard) {
   if (guard.declarations != nullptr) {
     local_bindings(*guard.declarations);
   } else if (guard.pattern != nullptr) {
-    check_pattern(*guard.pattern, infer(*guard.value));
+    check_pattern(*guard.pattern, infer(*guard.value), false);
   } else {
     check(*guard.value, builtin("Bool"));
   }
@@ -323,15 +337,17 @@ bool Inference::take_polytype(const syntax::Pattern& pattern, Type* polytype) {
   return true;
 }
 
-void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
+// `may_cross` is false if the subject comes from an expression, which has made any conversion that it needs.
+void Inference::check_pattern(syntax::Pattern& pattern, Type* expected, bool may_cross) {
   syntax::check_depth(pattern.position);
   // A name that leaves a branch is as closed as it was there.
   const bool is_closed = pattern.source != nullptr && !not_closed_.contains(pattern.source->entity);
   if (mono_local_binds_ && pattern.kind == Kind::Var && pattern.entity->binding == nullptr && !is_closed)
     not_closed_[pattern.entity] = level_;
   if (pattern.kind == Kind::Typed) return check_typed_pattern(pattern, expected);
-  if (is_polytype(expected)) {
-    if (take_polytype(pattern, expected)) return;
+  if (is_polytype(expected) && take_polytype(pattern, expected)) return;
+  if (is_polytype(expected) ||
+      (may_cross && looks_inside(pattern) && !conversion({.type = expected}, 0, pattern.position).empty())) {
     pattern = *syntax::Expander(environment_.modules(), pattern.position).through_variable(pattern);
   }
   switch (pattern.kind) {
@@ -346,11 +362,12 @@ void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
       break;
     case Kind::Con: {
       if (pattern.only_carries) return check_carrier_pattern(pattern, expected);
-      Type* result =
-          pattern.entity->constructor->is_existential() ? open_existential(pattern) : infer(pattern);
+      const bool is_existential = pattern.entity->constructor->is_existential();
+      Type* result = is_existential ? open_existential(pattern) : infer(pattern);
       std::vector<Type*> fields(pattern.items.size());
       for (Type*& field : fields) store_.split_function(result, field, result, pattern.position);
       unify(expected, result, pattern.position);
+      if (is_existential) refine(openings_.back().givens, pattern.position);
       for (size_t n = 0; n < fields.size(); ++n) {
         const size_t i = pattern.index_of_written(n);
         check_pattern(*pattern.items[i], fields[i]);
@@ -367,7 +384,7 @@ void Inference::check_pattern(syntax::Pattern& pattern, Type* expected) {
     case Kind::View: {
       Type* result = hole();
       check(*pattern.items[0], store_.function(expected, result));
-      check_pattern(*pattern.items[1], result);
+      check_pattern(*pattern.items[1], result, false);
       break;
     }
     case Kind::Lazy:
@@ -413,7 +430,7 @@ void Inference::open_scope(const syntax::Pattern& pattern, const std::vector<Pre
 void Inference::close_existentials(size_t left_open) {
   for (; openings_.size() > left_open; openings_.pop_back(), --level_) {
     Opening& last = openings_.back();
-    defer(solver_.solve(std::exchange(wanted_, std::move(last.outer_wanted)), givens_, level_, module_));
+    solve_level(std::move(last.outer_wanted));
     store_.set_scope(last.outer_scope);
     givens_.erase(givens_.begin(), givens_.begin() + static_cast<ptrdiff_t>(last.givens));
   }

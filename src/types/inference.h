@@ -5,7 +5,7 @@
 // at that level afterwards is generalised. A binding with a signature is checked with the signature's
 // variables rigid, and so is an expression where a polytype is expected. What follows the match of an
 // existential constructor is one level deeper too, with its variables rigid. The methods are defined in
-// infer_binding.cc, infer_expression.cc and infer_carrier.cc.
+// infer_binding.cc, infer_expression.cc, infer_carrier.cc and infer_equalities.cc.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,6 +23,9 @@ class Inference {
   enum class Superclasses : uint8_t { OfSmallerThanHead, OfAll };
 
   Inference(Environment& environment, Solver& solver, Overloading& out, const syntax::Module& module);
+  Inference(const Inference&) = delete;
+  Inference& operator=(const Inference&) = delete;
+  ~Inference();
 
   // These take resolved syntax. The variables that have declared types have their schemes.
   void bindings(const std::vector<syntax::Binding*>& list);
@@ -49,6 +52,25 @@ class Inference {
     std::vector<Wanted> outer_wanted;
     size_t givens = 0;
     uint32_t outer_scope = 0;
+  };
+
+  // A scope in which equalities are assumed.
+  struct Refinement {
+    TypeStore::Start start;
+    uint32_t level = 0;
+    Position position;
+    std::vector<Given> equalities;
+    std::vector<Given> outer_givens;  // As they were before they were converted.
+  };
+
+  // What such a scope, which has ended, needs of the Unknowns outside `level`.
+  struct Debt {
+    uint32_t level = 0;
+    Position position;
+    std::vector<Given> equalities;
+    TypeStore::Needs needs;
+    std::vector<Wanted> wanted;
+    std::vector<Given> givens;
   };
 
   void local_bindings(const syntax::Declarations& declarations);
@@ -79,7 +101,7 @@ class Inference {
                      Type* result);
   void check_guard(const syntax::Statement& guard);
   void check_annotation(const syntax::Expr& expr, Type* expected);
-  void check_pattern(syntax::Pattern& pattern, Type* expected);
+  void check_pattern(syntax::Pattern& pattern, Type* expected, bool may_cross = true);
   bool take_polytype(const syntax::Pattern& pattern, Type* polytype);
   void check_lazy_pattern(syntax::Pattern& pattern, Type* expected);
   Type* open_existential(const syntax::Pattern& pattern);
@@ -105,6 +127,16 @@ class Inference {
   Type* infer_carried(const syntax::Expr& result);
   Type* package_if_needed(Type* results, const syntax::Expr& carrier);
 
+  // infer_equalities.cc
+  void refine(size_t own_givens, Position position);
+  void assume(std::vector<Given> equalities, uint32_t level, Position position);
+  Debt retract(std::vector<Wanted> wanted, std::vector<Given> givens, std::vector<Wanted>& others);
+  EvidenceList conversion(const Scheme& scheme, size_t first, Position position);
+  Type* convert(const syntax::Expr& expr, const Scheme& scheme, Type* type, size_t first);
+  std::vector<Debt> pay_debts();
+  void keep_debts(std::vector<Debt> debts);
+  void solve_level(std::vector<Wanted> outer_wanted);
+
   Type* hole() { return store_.hole(level_); }
   Type* fresh() { return store_.unknown(level_); }
   Type* builtin(std::string_view name) {
@@ -120,6 +152,8 @@ class Inference {
   std::vector<Wanted> wanted_;  // By the innermost binding.
   std::vector<Given> givens_;   // By all the enclosing ones.
   std::vector<Opening> openings_;
+  std::vector<Refinement> refinements_;
+  std::vector<Debt> debts_;  // In the order of their levels.
   bool is_in_lazy_pattern_ = false;
   TypeVariables type_variables_;
   absl::flat_hash_map<const Entity*, OpenVariable> open_;

@@ -32,6 +32,7 @@ bool sees_constructors(const Instance& instance) {
 }
 
 void require_constructors(const Instance& instance) {
+  if (instance.type->kind == Entity::Kind::Constructor) refuse_derivation(instance, "it is not a data type");
   if (!sees_constructors(instance)) refuse_derivation(instance, "its constructors are not all in scope");
 }
 
@@ -236,7 +237,8 @@ void Instances::choose_source(Instance& instance, const syntax::Derivation& deri
   if (instance.type_class->module->file->is_library() && instance.type_class->name.text() == "Typeable")
     return;
   using enum syntax::Derivation::Strategy;
-  if (instance.type == nullptr) refuse_derivation(instance, "it is not a data type");
+  if (instance.type == nullptr || instance.type->kind == Entity::Kind::Constructor)
+    refuse_derivation(instance, "it is not a data type");
   const syntax::Extensions& extensions = instance.module->extensions;
   syntax::Derivation::Strategy strategy = derivation.strategy;
   if (strategy == Unstated) {

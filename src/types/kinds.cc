@@ -41,7 +41,9 @@ void Kinds::check_declaration(const syntax::TypeDecl& decl, const syntax::Module
     store_.split_function(result, context.variables[parameter], result, decl.position);
   }
   for (const syntax::ConstructorDecl& constructor : decl.constructors) {
-    Context own = context;
+    Context own{module};
+    for (size_t i = 0; i < decl.parameters.size(); ++i)
+      own.variables[decl.parameters_in(constructor)[i]] = context.variables[decl.parameters[i]];
     for (const Name name : constructor.hidden.variables) own.variables[name] = nullptr;
     for (const TypeExpr* constraint : constructor.hidden.context) check_constraint(*constraint, own);
     for (const syntax::FieldDecl& field : constructor.fields) check(*field.type, star_, own);
@@ -106,7 +108,7 @@ void Kinds::check_constraint(const TypeExpr& constraint, Context& context) {
   if (head.kind != TypeExpr::Kind::Con || head.name.name.text() == "->") {
     fail(constraint.position, "expected a class and a type, such as `Eq a`");
   }
-  const Entity* entity = context.module.scope.resolve(syntax::Namespace::Type, head.name, head.position);
+  const Entity* entity = resolve_type(head, context.module);
   if (entity->name.text().starts_with('(')) {
     for (size_t i = 1; i < constraint.items.size(); ++i) check_constraint(*constraint.items[i], context);
     return;
@@ -114,9 +116,7 @@ void Kinds::check_constraint(const TypeExpr& constraint, Context& context) {
   if (entity->kind != Entity::Kind::Class && entity->kind != Entity::Kind::Synonym) {
     fail(head.position, "`{}` is a type, not a class", entity->name);
   }
-  const bool takes_any_kind = entity->module->file->is_library() && entity->name.text() == "Typeable";
-  Type* kind = apply_kind(takes_any_kind ? store_.function(store_.unknown(0), star_) : kinds_.at(entity),
-                          constraint, context);
+  Type* kind = apply_kind(kind_of(*entity), constraint, context);
   if (store_.unify(kind, star_, head.position) != TypeStore::Outcome::Unified) {
     fail(head.position, "the class `{}` is given too few arguments", entity->name);
   }
@@ -138,19 +138,32 @@ Type* Kinds::kind_of(const TypeExpr& type, Context& context) {
     return kind;
   }
   if (type.kind == TypeExpr::Kind::Con) {
-    const Entity* entity = context.module.scope.resolve(syntax::Namespace::Type, type.name, type.position);
+    const Entity* entity = resolve_type(type, context.module);
     if (entity->kind == Entity::Kind::Class && !context.allows_classes) {
       fail(type.position, "`{}` is a class, not a type", entity->name);
     }
-    // These two take a last argument of any kind.
-    const std::string_view name = entity->module->file->is_library() ? entity->name.text() : "";
-    if (name != "Proxy" && name != "Const") return kinds_.at(entity);
-    Type* last = store_.function(store_.unknown(0), star_);
-    return name == "Proxy" ? last : store_.function(star_, last);
+    return kind_of(*entity);
   }
   if (type.kind == TypeExpr::Kind::App) return apply_kind(kind_of(type.head(), context), type, context);
   check(*type.qualified, context);
   return star_;
+}
+
+// A constructor that is used as a type gives a `*`, whatever its own type. It and a few of the library's
+// types take arguments of any kind.
+Type* Kinds::kind_of(const Entity& entity) {
+  if (entity.kind == Entity::Kind::Constructor) {
+    Type* kind = star_;
+    for (size_t i = 0; i < entity.constructor->fields.size(); ++i)
+      kind = store_.function(store_.unknown(0), kind);
+    return kind;
+  }
+  const std::string_view name = entity.module->file->is_library() ? entity.name.text() : "";
+  const bool takes_one = name == "Proxy" || name == "Typeable";
+  if (!takes_one && name != "Const" && name != "~" && name != ":~:") return kinds_.at(&entity);
+  Type* any = store_.unknown(0);
+  Type* last = store_.function(any, star_);
+  return takes_one ? last : store_.function(name == "Const" ? star_ : any, last);
 }
 
 // The kind of `type`, given that of its head.

@@ -36,6 +36,7 @@ class Kinds {
   void check_constraint(const syntax::TypeExpr& constraint, Context& context);
   void check(const syntax::TypeExpr& type, Type* expected, Context& context);
   Type* kind_of(const syntax::TypeExpr& type, Context& context);
+  Type* kind_of(const Entity& entity);
   Type* apply_kind(Type* result, const syntax::TypeExpr& type, Context& context);
 
   TypeStore& store_;

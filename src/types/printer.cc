@@ -26,7 +26,7 @@ std::string Printer::show(Type* type, Place place) {
   return parenthesise(place == Place::Argument && !spine.arguments.empty(), text);
 }
 
-// A function, list or tuple in its own syntax. Empty for any other type.
+// A function, list, operator or tuple in its own syntax. Empty for any other type.
 std::string Printer::show_special(const Spine& spine, Place place) {
   if (spine.head->kind != Type::Kind::Con) return "";
   const std::string_view name = spine.head->constructor->name.text();
@@ -35,6 +35,11 @@ std::string Printer::show_special(const Spine& spine, Place place) {
   if (name == "->" && arguments.size() == 2) {
     const std::string from = show(arguments[0], Place::LeftOfArrow);
     return parenthesise(place != Place::Top, from + " -> " + show(arguments[1]));
+  }
+  if (arguments.size() == 2 && (name.starts_with(':') || name == "~")) {
+    const std::string left = show(arguments[0], Place::LeftOfArrow);
+    return parenthesise(place != Place::Top,
+                        fmt::format("{} {} {}", left, name, show(arguments[1], Place::LeftOfArrow)));
   }
   if (arguments.size() < 2 || name != syntax::tuple_name(arguments.size())) return "";
   std::string text;

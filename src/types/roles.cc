@@ -48,6 +48,7 @@ const std::vector<Role>& Roles::of(const Entity& type) {
 }
 
 const std::vector<Role>& Roles::so_far(const Entity& type) {
+  if (type.kind == Entity::Kind::Constructor) return roles_[&type];  // Its arguments are all nominal.
   Role least = type.module->file->is_library() ? Role::Representational : Role::Phantom;
   if (type.kind == Entity::Kind::Class && &type != environment_.modules().builtin_type("Coercible"))
     least = Role::Nominal;

@@ -55,6 +55,25 @@ Wanted Solver::want(Predicate predicate, Position position, const syntax::Module
           &module};
 }
 
+const Evidence* Solver::converted(const Evidence* evidence, EvidenceList equalities) {
+  if (equalities.empty()) return evidence;
+  equalities.insert(equalities.begin(), evidence);
+  return &evidence_.emplace_back(Evidence{
+      .kind = Evidence::Kind::Converted, .type_class = evidence->type_class, .parts = std::move(equalities)});
+}
+
+void Solver::solve_equality(const Wanted& wanted) {
+  const std::vector<Type*> sides = spine_of(wanted.predicate.type).arguments;
+  if (store_.unify(sides[0], sides[1], wanted.position) != TypeStore::Outcome::Unified) {
+    Printer printer;
+    const std::string left = printer.show(sides[0]);
+    fail(wanted.position, "type mismatch: this needs `{}` to be `{}`", left, printer.show(sides[1]));
+  }
+  ++improvements_;
+  wanted.evidence->kind = Evidence::Kind::Instance;
+  wanted.evidence->instance = instances_.candidates(wanted.predicate, *wanted.module)[0];
+}
+
 Wanted Solver::want_part(const Wanted& whole, Predicate part) {
   Wanted result = want(part, whole.position, *whole.module);
   result.left_behind = whole.left_behind;
@@ -101,7 +120,6 @@ const Given* Solver::given_for(const Wanted& wanted, const std::vector<Given>& g
   return inner != nullptr ? inner : find(givens, wanted.predicate, wanted.position);
 }
 
-// Whether it has Unknowns, and only the bindings outside `level` can find them.
 bool Solver::waits_for_outside(const Wanted& wanted, uint32_t level) {
   bool has_outer = false;
   bool has_own = false;
@@ -138,6 +156,7 @@ void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care
   const auto& [predicate, evidence, position, module, left_behind] = wanted;
   if (depth > kMaxInstanceDepth)
     fail(position, "the search for an instance `{}` does not end", predicate.type_class->name);
+  if (is_equality(predicate)) return solve_equality(wanted);
   goals_.resize(depth);
   if (const std::vector<Wanted> implied = with_dependencies(wanted);
       !implied.empty() && given_for(wanted, givens) == nullptr) {

@@ -38,6 +38,11 @@ class Solver {
 
   Wanted want(Predicate predicate, Position position, const syntax::Module& module);
   Predicate coercion(Type* from, Type* to);
+  [[nodiscard]] bool is_equality(Predicate predicate) const { return predicate.type_class == equality_; }
+  const Evidence* converted(const Evidence* evidence, EvidenceList equalities);
+  // Whether it has Unknowns, and only the bindings outside `level` can find them.
+  bool waits_for_outside(const Wanted& wanted, uint32_t level);
+  void solve_equality(const Wanted& wanted);
 
   // Makes a Parameter for each predicate, and gives all that follows from them. Only a predicate that is
   // smaller than `size_limit` gives its superclasses.
@@ -98,7 +103,6 @@ class Solver {
   void lift_determined(const std::vector<Wanted>& wanted, uint32_t level);
   const Given* find(const std::vector<Given>& givens, Predicate predicate, Position position);
   const Given* given_for(const Wanted& wanted, const std::vector<Given>& givens);
-  bool waits_for_outside(const Wanted& wanted, uint32_t level);
   std::vector<Wanted> apply_defaults(std::vector<Wanted> ambiguous, const std::vector<Given>& givens,
                                      const syntax::Module& module);
   Type* default_for(const std::vector<const Wanted*>& wanted, const syntax::Module& module);
@@ -109,6 +113,7 @@ class Solver {
   Instances& instances_;
   const Entity* located_ = environment_.modules().builtin_type("Located");
   const Entity* coercible_ = environment_.modules().builtin_type("Coercible");
+  const Entity* equality_ = environment_.modules().builtin_type("~");
   Roles roles_{environment_};
   std::vector<Wanted> goals_;  // That led to the one which is being reduced, by depth.
   uint32_t level_ = 0;         // As `reduce` was last given it.
@@ -118,7 +123,7 @@ class Solver {
   std::vector<Given> parts_by_given_;  // Of an instance's context.
   std::deque<Evidence> evidence_;
   std::deque<std::vector<Given>> left_behind_;
-  size_t improvements_ = 0;  // By functional dependencies.
+  size_t improvements_ = 0;  // By functional dependencies and equalities.
 };
 
 }  // namespace lazuli::types

@@ -71,6 +71,7 @@ class Unfolder {
     std::vector<const Proof*> parts;
     parts.reserve(evidence.parts.size());
     for (const Evidence* part : evidence.parts) parts.push_back(evaluate(*part, within, depth));
+    if (evidence.kind == Evidence::Kind::Converted) return parts[0];
     return evidence.kind == Evidence::Kind::Instance ? make({evidence.instance, std::move(parts)})
                                                      : select(parts[0], evidence.index, depth);
   }

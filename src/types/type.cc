@@ -9,8 +9,9 @@ using Kind = Type::Kind;
 
 Type* follow(Type* type) {
   Type* root = type;
-  while (root->link != nullptr) root = root->link;
+  while (root->link != nullptr && root->temporary_at == 0) root = root->link;
   while (type != root) type = std::exchange(type->link, root);
+  while (root->link != nullptr) root = root->link;
   return root;
 }
 
@@ -55,14 +56,44 @@ class TypeStore::Walk {
     left = step(left);
     right = follow(right);
     if (left == right) return Outcome::Unified;
+    if (left->kind == Kind::Unknown && right->kind == Kind::Unknown && is_outer(left) != is_outer(right))
+      return is_outer(left) ? link(right, left) : link(left, right);
     if (right->kind == Kind::Unknown && !left->is_hole) return link(right, left);
     if (left->kind == Kind::Unknown) return link(left, right);
+    if ((is_outer(left) || is_outer(right)) && store_.is_vague())
+      return is_outer(left) ? link(left, right) : link(right, left);
     if (left->kind != Kind::App || right->kind != Kind::App) {
       return is_same_constructor(left, right) ? Outcome::Unified : Outcome::Different;
     }
     if (is_polytype(left) || is_polytype(right)) return unify_polytypes(left, right);
     const Outcome outcome = unify(left->function, right->function);
     return outcome == Outcome::Unified ? unify(left->argument, right->argument) : outcome;
+  }
+
+  // Of two variables, the inner one comes to stand for the outer.
+  void assume(Type* left, Type* right) {
+    left = step(left);
+    right = follow(right);
+    if (left->kind == Kind::App && right->kind == Kind::App) {
+      assume(left->function, right->function);
+      return assume(left->argument, right->argument);
+    }
+    if (right->kind <= Kind::Rigid && (left->kind > Kind::Rigid || right->level > left->level))
+      std::swap(left, right);
+    bool is_possible = left->kind <= Kind::Rigid && kinds_agree(left, right);
+    for_each_leaf(right, [&](Type* leaf) { is_possible &= leaf != left; });
+    if (is_possible) link_for_now(left, right, true);
+  }
+
+  bool may_be_refined(Type* type, uint32_t level) {
+    step(type);
+    for (; type->link != nullptr; type = type->link) {
+      if (type->temporary_at == level || (type->temporary_at > level && type->level < level)) return true;
+    }
+    if (type->kind <= Kind::Rigid)
+      return type->level < level && (type->kind == Kind::Unknown || store_.is_vague());
+    if (type->kind != Kind::App) return false;
+    return may_be_refined(type->function, level) || may_be_refined(type->argument, level);
   }
 
   bool equal(Type* left, Type* right) {
@@ -153,7 +184,27 @@ class TypeStore::Walk {
     return follow(type);
   }
 
+  [[nodiscard]] bool is_outer(const Type* type) const {
+    return type->kind <= Kind::Rigid && type->level < store_.assuming_;
+  }
+
+  static uint32_t reach_of(const Type* unknown) { return std::max(unknown->level, unknown->reach); }
+
+  // For a part of what `whole` is being linked to.
+  void lift(Type* part, const Type* whole) const {
+    part->reach = is_outer(whole) ? std::max(part->reach, std::min(part->level, store_.assuming_))
+                                  : std::min(reach_of(part), whole->reach);
+    part->level = std::min(part->level, whole->level);
+  }
+
+  void link_for_now(Type* variable, Type* type, bool is_assumed) {
+    variable->link = type;
+    variable->temporary_at = std::max(store_.assuming_, 1U);
+    store_.temporary_.push_back({variable, is_assumed});
+  }
+
   Outcome link(Type* unknown, Type* type) {
+    if (!store_.temporary_.empty()) type = store_.without_links(type, position_);
     const bool is_late =
         unknown->level < store_.scope_ && (type->kind != Kind::Unknown || type->level < store_.scope_);
     if (is_polytype(type)) return Outcome::Polymorphic;
@@ -164,15 +215,12 @@ class TypeStore::Walk {
       if (variable->kind > Kind::Bound) return;
       if (variable == unknown) outcome = Outcome::Infinite;
       if (!unknown->is_hole) variable->is_hole = false;
-      if (variable->level <= unknown->level) return;
-      if (variable->kind == Kind::Rigid) {
-        outcome = Outcome::Escapes;
-      } else {
-        variable->level = unknown->level;
-      }
+      if (variable->kind != Kind::Rigid) return lift(variable, unknown);
+      if (variable->level > reach_of(unknown) && !is_outer(unknown)) outcome = Outcome::Escapes;
     });
     if (outcome != Outcome::Unified) return outcome;
     unknown->link = type;
+    if (is_outer(unknown)) link_for_now(unknown, type, false);
     if (is_late) (unknown->level == 0 ? store_.late_at_top_ : store_.late_).push_back(type);
     return outcome;
   }
@@ -308,6 +356,40 @@ void TypeStore::for_each_variable(Type* type, absl::FunctionRef<void(Type*)> vis
   Walk(*this, position).for_each_leaf(type, [&](Type* leaf) {
     if (leaf->kind <= Kind::Bound) visit(leaf);
   });
+}
+
+Type* TypeStore::without_links(Type* type, Position position) {
+  return map_variables(type, [](Type* variable) { return variable; }, position);
+}
+
+void TypeStore::assume_equal(Type* left, Type* right, Position position) {
+  Walk(*this, position).assume(left, right);
+}
+
+bool TypeStore::may_be_refined(Type* type, uint32_t level, Position position) {
+  return Walk(*this, position).may_be_refined(type, level);
+}
+
+TypeStore::Needs TypeStore::needs(Start since, Position position) {
+  Needs result;
+  for (const auto& [variable, is_assumed] : std::span(temporary_).subspan(since.links)) {
+    if (!is_assumed) result.emplace_back(variable, without_links(variable, position));
+  }
+  return result;
+}
+
+bool TypeStore::is_vague() const {
+  return std::ranges::any_of(temporary_, [](const Temporary& link) {
+    return link.is_assumed && link.variable->kind == Kind::Unknown;
+  });
+}
+
+void TypeStore::retract(Start since) {
+  for (; temporary_.size() > since.links; temporary_.pop_back()) {
+    temporary_.back().variable->link = nullptr;
+    temporary_.back().variable->temporary_at = 0;
+  }
+  assuming_ = since.outer_level;
 }
 
 bool TypeStore::may_be_late(Type* type, Position position) {

@@ -10,6 +10,9 @@
 //    takes dictionaries at run time shows in a type as it is written. A hole is an Unknown that only waits
 //    for the type of one term. That may be a function of polymorphic arguments.
 //
+// Equalities can be assumed for a while: see infer_equalities.cc. The links that they make, from Rigids too,
+// are temporary. So is that of any Unknown from outside their level, and nothing escapes by such a link.
+//
 // A polymorphic type inside another is an application too, so that most walks need not know of it:
 // `Forall variables context type`, where the first two are applications of Forall to their items. Each of its
 // variables is a Quantified, which is known by its address.
@@ -52,7 +55,9 @@ struct Type {
   bool is_hole = false;
   uint32_t level = 0;
   uint32_t index = 0;
-  Name name;  // Rigid, Bound, Quantified
+  uint32_t reach = 0;  // If only temporary links have lifted it: how deep a Rigid it may still stand for.
+  uint32_t temporary_at = 0;  // The level of the assumptions that `link` goes with, or 0 if it stays.
+  Name name;                  // Rigid, Bound, Quantified
   const Entity* constructor = nullptr;
   Type* sort = nullptr;  // Its kind, if that is known. An Unknown in it stands for any.
   Type* link = nullptr;
@@ -144,6 +149,24 @@ class TypeStore {
   // Passes over each Quantified.
   void for_each_variable(Type* type, absl::FunctionRef<void(Type*)> visit, Position position);
 
+  Type* without_links(Type* type, Position position);
+
+  struct Start {
+    size_t links = 0;
+    uint32_t outer_level = 0;
+  };
+  using Needs = std::vector<std::pair<Type*, Type*>>;
+  Start begin_assuming(uint32_t level) { return {temporary_.size(), std::exchange(assuming_, level)}; }
+  // If they cannot be equal, only a part of it is assumed.
+  void assume_equal(Type* left, Type* right, Position position);
+  // Whether the assumptions of that level have changed the type, or may have once more is known.
+  bool may_be_refined(Type* type, uint32_t level, Position position);
+  Needs needs(Start since, Position position);  // What unification has taken outer variables to be.
+  // Whether an Unknown is assumed to be something. It may turn out to be any outer Rigid, so unification then
+  // makes temporary links from those too.
+  [[nodiscard]] bool is_vague() const;
+  void retract(Start since);
+
   // An Unknown from outside this level is found late from now on: see Note [Incoherence]. Gives the last one.
   uint32_t set_scope(uint32_t level) { return std::exchange(scope_, level); }
   // Whether a part of the type equals what any was found to be since forget_late().
@@ -157,6 +180,12 @@ class TypeStore {
 
   std::deque<Type> types_;
   absl::flat_hash_map<const Entity*, Type*> kinds_;
+  struct Temporary {
+    Type* variable = nullptr;
+    bool is_assumed = false;
+  };
+  std::vector<Temporary> temporary_;
+  uint32_t assuming_ = 0;
   uint32_t scope_ = 0;
   std::vector<Type*> late_;
   std::vector<Type*> late_at_top_;  // For restricted top-level bindings. They are never forgotten.

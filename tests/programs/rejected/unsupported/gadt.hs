@@ -1,4 +1,0 @@
-data T a where
-  A :: T Int
-main :: IO ()
-main = return ()
