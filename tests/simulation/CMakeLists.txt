@@ -1,5 +1,5 @@
-add_library(simulation STATIC cluster.cc observer.cc program.cc scenario.cc shapes.cc sim_node.cc
-                              sim_worker.cc)
+add_library(simulation STATIC cluster.cc observer.cc program.cc recalled_reports.cc scenario.cc shapes.cc
+                              sim_node.cc sim_worker.cc)
 target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(simulation PUBLIC LAZULI_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                               LAZULI_COMPILER_CACHE="${CMAKE_CURRENT_BINARY_DIR}/cache")
@@ -23,6 +23,7 @@ add_test(NAME simulation_rollbacks_of_selectors COMMAND simulate --seeds 500 --f
 add_test(NAME simulation_regions COMMAND simulate --seeds 320 --shapes regions)
 add_test(NAME simulation_tables COMMAND simulate --seeds 280 --shapes tables)
 add_test(NAME simulation_memos COMMAND simulate --seeds 144 --shapes memos)
+add_test(NAME simulation_minimise COMMAND simulate --seeds 120 --faults rollbacks-and-any --shapes minimise)
 add_test(NAME simulation_policies_off COMMAND simulate --first 1000 --seeds 100 --policies off)
 add_test(NAME simulation_policies_random COMMAND simulate --first 2000 --seeds 200 --policies random)
 

@@ -59,6 +59,7 @@ class Cluster {
   // The timeline of a job that has ended.
   std::string trace();
 
+  [[nodiscard]] const Program& program() const { return program_; }
   net::SimNetwork& network() { return network_; }
 
  private:

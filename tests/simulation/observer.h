@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "simulation/cluster.h"
+#include "simulation/recalled_reports.h"
 
 namespace lazuli::simulation {
 
@@ -43,11 +44,13 @@ class Observer {
     uint64_t slot;
   };
 
+  void follow_reports();
   void look_at(size_t node, Gaze& gaze);
   void see(Sight sight, Value value, int depth);
   void compare_sights(size_t node);
 
   Cluster& cluster_;
+  RecalledReports reports_{cluster_.program().executable};
   absl::flat_hash_map<uint64_t, uint64_t> heads_;  // By place.
   std::vector<Sight> sights_;                      // That have yet to be compared.
   std::array<Gaze, 2> gazes_{Gaze{.depth = 3, .objects_per_event = 40},

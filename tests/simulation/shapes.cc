@@ -134,7 +134,15 @@ constexpr std::array kMemos{
     Line{"memos", "state 16", 4},    Line{"memos", "selectors 16", 4}, Line{"memos", "levels 600", 4},
 };
 
+constexpr std::array kSearches{
+    Line{"tsp", "9 1", 8},
+    Line{"jobshop", "4 4 2", 8},
+    Line{"maxclique", "40 70 1", 8},
+    Line{"memos", "search 6", 8},
+};
+
 std::span<const Line> lines_for(std::string_view text) {
+  if (text == "minimise") return kSearches;
   if (text.starts_with("memos")) return kMemos;
   if (text.starts_with("regions")) return kRegions;
   if (text.starts_with("tables")) return kTables;
@@ -156,7 +164,7 @@ std::vector<Shape> compile_shapes(std::string_view text) {
   std::vector<Shape> shapes;
   for (const Line& line : lines_for(text)) {
     std::string name = fmt::format("{} {}", line.folder, line.arguments);
-    if (!absl::StrContains(name, std::string(text))) continue;
+    if (text != "minimise" && !absl::StrContains(name, std::string(text))) continue;
     Program program =
         Program::compile(main_file(line.folder), absl::StrSplit(std::string(line.arguments), ' '));
     Answer answer = program.evaluate();
