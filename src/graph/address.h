@@ -21,19 +21,6 @@ struct Address {
 
   explicit operator bool() const { return origin != kNoPeer; }
   [[nodiscard]] bool is_valid() const { return origin != kNoPeer && slot >> kSlotBits == 0; }
-  // The top bit of a slot says that it is in a segment. On the wire it is the lowest, which keeps both kinds
-  // short.
-  [[nodiscard]] uint64_t wire_slot() const {
-    return (slot << 1 & ((uint64_t{1} << kSlotBits) - 1)) | slot >> (kSlotBits - 1);
-  }
-  // Whether a step from the other is the shorter way to write it.
-  [[nodiscard]] bool is_near(Address other) const {
-    return origin == other.origin && (slot ^ other.slot) >> (kSlotBits - 1) == 0;
-  }
-  static Address from_wire(PeerId origin, uint64_t wire_slot) {
-    return wire_slot >> kSlotBits != 0 ? Address{}
-                                       : Address{origin, wire_slot >> 1 | (wire_slot & 1) << (kSlotBits - 1)};
-  }
   bool operator==(const Address&) const = default;
   template <typename State>
   friend State AbslHashValue(State state, Address address) {

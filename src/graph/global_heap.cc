@@ -21,8 +21,6 @@
 #include "graph/placement.h"
 #include "graph/regions/exchange.h"
 #include "graph/repair/cycles.h"
-#include "graph/segments/intakes.h"
-#include "graph/segments/outlets.h"
 #include "graph/tables.h"
 #include "graph/thunks/families.h"
 #include "graph/thunks/overruns.h"
@@ -53,7 +51,6 @@ struct GlobalHeap::Parts {
   // Returns whether a step is due.
   bool read_letter(const net::Peer& from, std::string_view letter);
   void read_item(ByteReader& in, PeerId from);
-  void read_segment_step(ByteReader& in, PeerId from);
   void on_fetch(PeerId from, Fetch fetch);
   Value constant(const CodeTable::Code& code);
   // Returns whether a recipe has been used since the last call.
@@ -62,13 +59,9 @@ struct GlobalHeap::Parts {
   Tables tables;
   Packer packer{tables};
   Unpacker unpacker{tables};
-  Segments segments{tables};
-  Outlets outlets{tables, segments,
-                  [this](PeerId asker, auto tops) { return intakes.order_for(asker, tops); }};
-  Intakes intakes{tables, segments, outlets};
   OwnResults own_results{tables};
   RegionExchange exchange{tables};
-  Fetcher fetcher{tables, unpacker, intakes, exchange.buyer()};
+  Fetcher fetcher{tables, unpacker, exchange.buyer()};
   Demands demands{tables, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
   Overruns overruns{tables};
@@ -140,8 +133,6 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return tables.trees.on_item(in, from);
     case Item::Deposit:
       return deposits.on_item(in, from);
-    case Item::Segment:
-      return read_segment_step(in, from);
     case Item::Region:
       return exchange.on_message(from, in.raw(in.rest().size()));
     case Item::Piece:
@@ -158,26 +149,6 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return cycles.on_probe(from, Probe::read(in, tables.links, from));
   }
   throw Error("malformed graph message: an unknown item");
-}
-
-void GlobalHeap::Parts::read_segment_step(ByteReader& in, PeerId from) {
-  switch (static_cast<Step>(in.byte())) {
-    case Step::Ask:
-      return outlets.on_ask(in, from);
-    case Step::Offer:
-      return intakes.on_offer(in, from);
-    case Step::Join:
-      return outlets.on_join(in, from);
-    case Step::Chunk:
-      return intakes.on_chunk(in, from);
-    case Step::End:
-      return intakes.on_end(in, from);
-    case Step::Done:
-      return outlets.on_done(in, from);
-    case Step::Forget:
-      return outlets.on_forget(in, from);
-  }
-  throw Error("malformed graph message: an unknown step of a segment");
 }
 
 void GlobalHeap::Parts::on_fetch(PeerId from, Fetch fetch) {
@@ -258,7 +229,7 @@ std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view 
   check_version(in);
   std::vector<Value> thunks;
   const std::span<const Value> sparks = parts_->unpacker.unpack_sparks(in, from);
-  parts_->intakes.add_frontier(std::move(parts_->unpacker.last_yield().frontier));
+  parts_->fetcher.on_loan(std::move(parts_->unpacker.last_yield().frontier));
   for (const Value thunk : sparks) {
     thunks.push_back(follow(thunk));
     const Header header = thunks.back().is_evaluated() ? Header{} : thunks.back().header();
@@ -356,8 +327,6 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   tables.links.suspect(id);
   tables.holds.release_all(id);
   parts_->demands.on_peer_lost(id);
-  parts_->outlets.on_peer_lost(id);
-  parts_->intakes.on_peer_lost(id);
   parts_->exchange.on_peer_lost(id);
   parts_->fetcher.on_peer_lost(id);
   tables.copies.on_peer_lost(id);
@@ -379,7 +348,7 @@ Time GlobalHeap::step(Time now) {
     parts.tables.directory.forget_copies();
     parts.forget_at = now + kForgetInterval;
   }
-  if (parts.demands.size() > 0 || is_streaming()) parts.own_results.cut_finished();
+  if (parts.demands.size() > 0) parts.own_results.cut_finished();
   Time next = parts.exchange.step(now);
   next = std::min(next, parts.demands.step(now));
   parts.overruns.step();
@@ -387,11 +356,6 @@ Time GlobalHeap::step(Time now) {
   parts.memo_tables.drop_unheld();
   parts.tables.trees.step();
   next = std::min(next, parts.tables.findings.step(now));
-  // A portion must not take in an unfinished object.
-  if (parts.deposits.has_offer()) parts.intakes.shed();
-  next = std::min(next, parts.intakes.step());
-  next = std::min(next, parts.outlets.step(now));
-  parts.fetcher.fetch_deferred();
   next = std::min(next, parts.cycles.step(now));
   if (parts.renew_lapsed_waits()) next = now;
   const uint64_t collections = parts.tables.heap.statistics().major_collections;
@@ -402,21 +366,16 @@ Time GlobalHeap::step(Time now) {
   return links.has_own() || parts.tables.heap.statistics().major_collections != collections ? now : next;
 }
 
-bool GlobalHeap::is_streaming() const {
-  return parts_->outlets.can_write() || parts_->intakes.has_chunks() || parts_->exchange.is_streaming();
-}
+bool GlobalHeap::is_streaming() const { return parts_->exchange.is_streaming(); }
 
 bool GlobalHeap::has_seals() const { return parts_->exchange.seals().has_waiting(); }
 
 bool GlobalHeap::seal() { return parts_->exchange.seals().run(); }
 
-bool GlobalHeap::is_stream_pressing() const { return parts_->outlets.has_crowd(); }
-
 bool GlobalHeap::stream() {
   const std::scoped_lock lock(parts_->tables.outside_pause);
   parts_->exchange.stream();
-  const bool has_written = parts_->outlets.write_chunk();
-  return parts_->intakes.unpack_chunk() || has_written || parts_->exchange.is_step_due();
+  return parts_->exchange.is_step_due();
 }
 
 void GlobalHeap::set_nodes_per_core(int64_t count) { parts_->collection.set_nodes_per_core(count); }
@@ -431,8 +390,6 @@ void GlobalHeap::set_key_owners(std::vector<net::Peer> nodes) {
 }
 
 void GlobalHeap::shed(bool is_overfull) {
-  parts_->intakes.shed();
-  parts_->outlets.shed();
   parts_->tables.findings.shed();
   parts_->memo_claims.shed();
   parts_->tables.regions.drop_bytes();
@@ -504,7 +461,7 @@ uint64_t GlobalHeap::count_reruns() {
 
 size_t GlobalHeap::table_bytes() const {
   const Tables& tables = parts_->tables;
-  const size_t bytes = tables.directory.bytes() + tables.ranges.bytes() + parts_->segments.bytes() +
+  const size_t bytes = tables.directory.bytes() +
                        (tables.placeholders.size() + tables.copies.size()) * sizeof(Placeholder) +
                        tables.thunks.size() * sizeof(ThunkCopies::Copy) + tables.holds.bytes() +
                        tables.routes.bytes() + tables.findings.bytes() + tables.regions.bytes();

@@ -84,11 +84,9 @@ class GlobalHeap {
   // may have been woken afterwards. Returns when to call it again, which is `now` if there is more work.
   Time step(Time now);
 
-  // Whether a segment waits to be packed or unpacked. Its readers wait too, so that comes before any slice.
+  // Whether regions wait to be served or bought. Their readers wait too, so that comes before any slice.
   [[nodiscard]] bool is_streaming() const;
-  // Whether so many nodes wait for stream() that no task should compete with it, or stop it to collect.
-  [[nodiscard]] bool is_stream_pressing() const;
-  // Does a chunk of each. It needs only Access, and passes safe points. Returns whether step() is due.
+  // Does that. It needs only Access. Returns whether step() is due.
   bool stream();
 
   // Whether a region waits to be sealed. Its readers wait too, so that comes before any slice. Any evaluator
@@ -140,7 +138,7 @@ class GlobalHeap {
   // Lent thunks that have been entered again (see reruns.h), and overruns that could not be stopped.
   uint64_t count_reruns();
   [[nodiscard]] Sizes sizes() const;
-  // What the tables and the segments take, outside the heap.
+  // What the tables and the regions take, outside the heap.
   [[nodiscard]] size_t table_bytes() const;
 
  private:

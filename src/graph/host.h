@@ -59,12 +59,10 @@ struct Options {
 
 struct Counters {
   uint64_t fetch_round_trips = 0;
-  uint64_t wholes_asked = 0;
   uint64_t trees_sent = 0;  // See Note [Tree recipes].
   uint64_t bytes_sent = 0;
-  uint64_t segments = 0;  // That this node sealed.
-  uint64_t regions = 0;   // Likewise.
-  uint64_t detours = 0;   // Fetches that followed a route, since their holds did not lead to the value.
+  uint64_t regions = 0;  // That this node sealed.
+  uint64_t detours = 0;  // Fetches that followed a route, since their holds did not lead to the value.
   uint64_t repairs = 0;
   uint64_t thunks_copied = 0;
   uint64_t findings_read = 0;  // See Note [Findings].

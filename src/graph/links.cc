@@ -59,12 +59,12 @@ PeerId Links::read_peer(ByteReader& in, PeerId other) {
 
 void Links::write_address(ByteWriter& out, Address address, PeerId other) const {
   write_peer(out, address.origin, other);
-  out.varint(address.wire_slot());
+  out.varint(address.slot);
 }
 
 Address Links::read_address(ByteReader& in, PeerId other) {
   const PeerId origin = read_peer(in, other);
-  const Address address = Address::from_wire(origin, in.varint());
+  const Address address{origin, in.varint()};
   if (!address.is_valid()) throw Error("malformed graph message: a bad slot");
   return address;
 }
@@ -74,7 +74,7 @@ void Links::write_addresses(ByteWriter& out, std::span<const Address> addresses,
   out.varint(addresses.size());
   Address last;
   for (const Address address : addresses) {
-    const bool is_near = address.is_near(last) && address != last;
+    const bool is_near = address.origin == last.origin && address != last;
     out.signed_varint(is_near ? static_cast<int64_t>(address.slot - last.slot) : 0);
     if (!is_near) write_address(out, address, other);
     last = address;
@@ -148,9 +148,9 @@ void Links::on_piece_taken(PeerId from) {
 
 void Links::send(PeerId to, std::string bytes, net::Priority priority) {
   constexpr size_t kLeastCompressedBytes = 4096;
-  // The bytes of segments and regions are compressed already.
+  // The bytes of regions are compressed already.
   const auto first = static_cast<Item>(bytes[1]);
-  if (bytes.size() >= kLeastCompressedBytes && first != Item::Segment && first != Item::Region &&
+  if (bytes.size() >= kLeastCompressedBytes && first != Item::Region &&
       is_worth_compressing(host_.estimate(peer(to)))) {
     bytes = std::string{static_cast<char>(kWireVersion), static_cast<char>(Item::Compressed)} +
             compress(std::string_view(bytes).substr(1), true);

@@ -33,8 +33,7 @@ enum class Item : uint8_t {
   Probe,
   Census,
   Deposit,
-  Segment,
-  Family,
+  Family = 11,
   Tree,
   Compressed,   // The rest of the message.
   Region = 15,  // Likewise. See regions/protocol.h.

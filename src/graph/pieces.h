@@ -2,7 +2,7 @@
 // any message, and than all that a link may queue, so only a few pieces are under way at once. Later bulk
 // messages wait their turn. Not thread-safe.
 //
-// The chunks of segments are small, but may be as much together. So after every kMostWholeBytes of small
+// The messages of regions are small, but may be as much together. So after every kMostWholeBytes of small
 // messages, one goes as a piece. Its answer shows that all before it have arrived.
 #pragma once
 

@@ -1,6 +1,6 @@
 // The state that all of one global heap's protocols share. Not thread-safe.
 //
-// Outside a pause, two things use them: the loop as it streams segments, and an evaluator at its first use of
+// Outside a pause, two things use them: the loop as it moves regions, and an evaluator at its first use of
 // a constant. Each holds `outside_pause` meanwhile.
 #pragma once
 
@@ -34,14 +34,6 @@ struct Tables {
   Tables(Options given, machine::Machine& evaluator, Host& owner)
       : options(std::move(given)), machine(evaluator), host(owner) {
     if (options.has_peers && options.self == options.root) sampler.await_sparks();
-  }
-
-  // For streaming. An evaluator that waits for the lock could not stop.
-  void pass_safe_point() {
-    if (!heap.should_stop()) return;
-    outside_pause.unlock();
-    heap.safe_point();
-    outside_pause.lock();
   }
 
   void note_spark(Header thunk) {
@@ -86,8 +78,7 @@ struct Tables {
   Branches branches{*this};
   Sampler sampler{machine, code, costs, trees};
   Links links{options.self, host, counters};
-  Ranges ranges;
-  Directory directory{heap, ranges};
+  Directory directory{heap};
   Holds holds{directory};
   Routes routes{heap};
   Reruns reruns;

@@ -2,7 +2,7 @@
 // scheduler to each other and to the network.
 //
 // Thread safety: the calls of Work come from every evaluator, and all others from the loop. Protocol
-// logic, but for the streaming of segments, runs while the evaluators are stopped (see pauses.h), so it needs
+// logic, but for that of regions, runs while the evaluators are stopped (see pauses.h), so it needs
 // no locks.
 #pragma once
 
@@ -146,7 +146,6 @@ class Evaluation : public Work,
   void end(Ending ending);
 
   // evaluation_slices.cc
-  bool should_stock_page();
   void seal(Time& now);
   void report(uint8_t news);
   // Returns the news.
@@ -185,7 +184,6 @@ class Evaluation : public Work,
   Duration waited_{};
   std::map<uint32_t, Duration> waits_;
   std::atomic<bool> may_run_ = true;
-  std::atomic<bool> is_stream_pressing_ = false;  // Then no evaluator runs them.
   std::atomic<uint8_t> news_ = 0;
   std::mutex mutex_;            // For the next one.
   std::exception_ptr trouble_;  // Why an evaluator could not go on.

@@ -112,24 +112,17 @@ Time Evaluation::serve(Time& now) {
   scheduler_.on_served(pauses_.total() - paused);
   if (ending_) return kNever;
   is_streaming_ = global_heap_.is_streaming() && stream(now);
-  if (is_stream_pressing_ != global_heap_.is_stream_pressing()) {
-    is_stream_pressing_ = !is_stream_pressing_;
-    if (!is_stream_pressing_) context_.crew.summon_all();
-  }
   return is_streaming_ ? now : std::min({courier_.send_letters(now), global_heap_.push_entries(now), due()});
 }
 
 // The other evaluators run meanwhile. Returns whether there is more.
 bool Evaluation::stream(Time& now) {
-  constexpr int kChunksPerTurn = 4;
   const Time start = now;
   try {
     const heap::Heap::Access access(machine_.heap());
     if (machine_.evaluators() > 1) scheduler_.release();
-    for (int chunks = 0; chunks < kChunksPerTurn && global_heap_.is_streaming(); ++chunks) {
-      if (global_heap_.stream()) next_graph_step_ = kAtOnce;
-    }
-    if (machine_.heap().wants_pages()) context_.crew.summon_all();
+    if (global_heap_.stream()) next_graph_step_ = kAtOnce;
+    if (global_heap_.has_seals()) context_.crew.summon_all();
   } catch (const heap::OutOfMemory& error) {
     end({Ending::Kind::kOutOfMemory, error.what()});
   }

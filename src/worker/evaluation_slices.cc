@@ -6,14 +6,9 @@
 namespace lazuli::worker {
 
 Time Evaluation::next_work(Time now) {
-  if (machine_.heap().wants_help() || should_stock_page() || global_heap_.has_seals()) return now;
-  if ((heap::this_evaluator() == 0 && is_streaming_) || is_stream_pressing_) return kNever;
+  if (machine_.heap().wants_help() || global_heap_.has_seals()) return now;
+  if (heap::this_evaluator() == 0 && is_streaming_) return kNever;
   return may_run_ ? scheduler_.next_work(now) : kNever;
-}
-
-// The loop is the one that needs the pages.
-bool Evaluation::should_stock_page() {
-  return machine_.heap().wants_pages() && heap::this_evaluator() != 0 && may_run_;
 }
 
 void Evaluation::seal(Time& now) {
@@ -34,15 +29,6 @@ void Evaluation::seal(Time& now) {
 
 void Evaluation::run(Time& now) {
   if (global_heap_.has_seals()) return seal(now);
-  if (should_stock_page() && scheduler_.next_work(now) > now) {
-    try {
-      machine_.heap().stock_page();
-    } catch (const heap::OutOfMemory&) {
-      machine_.heap().expect_old(0);  // The loop will find out if it needs them.
-    }
-    now = context_.clock.read(now);
-    return;
-  }
   timeline_.end_wait(now);
   const Time arrival = now;
   const Duration paused_at_arrival = pauses_.total();

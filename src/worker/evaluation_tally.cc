@@ -75,7 +75,6 @@ void Evaluation::count(wire::Tally& tally) {
   more("results_sampled", samples.sampled);
   more("results_sampled_lazy", samples.lazy);
   more("results_sampled_large", samples.large);
-  more("wholes_asked", graph.wholes_asked);
   more("trees_sent", graph.trees_sent);
   more("thunks_copied", graph.thunks_copied);
   more("findings_read", graph.findings_read);
@@ -95,7 +94,6 @@ void Evaluation::count(wire::Tally& tally) {
   more("loans_cancelled", graph.loans_cancelled);
   more("detours", graph.detours);
   more("standstills", graph.standstills);
-  more("segments", graph.segments);
   more("regions", graph.regions);
   more("censuses", graph.censuses);
   more("census_collections", graph.census_collections);

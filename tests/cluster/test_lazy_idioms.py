@@ -13,7 +13,7 @@ def run_often(cluster, times, *arguments):
 
 # The race itself is in tests/unit/graph/selectors_test.cc.
 @pytest.mark.parametrize("idiom", ["parts", "eithers"], ids=["node-11", "races-1"])
-def test_a_segment_has_the_right_half_of_each_pair(make_cluster, idiom):
+def test_a_large_packet_has_the_right_half_of_each_pair(make_cluster, idiom):
     run_often(make_cluster(2, "--threads=3", "--node-memory=1G"), 3, idiom, 0, 6, 30000)
 
 

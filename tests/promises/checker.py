@@ -21,11 +21,11 @@ RECOVERY_SECONDS = 5
 REPLICAS = {"replica0", "replica1", "replica2"}
 MOST_BLOCK_SENDS = 8
 TRIVIAL_NAME = "mirror-2"
-TELLING_COUNTERS = ("repairs", "restarts", "rollbacks", "snapshots", "segments", "wholes_asked",
+TELLING_COUNTERS = ("repairs", "restarts", "rollbacks", "snapshots",
                     "regions", "trees_sent", "findings_read", "thunks_copied", "abandoned_copies",
                     "loans_taken_back", "standstills")
-# For the store, for memory and for a segment. A fault excuses these standstills, and no other.
-WAITS_THAT_END = ("needs input from the store", "is set aside", "is to come in a segment")
+# For the store and for memory. A fault excuses these standstills, and no other.
+WAITS_THAT_END = ("needs input from the store", "is set aside")
 SUBMITTING = ("submit", "run")
 ENDS = ("saved", "failed", "cancelled", "deleted")
 READING = ("result", "run", "watch")

@@ -26,7 +26,7 @@ LONGER = {
 }
 # So do these, on the order of a second of one core each. A run takes as many from each group.
 SHARING = {
-    "segments": {"probe": "300000 300 5000", "roads": "100000 200 1500 1", "versions": "200000 8 400",
+    "probings": {"probe": "300000 300 5000", "roads": "100000 200 1500 1", "versions": "200000 8 400",
                  "decipher": "100000 96 500 1", "share-rounds": "rounds 1 6 5000", "cayley": "10 3 9 32 1"},
     "copies": {"memotrie": "3000 30", "memotable": "30000", "share-table": "table 1 8000 60000",
                "share-closures": "closures 1 1600 30000", "deephot": "16 1000 200000000",

@@ -124,7 +124,6 @@ bool Collection::trace_dependents(heap::Collector& collector) {
     case Phase::Cache:
       if (collector.is_major()) needed_bytes_ = before;
       tables_.directory.sweep(collector);
-      tables_.ranges.sweep(collector);
       tables_.regions.cut_off_unreached(collector);
       tables_.placeholders.let_go_of_unreached(collector);
       tables_.copies.sweep(collector);

@@ -27,7 +27,6 @@ void Fetcher::want(Value remote, bool demanded, uint64_t task) {
   if (Reference::is(remote)) return buyer_.want(remote, task);
   if (Tripwire::is(remote)) {
     const Value next = Tripwire::next(remote);
-    intakes_.on_use(Tripwire::sample(remote));
     tables_.machine.resolve(remote, Tripwire::value(remote));
     return fetch_ahead(tables_.placeholders.of(next), true);
   }
@@ -49,21 +48,14 @@ void Fetcher::want(Value remote, bool demanded, uint64_t task) {
   note_miss(tables_.placeholders, *record);
   const std::vector<Placeholder*> followers = scattered_followers(tables_.placeholders, *record);
   for (Placeholder* follower : followers) fetch_ahead(follower, false);
-  // A scan grows by itself. A small one may only be the first branch of many.
-  const Wish& wish = record->wish;
-  // A region's exit has a wish even without a frontier.
-  const bool is_only_way = record->frontier && record->frontier->members.size() == 1;
-  const bool is_scan =
-      wish.order == Order::Spine || (wish.goes_on && (wish.budget_bytes >= kLargePacketBytes || is_only_way));
-  const Intakes::Wait wait = is_new ? intakes_.count_wait(*record, task) : Intakes::Wait::Old;
-  if (record->asked == kNoPeer && !intakes_.defers(*record, wait, is_scan)) ask(*record);
+  const auto earners = is_new ? purses_.earn(*record, task) : std::vector<std::shared_ptr<Purse>>();
+  for (const std::shared_ptr<Purse>& purse : earners)
+    spend(purse, may_ask_unwanted(record) ? record : nullptr);
+  if (record->asked == kNoPeer) ask(*record);
 }
 
-void Fetcher::fetch_deferred() {
-  for (const Id id : intakes_.take_awaited()) {
-    Placeholder* record = tables_.placeholders.find(id);
-    if (record != nullptr && record->is_wanted() && record->asked == kNoPeer) ask(*record);
-  }
+void Fetcher::spend(const std::shared_ptr<Purse>& purse, Placeholder* awaited) {
+  for (auto& [record, fetch] : purses_.spend(purse, awaited)) send(*record, record->source, std::move(fetch));
 }
 
 void Fetcher::enter(Value remote, bool demanded, uint64_t task) {
@@ -75,8 +67,7 @@ void Fetcher::enter(Value remote, bool demanded, uint64_t task) {
 bool Fetcher::may_ask_unwanted(const Placeholder* record) {
   // The others have no address to ask for, and a link that led to a value may lead to one of them by now.
   if (record == nullptr || (record->role != Role::Value && !record->is_lent())) return false;
-  return record->asked == kNoPeer && record->failures == 0 && !tables_.links.is_suspected(record->source) &&
-         !intakes_.awaits_whole(*record);
+  return record->asked == kNoPeer && record->failures == 0 && !tables_.links.is_suspected(record->source);
 }
 
 void Fetcher::look_at(Placeholder* record) {
@@ -169,12 +160,11 @@ void Fetcher::send(Placeholder& record, PeerId to, Fetch fetch) {
   fetch.is_repair = record.failures > 0;
   if (fetch.is_repair) repairs_.push_back(fetch.request);
   fetch.was_dropped = record.was_dropped;
-  if (record.was_dropped) report_drop(tables_, record.address, to);
 
   if (record.redirects >= kMaxRedirects || record.is_lent() || fetch.is_overrun)
     fetch.serving = Fetch::Serving::Direct;
   if (record.is_relayed()) fetch.serving = Fetch::Serving::Relay;
-  size_fetch(tables_.placeholders, record, fetch);
+  if (fetch.budget_bytes == 0) size_fetch(tables_.placeholders, record, fetch);
 
   fetch.write(tables_.links, to);
 }
@@ -284,14 +274,16 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
     tables_.placeholders.resolve(*record, reply.value);
   }
   keep(asked, route, reply);
-  if (reply.value.is_evaluated()) intakes_.on_fetched(asked, reply.bytes);
+  if (asked.purse) {
+    asked.purse->credit_bytes -= static_cast<int64_t>(reply.bytes);
+    if (!asked.is_wanted() || asked.purse->requests[from] == request) spend(asked.purse);
+  }
   if (reply.next.is_evaluated()) return;
   if (asked.is_wanted()) return fetch_ahead(tables_.placeholders.of(reply.next), true);
   if (reply.value.is_evaluated()) {
     // Nothing has seen the link yet, so it can still be led through a tripwire.
     *asked.remote.object() = abi::kAlias.bits;
-    tables_.heap.write(asked.remote.pointer(0),
-                       tables_.placeholders.make_tripwire(reply.value, reply.next, {}));
+    tables_.heap.write(asked.remote.pointer(0), tables_.placeholders.make_tripwire(reply.value, reply.next));
   }
 }
 
@@ -329,24 +321,8 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
   frontier.is_input = asked.role == Role::Constant;
   frontier.is_common = asked.is_common();
   if (frontier.is_common) note_common(tables_, asked, from, reply.value, frontier);
-  frontier.is_result = asked.role == Role::Spark;
-  if (frontier.is_result) frontier.family = asked.code;
-  if (asked.frontier) {
-    frontier.family = asked.frontier->family;
-    frontier.lineage = asked.frontier->lineage;
-  }
-  if (frontier.is_common) frontier.structure = structure_below(asked, from, reply.value);
-  intakes_.add_frontier(std::move(frontier));
+  purses_.add(std::move(frontier), asked);
   return reply;
-}
-
-std::shared_ptr<Structure> Fetcher::structure_below(const Placeholder& asked, PeerId sender, Value value) {
-  std::shared_ptr<Structure> above = asked.frontier ? asked.frontier->structure : nullptr;
-  if (above && above->is_at(asked.is_relayed() ? above->sender : sender)) return above;
-  const Entry entry = tables_.directory.find(value);
-  if (entry == kNoEntry) return nullptr;
-  const PeerId source = asked.is_relayed() && tables_.parent == kNoPeer ? asked.address.origin : sender;
-  return std::make_shared<Structure>(source, std::vector{tables_.directory.address(entry)});
 }
 
 void Fetcher::keep(const Placeholder& asked, Value route, const Reply& reply) {

@@ -25,21 +25,21 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "graph/fetching/purses.h"
 #include "graph/fetching/read_ahead.h"
 #include "graph/messages.h"
 #include "graph/packets/unpacker.h"
 #include "graph/regions/buyer.h"
 #include "graph/repair/open_ways.h"
 #include "graph/repair/waypoints.h"
-#include "graph/segments/intakes.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
 
 class Fetcher {
  public:
-  Fetcher(Tables& tables, Unpacker& unpacker, Intakes& intakes, Buyer& buyer)
-      : tables_(tables), unpacker_(unpacker), intakes_(intakes), buyer_(buyer) {}
+  Fetcher(Tables& tables, Unpacker& unpacker, Buyer& buyer)
+      : tables_(tables), unpacker_(unpacker), buyer_(buyer) {}
 
   // Something waits for a Remote. It may be resolved within the call.
   void want(Value remote, bool demanded, uint64_t task = 0);
@@ -60,8 +60,8 @@ class Fetcher {
   bool take_back(PeerId borrower);
   void on_peer_lost(PeerId peer);
 
-  // Fetches what has waited for a segment in vain.
-  void fetch_deferred();
+  // For the placeholders that a loan has left.
+  void on_loan(Frontier frontier) { purses_.add(std::move(frontier), {}); }
 
   // The requests that have become demanded since the last call.
   std::vector<Id> take_demanded() { return std::exchange(demanded_, {}); }
@@ -81,7 +81,7 @@ class Fetcher {
   bool may_ask_unwanted(const Placeholder* record);
   Placeholder* open_record(Id request, PeerId peer);
   Reply read_reply(ByteReader& in, PeerId from, const Placeholder& asked, Value route);
-  std::shared_ptr<Structure> structure_below(const Placeholder& asked, PeerId sender, Value value);
+  void spend(const std::shared_ptr<Purse>& purse, Placeholder* awaited = nullptr);
   void keep(const Placeholder& asked, Value route, const Reply& reply);
   void ask(Placeholder& record);
   void ask_for_overrun(Placeholder& record);
@@ -96,7 +96,7 @@ class Fetcher {
   Tables& tables_;
   Waypoints waypoints_{tables_};
   Unpacker& unpacker_;
-  Intakes& intakes_;
+  Purses purses_{tables_};
   Buyer& buyer_;
   OpenWays open_ways_{tables_.placeholders};
   std::vector<Id> demanded_;

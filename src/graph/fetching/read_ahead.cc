@@ -41,7 +41,10 @@ void note_miss(Placeholders& placeholders, Placeholder& record) {
   const bool is_first = frontier.misses++ == 0;
   frontier.scan_length = is_in_order ? frontier.scan_length + 1 : 0;
   const size_t bytes = std::max(2 * frontier.bytes, kFirstPacketBytes);
-  const size_t extras = frontier.scan_length > 1 ? 2 * (frontier.misses + frontier.extras) : frontier.misses;
+  const size_t extras = frontier.scan_length < 2 ? frontier.misses
+                        : frontier.spark_code && frontier.order == Order::Spine
+                            ? kExtras
+                            : 2 * (frontier.misses + frontier.extras);
 
   if (!is_in_order && Placeholders::id(record) == frontier.spine) {
     record.wish = {.budget_bytes = 2 * bytes, .order = Order::Spine};

@@ -7,8 +7,8 @@
 //   the place where the packet was cut   a scan. The next packet goes on from there, two to four times as
 //                                        large, and from some size on it is fetched before it is needed
 //   the end of the spine, out of turn    the reader skips the elements, and gets only more spine
-//   something else that is evaluated     a probe. It gets a few levels, breadth-first. Many probes buy a
-//                                        segment: see Note [Waits buy bytes]
+//   something else that is evaluated     a probe. It gets a few levels, breadth-first. Many probes buy the
+//                                        rest: see Note [Waits buy bytes]
 //   a thunk                              twice what the last packet brought, and a few neighbours as extras
 //
 // The reader keeps all of this, so it works alike when the data comes from several nodes, or through a relay.

@@ -6,7 +6,7 @@ namespace lazuli::graph {
 namespace {
 
 // Readers beyond these are redirected. The node that a copy came from counts as one. What is evaluated
-// spreads in segments, which have a tree of their own, so only its first packets need relays.
+// mostly spreads in regions, which have a tree of their own, so only its first packets need relays.
 constexpr size_t kMaxReaders = 7;
 constexpr size_t kMaxWaiters = 6;
 // An input that many loans have mentioned is likely to be read to its end.

@@ -137,7 +137,7 @@ Copier::Stop Copier::run_stretch(Rules rules) {
     }
 
     const bool was_sent = has_mark(header, Mark::Sent);
-    const uint64_t note = was_sent ? kSentBefore | sealed_note(header) : from.note & kPrivate;
+    const uint64_t note = was_sent ? kSentBefore : from.note & kPrivate;
     const size_t count = header.pointer_count();
     if (has_identity(header)) {
       const bool is_entry_point = was_sent && ((note & ~from.note) != 0 || listing.size() < rules.wary_until);

@@ -16,11 +16,6 @@ class Copier {
   // The note of an evaluated object's frame: its number, and these.
   static constexpr uint64_t kPrivate = uint64_t{1} << 32;
   static constexpr uint64_t kSentBefore = uint64_t{1} << 33;  // In an earlier packet.
-  static constexpr uint64_t kSealed = uint64_t{1} << 34;      // In a segment.
-
-  static uint64_t sealed_note(Header header) {
-    return header.has_marks() && has_mark(header, Mark::Sealed) ? kSealed : 0;
-  }
 
   struct Rules {
     Order order = Order::BreadthFirst;

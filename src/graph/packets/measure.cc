@@ -4,8 +4,6 @@ namespace lazuli::graph {
 
 namespace {
 
-// Finding an object among the segments takes as long as packing so many bytes.
-constexpr size_t kSealedBytes = 128;
 constexpr size_t kMentionBytes = 16;
 
 }  // namespace
@@ -26,14 +24,10 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
     }
     const Entry entry = directory_.find(object);
     const bool is_for_loan = !roots.front().is_evaluated();
-    if ((entry != kNoEntry &&
-         (directory_.is_reader(entry, reader) || (is_for_loan && directory_.is_widespread(entry)) ||
-          directory_.address(entry).origin == reader ||
-          ((scope == Scope::Private || !object.is_evaluated()) && directory_.has(entry, Flag::Shared)))))
-      return true;
-    const bool is_sealed = static_cast<bool>(directory_.find_sealed(object, reader));
-    bytes += is_sealed ? kSealedBytes : 0;
-    return is_sealed;
+    return entry != kNoEntry &&
+           (directory_.is_reader(entry, reader) || (is_for_loan && directory_.is_widespread(entry)) ||
+            directory_.address(entry).origin == reader ||
+            ((scope == Scope::Private || !object.is_evaluated()) && directory_.has(entry, Flag::Shared)));
   };
   walk_.start(Order::DepthFirst);
   for (const Value root : roots) {

@@ -4,7 +4,7 @@ namespace lazuli::graph {
 
 Mentions::Taken Mentions::take_reference(const Reference& reference, Place place) {
   Directory& directory = tables_.directory;
-  const auto [address, sender, source, is_held, is_known, is_lazy, length, part_bytes] = reference;
+  const auto [address, sender, source, is_held, is_known, is_lazy, part_bytes] = reference;
   tables_.holds.confirm(address);
   const Entry entry = directory.look_up(address);
   const Value old = entry == kNoEntry ? Value{} : look(tables_.machine, directory.value(entry));
@@ -22,7 +22,6 @@ Mentions::Taken Mentions::take_reference(const Reference& reference, Place place
                                                    .source = source == kSelf ? sender : source,
                                                    .was_dropped = is_known,
                                                    .is_lazy = is_lazy,
-                                                   .length = length,
                                                    .part_bytes = part_bytes},
                                                   route_for(reference, place));
     tables_.placeholders.take_hold(made, sender, !is_held);

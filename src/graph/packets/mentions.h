@@ -23,7 +23,6 @@ class Mentions {
     bool is_held = true;    // Otherwise the sender keeps it just long enough to be asked for a hold.
     bool is_known = false;  // The sender thinks that this node has it.
     bool is_lazy = false;   // It was not evaluated.
-    uint32_t length = 0;    // Of a long array.
     uint32_t part_bytes = 0;
   };
   struct Taken {

@@ -42,10 +42,9 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
   cuts_ = regions_ = 0;
   estimate_steps_ = kEstimateSteps;
   has_left_bytes_ = false;
-  mentions_sealed_ = !plan.resends || std::ranges::none_of(roots, [&](Value root) {
-    return root.is_evaluated() && !is_leaf(root) && tables_.directory.find_sealed(root, plan.reader);
-  });
   set_limits(roots);
+  may_grow_ = plan_.roots == Plan::Roots::Values && !plan_.is_deposit && plan_.whole_bytes == 0 &&
+              plan_.order == Order::DepthFirst && 2 * limit_ >= kLargePacketBytes;
   writer_.start(plan_.reader);
   writer_.put_head(plan_.order, roots.size());
   walk_.start(plan_.order);
@@ -160,6 +159,22 @@ inline bool Packer::is_feed(const Walk::Frame& frame) {
          std::ranges::count_if(frame.object.pointers(), is_spark) == 1;
 }
 
+// A dense graph leaves a placeholder for each object, wherever it is cut. Returns whether the limit has
+// risen.
+bool Packer::try_to_spare_cuts() {
+  constexpr size_t kCutBytes = 128;  // What a placeholder and its hold cost both nodes.
+  constexpr size_t kLimitPerGraph = 256;
+  if (!may_grow_ || writer_.size() + kMaxFields < limit_) return false;
+  const auto cuts = std::ranges::count_if(
+      walk_.frames(), [](const Walk::Frame& frame) { return !is_leaf(follow(frame.slot())); });
+  may_grow_ = (cuts * kCutBytes > limit_ || 2 * listing_.repeats() > listing_.size()) &&
+              limit_ < tables_.heap.limit_bytes() / kLimitPerGraph;
+  if (!may_grow_) return false;
+  limit_ = private_limit_ = 2 * limit_;
+  plan_.total_bytes = std::max(plan_.total_bytes, limit_);
+  return true;
+}
+
 void Packer::walk() {
   constexpr size_t kObjectsPerKnown = 256;
   for (;;) {
@@ -168,6 +183,7 @@ void Packer::walk() {
                  .private_limit_bytes = private_limit_,
                  .wary_until = known_.size() * kObjectsPerKnown});
     if (walk_.empty()) return;
+    if (try_to_spare_cuts()) continue;
     const Walk::Frame from = walk_.top();
     walk_.advance();
     const bool is_variable = !from.object.is_evaluated();
@@ -249,28 +265,14 @@ bool Packer::try_region(Value value, Place place) {
   return true;
 }
 
-// Mentions the object if the reader has it from a segment.
-bool Packer::put_sealed(Value value) {
-  const Ranges::Found found = tables_.directory.find_sealed(value, plan_.reader);
-  if (!found) return false;
-  found.range->last_packets[plan_.reader] = tables_.holds.last_packet(plan_.reader) + 1;
-  known_.push_back(value);
-  writer_.put_known(found.address());
-  return true;
-}
-
 void Packer::put_evaluated(Value value, Place place) {
   Directory& directory = tables_.directory;
   const Header header = value.header();
   if (Listing::has(value)) return writer_.put_back(Listing::Stretch(listing_, 0).repeat(value));
   Entry entry = directory.find(value);
   const bool is_new = entry == kNoEntry;
-  // A spark's variable is usually known by its entry, which spares the index of the segments' objects.
   const bool is_widespread = !is_new && plan_.roots == Plan::Roots::Sparks && directory.is_widespread(entry);
-  const bool is_familiar = place.is_variable && !is_new && !plan_.resends &&
-                           (is_widespread || directory.is_reader(entry, plan_.reader));
-  if (!place.is_root && !is_familiar && mentions_sealed_ && put_sealed(value)) return;
-  if (is_new) entry = directory.add_unnamed(value);
+  if (is_new) entry = directory.add(value);
   // Large bytes in a result may be for a third node, or for none.
   const bool is_part = is_far(header) || (plan_.is_result && header.kind() == Kind::Bytes &&
                                           header.byte_count() > kFirstPacketBytes);
@@ -285,8 +287,7 @@ void Packer::put_evaluated(Value value, Place place) {
   const bool was_sent =
       is_new ? header.has_marks() && has_mark(header, Mark::Sent) : directory.has(entry, Flag::Shared);
   const bool is_private = place.is_private && (place.is_root || !was_sent);
-  const uint64_t note = (is_private ? Copier::kPrivate : 0) | (was_sent ? Copier::kSentBefore : 0) |
-                        Copier::sealed_note(header);
+  const uint64_t note = (is_private ? Copier::kPrivate : 0) | (was_sent ? Copier::kSentBefore : 0);
   directory.set(entry, Flag::Shared);
   if (place.is_root && header.kind() == Kind::Array && try_lazy_array(value, entry)) return;
   if (place.is_root && header.kind() == Kind::Array && plan_.whole_bytes == 0 &&
@@ -315,7 +316,6 @@ void Packer::put_evaluated(Value value, Place place) {
   directory.assign(entry, Flag::Private, is_private && plan_.lends);
   if (!place.is_element) ++cuts_;
   if (plan_.is_result) put_size(value);
-  if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   put_reference(entry);
 }
 
@@ -468,7 +468,6 @@ void Packer::put_known(Value value, Entry entry) {
   }
   known_.push_back(value);
   names_bulk_ = names_bulk_ || tables_.holds.is_coming_in_bulk(plan_.reader, entry);
-  if (!tables_.arrays.is_lazy(value, plan_.reader)) writer_.put_length(value);
   writer_.put_known(tables_.directory.address(entry), !value.is_evaluated());
 }
 

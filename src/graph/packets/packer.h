@@ -109,11 +109,11 @@ class Packer {
   void number_packet(bool has_addresses);
 
   bool is_feed(const Walk::Frame& frame);
+  bool try_to_spare_cuts();
   void walk();
   void put_extras(std::span<const Address> extras);
   void put(Value value, Place place);
   bool try_region(Value value, Place place);
-  bool put_sealed(Value value);
   void put_evaluated(Value value, Place place);
   void put_copy(Value value, Entry entry, uint64_t note);
   void put_unevaluated(Value value, Place place);
@@ -140,6 +140,7 @@ class Packer {
   Result result_;
   size_t limit_ = 0;
   size_t private_limit_ = 0;
+  bool may_grow_ = false;  // Those two.
 
   Walk walk_;  // The note of a thunk's frame has a bit for each private pointer. For others, see Copier.
   Listing listing_;
@@ -153,7 +154,6 @@ class Packer {
   std::array<Value, 16> last_variables_;
   std::vector<Entry> brought_;
   bool has_left_bytes_ = false;  // So a second mention of bytes may not find them there.
-  bool mentions_sealed_ = true;  // Not below an object of a segment that has died at the reader.
   bool names_bulk_ = false;      // It calls something known that is still on its way.
 };
 

@@ -22,8 +22,8 @@ inline constexpr size_t kFirstPacketBytes = 2048;
 inline constexpr size_t kLargePacketBytes = size_t{32} << 10;
 inline constexpr size_t kMaxPacketBytes = size_t{1} << 20;
 
-// A longer array goes in a segment.
-inline constexpr size_t kMaxPacketArrayLength = 8192;
+// Longer bytes are fetched by themselves.
+inline constexpr size_t kMaxAlongBytes = size_t{64} << 10;
 
 // A shorter array of thunks goes like any other object. See Note [Lazy arrays].
 inline constexpr size_t kLeastLazyArrayLength = 256;
@@ -67,9 +67,8 @@ enum : uint8_t {
   kLazyArray,  // Likewise before an array. A LazyArrays::Image follows that, and later its variables and gaps
   kRecipe,     // Like kCopy, for the recipe of a tree
 
-  kLazy,  // Before a reference to something that is not evaluated
-  kLong,  // varint: before a reference to an array or bytes too long for a packet
-  kPart,  // varint: the rough size of a part of a result. Before a reference, and before those two
+  kLazy,       // Before a reference to something that is not evaluated
+  kPart = 22,  // varint: the rough size of a part of a result. Before a reference, and before kLazy
 
   kBranch = 23,  // A path, and then a reference to the tree that it leads from
   kRegion,       // A RegionMention
@@ -96,17 +95,6 @@ inline bool has_identity(Header header) {
   return header.kind() != Kind::Array || header.low() > 0;
 }
 
-// Of an array or bytes, in elements or in what take as long. 0 unless it is too long for a packet.
-inline uint32_t long_length(Value value) {
-  constexpr uint32_t kBytesPerElement = 8;
-  if (!value.is_evaluated() || value.is_immediate()) return 0;
-  const Header header = value.header();
-  const uint32_t length = header.kind() == Kind::Bytes   ? header.byte_count() / kBytesPerElement
-                          : header.kind() == Kind::Array ? header.low()
-                                                         : 0;
-  return length > kMaxPacketArrayLength ? length : 0;
-}
-
 // The digits of an Integer always go with it, since the primitives that read them cannot wait.
 inline bool must_stay_along(Value object, Value parent) {
   constexpr Header kBigInteger = Header::make(Kind::Constructor, 1, 1);
@@ -115,8 +103,8 @@ inline bool must_stay_along(Value object, Value parent) {
 
 // Other bytes go with what points to them, unless they are long.
 inline bool must_go_along(Value object, Value parent, size_t fixed_packet_bytes) {
-  return must_stay_along(object, parent) ||
-         (object.kind() == Kind::Bytes && fixed_packet_bytes == 0 && long_length(object) == 0);
+  return must_stay_along(object, parent) || (object.kind() == Kind::Bytes && fixed_packet_bytes == 0 &&
+                                             object.header().byte_count() <= kMaxAlongBytes);
 }
 
 inline bool is_leaf(Value value) {

@@ -36,8 +36,7 @@ PacketReader::Reference PacketReader::read_reference(ByteReader& in, uint8_t op)
     op = read_op(in);
   }
   reference.is_lazy = op == op::kLazy;
-  if (op == op::kLong) reference.length = static_cast<uint32_t>(in.varint());
-  if (op == op::kLazy || op == op::kLong) op = read_op(in);
+  if (op == op::kLazy) op = read_op(in);
   if (op != op::kHere && op != op::kKnown && op != op::kThere) malformed("a reference to nothing");
   if (op == op::kThere) reference.source = read_peer(in);
   reference.is_known = op == op::kKnown;
@@ -66,7 +65,7 @@ PeerId PacketReader::read_peer(ByteReader& in) {
 
 Address PacketReader::read_address(ByteReader& in) {
   const PeerId origin = read_peer(in);
-  const Address address = Address::from_wire(origin, in.varint());
+  const Address address{origin, in.varint()};
   if (!address.is_valid()) malformed("a bad address");
   return address;
 }

@@ -42,7 +42,6 @@ class PacketReader {
     PeerId source = kNoPeer;
     bool is_known = false;
     bool is_lazy = false;
-    uint32_t length = 0;  // Of a long array.
     uint32_t part_bytes = 0;
   };
 

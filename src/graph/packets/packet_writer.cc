@@ -24,13 +24,13 @@ void PacketWriter::put_head(Order order, size_t roots) {
 void PacketWriter::start_extra(Address address) {
   put_op(1);
   put_peer(address.origin);
-  put_varint(address.wire_slot());
+  put_varint(address.slot);
 }
 
 void PacketWriter::start_names(uint64_t first_slot) {
   put_op(0);
   put_peer(kSelf);
-  put_varint(Address{kSelf, first_slot}.wire_slot());
+  put_varint(first_slot);
   last_named_ = 0;
 }
 
@@ -41,27 +41,10 @@ std::string_view PacketWriter::finish() {
   return {reinterpret_cast<const char*>(bytes_.begin()), size()};
 }
 
-std::string PacketWriter::take_chunk() {
-  std::string chunk(reinterpret_cast<const char*>(bytes_.begin()), size());
-  bytes_.clear();
-  return chunk;
-}
-
-void PacketWriter::put_length(Value value) {
-  if (long_length(value) == 0) return;
-  put_op(op::kLong);
-  put_varint(long_length(value));
-}
-
 void PacketWriter::put_part(uint32_t bytes) {
   if (bytes == 0) return;
   put_op(op::kPart);
   put_varint(bytes);
-}
-
-void PacketWriter::put_bytes_head(size_t size) {
-  put_op(op::kBytes);
-  put_varint(size);
 }
 
 void PacketWriter::put_varint(uint64_t value) {
@@ -84,10 +67,10 @@ void PacketWriter::put_peer(PeerId peer) {
 }
 
 void PacketWriter::put_relative(Address address, uint8_t near_op, uint8_t far_op) {
-  if (!address.is_near(next_)) {
+  if (address.origin != next_.origin) {
     put_op(far_op);
     put_peer(address.origin);
-    return put_varint(address.wire_slot());
+    return put_varint(address.slot);
   }
   Pen pen = open(1 + Pen::kMaxVarintBytes);
   pen.byte(near_op);
@@ -98,11 +81,6 @@ void PacketWriter::put_relative(Address address, uint8_t near_op, uint8_t far_op
 void PacketWriter::put_address(Address address) {
   if (address != next_) put_relative(address, op::kSkip, op::kJump);
   next_ = {address.origin, address.slot + 1};
-}
-
-void PacketWriter::put_naming(Address address, uint8_t op) {
-  put_address(address);
-  put_op(op);
 }
 
 void PacketWriter::put_reference(Address address, bool is_lazy, PeerId source) {
@@ -134,14 +112,16 @@ void PacketWriter::put_leaf(Value value) {
 }
 
 void PacketWriter::put_named(Address address, Value object, uint8_t op) {
-  put_naming(address, op);
+  put_address(address);
+  put_op(op);
   put_contents(object);
 }
 
 void PacketWriter::put_contents(Value object) {
   const Header header = object.header().unmarked();
   if (header.kind() == Kind::Bytes) {
-    put_bytes_head(header.byte_count());
+    put_op(op::kBytes);
+    put_varint(header.byte_count());
     return put_raw(object.bytes());
   }
   const uint32_t shape = header.kind() == Kind::Array ? kNoShape : put_shape(header);
@@ -161,7 +141,7 @@ void PacketWriter::put_region(const RegionMention& mention) {
   put_op(op::kRegion);
   for (const Address address : {mention.label.address, mention.name}) {
     put_peer(address.origin);
-    put_varint(address.wire_slot());
+    put_varint(address.slot);
   }
   put_varint(mention.label.family);
   put_varint(mention.label.estimate_bytes);

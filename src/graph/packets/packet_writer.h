@@ -91,7 +91,6 @@ class PacketWriter {
 
   PacketWriter(Links& links, CodeTable& code) : links_(links), code_(code) {}
 
-  // With kNoPeer, every peer is spelt out.
   void start(PeerId reader);
   void put_head(Order order, size_t roots);
   void start_extra(Address address);
@@ -100,8 +99,6 @@ class PacketWriter {
   void put_name(uint32_t number);
   // Returns the packet, which lasts until the next start().
   std::string_view finish();
-  // Takes the bytes so far. Shapes, peers and the next address carry on.
-  std::string take_chunk();
   [[nodiscard]] size_t size() const { return bytes_.size(); }
 
   // A pen with room for so many bytes. Nothing else may be put until it is closed.
@@ -116,19 +113,13 @@ class PacketWriter {
   uint32_t put_shape(Header header);
 
   void put_leaf(Value value);
-  // The value that follows has this address.
-  void put_naming(Address address, uint8_t op = op::kNamed);
   // All but the object's pointers.
   void put_named(Address address, Value object, uint8_t op = op::kNamed);
   void put_contents(Value object);
-  // For bytes whose contents are put in pieces.
-  void put_bytes_head(size_t size);
   void put_raw(std::string_view bytes);
   void put_back(size_t distance);
   void put_seen(Address address);
   // May come before a reference.
-  void put_length(Value value);
-  // May come before that.
   void put_part(uint32_t bytes);
   // The reader is to fetch it from `source`.
   void put_reference(Address address, bool is_lazy, PeerId source = kSelf);

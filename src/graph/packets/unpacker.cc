@@ -22,10 +22,7 @@ Value Unpacker::unpack_reply(ByteReader& in, PeerId sender, Value route) {
 
 std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   has_sparks_ = true;
-  variables_.clear();
   unpack(in, sender, {});
-  if (!yield_.frontier.members.empty())
-    yield_.frontier.structure = std::make_shared<Structure>(sender, variables_, Structure::Kind::Input);
   yield_.frontier.bytes = 0;
   yield_.frontier.is_input = yield_.frontier.is_common = true;
   return roots_;
@@ -88,23 +85,14 @@ void Unpacker::walk() {
     if (read_stretch()) continue;
     Value& slot = walk_.top().slot();
     const Place place = place_of(walk_.top());
-    const bool is_variable = has_sparks_ && !walk_.top().object.is_evaluated();
     walk_.advance();
     try {
       tables_.heap.write(slot, read(place));
-      if (is_variable) note_variable(slot);
     } catch (const Error&) {
       tables_.heap.write(slot, make_lost(tables_.heap));
       throw;
     }
   }
-}
-
-void Unpacker::note_variable(Value value) {
-  if (variables_.size() == Structure::kMaxTops || is_leaf(value) || value.header().is_thunk()) return;
-  const Entry entry = tables_.directory.find(value);
-  if (entry != kNoEntry && std::ranges::count(variables_, tables_.directory.address(entry)) == 0)
-    variables_.push_back(tables_.directory.address(entry));
 }
 
 // The inner loop, for the commonest ops. Returns false if the next one is for read().
@@ -189,7 +177,6 @@ Value Unpacker::read(Place place) {
     case op::kKnown:
     case op::kThere:
     case op::kLazy:
-    case op::kLong:
     case op::kPart:
       return read_reference(op, place);
     case op::kNamed:
@@ -366,13 +353,9 @@ void Unpacker::keep_borrowed(Entry entry, bool is_root) {
 }
 
 Value Unpacker::read_reference(uint8_t op, Place place) {
-  const auto [address, source, is_known, is_lazy, length, part_bytes] = reader_.read_reference(*in_, op);
-  if (const Ranges::Found found = tables_.ranges.find(address); found && is_known && !has_sparks_) {
-    mentions_.note_sighting(found.value(), place);
-    return found.value();
-  }
-  const auto [entry, made] = mentions_.take_reference(
-      {address, sender_, source, !is_known, is_known, is_lazy, length, part_bytes}, place);
+  const auto [address, source, is_known, is_lazy, part_bytes] = reader_.read_reference(*in_, op);
+  const auto [entry, made] =
+      mentions_.take_reference({address, sender_, source, !is_known, is_known, is_lazy, part_bytes}, place);
   if (made != 0) {
     Frontier& frontier = yield_.frontier;
     if (place.is_spine && !frontier.members.empty()) frontier.spine = made;

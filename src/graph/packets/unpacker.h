@@ -44,7 +44,6 @@ class Unpacker {
   void read_roots(std::span<Value> roots);
   void walk();
   void read_extra();
-  void note_variable(Value value);
   bool read_stretch();
   Value read(Place place);
   void read_names();
@@ -68,7 +67,6 @@ class Unpacker {
   size_t packet_bytes_ = 0;
   PeerId sender_ = kNoPeer;
   bool has_sparks_ = false;
-  std::vector<Address> variables_;  // Of those sparks.
   PacketReader reader_{tables_.links, tables_.code, tables_.heap};
   Walk walk_;  // A frame's note is twice its object's position, plus 1 on the spine.
   Scratch<Value> numbered_;

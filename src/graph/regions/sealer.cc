@@ -208,7 +208,7 @@ void Sealer::put_unusual(Value value) {
   }
   if (is_graph_) {
     if (can_mark(value)) {
-      sent_vertices_ += (header.bits & kSealedMarks) != 0 ? 1 : 0;
+      sent_vertices_ += has_mark(header, Mark::Sent) ? 1 : 0;
       add_hint(value, Mark::Sent);
     }
     know(value);

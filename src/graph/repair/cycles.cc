@@ -26,7 +26,6 @@ Time Cycles::step(Time now) {
   while (!timers_.empty()) {
     Timer timer = timers_.top();
     Placeholder* record = tables_.placeholders.find(timer.request);
-    // One that waits for a segment has no request yet.
     const bool is_waiting = record != nullptr && (timer.repair_try ? record->asked != kNoPeer &&
                                                                          record->requests == timer.repair_try
                                                                    : record->is_demanded());

@@ -79,9 +79,7 @@ std::string Standstill::describe(const WaitsEnd& end) const {
   if (Reference::is(end.value))
     return task + "a piece of a region from " + name(Reference::of(end.value).region().home());
   if (record == nullptr) return task + "a bundled spark";
-  return fmt::format("{}a value that {} {}", task,
-                     record->is_wanted() ? "is to come in a segment from" : "has not been asked of",
-                     name(record->source));
+  return fmt::format("{}a value that has not been asked of {}", task, name(record->source));
 }
 
 }  // namespace lazuli::graph

@@ -8,12 +8,11 @@
 
 namespace lazuli::graph {
 
-Directory::Directory(heap::Heap& heap, Ranges& ranges) : heap_(heap), ranges_(ranges), pages_(1) {}
+Directory::Directory(heap::Heap& heap) : heap_(heap), pages_(1) {}
 
 Entry Directory::look_up(Address address) {
   const Entry entry = find(address);
   if (entry != kNoEntry) return entry;
-  if (const Ranges::Found found = ranges_.find(address)) return bind(address, found.value());
   const std::optional<Value> exit = exits_ ? exits_(address) : std::nullopt;
   if (!exit) return kNoEntry;
   // The address only leads to the object, which keeps any that it has.
@@ -22,26 +21,6 @@ Entry Directory::look_up(Address address) {
   const Entry made = bind(address, alias);
   set(made, Flag::Spent);
   return made;
-}
-
-Entry Directory::add_unnamed(Value object) {
-  const bool is_sealed =
-      !object.is_immediate() && can_mark(object) && has_mark(object.header(), Mark::Sealed);
-  const Ranges::Found found = is_sealed ? ranges_.find(object) : Ranges::Found{};
-  return found && find(found.address()) == kNoEntry ? bind(found.address(), object) : add(object);
-}
-
-std::vector<Entry> Directory::entries(Address first, size_t count) const {
-  std::vector<Entry> found;
-  for (Address address = first; address.slot - first.slot < count;) {
-    if (page_number(address) == 0) {
-      address.slot += kPageEntries - address.slot % kPageEntries;
-      continue;
-    }
-    if (const Entry entry = find(address); entry != kNoEntry) found.push_back(entry);
-    ++address.slot;
-  }
-  return found;
 }
 
 template <typename Visit>
@@ -167,6 +146,8 @@ void Directory::trace(heap::Collector& collector, Flag flag) {
     Value& value = page(entry).values[entry % kPageEntries];
     const Value before = value;
     collector.trace(value);
+    // The sweep will not see that it has moved.
+    if (value != before && has(entry, Flag::Copy) && !value.is_immediate()) index_.set(value, entry);
     spend_if_selected(entry, before);
   };
   if (collector.is_major()) return for_each(flag, keep);

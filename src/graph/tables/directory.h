@@ -20,7 +20,6 @@
 #include "graph/address.h"
 #include "graph/tables/marks.h"
 #include "graph/tables/object_index.h"
-#include "graph/tables/ranges.h"
 #include "heap/heap.h"
 #include "machine/failure.h"
 #include "machine/joint.h"
@@ -50,7 +49,7 @@ enum class Flag : uint8_t {
 
 class Directory {
  public:
-  Directory(heap::Heap& heap, Ranges& ranges);
+  explicit Directory(heap::Heap& heap);
 
   // Never finds a failure: one object stands for all the different values that failed for want of the same
   // one.
@@ -65,7 +64,7 @@ class Directory {
     const Entry entry = page_number(address) * kPageEntries + address.slot % kPageEntries;
     return is_bound(entry) ? entry : kNoEntry;
   }
-  // Like find(), and makes an entry for an object of a segment, or for an exit of a region.
+  // Like find(), and makes an entry for an exit of a region.
   Entry look_up(Address address);
   using Exits = std::function<std::optional<Value>(Address)>;
   void set_exits(Exits exits) { exits_ = std::move(exits); }
@@ -79,17 +78,8 @@ class Directory {
   // The object's entry, with a new address if it has none.
   Entry name(Value object) {
     const Entry entry = find(object);
-    return entry != kNoEntry ? entry : add_unnamed(object);
+    return entry != kNoEntry ? entry : add(object);
   }
-  // For an object without an entry: gives it the address that it has in a segment, or else a new one.
-  Entry add_unnamed(Value object);
-  // Where `peer` has the object from a segment, if it is thought to.
-  [[nodiscard]] Ranges::Found find_sealed(Value object, PeerId peer) const {
-    if (!object.header().has_marks() || !has_mark(object.header(), Mark::Sealed)) return {};
-    return ranges_.find_at(ranges_.find_last(object), peer);
-  }
-  // The entries of `count` addresses from `first` on.
-  [[nodiscard]] std::vector<Entry> entries(Address first, size_t count) const;
   // Flags stay if the address was bound already.
   Entry bind(Address address, Value object) {
     uint32_t number = page_number(address);
@@ -243,7 +233,6 @@ class Directory {
   void free_empty_pages();
 
   heap::Heap& heap_;
-  Ranges& ranges_;
   Exits exits_;
   std::vector<std::unique_ptr<Page>> pages_;  // Page 0 is never used.
   std::vector<uint32_t> free_numbers_;

@@ -111,9 +111,9 @@ bool Holds::is_coming_in_bulk(PeerId peer, Entry entry) const {
                      [&](const auto& packet) { return std::ranges::binary_search(packet.second, entry); });
 }
 
-bool Holds::has_packets_in_flight(PeerId peer, uint64_t last) const {
+bool Holds::has_packets_in_flight(PeerId peer) const {
   const auto first = in_flight_.lower_bound({peer, 0});
-  return first != in_flight_.end() && first->first.first == peer && first->first.second <= last;
+  return first != in_flight_.end() && first->first.first == peer;
 }
 
 void Holds::trace(heap::Collector& collector) {

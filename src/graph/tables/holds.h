@@ -48,8 +48,7 @@ class Holds {
                       std::vector<Entry> bulk);
   // The objects that a reader may yet ask to hold.
   [[nodiscard]] absl::flat_hash_set<uint64_t> known_in_flight() const;
-  // Among those up to the number `last`.
-  [[nodiscard]] bool has_packets_in_flight(PeerId peer, uint64_t last = UINT64_MAX) const;
+  [[nodiscard]] bool has_packets_in_flight(PeerId peer) const;
   [[nodiscard]] bool is_coming_in_bulk(PeerId peer, Entry entry) const;
   [[nodiscard]] uint64_t last_packet(PeerId peer) const {
     return peer < last_packets_.size() ? last_packets_[peer] : 0;

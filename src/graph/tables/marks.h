@@ -15,13 +15,9 @@ enum class Mark : uint64_t {
   Sent = uint64_t{1} << 49,      // This node has copied it anonymously.
   Listed = uint64_t{1} << 50,    // See Listing. Only while a packet is being made.
   Surveyed = uint64_t{1} << 51,  // Thunks below it have had their chance to be evaluated ahead.
-  Sealed = uint64_t{1} << 52,    // It has been in a segment. See Ranges.
   Piece = uint64_t{1} << 53,     // It has stood for a piece of a region. See Origins.
   Loose = uint64_t{1} << 54,     // A seal has been declined for what lies below it.
 };
-
-inline constexpr uint64_t kSealedMarks =
-    static_cast<uint64_t>(Mark::Sealed) | static_cast<uint64_t>(Mark::Sent);
 
 // Not for immediates. The constant data of blocks is read-only.
 inline bool can_mark(Value object) { return object.header().has_marks() && object.bits >= abi::kBlocksEnd; }
@@ -29,12 +25,6 @@ inline bool can_mark(Value object) { return object.header().has_marks() && objec
 // The rest are for objects that can be marked. Evaluators read headers meanwhile, so a change stores only the
 // byte of the marks. One thread makes all changes, but for those of add_hint().
 inline bool has_mark(Header header, Mark mark) { return (header.bits & static_cast<uint64_t>(mark)) != 0; }
-
-// Whether it is worth looking for in Ranges. It takes any value.
-inline bool may_be_sealed(Value value) {
-  return value.is_evaluated() && !value.is_immediate() &&
-         (!can_mark(value) || has_mark(value.header(), Mark::Sealed));
-}
 
 inline constexpr int kMarksByte = 6;
 

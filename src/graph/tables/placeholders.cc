@@ -1,6 +1,5 @@
 #include "graph/tables/placeholders.h"
 
-#include <cstring>
 #include <utility>
 
 namespace lazuli::graph {
@@ -71,11 +70,10 @@ void Placeholders::resolve(Placeholder& record, Value value) {
   machine_.resolve(remote, value);
 }
 
-Value Placeholders::make_tripwire(Value value, Value next, const Tripwire::Sample& sample) {
-  const Value remote = machine_.make_remote(2, sizeof sample / sizeof(uint64_t), Tripwire::kSubkind);
+Value Placeholders::make_tripwire(Value value, Value next) {
+  const Value remote = machine_.make_remote(2, 0, Tripwire::kSubkind);
   remote.pointer(0) = value;
   remote.pointer(1) = next;
-  std::memcpy(&remote.raw(0), &sample, sizeof sample);
   tripwires_.add({remote});
   return remote;
 }

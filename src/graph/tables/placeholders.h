@@ -23,48 +23,19 @@
 
 namespace lazuli::graph {
 
-// What the variables of a loan lead to on one node, or else one fetched value. See Note [Whole structures].
-struct Structure {
-  enum class Kind : uint8_t {
-    Fetched,
-    Input,
-    Rest,  // The few exits of a whole, which may have been evaluated since.
-  };
-
-  static constexpr size_t kMaxTops = 16;
-
-  PeerId sender = kNoPeer;
-  std::vector<Address> tops;
-  Kind kind = Kind::Fetched;
-  bool is_stream = false;  // A scan has waited for a thunk in it.
-  size_t waits = 0;
-  PeerId seller = kNoPeer;  // Once it has been ordered.
-
-  [[nodiscard]] bool is_at(PeerId source) const {
-    return seller == kNoPeer && (source == sender || std::ranges::count(tops, source, &Address::origin) > 0);
-  }
-  [[nodiscard]] bool has_any(std::span<const Address> addresses) const {
-    return std::ranges::find_first_of(tops, addresses) != tops.end();
-  }
-};
+struct Purse;
 
 // The placeholders that one packet left, and how they have been read. See Note [Read-ahead].
 struct Frontier {
-  static constexpr uint32_t kInputs = UINT32_MAX;
-
   std::vector<Id> members;  // In the packet's order.
   Id spine = 0;             // The one that last pointers lead to, unless it is the first.
   size_t bytes = 0;         // What a reader has used to come here. 0 for a loan or a write-back.
   // How far into the packet each member comes. Empty if no packet left them.
   std::vector<uint32_t> offsets;
   Order order = Order::BreadthFirst;
-  bool is_input = false;   // Of a loan, or of a constant.
-  bool is_result = false;  // Of a write-back.
-  bool is_common = false;  // An input, or reached from one.
-  // See Note [Waits buy bytes]. Both are passed on to what a member's fetch leaves.
-  uint32_t family = kInputs;             // Or else the code of the spark whose result it is.
-  uint64_t lineage = 0;                  // Counts loans and write-backs.
-  std::shared_ptr<Structure> structure;  // Null unless it is common.
+  bool is_input = false;               // Of a loan, or of a constant.
+  bool is_common = false;              // An input, or reached from one.
+  std::optional<uint32_t> spark_code;  // Of a write-back.
 
   size_t cursor = 0;  // After the last one entered.
   size_t misses = 0;
@@ -110,7 +81,6 @@ struct Placeholder {
   Role role = Role::Value;
   bool was_dropped = false;  // The source thinks that this node has it.
   bool is_lazy = false;      // It was not evaluated when it was last mentioned.
-  uint32_t length = 0;       // See long_length().
   uint32_t part_bytes = 0;   // Roughly, if it is an evaluated part of a spark's result.
 
   Relay relay = Relay::None;
@@ -118,6 +88,7 @@ struct Placeholder {
   PeerId redirected_by = kNoPeer;
   std::shared_ptr<Frontier> frontier;  // May be null.
   size_t index = 0;                    // In it.
+  std::shared_ptr<Purse> purse;        // May be null. See Note [Waits buy bytes].
   Wish wish;
 
   PeerId holder = kNoPeer;  // The node that keeps `held` alive for it.
@@ -164,21 +135,12 @@ struct Placeholder {
 struct Tripwire {
   static constexpr uint8_t kSubkind = 1;
 
-  // What it tells of a segment. See Note [Waits buy bytes].
-  struct Sample {
-    PeerId source = kNoPeer;
-    uint32_t family = 0;
-    uint64_t lineage = 0;
-    uint64_t bytes = 0;  // That it stands for.
-  };
-
   static bool is(Value value) {
     return !value.is_evaluated() && value.kind() == Kind::Remote && value.header().extra() == kSubkind;
   }
   static Value value(Value tripwire) { return follow(tripwire.pointer(0)); }
   static Value past(Value any) { return is(any) ? value(any) : any; }
   static Value next(Value tripwire) { return follow(tripwire.pointer(1)); }
-  static Sample sample(Value tripwire) { return *reinterpret_cast<const Sample*>(&tripwire.raw(0)); }
 };
 
 // Machine::inspect, which also sees through a tripwire.
@@ -221,7 +183,7 @@ class Placeholders {
   void resolve(Placeholder& record, Value value);
 
   // `next` is the placeholder where a scan goes on, or an immediate.
-  Value make_tripwire(Value value, Value next, const Tripwire::Sample& sample);
+  Value make_tripwire(Value value, Value next);
   // After an eviction. Each tripwire whose value has gone becomes a link to that value's placeholder.
   void remove_empty_tripwires();
 

@@ -127,7 +127,6 @@ TEST(Graphs, AGraphCrossesAfterAFewWaitsWithFewAddresses) {
   EXPECT_LT(addresses(heaps[1]), kCells / 4);
 }
 
-// Some readers get the first reader's segment, and some get it from a relay.
 TEST(Graphs, ManyWaysIntoAGraphDoNotCopyItManyTimes) {
   constexpr size_t kReaders = 8;
   constexpr int kWays = 10;

@@ -174,7 +174,7 @@ TEST(Addresses, AnEvictedValueDoesNotGoByThatOfItsThunk) {
   EXPECT_NE(heaps.share(1, 0, holder.get().pointer(0)).value.get(), there_thunk.value.get());
 }
 
-// core-34. A segment has named a value by one of its two addresses, so the other leads to
+// A packet has named a value by one of its two addresses, so the other leads to
 // the tripwire. That would be taken for the value, which has been evicted, and so come to lead to itself.
 TEST(Addresses, AValueEvictedBehindATripwireComesAgainByEither) {
   Heaps heaps(1);
@@ -189,7 +189,7 @@ TEST(Addresses, AValueEvictedBehindATripwireComesAgainByEither) {
   const Value copy = node.pair(Value::small_word(1), {});
   tables.directory.bind(record.address, copy);
   tables.copies.add(copy, record, {});
-  const Value holder = node.pair(tables.placeholders.make_tripwire(copy, {}, {}), copy);
+  const Value holder = node.pair(tables.placeholders.make_tripwire(copy, {}), copy);
   tables.directory.bind(other, holder.pointer(0));
   const heap::Handle reader = node.keep(holder);
   tables.copies.evict({}, {});

@@ -109,7 +109,6 @@ TEST_P(RegionCodec, ListsThatShareTheirTailsStillDo) {
   Value list = Value::nullary(0);
   for (const Value path : paths) list = node.pair(path, list);
   EXPECT_LE(expect_same(cross(list)), 3 * paths.size() + 1000);
-  EXPECT_EQ(counters(node).segments, 0);
 }
 
 TEST_P(RegionCodec, ACycleStaysACycle) {

@@ -235,9 +235,10 @@ INSTANTIATE_TEST_SUITE_P(Shapes, Outboxes,
 TEST_P(Outboxes, AReaderOfOneColumnGetsLittleElseInAFewWaits) {
   for (const size_t column : {5, 20}) {
     ++heaps_[0].task;
+    const uint64_t before = waits();
     for (size_t row = 0; row < kRows; ++row) read(row, column);
+    EXPECT_LE(waits() - before, 4);
   }
-  EXPECT_LE(waits(), 8);
   EXPECT_LT(bytes_sent(), kRows * (3 * kPartBytes + 30 * columns_));
 }
 
@@ -252,7 +253,7 @@ TEST_P(Outboxes, AReaderOfEverythingSoonStopsWaiting) {
   for (size_t row = 0; row < kRows; ++row) {
     for (size_t column = 0; column < columns_; ++column) read(row, column);
   }
-  EXPECT_LE(waits(), 10);
+  EXPECT_LE(waits(), 6);
 }
 
 TEST_P(Outboxes, APurchaseFromANodeThatDiesIsRepairedOnlyWhenItIsNeeded) {

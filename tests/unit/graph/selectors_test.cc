@@ -1,4 +1,4 @@
-// Selectors that another evaluator enters while a segment's writer looks through them.
+// Selectors that another evaluator enters while a sealer looks through them.
 #include <thread>
 
 #include "graph/packets/packet.h"
