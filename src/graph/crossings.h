@@ -9,6 +9,12 @@
 //                '-- its message was in flight, or its node had no part -----> its recipe, or else its route
 //
 // No address outlives a run. Each import keeps the ways of its route that start from this node.
+//
+// Note [Guards]
+// Any part but the root's may lack a value, since its lender runs a loan again if that fails. A plain link
+// from the root's part would pass the failure on to `main` instead. So the root fetches the unfinished work
+// of a part on its own node through a *guard*: a placeholder that has the route, and whose source is this
+// node.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -91,7 +97,7 @@ class CrossingsJoiner {
   CrossingsJoiner& operator=(const CrossingsJoiner&) = delete;
   ~CrossingsJoiner();
 
-  // For each part, with no collection until after join_here(). Throws Error on malformed bytes.
+  // For each part, the root's first, with no collection until after join_here(). Throws Error on malformed bytes.
   void add_part(std::string_view bytes, std::span<const Value> values, std::span<const Value> stand_ins);
   void join_here();
   // Once every host has done so.
@@ -134,6 +140,9 @@ class CrossingsJoiner {
   [[nodiscard]] std::optional<Value> find_export(const Name& name, uint8_t role) const;
   [[nodiscard]] std::optional<Value> lent_thunk(const Import& import) const;
   [[nodiscard]] bool is_lent_selector(const Import& import) const;
+  Value guard(Value value, Value route);
+  // The reader holds it.
+  Address offer(Value value, PeerId reader);
   void answer(const net::Peer& asker, ByteReader& in);
   void on_answer(const net::Peer& host, ByteReader& in);
   // Without a value, it falls back on its route.
@@ -144,6 +153,8 @@ class CrossingsJoiner {
   Send send_;
   absl::flat_hash_map<Name, Export> exports_;
   std::vector<Import> imports_;
+  size_t parts_ = 0;
+  size_t root_imports_ = 0;  // The first so many are of the root's part.
   std::map<net::Peer, Neighbour> neighbours_;
   bool has_asked_ = false;
 };

@@ -57,6 +57,7 @@ void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> va
     import.route = {heap, item(routes, in.varint())};
     import.name = Name{item(peers, in.varint()), item(peers, in.varint()), in.varint(), in.varint()};
   }
+  if (++parts_ == 1 && heap_.tables.options.self == heap_.tables.options.root) root_imports_ = imports_.size();
 }
 
 std::vector<Value> CrossingsJoiner::read_links(ByteReader in, std::span<const Value> values) {
@@ -95,11 +96,33 @@ void CrossingsJoiner::join_here() {
     } else if (import.role == kRouteImport || is_lent_selector(import)) {
       settle(import, std::nullopt);
     } else if (host == hosts_.end() || host->second == heap_.tables.options.self) {
-      settle(import, find_export(import.name, import.role));
+      const std::optional<Value> value = find_export(import.name, import.role);
+      settle(import, value && number < root_imports_ ? guard(*value, import.route.get()) : value);
     } else {
       meet(host->second).imports.push_back(number);
     }
   }
+}
+
+// See Note [Guards]. The lazy fields of results may be millions, and have none.
+Value CrossingsJoiner::guard(Value value, Value route) {
+  Tables& tables = heap_.tables;
+  if (route.is_immediate() || value.is_immediate()) return value;
+  if (value.is_evaluated()) tables.routes.add_sighting({value, route});
+  if (value.is_evaluated() || (value.header().is_thunk() && Routes::run_of(route))) return value;
+  const Address address = offer(value, kSelf);
+  Placeholder& record =
+      tables.placeholders.make({.address = address, .source = kSelf, .role = Placeholder::Role::Branch}, route);
+  tables.placeholders.set_hold(record, kSelf, address);
+  return record.remote;
+}
+
+Address CrossingsJoiner::offer(Value value, PeerId reader) {
+  Tables& tables = heap_.tables;
+  const Entry entry = tables.directory.name(tables.machine.inspect(value));
+  if (!value.is_evaluated()) tables.directory.set(entry, Flag::Shared);
+  tables.holds.add(reader, entry);
+  return tables.directory.address(entry);
 }
 
 // A thunk that was lent on may be on its way back, and the two imports would then wait for each other. Only a
@@ -190,11 +213,9 @@ void CrossingsJoiner::answer(const net::Peer& asker, ByteReader& in) {
     const std::optional<Value> value = find_export(name, role);
     out.byte(!value ? kNothing : value->is_evaluated() ? kEvaluated : kUnevaluated);
     if (!value) continue;
-    const Entry entry = tables.directory.name(tables.machine.inspect(*value));
-    if (!value->is_evaluated()) tables.directory.set(entry, Flag::Shared);
-    tables.holds.add(tables.links.id_of(asker), entry);
-    tables.links.peer(tables.directory.address(entry).origin).write(out);
-    out.varint(tables.directory.address(entry).slot);
+    const Address address = offer(*value, tables.links.id_of(asker));
+    tables.links.peer(address.origin).write(out);
+    out.varint(address.slot);
   }
   send_(asker, out.take());
 }

@@ -43,6 +43,9 @@ CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap
   });
   for_each_piece(heap_.tables, [&](uint64_t region, uint64_t piece, Value value) {
     add_export(ExportName::of_piece(kSelf, region, piece), value);
+    // A reader may have made a placeholder of it, whose hold is in flight.
+    if (const Region* own = piece::is_exit(piece) ? heap_.tables.regions.find({kSelf, region}) : nullptr)
+      add_export(ExportName::of(Regions::address_of_exit(*own, piece)), value);
   });
 }
 
@@ -85,7 +88,7 @@ Value CrossingsWriter::replace(Value remote) const {
 void CrossingsWriter::add_import(Value remote) {
   if (Reference::is(remote)) {
     const PieceName name = name_of(heap_.tables, remote);
-    return add_import(kValueImport, name.route, name.home,
+    return add_import(kValueImport, name.route, name.home == kSelf ? kNoPeer : name.home,
                       ExportName::of_piece(name.home, name.region, name.piece));
   }
   const Placeholder* record = remote.header().extra() == 0 ? heap_.tables.placeholders.of(remote) : nullptr;
@@ -93,7 +96,10 @@ void CrossingsWriter::add_import(Value remote) {
     throw Error("it holds a wait of kind {}, which cannot be written", remote.header().extra());
   const bool is_held = record->holder != kNoPeer;
   const Address address = is_held ? record->held : record->address;
-  const PeerId exporter = !address ? kNoPeer : is_held ? record->holder : record->source;
+  const PeerId source = !address ? kNoPeer : is_held ? record->holder : record->source;
+  const PeerId exporter = source == kSelf ? kNoPeer : source;
+  if (record->role == Role::Branch && record->source == kSelf && is_held && record->failures == 0)  // A guard.
+    return add_import(kValueImport, record->route(), kSelf, ExportName::of(address));
   switch (record->role) {
     case Role::Constant:
       return add_import(kConstantImport, {}, kSelf, {.number = record->address.slot});
@@ -111,7 +117,7 @@ void CrossingsWriter::add_import(Value remote) {
 }
 
 void CrossingsWriter::add_import(ImportRole role, Value route, PeerId exporter, ExportName name) {
-  const bool has_name = role == kConstantImport || (exporter != kNoPeer && exporter != kSelf);
+  const bool has_name = role == kConstantImport || exporter != kNoPeer;
   const uint64_t route_number = add_route(route);
   imports_.byte(has_name ? role : kRouteImport);
   imports_.varint(route_number);
