@@ -10,6 +10,14 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 2;
 
+// A simulation must repeat, but what a part compresses to depends on where objects lie, and on the dead words
+// of stacks. So it is filled up to a size that depends on neither.
+std::string padding(size_t written_bytes, size_t plain_bytes) {
+  const size_t bytes = 256 + std::min(plain_bytes, (size_t{16} << 10) + plain_bytes / 2);
+  std::string zeros(bytes - std::min(bytes, written_bytes), 0);
+  return zeros;
+}
+
 }  // namespace
 
 Hash fingerprint_of(std::span<const Hash> blocks) {
@@ -45,15 +53,23 @@ wire::Summary write_part(const Run& run, const Extras& extras, size_t threads, c
 
   std::vector<Value> returned;
   for (const auto& [remote, value] : extras.replacements) returned.push_back(value);
-  Output out(sink);
+  size_t written = 0;
+  Output out([&](std::string frame) {
+    written += frame.size();
+    sink(std::move(frame));
+  });
+  const std::string work = write_work(run.machine, run.scheduler, returned, heap);
+  const std::string links = crossings->finish();
   out.write_sized(run.fingerprint.view());
   out.write_sized(extras.board);
   out.write_sized(extras.log);
-  out.write_sized(write_work(run.machine, run.scheduler, returned, heap));
-  out.write_sized(crossings->finish());
+  out.write_sized(work);
+  out.write_sized(links);
   wire::Summary summary;
   summary.set_heap_bytes(heap.write(out));
   out.finish();
+  if (run.machine.counts_safe_points())
+    sink(padding(written, summary.heap_bytes() + work.size() + links.size() + extras.log.size()));
   for (const net::Peer& peer : crossings->needs()) summary.add_needs(peer.bytes());
   return summary;
 }

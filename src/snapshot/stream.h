@@ -42,7 +42,7 @@ class Input {
 
   void read(void* to, size_t bytes);
   std::string read_sized();
-  // Checks that nothing is left.
+  // Checks that nothing is left, but for any zeros after the last frame.
   void finish() const;
 
  private:
