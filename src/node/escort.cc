@@ -4,12 +4,8 @@
 
 #include <utility>
 
-#include "base/switch.h"
-
 namespace lazuli::node {
 namespace {
-
-Switch kEscort{"escort", true};
 
 // A move costs as much as a few wake-ups.
 constexpr Duration kInterval = 1ms;
@@ -34,7 +30,7 @@ void Escort::on_message(size_t processor, size_t bytes) {
 }
 
 void Escort::step(Time now) {
-  if (now < next_step_ || !kEscort) return;
+  if (now < next_step_) return;
   next_step_ = now + kInterval;
   std::optional<size_t> processor = std::exchange(wanted_, std::nullopt);
   if (processor) last_message_ = now;

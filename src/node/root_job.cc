@@ -40,7 +40,6 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   spec.set_attempt(order.attempt());
   spec.set_is_restart(order.earlier_starts() > 0);
   spec.set_is_frugal(order.is_frugal());
-  spec.set_takes_snapshots(static_cast<bool>(kSnapshots));
   spec.set_is_in_order(order.is_in_order());
   spec.set_may_crawl(order.is_frugal() || order.waits_for_nodes() > 0);
   spec.set_user(order.user());

@@ -18,7 +18,7 @@ class SnapshotSeam : public Seam, private snapshot::Participant::Host {
   SnapshotSeam(Seam& node, std::function<void()> flush_output)
       : node_(node), flush_output_(std::move(flush_output)) {}
 
-  // Until this, and unless the run takes snapshots, it only passes things on.
+  // Until this, it only passes things on.
   void open(Evaluation& evaluation, const wire::Start& start);
   // Before the evaluation goes.
   void close() { participant_.reset(); }

@@ -56,7 +56,7 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
       patience_(kFirstPatience),
       cost_{.threads = context.settings.evaluators},
       committed_cut_at_(tree.start()) {
-  if (!spec.takes_snapshots() || (is_first_run_ && !order.resumes())) return;
+  if (is_first_run_ && !order.resumes()) return;
   state_ = State::kListing;
   context.store.list_snapshots(job_, [answers = answers_](std::vector<store::SnapshotSlot> slots) {
     answers->slots = std::move(slots);
@@ -64,7 +64,6 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
 }
 
 Time Director::step(Time now, bool is_running) {
-  if (!spec_.takes_snapshots()) return kNever;
   if (answers_->slots) choose(*std::exchange(answers_->slots, std::nullopt));
   if (state_ == State::kPlacing) return place(now);
 
@@ -244,9 +243,7 @@ void Director::on_counted(const store::Stats& own, const store::Stats& all, Time
 
 Duration Director::parting_patience(Time now) const {
   const bool has_parted = state_ == State::kResting && tree_.cut().epoch() == parting_epoch_;
-  if (!spec_.takes_snapshots() || state_ < State::kResting || state_ > State::kCommitting ||
-      !obstacle_.empty() || has_parted)
-    return {};
+  if (state_ < State::kResting || state_ > State::kCommitting || !obstacle_.empty() || has_parted) return {};
   return policy::parting_patience(duration_of(source_.work_seconds()) + (now - tree_.start()),
                                   now - committed_cut_at_, cost_, fullest_bytes_);
 }
@@ -353,7 +350,6 @@ void Director::hand_over() { last_epoch_ = next_epoch(); }
 void Director::describe(store::Stats& stats, store::Progress& progress, Time now) const {
   auto& more = *stats.mutable_more();
   more["rollbacks"] = static_cast<double>(rollbacks_);
-  if (!spec_.takes_snapshots()) return;
   more["snapshots"] = static_cast<double>(commits_);
   more["snapshot_bytes"] = static_cast<double>(heap_bytes_);
   more["snapshot_seconds"] = seconds(spent_);

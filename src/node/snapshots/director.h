@@ -11,15 +11,11 @@
 #include <memory>
 #include <optional>
 
-#include "base/switch.h"
 #include "node/snapshots/gathering.h"
 #include "policy/slow_root.h"
 #include "policy/snapshots.h"
 
 namespace lazuli::node {
-
-// Without it, a job that loses its root starts from `main`.
-inline Switch kSnapshots{"snapshots", true};
 
 class Director {
  public:

@@ -42,7 +42,6 @@ bool Gathering::prepare() {
 }
 
 void Gathering::begin(Time now) {
-  if (!spec_.takes_snapshots()) return;
   has_begun_ = true;
   std::vector<std::vector<std::string>> parts = shelf_.take_fetched();
   for (size_t number = 0; number < parts.size(); ++number) {
@@ -141,7 +140,6 @@ void Gathering::add(wire::Gathered more) {
 }
 
 void Gathering::step(Time now) {
-  if (!spec_.takes_snapshots()) return;
   const wire::Cut& cut = tree_.cut();
   if (cut.epoch() > epoch_) begin_epoch(cut.epoch());
   snapshot::wire::Order order;
@@ -183,7 +181,6 @@ std::optional<wire::Gathered> Gathering::take_answer() {
 }
 
 void Gathering::ask_for_cut() {
-  if (!spec_.takes_snapshots()) return;
   last_wanted_ = std::max(epoch_, kLoadingEpoch) + 1;
   wire::SnapshotMessage message;
   message.set_wants_cut(last_wanted_);
