@@ -97,7 +97,8 @@ class CrossingsJoiner {
   CrossingsJoiner& operator=(const CrossingsJoiner&) = delete;
   ~CrossingsJoiner();
 
-  // For each part, the root's first, with no collection until after join_here(). Throws Error on malformed bytes.
+  // For each part, the root's first, with no collection until after join_here(). Throws Error on malformed
+  // bytes.
   void add_part(std::string_view bytes, std::span<const Value> values, std::span<const Value> stand_ins);
   void join_here();
   // Once every host has done so.

@@ -57,7 +57,8 @@ void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> va
     import.route = {heap, item(routes, in.varint())};
     import.name = Name{item(peers, in.varint()), item(peers, in.varint()), in.varint(), in.varint()};
   }
-  if (++parts_ == 1 && heap_.tables.options.self == heap_.tables.options.root) root_imports_ = imports_.size();
+  if (++parts_ == 1 && heap_.tables.options.self == heap_.tables.options.root)
+    root_imports_ = imports_.size();
 }
 
 std::vector<Value> CrossingsJoiner::read_links(ByteReader in, std::span<const Value> values) {
@@ -111,8 +112,8 @@ Value CrossingsJoiner::guard(Value value, Value route) {
   if (value.is_evaluated()) tables.routes.add_sighting({value, route});
   if (value.is_evaluated() || (value.header().is_thunk() && Routes::run_of(route))) return value;
   const Address address = offer(value, kSelf);
-  Placeholder& record =
-      tables.placeholders.make({.address = address, .source = kSelf, .role = Placeholder::Role::Branch}, route);
+  Placeholder& record = tables.placeholders.make(
+      {.address = address, .source = kSelf, .role = Placeholder::Role::Branch}, route);
   tables.placeholders.set_hold(record, kSelf, address);
   return record.remote;
 }

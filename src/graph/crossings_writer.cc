@@ -98,7 +98,8 @@ void CrossingsWriter::add_import(Value remote) {
   const Address address = is_held ? record->held : record->address;
   const PeerId source = !address ? kNoPeer : is_held ? record->holder : record->source;
   const PeerId exporter = source == kSelf ? kNoPeer : source;
-  if (record->role == Role::Branch && record->source == kSelf && is_held && record->failures == 0)  // A guard.
+  if (record->role == Role::Branch && record->source == kSelf && is_held &&
+      record->failures == 0)  // A guard.
     return add_import(kValueImport, record->route(), kSelf, ExportName::of(address));
   switch (record->role) {
     case Role::Constant:

@@ -111,7 +111,9 @@ void Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
       tally.survivor_words / kWordsPerKiB, tally.promoted_words / kWordsPerKiB,
       tally.marked_words / kWordsPerKiB, result.busiest_words / kWordsPerKiB, old_bytes() >> 10,
       spaces_.nursery_words / kWordsPerKiB);
-  statistics_.collection_time += resumed_at_ - start;
+  statistics_.collection_time += options_.is_timed
+                                     ? resumed_at_ - start
+                                     : 3us + Duration(4 * (tally.copied_words() + tally.marked_words));
 }
 
 void Heap::substitute(std::span<const Substitution> substitutions) {

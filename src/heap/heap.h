@@ -33,6 +33,7 @@ struct Options {
   size_t nursery_bytes = 0;               // 0 sizes it to the cache, and grows it while much survives.
   size_t limit_bytes = size_t{64} << 30;  // The owner enforces it.
   size_t evaluators = 1;
+  bool is_timed = true;  // Otherwise its times are reckoned from bytes, so that a simulation repeats.
 };
 
 struct Statistics {
@@ -182,6 +183,9 @@ class Heap {
   [[nodiscard]] uint64_t own_born_old_bytes() const { return allocator().born_old_bytes; }
   [[nodiscard]] size_t limit_bytes() const { return options_.limit_bytes; }
   [[nodiscard]] const Statistics& statistics() const { return statistics_; }
+  [[nodiscard]] Duration age() const {
+    return options_.is_timed ? now() - made_at_ : Duration(4 * statistics_.allocated_bytes);
+  }
 
   // For the evaluator, whose code allocates in the nursery directly.
   [[nodiscard]] uint64_t* top() const { return allocator().top; }
@@ -218,7 +222,8 @@ class Heap {
   alignas(kCacheLineBytes) std::atomic<uint8_t> request_ = 0;
   alignas(kCacheLineBytes) std::atomic<size_t> born_old_bytes_ = 0;
   Pacing pacing_;
-  Time resumed_at_ = now();
+  Time made_at_ = now();
+  Time resumed_at_ = made_at_;
   Handles handles_;
   std::mutex roots_mutex_;
   std::vector<Roots*> roots_;

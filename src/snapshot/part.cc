@@ -51,14 +51,12 @@ wire::Summary write_part(const Run& run, const Extras& extras, size_t threads, c
     }
   } while (keep_tasks(run.machine, run.scheduler, heap));
 
-  std::vector<Value> returned;
-  for (const auto& [remote, value] : extras.replacements) returned.push_back(value);
   size_t written = 0;
   Output out([&](std::string frame) {
     written += frame.size();
     sink(std::move(frame));
   });
-  const std::string work = write_work(run.machine, run.scheduler, returned, heap);
+  const std::string work = write_work(run.machine, run.scheduler, extras.sparks, heap);
   const std::string links = crossings->finish();
   out.write_sized(run.fingerprint.view());
   out.write_sized(extras.board);

@@ -31,6 +31,7 @@ struct Run {
 // What must be gathered before a fork, since it takes a lock.
 struct Extras {
   absl::flat_hash_map<uint64_t, Value> replacements;  // For Remotes, by their bits.
+  std::vector<Value> sparks;                          // That are in no queue.
   std::string board;
   std::string log;
 };

@@ -130,7 +130,8 @@ std::string Input::read_sized() {
 }
 
 void Input::finish() const {
-  if (!unread_.empty() || rest_.find_first_not_of('\0') != std::string_view::npos) throw Error("a part of a snapshot is too long");
+  if (!unread_.empty() || rest_.find_first_not_of('\0') != std::string_view::npos)
+    throw Error("a part of a snapshot is too long");
 }
 
 }  // namespace lazuli::snapshot

@@ -163,7 +163,7 @@ void Service::close(uint64_t exchange) {
   mailbox_.close(exchange);
   const heap::Statistics& heap = heap_.statistics();
   if (heap_.old_bytes() > heap.live_bytes + heap.live_bytes / 4 + kLeastGarbageBytes &&
-      kTimePerCollecting * heap.collection_time < now() - start_)
+      kTimePerCollecting * heap.collection_time < heap_.age())
     heap_.request_collection(/*major=*/true);
 }
 

@@ -61,9 +61,8 @@ class Service {
   Courier* courier_ = nullptr;
   std::atomic<uint64_t> next_exchange_;
   std::atomic<uint64_t> misses_ = 0;
-  const Time start_ = now();
   SpinLock level_lock_;
-  Level level_{.made_at = start_};
+  Level level_{.made_at = now()};
 };
 
 }  // namespace lazuli::table

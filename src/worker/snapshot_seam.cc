@@ -6,7 +6,6 @@
 namespace lazuli::worker {
 
 void SnapshotSeam::open(Evaluation& evaluation, const wire::Start& start) {
-  if (!start.spec().takes_snapshots()) return;
   evaluation_ = &evaluation;
   participant_.emplace(snapshot::Run{evaluation.machine_, evaluation.scheduler_, evaluation.global_heap_,
                                      snapshot::fingerprint_of(wire::split_hashes(start.spec().blocks()))},
@@ -49,8 +48,10 @@ snapshot::Extras SnapshotSeam::extras(uint64_t& output_bytes) {
   flush_output_();
   output_bytes = output_bytes_;
   snapshot::Extras extras{.board = evaluation_->machine_.board().save(), .log = evaluation_->log_.text()};
-  for (const auto& [share, thunk] : evaluation_->bundles_.open_shares())
+  for (const auto& [share, thunk] : evaluation_->bundles_.open_shares()) {
     extras.replacements[share.bits] = thunk;
+    extras.sparks.push_back(thunk);
+  }
   return extras;
 }
 
