@@ -60,7 +60,7 @@ class CrossingsWriter {
   // For each Remote that remains, in the order of their stand-ins. Throws Error if it is no placeholder.
   void add_import(Value remote);
 
-  // The nodes that have values for which this part has no recipe.
+  // The nodes that have values for which this part has no recipe. Peer{} stands for a value that none has.
   [[nodiscard]] std::vector<net::Peer> needs() const;
   std::string finish();
 

@@ -124,7 +124,7 @@ void CrossingsWriter::add_import(ImportRole role, Value route, PeerId exporter, 
   imports_.varint(route_number);
   write_peer(imports_, has_name ? exporter : kSelf);
   write_name(imports_, has_name ? name : ExportName{});
-  if (has_name && role != kConstantImport && route_number == 0) needs_.insert(exporter);
+  if (role != kConstantImport && route_number == 0) needs_.insert(exporter);
 }
 
 uint64_t CrossingsWriter::add_route(Value route) {
@@ -173,7 +173,8 @@ uint64_t CrossingsWriter::add_link(Value link) {
 
 std::vector<net::Peer> CrossingsWriter::needs() const {
   std::vector<net::Peer> peers;
-  for (const PeerId peer : needs_) peers.push_back(heap_.tables.links.peer(peer));
+  for (const PeerId peer : needs_)
+    peers.push_back(peer == kNoPeer ? net::Peer{} : heap_.tables.links.peer(peer));
   return peers;
 }
 

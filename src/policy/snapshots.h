@@ -8,6 +8,11 @@
 // begins after a trouble is on probation: its snapshots inherit the old count, and leave the other snapshot
 // alone.
 //
+// Note [Doubts]
+// The root's part may refer to a value that no part has, and that it has no recipe for. Mostly nothing will
+// need it, so the snapshot is committed, but as *doubtful*. The next one takes its place, so that the last
+// sound one stays.
+//
 // Note [Hindrances]
 // Want of room, or a folder that cannot be read, says nothing against a snapshot. Such a run gives the job
 // back after a while, and counts for no trouble until the job has waited for as long as starting again would

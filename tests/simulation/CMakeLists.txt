@@ -20,6 +20,9 @@ add_test(NAME simulation_rollbacks_and_faults COMMAND simulate --seeds 300 --fau
 add_test(NAME simulation_rollbacks_of_idioms COMMAND simulate --seeds 120 --faults rollbacks --shapes idioms)
 add_test(NAME simulation_rollbacks_of_selectors COMMAND simulate --seeds 500 --faults rollbacks --shapes
                                                         "idioms selectors")
+# Parts that lack values come together with the root's.
+add_test(NAME simulation_rollbacks_of_chains COMMAND simulate --seeds 400 --faults rollbacks --shapes
+                                                     "idioms chains map")
 add_test(NAME simulation_regions COMMAND simulate --seeds 320 --shapes regions)
 add_test(NAME simulation_tables COMMAND simulate --seeds 280 --shapes tables)
 add_test(NAME simulation_memos COMMAND simulate --seeds 144 --shapes memos)

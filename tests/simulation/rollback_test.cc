@@ -126,6 +126,35 @@ TEST(Snapshots, RoundsOutliveAnotherNodeAndThenTheRoot) {
   EXPECT_LT(time(true), time(false) + 2s);
 }
 
+TEST(Snapshots, APartThatLacksAValueDoesNoHarmOnTheRootsNode) {
+  const Program program = Program::compile(fs::path(LAZULI_SOURCE_DIR) / "tests/simulation/Borrowed.hs", {});
+  spdlog::set_level(spdlog::level::off);
+  const ClusterOptions options{
+      .nodes = 6,
+      .settings = {.snapshots = {.interval = 1h}, .packet_bytes = 64, .safe_points_per_run = 500},
+      .slice = 1ms};
+  Cluster clean(1, options, program);
+  clean.submit();
+  const Time start = clean.network().now();
+  ASSERT_TRUE(clean.run_until_answered(start + 1h));
+  for (int tenths = 3; tenths < 8; ++tenths) {
+    Cluster cluster(1, options, program);
+    cluster.submit();
+    cluster.network().run_for((clean.network().now() - start) * tenths / 10);
+    const size_t root = cluster.root().value_or(0);
+    // The others lose all that they need of the root, which then takes a snapshot at once.
+    cluster.heaps(root).front()->drop_references(1, 1);
+    cluster.node(root)->node().drain(cluster.network().now());
+    cluster.network().transport(cluster.address(root)).wake();
+    cluster.run_until_answered(start + 1h, [&] { return cluster.root() != root; });
+    replace_all_nodes(cluster, 1);
+    EXPECT_TRUE(cluster.run_until_answered(start + 1h));
+    EXPECT_EQ(cluster.answer(), clean.answer());
+    EXPECT_EQ(cluster.status().stats().restarts(), 0) << tenths;
+    EXPECT_GT(rollbacks(cluster), 0);
+  }
+}
+
 TEST(Snapshots, AJobOutlivesAllOfItsNodesOnHalfOrTwiceAsMany) {
   const Program program = workload("queens", {"11", "4"});
   const Duration clean = Trial(program, 4, 10ms).finish();

@@ -115,8 +115,8 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
         !adopt_purpose(snapshot))
       continue;
     if (troubles_ > snapshot.troubles()) probation_ = policy::probation_length(troubles_);
-    // The first commit replaces one that was passed over. On probation it spares the older.
-    slot_ = probation_ > 0 ? slots.front().number() % 2 : (slot.number() + 1) % 2;
+    // The first commit replaces one that was passed over. On probation, or in doubt, it spares the older.
+    slot_ = probation_ > 0 || snapshot.is_doubtful() ? slots.front().number() % 2 : (slot.number() + 1) % 2;
     source_ = std::move(*slot.mutable_snapshot());
     if (!is_first_run_) ++rollbacks_;
     state_ = State::kPlacing;
@@ -284,10 +284,9 @@ void Director::commit(wire::Gathered gathered, Time now) {
   const auto part_of = [&](const std::string& writer) {
     return std::ranges::find(parts, writer, &store::SnapshotPart::writer);
   };
-  for (const std::string& needed : gathering_.own_summary().needs()) {
-    if (part_of(needed) == parts.end())
-      return end_cut("it would need a value that was lost with a node", now);
-  }
+  offered_doubtful_ = std::ranges::any_of(gathering_.own_summary().needs(), [&](const std::string& node) {
+    return part_of(node) == parts.end();
+  });
   part_of(context_.transport.self().bytes())->Swap(&parts[0]);
 
   store::SnapshotSlot slot;
@@ -300,6 +299,7 @@ void Director::commit(wire::Gathered gathered, Time now) {
   snapshot.set_printed_bytes(source_.printed_bytes() + gathering_.own_summary().output_bytes());
   snapshot.set_key_ranges(source_.key_ranges() + tree_.roster().size());
   snapshot.set_troubles(probation_ > 0 ? source_.troubles() : troubles_);
+  snapshot.set_is_doubtful(offered_doubtful_);
   snapshot.set_work_seconds(source_.work_seconds() + seconds(cut_at_ - tree_.start()));
   offered_heap_bytes_ = 0;
   for (const store::SnapshotPart& part : snapshot.parts()) offered_heap_bytes_ += part.heap_bytes();
@@ -320,7 +320,7 @@ void Director::on_committed() {
   hindered_ = {};
   committed_cut_at_ = cut_at_;
   if (probation_ > 0) --probation_;
-  if (probation_ == 0) slot_ = 1 - slot_;
+  if (probation_ == 0 && !offered_doubtful_) slot_ = 1 - slot_;
 }
 
 // Also after a failure, or files would fill the folder while nothing can be committed.

@@ -119,7 +119,8 @@ class Director {
 
   std::array<std::vector<std::string>, 2> files_;  // Of each slot.
   std::vector<std::string> offered_files_;         // Of the last commit that was tried.
-  uint32_t slot_ = 0;                              // The next to be written.
+  bool offered_doubtful_ = false;
+  uint32_t slot_ = 0;  // The next to be written.
   Time cut_at_;
   Time rested_since_;
   Time earliest_cut_;
