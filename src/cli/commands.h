@@ -110,6 +110,7 @@ struct ServerOptions {
   double round_trip_ms = 0;
   double megabytes_per_second = 0;
   uint64_t node_memory_bytes = 0;
+  uint64_t node_disk_bytes = UINT64_MAX;  // Unless it is given.
   std::string snapshots_folder;
   std::string log_level = "info";
   std::string log_format = "text";

@@ -212,6 +212,8 @@ void ServerOptions::add_to(CLI::App& parser) {
 void ServerOptions::add_memory_to(CLI::App& parser) {
   options.push_back(
       add_size_option(parser, "--node-memory", node_memory_bytes, "The most memory that each node may use"));
+  options.push_back(add_size_option(parser, "--node-disk", node_disk_bytes,
+                                    "The most disk that a job may use on each node"));
   options.push_back(
       parser
           .add_option("--snapshots", snapshots_folder,

@@ -210,6 +210,7 @@ void serve_as_node(const MemberOptions& options, const net::ClusterConfig& confi
                          .memory_limit_bytes = options.server.node_memory_bytes,
                          .usable_cores = processors.usable(),
                          .on_ready = options.announcer()};
+  if (options.server.node_disk_bytes != UINT64_MAX) node.disk_bytes = options.server.node_disk_bytes;
   if (!options.metrics_file.empty()) {
     node.on_counters = [&](const auto&... counters) {
       save_node_metrics(options.metrics_file, metrics_of(counters...));

@@ -43,6 +43,10 @@
 #include "memo/service.h"
 #include "table/service.h"
 
+namespace lazuli {
+class Disk;
+}
+
 namespace lazuli::machine {
 
 // Called from inside Machine::run, by one evaluator at a time. It may allocate, but not collect or run.
@@ -65,6 +69,7 @@ struct Options {
   uint64_t safe_points_per_run = 0;
   std::vector<std::string> files;  // Each one's attached_name.
   Board::Options board;
+  Disk* disk = nullptr;  // Null for none.
 };
 
 class Machine : private heap::Roots {

@@ -36,6 +36,7 @@ struct Settings {
   size_t evaluators = 1;
   bool is_preemptible = false;
   size_t memory_limit_bytes = size_t{1} << 30;
+  size_t disk_bytes = 0;  // For each run.
   // Other processes share the machine. Unset if it is not known.
   std::function<FreeMemory()> free_memory;
   std::function<size_t()> resident_bytes;          // With its workers. Likewise.

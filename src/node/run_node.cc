@@ -75,13 +75,15 @@ SnapshotSettings snapshot_settings(const NodeOptions& options) {
 Settings make_settings(const NodeOptions& options, const store::Crash& previous_crash,
                        const WorkerProcesses& workers) {
   const auto own_bytes = [&] { return resident_bytes(getpid()) + workers.resident_bytes(); };
-  const size_t machine_bytes = SystemMemory().limit_bytes();
+  const size_t memory_bytes =
+      options.memory_limit_bytes == 0 ? SystemMemory().limit_bytes() : options.memory_limit_bytes;
   return {.name = options.name,
           .replicas = options.config.replicas,
           .data_dir = options.data_dir,
           .evaluators = options.threads,
           .is_preemptible = options.is_preemptible,
-          .memory_limit_bytes = options.memory_limit_bytes == 0 ? machine_bytes : options.memory_limit_bytes,
+          .memory_limit_bytes = memory_bytes,
+          .disk_bytes = options.disk_bytes.value_or(2 * memory_bytes),
           .free_memory = MemoryGauge(own_bytes),
           .resident_bytes = own_bytes,
           .machine_id = machine_id(),
@@ -113,7 +115,7 @@ NodeCounters counters_of(const Node& node) {
 }  // namespace
 
 void run_node(const NodeOptions& options, Zygote& zygote) {
-  WorkerProcesses workers(zygote, net::kServerStuckAfter);
+  WorkerProcesses workers(zygote, net::kServerStuckAfter, options.data_dir);
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
                                                      .emulation = options.emulation,

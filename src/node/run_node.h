@@ -34,6 +34,8 @@ struct NodeOptions {
   size_t threads = 1;
   // For all jobs together. 0 means the machine's memory.
   size_t memory_limit_bytes = 0;
+  // For each job, in `data_dir`. By default twice the memory.
+  std::optional<size_t> disk_bytes;
   size_t usable_cores = SIZE_MAX;  // For all of this machine's nodes together.
   // Called once, when the node has joined the cluster.
   std::function<void(net::Address)> on_ready;

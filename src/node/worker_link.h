@@ -54,8 +54,10 @@ class WorkerLink {
 class Workshop {
  public:
   virtual ~Workshop() = default;
-  // `name` is for the log. The worker is ended if it holds more than `most_bytes`.
-  virtual std::unique_ptr<WorkerLink> hire(Relay& relay, std::string name, size_t most_bytes) = 0;
+  // `name` is for the log. The worker is ended if it holds more than `most_bytes`. `disk_bytes` is its
+  // allowance: see base/disk.h.
+  virtual std::unique_ptr<WorkerLink> hire(Relay& relay, std::string name, size_t most_bytes,
+                                           size_t disk_bytes) = 0;
   // Called before the workers are served.
   virtual void poll() {}
 };

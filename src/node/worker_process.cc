@@ -9,6 +9,7 @@
 #include <fstream>
 #include <utility>
 
+#include "base/disk.h"
 #include "base/memory.h"
 #include "base/processor_time.h"
 #include "node/crash_record.h"
@@ -43,7 +44,8 @@ size_t peak_resident_kibibytes(pid_t process) {
 
 }  // namespace
 
-WorkerProcess::WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string name, size_t most_bytes)
+WorkerProcess::WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string name, size_t most_bytes,
+                             size_t disk_bytes)
     : shop_(shop),
       relay_(relay),
       name_(std::move(name)),
@@ -57,7 +59,8 @@ WorkerProcess::WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string na
   // The bell is never read: each ring is an edge.
   shop.poller_.add(bell_, EPOLLIN | EPOLLET, nullptr);
   shop.poller_.add(log_, EPOLLIN, this);
-  ticket_ = shop.zygote_.start(std::exchange(memory_, {}), bell_, log_end);
+  ticket_ = shop.zygote_.start(std::exchange(memory_, {}), bell_, log_end,
+                               Disk::make_file(shop.disk_folder_, disk_bytes));
   shop.workers_[ticket_] = this;
   post(Letter::Kind::kEstimate, {});
 }

@@ -17,7 +17,7 @@ namespace lazuli::node {
 class WorkerProcess : public WorkerLink {
  public:
   // Throws Error.
-  WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string name, size_t most_bytes);
+  WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string name, size_t most_bytes, size_t disk_bytes);
   WorkerProcess(const WorkerProcess&) = delete;
   WorkerProcess& operator=(const WorkerProcess&) = delete;
   ~WorkerProcess() override;

@@ -29,14 +29,18 @@ class Unborn : public WorkerLink {
 
 }  // namespace
 
-WorkerProcesses::WorkerProcesses(Zygote& zygote, Duration patience)
-    : zygote_(zygote), patience_(patience), least_allowance_(net::Watchdog::usual_allowance(patience)) {
+WorkerProcesses::WorkerProcesses(Zygote& zygote, Duration patience, std::filesystem::path disk_folder)
+    : zygote_(zygote),
+      disk_folder_(std::move(disk_folder)),
+      patience_(patience),
+      least_allowance_(net::Watchdog::usual_allowance(patience)) {
   poller_.add(zygote.descriptor(), EPOLLIN, &zygote);
 }
 
-std::unique_ptr<WorkerLink> WorkerProcesses::hire(Relay& relay, std::string name, size_t most_bytes) {
+std::unique_ptr<WorkerLink> WorkerProcesses::hire(Relay& relay, std::string name, size_t most_bytes,
+                                                  size_t disk_bytes) {
   try {
-    return std::make_unique<WorkerProcess>(*this, relay, std::move(name), most_bytes);
+    return std::make_unique<WorkerProcess>(*this, relay, std::move(name), most_bytes, disk_bytes);
   } catch (const Error& error) {
     return std::make_unique<Unborn>(fmt::format("could not start: {}", error.what()));
   }

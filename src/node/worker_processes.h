@@ -1,6 +1,7 @@
 // Workers that are confined processes. One thread.
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <string>
@@ -17,9 +18,10 @@ class WorkerProcess;
 class WorkerProcesses : public Workshop {
  public:
   // A worker is stuck once it has neither read its letters nor computed for `patience`: see net/watchdog.h.
-  WorkerProcesses(Zygote& zygote, Duration patience);
+  WorkerProcesses(Zygote& zygote, Duration patience, std::filesystem::path disk_folder);
 
-  std::unique_ptr<WorkerLink> hire(Relay& relay, std::string name, size_t most_bytes) override;
+  std::unique_ptr<WorkerLink> hire(Relay& relay, std::string name, size_t most_bytes,
+                                   size_t disk_bytes) override;
   void poll() override;
 
   [[nodiscard]] size_t resident_bytes() const;
@@ -30,6 +32,7 @@ class WorkerProcesses : public Workshop {
   friend class WorkerProcess;
 
   Zygote& zygote_;
+  std::filesystem::path disk_folder_;
   Duration patience_;
   // It doubles for each worker that seems to spin, so that long work ends in a later run.
   Duration least_allowance_;

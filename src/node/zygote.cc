@@ -25,8 +25,8 @@ namespace {
 using Ticket = Zygote::Ticket;
 using News = Zygote::News;
 
-// A request is a ticket, with three descriptors to start a worker, or with none to end it.
-constexpr size_t kDescriptors = 3;
+// A request is a ticket, with descriptors to start a worker, or with none to end it.
+constexpr size_t kDescriptors = 4;
 constexpr size_t kMostReasonBytes = 512;
 
 struct Request {
@@ -107,13 +107,15 @@ class Spawner {
       end(request.ticket);
       return true;
     }
-    std::array numbers{-1, -1, -1};
+    std::array numbers{-1, -1, -1, -1};
     std::memcpy(&numbers, CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
-    start(request.ticket, Descriptor(numbers[0]), Descriptor(numbers[1]), Descriptor(numbers[2]));
+    start(request.ticket, Descriptor(numbers[0]), Descriptor(numbers[1]), Descriptor(numbers[2]),
+          Descriptor(numbers[3]));
     return true;
   }
 
-  void start(Ticket ticket, const Descriptor& memory, const Descriptor& bell, const Descriptor& log) {
+  void start(Ticket ticket, const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
+             const Descriptor& disk) {
     const pid_t zygote = getpid();
     const pid_t pid = fork_for([&] {
       setpgid(0, 0);
@@ -128,9 +130,15 @@ class Spawner {
       const Descriptor own_bell(dup2(bell.get(), STDIN_FILENO));
       dup2(log.get(), STDOUT_FILENO);
       dup2(log.get(), STDERR_FILENO);
-      closefrom(STDERR_FILENO + 1);
+      Descriptor own_disk(dup2(disk.get(), STDERR_FILENO + 1));
+      closefrom(std::max(own_disk.get(), STDERR_FILENO) + 1);
+      if (own_disk.valid()) {
+        const rlim_t allowance_bytes = lseek(own_disk.get(), 0, SEEK_END);
+        const rlimit longest{allowance_bytes, allowance_bytes};
+        setrlimit(RLIMIT_FSIZE, &longest);
+      }
       sandbox_.enter();
-      worker::run_worker(shared, own_bell);
+      worker::run_worker(shared, own_bell, std::move(own_disk));
     });
     if (pid < 0) return tell({ticket, News::Kind::kRefused, errno});
     setpgid(pid, pid);
@@ -218,23 +226,25 @@ Zygote::~Zygote() {
   waitpid(pid_, nullptr, 0);
 }
 
-Ticket Zygote::start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log) {
-  ask(++last_ticket_, {memory.get(), bell.get(), log.get()});
+Ticket Zygote::start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
+                     const Descriptor& disk) {
+  const std::array numbers{memory.get(), bell.get(), log.get(), disk.get()};
+  ask(++last_ticket_, std::span(numbers).first(kDescriptors - (disk.valid() ? 0 : 1)));
   return last_ticket_;
 }
 
 void Zygote::end(Ticket ticket) { ask(ticket, {}); }
 
 // If the zygote has died, take_news() says so.
-void Zygote::ask(Ticket ticket, std::initializer_list<int> descriptors) {
+void Zygote::ask(Ticket ticket, std::span<const int> descriptors) {
   Request request;
   request.ticket = ticket;
-  if (descriptors.size() == 0) {
+  if (descriptors.empty()) {
     request.header.msg_controllen = 0;
   } else {
     cmsghdr* rights = CMSG_FIRSTHDR(&request.header);
-    *rights = {CMSG_LEN(kDescriptors * sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
-    std::memcpy(CMSG_DATA(rights), descriptors.begin(), kDescriptors * sizeof(int));
+    *rights = {CMSG_LEN(descriptors.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(rights), descriptors.data(), descriptors.size_bytes());
   }
   // The zygote may itself be waiting to send.
   while (sendmsg(socket_.get(), &request.header, MSG_DONTWAIT | MSG_NOSIGNAL) < 0 &&

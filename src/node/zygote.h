@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <span>
 
 #include "base/descriptor.h"
 
@@ -37,8 +38,9 @@ class Zygote {
 
   // Call it first. Throws Error, with the reason, unless a confined worker can run here.
   void await_readiness();
-  // The first two are as for worker::run_worker(). To `log`, it writes lines that begin with their level.
-  Ticket start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log);
+  // To `log`, it writes lines that begin with their level. The rest are as for worker::run_worker().
+  Ticket start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
+               const Descriptor& disk);
   // Kills the worker and its children.
   void end(Ticket ticket);
   // Throws std::system_error if the zygote has died.
@@ -48,7 +50,7 @@ class Zygote {
   [[nodiscard]] const Descriptor& descriptor() const { return socket_; }
 
  private:
-  void ask(Ticket ticket, std::initializer_list<int> descriptors);
+  void ask(Ticket ticket, std::span<const int> descriptors);
   bool receive();
 
   Descriptor socket_;

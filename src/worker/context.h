@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/disk.h"
 #include "sched/clock.h"
 #include "worker/seam.h"
 
@@ -56,6 +57,7 @@ struct Context {
   Seam& node;
   sched::Clock& clock;
   Crew& crew;
+  Disk& disk;
 };
 
 }  // namespace lazuli::worker

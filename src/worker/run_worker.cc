@@ -40,9 +40,10 @@ void let_signals_interrupt() {
 
 class Loop : private Seam, private Cores::Host {
  public:
-  Loop(SharedMemory& shared, const Descriptor& bell)
+  Loop(SharedMemory& shared, const Descriptor& bell, Descriptor disk)
       : shared_(shared.head()),
         bell_(bell),
+        disk_(std::move(disk)),
         reader_(shared.to_worker(), SIZE_MAX),
         writer_(shared.to_node()) {}
 
@@ -117,7 +118,7 @@ class Loop : private Seam, private Cores::Host {
     self_ = net::Peer::from_bytes(start.self());
     cores_ = std::make_unique<Cores>(start.evaluators(), shared_.grant, static_cast<Cores::Host&>(*this));
     threads_ = std::make_unique<Threads>(*cores_, start.evaluators());
-    worker_ = std::make_unique<Worker>(static_cast<Seam&>(*this), clock_, *cores_, start, now());
+    worker_ = std::make_unique<Worker>(static_cast<Seam&>(*this), clock_, *cores_, disk_, start, now());
   }
 
   bool run_slice(Time& time) {
@@ -152,6 +153,7 @@ class Loop : private Seam, private Cores::Host {
 
   SharedMemory::Head& shared_;
   const Descriptor& bell_;
+  Disk disk_;
   LetterReader reader_;
   LetterWriter writer_;
   net::Peer self_;
@@ -172,9 +174,9 @@ void prepare_for_workers() {
   std::ignore = Hash::of({});
 }
 
-void run_worker(SharedMemory& shared, const Descriptor& bell) {
+void run_worker(SharedMemory& shared, const Descriptor& bell, Descriptor disk) {
   let_signals_interrupt();
-  Loop(shared, bell).run();
+  Loop(shared, bell, std::move(disk)).run();
 }
 
 }  // namespace lazuli::worker

@@ -11,6 +11,6 @@ namespace lazuli::worker {
 void prepare_for_workers();
 
 // Serves its node until that kills it. `bell` is an eventfd that wakes the node.
-[[noreturn]] void run_worker(SharedMemory& shared, const Descriptor& bell);
+[[noreturn]] void run_worker(SharedMemory& shared, const Descriptor& bell, Descriptor disk);
 
 }  // namespace lazuli::worker

@@ -49,9 +49,9 @@ Duration evaluated_in(const Timeline::Totals& totals) {
 
 }  // namespace
 
-Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, const wire::Start& start, Time now)
+Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, Disk& disk, const wire::Start& start, Time now)
     : snapshots_(node, [this] { tell_output(); }),
-      context_{settings_of(start), snapshots_, clock, crew},
+      context_{settings_of(start), snapshots_, clock, crew, disk},
       timeline_(Time(Duration(start.start_ns())), timeline_intervals(start.nodes() * start.evaluators()),
                 start.evaluators()),
       processor_time_at_last_count_(clock.process_time()) {

@@ -18,7 +18,7 @@ namespace lazuli::worker {
 
 class Worker {
  public:
-  Worker(Seam& node, sched::Clock& clock, Crew& crew, const wire::Start& start, Time now);
+  Worker(Seam& node, sched::Clock& clock, Crew& crew, Disk& disk, const wire::Start& start, Time now);
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
   // No evaluator may be in a slice.

@@ -10,7 +10,7 @@ add_test(NAME open_bugs COMMAND /usr/bin/python3 -m pytest -q -n ${workers} -p n
 set_tests_properties(cluster open_bugs PROPERTIES ENVIRONMENT "LAZULI=${PROJECT_BINARY_DIR}/bin/lazuli" RUN_SERIAL ON)
 
 set(append _ZN6lazuli6worker6JobLog6appendESt17basic_string_viewIcSt11char_traitsIcEE)
-set(run_worker _ZN6lazuli6worker10run_workerERNS0_12SharedMemoryERKNS_10DescriptorE)
+set(run_worker _ZN6lazuli6worker10run_workerERNS0_12SharedMemoryERKNS_10DescriptorES3_)
 add_executable(lazuli-unsafe ${PROJECT_SOURCE_DIR}/src/cli/main.cc unsafe_trace.cc)
 target_compile_definitions(lazuli-unsafe PRIVATE LAZULI_VERSION="${PROJECT_VERSION}" APPEND="${append}"
                                                  RUN_WORKER="${run_worker}")

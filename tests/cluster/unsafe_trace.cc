@@ -27,6 +27,7 @@ using Words = std::vector<std::string>;
 
 SharedMemory* shared = nullptr;
 int bell = -1;
+int disk_file = -1;
 
 [[noreturn]] void sleep_for_ever() {
   for (;;) std::this_thread::sleep_for(1s);
@@ -62,7 +63,7 @@ std::string try_calls(const std::string& file, pid_t victim) {
     if (call() >= 0 || errno != EPERM) allowed += name + ' ';
   }
   for (int number = STDERR_FILENO + 1; number < FD_SETSIZE; ++number) {
-    if (close(number) == 0) allowed += "descriptor ";
+    if (number != disk_file && close(number) == 0) allowed += "descriptor ";
   }
   return allowed;
 }
@@ -130,19 +131,21 @@ std::string misbehave(const Words& words) {
 
 void real_append(JobLog& log, std::string_view text) asm("__real_" APPEND);
 void unsafe_append(JobLog& log, std::string_view text) asm("__wrap_" APPEND);
-[[noreturn]] void real_run_worker(SharedMemory& memory, const Descriptor& its_bell) asm("__real_" RUN_WORKER);
-[[noreturn]] void unsafe_run_worker(SharedMemory& memory,
-                                    const Descriptor& its_bell) asm("__wrap_" RUN_WORKER);
+[[noreturn]] void real_run_worker(SharedMemory& memory, const Descriptor& its_bell,
+                                  Descriptor disk) asm("__real_" RUN_WORKER);
+[[noreturn]] void unsafe_run_worker(SharedMemory& memory, const Descriptor& its_bell,
+                                    Descriptor disk) asm("__wrap_" RUN_WORKER);
 
 void unsafe_append(JobLog& log, std::string_view text) {
   const Words words = absl::StrSplit(std::string(text), absl::ByAnyChar(" \n"));
   real_append(log, words.at(0) == "unsafe" ? misbehave(words) : std::string(text));
 }
 
-void unsafe_run_worker(SharedMemory& memory, const Descriptor& its_bell) {
+void unsafe_run_worker(SharedMemory& memory, const Descriptor& its_bell, Descriptor disk) {
   shared = &memory;
   bell = its_bell.get();
-  real_run_worker(memory, its_bell);
+  disk_file = disk.get();
+  real_run_worker(memory, its_bell, std::move(disk));
 }
 
 }  // namespace lazuli::worker

@@ -96,9 +96,10 @@ bool SimNode::run_slice(Time now) {
 }
 
 std::unique_ptr<node::WorkerLink> SimNode::hire(node::Relay& relay, std::string /*name*/,
-                                                size_t /*most_bytes*/) {
+                                                size_t /*most_bytes*/, size_t disk_bytes) {
   return std::make_unique<SimWorker>(relay, static_cast<sched::Clock&>(*this),
-                                     static_cast<worker::Cores::Host&>(*this), evaluators_.size(), workers_);
+                                     static_cast<worker::Cores::Host&>(*this), evaluators_.size(), disk_bytes,
+                                     workers_);
 }
 
 void SimNode::wake() {

@@ -75,7 +75,8 @@ class SimNode : public net::Process,
   void summon_waiting() override { summon_all(); }
   void wake_loop() override { wake(); }
   void wake_node() override { wake(); }
-  std::unique_ptr<node::WorkerLink> hire(node::Relay& relay, std::string name, size_t most_bytes) override;
+  std::unique_ptr<node::WorkerLink> hire(node::Relay& relay, std::string name, size_t most_bytes,
+                                         size_t disk_bytes) override;
 
   Time after_work(Time start, uint64_t safe_points) override;
   [[nodiscard]] Time read(Time known) const override;

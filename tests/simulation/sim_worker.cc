@@ -1,12 +1,30 @@
 #include "simulation/sim_worker.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
+
 #include <utility>
 
 namespace lazuli::simulation {
+namespace {
+
+int make_disk_file(size_t bytes) {
+  if (bytes == 0) return -1;
+  const int file = memfd_create("disk", MFD_ALLOW_SEALING);
+  LAZULI_CHECK(ftruncate(file, static_cast<off_t>(bytes)) == 0);
+  return file;
+}
+
+}  // namespace
 
 SimWorker::SimWorker(node::Relay& relay, sched::Clock& clock, worker::Cores::Host& host, size_t evaluators,
-                     std::vector<SimWorker*>& staff)
-    : relay_(relay), clock_(clock), host_(host), staff_(staff), cores_(evaluators, grant_, host) {
+                     size_t disk_bytes, std::vector<SimWorker*>& staff)
+    : relay_(relay),
+      clock_(clock),
+      host_(host),
+      staff_(staff),
+      disk_file_(make_disk_file(disk_bytes)),
+      cores_(evaluators, grant_, host) {
   staff.push_back(this);
 }
 
@@ -16,11 +34,18 @@ void SimWorker::crash() {
   host_.wake_node();
 }
 
+void SimWorker::fill_disk() const { fcntl(disk_file_, F_ADD_SEALS, F_SEAL_WRITE); }
+
+void SimWorker::damage_disk() const {
+  fallocate(disk_file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
+            static_cast<off_t>(disk_.allowance_bytes()));
+}
+
 void SimWorker::order(const wire::Order& order, Time now) {
   if (death_) return;
   if (worker_) return worker_->on_order(order, now);
   self_ = net::Peer::from_bytes(order.start().self());
-  worker_.emplace(static_cast<Seam&>(*this), clock_, cores_, order.start(), now);
+  worker_.emplace(static_cast<Seam&>(*this), clock_, cores_, disk_, order.start(), now);
 }
 
 void SimWorker::deliver(net::Message message, Time now) {

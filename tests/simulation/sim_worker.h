@@ -15,7 +15,7 @@ class SimWorker : public node::WorkerLink, private worker::Seam {
  public:
   // It is in `staff` for as long as it lives.
   SimWorker(node::Relay& relay, sched::Clock& clock, worker::Cores::Host& host, size_t evaluators,
-            std::vector<SimWorker*>& staff);
+            size_t disk_bytes, std::vector<SimWorker*>& staff);
   SimWorker(const SimWorker&) = delete;
   SimWorker& operator=(const SimWorker&) = delete;
   ~SimWorker() override { std::erase(staff_, this); }
@@ -23,6 +23,10 @@ class SimWorker : public node::WorkerLink, private worker::Seam {
   worker::Cores& cores() { return cores_; }
   // It does nothing more.
   void crash();
+  // Every write fails from now on.
+  void fill_disk() const;
+  // What has been written so far becomes zeros.
+  void damage_disk() const;
 
   void order(const wire::Order& order, Time now) override;
   void deliver(net::Message message, Time now) override;
@@ -52,6 +56,8 @@ class SimWorker : public node::WorkerLink, private worker::Seam {
   worker::Cores::Host& host_;
   std::vector<SimWorker*>& staff_;
   net::Peer self_;
+  int disk_file_;
+  Disk disk_{Descriptor(disk_file_)};
   worker::Grant grant_;
   worker::Cores cores_;
   std::deque<wire::Notice> notices_;

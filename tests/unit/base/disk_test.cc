@@ -1,0 +1,80 @@
+#include "base/disk.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <random>
+
+namespace lazuli {
+namespace {
+
+constexpr size_t kAllowanceBytes = size_t{1} << 20;
+
+class SmallDisk : public testing::Test {
+ protected:
+  static int make_file() {
+    const int file = memfd_create("disk", MFD_ALLOW_SEALING);
+    EXPECT_EQ(ftruncate(file, kAllowanceBytes), 0);
+    return file;
+  }
+  static std::string contents(const std::optional<Disk::Extent>& extent) {
+    if (!extent) return "refused";
+    std::string bytes(extent->bytes(), ' ');
+    return extent->read(bytes.data()) ? bytes : "damaged";
+  }
+
+  int file_ = make_file();
+  Disk disk_{Descriptor(file_)};
+};
+
+TEST_F(SmallDisk, AllOfItsAllowanceCanBeUsedHoweverItWasCutUp) {
+  std::minstd_rand random(1);
+  std::vector<std::pair<std::string, std::optional<Disk::Extent>>> kept(20);
+  for (int turn = 0; turn < 500; ++turn) {
+    auto& [bytes, extent] = kept[random() % kept.size()];
+    ASSERT_EQ(contents(extent), extent ? bytes : "refused");
+    bytes.resize(random() % 40'000);
+    for (char& byte : bytes) byte = static_cast<char>(random());
+    extent = disk_.write(bytes);
+    ASSERT_TRUE(extent);
+  }
+  const std::string rest(disk_.room_bytes(), 'x');
+  EXPECT_EQ(contents(disk_.write(rest + "x")), "refused");
+  EXPECT_EQ(contents(disk_.write(rest)), rest);
+  kept.clear();
+  EXPECT_EQ(disk_.room_bytes(), kAllowanceBytes);
+}
+
+TEST_F(SmallDisk, AChangedByteIsNoticedAndEndsItsUse) {
+  const auto extent = disk_.write("some bytes");
+  ASSERT_EQ(pwrite(file_, "S", 1, 0), 1);
+  EXPECT_EQ(contents(extent), "damaged");
+  EXPECT_EQ(contents(disk_.write("more")), "refused");
+}
+
+TEST_F(SmallDisk, AFailedWriteLosesNothing) {
+  const auto extent = disk_.write("some bytes");
+  const size_t room_bytes = disk_.room_bytes();
+  ASSERT_EQ(fcntl(file_, F_ADD_SEALS, F_SEAL_WRITE), 0);
+  EXPECT_EQ(contents(disk_.write("more")), "refused");
+  EXPECT_EQ(contents(extent), "some bytes");
+  EXPECT_EQ(disk_.room_bytes(), room_bytes);
+}
+
+TEST_F(SmallDisk, WhatIsFreedWhileItIsFrozenIsNotOverwritten) {
+  auto extent = disk_.write(std::string(kAllowanceBytes, 'x'));
+  auto freeze = disk_.freeze();
+  extent.reset();
+  EXPECT_EQ(contents(disk_.write("more")), "refused");
+  freeze.reset();
+  EXPECT_EQ(contents(disk_.write("more")), "more");
+}
+
+TEST(Disk, WithoutAFolderItHasNoRoom) {
+  Disk disk(Disk::make_file("/no/such/folder", kAllowanceBytes));
+  EXPECT_FALSE(disk.write("some bytes"));
+}
+
+}  // namespace
+}  // namespace lazuli
