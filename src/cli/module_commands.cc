@@ -21,9 +21,14 @@ struct ModuleOptions {
 
 void push(const ModuleOptions& options) {
   store::Client client(options.cluster.load());
-  const store::ModuleVersion pushed =
-      client.push(read_source(options.file, {.extensions = options.extensions}), options.user);
-  print(fmt::format("{}={}\n", pushed.module(), pushed.version()));
+  store::Program package;
+  if (std::filesystem::is_directory(options.file)) {
+    package = gather_package(options.file, options.extensions);
+  } else {
+    *package.add_sources() = read_source(options.file, {.extensions = options.extensions});
+  }
+  for (const store::ModuleVersion& pushed : client.push(package, options.user))
+    print(fmt::format("{}={}\n", pushed.module(), pushed.version()));
 }
 
 void list(const ModuleOptions& options) {
@@ -45,12 +50,14 @@ void list(const ModuleOptions& options) {
 }  // namespace
 
 void add_module_commands(CLI::App& app) {
-  const Command<ModuleOptions> pushing(app, "push",
-                                       "Check a module and publish it, for anyone's later jobs to import",
-                                       "  lazuli push Graphs.hs", push);
-  pushing.parser.add_option("FILE", pushing.options->file, "The module")
+  const Command<ModuleOptions> pushing(
+      app, "push", "Check a module or a package and publish it, for anyone's later jobs to import",
+      "  lazuli push Graphs.hs\n  lazuli push logict-0.8", push);
+  pushing.parser
+      .add_option("FILE", pushing.options->file,
+                  "The module, or a folder of modules, which may have a Cabal file")
       ->required()
-      ->check(CLI::ExistingFile);
+      ->check(CLI::ExistingPath);
   pushing.parser.add_option("--user", pushing.options->user, "With the cluster key: whose module it is")
       ->type_name("NAME");
   add_extension_option(pushing.parser, pushing.options->extensions);

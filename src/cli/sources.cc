@@ -22,6 +22,13 @@ auto refusing_large(const auto& read) {
   }
 }
 
+store::Program gather(const auto& read) {
+  store::Program program;
+  for (syntax::ModuleFile& module : refusing_large(read))
+    *program.add_sources() = to_source(std::move(module));
+  return program;
+}
+
 }  // namespace
 
 store::Source read_source(const std::filesystem::path& file, const syntax::Lookup& lookup) {
@@ -29,10 +36,12 @@ store::Source read_source(const std::filesystem::path& file, const syntax::Looku
 }
 
 store::Program gather_program(const std::filesystem::path& main_file, const syntax::Lookup& lookup) {
-  store::Program program;
-  for (syntax::ModuleFile& module : refusing_large([&] { return syntax::read_program(main_file, lookup); }))
-    *program.add_sources() = to_source(std::move(module));
-  return program;
+  return gather([&] { return syntax::read_program(main_file, lookup); });
+}
+
+store::Program gather_package(const std::filesystem::path& folder,
+                              const std::vector<std::string>& extensions) {
+  return gather([&] { return syntax::read_package(folder, extensions); });
 }
 
 store::FindModules module_finder(std::filesystem::path main_file, syntax::Lookup lookup) {

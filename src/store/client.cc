@@ -230,8 +230,8 @@ Source Client::module(const std::string& name, uint64_t version) {
   return impl_->ask(request).pushed_sources(0);
 }
 
-ModuleVersion Client::push(const Source& module, const std::string& user) {
-  return impl_->run(impl_->session().push(module, user));
+std::vector<ModuleVersion> Client::push(const Program& package, const std::string& user) {
+  return impl_->run(impl_->session().push(package, user));
 }
 
 Program Client::resolve(const Program& program, const Versions& versions, const FindModules& find_modules) {

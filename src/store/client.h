@@ -106,9 +106,9 @@ class Client {
   // nothing while a replica is away.
   void sweep_uploads(Duration age);
 
-  // Checks a module and publishes it. It may import the library and other pushed modules. `user` is as in
-  // Submission.
-  ModuleVersion push(const Source& module, const std::string& user = {});
+  // Checks modules, and publishes all or none, with one number. They may import the library and other pushed
+  // modules. `user` is as in Submission.
+  std::vector<ModuleVersion> push(const Program& package, const std::string& user = {});
   // The program, with the further files and the pushed modules that it needs appended.
   Program resolve(const Program& program, const Versions& versions = {},
                   const FindModules& find_modules = {});

@@ -368,17 +368,16 @@ Task<Program> Session::resolve(Program program, Versions versions, FindModules f
   co_return program;
 }
 
-Task<ModuleVersion> Session::push(Source module, std::string user) {
-  Program alone;
-  *alone.add_sources() = module;
-  check_limits(alone);
+Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user) {
+  check_limits(package);
   Request request;
   Push& push = *request.mutable_push();
-  *push.mutable_source() = std::move(module);
+  *push.mutable_sources() = package.sources();
   push.set_user(std::move(user));
   while (true) {
     const Reply reply = co_await ask(request);
-    if (reply.next_number() == 0 && !reply.modules().empty()) co_return reply.modules(0);
+    if (reply.next_number() == 0 && !reply.modules().empty())
+      co_return std::vector(reply.modules().begin(), reply.modules().end());
     push.set_version(reply.next_number());
     *push.mutable_imports() = reply.modules();
   }

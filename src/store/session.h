@@ -43,7 +43,7 @@ class Session : public net::Process {
   Task<std::string> trace(Hash job);
   Task<JobList> list(JobFilter filter = {});
   Task<JobStatus> cancel(Hash job);
-  Task<ModuleVersion> push(Source module, std::string user);
+  Task<std::vector<ModuleVersion>> push(Program package, std::string user);
   Task<Program> resolve(Program program, Versions versions, FindModules find_modules = {});
   Task<DataVersion> put(NewData data);
   Task<DataVersion> find_data(std::string name, uint64_t version, std::string user);

@@ -1,6 +1,7 @@
 #include "syntax/imports.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 
@@ -8,6 +9,7 @@
 #include <optional>
 
 #include "base/file.h"
+#include "syntax/cabal.h"
 #include "syntax/lexer.h"
 #include "syntax/limits.h"
 #include "syntax/parser.h"
@@ -52,6 +54,21 @@ std::string self_contained(const fs::path& path, std::string text, Lookup lookup
   return as_code(fmt::format("{{-# LANGUAGE {} #-}}\n{}", absl::StrJoin(lookup.extensions, ", "),
                              line_marker(is_literate ? 0 : 1))) +
          text;
+}
+
+// Those whose paths spell their names. Setup.hs and the like hold Main.
+std::vector<std::string> modules_under(const fs::path& folder, const Lookup& lookup) {
+  std::vector<std::string> names;
+  for (auto entry = fs::recursive_directory_iterator(folder); entry != end(entry); ++entry) {
+    const fs::path& path = entry->path();
+    if (!absl::ascii_isupper(path.filename().string()[0])) {
+      entry.disable_recursion_pending();
+    } else if ((path.extension() == ".hs" || path.extension() == ".lhs") &&
+               read_module(path, lookup).summary.name != "Main") {
+      std::ranges::replace(names.emplace_back(path.lexically_relative(folder).replace_extension()), '/', '.');
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -108,6 +125,24 @@ std::vector<ModuleFile> read_imports(const fs::path& main_file, std::vector<std:
     names.insert(names.end(), found.summary.imports.begin(), found.summary.imports.end());
   }
   return modules;
+}
+
+std::vector<ModuleFile> read_package(const fs::path& folder, const std::vector<std::string>& extensions) {
+  std::vector<fs::path> cabal_files;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (entry.path().extension() == ".cabal") cabal_files.push_back(entry);
+  }
+  if (cabal_files.size() > 1) throw Error("{} has several Cabal files", folder.string());
+  auto [names, lookup] = cabal_files.empty() ? CabalLibrary{{}, {{folder}}} : read_cabal_file(cabal_files[0]);
+  std::ranges::copy(extensions, std::back_inserter(lookup.extensions));
+  if (cabal_files.empty()) names = modules_under(folder, lookup);
+  if (names.empty()) throw Error("{} has no modules: A.B must be in A/B.hs", folder.string());
+  std::ranges::sort(names);
+  for (const std::string& name : names) {
+    if (!find_module(lookup.folders, name))
+      throw Error("{} has no file for the module {}", folder.string(), name);
+  }
+  return read_imports(lookup.folders[0] / "", names, lookup);
 }
 
 }  // namespace lazuli::syntax

@@ -57,9 +57,8 @@ SourceFile::SourceFile(std::string name, std::string_view text, Origin origin)
   }
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   text_ = absl::StrReplaceAll({text.data(), text.size()}, {{"\r\n", "\n"}, {"\r", "\n"}});
-  if (const size_t null = text_.find('\0'); null != std::string::npos) {
-    refuse_encoding({this, static_cast<uint32_t>(null)});
-  }
+  if (text_.find('\0') < 4 && !text_.starts_with("--") && !text_.starts_with("{-"))
+    refuse_encoding({this, 0});
   if (absl::EndsWithIgnoreCase(name_, ".lhs")) remove_commentary();
   for (size_t end = text_.find('\n'); end != std::string::npos; end = text_.find('\n', end + 1))
     line_ends_.push_back(end);

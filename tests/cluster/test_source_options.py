@@ -24,6 +24,69 @@ def test_a_pushed_module_keeps_its_extensions(cluster, program):
     assert cluster.ok("run", "--time-limit=60", program("import Cased\nmain = print (f 0)\n")) == "4\n"
 
 
+CABAL = """\ufeffname: shapes
+flag fast
+  default: False
+common shared
+  Default-Extensions: LambdaCase
+Library
+  import: shared
+  -- exposed-modules: Absent
+  exposed-modules:
+      Shape,
+      Shape.Area
+  other-modules: Paths_shapes
+  hs-source-dirs: src
+  if flag(fast) || (os(windows) && impl(ghc >= 8)) || !impl(ghc >= 8.0 && < 10)
+    hs-source-dirs: fast
+  elif impl(ghc == 9.*)
+    hs-source-dirs: plain
+  else
+    other-modules: Absent
+test-suite tests
+  other-modules: Absent
+""".replace("\n", "\r\n")
+
+
+def test_a_cabal_package_is_pushed_as_one_version(cluster, program):
+    folder = program(CABAL, "shapes/shapes.cabal").parent
+    program("module Shape where\nimport Shape.Area\nf = \\case () -> area\n", "shapes/src/Shape.hs")
+    program("module Shape.Area where\narea = 'f'\n", "shapes/fast/Shape/Area.hs")
+    area = program("module Shape.Area where\narea = 'p'\n", "shapes/plain/Shape/Area.hs")
+    main = program("import Shape\nmain = print (f ())\n")
+    assert cluster.ok("push", area) == "Shape.Area=1\n"
+    for _ in range(2):
+        assert cluster.ok("push", folder) == "Shape=2\nShape.Area=2\n"
+    area.write_text("module Shape.Area where\narea = 'q'\n")
+    assert cluster.ok("push", folder) == "Shape=3\nShape.Area=3\n"
+    assert cluster.ok("run", "--time-limit=60", main) == "'q'\n"
+    assert cluster.ok("run", "--time-limit=60", "--pin", "Shape=2", main) == "'p'\n"
+
+
+def test_a_folder_with_one_bad_module_publishes_none(cluster, program):
+    folder = program("module Good where\n", "plain/Good.hs").parent
+    program("main = print 1\n", "plain/Setup.hs")
+    program("module Other where\n", "plain/dist/Other.hs")
+    bad = program("module Not.Good where\nx = absent\n", "plain/Not/Good.hs")
+    assert "Good.hs:2:5" in cluster.fails(1, "push", folder)
+    assert "Good" not in cluster.ok("modules")
+    bad.write_text("module Not.Good where\n")
+    assert cluster.ok("push", folder) == "Good=1\nNot.Good=1\n"
+
+
+@pytest.mark.parametrize("text, message", [
+    ("executable x\n", "no section `library`"), ("library\n exposed-modules: A\n", "no file for the module A"),
+    ("library\n hs-source-dirs: ..\n", "outside the package"), ("library\n if what\n  x: y\n", "condition `what`"),
+    ("common a\n import: a\nlibrary\n import: a\n", "so many sections"),
+], ids=["program", "missing", "outside", "condition", "cycle"])
+def test_a_bad_cabal_file_is_refused(cluster, program, text, message):
+    assert message in cluster.fails(1, "push", program(text, "bad/bad.cabal").parent)
+
+
+def test_a_comment_may_hold_a_null_byte(lazuli, program):
+    assert lazuli.ok("eval", program("--\0\nmain = print 1 {- \0 -}\n")) == "1\n"
+
+
 def test_only_the_programs_own_files_are_included(lazuli, program):
     outside = program("#define N 1\n", "outside.h")
     inside = program("#ifndef N\n#define N 2\none = 1\n\n\n#include \"own.h\"\n#endif\n", "src/own.h")

@@ -15,7 +15,7 @@ store::Task<> use_every_request(store::Session& session, std::string user) {
   store::Source module;
   module.set_module("Shared");
   module.set_text("module Shared where");
-  co_await session.push(module, user);
+  co_await push_one(session, module, user);
   const store::Toy toy{.text = "import Shared\ninput", .input = "some input"};
   const Hash job = co_await session.submit(toy.submission(), user);
   co_await session.wait(job, {});

@@ -11,14 +11,42 @@ std::string describe(const Source& source) {
   return fmt::format("{}={}", source.module(), source.version());
 }
 
+Hash package_suffix(uint64_t version) { return Hash::of(fmt::format("{}:package", version)); }
+
 }  // namespace
+
+std::string key_in_package(const std::string& name, uint64_t version) {
+  return key_of(Kind::kModule, Hash::of(name), package_suffix(version).view());
+}
 
 Task<> ModuleService::catch_up() {
   if (!co_await merger_.catch_up()) throw_uncertain();
 }
 
+// The record that publishes this one, if that has been written. A lone module publishes itself.
+std::optional<Record> ModuleService::last_of_package(const Record& summary) {
+  if (!summary.key().ends_with(package_suffix(summary.rank()).view())) return summary;
+  const ModuleRecord module = load(summary);
+  std::vector<Record> found;
+  for (const std::string& name : module.package_modules()) {
+    found = ledger_.scan(key_in_package(name, summary.rank()));
+    if (found.empty()) return std::nullopt;
+  }
+  if (found.empty() || load(found[0]).package() != module.package()) return std::nullopt;
+  return found[0];
+}
+
+Task<> ModuleService::write_back(std::vector<Record> summaries) {
+  for (const Record& summary : std::vector(summaries)) {
+    const Record last = last_of_package(summary).value_or(summary);
+    if (last.key() != summary.key()) summaries.push_back(last);
+  }
+  co_await quorum_.write_back(summaries);
+}
+
 std::vector<Record> ModuleService::versions_of(const std::string& name) {
   std::vector<Record> versions = ledger_.scan(key_of(Kind::kModule, Hash::of(name)));
+  std::erase_if(versions, [&](const Record& summary) { return !last_of_package(summary); });
   std::ranges::sort(versions,
                     [](const Record& older, const Record& newer) { return supersedes(newer, older); });
   return versions;
@@ -162,7 +190,7 @@ Task<std::vector<std::string>> ModuleService::resolve(Prepare& request) {
   std::vector<Record> used;
   for (int i = own_sources; i < program.sources_size(); ++i)
     used.push_back(summary_of(program.sources(i).module(), program.sources(i).version()));
-  co_await quorum_.write_back(used);
+  co_await write_back(used);
   co_return wanted;
 }
 
@@ -173,7 +201,7 @@ Task<Reply> ModuleService::get(const std::string& name, uint64_t version) {
   const std::vector<Record> wanted{version == 0 ? versions.back() : summary_of(name, version)};
   Reply reply;
   *reply.add_pushed_sources() = load(wanted.front()).source();
-  co_await quorum_.write_back(wanted);
+  co_await write_back(wanted);
   co_return reply;
 }
 
@@ -183,15 +211,16 @@ Task<Reply> ModuleService::list(const std::string& name) {
   if (!name.empty() && listed.empty()) reject("no module {} has been pushed", name);
   Reply reply;
   for (const Record& summary : listed) *reply.add_modules() = load(summary).version();
-  std::ranges::stable_sort(*reply.mutable_modules(), {},
-                           [](const ModuleVersion& version) { return version.module(); });
-  co_await quorum_.write_back(listed);
+  std::ranges::sort(*reply.mutable_modules(), {},
+                    [](const ModuleVersion& one) { return std::pair(one.module(), one.version()); });
+  co_await write_back(listed);
   co_return reply;
 }
 
 std::vector<Record> ModuleService::newest_versions() {
   std::map<Hash, Record> highest;
   for (const Record& summary : ledger_.scan(prefix_of(Kind::kModule))) {
+    if (!last_of_package(summary)) continue;
     Record& best = highest[folder_of(summary.key())];
     if (supersedes(summary, best)) best = summary;
   }

@@ -6,6 +6,8 @@
 //
 // A version also records the versions that it imported when it was pushed. A pin fixes those too, so a pinned
 // module means the same for ever. A program has one module of each name, so pins can conflict.
+//
+// The modules of a package count only once the last of them has been written, after the others.
 #pragma once
 
 #include <map>
@@ -17,6 +19,9 @@
 #include "store/services/compiler.h"
 
 namespace lazuli::store {
+
+// Of the record of a version that was pushed with other modules.
+std::string key_in_package(const std::string& name, uint64_t version);
 
 class ModuleService {
  public:
@@ -57,6 +62,8 @@ class ModuleService {
   // A summary for each module.
   std::vector<Record> newest_versions();
   ModuleRecord load(const Record& summary);
+  std::optional<Record> last_of_package(const Record& summary);
+  Task<> write_back(std::vector<Record> summaries);
 
   Ledger& ledger_;
   Merger& merger_;

@@ -1,5 +1,8 @@
 #include "store/services/push_service.h"
 
+#include <map>
+#include <set>
+
 #include "store/services/user_records.h"
 
 namespace lazuli::store {
@@ -10,6 +13,7 @@ constexpr const char* kNoContent = "withdrawn";
 
 // Equal for two pushes that mean the same.
 std::string content_of(const ModuleRecord& module) {
+  if (!module.package().empty()) return module.package();
   return module.version().hash() + module.imports().SerializeAsString();
 }
 
@@ -20,8 +24,10 @@ Hash question_of(const std::string& name, uint64_t number) {
 Record record_of(const ModuleRecord& module) {
   const ModuleVersion& version = module.version();
   const Hash suffix = Hash::of(fmt::format("{}:{}", version.version(), version.hash()));
-  return make_record(key_of(Kind::kModule, Hash::of(version.module()), suffix.view()), version.version(),
-                     module.SerializeAsString());
+  const std::string key = module.package().empty()
+                              ? key_of(Kind::kModule, Hash::of(version.module()), suffix.view())
+                              : key_in_package(version.module(), version.version());
+  return make_record(key, version.version(), module.SerializeAsString());
 }
 
 std::string announcement_key(const ModuleRecord& module) {
@@ -35,17 +41,77 @@ Task<> end_announcement(Quorum& quorum, const ModuleRecord& module) {
   return quorum.write(make_record(announcement_key(module), kEnded, {}));
 }
 
+// What the source imports from the program, directly or not, nearest first.
+ModuleVersions imports_of(const Source& source, const Program& program) {
+  std::map<std::string, const Source*> unseen;
+  for (const Source& other : program.sources()) unseen[other.module()] = &other;
+  unseen.erase(source.module());
+  ModuleVersions imports;
+  std::vector<const Source*> found{&source};
+  for (size_t i = 0; i < found.size(); ++i) {
+    for (const std::string& name : found[i]->imports()) {
+      const auto entry = unseen.extract(name);
+      if (entry.empty()) continue;
+      ModuleVersion& import = *imports.add_versions();
+      import.set_module(name);
+      import.set_version(found.emplace_back(entry.mapped())->version());
+    }
+  }
+  return imports;
+}
+
+// For the program's first `count` sources. `common` has what their versions share.
+std::vector<ModuleRecord> records_of(Program program, int count, const ModuleVersion& common) {
+  std::string contents;
+  for (const Source& source : program.sources())
+    contents += bytes_of(Hash::of(source.text())) + bytes_of(question_of(source.module(), source.version()));
+  for (int i = 0; i < count; ++i) program.mutable_sources(i)->set_version(common.version());
+  std::vector<ModuleRecord> modules(count);
+  for (int i = 0; i < count; ++i) {
+    const Source& source = *modules[i].mutable_source() = program.sources(i);
+    ModuleVersion& version = *modules[i].mutable_version() = common;
+    version.set_module(source.module());
+    version.set_hash(bytes_of(Hash::of(source.text())));
+    *modules[i].mutable_imports() = imports_of(source, program);
+    if (count == 1) break;
+    modules[i].set_package(bytes_of(Hash::of(contents)));
+    for (int other = 0; other < count; ++other)
+      modules[i].add_package_modules(program.sources(other).module());
+  }
+  return modules;
+}
+
+// The compiler checks what the first source leads to.
+Program with_importer_of_all(const Program& program) {
+  Program whole;
+  Source& importer = *whole.add_sources();
+  importer.set_module("Main");
+  importer.set_file_name("<package>");
+  for (const Source& source : program.sources()) {
+    importer.add_imports(source.module());
+    *importer.mutable_text() += fmt::format("import {} ()\n", source.module());
+  }
+  whole.MergeFrom(program);
+  return whole;
+}
+
 }  // namespace
 
 // The second step takes the imports that the first found, so that all its tries have one content.
 Task<Program> PushService::check(const Asker& asker, const Push& request) {
-  const std::string& name = request.source().module();
-  if (name.empty() || name == "Main") reject("a pushed module needs a header, and a name other than Main");
-  if (name.find('=') != std::string::npos) reject("{} is not a module's name", name);
-  if (code_.compiler().in_library(name)) reject("{} is a module of the library", name);
   Prepare prepare;
   Program& program = *prepare.mutable_program();
-  *program.add_sources() = request.source();
+  *program.mutable_sources() = request.sources();
+  std::set<std::string> names;
+  for (Source& source : *program.mutable_sources()) {
+    const std::string& name = source.module();
+    if (name.empty() || name == "Main") reject("a pushed module needs a header, and a name other than Main");
+    if (name.find('=') != std::string::npos) reject("{} is not a module's name", name);
+    if (code_.compiler().in_library(name)) reject("{} is a module of the library", name);
+    if (!names.insert(name).second) reject("{} is in the package twice", name);
+    source.clear_version();
+  }
+  if (names.empty()) reject("there is no module to push");
   check_limits(program);
   if (request.version() == 0) {
     co_await modules_.resolve(prepare);
@@ -56,7 +122,8 @@ Task<Program> PushService::check(const Asker& asker, const Push& request) {
       check_limits(program);
     }
   }
-  co_await code_.compile(program, Compiler::Goal::kCheckModule, asker);
+  const Program checked = names.size() == 1 ? program : with_importer_of_all(program);
+  co_await code_.compile(checked, Compiler::Goal::kCheckModule, asker);
   co_return program;
 }
 
@@ -67,24 +134,42 @@ Task<View> PushService::read_number(const std::string& name, uint64_t number) {
   co_return view;
 }
 
-Task<Reply> PushService::reserve(const ModuleRecord& module) {
-  const std::string& name = module.version().module();
+Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules) {
   co_await modules_.catch_up();
-  const ModuleRecord newest = modules_.newest(name).value_or(ModuleRecord());
-  uint64_t number = newest.version().version() + 1;
-  View view = co_await read_number(name, number);
+  std::vector<uint64_t> lowest;
+  std::vector<ModuleRecord> unchanged;
+  for (const ModuleRecord& module : modules) {
+    const std::string& name = module.version().module();
+    const ModuleRecord newest = modules_.newest(name).value_or(ModuleRecord());
+    lowest.push_back(newest.version().version() + 1);
+    // Pushing the newest version again makes no new one, unless an earlier push may yet land above it.
+    if (content_of(newest) == content_of(module) &&
+        (co_await read_number(name, lowest.back())).records.empty())
+      unchanged.push_back(newest);
+  }
   Reply reply;
-  // Pushing the newest version again makes no new one, unless an earlier push may yet land above it.
-  if (content_of(newest) == content_of(module) && view.records.empty()) {
-    co_await quorum_.write(record_of(newest));
-    *reply.add_modules() = newest.version();
+  if (unchanged.size() == modules.size()) {
+    co_await quorum_.write(record_of(unchanged.back()));
+    for (const ModuleRecord& module : unchanged) *reply.add_modules() = module.version();
     co_return reply;
   }
-  while (view.find(Kind::kDecision, question_of(name, number)) != nullptr)
-    view = co_await read_number(name, ++number);
-  co_await quorum_.write(make_record(key_of(Kind::kPromise, question_of(name, number)), 0, {}));
+  for (size_t i = 0; i < modules.size(); ++i) {
+    const std::string& name = modules[i].version().module();
+    while ((co_await read_number(name, lowest[i])).find(Kind::kDecision, question_of(name, lowest[i])) !=
+           nullptr)
+      ++lowest[i];
+  }
+  const uint64_t number = std::ranges::max(lowest);
+  for (size_t i = 0; i < modules.size(); ++i) {
+    const std::string& name = modules[i].version().module();
+    // A number that is passed over is used up, or a later push could take it, and this one land above that.
+    for (; lowest[i] < number; ++lowest[i]) {
+      const Question skipped{question_of(name, lowest[i])};
+      co_await decider_.decide(skipped, kNoContent);
+    }
+    co_await quorum_.write(make_record(key_of(Kind::kPromise, question_of(name, number)), 0, {}));
+  }
   reply.set_next_number(number);
-  *reply.mutable_modules() = module.imports().versions();
   co_return reply;
 }
 
@@ -96,40 +181,51 @@ Task<bool> PushService::conclude(const ModuleRecord& module, std::string content
 }
 
 Task<Reply> PushService::push(const net::Identity& identity, Asker asker, const Push& request) {
-  const std::string& name = request.source().module();
   const Program program = co_await check(asker, request);
   // The check may have taken minutes.
   co_await require_admitted(quorum_, identity);
-  const Question ownership{Hash::of(name)};
-  const std::string owner = (co_await decider_.decide(ownership, asker.user)).value_or("nobody");
-  if (owner != asker.user) reject("module {} belongs to {}", name, owner);
-
-  ModuleRecord module;
-  ModuleVersion& version = *module.mutable_version();
-  version.set_module(name);
-  version.set_version(request.version());
-  version.set_hash(bytes_of(Hash::of(request.source().text())));
-  version.set_owner(owner);
-  version.set_pushed_unix_ms(clock_.unix_ms());
-  *module.mutable_source() = request.source();
-  module.mutable_source()->set_version(request.version());
-  ModuleVersions& imports = *module.mutable_imports();
-  for (int i = 1; i < program.sources_size(); ++i) {
-    ModuleVersion& import = *imports.add_versions();
-    import.set_module(program.sources(i).module());
-    import.set_version(program.sources(i).version());
+  for (const Source& source : request.sources()) {
+    const Question ownership{Hash::of(source.module())};
+    const std::string owner = (co_await decider_.decide(ownership, asker.user)).value_or("nobody");
+    if (owner != asker.user) reject("module {} belongs to {}", source.module(), owner);
   }
-  if (request.version() == 0) co_return co_await reserve(module);
 
-  if ((co_await read_number(name, request.version())).records.empty())
-    refuse("version {} of {} has not been reserved", request.version(), name);
+  ModuleVersion common;
+  common.set_version(request.version());
+  common.set_owner(asker.user);
+  common.set_pushed_unix_ms(clock_.unix_ms());
+  const std::vector<ModuleRecord> modules = records_of(program, request.sources_size(), common);
+  if (request.version() == 0) {
+    Reply reply = co_await reserve(modules);
+    for (int i = request.sources_size(); reply.next_number() != 0 && i < program.sources_size(); ++i) {
+      ModuleVersion& import = *reply.add_modules();
+      import.set_module(program.sources(i).module());
+      import.set_version(program.sources(i).version());
+    }
+    co_return reply;
+  }
+  co_return co_await publish(identity, modules);
+}
+
+Task<Reply> PushService::publish(const net::Identity& identity, const std::vector<ModuleRecord>& modules) {
+  for (const ModuleRecord& module : modules) {
+    const ModuleVersion& version = module.version();
+    if ((co_await read_number(version.module(), version.version())).records.empty())
+      refuse("version {} of {} has not been reserved", version.version(), version.module());
+  }
+  const ModuleRecord& last = modules.back();
   if (!identity.is_member()) {
-    co_await quorum_.write(make_record(announcement_key(module), 0, module.SerializeAsString()));
+    co_await quorum_.write(make_record(announcement_key(last), 0, last.SerializeAsString()));
     co_await require_admitted(quorum_, identity);
   }
   Reply reply;
-  if (co_await conclude(module, content_of(module))) *reply.add_modules() = version;
-  if (!identity.is_member()) co_await succeeds(end_announcement(quorum_, module));
+  for (const ModuleRecord& module : modules) {
+    *reply.add_modules() = module.version();
+    if (co_await conclude(module, content_of(module))) continue;
+    reply.clear_modules();
+    break;
+  }
+  if (!identity.is_member()) co_await succeeds(end_announcement(quorum_, last));
   co_return reply;
 }
 

@@ -4,6 +4,7 @@
 //     second:  check -> announce -> admit again -> decide the number's content -> write the version
 //
 // A client whose number has gone to other content begins again, so a push that fails may leave a gap.
+// The modules of a package go through each step in turn, with one number. The last one stands for them all.
 //
 // A user's push announces itself, and is then admitted again. A change of that user is written, and then
 // looks for announcements. So the push is refused, or the change finds it, and before returning either takes
@@ -28,7 +29,7 @@ class PushService {
         modules_(modules),
         clock_(std::move(clock)) {}
 
-  // The reply has the version if it is published. Otherwise the first step's has `next_number` and the
+  // The reply has the versions if they are published. Otherwise the first step's has `next_number` and the
   // imports, and the second's has nothing.
   Task<Reply> push(const net::Identity& identity, Asker asker, const Push& request);
   // Every push of the user that was admitted before the call has then landed, or never will.
@@ -37,7 +38,8 @@ class PushService {
  private:
   Task<Program> check(const Asker& asker, const Push& request);
   Task<View> read_number(const std::string& name, uint64_t number);
-  Task<Reply> reserve(const ModuleRecord& module);
+  Task<Reply> reserve(const std::vector<ModuleRecord>& modules);
+  Task<Reply> publish(const net::Identity& identity, const std::vector<ModuleRecord>& modules);
   // Proposes the content for the module's number, and publishes the module if its own was decided.
   Task<bool> conclude(const ModuleRecord& module, std::string content);
 

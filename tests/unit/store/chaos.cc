@@ -290,7 +290,7 @@ class Chaos {
     source.set_text(std::to_string(now / kRaceInterval));
     Module& module = modules_[source.module()];
     const uint64_t earlier = module.version;
-    const ModuleVersion pushed = co_await session.push(source, user);
+    const ModuleVersion pushed = co_await push_one(session, source, user);
     require(module.owner.empty() || module.owner == user, "a module has two owners");
     require(pushed.version() >= earlier, "a module's version went back");
     module.owner = user;

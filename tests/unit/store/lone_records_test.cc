@@ -41,7 +41,7 @@ class LoneVersion : public LoneRecords {
   LoneVersion() {
     const World::User user = client_of(0);
     const auto push = [&](const char* text) {
-      world.run(user, user.session->push(source_of("Lib", text), ""));
+      world.run(user, push_one(*user.session, source_of("Lib", text), ""));
     };
     push("old");
     keep_on_replica_0('M', [&] { push("new"); });
@@ -86,7 +86,7 @@ TEST_F(LoneRecords, LargeVersionsAreWrittenBackOneAtATime) {
     return receiver != address(0) || !request.has_merge();
   });
   for (const char letter : {'a', 'b', 'c'})
-    world.run(user, user.session->push(source_of("Lib", std::string(size_t{1} << 20, letter)), ""));
+    world.run(user, push_one(*user.session, source_of("Lib", std::string(size_t{1} << 20, letter)), ""));
   most_records = written = 0;
   Request request;
   request.mutable_list_modules()->set_name("Lib");

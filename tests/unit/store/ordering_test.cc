@@ -19,7 +19,7 @@ World::User add_ada(World& world) {
 }
 
 uint64_t push(World& world, const World::User& user, const std::string& text) {
-  return world.run(user, user.session->push(source_of("Lib", text), "")).version();
+  return world.run(user, push_one(*user.session, source_of("Lib", text), "")).version();
 }
 
 std::string newest_text(World& world) {
@@ -77,7 +77,7 @@ TEST(Ordering, APushThatWasGivenUpDoesNotLandOverALaterOneOfTheNewestText) {
                });
   const World::User gone = world.connect(identity);
   const auto given_up = [](Session& session) -> Task<> {
-    co_await session.push(source_of("Lib", "given up"), "");
+    co_await push_one(session, source_of("Lib", "given up"), "");
   };
   world.spawn(gone, given_up(*gone.session));
   world.network.run_for(1s);
@@ -87,6 +87,38 @@ TEST(Ordering, APushThatWasGivenUpDoesNotLandOverALaterOneOfTheNewestText) {
   push(world, ada, "kept");
   deliver_late(world, ada, {sent.back()});
   EXPECT_EQ(newest_text(world), "kept");
+}
+
+// The replicas all crash after each number of messages in turn.
+TEST(Ordering, APackageIsPublishedWholeOrNotAtAll) {
+  const auto push_package = [](Session& session, std::string text) -> Task<> {
+    Program package;
+    for (const char* name : {"A", "B", "C"}) *package.add_sources() = source_of(name, text);
+    co_await session.push(package, "");
+  };
+  Request listing;
+  listing.mutable_list_modules();
+  size_t interruptions = 0;
+  for (size_t allowed = 0;; allowed += 3, ++interruptions) {
+    World world;
+    const World::User ada = add_ada(world);
+    world.run(ada, push_package(*ada.session, "old"));
+    size_t sent = 0;
+    tap_requests(world, [&](const auto&... /*message*/) { return ++sent <= allowed; });
+    world.spawn(ada, push_package(*ada.session, "new"));
+    world.network.run_for(1s);
+    world.network.crash(ada.address);
+    for (size_t i = 0; i < 3; ++i) world.store.kill(i);
+    world.network.set_tap(nullptr);
+    for (size_t i = 0; i < 3; ++i) world.store.start(i);
+    world.network.run_for(10s);
+    const Reply listed = ask(world, listing);
+    ASSERT_EQ(listed.modules_size(), 3);
+    for (const ModuleVersion& module : listed.modules())
+      ASSERT_EQ(module.version(), listed.modules(0).version());
+    if (listed.modules(0).version() == 2) break;
+  }
+  EXPECT_GT(interruptions, 6);
 }
 
 class ChangeOfAUser : public testing::TestWithParam<bool> {
@@ -134,7 +166,7 @@ TEST_P(ChangeOfAUser, NoPushOfTheOldCredentialLandsAfterIt) {
     for (const size_t other : {1, 2}) world.network.cut(ada.address, world.store.addresses()[other]);
     world.run(ada, ada.session->list());
     const auto racing = [](Session& session, std::string text) -> Task<> {
-      co_await session.push(source_of("Lib", text), "");
+      co_await push_one(session, source_of("Lib", text), "");
     };
     const auto quietly = [](Task<> task) -> Task<> { co_await succeeds(std::move(task)); };
     world.spawn(ada, quietly(racing(*ada.session, fmt::format("racing {}", delay.count()))));

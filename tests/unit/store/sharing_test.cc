@@ -27,7 +27,7 @@ class Sharing : public testing::Test {
     source.set_module(name);
     source.set_text(text);
     source.add_imports(import);
-    return world.run(user, user.session->push(source, ""));
+    return world.run(user, push_one(*user.session, source, ""));
   }
   Hash submit_importing(const std::string& module, int run_ms = 1, Versions versions = {}) {
     Submission submission = Toy{.output_bytes = 0, .run_ms = run_ms}.submission();
@@ -329,7 +329,7 @@ TEST_F(Sharing, AUserWhoKeepsMoreThanIsFreeGetsNoMoreUntilTheyDelete) {
 TEST_F(Sharing, PushesAtTheSameMomentGetNumbersOfTheirOwn) {
   std::map<uint64_t, std::string> texts;
   const auto push_one = [&texts](Session& session, Source source) -> Task<> {
-    const ModuleVersion pushed = co_await session.push(source, "ann");
+    const ModuleVersion pushed = co_await store::push_one(session, source, "ann");
     texts[pushed.version()] = source.text();
   };
   for (int i = 0; i < 6; ++i) {

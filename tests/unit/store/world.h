@@ -117,4 +117,11 @@ std::string exit_of(const Action& action) {
   }
 }
 
+inline Task<ModuleVersion> push_one(Session& session, Source module, std::string user) {
+  Program package;
+  *package.add_sources() = std::move(module);
+  const std::vector<ModuleVersion> pushed = co_await session.push(package, user);
+  co_return pushed.at(0);
+}
+
 }  // namespace lazuli::store
