@@ -1,6 +1,12 @@
--- | The functions on lists that only this module has, and hints for GHC, which do nothing.
-module GHC.Exts (sortWith, groupWith, the, build, inline, IsString (..)) where
+{-# LANGUAGE MagicHash, PatternSynonyms #-}
 
+-- | The functions on lists that only this module has, hints for GHC, which do nothing, and shifts of unboxed words.
+module GHC.Exts
+  ( sortWith, groupWith, the, build, inline, IsString (..)
+  , Int (I#), Word (W#), uncheckedShiftL#, uncheckedShiftRL#
+  ) where
+
+import Data.Bits (unsafeShiftL, unsafeShiftR)
 import Data.Function (on)
 import Data.List (groupBy, sortBy)
 import Data.Ord (comparing)
@@ -22,3 +28,14 @@ build g = g (:) []
 
 inline :: a -> a
 inline x = x
+
+-- The optimiser unboxes numbers, so an unboxed one is the number itself.
+pattern I# :: Int -> Int
+pattern I# x <- !x where I# x = x
+
+pattern W# :: Word -> Word
+pattern W# x <- !x where W# x = x
+
+uncheckedShiftL#, uncheckedShiftRL# :: Word -> Int -> Word
+uncheckedShiftL# = unsafeShiftL
+uncheckedShiftRL# = unsafeShiftR

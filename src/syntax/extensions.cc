@@ -40,7 +40,9 @@ constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
                                                          "CPP",
                                                          "GADTs",
                                                          "DataKinds",
-                                                         "TypeOperators"});
+                                                         "TypeOperators",
+                                                         "MagicHash",
+                                                         "UnboxedTuples"});
 
 constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>({
     {"ScopedTypeVariables", Extension::ExplicitForAll},

@@ -42,6 +42,8 @@ enum class Extension : uint8_t {
   GADTs,
   DataKinds,
   TypeOperators,
+  MagicHash,
+  UnboxedTuples,
 };
 
 class Extensions {

@@ -65,7 +65,12 @@ class Lexer {
       offset += next.size;
     }
   }
-  [[nodiscard]] uint32_t end_of_name(uint32_t offset) const { return end_of_run(offset, continues_name); }
+  [[nodiscard]] uint32_t end_of_name(uint32_t offset) const {
+    offset = end_of_run(offset, continues_name);
+    if (!out_.extensions.has(Extension::MagicHash)) return offset;
+    while (text_.substr(offset).starts_with('#') && !text_.substr(offset).starts_with("#-}")) ++offset;
+    return offset;
+  }
   [[nodiscard]] uint32_t end_of_symbol(uint32_t offset) const {
     return end_of_run(offset, [](CharClass kind) { return kind == CharClass::Symbol; });
   }
@@ -97,6 +102,12 @@ class Lexer {
   }
 
   void step() {
+    // The optimiser unboxes tuples, so an unboxed one is an ordinary one.
+    if (out_.extensions.has(Extension::UnboxedTuples) &&
+        (rest().starts_with("(#") || rest().starts_with("#)"))) {
+      emit(Kind::Reserved, text_[offset_] == '(' ? "(" : ")", offset_ + 2);
+      return;
+    }
     switch (class_at(offset_)) {
       case CharClass::Space:
         move_to(end_of_space(offset_));

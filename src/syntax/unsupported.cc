@@ -1,5 +1,7 @@
 #include "syntax/unsupported.h"
 
+#include <absl/strings/ascii.h>
+
 #include <array>
 
 namespace lazuli::syntax {
@@ -78,6 +80,10 @@ void refuse_if_unsupported_module(std::string_view module, Position position) {
 }
 
 void refuse_if_unsupported_name(std::string_view name, Position position) {
+  if (name.ends_with('#') && absl::ascii_isalpha(name[0]))
+    unsupported(
+        position,
+        fmt::format("GHC's primitive operations (`{}`); use the ordinary types, which are as quick", name));
   for (const Feature& feature : kFeatures) {
     if (lists(feature.names, name))
       unsupported(position, fmt::format("{} (`{}`); {}", feature.description, name, feature.instead));

@@ -79,8 +79,20 @@ def without_families(text: str) -> str:
     return re.sub(r"PrimMonad (\w+)", r"InThread s_\1 \1", text).replace("Mutable Vector", "MVector")
 
 
+def with_prefix_equalities(text: str) -> str:
+    """As GHC's are recorded. A GADT's constructor has its equality in its result there."""
+    text = re.sub(r"(parameter \d) ~ (\w+) => (.*)\1", r"\3\2", text).replace("forall . ", "")
+
+    def prefix(found: re.Match[str]) -> str:
+        return " ".join([found[2], *(f"({side})" if " " in side else side for side in found.group(1, 3))])
+
+    text = re.sub(r"(\w+(?: \w+)?) (:~:|~) (\w+(?: \w+)?)", prefix, text)
+    return re.sub(r"\((:~: [^>]*)\) ->", r"\1 ->", text)
+
+
 def canonical(text: str) -> str:
-    context, body = split_type(without_families(text))
+    """An unboxed number is an ordinary one here."""
+    context, body = split_type(without_families(with_prefix_equalities(text.replace("#", ""))))
     body = re.sub(r"\b([A-Z]\w*\.)+", "", body).replace("IOException", "IOError")
     names = list(dict.fromkeys(VARIABLE.findall(" ".join([body, *context]))))
     renamed = [VARIABLE.sub(lambda found: f"t{names.index(found[0])}", part) for part in [body, *context]]

@@ -39,7 +39,7 @@ Results differ from GHC's in these places:
 """
 
 OPERATOR = r"\([^\w\s(),]+\)"
-NAME = rf"(?:[\w']+|{OPERATOR})"
+NAME = rf"(?:[\w'#]+|{OPERATOR})"
 PARTS = rf" \((?:{NAME}|[., ])*\)"
 EXPORT = re.compile(rf"-- \* (?P<heading>.*)|module (?P<module>[\w.]+)|(?P<name>{NAME})(?P<parts>{PARTS})?")
 

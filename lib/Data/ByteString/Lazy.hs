@@ -8,7 +8,7 @@ module Data.ByteString.Lazy
     -- * Parts
   , take, drop, splitAt
     -- * Input and output
-  , readFile, putStr, hPut, hPutStr
+  , getContents, readFile, interact, putStr, hPut, hPutStr
   ) where
 
 import Control.DeepSeq (NFData (..))
@@ -19,14 +19,13 @@ import qualified Data.List as List
 import Data.Word (Word8)
 import Lazuli.Base (IsString (..), Located)
 import Lazuli.ByteString (rawPieces)
+import Lazuli.Chunks (ByteString (..))
 import Lazuli.Handle (Handle)
-import Prelude hiding (concat, drop, filter, foldr, length, map, null, putStr, readFile, splitAt, take)
+import Prelude hiding
+  (concat, drop, filter, foldr, getContents, interact, length, map, null, putStr, readFile, splitAt, take)
 
 infixr 5 `cons`
 infixl 5 `snoc`
-
--- | No chunk is empty.
-newtype ByteString = Chunks [Strict.ByteString]
 
 instance Eq ByteString where
   a == b = unpack a == unpack b
@@ -143,13 +142,20 @@ drop n (Chunks (chunk : rest))
 splitAt :: Int64 -> ByteString -> (ByteString, ByteString)
 splitAt n text = (take n text, drop n text)
 
--- | It is cut anew, since 'toChunks' must not show how the bytes arrived.
+-- | Input is cut anew, since 'toChunks' must not show how the bytes arrived.
+recut :: ByteString -> [Strict.ByteString]
+recut text
+  | null text = []
+  | otherwise = case splitAt (fromIntegral chunkBytes) text of (now, later) -> toStrict now : recut later
+
+getContents :: IO ByteString
+getContents = Chunks . recut . fromStrict <$> Strict.getContents
+
 readFile :: FilePath -> IO ByteString
 readFile path = Chunks . recut . Chunks <$> rawPieces path
-  where
-    recut text
-      | null text = []
-      | otherwise = case splitAt (fromIntegral chunkBytes) text of (now, later) -> toStrict now : recut later
+
+interact :: (ByteString -> ByteString) -> IO ()
+interact respond = getContents >>= putStr . respond
 
 putStr :: ByteString -> IO ()
 putStr = mapM_ Strict.putStr . toChunks
