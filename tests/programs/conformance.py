@@ -81,7 +81,7 @@ def without_families(text: str) -> str:
 
 def with_prefix_equalities(text: str) -> str:
     """As GHC's are recorded. A GADT's constructor has its equality in its result there."""
-    text = re.sub(r"(parameter \d) ~ (\w+) => (.*)\1", r"\3\2", text).replace("forall . ", "")
+    text = re.sub(r"parameter \d ~ (\w+) => (.*) \w+$", r"\2 \1", text).replace("forall . ", "")
 
     def prefix(found: re.Match[str]) -> str:
         return " ".join([found[2], *(f"({side})" if " " in side else side for side in found.group(1, 3))])

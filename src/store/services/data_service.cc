@@ -94,7 +94,13 @@ Task<Reply> DataService::put(const net::Identity& identity, std::string user, Da
   check_limits(request);
   (co_await quorum_.read({})).require_room();
   const Question ownership{data_name_id(request.name())};
-  const std::string owner = (co_await decider_.decide(ownership, user)).value();
+  std::string owner = user;
+  if (request.has_manifest()) {
+    owner = (co_await decider_.decide(ownership, user)).value();
+  } else if (const std::optional<Record> decided =
+                 co_await quorum_.fetch(key_of(Kind::kDecision, ownership.id))) {
+    owner = decided->value();
+  }
   if (owner != user) reject("data {} belongs to {}", request.name(), owner);
   if (!request.has_manifest()) co_return Reply();
 
