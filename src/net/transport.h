@@ -30,7 +30,7 @@ namespace lazuli::net {
 
 // Which protocol a message belongs to. The transport only carries it. kHints is the part of kSched that
 // nobody waits for.
-enum class Channel : uint8_t { kStore, kJobs, kCode, kGraph, kSched, kHints };
+enum class Channel : uint8_t { kStore, kJobs, kCode, kGraph, kSched, kHints, kParts };
 
 enum class Priority : uint8_t { kUrgent, kBulk };
 

@@ -13,7 +13,7 @@
 #include "node/core_shares.h"
 #include "node/data_cache.h"
 #include "node/free_memory.h"
-#include "node/snapshots/vault.h"
+#include "node/snapshots/partners.h"
 #include "node/worker_link.h"
 #include "sched/clock.h"
 #include "sched/members/members.h"
@@ -59,6 +59,7 @@ struct Context {
   BlockExchange& blocks;
   DataCache& data;
   Vault& vault;
+  Partners& partners;
   sched::Clock& clock;
   CoreShares& cores;
   Workshop& workshop;

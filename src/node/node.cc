@@ -37,6 +37,7 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Wo
                blocks_,
                data_,
                vault_,
+               partners_,
                clock,
                cores_,
                workshop,
@@ -46,6 +47,8 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Wo
 
 void Node::on_message(net::Message message, Time now) {
   if (message.channel == net::Channel::kStore) return store_.on_message(message, now);
+  if (message.channel == net::Channel::kParts)
+    return partners_.on_message(message.from, parse<wire::PartMessage>(message.bytes));
   const RunId run = take_run_id(message.bytes);
   if (message.channel == net::Channel::kCode) return blocks_.on_message(message.from, run, message.bytes);
   const auto found = jobs_.find(run);
@@ -115,6 +118,7 @@ Job& Node::add(RunId run, std::unique_ptr<Job> job) { return *(jobs_[run] = std:
 void Node::on_peer_lost(const net::Peer& peer, Time now) {
   store_.on_peer_lost(peer, now);
   blocks_.on_peer_lost(peer);
+  partners_.on_peer_lost(peer);
   for (const auto& [run, job] : jobs_) {
     if (!job->is_over()) job->on_peer_lost(peer, now);
   }
@@ -169,7 +173,7 @@ store::NodeUse Node::use() const {
                      .resident_bytes = settings_.resident_bytes ? settings_.resident_bytes() : 0,
                      .crash = last_crash_,
                      .is_preemptible = settings_.is_preemptible,
-                     .has_snapshots_folder = !settings_.snapshots.vault.folder.empty()};
+                     .has_snapshots_folder = vault_.is_shared()};
   for (const auto& [run, job] : jobs_) {
     use.busy += job->busy_time();
     use.live_bytes += job->used_bytes();

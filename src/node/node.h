@@ -70,6 +70,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   BlockExchange blocks_;
   DataCache data_;
   Vault vault_{settings_.snapshots.vault, [this] { transport_.wake(); }};
+  Partners partners_{transport_, store_, vault_};
   Sweeper sweeper_{vault_, store_, transport_.self().incarnation};
   CoreShares cores_;
   Context context_;

@@ -65,6 +65,10 @@ SnapshotSettings snapshot_settings(const NodeOptions& options) {
   const net::Key& key = options.config.credential.key;
   SnapshotSettings settings{
       {options.snapshots_dir, Hash::of("snapshots " + std::string(key.begin(), key.end()))}};
+  if (options.snapshots_dir.empty() && !options.data_dir.empty()) {
+    settings.vault.folder = options.data_dir / "snapshots";
+    settings.vault.is_shared = false;
+  }
   if (const size_t count = bytes_from_environment("LAZULI_SNAPSHOT_MILLISECONDS"))
     settings.interval = std::chrono::milliseconds(count);
   if (const size_t bytes = bytes_from_environment("LAZULI_SMALL_PART_BYTES"))

@@ -79,15 +79,24 @@ uint64_t probation_length(uint32_t troubles) {
 
 Duration patience_with_hindrances(Duration work) { return std::max<Duration>(2min, work); }
 
+Duration patience_with_keepers(Duration work) { return std::max<Duration>(3s, work / 4); }
+
 Duration hindered_run_length(Duration so_far) { return std::clamp<Duration>(so_far / 2, 250ms, 15s); }
 
-Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes) {
+Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes,
+                      std::span<const size_t> homes) {
   const size_t parts = part_bytes.size();
   const size_t nodes = node_bytes.size();
   std::vector<size_t> order(parts);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(std::span(order).subspan(1), std::greater{},
                            [&](size_t part) { return part_bytes[part]; });
+  // Those that get a node to themselves may choose in any order.
+  const auto home_of = [&](size_t part) {
+    return part < homes.size() && homes[part] > 0 ? homes[part] : SIZE_MAX;
+  };
+  std::ranges::stable_sort(std::span(order).first(std::min(parts, nodes)).subspan(1), {},
+                           [&](size_t part) { return home_of(part) >= nodes; });
   Placement placement{.hosts = std::vector<size_t>(parts)};
   std::vector<uint64_t> loads(nodes);
   std::vector<uint64_t> weights(nodes);
@@ -97,7 +106,7 @@ Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint
     const auto demerit = [&](size_t node) {
       const uint64_t load = loads[node] + part_bytes[part];
       return std::tuple(load >= node_bytes[node], load > node_bytes[node] / 4 * 3,
-                        load >= most_loaded_bytes(node_bytes[node]), weights[node]);
+                        load >= most_loaded_bytes(node_bytes[node]), weights[node], node != home_of(part));
     };
     size_t host = 0;
     for (size_t node = 1; part > 0 && node < nodes; ++node) {
@@ -122,6 +131,32 @@ Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint
   else if (3 * nodes < 2 * parts && nodes + 1 < parts)
     placement.wait = 300ms;
   return placement;
+}
+
+// Machines keep copies for each other in fixed groups, so that few sets of them can take a part with them.
+// Those of a group lie far apart, since neighbours are likely to share a rack.
+Partnership choose_partners(std::span<const uint32_t> machines, size_t writer) {
+  constexpr size_t kMachinesPerLoss = 10;
+  constexpr size_t kMostPartners = 3;
+  constexpr size_t kSpareCandidates = 3;
+  std::vector<size_t> firsts;  // Each machine's first node. On a single machine, every node counts as one.
+  for (size_t node = 0; node < machines.size(); ++node) {
+    if (node == 0 || machines[node] != machines[node - 1] || machines.front() == machines.back())
+      firsts.push_back(node);
+  }
+  const size_t count = firsts.size();
+  firsts.push_back(machines.size());
+  const size_t own = std::ranges::upper_bound(firsts, writer) - firsts.begin() - 1;
+  Partnership plan{std::min({(count + kMachinesPerLoss - 1) / kMachinesPerLoss, kMostPartners, count - 1})};
+
+  const size_t groups = count / (plan.wanted + 1);
+  std::vector<size_t> others;
+  for (size_t step = 1; step < count; ++step) others.push_back((own + step) % count);
+  std::ranges::stable_sort(others, {}, [&](size_t other) { return other % groups != own % groups; });
+  others.resize(std::min(others.size(), plan.wanted + kSpareCandidates));
+  for (const size_t other : others)
+    plan.candidates.push_back(firsts[other] + (writer - firsts[own]) % (firsts[other + 1] - firsts[other]));
+  return plan;
 }
 
 }  // namespace lazuli::policy

@@ -56,6 +56,8 @@ uint64_t probation_length(uint32_t troubles);
 
 // Before a hindrance counts as damage, given the time that went into the snapshot.
 Duration patience_with_hindrances(Duration work);
+// The same, if all that kept one of its parts are away. They may well have gone for good.
+Duration patience_with_keepers(Duration work);
 // The length of a hindered run, given that of those before it.
 Duration hindered_run_length(Duration so_far);
 
@@ -69,6 +71,15 @@ struct Placement {
   double crowded_share = 0;
   Duration wait{};  // For more nodes to join, after the last one has.
 };
-Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes);
+// Other things being equal, a part goes to its node in `homes`, if that is one.
+Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes,
+                      std::span<const size_t> homes = {});
+
+struct Partnership {
+  size_t wanted = 0;               // Copies, beside the writer's.
+  std::vector<size_t> candidates;  // Nodes, the best first.
+};
+// `machines` has that of each node, in order.
+Partnership choose_partners(std::span<const uint32_t> machines, size_t writer);
 
 }  // namespace lazuli::policy

@@ -114,6 +114,17 @@ def test_a_large_job_outlives_all_of_its_nodes(make_cluster, program, tmp_path, 
     wait_for(lambda: not files(tmp_path / "shared"), "the files to go", seconds=120)
 
 
+def test_a_large_job_outlives_its_root_and_that_ones_disk_with_no_shared_folder(make_cluster, program):
+    cluster = make_cluster(3, "--threads=1", "--node-memory=1G", "--snapshots=", LAZULI_SMALL_PART_BYTES=1000)
+    command = [program(COUNTING), "--", 500_000, 600]
+    job = cluster.submit("--time-limit=150", *command)
+    status = await_snapshot(cluster, job, least_bytes=10_000_000)
+    replace_nodes(cluster, signal.SIGKILL, status["root"])
+    assert cluster.ok("result", "--wait", job) == cluster.ok("eval", *command)
+    stats = cluster.status(job)["stats"]
+    assert (stats["rollbacks"], stats["restarts"]) == (1, 0)
+
+
 def test_status_says_when_progress_would_not_outlive_the_nodes(make_cluster, program):
     cluster = make_cluster(1, "--threads=1", "--node-memory=1G", "--snapshots=")
     job = cluster.submit("--time-limit=150", program(COUNTING), "--", 3_000_000, 100_000)

@@ -285,7 +285,7 @@ TEST(FullNodes, MakeRoomForWhatMainHadDeposited) {
 // Every part goes to a file.
 class FilesTest : public testing::Test {
  protected:
-  FilesTest() {
+  explicit FilesTest(bool is_shared = true) : is_shared_(is_shared) {
     spdlog::set_level(spdlog::level::off);
     cluster_.submit();
   }
@@ -307,10 +307,11 @@ class FilesTest : public testing::Test {
 
   static constexpr size_t kNodes = 3;
   const Program program_ = workload("queens", {"10", "3"});
+  bool is_shared_;
   ScratchVault vault_;
   Cluster cluster_{1,
                    {.nodes = kNodes,
-                    .settings = {.snapshots = {.vault = vault_.options(), .small_part_bytes = 0},
+                    .settings = {.snapshots = {.vault = vault_.options(is_shared_), .small_part_bytes = 0},
                                  .nursery_bytes = 64 << 10,
                                  .safe_points_per_run = 500},
                     .slice = 10ms},
@@ -362,6 +363,62 @@ TEST_F(FilesTest, OneThatKeepsLeadingToAFailureIsDropped) {
   });
   finish();
   EXPECT_EQ(failures, 3);
+  EXPECT_EQ(cluster_.status().stats().restarts(), 1);
+}
+
+// Each node has a folder of its own.
+class PartnersTest : public FilesTest {
+ protected:
+  PartnersTest() : FilesTest(/*is_shared=*/false) {}
+
+  void SetUp() override { ASSERT_TRUE(await_snapshots(cluster_, 5)); }
+  void expect_no_loss() {
+    finish();
+    EXPECT_GT(rollbacks(cluster_), 0);
+    EXPECT_EQ(cluster_.status().stats().restarts(), 0);
+  }
+};
+
+TEST_F(PartnersTest, EachPartIsOnTwoDisksUntilTheJobIsSaved) {
+  std::map<std::string, int> copies;
+  for (const fs::path& file : files()) ++copies[file.filename()];
+  EXPECT_EQ(copies.rbegin()->second, 2);
+  EXPECT_LE(copies.size(), 3 * kNodes);
+  finish();
+  cluster_.network().run_for(1min);
+  EXPECT_EQ(files().size(), 0);
+}
+
+TEST_F(PartnersTest, AJobOutlivesOneRootsDiskAfterAnother) {
+  kill_root(cluster_);
+  ASSERT_TRUE(await_snapshots(cluster_, 1));
+  kill_root(cluster_);
+  expect_no_loss();
+  EXPECT_EQ(rollbacks(cluster_), 2);
+}
+
+TEST_F(PartnersTest, AJobWaitsForNodesThatComeBackWithTheirDisks) {
+  replace_all_nodes(cluster_, 0);
+  cluster_.start_node(0);
+  cluster_.network().run_for(2s);
+  for (size_t node = 1; node < kNodes; ++node) cluster_.start_node(node);
+  expect_no_loss();
+}
+
+TEST_F(PartnersTest, ADamagedCopyIsReplacedByAnother) {
+  replace_all_nodes(cluster_, 0);
+  for (const fs::path& file : files()) {
+    if (file.string().find("node1") != std::string::npos) replace_file(file, read_file(file).substr(1));
+  }
+  for (size_t node = 0; node < kNodes; ++node) cluster_.start_node(node);
+  expect_no_loss();
+}
+
+TEST_F(PartnersTest, AJobWhoseDisksHaveAllGoneStartsAgainSoon) {
+  replace_all_nodes(cluster_, kNodes);
+  cluster_.network().run_for(10s);
+  EXPECT_TRUE(!cluster_.root() || cluster_.snapshots() > 0);
+  finish();
   EXPECT_EQ(cluster_.status().stats().restarts(), 1);
 }
 

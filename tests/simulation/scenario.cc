@@ -124,6 +124,8 @@ ClusterOptions Scenario::with_snapshots(ClusterOptions options, uint64_t seed) c
   if (random() % 2 == 0) return options;
   settings.vault = vault_.options();
   settings.small_part_bytes = size_t{64} << random() % 8;
+  // There a job must outlive all of its nodes.
+  settings.vault.is_shared = faults_ == Faults::kRollbacks || random() % 2 == 0;
   return options;
 }
 

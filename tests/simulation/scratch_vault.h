@@ -18,7 +18,9 @@ class ScratchVault {
   ~ScratchVault() { std::filesystem::remove_all(folder_); }
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
-  [[nodiscard]] node::Vault::Options options() const { return {.folder = folder_, .has_thread = false}; }
+  [[nodiscard]] node::Vault::Options options(bool is_shared = true) const {
+    return {.folder = folder_, .is_shared = is_shared, .has_thread = false};
+  }
 
  private:
   // In memory if it can be, since every part is synced.

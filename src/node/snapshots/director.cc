@@ -27,12 +27,22 @@ Hash purpose_of(const wire::Spec& spec) {
   return Hash::of(out.view());
 }
 
-std::vector<std::string> files_of(const store::Snapshot& snapshot) {
-  std::vector<std::string> files;
-  for (const store::SnapshotPart& part : snapshot.parts()) {
-    if (part.has_file()) files.push_back(part.file());
-  }
-  return files;
+// Empty if it has no files.
+std::string file_prefix_of(const store::Snapshot& snapshot) {
+  const auto found = std::ranges::find_if(snapshot.parts(), &store::SnapshotPart::has_file);
+  return found == snapshot.parts().end() ? "" : found->file().substr(0, part_file_prefix(0, 0).size());
+}
+
+bool is_on_own_disks(const store::SnapshotPart& part) { return !part.keepers().empty(); }
+
+bool is_in_shared_folder(const store::SnapshotPart& part) {
+  return part.has_file() && !is_on_own_disks(part);
+}
+
+// The one that is likely to have its file at hand, or else none of them.
+size_t home_of(const store::SnapshotPart& part, const std::vector<net::Peer>& nodes) {
+  return std::ranges::find(nodes, net::Peer::from_bytes(part.writer()).address, &net::Peer::address) -
+         nodes.begin();
 }
 
 }  // namespace
@@ -107,7 +117,7 @@ bool Director::adopt_purpose(const store::Snapshot& snapshot) {
 void Director::choose(std::vector<store::SnapshotSlot> slots) {
   state_ = State::kResting;
   for (const store::SnapshotSlot& slot : slots)
-    files_.at(slot.number() % files_.size()) = files_of(slot.snapshot());
+    files_.at(slot.number() % files_.size()) = file_prefix_of(slot.snapshot());
   for (store::SnapshotSlot& slot : slots) {
     const store::Snapshot& snapshot = slot.snapshot();
     if (snapshot.parts().empty() ||
@@ -134,12 +144,16 @@ Time Director::place(Time now) {
     if (place == 0 || roster.is_present(place)) nodes.push_back(roster.at(place));
   }
   std::vector<uint64_t> part_bytes;
-  for (const store::SnapshotPart& part : source_.parts()) part_bytes.push_back(part.heap_bytes());
+  std::vector<size_t> homes;
+  for (const store::SnapshotPart& part : source_.parts()) {
+    part_bytes.push_back(part.heap_bytes());
+    homes.push_back(part.has_file() ? home_of(part, nodes) : SIZE_MAX);
+  }
   if (nodes.size() > nodes_seen_) last_joined_ = now;
   nodes_seen_ = std::max(nodes_seen_, nodes.size());
   std::vector<uint64_t> node_bytes;
   for (const net::Peer& node : nodes) node_bytes.push_back(room_on(node));
-  const policy::Placement placement = policy::place_parts(part_bytes, node_bytes);
+  const policy::Placement placement = policy::place_parts(part_bytes, node_bytes, homes);
   if (!placement.fits) {
     load_obstacle_ = node_bytes.front() == 0 ? context_.settings.name + " has no --snapshots folder"
                                              : "the nodes have too little memory for its parts";
@@ -172,8 +186,8 @@ Time Director::place(Time now) {
 uint64_t Director::room_on(const net::Peer& node) const {
   const auto odd = std::ranges::find(odd_nodes_, node.bytes(), &store::OddNode::peer);
   const bool is_odd = odd != odd_nodes_.end();
-  if (!(is_odd ? odd->has_snapshots_folder() : context_.vault.exists()) &&
-      std::ranges::any_of(source_.parts(), &store::SnapshotPart::has_file))
+  if (!(is_odd ? odd->has_snapshots_folder() : context_.vault.is_shared()) &&
+      std::ranges::any_of(source_.parts(), is_in_shared_folder))
     return 0;
   const uint64_t bytes = is_odd ? odd->memory_bytes() : context_.settings.memory_limit_bytes;
   return spec_.limits().memory_bytes() == 0 ? bytes : std::min(bytes, spec_.limits().memory_bytes());
@@ -193,7 +207,9 @@ void Director::on_loaded(const wire::Gathered& answer, Time now) {
 }
 
 bool Director::is_patient() const {
-  return hindered_ < policy::patience_with_hindrances(duration_of(source_.work_seconds()));
+  const Duration work = duration_of(source_.work_seconds());
+  return hindered_ < (load_obstacle_ == Partners::kNoKeeper ? policy::patience_with_keepers(work)
+                                                            : policy::patience_with_hindrances(work));
 }
 
 Time Director::endure_hindrance(Time now) {
@@ -221,6 +237,7 @@ void Director::announce(uint32_t epoch) {
   cut.set_epoch(epoch);
   cut.set_may_join(state_ != State::kLoading);
   cut.set_probes(slowness_.probes());
+  if (epoch > kLoadingEpoch) *cut.mutable_kept() = kept_files(epoch);
   tree_.set_cut(cut);
   has_news_ = true;
 }
@@ -304,7 +321,8 @@ void Director::commit(wire::Gathered gathered, Time now) {
   offered_heap_bytes_ = 0;
   for (const store::SnapshotPart& part : snapshot.parts()) offered_heap_bytes_ += part.heap_bytes();
   cost_.replica_bytes = snapshot.ByteSizeLong() + snapshot.printed_bytes() % store::kChunkBytes;
-  offered_files_ = files_of(snapshot);
+  offered_files_ = file_prefix_of(snapshot);
+  uses_own_disks_ = std::ranges::any_of(snapshot.parts(), is_on_own_disks);
   state_ = State::kCommitting;
   context_.store.commit_snapshot(job_, std::move(slot), [answers = answers_](std::string refusal) {
     answers->refusal = std::move(refusal);
@@ -323,18 +341,18 @@ void Director::on_committed() {
   if (probation_ == 0 && !offered_doubtful_) slot_ = 1 - slot_;
 }
 
-// Also after a failure, or files would fill the folder while nothing can be committed.
-void Director::remove_old_files() {
-  std::set<std::string> kept(files_[0].begin(), files_[0].end());
-  kept.insert(offered_files_.begin(), offered_files_.end());
-  kept.insert(files_[1].begin(), files_[1].end());
-  context_.vault.remove_if(
-      job_, [kept = std::move(kept), next = part_file_prefix(spec_.attempt(), tree_.cut().epoch() + 1)](
-                const std::string& name) { return name < next && !kept.contains(name); });
+wire::KeptFiles Director::kept_files(uint32_t new_epoch) const {
+  wire::KeptFiles kept;
+  for (const std::string& prefix : {files_[0], files_[1], offered_files_}) {
+    if (!prefix.empty()) kept.add_prefixes(prefix);
+  }
+  kept.set_first_new(part_file_prefix(spec_.attempt(), new_epoch));
+  return kept;
 }
 
 void Director::end_cut(std::string obstacle, Time now) {
-  remove_old_files();
+  // Also after a failure, or files would fill the folder while nothing can be committed.
+  remove_unkept(context_.vault, job_, kept_files(next_epoch()));
   cost_.elapsed = obstacle.empty() ? now - cut_at_ : Duration{};
   rested_since_ = now;
   back_off_ = !obstacle.empty() && obstacle == obstacle_ ? kBackOff : 1;
@@ -360,7 +378,12 @@ void Director::describe(store::Stats& stats, store::Progress& progress, Time now
   progress.set_hindered_seconds(seconds(hindered_));
   if (!load_obstacle_.empty() && !has_failed())
     stats.add_notes("the job waits to go back to its snapshot: " + load_obstacle_);
-  if (!obstacle_.empty() && tree_.state() == JobTree::State::kRunning)
+  if (tree_.state() != JobTree::State::kRunning) return;
+  if (obstacle_.empty() && uses_own_disks_)
+    stats.add_notes(
+        "the job's progress would not outlive all of its nodes' disks, since they have no --snapshots "
+        "folder");
+  if (!obstacle_.empty())
     stats.add_notes("the job's progress would not outlive its nodes, since its last snapshot failed: " +
                     obstacle_);
 }

@@ -88,7 +88,7 @@ class Director {
   Time rest(Time now);
   void commit(wire::Gathered gathered, Time now);
   void on_committed();
-  void remove_old_files();
+  [[nodiscard]] wire::KeptFiles kept_files(uint32_t new_epoch) const;
   void end_cut(std::string obstacle, Time now);
   [[nodiscard]] Time next_cut() const;
   [[nodiscard]] uint32_t next_epoch() const { return std::max(tree_.cut().epoch(), kLoadingEpoch) + 1; }
@@ -117,9 +117,10 @@ class Director {
   Time last_joined_;
   uint64_t probation_ = 0;  // In snapshots.
 
-  std::array<std::vector<std::string>, 2> files_;  // Of each slot.
-  std::vector<std::string> offered_files_;         // Of the last commit that was tried.
+  std::array<std::string, 2> files_;  // What the names of each slot's begin with.
+  std::string offered_files_;         // Of the last commit that was tried.
   bool offered_doubtful_ = false;
+  bool uses_own_disks_ = false;
   uint32_t slot_ = 0;  // The next to be written.
   Time cut_at_;
   Time rested_since_;

@@ -5,7 +5,7 @@
 namespace lazuli::node {
 namespace {
 
-// Of the parts that go to the replicas: all together, and each one if there is another place.
+// Of the parts that go to the replicas: all together, and each one if there is a shared folder.
 constexpr size_t kMostInlineBytes = size_t{8} << 20;
 constexpr size_t kSmallPartBytes = size_t{256} << 10;
 
@@ -93,13 +93,16 @@ void Gathering::on_message(const net::Peer& from, wire::SnapshotMessage message)
 
 size_t Gathering::inline_bytes() const {
   if (!context_.vault.exists()) return kMostInlineBytes;
-  return std::min(context_.settings.snapshots.small_part_bytes.value_or(kSmallPartBytes),
-                  kMostInlineBytes / tree_.roster().size());
+  // Only the replicas outlive all the nodes' own disks.
+  const bool is_shared = context_.vault.is_shared();
+  return std::min(
+      context_.settings.snapshots.small_part_bytes.value_or(is_shared ? kSmallPartBytes : SIZE_MAX),
+      kMostInlineBytes / (tree_.is_root() && !is_shared ? 1 : tree_.roster().size()));
 }
 
 void Gathering::on_notice(snapshot::wire::Notice& notice) {
   if (notice.has_piece()) shelf_.on_piece(*notice.mutable_piece(), inline_bytes());
-  if (notice.has_summary()) shelf_.on_summary(std::move(*notice.mutable_summary()));
+  if (notice.has_summary()) shelf_.on_summary(std::move(*notice.mutable_summary()), tree_.cut().kept());
   if (!notice.has_loaded()) return;
   load_obstacle_ = notice.loaded().obstacle();
   is_hindered_ = notice.loaded().lacks_room();
@@ -116,6 +119,8 @@ void Gathering::on_peer_lost(const net::Peer& peer) {
 }
 
 void Gathering::begin_epoch(uint32_t epoch) {
+  if (!context_.vault.is_shared())
+    remove_unkept(context_.vault, Hash::from_bytes(spec_.job()), tree_.cut().kept());
   epoch_ = epoch;
   awaits_own_ = true;
   const std::vector<net::Peer> children = tree_.children();

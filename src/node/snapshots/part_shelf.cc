@@ -49,7 +49,7 @@ void PartShelf::on_piece(snapshot::wire::Piece& piece, size_t inline_bytes) {
   context_.vault.append(draft_, std::move(*piece.mutable_bytes()), [shared = shared_] { ++shared->credit; });
 }
 
-void PartShelf::on_summary(snapshot::wire::Summary summary) {
+void PartShelf::on_summary(snapshot::wire::Summary summary, const wire::KeptFiles& kept) {
   if (summary.epoch() < epoch_ || summary.epoch() <= summary_.epoch())
     throw Error("its worker gave a senseless part of a snapshot");
   if (summary.epoch() > epoch_) begin(summary.epoch());
@@ -71,16 +71,7 @@ void PartShelf::on_summary(snapshot::wire::Summary summary) {
   store::SnapshotPart& part = *own.add_parts();
   part.set_writer(context_.transport.self().bytes());
   part.set_heap_bytes(summary_.heap_bytes());
-  if (draft_ && own.obstacle().empty()) {
-    part.set_file(file_name());
-    return context_.vault.finish(std::exchange(draft_, nullptr),
-                                 [shared = shared_, own](const Hash& hash, const std::string& obstacle) {
-                                   if (shared->stored && shared->stored->epoch() > own.epoch()) return;
-                                   shared->stored = own;
-                                   shared->stored->set_obstacle(obstacle);
-                                   shared->stored->mutable_parts(0)->set_hash(store::bytes_of(hash));
-                                 });
-  }
+  if (draft_ && own.obstacle().empty()) return finish_file(std::move(own), kept);
   if (own.obstacle().empty() && bytes_.size() < size_bytes_)
     own.set_obstacle(fmt::format("it is too large for the replicas, and {} has no --snapshots folder",
                                  context_.settings.name));
@@ -88,6 +79,22 @@ void PartShelf::on_summary(snapshot::wire::Summary summary) {
   part.set_bytes(std::move(bytes_));
   shared_->stored = std::move(own);
   begin(epoch_);
+}
+
+void PartShelf::finish_file(wire::Gathered own, const wire::KeptFiles& kept) {
+  own.mutable_parts(0)->set_file(file_name());
+  const auto shelve = [shared = shared_](wire::Gathered stored, const std::vector<net::Peer>& keepers) {
+    for (const net::Peer& keeper : keepers) stored.mutable_parts(0)->add_keepers(keeper.bytes());
+    if (!shared->stored || shared->stored->epoch() <= stored.epoch()) shared->stored = std::move(stored);
+  };
+  context_.vault.finish(
+      std::exchange(draft_, nullptr), [=, &context = context_, job = Hash::from_bytes(spec_.job())](
+                                          const Hash& hash, const std::string& obstacle) mutable {
+        own.set_obstacle(obstacle);
+        own.mutable_parts(0)->set_hash(store::bytes_of(hash));
+        if (!obstacle.empty() || context.vault.is_shared()) return shelve(own, {});
+        context.partners.spread(job, own.parts(0).file(), kept, std::bind_front(shelve, own));
+      });
 }
 
 std::optional<wire::Gathered> PartShelf::take_part(uint32_t epoch) {
@@ -106,18 +113,18 @@ void PartShelf::fetch(const Hash& folder, const std::vector<store::SnapshotPart>
       }
       for (size_t at = 0; at < part.bytes().size(); at += kMaxPieceBytes)
         shared_->fetched[index].push_back(part.bytes().substr(at, kMaxPieceBytes));
-    } else if (!context_.vault.exists()) {
+    } else if (!(part.keepers().empty() ? context_.vault.is_shared() : context_.vault.exists())) {
       shared_->fetch_obstacle = fmt::format("{} has no --snapshots folder", context_.settings.name);
     } else {
       ++shared_->reading;
-      context_.vault.read(folder, part.file(), Hash::from_bytes(part.hash()),
-                          [shared = shared_, index](std::vector<std::string> pieces,
-                                                    const std::string& obstacle, bool is_damaged) {
-                            shared->is_damaged = shared->is_damaged || is_damaged;
-                            --shared->reading;
-                            shared->fetched[index] = std::move(pieces);
-                            if (!obstacle.empty()) shared->fetch_obstacle = obstacle;
-                          });
+      context_.partners.read(folder, part,
+                             [shared = shared_, index](std::vector<std::string> pieces,
+                                                       const std::string& obstacle, bool is_damaged) {
+                               shared->is_damaged = shared->is_damaged || is_damaged;
+                               --shared->reading;
+                               shared->fetched[index] = std::move(pieces);
+                               if (!obstacle.empty()) shared->fetch_obstacle = obstacle;
+                             });
     }
   }
 }

@@ -26,7 +26,7 @@ class PartShelf {
 
   // A part of up to `inline_bytes` stays in memory. Both throw Error if no honest worker would say it.
   void on_piece(snapshot::wire::Piece& piece, size_t inline_bytes);
-  void on_summary(snapshot::wire::Summary summary);
+  void on_summary(snapshot::wire::Summary summary, const wire::KeptFiles& kept);
   // How many pieces it has dealt with since the last call.
   size_t take_credit() { return std::exchange(shared_->credit, 0); }
   // Once that epoch's part is stored, or has failed. It gives each once.
@@ -55,6 +55,7 @@ class PartShelf {
 
   // Gives up any earlier part.
   void begin(uint32_t epoch);
+  void finish_file(wire::Gathered own, const wire::KeptFiles& kept);
   [[nodiscard]] std::string file_name() const;
 
   const Context& context_;

@@ -1,5 +1,5 @@
 // Deletes from the vault the files of jobs that have no more use for them. Every node does, and the more
-// there are, the more seldom. On the loop's thread.
+// that share it, the more seldom. On the loop's thread.
 #pragma once
 
 #include "node/snapshots/vault.h"
@@ -14,9 +14,12 @@ class Sweeper {
   // Returns when to call it again.
   Time step(Time now) {
     constexpr Duration kIntervalPerNode = 3s;
+    constexpr ptrdiff_t kMostIfOwn = 20;
     if (!vault_.exists()) return kNever;
     if (now < next_) return next_;
-    const Duration interval = kIntervalPerNode * (1 + std::ssize(store_.members()));
+    const Duration interval =
+        kIntervalPerNode *
+        (1 + std::min(std::ssize(store_.members()), vault_.is_shared() ? PTRDIFF_MAX : kMostIfOwn));
     const bool is_first =
         std::exchange(next_, now + interval / 2 + Duration(seed_ % (interval / 2).count())) == Time{};
     if (!is_first) vault_.list_jobs(std::bind_front(&Sweeper::sweep, this));

@@ -27,6 +27,7 @@ class Unreadable : public Error {
 };
 
 constexpr size_t kMaxPieceBytes = size_t{4} << 20;
+constexpr off_t kFlushBytes = 8 << 20;
 // What snapshots leave free of the disk, which may be a replica's too: a part of it, up to a bound.
 constexpr uint64_t kSpareParts = 8;
 constexpr uint64_t kMostSpareBytes = uint64_t{2} << 30;
@@ -83,6 +84,8 @@ Hash extend_hash(const Hash& so_far, std::string_view piece) {
 class Vault::Draft {
  public:
   Draft(fs::path path, const Hash& key) : path_(std::move(path)), key_(key) {}
+  // A copy, whose pieces are encrypted already.
+  Draft(fs::path path, fs::path final_path) : path_(std::move(path)), final_path_(std::move(final_path)) {}
 
   void append(std::string_view piece) {
     attempt([&] {
@@ -91,6 +94,7 @@ class Vault::Draft {
       const fs::space_info space = fs::space(path_, error);
       if (!error && space.available < std::min(space.capacity / kSpareParts, kMostSpareBytes))
         throw Error("{} is nearly full", path_.parent_path().parent_path().parent_path().string());
+      if (!final_path_.empty()) return write(piece);
       const std::string sealed = encrypt_piece(key_, pieces_++, piece);
       ByteWriter size;
       size.word(sealed.size());
@@ -98,12 +102,18 @@ class Vault::Draft {
       write(sealed);
       hash_ = extend_hash(hash_, piece);
     });
+    // Or else gigabytes would wait for finish(), which would then hold up whatever else uses the disk.
+    if (written_bytes_ >= flushed_bytes_ + kFlushBytes) {
+      sync_file_range(file_.get(), flushed_bytes_, kFlushBytes, SYNC_FILE_RANGE_WRITE);
+      flushed_bytes_ += kFlushBytes;
+    }
   }
 
   void finish() {
     attempt([&] {
       if (fdatasync(file_.get()) != 0) fail(path_);
       file_.close();
+      if (!final_path_.empty() && rename(path_.c_str(), final_path_.c_str()) != 0) fail(path_);
       for (const fs::path& folder : {path_.parent_path(), path_.parent_path().parent_path()})
         fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
     });
@@ -121,6 +131,7 @@ class Vault::Draft {
   void create() {
     std::error_code error;
     fs::create_directories(path_.parent_path(), error);
+    if (!final_path_.empty()) unlink(path_.c_str());  // An earlier life of this node may have left it.
     file_ =
         Descriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR | S_IRGRP));
     if (!file_.valid()) fail(path_);
@@ -132,6 +143,7 @@ class Vault::Draft {
       const ssize_t count = ::write(file_.get(), rest.data(), rest.size());
       if (count < 0) fail(path_);
       rest.remove_prefix(count);
+      written_bytes_ += count;
     }
   }
 
@@ -146,10 +158,13 @@ class Vault::Draft {
   }
 
   fs::path path_;
+  fs::path final_path_;
   Hash key_;
   Descriptor file_;
   bool is_made_ = false;
   uint64_t pieces_ = 0;
+  off_t written_bytes_ = 0;
+  off_t flushed_bytes_ = 0;
   Hash hash_;
   std::string obstacle_;
 };
@@ -186,7 +201,10 @@ struct Vault::Queue {
 };
 
 Vault::Vault(const Options& options, std::function<void()> wake)
-    : key_(options.key), has_thread_(options.has_thread), queue_(std::make_shared<Queue>()) {
+    : key_(options.key),
+      is_shared_(options.is_shared),
+      has_thread_(options.has_thread),
+      queue_(std::make_shared<Queue>()) {
   constexpr size_t kNameDigits = 16;
   queue_->wake = std::move(wake);
   if (!options.folder.empty()) folder_ = options.folder / Hash::of(key_.view()).hex().substr(0, kNameDigits);
@@ -254,6 +272,24 @@ void Vault::read(const Hash& job, const std::string& name, const Hash& hash, Rea
         done({}, obstacle, is_damaged);
       };
     }
+  });
+}
+
+std::shared_ptr<Vault::Draft> Vault::begin_copy(const Hash& job, const std::string& name) {
+  return std::make_shared<Draft>(folder_ / job.hex() / fmt::format("{}.{}", name, ++copies_),
+                                 folder_ / job.hex() / name);
+}
+
+void Vault::read_range(const Hash& job, const std::string& name, uint64_t offset, size_t most_bytes,
+                       Range done) {
+  run([=, path = folder_ / job.hex() / name, done = std::move(done)]() -> std::function<void()> {
+    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    std::string bytes(most_bytes, 0);
+    const ssize_t count = pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    const off_t size = lseek(file.get(), 0, SEEK_END);
+    if (count < 0 || size < 0) return [done] { done({}, 0); };
+    bytes.resize(count);
+    return [done, size, bytes = std::move(bytes)]() mutable { done(std::move(bytes), size); };
   });
 }
 

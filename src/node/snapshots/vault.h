@@ -1,5 +1,6 @@
-// The folder that all of a cluster's machines share for large parts. Others may read and write there, so
-// every piece is encrypted and authenticated, under a key that is good for one file of one job.
+// The folder for large parts, which all of a cluster's machines share, or else is the node's own. Others may
+// read and write there, so every piece is encrypted and authenticated, under a key that is good for one file
+// of one job.
 //
 // The calls are the loop's. A thread of its own does the work, in order, since a shared disk may stall. Each
 // `done` is called from a later poll().
@@ -23,7 +24,8 @@ class Vault {
   struct Options {
     std::filesystem::path folder;  // Empty for none.
     Hash key;                      // A secret of the cluster.
-    bool has_thread = true;        // Otherwise each call does its work itself.
+    bool is_shared = true;
+    bool has_thread = true;  // Otherwise each call does its work itself.
   };
 
   // A file that is being written. It must be finished or given up.
@@ -33,6 +35,8 @@ class Vault {
   // Unless `is_damaged`, the obstacle may pass, as when the folder is not mounted.
   using Read =
       std::function<void(std::vector<std::string> pieces, const std::string& obstacle, bool is_damaged)>;
+  // `file_bytes` is 0 if it cannot be read.
+  using Range = std::function<void(std::string bytes, uint64_t file_bytes)>;
 
   // `wake` makes the loop call poll(). It is called from any thread.
   Vault(const Options& options, std::function<void()> wake);
@@ -41,6 +45,7 @@ class Vault {
   ~Vault();
 
   [[nodiscard]] bool exists() const { return !folder_.empty(); }
+  [[nodiscard]] bool is_shared() const { return exists() && is_shared_; }
 
   std::shared_ptr<Draft> begin(const Hash& job, const std::string& name);
   void append(const std::shared_ptr<Draft>& draft, std::string piece, std::function<void()> done);
@@ -48,6 +53,10 @@ class Vault {
   void finish(const std::shared_ptr<Draft>& draft, Finished done);
   void give_up(std::shared_ptr<Draft> draft);
   void read(const Hash& job, const std::string& name, const Hash& hash, Read done);
+
+  // These two move a file between vaults as it is. A copy replaces any file of its name, once it is finished.
+  std::shared_ptr<Draft> begin_copy(const Hash& job, const std::string& name);
+  void read_range(const Hash& job, const std::string& name, uint64_t offset, size_t most_bytes, Range done);
 
   void remove_if(const Hash& job, std::function<bool(const std::string& name)> is_old);
   void remove_all(const Hash& job);
@@ -64,7 +73,9 @@ class Vault {
 
   std::filesystem::path folder_;
   Hash key_;
+  bool is_shared_;
   bool has_thread_;
+  uint64_t copies_ = 0;
   std::shared_ptr<Queue> queue_;
 };
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 namespace lazuli::policy {
 namespace {
 
@@ -66,6 +68,29 @@ TEST(Snapshots, WaitForNodesOnlyIfTooManyAreMissing) {
   EXPECT_EQ(place_parts(parts, Bytes(7, 8 * kGiB)).wait, 0s);
   EXPECT_LT(place_parts(parts, Bytes(2, 8 * kGiB)).wait, 1s);
   EXPECT_GT(place_parts(parts, Bytes(2, 5 * kGiB)).wait, 10s);
+}
+
+TEST(Partners, AreOnOtherMachinesAndShareTheLoad) {
+  const std::vector<uint32_t> machines{1, 1, 2, 2, 3, 3, 4, 4};
+  for (size_t writer = 0; writer < machines.size(); ++writer) {
+    const Partnership plan = choose_partners(machines, writer);
+    EXPECT_EQ(plan.wanted, 1);
+    EXPECT_EQ(plan.candidates.front(), (writer + 4) % 8);
+    for (const size_t node : plan.candidates) EXPECT_NE(machines[node], machines[writer]);
+  }
+  EXPECT_EQ(choose_partners(std::vector<uint32_t>{1}, 0).wanted, 0);
+  EXPECT_EQ(choose_partners(std::vector<uint32_t>{1, 1}, 0).candidates, std::vector<size_t>{1});
+}
+
+TEST(Partners, OutnumberATenthOfTheMachinesOrElseFormClosedGroups) {
+  for (const size_t count : {10, 11, 20, 30, 300}) {
+    std::vector<uint32_t> machines(count);
+    std::iota(machines.begin(), machines.end(), 0);
+    EXPECT_EQ(choose_partners(machines, 0).wanted, std::min<size_t>((count + 9) / 10, 3));
+    if (count < 300) continue;
+    const std::vector<size_t> candidates = choose_partners(machines, 160).candidates;
+    EXPECT_EQ(std::vector(candidates.begin(), candidates.begin() + 3), (std::vector<size_t>{235, 10, 85}));
+  }
 }
 
 }  // namespace
