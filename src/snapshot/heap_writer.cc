@@ -34,8 +34,7 @@ void HeapWriter::keep_task(machine::TaskId id) {
   task.for_each_value([&](uint64_t bits) { push(Value{bits}); });
 }
 
-// Skips links. The blackhole of a task that has failed is that failure. It changes nothing if the value has
-// been traced, so any thread may then call it.
+// Skips links. The blackhole of a task that has failed is that failure. Any thread may call it.
 Value HeapWriter::settle(Value value) const {
   while (!value.is_evaluated()) {
     const Header header = value.header();
@@ -44,9 +43,8 @@ Value HeapWriter::settle(Value value) const {
     } else if (header.is_blackhole() && machine_.task(header.task()).state == machine::Task::State::Failed) {
       value = machine_.task(header.task()).value;
     } else if (header.kind() == Kind::Remote) {
-      auto found = replaced_.find(value.bits);
-      if (found == replaced_.end()) found = replaced_.emplace(value.bits, replace_(value)).first;
-      if (std::exchange(value, found->second) == found->second) break;
+      const auto found = replaced_.find(value.bits);
+      if (found == replaced_.end() || std::exchange(value, found->second) == found->second) break;
     } else {
       break;
     }
@@ -67,6 +65,8 @@ void HeapWriter::trace() {
 }
 
 void HeapWriter::visit(Value value) {
+  if (value.kind() == Kind::Remote && !replaced_.contains(value.bits))
+    replaced_.emplace(value.bits, replace_(value));
   if (const Value settled = settle(value); settled != value) return push(settled);
   const Header header = value.header();
   if (header.is_blackhole()) {

@@ -71,7 +71,7 @@ class HeapWriter {
   std::vector<Value> pending_;
 
   Slabs slabs_;
-  mutable absl::flat_hash_map<uint64_t, Value> replaced_;
+  absl::flat_hash_map<uint64_t, Value> replaced_;
   absl::flat_hash_map<uint64_t, uint64_t> remote_numbers_;
   std::vector<Value> remotes_;
   std::map<machine::TaskId, machine::SavedTask> tasks_;

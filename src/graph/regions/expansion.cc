@@ -5,7 +5,11 @@
 namespace lazuli::graph {
 
 std::optional<Value> local_value(Tables& tables, Value reference) {
-  return tables.regions.open(reference) ? std::optional(follow(reference)) : std::nullopt;
+  // Opening the reference itself would change its parent, which the writer may have traced already.
+  Reference detached = Reference::of(reference);
+  detached.parent = {};
+  const Value copy = detached.make(tables.heap);
+  return tables.regions.open(copy) ? std::optional(follow(copy)) : std::nullopt;
 }
 
 PieceName name_of(Tables& tables, Value reference) {
