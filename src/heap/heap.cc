@@ -20,10 +20,10 @@ Heap::Heap(const Options& options)
 }
 
 // An object that would take much of the nursery starts old.
-Value Heap::allocate(Header header) {
+Value Heap::allocate(Header header, bool is_lasting) {
   const size_t words = header.words();
   Allocator& own = allocator();
-  const bool is_young = words < std::max(OldSpace::kLargeWords, spaces_.nursery_words / 4) &&
+  const bool is_young = !is_lasting && words < std::max(OldSpace::kLargeWords, spaces_.nursery_words / 4) &&
                         own.top + words < own.nursery + own.room_words;
   if (!is_young) spaces_.old.check_room(words * kWordBytes);
   uint64_t* object = is_young ? std::exchange(own.top, own.top + words) : allocate_old(words);
@@ -111,9 +111,10 @@ void Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
       tally.survivor_words / kWordsPerKiB, tally.promoted_words / kWordsPerKiB,
       tally.marked_words / kWordsPerKiB, result.busiest_words / kWordsPerKiB, old_bytes() >> 10,
       spaces_.nursery_words / kWordsPerKiB);
-  statistics_.collection_time += options_.is_timed
-                                     ? resumed_at_ - start
-                                     : 3us + Duration(4 * (tally.copied_words() + tally.marked_words));
+  const Duration took = options_.is_timed ? resumed_at_ - start
+                                          : 3us + Duration(4 * (tally.copied_words() + tally.marked_words));
+  statistics_.collection_time += took;
+  if (plan.is_major) statistics_.last_major_time = took;
 }
 
 void Heap::substitute(std::span<const Substitution> substitutions) {

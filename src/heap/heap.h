@@ -44,6 +44,7 @@ struct Statistics {
   uint64_t major_collections = 0;
   size_t live_bytes = 0;  // After the last major collection.
   size_t peak_live_bytes = 0;
+  Duration last_major_time{};
   Duration collection_time{};
 };
 
@@ -83,7 +84,7 @@ class Heap {
 
   // The caller fills every field before the next collection, with plain stores. Never collects. Throws
   // OutOfMemory for an object that the limit cannot hold.
-  Value allocate(Header header);
+  Value allocate(Header header, bool is_lasting = false);
   // A fast allocate() for a constructor, a function or a thunk. Its pointers start as immediates, and must be
   // set by write(). `is_lasting` says that it will outlive the nursery.
   [[gnu::always_inline]] Value allocate_small(Header header, bool is_lasting) {

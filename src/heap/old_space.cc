@@ -44,7 +44,7 @@ Words OldSpace::take(size_t words, Words* spare) {
     owned_.add(fresh);
     if (is_small || stock_bytes_ == 0 || is_tight_) spare = nullptr;
   }
-  spare != nullptr ? static_cast<void>(*spare = fresh.subspan(words)) : free_.add(fresh.subspan(words));
+  spare != nullptr ? * spare = fresh.subspan(words) : free_.add(fresh.subspan(words));
   return fresh.first(words);
 }
 
@@ -54,7 +54,21 @@ uint64_t* OldSpace::allocate_elsewhere(Buffer& buffer, size_t words) {
     return std::exchange(buffer.top, buffer.top + words);
   }
   const std::scoped_lock lock(mutex_);
-  return runs_.emplace_back(Run{take(words + kSmallWords, nullptr), State::Large}).words.data();
+  words = round_up(words + kSmallWords, kRunStepWords);
+  const Words room = scraps_.add(take(words, nullptr));
+  scraps_.remove(room);
+  release(room.subspan(words));
+  return runs_.emplace_back(Run{room.first(words), State::Large}).words.data();
+}
+
+void OldSpace::release(Words words) {
+  const Words all = scraps_.add(words);
+  const size_t offset = tables_.offset(all.data()) / kWordBytes;
+  const Words rest = all.subspan(std::min(all.size(), round_up(offset, kChunkWords) - offset));
+  const Words chunks = rest.first(rest.size() / kChunkWords * kChunkWords);
+  if (chunks.empty()) return;
+  scraps_.remove(chunks);
+  free_.add(chunks);
 }
 
 void OldSpace::refill(Buffer& buffer) {
@@ -138,7 +152,7 @@ size_t OldSpace::sweep(size_t live_bytes) {
   for (Run& run : condemned_) {
     tables_.fate(run.words.data()) = Fate::None;
     if (run.marked_words == 0) {
-      free_.add(run.words);
+      release(run.words);
       continue;
     }
     if (run.state != State::Large) {

@@ -23,6 +23,8 @@ inline constexpr size_t kSmallWords = 4;
 class OldSpace {
  public:
   static constexpr size_t kLargeWords = kChunkWords / 2;
+  // A large object starts at a multiple of this, and may share its first and last chunks with others.
+  static constexpr size_t kRunStepWords = 512;
 
   // Where one evaluator puts old objects.
   struct Buffer {
@@ -93,6 +95,7 @@ class OldSpace {
 
   uint64_t* allocate_elsewhere(Buffer& buffer, size_t words);
   Words take(size_t words, Words* spare);
+  void release(Words words);
 
   Arena& arena_ = Arena::instance();
   const Arena::Tables tables_ = arena_.tables();
@@ -104,6 +107,7 @@ class OldSpace {
   std::mutex mutex_;
   Ranges owned_;
   Ranges free_;
+  Ranges scraps_;  // The free parts of chunks that have large objects.
   std::vector<Run> runs_;
   std::vector<Run> condemned_;
   std::atomic<size_t> bytes_ = 0;

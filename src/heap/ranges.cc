@@ -4,8 +4,8 @@
 
 namespace lazuli::heap {
 
-void Ranges::add(Words range) {
-  if (range.empty()) return;
+Words Ranges::add(Words range) {
+  if (range.empty()) return range;
   words_ += range.size();
   uint64_t* end = range.data() + range.size();
   auto next = ends_.lower_bound(end);
@@ -15,9 +15,10 @@ void Ranges::add(Words range) {
   }
   if (next != ends_.begin() && std::prev(next)->second == range.data()) {
     std::prev(next)->second = end;
-  } else {
-    ends_.emplace_hint(next, range.data(), end);
+    return {std::prev(next)->first, end};
   }
+  ends_.emplace_hint(next, range.data(), end);
+  return {range.data(), end};
 }
 
 void Ranges::remove(Words range) {

@@ -12,7 +12,8 @@ using Words = std::span<uint64_t>;
 
 class Ranges {
  public:
-  void add(Words range);
+  // Gives the range that it has become part of.
+  Words add(Words range);
   // It must be within the set.
   void remove(Words range);
   // Removes the lowest range of that size. Empty if there is none.
