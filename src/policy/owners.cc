@@ -35,15 +35,16 @@ std::vector<size_t> owners(size_t shards, size_t founders, const std::vector<boo
       owner[shard] = able[*any == 0 ? 0 : scramble(*any, shard) % able.size()];
     return owner;
   }
-  size_t orphans = 0;
+  std::vector<size_t> orphans;
   for (size_t shard = 0; shard < shards; ++shard) {
     const uint64_t position = shard * kPositions / shards;
     size_t place = position * founders / kPositions;
     for (size_t later = founders; later < is_able.size(); ++later)
       if (scramble(position, later) % (later + 1) == 0) place = later;
-    // In turn, since a few shards would not even out by chance.
-    owner[shard] = is_able[place] ? place : able[orphans++ % able.size()];
+    owner[shard] = place;
+    if (!is_able[place]) orphans.push_back(shard);
   }
+  for (size_t i = 0; i < orphans.size(); ++i) owner[orphans[i]] = able[i * able.size() / orphans.size()];
   return owner;
 }
 

@@ -16,21 +16,24 @@ inline constexpr uint8_t kWaitSubkind = 4;
 inline constexpr Value kPlaced = Value::nullary(1);
 inline constexpr Value kNotYet = Value::nullary(2);
 
+// What a round is to its exchange. A guess is sources that nothing has demanded yet.
+enum class Role : uint8_t { kSources, kTargets, kGuess };
+
 class Courier {
  public:
   virtual ~Courier() = default;
 
-  // Has each thunk of an array evaluated by the owner of the shard with its index. They are the sources or
-  // the targets of `exchange`, unless that is 0. After kNotYet the caller evaluates one, and asks again.
+  // Has each thunk of an array evaluated by the owner of the shard with its index. `exchange` may be 0.
+  // After kNotYet the caller evaluates one, and asks again.
   // After anything else but kPlaced it makes ordinary sparks of them.
-  virtual Value place(Value thunks, uint64_t exchange, bool are_targets) = 0;
+  virtual Value place(Value thunks, uint64_t exchange, Role role) = 0;
   // The entries are grouped by shard. The wait is for room to post more.
   virtual Value post(Origin origin, const Entries& entries, bool is_last) = 0;
   // Every block has been posted. The wait is for those on their way.
   virtual Value await(const Claim& claim) = 0;
   // See Note [Spares].
   virtual bool wants_spare(uint64_t exchange, Zone zone) = 0;
-  virtual Value keep(uint64_t exchange, Zone zone, Letter pieces) = 0;
+  virtual Value keep(uint64_t exchange, Zone zone, std::span<const Piece> pieces) = 0;
   virtual void add_lease(Value lease, uint64_t exchange) = 0;
   // The wait is for the zone's spare, which the mailbox then has under the claim's exchange.
   virtual Value recall(uint64_t exchange, const Claim& claim) = 0;

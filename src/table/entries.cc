@@ -1,10 +1,14 @@
 #include "table/entries.h"
 
+#include <cstdlib>
+
 #include "base/error.h"
 #include "table/finder.h"
 
 namespace lazuli::table {
 namespace {
+
+bool are_tiny = std::getenv("LAZULI_TINY_TABLES") != nullptr;
 
 size_t count_below(std::span<const Word> hashes, Word hash) {
   if (hashes.empty() || hashes.front() >= hash) return 0;
@@ -12,6 +16,10 @@ size_t count_below(std::span<const Word> hashes, Word hash) {
 }
 
 }  // namespace
+
+size_t max_block_weight() { return are_tiny ? 32 : kMaxBlockWeight; }
+
+void make_tables_tiny() { are_tiny = true; }
 
 Entries::Entries(std::span<const Word> block)
     : hashes_(block.subspan(kHeadWords, block[0])), tails_(hashes_.data() + size()), shape_(block[1]) {
@@ -53,13 +61,19 @@ Entries Entries::within(Stretch stretch) const {
       from, stretch.last == ~Word{0} ? size() : from + count_below(hashes_.subspan(from), stretch.last + 1));
 }
 
-size_t Entries::copy_words() const { return block_words(size(), shape_, weight() - size()); }
+Entries Entries::take_up_to(Word last) {
+  const Entries taken = within({0, last});
+  *this = slice(taken.size(), size());
+  return taken;
+}
 
-void Entries::copy_to(Word* block) const {
-  Word* at = std::ranges::copy(std::initializer_list<Word>{size(), shape_, 0}, block).out;
-  at = std::ranges::copy(hashes_, at).out;
-  for (size_t i = 0; index_ != nullptr && i <= size(); ++i) *at++ = index_[i] - (start(0) << 32);
-  *std::copy(tails_ + start(0), tails_ + start(size()), at) = 0;
+void Entries::append_to(std::string& out, Word repeats) const {
+  append_words(out, {{size(), shape_, repeats}});
+  append_words(out, hashes_);
+  for (size_t i = 0; index_ != nullptr && i <= size(); ++i)
+    append_words(out, {{index_[i] - (start(0) << 32)}});
+  append_words(out, {tails_ + start(0), tails_ + start(size())});
+  out.append(sizeof(Word), '\0');
 }
 
 }  // namespace lazuli::table

@@ -16,20 +16,18 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-
-#include "base/switch.h"
+#include <string>
 
 namespace lazuli::table {
 
 using Word = uint64_t;
 
-// For tests alone, since it changes the order in which values are combined: a few entries make many blocks
-// and shards.
-inline Switch kTinyTables{"tiny-tables", false};
-
 // The most that a block weighs, unless its entries all have one hash. It bounds each call of a kernel.
 inline constexpr size_t kMaxBlockWeight = size_t{1} << 16;
-inline size_t max_block_weight() { return kTinyTables ? 32 : kMaxBlockWeight; }
+size_t max_block_weight();
+// For tests alone, since it changes the order in which values are combined: a few entries make many blocks
+// and shards. So does LAZULI_TINY_TABLES.
+void make_tables_tiny();
 
 // From one hash to another, both included.
 struct Stretch {
@@ -48,6 +46,7 @@ struct Zone {
   uint64_t number = 1;
 
   static Zone of_shard(int depth, size_t shard) { return {uint64_t{1} << depth | shard}; }
+  static Zone of_hash(int depth, Word hash) { return of_shard(depth, hash >> 1 >> (63 - depth)); }
   [[nodiscard]] int depth() const { return 63 - std::countl_zero(number); }
   [[nodiscard]] Stretch stretch() const {
     const Word first = number << 1 << (63 - depth());
@@ -56,12 +55,17 @@ struct Zone {
 };
 
 inline constexpr size_t kHeadWords = 3;
+inline constexpr size_t kRepeatsWord = 2;
 inline constexpr Word kIndexed = ~Word{0};
 
 constexpr Word shape_of(uint32_t key_size, uint32_t size) { return Word{size} << 32 | key_size; }
 
 constexpr size_t block_words(size_t count, Word shape, size_t tail_words) {
   return kHeadWords + count + (shape == kIndexed ? count + 1 : 0) + tail_words + 1;
+}
+
+inline void append_words(std::string& out, std::span<const Word> words) {
+  out.append(reinterpret_cast<const char*>(words.data()), words.size_bytes());
 }
 
 struct Tail {
@@ -109,10 +113,12 @@ class Entries {
   [[nodiscard]] Entries slice(size_t from, size_t to) const;
   // They must be in order, at least as far as the ends of the stretch tell hashes apart.
   [[nodiscard]] Entries within(Stretch stretch) const;
+  // Likewise. It keeps only those after the result.
+  Entries take_up_to(Word last);
 
-  // A block of the same layout, which claims to have no repeats.
-  [[nodiscard]] size_t copy_words() const;
-  void copy_to(Word* block) const;
+  // A block of the same layout.
+  [[nodiscard]] size_t copy_words() const { return block_words(size(), shape_, weight() - size()); }
+  void append_to(std::string& out, Word repeats = 0) const;
 
  private:
   [[nodiscard]] size_t start(size_t i) const {

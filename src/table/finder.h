@@ -33,6 +33,27 @@ inline size_t leap(std::span<const Word> hashes, double density, size_t low, Wor
   return high;
 }
 
+inline constexpr size_t kStride = 12;
+
+inline void prefetch_stride(const Word* from) {
+  __builtin_prefetch(from);
+  __builtin_prefetch(from + kStride - 1);
+}
+
+// The first hash from `at` on that is no less than `hash`. There must be one, and it should be near.
+[[gnu::always_inline]] inline size_t stride(std::span<const Word> hashes, size_t at, Word hash) {
+  const Word* const all = hashes.data();
+  while (at + kStride < hashes.size() && all[at + kStride - 1] < hash) at += kStride;
+  size_t less = 0;
+  if (at + kStride < hashes.size()) [[likely]] {
+#pragma GCC unroll 12
+    for (size_t i = 0; i + 1 < kStride; ++i) less += all[at + i] < hash ? 1 : 0;
+  } else {
+    while (all[at + less] < hash) ++less;
+  }
+  return at + less;
+}
+
 // Finds rising hashes in sorted ones.
 class Finder {
  public:
@@ -41,21 +62,11 @@ class Finder {
 
   // The first that is no less. There must be one.
   [[gnu::always_inline]] size_t find(Word hash) {
-    const Word* const all = hashes_.data();
-    if (is_sparse_) return at_ = all[at_] < hash ? leap(hashes_, density_, at_, hash) : at_;
-    while (at_ + kStride < hashes_.size() && all[at_ + kStride - 1] < hash) at_ += kStride;
-    size_t less = 0;
-    if (at_ + kStride < hashes_.size()) [[likely]] {
-#pragma GCC unroll 8
-      for (size_t i = 0; i + 1 < kStride; ++i) less += all[at_ + i] < hash ? 1 : 0;
-    } else {
-      while (all[at_ + less] < hash) ++less;
-    }
-    return at_ += less;
+    if (!is_sparse_) return at_ = stride(hashes_, at_, hash);
+    return at_ = hashes_[at_] < hash ? leap(hashes_, density_, at_, hash) : at_;
   }
 
  private:
-  static constexpr size_t kStride = 8;
   static constexpr size_t kSparseGap = 128;
 
   std::span<const Word> hashes_;

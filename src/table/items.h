@@ -9,7 +9,7 @@
 
 namespace lazuli::table {
 
-struct Bare {
+struct [[gnu::may_alias]] Bare {
   static constexpr Word kShape = shape_of(0, 0);
 
   Word hash;

@@ -1,12 +1,19 @@
 #include "table/kernels.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "table/finder.h"
+
+// Only generated code calls a kernel, and that needs as much. The standard headers must come first.
+#pragma clang attribute push(__attribute__((target("avx2,bmi,bmi2"))), apply_to = function)
+
 #include "table/items.h"
+#include "table/sieve.h"
 #include "table/sorting.h"
 
 namespace lazuli::table {
@@ -90,6 +97,14 @@ std::span<Item> read_items(std::span<const Entries> pieces) {
   return items;
 }
 
+// Once it has its hashes.
+void write_head(Word* block, size_t count, Word shape) {
+  const Word* const hashes = block + kHeadWords;
+  size_t repeats = 0;
+  for (size_t i = 1; i < count; ++i) repeats += hashes[i] == hashes[i - 1] ? 1 : 0;
+  std::ranges::copy(std::initializer_list<Word>{count, shape, repeats}, block);
+}
+
 template <typename Item>
 void write_block(std::span<const Item> items, Allocate allocate) {
   const auto shape_at = [&](size_t i) {
@@ -104,8 +119,6 @@ void write_block(std::span<const Item> items, Allocate allocate) {
   Word* const block = allocate(block_words(items.size(), shape, tail_words));
   Word* const hashes = block + kHeadWords;
   for (size_t i = 0; i < items.size(); ++i) hashes[i] = items[i].hash;
-  size_t repeats = 0;
-  for (size_t i = 1; i < items.size(); ++i) repeats += hashes[i] == hashes[i - 1] ? 1 : 0;
   Word* at = hashes + items.size();
   if (shape == kIndexed) {
     Word start = 0;
@@ -122,7 +135,7 @@ void write_block(std::span<const Item> items, Allocate allocate) {
     for (size_t i = 0; i < tail.size; ++i) *at++ = tail.words[i];
   }
   *at = 0;
-  std::ranges::copy(std::initializer_list<Word>{items.size(), shape, repeats}, block);
+  write_head(block, items.size(), shape);
 }
 
 template <typename Item>
@@ -137,15 +150,22 @@ std::span<Item> sorted(std::span<Item> items) {
 }
 
 template <typename Item>
-std::span<Item> united(std::span<const Entries> pieces) {
-  const std::span<Item> items = read_items<Item>(pieces);
-  if (pieces.size() != 2) return sorted(items);
-  const std::span<const Item> first = items.first(pieces[0].size());
-  const std::span<const Item> second = items.subspan(first.size());
-  if (!is_sorted(first) || !is_sorted(second)) return sorted(items);
-  const std::span<Item> merged = scratch<Item, Shelf::kSpare>(items.size());
-  merge_items(first, second, merged.data());
-  return merged;
+void merge_as(std::span<const Entries, 2> pieces, Allocate allocate) {
+  const size_t count = pieces[0].size() + pieces[1].size();
+  if constexpr (std::is_same_v<Item, Bare>) {
+    const auto items_of = [](const Entries& piece) {
+      return std::span(reinterpret_cast<const Bare*>(piece.hashes().data()), piece.size());
+    };
+    Word* const block = allocate(block_words(count, Bare::kShape, 0));
+    merge_items(items_of(pieces[0]), items_of(pieces[1]), reinterpret_cast<Bare*>(block + kHeadWords));
+    block[kHeadWords + count] = 0;
+    write_head(block, count, Bare::kShape);
+  } else {
+    const std::span<const Item> items = read_items<Item>(pieces);
+    const std::span<Item> merged = scratch<Item, Shelf::kSpare>(count);
+    merge_items(items.first(pieces[0].size()), items.subspan(pieces[0].size()), merged.data());
+    write_block<Item>(merged, allocate);
+  }
 }
 
 bool has_key(const Entries& entries, size_t at, Word hash, Tail tail) {
@@ -154,21 +174,66 @@ bool has_key(const Entries& entries, size_t at, Word hash, Tail tail) {
   return false;
 }
 
-template <typename Item>
-std::span<Item> without(std::span<Item> items, const Entries& other) {
-  const auto from = std::ranges::lower_bound(items, other.hashes().front(), {}, &Item::hash);
-  const auto to = std::ranges::upper_bound(items, other.hashes().back(), {}, &Item::hash);
-  const bool are_words = !kHasLongKey<Item> && static_cast<uint32_t>(other.shape()) == 0;
-  Finder finder(other.hashes(), to - from);
-  auto kept = from;
-  for (const Item item : std::span(from, to)) {
-    const size_t at = finder.find(item.hash);
-    *kept = item;
-    kept +=
-        (are_words ? other.hashes()[at] == item.hash : has_key(other, at, item.hash, tail_of(item))) ? 0 : 1;
+// Marks which of some entries have keys that other blocks have too.
+class Striker {
+ public:
+  explicit Striker(const Entries& entries)
+      : entries_(entries), are_struck_(scratch<uint8_t, Shelf::kSpare>(entries.size())) {
+    std::ranges::fill(are_struck_, 0);
   }
-  return kept == to ? items : std::span(items.begin(), std::copy(to, items.end(), kept));
-}
+
+  void strike(const Subtrahend& other) {
+    const std::span<const Word> all = entries_.hashes();
+    const std::span<const Word> theirs = other.entries.hashes();
+    const std::span<const Word> near = entries_.within({theirs.front(), theirs.back()}).hashes();
+    const size_t from = near.data() - all.data();
+    if (!other.sieve.empty())
+      return confirm(sift(from, from + near.size(), Sieve(other.sieve)), other.entries);
+    Finder finder(theirs, near.size());
+    for (size_t i = from; i < from + near.size(); ++i) strike_if_at(i, other.entries, finder.find(all[i]));
+  }
+  [[nodiscard]] std::span<const uint8_t> are_struck() const { return are_struck_; }
+
+ private:
+  struct Suspect {
+    uint32_t index;
+    uint32_t start;
+  };
+
+  [[gnu::always_inline]] void strike_if_at(size_t i, const Entries& other, size_t at) {
+    const bool are_words = static_cast<uint32_t>(entries_.shape() | other.shape()) == 0;
+    const Word hash = entries_.hashes()[i];
+    are_struck_[i] |=
+        (are_words ? other.hashes()[at] == hash : has_key(other, at, hash, entries_[i].tail)) ? 1 : 0;
+  }
+
+  [[nodiscard]] std::span<const Suspect> sift(size_t from, size_t to, const Sieve sieve) const {
+    const Word* const hashes = entries_.hashes().data();
+    const std::span<Suspect> suspects = scratch<Suspect, Shelf::kSpare>(to - from);
+    size_t count = 0;
+    for (size_t i = from; i < to; ++i) {
+      const Word bucket = sieve.bucket_of(hashes[i]);
+      suspects[count] = {static_cast<uint32_t>(i), static_cast<uint32_t>(Sieve::start_of(bucket))};
+      count += Sieve::may_have(bucket, hashes[i]) ? 1 : 0;
+    }
+    return suspects.first(count);
+  }
+
+  void confirm(std::span<const Suspect> suspects, const Entries other) {
+    constexpr size_t kAhead = 16;
+    const std::span<const Word> theirs = other.hashes();
+    const Word* const hashes = entries_.hashes().data();
+    for (size_t n = 0; n < suspects.size() + kAhead; ++n) {
+      if (n < suspects.size()) prefetch_stride(&theirs[suspects[n].start]);
+      if (n < kAhead) continue;
+      const auto [i, start] = suspects[n - kAhead];
+      strike_if_at(i, other, stride(theirs, start, hashes[i]));
+    }
+  }
+
+  const Entries entries_;
+  const std::span<uint8_t> are_struck_;
+};
 
 Entries deal_hashes(std::span<const Word> hashes, int depth) {
   const std::span<Word> block = scratch<Word, Shelf::kItems>(block_words(hashes.size(), Bare::kShape, 0));
@@ -186,15 +251,31 @@ void sort(Draft draft, Repeats repeats, Allocate allocate) {
 
 void unite(std::span<const Entries> pieces, Repeats repeats, Allocate allocate) {
   with_item(common_shape(pieces),
-            [&]<typename Item>(Item) { finish(united<Item>(pieces), repeats, allocate); });
+            [&]<typename Item>(Item) { finish(sorted(read_items<Item>(pieces)), repeats, allocate); });
 }
 
-void subtract(const Entries& entries, std::span<const Entries> others, Allocate allocate) {
+void merge(std::span<const Entries, 2> pieces, Allocate allocate) {
+  with_item(common_shape(pieces), [&]<typename Item>(Item) { merge_as<Item>(pieces, allocate); });
+}
+
+void make_sieve(const Entries& entries, Allocate allocate) {
+  const size_t words = Sieve::words_for(entries.size());
+  Word* const sieve = allocate(words);
+  if (words > 0) Sieve::write(entries.hashes(), {sieve, words});
+}
+
+void subtract(const Entries& entries, std::span<const Subtrahend> others, Allocate allocate) {
+  Striker striker(entries);
+  for (const Subtrahend& other : others)
+    if (!other.entries.empty()) striker.strike(other);
   with_item(entries.shape(), [&]<typename Item>(Item) {
-    std::span<Item> items = read_items<Item>({&entries, 1});
-    for (const Entries& other : others)
-      if (!other.empty()) items = without(items, other);
-    write_block<Item>(items, allocate);
+    const std::span<Item> items = read_items<Item>({&entries, 1});
+    size_t kept = 0;
+    for (size_t i = 0; const uint8_t is_struck : striker.are_struck()) {
+      items[kept] = items[i++];
+      kept += 1 - is_struck;
+    }
+    write_block<Item>(items.first(kept), allocate);
   });
 }
 
@@ -212,3 +293,5 @@ Entries deal(Draft draft, int depth) {
 }
 
 }  // namespace lazuli::table
+
+#pragma clang attribute pop

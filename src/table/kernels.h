@@ -32,9 +32,18 @@ using Allocate = absl::FunctionRef<Word*(size_t words)>;
 void sort(Draft draft, Repeats repeats, Allocate allocate);
 // Sorts the entries of all the pieces together.
 void unite(std::span<const Entries> pieces, Repeats repeats, Allocate allocate);
+// The same, keeping repeats, for two that are sorted.
+void merge(std::span<const Entries, 2> pieces, Allocate allocate);
+
+// See table/sieve.h. It may have no words.
+void make_sieve(const Entries& entries, Allocate allocate);
+struct Subtrahend {
+  Entries entries;
+  std::span<const Word> sieve;
+};
 // The entries whose keys are in none of the others. Each argument is sorted. The time grows with the first,
-// and only by the logarithm with the others.
-void subtract(const Entries& entries, std::span<const Entries> others, Allocate allocate);
+// and at most by the logarithm with the others.
+void subtract(const Entries& entries, std::span<const Subtrahend> others, Allocate allocate);
 
 // Groups them by the first `depth` bits of their hashes. The result lasts until this thread calls a kernel
 // again.

@@ -5,80 +5,103 @@
 #include <algorithm>
 #include <climits>
 
-#include "base/error.h"
-
 namespace lazuli::table {
 namespace {
 
-constexpr size_t kLabelWords = 5;
 constexpr size_t kClosedRemembered = 64;
+constexpr size_t kMostSheetBytes = size_t{120} << 10;
+// For the sheets of one tray that are still being filled.
+constexpr size_t kLimitPerOpenSheets = 4;
+
+constexpr auto kLastUse = [](const auto& box) { return box.second.last_use; };
 
 }  // namespace
 
-void add_piece(Letter& letter, Origin origin, Stretch stretch, const Entries& entries) {
-  const size_t words = entries.copy_words();
-  letter.insert(letter.end(), {origin.exchange, Word{origin.source} << 32 | origin.block, stretch.first,
-                               stretch.last, words});
-  letter.resize(letter.size() + words);
-  entries.copy_to(&letter[letter.size() - words]);
-}
+Mailbox::Tray::Tray(Stretch stretch, int depth)
+    : first(Zone::of_hash(depth, stretch.first)),
+      bins(Zone::of_hash(depth, stretch.last).number - first.number + 1) {}
 
-void Mailbox::receive(Letter letter, std::optional<uint64_t> exchange) {
-  const auto shared = std::make_shared<const Letter>(std::move(letter));
-  const std::scoped_lock lock(mutex_);
-  for (std::span<const Word> rest = *shared; !rest.empty();) {
-    if (rest.size() < kLabelWords || rest[4] > rest.size() - kLabelWords)
-      throw Error("malformed data: a letter ends early");
-    const std::span<const Word> piece = rest.first(kLabelWords + rest[4]);
-    rest = rest.subspan(piece.size());
-    const Entries entries = Entries::checked(piece.subspan(kLabelWords));
-    if (std::ranges::count(closed_, exchange.value_or(piece[0])) > 0) continue;
-    Box& box = boxes_[exchange.value_or(piece[0])];
-    Tray& tray = box.trays[{piece[2], piece[3]}];
-    if (tray.complete || !tray.arrived.try_emplace(piece[1], Piece{piece[1], shared, entries}).second)
-      continue;
-    box.last_use = ++uses_;
-    box.bytes += piece.size_bytes() + sizeof(Piece);
-    bytes_ += piece.size_bytes() + sizeof(Piece);
+void Mailbox::add(const Piece& piece) {
+  std::shared_ptr<Tray> tray = admit(piece);
+  if (!tray) return;
+  const size_t sheet_bytes =
+      std::min(kMostSheetBytes, stock_.limit_bytes / kLimitPerOpenSheets / tray->bins.size());
+  Entries rest = piece.entries;
+  for (size_t bin = 0; bin < tray->bins.size() && !rest.empty(); ++bin) {
+    const Entries part = rest.take_up_to(tray->zone_of(bin).stretch().last);
+    if (!part.empty()) tray->bins[bin].add(piece.origin.rank(), part, stock_, sheet_bytes);
   }
-  while (bytes_ > limit_bytes_)
-    drop(std::ranges::min_element(boxes_, {}, [](const auto& box) { return box.second.last_use; })->first);
+  ++std::exchange(tray, nullptr)->filed;
+  if (!stock_.is_over()) return;
+  const std::scoped_lock lock(mutex_);
+  while (stock_.is_over() && !boxes_.empty()) drop(std::ranges::min_element(boxes_, {}, kLastUse)->first);
 }
 
-Mailbox::Tray* Mailbox::fullest_tray(const Claim& claim) {
+std::shared_ptr<Mailbox::Tray> Mailbox::admit(const Piece& piece) {
+  const std::scoped_lock lock(mutex_);
+  keep_pages();
+  if (std::ranges::count(closed_, piece.origin.exchange) > 0) return nullptr;
+  Box& box = boxes_[piece.origin.exchange];
+  box.last_use = ++uses_;
+  box.added_bytes += piece.bytes();
+  std::shared_ptr<Tray>& tray = box.trays[piece.stretch];
+  if (!tray) tray = std::make_shared<Tray>(piece.stretch, Zone{piece.origin.source}.depth());
+  return tray->ranks.insert(piece.origin.rank()).second ? tray : nullptr;
+}
+
+void Mailbox::add_whole(uint64_t exchange, std::string_view letter) {
+  std::vector<Piece> pieces = pieces_of(letter);
+  for (Piece& piece : pieces) {
+    piece.origin.exchange = exchange;
+    add(piece);
+  }
+  const std::scoped_lock lock(mutex_);
+  if (const auto box = boxes_.find(exchange); box != boxes_.end()) box->second.whole_blocks = pieces.size();
+}
+
+std::shared_ptr<Mailbox::Tray> Mailbox::fullest_tray(const Claim& claim) {
   const auto box = boxes_.find(claim.exchange);
   if (box == boxes_.end()) return nullptr;
   box->second.last_use = ++uses_;
-  Tray* fullest = nullptr;
-  for (auto& [stretch, tray] : box->second.trays)
-    if (stretch.covers(claim.zone.stretch()) && (fullest == nullptr || tray.size() > fullest->size()))
-      fullest = &tray;
+  std::shared_ptr<Tray> fullest;
+  for (const auto& [stretch, tray] : box->second.trays)
+    if (stretch.covers(claim.zone.stretch()) && (!fullest || tray->filed > fullest->filed)) fullest = tray;
   return fullest;
 }
 
-Mailbox::Pieces Mailbox::find(const Claim& claim) {
+std::pair<std::shared_ptr<Bin>, int> Mailbox::complete_bin(const Claim& claim) {
   const std::scoped_lock lock(mutex_);
-  Tray* tray = fullest_tray(claim);
-  if (tray == nullptr || (claim.blocks != 0 && tray->size() != claim.blocks)) return nullptr;
-  if (!tray->complete) {
-    std::vector<Piece> pieces;
-    for (auto& [origin, piece] : std::exchange(tray->arrived, {})) pieces.push_back(std::move(piece));
-    std::ranges::sort(pieces, {}, &Piece::origin);
-    tray->complete = std::make_shared<const std::vector<Piece>>(std::move(pieces));
-  }
-  return tray->complete;
+  const std::shared_ptr<Tray> tray = fullest_tray(claim);
+  if (!tray) return {};
+  const size_t blocks = claim.blocks != 0 ? claim.blocks : boxes_.at(claim.exchange).whole_blocks;
+  const int levels = claim.zone.depth() - tray->first.depth();
+  if (blocks == 0 || tray->filed != blocks || levels < 0) return {};
+  return {{tray, &tray->bins.at((claim.zone.number >> levels) - tray->first.number)}, levels};
+}
+
+std::shared_ptr<const Bin::Contents> Mailbox::find(const Claim& claim) {
+  const std::shared_ptr<Bin> bin = complete_bin(claim).first;
+  return bin ? bin->open() : nullptr;
+}
+
+void Mailbox::finish(const Claim& claim) {
+  if (const auto [bin, levels] = complete_bin(claim); bin) bin->finish(levels);
 }
 
 std::optional<size_t> Mailbox::count(const Claim& claim) {
   const std::scoped_lock lock(mutex_);
   if (std::ranges::count(closed_, claim.exchange) > 0) return std::nullopt;
-  const Tray* tray = fullest_tray(claim);
-  return tray == nullptr ? 0 : tray->size();
+  const std::shared_ptr<const Tray> tray = fullest_tray(claim);
+  return tray ? tray->filed.load() : 0;
+}
+
+size_t Mailbox::last_exchange_bytes() {
+  const std::scoped_lock lock(mutex_);
+  return boxes_.empty() ? 0 : std::ranges::max_element(boxes_, {}, kLastUse)->second.added_bytes;
 }
 
 void Mailbox::close(uint64_t exchange) {
   const std::scoped_lock lock(mutex_);
-  keep_pages();
   drop(exchange);
 }
 
@@ -90,20 +113,26 @@ void Mailbox::keep_pages() {
   constexpr size_t kLimitPerKept = 4;
   constexpr int kLeastMappedBytes = 4 << 20;
   const size_t wanted_bytes =
-      std::min({kKeptPerMail * bytes_, limit_bytes_ / kLimitPerKept, size_t{INT_MAX}});
-  if (bytes_ < kLeastMailBytes || wanted_bytes <= kept_bytes_) return;
+      std::min({kKeptPerMail * std::bit_floor(bytes()), stock_.limit_bytes / kLimitPerKept, size_t{INT_MAX}});
+  if (bytes() < kLeastMailBytes || wanted_bytes <= kept_bytes_) return;
   kept_bytes_ = wanted_bytes;
   mallopt(M_MMAP_THRESHOLD, kLeastMappedBytes);  // Setting the other stops this one from adapting.
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(kept_bytes_));
 }
 
-void Mailbox::clear() {
+void Mailbox::shed() {
+  const auto moves = [](const auto& tray) {
+    return std::ranges::all_of(tray.second->bins, &Bin::move_to_disk);
+  };
   const std::scoped_lock lock(mutex_);
-  while (!boxes_.empty()) drop(boxes_.begin()->first);
+  for (auto next = boxes_.begin(); next != boxes_.end();) {
+    const auto& [exchange, box] = *next++;
+    if (!std::ranges::all_of(box.trays, moves)) drop(exchange);
+  }
 }
 
 void Mailbox::drop(uint64_t exchange) {
-  if (const auto box = boxes_.extract(exchange)) bytes_ -= box.mapped().bytes;
+  boxes_.erase(exchange);
   closed_.push_back(exchange);
   if (closed_.size() > kClosedRemembered) closed_.pop_front();
 }

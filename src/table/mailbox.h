@@ -3,12 +3,11 @@
 //
 // An exchange is one round in which every source shard sends entries to every target shard. A source posts
 // numbered blocks. Each is cut into a piece for every stretch of hashes that a node owns, even an empty one,
-// so a stretch is complete once it has as many pieces as there were blocks. A letter is a series of pieces:
-//
-//   exchange | source << 32 | block | first hash | last hash | words | the piece, as a block
+// so a stretch is complete once it has as many pieces as there were blocks. The mailbox cuts each piece
+// again, into a bin for every shard.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <cstdint>
@@ -17,73 +16,72 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <string_view>
 #include <vector>
 
-#include "table/entries.h"
+#include "table/bin.h"
+#include "table/letter.h"
 
 namespace lazuli::table {
-
-using Letter = std::vector<Word>;
-
-// Which block of which source.
-struct Origin {
-  uint64_t exchange = 0;
-  uint32_t source = 0;
-  uint32_t block = 0;
-};
-
-void add_piece(Letter& letter, Origin origin, Stretch stretch, const Entries& entries);
 
 // What a target shard asks for.
 struct Claim {
   uint64_t exchange = 0;
   Zone zone;
-  size_t blocks = 0;  // Or 0 if they all come in one letter.
+  size_t blocks = 0;  // Or 0 if they come by add_whole().
 };
 
 class Mailbox {
  public:
-  struct Piece {
-    Word origin = 0;
-    std::shared_ptr<const Letter> letter;
-    Entries entries;
-  };
-  using Pieces = std::shared_ptr<const std::vector<Piece>>;
-
   // Beyond the limit it drops the exchanges that have been idle for longest.
-  explicit Mailbox(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  explicit Mailbox(size_t limit_bytes, Disk* disk = nullptr) : stock_{limit_bytes, disk} {}
 
-  // Its pieces count for `exchange`, if that is given. Throws Error if it is malformed.
-  void receive(Letter letter, std::optional<uint64_t> exchange = {});
-  // In the order of their origins, or null unless all are here. They may have entries beyond the claim.
-  Pieces find(const Claim& claim);
-  // How many are here, or nothing if the rest will not be kept.
+  void add(const Piece& piece);
+  // All that an exchange will have, whichever its pieces name. Throws Error if it is malformed.
+  void add_whole(uint64_t exchange, std::string_view letter);
+  // Null unless all are here. They may have entries beyond the claim.
+  std::shared_ptr<const Bin::Contents> find(const Claim& claim);
+  // The claim's pieces will not be needed again.
+  void finish(const Claim& claim);
+  // How many have come, or nothing if the rest will not be kept.
   std::optional<size_t> count(const Claim& claim);
   // Later pieces of it are dropped too.
   void close(uint64_t exchange);
-  void clear();
+  // Moves all to the disk, and drops the exchanges for which that fails.
+  void shed();
 
-  [[nodiscard]] size_t bytes() const { return bytes_; }
+  // How much has come for the exchange that was last used.
+  size_t last_exchange_bytes();
+  // In memory.
+  [[nodiscard]] size_t bytes() const { return stock_.bytes; }
 
  private:
+  // Of one stretch.
   struct Tray {
-    absl::flat_hash_map<Word, Piece> arrived;  // By origin. A source that runs again posts the same.
-    Pieces complete;
+    Tray(Stretch stretch, int depth);
+    [[nodiscard]] Zone zone_of(size_t bin) const { return {first.number + bin}; }
 
-    [[nodiscard]] size_t size() const { return complete ? complete->size() : arrived.size(); }
+    const Zone first;
+    std::vector<Bin> bins;
+    absl::flat_hash_set<Word> ranks;  // Under the mutex. A source that runs again posts the same.
+    std::atomic<size_t> filed = 0;    // How many of those are in their bins.
   };
   struct Box {
-    std::map<Stretch, Tray> trays;
-    size_t bytes = 0;
+    std::map<Stretch, std::shared_ptr<Tray>> trays;
+    size_t whole_blocks = 0;  // After add_whole().
+    size_t added_bytes = 0;
     uint64_t last_use = 0;
   };
 
-  Tray* fullest_tray(const Claim& claim);
+  // Null if the piece is not wanted.
+  std::shared_ptr<Tray> admit(const Piece& piece);
+  std::shared_ptr<Tray> fullest_tray(const Claim& claim);
+  // With how many levels below it the claim is.
+  std::pair<std::shared_ptr<Bin>, int> complete_bin(const Claim& claim);
   void keep_pages();
   void drop(uint64_t exchange);
 
-  const size_t limit_bytes_;
-  std::atomic<size_t> bytes_ = 0;
+  Stock stock_;
   std::mutex mutex_;
   std::map<uint64_t, Box> boxes_;
   std::deque<uint64_t> closed_;  // The latest.

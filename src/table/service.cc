@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
+#include <cstdlib>
 #include <optional>
 #include <span>
 
@@ -21,6 +22,8 @@ enum class Refusal : uint8_t { kNotHere, kTooHeavy };
 constexpr size_t kDraftHeadWords = 2;
 // In place of a Layout: the entries are a block already.
 constexpr Word kSealed = 3;
+// An exchange's number is never 0, and has these bits free.
+constexpr Word kRoleMask = 3;
 
 std::span<const Word> words_of(Value bytes) {
   return {bytes.object() + 1, bytes.header().byte_count() / sizeof(Word)};
@@ -36,13 +39,18 @@ Repeats repeats_of(Word argument) { return static_cast<Repeats>(argument & 1); }
 
 Claim claim_of(std::span<const Word> label) { return {label[0], {label[1]}, label[2]}; }
 
-template <typename Kernel>
+// A lasting block starts old, so that no collection has to copy it, or to wait for its pages.
+enum class Life : uint8_t { kUnknown, kLasting };
+
+template <Life kLife = Life::kUnknown, typename Kernel>
 Value make_block(heap::Heap& heap, const Kernel& kernel) {
+  constexpr size_t kLeastLastingWords = 512;
   Value block;
   kernel([&](size_t words) {
     if (words > max_length(Kind::Bytes) / sizeof(Word))
       throw heap::OutOfMemory("out of memory: one key of a table has over 4 GiB");
-    block = heap.allocate(Header::of_length(Kind::Bytes, words * sizeof(Word)));
+    block = heap.allocate(Header::of_length(Kind::Bytes, words * sizeof(Word)),
+                          kLife == Life::kLasting && words >= kLeastLastingWords);
     return block.object() + 1;
   });
   return block;
@@ -52,14 +60,15 @@ Value refuse(heap::Heap& heap, Refusal refusal) {
   return heap.allocate(Header::of_length(Kind::Bytes, static_cast<uint8_t>(refusal)));
 }
 
-// Nothing if a block has turned into a placeholder since the caller entered it.
+// A block can turn into a placeholder after the caller has entered it.
+bool are_here(Value blocks) {
+  return std::ranges::all_of(blocks.pointers(), [](Value block) { return follow(block).is_evaluated(); });
+}
+
 std::optional<Views> views_of(Value blocks) {
+  if (!are_here(blocks)) return std::nullopt;
   Views views;
-  for (const Value element : blocks.pointers()) {
-    const Value block = follow(element);
-    if (!block.is_evaluated()) return std::nullopt;
-    views.emplace_back(words_of(block));
-  }
+  for (const Value block : blocks.pointers()) views.emplace_back(words_of(follow(block)));
   return views;
 }
 
@@ -81,14 +90,21 @@ Value unite_blocks(heap::Heap& heap, Value blocks, Zone zone, Repeats repeats) {
     return follow(blocks.pointer(0));
   if (weight > max_block_weight() && extent.first != extent.last && zone.depth() < Zone::kMaxDepth)
     return refuse(heap, Refusal::kTooHeavy);
+  if (pieces.size() == 2 && repeats == Repeats::kKeep)
+    return make_block<Life::kLasting>(heap,
+                                      [&](Allocate room) { merge(std::span(pieces).first<2>(), room); });
   return make_block(heap, [&](Allocate room) { unite(pieces, repeats, room); });
 }
 
+// After the first block come the others, each with its sieve, or with itself again if it has none.
 Value subtract_blocks(heap::Heap& heap, Value blocks) {
-  const std::optional<Views> views = views_of(blocks);
-  if (!views) return refuse(heap, Refusal::kNotHere);
-  return make_block(heap,
-                    [&](Allocate room) { subtract(views->front(), std::span(*views).subspan(1), room); });
+  if (!are_here(blocks)) return refuse(heap, Refusal::kNotHere);
+  const auto at = [&](size_t i) { return words_of(follow(blocks.pointer(i))); };
+  absl::InlinedVector<Subtrahend, 16> others;
+  for (size_t i = 1; i < blocks.pointers().size(); i += 2)
+    others.push_back(
+        {Entries(at(i)), at(i + 1).data() == at(i).data() ? std::span<const Word>() : at(i + 1)});
+  return make_block<Life::kLasting>(heap, [&](Allocate room) { subtract(Entries(at(0)), others, room); });
 }
 
 Value make_constructor(heap::Heap& heap, Header header, std::initializer_list<Value> fields) {
@@ -102,10 +118,19 @@ uint64_t box(heap::Heap& heap, Value value) {
   return make_constructor(heap, Header::make(Kind::Constructor, 0, 1), {value}).bits;
 }
 
+// LAZULI_MAIL_BYTES is for tests.
+size_t mail_limit_bytes(const heap::Heap& heap) {
+  const char* const fixed = std::getenv("LAZULI_MAIL_BYTES");
+  return fixed != nullptr ? std::strtoull(fixed, nullptr, 10) : heap.limit_bytes() / 2;
+}
+
 }  // namespace
 
-Service::Service(heap::Heap& heap, uint64_t seed)
-    : heap_(heap), mailbox_(heap.limit_bytes() / 2), spares_(heap.limit_bytes() / 4), next_exchange_(seed) {}
+Service::Service(heap::Heap& heap, Disk* disk, uint64_t seed)
+    : heap_(heap),
+      mailbox_(mail_limit_bytes(heap), disk),
+      spares_(heap.limit_bytes() / 4, disk),
+      next_exchange_(seed) {}
 
 uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
   switch (primitive) {
@@ -116,6 +141,12 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
       return unite_blocks(heap_, Value{a}, Zone{b >> 1}, repeats_of(b)).bits;
     case Primitive::BlockSubtract:
       return subtract_blocks(heap_, Value{a}).bits;
+    case Primitive::BlockSieve:
+      return make_block<Life::kLasting>(heap_,
+                                        [&](Allocate room) { make_sieve(Entries(words_of(Value{a})), room); })
+          .bits;
+    case Primitive::MailMisses:
+      return misses_;
     case Primitive::BlockLimit:
       return max_block_weight();
     case Primitive::FarNew:
@@ -123,11 +154,9 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
     case Primitive::FarOpen:
       return box(heap_, Value{a}.pointer(0));
     case Primitive::ShardsPlace:
-      return box(heap_,
-                 courier_ == nullptr ? Value{} : courier_->place(Value{a}, b & ~Word{1}, (b & 1) != 0));
+      return box(heap_, place(Value{a}, b & ~kRoleMask, static_cast<Role>(b & kRoleMask)));
     case Primitive::ExchangeOpen:
-      // It is never 0, and its low bit is free for ShardsPlace to mark targets with.
-      return (next_exchange_.fetch_add(4) & ~Word{3}) | 2;
+      return (next_exchange_.fetch_add(2 * (kRoleMask + 1)) & ~kRoleMask) | (kRoleMask + 1);
     case Primitive::ExchangeClose:
       close(a);
       if (courier_ != nullptr) courier_->close(a);
@@ -148,34 +177,49 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
       note_level(a, b);
       return 0;
     case Primitive::MailPost:
-      return box(heap_, kMail ? post(Value{a}, Value{b}) : Value{});
+      return box(heap_, post(Value{a}, Value{b}));
     case Primitive::MailAwait:
-      return box(heap_,
-                 kMail && courier_ != nullptr ? courier_->await(claim_of(words_of(Value{a}))) : Value{});
+      return box(heap_, courier_ != nullptr ? courier_->await(claim_of(words_of(Value{a}))) : Value{});
     default:
       return collect(Value{a}).bits;
   }
 }
 
 void Service::close(uint64_t exchange) {
-  constexpr size_t kLeastGarbageBytes = size_t{4} << 20;
+  constexpr size_t kLeastGarbageBytes = size_t{2} << 20;
   constexpr int kTimePerCollecting = 25;
   mailbox_.close(exchange);
   const heap::Statistics& heap = heap_.statistics();
-  if (heap_.old_bytes() > heap.live_bytes + heap.live_bytes / 4 + kLeastGarbageBytes &&
-      kTimePerCollecting * heap.collection_time < heap_.age())
-    heap_.request_collection(/*major=*/true);
+  if (heap_.old_bytes() <= heap.live_bytes + heap.live_bytes / 8 + kLeastGarbageBytes) return;
+  const std::scoped_lock lock(lock_);
+  // One that was slow may only have touched new pages.
+  if (kTimePerCollecting * std::min(heap.last_major_time, earlier_major_time_) >
+      heap_.age() - collected_at_age_)
+    return;
+  earlier_major_time_ = heap.last_major_time;
+  collected_at_age_ = heap_.age();
+  heap_.request_collection(/*major=*/true);
 }
 
 void Service::note_level(uint64_t number, uint64_t states) {
-  const std::scoped_lock lock(level_lock_);
+  const std::scoped_lock lock(lock_);
   const Time made_at = now();
   level_ = {number, states, static_cast<double>(states) / seconds(made_at - level_.made_at + 1ns), made_at};
 }
 
 Service::Level Service::last_level() {
-  const std::scoped_lock lock(level_lock_);
+  const std::scoped_lock lock(lock_);
   return level_;
+}
+
+// A guess saves a wait between two rounds. That is nothing to a long round, and not worth its mail.
+Value Service::place(Value thunks, uint64_t exchange, Role role) {
+  constexpr size_t kMostGuessedBytes = size_t{64} << 20;
+  constexpr size_t kLimitPerGuessed = 32;
+  if (role == Role::kGuess &&
+      mailbox_.last_exchange_bytes() > std::min(kMostGuessedBytes, heap_.limit_bytes() / kLimitPerGuessed))
+    return kNotYet;
+  return courier_ == nullptr ? Value{} : courier_->place(thunks, exchange, role);
 }
 
 // The label is the exchange, the source's zone, the block's number, its layout, and whether it is the last.
@@ -186,9 +230,7 @@ Value Service::post(Value entries, Value label) {
   const Entries grouped =
       words[3] == kSealed ? Entries(words_of(entries)) : deal(draft_of(entries, words[3]), zone.depth());
   if (courier_ != nullptr) return courier_->post(origin, grouped, words[4] != 0);
-  Letter letter;
-  add_piece(letter, origin, {}, grouped);
-  mailbox_.receive(std::move(letter));
+  mailbox_.add({origin, {}, grouped});
   return {};
 }
 
@@ -199,11 +241,10 @@ Value Service::keep(Value blocks, Value label) {
   std::optional<Views> views = views_of(blocks);
   if (!views) return {};
   if (views->empty()) views->emplace_back();
-  Letter pieces;
+  std::vector<Piece> pieces;
   for (uint32_t number = 0; const Entries& view : *views)
-    add_piece(pieces, {.block = number++}, claim.zone.stretch(), view);
-  pieces.shrink_to_fit();
-  return courier_->keep(claim.exchange, claim.zone, std::move(pieces));
+    pieces.push_back({{0, static_cast<uint32_t>(claim.zone.number), number++}, claim.zone.stretch(), view});
+  return courier_->keep(claim.exchange, claim.zone, pieces);
 }
 
 // The label is a claim, the first piece to take, and what to do with repeats. Gives a block, and the first
@@ -214,23 +255,27 @@ Value Service::collect(Value label) {
   const auto answer = [&](int64_t next, Value block) {
     return make_constructor(heap_, Header::make(Kind::Constructor, 0, 2), {Value::small_word(next), block});
   };
-  const Mailbox::Pieces all = mailbox_.find(claim);
-  if (!all) {
+  const std::shared_ptr<const Bin::Contents> mail = mailbox_.find(claim);
+  if (!mail) {
     spdlog::debug("exchange {:x}: zone {} has {} of its {} pieces", claim.exchange, words[1],
                   mailbox_.count(claim).value_or(0), claim.blocks);
     misses_ += claim.blocks == 0 ? 0 : 1;
     return answer(-1, refuse(heap_, Refusal::kNotHere));
   }
+  const std::vector<Entries>& all = mail->pieces;
+  const Stretch stretch = claim.zone.stretch();
   Views pieces;
   size_t next = words[3];
-  for (size_t weight = 0; next < all->size(); ++next) {
-    const Entries piece = (*all)[next].entries.within(claim.zone.stretch());
+  for (size_t weight = 0; next < all.size(); ++next) {
+    const Entries piece = all[next].within(stretch);
     if (weight > 0 && weight + piece.weight() > max_block_weight()) break;
     weight += piece.weight();
     if (!piece.empty()) pieces.push_back(piece);
   }
-  return answer(next == all->size() ? 0 : static_cast<int64_t>(next),
-                make_block(heap_, [&](Allocate room) { unite(pieces, repeats_of(words[4]), room); }));
+  const Value block = make_block(heap_, [&](Allocate room) { unite(pieces, repeats_of(words[4]), room); });
+  if (next < all.size()) return answer(static_cast<int64_t>(next), block);
+  mailbox_.finish(claim);
+  return answer(0, block);
 }
 
 }  // namespace lazuli::table

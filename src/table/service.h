@@ -7,16 +7,12 @@
 
 #include "base/primitive.h"
 #include "base/spin_lock.h"
-#include "base/switch.h"
 #include "heap/heap.h"
 #include "table/courier.h"
 #include "table/mailbox.h"
 #include "table/spares.h"
 
 namespace lazuli::table {
-
-// Without it every piece is taken from its source's thunk, as after a loss.
-inline Switch kMail{"table-mail", true};
 
 class Service {
  public:
@@ -28,11 +24,12 @@ class Service {
     Time made_at;
   };
 
-  // `seed` must differ between the nodes and the runs of a job.
-  Service(heap::Heap& heap, uint64_t seed);
+  // `seed` must differ between the nodes and the runs of a job. The disk may be null.
+  Service(heap::Heap& heap, Disk* disk, uint64_t seed);
 
   static constexpr bool serves(Primitive primitive) {
-    return primitive >= Primitive::BlockSort && primitive <= Primitive::MailCollect;
+    return (primitive >= Primitive::BlockSort && primitive <= Primitive::MailCollect) ||
+           (primitive >= Primitive::BlockSieve && primitive <= Primitive::MailMisses);
   }
   uint64_t call(Primitive primitive, uint64_t a, uint64_t b);
 
@@ -50,6 +47,7 @@ class Service {
   [[nodiscard]] uint64_t misses() const { return misses_; }
 
  private:
+  Value place(Value thunks, uint64_t exchange, Role role);
   Value post(Value entries, Value label);
   void note_level(uint64_t number, uint64_t states);
   Value keep(Value blocks, Value label);
@@ -61,8 +59,10 @@ class Service {
   Courier* courier_ = nullptr;
   std::atomic<uint64_t> next_exchange_;
   std::atomic<uint64_t> misses_ = 0;
-  SpinLock level_lock_;
+  SpinLock lock_;  // For the rest.
   Level level_{.made_at = now()};
+  Duration collected_at_age_{};
+  Duration earlier_major_time_{};
 };
 
 }  // namespace lazuli::table

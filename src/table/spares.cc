@@ -1,41 +1,40 @@
 #include "table/spares.h"
 
-#include <span>
+#include <algorithm>
 
 namespace lazuli::table {
 
-void Spares::keep(uint64_t exchange, Zone zone, Letter pieces) {
-  constexpr size_t kEntryBytes = 128;
-  const size_t bytes = std::span(pieces).size_bytes() + kEntryBytes;
+void Spares::keep(uint64_t exchange, Zone zone, std::string_view letter) {
+  Sheet sheet(stock_, letter.size());
+  sheet.bytes().append(letter);
+  if (stock_.is_tight()) sheet.move_to_disk();
   const std::scoped_lock lock(mutex_);
-  Shelf& shelf = shelves_[exchange];
-  if (!shelf.by_zone.try_emplace(zone.number, std::move(pieces)).second) return;
-  shelf.bytes += bytes;
-  bytes_ += bytes;
-  while (bytes_ > limit_bytes_) drop(shelves_.begin()->first);
+  shelves_[exchange].try_emplace(zone.number, std::move(sheet));
+  for (auto shelf = shelves_.begin(); stock_.is_over() && shelf != shelves_.end(); ++shelf)
+    shed(shelf->second);
 }
 
 Letter Spares::find(uint64_t exchange, Zone zone) {
   const std::scoped_lock lock(mutex_);
   const auto shelf = shelves_.find(exchange);
-  if (shelf == shelves_.end()) return {};
-  const auto found = shelf->second.by_zone.find(zone.number);
-  return found == shelf->second.by_zone.end() ? Letter() : found->second;
+  if (shelf == shelves_.end() || !shelf->second.contains(zone.number)) return {};
+  const std::shared_ptr<const Letter> letter = shelf->second.at(zone.number).read();
+  return letter ? *letter : Letter();
 }
 
 void Spares::forget(uint64_t exchange) {
   const std::scoped_lock lock(mutex_);
-  drop(exchange);
+  shelves_.erase(exchange);
 }
 
-void Spares::clear() {
+void Spares::shed() {
   const std::scoped_lock lock(mutex_);
-  shelves_.clear();
-  bytes_ = 0;
+  for (auto shelf = shelves_.rbegin(); bytes() > 0 && shelf != shelves_.rend(); ++shelf) shed(shelf->second);
 }
 
-void Spares::drop(uint64_t exchange) {
-  if (const auto shelf = shelves_.extract(exchange)) bytes_ -= shelf.mapped().bytes;
+void Spares::shed(Shelf& shelf) {
+  for (auto spare = shelf.begin(); spare != shelf.end();)
+    spare = spare->second.move_to_disk() ? std::next(spare) : shelf.erase(spare);
 }
 
 }  // namespace lazuli::table

@@ -7,38 +7,36 @@
 // as long as its *lease* lives, which is a heap object that the tables made from it point to.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <map>
 #include <mutex>
 
-#include "table/mailbox.h"
+#include "table/letter.h"
+#include "table/sheet.h"
 
 namespace lazuli::table {
 
 class Spares {
  public:
-  // Beyond the limit it drops the oldest exchanges.
-  explicit Spares(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  // Beyond the limit it drops the oldest for which the disk has no room.
+  explicit Spares(size_t limit_bytes, Disk* disk = nullptr) : stock_{limit_bytes, disk} {}
 
-  void keep(uint64_t exchange, Zone zone, Letter pieces);
+  void keep(uint64_t exchange, Zone zone, std::string_view letter);
   // Empty if there is none.
   Letter find(uint64_t exchange, Zone zone);
   void forget(uint64_t exchange);
-  void clear();
+  // Moves all to the disk, and drops those for which that fails.
+  void shed();
 
-  [[nodiscard]] size_t bytes() const { return bytes_; }
+  // In memory.
+  [[nodiscard]] size_t bytes() const { return stock_.bytes; }
 
  private:
-  struct Shelf {
-    std::map<uint64_t, Letter> by_zone;
-    size_t bytes = 0;
-  };
+  using Shelf = std::map<uint64_t, Sheet>;  // By zone.
 
-  void drop(uint64_t exchange);
+  static void shed(Shelf& shelf);
 
-  const size_t limit_bytes_;
-  std::atomic<size_t> bytes_ = 0;
+  Stock stock_;
   std::mutex mutex_;
   std::map<uint64_t, Shelf> shelves_;  // One node's exchanges are numbered in order.
 };

@@ -23,6 +23,15 @@ main = print [(size level, reduce (+) 0 const level `mod` 1000) | level <- level
 """
 SLOW_ANSWER = str([(40000, sum(range(k * 40000, (k + 1) * 40000)) % 1000) for k in range(61)]).replace(" ", "") + "\n"
 
+# The first level posts 320 MB.
+MUCH_MAIL = """\
+import Control.Parallel.Table
+next :: Int -> [Int]
+next s = [s + 100000 + i `mod` 2 | s < 100000, i <- [1 .. 400]]
+main = print [(size level, reduce (+) 0 const level) | level <- levels next [0 .. 99999]]
+"""
+MUCH_MAIL_ANSWER = f"[(100000,{sum(range(100000))}),(100001,{sum(range(100000, 200001))})]\n"
+
 
 def run(cluster, name, size):
     entry = ENTRIES[name]
@@ -52,9 +61,18 @@ def test_a_small_table_has_no_shards(cluster):
     assert run(cluster, "thousand", "small").get("table_rounds", 0) == 0
 
 
-def test_pieces_are_taken_from_their_sources_if_no_mail_comes(make_cluster):
-    stats = run(make_cluster(3, LAZULI_SWITCHES="-table-mail"), "protocol", "medium")
-    assert stats["table_mail_missed"] > 0
+def test_pieces_are_taken_from_their_sources_if_their_mail_does_not_fit(make_cluster, program):
+    cluster = make_cluster(3, "--threads=1", "--node-disk=0", "--node-memory=128M")
+    job = cluster.submit(program(MUCH_MAIL))
+    assert cluster.ok("result", "--wait", job) == MUCH_MAIL_ANSWER
+    assert cluster.status(job)["stats"]["table_mail_missed"] > 0
+
+
+def test_mail_that_does_not_fit_goes_to_the_disk(make_cluster, program):
+    cluster = make_cluster(3, "--threads=1", "--node-memory=128M")
+    job = cluster.submit(program(MUCH_MAIL))
+    assert cluster.ok("result", "--wait", job) == MUCH_MAIL_ANSWER
+    assert cluster.status(job)["stats"]["later_runs"] == 0
 
 
 def test_status_shows_the_level(make_cluster, program):

@@ -7,7 +7,7 @@ from test_programs import assert_prints_expected, evaluate
 PROGRAMS = {program.name: program for program in find_programs()}
 
 
-@pytest.mark.parametrize("switches", ["+tiny-tables", "-table-mail"])
+@pytest.mark.parametrize("setting", [{"LAZULI_TINY_TABLES": "1"}, {"LAZULI_MAIL_BYTES": "0"}], ids=["tiny", "no-mail"])
 @pytest.mark.parametrize("name", ["library/table_model", "library/table_keys", "library/table_laziness"])
-def test_prints_what_ghc_prints(name, switches):
-    assert_prints_expected(PROGRAMS[name], evaluate(PROGRAMS[name], LAZULI_SWITCHES=switches))
+def test_prints_what_ghc_prints(name, setting):
+    assert_prints_expected(PROGRAMS[name], evaluate(PROGRAMS[name], **setting))

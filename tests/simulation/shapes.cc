@@ -160,7 +160,7 @@ std::filesystem::path main_file(std::string_view folder) {
 }  // namespace
 
 std::vector<Shape> compile_shapes(std::string_view text) {
-  if (text.starts_with("tables") || text.starts_with("memos")) table::kTinyTables.set(true);
+  if (text.starts_with("tables") || text.starts_with("memos")) table::make_tables_tiny();
   std::vector<Shape> shapes;
   for (const Line& line : lines_for(text)) {
     std::string name = fmt::format("{} {}", line.folder, line.arguments);

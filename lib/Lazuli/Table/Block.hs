@@ -6,13 +6,14 @@
 -- A draft's second word says where its current entry starts, and its entries follow in one of the layouts of
 -- src/table/kernels.h. The rules of Lazuli.Flat hold for it.
 module Lazuli.Table.Block
-  ( Block, Span (..), Zone, Repeats (..), Layout, entriesIn, rootZone, zoneOf, depthOf
+  ( Block, Sieve, Span (..), Zone, Repeats (..), Layout, entriesIn, rootZone, zoneOf, depthOf
   , maxWeight, countOf, weightOf, repeatsIn, hashAt, keyAt, valueAt, isSameKey, spanIn, indexOf
   , layoutOf, begin, isFull, restart, putKey, copyKey, putValue, copyValue
-  , sortDraft, single, uniteBlocks, subtractBlocks, combineRepeats, halve, itemsOf, entered
+  , sortDraft, single, uniteBlocks, sieveOf, subtractBlocks, combineRepeats, halve, itemsOf, entered
   ) where
 
 import Control.Parallel (pseq)
+import Data.Maybe (fromMaybe)
 import Lazuli.Flat
 import Lazuli.Key
 import Lazuli.Prim
@@ -20,9 +21,13 @@ import Lazuli.Prim
 foreign import prim "BlockSort" blockSort :: Bytes -> Int -> Bytes
 foreign import prim "BlockUnite" blockUnite :: Items Bytes -> Int -> Bytes
 foreign import prim "BlockSubtract" blockSubtract :: Items Bytes -> Bytes
+foreign import prim "BlockSieve" blockSieve :: Bytes -> Bytes
 foreign import prim "BlockLimit" blockLimit :: Int -> Int
 
 type Block = Bytes
+
+-- | See src/table/sieve.h.
+type Sieve = Bytes
 
 -- | The entries of a block from one index up to another.
 data Span = Span !Block !Int !Int
@@ -280,9 +285,14 @@ uniteBlocks :: Repeats -> Zone -> [Block] -> Maybe Block
 uniteBlocks repeats zone blocks = case withBlocks blockUnite (2 * zone + fromEnum repeats) blocks of
   result -> if bytesLength result == 1 then Nothing else Just result
 
-subtractBlocks :: Block -> [Block] -> Block
+sieveOf :: Block -> Maybe Sieve
+{-# NOINLINE sieveOf #-}
+sieveOf block = let !sieve = blockSieve block in if bytesLength sieve == 0 then Nothing else Just sieve
+
+subtractBlocks :: Block -> [(Block, Maybe Sieve)] -> Block
 subtractBlocks block [] = block
-subtractBlocks block others = withBlocks (\items _ -> blockSubtract items) 0 (block : others)
+subtractBlocks block others =
+  withBlocks (\items _ -> blockSubtract items) 0 (block : concat [[b, fromMaybe b sieve] | (b, sieve) <- others])
 
 -- | Combines what lies from one index up to another, which is greater, as a balanced tree.
 halve :: (a -> a -> a) -> (Int -> a) -> Int -> Int -> a

@@ -49,18 +49,29 @@ data Absorbed = Absorbed !Trie (Far [Trie])
 search :: Layout -> Expander -> Trie -> [Table s ()]
 {-# NOINLINE search #-}
 search layout expand !first =
-  let !box = far [first] in go 0 (Seen 0 (count first) (itemsOf [box]) NoLease []) (Table 0 first NoLease)
+  let !box = far [first] in go 0 (Seen 0 (count first) (itemsOf [box]) NoLease []) (Table 0 first NoLease) Nothing
   where
-    go !number seen level@(Table _ trie _)
-      | count trie == 0 = []
-      | otherwise = levelNote number (count trie) `pseq` level : case step layout expand seen level of
-          (more, fresh) -> go (number + 1) more fresh
+    go !number seen level@(Table _ trie _) guess
+      | count trie == 0 = abandon guess []
+      | otherwise = levelNote number (count trie) `pseq` level : case step layout expand seen level guess of
+          (more, fresh, next) -> go (number + 1) more fresh next
 
-step :: Layout -> Expander -> Seen -> Table s () -> (Seen, Table s ())
-step layout expand earlier@(Seen old total shards leases _) level =
-  keeping earlier $ withTicket sourceDepth $ \ticket ->
-  let sent = overSpans ticket sourceDepth level (Sent 0 Empty) (source layout expand ticket)
-      found = sum [count outbox | Sent _ outbox <- sent]
+-- | The first round of an exchange, and its depth.
+data Sources = Sources !Ticket !Int [Sent]
+
+abandon :: Maybe Sources -> a -> a
+abandon = maybe id (\(Sources ticket _ _) -> closing ticket)
+
+-- | The sources of a level may have been made before its size was known. They stand, unless it wants many more.
+sourcesOf :: Layout -> Expander -> Int -> Table s () -> Maybe Sources -> Sources
+sourcesOf _ _ wanted _ (Just guess@(Sources _ depth _)) | wanted <= depth + 1 = guess
+sourcesOf layout expand depth level guess =
+  let !ticket = abandon guess (openTicket depth (level, expand))
+   in Sources ticket depth (overSpans ticket depth level (Sent 0 Empty) (source layout expand ticket))
+
+step :: Layout -> Expander -> Seen -> Table s () -> Maybe Sources -> (Seen, Table s (), Maybe Sources)
+step layout expand earlier@(Seen old total shards leases _) level guess = keeping earlier $ closing ticket $
+  let found = sum [count outbox | Sent _ outbox <- sent]
       !depth = if sourceDepth > 0 then sourceDepth else max least (depthFor (found `quot` 8))
       before zone = indexItem shards (shiftRight zone (depth - old) - zoneOf old 0)
       -- A few successors go with the targets that they are for, and the other shards have nothing to do.
@@ -74,14 +85,26 @@ step layout expand earlier@(Seen old total shards leases _) level =
             case before zone of Box box -> Box (absorb ticket old box zone (receive KeepOne inbox zone))
       !inbox = inboxOf ticket sent
       !held = leaseFor ticket inbox <> leases
-      !results = held `pseq` overZones (forTargets ticket) depth target
+      !targets = held `pseq` beginRound (forTargets ticket) depth target
+      -- An owner can then expand its new states without waiting for the others.
+      !next = if wanted > 0 && wanted <= depth then Just $! guessFrom layout expand depth targets else Nothing
+      !results = next `pseq` endRound targets
       !fresh@(Table _ trie _) = assemble depth held [new | Absorbed new _ <- results]
       !seen = Seen depth (total + count trie) (itemsOf [box | Absorbed _ box <- results]) held sent
-   in (seen, fresh)
+   in (seen, fresh, next)
   where
     -- Many states are a reason to spread, even if the levels are small.
     least = max old (depthFor (total `quot` 1024))
-    sourceDepth = if workDepth level == 0 then 0 else max least (workDepth level)
+    wanted = if workDepth level == 0 then 0 else max least (workDepth level)
+    !(Sources ticket sourceDepth sent) = sourcesOf layout expand wanted level guess
+
+guessFrom :: Layout -> Expander -> Int -> Round Absorbed -> Sources
+guessFrom layout expand depth targets =
+  let !ticket = openTicket depth targets
+      task _ (Absorbed Empty _) = Sent 0 Empty
+      task zone (Absorbed new _) = source layout expand ticket zone $! spans zone new
+      !sources = guessAfter targets ticket depth task
+   in Sources ticket depth (endRound sources)
 
 -- | The count of an outbox that was posted only says that it may have entries.
 source :: Layout -> Expander -> Ticket -> Zone -> [Span] -> Sent
@@ -103,11 +126,20 @@ absorb :: Ticket -> Int -> Far [Trie] -> Zone -> Trie -> Absorbed
 {-# NOINLINE absorb #-}
 absorb ticket old box zone found = case spared ticket zone (without zone found before) of
   Empty | ancestor == zone -> Absorbed Empty box
-  fresh -> let !after = carry fresh before; !kept = far after in Absorbed (stow fresh) kept
+  fresh ->
+    let !after = age (count fresh + sum (map count before)) (fresh : before)
+        !kept = far after
+     in Absorbed (stow fresh) kept
   where
     ancestor = shiftRight zone (depthOf zone - old)
     !before = if ancestor == zone then near box else foldr share [] (near box)
-    share trie !rest = let !own = unite KeepAll zone [open zone (View ancestor trie)] in own : rest
+    share trie !rest = let !own = sieved (unite KeepAll zone [open zone (View ancestor trie)]) in own : rest
+    -- The last levels of a search that grows fast are most of it, and are alive in any case. So they are not copied.
+    age total (a : rest)
+      | 8 * count a > total = onto a $! age total rest
+      | otherwise = carry a rest
+    age _ [] = []
     -- A merge doubles its memory for a round, so the shards should not all merge at once.
-    carry !a (b : rest) | (16 + 7 * zone `mod` 16) * count a >= 8 * count b = carry (unite KeepAll zone [a, b]) rest
-    carry a rest = a : rest
+    carry !a (b : rest) | (16 + 7 * zone `mod` 16) * count a >= 14 * count b = carry (unite KeepAll zone [a, b]) rest
+    carry a rest = onto a rest
+    onto trie rest = let !ready = sieved trie in ready : rest

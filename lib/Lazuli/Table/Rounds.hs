@@ -8,11 +8,14 @@
 -- An exchange is two rounds. Its sources post their entries. Once the caller has seen them all end, its targets take
 -- what was posted to them, or else get the same entries from the sources' outboxes.
 module Lazuli.Table.Rounds
-  ( Table (..), Ticket, Sent (..), Inbox, depthFor, workDepth, overZones, overSpans, assemble, viewOf
-  , withTicket, noTicket, forTargets, postDraft, postTries, outboxAt, inboxOf, receive, Leases (..), leaseFor, spared, keeping
+  ( Table (..), Ticket, Round, Sent (..), Inbox, Leases (..), depthFor, workDepth, assemble, viewOf, keeping
+  , beginRound, guessAfter, endRound, overZones, overSpans
+  , openTicket, closing, withTicket, noTicket, forTargets
+  , postDraft, postTries, outboxAt, inboxOf, receive, leaseFor, spared
   ) where
 
 import Control.Parallel (par, pseq)
+import Data.Maybe (fromMaybe)
 import Lazuli.Flat (Draft)
 import Lazuli.Prim hiding (narrow)
 import Lazuli.Table.Block
@@ -28,6 +31,7 @@ foreign import prim "SpareRecall" spareRecall :: Bytes -> Box ()
 foreign import prim "MailPost" mailPost :: Bytes -> Bytes -> Box ()
 foreign import prim "MailAwait" mailAwait :: Bytes -> Box ()
 foreign import prim "MailCollect" mailCollect :: Bytes -> (Int, Block)
+foreign import prim "MailMisses" mailMisses :: a -> Int
 
 data Placement = AsSparks | Placed | NotYet
 
@@ -67,20 +71,61 @@ sparked :: [a] -> [a]
 sparked xs@[_] = xs
 sparked xs = foldr par xs xs
 
--- | A round. For each zone the function gives a thunk, or a value if there is nothing to do.
-overZones :: Ticket -> Int -> (Zone -> Box a) -> [a]
-{-# NOINLINE overZones #-}
-overZones (Ticket exchange) depth task
-  | depth == 0 = inOrder thunks
-  | otherwise = place (itemsOf thunks) thunks
+-- | Its thunks in two forms, and what has become of them, if the runtime has been asked.
+data Round a = Round !Ticket !(Items a) [a] !(Maybe Placement)
+
+-- | For each zone the function gives a thunk, or a value if there is nothing to do.
+beginRound :: Ticket -> Int -> (Zone -> Box a) -> Round a
+{-# NOINLINE beginRound #-}
+beginRound ticket depth task =
+  Round ticket items thunks (Just $! if depth == 0 then Placed else place ticket items thunks)
   where
-    place _ [] = thunks
-    place items left@(next : rest) = case shardsPlace items exchange of
-      Box AsSparks -> sparked left `pseq` inOrder thunks
-      Box Placed -> inOrder thunks
-      Box NotYet -> next `pseq` place items rest
-    !thunks = go (zoneOf (depth + 1) 0 - 1) []
+    !thunks = thunksOf depth task
+    !items = itemsOf thunks
+
+thunksOf :: Int -> (Zone -> Box a) -> [a]
+thunksOf depth task = go (zoneOf (depth + 1) 0 - 1) []
+  where
     go zone done = if zone < zoneOf depth 0 then done else case task zone of Box x -> go (zone - 1) (x : done)
+
+place :: Ticket -> Items a -> [a] -> Placement
+{-# NOINLINE place #-}
+place (Ticket exchange) items left = case shardsPlace items exchange of
+  Box AsSparks -> sparked left `pseq` AsSparks
+  Box other -> other
+
+-- | The sources of another exchange, each of which needs only the same zone of a round. They may start before anything
+-- has demanded them, as sparks do.
+guessAfter :: Round a -> Ticket -> Int -> (Zone -> a -> b) -> Round b
+{-# NOINLINE guessAfter #-}
+guessAfter (Round _ inputs _ before) ticket@(Ticket exchange) depth task = Round ticket items thunks placement
+  where
+    !thunks = thunksOf depth (\zone -> case indexItem inputs (zone - zoneOf depth 0) of Box x -> Box (task zone x))
+    !items = itemsOf thunks
+    placement = case before of
+      Just NotYet -> Nothing
+      _ -> case place (Ticket (exchange + 2)) items thunks of
+        NotYet -> Nothing
+        other -> Just other
+
+endRound :: Round a -> [a]
+{-# NOINLINE endRound #-}
+endRound (Round ticket items thunks placement) = go thunks (fromMaybe (place ticket items thunks) placement)
+  where
+    go (next : rest@(_ : _)) NotYet = next `pseq` go rest (place ticket items rest)
+    go _ _ = await (mailMisses items) thunks
+    -- This node has begun to evaluate lost shards again, and should not take them one at a time.
+    await !misses (next : rest)
+      | next `pseq` mailMisses next == misses = await misses rest
+      | otherwise = inOrder (sparked (map demand rest)) `pseq` thunks
+    await _ [] = thunks
+
+demand :: a -> ()
+{-# NOINLINE demand #-}
+demand x = x `pseq` ()
+
+overZones :: Ticket -> Int -> (Zone -> Box a) -> [a]
+overZones ticket depth task = endRound (beginRound ticket depth task)
 
 -- | A result for each zone of a depth, or for each part of a small table. The first is for one without entries.
 overSpans :: Ticket -> Int -> Table k v -> a -> (Zone -> [Span] -> a) -> [a]
@@ -121,7 +166,7 @@ assemble depth leases tries =
     pairs (a : b : rest) = let !both = branch a b in both : pairs rest
     pairs _ = []
 
--- | Names one evaluation of an exchange. It is in no result.
+-- | Names one evaluation of an exchange, with a table::Role in its low bits. It is in no result.
 newtype Ticket = Ticket Int
 
 noTicket :: Ticket
@@ -131,14 +176,20 @@ noTicket = Ticket 0
 forTargets :: Ticket -> Ticket
 forTargets (Ticket exchange) = Ticket (exchange + 1)
 
--- | For an exchange whose sources have this depth.
+-- | For an exchange whose sources have this depth. The second argument only keeps two calls from being shared.
+openTicket :: Int -> a -> Ticket
+{-# NOINLINE openTicket #-}
+openTicket 0 _ = noTicket
+openTicket _ input = Ticket (exchangeOpen input)
+
+closing :: Ticket -> a -> a
+{-# NOINLINE closing #-}
+closing (Ticket 0) result = result
+closing (Ticket number) result = result `pseq` exchangeClose number result `pseq` result
+
 withTicket :: Int -> (Ticket -> a) -> a
 {-# NOINLINE withTicket #-}
-withTicket 0 exchange = exchange noTicket
-withTicket _ exchange =
-  let !number = exchangeOpen exchange
-      result = exchange (Ticket number)
-   in result `pseq` exchangeClose number result `pseq` result
+withTicket depth exchange = let !ticket = openTicket depth exchange in closing ticket (exchange ticket)
 
 -- | Between the sources and the targets.
 leaseFor :: Ticket -> Inbox -> Leases
@@ -180,12 +231,13 @@ postTries ticket zone make part = go 0 0 (foldr blocks [] (make part))
     go number entries (!block : rest) =
       go (postDraft ticket zone sealed (null rest) number block) (entries + countOf block) rest
 
--- | For a source that has posted. Once the trie has been evaluated, each target can fetch just its own piece.
+-- | For a source that has posted. Once the trie has been evaluated, a target can fetch the part that has its zone.
+-- There are at most 64 parts, since a reference from each source to each target would outweigh the data.
 outboxAt :: Zone -> Int -> Trie -> Trie
 outboxAt source entries trie = Away entries (far (cut rootZone trie))
   where
     cut zone part
-      | depthOf zone == depthOf source = stow (unite KeepAll zone [part])
+      | depthOf zone == min 6 (depthOf source) = stow (unite KeepAll zone [part])
       | otherwise = branch (cut (2 * zone) (lower zone part)) (cut (2 * zone + 1) (upper zone part))
 
 again :: (a -> [Trie]) -> a -> Trie

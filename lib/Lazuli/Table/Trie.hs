@@ -7,7 +7,7 @@
 module Lazuli.Table.Trie
   ( Trie (..), Far, View (..), Tidy (..), Pile
   , far, near, count, leaf, branch, stow, isSpread, narrow, open, lower, upper, spans, blocks, blockFor
-  , repeatsOf, unite, without, emptyPile, pile, pileDraft, settle, thinned, pour
+  , repeatsOf, unite, sieved, without, emptyPile, pile, pileDraft, settle, thinned, pour
   ) where
 
 import Data.List (foldl')
@@ -31,21 +31,21 @@ near :: Far a -> a
 near box = case farOpen box of Box x -> x
 
 -- | Each has the count of its entries.
-data Trie = Empty | Fork !Int !Trie !Trie | Leaf !Int !Block | Away !Int !(Far Trie)
+data Trie = Empty | Fork !Int !Trie !Trie | Leaf !Int !Block !(Maybe Sieve) | Away !Int !(Far Trie)
 
 count :: Trie -> Int
 count Empty = 0
 count (Fork n _ _) = n
-count (Leaf n _) = n
+count (Leaf n _ _) = n
 count (Away n _) = n
 
 leaf :: Block -> Trie
-leaf block = if countOf block == 0 then Empty else Leaf (countOf block) block
+leaf block = if countOf block == 0 then Empty else Leaf (countOf block) block Nothing
 
 fork :: Zone -> Trie -> Trie -> Trie
-fork _ Empty b@(Leaf _ _) = b
-fork _ a@(Leaf _ _) Empty = a
-fork zone (Leaf _ a) (Leaf _ b)
+fork _ Empty b@Leaf {} = b
+fork _ a@Leaf {} Empty = a
+fork zone (Leaf _ a _) (Leaf _ b _)
   | weightOf a + weightOf b <= maxWeight zone, Just both <- uniteBlocks Keep zone [a, b] = leaf both
 fork _ a b = branch a b
 
@@ -57,7 +57,7 @@ branch a b = Fork (count a + count b) a b
 -- | For a result: unless it is tiny, it will stay where it was made.
 stow :: Trie -> Trie
 stow Empty = Empty
-stow trie@(Leaf _ block) | 1024 * weightOf block <= 2048 + maxWeight (countOf block) = trie
+stow trie@(Leaf _ block _) | 1024 * weightOf block <= 2048 + maxWeight (countOf block) = trie
 stow !trie = Away (count trie) (far trie)
 
 isSpread :: Trie -> Bool
@@ -90,15 +90,18 @@ spans :: Zone -> Trie -> [Span]
 spans zone trie = [found | found@(Span _ from to) <- map (spanIn zone) (blocks trie []), from < to]
 
 blocks :: Trie -> [Block] -> [Block]
-blocks Empty rest = rest
-blocks (Leaf _ block) rest = block : rest
-blocks (Fork _ a b) rest = blocks a (blocks b rest)
-blocks (Away _ box) rest = blocks (near box) rest
+blocks = foldLeaves (\block _ -> (block :))
+
+foldLeaves :: (Block -> Maybe Sieve -> a -> a) -> Trie -> a -> a
+foldLeaves _ Empty rest = rest
+foldLeaves f (Leaf _ block sieve) rest = f block sieve rest
+foldLeaves f (Fork _ a b) rest = foldLeaves f a (foldLeaves f b rest)
+foldLeaves f (Away _ box) rest = foldLeaves f (near box) rest
 
 -- | The one that would have a hash.
 blockFor :: Int -> Trie -> Maybe Block
 blockFor !_ Empty = Nothing
-blockFor _ (Leaf _ block) = Just block
+blockFor _ (Leaf _ block _) = Just block
 blockFor hash (Fork _ a b) = blockFor (2 * hash) (if hash < 0 then b else a)
 blockFor hash (Away _ box) = blockFor hash (near box)
 
@@ -119,13 +122,13 @@ unite :: Tidy -> Zone -> [Trie] -> Trie
 unite tidy !zone tries = case filter ((> 0) . count) tries of
   [] -> Empty
   some
-    | all isLeaf some, Just block <- uniteBlocks (repeatsOf tidy) zone [block | Leaf _ block <- some] ->
+    | all isLeaf some, Just block <- uniteBlocks (repeatsOf tidy) zone [block | Leaf _ block _ <- some] ->
         tidied tidy zone block
     | otherwise ->
         let !a = unite tidy (2 * zone) (map (lower zone) some)
          in lazy (fork zone a $! unite tidy (2 * zone + 1) (map (upper zone) some))
   where
-    isLeaf (Leaf _ _) = True
+    isLeaf Leaf {} = True
     isLeaf _ = False
 
 tidied :: Tidy -> Zone -> Block -> Trie
@@ -137,11 +140,17 @@ tidied _ _ block = leaf block
 divided :: Zone -> Block -> Trie
 divided zone block = if weightOf block <= maxWeight zone then leaf block else unite KeepAll zone [leaf block]
 
+-- | For a trie that will often be subtracted.
+sieved :: Trie -> Trie
+sieved (Fork n a b) = Fork n (sieved a) (sieved b)
+sieved (Leaf n block Nothing) = Leaf n block (sieveOf block)
+sieved trie = trie
+
 -- | The entries of a trie, which has none of other zones, whose keys are in none of the others.
 without :: Zone -> Trie -> [Trie] -> Trie
 without !zone trie others = case trie of
   Empty -> Empty
-  Leaf _ block -> leaf (subtractBlocks block (foldr blocks [] others))
+  Leaf _ block _ -> leaf (subtractBlocks block (foldr (foldLeaves (curry (:))) [] others))
   _ ->
     let half side part = without side (part zone trie) (map (part zone) others)
      in fork zone (half (2 * zone) lower) (half (2 * zone + 1) upper)

@@ -178,11 +178,11 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   constexpr size_t kLeastGainParts = 64;
   constexpr size_t kRetryParts = 16;
   const std::optional<size_t> before_bytes = std::exchange(deposit_from_bytes_, std::nullopt);
-  if (used_bytes() > full_bytes(limit_bytes)) machine_.tables().spares().clear();
+  if (used_bytes() > full_bytes(limit_bytes)) machine_.tables().spares().shed();
   while (used_bytes() > full_bytes(limit_bytes) && machine_.memo().shed()) {
   }
   if (used_bytes() > full_bytes(limit_bytes)) global_heap_.shed(before_bytes || is_overfull(limit_bytes));
-  if (used_bytes() > limit_bytes) machine_.tables().mailbox().clear();
+  if (used_bytes() > limit_bytes) machine_.tables().mailbox().shed();
   if (before_bytes) spdlog::debug("a deposit took a node from {} to {} bytes", *before_bytes, used_bytes());
   if (!std::exchange(awaits_census_, false) && !before_bytes && used_bytes() > full_bytes(limit_bytes)) {
     if (used_bytes() > limit_bytes || global_heap_.is_census_due()) global_heap_.begin_census();

@@ -13,48 +13,63 @@ constexpr size_t kOpenBytes = size_t{4} << 20;
 constexpr size_t kLeastLetterBytes = size_t{16} << 10;
 constexpr size_t kMostLetterBytes = size_t{512} << 10;
 constexpr Duration kLongestOpen = 50ms;
+// A new letter has room for at most so many pieces like its first.
+constexpr size_t kPiecesPerRoom = 32;
 
 // What is added to a message on its way out.
 constexpr size_t kEnvelopeBytes = 32;
 
 constexpr size_t kWindowBytes = size_t{2} << 20;
 constexpr size_t kBytesPerAnswer = kWindowBytes / 4;
-constexpr size_t kBacklogBytes = size_t{32} << 20;
+constexpr size_t kMostBacklogBytes = size_t{32} << 20;
+constexpr size_t kLimitPerBacklog = 16;
 // A node that takes nothing for so long loses its queue, and holds up no source.
 constexpr Duration kLongestStall = 5s;
 
-size_t bytes_of(const table::Letter& letter) { return std::span(letter).size_bytes(); }
+constexpr size_t kZeroBytes = sizeof(table::Word) - kShardMessageMark.size() - 1;
 
 }  // namespace
 
-void Letters::add(const net::Peer& to, table::Origin origin, table::Stretch stretch,
-                  const table::Entries& entries) {
-  const std::scoped_lock lock(mutex_);
-  Link& link = outgoing_[to];
-  const size_t before = bytes_of(link.open);
-  if (before == 0 && open_letters_++ == 0) has_news_ = true;
-  const size_t full_bytes = std::clamp(kOpenBytes / outgoing_.size(), kLeastLetterBytes, kMostLetterBytes);
-  if (before > full_bytes / 16) link.open.reserve(5 * full_bytes / 4 / sizeof(table::Word));
-  table::add_piece(link.open, origin, stretch, entries);
-  unsent_bytes_ += bytes_of(link.open) - before;
-  if (bytes_of(link.open) >= full_bytes) close(link);
+Letters::Letters(ShardLinks& links, size_t limit_bytes)
+    : links_(links),
+      backlog_bytes_(std::clamp(limit_bytes / kLimitPerBacklog, kWindowBytes, kMostBacklogBytes)) {}
+
+std::string Letters::begin(ShardMessage kind, std::span<const table::Word> head, size_t room_bytes) {
+  std::string message = begin_message(kind).take().append(kZeroBytes, '\0');
+  message.reserve(message.size() + head.size_bytes() + room_bytes + kEnvelopeBytes);
+  table::append_words(message, head);
+  return message;
 }
 
-void Letters::add_whole(const net::Peer& to, ShardMessage kind, std::array<uint64_t, 2> head,
-                        table::Letter letter) {
-  Parcel parcel{begin_message(kind), std::move(letter)};
-  for (const uint64_t word : head) parcel.head.word(word);
+void Letters::add(const net::Peer& to, const table::Piece& piece) {
+  const size_t bytes = piece.bytes();
   const std::scoped_lock lock(mutex_);
-  unsent_bytes_ += bytes_of(parcel.letter);
-  outgoing_[to].queue.push_back(std::move(parcel));
+  Link& link = outgoing_[to];
+  const size_t full_bytes = std::clamp(kOpenBytes / outgoing_.size(), kLeastLetterBytes, kMostLetterBytes);
+  if (link.open.size() + bytes > full_bytes) close(link);
+  if (link.open.empty()) {
+    link.open =
+        begin(ShardMessage::kLetter, {}, std::max(bytes, std::min(kPiecesPerRoom * bytes, full_bytes)));
+    if (open_letters_++ == 0) has_news_ = true;
+  }
+  table::add_piece(link.open, piece);
+}
+
+void Letters::add_whole(const net::Peer& to, std::string message) {
+  const std::scoped_lock lock(mutex_);
+  enqueue(outgoing_[to], std::move(message));
+}
+
+void Letters::enqueue(Link& link, std::string message) {
+  queued_bytes_ += message.size();
+  link.queue.push_back(std::move(message));
   has_news_ = true;
 }
 
 void Letters::close(Link& link) {
   if (link.open.empty()) return;
-  link.queue.push_back({begin_message(ShardMessage::kLetter), std::exchange(link.open, {})});
+  enqueue(link, std::exchange(link.open, {}));
   --open_letters_;
-  has_news_ = true;
 }
 
 void Letters::flush() {
@@ -63,15 +78,15 @@ void Letters::flush() {
   for (auto& [peer, link] : outgoing_) close(link);
 }
 
-bool Letters::is_backed_up() const { return unsent_bytes_ > kBacklogBytes; }
+bool Letters::is_backed_up() const { return queued_bytes_ > backlog_bytes_; }
 
 void Letters::drop_queue(Link& link) {
-  for (const Parcel& parcel : std::exchange(link.queue, {})) unsent_bytes_ -= bytes_of(parcel.letter);
+  for (const std::string& message : std::exchange(link.queue, {})) queued_bytes_ -= message.size();
 }
 
 Time Letters::send(Time now) {
   if (now >= flush_at_) flush();
-  std::vector<std::pair<net::Peer, Parcel>> leaving;
+  std::vector<std::pair<net::Peer, std::string>> leaving;
   Time due = kNever;
   {
     const std::scoped_lock lock(mutex_);
@@ -82,7 +97,7 @@ Time Letters::send(Time now) {
     for (auto& [peer, link] : outgoing_) {
       if (!link.queue.empty() && !std::exchange(link.is_watched, true)) links_.watch(peer);
       for (; !link.queue.empty() && link.untaken_bytes < kWindowBytes; link.queue.pop_front()) {
-        link.untaken_bytes += bytes_of(link.queue.front().letter);
+        link.untaken_bytes += link.queue.front().size();
         leaving.emplace_back(peer, std::move(link.queue.front()));
       }
       if (link.queue.empty()) continue;
@@ -94,13 +109,10 @@ Time Letters::send(Time now) {
       }
     }
   }
-  for (auto& [peer, parcel] : leaving) {
-    auto& [out, letter] = parcel;
-    out.reserve(out.size() + bytes_of(letter) + kEnvelopeBytes);
-    out.raw({reinterpret_cast<const char*>(letter.data()), bytes_of(letter)});
-    unsent_bytes_ -= bytes_of(letter);
-    bytes_sent_ += out.size();
-    links_.send_about_shards(peer, out.take(), net::Priority::kBulk);
+  for (auto& [peer, message] : leaving) {
+    queued_bytes_ -= message.size();
+    bytes_sent_ += message.size();
+    links_.send_about_shards(peer, std::move(message), net::Priority::kBulk);
   }
   return std::min(due, flush_at_);
 }
@@ -113,16 +125,14 @@ void Letters::on_taken(const net::Peer& from, size_t bytes) {
   if (!link.queue.empty()) has_news_ = true;
 }
 
-table::Letter Letters::read(const net::Peer& from, ByteReader& in) {
-  table::Letter letter(in.rest().size() / sizeof(table::Word));
-  std::ranges::copy(in.raw(bytes_of(letter)), reinterpret_cast<char*>(letter.data()));
+void Letters::open(const net::Peer& from, ByteReader& in) {
+  in.raw(kZeroBytes);
   size_t& unanswered = unanswered_bytes_[from];
-  if ((unanswered += bytes_of(letter)) >= kBytesPerAnswer) {
+  if ((unanswered += sizeof(table::Word) + in.rest().size()) >= kBytesPerAnswer) {
     ByteWriter out = begin_message(ShardMessage::kTaken);
     out.varint(std::exchange(unanswered, 0));
     links_.send_about_shards(from, out.take(), net::Priority::kUrgent);
   }
-  return letter;
 }
 
 void Letters::on_peer_lost(const net::Peer& peer) {

@@ -6,31 +6,33 @@
 //     forgotten
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstddef>
 #include <deque>
 #include <map>
 #include <mutex>
+#include <span>
+#include <string>
 
 #include "sched/shards/shard_messages.h"
-#include "table/mailbox.h"
+#include "table/letter.h"
 
 namespace lazuli::sched {
 
 class Letters {
  public:
-  explicit Letters(ShardLinks& links) : links_(links) {}
+  // `limit_bytes` is the job's.
+  Letters(ShardLinks& links, size_t limit_bytes);
 
-  void add(const net::Peer& to, table::Origin origin, table::Stretch stretch, const table::Entries& entries);
-  // It goes by itself, after two words.
-  void add_whole(const net::Peer& to, ShardMessage kind, std::array<uint64_t, 2> head, table::Letter letter);
+  void add(const net::Peer& to, const table::Piece& piece);
+  // The start of a message, with room for so many more bytes.
+  static std::string begin(ShardMessage kind, std::span<const table::Word> head, size_t room_bytes);
+  // It goes by itself.
+  void add_whole(const net::Peer& to, std::string message);
   // Nothing more is coming for now.
   void flush();
   // Whether sources should wait.
   [[nodiscard]] bool is_backed_up() const;
-  // Those that have not been sent.
-  [[nodiscard]] size_t bytes() const { return unsent_bytes_; }
   [[nodiscard]] bool has_news() const { return has_news_; }
 
   // The loop's.
@@ -38,31 +40,29 @@ class Letters {
   // Returns when to call it again, unless has_news().
   Time send(Time now);
   void on_taken(const net::Peer& from, size_t bytes);
-  // Takes the rest of a message, and lets its sender know.
-  table::Letter read(const net::Peer& from, ByteReader& in);
+  // Reads the zeros after a message's kind, and lets its sender know.
+  void open(const net::Peer& from, ByteReader& in);
   void on_peer_lost(const net::Peer& peer);
   [[nodiscard]] uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
-  struct Parcel {
-    ByteWriter head;
-    table::Letter letter;
-  };
   struct Link {
-    table::Letter open;
-    std::deque<Parcel> queue;
+    std::string open;
+    std::deque<std::string> queue;
     size_t untaken_bytes = 0;
     Time stalled_since = kNever;
     bool is_watched = false;
   };
 
+  void enqueue(Link& link, std::string message);
   void close(Link& link);
   void drop_queue(Link& link);
 
   ShardLinks& links_;
+  const size_t backlog_bytes_;
   std::mutex mutex_;
   std::map<net::Peer, Link> outgoing_;
-  std::atomic<size_t> unsent_bytes_ = 0;
+  std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<bool> has_news_ = false;
   size_t open_letters_ = 0;
 

@@ -14,8 +14,7 @@ namespace {
 
 // Some are never closed, because their maker fails or dies.
 constexpr size_t kMaxExchanges = 1024;
-// A wait ends once nothing has come of it for so long.
-constexpr Duration kPatience = 1s;
+constexpr Duration kLeastPatience = 1s;
 // A spare comes in one letter, and without it all the rounds before may have to be repeated.
 constexpr Duration kPatienceForSpare = 10s;
 
@@ -61,8 +60,9 @@ void ShardCourier::tell_loop() {
 }
 
 // A task that waits here looks stalled, and its node starts another spark. So one that need not ask does not.
-Value ShardCourier::place(Value thunks, uint64_t exchange, bool are_targets) {
+Value ShardCourier::place(Value thunks, uint64_t exchange, table::Role role) {
   if (!has_peers_ || scheduler_.drops_sparks()) return {};
+  const bool are_targets = role == table::Role::kTargets;
   const bool has_plan = are_targets && find_plan(exchange);
   const TaskRecord* task = scheduler_.tasks().held();
   const Time now = clock_.read({});
@@ -72,14 +72,14 @@ Value ShardCourier::place(Value thunks, uint64_t exchange, bool are_targets) {
   const std::scoped_lock lock(mutex_);
   const Duration work = now < waiting_work_seen_at_ + kWorkMemory ? waiting_work_ : Duration{};
   if (!has_plan && !policy::spreads({thunks.header().pointer_count(), age, work})) return table::kNotYet;
-  rounds_.push_back({{machine_.heap(), thunks}, exchange, make_wait(), are_targets, age});
+  rounds_.push_back({{machine_.heap(), thunks}, exchange, make_wait(), role, age});
   tell_loop();
   return rounds_.back().wait.get();
 }
 
-Value ShardCourier::wait_for(const std::optional<table::Claim>& claim) {
+Value ShardCourier::wait_for(const std::optional<table::Claim>& claim, Duration patience) {
   const std::scoped_lock lock(mutex_);
-  waits_.push_back({make_wait(), claim});
+  waits_.push_back({make_wait(), claim, patience});
   tell_loop();
   return waits_.back().remote.get();
 }
@@ -87,13 +87,11 @@ Value ShardCourier::wait_for(const std::optional<table::Claim>& claim) {
 Value ShardCourier::post(table::Origin origin, const table::Entries& entries, bool is_last) {
   const std::shared_ptr<const ShardPlan> plan = find_plan(origin.exchange);
   const ShardPlan::Share everything{{}, self_};
-  table::Letter own;
+  table::Entries rest = entries;
   for (const auto& [stretch, owner] : plan ? plan->shares() : std::span(&everything, 1)) {
-    const table::Entries piece = entries.within(stretch);
-    owner == self_ ? table::add_piece(own, origin, stretch, piece)
-                   : letters_.add(owner, origin, stretch, piece);
+    const table::Piece piece{origin, stretch, rest.take_up_to(stretch.last)};
+    owner == self_ ? machine_.tables().mailbox().add(piece) : letters_.add(owner, piece);
   }
-  machine_.tables().mailbox().receive(std::move(own));
   if (is_last && is_last_source(origin.exchange)) letters_.flush();
   return after_posting();
 }
@@ -103,14 +101,16 @@ Value ShardCourier::after_posting() {
     links_.wake_loop();
     if (heap::this_evaluator() == 0) machine_.request_yield();
   }
-  return letters_.is_backed_up() ? wait_for(std::nullopt) : Value{};
+  return letters_.is_backed_up() ? wait_for(std::nullopt, {}) : Value{};
 }
 
+// To give up costs about what the sources have taken, since all of them then run again.
 Value ShardCourier::await(const table::Claim& claim) {
   const std::optional<size_t> arrived = machine_.tables().mailbox().count(claim);
-  const std::shared_ptr<const ShardPlan> plan =
-      arrived && *arrived < claim.blocks ? find_plan(claim.exchange) : nullptr;
-  return plan && plan->share_of(claim.zone).second == self_ ? wait_for(claim) : Value{};
+  if (!arrived || *arrived >= claim.blocks) return {};
+  const Exchange exchange = find(claim.exchange);
+  if (!exchange.plan || exchange.plan->share_of(claim.zone).second != self_) return {};
+  return wait_for(claim, std::max(kLeastPatience, (clock_.read({}) - exchange.opened_at) / 2));
 }
 
 bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
@@ -118,9 +118,9 @@ bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
   return plan && plan->partner_of(zone);
 }
 
-Value ShardCourier::keep(uint64_t exchange, table::Zone zone, table::Letter pieces) {
+Value ShardCourier::keep(uint64_t exchange, table::Zone zone, std::span<const table::Piece> pieces) {
   if (const std::shared_ptr<const ShardPlan> plan = find_plan(exchange))
-    spares_.keep(*plan, exchange, zone, std::move(pieces));
+    spares_.keep(*plan, exchange, zone, pieces);
   return after_posting();
 }
 
@@ -130,7 +130,7 @@ void ShardCourier::add_lease(Value lease, uint64_t exchange) {
 }
 
 Value ShardCourier::recall(uint64_t exchange, const table::Claim& claim) {
-  return spares_.recall(exchange, claim.zone, claim.exchange) ? wait_for(claim) : Value{};
+  return spares_.recall(exchange, claim.zone, claim.exchange) ? wait_for(claim, kPatienceForSpare) : Value{};
 }
 
 void ShardCourier::close(uint64_t exchange) {
@@ -140,10 +140,10 @@ void ShardCourier::close(uint64_t exchange) {
   tell_loop();
 }
 
-std::shared_ptr<const ShardPlan> ShardCourier::find_plan(uint64_t exchange) {
+ShardCourier::Exchange ShardCourier::find(uint64_t exchange) {
   const std::scoped_lock lock(mutex_);
   const auto found = exchanges_.find(exchange);
-  return found == exchanges_.end() ? nullptr : found->second.plan;
+  return found == exchanges_.end() ? Exchange{} : found->second;
 }
 
 bool ShardCourier::is_last_source(uint64_t exchange) {
@@ -158,10 +158,10 @@ bool ShardCourier::is_last_source(uint64_t exchange) {
 void ShardCourier::open(uint64_t exchange, std::shared_ptr<const ShardPlan> plan, size_t sources) {
   if (!plan) return letters_.flush();
   const std::scoped_lock lock(mutex_);
-  exchanges_[exchange] = {std::move(plan), static_cast<int64_t>(sources), ++exchanges_opened_};
+  exchanges_[exchange] = {std::move(plan), static_cast<int64_t>(sources), clock_.read({})};
   if (exchanges_.size() > kMaxExchanges)
     exchanges_.erase(
-        std::ranges::min_element(exchanges_, {}, [](const auto& each) { return each.second.serial; }));
+        std::ranges::min_element(exchanges_, {}, [](const auto& each) { return each.second.opened_at; }));
 }
 
 void ShardCourier::set_roster(const Roster& roster) {
@@ -173,7 +173,7 @@ void ShardCourier::set_roster(const Roster& roster) {
 void ShardCourier::on_peer_lost(const net::Peer& peer, Time now) {
   owners_.on_peer_lost(peer, now);
   letters_.on_peer_lost(peer);
-  if (next_step_ != kNever) has_news_ = true;
+  if (next_step_ != kNever || !waits_.empty()) has_news_ = true;
 }
 
 bool ShardCourier::needs_pause(std::string_view bytes) {
@@ -193,7 +193,8 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
     case ShardMessage::kAssign:
       return on_assign(from, in);
     case ShardMessage::kLetter:
-      machine_.tables().mailbox().receive(letters_.read(from, in));
+      letters_.open(from, in);
+      for (const table::Piece& piece : table::pieces_of(in.rest())) machine_.tables().mailbox().add(piece);
       break;
     case ShardMessage::kTaken:
       return letters_.on_taken(from, in.varint());
@@ -253,9 +254,11 @@ void ShardCourier::begin(const Round& round) {
   if (!earlier && !policy::spreads({all.size(), round.spark_age, waiting_work_}))
     return machine_.resolve(round.wait.get(), table::kNotYet);
   const std::vector<net::Peer> owners = owners_of(round, earlier.get());
-  const auto plan =
-      round.exchange != 0 && !round.are_targets ? std::make_shared<const ShardPlan>(self_, owners) : nullptr;
+  const auto plan = round.exchange != 0 && round.role != table::Role::kTargets
+                        ? std::make_shared<const ShardPlan>(self_, owners)
+                        : nullptr;
   ByteWriter head = begin_message(ShardMessage::kAssign);
+  head.byte(static_cast<uint8_t>(round.role));
   head.word(plan ? round.exchange : 0);
   if (plan) plan->write(head);
 
@@ -276,25 +279,27 @@ void ShardCourier::begin(const Round& round) {
   std::vector<Value>& own = shares[self_];
   drop_taken(own);
   open(round.exchange, plan, own.size());
-  start(own);
+  start(own, round.role);
   spdlog::trace("round at {:.6f}: exchange {:x}, {} shards, {} here",
                 seconds(clock_.read({}).time_since_epoch()), round.exchange, all.size(), own.size());
   ++counters_.rounds;
   machine_.resolve(round.wait.get(), table::kPlaced);
 }
 
-// A task that has been started is never moved.
-void ShardCourier::start(std::span<const Value> thunks) {
+// A task that has been started is never moved. Guesses come after all other shards.
+void ShardCourier::start(std::span<const Value> thunks, table::Role role) {
+  const uint64_t depth = role == table::Role::kGuess ? 0 : 1;
   for (const Value thunk : thunks)
-    scheduler_.tasks().start(thunk, Rank::awaited().child(0, shards_started_++), Urgency::kSpeculative);
+    scheduler_.tasks().start(thunk, Rank::awaited().child(depth, shards_started_++), Urgency::kSpeculative);
 }
 
 void ShardCourier::on_assign(const net::Peer& from, ByteReader& in) {
+  const auto role = static_cast<table::Role>(in.byte());
   const uint64_t exchange = in.word();
   const auto plan = exchange == 0 ? nullptr : std::make_shared<const ShardPlan>(from, in);
   const std::vector<Value> thunks = in.done() ? std::vector<Value>() : heap_.borrow(from, in.rest());
   open(exchange, plan, thunks.size());
-  start(thunks);
+  start(thunks, role);
 }
 
 void ShardCourier::end(uint64_t exchange) {
@@ -307,12 +312,12 @@ void ShardCourier::end(uint64_t exchange) {
 }
 
 bool ShardCourier::is_over(Wait& wait, Time now) {
-  if (wait.deadline == kNever)
-    wait.deadline = now + (wait.claim && wait.claim->blocks == 0 ? kPatienceForSpare : kPatience);
-  if (!wait.claim) return !letters_.is_backed_up() || now >= wait.deadline;
+  // A queue that does not move is dropped.
+  if (!wait.claim) return !letters_.is_backed_up();
+  if (wait.deadline == kNever) wait.deadline = now + wait.patience;
   const std::optional<size_t> arrived = machine_.tables().mailbox().count(*wait.claim);
   if (!arrived || *arrived >= std::max<size_t>(wait.claim->blocks, 1)) return true;
-  if (std::exchange(wait.arrived, *arrived) != *arrived) wait.deadline = now + kPatience;
+  if (std::exchange(wait.arrived, *arrived) != *arrived) wait.deadline = now + wait.patience;
   return now >= wait.deadline;
 }
 

@@ -68,43 +68,45 @@ class ShardCourier : private table::Courier {
   struct Exchange {
     std::shared_ptr<const ShardPlan> plan;
     int64_t sources_left = 0;  // Here.
-    uint64_t serial = 0;
+    Time opened_at;
   };
   struct Round {
     heap::Handle thunks;
     uint64_t exchange = 0;
     heap::Handle wait;
-    bool are_targets = false;
+    table::Role role{};
     Duration spark_age{};
   };
   // For pieces, or without a claim for room to post.
   struct Wait {
     heap::Handle remote;
     std::optional<table::Claim> claim;
+    Duration patience{};  // It ends once nothing has come of it for so long.
     size_t arrived = 0;
     Time deadline = kNever;
   };
 
-  Value place(Value thunks, uint64_t exchange, bool are_targets) override;
+  Value place(Value thunks, uint64_t exchange, table::Role role) override;
   Value post(table::Origin origin, const table::Entries& entries, bool is_last) override;
   Value await(const table::Claim& claim) override;
   bool wants_spare(uint64_t exchange, table::Zone zone) override;
-  Value keep(uint64_t exchange, table::Zone zone, table::Letter pieces) override;
+  Value keep(uint64_t exchange, table::Zone zone, std::span<const table::Piece> pieces) override;
   void add_lease(Value lease, uint64_t exchange) override;
   Value recall(uint64_t exchange, const table::Claim& claim) override;
   void close(uint64_t exchange) override;
 
   heap::Handle make_wait();
-  Value wait_for(const std::optional<table::Claim>& claim);
+  Value wait_for(const std::optional<table::Claim>& claim, Duration patience);
   void tell_loop();
   Value after_posting();
-  std::shared_ptr<const ShardPlan> find_plan(uint64_t exchange);
+  Exchange find(uint64_t exchange);
+  std::shared_ptr<const ShardPlan> find_plan(uint64_t exchange) { return find(exchange).plan; }
   bool is_last_source(uint64_t exchange);
 
   void open(uint64_t exchange, std::shared_ptr<const ShardPlan> plan, size_t sources);
   [[nodiscard]] std::vector<net::Peer> owners_of(const Round& round, const ShardPlan* plan) const;
   void begin(const Round& round);
-  void start(std::span<const Value> thunks);
+  void start(std::span<const Value> thunks, table::Role role);
   void on_assign(const net::Peer& from, ByteReader& in);
   void end(uint64_t exchange);
   bool is_over(Wait& wait, Time now);
@@ -117,13 +119,12 @@ class ShardCourier : private table::Courier {
   Clock& clock_;
   const net::Peer self_;
   std::atomic<bool> has_peers_;
-  Letters letters_{links_};
+  Letters letters_{links_, machine_.heap().limit_bytes()};
   ShardSpares spares_{machine_, links_, letters_, self_};
   std::atomic<bool> has_news_ = false;
 
   std::mutex mutex_;  // For all up to the loop's, which needs it only while evaluators run.
   std::map<uint64_t, Exchange> exchanges_;
-  uint64_t exchanges_opened_ = 0;
   std::vector<Round> rounds_;
   std::vector<Wait> waits_;
   std::vector<uint64_t> closed_;

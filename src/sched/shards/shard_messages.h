@@ -2,7 +2,7 @@
 // wire::Steal, its kind, and a body:
 //
 //   RollCall, Present   nothing
-//   Assign              exchange or 0, its plan unless that is 0, and a loan unless no bytes are left
+//   Assign              role, exchange or 0, its plan unless that is 0, and a loan if bytes are left
 //   Letter              a table::Letter
 //   Taken               how many more bytes of letters have come
 //   Close               exchange
@@ -10,6 +10,8 @@
 //   Recall              exchange, zone, the exchange that the answer is for
 //   Recalled            that exchange, zone, a table::Letter or nothing
 //   Forget              exchanges
+//
+// Zeros follow the kind of a message that has a letter, so that its words are aligned.
 #pragma once
 
 #include <cstdint>

@@ -12,11 +12,16 @@ ShardSpares::ShardSpares(machine::Machine& machine, ShardLinks& links, Letters& 
 
 ShardSpares::~ShardSpares() { machine_.heap().remove_roots(this); }
 
-void ShardSpares::keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone, table::Letter pieces) {
+void ShardSpares::keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone,
+                       std::span<const table::Piece> pieces) {
   const std::optional<net::Peer> partner = plan.partner_of(zone);
   if (!partner) return;
-  if (*partner == self_) return machine_.tables().spares().keep(exchange, zone, std::move(pieces));
-  letters_.add_whole(*partner, ShardMessage::kSpare, {exchange, zone.number}, std::move(pieces));
+  size_t bytes = 0;
+  for (const table::Piece& piece : pieces) bytes += piece.bytes();
+  std::string message = Letters::begin(ShardMessage::kSpare, {{exchange, zone.number}}, bytes);
+  for (const table::Piece& piece : pieces) table::add_piece(message, piece);
+  if (*partner != self_) return letters_.add_whole(*partner, std::move(message));
+  machine_.tables().spares().keep(exchange, zone, std::string_view(message).substr(message.size() - bytes));
 }
 
 void ShardSpares::add_lease(Value lease, uint64_t exchange, std::shared_ptr<const ShardPlan> plan) {
@@ -71,10 +76,10 @@ void ShardSpares::step(const ShardOwners& owners) {
   for (auto& [node, out] : messages) links_.send_about_shards(node, out.take(), net::Priority::kUrgent);
 }
 
-void ShardSpares::deliver(uint64_t reply, table::Letter pieces) {
-  if (pieces.empty()) return machine_.tables().mailbox().close(reply);
+void ShardSpares::deliver(uint64_t reply, std::string_view letter) {
+  if (letter.empty()) return machine_.tables().mailbox().close(reply);
   ++recalled_;
-  machine_.tables().mailbox().receive(std::move(pieces), reply);
+  machine_.tables().mailbox().add_whole(reply, letter);
 }
 
 void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReader& in) {
@@ -83,12 +88,15 @@ void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReade
     while (!in.done()) spares.forget(in.word());
     return;
   }
+  if (kind != ShardMessage::kRecall) letters_.open(from, in);
   const uint64_t exchange = in.word();
   const table::Zone zone{in.word()};
-  if (kind == ShardMessage::kSpare) return spares.keep(exchange, zone, letters_.read(from, in));
-  if (kind == ShardMessage::kRecalled) return deliver(exchange, letters_.read(from, in));
+  if (kind == ShardMessage::kSpare) return spares.keep(exchange, zone, in.rest());
+  if (kind == ShardMessage::kRecalled) return deliver(exchange, in.rest());
   if (kind != ShardMessage::kRecall) throw Error("malformed message about shards");
-  letters_.add_whole(from, ShardMessage::kRecalled, {in.word(), zone.number}, spares.find(exchange, zone));
+  const table::Letter letter = spares.find(exchange, zone);
+  letters_.add_whole(
+      from, Letters::begin(ShardMessage::kRecalled, {{in.word(), zone.number}}, letter.size()) + letter);
 }
 
 }  // namespace lazuli::sched

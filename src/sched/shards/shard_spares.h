@@ -21,7 +21,7 @@ class ShardSpares : private heap::Roots {
   ShardSpares(machine::Machine& machine, ShardLinks& links, Letters& letters, const net::Peer& self);
   ~ShardSpares() override;
 
-  void keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone, table::Letter pieces);
+  void keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone, std::span<const table::Piece> pieces);
   void add_lease(Value lease, uint64_t exchange, std::shared_ptr<const ShardPlan> plan);
   // Has the pieces delivered to this node's mailbox as exchange `reply`, or that closed. Returns whether
   // either may happen.
@@ -47,7 +47,7 @@ class ShardSpares : private heap::Roots {
   };
 
   void sweep(heap::Collector& collector) override;
-  void deliver(uint64_t reply, table::Letter pieces);
+  void deliver(uint64_t reply, std::string_view letter);
 
   machine::Machine& machine_;
   ShardLinks& links_;

@@ -33,6 +33,10 @@ main = do
   case shape of
     "levels" -> print (map T.size (T.levels (next n) [0]))
     "path" -> print (T.shortestPath (map show . next n . read) (== show (n - 2)) ["0"])
+    -- Owners begin to expand the last level that is demanded.
+    "guess" -> do
+      let moves s | s < 3 * n = [s + n, s `div` 2] | even s = [endless s] | otherwise = error "not needed"
+      print [(T.size level, T.reduce (+) 0 const level) | level <- take 4 (T.levels moves [0 .. n - 1])]
     "rounds" -> print (map digest (take 4 (iterate (shuffle n) (numbers n))))
     "burst" -> print (digest (T.regroup lopsided (\k _ -> [(k * j `mod` n, j) | j <- [1 .. n]]) (numbers 3)))
     "lists" -> print (T.toList (T.regroup (++) (\k v -> [(k `mod` 5, [v])]) (numbers n)))

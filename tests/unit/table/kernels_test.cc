@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "table/letter.h"
 #include "unit/table/samples.h"
 
 namespace lazuli::table {
@@ -51,6 +52,10 @@ TEST(Kernels, ABlocksBytesDoNotDependOnHowItsEntriesCame) {
         const std::vector<Entries> pieces(blocks.begin(), blocks.end());
         ASSERT_EQ(block_from([&](Allocate room) { unite(pieces, Repeats::kKeep, room); }), block_of(all))
             << seed << " " << count << " " << parts;
+        if (parts != 2) continue;
+        ASSERT_EQ(block_from([&](Allocate room) { merge(std::span(pieces).first<2>(), room); }),
+                  block_of(all))
+            << seed << " " << count;
       }
     }
   }
@@ -65,7 +70,9 @@ TEST(Kernels, UniteCanKeepOneOfEachHash) {
       for (Word i = 0; i < count; ++i) hashes.push_back(i * step);
       expected.insert(hashes.begin(), hashes.end());
       const Entries dealt = deal({hashes, Layout::kHashes}, 3);
-      blocks.push_back(block_from([&](Allocate room) { dealt.copy_to(room(dealt.copy_words())); }));
+      std::string copy;
+      dealt.append_to(copy);
+      blocks.emplace_back(words_of(copy).begin(), words_of(copy).end());
     }
     const std::vector<Entries> pieces(blocks.begin(), blocks.end());
     const Block united = block_from([&](Allocate room) { unite(pieces, Repeats::kDrop, room); });
@@ -86,9 +93,14 @@ TEST(Kernels, SubtractGoesByKeysAlone) {
       for (const Samples* other : {&dense, &unlike})
         for (const Sample& sample : *other) keys.insert(sample.key);
       std::erase_if(samples, [&](const Sample& sample) { return keys.contains(sample.key); });
-      ASSERT_EQ(block_from([&](Allocate room) { subtract(views[0], std::span(views).subspan(1), room); }),
-                block_of(samples))
-          << seed << " " << count;
+      std::array<Subtrahend, 2> others{{{views[1]}, {views[2]}}};
+      const auto difference = [&](Allocate room) { subtract(views[0], others, room); };
+      ASSERT_EQ(block_from(difference), block_of(samples)) << seed << " " << count;
+      std::array<Block, 2> sieves;
+      for (size_t i = 0; i < others.size(); ++i)
+        others[i].sieve = sieves[i] = block_from([&](Allocate room) { make_sieve(others[i].entries, room); });
+      ASSERT_FALSE(sieves[0].empty());
+      ASSERT_EQ(block_from(difference), block_of(samples)) << "with sieves " << seed << " " << count;
     }
   }
 }

@@ -1,6 +1,8 @@
 #include "table/mailbox.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include "base/error.h"
 #include "table/spares.h"
@@ -12,50 +14,89 @@ namespace {
 constexpr size_t kAmple = size_t{1} << 30;
 constexpr uint64_t kMixedShapes = 16;
 
+Block block_numbered(uint32_t number) { return block_of(random_samples(kMixedShapes, 50, number)); }
+
 Letter letter_from(Origin origin, Stretch stretch = {}) {
-  const Block block = block_of(random_samples(kMixedShapes, 50, origin.source));
+  const Block block = block_numbered(origin.block);
   Letter letter;
-  add_piece(letter, origin, stretch, Entries(block).within(stretch));
+  add_piece(letter, {origin, stretch, Entries(block).within(stretch)});
   return letter;
+}
+
+void deliver(Mailbox& mailbox, const Letter& letter) {
+  for (const Piece& piece : pieces_of(letter)) mailbox.add(piece);
+}
+
+Samples posted_to(Zone zone, uint32_t blocks) {
+  Samples all;
+  for (uint32_t number = 0; number < blocks; ++number) {
+    const Block block = block_numbered(number);
+    std::ranges::copy(samples_of(Entries(block).within(zone.stretch())), std::back_inserter(all));
+  }
+  return all;
+}
+
+std::optional<Samples> found_for(Mailbox& mailbox, const Claim& claim) {
+  const std::shared_ptr<const Bin::Contents> mail = mailbox.find(claim);
+  if (!mail) return std::nullopt;
+  Samples all;
+  for (const Entries& piece : mail->pieces)
+    std::ranges::copy(samples_of(piece.within(claim.zone.stretch())), std::back_inserter(all));
+  return all;
 }
 
 TEST(Mailbox, GivesPiecesInTheOrderOfTheirSourcesOnceAllHaveCome) {
   Mailbox mailbox(kAmple);
-  const Claim claim{7, {}, 3};
-  for (const uint32_t source : {2, 0, 2}) mailbox.receive(letter_from({7, source}));
-  mailbox.receive(letter_from({8, 1}));
+  const Claim claim{7, {5}, 3};
+  for (const uint32_t number : {2, 0, 2}) deliver(mailbox, letter_from({7, 4 + number, number}));
+  deliver(mailbox, letter_from({8, 5, 1}));
   EXPECT_EQ(mailbox.count(claim), 2);
   EXPECT_EQ(mailbox.find(claim), nullptr);
-  mailbox.receive(letter_from({7, 1}));
-  const Mailbox::Pieces pieces = mailbox.find(claim);
-  ASSERT_NE(pieces, nullptr);
-  for (uint32_t source = 0; source < 3; ++source)
-    EXPECT_EQ(samples_of(pieces->at(source).entries),
-              samples_of(Entries(block_of(random_samples(kMixedShapes, 50, source)))));
+  deliver(mailbox, letter_from({7, 5, 1}));
+  for (const uint64_t zone : {4, 5, 6, 7})
+    EXPECT_EQ(found_for(mailbox, {7, {zone}, 3}), posted_to({zone}, 3));
 }
 
 TEST(Mailbox, HasNothingForAZoneThatItsPiecesDoNotCover) {
   Mailbox mailbox(kAmple);
-  mailbox.receive(letter_from({7}, Zone{3}.stretch()));
-  EXPECT_NE(mailbox.find({7, {6}, 1}), nullptr);
+  deliver(mailbox, letter_from({7, 2}, Zone{3}.stretch()));
+  EXPECT_EQ(found_for(mailbox, {7, {6}, 1}), posted_to({6}, 1));
   EXPECT_EQ(mailbox.find({7, {2}, 1}), nullptr);
   EXPECT_EQ(mailbox.find({7, {1}, 1}), nullptr);
 }
 
+TEST(Mailbox, FreesAShardsMailOnceAllOfItsZonesHaveFinished) {
+  Mailbox mailbox(kAmple);
+  deliver(mailbox, letter_from({7, 2}, Zone{3}.stretch()));
+  mailbox.finish({7, {6}, 1});
+  EXPECT_EQ(found_for(mailbox, {7, {7}, 1}), posted_to({7}, 1));
+  mailbox.finish({7, {7}, 1});
+  EXPECT_EQ(mailbox.bytes(), 0);
+  EXPECT_EQ(mailbox.find({7, {7}, 1}), nullptr);
+}
+
+TEST(Mailbox, GivesPiecesOfUnknownNumberOnlyIfTheyCameWhole) {
+  Mailbox mailbox(kAmple);
+  deliver(mailbox, letter_from({7}));
+  EXPECT_EQ(mailbox.find({7, {}, 0}), nullptr);
+  mailbox.add_whole(8, letter_from({0, 1, 0}) + letter_from({0, 1, 1}));
+  EXPECT_EQ(found_for(mailbox, {8, {}, 0}), posted_to({}, 2));
+}
+
 TEST(Mailbox, KeepsNothingOfAClosedExchange) {
   Mailbox mailbox(kAmple);
-  mailbox.receive(letter_from({7, 0}));
+  deliver(mailbox, letter_from({7, 2}));
   mailbox.close(7);
-  mailbox.receive(letter_from({7, 1}));
+  deliver(mailbox, letter_from({7, 3}));
   EXPECT_EQ(mailbox.bytes(), 0);
   EXPECT_EQ(mailbox.count({7, {}, 2}), std::nullopt);
 }
 
 TEST(Mailbox, DropsTheIdlestExchangeAtItsLimit) {
-  Mailbox mailbox(letter_from({}).size() * sizeof(Word) * 5 / 2);
-  for (const uint64_t exchange : {1, 2}) mailbox.receive(letter_from({exchange}));
+  Mailbox mailbox(letter_from({}).size() * 5 / 2);
+  for (const uint64_t exchange : {1, 2}) deliver(mailbox, letter_from({exchange}));
   EXPECT_EQ(mailbox.count({1, {}, 1}), 1);
-  mailbox.receive(letter_from({3}));
+  deliver(mailbox, letter_from({3}));
   EXPECT_NE(mailbox.find({1, {}, 1}), nullptr);
   EXPECT_EQ(mailbox.find({2, {}, 1}), nullptr);
 }
@@ -64,26 +105,28 @@ TEST(Mailbox, DropsTheIdlestExchangeAtItsLimit) {
 TEST(Mailbox, RefusesADamagedLetterOrStaysInsideIt) {
   const Letter whole = letter_from({7});
   size_t refused = 0;
-  for (size_t at = 4; at < whole.size(); ++at) {
+  for (size_t at = 0; at < words_of(whole).size(); ++at) {
     for (const Word damage : {Word{1}, Word{1} << 31, Word{1} << 33, Word{1} << 63, ~Word{0}}) {
-      Letter letter = whole;
-      letter[at] ^= damage;
+      std::vector<Word> words(words_of(whole).begin(), words_of(whole).end());
+      words[at] ^= damage;
+      Letter letter;
+      append_words(letter, words);
       Mailbox mailbox(kAmple);
       try {
-        mailbox.receive(letter);
-        ASSERT_LE(samples_of(mailbox.find({7, {}, 1})->front().entries).size(), whole.size());
+        deliver(mailbox, letter);
+        ASSERT_LE(found_for(mailbox, {7, {}, 1}).value_or(Samples()).size(), words.size());
       } catch (const Error&) {
         ++refused;
       }
     }
   }
   EXPECT_GT(refused, 100);
-  EXPECT_THROW(Mailbox(kAmple).receive({whole.begin(), whole.end() - 1}), Error);
+  EXPECT_THROW(pieces_of(whole.substr(0, whole.size() - sizeof(Word))), Error);
 }
 
 TEST(Spares, DropsTheOldestExchangeAtItsLimit) {
   const Letter letter = letter_from({});
-  Spares spares(letter.size() * sizeof(Word) * 5 / 2);
+  Spares spares(letter.size() * 5 / 2);
   for (const uint64_t exchange : {1, 2, 3}) spares.keep(exchange, {4}, letter);
   EXPECT_TRUE(spares.find(1, {4}).empty());
   EXPECT_TRUE(spares.find(2, {5}).empty());
@@ -91,6 +134,60 @@ TEST(Spares, DropsTheOldestExchangeAtItsLimit) {
   spares.forget(2);
   spares.forget(3);
   EXPECT_EQ(spares.bytes(), 0);
+}
+
+class OnDisk : public testing::Test {
+ protected:
+  static constexpr uint32_t kBlocks = 100;
+  static constexpr size_t kLimitBytes = 16 << 10;
+  static constexpr size_t kDiskBytes = 1 << 20;
+
+  Descriptor emptied_file() {
+    LAZULI_CHECK(ftruncate(file_.get(), 0) == 0 && ftruncate(file_.get(), kDiskBytes) == 0);
+    return Descriptor(dup(file_.get()));
+  }
+  void post(uint64_t exchange, uint32_t blocks) {
+    for (uint32_t number = blocks; number-- > 0;) deliver(mailbox_, letter_from({exchange, 2, number}));
+  }
+
+  Descriptor file_{memfd_create("disk", 0)};
+  Disk disk_{emptied_file()};
+  Mailbox mailbox_{kLimitBytes, &disk_};
+  Spares spares_{kLimitBytes, &disk_};
+};
+
+TEST_F(OnDisk, MailBeyondTheLimitIsKept) {
+  post(7, kBlocks);
+  EXPECT_LE(mailbox_.bytes(), kLimitBytes);
+  EXPECT_EQ(found_for(mailbox_, {7, {2}, kBlocks}), posted_to({2}, kBlocks));
+  mailbox_.shed();
+  EXPECT_EQ(mailbox_.bytes(), 0);
+  EXPECT_EQ(found_for(mailbox_, {7, {3}, kBlocks}), posted_to({3}, kBlocks));
+  mailbox_.close(7);
+  EXPECT_EQ(disk_.room_bytes(), kDiskBytes);
+}
+
+TEST_F(OnDisk, MailThatFillsTheDiskIsDropped) {
+  post(7, 10 * kBlocks);
+  EXPECT_EQ(mailbox_.count({7, {2}, 10 * kBlocks}), std::nullopt);
+  EXPECT_EQ(disk_.room_bytes(), kDiskBytes);
+}
+
+TEST_F(OnDisk, SparesBeyondTheLimitAreKept) {
+  for (uint32_t number = 0; number < kBlocks; ++number)
+    spares_.keep(number, {4}, letter_from({0, 4, number}));
+  EXPECT_LE(spares_.bytes(), kLimitBytes);
+  for (uint32_t number = 0; number < kBlocks; ++number)
+    EXPECT_EQ(spares_.find(number, {4}), letter_from({0, 4, number}));
+}
+
+TEST_F(OnDisk, WhatIsDamagedCountsAsMissing) {
+  post(7, kBlocks);
+  spares_.keep(7, {4}, letter_from({}));
+  spares_.shed();
+  emptied_file();
+  EXPECT_EQ(mailbox_.find({7, {2}, kBlocks}), nullptr);
+  EXPECT_TRUE(spares_.find(7, {4}).empty());
 }
 
 }  // namespace

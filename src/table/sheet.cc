@@ -1,0 +1,32 @@
+#include "table/sheet.h"
+
+namespace lazuli::table {
+namespace {
+
+constexpr size_t kOverheadBytes = sizeof(Sheet) + 2 * sizeof(std::string);
+
+}  // namespace
+
+Sheet::Sheet(Stock& stock, size_t capacity_bytes) : stock_(stock) {
+  bytes_->reserve(capacity_bytes);
+  stock_.bytes += bytes_->capacity() + kOverheadBytes;
+}
+
+void Sheet::release() {
+  if (bytes_) stock_.bytes -= bytes_->capacity() + kOverheadBytes;
+  bytes_.reset();
+}
+
+bool Sheet::move_to_disk() {
+  if (!extent_ && stock_.disk != nullptr) extent_ = stock_.disk->write(*bytes_);
+  if (extent_) release();
+  return extent_.has_value();
+}
+
+std::shared_ptr<const std::string> Sheet::read() const {
+  if (!extent_) return bytes_;
+  auto bytes = std::make_shared<std::string>(extent_->bytes(), '\0');
+  return extent_->read(bytes->data()) ? bytes : nullptr;
+}
+
+}  // namespace lazuli::table
