@@ -5,7 +5,7 @@ Times are in milliseconds and sizes in MiB, summed over nodes. `width` is what w
 kept, and `rest` is the time outside the tracing that threads can share.
 
 example:
-  bench/stops.py later --nodes 1x16
+  bench/stops.py workloads:later searches:topspin --nodes 1x16
 """
 
 import argparse
@@ -18,6 +18,7 @@ from pathlib import Path
 
 import catalogue
 from contenders import Case, Cluster, Failure, Layout, Sample, local_cluster
+from layouts import choose
 
 LINE = re.compile(r"(minor|major) collection: (.*)")
 
@@ -42,7 +43,7 @@ def measure(cluster: Cluster, folder: Path, case: Case) -> tuple[Sample, list[st
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("workloads", nargs="+", metavar="WORKLOAD", help="a name or a kind")
+    parser.add_argument("sets", nargs="+", type=choose, metavar="SET[:NAME,...]", help="as for layouts.py")
     parser.add_argument("--size", choices=catalogue.SIZES, default="medium")
     parser.add_argument("--nodes", type=Layout.parse, default=Layout(), metavar="N", help="8, 4x8 or default")
     parser.add_argument("--runs", type=int, default=3)
@@ -51,7 +52,7 @@ def main() -> None:
     parser.add_argument("--logs", type=Path, metavar="FOLDER", help="keep the lines of each median run here")
     options, cluster_options = parser.parse_known_args()
     os.environ["LAZULI_LOG"] = "trace"
-    chosen = [w for name in options.workloads for w in catalogue.workloads().values() if name in (w.name, w.kind)]
+    chosen = [workload for workloads in options.sets for workload in workloads]
     with tempfile.TemporaryDirectory(prefix="lazuli-bench-") as scratch:
         with local_cluster(options.lazuli, Path(scratch) / "cluster", options.nodes, cluster_options) as folder:
             cluster = Cluster("cluster", options.lazuli, folder)
