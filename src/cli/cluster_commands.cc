@@ -140,11 +140,17 @@ void nodes(const ClusterOptions& options) {
                     {"live_bytes", node.live_bytes()},
                     {"resident_bytes", node.resident_bytes()},
                     {"memory_bytes", node.memory_bytes()},
+                    {"reachable", node.unreachable_at().empty()},
                     {"results_may_be_lost", list.results_may_be_lost}});
   }
   options.json ? print_json(json) : print_table(nodes_table(list.nodes));
   for (const std::string& replica : list.absent_replicas)
     tell("Warning: the replica at {} is away. If another stops or restarts, jobs are refused.\n", replica);
+  for (const store::NodeState& node : list.nodes) {
+    if (node.unreachable_at().empty()) continue;
+    tell("Warning: node {} cannot be reached at {}. Open that port, or start it with --advertise.\n",
+         node.name(), node.unreachable_at());
+  }
   if (list.results_may_be_lost) tell("Warning: {}.\n", store::kLossMessage);
 }
 

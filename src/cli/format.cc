@@ -206,7 +206,8 @@ Table status_table(const store::JobStatus& status) {
 Table nodes_table(const std::vector<store::NodeState>& nodes) {
   Table rows{{"NAME", "THREADS", "LOAD", "LIVE", "RESIDENT", "MEMORY"}};
   for (const store::NodeState& node : nodes) {
-    rows.push_back({node.name(), std::to_string(node.threads()), fmt::format("{:.2f}", node.busy_threads()),
+    rows.push_back({node.name() + (node.unreachable_at().empty() ? "" : " (unreachable)"),
+                    std::to_string(node.threads()), fmt::format("{:.2f}", node.busy_threads()),
                     format_bytes(node.live_bytes()), format_bytes(node.resident_bytes()),
                     format_bytes(node.memory_bytes())});
   }

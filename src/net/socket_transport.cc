@@ -147,6 +147,9 @@ class Sockets final : public SocketTransport {
   [[nodiscard]] Time last_transfer(const Peer& peer) const override {
     return ask(&Switchboard::last_transfer, peer);
   }
+  [[nodiscard]] bool has_dialled(const Peer& peer) const override {
+    return ask(&Switchboard::has_dialled, peer);
+  }
   [[nodiscard]] bool is_refused_at(const Address& address) const override {
     return ask(&Switchboard::is_refused_at, address);
   }

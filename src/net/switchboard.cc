@@ -172,6 +172,11 @@ Time Switchboard::last_transfer(const Peer& peer) const {
   return link == nullptr ? Time::min() : link->last_transfer;
 }
 
+bool Switchboard::has_dialled(const Peer& peer) const {
+  const Link* link = find(peer);
+  return link != nullptr && link->incarnation != 0 && std::ranges::any_of(link->lines, &Line::dialled);
+}
+
 bool Switchboard::is_refused_at(const Address& address) const {
   const auto found = history_.find(address);
   return found != history_.end() && found->second.is_refusal;

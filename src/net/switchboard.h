@@ -74,6 +74,7 @@ class Switchboard final : Connection::Owner {
   [[nodiscard]] bool all_sent() const;
   [[nodiscard]] LinkEstimate estimate(const Peer& peer) const;
   [[nodiscard]] Time last_transfer(const Peer& peer) const;
+  [[nodiscard]] bool has_dialled(const Peer& peer) const;
   [[nodiscard]] bool is_refused_at(const Address& address) const;
   [[nodiscard]] std::string last_failure(const Address& address) const;
   [[nodiscard]] TransportCounters counters() const;

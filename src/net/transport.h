@@ -84,6 +84,9 @@ class Transport {
   // mend that.
   [[nodiscard]] virtual bool is_refused_at(const Address& /*address*/) const { return false; }
 
+  // Whether it is linked by a connection that this side opened. A peer behind NAT can only call in.
+  [[nodiscard]] virtual bool has_dialled(const Peer& /*peer*/) const { return true; }
+
   // Has Process::step called soon. Safe on any thread and in a signal handler.
   virtual void wake() = 0;
 };

@@ -187,8 +187,11 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
 
 Reply Replica::list_nodes() const {
   Reply reply;
-  // A crash names a job, which may be another user's.
-  for (const auto& [node, state] : roster_.nodes()) (*reply.add_nodes() = state).clear_crash();
+  for (const auto& [node, state] : roster_.nodes()) {
+    NodeState& listed = *reply.add_nodes() = state;
+    listed.clear_crash();  // It names a job, which may be another user's.
+    if (roster_.is_unreachable(node)) listed.set_unreachable_at(node.address.str());
+  }
   for (const size_t peer : peers_.others()) {
     if (!peers_.up(peer)) reply.add_data(peers_.peer(peer).address.str());
   }

@@ -194,6 +194,24 @@ class Forwarder(socketserver.BaseRequestHandler):
                 other[ready].sendall(data)
 
 
+def test_a_node_is_shown_as_unreachable_until_its_port_is_forwarded(make_cluster, tmp_path):
+    cluster = make_cluster(1)
+    inside, advertised = free_addresses(2)
+    host, port = advertised.split(":")
+
+    def reachable():
+        return sorted(node["reachable"] for node in json.loads(cluster.ok("cluster", "nodes", "--json")))
+
+    with service(cluster, tmp_path / "log", "node", "--nodes=1", "--data", tmp_path / "nodes", "--listen", inside,
+                 "--advertise", advertised):
+        wait_for(lambda: reachable() == [False, True], "the node to be shown as unreachable")
+        with socketserver.ThreadingTCPServer((host, int(port)), Forwarder) as outside:
+            outside.daemon_threads, outside.target = True, tuple(inside.split(":"))
+            threading.Thread(target=outside.serve_forever, daemon=True).start()
+            wait_for(lambda: reachable() == [True, True], "the node to be reached")
+            outside.shutdown()
+
+
 def test_a_node_is_reached_where_it_is_advertised(make_cluster, tmp_path):
     cluster = make_cluster(1)
     job = cluster.submit("--time-limit=100", *ENDLESS)

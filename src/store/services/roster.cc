@@ -12,6 +12,7 @@ constexpr Duration kLongestSilence = 1500ms;
 constexpr Duration kGrace = 3s;
 // For which a dead node can stay listed, with room to spare.
 constexpr Duration kLongestOverlap = 10s;
+constexpr Duration kProbeInterval = 2s;
 constexpr Duration kGatherForEachNode = 200us;
 
 std::string packed_difference(const Roster::Nodes& nodes, const Roster::Nodes& except) {
@@ -53,6 +54,8 @@ void Roster::on_members(const net::Peer& replica, Members members) {
   members.clear_past();
   Reported& reported = reported_.at(*index);
   reported.heard = rpc_.executor().now();
+  reported.unreachable = {members.unreachable().begin(), members.unreachable().end()};
+  members.clear_unreachable();
   if (is_alone() != was_alone_) publish_soon();
   if (reported.members.SerializeAsString() == members.SerializeAsString()) return;
   for (const Member& member : members.members()) net::Peer::from_bytes(member.peer());
@@ -69,6 +72,7 @@ void Roster::tell_peers() {
     member.set_peer(node.bytes());
     *member.mutable_state() = own.state;
   }
+  for (const net::Peer& node : unreachable_) members.add_unreachable(node.bytes());
   usual_.tell(members, rpc_.executor().now());
   const auto [first, second] = peers_.others();
   for (const auto& [peer, third] : {std::pair(first, second), std::pair(second, first)}) {
@@ -104,12 +108,37 @@ Capacity Roster::measure() const {
   return capacity;
 }
 
+bool Roster::is_unreachable(const net::Peer& node) const {
+  return unreachable_.contains(node) || std::ranges::any_of(reported_, [&](const Reported& peer) {
+           return peer.unreachable.contains(node.bytes());
+         });
+}
+
+// A node that has died is not listed for long enough to fail twice.
+Task<> Roster::probe(net::Peer node) {
+  Request request;
+  request.mutable_probe_root()->set_job(std::string(Hash().view()));
+  for (int failures = 0; all_.contains(node) && !rpc_.transport().has_dialled(node);) {
+    const bool has_failed = failed(co_await rpc_.call(node, request, kProbeInterval));
+    if (rpc_.transport().has_dialled(node)) break;
+    if (has_failed && ++failures > 1) unreachable_.insert(node);
+    co_await rpc_.executor().sleep(kProbeInterval);
+  }
+  unreachable_.erase(node);
+}
+
 Task<> Roster::repeat() {
   for (Reported& reported : reported_) reported.heard = rpc_.executor().now();
   while (true) {
     co_await rpc_.executor().sleep(kRepeatInterval);
     capacity_ = measure();  // With time alone it only grows.
     tell_peers();
+    std::erase_if(probed_, [this](const net::Peer& node) { return !all_.contains(node); });
+    for (const Member& member : reported_.at((peers_.self() + 1) % kReplicas).members.members()) {
+      const net::Peer node = net::Peer::from_bytes(member.peer());
+      if (probed_.insert(node).second && !rpc_.transport().has_dialled(node))
+        rpc_.executor().spawn(probe(node));
+    }
     for (Reported& reported : reported_) {
       if (reported.members.members().empty() || rpc_.executor().now() - reported.heard < kGrace) continue;
       reported.members.Clear();

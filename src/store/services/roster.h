@@ -10,10 +10,13 @@
 // circle.
 //
 // A replica that reaches neither peer tells its nodes so, and they look for another: see membership.h.
+//
+// Each replica connects once to the nodes of the next, to learn whether their addresses lead to them.
 #pragma once
 
 #include <array>
 #include <map>
+#include <set>
 #include <string>
 
 #include "store/records/peers.h"
@@ -31,6 +34,7 @@ class Roster {
   [[nodiscard]] const Nodes& nodes() const { return all_; }
   [[nodiscard]] Capacity capacity() const { return capacity_; }
   [[nodiscard]] Capacity usual_capacity() const { return usual_.at(rpc_.executor().now(), capacity_); }
+  [[nodiscard]] bool is_unreachable(const net::Peer& node) const;
 
   void join(const net::Peer& node, const NodeState& state);
   void update(const net::Peer& node, const NodeState& state);
@@ -48,12 +52,14 @@ class Roster {
   struct Reported {
     Members members;
     Time heard;
+    std::set<std::string> unreachable;
   };
 
   [[nodiscard]] bool is_alone() const;
   [[nodiscard]] bool hears(size_t replica) const;
   [[nodiscard]] Capacity measure() const;
   Task<> repeat();
+  Task<> probe(net::Peer node);
   void publish_soon();
   void publish();
 
@@ -65,6 +71,8 @@ class Roster {
   bool was_alone_ = true;                // Likewise.
   Capacity capacity_;                    // Likewise.
   std::map<net::Peer, Time> listed_at_;  // Of all_.
+  std::set<net::Peer> probed_;
+  std::set<net::Peer> unreachable_;
   UsualCapacity usual_;
   bool own_changed_ = false;
   bool publishing_ = false;
