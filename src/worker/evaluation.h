@@ -81,7 +81,8 @@ class Evaluation : public Work,
   [[nodiscard]] uint64_t evictions() const { return guard_.evictions(); }
   machine::Board& board() { return machine_.board(); }
   InputCache& input() { return input_; }
-  // These two are for tests, in which evaluators take turns.
+  // These three are for tests, in which evaluators take turns.
+  [[nodiscard]] Duration paused() const { return pauses_.total(); }
   sched::Scheduler& scheduler() { return scheduler_; }
   graph::GlobalHeap& global_heap() { return global_heap_; }
   void count(wire::Tally& tally);

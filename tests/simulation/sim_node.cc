@@ -56,7 +56,8 @@ void SimNode::take_turn(size_t evaluator, Time now) {
   const absl::Cleanup leave = [] { heap::set_this_evaluator(0); };
   Evaluator& self = evaluators_[evaluator];
   self = {now, kNever};
-  if (!slice_) processor_time_at_start_ = sched::RealClock().processor_time();
+  const Stops before = stops();
+  if (!slice_) turn_ = {sched::RealClock().processor_time(), before.collected};
   Time next = now;
   if (evaluator == 0) {
     next = run_loop(now);
@@ -65,6 +66,22 @@ void SimNode::take_turn(size_t evaluator, Time now) {
     for (SimWorker* worker : workers_) next = std::min(next, worker->cores().next_work(now));
   }
   self = {std::max(read(now), now + 1us), std::min(self.next_work, next)};
+  if (slice_) return;
+  const Duration stopped = turn_.collecting + std::max(stops().paused - before.paused, Duration{});
+  for (Evaluator& other : evaluators_) {
+    if (&other != &self && stopped > 0ns) other.busy_until = std::max(other.busy_until, now) + stopped;
+  }
+}
+
+SimNode::Stops SimNode::stops() const {
+  Stops sum;
+  for (SimWorker* worker : workers_) {
+    if (worker::Evaluation* evaluation = worker->evaluation()) {
+      sum.collected += evaluation->scheduler().collected();
+      sum.paused += evaluation->paused();
+    }
+  }
+  return sum;
 }
 
 Time SimNode::run_loop(Time now) {
@@ -144,7 +161,14 @@ Time SimNode::after_work(Time start, uint64_t safe_points) {
 
 Time SimNode::read(Time /*known*/) const {
   const Time time = evaluators_[heap::this_evaluator()].busy_until;
-  return slice_ ? time : time + (sched::RealClock().processor_time() - processor_time_at_start_);
+  if (slice_) return time;
+  const Duration processor_time = sched::RealClock().processor_time();
+  const Duration took = processor_time - std::exchange(turn_.processor_time, processor_time);
+  const Duration collected = stops().collected;
+  const Duration alone = std::clamp(collected - std::exchange(turn_.collected, collected), Duration{}, took);
+  const Duration together = alone * 3 / (1 + 2 * std::ssize(evaluators_));  // Each helper is worth two thirds.
+  turn_.collecting += together;
+  return time + (turn_.length += took - alone + together);
 }
 
 }  // namespace lazuli::simulation

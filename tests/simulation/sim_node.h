@@ -47,6 +47,19 @@ class SimNode : public net::Process,
     Time next_work;
   };
 
+  // In all, so far.
+  struct Stops {
+    Duration collected{};
+    Duration paused{};
+  };
+  // Of one evaluator, in real time. It collects for all, and is charged as if they had helped.
+  struct Turn {
+    Duration processor_time{};  // These two are totals, as of the last reading.
+    Duration collected{};
+    Duration length{};
+    Duration collecting{};
+  };
+
   struct Outgoing {
     Time due;
     net::Peer to;
@@ -86,6 +99,7 @@ class SimNode : public net::Process,
   [[nodiscard]] Duration process_time() const override { return processor_time() * evaluators_.size(); }
 
   [[nodiscard]] Time due(size_t evaluator) const;
+  [[nodiscard]] Stops stops() const;
   void take_turn(size_t evaluator, Time now);
   Time run_loop(Time now);
   bool run_slice(Time now);
@@ -96,7 +110,7 @@ class SimNode : public net::Process,
   std::mt19937_64 random_;
   std::vector<Evaluator> evaluators_;
   std::vector<size_t> order_;
-  Duration processor_time_at_start_{};
+  mutable Turn turn_;
   std::deque<std::variant<net::Message, net::Peer>> inbox_;
   std::deque<Outgoing> outbox_;
   int slowdown_ = 1;
