@@ -87,7 +87,8 @@ void Cluster::submit(const store::JobLimits& limits) {
 
 store::Task<> Cluster::follow_job(store::Session& session, store::JobLimits limits) {
   const Hash job = co_await session.submit(
-      {.program = program_.source, .arguments = program_.arguments, .key = "key", .limits = limits}, "");
+      {.program = program_.source, .arguments = program_.arguments, .key = "key", .limits = limits},
+      program_.input);
   job_ = job;
   is_submitted_ = true;
   status_ = co_await session.wait(job, {});

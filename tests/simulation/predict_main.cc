@@ -25,6 +25,7 @@ struct Options {
   uint64_t seed = 1;
   double kill_at_seconds = 0;
   size_t kill_nodes = 0;
+  std::string input_file;
   std::string trace_file;
 };
 
@@ -54,7 +55,8 @@ void print(const store::Stats& stats) {
 }
 
 int run(const Options& options) {
-  const Program program = Program::compile(options.file, options.arguments);
+  Program program = Program::compile(options.file, options.arguments);
+  if (!options.input_file.empty()) program.input = read_file(options.input_file);
   ClusterOptions shape{.nodes = options.nodes, .nodes_per_machine = options.nodes_per_machine};
   shape.network.min_delay = options.round_trip_us * 400ns;
   shape.network.max_delay = options.round_trip_us * 600ns;
@@ -98,6 +100,7 @@ int main(int argc, char** argv) {
   CLI::App app("Predicts a job's time on a cluster.");
   app.add_option("file", options.file, "The program")->required();
   app.add_option("arguments", options.arguments, "Its arguments, after --");
+  app.add_option("--input", options.input_file, "A file with its standard input");
   app.add_option("--nodes", options.nodes, "Nodes")->check(CLI::PositiveNumber);
   app.add_option("--threads", options.threads, "Evaluators of each node")->check(CLI::PositiveNumber);
   app.add_option("--nodes-per-machine", options.nodes_per_machine, "Nodes on each machine")

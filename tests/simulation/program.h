@@ -26,6 +26,7 @@ struct Program {
   store::Program source;
   code::Executable executable;
   std::vector<std::string> arguments;
+  std::string input;  // Only a cluster reads it.
 };
 
 }  // namespace lazuli::simulation
