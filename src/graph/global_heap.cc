@@ -243,10 +243,9 @@ bool GlobalHeap::take_back(const net::Peer& borrower) {
   return parts_->fetcher.take_back(parts_->tables.links.id_of(borrower));
 }
 
-std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const net::Peer* sender,
-                                               bool is_reluctant) {
+std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const net::Peer* sender) {
   const PeerId from = sender == nullptr ? kNoPeer : parts_->tables.links.id_of(*sender);
-  const PeerId place = parts_->placement.place(thunk, sibling, from, is_reluctant);
+  const PeerId place = parts_->placement.place(thunk, sibling, from);
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
 
@@ -448,8 +447,6 @@ void GlobalHeap::observe(const std::function<void(const net::Peer&, uint64_t, Va
     see(tables.links.peer(address.origin), address.slot, tables.directory.value(entry));
   }
 }
-
-uint64_t GlobalHeap::decoded_bytes() const { return parts_->tables.regions.decoded_bytes(); }
 
 Duration GlobalHeap::repeated_work() const { return parts_->overruns.blamed(); }
 

@@ -44,8 +44,7 @@ class GlobalHeap {
   // The node that this spark should be lent to, because its input lives there. An input that it
   // has in common with `sibling`, another spark, does not count. `sender` has just sent it here for its
   // input.
-  std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr,
-                                     bool is_reluctant = false);
+  std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr);
 
   // Thunks with this header are sparked here, so they are left to the scheduler.
   void on_sparked(Header header);
@@ -132,8 +131,6 @@ class GlobalHeap {
 
   // For how long this node has evaluated copies of thunks, which other nodes may evaluate too.
   [[nodiscard]] Duration repeated_work() const;
-  // Of regions, by tasks, as they ran.
-  [[nodiscard]] uint64_t decoded_bytes() const;
   [[nodiscard]] const Counters& counters() const;
   // Lent thunks that have been entered again (see reruns.h), and overruns that could not be stopped.
   uint64_t count_reruns();

@@ -17,12 +17,11 @@ constexpr size_t kUnknownBytes = kLargePacketBytes;
 
 }  // namespace
 
-PeerId Placement::place(Value spark, Value sibling, PeerId sender, bool is_reluctant) {
+PeerId Placement::place(Value spark, Value sibling, PeerId sender) {
   if (tables_.placeholders.size() == 0) return kNoPeer;
   const Entry own = tables_.directory.find(spark);
   is_borrowed_ = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
   sender_ = sender;
-  is_reluctant_ = is_reluctant;
   code_ = tables_.code.of(spark.header()).number;
   is_link_ = false;
   shares_.clear();
@@ -42,8 +41,7 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender, bool is_reluc
   if (next_pending_ < pending_.size()) return kNoPeer;
   absl::InlinedVector<size_t, 4> bytes;
   for (const Share& share : shares_) bytes.push_back(share.bytes);
-  const std::optional<size_t> best =
-      policy::best_home(bytes, here_bytes, is_reluctant ? kUnknownBytes / 4 : 0);
+  const std::optional<size_t> best = policy::best_home(bytes, here_bytes);
   return best && draws(shares_[*best].first, spark) ? shares_[*best].place : kNoPeer;
 }
 
@@ -61,7 +59,6 @@ size_t Placement::count(Value remote, size_t unknown_bytes) {
   // What has been asked for is on its way here.
   if (record != nullptr && !is_lent && (record->role != Placeholder::Role::Value || record->asked != kNoPeer))
     return 0;
-  if (is_reluctant_ && is_lent && record->role == Placeholder::Role::Spark) return 0;
   if (is_lent && record->code == code_) {
     if (links_.contains(record->address)) return 0;
     is_link_ = true;

@@ -28,8 +28,7 @@ class Placement {
 
   // Gives kNoPeer if the spark may as well run here. `sibling` is another spark of its list, or an immediate.
   // `sender` has just sent the spark here for its data, or is kNoPeer.
-  // If it `is_reluctant`, neither an unfinished spark nor an input that is known to be small draws it.
-  PeerId place(Value spark, Value sibling, PeerId sender, bool is_reluctant);
+  PeerId place(Value spark, Value sibling, PeerId sender);
 
  private:
   using Name = std::pair<Address, uint32_t>;  // With a piece, if it is a region's.
@@ -59,7 +58,6 @@ class Placement {
   Inputs inputs_{tables_.heap};
   // Of the spark in hand.
   bool is_borrowed_ = false;
-  bool is_reluctant_ = false;
   PeerId sender_ = kNoPeer;
   uint32_t code_ = 0;     // Its number.
   bool is_link_ = false;  // It reads an unfinished spark of its own code.

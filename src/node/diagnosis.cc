@@ -139,14 +139,6 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
                         capacity.threads, noun, meanwhile)};
   }
 
-  // Then the idleness is the scheduler's choice, and no fault of the sparks' number or size.
-  if (const double share = counter(root, "resting_seconds") / stats.run_seconds(); share > 3 * kNotable) {
-    return {fmt::format(
-        "spreading did not pay, so for {:.0f}% of the run sparks were kept on one node: moving them and "
-        "their data took longer than running them. Give each more work for its input and result",
-        100 * share)};
-  }
-
   std::vector<std::string> notes;
   // Parts of the capacity. Threads that wait for a shared thunk count twice, if one thread evaluates it.
   double unexplained = idle;
@@ -174,8 +166,7 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
 // For a job that has lost much of its time to sharing data between nodes.
 void suggest_table(const store::Stats& stats, const Capacity& capacity, std::vector<std::string>& notes) {
   const double lost = (counter(stats, "communicating_seconds") + counter(stats, "waiting_for_data_seconds")) /
-                          capacity.seconds +
-                      counter(stats, "resting_seconds") / stats.run_seconds();
+                      capacity.seconds;
   if (counter(stats, "rounds_of_shards") < kLeastRounds || counter(stats, "table_rounds") > 0 ||
       lost < 2 * kNotable)
     return;

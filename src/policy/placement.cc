@@ -31,12 +31,12 @@ size_t turns(size_t sparks, size_t width) { return (sparks + width - 1) / width;
 
 }  // namespace
 
-std::optional<size_t> best_home(std::span<const size_t> bytes, size_t here, size_t least_gain) {
+std::optional<size_t> best_home(std::span<const size_t> bytes, size_t here) {
   if (bytes.empty()) return std::nullopt;
   if (const std::optional<uint64_t> any = whim())
     return *any % 2 == 0 ? std::nullopt : std::optional(*any / 2 % bytes.size());
   const auto most = std::ranges::max_element(bytes);
-  return *most > here + least_gain ? std::optional(most - bytes.begin()) : std::nullopt;
+  return *most > here ? std::optional(most - bytes.begin()) : std::nullopt;
 }
 
 size_t affordable_objects(Duration each, size_t turns, Duration wait) {

@@ -11,8 +11,8 @@
 namespace lazuli::policy {
 
 // The index of the node that a spark should go to, given how many bytes of its input each has. It stays
-// unless one has `least_gain` more than are `here`.
-std::optional<size_t> best_home(std::span<const size_t> bytes, size_t here, size_t least_gain);
+// unless one has more than are `here`.
+std::optional<size_t> best_home(std::span<const size_t> bytes, size_t here);
 
 // How many objects of input a spark may take away from its data, if it should run for `each`, its list takes
 // its node's threads so many `turns`, and a thief has wanted it for `wait`.

@@ -32,15 +32,6 @@ Scheduler::Load Scheduler::load() const {
   return load;
 }
 
-Duration Scheduler::waiting_work() {
-  Duration time{};
-  sparks_.shallowest([&](const Group& group) {
-    time += expected_time(group).value_or(Duration{}) * static_cast<int64_t>(group.size());
-    return false;
-  });
-  return time;
-}
-
 Duration Scheduler::reorder_time(Time now) const {
   return std::clamp((now - calm_since_.load()) / kReorderParts, kLeastReorderTime, kLongestReorderTime);
 }
@@ -49,12 +40,6 @@ Duration Scheduler::worked() const {
   Duration most{};
   for (const Evaluator& evaluator : evaluators_) most = std::max(most, evaluator.worked.load());
   return most;
-}
-
-Duration Scheduler::all_worked() const {
-  Duration sum{};
-  for (const Evaluator& evaluator : evaluators_) sum += evaluator.worked.load();
-  return sum;
 }
 
 ResultSamples::Counts Scheduler::result_samples() const {

@@ -28,7 +28,6 @@
 #include "sched/remote/dealer.h"
 #include "sched/remote/loot.h"
 #include "sched/remote/pipelines.h"
-#include "sched/remote/rests.h"
 
 namespace lazuli::sched {
 
@@ -40,9 +39,8 @@ struct Batch {
   };
   std::vector<Run> runs;
   std::vector<Value> thunks;
-  bool is_own = false;     // They were made on the node that gives them.
-  uint32_t hops = 0;       // How often in a row they have been sent to their data.
-  size_t list_length = 1;  // Of the group that they are from.
+  bool is_own = false;  // They were made on the node that gives them.
+  uint32_t hops = 0;    // How often in a row they have been sent to their data.
 };
 
 // How a spark that was sent to its data has come.
@@ -78,8 +76,7 @@ class Scheduler {
     virtual bool is_input(Value remote, Header spark) = 0;
     virtual void on_listed(Value spark, Header header) = 0;
     // The node that has a new spark's input, if the spark should go there; and sending sparks there.
-    virtual std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender,
-                                               bool is_reluctant) = 0;
+    virtual std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) = 0;
     virtual void push(const net::Peer& to, const Batch& batch) = 0;
     virtual void on_root_ended(const machine::Outcome& outcome) = 0;
   };
@@ -122,7 +119,6 @@ class Scheduler {
   Ballast& ballast() { return ballast_; }
   [[nodiscard]] const Pipelines& pipelines() const { return pipelines_; }
   Dealer& dealer() { return dealer_; }
-  Rests& rests() { return rests_; }
   Grains& grains() { return grains_; }
   Sparks& sparks() { return sparks_; }
   // Of each of the group's sparks.
@@ -148,26 +144,17 @@ class Scheduler {
   void drop_sparks() { drops_sparks_ = true; }
   [[nodiscard]] bool drops_sparks() const { return drops_sparks_; }
 
-  // The job's other nodes. Those of a job that rests count only while they are at work.
-  enum class Peers : uint8_t { kNone, kIdle, kAtWork };
-  void set_peers(Peers peers) {
-    has_peers_ = peers != Peers::kNone;
-    are_peers_at_work_ = peers == Peers::kAtWork;
+  // The job has other nodes. If none is at work, nobody waits for this one.
+  void on_peers(bool are_at_work) {
+    has_peers_ = true;
+    are_peers_at_work_ = are_at_work;
   }
   [[nodiscard]] bool are_peers_at_work() const { return are_peers_at_work_; }
   // Whether other nodes are asleep until this one has sparks to spare.
   void set_has_sleepers(bool has_sleepers) { has_sleepers_ = has_sleepers; }
   [[nodiscard]] bool has_sleepers() const { return has_sleepers_; }
   // Returns whether the spark belongs on another node. It then leaves at the next settle().
-  bool leave_for_data(const Rank& rank, Value thunk, Value sibling, Time now, const Arrival& arrival = {});
-  // How often its tasks and sparks have waited for a message.
-  [[nodiscard]] uint64_t round_trips() const { return round_trips_; }
-  // The node has spent this long on messages: with the other evaluators stopped, or while they ran.
-  void on_served(Duration time) { served_ += time; }
-  // From any evaluator.
-  void on_streamed(Duration time) { streamed_ns_.fetch_add(time.count(), std::memory_order_relaxed); }
-  // Summed over evaluators.
-  [[nodiscard]] Duration served() const { return served_ * std::ssize(evaluators_) + Duration(streamed_ns_); }
+  bool leave_for_data(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
   [[nodiscard]] Duration collected() const { return machine_.heap().statistics().collection_time; }
 
   [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
@@ -183,8 +170,6 @@ class Scheduler {
   }
   // What is expected of the sparks that are starting. Zero if that is unknown.
   [[nodiscard]] Duration spark_time() const { return last_spark_time_; }
-  // A lower bound on the work in the sparks that wait.
-  Duration waiting_work();
   // Whether the order of sparks matters, since the search may end before it has needed them all.
   [[nodiscard]] bool is_ordered(Time now) const { return may_stop_early_ || is_wasteful(now); }
   // How long a batch of earlier work should take.
@@ -192,7 +177,6 @@ class Scheduler {
   // How long its busiest evaluator has run tasks. Upkeep is paced by this, since other jobs may take most of
   // the node's time.
   [[nodiscard]] Duration worked() const;
-  [[nodiscard]] Duration all_worked() const;
   [[nodiscard]] ResultSamples::Counts result_samples() const;
   // Whether it runs anything that may be garbage.
   [[nodiscard]] bool is_speculating() const {
@@ -267,14 +251,13 @@ class Scheduler {
   void read_notes(Notes::Page& page, Time now);
   void pass_on(const Tasks::News& news);
   // Returns whether a new spark is still waiting here, and has not been sent to its data.
-  bool stays(const Rank& rank, Value thunk, Value sibling, Time now, const Arrival& arrival = {});
-  std::optional<net::Peer> home_of(Value thunk, Value sibling, const net::Peer* sender, Time now);
+  bool stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
   void send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops);
   void push_leaving();
   void start_here(const Notes::Spark& spark, Time now);
   // See Note [Dealing].
   void deal(const Notes::Spark& spark, Value sibling, Time now);
-  void end_list(const Notes::List& list, Time now);
+  void end_list(const Notes::List& list);
 
   machine::Machine& machine_;
   Clock& clock_;
@@ -313,14 +296,10 @@ class Scheduler {
   std::optional<machine::Outcome::Kind> root_end_;
   heap::Handle root_value_;
   std::atomic<uint64_t> root_sparks_ = 0;
-  std::atomic<int64_t> streamed_ns_ = 0;
 
   // The loop's alone.
-  Duration served_{};
   uint64_t sparks_made_ = 0;  // By no task of its own.
   uint64_t known_waste_ = 0;
-  uint64_t round_trips_ = 0;
-  Rests rests_{grains_};
   std::map<std::pair<net::Peer, uint32_t>, Batch> leaving_;  // By where they go, and their hops.
   Dealer dealer_{evaluators_.size()};
 };

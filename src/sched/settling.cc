@@ -27,7 +27,6 @@ void Scheduler::park(machine::TaskId task) {
 
 // The data may have moved on, or the sender may have known only the way to it.
 void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time now) {
-  ++round_trips_;
   const Arrival arrival{batch.hops > 0 && batch.hops < kMaxHops ? &lender : nullptr, batch.hops};
   own().next_look = now;
   held_sparks_ = 0;
@@ -38,8 +37,7 @@ void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time n
     Rank rank = run.rank;
     for (size_t i = 0; i < run.count; ++i, ++thunk, ++rank.steps.back()) {
       const Value sibling = thunk == batch.thunks.begin() ? batch.thunks.back() : batch.thunks.front();
-      if (stays(rank, *thunk, sibling, now, arrival))
-        sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
+      if (stays(rank, *thunk, sibling, arrival)) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
     }
   }
   push_leaving();
@@ -83,7 +81,6 @@ void Scheduler::pass_on_codes() {
 
 void Scheduler::pass_on(const Tasks::News& news) {
   for (const uint64_t token : news.tokens) listener_.on_woken(token);
-  round_trips_ += news.remote_waits.size();
   for (const machine::TaskId id : news.remote_waits) {
     TaskRecord* task = tasks_.find(id);
     const Value awaited = task == nullptr ? Value{} : machine_.awaited(id).value_or(Value{});
@@ -109,16 +106,16 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
     if (spark.is_dealt) {
       deal(spark, sibling, now);
     } else {
-      stays(spark.rank, spark.thunk, sibling, now);
+      stays(spark.rank, spark.thunk, sibling);
     }
   }
   page.made.clear();
-  for (const Notes::List& list : page.ended) end_list(list, now);
+  for (const Notes::List& list : page.ended) end_list(list);
   page.ended.clear();
   for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
   page.listed.clear();
   for (const Notes::Spark& spark : page.refused) {
-    if (!SparkQueue::is_waiting(spark.thunk) || leave_for_data(spark.rank, spark.thunk, {}, now)) continue;
+    if (!SparkQueue::is_waiting(spark.thunk) || leave_for_data(spark.rank, spark.thunk, {})) continue;
     start_here(spark, now);
   }
   page.refused.clear();
@@ -133,30 +130,26 @@ void Scheduler::start_here(const Notes::Spark& spark, Time now) {
   task.began_at = now;
 }
 
-bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling, Time now, const Arrival& arrival) {
+bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {
   if (!SparkQueue::is_waiting(thunk)) return false;
   pipelines_.note(thunk);
-  return !leave_for_data(rank, thunk, sibling, now, arrival);
+  return !leave_for_data(rank, thunk, sibling, arrival);
 }
 
-bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, Time now,
-                               const Arrival& arrival) {
+bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {
   if (!SparkQueue::is_waiting(thunk)) return false;
-  const std::optional<net::Peer> home =
-      loot_.has(thunk.header().low(), rank) ? std::nullopt : home_of(thunk, sibling, arrival.sender, now);
+  const std::optional<net::Peer> home = loot_.has(thunk.header().low(), rank)
+                                            ? std::nullopt
+                                            : listener_.place_for(thunk, sibling, arrival.sender);
   home ? send_to(*home, rank, thunk, arrival.hops + 1) : ballast_.on_unplaced(thunk.header().low());
   return home.has_value();
-}
-
-std::optional<net::Peer> Scheduler::home_of(Value thunk, Value sibling, const net::Peer* sender, Time now) {
-  return listener_.place_for(thunk, sibling, sender, rests_.keeps(thunk.header().low(), 1, now));
 }
 
 // One that moves its shard must not go back to it.
 void Scheduler::deal(const Notes::Spark& spark, Value sibling, Time now) {
   pipelines_.note(spark.thunk);
   const uint32_t code = spark.thunk.header().low();
-  const Dealer::Node home = home_of(spark.thunk, sibling, nullptr, now);
+  const Dealer::Node home = listener_.place_for(spark.thunk, sibling, nullptr);
   if (!home && !ballast_.is_heavy(spark.thunk, sibling)) return ballast_.on_unplaced(code);
   const Dealer::Node node = dealer_.deal(code, home);
   if (node) return send_to(*node, spark.rank, spark.thunk, node == home ? 1 : kMaxHops);
@@ -164,14 +157,12 @@ void Scheduler::deal(const Notes::Spark& spark, Value sibling, Time now) {
   ballast_.on_placed(spark.thunk, /*is_arrival=*/false);
 }
 
-void Scheduler::end_list(const Notes::List& list, Time now) {
+void Scheduler::end_list(const Notes::List& list) {
   // A shorter round gains less than a move would cost it.
   constexpr Duration kLeastRound = 2ms;
   const Duration work =
       grains_.mean_at_any_depth(list.code).value_or(Duration{}) * static_cast<int64_t>(list.length);
-  dealer_.end_list(
-      list.code, work > kLeastRound * std::ssize(evaluators_) && !rests_.keeps(list.code, list.length, now));
-  rests_.on_list(list.code, list.length);
+  dealer_.end_list(list.code, work > kLeastRound * std::ssize(evaluators_));
 }
 
 void Scheduler::send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops) {

@@ -123,9 +123,8 @@ class Evaluation : public Work,
 
   void on_blocked(Value remote, bool demanded, uint64_t task) override;
   void on_woken(uint64_t token) override;
-  std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender,
-                                     bool is_reluctant) override {
-    return global_heap_.place_for(thunk, sibling, sender, is_reluctant);
+  std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
+    return global_heap_.place_for(thunk, sibling, sender);
   }
   bool is_input(Value remote, Header spark) override { return global_heap_.is_input(remote, spark); }
   void on_sparked(Header header) override { global_heap_.on_sparked(header); }
@@ -141,6 +140,7 @@ class Evaluation : public Work,
   void on_work() override { context_.crew.on_work(); }
 
   void send_steal(const net::Peer& to, std::string bytes) override;
+  [[nodiscard]] bool has_dealings() const override { return watches_ > 0; }
   void send_about_shards(const net::Peer& to, std::string bytes, net::Priority priority) override;
   void wake_loop() override { context_.node.wake(); }
 
@@ -189,6 +189,7 @@ class Evaluation : public Work,
   std::mutex mutex_;            // For the next one.
   std::exception_ptr trouble_;  // Why an evaluator could not go on.
   std::map<net::Peer, Contact> contacts_;
+  size_t watches_ = 0;  // Of all those.
   sched::CodeNumbers code_;
   InputCache input_;
   JobLog log_;

@@ -40,9 +40,6 @@ void Evaluation::perform(Activity activity, Time& now, const Work& work) {
   now = now_ = context_.clock.read(now_);
   const Duration collected =
       std::min(machine_.heap().statistics().collection_time - collected_before, now - start);
-  // With several evaluators, serve() counts the rest of the pause.
-  if (activity == Activity::kCommunicating)
-    scheduler_.on_served(machine_.evaluators() > 1 ? collected : now - start);
   const Duration ahead = std::min(global_heap_.counters().ahead_time - ahead_before, now - collected - start);
   timeline_.add(Activity::kEvaluating, start, start + ahead);
   timeline_.add(activity, start + ahead, now - collected);
@@ -81,7 +78,7 @@ void Evaluation::on_message(const net::Message& message, Time now) {
     }
     next_graph_step_ = kAtOnce;
     contacts_.try_emplace(message.from);
-    stealing_.on_data_received(message.bytes.size());
+    stealing_.on_data_received(message.bytes.size(), now_);
     global_heap_.on_message(message.from, message.bytes);
   });
 }
@@ -107,9 +104,7 @@ Time Evaluation::serve(Time& now) {
     pauses_.begin(now);
     attend(now);
   }
-  const Duration paused = pauses_.total();
   pauses_.end(now);
-  scheduler_.on_served(pauses_.total() - paused);
   if (ending_) return kNever;
   is_streaming_ = global_heap_.is_streaming() && stream(now);
   return is_streaming_ ? now : std::min({courier_.send_letters(now), global_heap_.push_entries(now), due()});
@@ -127,7 +122,6 @@ bool Evaluation::stream(Time& now) {
     end({Ending::Kind::kOutOfMemory, error.what()});
   }
   now = context_.clock.read(now);
-  scheduler_.on_streamed(now - start);
   timeline_.add(Activity::kCommunicating, start, now);
   return global_heap_.is_streaming();
 }
@@ -228,11 +222,13 @@ void Evaluation::send_about_shards(const net::Peer& to, std::string bytes, net::
 
 void Evaluation::watch(const net::Peer& peer) {
   Contact& contact = contacts_[peer];
+  ++watches_;
   if (contact.watches++ == 0) context_.node.watch(peer);
 }
 
 void Evaluation::unwatch(const net::Peer& peer) {
   Contact& contact = contacts_.at(peer);
+  --watches_;
   if (--contact.watches == 0) context_.node.unwatch(peer);
 }
 

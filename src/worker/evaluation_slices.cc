@@ -23,7 +23,6 @@ void Evaluation::seal(Time& now) {
     report(kAttention);
   }
   now = context_.clock.read(now);
-  scheduler_.on_streamed(now - start);
   timeline_.add(Activity::kCommunicating, start, now);
 }
 

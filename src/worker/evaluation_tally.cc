@@ -87,9 +87,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("abandoned_copies", graph.abandoned_copies);
   more("resumed_copies", graph.resumed_copies);
   more("loans_taken_back", graph.loans_taken_back);
-  more("rests", stealing_.audit().rests());
   more("rounds_of_shards", scheduler_.dealer().spread_lists());
-  (*stats.mutable_more())["resting_seconds"] = seconds(stealing_.audit().rested());
   (*stats.mutable_more())["repeated_seconds"] = seconds(global_heap_.repeated_work());
   more("loans_cancelled", graph.loans_cancelled);
   more("detours", graph.detours);

@@ -166,7 +166,8 @@ Time SimNode::read(Time /*known*/) const {
   const Duration took = processor_time - std::exchange(turn_.processor_time, processor_time);
   const Duration collected = stops().collected;
   const Duration alone = std::clamp(collected - std::exchange(turn_.collected, collected), Duration{}, took);
-  const Duration together = alone * 3 / (1 + 2 * std::ssize(evaluators_));  // Each helper is worth two thirds.
+  const Duration together =
+      alone * 3 / (1 + 2 * std::ssize(evaluators_));  // Each helper is worth two thirds.
   turn_.collecting += together;
   return time + (turn_.length += took - alone + together);
 }

@@ -109,8 +109,6 @@ bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) cons
   if (sparks_.is_too_new(group, now) || std::ranges::count(appetite.held, group.key()) > 0 ||
       std::ranges::count(appetite.held, Stalls::any_depth(group.code())) > 0)
     return false;
-  if (!appetite.is_root && scheduler_.rests().keeps(group.code(), group.size() + group.gone(), now))
-    return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
   if (scheduler_.ballast().holds(group, scheduler_.likely_time(group), appetite.kind == Wish::kIdle, now))
     return false;
@@ -204,23 +202,22 @@ Batch Sparing::spare(const Appetite& appetite, size_t thieves, Time now) {
   const size_t count = batch_size(*group, is_scattered, appetite, thieves, now);
   const Grains::Key key = group->key();
   batch.is_own = !group->is_borrowed();
-  batch.list_length = group->size() + group->gone();
   last_lent_group_ = group->number();
   do {
-    move_to(batch, *group, count - batch.thunks.size(), now);
+    move_to(batch, *group, count - batch.thunks.size());
     if (!is_scattered) break;
     group = sparks_.shallowest([&](const Group& candidate) { return candidate.code() == key.code; });
   } while (group != nullptr && batch.thunks.size() < count);
   return batch;
 }
 
-void Sparing::move_to(Batch& batch, const Group& group, size_t count, Time now) {
+void Sparing::move_to(Batch& batch, const Group& group, size_t count) {
   Batch::Run run{group.rank()};
   taken_.clear();
   sparks_.take(group, count, taken_);
   for (const SparkQueue::Spark& spark : taken_) {
     const Value sibling = (&spark == &taken_.front() ? taken_.back() : taken_.front()).thunk;
-    if (scheduler_.leave_for_data(run.rank, spark.thunk, sibling, now)) continue;
+    if (scheduler_.leave_for_data(run.rank, spark.thunk, sibling)) continue;
     batch.thunks.push_back(spark.thunk);
     ++run.count;
   }

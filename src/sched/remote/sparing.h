@@ -36,7 +36,6 @@ struct Appetite {
   size_t idle = 1;                // Of those.
   std::vector<Grains::Key> held;  // It takes none of these. See Note [Stalls].
   bool is_new = false;            // It has none of the job's data.
-  bool is_root = false;
 };
 
 class Sparing {
@@ -73,7 +72,7 @@ class Sparing {
   const Group* find_among(Sparks::Filter is_suitable, const Appetite& appetite, Time now);
   [[nodiscard]] size_t batch_size(const Group& group, bool is_scattered, const Appetite& appetite,
                                   size_t thieves, Time now) const;
-  void move_to(Batch& batch, const Group& group, size_t count, Time now);
+  void move_to(Batch& batch, const Group& group, size_t count);
 
   Scheduler& scheduler_;
   Sparks& sparks_;

@@ -25,6 +25,9 @@ constexpr Duration kWithdrawalDelay = 1ms;
 // A lead is followed for as long as this many batches of earlier work take.
 constexpr int kLeadBatches = 4;
 
+// The root takes the others to be idle once it has had no dealings with them for so long.
+constexpr Duration kQuietTime = 20ms;
+
 // A straggler that has been relieved steals nothing for this long.
 constexpr Duration kReliefTime = 5s;
 // A busy machine may hold up any process for a moment.
@@ -64,10 +67,7 @@ Stealing::Stealing(Scheduler& scheduler, graph::GlobalHeap& heap, Bundles& bundl
       host_(host),
       self_(self),
       code_(code),
-      random_(self.incarnation + now.time_since_epoch().count()),
-      audit_(
-          scheduler, heap, [this](const net::Peer& to, const wire::Steal& message) { send(to, message); },
-          now) {}
+      random_(self.incarnation + now.time_since_epoch().count()) {}
 
 void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& first_victim) {
   const size_t place = roster.place_of(self_).value_or(0);
@@ -77,8 +77,7 @@ void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& 
   lifelines_ = roster.lifelines(place);
   nodes_ = roster.peers().size();
   sparing_.set_nodes(nodes_);
-  if (nodes_ > 1) scheduler_.set_peers(Scheduler::Peers::kAtWork);
-  audit_.set_roster(roster, place);
+  if (nodes_ > 1) scheduler_.on_peers(/*are_at_work=*/true);
   if (first_victim) hint_ = first_victim;
 }
 
@@ -88,7 +87,7 @@ void Stealing::send(const net::Peer& to, const wire::Steal& message) {
 
 void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time now) {
   has_heard_ = true;
-  scheduler_.set_peers(Scheduler::Peers::kAtWork);
+  scheduler_.on_peers(/*are_at_work=*/true);
   wire::Steal message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw Error("malformed message about stealing");
@@ -110,8 +109,7 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
     case wire::Steal::kLifeline:
       sleepers_[from] = {.kind = Wish::kIdle,
                          .held = read_kinds(message.lifeline().held()),
-                         .is_new = message.lifeline().is_new(),
-                         .is_root = from == root_};
+                         .is_new = message.lifeline().is_new()};
       return;
     case wire::Steal::kWake:
       std::erase(held_lifelines_, from);
@@ -123,10 +121,6 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
       return bundles_.on_claim(from, message.claim());
     case wire::Steal::kWithdrawal:
       return forget_waiter(from);
-    case wire::Steal::kReport:
-      return audit_.on_report(message.report());
-    case wire::Steal::kRest:
-      return audit_.on_rest(message.rest(), now);
     case wire::Steal::kStraggling:
       return on_straggling(from, message.straggling().share(), now);
     case wire::Steal::kRelief:
@@ -140,7 +134,6 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
 void Stealing::on_peer_lost(const net::Peer& peer) {
   if (question_ && question_->victim == peer) question_->deadline = {};
   forget_waiter(peer);
-  audit_.on_peer_lost();
   scheduler_.dealer().on_peer_lost(peer);
   bundles_.on_peer_lost(peer);
   leads_.forget(peer);
@@ -150,22 +143,19 @@ void Stealing::on_peer_lost(const net::Peer& peer) {
   }
 }
 
-void Stealing::on_data_received(size_t bytes) {
-  audit_.on_traffic();
+void Stealing::on_data_received(size_t bytes, Time now) {
+  quiet_from_ = now + kQuietTime;
   delay_reordering(kReorderDelayPerByte * static_cast<int64_t>(bytes));
 }
 
 Time Stealing::step(Time now) {
   if (nodes_ == 1 && !has_heard_) return kNever;
-  const Time next_audit = audit_.step(sparing_.delay(), now);
-  using Peers = Scheduler::Peers;
-  const Time rests_until = scheduler_.rests().until();
-  const Peers unless_at_work = now < rests_until ? Peers::kNone : Peers::kIdle;
-  scheduler_.set_peers(audit_.has_all_work(now) ? unless_at_work : Peers::kAtWork);
+  if (host_.has_dealings()) quiet_from_ = now + kQuietTime;
+  const bool has_all_work = root_ == self_ && now >= quiet_from_;
+  scheduler_.on_peers(!has_all_work);
   wake_for_spare(now);
-  scheduler_.set_has_sleepers((!sleepers_.empty() || has_waiters()) &&
-                              (now >= rests_until || !audit_.has_all_work(now)));
-  return std::min(next_audit, steal(now));
+  scheduler_.set_has_sleepers(!sleepers_.empty() || has_waiters());
+  return has_all_work ? kNever : steal(now);
 }
 
 // A sleeper's holds are few, and mostly the same as the last one's.
@@ -185,7 +175,7 @@ Time Stealing::steal(Time now) {
   if (question_) return question_->deadline;
   if (is_stopped_ || now < rests_until) withdraw();
   if (now < rests_until) return rests_until;
-  return is_stopped_ || audit_.has_all_work(now) || (near_.empty() && far_.empty()) ? kNever : seek(now);
+  return is_stopped_ || (near_.empty() && far_.empty()) ? kNever : seek(now);
 }
 
 Time Stealing::seek(Time now) {
@@ -346,7 +336,7 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
       ++counters_.earlier_grants;
     }
   }
-  on_data_received(grant.loans().size());
+  on_data_received(grant.loans().size(), now);
   // In a large roster, borrowers must pass a list on. In a small one they would only add a hop.
   const bool is_large = nodes_ > Roster::kLarge;
   const bool has_source = last_victim_ || stands_at_;
@@ -365,8 +355,7 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
                           evaluators,
                           std::clamp<size_t>(request.idle(), 1, evaluators),
                           read_kinds(request.held()),
-                          request.is_new(),
-                          from == root_};
+                          request.is_new()};
   scheduler_.dealer().on_thief(from, evaluators);
   sparing_.set_round_trip(host_.estimate(from).round_trip);
   const Batch batch = sparing_.spare(appetite, 1, now);
@@ -431,12 +420,6 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
     out.set_count(run.count);
   }
   const Grains::Key key{batch.thunks.front().header().low(), batch.runs.front().rank.depth_words};
-  if (scheduler_.rests().keeps(key.code, batch.list_length, now)) {
-    audit_.on_traffic();
-  } else {
-    scheduler_.rests().on_lent(key.code, batch.list_length);
-    audit_.on_grant();
-  }
   const std::optional<Duration> mean = scheduler_.grains().mean(key);
   if (mean) write_timing(*grant.mutable_timing(), key, *mean, 1);
   if (!is_unasked) forget_waiter(to);

@@ -33,7 +33,6 @@
 #include "net/transport.h"
 #include "sched/code_numbers.h"
 #include "sched/members/roster.h"
-#include "sched/remote/audit.h"
 #include "sched/remote/bundles.h"
 #include "sched/remote/leads.h"
 #include "sched/remote/pace.h"
@@ -51,6 +50,8 @@ class Stealing {
     // For the peer's Stealing::on_message, as an urgent message.
     virtual void send_steal(const net::Peer& to, std::string bytes) = 0;
     [[nodiscard]] virtual net::LinkEstimate estimate(const net::Peer& peer) const = 0;
+    // Whether any loan or request is open between this node and another.
+    [[nodiscard]] virtual bool has_dealings() const = 0;
   };
 
   struct Counters {
@@ -74,7 +75,7 @@ class Stealing {
   // Throws Error on malformed bytes.
   void on_message(const net::Peer& from, std::string_view bytes, Time now);
   void on_peer_lost(const net::Peer& peer);
-  void on_data_received(size_t bytes);
+  void on_data_received(size_t bytes, Time now);
   void push(const net::Peer& to, const Batch& batch, Time now) {
     grant(to, batch, Occasion::kPlacement, now);
   }
@@ -85,7 +86,6 @@ class Stealing {
   // Call it after the scheduler has run. Returns when to call it again if nothing else happens.
   Time step(Time now);
 
-  [[nodiscard]] const Audit& audit() const { return audit_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:
@@ -132,7 +132,7 @@ class Stealing {
   void write_timing(wire::Timing& out, Grains::Key key, Duration mean, uint64_t count) const;
   void write_kinds(Kinds& out, const std::vector<Grains::Key>& kinds) const;
   [[nodiscard]] std::vector<Grains::Key> read_kinds(const Kinds& kinds) const;
-  [[nodiscard]] bool is_new() const { return counters_.grants == 0 && !audit_.is_root(); }
+  [[nodiscard]] bool is_new() const { return counters_.grants == 0 && root_ != self_; }
   void read_timing(const wire::Timing& timing);
   void write_earliest_spare(wire::Steal& out, Time now);
   void send(const net::Peer& to, const wire::Steal& message);
@@ -154,6 +154,7 @@ class Stealing {
   std::deque<Waiter> waiters_;              // One for each node at most.
   size_t nodes_ = 1;
   bool has_heard_ = false;  // From any node, which may come before the roster.
+  Time quiet_from_;         // If this is the root, no other node has had work since.
   bool is_stopped_ = false;
   Time rests_until_;
   Time relieved_until_;
@@ -174,7 +175,6 @@ class Stealing {
   Duration next_reorder_{};  // By Scheduler::worked.
 
   Sparing sparing_{scheduler_};
-  Audit audit_;
   Counters counters_;
 };
 
