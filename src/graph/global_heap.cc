@@ -249,6 +249,10 @@ std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
 
+bool GlobalHeap::would_wait(Value thunk, Value sibling) {
+  return parts_->placement.would_wait(thunk, sibling);
+}
+
 bool GlobalHeap::is_input(Value remote, Header spark) {
   const Placeholder* record = parts_->tables.placeholders.of(remote);
   if (record == nullptr) return Reference::is(remote);

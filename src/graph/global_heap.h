@@ -45,6 +45,7 @@ class GlobalHeap {
   // has in common with `sibling`, another spark, does not count. `sender` has just sent it here for its
   // input.
   std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr);
+  bool would_wait(Value thunk, Value sibling);
 
   // Thunks with this header are sparked here, so they are left to the scheduler.
   void on_sparked(Header header);

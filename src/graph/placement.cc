@@ -45,6 +45,13 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender) {
   return best && draws(shares_[*best].first, spark) ? shares_[*best].place : kNoPeer;
 }
 
+bool Placement::would_wait(Value spark, Value sibling) {
+  return std::ranges::any_of(inputs_.of(spark, sibling), [&](Value input) {
+    const Placeholder* record = tables_.placeholders.of(input);
+    return record != nullptr ? record->is_lent() : !input.is_evaluated() && input.header().is_blackhole();
+  });
+}
+
 // A thief keeps what it was given, since the lender has weighed that. And no spark goes straight back.
 bool Placement::may_follow(PeerId home, bool is_lent) const {
   return home != kSelf && (is_lent || !is_borrowed_ || (sender_ != kNoPeer && home != sender_));

@@ -29,6 +29,8 @@ class Placement {
   // Gives kNoPeer if the spark may as well run here. `sibling` is another spark of its list, or an immediate.
   // `sender` has just sent the spark here for its data, or is kNoPeer.
   PeerId place(Value spark, Value sibling, PeerId sender);
+  // Whether one of its inputs is being evaluated, here or by a borrower.
+  bool would_wait(Value spark, Value sibling);
 
  private:
   using Name = std::pair<Address, uint32_t>;  // With a piece, if it is a region's.

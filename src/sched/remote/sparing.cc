@@ -105,8 +105,16 @@ bool Sparing::is_worth_lending(const Group& group, Duration each) const {
   return times(each - kCostOfSpark, turns) > price;
 }
 
+// A thief could only wait with it. But it may have much to do before it needs that input, so a list that is
+// not getting on here is lent all the same.
+bool Sparing::is_premature(const Group& group, Time now) const {
+  return now < group.made_at() + times(batch_time(), group.gone() + 1) &&
+         heap_.would_wait(group.thunk(), group.sibling());
+}
+
 bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) const {
-  if (sparks_.is_too_new(group, now) || std::ranges::count(appetite.held, group.key()) > 0 ||
+  if (sparks_.is_too_new(group, now) || is_premature(group, now) ||
+      std::ranges::count(appetite.held, group.key()) > 0 ||
       std::ranges::count(appetite.held, Stalls::any_depth(group.code())) > 0)
     return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);

@@ -16,6 +16,7 @@
 #include <optional>
 #include <vector>
 
+#include "graph/global_heap.h"
 #include "sched/scheduler.h"
 
 namespace lazuli::sched {
@@ -40,7 +41,8 @@ struct Appetite {
 
 class Sparing {
  public:
-  explicit Sparing(Scheduler& scheduler) : scheduler_(scheduler), sparks_(scheduler.sparks()) {}
+  Sparing(Scheduler& scheduler, graph::GlobalHeap& heap)
+      : scheduler_(scheduler), heap_(heap), sparks_(scheduler.sparks()) {}
 
   // The size of the roster.
   void set_nodes(size_t nodes) { nodes_ = nodes; }
@@ -67,6 +69,7 @@ class Sparing {
   std::optional<Rank> rank_after(Duration time);
   [[nodiscard]] bool is_worth_reordering(const Group& group, Time now) const;
   [[nodiscard]] bool is_worth_lending(const Group& group, Duration each) const;
+  [[nodiscard]] bool is_premature(const Group& group, Time now) const;
   [[nodiscard]] bool suits(const Group& group, const Appetite& appetite, Time now) const;
   const Group* find_spare(const Appetite& appetite, Time now);
   const Group* find_among(Sparks::Filter is_suitable, const Appetite& appetite, Time now);
@@ -75,6 +78,7 @@ class Sparing {
   void move_to(Batch& batch, const Group& group, size_t count);
 
   Scheduler& scheduler_;
+  graph::GlobalHeap& heap_;
   Sparks& sparks_;
   size_t nodes_ = 1;
   Duration round_trip_ = 200us;

@@ -174,7 +174,7 @@ class Stealing {
   Time last_attempt_;
   Duration next_reorder_{};  // By Scheduler::worked.
 
-  Sparing sparing_{scheduler_};
+  Sparing sparing_{scheduler_, heap_};
   Counters counters_;
 };
 
