@@ -86,9 +86,14 @@ void Cluster::submit(const store::JobLimits& limits) {
 }
 
 store::Task<> Cluster::follow_job(store::Session& session, store::JobLimits limits) {
-  const Hash job = co_await session.submit(
-      {.program = program_.source, .arguments = program_.arguments, .key = "key", .limits = limits},
-      program_.input);
+  store::Submission submission{
+      .program = program_.source, .arguments = program_.arguments, .key = "key", .limits = limits};
+  submission.read_input = [rest = std::string_view(program_.input)](std::span<char> buffer) mutable {
+    const size_t count = rest.copy(buffer.data(), buffer.size());
+    rest.remove_prefix(count);
+    return count;
+  };
+  const Hash job = co_await session.submit(std::move(submission), "");
   job_ = job;
   is_submitted_ = true;
   status_ = co_await session.wait(job, {});

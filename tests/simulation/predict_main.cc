@@ -63,6 +63,7 @@ int run(const Options& options) {
   shape.network.bytes_per_second = options.rate_mb * 1e6;
   shape.settings.memory_limit_bytes = size_t{8} << 30;
   shape.settings.evaluators = options.threads;
+  shape.settings.snapshots.interval = 1h;  // A simulation writes them in its one thread.
   std::jthread ticker;
   if (options.slice_us > 0) {
     shape.slice = options.slice_us * 1us;
