@@ -9,7 +9,6 @@
 
 #include "graph/collection/census.h"
 #include "graph/collection/collection.h"
-#include "graph/collection/deposits.h"
 #include "graph/crossings.h"
 #include "graph/fetching/demands.h"
 #include "graph/fetching/fetcher.h"
@@ -21,9 +20,11 @@
 #include "graph/placement.h"
 #include "graph/regions/exchange.h"
 #include "graph/repair/cycles.h"
+#include "graph/spill/deposits.h"
 #include "graph/tables.h"
 #include "graph/thunks/families.h"
 #include "graph/thunks/overruns.h"
+#include "machine/spill/baler.h"
 
 namespace lazuli::graph {
 namespace {
@@ -69,7 +70,7 @@ struct GlobalHeap::Parts {
   EntryClaims memo_claims{tables, memo_tables, overruns};
   Census census{tables};
   Collection collection{tables, census};
-  Deposits deposits{tables, packer, unpacker, collection};
+  Deposits deposits{tables, fetcher};
   Placement placement{tables};
   absl::flat_hash_map<uint32_t, heap::Handle> constants;
   Time forget_at{};
@@ -362,7 +363,7 @@ Time GlobalHeap::step(Time now) {
   next = std::min(next, parts.cycles.step(now));
   if (parts.renew_lapsed_waits()) next = now;
   const uint64_t collections = parts.tables.heap.statistics().major_collections;
-  if (!parts.census.awaits_verdict()) parts.deposits.step();
+  parts.deposits.step();
   next = std::min(next, parts.census.step(now));
   next = std::min(next, links.flush_all(now));
   next = std::min(next, parts.collection.step(now));
@@ -393,6 +394,7 @@ void GlobalHeap::set_key_owners(std::vector<net::Peer> nodes) {
 }
 
 void GlobalHeap::shed(bool is_overfull) {
+  if (is_overfull && parts_->tables.drop_unneeded) parts_->tables.drop_unneeded();
   parts_->tables.findings.shed();
   parts_->memo_claims.shed();
   parts_->tables.regions.drop_bytes();
@@ -403,16 +405,34 @@ void GlobalHeap::shed(bool is_overfull) {
   if (!is_overfull && parts_->collection.task_bytes() > parts_->tables.heap.limit_bytes() / 2) return;
   absl::flat_hash_set<uint64_t> spared = parts_->tables.holds.known_in_flight();
   parts_->collection.remains().spare(spared);
-  // A fetch could overtake the portion that it asks for.
-  if (!is_depositing()) parts_->tables.copies.evict(spared, parts_->tables.regions.evictions(spared));
+  parts_->tables.copies.evict(spared, parts_->tables.regions.evictions(spared));
   parts_->census.on_eviction();
 }
 
-void GlobalHeap::deposit(size_t bytes, std::span<const net::Peer> candidates, bool insists) {
+bool GlobalHeap::bale(const std::function<std::optional<machine::BalingPlan>()>& plan) {
+  if (is_in_census()) return false;
+  // What has a name stays. Most such objects are small and far apart.
+  Tables& tables = parts_->tables;
+  const bool has_many_names = tables.directory.bytes() > tables.heap.limit_bytes() / 16;
+  const absl::flat_hash_set<uint64_t> spared = tables.holds.known_in_flight();
+  tables.directory.forget_values([&](Entry entry) {
+    const Value value = tables.directory.value(entry);
+    return value.is_evaluated() && !value.is_immediate() && (has_many_names || value.kind() == Kind::Bytes) &&
+           !spared.contains(value.bits) && !tables.has_recipe(value);
+  });
+  // An overrun could not find its name through a bale.
+  constexpr int64_t kLimitPerGrownObject = 2048;
+  const auto most_objects = static_cast<int64_t>(tables.heap.limit_bytes()) / kLimitPerGrownObject;
+  const std::vector<heap::Handle> grown = GrownNames(tables, {}, most_objects).handles();
+  machine::Baler baler(parts_->tables.machine);
+  if (const std::optional<machine::BalingPlan> made = plan()) baler.run(*made);
+  return true;
+}
+
+void GlobalHeap::deposit(std::span<const net::Peer> candidates, bool insists) {
   std::vector<PeerId> peers;
   for (const net::Peer& peer : candidates) peers.push_back(parts_->tables.links.id_of(peer));
-  parts_->own_results.forget();
-  parts_->deposits.start(bytes, std::move(peers), insists);
+  parts_->deposits.start(std::move(peers), insists);
 }
 
 bool GlobalHeap::is_depositing() const { return !parts_->deposits.is_idle(); }

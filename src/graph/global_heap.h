@@ -17,6 +17,7 @@
 #include "code/object.h"
 #include "graph/host.h"
 #include "machine/machine.h"
+#include "machine/spill/objects.h"
 #include "net/peer.h"
 
 namespace lazuli::graph {
@@ -108,9 +109,11 @@ class GlobalHeap {
   void begin_census();
   [[nodiscard]] bool is_census_due() const;
   [[nodiscard]] bool is_in_census() const;
-  // Sends up to `bytes` of this node's own data to the first of the candidates that has room. Once
-  // is_depositing() is false again, what went is a copy, for shed() to drop.
-  void deposit(size_t bytes, std::span<const net::Peer> candidates, bool insists = false);
+  // Makes a major collection, and then bales, if `plan` gives a plan. That may not change the heap. During a
+  // census it does nothing, and returns false: a bale could keep garbage alive, without its holds.
+  bool bale(const std::function<std::optional<machine::BalingPlan>()>& plan);
+  // Sends the loose lots of the cellar to those of the candidates that have room, in turn.
+  void deposit(std::span<const net::Peer> candidates, bool insists = false);
   [[nodiscard]] bool is_depositing() const;
   [[nodiscard]] bool has_deposit_missed_peer() const;
   // Until the heap is so large.

@@ -70,6 +70,8 @@ struct Tables {
   Counters counters;
   // Set by a restore, whose parts may hold much that nobody needs: lets go of that, if it can.
   std::function<void()> drop_unneeded;
+  // As Fetcher::want, for an entry of a bale or a receipt.
+  std::function<void(Value spilled, bool demanded)> want_spilled;
   PeerId parent = kNoPeer;  // In the job's tree, if the job is large. See Note [Common values].
   CodeTable code{options.code};
   Costs costs{options.code.size()};

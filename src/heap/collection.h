@@ -38,6 +38,7 @@ class Collection : private Crew::Work {
     bool has_helpers = false;
     // If set, one thread does all, and shows it each object that is kept.
     const Surveyor* surveyor = nullptr;
+    const Witness* witness = nullptr;
   };
   struct Result {
     Tally tally;
@@ -59,6 +60,7 @@ class Collection : private Crew::Work {
   [[nodiscard]] uint64_t number() const { return number_; }
   [[nodiscard]] bool is_major() const { return plan_.is_major; }
   [[nodiscard]] const Surveyor* surveyor() const { return plan_.surveyor; }
+  [[nodiscard]] const Witness* witness() const { return plan_.witness; }
   // Not after many roots were searched: a stack is searched again for as long as it holds anything young.
   [[nodiscard]] bool may_linger() const { return may_linger_; }
   [[nodiscard]] bool is_shared() const { return is_shared_; }

@@ -35,6 +35,7 @@ Collector::Collector(Collection& collection, Spaces& spaces, size_t evaluator)
 void Collector::join() {
   if (std::exchange(number_, collection_.number()) == number_) return;
   major_ = collection_.is_major();
+  witness_ = collection_.witness();
   young_from_ =
       reinterpret_cast<uintptr_t>(std::min(spaces_.nurseries(), spaces_.survivors(spaces_.side ^ 1)));
   const Words survivors = spaces_.survivor_slice(evaluator_);
@@ -91,6 +92,7 @@ bool Collector::survives(Value& reference) const {
     value = Value{header.is_link() ? load(value.pointer(0).bits) : header.bits};
   }
   reference = value;
+  if (witness_ != nullptr) (*witness_)(value);
   return true;
 }
 
@@ -260,6 +262,7 @@ void Collector::note_reached(Header header, Value object, Value former) {
   // A deep recursion has millions.
   if (header.is_blackhole() && (reached_tasks_.empty() || reached_tasks_.back() != header.task()))
     reached_tasks_.push_back(header.task());
+  if (witness_ != nullptr && header.kind() > Kind::Selector) (*witness_)(object);
   if (const Surveyor* surveyor = collection_.surveyor()) (*surveyor)({object, former, depth_});
 }
 

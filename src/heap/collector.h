@@ -33,6 +33,8 @@ class Collection;
 class Collector;
 
 using PartStep = std::function<void(Collector&, size_t evaluator)>;
+// See Heap::collect_showing().
+using Witness = std::function<void(Value)>;
 
 enum class Ageing : uint8_t {
   AtOnce,
@@ -53,6 +55,7 @@ class alignas(kCacheLineBytes) Collector {
   // `ageing` has no effect if it has been kept already.
   void trace(Value& root, Ageing ageing = Ageing::Usual) {
     if (may_be_condemned(root)) trace_condemned(root, ageing);
+    if (witness_ != nullptr) (*witness_)(root);
   }
   // Whether a value has been kept so far; if so, updates the reference, skipping indirections. A minor
   // collection keeps every old object.
@@ -127,6 +130,7 @@ class alignas(kCacheLineBytes) Collector {
   OldSpace::Buffer& old_;
   uint64_t number_ = 0;  // Of the collection that it has joined.
   bool major_ = false;
+  const Witness* witness_ = nullptr;
   uintptr_t young_from_ = 0;
   uint64_t* survivor_top_ = nullptr;
   uint64_t* survivor_end_ = nullptr;

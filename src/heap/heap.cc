@@ -77,6 +77,13 @@ void Heap::survey(const Surveyor& surveyor) {
   run_collection({.is_major = true, .in_place = OldSpace::InPlace::Fresh, .surveyor = &surveyor}, now());
 }
 
+void Heap::collect_showing(const Witness& witness) {
+  request_ = 0;
+  Collection::Plan plan = pacing_.plan(true, old_bytes(), world_.has_parked());
+  plan.witness = &witness;
+  run_collection(plan, now());
+}
+
 void Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
   const size_t old_before = old_bytes();
   const Time stopped_at = now();

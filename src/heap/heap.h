@@ -149,6 +149,9 @@ class Heap {
   // A major collection that shows each live object, and copies as little as it can. Under
   // Exclusive.
   void survey(const Surveyor& surveyor);
+  // A major collection that shows, from any thread, each value that some Roots holds, strongly or weakly, and
+  // each live blackhole, Remote, Failure and Cell. Under Exclusive.
+  void collect_showing(const Witness& witness);
 
   // How the heap brings a running evaluator to a safe point. Called from any thread.
   void set_interrupter(std::function<void(size_t evaluator)> interrupter) {

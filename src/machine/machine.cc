@@ -8,6 +8,7 @@
 #include "code/code_place.h"
 #include "machine/attempt.h"
 #include "machine/registers.h"
+#include "machine/spill/bales.h"
 
 namespace lazuli::machine {
 namespace {
@@ -31,6 +32,7 @@ Machine::Machine(Options options, Host& host)
   for (size_t index = 0; index < options_.heap.evaluators; ++index)
     evaluators_.push_back(std::make_unique<Evaluator>(*this, registers(index)));
   heap_.add_roots(this);
+  bales_ = std::make_unique<Bales>(*this, options_.disk);
   heap_.set_interrupter([](size_t evaluator) { registers(evaluator).heap_limit = 0; });
 }
 

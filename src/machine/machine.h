@@ -49,6 +49,8 @@ class Disk;
 
 namespace lazuli::machine {
 
+class Bales;
+
 // Called from inside Machine::run, by one evaluator at a time. It may allocate, but not collect or run.
 class Host {
  public:
@@ -80,6 +82,7 @@ class Machine : private heap::Roots {
   heap::Heap& heap() { return heap_; }
   Board& board() { return board_; }
   Cells& cells() { return cells_; }
+  Bales& bales() { return *bales_; }
   table::Service& tables() { return tables_; }
   memo::Service& memo() { return memo_; }
   [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
@@ -258,6 +261,7 @@ class Machine : private heap::Roots {
   TaskTable tasks_;
   heap::Region constants_;
   mutable Cells cells_;
+  std::unique_ptr<Bales> bales_;
   uint64_t credited_bytes_ = 0;
   heap::Statistics before_major_;  // As the last major collection began.
   uint64_t weight_ = 0;            // What was added before it, until its growth has been credited.

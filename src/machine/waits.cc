@@ -21,6 +21,7 @@
 
 #include "base/error.h"
 #include "machine/machine.h"
+#include "machine/spill/bales.h"
 
 namespace lazuli::machine {
 namespace {
@@ -70,6 +71,10 @@ Duration Machine::take_waited() {
 }
 
 std::optional<uint64_t> Machine::block_on(Evaluator& self, Value object) {
+  if (is_spilled(object) && !bales_->open(object)) {
+    self.request_yield();  // The heap has grown.
+    return self.continue_at(abi::address(abi::Stub::Force), object);
+  }
   if (opener_ != nullptr && object.kind() == Kind::Remote) {
     const size_t woken = self.woken.size();
     const bool has_opened = opener_->open(object);

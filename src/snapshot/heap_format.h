@@ -12,7 +12,9 @@
 //
 // First comes an index: the slabs' sizes, the number of Remotes, the tasks, the keys of mutable state, and
 // the values that the writer's owner has numbered. Then come the slabs. A slab's size is two numbers: the
-// words of its small objects, and those of its last one if that is larger than a granule.
+// words of its small objects, and those of its last one if that is larger than a granule. Receipts and the
+// entries of bales are written as plain objects. Last come the receipts' bytes, in the order of their
+// numbers.
 #pragma once
 
 #include <cstdint>

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "machine/spill/bales.h"
 #include "policy/snapshots.h"
 #include "snapshot/heap_format.h"
 
@@ -32,18 +33,28 @@ class HeapLoader {
       read_objects(slabs_[number], place);
       read_objects(slabs_[number + 1], place + slabs_[number].size_bytes());
     }
+    machine_.bales().adopt(bale_entries_);
+    std::ranges::sort(receipts_, {}, [](Value receipt) { return receipt.raw(0); });
+    for (const Value receipt : receipts_) {
+      machine_.bales().cellar().store(in_.read_sized(), receipt);
+      check_room(0);
+    }
     return std::move(loaded_);
   }
 
  private:
+  void check_room(size_t words) {
+    const size_t bytes = heap_.old_bytes() + machine_.bales().held_bytes() + words * sizeof(uint64_t);
+    if (words > heap_.limit_bytes() || bytes > policy::most_loaded_bytes(heap_.limit_bytes()))
+      throw heap::OutOfMemory("it needs more than the node's {} MiB", heap_.limit_bytes() >> 20);
+  }
+
   void allocate_slabs(ByteReader& index) {
     slabs_.resize(2 * index.count());
     for (std::span<uint64_t>& slab : slabs_) {
       const size_t words = index.varint();
       if (words == 0) continue;
-      if (words > heap_.limit_bytes() ||
-          heap_.old_bytes() + words * sizeof(uint64_t) > policy::most_loaded_bytes(heap_.limit_bytes()))
-        throw heap::OutOfMemory("it needs more than the node's {} MiB", heap_.limit_bytes() >> 20);
+      check_room(words);
       heap_.note_lasting(words * sizeof(uint64_t));
       slab = {heap_.allocate_words(words), words};
     }
@@ -90,6 +101,8 @@ class HeapLoader {
       const Header header{slab[0]};
       if (header.words() > slab.size()) throw Error("a part of a snapshot is malformed");
       if (header.is_blackhole()) slab[0] += (uint64_t{loaded_.tasks.at(header.task())} - header.task()) << 32;
+      if (machine::is_spilled(header))
+        (header == machine::kReceipt ? receipts_ : bale_entries_).push_back(Value::of(slab.data()));
       for (uint64_t& field : slab.subspan(1, header.pointer_count())) {
         if (!is_written_as_it_is(Value{field}))
           heap_.write(reinterpret_cast<Value&>(field),
@@ -104,6 +117,8 @@ class HeapLoader {
   heap::Heap& heap_ = machine_.heap();
   Input& in_;
   std::vector<std::span<uint64_t>> slabs_;  // The small objects of each, and then its large one.
+  std::vector<Value> receipts_;
+  std::vector<Value> bale_entries_;
   LoadedHeap loaded_;
 };
 

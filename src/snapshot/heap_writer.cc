@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "machine/spill/bales.h"
 #include "snapshot/heap_format.h"
 #include "snapshot/marking.h"
 
@@ -65,13 +66,18 @@ void HeapWriter::trace() {
 }
 
 void HeapWriter::visit(Value value) {
-  if (value.kind() == Kind::Remote && !replaced_.contains(value.bits))
+  if (value.kind() == Kind::Remote && !machine::is_spilled(value) && !replaced_.contains(value.bits))
     replaced_.emplace(value.bits, replace_(value));
   if (const Value settled = settle(value); settled != value) return push(settled);
   const Header header = value.header();
   if (header.is_blackhole()) {
     slabs_.cover(value.object()).mark(value.object(), header.words());
     keep_task(header.task());
+  } else if (machine::is_spilled(header)) {
+    Slab& slab = slabs_.cover(value.object());
+    if (slab.has(value.object())) return;
+    slab.mark(value.object(), header.words());
+    machine::is_receipt(value) ? lots_.push_back(value.raw(0)) : push(value.pointer(0));
   } else if (remote_numbers_.try_emplace(value.bits, remotes_.size()).second) {
     remotes_.push_back(value);
   }
@@ -138,7 +144,22 @@ size_t HeapWriter::write(Output& out) {
       to = large.empty() ? write_small(*slab, to) : write_large(slab->large().data(), large, to);
     return to;
   });
-  return words * sizeof(uint64_t);
+  return words * sizeof(uint64_t) + write_lots(out);
+}
+
+size_t HeapWriter::write_lots(Output& out) {
+  size_t loose_bytes = 0;
+  std::ranges::sort(lots_);
+  std::string bytes;
+  for (const uint64_t number : lots_) {
+    const machine::Cellar::Lot& lot = *machine_.bales().cellar().numbered(number);
+    bytes.resize(lot.bytes());
+    if (!lot.read(bytes.data())) throw Error("its disk has damaged what it had spilled");
+    out.write_sized(bytes);
+    out.finish();
+    loose_bytes += lot.loose().size();
+  }
+  return loose_bytes;
 }
 
 void HeapWriter::write_tasks(ByteWriter& out) {
@@ -198,6 +219,7 @@ uint64_t* HeapWriter::write_small(const Slab& slab, uint64_t* first) const {
       to[0] = header.bits;
       const size_t pointers = header.pointer_count();
       for (size_t i = 1; i < words; ++i) to[i] = i <= pointers ? encode_field({object[i]}) : object[i];
+      if (header.kind() == Kind::Remote) to[words - 1] = Value{}.bits;  // Likewise.
     }
     to += words;
     return words;

@@ -59,6 +59,8 @@ class HeapWriter {
   [[nodiscard]] std::optional<uint64_t> find(Value value) const;
   [[nodiscard]] uint64_t encode(Value value) const;
   void write_tasks(ByteWriter& out);
+  // Returns the bytes that they take in memory.
+  size_t write_lots(Output& out);
   std::vector<Batch> plan_batches();
   // These return where they have got to.
   uint64_t* write_small(const Slab& slab, uint64_t* first) const;
@@ -74,6 +76,7 @@ class HeapWriter {
   absl::flat_hash_map<uint64_t, Value> replaced_;
   absl::flat_hash_map<uint64_t, uint64_t> remote_numbers_;
   std::vector<Value> remotes_;
+  std::vector<uint64_t> lots_;  // Of the cellar, by number.
   std::map<machine::TaskId, machine::SavedTask> tasks_;
   machine::Cells::Saved cells_;
   std::vector<machine::Cells::Entry> used_cells_;

@@ -6,6 +6,8 @@
 
 #include "policy/slow_root.h"
 
+#include "machine/spill/bales.h"
+
 namespace lazuli::snapshot {
 namespace {
 
@@ -128,14 +130,17 @@ std::unique_ptr<Writing> Participant::start_writing() {
     if (is_root_ && run_.scheduler.tasks().root() == nullptr) throw Error("`main` is not running");
     return write_part(run_, extras, is_real_ ? run_.machine.evaluators() : 1, sink);
   };
-  return is_real_ && is_too_large_for_a_pause() ? Writing::in_child(write) : Writing::at_once(write);
+  if (!is_real_ || !is_too_large_for_a_pause()) return Writing::at_once(write);
+  std::unique_ptr<Writing> writing = Writing::in_child(write);
+  writing->freeze = run_.machine.bales().cellar().disk().freeze();
+  return writing;
 }
 
 bool Participant::is_too_large_for_a_pause() const {
   constexpr size_t kCopiesOfStacks = 4;  // On their way to being compressed.
   if (kCopiesOfStacks * run_.machine.stack_bytes() > kUncountedBytes) return true;
   const heap::Heap& heap = run_.machine.heap();
-  const size_t bytes = heap.old_bytes() + run_.machine.stack_bytes();
+  const size_t bytes = heap.old_bytes() + run_.machine.stack_bytes() + run_.machine.bales().cellar().bytes();
   const size_t free_bytes = heap.limit_bytes() - std::min(bytes, heap.limit_bytes());
   return static_cast<size_t>(static_cast<double>(bytes) * compression_) > kUncountedBytes + free_bytes / 2 ||
          bytes > kMostPauseBytesPerThread * heap.evaluators();

@@ -106,7 +106,6 @@ struct Ring {
   sigprocmask(SIG_SETMASK, &all, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
-  closefrom(STDERR_FILENO + 1);
 
   wire::Summary summary = try_to(write, [&](std::string_view bytes) { ring.put(bytes); });
   summary.set_aside_seconds(seconds(process_processor_time()));

@@ -31,6 +31,9 @@ class Writing {
   virtual std::string take(size_t bytes) = 0;
   // Once all have been taken.
   virtual std::optional<wire::Summary> summary() = 0;
+
+  // Of the disk, for a child that reads it.
+  std::shared_ptr<void> freeze;
 };
 
 }  // namespace lazuli::snapshot

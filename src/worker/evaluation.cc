@@ -69,10 +69,13 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       guard_(machine_, scheduler_, global_heap_),
       top_sparks_(machine_.heap()),
       is_root_(root == context.node.self()) {
+  // A job that sets its own limit wants to end there.
+  if (is_root_ && context.settings.has_peers && spec.limits().memory_bytes() != limit_bytes_)
+    guard_.spiller().let_recruit();
   if (spec.may_crawl()) guard_.let_crawl();
   if (spec.is_frugal()) {
     scheduler_.drop_sparks();
-    guard_.put_off_deposits();
+    guard_.put_off_spilling();
     if (is_root_) {
       log_.append(
           fmt::format("lazuli: the job ran out of memory, and has started again without its sparks{}\n",
@@ -85,6 +88,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
 void Evaluation::set_roster(const sched::Roster& roster, const std::optional<net::Peer>& first_victim) {
   const heap::Heap::Exclusive stop(machine_.heap());
   next_timer_ = {};
+  if (guard_.is_waiting()) next_graph_step_ = {};
   nodes_ = roster.peers().size();
   guard_.set_roster(roster, context_.node.self(), context_.settings.machine_cores);
   stealing_.set_roster(roster, first_victim);

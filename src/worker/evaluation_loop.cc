@@ -171,7 +171,8 @@ void Evaluation::attend(Time& now) {
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
   used_bytes_ = guard_.used_bytes();
   has_waiters_ = stealing_.has_waiters();
-  has_spare_ = looks_for_spare_ && (courier_.wants_roster() || stealing_.has_spare(now));
+  has_spare_ = looks_for_spare_ &&
+               (courier_.wants_roster() || guard_.spiller().wants_peers() || stealing_.has_spare(now));
   const bool may_run = !guard_.is_waiting();
   if (may_run != may_run_) {
     may_run_ = may_run;

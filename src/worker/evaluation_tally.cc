@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "code/code_place.h"
+#include "machine/spill/bales.h"
 #include "worker/evaluation.h"
 
 namespace lazuli::worker {
@@ -95,6 +96,8 @@ void Evaluation::count(wire::Tally& tally) {
   more("regions", graph.regions);
   more("censuses", graph.censuses);
   more("census_collections", graph.census_collections);
+  more("spilled_bytes", machine_.bales().counters().baled_bytes);
+  more("disk_bytes_written", machine_.bales().cellar().written_bytes());
   more("deposited_bytes", graph.deposited_bytes);
   more("short_offers", graph.short_offers);
   more("unanswered_deposits", guard_.unanswered_deposits());

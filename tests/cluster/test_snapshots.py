@@ -298,7 +298,7 @@ def test_the_files_of_snapshots_that_fail_do_not_pile_up(make_cluster, program):
 
 
 def test_a_job_that_went_without_its_sparks_is_resumed_without_them(make_cluster):
-    cluster = make_cluster(1, "--threads=2", "--node-memory=64M")
+    cluster = make_cluster(1, "--threads=2", "--node-memory=64M", "--node-disk=0")
     command = [Path(__file__).parent / "open/programs/WideResults.hs", "--", 40, 125_000, 300_000_000, 5_000_000]
     job = cluster.submit("--time-limit=150", *command)
     wait_for(lambda: "without its sparks" in cluster.ok("log", job), "a run without sparks", seconds=150)

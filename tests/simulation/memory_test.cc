@@ -162,17 +162,14 @@ TEST(Deposits, AListWithSecondLinksOutgrowsItsNode) {
   const Program plain = braid("plain");
   EXPECT_EQ(Lab(plain, 12, 4 * kMiB).final_answer(), plain.evaluate());
   const Program linked = braid("linked");
-  Lab lab(linked, 12, 4 * kMiB);
-  const Answer answer = lab.final_answer();
-  KNOWN_BUG(EXPECT_EQ(answer.error + answer.output, linked.evaluate().output), "out of memory");
+  EXPECT_EQ(Lab(linked, 12, 4 * kMiB).final_answer(), linked.evaluate());
 }
 
-// K34. Data with many thunks cannot be deposited.
 TEST(Deposits, ALazyHoardOutgrowsItsNode) {
   const Program program = workload("lifetimes", {"hoard", "100000", "3"});
   Lab lab(program, 20, kMiB);
-  const Answer answer = lab.final_answer();
-  KNOWN_BUG(EXPECT_EQ(answer.error + answer.output, program.evaluate().output), "out of memory");
+  EXPECT_EQ(lab.final_answer(), program.evaluate());
+  EXPECT_EQ(later_runs(lab.stats()), 0);
 }
 
 // The rows are one and a half times the limit, and 16 MB of them are read. A full node drops all its copies.
@@ -225,7 +222,7 @@ TEST(Crawling, ARunThatHoversAtItsLimitGivesWayToOneWithoutSparks) {
 
 TEST(Crawling, AJobDoesNotFailForARunThatWasGivenUp) {
   const Program program =
-      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Brim.hs", {"6500"});
+      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Brim.hs", {"10500"});
   Lab lab(program, 2, 4 * kMiB);
   for (int steps = 0; steps < 100 && !lab.run_until_answered(lab.network().now() + 500us);)
     steps += lab.top_up_first_run(4 * kMiB) ? 1 : 0;

@@ -121,6 +121,7 @@ ClusterOptions Scenario::with_snapshots(ClusterOptions options, uint64_t seed) c
   node::SnapshotSettings& settings = options.settings.snapshots;
   const int slices = (faults_ >= Faults::kRollbacks ? 1 : 16) << random() % 6;
   settings.interval = options.slice.value_or(0s) * slices * shape_.length;
+  options.settings.disk_bytes = seed % 3 == 0 ? 0 : size_t{1} << (14 + seed % 11);
   if (random() % 2 == 0) return options;
   settings.vault = vault_.options();
   settings.small_part_bytes = size_t{64} << random() % 8;
@@ -273,6 +274,9 @@ std::string_view Scenario::harm(size_t victim, size_t other) {
       network.crash(address);
       return cluster_.start_node(victim), "crashes and restarts at once";
     case 11:
+      for (const SimWorker* worker : cluster_.node(victim)->workers())
+        below(2) == 0 ? worker->fill_disk() : worker->damage_disk();
+      return shed(victim), "sheds, and its disk fails";
     case 12:
       return shed(victim), "sheds copies and recipes";
     case 13:
@@ -335,7 +339,9 @@ void Scenario::do_chore(size_t node, size_t other) {
     case 0:
       return heap.begin_census();
     case 1:
-      return heap.deposit(size_t{1} << (11 + below(8)), {&peer, 1});
+      heap.bale([&] { return machine::BalingPlan{size_t{128} << below(8), size_t{1} << (11 + below(10))}; });
+      heap.deposit({&peer, 1});
+      return cluster_.network().transport(cluster_.address(node)).wake();
     default:
       return shed(node);
   }

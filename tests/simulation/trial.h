@@ -13,6 +13,10 @@ inline Program workload(const char* name, std::vector<std::string> arguments) {
                           std::move(arguments));
 }
 
+inline void PrintTo(const Answer& answer, std::ostream* out) {  // NOLINT(readability-identifier-naming)
+  *out << answer.output << answer.error;
+}
+
 // A job on a cluster of its own.
 class Trial : public Cluster {
  public:

@@ -245,7 +245,6 @@ bool Census::must_collect(bool is_strict) const {
 void Census::pass_wave_on() {
   send_claims();
   open_->has_change = false;
-  open_->awaits_verdict = open_->wave->is_strict && claims_.has_unreached();
   open_->wave->echoes_due = open_->neighbours.size();
   for (const PeerId peer : open_->neighbours) {
     ByteWriter& out = write(peer, Kind::Wave, open_->name);

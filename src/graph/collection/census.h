@@ -41,9 +41,6 @@ class Census {
   void begin();
   [[nodiscard]] bool is_due() const { return due_at() <= tables_.host.now(); }
   [[nodiscard]] bool is_open() const { return open_.has_value(); }
-  // Whether this node may have had its last chance to claim. To deposit its garbage then would keep that
-  // alive, without its holds.
-  [[nodiscard]] bool awaits_verdict() const { return open_ && open_->awaits_verdict; }
 
   // Throws Error on malformed input.
   void on_item(ByteReader& in, PeerId from);
@@ -87,7 +84,6 @@ class Census {
     uint64_t last_wave = 0;
     std::optional<Wave> wave;  // Until it is answered.
     bool has_change = false;   // Since a wave was last passed on.
-    bool awaits_verdict = false;
   };
 
   [[nodiscard]] bool is_eager() const { return tables_.host.now() < eager_until_; }

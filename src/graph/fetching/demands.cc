@@ -6,6 +6,7 @@
 
 #include "graph/global_heap.h"
 #include "graph/repair/paths.h"
+#include "machine/spill/bales.h"
 
 namespace lazuli::graph {
 namespace {
@@ -186,6 +187,13 @@ bool Demands::advance(Id id) {
       return answer(id, value);
     }
     demand.ahead.reset();
+    // A keeper answers with a copy, and its heap does not grow.
+    if (machine::is_receipt(value)) {
+      demand.value.set(tables_.machine.bales().read(value));
+      demand.plan.is_deposit = true;
+      continue;
+    }
+    if (machine::is_spilled(value) && !tables_.machine.bales().open(value)) continue;
     if (Reference::is(value)) {
       const bool is_passed_on = demand.fetch.path.empty() && !demand.fetch.is_repair &&
                                 demand.peer != kSelf && Regions::can_mention(Reference::of(value));

@@ -8,6 +8,7 @@
 #include "graph/fetching/read_ahead.h"
 #include "graph/fetching/redirects.h"
 #include "graph/repair/sightings.h"
+#include "machine/spill/objects.h"
 
 namespace lazuli::graph {
 
@@ -24,6 +25,7 @@ constexpr uint8_t kMaxRounds = 8;
 }  // namespace
 
 void Fetcher::want(Value remote, bool demanded, uint64_t task) {
+  if (machine::is_spilled(remote)) return tables_.want_spilled(remote, demanded);
   if (Reference::is(remote)) return buyer_.want(remote, task);
   if (Tripwire::is(remote)) {
     const Value next = Tripwire::next(remote);
@@ -301,12 +303,6 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
         tables_.placeholders.find(asked.wish.goes_on ? frontier.members.front() : frontier.spine);
     if (next != nullptr) reply.next = next->remote;
   }
-  // What was deposited may come back small only since its long bytes follow by themselves. Those can be
-  // dropped again only with it.
-  reply.leaves_own = asked.was_dropped && std::ranges::any_of(frontier.members, [&](Id member) {
-                       const Placeholder* record = tables_.placeholders.find(member);
-                       return record != nullptr && record->was_dropped && record->address.origin == kSelf;
-                     });
   // What follows something that was dropped has been too, though the source has only now named it.
   for (const Id member : asked.was_dropped&& asked.wish.goes_on ? frontier.members : std::vector<Id>()) {
     Placeholder* record = tables_.placeholders.find(member);
@@ -326,8 +322,8 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
 }
 
 void Fetcher::keep(const Placeholder& asked, Value route, const Reply& reply) {
-  const bool is_structure =
-      reply.value.is_evaluated() && !reply.value.is_immediate() && reply.value.header().pointer_count() > 0;
+  const bool is_structure = reply.value.is_evaluated() && !reply.value.is_immediate() &&
+                            (reply.value.header().pointer_count() > 0 || asked.was_dropped);
   const Entry entry = is_structure ? tables_.directory.find(reply.value) : kNoEntry;
   const bool is_copy =
       entry != kNoEntry && (tables_.directory.address(entry).origin != kSelf || asked.was_dropped);
@@ -335,7 +331,7 @@ void Fetcher::keep(const Placeholder& asked, Value route, const Reply& reply) {
     tables_.directory.set(entry, Flag::Partial);
   if (asked.holder == kNoPeer) return;
   if (is_copy && asked.failures == 0 &&
-      (reply.bytes >= kEvictableBytes || unpacker_.last_yield().is_partial || reply.leaves_own)) {
+      (reply.bytes >= kEvictableBytes || unpacker_.last_yield().is_partial)) {
     return tables_.copies.add(reply.value, asked, route);
   }
   tables_.placeholders.release(asked.holder, asked.held);

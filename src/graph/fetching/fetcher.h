@@ -75,7 +75,6 @@ class Fetcher {
     Value value;
     Value next;  // What to fetch ahead, unless it is evaluated.
     size_t bytes = 0;
-    bool leaves_own = false;  // It names something that this node has made, and no longer has.
   };
 
   bool may_ask_unwanted(const Placeholder* record);

@@ -23,8 +23,6 @@ class OwnResults : private heap::Roots {
   void watch(Value spark, uint32_t code);
   // Call it before anything is packed.
   void cut_finished();
-  // Results that are no regions can go along with a deposit.
-  void forget() { watched_.clear(); }
 
  private:
   struct Watched {

@@ -238,12 +238,12 @@ inline void Packer::put(Value value, Place place) {
   value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);
 }
 
-// See Note [Heads] for why a root is copied. A deposit must leave nothing here.
+// See Note [Heads] for why a root is copied.
 bool Packer::try_region(Value value, Place place) {
   if (plan_.reader == kSelf || (place.is_root && plan_.is_repair)) return false;
   const bool may_be_in_region =
       value.is_evaluated()
-          ? Origins::may_have(value.header()) && !plan_.is_deposit &&
+          ? Origins::may_have(value.header()) &&
                 (place.is_root ? value.kind() >= Kind::Array : !must_stay_along(value, place.parent))
           : Reference::is(value);
   // Many regions in one packet are probably the results of many nodes.
@@ -306,9 +306,7 @@ void Packer::put_evaluated(Value value, Place place) {
       plan_.reader == kSelf || (is_widespread && !is_lost_head) ||
       (!is_new && !is_lost_head &&
        (directory.is_reader(entry, plan_.reader) || directory.address(entry).origin == plan_.reader));
-  const bool stays_behind =
-      header.kind() == Kind::Bytes && !(plan_.is_deposit && header.byte_count() <= plan_.budget_bytes);
-  const bool fits = !place.is_aside && !is_part && !stays_behind &&
+  const bool fits = !place.is_aside && !is_part && header.kind() != Kind::Bytes &&
                     has_room(header.pointer_count(), is_private) &&
                     !tables_.arrays.is_lazy(value, plan_.reader);
   if (fits && (!is_known || plan_.resends)) return put_copy(value, entry, note);

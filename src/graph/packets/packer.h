@@ -50,7 +50,7 @@ struct Plan {
   bool copies_root = false;   // If it is a cheap thunk.
   bool takes_recipe = false;  // Of the root, if it is a tree.
   bool is_result = false;     // Of a spark, which nobody has asked to see more of.
-  bool is_deposit = false;    // Long bytes go too, within the budget: a reference would keep them here.
+  bool is_deposit = false;    // Its bytes go as they are, and not as a region.
   bool is_repair = false;     // The root is copied, even if it is in a region.
   bool goes_on = false;       // The extras continue a scan, and each may take all the room.
   bool resends = false;       // The reader has dropped what it was sent.

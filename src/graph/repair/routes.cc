@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "machine/spill/objects.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -17,7 +19,7 @@ constexpr uint32_t kRunawayRises = 2;
 
 // A link is a constructor. It points to the rest of the route, and a fork also to a second rest.
 // No program's constructor has such an index.
-enum Link : uint32_t { kRun = 0xffff'ff00, kPeer, kRecipe, kFork };
+enum Link : uint32_t { kRun = machine::kFirstOwnConstructor, kPeer, kRecipe, kFork };
 enum Word : uint8_t { kBirth, kSize, kFirst, kSecond, kWords };
 // Added to the birth of a route that has no recipe.
 constexpr uint64_t kNoRecipe = uint64_t{1} << 63;
@@ -123,8 +125,6 @@ Anchor Routes::read_anchor(Value link, Path path) {
   }
   return anchor;
 }
-
-bool Routes::is_link(Header header) { return header.kind() == Kind::Constructor && header.low() >= kRun; }
 
 uint64_t Routes::length(Value route) { return route.is_immediate() ? 0 : links_in(route); }
 

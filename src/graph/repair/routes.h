@@ -76,7 +76,6 @@ class Routes {
 
   // Counts from 0.
   std::optional<Anchor> anchor(Value route, size_t number);
-  static bool is_link(Header header);
   // As anchor(), for one who will not use its recipe.
   std::optional<Anchor> find_anchor(Value route, size_t number);
   // The links on its longest way.

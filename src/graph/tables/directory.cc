@@ -141,6 +141,12 @@ void Directory::forget_copies() {
   }
 }
 
+void Directory::forget_values(const std::function<bool(Entry)>& is_chosen) {
+  for_each(Flag::Copy, [&](Entry entry) {
+    if (!has(entry, Flag::Pinned) && is_chosen(entry)) unbind(entry);
+  });
+}
+
 void Directory::trace(heap::Collector& collector, Flag flag) {
   const auto keep = [&](Entry entry) {
     Value& value = page(entry).values[entry % kPageEntries];

@@ -42,6 +42,13 @@ std::optional<GrownNames::Name> GrownNames::name_of(Value blackhole) const {
   return Name{copies_[next], std::move(path)};
 }
 
+std::vector<heap::Handle> GrownNames::handles() const {
+  std::vector<heap::Handle> handles;
+  handles.reserve(visits_.size());
+  for (const Visit& visit : visits_) handles.emplace_back(tables_.heap, visit.object);
+  return handles;
+}
+
 bool GrownNames::is_below_own_data(Value blackhole) const {
   for (uint32_t next = blackholes_.at(blackhole.bits).parent;; next = visits_[next].parent) {
     const Entry entry = tables_.directory.find(visits_[next].object);

@@ -26,6 +26,8 @@ class GrownNames {
   // Goes breadth-first, until it meets `wanted` or has visited so many objects.
   GrownNames(Tables& tables, Value wanted, int64_t most_objects);
 
+  // Of the objects on its paths.
+  [[nodiscard]] std::vector<heap::Handle> handles() const;
   // Whether it had met all that there is when it ended.
   [[nodiscard]] bool is_whole() const { return is_whole_; }
   [[nodiscard]] std::optional<Name> name_of(Value blackhole) const;

@@ -8,17 +8,13 @@
 
 #include "machine/eviction.h"
 #include "machine/heap_summary.h"
+#include "machine/spill/bales.h"
 
 namespace lazuli::sched {
 namespace {
 
 constexpr size_t kMaxHoardBytes = size_t{512} << 20;
 constexpr size_t kLeastTrimmedBytes = size_t{64} << 20;
-// For deposits. They are always the same, so a leak on one node fills no more than these before it fails.
-constexpr size_t kCandidates = 32;
-// For one that is a member and does not answer. A cut link can last, and the job may fit in some other way.
-// If it does not, it starts again: see Note [Nodes that are away].
-constexpr Duration kPatienceWithCandidates = 30s;
 
 size_t full_bytes(size_t limit_bytes) { return limit_bytes / 4 * 3; }
 
@@ -45,26 +41,22 @@ MemoryGuard::MemoryGuard(machine::Machine& machine, Scheduler& scheduler, graph:
 void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t cores) {
   nodes_per_core_ = std::max<int64_t>(static_cast<int64_t>(roster.on_machine_of(self).size() / cores), 1);
   global_heap_.set_nodes_per_core(nodes_per_core_);
-  random_.seed(self.incarnation);
-  others_.clear();
-  // A roster keeps the places of nodes that have left, so the candidates are spread over the rest.
+  // A roster keeps the places of nodes that have left.
   const size_t own = roster.place_of(self).value_or(0);
-  std::vector<size_t> present;
+  std::vector<net::Peer> nodes;
   for (size_t step = 1; step < roster.size(); ++step) {
-    if (const size_t place = (own + step) % roster.size(); roster.is_present(place)) present.push_back(place);
+    if (const size_t place = (own + step) % roster.size(); roster.is_present(place))
+      nodes.push_back(roster.at(place));
   }
-  global_heap_.set_nodes(present.size() + 1);
-  std::vector<net::Peer> nodes{roster.at(own)};
-  for (const size_t place : present) nodes.push_back(roster.at(place));
+  spiller_.set_peers(nodes, self.incarnation);
+  nodes.insert(nodes.begin(), roster.at(own));
+  global_heap_.set_nodes(nodes.size());
   global_heap_.set_key_owners(std::move(nodes));
-  const size_t count = std::min(present.size(), kCandidates);
-  for (size_t i = 1; i <= count; ++i)
-    others_.push_back(roster.at(present[i * (present.size() + 1) / (count + 1) - 1]));
 }
 
 size_t MemoryGuard::held_bytes() const {
   return machine_.stack_bytes() + scheduler_.sparks().bytes() + surge_bytes_ + global_heap_.table_bytes() +
-         machine_.tables().bytes() + machine_.memo().bytes();
+         machine_.tables().bytes() + machine_.memo().bytes() + machine_.bales().held_bytes();
 }
 
 size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
@@ -82,9 +74,13 @@ bool MemoryGuard::is_overfull(size_t limit_bytes) const {
 bool MemoryGuard::has_outgrown(size_t limit_bytes) const {
   const size_t old_bytes = machine_.heap().old_bytes();
   const size_t live_bytes = machine_.heap().statistics().live_bytes;
-  const size_t room_bytes = limit_bytes - std::min(limit_bytes, live_bytes + held_bytes_);
-  const size_t step_bytes = std::min(std::max(room_bytes / 8, limit_bytes / 32), room_bytes / 2);
-  return old_bytes + held_bytes_ > full_bytes(limit_bytes) &&
+  if (old_bytes + held_bytes_ <= limit_bytes / 2) return false;
+  const size_t held_bytes = held_bytes_ + std::max(machine_.stack_bytes(), stack_bytes_) - stack_bytes_;
+  const size_t room_bytes = limit_bytes - std::min(limit_bytes, live_bytes + held_bytes);
+  const size_t step_bytes = is_overflowing_ || may_hurry_
+                                ? room_bytes / 8 * 7
+                                : std::min(std::max(room_bytes / 8, limit_bytes / 32), room_bytes / 2);
+  return old_bytes + held_bytes > full_bytes(limit_bytes) &&
          old_bytes > live_bytes + std::max(step_bytes, limit_bytes / 128);
 }
 
@@ -107,7 +103,11 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   surge_bytes_ = std::max(spark_bytes_ - std::min(spark_bytes_, before_bytes), surge_bytes_ / 2);
   global_heap_.accept_deposits(
       std::max(limit_bytes / 8 * 5, static_cast<size_t>(crowded_share_ * static_cast<double>(limit_bytes))));
-  if (is_held_ || global_heap_.is_depositing() || (awaits_census_ && global_heap_.is_in_census())) return;
+  if (is_held_ || spiller_.is_busy(now) || (awaits_census_ && global_heap_.is_in_census())) return;
+  if (is_overflowing_ && !is_waiting() && (has_outgrown(limit_bytes) || used_bytes() > limit_bytes / 8 * 7)) {
+    spill(full_bytes(limit_bytes), limit_bytes, now);
+    if (spiller_.is_busy(now)) return;
+  }
 
   const bool has_collected = heap.statistics().major_collections != collections_;
   if (!has_collected && (has_outgrown(limit_bytes) || may_hold_waste(now))) collect(now);
@@ -121,14 +121,22 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   scheduler_.settle(now);
   park_hoarders(limit_bytes);
   if (!is_waiting() && used_bytes() > limit_bytes) note_overflow();
-  relieve(limit_bytes, now);
+  do {
+    relieve(limit_bytes, now);
+  } while (spilled_from_bytes_ && !spiller_.is_busy(now));
   if (used_bytes() <= limit_bytes / 8 * 7) vain_reliefs_ = 0;
   if (!is_waiting() && used_bytes() > limit_bytes / 8 * 7) park_all();
   // Queues and tables that have grown leave their old copies with the allocator, and nothing counts those.
   if (used_bytes() > std::max(full_bytes(limit_bytes), kLeastTrimmedBytes)) malloc_trim(0);
   scheduler_.set_full(used_bytes() > full_bytes(limit_bytes));
+  const bool has_spilled = machine_.bales().size() + machine_.bales().cellar().size() > 0;
+  scheduler_.ballast().set_has_spilled(has_spilled);
+  is_overflowing_ = is_overflowing_ && has_spilled;
+  may_hurry_ = !scheduler_.is_speculating() && spiller_.has_disk_for(limit_bytes);
+  if (is_overflowing_) machine_.heap().note_lasting(limit_bytes);
   collections_ = heap.statistics().major_collections;
   held_bytes_ = held_bytes();
+  stack_bytes_ = machine_.stack_bytes();
   shed_bytes_ = found_bytes - std::min(found_bytes, held_bytes_);
 }
 
@@ -177,24 +185,30 @@ void MemoryGuard::park_all() {
 void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   constexpr size_t kLeastGainParts = 64;
   constexpr size_t kRetryParts = 16;
-  const std::optional<size_t> before_bytes = std::exchange(deposit_from_bytes_, std::nullopt);
+  const std::optional<size_t> before_bytes = std::exchange(spilled_from_bytes_, std::nullopt);
   if (used_bytes() > full_bytes(limit_bytes)) machine_.tables().spares().shed();
   while (used_bytes() > full_bytes(limit_bytes) && machine_.memo().shed()) {
   }
-  if (used_bytes() > full_bytes(limit_bytes)) global_heap_.shed(before_bytes || is_overfull(limit_bytes));
+  if (!before_bytes && used_bytes() > full_bytes(limit_bytes)) global_heap_.shed(is_overfull(limit_bytes));
   if (used_bytes() > limit_bytes) machine_.tables().mailbox().shed();
-  if (before_bytes) spdlog::debug("a deposit took a node from {} to {} bytes", *before_bytes, used_bytes());
+  if (before_bytes) spdlog::debug("spilling took a node from {} to {} bytes", *before_bytes, used_bytes());
   if (!std::exchange(awaits_census_, false) && !before_bytes && used_bytes() > full_bytes(limit_bytes)) {
-    if (used_bytes() > limit_bytes || global_heap_.is_census_due()) global_heap_.begin_census();
+    if ((used_bytes() > limit_bytes && !spiller_.has_disk_for(limit_bytes)) || global_heap_.is_census_due())
+      global_heap_.begin_census();
     awaits_census_ = global_heap_.is_in_census();
     if (awaits_census_) return;
   }
   const bool is_stuck = before_bytes && used_bytes() + limit_bytes / kLeastGainParts > *before_bytes;
   if (before_bytes) stuck_at_bytes_ = is_stuck ? used_bytes() : 0;
-  if (before_bytes && !is_stuck) patient_until_.reset();
+  if (before_bytes && !is_stuck) spiller_.on_relief();
+  if (before_bytes)
+    is_overflowing_ =
+        used_bytes() <= full_bytes(limit_bytes) && used_bytes() + limit_bytes / 8 <= *before_bytes;
   const size_t retry_bytes = std::min(stuck_at_bytes_ + limit_bytes / kRetryParts, limit_bytes);
-  if (!is_stuck && is_overfull(limit_bytes) && used_bytes() > retry_bytes) deposit(limit_bytes, false);
-  if (!is_waiting() && used_bytes() > limit_bytes && awaits_candidate(now)) deposit(limit_bytes, true);
+  if (!is_stuck && is_overfull(limit_bytes) && spiller_.has_outlet() &&
+      used_bytes() > (puts_off_spilling_ ? limit_bytes : retry_bytes))
+    spill(0, limit_bytes, now);
+  if (!is_waiting() && used_bytes() > limit_bytes && spiller_.insist(now)) spilled_from_bytes_ = used_bytes();
   if (!is_waiting() && used_bytes() > limit_bytes) make_room(limit_bytes, now);
 }
 
@@ -205,20 +219,21 @@ void MemoryGuard::note_overflow() {
   if (has_given_up()) throw heap::OutOfMemory("out of memory: the job stays at its limit on one node");
 }
 
-// A peer that is away for a moment may cost time, but not the run.
-bool MemoryGuard::awaits_candidate(Time now) {
-  if (!global_heap_.has_deposit_missed_peer()) return false;
-  if (!patient_until_) patient_until_ = now + kPatienceWithCandidates;
-  return now < *patient_until_;
-}
-
-// Each deposit costs a few collections, so it makes room for much.
-void MemoryGuard::deposit(size_t limit_bytes, bool insists) {
-  if (puts_off_deposits_ && used_bytes() <= limit_bytes) return;
-  std::ranges::shuffle(others_, random_);
-  global_heap_.deposit(crowded_share_ > 0 ? limit_bytes / 4 : used_bytes() - limit_bytes / 4, others_,
-                       insists);
-  if (global_heap_.is_depositing()) deposit_from_bytes_ = used_bytes();
+// Until they have gone, bales for other nodes take the process over its limit.
+void MemoryGuard::spill(size_t least_bytes, size_t limit_bytes, Time now) {
+  awaits_census_ = global_heap_.is_in_census();
+  if (awaits_census_) return;
+  const size_t taken_bytes = std::min(machine_.heap().old_bytes() + held_bytes(), limit_bytes);
+  spiller_.spill(
+      limit_bytes + limit_bytes / 4 - taken_bytes,
+      [&] {
+        if (used_bytes() <= least_bytes) return false;
+        park_hoarders(limit_bytes);
+        spilled_from_bytes_ = used_bytes();
+        return true;
+      },
+      now);
+  scheduler_.settle(now);
 }
 
 void MemoryGuard::make_room(size_t limit_bytes, Time now) {
@@ -232,9 +247,10 @@ void MemoryGuard::make_room(size_t limit_bytes, Time now) {
   if (suspects.empty()) suspects = tasks.hoarders();
   const uint32_t running = suspects.empty() ? scheduler_.code_address().value_or(0)
                                             : machine_.task(suspects.front()->id).stack.code_address();
-  const std::string message = fmt::format(
-      "out of memory: the job needs more than its limit of {:.0f} MiB on one node{}",
-      static_cast<double>(limit_bytes) / kBytesPerMiB, machine::summarise_heap(machine_, running));
+  const std::string message =
+      fmt::format("out of memory: the job needs more than its limit of {:.0f} MiB on one node{}{}",
+                  static_cast<double>(limit_bytes) / kBytesPerMiB, machine::summarise_heap(machine_, running),
+                  spiller_.explain());
   scheduler_.settle(now);  // The summary has collected.
   const uint64_t evictions_before = evictions_;
   for (int turn = 0; turn <= machine::kLoneVictims && used_bytes() > limit_bytes; ++turn) {

@@ -5,11 +5,15 @@
 //   speculation holds a quarter   the tasks that hold most are parked until they are demanded
 //   over three quarters           no spark starts, caches are shed, and so are copies unless tasks reach much
 //   over seven eighths            every speculative task is parked
-//   at the limit                  all copies are shed. If that is not enough, no task runs until a census has
-//                                 ended, and data has gone to nodes under five eighths
+//   at the limit                  all copies are shed. If that is not enough, the heap is spilled: to the
+//   disk,
+//                                 or after a census to nodes under five eighths. No task runs meanwhile
 //   over it still                 attempts and undemanded tasks that hold much are ended: see
 //                                 Note [Eviction]. Then Cells that only keys keep are freed: see Note
 //                                 [Cells]. If that is not enough, the run is ended
+//
+// Once spilling has helped, and for as long as there are bales, the node is *overflowing*. It then goes
+// straight to its limit, and one collection both measures the heap and begins the next round.
 //
 // Note [Crawling]
 // A node can hover at its limit: each relief takes several collections, and frees only what the next moment's
@@ -21,13 +25,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <random>
 #include <string>
 #include <vector>
 
 #include "graph/global_heap.h"
 #include "machine/machine.h"
 #include "sched/members/roster.h"
+#include "sched/memory/spiller.h"
 #include "sched/scheduler.h"
 
 namespace lazuli::sched {
@@ -37,9 +41,10 @@ class MemoryGuard {
   MemoryGuard(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap);
 
   void set_roster(const Roster& roster, const net::Peer& self, size_t cores);
-  // For a run without sparks, which must fit wherever `eval` would: a deposit can keep garbage alive, so it
-  // makes one only where it would otherwise end.
-  void put_off_deposits() { puts_off_deposits_ = true; }
+  // For a run without sparks, which must fit wherever `eval` would: a bale can keep garbage alive, so it
+  // spills only where it would otherwise end.
+  void put_off_spilling() { puts_off_spilling_ = true; }
+  Spiller& spiller() { return spiller_; }
   // For a run that is restored on too few nodes: each takes deposits up to this part of its limit.
   void close_ranks(double share) { crowded_share_ = share; }
   // Until those nodes know of the run, it does nothing, and no task runs.
@@ -59,7 +64,7 @@ class MemoryGuard {
   void step(size_t limit_bytes, Time now);
 
   // Whether tasks must wait for memory to be freed. The global heap has work to do when this begins.
-  [[nodiscard]] bool is_waiting() const { return is_held_ || awaits_census_ || deposit_from_bytes_; }
+  [[nodiscard]] bool is_waiting() const { return is_held_ || awaits_census_ || spilled_from_bytes_; }
   // Live data as of the last major collection, and stacks.
   [[nodiscard]] size_t used_bytes() const;
   [[nodiscard]] uint64_t evictions() const { return evictions_; }
@@ -79,8 +84,7 @@ class MemoryGuard {
   void park_all();
   void relieve(size_t limit_bytes, Time now);
   void note_overflow();
-  bool awaits_candidate(Time now);
-  void deposit(size_t limit_bytes, bool insists);
+  void spill(size_t least_bytes, size_t limit_bytes, Time now);
   void make_room(size_t limit_bytes, Time now);
   // One round. Gives the tasks that are left of them, after a collection.
   std::vector<TaskRecord*> evict(const std::vector<TaskRecord*>& victims, const std::string& message,
@@ -90,12 +94,12 @@ class MemoryGuard {
   machine::Machine& machine_;
   Scheduler& scheduler_;
   graph::GlobalHeap& global_heap_;
-  std::vector<net::Peer> others_;
-  std::minstd_rand random_;
+  Spiller spiller_{machine_, global_heap_};
   int64_t nodes_per_core_ = 1;
-  std::optional<size_t> deposit_from_bytes_;  // What was used when the deposit under way began.
-  std::optional<Time> patient_until_;         // With candidates that do not answer. Until a deposit helps.
-  bool puts_off_deposits_ = false;
+  std::optional<size_t> spilled_from_bytes_;  // What was used when the round under way began.
+  bool is_overflowing_ = false;
+  bool may_hurry_ = false;  // No speculation needs to be stopped in time, and the disk has room.
+  bool puts_off_spilling_ = false;
   double crowded_share_ = 0;
   bool is_held_ = false;
   bool may_crawl_ = false;
@@ -107,6 +111,7 @@ class MemoryGuard {
   uint64_t evictions_ = 0;
   uint64_t unanswered_deposits_ = 0;
   size_t held_bytes_ = 0;   // At the last check.
+  size_t stack_bytes_ = 0;  // Of those.
   size_t shed_bytes_ = 0;   // What that check took off it.
   size_t spark_bytes_ = 0;  // At the last step.
   size_t surge_bytes_ =

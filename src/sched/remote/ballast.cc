@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "machine/spill/bales.h"
 #include "policy/placement.h"
 
 namespace lazuli::sched {
@@ -87,6 +88,12 @@ bool Ballast::holds_at_first(uint32_t code) const {
 }
 
 bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief_idle, Time now) {
+  // The size of an input that has been spilled is not known. The group's may add up to a heap.
+  if (has_spilled_ &&
+      heap_.limit_bytes() / kBytesPerObject / (group.size() + group.gone()) >
+          policy::affordable_objects(each, group.size() / heap_.evaluators(), now - group.made_at()) &&
+      machine::leads_to_spilled(inputs_.of(group.thunk(), group.sibling())))
+    return true;
   const bool follows = follows_data(group.code());
   if (holds_at_first(group.code()) && group.size() == 1 && now < group.made_at() + kLeastWait) return true;
   if (weighings_.size() >= kMaxWeighings) weighings_.clear();

@@ -49,6 +49,7 @@ class Ballast {
   }
   bool is_heavy(Value spark, Value sibling);
   void on_spark(Value thunk);
+  void set_has_spilled(bool has_spilled) { has_spilled_ = has_spilled; }
   // Whether the group's first spark, which should take `each`, is to stay here for now. Only a thief that is
   // idle gains by what it would wait.
   bool holds(const SparkQueue::Group& group, Duration each, bool is_thief_idle, Time now);
@@ -75,6 +76,7 @@ class Ballast {
 
   const heap::Heap& heap_;
   Clock& clock_;
+  bool has_spilled_ = false;
   absl::flat_hash_map<uint32_t, size_t> placements_;   // By code.
   absl::flat_hash_map<uint64_t, Weighing> weighings_;  // By the group's number.
   absl::flat_hash_map<uint32_t, int64_t> unplaced_;    // By code, in a row.

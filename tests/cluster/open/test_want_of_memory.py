@@ -101,7 +101,7 @@ def assert_waits_for_a_node(cluster, bring_back, *command):
 
 
 def test_core_20_a_job_that_needs_two_nodes_waits_for_one_that_is_paused(make_cluster):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=32M")
+    cluster = make_cluster(2, "--threads=1", "--node-memory=32M", "--node-disk=0")
     cluster.pause("node1")
     assert_waits_for_a_node(cluster, lambda: cluster.resume("node1"),
                             REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 1_850_000)
@@ -136,7 +136,7 @@ def test_record_32_a_job_waits_for_a_large_node_after_everything_has_restarted(t
 def test_core_13_a_job_that_fits_on_one_node_does_not_thrash_on_four(make_cluster):
     cluster = make_cluster(4, "--threads=1", "--node-memory=24M")
     status = run_as_under_eval(cluster, "NearlyFull", 16, 345_000, seconds=25)
-    assert status["stats"]["deposited_bytes"] == 0
+    assert status["stats"]["spilled_bytes"] == 0
 
 
 def test_core_16_a_map_that_fits_is_not_fetched_again_and_again(make_cluster):
@@ -146,7 +146,7 @@ def test_core_16_a_map_that_fits_is_not_fetched_again_and_again(make_cluster):
 
 
 def test_a_deposit_frees_what_it_moves_though_packets_are_small(make_cluster):
-    cluster = make_cluster(3, "--threads=1", "--node-memory=32M", LAZULI_PACKET_BYTES=2000)
+    cluster = make_cluster(3, "--threads=1", "--node-memory=32M", "--node-disk=0", LAZULI_PACKET_BYTES=2000)
     command = [REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 1_850_000]
     status = assert_as_under_eval(cluster, cluster.submit("--time-limit=140", *command), command)
     assert 0 < status["stats"]["deposited_bytes"] < 100e6  # The list takes 44 MB.
@@ -165,34 +165,31 @@ def test_k25_a_node_stays_within_its_limit(make_cluster):
     assert cluster.peak_bytes("node0") <= 64 << 20
 
 
-@known_bug("K25", "the packets of a deposit are not counted, and leave only a few MiB to spare", sometimes=True)
 def test_k25_a_node_that_deposits_stays_near_its_limit(make_cluster):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=128M", "--log-level=debug")
+    cluster = make_cluster(2, "--threads=1", "--node-memory=128M", "--node-disk=0", "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 7_000_000)
     assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (128 + 64) << 20
 
 
 def test_k25_a_deposit_makes_no_second_copy_of_the_heap(make_cluster):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=256M", "--log-level=debug")
+    cluster = make_cluster(2, "--threads=1", "--node-memory=256M", "--node-disk=0", "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 14_000_000)
     assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (256 + 128) << 20
 
 
 @pytest.mark.parametrize("passes", [1, 20])
 def test_core_36_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, passes):
-    cluster = make_cluster(3, "--threads=1", "--node-memory=48M")
+    cluster = make_cluster(3, "--threads=1", "--node-memory=48M", "--node-disk=0")
     words = [PROGRAMS / "TwoShelves.hs", "--", 25, 50, passes]
     job = cluster.submit("--time-limit=140", *words)
     assert cluster.ok("result", "--wait", job) == cluster.ok("eval", "--memory=256M", *words)
     assert 0 < cluster.status(job)["stats"]["deposited_bytes"] < 75 << 20
 
 
-@known_bug("core-35", "the long rows of a lazy array are not all freed when they leave again", sometimes=True)
 def test_core_35_an_array_of_long_rows_outgrows_its_node_and_is_read_again(make_cluster):
     run_as_under_eval(make_cluster(8, "--threads=1", "--node-memory=48M"), "LongRows", 1, 320, 256, 10)
 
 
-@pytest.mark.parametrize("loop", [
-    "forM", pytest.param("foldM", marks=known_bug("core-38", "one deposit is made, and no more", sometimes=True))])
+@pytest.mark.parametrize("loop", ["forM", "foldM"])
 def test_core_37_core_38_arrays_below_idle_thunks_leave_a_full_node(make_cluster, loop):
     run_as_under_eval(make_cluster(4, "--threads=1", "--node-memory=48M"), "Summaries", loop, 60, 10000, seconds=140)

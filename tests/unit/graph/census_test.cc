@@ -199,7 +199,8 @@ TEST_F(Revival, ADepositDoesNotKeepACopyThatLosesItsHolds) {
   heaps_[0].graph.accept_deposits(size_t{1} << 29);
   for (int hops = hops_of_census(); hops >= 0; --hops) {
     begin_census(hops);
-    heaps_[1].graph.deposit(kListBytes / 2, {&keeper, 1});
+    heaps_[1].graph.bale([] { return machine::BalingPlan{4096, kListBytes / 2}; });
+    heaps_[1].graph.deposit({&keeper, 1});
     end_census();
     EXPECT_TRUE(is_cell_whole()) << hops;
     EXPECT_FALSE(heaps_[1].graph.is_depositing());

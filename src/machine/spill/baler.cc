@@ -1,0 +1,257 @@
+#include "machine/spill/baler.h"
+
+#include <algorithm>
+#include <bit>
+#include <mutex>
+#include <utility>
+
+#include "machine/big.h"
+
+namespace lazuli::machine {
+namespace {
+
+using bale::is_literal;
+using bale::Spot;
+using heap::kWordBytes;
+
+// In a header, during the walk.
+constexpr uint64_t kStays = uint64_t{1} << 62;
+constexpr uint64_t kMoved = uint64_t{1} << 63;
+
+constexpr size_t kLeastWords = 12;     // Fewer are not worth an entry.
+constexpr size_t kTrailingWords = 64;  // Fewer go along even once their bale is full.
+constexpr size_t kLimitPerObject = 8;
+constexpr size_t kLimitPerLoss = 32;
+
+Header header_of(Value value) { return {*value.object() & ~(kStays | kMoved)}; }
+
+// The digits of an Integer go wherever it does.
+bool has_digits(Value value) {
+  return header_of(value).unmarked() == kBig && !is_literal(value.pointer(0)) &&
+         header_of(value.pointer(0)).kind() == Kind::Bytes;
+}
+
+Spot spot_in(uint64_t trail) {
+  if (trail % 2 != 0) return {trail / 2};
+  return {is_receipt({trail}) ? 0 : Value{trail}.raw(0)};
+}
+
+}  // namespace
+
+Baler::Baler(Machine& machine)
+    : heap_(machine.heap()),
+      bales_(machine.bales()),
+      most_words_(std::min(heap_.limit_bytes() / kLimitPerObject / kWordBytes, bale::kMaxWords / 4)),
+      body_(bale::kMaxWords * kWordBytes, 4096) {
+  heap_.collect_showing([this](Value held) {
+    if (is_literal(held)) return;
+    const std::scoped_lock lock(marks_lock_);
+    mark(held);
+  });
+}
+
+void Baler::mark(Value object) {
+  const size_t index = object.bits / kWordBytes % heap::kChunkWords;
+  Marks*& marks = marks_by_chunk_[object.bits >> heap::kChunkShift];
+  if (marks == nullptr) (marks = &marks_.emplace_back())->first = object.object() - index;
+  marks->bits[index / 64] |= uint64_t{1} << index % 64;
+}
+
+// It may or may not come to those that `visit` adds.
+void Baler::for_each_mark(const auto& visit) {
+  for (size_t chunk = 0, chunks = marks_.size(); chunk < chunks; ++chunk) {
+    const Marks& marks = marks_[chunk];
+    for (size_t word = 0; word < marks.bits.size(); ++word) {
+      for (uint64_t bits = marks.bits[word]; bits != 0; bits &= bits - 1)
+        visit(Value{reinterpret_cast<uint64_t>(marks.first + 64 * word + std::countr_zero(bits))});
+    }
+  }
+}
+
+void Baler::keep(Value object) {
+  *object.object() |= kStays;
+  mark(object);
+}
+
+void Baler::run(const BalingPlan& plan) noexcept {
+  plan_ = plan;
+  plan_.bale_bytes = std::min(plan.bale_bytes, most_words_ * kWordBytes);
+  first_number_ = number_ = bales_.add();
+  for_each_mark([&](Value held) { *held.object() |= kStays; });
+  for_each_mark([&](Value held) {
+    if (header_of(held).kind() <= Kind::Selector) return;
+    for (const Value field : std::span(&held.pointer(0), header_of(held).pointer_count())) {
+      if (!is_literal(field)) keep(field);
+    }
+  });
+  const auto settle_all = [&] {
+    while (!unsettled_.empty()) {
+      const auto [fields, is_small] = unsettled_.back();
+      fields.size() == 1 ? unsettled_.pop_back()
+                         : static_cast<void>(unsettled_.back().first = fields.subspan(1));
+      settle(fields.front(), is_small);
+    }
+  };
+  for_each_mark([&](Value held) {
+    settle_fields(held, false);
+    settle_all();
+  });
+  for (; words_ > 0; settle_all()) close();
+  for_each_mark([&](Value held) { *held.object() &= ~kStays; });
+  bales_.counters().baled_bytes += moved_bytes_;
+  if (moved_bytes_ > 0) heap_.collect(true);
+}
+
+void Baler::settle_fields(Value holder, bool is_small) {
+  if (has_digits(holder)) return keep(holder.pointer(0));
+  if (const size_t count = header_of(holder).pointer_count())
+    unsettled_.emplace_back(std::span(&holder.pointer(0), count), is_small);
+}
+
+// Once is enough, and twice does no harm.
+void Baler::settle(Value& field, bool is_small) {
+  const Value value = field;
+  if (is_literal(value) || (*value.object() & kStays) != 0 || is_spilled(value)) return;
+  const Header header = header_of(value);
+  LAZULI_CHECK(header.kind() <= Kind::Selector);
+  if (trail_of(value) == nullptr) {
+    // In a graph with no small cut, the entries and exits would outgrow what they replace.
+    has_stopped_ = has_stopped_ || bales_.cellar().loose_bytes() > plan_.most_loose_bytes ||
+                   added_bytes_ > moved_bytes_ / 4 * 3 + heap_.limit_bytes() / kLimitPerLoss;
+    if (!has_stopped_ && header.kind() == Kind::Bytes && header.byte_count() >= plan_.bale_bytes) {
+      trails_of_bytes_[value.bits] = bales_.cellar().store(value.bytes()).bits;
+      moved_bytes_ += header.byte_count();
+    } else if (!has_stopped_ && !is_small && weighs(value, kLeastWords)) {
+      pack(value);
+    } else {
+      settle_fields(value, can_move(value));
+      return keep(value);
+    }
+  }
+  field = enter(*trail_of(value));
+  if ((words_ + exits_.size()) * kWordBytes >= plan_.bale_bytes) close();
+}
+
+inline bool Baler::can_move(Value value) const {
+  const Header header{*value.object()};
+  if (header.kind() > Kind::Selector || header.words() - 2 >= most_words_) return false;
+  if (header.kind() != Kind::Constructor) return true;
+  return header.low() < kFirstOwnConstructor &&
+         !(has_digits(value) && header_of(value.pointer(0)).words() >= most_words_);
+}
+
+bool Baler::weighs(Value value, size_t words) {
+  std::array<uint64_t, kTrailingWords> stack;
+  stack[0] = value.bits;
+  size_t sum = 0;
+  for (size_t size = 1; size > 0;) {
+    const Value next{stack[--size]};
+    if (is_literal(next) || !can_move(next) || trail_of(next) != nullptr) continue;
+    if ((sum += next.header().words()) >= words) return true;
+    for (const Value field : next.pointers()) stack[size++] = field.bits;
+  }
+  return false;
+}
+
+inline uint64_t* Baler::trail_of(Value value) {
+  if ((*value.object() & kMoved) != 0) return value.object() + 1;
+  if (Header{*value.object()}.kind() != Kind::Bytes) return nullptr;
+  const auto found = trails_of_bytes_.find(value.bits);
+  return found == trails_of_bytes_.end() ? nullptr : &found->second;
+}
+
+Value Baler::enter(uint64_t& trail) {
+  if (trail % 2 == 0) return {trail};
+  const Spot spot = spot_in(trail);
+  const Value entry = heap_.allocate_small(kBaleEntry, /*is_lasting=*/true);
+  entry.raw(0) = spot.bits;
+  entry.raw(1) = Value{}.bits;
+  spot.number() == number_ ? entries_.push_back(entry)
+                           : static_cast<void>(entry.pointer(0) = tags_[spot.number() - first_number_]);
+  bales_.add_entry(entry);
+  added_bytes_ += (kBaleEntry.words() + 1) * kWordBytes;
+  trail = entry.bits;
+  return entry;
+}
+
+// A field that is left pending when the bale is full would cost an exit and an entry. So those count towards
+// its size, and the small ones go along.
+void Baler::pack(Value root) {
+  constexpr size_t kWordsPerPending = 8;
+  const size_t bale_words = plan_.bale_bytes / kWordBytes;
+  bool is_full = false;
+  size_t small_above = SIZE_MAX;  // The pending fields from here on are those of something small.
+  copy(root);
+  while (!pending_.empty()) {
+    uint64_t& field = body_.begin()[pending_.back()];
+    pending_.pop_back();
+    const Value value{field};
+    if (pending_.size() < small_above) small_above = SIZE_MAX;
+    if (const uint64_t* trail = trail_of(value)) {
+      const Spot spot = spot_in(*trail);
+      field = spot.number() == number_ ? bale::kInner + spot.offset_words() * kWordBytes : exit_to(value);
+      continue;
+    }
+    is_full = is_full || words_ + kWordsPerPending * pending_.size() >= bale_words;
+    bool goes = words_ < most_words_ && can_move(value) &&
+                (value.kind() != Kind::Bytes || value.header().byte_count() < plan_.bale_bytes);
+    if (goes && is_full && small_above == SIZE_MAX) {
+      goes = !weighs(value, kTrailingWords);
+      if (goes) small_above = pending_.size();
+    }
+    field = goes ? copy(value) : exit_to(value);
+  }
+}
+
+inline uint64_t Baler::copy(Value value) {
+  uint64_t* const from = value.object();
+  const Header header = header_of(value).unmarked();
+  const size_t offset = std::exchange(words_, words_ + header.words());
+  uint64_t* const to = body_.begin() + offset;
+  to[0] = header.bits;
+  std::copy_n(from + 1, header.words() - 1, to + 1);
+  if (has_digits(value)) {
+    to[1] = copy(value.pointer(0));
+  } else {
+    for (size_t word = header.pointer_count(); word > 0; --word) {
+      if (is_literal({from[word]})) continue;
+      __builtin_prefetch(Value{from[word]}.object());
+      pending_.push_back(offset + word);
+    }
+  }
+  const uint64_t trail = 2 * Spot::at(number_, offset).bits + 1;
+  if (header.kind() == Kind::Bytes) {
+    trails_of_bytes_.try_emplace(value.bits, trail);
+  } else {
+    from[0] |= kMoved;
+    from[1] = trail;
+  }
+  return bale::kInner + offset * kWordBytes;
+}
+
+uint64_t Baler::exit_to(Value value) {
+  const auto [found, is_new] = exit_numbers_.try_emplace(value.bits, 1 + exits_.size());
+  if (is_new) exits_.push_back(value);
+  return bale::kExit + found->second * kWordBytes;
+}
+
+void Baler::close() {
+  const Header header = Header::of_length(Kind::Array, 1 + exits_.size());
+  uint64_t* const object = heap_.allocate_words(header.words());
+  *object = header.bits;
+  const Value tag = tags_.emplace_back(Value::of(object));
+  const std::string_view body(reinterpret_cast<const char*>(body_.begin()), words_ * kWordBytes);
+  tag.pointer(0) = bales_.cellar().store(body);
+  std::ranges::copy(exits_, &tag.pointer(1));
+  if (!exits_.empty()) unsettled_.emplace_back(tag.pointers().subspan(1), false);
+  for (const Value entry : entries_) entry.pointer(0) = tag;
+  bales_.set_bytes(std::exchange(number_, bales_.add()), body.size());
+  moved_bytes_ += body.size();
+  added_bytes_ += header.words() * kWordBytes;
+  words_ = 0;
+  entries_.clear();
+  exits_.clear();
+  exit_numbers_.clear();
+}
+
+}  // namespace lazuli::machine

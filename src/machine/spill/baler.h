@@ -1,0 +1,88 @@
+// Cuts a heap into bales: see Note [Bales]. For one pause, under Exclusive.
+//
+// Note [Baling]
+// A major collection shows every object that something outside the heap points to, however weakly: a stack, a
+// spark, a name. Those *stay*, and so do blackholes, Remotes, Cells and Failures, with what they point to. So
+// no table and no task can tell that anything has moved, but by finding a Remote in a field.
+//
+// One walk then goes depth first from all that stays. It copies each object into the open bale, and leaves
+// its Spot in its place. A pointer to it from any other bale, or from what stays, is led to an entry. Nothing
+// reaches the originals after that, and a second collection frees them.
+//
+// It takes all that it can, hot or cold. What is in use comes back at about what it cost to write, so that is
+// within a constant factor of the best choice, and the next round is as far off as can be.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "base/spin_lock.h"
+#include "machine/machine.h"
+#include "machine/spill/bales.h"
+
+namespace lazuli::machine {
+
+class Baler {
+ public:
+  // Makes the first collection. If run() is to follow, nothing may change the heap in between.
+  explicit Baler(Machine& machine);
+  // Half of it cannot be undone.
+  void run(const BalingPlan& plan) noexcept;
+
+ private:
+  // The objects that stay, of one chunk of addresses.
+  struct Marks {
+    uint64_t* first = nullptr;
+    std::array<uint64_t, heap::kChunkWords / 64> bits{};
+  };
+
+  void mark(Value object);
+  void for_each_mark(const auto& visit);
+  void keep(Value object);
+  // These two lead the fields of something that stays to what has become of their objects.
+  void settle_fields(Value holder, bool is_small);
+  void settle(Value& field, bool is_small);
+  // Whether what could move with it comes to so many words.
+  bool weighs(Value value, size_t words);
+  [[nodiscard]] bool can_move(Value value) const;
+  // The word that says where it has gone: its entry or receipt, or twice its Spot plus 1. Null if it is here.
+  uint64_t* trail_of(Value value);
+  Value enter(uint64_t& trail);
+  void pack(Value root);
+  uint64_t copy(Value value);
+  uint64_t exit_to(Value value);
+  void close();
+
+  heap::Heap& heap_;
+  Bales& bales_;
+  BalingPlan plan_;
+  size_t most_words_;  // Of an object, and of a bale before its last one.
+  bool has_stopped_ = false;
+  size_t moved_bytes_ = 0;
+  size_t added_bytes_ = 0;
+
+  SpinLock marks_lock_;
+  std::deque<Marks> marks_;
+  absl::flat_hash_map<uint64_t, Marks*> marks_by_chunk_;
+  // Fields that wait for settle(), and whether they are known to lead to little.
+  std::vector<std::pair<std::span<Value>, bool>> unsettled_;
+  absl::flat_hash_map<uint64_t, uint64_t> trails_of_bytes_;  // An Integer may still need the original.
+  uint64_t first_number_ = 0;
+  std::vector<Value> tags_;  // From that number on.
+
+  // The open bale.
+  uint64_t number_ = 0;
+  heap::Region body_;
+  size_t words_ = 0;
+  std::vector<uint32_t> pending_;  // Offsets of fields that still hold their Values.
+  std::vector<Value> entries_;
+  std::vector<Value> exits_;
+  absl::flat_hash_map<uint64_t, uint32_t> exit_numbers_;
+};
+
+}  // namespace lazuli::machine

@@ -1,0 +1,178 @@
+#include "machine/spill/bales.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "machine/machine.h"
+
+namespace lazuli::machine {
+namespace {
+
+using bale::Spot;
+
+// It stays there when another evaluator resolves the entry.
+Spot spot_of(Value entry) { return {entry.object()[1 + kBaleEntry.pointers()]}; }
+
+}  // namespace
+
+bool leads_to_spilled(std::span<const Value> values) {
+  constexpr size_t kMostObjects = 512;
+  std::vector<Value> found(values.begin(), values.end());
+  for (size_t next = 0; next < found.size(); ++next) {
+    const Value value = follow(found[next]);
+    if (is_spilled(value)) return true;
+    if (!value.is_evaluated() || value.is_immediate() || found.size() >= kMostObjects) continue;
+    const std::span<const Value> fields =
+        value.pointers().first(std::min(value.pointers().size(), kMostObjects));
+    found.insert(found.end(), fields.begin(), fields.end());
+  }
+  return false;
+}
+
+Bales::Bales(Machine& machine, Disk* disk) : machine_(machine), heap_(machine.heap()), cellar_(heap_, disk) {
+  heap_.add_roots(this);
+}
+
+size_t Bales::held_bytes() const {
+  constexpr size_t kNodeBytes = 56;  // Of a map.
+  return cellar_.loose_bytes() + cellar_.size() * (sizeof(Cellar::Lot) + kNodeBytes) +
+         bales_.size() * (sizeof(Bale) + kNodeBytes) + entry_count_ * sizeof(Value);
+}
+
+size_t Bales::table_bytes() const {
+  constexpr size_t kBytesPerBale = 400;
+  return bales_.size() * kBytesPerBale + entry_count_ * (kBaleEntry.words() + 2) * sizeof(Value);
+}
+
+std::optional<Value> Bales::open(Value spilled) {
+  const Header header = spilled.header();
+  if (header == kReceipt) {
+    const std::scoped_lock lock(lock_for(spilled.bits));
+    if (is_receipt(spilled)) machine_.resolve(spilled, read(spilled));
+  }
+  if (header != kBaleEntry) return std::nullopt;
+  const uint64_t number = spot_of(spilled).number();
+  const std::scoped_lock lock(lock_for(number));
+  Bale& bale = bales_.at(number);
+  if (bale.entries.empty()) return std::nullopt;
+  const Value tag = spilled.pointer(0);
+  const Value body = follow(tag.pointer(0));
+  const Cellar::Lot* lot = cellar_.find(body);
+  if (lot == nullptr && !body.is_evaluated() && !is_failure(body)) return body;
+
+  const size_t bytes = lot != nullptr ? lot->bytes() : body.is_evaluated() ? body.bytes().size() : 0;
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays)
+  const auto words = std::make_unique_for_overwrite<uint64_t[]>(bytes / sizeof(uint64_t) + 1);
+  char* const data = reinterpret_cast<char*>(words.get());
+  if (body.is_evaluated()) body.bytes().copy(data, bytes);
+  if (is_failure(body) || (lot != nullptr && !lot->read(data))) {
+    const Value failure = is_failure(body) ? body : make_loss();
+    for (const Value entry : std::exchange(bale.entries, {})) machine_.resolve(entry, failure);
+    return std::nullopt;
+  }
+  unpack({words.get(), bytes / sizeof(uint64_t)}, tag);
+  for (const Value entry : std::exchange(bale.entries, {}))
+    machine_.resolve(entry, {words[spot_of(entry).offset_words()]});
+
+  const size_t before_bytes = std::max(run_bytes(number - 1), run_bytes(number + 1));
+  bale.run_bytes = before_bytes + bytes;
+  bale.opened_at = ++openings_;
+  counters_.opened_bytes += bytes;
+  if (before_bytes > 0) counters_.scanned_bytes += bytes;
+  return std::nullopt;
+}
+
+Value Bales::read(Value receipt) {
+  const Cellar::Lot& lot = *cellar_.find(receipt);
+  const Value bytes = heap_.allocate(Header::of_length(Kind::Bytes, lot.bytes()));
+  return lot.read(bytes.data()) ? bytes : make_loss();
+}
+
+Value Bales::make_loss() {
+  spdlog::warn("the disk has damaged data that a job had put there");
+  return make_failure(heap_, Reason::Lost, "a value was lost to a damaged disk");
+}
+
+void Bales::unpack(std::span<uint64_t> words, Value tag) {
+  heap_.note_lasting(words.size_bytes());
+  for (size_t at = 0; at < words.size();) {
+    const size_t count = Header{words[at]}.words();
+    LAZULI_CHECK_JOB(count <= words.size() - at);
+    uint64_t* const object = heap_.allocate_words(count);
+    std::copy_n(&words[at], count, object);
+    words[std::exchange(at, at + count)] = Value::of(object).bits;
+  }
+  for (size_t at = 0; at < words.size();) {
+    const Value object{words[at]};
+    for (Value& field : object.pointers()) {
+      if (bale::is_literal(field)) continue;
+      const size_t index = static_cast<uint32_t>(field.bits) / sizeof(uint64_t);
+      field.bits >= bale::kExit ? heap_.write(field, tag.pointer(index))
+                                : static_cast<void>(field.bits = words[index]);
+    }
+    at += object.header().words();
+  }
+}
+
+size_t Bales::run_bytes(uint64_t number) {
+  constexpr uint64_t kLateOpeningsPerEvaluator = 4;
+  const auto found = bales_.find(number);
+  if (found == bales_.end()) return 0;
+  const bool is_late = openings_ - found->second.opened_at < kLateOpeningsPerEvaluator * heap_.evaluators();
+  return is_late ? found->second.run_bytes.load() : 0;
+}
+
+// As much again as it has read in a row.
+std::vector<Value> Bales::bodies_ahead(Value entry, size_t most_bytes) {
+  const uint64_t number = spot_of(entry).number();
+  const int step = run_bytes(number - 1) >= run_bytes(number + 1) ? 1 : -1;
+  most_bytes = std::min(most_bytes, run_bytes(number - step));
+  std::vector<Value> bodies;
+  size_t bytes = 0;
+  for (auto next = bales_.find(number + step); next != bales_.end(); next = bales_.find(next->first + step)) {
+    const Bale& bale = next->second;
+    if ((bytes += bale.bytes > 0 ? bale.bytes : most_bytes / 8 + 1) >= most_bytes) break;
+    if (!bale.entries.empty()) bodies.push_back(follow(bale.entries.front().pointer(0).pointer(0)));
+  }
+  return bodies;
+}
+
+std::vector<Value> Bales::stale_entries(size_t most_bytes) {
+  std::vector<Value> entries;
+  size_t bytes = 0;
+  for (const auto& [number, bale] : bales_) {
+    if (!bale.is_stale || bale.entries.empty()) continue;
+    entries.push_back(bale.entries.front());
+    if ((bytes += bale.bytes > 0 ? bale.bytes : most_bytes / 8) >= most_bytes) break;
+  }
+  return entries;
+}
+
+void Bales::adopt(std::span<Value> entries) {
+  std::ranges::sort(entries, {}, [](Value entry) { return spot_of(entry).bits; });
+  uint64_t former = 0;
+  for (const Value entry : entries) {
+    const Spot spot = spot_of(entry);
+    if (std::exchange(former, spot.number()) != spot.number()) add();
+    entry.raw(0) = Spot::at(last_number_, spot.offset_words()).bits;
+    add_entry(entry);
+  }
+}
+
+void Bales::sweep(heap::Collector& collector) {
+  if (!collector.is_major()) return;
+  cellar_.sweep(collector);
+  entry_count_ = 0;
+  for (auto next = bales_.begin(); next != bales_.end();) {
+    Bale& bale = next->second;
+    if (std::erase_if(bale.entries, [&](Value& entry) { return !collector.survives(entry); }) > 0)
+      bale.is_stale = true;
+    entry_count_ += bale.entries.size();
+    next = bale.entries.empty() ? bales_.erase(next) : std::next(next);
+  }
+}
+
+}  // namespace lazuli::machine

@@ -1,0 +1,76 @@
+#include "machine/spill/cellar.h"
+
+#include <ranges>
+#include <utility>
+
+namespace lazuli::machine {
+
+bool Cellar::Lot::read(char* to) const {
+  if (extent_) return extent_->read(to);
+  loose_.copy(to, loose_.size());
+  return true;
+}
+
+Value Cellar::store(std::string_view bytes) {
+  const Value receipt = heap_.allocate_small(kReceipt, /*is_lasting=*/true);
+  store(bytes, receipt);
+  return receipt;
+}
+
+void Cellar::store(std::string_view bytes, Value receipt) {
+  Lot lot;
+  lot.receipt_ = receipt;
+  if (!write(lot, bytes)) lot.loose_ = bytes;
+  bytes_ += bytes.size();
+  loose_bytes_ += lot.loose_.size();
+  const std::scoped_lock lock(mutex_);
+  receipt.raw(0) = ++last_number_;
+  lots_.emplace_hint(lots_.end(), last_number_, std::move(lot));
+}
+
+bool Cellar::write(Lot& lot, std::string_view bytes) {
+  lot.extent_ = disk_.write(bytes);
+  if (lot.extent_) written_bytes_ += bytes.size();
+  return lot.extent_.has_value();
+}
+
+const Cellar::Lot* Cellar::find(Value receipt) {
+  if (!is_receipt(receipt)) return nullptr;
+  const std::scoped_lock lock(mutex_);
+  return numbered(receipt.raw(0));
+}
+
+const Cellar::Lot* Cellar::numbered(uint64_t number) const {
+  const auto found = lots_.find(number);
+  return found == lots_.end() || !is_receipt(found->second.receipt_) ? nullptr : &found->second;
+}
+
+std::vector<uint64_t> Cellar::tidy() {
+  std::vector<uint64_t> numbers;
+  for (auto& [number, lot] : std::views::reverse(lots_)) {
+    if (lot.extent_) continue;
+    if (write(lot, lot.loose_)) {
+      loose_bytes_ -= std::exchange(lot.loose_, {}).size();
+    } else {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
+void Cellar::drop(uint64_t number) {
+  const Lot& lot = lots_.at(number);
+  bytes_ -= lot.bytes();
+  loose_bytes_ -= lot.loose_.size();
+  lots_.erase(number);
+}
+
+void Cellar::sweep(const heap::Collector& collector) {
+  for (auto next = lots_.begin(); next != lots_.end();) {
+    auto& [number, lot] = *next++;
+    if (!collector.survives(lot.receipt_) || !is_receipt(lot.receipt_) || lot.receipt_.raw(0) != number)
+      drop(number);
+  }
+}
+
+}  // namespace lazuli::machine

@@ -1,0 +1,114 @@
+#include "sched/memory/spiller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "machine/spill/bales.h"
+
+namespace lazuli::sched {
+namespace {
+
+// They are always the same, so a leak on one node fills no more than these before it fails.
+constexpr size_t kCandidates = 32;
+// For one that is a member and does not answer. A cut link can last, and the job may fit in some other way.
+// If it does not, it starts again: see Note [Nodes that are away].
+constexpr Duration kPatience = 30s;
+
+}  // namespace
+
+void Spiller::set_peers(const std::vector<net::Peer>& peers, uint64_t seed) {
+  random_.seed(seed);
+  may_recruit_ = false;
+  candidates_.clear();
+  const size_t count = std::min(peers.size(), kCandidates);
+  for (size_t i = 1; i <= count; ++i) candidates_.push_back(peers[i * (peers.size() + 1) / (count + 1) - 1]);
+}
+
+bool Spiller::has_disk_for(size_t bytes) const {
+  return machine_.bales().cellar().disk().room_bytes() >= bytes;
+}
+
+bool Spiller::has_outlet() const {
+  constexpr size_t kLimitParts = 64;
+  return may_recruit_ || !candidates_.empty() || machine_.bales().size() > 0 ||
+         has_disk_for(machine_.heap().limit_bytes() / kLimitParts);
+}
+
+// A scan wants large bales, whose entries cost least. Look-ups want small ones.
+size_t Spiller::next_bale_bytes() {
+  constexpr size_t kLeastBytes = size_t{15} << 9;    // With what goes along, it fills two blocks of the disk.
+  constexpr size_t kUsualBytes = size_t{112} << 10;  // One that comes back from another node dies young.
+  constexpr size_t kMostBytes = size_t{1} << 20;
+  constexpr size_t kLimitParts = 64;
+  const machine::Bales::Counters& counters = machine_.bales().counters();
+  const uint64_t opened = counters.opened_bytes - std::exchange(opened_bytes_, counters.opened_bytes);
+  const uint64_t scanned = counters.scanned_bytes - std::exchange(scanned_bytes_, counters.scanned_bytes);
+  const size_t limit_bytes = machine_.heap().limit_bytes();
+  const bool is_dear = machine_.bales().table_bytes() > limit_bytes / 8;
+  const size_t most_bytes =
+      std::clamp(limit_bytes / kLimitParts, kLeastBytes, is_dear ? kMostBytes : kUsualBytes);
+  const bool is_scattered = opened > limit_bytes / 8 && scanned < opened / 4;
+  const size_t bytes = std::min(bale_bytes_, most_bytes);
+  return bale_bytes_ = std::clamp(is_scattered && !is_dear ? bytes / 8 : 2 * bytes, kLeastBytes, most_bytes);
+}
+
+void Spiller::spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Time now) {
+  constexpr size_t kLimitPerReopened = 32;
+  machine::Bales& bales = machine_.bales();
+  const heap::Heap& heap = machine_.heap();
+  for (const Value entry : bales.stale_entries(heap.limit_bytes() / kLimitPerReopened))
+    global_heap_.on_blocked(entry, /*demanded=*/false);
+  size_t before_bytes = 0;
+  global_heap_.bale([&]() -> std::optional<machine::BalingPlan> {
+    if (!is_needed()) return std::nullopt;
+    before_bytes = heap.statistics().live_bytes;
+    bales.cellar().tidy();
+    return {{next_bale_bytes(), may_recruit_ || !candidates_.empty() ? spare_bytes : 0}};
+  });
+  if (before_bytes == 0) return;
+  spdlog::debug("bales of {} bytes took a heap from {} to {}, and leave {} loose", bale_bytes_, before_bytes,
+                heap.statistics().live_bytes, bales.cellar().loose_bytes());
+  // The first collection could not know which chunks would be left nearly empty.
+  const uint64_t collections = heap.statistics().major_collections;
+  global_heap_.shed();
+  if (heap.statistics().major_collections == collections && heap.statistics().live_bytes < before_bytes / 2)
+    machine_.heap().collect(true);
+  deposit(/*insists=*/false, now);
+}
+
+// The disk has more room once a snapshot has been written.
+void Spiller::deposit(bool insists, Time now) {
+  machine::Cellar& cellar = machine_.bales().cellar();
+  owes_deposit_ = cellar.loose_bytes() > 0 && cellar.disk().frozen_bytes() > 0;
+  if (owes_deposit_ || cellar.tidy().empty()) return;
+  if (may_recruit_ && !patient_until_) patient_until_ = now + kPatience;
+  may_recruit_ = owes_deposit_ = may_recruit_ && now < patient_until_;
+  std::ranges::shuffle(candidates_, random_);
+  global_heap_.deposit(candidates_, insists);
+}
+
+bool Spiller::is_busy(Time now) {
+  if (owes_deposit_) deposit(/*insists=*/false, now);
+  return owes_deposit_ || global_heap_.is_depositing();
+}
+
+// A peer that is away for a moment may cost time, but not the run.
+bool Spiller::insist(Time now) {
+  if (!global_heap_.has_deposit_missed_peer()) return false;
+  if (!patient_until_) patient_until_ = now + kPatience;
+  if (now < *patient_until_) deposit(/*insists=*/true, now);
+  return is_busy(now);
+}
+
+std::string Spiller::explain() const {
+  machine::Cellar& cellar = machine_.bales().cellar();
+  const size_t allowance_bytes = cellar.disk().allowance_bytes();
+  const size_t bytes = cellar.bytes() - cellar.loose_bytes();
+  if (allowance_bytes == 0 || (cellar.loose_bytes() == 0 && has_disk_for(allowance_bytes / 2))) return {};
+  return fmt::format("\n  It had {} MiB more on that node's disk, where --node-disk allows {} MiB",
+                     bytes >> 20, allowance_bytes >> 20);
+}
+
+}  // namespace lazuli::sched

@@ -1,0 +1,61 @@
+// Moves a full node's data out of its heap: into bales, which go to its disk, and when that is full to other
+// nodes. MemoryGuard says when. It is the loop's, under Exclusive.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "graph/global_heap.h"
+#include "machine/machine.h"
+
+namespace lazuli::sched {
+
+class Spiller {
+ public:
+  Spiller(machine::Machine& machine, graph::GlobalHeap& global_heap)
+      : machine_(machine), global_heap_(global_heap) {}
+
+  // The run's other nodes, in the order of its roster from this one on.
+  void set_peers(const std::vector<net::Peer>& peers, uint64_t seed);
+  // For a root, which has none until it asks.
+  void let_recruit() { may_recruit_ = true; }
+  [[nodiscard]] bool wants_peers() const { return may_recruit_ && patient_until_; }
+
+  // Whether bales would have somewhere to go.
+  [[nodiscard]] bool has_outlet() const;
+  [[nodiscard]] bool has_disk_for(size_t bytes) const;
+  // Makes a major collection, and then bales, if that `is_needed`. That may not change the heap. What the
+  // disk cannot take stays in memory, up to `spare_bytes`, and is then deposited.
+  void spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Time now);
+  // Whether tasks must wait for other nodes to take bales.
+  [[nodiscard]] bool is_busy(Time now);
+  // Asks again those that have not answered, unless they have had their time. Returns whether it is busy.
+  bool insist(Time now);
+  void on_relief() { patient_until_.reset(); }
+  // For the message of a run that ends for memory: lines about the disk, or none.
+  [[nodiscard]] std::string explain() const;
+
+ private:
+  size_t next_bale_bytes();
+  void deposit(bool insists, Time now);
+
+  machine::Machine& machine_;
+  graph::GlobalHeap& global_heap_;
+  std::vector<net::Peer> candidates_;
+  std::minstd_rand random_;
+  bool may_recruit_ = false;
+  bool owes_deposit_ = false;
+  std::optional<Time> patient_until_;  // With nodes that do not answer.
+  size_t bale_bytes_ = SIZE_MAX;
+  // These two are as of the last round.
+  uint64_t opened_bytes_ = 0;
+  uint64_t scanned_bytes_ = 0;
+};
+
+}  // namespace lazuli::sched
