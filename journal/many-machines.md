@@ -104,3 +104,25 @@ long, 9.0 s against 8.8 s, so that is more processor time and no gain.
 2. Does a job go on from its snapshot after a real loss of power, which drops unsynced writes and closes no connection? The same eight will do.
 3. Do tables keep their speed when no machine could hold a level? The 15-puzzle on a few machines, and then on four times as many.
 4. Do the figures for 1,000 threads still hold, now that each run has a process on each node and takes snapshots? First on 64 machines, and on more only if those pass.
+
+### Answers
+
+**1. It does.** At 1a139c26, on machines whose link took 1.2 ms and carried 380 MB/s, six searches gained 3.15, against 3.17 on the emulated link.
+The eight before them gained 2.65, and the sixteen of `bench/searches` 1.23. So tuning stays on one machine.
+
+**2. Yes.** All nine machines, the replicas' too, lost power at 70% of `queens 17 5`, which then took 61.9 s against 59.3. But a search on tables with 10 GB live had no
+snapshot, for want of a shared folder. One worker's loss then cost 43 s of repairs and a restart: 71 s against 19. That led to partners' disks, and to repairs that do not pass through the root.
+
+**3. The link decides.** At 868b1103 other machines carried only 80 to 160 MB/s. We first took depth 29's 22 s on 64 cores, against 18.6 s on 32 before, for a regression. But it sends 15.8 GB, which is 90 MB/s a node.
+
+| Depth | Machines of 8 cores | Time | Live |
+| --- | --- | --- | --- |
+| 31 | 8 | 60.6 s | 21 GB |
+| 31 | 32 | 25.0 s | 23 GB |
+| 32, with one machine's power lost at 20 s | 32 | 61.6 s | 66 GB |
+| 34 | 32 | 134 s | 126 GB |
+
+A first touch of a page there runs at 0.3 GB/s, and collecting took two fifths of the processor time.
+
+**4. On 256 threads they do.** `queens 17 5` kept 87% busy over 9.6 s. A hot thunk took 0.5 s, and no holder sent a block over six times. `queens 18 5` lost three
+machines of 31, its root among them, at 43 s, and ended at 73.9 s, with 16,630 core-seconds.
