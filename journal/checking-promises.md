@@ -173,3 +173,42 @@ The test of spines is back, with its old bound on bytes. It allows at most one r
   inside an outage. One client for each user now submits a trivial job four times a second.
 
 No prior art was opened for this entry.
+
+## The campaign at 0876c61 and 07e04e8
+
+The run on one machine is of commit `0876c61`, and that on separate machines of `07e04e8`. Those are virtual ones of four cores each, all AMD EPYC, and a loss of power drops their
+unsynced writes.
+
+| | One machine | Separate machines |
+| --- | --- | --- |
+| Cluster | Five nodes, of 3 threads and of 1 | Three machines with a replica and a node each, four with eight nodes, and clients on an eighth. Nodes have 1 to 4 threads |
+| Faults | 84: each of the twenty-one kinds four times | 161 in two spells of about 125 s, after four minutes without any. Each was followed by a rest |
+| Commands | 15,020 | 29,123 |
+| Jobs acknowledged | 2,489 | 5,230 |
+| Those that were not the trivial job that is submitted steadily | 696 | 1,763 |
+| Results read and compared; previews; `get`s | 4,987; 252; 183 | 9,004; 596; 413 |
+| Jobs that copied thunks; abandoned a copy; sent a tree as a recipe; read findings | 276; 18; 80; 11 | 796; 58; 258; 71 |
+| Jobs that were repaired; restarted; recalled sparks; recalled entries | 27; 31; 25; 5 | 36; 41; 28; 9 |
+| Submissions refused; unknown | 71; 4 | 27; 0 |
+| Submissions made wholly without a majority | 29 | None by the checker's margins for clocks. Five began within 0.3 s of a cut and were refused before its end |
+| Attempts by a trespasser | 1,082 | 1,800 |
+| Violations | 0 | 0 |
+
+| On separate machines | Times |
+| --- | --- |
+| A machine lost power: alone; with the other replicas'; with one or three others that have only nodes | 5; 6; 8 |
+| A partition: both ways; one-way; of two replicas, for 9 s | 5; 2; 2 |
+| A machine paused | 4 |
+| A replica killed; paused; back with an old disk; with an empty one | 19; 20; 8; 1 |
+| A node killed; paused; drained; back with an empty disk | 26; 23; 16; 14 |
+| A replica's clock wrong by a day, for 5 s | 2 |
+
+The campaign on one machine had these options:
+
+    --seed 62 --decks 4 --sharing 6 --small 30 --tangles 8 --clients 2 --unfinished 2 --nodes 5 --calm 20
+
+On separate machines, each of two recorders had `--clients 3 --unfinished 3 --sharing 9`. One had `--small 25 --tangles 8`, and the other
+only the sharing tasks, tangles and `slowly`. 
+
+Such runs miss defects that need two mechanisms to meet. At `07e04e8` they missed every wrong answer and loss that [0.4.0 mends](../CHANGELOG.md),
+which testers found by reading the code and aiming at it.

@@ -13,6 +13,8 @@ install(RUNTIME_DEPENDENCY_SET libraries
 
 install(FILES ../README.md ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(DIRECTORY ../docs ../examples DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(CODE "set(manual \"${CMAKE_INSTALL_DOCDIR}\")")
+install(SCRIPT unlink_sources.cmake)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME lazuli)
 install(FILES systemd/lazuli-node.service systemd/lazuli-replica.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME lazuli.conf)

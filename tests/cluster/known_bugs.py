@@ -3,6 +3,6 @@
 import pytest
 
 
-def known_bug(case, what, sometimes=False):
+def known_bug(what, sometimes=False):
     """The test must fail by an assertion. It may also pass if the bug shows only `sometimes`, as with a race."""
-    return pytest.mark.xfail(reason=f"{case}: {what}", raises=AssertionError, strict=not sometimes)
+    return pytest.mark.xfail(reason=what, raises=AssertionError, strict=not sometimes)

@@ -25,7 +25,7 @@ main = do
 """
 
 
-def test_client_7_a_file_is_read_between_iseof_and_getline_at_the_end_of_a_piece(lazuli, program, tmp_path):
+def test_a_file_is_read_between_iseof_and_getline_at_the_end_of_a_piece(lazuli, program, tmp_path):
     numbers = range(1000001, 1020001)
     text = "".join(f"{number}\n" for number in numbers)
     keys = tmp_path / "keys.txt"

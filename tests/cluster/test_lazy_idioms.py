@@ -12,12 +12,12 @@ def run_often(cluster, times, *arguments):
 
 
 # The race itself is in tests/unit/graph/selectors_test.cc.
-@pytest.mark.parametrize("idiom", ["parts", "eithers"], ids=["node-11", "races-1"])
+@pytest.mark.parametrize("idiom", ["parts", "eithers"])
 def test_a_large_packet_has_the_right_half_of_each_pair(make_cluster, idiom):
     run_often(make_cluster(2, "--threads=3", "--node-memory=1G"), 3, idiom, 0, 6, 30000)
 
 
-def test_node_8_a_sparked_half_of_a_pair_ends_no_node(make_cluster):
+def test_a_sparked_half_of_a_pair_ends_no_node(make_cluster):
     run_often(make_cluster(1, "--threads=4", "--node-memory=1G"), 5, "halves", 0, 10, 20000)
 
 

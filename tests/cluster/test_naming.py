@@ -22,7 +22,7 @@ def keys_of(cluster):
     return {job["key"] for job in json.loads(cluster.ok("jobs", "--json"))}
 
 
-def test_client_1_a_key_in_brackets_names_one_job(small_cluster, program):
+def test_a_key_in_brackets_names_one_job(small_cluster, program):
     keys = {"1", "2", "[1,2]", "7", "[7]", "{}", "[]", "-5"}
     for key in keys:
         assert small_cluster.ok("run", "--time-limit=60", f"--id={key}", program(ECHO), "--", key) == key
@@ -35,7 +35,7 @@ def test_client_1_a_key_in_brackets_names_one_job(small_cluster, program):
     assert keys_of(small_cluster) == {"1", "2", "7"}
 
 
-def test_operator_13_a_copy_of_a_running_cluster_is_not_that_cluster(small_cluster, program, tmp_path):
+def test_a_copy_of_a_running_cluster_is_not_that_cluster(small_cluster, program, tmp_path):
     small_cluster.ok("run", "--time-limit=60", "--id=precious", program(ECHO), "--", "precious")
     copy = Cluster(tmp_path / "copy")
     shutil.copytree(small_cluster.folder, copy.folder, ignore=shutil.ignore_patterns("data"))
@@ -47,7 +47,7 @@ def test_operator_13_a_copy_of_a_running_cluster_is_not_that_cluster(small_clust
     assert small_cluster.ok("result", "precious") == "precious"
 
 
-def test_operator_13_a_cluster_that_was_moved_while_running_can_be_stopped(program, tmp_path):
+def test_a_cluster_that_was_moved_while_running_can_be_stopped(program, tmp_path):
     first, moved = Cluster(tmp_path / "first"), Cluster(tmp_path / "moved")
     first.up("--nodes=1", "--node-memory=512M")
     first.folder.rename(moved.folder)
@@ -60,7 +60,7 @@ def test_operator_13_a_cluster_that_was_moved_while_running_can_be_stopped(progr
         moved.down()
 
 
-def test_client_3_get_gives_a_job_that_runs_again_with_the_same_answer(small_cluster, program, tmp_path, monkeypatch):
+def test_get_gives_a_job_that_runs_again_with_the_same_answer(small_cluster, program, tmp_path, monkeypatch):
     names = ["../g.txt", "g.txt", "input/g.txt", "run.sh", "Data/List.hs", "./-x", str(tmp_path / "far/g.txt")]
     work = tmp_path / "work"
     for name in names:
@@ -102,13 +102,13 @@ def test_get_keeps_a_pushed_module_literate_whatever_the_case_of_its_suffix(smal
     assert (tmp_path / "again/Shout.lhs").exists()
 
 
-def test_user_45_get_finds_a_module_whose_capital_is_beyond_ascii(small_cluster, program, tmp_path):
+def test_get_finds_a_module_whose_capital_is_beyond_ascii(small_cluster, program, tmp_path):
     small_cluster.ok("push", program("module Été where\nwarm = True\n", "Summer.hs"))
     small_cluster.ok("get", "Été", tmp_path / "again")
     assert "warm" in (tmp_path / "again/Été.hs").read_text()
 
 
-def test_user_4_one_attached_file_never_stands_for_another(lazuli, program, tmp_path, monkeypatch):
+def test_one_attached_file_never_stands_for_another(lazuli, program, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "runs/monday").mkdir(parents=True)
     (tmp_path / "latest").symlink_to("runs/monday")

@@ -18,14 +18,14 @@ def command(name, *arguments):
 
 
 @pytest.mark.parametrize("nodes, jobs, words", [
-    pytest.param(2, 4, command("SharedClosures", 2000), id="graph-3"),
-    pytest.param(3, 4, command("OverrunClosures", 3000), id="crossing-1"),
-    pytest.param(3, 4, command("TrieOfClosures", 100, 80), id="crossing-2"),
-    pytest.param(3, 2, command("UnneededDiagnoses", 60000, 4000000), id="crossing-7"),
-    pytest.param(3, 2, command("ForwardingChains", 30000, 40, 1000000), id="crossing-9"),
-    pytest.param(3, 1, command("CopiedLookup", 3000, 40), id="crossing-10"),
-    pytest.param(3, 1, command("SearchOverChains", 60000, 40, 1000000, 1), id="crossing-11"),
-    pytest.param(3, 2, command("BranchesOfInput", 30), id="core-8"),
+    pytest.param(2, 4, command("SharedClosures", 2000), id="SharedClosures"),
+    pytest.param(3, 4, command("OverrunClosures", 3000), id="OverrunClosures"),
+    pytest.param(3, 4, command("TrieOfClosures", 100, 80), id="TrieOfClosures"),
+    pytest.param(3, 2, command("UnneededDiagnoses", 60000, 4000000), id="UnneededDiagnoses"),
+    pytest.param(3, 2, command("ForwardingChains", 30000, 40, 1000000), id="ForwardingChains"),
+    pytest.param(3, 1, command("CopiedLookup", 3000, 40), id="CopiedLookup"),
+    pytest.param(3, 1, command("SearchOverChains", 60000, 40, 1000000, 1), id="SearchOverChains"),
+    pytest.param(3, 2, command("BranchesOfInput", 30), id="BranchesOfInput"),
 ])
 def test_the_answer_is_that_of_eval(lazuli, make_cluster, nodes, jobs, words):
     expected = lazuli.ok("eval", "--memory", "1G", *words)
@@ -35,14 +35,14 @@ def test_the_answer_is_that_of_eval(lazuli, make_cluster, nodes, jobs, words):
     assert all(member["pid"] for member in cluster.members().values())
 
 
-def test_crossing_8_an_error_with_a_slow_message_is_no_loop(make_cluster):
+def test_an_error_with_a_slow_message_is_no_loop(make_cluster):
     cluster = make_cluster(4, "--threads", 1, "--node-memory", "1G")
     for entry in range(7000, 19000, 2000):
         words = command("NeededDiagnosis", 20000, entry, 20000000)
         assert f"entry {entry} has no solution" in cluster.fails(1, "run", "--time-limit", 150, *words)
 
 
-def test_graph_3_a_repair_finds_the_variables_of_a_closure(lazuli, make_cluster):
+def test_a_repair_finds_the_variables_of_a_closure(lazuli, make_cluster):
     words = command("ReturnedClosures", 24, 400000000)
     expected = lazuli.ok("eval", "--memory", "1G", *words)
     cluster = make_cluster(4, "--threads", 1, "--node-memory", "1G")
@@ -53,7 +53,7 @@ def test_graph_3_a_repair_finds_the_variables_of_a_closure(lazuli, make_cluster)
 
 
 @pytest.mark.parametrize("table", ["array", "map", "trie"])
-def test_crossing_3_entries_that_point_to_shared_data_get_no_copies_of_it(lazuli, make_cluster, table):
+def test_entries_that_point_to_shared_data_get_no_copies_of_it(lazuli, make_cluster, table):
     words = command("ChosenPlans", table, 12000)
     cluster = make_cluster(3, "--threads", 1, "--node-memory", "40M")
     job = cluster.submit("--time-limit", 150, *words)

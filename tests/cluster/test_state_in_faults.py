@@ -43,7 +43,7 @@ def test_references_that_sparks_gave_back_outlive_the_root(make_cluster, counter
 
 
 @pytest.mark.parametrize("cells", ["first", "all"])
-def test_graph_2_a_full_node_keeps_its_mutable_arrays(make_cluster, cells):
+def test_a_full_node_keeps_its_mutable_arrays(make_cluster, cells):
     cluster = make_cluster(4, "--threads=1", "--node-memory=64M")
     command = [PROGRAMS / "Rows.hs", "--", cells, 780, 10_000]
     assert cluster.ok("run", "--time-limit=150", *command) == cluster.ok("eval", *command)

@@ -36,7 +36,7 @@ def let_rest():
     time.sleep(1.5)
 
 
-def test_store_1_reports_1_old_records_beside_a_new_note_are_caught_up(replicas, tmp_path):
+def test_old_records_beside_a_new_note_are_caught_up(replicas, tmp_path):
     """What a flipped bit in the write-ahead log leaves, or a backup that is copied beside such a log."""
     replicas.save("old")
     replicas.settle()
@@ -52,7 +52,7 @@ def test_store_1_reports_1_old_records_beside_a_new_note_are_caught_up(replicas,
     assert replicas.records(0) >= held
 
 
-def test_store_1_a_flipped_bit_anywhere_in_the_write_ahead_log_loses_nothing(replicas, tmp_path):
+def test_a_flipped_bit_anywhere_in_the_write_ahead_log_loses_nothing(replicas, tmp_path):
     doomed = replicas.save("doomed")
     let_rest()
     replicas.ok("delete", doomed)
@@ -78,7 +78,7 @@ def test_store_1_a_flipped_bit_anywhere_in_the_write_ahead_log_loses_nothing(rep
 
 
 @pytest.mark.parametrize("how", ["restore", "rename"])
-def test_store_3_a_file_that_goes_back_under_a_running_replica_is_caught_up(replicas, tmp_path, how):
+def test_a_file_that_goes_back_under_a_running_replica_is_caught_up(replicas, tmp_path, how):
     replicas.save("old")
     replicas.settle()
     copy_database(replicas.file(0), tmp_path / "backup.db")
@@ -121,7 +121,7 @@ def test_a_cache_that_is_deleted_under_a_running_replica_is_made_again(replicas)
     assert list(replicas.folder.glob("data*/cache/programs/*")) and list(replicas.folder.glob("data*/cache/blocks/*"))
 
 
-def test_record_38_erasing_keeps_pace_with_a_file_that_cannot_shrink_yet(replicas, program):
+def test_erasing_keeps_pace_with_a_file_that_cannot_shrink_yet(replicas, program):
     """A long list of free pages makes shrinking quadratic. Past 32 MiB of them, 8 MiB are erased each second."""
     def chunks(number):
         return sql(replicas.file(number), "SELECT count(*) FROM records WHERE key >= x'43' AND key < x'44'")[0][0]
@@ -150,7 +150,7 @@ def test_a_log_that_is_deleted_under_a_running_replica_is_noticed(replicas, suff
     assert replicas.records(0) >= held
 
 
-def test_record_23_a_cached_program_in_place_of_cached_blocks_is_a_miss(replicas):
+def test_a_cached_program_in_place_of_cached_blocks_is_a_miss(replicas):
     replicas.save("first")
     replicas.stop(*ALL)
     programs = list(replicas.folder.glob("data*/cache/programs/*"))
@@ -168,7 +168,7 @@ def keep_the_scrubber_busy(replicas, program):
     replicas.ok("run", program("main = getContents >>= print . length\n"), input=os.urandom(3_000_000).hex().encode())
 
 
-def test_store_10_operator_9_a_row_whose_number_ends_a_scan_is_damage(replicas, program):
+def test_a_row_whose_number_ends_a_scan_is_damage(replicas, program):
     keep_the_scrubber_busy(replicas, program)
     replicas.save("later")
     held = replicas.settle()
@@ -190,7 +190,7 @@ def test_store_10_operator_9_a_row_whose_number_ends_a_scan_is_damage(replicas, 
 
 
 @pytest.mark.parametrize("byte", [0, 1, 32])
-def test_operator_11_a_flipped_key_in_the_index_is_mended_once(replicas, program, byte):
+def test_a_flipped_key_in_the_index_is_mended_once(replicas, program, byte):
     keep_the_scrubber_busy(replicas, program)
     jobs = sorted(replicas.save(text) for text in "ab")
     held = replicas.settle()
@@ -203,7 +203,7 @@ def test_operator_11_a_flipped_key_in_the_index_is_mended_once(replicas, program
         assert replicas.log(0).count("is damaged") == 1
 
 
-def test_store_10_a_replica_with_a_damaged_chunk_is_not_merged_until_it_is_mended(replicas, program):
+def test_a_replica_with_a_damaged_chunk_is_not_merged_until_it_is_mended(replicas, program):
     keep_the_scrubber_busy(replicas, program)
     replicas.ok("run", program("main = getContents >>= print . length\n"), input=b"x" * 500_000 + b"precious" * 9)
     held = replicas.settle()
@@ -224,7 +224,7 @@ def dump_and_restore(folder, then=""):
         database.executescript(dump + then)
 
 
-def test_operator_1_dumps_of_all_three_are_restored(replicas):
+def test_dumps_of_all_three_are_restored(replicas):
     job = replicas.save("precious")
     replicas.stop(*ALL)
     for number in ALL:
@@ -235,7 +235,7 @@ def test_operator_1_dumps_of_all_three_are_restored(replicas):
 
 
 @pytest.mark.parametrize("then", ["", "PRAGMA journal_mode = WAL;"])
-def test_operator_7_a_restored_dump_gives_space_back(replicas, program, then):
+def test_a_restored_dump_gives_space_back(replicas, program, then):
     replicas.ok("run", program("main = getContents >>= print . length\n"), input=b"x" * 4_000_000)
     replicas.settle()
     replicas.stop(0)
@@ -247,7 +247,7 @@ def test_operator_7_a_restored_dump_gives_space_back(replicas, program, then):
 
 
 @pytest.mark.parametrize("at, bit", [(60, 0x80), (62, 1), (63, 1), (63, 2)])
-def test_k15_a_damaged_version_is_mended_in_place(replicas, at, bit):
+def test_a_damaged_version_is_mended_in_place(replicas, at, bit):
     replicas.save("precious")
     held = replicas.settle()
     replicas.stop(0)
@@ -265,7 +265,7 @@ def obey_file_modes():
 
 
 @pytest.mark.parametrize("name", ["store.db", "store.db-wal", "store.db-shm"])
-def test_operator_2_a_file_that_cannot_be_written_stops_the_start(replicas, name):
+def test_a_file_that_cannot_be_written_stops_the_start(replicas, name):
     job = replicas.save("precious")
     held = replicas.settle()
     replicas.stop(0)
@@ -288,7 +288,7 @@ def ruin_page(data, number):
 
 
 @pytest.mark.parametrize("page", [1, 4], ids=["header", "index"])
-def test_k1_records_are_saved_from_three_damaged_files(replicas, program, page):
+def test_records_are_saved_from_three_damaged_files(replicas, program, page):
     text = "".join(f"{line}\n" for line in range(400_000))
     job = replicas.submit(program("main = interact id\n"), input=text.encode())
     assert replicas.ok("result", "--wait", job) == text
@@ -305,7 +305,7 @@ def test_k1_records_are_saved_from_three_damaged_files(replicas, program, page):
     replicas.fails(1, "result", deleted)
 
 
-def test_k1_records_are_saved_from_the_write_ahead_log_of_a_damaged_file(replicas):
+def test_records_are_saved_from_the_write_ahead_log_of_a_damaged_file(replicas):
     job = replicas.save("precious")
     replicas.settle()
     replicas.stop(*ALL, how=signal.SIGKILL)
@@ -316,7 +316,7 @@ def test_k1_records_are_saved_from_the_write_ahead_log_of_a_damaged_file(replica
     assert replicas.ok("result", job) == "precious\n"
 
 
-def test_store_2_a_file_that_was_set_aside_is_kept_until_both_peers_are_merged(replicas):
+def test_a_file_that_was_set_aside_is_kept_until_both_peers_are_merged(replicas):
     job = replicas.save("precious")
     replicas.settle()
     replicas.stop(*ALL)
@@ -334,7 +334,7 @@ def test_store_2_a_file_that_was_set_aside_is_kept_until_both_peers_are_merged(r
     assert replicas.ok("result", job) == "precious\n"
 
 
-def test_k1_a_job_that_the_third_replica_knows_runs_again_if_both_copies_of_its_result_are_lost(replicas):
+def test_a_job_that_the_third_replica_knows_runs_again_if_both_copies_of_its_result_are_lost(replicas):
     replicas.stop("node")
     job = replicas.submit("--time-limit", 60, replicas.folder / "Echo.hs", "--", "precious")
     replicas.settle()
@@ -349,8 +349,8 @@ def test_k1_a_job_that_the_third_replica_knows_runs_again_if_both_copies_of_its_
     assert replicas.ok("result", "--wait", job) == "precious\n"
 
 
-@known_bug("K32", "with one replica away and another restarted, a saved result cannot be read")
-def test_k32_a_result_is_read_with_one_replica_away_and_another_restarted(replicas):
+@known_bug("with one replica away and another restarted, a saved result cannot be read")
+def test_a_result_is_read_with_one_replica_away_and_another_restarted(replicas):
     job = replicas.save("precious")
     replicas.stop(1, 2)
     replicas.replica(1)

@@ -31,7 +31,7 @@ def move_replica_0(replicas):
     return old
 
 
-def test_operator_3_a_retired_replica_makes_no_majority(replicas):
+def test_a_retired_replica_makes_no_majority(replicas):
     replicas.save("before")
     replicas.stop(0)
     old = move_replica_0(replicas)
@@ -46,7 +46,7 @@ def test_operator_3_a_retired_replica_makes_no_majority(replicas):
     assert "serving" not in replicas.log(0)
 
 
-def test_operator_3_half_way_through_a_move_the_old_address_and_the_new_make_no_majorities(replicas):
+def test_half_way_through_a_move_the_old_address_and_the_new_make_no_majorities(replicas):
     old = move_replica_0(replicas)
     replicas.stop(1)
     replicas.up(1)
@@ -70,7 +70,7 @@ def start_on(replicas, folder):
 
 
 @pytest.mark.parametrize("backup", [False, True], ids=["folder", "backup"])
-def test_operator_5_another_clusters_data_is_refused(replicas, tmp_path, backup):
+def test_another_clusters_data_is_refused(replicas, tmp_path, backup):
     with replica_set(tmp_path / "other") as other:
         other.save("foreign")
         foreign = other.settle()
@@ -85,7 +85,7 @@ def test_operator_5_another_clusters_data_is_refused(replicas, tmp_path, backup)
 
 
 @pytest.mark.parametrize("place", ["header", "name"])
-def test_record_8_another_clusters_data_is_refused_with_a_flipped_bit_too(replicas, tmp_path, place):
+def test_another_clusters_data_is_refused_with_a_flipped_bit_too(replicas, tmp_path, place):
     backup = tmp_path / "restored/store.db"
     backup.parent.mkdir()
     with replica_set(tmp_path / "other") as other:
@@ -123,7 +123,7 @@ def is_taken_only_on_the_operators_word(replicas, folder):
     return start_on(replicas, folder)
 
 
-def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused(replicas, tmp_path):
+def test_an_unnamed_folder_of_another_cluster_is_refused(replicas, tmp_path):
     load_old_store(tmp_path / "old")
     held = save_and_settle(replicas)
     replicas.stop(0)
@@ -136,7 +136,7 @@ def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused(replicas, tm
     assert start_on(replicas, tmp_path / "old")
 
 
-def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_though_it_is_damaged(replicas, tmp_path):
+def test_an_unnamed_folder_of_another_cluster_is_refused_though_it_is_damaged(replicas, tmp_path):
     load_old_store(tmp_path / "old")
     with bytes_of(tmp_path / "old/store.db") as data:
         data[0] ^= 1
@@ -148,7 +148,7 @@ def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_though_it_is
     assert replicas.records(1) == replicas.records(2) == held
 
 
-def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_beside_a_new_disk(replicas, tmp_path):
+def test_an_unnamed_folder_of_another_cluster_is_refused_beside_a_new_disk(replicas, tmp_path):
     load_old_store(tmp_path / "old")
     held = save_and_settle(replicas)
     replicas.stop(*ALL)
@@ -161,7 +161,7 @@ def test_operator_5_an_unnamed_folder_of_another_cluster_is_refused_beside_a_new
     assert replicas.settle() == held
 
 
-def test_record_29_a_file_of_which_too_little_is_left_to_be_known_is_mended_from_the_peers(replicas, tmp_path):
+def test_a_file_of_which_too_little_is_left_to_be_known_is_mended_from_the_peers(replicas, tmp_path):
     """All that is left is a record that neither peer has. It does not spread, since it may be another cluster's."""
     load_old_store(tmp_path / "old")
     sql(tmp_path / "old/store.db", "DELETE FROM records WHERE substr(key, 1, 1) != x'44'")
@@ -177,7 +177,7 @@ def test_record_29_a_file_of_which_too_little_is_left_to_be_known_is_mended_from
     assert (replicas.data(0) / "damaged-store.db").read_bytes() == data
 
 
-def test_operator_5_a_cluster_that_holds_nothing_takes_an_old_backup_only_on_the_operators_word(replicas, tmp_path):
+def test_a_cluster_that_holds_nothing_takes_an_old_backup_only_on_the_operators_word(replicas, tmp_path):
     load_old_store(tmp_path / "old")
     replicas.stop(0)
     assert is_taken_only_on_the_operators_word(replicas, tmp_path / "old")
@@ -185,7 +185,7 @@ def test_operator_5_a_cluster_that_holds_nothing_takes_an_old_backup_only_on_the
 
 
 @pytest.mark.parametrize("damaged", [(0,), ALL], ids=["one", "all"])
-def test_operator_5_a_clusters_own_damaged_folders_are_taken_in_an_upgrade(tmp_path, damaged):
+def test_a_clusters_own_damaged_folders_are_taken_in_an_upgrade(tmp_path, damaged):
     replicas = ReplicaSet(tmp_path)
     for number in ALL:
         load_old_store(replicas.data(number))
@@ -201,7 +201,7 @@ def test_operator_5_a_clusters_own_damaged_folders_are_taken_in_an_upgrade(tmp_p
 
 
 @pytest.mark.parametrize("others", ["same", "empty", "foreign"])
-def test_operator_5_unnamed_folders_are_told_apart_in_an_upgrade(tmp_path, others):
+def test_unnamed_folders_are_told_apart_in_an_upgrade(tmp_path, others):
     replicas = ReplicaSet(tmp_path)
     load_old_store(replicas.data(0))
     held = replicas.records(0)
@@ -242,7 +242,7 @@ def test_a_pruned_folder_with_an_upload_that_no_peer_got_is_taken_in_an_upgrade(
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
 
-def test_record_19_the_only_copy_beside_a_laggard_and_an_empty_disk_is_kept_for_the_operator(tmp_path):
+def test_the_only_copy_beside_a_laggard_and_an_empty_disk_is_kept_for_the_operator(tmp_path):
     """The second stands for a replica that lagged so far that it has nothing in common with the first."""
     replicas = ReplicaSet(tmp_path)
     load_old_store(replicas.data(0))
@@ -264,7 +264,7 @@ def test_record_19_the_only_copy_beside_a_laggard_and_an_empty_disk_is_kept_for_
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
 
-def test_operator_5_another_clusters_folder_is_refused_in_an_upgrade_that_also_has_an_empty_disk(tmp_path):
+def test_another_clusters_folder_is_refused_in_an_upgrade_that_also_has_an_empty_disk(tmp_path):
     """Nothing shows which of the two folders is this cluster's, so neither is taken."""
     replicas = ReplicaSet(tmp_path)
     load_old_store(replicas.data(0))
@@ -307,14 +307,14 @@ def leave_one_unnamed_copy(replicas, tmp_path, key):
 
 @pytest.mark.parametrize("key", [[], ["--id", "tuesday"], ["--id", "0123456789abcdef01234567"]],
                          ids=["random", "chosen", "like_random"])
-def test_record_20_the_deletion_of_a_job_does_not_show_whose_a_folder_is(replicas, tmp_path, key):
+def test_the_deletion_of_a_job_does_not_show_whose_a_folder_is(replicas, tmp_path, key):
     """Two clusters may well have run one --id, and an --id may look like a random key."""
     precious = leave_one_unnamed_copy(replicas, tmp_path, key)
     assert is_taken_only_on_the_operators_word(replicas, replicas.data(0))
     assert replicas.ok("result", precious) == "precious\n"
 
 
-def test_record_20_two_new_disks_that_took_jobs_take_an_old_folder_only_on_the_operators_word(tmp_path):
+def test_two_new_disks_that_took_jobs_take_an_old_folder_only_on_the_operators_word(tmp_path):
     replicas = ReplicaSet(tmp_path)
     load_old_store(replicas.data(0))
     try:
@@ -329,7 +329,7 @@ def test_record_20_two_new_disks_that_took_jobs_take_an_old_folder_only_on_the_o
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
 
-def test_operator_5_a_folder_outlives_two_rekeys_and_a_lost_configuration(replicas):
+def test_a_folder_outlives_two_rekeys_and_a_lost_configuration(replicas):
     job = replicas.save("precious")
     configuration = replicas.folder / "conf"
     for _ in range(2):
@@ -351,7 +351,7 @@ def test_operator_5_a_folder_outlives_two_rekeys_and_a_lost_configuration(replic
     assert replicas.ok("result", job) == "precious\n"
 
 
-def test_store_9_backups_of_a_busy_cluster_restore_one_replica_and_all_three(replicas, tmp_path):
+def test_backups_of_a_busy_cluster_restore_one_replica_and_all_three(replicas, tmp_path):
     manual = (REPOSITORY / "docs/operations.md").read_text()
     statement = re.search(r'''sqlite3 \S+/store.db "(.*) '.*'"''', manual)[1]
     saved, done = {}, threading.Event()
@@ -395,7 +395,7 @@ def test_store_9_backups_of_a_busy_cluster_restore_one_replica_and_all_three(rep
     replicas.save("afterwards")
 
 
-def test_record_15_a_run_gets_its_timeline_and_result_with_one_replica_away_and_another_restarted(replicas, tmp_path):
+def test_a_run_gets_its_timeline_and_result_with_one_replica_away_and_another_restarted(replicas, tmp_path):
     replicas.stop("node")
     run = replicas.start("run", "--time-limit=60", "--trace", tmp_path / "t.json", tmp_path / "Echo.hs", "--", "x")
     try:

@@ -37,7 +37,7 @@ def load(cluster, dump):
             database.executescript(Path(__file__).with_name(dump).read_text())
 
 
-def test_history_7_one_job_from_two_files_at_once_runs_once(make_cluster, program):
+def test_one_job_from_two_files_at_once_runs_once(make_cluster, program):
     cluster = make_cluster(1)
     paths = [program(COUNT, name) for name in ("Search.hs", "Copy.hs")]
     for path in paths:
@@ -57,7 +57,7 @@ def test_history_7_one_job_from_two_files_at_once_runs_once(make_cluster, progra
         assert cluster.ok("result", "--wait", f"k{key}") == "100000"
 
 
-def test_store_5_user_7_a_key_is_never_taken_for_another_jobs_id(make_cluster, program):
+def test_a_key_is_never_taken_for_another_jobs_id(make_cluster, program):
     cluster = make_cluster(1)
     hello = program(HELLO)
     other = cluster.submit(hello)
@@ -69,7 +69,7 @@ def test_store_5_user_7_a_key_is_never_taken_for_another_jobs_id(make_cluster, p
     assert cluster.ok("result", other[:9]) == "hello\n"
 
 
-def test_store_5_the_operators_deleted_key_is_not_taken_for_a_users(make_cluster, program):
+def test_the_operators_deleted_key_is_not_taken_for_a_users(make_cluster, program):
     cluster = make_cluster(1)
     for user in ("operator", "ada"):
         cluster.ok("run", "--id=k", f"--user={user}", program(HELLO))
@@ -78,7 +78,7 @@ def test_store_5_the_operators_deleted_key_is_not_taken_for_a_users(make_cluster
     assert [job["user"] for job in json.loads(cluster.ok("jobs", "--json"))] == ["ada"]
 
 
-def test_store_5_an_incomplete_look_up_names_no_job(make_cluster, program):
+def test_an_incomplete_look_up_names_no_job(make_cluster, program):
     cluster = make_cluster(1)
     kill_and_wait(cluster, "replica1", "replica2")
     cluster.restart("replica1")
@@ -89,7 +89,7 @@ def test_store_5_an_incomplete_look_up_names_no_job(make_cluster, program):
     assert cluster.ok("result", job) == "hello\n"
 
 
-def test_client_10_prunes_do_not_stop_each_other(make_cluster, program):
+def test_prunes_do_not_stop_each_other(make_cluster, program):
     cluster = make_cluster(1)
     hello = program(HELLO)
     for job in [cluster.submit(hello) for _ in range(30)]:
@@ -100,7 +100,7 @@ def test_client_10_prunes_do_not_stop_each_other(make_cluster, program):
 
 
 @pytest.mark.parametrize("command", ["run", "eval"])
-def test_client_11_a_file_comes_before_a_module_that_only_a_pushed_one_imports(cluster, program, tmp_path, command):
+def test_a_file_comes_before_a_module_that_only_a_pushed_one_imports(cluster, program, tmp_path, command):
     top, middle, base, extra = (f"{name}Of{command}" for name in ("Top", "Middle", "Base", "Extra"))
 
     def module(folder, name, *imports):
@@ -123,7 +123,7 @@ def test_client_11_a_file_comes_before_a_module_that_only_a_pushed_one_imports(c
     assert cluster.ok(command, main) == "pushed beside "
 
 
-def test_store_8_the_age_of_a_job_with_one_clocks_stamp_counts_from_the_first_prune(make_cluster):
+def test_the_age_of_a_job_with_one_clocks_stamp_counts_from_the_first_prune(make_cluster):
     cluster = make_cluster(1)
     load(cluster, "store_version_1.sql")
     cluster.up()
@@ -133,7 +133,7 @@ def test_store_8_the_age_of_a_job_with_one_clocks_stamp_counts_from_the_first_pr
     wait_for(lambda: cluster.ok("prune", "--older-than=0.000001") + cluster.ok("jobs", "--ids") == "", "them to age")
 
 
-def test_record_3_keys_that_were_never_stored_name_their_jobs(make_cluster, program):
+def test_keys_that_were_never_stored_name_their_jobs(make_cluster, program):
     cluster = make_cluster(1)
     load(cluster, "store_without_keys.sql")
     cluster.up()
@@ -209,7 +209,7 @@ def wait_until_replica_0_has(cluster, prefix, count):
     wait_for(has_them, "replica0 to have the records")
 
 
-def test_operator_10_a_bit_in_one_index_hides_no_job_and_loses_no_input(store_with_a_past, program, tmp_path):
+def test_a_bit_in_one_index_hides_no_job_and_loses_no_input(store_with_a_past, program, tmp_path):
     cluster = store_with_a_past
     kill_and_wait(cluster, "node0")
     sizes = {cluster.submit(program(COUNT), input=bytes(size)): size for size in range(20_000, 20_008)}
@@ -231,7 +231,7 @@ def test_operator_10_a_bit_in_one_index_hides_no_job_and_loses_no_input(store_wi
     assert {job: int(cluster.ok("result", "--wait", job)) for job in sizes} == sizes
 
 
-def test_operator_12_a_bit_in_one_rank_gives_no_older_module(store_with_a_past, program, tmp_path):
+def test_a_bit_in_one_rank_gives_no_older_module(store_with_a_past, program, tmp_path):
     cluster = store_with_a_past
     for version in (1, 2, 3):
         cluster.ok("push", program(f"module Rate where\nrate = {version} :: Int\n", "lib/Rate.hs"))

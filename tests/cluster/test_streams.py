@@ -31,7 +31,7 @@ LITERAL_LOOPS = {
 
 
 @pytest.mark.parametrize("loop", LITERAL_LOOPS)
-def test_k23_a_stream_is_freed_in_the_last_turn_of_a_loop_over_a_literal_list(lazuli, program, loop):
+def test_a_stream_is_freed_in_the_last_turn_of_a_loop_over_a_literal_list(lazuli, program, loop):
     action, expected = LITERAL_LOOPS[loop]
     source = program(
         "import Control.Monad\nimport Data.List\nimport System.Environment\nstream :: [Int]\n"
@@ -42,7 +42,7 @@ def test_k23_a_stream_is_freed_in_the_last_turn_of_a_loop_over_a_literal_list(la
     assert lazuli.ok("eval", "--memory=32M", source, "--", 5_000_000) == expected
 
 
-def test_k23_so_is_one_that_the_loops_own_lambda_reads(lazuli):
+def test_so_is_one_that_the_loops_own_lambda_reads(lazuli):
     source = Path(__file__).with_name("programs") / "StreamInLoop.hs"
     assert lazuli.ok("eval", "--memory=32M", source, "--", 5_000_000) == "143\n36749239\n2500144502994\n"
 

@@ -82,18 +82,18 @@ def evaluate(request, tmp_path):
     return run
 
 
-def test_compiler_2_bounds_whose_sizes_wrap_fail_the_job(evaluate):
+def test_bounds_whose_sizes_wrap_fail_the_job(evaluate):
     code, text = evaluate(WIDE_BOUNDS)
     assert (code, "the bounds are too large" in text) == (1, True), text
 
 
 @pytest.mark.parametrize("source, line", [(LYING_INDEX, 13), (OTHER_INSTANCE, 15)], ids=["lying", "other"])
-def test_compiler_8_a_thawed_array_keeps_its_size(evaluate, source, line):
+def test_a_thawed_array_keeps_its_size(evaluate, source, line):
     code, text = evaluate(source)
     assert (code, f"Main.hs:{line}: Ix.index: index out of range" in text) == (1, True), text
 
 
-def test_types_2_arrays_of_different_sizes_differ_whatever_their_bounds_say(evaluate):
+def test_arrays_of_different_sizes_differ_whatever_their_bounds_say(evaluate):
     assert evaluate(EQUAL_BOUNDS) == (0, "(False,False,GT)\n")
 
 

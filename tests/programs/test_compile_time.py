@@ -10,7 +10,7 @@ def output(*command):
     return subprocess.run(command, input="", capture_output=True, text=True, timeout=120, check=True).stdout
 
 
-def test_k27_a_long_run_of_arithmetic_is_cut_into_short_blocks(tmp_path):
+def test_a_long_run_of_arithmetic_is_cut_into_short_blocks(tmp_path):
     source = tmp_path / "Main.hs"
     source.write_text(
         "main = getContents >>= print . f . length\nf x0 = x1000 where\n"
@@ -24,7 +24,7 @@ def test_k27_a_long_run_of_arithmetic_is_cut_into_short_blocks(tmp_path):
     assert 200 < max(block.count("\n") for block in blocks) < 2100
 
 
-def test_k27_many_live_pointers_take_code_in_proportion(tmp_path):
+def test_many_live_pointers_take_code_in_proportion(tmp_path):
     def code_bytes(count):
         source = tmp_path / "Main.hs"
         source.write_text(
@@ -36,7 +36,7 @@ def test_k27_many_live_pointers_take_code_in_proportion(tmp_path):
     assert code_bytes(200) < 6 * code_bytes(50)
 
 
-def test_k27_locals_in_slots_outlive_collections_and_no_longer(tmp_path):
+def test_locals_in_slots_outlive_collections_and_no_longer(tmp_path):
     """Each step collects while many large numbers are live. The streams would not fit if a dead slot kept one."""
     count, modulus = 150, 10**40 + 9
     source = tmp_path / "Main.hs"
@@ -58,7 +58,7 @@ def test_k27_locals_in_slots_outlive_collections_and_no_longer(tmp_path):
     assert output(LAZULI, "eval", "--memory", "64M", source) == f"[{sum(values)}]\n"
 
 
-def test_k27_a_constructor_of_255_fields_derives_ix_and_traversable(tmp_path):
+def test_a_constructor_of_255_fields_derives_ix_and_traversable(tmp_path):
     source = tmp_path / "Main.hs"
     source.write_text(f"""
 import Data.Ix

@@ -1,4 +1,4 @@
-"""library-9: a bad index or a division by zero says where it is."""
+"""A bad index or a division by zero says where it is."""
 
 import subprocess
 
@@ -35,7 +35,7 @@ main = getContents >>= \\text -> let n = length text + 5 in
     ("('a' N.:| []) N.!! n", "too large"),
     ("assert (n < 0) ()", "Assertion failed"),
 ])
-def test_library_9_a_failure_starts_with_its_file_and_line(tmp_path, expression, detail):
+def test_a_failure_starts_with_its_file_and_line(tmp_path, expression, detail):
     (tmp_path / "Main.hs").write_text(f"{PREAMBLE}  print ({expression})\n")
     done = subprocess.run([LAZULI, "eval", tmp_path / "Main.hs"], input="", capture_output=True, text=True, timeout=120)
     assert (done.returncode, "Main.hs:12: " in done.stderr, detail in done.stderr) == (1, True, True), done.stderr
@@ -45,7 +45,7 @@ def test_library_9_a_failure_starts_with_its_file_and_line(tmp_path, expression,
     ("instance Fractional (M a) where\n  M a / M b = M (head [a | b > 0])", "M 1 / M 0"),
     ("instance Foldable M where\n  maximum (M a) = head (drop a [])", "maximum (M 1 :: M Int)"),
 ])
-def test_user_9_a_failure_in_a_programs_own_method_says_where_it_is_written(tmp_path, instance, use):
+def test_a_failure_in_a_programs_own_method_says_where_it_is_written(tmp_path, instance, use):
     (tmp_path / "Main.hs").write_text(
         f"newtype M a = M Int deriving Show\ninstance Num (M a)\n{instance}\nmain = print ({use})\n")
     done = subprocess.run([LAZULI, "eval", tmp_path / "Main.hs"], input="", capture_output=True, text=True, timeout=120)

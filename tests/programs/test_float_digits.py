@@ -10,7 +10,7 @@ MOST_IN_A_THOUSAND = 4  # What release 0.3.0 promised.
 
 
 @pytest.mark.parametrize("name", ["sqrt", "sin", "tan", "asin", "atan"])
-def test_library_5_few_results_differ_from_the_c_librarys(tmp_path, name):
+def test_few_results_differ_from_the_c_librarys(tmp_path, name):
     (tmp_path / "Main.hs").write_text(
         f"main = mapM_ (\\i -> print (realToFrac ({name} (i / 1024 :: Float)) :: Double)) [1 .. 1000]\n")
     done = subprocess.run([LAZULI, "eval", tmp_path / "Main.hs"], input="", capture_output=True, text=True,

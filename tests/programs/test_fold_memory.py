@@ -8,7 +8,7 @@ from programs import LAZULI
 
 @pytest.mark.parametrize("fold", ["foldl1 max", "maximum"])
 @pytest.mark.parametrize("items", ["tree 1 n", "Seq.replicate n n"])
-def test_user_50_a_fold_over_millions_fits_in_little_memory(tmp_path, items, fold):
+def test_a_fold_over_millions_fits_in_little_memory(tmp_path, items, fold):
     (tmp_path / "Main.hs").write_text(f"""{{-# LANGUAGE DeriveFoldable #-}}
 import qualified Data.Sequence as Seq
 data Tree a = Leaf a | Tree a :^ Tree a deriving Foldable

@@ -24,7 +24,7 @@ def times_traced(folder, **modules):
     "zipWith (/) (cycle [total]) xs",
     "zipWith (/) (iterate (const total) total) xs",
 ])
-def test_compiler_20_a_repeated_element_is_computed_once(tmp_path, use):
+def test_a_repeated_element_is_computed_once(tmp_path, use):
     assert times_traced(tmp_path, Main=f"""
 import Data.Array
 import Debug.Trace
@@ -37,7 +37,7 @@ main = do
 
 
 @pytest.mark.parametrize("sessions", ["zip sessions (cycle [1, 2, 3])", "take 99 (map (\\s -> (s, 1)) sessions)"])
-def test_user_5_a_let_is_not_computed_again_in_each_branch_of_a_search(tmp_path, sessions):
+def test_a_let_is_not_computed_again_in_each_branch_of_a_search(tmp_path, sessions):
     assert times_traced(tmp_path, Main=f"""
 import Control.Monad.State.Strict
 import Debug.Trace
@@ -54,7 +54,7 @@ main = getContents >>= \\text -> print (sum (timetables [1 .. length text]))
 """) == 5
 
 
-def test_user_2_tables_that_share_a_constant_do_not_each_get_copies_of_it(tmp_path):
+def test_tables_that_share_a_constant_do_not_each_get_copies_of_it(tmp_path):
     items = ", ".join(f"({i}, slots)" for i in range(80))
     (tmp_path / "Main.hs").write_text(f"""
 slots :: [Int]
@@ -68,7 +68,7 @@ main = getContents >>= \\text -> print (sum [sum s | (k, s) <- table, k >= lengt
 
 
 @pytest.mark.parametrize("module", ["Sieve", "Data.Sieve", "Control.Sieve", "Lazuli.Sieve", "Numeric.Sieve"])
-def test_compiler_18_an_invariant_is_computed_once_whatever_its_module_is_called(tmp_path, module):
+def test_an_invariant_is_computed_once_whatever_its_module_is_called(tmp_path, module):
     sieve = f"""
 module {module} (isPrime) where
 import Data.Array
@@ -83,7 +83,7 @@ isPrime n = sieve ! n
     assert times_traced(tmp_path, Main=main, **{module.replace(".", "_"): sieve}) == 1
 
 
-def test_user_9_a_programs_own_recip_builds_its_table_once(tmp_path):
+def test_a_programs_own_recip_builds_its_table_once(tmp_path):
     assert times_traced(tmp_path, Main="""{-# LANGUAGE ExistentialQuantification #-}
 import Data.Array
 import Debug.Trace
@@ -111,8 +111,8 @@ main = do
     "main = size >>= \\n -> let {{ scores = {scores}; best = [s | k <- [61], s <- scores, s > k] }} in\n"
     "  twice (mapM_ print best)",
 ], ids=["named", "unnamed", "comprehension", "top level", "counted", "repeated by a function", "read by a function",
-        "user-54 in a cell", "user-54 inner generator"])
-def test_user_51_a_repeated_action_does_not_keep_the_long_source_of_a_short_list(tmp_path, rest):
+        "in a cell", "inner generator"])
+def test_a_repeated_action_does_not_keep_the_long_source_of_a_short_list(tmp_path, rest):
     (tmp_path / "Main.hs").write_text("""
 import Control.Monad
 size = length <$> getContents
@@ -131,7 +131,7 @@ twice act = act >> act
     "filter (> 0) (concatMap (\\p -> [p, 2 * p .. p * 10 ^ 6]) primes)",
     "multiples primes",
 ], ids=["comprehension", "library", "own function"])
-def test_user_53_a_long_list_that_is_made_of_a_short_costly_one_is_not_kept(tmp_path, items):
+def test_a_long_list_that_is_made_of_a_short_costly_one_is_not_kept(tmp_path, items):
     (tmp_path / "Main.hs").write_text(f"""
 import Control.Monad
 slow :: Int -> Bool

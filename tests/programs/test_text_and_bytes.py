@@ -18,13 +18,13 @@ def evaluate(tmp_path):
     return run
 
 
-def test_library_1_input_stays_bytes_after_a_line_of_text(evaluate):
+def test_input_stays_bytes_after_a_line_of_text(evaluate):
     main = "do {n <- readLn; c <- getChar; a <- B.getLine; b <- getLine; r <- B.getContents; print (n+0, c, a, b, r)}"
     data = b"2\n\xc3\xa9caf\xe9\n\xce\xbb\n\xff"
     assert evaluate(main, input=data) == (0, '(2,\'\\233\',"caf\\233","\\955","\\255")\n')
 
 
-def test_library_1_a_large_input_after_a_line_of_text_fits(evaluate):
+def test_a_large_input_after_a_line_of_text_fits(evaluate):
     assert evaluate("getLine >> B.getContents >>= print . B.length", input=b"x\n" * 3_000_001) == (0, "6000000\n")
 
 
@@ -36,29 +36,29 @@ def test_characters_and_lines_may_straddle_the_pieces_of_the_input(evaluate):
 
 @pytest.mark.parametrize("function, start", [
     ("B.map toLower", "an abcan"), ("B.filter (/= 'n')", "A AbcA A"), ("B.reverse", "cbA nAcb"), ("B.sort", " " * 8)])
-def test_library_7_a_bytestring_is_transformed_without_a_list_of_it(evaluate, function, start):
+def test_a_bytestring_is_transformed_without_a_list_of_it(evaluate, function, start):
     assert evaluate(f"B.getContents >>= B.putStr . B.take 8 . {function}", input=b"An Abc" * 1_000_000) == (0, start)
 
 
 @pytest.mark.parametrize("main", ["getContents >>= print", "getLine >>= print", "getChar >>= print"])
-def test_library_10_a_surrogate_is_not_read(evaluate, main):
+def test_a_surrogate_is_not_read(evaluate, main):
     assert evaluate(main, input=b"\xed\x9f\xbf")[0] == 0
     code, text = evaluate(main, input=b"\xed\xa0\x80")
     assert (code, "not valid UTF-8" in text) == (1, True), text
 
 
 @pytest.mark.parametrize("main", ['putStrLn "\\xD800"', "putChar '\\xDFFF'"])
-def test_library_10_a_surrogate_is_not_written(evaluate, main):
+def test_a_surrogate_is_not_written(evaluate, main):
     code, text = evaluate(main)
     assert (code, "invalid character" in text) == (1, True), text
 
 
-def test_library_10_an_argument_may_hold_any_bytes(evaluate):
+def test_an_argument_may_hold_any_bytes(evaluate):
     assert evaluate('getArgs >>= print . ("\\xD800" :)', b"caf\xe9", b"\xed\xa0\x80\xc3\xa9") == (
         0, '["\\55296","caf\\56553","\\56557\\56480\\56448\\233"]\n')
 
 
-def test_user_32_an_attached_files_name_may_hold_any_bytes(evaluate, tmp_path):
+def test_an_attached_files_name_may_hold_any_bytes(evaluate, tmp_path):
     path = bytes(tmp_path) + b"/caf\xe9 \xc3\xa9"
     with open(path, "w") as file:
         file.write("hello")

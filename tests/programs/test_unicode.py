@@ -1,4 +1,4 @@
-"""Data.Char gives GHC 9.0's answers for every code point (reports-11)."""
+"""Data.Char gives GHC 9.0's answers for every code point."""
 
 import subprocess
 

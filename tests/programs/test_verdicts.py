@@ -12,7 +12,7 @@ sys.path.append(str(REPOSITORY / "tests/cluster"))
 from known_bugs import known_bug  # noqa: E402
 
 CASES = [
-    pytest.param(case, id=case.name, marks=[known_bug(case.name, case.known_bug)] if case.known_bug else [])
+    pytest.param(case, id=case.name, marks=[known_bug(case.known_bug)] if case.known_bug else [])
     for file in FILES
     for case in read_cases(file)
 ]

@@ -5,7 +5,7 @@ from test_own_machine import PRINT, script  # noqa: F401
 
 
 @pytest.mark.parametrize("restart", [False, True], ids=["running", "restarted"])
-def test_history_9_operator_6_review_5_damage_on_a_full_disk_ends_no_replica(script, restart):  # noqa: F811
+def test_damage_on_a_full_disk_ends_no_replica(script, restart):  # noqa: F811
     script(f"""
 disks 120m 120m 120m
 lazuli cluster up lab --nodes 1 --node-memory 256M
@@ -84,7 +84,7 @@ if grep 'no job' error; then exit 1; fi
 """
 
 
-def test_store_4_a_replica_that_is_resumed_from_a_snapshot_denies_no_job(script):  # noqa: F811
+def test_a_replica_that_is_resumed_from_a_snapshot_denies_no_job(script):  # noqa: F811
     script("EARLY=false" + SNAPSHOT)
 
 
@@ -102,9 +102,9 @@ restart() {
 
 @pytest.mark.parametrize("steps", ["for _ in {1..20}; do restart later 1; done", "restart second 2"],
                          ids=["twenty_starts", "peer_restarted"])
-def test_record_9_nor_does_it_if_the_peer_that_remains_has_forgotten_its_old_run(script, steps):  # noqa: F811
+def test_nor_does_it_if_the_peer_that_remains_has_forgotten_its_old_run(script, steps):  # noqa: F811
     script("EARLY=false" + RESTART + SNAPSHOT.replace("merged later;", f"merged later; {steps};"))
 
 
-def test_store_4_nor_does_it_if_the_peer_that_remains_was_cut_off_throughout(script):  # noqa: F811
+def test_nor_does_it_if_the_peer_that_remains_was_cut_off_throughout(script):  # noqa: F811
     script("EARLY=true" + SNAPSHOT)

@@ -25,9 +25,9 @@ for kills in {{1..11}}; do
 done
 has_failed
 """
-LOST = known_bug("K33", "the kernel's kill runs no handler, so only the node's folder can tell of it")
+LOST = known_bug("the kernel's kill runs no handler, so only the node's folder can tell of it")
 
 
 @pytest.mark.parametrize("keeps_folder", ["true", pytest.param("false", marks=LOST)])
-def test_k33_a_job_for_which_the_kernel_kills_ten_nodes_is_given_up(script, keeps_folder):  # noqa: F811
+def test_a_job_for_which_the_kernel_kills_ten_nodes_is_given_up(script, keeps_folder):  # noqa: F811
     script(f"KEEPS_FOLDER={keeps_folder}" + KILLS)

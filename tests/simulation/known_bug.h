@@ -1,4 +1,4 @@
-// Marks the checks of bugs that are still open. The README lists them under its known issues.
+// Marks the checks of bugs that are still open. docs/known-issues.md lists them.
 #pragma once
 
 #include <fmt/format.h>

@@ -89,7 +89,6 @@ void Observer::see(Sight sight, Value value, int depth) {
 }
 
 // The table is far larger than a cache. Waiting for each place in turn took a third of a long run's time
-// (K21).
 void Observer::compare_sights(size_t node) {
   constexpr size_t kAhead = 16;
   for (size_t index = 0; index < sights_.size() && disagreement_.empty(); ++index) {

@@ -40,7 +40,7 @@ void expect_first_solution_to_scale(Duration slice) {
   for (uint64_t seed = 1; seed <= 31; ++seed) times.push_back(Trial(program, 16, slice, {}, seed).finish());
   std::ranges::sort(times);
   EXPECT_LT(times[times.size() / 2], alone / 8);
-  // K44: nor may the median hide a run that kept to its branches.
+  // Nor may the median hide a run that kept to its branches.
   EXPECT_LT(times.back(), alone / 6);
 }
 

@@ -75,7 +75,7 @@ TEST(Search, ANodeThatFailsAndWinsFailsTheJobWithItsMessage) {
   EXPECT_THAT(answer_under_faults(program, 4).error, testing::HasSubstr("the bound of bb"));
 }
 
-// core-11, memory-5. See Note [Searching in order].
+// See Note [Searching in order].
 TEST(Search, GivesTheSameAnswersInOrder) {
   for (const Program& program :
        {Program::compile(LAZULI_SOURCE_DIR "/tests/programs/library/search.hs", {"100", "60", "13", "1"}),

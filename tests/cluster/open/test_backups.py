@@ -10,8 +10,8 @@ from stage import JOB, SHORT, setting_up
 SHELL_STEP_PAGES = 100
 
 
-@known_bug("store-9", "SQLite's .backup begins again at each write")
-def test_store_9_the_shells_backup_gets_on_between_jobs(make_cluster, tmp_path):
+@known_bug("SQLite's .backup begins again at each write")
+def test_the_shells_backup_gets_on_between_jobs(make_cluster, tmp_path):
     with setting_up():
         cluster = make_cluster(1, "--threads=1", "--node-memory=64M")
         cluster.ok("run", JOB, "--", "count", 0, "t", input=b"".join(b"%d\n" % n for n in range(10**6)))

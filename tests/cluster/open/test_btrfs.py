@@ -36,7 +36,7 @@ def fill(folder):
                     os.fsync(other.fileno())
 
 
-def test_record_35_reading_and_deleting_work_on_two_full_btrfs_disks(tmp_path):
+def test_reading_and_deleting_work_on_two_full_btrfs_disks(tmp_path):
     with ExitStack() as stack:
         disks = [stack.enter_context(btrfs_at(tmp_path / "replicas" / f"data{number}")) for number in (0, 1)]
         replicas = stack.enter_context(replica_set(tmp_path / "replicas"))

@@ -21,7 +21,7 @@ def replicas(tmp_path):
         yield made
 
 
-def test_client_2_ctrl_c_during_the_commit_leaves_no_job_running(make_cluster, tmp_path):
+def test_ctrl_c_during_the_commit_leaves_no_job_running(make_cluster, tmp_path):
     faults = Faults(tmp_path)
     with setting_up():
         cluster = make_cluster(1, "--node-memory=256M", **faults.environment)
@@ -37,7 +37,7 @@ def test_client_2_ctrl_c_during_the_commit_leaves_no_job_running(make_cluster, t
 
 
 @pytest.mark.parametrize("trouble", ["full standard error", "vast unread input"])
-def test_client_12_run_gives_what_eval_does(lazuli, program, tmp_path, trouble):
+def test_run_gives_what_eval_does(lazuli, program, tmp_path, trouble):
     source = program('import Debug.Trace\nmain = trace "a note" (putStr "done")\n')
     with (tmp_path / "input").open("wb") as sparse:
         sparse.truncate(5 << 30 if "vast" in trouble else 0)
@@ -60,7 +60,7 @@ def test_a_deleted_jobs_snapshots_are_deleted(make_cluster):
     assert comes_true(lambda: not files(), seconds=15)
 
 
-def test_operator_15_the_metrics_count_every_input(replicas):
+def test_the_metrics_count_every_input(replicas):
     metrics = replicas.addresses[3]
     replicas.stop(0)
     replicas.replica(0, "--metrics", metrics)
@@ -77,14 +77,14 @@ def test_operator_15_the_metrics_count_every_input(replicas):
     assert stored("operator") < 5 << 20
 
 
-def test_operator_15_a_replicas_last_line_is_json_too(replicas, tmp_path):
+def test_a_replicas_last_line_is_json_too(replicas, tmp_path):
     done = replicas.call("replica", "--log-format=json", "--listen", replicas.addresses[0],
                          "--data", tmp_path / "other")
     last = done.stderr.decode().splitlines()[-1]
     assert last.startswith("{") and "in use" in str(json.loads(last))
 
 
-def test_operator_15_cluster_up_waits_for_nodes_to_join_restarted_replicas(make_cluster):
+def test_cluster_up_waits_for_nodes_to_join_restarted_replicas(make_cluster):
     with setting_up():
         cluster = make_cluster(2, "--node-memory=256M")
         cluster.kill("replica0", "replica1", "replica2")
@@ -94,7 +94,7 @@ def test_operator_15_cluster_up_waits_for_nodes_to_join_restarted_replicas(make_
 
 
 @in_lab(nodes=1)
-def test_store_13_a_slow_link_carries_each_byte_of_an_input_once(lab):
+def test_a_slow_link_carries_each_byte_of_an_input_once(lab):
     """Eight chunks need 67 s at this rate, which is more than a request's minute."""
     start(lab)
     system(*"tc qdisc add dev switch root tbf rate 1mbit burst 16kb latency 100ms".split())
@@ -104,7 +104,7 @@ def test_store_13_a_slow_link_carries_each_byte_of_an_input_once(lab):
     assert json.loads(shown.stdout)[0]["bytes"] < 1.15 * size_bytes
 
 
-def test_client_12_more_files_are_attached_than_the_soft_limit_on_descriptors(lazuli, program, tmp_path):
+def test_more_files_are_attached_than_the_soft_limit_on_descriptors(lazuli, program, tmp_path):
     files = [program(str(number), f"{number}.txt") for number in range(100)]
     source = program(f'main = readFile "{files[-1]}" >>= putStr\n')
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

@@ -9,8 +9,8 @@ from known_bugs import known_bug
 from programs import LAZULI
 
 
-@known_bug("K27", "a definition is not cut where many variables are live", sometimes=True)
-def test_k27_compiling_many_live_locals_takes_linear_time(tmp_path, monkeypatch):
+@known_bug("a definition is not cut where many variables are live", sometimes=True)
+def test_compiling_many_live_locals_takes_linear_time(tmp_path, monkeypatch):
     def processor_seconds(count):
         source = tmp_path / "Main.hs"
         source.write_text(compile_time.HEADER + compile_time.SHAPES["where-all-live"](count) + "\n")
@@ -19,9 +19,9 @@ def test_k27_compiling_many_live_locals_takes_linear_time(tmp_path, monkeypatch)
     assert processor_seconds(2500) < 12 * processor_seconds(250)
 
 
-@known_bug("user-29", "the list is fused into a loop that is taken to run once")
-@pytest.mark.parametrize("walked", ["primes", "(if n >= 0 then primes else [])"], ids=["user-29", "user-55"])
-def test_user_29_a_named_list_that_a_repeated_action_walks_is_computed_once(program, walked):
+@known_bug("the list is fused into a loop that is taken to run once")
+@pytest.mark.parametrize("walked", ["primes", "(if n >= 0 then primes else [])"], ids=["named", "chosen"])
+def test_a_named_list_that_a_repeated_action_walks_is_computed_once(program, walked):
     source = program(f"""
 import Control.Monad
 import Debug.Trace
@@ -34,8 +34,8 @@ main = do
     assert done.stderr.decode().splitlines().count("work") == 10
 
 
-@known_bug("user-54", "the filter is fused into the action, which then holds its source")
-def test_user_54_a_repeated_action_does_not_keep_a_source_that_cannot_fuse(program):
+@known_bug("the filter is fused into the action, which then holds its source")
+def test_a_repeated_action_does_not_keep_a_source_that_cannot_fuse(program):
     source = program("""
 import Control.Monad
 score :: Int -> Int
@@ -50,10 +50,10 @@ main = do
     assert done.stdout == b"63\n63\n"
 
 
-@known_bug("user-56, user-61", "the list floats out of the loop, and is kept")
+@known_bug("the list floats out of the loop, and is kept")
 @pytest.mark.parametrize("items", ["range n", "init [1 .. n + 1]", "tail (range (n + 1))",
                                    "take n . iterate (+ 1) $ 1"])
-def test_user_61_a_cheap_list_that_a_loop_folds_is_not_kept(program, items):
+def test_a_cheap_list_that_a_loop_folds_is_not_kept(program, items):
     source = program(f"""
 range :: Int -> [Int]
 range n = [1 .. n]

@@ -18,17 +18,17 @@ def finishes(make_cluster):
     return run
 
 
-IN_A_SEARCH = known_bug("K28", "a thunk that waits for an attempt cannot be set aside", sometimes=True)
-CHEAP = known_bug("K29", "a cheap thunk in a tree has no name by which it could be counted", sometimes=True)
+IN_A_SEARCH = known_bug("a thunk that waits for an attempt cannot be set aside", sometimes=True)
+CHEAP = known_bug("a cheap thunk in a tree has no name by which it could be counted", sometimes=True)
 
 
 @pytest.mark.parametrize("mode", ["hidden", "waited", "rare", pytest.param("searched", marks=IN_A_SEARCH)])
-def test_k28_an_expensive_thunk_finishes_once(finishes, mode):
+def test_an_expensive_thunk_finishes_once(finishes, mode):
     count, _ = finishes(mode)
     assert count == 1
 
 
 @pytest.mark.parametrize("mode", ["searched", pytest.param("cheap", marks=CHEAP)])
-def test_k29_a_thunk_that_finishes_twice_is_counted(finishes, mode):
+def test_a_thunk_that_finishes_twice_is_counted(finishes, mode):
     count, stats = finishes(mode)
     assert count == 1 or stats["duplicate_evaluations"] > 0

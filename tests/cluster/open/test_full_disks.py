@@ -51,7 +51,7 @@ def refused(lab, *commands):
 
 
 @in_lab(nodes=1, disk_mb=200)
-def test_history_4_operator_14_a_job_that_ends_beside_two_full_disks_can_be_seen(lab):
+def test_a_job_that_ends_beside_two_full_disks_can_be_seen(lab):
     start(lab)
     old = save(lab, JOB, "--", "rows", 15000, "t")
     lab.nodes[0].drain()
@@ -66,7 +66,7 @@ def test_history_4_operator_14_a_job_that_ends_beside_two_full_disks_can_be_seen
 
 
 @in_lab(nodes=1, disk_mb=300)
-def test_record_39_deleting_makes_room_in_a_restored_dump_that_cannot_shrink(lab):
+def test_deleting_makes_room_in_a_restored_dump_that_cannot_shrink(lab):
     start(lab)
     _, old = [save(lab, JOB, "--", "rows", 60000, tag) for tag in "ab"]
 
@@ -116,22 +116,22 @@ def delete_beside_takers(lab, rows, starts_first, more_starts=0):
 
 
 @in_lab(nodes=1, disk_mb=200)
-def test_operator_14_deleting_works_beside_a_program_that_takes_all_room_at_once(lab):
+def test_deleting_works_beside_a_program_that_takes_all_room_at_once(lab):
     delete_beside_takers(lab, rows=200, starts_first=True)
 
 
 @in_lab(nodes=1, disk_mb=200)
-def test_operator_14_deleting_works_after_a_start_beside_that_program(lab):
+def test_deleting_works_after_a_start_beside_that_program(lab):
     delete_beside_takers(lab, rows=2000, starts_first=False)
 
 
 @in_lab(nodes=1, disk_mb=200)
-def test_operator_14_more_starts_beside_that_program_give_no_room_away(lab):
+def test_more_starts_beside_that_program_give_no_room_away(lab):
     delete_beside_takers(lab, rows=2000, starts_first=False, more_starts=4)
 
 
 @in_lab(nodes=1, disk_mb=300)
-def test_history_11_two_full_replicas_that_restart_still_read_and_delete(lab):
+def test_two_full_replicas_that_restart_still_read_and_delete(lab):
     start(lab)
     old, small = save(lab, JOB, "--", "rows", 20000, "t"), save(lab, *SHORT)
     lab.nodes[0].drain()
@@ -146,7 +146,7 @@ def test_history_11_two_full_replicas_that_restart_still_read_and_delete(lab):
 
 
 @in_lab(nodes=1, disk_mb=200)
-def test_store_14_a_job_is_read_with_one_disk_full_and_another_replica_down(lab):
+def test_a_job_is_read_with_one_disk_full_and_another_replica_down(lab):
     start(lab)
     fill_wholly(lab.replicas[2])
     job = save(lab, *SHORT)
@@ -156,7 +156,7 @@ def test_store_14_a_job_is_read_with_one_disk_full_and_another_replica_down(lab)
 
 
 @in_lab(nodes=1, disk_mb=200)
-def test_record_36_disks_that_are_full_by_quota_delete_and_later_take_jobs(lab):
+def test_disks_that_are_full_by_quota_delete_and_later_take_jobs(lab):
     faults = Faults(lab.folder)
     lab.operator.environment |= faults.environment
     start(lab)
@@ -178,7 +178,7 @@ def test_record_36_disks_that_are_full_by_quota_delete_and_later_take_jobs(lab):
 
 
 @in_lab(nodes=1, disk_mb=600)
-def test_client_13_a_result_waits_for_two_disks_that_are_full_for_a_moment(lab):
+def test_a_result_waits_for_two_disks_that_are_full_for_a_moment(lab):
     start(lab)
     user = lab.add_user("ada")
     save(lab, "--cluster", user, JOB, "--", "rows", 78000, "t")
@@ -195,7 +195,7 @@ def test_client_13_a_result_waits_for_two_disks_that_are_full_for_a_moment(lab):
 
 
 @in_lab(nodes=2, disk_mb=500)
-def test_record_1_a_full_replica_that_missed_a_prune_serves_again(lab):
+def test_a_full_replica_that_missed_a_prune_serves_again(lab):
     """Without its ballast, it has no room for the pages that 300 deletions touch."""
     source = lab.folder / "Padded.hs"
     source.write_text(JOB.read_text() + "-- padding\n" * 700)
@@ -244,7 +244,7 @@ def chunk(folder, size):
 
 
 @in_lab(nodes=1, disk_mb=200)
-def test_record_26_a_job_whose_chunks_lie_in_many_pages_is_deleted_on_full_disks(lab):
+def test_a_job_whose_chunks_lie_in_many_pages_is_deleted_on_full_disks(lab):
     def chunks(replica):
         with closing(sqlite3.connect(f"file:{replica.data}/store.db?mode=ro", uri=True)) as database:
             return database.execute("SELECT count(*) FROM records WHERE substr(key, 1, 1) = x'43'").fetchone()[0]
@@ -269,7 +269,7 @@ def test_record_26_a_job_whose_chunks_lie_in_many_pages_is_deleted_on_full_disks
 
 
 @in_lab(nodes=1, disk_mb=200)
-def test_record_27_a_replica_whose_last_room_went_on_tombstones_serves_and_deletes(lab):
+def test_a_replica_whose_last_room_went_on_tombstones_serves_and_deletes(lab):
     start(lab)
     large = save(lab, JOB, "--", "rows", 15000, "t")
     full = lab.replicas[2]

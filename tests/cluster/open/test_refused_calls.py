@@ -16,7 +16,7 @@ def replicas(tmp_path):
         yield made
 
 
-def test_review_8_a_node_works_under_a_limit_on_the_size_of_files(replicas, program, tmp_path):
+def test_a_node_works_under_a_limit_on_the_size_of_files(replicas, program, tmp_path):
     replicas.stop("node")
     replicas.launch("node", "node", "--single", "--threads=1", "--node-memory=200M", "--data", tmp_path / "limited",
                     preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (16384, 16384)))
@@ -27,7 +27,7 @@ def test_review_8_a_node_works_under_a_limit_on_the_size_of_files(replicas, prog
     assert (node.poll(), state_of(replicas, job)) == (None, "saved")
 
 
-def test_scale_11_lazuli_node_outlives_a_fork_that_fails(replicas, tmp_path):
+def test_lazuli_node_outlives_a_fork_that_fails(replicas, tmp_path):
     faults = Faults(tmp_path)
     replicas.stop("node")
     replicas.environment |= faults.environment
@@ -43,7 +43,7 @@ def test_scale_11_lazuli_node_outlives_a_fork_that_fails(replicas, tmp_path):
 
 
 @pytest.mark.parametrize("fault", ["no-fork-in-worker", "no-thread-in-worker"])
-def test_scale_11_a_long_operation_needs_no_process_or_thread(make_cluster, program, tmp_path, fault):
+def test_a_long_operation_needs_no_process_or_thread(make_cluster, program, tmp_path, fault):
     faults = Faults(tmp_path)
     cluster = make_cluster(1, "--node-memory=1G", **faults.environment)
     cluster.environment.pop("LD_PRELOAD")

@@ -25,7 +25,7 @@ def mapped_code_mb(pid):
     return sum(int(kb) for begin, kb in mappings if 0x10010000 <= int(begin, 16) < 0x70000000) >> 10
 
 
-def test_client_16_scale_1_a_busy_node_frees_the_code_of_deleted_jobs(make_cluster, program):
+def test_a_busy_node_frees_the_code_of_deleted_jobs(make_cluster, program):
     with setting_up():
         cluster = make_cluster(1, "--threads=2", "--node-memory=200M")
         cluster.wait_until_running(cluster.submit("--time-limit=100", *ENDLESS))
@@ -38,7 +38,7 @@ def test_client_16_scale_1_a_busy_node_frees_the_code_of_deleted_jobs(make_clust
     assert comes_true(lambda: sum(map(mapped_code_mb, family_of(pid))) < 10, seconds=10)
 
 
-def test_scale_8_a_job_that_is_too_large_in_a_spark_of_a_spark_fails_once(make_cluster):
+def test_a_job_that_is_too_large_in_a_spark_of_a_spark_fails_once(make_cluster):
     with setting_up():
         cluster = make_cluster(8, "--threads=1", "--node-memory=400M", "--link-round-trip=2")
     for _ in range(3):
@@ -62,14 +62,14 @@ def start_endless_job(lab):
 
 
 @in_lab(nodes=3)
-def test_history_1_a_replica_that_cannot_reach_the_nodes_moves_no_job(lab):
+def test_a_replica_that_cannot_reach_the_nodes_moves_no_job(lab):
     job = start_endless_job(lab)
     lab.cut([lab.replicas[0].host], [node.host for node in lab.nodes], "meta l4proto tcp reject with tcp reset")
     assert not comes_true(lambda: any(f"{job} moves" in replica.log() for replica in lab.replicas), seconds=12)
 
 
 @in_lab(nodes=4)
-def test_history_12_a_short_outage_of_two_replicas_restarts_no_job(lab):
+def test_a_short_outage_of_two_replicas_restarts_no_job(lab):
     job = start_endless_job(lab)
     for _ in range(4):
         separate(lab, lab.replicas[1:], [lab.replicas[0], *lab.nodes, CLIENT_HOST])
@@ -80,7 +80,7 @@ def test_history_12_a_short_outage_of_two_replicas_restarts_no_job(lab):
         assert not comes_true(lambda: starts_of(lab, job) > 1, seconds=3)
 
 
-def test_operator_16_orderly_drains_fail_no_job(make_cluster):
+def test_orderly_drains_fail_no_job(make_cluster):
     with setting_up():
         cluster = make_cluster(3, "--threads=1", "--node-memory=256M")
         job = cluster.submit("--time-limit=150", *ENDLESS)
@@ -96,7 +96,7 @@ def test_operator_16_orderly_drains_fail_no_job(make_cluster):
 
 
 @pytest.mark.parametrize("keeps_folder", [True, False])
-def test_k33_a_job_is_given_up_only_for_crashes(make_cluster, keeps_folder):
+def test_a_job_is_given_up_only_for_crashes(make_cluster, keeps_folder):
     """A signal from outside stands for a crash, which no known program causes."""
     cluster = make_cluster(1, "--threads=1", "--node-memory=256M")
     job = cluster.submit("--time-limit=150", *ENDLESS)
@@ -118,7 +118,7 @@ def test_k33_a_job_is_given_up_only_for_crashes(make_cluster, keeps_folder):
     assert starts >= 12 and "node0 crashed with signal 11" in cluster.status(job)["error"]
 
 
-def test_history_2_an_outage_of_the_store_does_not_count_against_a_time_limit(make_cluster):
+def test_an_outage_of_the_store_does_not_count_against_a_time_limit(make_cluster):
     with setting_up():
         cluster = make_cluster(1, "--node-memory=256M", "--link-round-trip=20")
         job = cluster.submit("--time-limit=10", JOB, "--", "count", 0, "t", input=b"0123456789abcde\n" * (60 << 16))
@@ -129,7 +129,7 @@ def test_history_2_an_outage_of_the_store_does_not_count_against_a_time_limit(ma
     assert final_status(cluster, job)["error"] is None
 
 
-def test_client_5_each_job_of_a_sweep_gets_its_whole_time_limit(make_cluster):
+def test_each_job_of_a_sweep_gets_its_whole_time_limit(make_cluster):
     with setting_up():
         cluster = make_cluster(4, "--threads=1", "--node-memory=256M")
         jobs = [cluster.submit("--time-limit=5", *ENDLESS) for _ in range(5)]
@@ -137,7 +137,7 @@ def test_client_5_each_job_of_a_sweep_gets_its_whole_time_limit(make_cluster):
         assert stats["run_seconds"] - stats["waiting_for_turn_seconds"] > 0.8 * 5
 
 
-def test_scale_2_restarted_jobs_are_spread_over_the_nodes(make_cluster):
+def test_restarted_jobs_are_spread_over_the_nodes(make_cluster):
     with setting_up():
         cluster = make_cluster(4, "--threads=1", "--node-memory=200M")
         jobs = [cluster.submit("--time-limit=100", *ENDLESS) for _ in range(4)]
@@ -152,7 +152,7 @@ def test_scale_2_restarted_jobs_are_spread_over_the_nodes(make_cluster):
     assert len({cluster.status(job)["root"] for job in jobs}) == 4
 
 
-def test_record_2_a_long_pause_while_a_job_is_compiled_again_does_not_fail_it(make_cluster, program, tmp_path):
+def test_a_long_pause_while_a_job_is_compiled_again_does_not_fail_it(make_cluster, program, tmp_path):
     """A leap of the replicas' clocks stands for the pause."""
     faults = Faults(tmp_path)
     source = program("".join(f"g{i} x = sum [y * {i} + x | y <- [1 .. x `mod` 7], odd y] + g{i + 1} (x + 1)\n"
@@ -177,7 +177,7 @@ def test_record_2_a_long_pause_while_a_job_is_compiled_again_does_not_fail_it(ma
     assert comes_true(lambda: state_of(cluster, job) == "saved", seconds=60)
 
 
-def test_client_8_a_job_waits_beside_a_deep_recursion(make_cluster):
+def test_a_job_waits_beside_a_deep_recursion(make_cluster):
     with setting_up():
         cluster = make_cluster(1, "--threads=2", "--node-memory=400M")
         neighbour = cluster.submit("--user=bob", "--time-limit=60", PROGRAMS / "DeepRecursion.hs", "--", 4, 100_000)
@@ -188,7 +188,7 @@ def test_client_8_a_job_waits_beside_a_deep_recursion(make_cluster):
     assert final_status(cluster, job)["error"] is None
 
 
-def test_record_12_a_neighbour_on_another_node_does_not_excuse_a_job_that_grows_for_ever(make_cluster):
+def test_a_neighbour_on_another_node_does_not_excuse_a_job_that_grows_for_ever(make_cluster):
     source = PROGRAMS / "Walker.hs"
     cluster = make_cluster(2, "--threads=1", "--node-memory=128M")
     neighbour = cluster.submit("--user=ada", "--time-limit=170", source, "--", 1_200_000, 10**9, 0)
@@ -210,7 +210,7 @@ def replicas(tmp_path):
         yield made
 
 
-def test_client_15_jobs_of_a_known_size_start_only_where_they_fit(replicas):
+def test_jobs_of_a_known_size_start_only_where_they_fit(replicas):
     with setting_up():
         replicas.stop("node")
         wait_for(lambda: not replicas.node_names(), "the node to leave")
@@ -221,7 +221,7 @@ def test_client_15_jobs_of_a_known_size_start_only_where_they_fit(replicas):
     assert [final_status(replicas, job)["error"] for job in jobs] == [None] * 6
 
 
-def test_client_15_a_job_of_unknown_size_moves_from_a_node_that_is_too_small(replicas):
+def test_a_job_of_unknown_size_moves_from_a_node_that_is_too_small(replicas):
     replicas.stop("node")
     wait_for(lambda: not replicas.node_names(), "the node to leave")
     add_nodes(replicas, "large", 1, 1, "2G")

@@ -5,7 +5,7 @@ from known_bugs import known_bug
 from stage import PROGRAMS, assert_as_under_eval, final_status, run_as_under_eval, setting_up
 
 
-def test_scale_5_an_expensive_thunk_that_two_lazy_fields_share_finishes_once(make_cluster):
+def test_an_expensive_thunk_that_two_lazy_fields_share_finishes_once(make_cluster):
     cluster = make_cluster(4, "--threads=1", "--node-memory=200M")
     status = run_as_under_eval(cluster, "HotFields", "trie", seconds=140)
     # A node that is taken for dead on a crowded machine may rightly cost an evaluation.
@@ -13,24 +13,24 @@ def test_scale_5_an_expensive_thunk_that_two_lazy_fields_share_finishes_once(mak
     assert 1 <= cluster.ok("log", status["id"]).count("FINISHED") <= 1 + losses
 
 
-def test_graph_6_a_slow_lazy_list_is_read_in_few_round_trips(make_cluster):
+def test_a_slow_lazy_list_is_read_in_few_round_trips(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=256M", "--link-round-trip=2")
     assert run_as_under_eval(cluster, "SlowCells", 60000, seconds=100)["stats"]["fetch_round_trips"] < 2500
 
 
-def test_core_23_so_is_one_in_a_heap_that_is_half_full(make_cluster):
+def test_so_is_one_in_a_heap_that_is_half_full(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=100M")
     assert run_as_under_eval(cluster, "LookUps", 60, 20000, seconds=100)["stats"]["fetch_round_trips"] < 1000
 
 
-@known_bug("K31", "a tail that is not a last field counts as a tree's depth", sometimes=True)
-def test_k31_so_is_one_whose_tail_comes_first(make_cluster):
+@known_bug("a tail that is not a last field counts as a tree's depth", sometimes=True)
+def test_so_is_one_whose_tail_comes_first(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=200M")
     assert run_as_under_eval(cluster, "Transfers", "snoc", 50000, seconds=100)["stats"]["fetch_round_trips"] < 500
 
 
-@known_bug("K31", "an array moves whole", sometimes=True)
-def test_k31_a_few_look_ups_move_little_of_an_array(make_cluster):
+@known_bug("an array moves whole", sometimes=True)
+def test_a_few_look_ups_move_little_of_an_array(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=200M")
     assert run_as_under_eval(cluster, "Transfers", "array", 10**6, seconds=100)["stats"]["graph_bytes_sent"] < 2e6
 
@@ -43,16 +43,16 @@ def assert_list_is_repaired(make_cluster, command):
     assert_as_under_eval(cluster, job, command)
 
 
-def test_graph_8_a_long_list_is_repaired_in_about_the_time_that_it_took_to_make(make_cluster):
+def test_a_long_list_is_repaired_in_about_the_time_that_it_took_to_make(make_cluster):
     # It takes some ten seconds. Walking from the head for each element would take five minutes.
     assert_list_is_repaired(make_cluster, [PROGRAMS / "CountedCells.hs", "--", 500_000])
 
 
-def test_core_9_so_is_one_with_two_constructors(make_cluster):
+def test_so_is_one_with_two_constructors(make_cluster):
     assert_list_is_repaired(make_cluster, [PROGRAMS / "MixedCells.hs", "--", 300, 350_000])
 
 
-def test_core_9_and_in_about_the_time_of_one_with_one(make_cluster):
+def test_and_in_about_the_time_of_one_with_one(make_cluster):
     def repaired(odd_one_in, seconds):
         with setting_up():
             cluster = make_cluster(2, "--threads=1", "--node-memory=1G")
@@ -73,17 +73,17 @@ def restarts_after_a_death(make_cluster, name, *arguments):
         return final_status(cluster, job)["stats"]["later_runs"]
 
 
-@known_bug("core-30", "a route of over 4,096 runs is dropped", sometimes=True)
-def test_core_30_so_is_one_whose_tail_changes_its_field_at_every_cell(make_cluster):
+@known_bug("a route of over 4,096 runs is dropped", sometimes=True)
+def test_so_is_one_whose_tail_changes_its_field_at_every_cell(make_cluster):
     assert restarts_after_a_death(make_cluster, "MixedCells", 2, 10_000) == 0
 
 
-@known_bug("copies without routes", "the root's copy of a thunk has no route to its variables", sometimes=True)
+@known_bug("the root's copy of a thunk has no route to its variables", sometimes=True)
 def test_a_death_does_not_restart_a_job_whose_root_has_copies_of_thunks(make_cluster):
     assert restarts_after_a_death(make_cluster, "DroppedInputs", 4000, 5000) == 0
 
 
-def test_core_19_a_node_of_several_threads_repairs_lists_without_idling(make_cluster):
+def test_a_node_of_several_threads_repairs_lists_without_idling(make_cluster):
     cluster = make_cluster(2, "--threads=2", "--node-memory=200M")
     job = cluster.submit("--time-limit=15", PROGRAMS / "ReturnedLists.hs", "--", 10_000)
     wait_for(lambda: "counted" in cluster.ok("log", job), "the lists to be counted")

@@ -54,7 +54,7 @@ def assert_is_saved(replicas, job):
     assert state_of(replicas, job) == "saved"
 
 
-def test_scale_4_a_job_of_66_nodes_ends_though_some_get_its_code_slowly(replicas, tmp_path):
+def test_a_job_of_66_nodes_ends_though_some_get_its_code_slowly(replicas, tmp_path):
     source = with_much_code(tmp_path, "LateConstant")
     with machines(replicas, 66, "300M"), setting_up():
         replicas.ok("run", "--time-limit=60", source, "--", 1)
@@ -64,7 +64,7 @@ def test_scale_4_a_job_of_66_nodes_ends_though_some_get_its_code_slowly(replicas
         assert_is_saved(replicas, replicas.submit("--time-limit=400", source, "--", 150))
 
 
-def test_scale_13_a_full_node_finds_room_though_new_nodes_get_the_code_slowly(replicas, tmp_path):
+def test_a_full_node_finds_room_though_new_nodes_get_the_code_slowly(replicas, tmp_path):
     source = with_much_code(tmp_path, "FillsLate")
     with machines(replicas, 3, "32M"), setting_up():
         replicas.ok("run", "--time-limit=60", source, "--", 200, 10)
@@ -75,7 +75,7 @@ def test_scale_13_a_full_node_finds_room_though_new_nodes_get_the_code_slowly(re
         assert_is_saved(replicas, job)
 
 
-def test_scale_3_a_job_ends_though_a_nodes_log_is_not_read(replicas, tmp_path):
+def test_a_job_ends_though_a_nodes_log_is_not_read(replicas, tmp_path):
     out, into = os.pipe()
     fcntl.fcntl(into, fcntl.F_SETPIPE_SZ, 4096)
     replicas.processes["piped"] = replicas.start("node", "--single", "--threads=1", "--node-memory=200M",
@@ -90,7 +90,7 @@ def test_scale_3_a_job_ends_though_a_nodes_log_is_not_read(replicas, tmp_path):
         assert comes_true(lambda: state_of(replicas, job) == "saved", seconds=60)
 
 
-def test_k16_a_node_whose_loop_is_stuck_is_taken_for_paused(replicas, tmp_path):
+def test_a_node_whose_loop_is_stuck_is_taken_for_paused(replicas, tmp_path):
     faults = Faults(tmp_path)
     healthy, replicas.environment = replicas.environment, replicas.environment | faults.environment
     start_machine(replicas, 0, "200M")
@@ -105,7 +105,7 @@ def test_k16_a_node_whose_loop_is_stuck_is_taken_for_paused(replicas, tmp_path):
 
 
 @in_lab(nodes=3)
-def test_scale_12_a_job_gets_its_nodes_back_after_an_outage(lab):
+def test_a_job_gets_its_nodes_back_after_an_outage(lab):
     def busy_nodes():
         return sum(node["load"] > 0.05 for node in json.loads(lab.operator.ok("cluster", "nodes", "--json")))
     with setting_up():
@@ -120,7 +120,7 @@ def test_scale_12_a_job_gets_its_nodes_back_after_an_outage(lab):
     assert comes_true(lambda: busy_nodes() == 3, seconds=60)
 
 
-def test_history_5_submissions_go_round_a_replica_whose_disk_is_stalled(replicas, program, tmp_path):
+def test_submissions_go_round_a_replica_whose_disk_is_stalled(replicas, program, tmp_path):
     faults = Faults(tmp_path)
     with setting_up():
         replicas.stop(0)
@@ -138,7 +138,7 @@ def test_history_5_submissions_go_round_a_replica_whose_disk_is_stalled(replicas
         assert {client.poll() for client in clients.values()} == {0}
 
 
-def test_record_33_two_replicas_serve_though_ntp_corrects_a_clock(tmp_path):
+def test_two_replicas_serve_though_ntp_corrects_a_clock(tmp_path):
     faults = Faults(tmp_path)
     with replica_set(tmp_path / "replicas") as replicas:
         replicas.stop(0)
@@ -155,7 +155,7 @@ def test_record_33_two_replicas_serve_though_ntp_corrects_a_clock(tmp_path):
 
 
 @in_lab(nodes=2)
-def test_history_6_jobs_start_though_a_replica_is_cut_from_its_peers(lab):
+def test_jobs_start_though_a_replica_is_cut_from_its_peers(lab):
     with setting_up():
         for member in (lab.replicas[0], *lab.nodes):
             member.start()
@@ -168,7 +168,7 @@ def test_history_6_jobs_start_though_a_replica_is_cut_from_its_peers(lab):
     assert comes_true(lambda: state_of(lab.operator, job) == "saved", seconds=60)
 
 
-def test_operator_17_a_waiting_client_whose_key_is_refused_says_so(make_cluster, tmp_path):
+def test_a_waiting_client_whose_key_is_refused_says_so(make_cluster, tmp_path):
     with setting_up():
         cluster = make_cluster(1, "--node-memory=256M")
         cluster.ok("user", "add", "ada", "--output", tmp_path / "ada.toml")

@@ -13,25 +13,25 @@ CROWDED = PROGRAMS / "Crowded.hs"
 TABLES = [PROGRAMS / "TwoTables.hs", "--", "(70,100)", "(64,100)"]
 
 
-def case(name, nodes, threads, memory, program, *arguments):
-    return pytest.param((nodes, f"--threads={threads}", f"--node-memory={memory}"), program, arguments, id=name)
+def case(nodes, threads, memory, program, *arguments):
+    return pytest.param((nodes, f"--threads={threads}", f"--node-memory={memory}"), program, arguments, id=program)
 
 
 @pytest.mark.parametrize("layout, name, arguments", [
-    case("node-3", 1, 2, "128M", "PoisonedThunk", 1, 300_000_000, 2_300_000, 20000),
-    case("node-6", 1, 2, "64M", "HoardedArrays", 100_000, 200_000_000),
-    case("node-10", 1, 1, "1G", "HugeLoser", "table"),
-    case("scale-6", 2, 1, "48M", "GrowingLoser", 30_000, 1),
-    case("core-1", 1, 1, "32M", "LazyLoser", "field", 10**9),
-    case("core-5", 1, 2, "48M", "SparkedSearch", "minimise", 10**9),
-    case("core-6", 1, 2, "48M", "SparkedMap", "parMap", 10**9),
+    case(1, 2, "128M", "PoisonedThunk", 1, 300_000_000, 2_300_000, 20000),
+    case(1, 2, "64M", "HoardedArrays", 100_000, 200_000_000),
+    case(1, 1, "1G", "HugeLoser", "table"),
+    case(2, 1, "48M", "GrowingLoser", 30_000, 1),
+    case(1, 1, "32M", "LazyLoser", "field", 10**9),
+    case(1, 2, "48M", "SparkedSearch", "minimise", 10**9),
+    case(1, 2, "48M", "SparkedMap", "parMap", 10**9),
 ])
 def test_work_that_is_not_needed_fails_no_run(make_cluster, layout, name, arguments):
     status = run_as_under_eval(make_cluster(*layout), name, *arguments, seconds=140)
     assert status["stats"]["later_runs"] == 0
 
 
-def test_k34_a_job_whose_sparks_results_do_not_fit_is_run_without_them(make_cluster):
+def test_a_job_whose_sparks_results_do_not_fit_is_run_without_them(make_cluster):
     cluster = make_cluster(1, "--threads=2", "--node-memory=64M")
     run_as_under_eval(cluster, "WideResults", 40, 125_000, 300_000_000, 5_000_000, seconds=140)
 
@@ -41,7 +41,7 @@ def assert_outlives_the_crowd(cluster, job):
     assert "without its sparks" not in cluster.ok("log", job)
 
 
-def test_client_6_a_job_that_fits_outlives_another_users(make_cluster, tmp_path):
+def test_a_job_that_fits_outlives_another_users(make_cluster, tmp_path):
     cluster = make_cluster(1, "--threads=3", "--node-memory=100M")
     cluster.ok("user", "add", "bob", "--output", tmp_path / "bob.toml")
     bob = Lazuli(LAZULI_CLUSTER=tmp_path / "bob.toml")
@@ -68,7 +68,7 @@ def test_an_older_job_that_fits_is_not_restarted_for_another_users(make_cluster,
     assert ", because older jobs" in cluster.ok("log", younger)
 
 
-def test_review_3_a_job_that_fits_outlives_the_peak_of_an_earlier_one(make_cluster):
+def test_a_job_that_fits_outlives_the_peak_of_an_earlier_one(make_cluster):
     cluster = make_cluster(1, "--threads=4", "--node-memory=100M")
     cluster.ok("run", CROWDED, "--", "neighbour", 1, 1, 1)  # The queue takes the next jobs to be as small.
     cluster.ok("run", PROGRAMS / "TwoTables.hs", "--", "(1,1)")
@@ -76,7 +76,7 @@ def test_review_3_a_job_that_fits_outlives_the_peak_of_an_earlier_one(make_clust
     assert_outlives_the_crowd(cluster, cluster.submit("--time-limit=140", *TABLES))
 
 
-def test_core_15_a_job_that_needs_two_nodes_waits_for_room_on_both(make_cluster, tmp_path):
+def test_a_job_that_needs_two_nodes_waits_for_room_on_both(make_cluster, tmp_path):
     cluster = make_cluster(2, "--threads=1", "--node-memory=32M")
     cluster.ok("user", "add", "bob", "--output", tmp_path / "bob.toml")
     bob = Lazuli(LAZULI_CLUSTER=tmp_path / "bob.toml")
@@ -100,14 +100,14 @@ def assert_waits_for_a_node(cluster, bring_back, *command):
     assert_as_under_eval(cluster, job, command)
 
 
-def test_core_20_a_job_that_needs_two_nodes_waits_for_one_that_is_paused(make_cluster):
+def test_a_job_that_needs_two_nodes_waits_for_one_that_is_paused(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=32M", "--node-disk=0")
     cluster.pause("node1")
     assert_waits_for_a_node(cluster, lambda: cluster.resume("node1"),
                             REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 1_850_000)
 
 
-def test_core_20_a_job_waits_for_the_only_node_that_is_large_enough(tmp_path):
+def test_a_job_waits_for_the_only_node_that_is_large_enough(tmp_path):
     with replica_set(tmp_path) as replicas:
         replicas.stop("node")
         wait_for(lambda: not replicas.node_names(), "the node to leave")
@@ -119,8 +119,8 @@ def test_core_20_a_job_waits_for_the_only_node_that_is_large_enough(tmp_path):
 
 
 @pytest.mark.parametrize("has_run_a_job", [
-    True, pytest.param(False, marks=known_bug("record-32", "the cluster's usual size is stored only with jobs"))])
-def test_record_32_a_job_waits_for_a_large_node_after_everything_has_restarted(tmp_path, has_run_a_job):
+    True, pytest.param(False, marks=known_bug("the cluster's usual size is stored only with jobs"))])
+def test_a_job_waits_for_a_large_node_after_everything_has_restarted(tmp_path, has_run_a_job):
     with replica_set(tmp_path) as replicas:
         with setting_up():
             add_nodes(replicas, "large", 1, 1, "1G")
@@ -133,13 +133,13 @@ def test_record_32_a_job_waits_for_a_large_node_after_everything_has_restarted(t
         assert_waits_for_a_node(replicas, lambda: add_nodes(replicas, "again", 1, 1, "1G"), HOLD, "--", 60, 1)
 
 
-def test_core_13_a_job_that_fits_on_one_node_does_not_thrash_on_four(make_cluster):
+def test_a_job_that_fits_on_one_node_does_not_thrash_on_four(make_cluster):
     cluster = make_cluster(4, "--threads=1", "--node-memory=24M")
     status = run_as_under_eval(cluster, "NearlyFull", 16, 345_000, seconds=25)
     assert status["stats"]["spilled_bytes"] == 0
 
 
-def test_core_16_a_map_that_fits_is_not_fetched_again_and_again(make_cluster):
+def test_a_map_that_fits_is_not_fetched_again_and_again(make_cluster):
     cluster = make_cluster(3, "--threads=1", "--node-memory=32M")
     status = run_as_under_eval(cluster, "Lookups", 32_000, 20_000, seconds=140)
     assert status["stats"]["graph_bytes_sent"] < 100e6  # The map takes 6 MB to send.
@@ -152,33 +152,33 @@ def test_a_deposit_frees_what_it_moves_though_packets_are_small(make_cluster):
     assert 0 < status["stats"]["deposited_bytes"] < 100e6  # The list takes 44 MB.
 
 
-def test_core_18_waiting_sparks_keep_only_the_stack_that_they_use(make_cluster):
+def test_waiting_sparks_keep_only_the_stack_that_they_use(make_cluster):
     cluster = make_cluster(1, "--threads=2", "--node-memory=64M", "--log-level=debug")
     run_as_under_eval(cluster, "DeepThenBlocked", 450_000, 3000, 500_000_000, seconds=140)
     assert cluster.peak_bytes("node0") < 256 << 20  # Each of 200 sparks has had a stack of 10 MB.
 
 
-@known_bug("K25", "the limit counts neither the process itself nor its nurseries", sometimes=True)
-def test_k25_a_node_stays_within_its_limit(make_cluster):
+@known_bug("the limit counts neither the process itself nor its nurseries", sometimes=True)
+def test_a_node_stays_within_its_limit(make_cluster):
     cluster = make_cluster(1, "--threads=8", "--node-memory=64M", "--log-level=debug")
     cluster.call("run", "--time-limit=60", CROWDED, "--", "neighbour", 1, 10**8, 1)
     assert cluster.peak_bytes("node0") <= 64 << 20
 
 
-def test_k25_a_node_that_deposits_stays_near_its_limit(make_cluster):
+def test_a_node_that_deposits_stays_near_its_limit(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=128M", "--node-disk=0", "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 7_000_000)
     assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (128 + 64) << 20
 
 
-def test_k25_a_deposit_makes_no_second_copy_of_the_heap(make_cluster):
+def test_a_deposit_makes_no_second_copy_of_the_heap(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=256M", "--node-disk=0", "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 14_000_000)
     assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (256 + 128) << 20
 
 
 @pytest.mark.parametrize("passes", [1, 20])
-def test_core_36_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, passes):
+def test_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, passes):
     cluster = make_cluster(3, "--threads=1", "--node-memory=48M", "--node-disk=0")
     words = [PROGRAMS / "TwoShelves.hs", "--", 25, 50, passes]
     job = cluster.submit("--time-limit=140", *words)
@@ -186,10 +186,10 @@ def test_core_36_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, p
     assert 0 < cluster.status(job)["stats"]["deposited_bytes"] < 75 << 20
 
 
-def test_core_35_an_array_of_long_rows_outgrows_its_node_and_is_read_again(make_cluster):
+def test_an_array_of_long_rows_outgrows_its_node_and_is_read_again(make_cluster):
     run_as_under_eval(make_cluster(8, "--threads=1", "--node-memory=48M"), "LongRows", 1, 320, 256, 10)
 
 
 @pytest.mark.parametrize("loop", ["forM", "foldM"])
-def test_core_37_core_38_arrays_below_idle_thunks_leave_a_full_node(make_cluster, loop):
+def test_arrays_below_idle_thunks_leave_a_full_node(make_cluster, loop):
     run_as_under_eval(make_cluster(4, "--threads=1", "--node-memory=48M"), "Summaries", loop, 60, 10000, seconds=140)

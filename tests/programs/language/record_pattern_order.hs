@@ -1,6 +1,6 @@
 {-# LANGUAGE ExistentialQuantification, NamedFieldPuns, RecordWildCards, ViewPatterns #-}
 
--- reports-3: a record pattern's fields are scoped and matched as they are written.
+-- A record pattern's fields are scoped and matched as they are written.
 data Cell = Cell {best :: Maybe Int, solved :: Bool} | Blank
 
 data Page = Page {items :: [Int], width :: !Int, shown :: Int}

@@ -1,6 +1,6 @@
 {-# LANGUAGE Strict #-}
 
--- compiler-14: under Strict, parentheses round a lazy pattern make no difference.
+-- Under Strict, parentheses round a lazy pattern make no difference.
 orElse :: Maybe a -> a -> a
 orElse (Just x) (~fallback) = x
 orElse Nothing fallback = fallback

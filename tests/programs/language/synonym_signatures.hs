@@ -1,6 +1,6 @@
 {-# LANGUAGE PatternSynonyms, ViewPatterns #-}
 
--- compiler-4: a pattern synonym's signature holds where it is matched, too.
+-- A pattern synonym's signature holds where it is matched, too.
 import Data.Word
 
 pattern Byte :: Word8 -> Int

@@ -1,4 +1,4 @@
--- user-12: without a signature, a synonym has its pattern's type as an expression too.
+-- Without a signature, a synonym has its pattern's type as an expression too.
 {-# LANGUAGE PatternSynonyms, ViewPatterns #-}
 
 pattern Limit = 1000000

@@ -1,6 +1,6 @@
 {-# LANGUAGE ViewPatterns #-}
 
--- compiler-11: a view may use the variables of a lazy pattern before it.
+-- A view may use the variables of a lazy pattern before it.
 f :: (Int -> Int, Int) -> Int -> Int
 f ~(g, _) (g -> 0) = 100
 f ~(g, k) (g -> y) = y + k

@@ -1,4 +1,4 @@
--- library-5: every entry of the tables of asin, acos and atan gives GHC's last bit, as do the ranges outside them.
+-- Every entry of the tables of asin, acos and atan gives GHC's last bit, as do the ranges outside them.
 import Data.Bits
 import Data.List (foldl')
 import GHC.Float

@@ -1,4 +1,4 @@
--- library-8: restrictKeys and withoutKeys take the time of the smaller argument. Otherwise this takes hours.
+-- restrictKeys and withoutKeys take the time of the smaller argument. Otherwise this takes hours.
 import qualified Data.IntMap as IntMap
 import qualified Data.IntSet as IntSet
 

@@ -1,4 +1,4 @@
--- library-5: the elementary functions have GHC's last bit. Each line is a digest of one function on many arguments.
+-- The elementary functions have GHC's last bit. Each line is a digest of one function on many arguments.
 import Data.Bits
 import Data.List (foldl')
 import GHC.Float

@@ -1,4 +1,4 @@
--- K6: instances are no stricter than GHC's.
+-- Instances are no stricter than GHC's.
 import Data.Foldable
 import Data.List.NonEmpty (NonEmpty (..))
 import qualified Data.List.NonEmpty as NonEmpty

@@ -1,4 +1,4 @@
--- compiler-5, library-2: each operation on a Map, a Set or an IntMap gives the shape that GHC's does. The shape
+-- Each operation on a Map, a Set or an IntMap gives the shape that GHC's does. The shape
 -- shows in how foldMap brackets. Each line is a digest of many random cases.
 import Data.Bits
 import qualified Data.IntMap as I

@@ -1,4 +1,4 @@
--- Corners of the library: library-3, library-4, library-11, reports-12.
+-- Corners of the library.
 import Control.Parallel.Strategies
 import Data.Array
 import Data.Bits

@@ -1,4 +1,4 @@
--- K5: floatToDigits in any base.
+-- floatToDigits in any base.
 import Numeric
 
 main :: IO ()

@@ -1,4 +1,4 @@
--- user-44: each function on a Foldable calls the method of a program's instance that GHC's calls.
+-- Each function on a Foldable calls the method of a program's instance that GHC's calls.
 import Data.Foldable
 
 data Tree a = Leaf a | Tree a :^ Tree a

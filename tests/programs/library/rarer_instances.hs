@@ -1,4 +1,4 @@
--- Instances that few programs use (reports-9), and the rounding of subnormals.
+-- Instances that few programs use, and the rounding of subnormals.
 import Control.Applicative
 import Control.Exception
 import Control.Monad.Cont

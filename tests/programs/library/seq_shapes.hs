@@ -1,4 +1,4 @@
--- compiler-5: each operation on a Seq gives the items and the shape that GHC's does. The shape shows in how foldMap
+-- Each operation on a Seq gives the items and the shape that GHC's does. The shape shows in how foldMap
 -- brackets. Each line is a digest of many random cases.
 import Control.Applicative
 import Data.Bits

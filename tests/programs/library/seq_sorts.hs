@@ -1,4 +1,4 @@
--- user-32: a Seq's sorts leave ties where GHC's do, under orders that are lawful and that are not.
+-- A Seq's sorts leave ties where GHC's do, under orders that are lawful and that are not.
 import Data.Foldable
 import Data.Ord (comparing)
 import Data.Sequence (Seq, (<|), (|>))

@@ -1,4 +1,4 @@
--- library-6: tanh of small arguments, down to where it is the identity.
+-- tanh of small arguments, down to where it is the identity.
 main :: IO ()
 main = do
   print (digest [tanh (k * 2 ^^ e :: Double) | e <- [-62 .. -4 :: Int], k <- [1.1, -1.37, 1.9]])

@@ -1,7 +1,6 @@
 {-# LANGUAGE DeriveTraversable, RankNTypes #-}
 
 -- Which methods each instance defines shows in ties, in NaNs, in how a sum is bracketed and in laziness:
--- compiler-5, compiler-12, compiler-15, library-2.
 import Control.Applicative
 import Data.Array
 import Data.Complex

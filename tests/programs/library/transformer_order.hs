@@ -1,4 +1,4 @@
--- user-22: the transformers' Ord instances define only compare, which shows with NaN.
+-- The transformers' Ord instances define only compare, which shows with NaN.
 import Control.Monad.Trans.Maybe
 import Control.Monad.Except
 import Control.Monad.Writer

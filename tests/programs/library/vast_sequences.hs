@@ -1,4 +1,4 @@
--- reports-6: a sequence is built only where it is read.
+-- A sequence is built only where it is read.
 import qualified Data.Sequence as S
 
 main :: IO ()

@@ -1,7 +1,7 @@
 {-# LANGUAGE OverloadedStrings #-}
 {-# LANGUAGE FlexibleContexts #-}
 
--- user-43: the instances that GHC has for the listed wrappers and containers.
+-- The instances that GHC has for the listed wrappers and containers.
 import Control.Applicative
 import Control.Arrow (Kleisli (..))
 import qualified Control.Category as Category

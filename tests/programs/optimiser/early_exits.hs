@@ -1,4 +1,4 @@
--- compiler-3: nothing after an action that may end the job is evaluated before it, however it is reached.
+-- Nothing after an action that may end the job is evaluated before it, however it is reached.
 import Control.Monad
 import Control.Monad.State
 import System.Exit

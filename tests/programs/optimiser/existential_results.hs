@@ -1,4 +1,4 @@
--- user-10: paths put values of different types in one field.
+-- Paths put values of different types in one field.
 {-# LANGUAGE ExistentialQuantification #-}
 
 data Some = forall a. Show a => Some !a

@@ -1,4 +1,4 @@
--- user-11: an action that ends in an error may exit first.
+-- An action that ends in an error may exit first.
 import Control.Monad
 import System.Environment
 import System.Exit

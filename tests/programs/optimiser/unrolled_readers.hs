@@ -1,4 +1,4 @@
--- K23: loops over literal lists that read a stream are unrolled. These leave early, branch, skip or restart.
+-- Loops over literal lists that read a stream are unrolled. These leave early, branch, skip or restart.
 import Control.Monad
 import Data.List
 

@@ -40,7 +40,6 @@ tabulate _ _ entry = at
 {-# INLINE tabulate #-}
 
 -- | Most entries are the same as the one before, so their frames are merged. A few chains end in a dear one.
--- (crossing-9)
 chains :: String -> Int -> Integer
 chains kind n = at `pseq` sum (parMap rseq block [0 .. n - 1])
   where
@@ -57,7 +56,6 @@ pick n xs = xs !! n
 {-# NOINLINE pick #-}
 
 -- | Other nodes have copies of a look-up, and enter them while its home is deep in the chain that it found.
--- (crossing-10)
 lookups :: Int -> [Integer]
 lookups n = [Map.size first `pseq` sum (parMap rseq warm [0 .. 5]), Map.size second `pseq` later `pseq` work 15000 n `pseq` pick 0 [second Map.! 0] `pseq` sum later]
   where
@@ -76,7 +74,7 @@ chain g = work 300 g `pseq` table
 {-# NOINLINE chain #-}
 
 -- | Some entries work for a while, and then fail with a message that takes long. Their neighbours need them, and
--- main may. (crossing-7, crossing-8)
+-- main may.
 diagnoses :: String -> Bool -> Int
 diagnoses kind isNeeded = at `pseq` sum [part | (b, part) <- zip [0 :: Int ..] parts, isNeeded || b < 4 || even b]
   where
@@ -88,7 +86,7 @@ diagnoses kind isNeeded = at `pseq` sum [part | (b, part) <- zip [0 :: Int ..] p
     parts = parMap rseq (\b -> work 1500 b `pseq` sum [at k | k <- [25 * b .. 25 * b + 24], odd k]) [0 .. 15]
 
 -- | Sparks return functions, or share a table of them, whose two variables have one type. Some of those are dear,
--- and some too large for a packet. (graph-3, crossing-1)
+-- and some too large for a packet.
 rules :: Bool -> Int -> [Int]
 rules isShared n
   | isShared = parMap rseq (\b -> work 1500 b `pseq` sum [use t | t <- [b, b + 8 .. n]]) [0 .. 7]

@@ -203,7 +203,7 @@ TEST(Generate, WritesYoungValuesIntoArraysOfAnyAge) {
   }
 }
 
-// compiler-2, compiler-8, types-2: below the library, each access is checked against its object's own length.
+// Below the library, each access is checked against its object's own length.
 TEST(Generate, FailsEveryAccessOutsideItsObject) {
   const std::pair<std::string_view, int64_t> accesses[] = {
       {"ArrayIndex a {}", 3},   {"ArrayRead a {}", 3},      {"ArrayWrite a {} u", 3},

@@ -42,7 +42,6 @@ constexpr std::string_view kChain = R"(
   (def main (\ (u) (down 40)))
   (def down (\ (n#) (case n# z# (0 (sum (upto 1 10000))) (_ (case (Sub n# 1) m# (_ (id (down m#)))))))))";
 
-// crossing-9, crossing-11
 TEST_F(Frames, WhatOthersWereMergedIntoCannotBeDetached) {
   begin(kChain, 200);
   const std::vector<Value> left = thunks(main_);
@@ -67,7 +66,6 @@ TEST_F(Frames, AJointStaysOneWhenItMovesToAnotherTask) {
   EXPECT_EQ(finish(main_).value, Value::small_word(50'005'000));
 }
 
-// crossing-7, crossing-8
 TEST_F(Frames, AThunkThatCannotReturnIsStillOnItsStack) {
   for (const char* body : {
            "(case (forever 0) x)",

@@ -87,7 +87,7 @@ TEST_F(Census, NothingIsDroppedWhenAllIsLive) {
   expect_whole(live, 9);
 }
 
-// core-26. Each value is over a quarter of the limit, and only the other node's hold keeps it.
+// Each value is over a quarter of the limit, and only the other node's hold keeps it.
 TEST_F(Census, OneThatFoundNothingIsFollowedByARest) {
   Heaps::Node& home = heaps_[0];
   std::vector<Heaps::Shared> held;

@@ -26,7 +26,7 @@ class Trie : public testing::Test {
   Costs costs_{kCodes};
 };
 
-// core-25. It takes some milliseconds.
+// It takes some milliseconds.
 TEST(LargeFamily, IsSearchedOnceForAllItsCodes) {
   constexpr CodeNumber kTails = 400;
   Costs costs(size_t{2} * kTails);

@@ -7,7 +7,7 @@
 namespace lazuli::graph {
 namespace {
 
-// core-9. Cell n holds n, and every third has its tail in another field.
+// Cell n holds n, and every third has its tail in another field.
 class MixedList : public testing::Test {
  protected:
   static constexpr int64_t kLength = 600;

@@ -39,13 +39,11 @@ TEST(Paths, ARouteLeadsThroughAFunctionOfTheSameCode) {
   EXPECT_EQ(repaired_variable(heaps, kFunction), Value::small_word(1));
 }
 
-// graph-3, crossing-1
 TEST(Paths, ARouteThroughAFunctionOfAnotherCodeLeadsNowhere) {
   Heaps heaps(2, 0, code());
   EXPECT_TRUE(is_lost(repaired_variable(heaps, kOtherFunction)));
 }
 
-// crossing-2
 TEST(Paths, AKeyNamesTheCodeOfAFunctionThatItPasses) {
   Heaps heaps(1, 0, code());
   const CodeTable table(code());
@@ -105,7 +103,6 @@ TEST(Keys, TellApartFunctionsThatLeadBackToDifferentOnes) {
   EXPECT_NE(key_of(true), key_of(false));
 }
 
-// crossing-10
 TEST(Addresses, AJointDoesNotGoByThoseOfItsThunks) {
   Heaps heaps(2, 0, code());
   const heap::Handle outer = heaps[0].keep(heaps[0].spark({}));
@@ -138,7 +135,7 @@ TEST(Addresses, AFieldDoesNotGoByThatOfItsSelector) {
   EXPECT_NE(follow(heaps[0].force(pair.get()).pointer(0)), selector.get());
 }
 
-// core-7. The borrower still has the selector, which would come to read itself.
+// The borrower still has the selector, which would come to read itself.
 TEST(Addresses, NorAfterTheSelectorsLoanIsRepaired) {
   Heaps heaps(2, 0, code());
   const heap::Handle pair = heaps[0].keep(heaps[0].spark({}));

@@ -41,7 +41,6 @@ TEST_P(AnyPacketSize, ADagIsNotUnfolded) {
   EXPECT_EQ(depth, 2000);
 }
 
-// review-6
 TEST(Packets, NoMessageIsAsLargeAsAHugeObject) {
   PacketHeaps heaps(2);
   std::string text(5 * Pieces::kBytes + 3, 'x');

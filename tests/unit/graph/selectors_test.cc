@@ -9,7 +9,7 @@ namespace {
 
 constexpr Header kSecond = Header::make(Kind::Selector, 0x2000'0040, 1, 0, 1);
 
-// node-11, races-1. A blackhole's header would select field 0.
+// A blackhole's header would select field 0.
 TEST(Selectors, OneThatIsEnteredMeanwhileGivesItselfOrItsOwnField) {
   Heaps heaps(1);
   const Value second = Value::small_word(2);
@@ -26,7 +26,6 @@ TEST(Selectors, OneThatIsEnteredMeanwhileGivesItselfOrItsOwnField) {
   }
 }
 
-// K12
 TEST(Selectors, TheCollectorReadsNoFieldThatTheRecordLacks) {
   Heaps heaps(1);
   const Value record = heaps[0].make(Header::make(Kind::Constructor, 0, 1, 1), {Value::small_word(1)}, {8});

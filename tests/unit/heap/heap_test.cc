@@ -128,7 +128,6 @@ TEST(Heap, AnObjectThatStaysInPlaceCanBeSubstituted) {
   EXPECT_EQ(second.get().pointer(1).pointer(0), Value::small_word(2));
 }
 
-// K25.
 TEST(Heap, ASurveyShowsWhatWasFirstReachedThroughEachObject) {
   constexpr size_t kCells = 1000;
   Heap heap(kSmall);

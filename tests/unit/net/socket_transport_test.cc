@@ -296,7 +296,7 @@ TEST(Sockets, AProcessThatIsStuckIsSuspected) {
   EXPECT_TRUE(is_suspected_during([] { std::this_thread::sleep_for(500ms); }, 60s));
 }
 
-TEST(Sockets, K16AProcessThatSpinsIsSuspected) {
+TEST(Sockets, AProcessThatSpinsIsSuspected) {
   EXPECT_TRUE(is_suspected_during([] {}, 300s));
 }
 

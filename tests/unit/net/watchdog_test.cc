@@ -35,7 +35,7 @@ bool is_taken_for_a_spin(Watchdog& watchdog, Duration most, bool is_delegated = 
   return is_stuck;
 }
 
-TEST(Watchdog, K16ALoopThatSpinsOrAwaitsAThreadThatDoesIsStuck) {
+TEST(Watchdog, ALoopThatSpinsOrAwaitsAThreadThatDoesIsStuck) {
   for (const bool is_delegated : {false, true}) {
     Watchdog watchdog = is_delegated ? Watchdog(kPatience, getpid(), Watchdog::usual_allowance(kPatience))
                                      : Watchdog(kPatience);

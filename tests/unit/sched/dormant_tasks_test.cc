@@ -45,7 +45,6 @@ TEST_F(DormantTasks, OneThatWasAwaitedBeforeItsAdoptionRuns) {
   EXPECT_EQ(Tasks::urgency(*first), Urgency::kDemanded);
 }
 
-// review-4
 TEST_F(DormantTasks, OneThatIsEndedDuringAnAttemptLeavesItsFailure) {
   TaskRecord& task = tasks_.begin(machine_.make_remote(0, 0), Rank::awaited());
   const Value thunk = blackhole_of(task.id);
@@ -56,7 +55,6 @@ TEST_F(DormantTasks, OneThatIsEndedDuringAnAttemptLeavesItsFailure) {
   EXPECT_EQ(machine_.inspect(thunk), failure);
 }
 
-// core-4
 TEST_F(DormantTasks, DemandReachesAnAttemptThatIsUnderWay) {
   const TaskRecord& search = tasks_.begin({}, Rank::awaited());
   tasks_.begin_attempt({machine::Outcome::Kind::Attempting, Value::small_word(1)}, {}, false, {});
@@ -68,7 +66,6 @@ TEST_F(DormantTasks, DemandReachesAnAttemptThatIsUnderWay) {
   EXPECT_EQ(Tasks::urgency(attempt), Urgency::kDemanded);
 }
 
-// core-1
 TEST_F(DormantTasks, OneThatOnlyAnOverdueAttemptWaitsForSleepsAgain) {
   const machine::TaskId loser = machine_.spawn({});
   tasks_.adopt_dormant(loser);

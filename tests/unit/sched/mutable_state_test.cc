@@ -14,7 +14,6 @@ Value make_cell(Site& site) {
   return cell;
 }
 
-// node-1, node-2, graph-1
 TEST(MutableState, NoFlatValueHoldsACellOrItsKey) {
   Site site(0x1000);
   const Value cell = make_cell(site);
@@ -27,7 +26,6 @@ TEST(MutableState, NoFlatValueHoldsACellOrItsKey) {
                            site.pair(Value::nullary(1), Value::small_word(int64_t{1} << 33)), kMaxFlatBytes));
 }
 
-// graph-4
 TEST(MutableState, ACellWithAKeyLivesAsLongAsItsRegion) {
   constexpr size_t kBytes = 1 << 20;
   Site site(0x1000);
@@ -43,7 +41,6 @@ TEST(MutableState, ACellWithAKeyLivesAsLongAsItsRegion) {
   EXPECT_LT(heap.statistics().live_bytes, kBytes);
 }
 
-// node-4
 TEST(MutableState, TheCellsThatOnlyKeysKeepAreLetGoLongestUnusedFirst) {
   Site site(0x1000);
   heap::Heap& heap = site.machine.heap();
@@ -65,7 +62,6 @@ TEST(MutableState, TheCellsThatOnlyKeysKeepAreLetGoLongestUnusedFirst) {
   EXPECT_EQ(cells.find(keys[3]).pointer(1), keys[3]);
 }
 
-// K12
 TEST(MutableState, AKeyThatWasNeverGivenOutThrows) {
   Site site(0x1000);
   machine::Cells cells;

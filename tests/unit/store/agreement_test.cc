@@ -102,7 +102,6 @@ class Rivals {
 // The write of the job's record, or of its proposal, is held up while a whole sweep runs.
 class HeldUp : public testing::TestWithParam<char> {};
 
-// history-3, operator-4
 TEST_P(HeldUp, NoJobIsAcknowledgedWithoutItsInput) {
   World world(1, 0);
   const Toy toy = with_upload("k");
@@ -133,7 +132,6 @@ TEST_P(HeldUp, NoJobIsAcknowledgedWithoutItsInput) {
 
 INSTANTIATE_TEST_SUITE_P(Agreement, HeldUp, testing::Values('J', 'R'));
 
-// history-7
 TEST(Agreement, OfSimultaneousTriesOneIsTheJobAndTheOthersAreRepeats) {
   Rivals rivals(1, 3, 0);
   rivals.world().network.run_for(10s);
@@ -186,7 +184,6 @@ class CutShort : public testing::TestWithParam<char> {
   World world{1, 0};
 };
 
-// store-6
 TEST_P(CutShort, ARepeatThatWasAcknowledgedMeanwhileStaysAsItWas) {
   const Hash job = repeat();
   const std::string label = world.status(job).label();
@@ -196,7 +193,6 @@ TEST_P(CutShort, ARepeatThatWasAcknowledgedMeanwhileStaysAsItWas) {
   EXPECT_EQ(world.finish(job), toy.output());
 }
 
-// store-6
 TEST_P(CutShort, ARepeatAfterTheReplicaHasReturnedHasItsInput) {
   sweep_and_return();
   const Hash job = repeat();
@@ -218,7 +214,6 @@ TEST_P(CutShort, WithoutARepeatItsUploadCanStillBeDeleted) {
 
 INSTANTIATE_TEST_SUITE_P(Agreement, CutShort, testing::Values('J', 'R'));
 
-// record-10
 TEST(Agreement, AnUploadThatIsADayOldIsSweptWithAReplicaAway) {
   World world;
   Request put;
@@ -232,7 +227,6 @@ TEST(Agreement, AnUploadThatIsADayOldIsSweptWithAReplicaAway) {
   EXPECT_TRUE(world.store.disk(0).table().scan(prefix_of(Kind::kChunk), "", 10).empty());
 }
 
-// client-10
 TEST(Agreement, ADeletionWhoseAnswerWasLostSucceeds) {
   World world;
   const Hash job = world.submit({});

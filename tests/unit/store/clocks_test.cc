@@ -60,7 +60,6 @@ TEST_P(WrongClock, ARestartedJobIsChargedOnlyTheTimeThatItRan) {
   EXPECT_THAT(stats.run_seconds(), testing::AllOf(testing::Gt(6), testing::Lt(10.5)));
 }
 
-// record-21
 TEST_P(WrongClock, JobsKeepTheOrderOfTheirSubmission) {
   std::vector<std::string> submitted;
   for (size_t turn = 0; turn < 2 * kReplicas; ++turn) {
@@ -79,7 +78,6 @@ INSTANTIATE_TEST_SUITE_P(Clocks, WrongClock,
                          testing::Combine(testing::Range(size_t{0}, kReplicas),
                                           testing::Values(-kYear, kYear)));
 
-// K2
 TEST(Clocks, TwoWrongOnesPruneNoYoungJob) {
   for (const bool is_behind_at_first : {false, true}) {
     World world;
@@ -123,7 +121,6 @@ TEST(Clocks, AJobWhoseUploadWasSweptIsRefused) {
   EXPECT_EQ(ask(request), "69: the upload was pruned before it had ended");
 }
 
-// record-17
 TEST(Clocks, AnUploadThatWasStampedAheadIsSweptWhenNoAgeIsAsked) {
   World world;
   for (size_t replica = 0; replica < kReplicas; ++replica) world.store.set_clock(replica, 24h * 365);

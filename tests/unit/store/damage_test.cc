@@ -58,7 +58,7 @@ void inflict(Harm harm, MemoryTable& table, const MemoryTable& backup, const std
   table.set_note(note);
 }
 
-// store-1, store-10, reports-1, operator-9, operator-11. Each replica is harmed in turn, and the others are
+// Each replica is harmed in turn, and the others are
 // then emptied in turn, as soon as it says that it is merged.
 TEST(Damage, MergedMeansThatAReplicaHoldsAllThatItsPeersDo) {
   for (uint64_t seed = 0; seed < 4 * static_cast<uint64_t>(Harm::kCount); ++seed) {
@@ -84,7 +84,6 @@ TEST(Damage, MergedMeansThatAReplicaHoldsAllThatItsPeersDo) {
   }
 }
 
-// store-3
 TEST(Damage, ADiskThatGoesBackUnderARunningReplicaIsNoticedAlsoWhileItIsWritten) {
   for (const bool is_busy : {false, true}) {
     World world;
@@ -98,7 +97,6 @@ TEST(Damage, ADiskThatGoesBackUnderARunningReplicaIsNoticedAlsoWhileItIsWritten)
   }
 }
 
-// operator-11
 TEST(Damage, AKeyThatVanishesUnderARunningReplicaIsNeverDeniedAndIsMendedOnce) {
   World world;
   const Hash job = save(world);
@@ -112,7 +110,6 @@ TEST(Damage, AKeyThatVanishesUnderARunningReplicaIsNeverDeniedAndIsMendedOnce) {
     EXPECT_EQ(world.store.replica(replica).counters().damaged_records, 1);
 }
 
-// record-7
 TEST(Damage, AfterTheScrubberHasFoundSomeMergedMeansThatItHasFoundAll) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
     World world(seed);
@@ -136,7 +133,6 @@ TEST(Damage, AfterTheScrubberHasFoundSomeMergedMeansThatItHasFoundAll) {
   }
 }
 
-// record-5
 TEST(Damage, ADiskThatIsAheadOfItsNewsShowsAJobWholeOrDeleted) {
   for (const bool lists : {false, true}) {
     World world;
@@ -153,7 +149,6 @@ TEST(Damage, ADiskThatIsAheadOfItsNewsShowsAJobWholeOrDeleted) {
   }
 }
 
-// store-2
 TEST(Damage, FailedReadsAreTriedAgainAndThrowNothingAway) {
   for (const int failures : {1, 10}) {
     World world;
@@ -170,7 +165,6 @@ TEST(Damage, FailedReadsAreTriedAgainAndThrowNothingAway) {
   }
 }
 
-// history-9, operator-6, review-5
 TEST(Damage, WithoutRoomToSaveItsRecordsAReplicaClaimsNothingAndMendsItselfLater) {
   World world;
   const Hash job = save(world);
@@ -196,7 +190,6 @@ TEST(Damage, WithoutRoomToSaveItsRecordsAReplicaClaimsNothingAndMendsItselfLater
   EXPECT_TRUE(held_by(world, 1) == held);
 }
 
-// record-26
 TEST(Damage, ChunksThatARestartFindsBesideTheirTombstoneAreErasedAndAreNoDamage) {
   World world;
   const Hash job = save(world);
@@ -212,7 +205,7 @@ TEST(Damage, ChunksThatARestartFindsBesideTheirTombstoneAreErasedAndAreNoDamage)
   EXPECT_EQ(world.store.replica(0).counters().damaged_records, 0);
 }
 
-// store-4. Replica 2 may have taken a write with the replica 0 that the snapshot undid.
+// Replica 2 may have taken a write with the replica 0 that the snapshot undid.
 TEST(Snapshots, AReplicaThatHasLostTimeIsNotSureUntilItHasMergedAgain) {
   World world;
   const Hash job = save(world);
@@ -231,7 +224,7 @@ TEST(Snapshots, AReplicaThatHasLostTimeIsNotSureUntilItHasMergedAgain) {
   EXPECT_EQ(world.status(job).state(), SAVED);
 }
 
-// store-4. Replica 0 is as it was at the snapshot. Replica 1 has missed all that it did with replica 2 since.
+// Replica 0 is as it was at the snapshot. Replica 1 has missed all that it did with replica 2 since.
 TEST(Snapshots, NorIsOneThatHasStoodStillThoughNoPeerHasHeardOfTheTimeBetween) {
   World world;
   const Hash job = save(world);
@@ -263,7 +256,7 @@ TEST(Snapshots, ALongPauseWhileTheThirdIsAwayCostsWhatARestartDoes) {
   EXPECT_EQ(world.status(job).state(), SAVED);
 }
 
-// store-4. The pause stands for the snapshot, and one request for all that the machine did until that was
+// The pause stands for the snapshot, and one request for all that the machine did until that was
 // undone. It is too short for the replica to doubt itself.
 TEST(Snapshots, NorIsOneWhoseClockRanOnIfAPeerHasHeardFromItMeanwhile) {
   World world;

@@ -105,7 +105,7 @@ TEST(Roots, AJobThatKillsEveryRootFailsAfterTenTries) {
   EXPECT_EQ(world.log.starts[job], 10);
 }
 
-TEST(Roots, K33AHealthyJobOutlivesAnyNumberOfKilledRootsAndItsRestartsArePaced) {
+TEST(Roots, AHealthyJobOutlivesAnyNumberOfKilledRootsAndItsRestartsArePaced) {
   World world;
   const Hash job = world.submit(kSlow);
   Duration last_wait{};
@@ -167,7 +167,7 @@ TEST(Roots, AJobWhoseOutputIsRefusedForGoodDoesNotWaitForEver) {
   EXPECT_TRUE(world.finish(world.submit(toy)) == toy.output());
 }
 
-// history-1 has one such replica, and history-12 two or three.
+// One, two or all three replicas.
 TEST(Roots, ReplicasThatLoseTheNodesForAnyTimeRestartNothing) {
   for (size_t cut_off = 1; cut_off < 1 << kReplicas; ++cut_off) {
     World world(cut_off);

@@ -57,7 +57,6 @@ class FullDisks : public testing::Test {
   World world;
 };
 
-// history-4, operator-14
 TEST_F(FullDisks, AResultThatOnlyOneReplicaHoldsWaits) {
   const Hash job = end_beside_two_full_disks();
   EXPECT_EQ(world.status(job).state(), RUNNING);
@@ -67,7 +66,6 @@ TEST_F(FullDisks, AResultThatOnlyOneReplicaHoldsWaits) {
   EXPECT_EQ(world.log.starts[job], 1);
 }
 
-// record-11
 TEST_F(FullDisks, SuchAJobRunsAgainIfThatReplicaAndItsRootGoDown) {
   const Hash job = end_beside_two_full_disks();
   world.store.kill(0);
@@ -85,7 +83,6 @@ TEST_F(FullDisks, SuchAJobCanBeCancelledAndDeleted) {
   EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("deleted"));
 }
 
-// history-11
 TEST_F(FullDisks, TwoThatRestartWithoutALeaseAndAnOutcomeStillAdmitReadAndDelete) {
   const Hash old = save();
   const World::User ann = add_user("ann");
@@ -122,7 +119,6 @@ TEST_F(FullDisks, APruneThatCouldNotSeeEveryJobDeletesTheRestAndSaysSo) {
   EXPECT_THAT(exit_of([&] { world.status(old); }), HasSubstr("deleted"));
 }
 
-// record-27
 TEST_F(FullDisks, OneWithNoRoomEvenForTombstonesServesAndRevivesNoJob) {
   const World::User ann = add_user("ann");
   const Hash kept = save();
@@ -181,7 +177,6 @@ TEST_F(FullDisks, AListWaitsForReplicasThatAreJustStarting) {
   expect_listed(1);
 }
 
-// store-14
 TEST_F(FullDisks, AJobThatWasAtAMajorityIsReadWithOneOfThoseDown) {
   set_room({2}, SimDisk::Room::kLast);
   const Hash job = save();
@@ -191,7 +186,6 @@ TEST_F(FullDisks, AJobThatWasAtAMajorityIsReadWithOneOfThoseDown) {
   EXPECT_EQ(remove(job), "0");
 }
 
-// record-13
 TEST_F(FullDisks, OneThatHasMissedManyJobsAndRestartedStillVouchesForAList) {
   set_room({2}, SimDisk::Room::kLast);
   for (int job = 0; job < 250; ++job) world.wait(world.submit({}));
@@ -237,7 +231,6 @@ TEST_F(FullDisks, AReplicaThatHasNoRoomForWhatItForgotDeniesNone) {
   }
 }
 
-// client-13
 TEST_F(FullDisks, TheResultOfAUserWhoKeepsMuchWaitsLikeAnyOther) {
   const World::User ann = add_user("ann");
   world.wait(world.submit({.output_bytes = kReserveBytes + 2 * kChunkBytes}, ann));
@@ -250,7 +243,6 @@ TEST_F(FullDisks, TheResultOfAUserWhoKeepsMuchWaitsLikeAnyOther) {
   EXPECT_TRUE(world.finish(job) == toy.output());
 }
 
-// record-18
 TEST_F(FullDisks, APeerThatHasNotBeenHeardSinceTheStartCountsAsNoFullDisk) {
   const World::User ann = add_user("ann");
   world.wait(world.submit({.output_bytes = kReserveBytes + 8 * kChunkBytes}, ann));
@@ -265,7 +257,6 @@ TEST_F(FullDisks, APeerThatHasNotBeenHeardSinceTheStartCountsAsNoFullDisk) {
   EXPECT_EQ(world.store.disk(0).table().summary(key_of(Kind::kOutcome, job)).value().rank(), Outcome::SAVED);
 }
 
-// record-4
 TEST_F(FullDisks, WhicheverIsFullLearnsThatJobsHaveEnded) {
   for (size_t full = 0; full < kReplicas; ++full) {
     set_room({full}, SimDisk::Room::kLast);

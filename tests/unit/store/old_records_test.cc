@@ -31,7 +31,6 @@ class OldRecords : public testing::Test {
   World world;
 };
 
-// store-12
 TEST_F(OldRecords, APinGetsWhatItImportedThoughItsStampIsBeforeEveryVersionOfThat) {
   plant_module("Base", 1, 100, "Prelude");
   plant_module("Base", 2, 200, "Prelude");
@@ -39,7 +38,6 @@ TEST_F(OldRecords, APinGetsWhatItImportedThoughItsStampIsBeforeEveryVersionOfTha
   EXPECT_EQ(run_with({{"Top", 1}}), "plain;Top1;Base2;");
 }
 
-// store-12
 TEST_F(OldRecords, WhereTheStampsAndTheLogDisagreeTheUserMustSay) {
   plant_module("Base", 1, 100, "Prelude");
   plant_module("Base", 2, 200, "Prelude");
@@ -63,7 +61,6 @@ TEST_F(OldRecords, ASerialFromAClockFarAheadWorksUntilItIsRevoked) {
   EXPECT_EQ(world.wait(job).state(), CANCELLED);
 }
 
-// record-22
 TEST_F(OldRecords, TwoSlowClocksAtTheFirstPruneMakeNoJobOld) {
   const Hash id = Hash::of("unstamped");
   Outcome outcome;
@@ -83,7 +80,6 @@ TEST_F(OldRecords, TwoSlowClocksAtTheFirstPruneMakeNoJobOld) {
   EXPECT_EQ(prune({}, 30s), 1);
 }
 
-// store-6
 TEST_F(OldRecords, ARepeatOfAJobThatHasLostItsInputIsRefused) {
   const Toy toy{.text = "input forever", .input = toy_bytes("in", kChunkBytes), .key = "k"};
   Request get;

@@ -51,7 +51,6 @@ void deliver_late(World& world, const World::User& user, const std::vector<std::
   }
 }
 
-// history-8
 TEST(Ordering, LateCopiesOfAPushChangeNothing) {
   World world;
   const World::User ada = add_ada(world);
@@ -62,7 +61,6 @@ TEST(Ordering, LateCopiesOfAPushChangeNothing) {
   EXPECT_EQ(push(world, ada, "newer"), 3);
 }
 
-// history-8
 TEST(Ordering, APushThatWasGivenUpDoesNotLandOverALaterOneOfTheNewestText) {
   World world;
   const net::Identity identity{"ada", ask(world, change_of("ada", false)).users(0).serial()};
@@ -131,7 +129,6 @@ class ChangeOfAUser : public testing::TestWithParam<bool> {
   World world;
 };
 
-// history-8
 TEST_P(ChangeOfAUser, LateCopiesChangeNothing) {
   add_ada(world);
   const auto copies = overhear(world, world.admin(), [&] { ask(world, change_of("ada", GetParam())); });
@@ -141,7 +138,6 @@ TEST_P(ChangeOfAUser, LateCopiesChangeNothing) {
   expect_undisturbed(ada, job);
 }
 
-// store-7
 TEST_P(ChangeOfAUser, ATryThatIsLeftOnAReplicaWhoseClockIsAheadChangesNothing) {
   add_ada(world);
   world.store.set_clock(0, 10min);
@@ -155,7 +151,7 @@ TEST_P(ChangeOfAUser, ATryThatIsLeftOnAReplicaWhoseClockIsAheadChangesNothing) {
   expect_undisturbed(ada, job);
 }
 
-// store-11. The push's replica is held up at each of its steps in turn, while the others revoke.
+// The push's replica is held up at each of its steps in turn, while the others revoke.
 TEST_P(ChangeOfAUser, NoPushOfTheOldCredentialLandsAfterIt) {
   const net::Address first = world.store.addresses()[0];
   std::set<std::string> outcomes;
@@ -188,7 +184,6 @@ TEST_P(ChangeOfAUser, NoPushOfTheOldCredentialLandsAfterIt) {
 
 INSTANTIATE_TEST_SUITE_P(Ordering, ChangeOfAUser, testing::Bool());
 
-// client-9
 TEST(Ordering, ARevocationHasCancelledEveryJobWhenItReturns) {
   World world;
   const World::User ada = add_ada(world);
@@ -200,7 +195,6 @@ TEST(Ordering, ARevocationHasCancelledEveryJobWhenItReturns) {
                                         testing::Each(testing::Property(&JobStatus::state, CANCELLED))));
 }
 
-// client-9
 TEST(Ordering, AJobWhoseCommitWasHeldUpIsCancelledThoughItsUserHasBeenAddedAgain) {
   World world;
   const World::User ada = add_ada(world);

@@ -107,7 +107,7 @@ TEST_F(Queue, AJobThatAnotherUsersCrowdsOutIsQueuedAgain) {
   EXPECT_EQ(world.wait(job).state(), SAVED);
 }
 
-TEST_F(Queue, K26AJobIsNeverFailedForBeingCrowdedOut) {
+TEST_F(Queue, AJobIsNeverFailedForBeingCrowdedOut) {
   const Hash job = submit(1, {.run_ms = 30'000}).front();
   for (int starts = 1; starts <= 30; ++starts) {
     ASSERT_TRUE(
@@ -123,7 +123,7 @@ TEST_F(Queue, K26AJobIsNeverFailedForBeingCrowdedOut) {
   EXPECT_EQ(world.wait(job).state(), SAVED);
 }
 
-// K26. Ann's later jobs overlap, and each holds a fifth of the only node.
+// Ann's later jobs overlap, and each holds a fifth of the only node.
 TEST(WholeNode, AJobThatNeedsOneIsNotPassedForEver) {
   const net::Peer node = net::Peer::any_at(World::node_address(0));
   Roster::Nodes nodes;
@@ -261,7 +261,6 @@ TEST_F(KeepingRoom, BehindALaterOneOthersWaitNoLongerThanTheLargeJobHadAndShortO
   EXPECT_TRUE(is_let_in(later, 100s));
 }
 
-// K11
 TEST_F(KeepingRoom, ANodeIsGivenNoMoreJobsThanItHasAddressesFor) {
   Hash last;
   for (size_t user = 0; user < kMaxJobsOnNode; ++user) last = start(add(std::to_string(user)), 0);

@@ -6,7 +6,7 @@
 namespace lazuli::store {
 namespace {
 
-// store-13. Every link is slow, so three chunks take longer than any call may.
+// Every link is slow, so three chunks take longer than any call may.
 TEST(SlowLinks, AnInputAndAResultOnlyTakeLonger) {
   constexpr size_t kBytes = 3 * kChunkBytes;
   World world(1, 1, Rule::kNone, {.bytes_per_second = 45'000});
@@ -20,7 +20,7 @@ TEST(SlowLinks, AnInputAndAResultOnlyTakeLonger) {
   EXPECT_LT(world.network.bytes_delivered() - before, kBytes + kChunkBytes);
 }
 
-// record-16. Every link between the replicas has 45 s of data queued, and each lacks the others' chunk.
+// Every link between the replicas has 45 s of data queued, and each lacks the others' chunk.
 TEST(SlowLinks, LargeTransfersGetNobodyRefused) {
   World world(1, 1, Rule::kNone, {.bytes_per_second = 2'000'000});
   Request filler;

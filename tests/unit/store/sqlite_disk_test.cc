@@ -102,7 +102,6 @@ TEST_F(SqliteDiskTest, ARestoredBackupHasAWriteAheadLogAgain) {
   EXPECT_EQ(mode(), 2);
 }
 
-// record-14
 TEST_F(SqliteDiskTest, FilesThatWereCopiedIntoPlaceAreSyncedBeforeAnythingRestsOnThem) {
   disk.reset();
   synced_files.clear();
@@ -153,7 +152,6 @@ TEST_F(SqliteDiskTest, ErasingShrinksTheFile) {
   EXPECT_LT(file_bytes(), 1 << 20);
 }
 
-// store-2, K3
 TEST_F(SqliteDiskTest, AReadThatTheSystemFailsIsNoDamage) {
   write([](Table& table) { table.put(chunk(1, 1 << 20)); });
   sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
@@ -204,7 +202,6 @@ TEST_F(SqliteDiskTest, ReadsThatFailNowAndThenFailNoPassOverTheFile) {
   vfs->xSetSystemCall(vfs, "pread64", nullptr);
 }
 
-// record-6
 TEST_F(SqliteDiskTest, AFlippedBitInTheListOfFreePagesIsFoundAtAStartAndLater) {
   write([](Table& table) { table.put(chunk(1, 200'000)); });
   write([](Table& table) { table.put(chunk(2, 200'000)); });
@@ -267,7 +264,6 @@ TEST_F(SqliteDiskTest, EachCheckReadsRecordsFromTheFileAgain) {
   EXPECT_FALSE(is_intact(disk->synced().get(record.key()).value()));
 }
 
-// record-28
 TEST_F(SqliteDiskTest, ALogThatAReaderMadeLongIsCutWithoutAnotherWrite) {
   const auto log_bytes = [&] { return std::filesystem::file_size(folder / "store.db-wal"); };
   SqliteTable backup(folder / "store.db");
@@ -281,7 +277,6 @@ TEST_F(SqliteDiskTest, ALogThatAReaderMadeLongIsCutWithoutAnotherWrite) {
   EXPECT_LE(log_bytes(), HeldRoom::kLogBytes);
 }
 
-// record-34
 TEST_F(SqliteDiskTest, ErasingDuringABackupTakesNoRoomAndGivesItBackAfterwards) {
   const auto bytes_in = [&](const char* name) { return std::filesystem::file_size(folder / name); };
   for (int number = 0; number < 16; ++number) write([&](Table& table) { table.put(chunk(number, 2 << 20)); });
@@ -300,7 +295,6 @@ TEST_F(SqliteDiskTest, ErasingDuringABackupTakesNoRoomAndGivesItBackAfterwards) 
   EXPECT_LT(bytes_in("store.db"), 26 << 20);
 }
 
-// record-40.
 TEST_F(SqliteDiskTest, ShrinkingThatHasFailedIsTriedAgainWithoutAWrite) {
   const auto bytes = [&] { return std::filesystem::file_size(folder / "store.db"); };
   write([](Table& table) { table.put(chunk(0, 8 << 20)); });

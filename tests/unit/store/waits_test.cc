@@ -86,7 +86,6 @@ uint64_t usual_nodes(World& world) {
   return decode<Lease>(lease.value()).usual().nodes();
 }
 
-// record-31
 TEST(NodesAway, OnesThatStartAgainWithTheirReplicaCountOnce) {
   for (size_t replica = 0; replica < kReplicas; ++replica) {
     World world;
@@ -101,7 +100,6 @@ TEST(NodesAway, OnesThatStartAgainWithTheirReplicaCountOnce) {
   }
 }
 
-// record-37
 TEST(NodesAway, OnesThatStartAgainAsTheirReplicaFallsSilentCountOnce) {
   for (size_t replica = 0; replica < kReplicas; ++replica) {
     World world;
@@ -127,7 +125,6 @@ TEST(NodesAway, OnesThatShareANameEachCount) {
   EXPECT_EQ(usual_nodes(world), 4);
 }
 
-// record-30
 TEST(NodesAway, ReplicasThatStartInTurnLearnOfThemAndForgetThemInTime) {
   World world;
   world.network.crash(World::node_address(2));
@@ -142,7 +139,6 @@ TEST(NodesAway, ReplicasThatStartInTurnLearnOfThemAndForgetThemInTime) {
   EXPECT_EQ(usual_nodes(world), 2);
 }
 
-// record-32
 TEST(NodesAway, ReplicasThatAllRestartWhileIdleExpectThoseOfTheLastJobForAWhile) {
   World world;
   EXPECT_EQ(usual_nodes(world), 3);
@@ -156,7 +152,6 @@ TEST(NodesAway, ReplicasThatAllRestartWhileIdleExpectThoseOfTheLastJobForAWhile)
   EXPECT_EQ(usual_nodes(world), 2);
 }
 
-// record-42
 TEST(NodesAway, OneThatHasGoneIsForgottenThoughTheReplicasKeepRestarting) {
   World world;
   EXPECT_EQ(usual_nodes(world), 3);

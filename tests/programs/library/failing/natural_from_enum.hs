@@ -1,4 +1,4 @@
--- library-4
+-- A Natural that no Int can hold.
 import Numeric.Natural
 
 main :: IO ()

@@ -1,4 +1,4 @@
--- compiler-10: a program's modules and functions may have the names of the library's hidden ones.
+-- A program's modules and functions may have the names of the library's hidden ones.
 import qualified Lazuli.Base as Own
 import qualified Lazuli.Text as Own
 

@@ -1,4 +1,4 @@
--- user-17 a synonym's argument takes a polymorphic one.
+-- A synonym's argument takes a polymorphic one.
 {-# LANGUAGE PatternSynonyms, ViewPatterns, RankNTypes #-}
 data T = T ((forall a. a -> a) -> Int)
 pattern P f <- T f
