@@ -5,7 +5,6 @@
 namespace lazuli::net {
 namespace {
 
-constexpr size_t kRecordsPerWrite = 4;
 constexpr int kReadsPerTurn = 2;
 constexpr size_t kMaxControlBytes = 4096;
 constexpr size_t kKeptCapacityBytes = 1024;
@@ -108,7 +107,10 @@ size_t Connection::transmit(Outbox* outbox, Time now) {
   size_t written = write_ciphertext();
   if (!blocked() && greeted_ && !goodbye_sent_) {
     seal(outbox);
+    const bool was_full = ciphertext_.size() > (records_per_write_ - 1) * kTlsRecordBytes;
     written += write_ciphertext();
+    // An urgent message waits behind what is sealed, so writes grow only while the socket takes them whole.
+    if (was_full) records_per_write_ = blocked() ? kLeastRecordsPerCall : std::min(2 * records_per_write_, kMostRecordsPerCall);
   }
   if (blocked()) return written;
   if (ciphertext_.capacity() > kKeptCapacityBytes && (outbox == nullptr || outbox->empty())) {
@@ -128,7 +130,7 @@ void Connection::seal(Outbox* outbox) {
     if (now_ - ping_sent_ > interval && outbox->bytes() < kTlsRecordBytes) ping();
   }
   if (outbox == nullptr || !outbox->inside_frame()) plaintext.append(std::exchange(control_, {}));
-  if (outbox != nullptr) outbox->fill(plaintext, kRecordsPerWrite * kTlsRecordBytes, now_, closing_);
+  if (outbox != nullptr) outbox->fill(plaintext, records_per_write_ * kTlsRecordBytes, now_, closing_);
   if (outbox != nullptr && !outbox->inside_frame()) plaintext.append(std::exchange(control_, {}));
   if (closing_ && (outbox == nullptr || !outbox->inside_message())) {
     append_frame_header(plaintext, FrameKind::kGoodbye);

@@ -21,6 +21,9 @@
 
 namespace lazuli::net {
 
+inline constexpr size_t kLeastRecordsPerCall = 4;
+inline constexpr size_t kMostRecordsPerCall = 16;
+
 class Connection : FrameReader::Sink {
  public:
   class Owner {
@@ -35,7 +38,7 @@ class Connection : FrameReader::Sink {
 
   // Working space, which all of a process's connections share.
   struct Buffers {
-    std::array<char, 4 * (kTlsRecordBytes + 32)> received;
+    std::array<char, kMostRecordsPerCall * (kTlsRecordBytes + 32)> received;
     std::array<char, kTlsRecordBytes> decrypted;
     std::string plaintext;
   };
@@ -79,6 +82,7 @@ class Connection : FrameReader::Sink {
   Owner& owner_;
   Buffers& buffers_;
   Descriptor socket_;
+  size_t records_per_write_ = kLeastRecordsPerCall;
   std::string ciphertext_;
   TlsSession tls_;
   std::optional<FrameReader> reader_;  // Set once TLS is up.

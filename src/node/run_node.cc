@@ -1,5 +1,6 @@
 #include "node/run_node.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -116,9 +117,18 @@ NodeCounters counters_of(const Node& node) {
   return counters;
 }
 
+// Otherwise glibc gives back the pages of each burst of large messages, and the next takes a fault on each.
+void keep_message_pages() {
+  constexpr int kLeastMappedBytes = 2 << 20;
+  constexpr int kKeptBytes = 8 << 20;
+  mallopt(M_MMAP_THRESHOLD, kLeastMappedBytes);
+  mallopt(M_TRIM_THRESHOLD, kKeptBytes);
+}
+
 }  // namespace
 
 void run_node(const NodeOptions& options, Zygote& zygote) {
+  keep_message_pages();
   WorkerProcesses workers(zygote, net::kServerStuckAfter, options.data_dir);
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
