@@ -110,7 +110,9 @@ size_t Connection::transmit(Outbox* outbox, Time now) {
     const bool was_full = ciphertext_.size() > (records_per_write_ - 1) * kTlsRecordBytes;
     written += write_ciphertext();
     // An urgent message waits behind what is sealed, so writes grow only while the socket takes them whole.
-    if (was_full) records_per_write_ = blocked() ? kLeastRecordsPerCall : std::min(2 * records_per_write_, kMostRecordsPerCall);
+    if (was_full)
+      records_per_write_ =
+          blocked() ? kLeastRecordsPerCall : std::min(2 * records_per_write_, kMostRecordsPerCall);
   }
   if (blocked()) return written;
   if (ciphertext_.capacity() > kKeptCapacityBytes && (outbox == nullptr || outbox->empty())) {

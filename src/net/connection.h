@@ -38,7 +38,7 @@ class Connection : FrameReader::Sink {
 
   // Working space, which all of a process's connections share.
   struct Buffers {
-    std::array<char, kMostRecordsPerCall * (kTlsRecordBytes + 32)> received;
+    std::array<char, kMostRecordsPerCall*(kTlsRecordBytes + 32)> received;
     std::array<char, kTlsRecordBytes> decrypted;
     std::string plaintext;
   };

@@ -9,6 +9,8 @@ namespace lazuli::policy {
 namespace {
 
 constexpr uint64_t kPositions = uint64_t{1} << 16;
+// A loan, the fetch of its input and its result.
+constexpr Duration kCostOfSharing = 3ms;
 
 uint64_t scramble(uint64_t a, uint64_t b) {
   const uint64_t x = (a * kPositions + b + 1) * 0x9e3779b97f4a7c15;
@@ -23,6 +25,18 @@ bool spreads(const TableRound& round) {
   constexpr Duration kAmpleWork = 50ms;
   if (const std::optional<uint64_t> any = whim()) return *any % 4 != 0;
   return round.shards > kFewShards || (round.spark_age >= kLongSpark && round.waiting_work < kAmpleWork);
+}
+
+bool offers_help(Duration took) {
+  if (const std::optional<uint64_t> any = whim()) return *any % 4 != 0;
+  return took >= 2 * kCostOfSharing;
+}
+
+size_t sources_to_share(const SourcesLeft& left) {
+  if (const std::optional<uint64_t> any = whim()) return *any % (left.waiting + 1);
+  const Duration each = left.so_far / static_cast<int64_t>(left.begun) + 1ns;
+  const auto meanwhile = static_cast<size_t>(kCostOfSharing / each);
+  return (left.waiting - std::min(left.waiting, meanwhile) + 1) / 2;
 }
 
 std::vector<size_t> owners(size_t shards, size_t founders, const std::vector<bool>& is_able) {

@@ -22,6 +22,18 @@ struct TableRound {
 // nodes have work enough, and an exchange would only add its cost.
 bool spreads(const TableRound& round);
 
+// Whether a node whose sources have taken so long should look for more.
+bool offers_help(Duration took);
+
+struct SourcesLeft {
+  size_t begun = 1;
+  size_t waiting = 0;
+  Duration so_far{};
+};
+
+// How many of those that wait should go to a node that has none.
+size_t sources_to_share(const SourcesLeft& left);
+
 // Gives each shard's place in the roster, which is one that is able. One place at least must be. The first
 // `founders` places are the run's first nodes, and `shards` is a power of two.
 std::vector<size_t> owners(size_t shards, size_t founders, const std::vector<bool>& is_able);

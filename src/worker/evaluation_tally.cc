@@ -66,6 +66,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("table_shards_lent", courier_.counters().shards_lent);
   more("table_bytes_sent", courier_.bytes_sent());
   more("table_spares_recalled", courier_.spares_recalled());
+  more("table_sources_shared", courier_.sources_shared());
   more("table_mail_missed", machine_.tables().misses());
   more("steal_requests", stealing.requests);
   more("steals", stealing.grants);

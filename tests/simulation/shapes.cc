@@ -113,7 +113,7 @@ constexpr std::array kTables{
     Line{"tables", "burst 400", 4},   Line{"tables", "lists 200", 4}, Line{"tables", "shapes 40", 4},
     Line{"tables", "joins 40", 8},    Line{"tables", "sparks 30", 8}, Line{"tables", "nested 30", 8},
     Line{"tables", "state 40", 4},    Line{"tables", "search 12", 8}, Line{"tables", "error 60", 4},
-    Line{"tables", "unneeded 40", 4}, Line{"tables", "loop 30", 2}, Line{"tables", "guess 40", 4},
+    Line{"tables", "unneeded 40", 4}, Line{"tables", "loop 30", 2},   Line{"tables", "guess 40", 4},
 };
 
 constexpr std::array kRegions{

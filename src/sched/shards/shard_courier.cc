@@ -85,14 +85,19 @@ Value ShardCourier::wait_for(const std::optional<table::Claim>& claim, Duration 
 }
 
 Value ShardCourier::post(table::Origin origin, const table::Entries& entries, bool is_last) {
-  const std::shared_ptr<const ShardPlan> plan = find_plan(origin.exchange);
+  const std::shared_ptr<OpenExchange> exchange = find(origin.exchange);
   const ShardPlan::Share everything{{}, self_};
   table::Entries rest = entries;
-  for (const auto& [stretch, owner] : plan ? plan->shares() : std::span(&everything, 1)) {
+  for (const auto& [stretch, owner] : exchange ? exchange->plan->shares() : std::span(&everything, 1)) {
     const table::Piece piece{origin, stretch, rest.take_up_to(stretch.last)};
     owner == self_ ? machine_.tables().mailbox().add(piece) : letters_.add(owner, piece);
   }
-  if (is_last && is_last_source(origin.exchange)) letters_.flush();
+  if (is_last && exchange && --exchange->unfinished <= 0) {
+    letters_.flush();
+    const std::scoped_lock lock(mutex_);
+    drained_.push_back(exchange);
+    tell_loop();
+  }
   return after_posting();
 }
 
@@ -108,9 +113,9 @@ Value ShardCourier::after_posting() {
 Value ShardCourier::await(const table::Claim& claim) {
   const std::optional<size_t> arrived = machine_.tables().mailbox().count(claim);
   if (!arrived || *arrived >= claim.blocks) return {};
-  const Exchange exchange = find(claim.exchange);
-  if (!exchange.plan || exchange.plan->share_of(claim.zone).second != self_) return {};
-  return wait_for(claim, std::max(kLeastPatience, (clock_.read({}) - exchange.opened_at) / 2));
+  const std::shared_ptr<const OpenExchange> exchange = find(claim.exchange);
+  if (!exchange || exchange->plan->share_of(claim.zone).second != self_) return {};
+  return wait_for(claim, std::max(kLeastPatience, (clock_.read({}) - exchange->opened_at) / 2));
 }
 
 bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
@@ -140,28 +145,31 @@ void ShardCourier::close(uint64_t exchange) {
   tell_loop();
 }
 
-ShardCourier::Exchange ShardCourier::find(uint64_t exchange) {
+std::shared_ptr<OpenExchange> ShardCourier::find(uint64_t exchange) {
   const std::scoped_lock lock(mutex_);
   const auto found = exchanges_.find(exchange);
-  return found == exchanges_.end() ? Exchange{} : found->second;
+  return found == exchanges_.end() ? nullptr : found->second;
 }
 
-bool ShardCourier::is_last_source(uint64_t exchange) {
-  const std::scoped_lock lock(mutex_);
-  const auto found = exchanges_.find(exchange);
-  return found != exchanges_.end() && --found->second.sources_left <= 0;
+std::shared_ptr<const ShardPlan> ShardCourier::find_plan(uint64_t exchange) {
+  const std::shared_ptr<const OpenExchange> found = find(exchange);
+  return found ? found->plan : nullptr;
 }
 
 // The loop's part.
 
 // Without a plan, the round may be of targets, which wait for what is still here.
-void ShardCourier::open(uint64_t exchange, std::shared_ptr<const ShardPlan> plan, size_t sources) {
-  if (!plan) return letters_.flush();
-  const std::scoped_lock lock(mutex_);
-  exchanges_[exchange] = {std::move(plan), static_cast<int64_t>(sources), clock_.read({})};
+void ShardCourier::start(std::span<const Value> thunks, table::Role role, uint64_t exchange,
+                         std::shared_ptr<const ShardPlan> plan, Time now) {
+  if (!plan) {
+    tasks_.start(thunks, role);
+    return letters_.flush();
+  }
+  tasks_.start_sources(
+      thunks, *(exchanges_[exchange] = std::make_shared<OpenExchange>(exchange, std::move(plan), role, now)));
   if (exchanges_.size() > kMaxExchanges)
     exchanges_.erase(
-        std::ranges::min_element(exchanges_, {}, [](const auto& each) { return each.second.opened_at; }));
+        std::ranges::min_element(exchanges_, {}, [](const auto& each) { return each.second->opened_at; }));
 }
 
 void ShardCourier::set_roster(const Roster& roster) {
@@ -177,7 +185,9 @@ void ShardCourier::on_peer_lost(const net::Peer& peer, Time now) {
 }
 
 bool ShardCourier::needs_pause(std::string_view bytes) {
-  return bytes.substr(kShardMessageMark.size()).starts_with(static_cast<char>(ShardMessage::kAssign));
+  const std::string_view kind = bytes.substr(kShardMessageMark.size());
+  return kind.starts_with(static_cast<char>(ShardMessage::kAssign)) ||
+         kind.starts_with(static_cast<char>(ShardMessage::kShare));
 }
 
 void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Time now) {
@@ -191,7 +201,12 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
       if (next_step_ != kNever) has_news_ = true;
       return;
     case ShardMessage::kAssign:
-      return on_assign(from, in);
+      return on_assign(from, in, now);
+    case ShardMessage::kShare:
+      return on_share(from, in);
+    case ShardMessage::kOffer:
+      if (const auto exchange = find(in.word()); exchange && tasks_.on_offer(exchange, in)) has_news_ = true;
+      return;
     case ShardMessage::kLetter:
       letters_.open(from, in);
       for (const table::Piece& piece : table::pieces_of(in.rest())) machine_.tables().mailbox().add(piece);
@@ -230,9 +245,11 @@ void ShardCourier::step(Time now) {
     } else {
       waiting_work_ = waiting_work(scheduler_);
       waiting_work_seen_at_ = now;
-      for (const Round& round : std::exchange(rounds_, {})) begin(round);
+      for (const Round& round : std::exchange(rounds_, {})) begin(round, now);
     }
   }
+  for (const auto& exchange : std::exchange(drained_, {})) tasks_.on_sources_ended(exchange, now);
+  tasks_.answer_offers(now);
   spares_.step(owners_);
   end_waits(now);
 }
@@ -248,7 +265,7 @@ std::vector<net::Peer> ShardCourier::owners_of(const Round& round, const ShardPl
   return owners;
 }
 
-void ShardCourier::begin(const Round& round) {
+void ShardCourier::begin(const Round& round, Time now) {
   const std::span<const Value> all = round.thunks.get().pointers();
   const std::shared_ptr<const ShardPlan> earlier = find_plan(round.exchange);
   if (!earlier && !policy::spreads({all.size(), round.spark_age, waiting_work_}))
@@ -278,28 +295,26 @@ void ShardCourier::begin(const Round& round) {
   }
   std::vector<Value>& own = shares[self_];
   drop_taken(own);
-  open(round.exchange, plan, own.size());
-  start(own, round.role);
+  start(own, round.role, round.exchange, plan, now);
   spdlog::trace("round at {:.6f}: exchange {:x}, {} shards, {} here",
                 seconds(clock_.read({}).time_since_epoch()), round.exchange, all.size(), own.size());
   ++counters_.rounds;
   machine_.resolve(round.wait.get(), table::kPlaced);
 }
 
-// A task that has been started is never moved. Guesses come after all other shards.
-void ShardCourier::start(std::span<const Value> thunks, table::Role role) {
-  const uint64_t depth = role == table::Role::kGuess ? 0 : 1;
-  for (const Value thunk : thunks)
-    scheduler_.tasks().start(thunk, Rank::awaited().child(depth, shards_started_++), Urgency::kSpeculative);
-}
-
-void ShardCourier::on_assign(const net::Peer& from, ByteReader& in) {
+void ShardCourier::on_assign(const net::Peer& from, ByteReader& in, Time now) {
   const auto role = static_cast<table::Role>(in.byte());
   const uint64_t exchange = in.word();
   const auto plan = exchange == 0 ? nullptr : std::make_shared<const ShardPlan>(from, in);
   const std::vector<Value> thunks = in.done() ? std::vector<Value>() : heap_.borrow(from, in.rest());
-  open(exchange, plan, thunks.size());
-  start(thunks, role);
+  start(thunks, role, exchange, plan, now);
+}
+
+void ShardCourier::on_share(const net::Peer& from, ByteReader& in) {
+  const std::shared_ptr<OpenExchange> exchange = find(in.word());
+  const std::vector<Value> thunks = heap_.borrow(from, in.rest());
+  if (exchange) return tasks_.start_sources(thunks, *exchange);
+  tasks_.start(thunks, table::Role::kGuess);
 }
 
 void ShardCourier::end(uint64_t exchange) {

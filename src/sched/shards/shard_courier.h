@@ -28,6 +28,7 @@
 #include "sched/shards/shard_owners.h"
 #include "sched/shards/shard_plan.h"
 #include "sched/shards/shard_spares.h"
+#include "sched/shards/shard_tasks.h"
 #include "table/courier.h"
 
 namespace lazuli::sched {
@@ -62,14 +63,10 @@ class ShardCourier : private table::Courier {
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
   [[nodiscard]] uint64_t spares_recalled() const { return spares_.recalled(); }
+  [[nodiscard]] uint64_t sources_shared() const { return tasks_.shared(); }
   [[nodiscard]] uint64_t bytes_sent() const { return letters_.bytes_sent(); }
 
  private:
-  struct Exchange {
-    std::shared_ptr<const ShardPlan> plan;
-    int64_t sources_left = 0;  // Here.
-    Time opened_at;
-  };
   struct Round {
     heap::Handle thunks;
     uint64_t exchange = 0;
@@ -99,15 +96,16 @@ class ShardCourier : private table::Courier {
   Value wait_for(const std::optional<table::Claim>& claim, Duration patience);
   void tell_loop();
   Value after_posting();
-  Exchange find(uint64_t exchange);
-  std::shared_ptr<const ShardPlan> find_plan(uint64_t exchange) { return find(exchange).plan; }
-  bool is_last_source(uint64_t exchange);
+  // These two give null unless it is open here.
+  std::shared_ptr<OpenExchange> find(uint64_t exchange);
+  std::shared_ptr<const ShardPlan> find_plan(uint64_t exchange);
 
-  void open(uint64_t exchange, std::shared_ptr<const ShardPlan> plan, size_t sources);
+  void start(std::span<const Value> thunks, table::Role role, uint64_t exchange,
+             std::shared_ptr<const ShardPlan> plan, Time now);
   [[nodiscard]] std::vector<net::Peer> owners_of(const Round& round, const ShardPlan* plan) const;
-  void begin(const Round& round);
-  void start(std::span<const Value> thunks, table::Role role);
-  void on_assign(const net::Peer& from, ByteReader& in);
+  void begin(const Round& round, Time now);
+  void on_assign(const net::Peer& from, ByteReader& in, Time now);
+  void on_share(const net::Peer& from, ByteReader& in);
   void end(uint64_t exchange);
   bool is_over(Wait& wait, Time now);
   void end_waits(Time now);
@@ -124,7 +122,8 @@ class ShardCourier : private table::Courier {
   std::atomic<bool> has_news_ = false;
 
   std::mutex mutex_;  // For all up to the loop's, which needs it only while evaluators run.
-  std::map<uint64_t, Exchange> exchanges_;
+  std::map<uint64_t, std::shared_ptr<OpenExchange>> exchanges_;
+  std::vector<std::shared_ptr<OpenExchange>> drained_;  // Their last source here has just ended.
   std::vector<Round> rounds_;
   std::vector<Wait> waits_;
   std::vector<uint64_t> closed_;
@@ -134,7 +133,7 @@ class ShardCourier : private table::Courier {
   // The loop's.
   ShardOwners owners_{self_, links_};
   bool wants_roster_ = false;
-  uint64_t shards_started_ = 0;
+  ShardTasks tasks_{machine_, scheduler_.tasks(), heap_, links_, self_};
   Time next_step_ = kNever;
   Time next_letters_ = kNever;
   Counters counters_;

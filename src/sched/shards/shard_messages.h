@@ -6,6 +6,8 @@
 //   Letter              a table::Letter
 //   Taken               how many more bytes of letters have come
 //   Close               exchange
+//   Offer               exchange, the helper's index in its plan, hops so far
+//   Share               exchange, a loan
 //   Spare               exchange, zone, a table::Letter
 //   Recall              exchange, zone, the exchange that the answer is for
 //   Recalled            that exchange, zone, a table::Letter or nothing
@@ -30,6 +32,8 @@ enum class ShardMessage : uint8_t {
   kLetter,
   kTaken,
   kClose,
+  kOffer,
+  kShare,
   kSpare,
   kRecall,
   kRecalled,
