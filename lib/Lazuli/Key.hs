@@ -22,10 +22,11 @@ import qualified Data.Set as Set
 import Lazuli.Array
 import Lazuli.ByteString
 import Lazuli.Flat
-import Lazuli.Ix (Ix (rangeSize))
+import Lazuli.Ix (Grid (..), Ix)
 import Lazuli.Narrow
 import Lazuli.Prim
 import Lazuli.Real (Ratio (..))
+import qualified Lazuli.Storage as Storage
 import Numeric.Natural (Natural)
 
 -- | What a whole key or value of a type takes: no bits, one word that is 'toWord', or the bits of 'put'.
@@ -267,12 +268,13 @@ putArray a !draft = let !begun = put (bounds a) draft in go 0 begun
     go !i !rest = if i == numElements a then rest else let !more = put (unsafeAt a i) rest in go (i + 1) more
 
 getArray :: (IArray a e, Ix i, Key i, Key e) => Bytes -> Int -> Got (a i e)
-getArray bytes at = case get bytes at of Got start limits -> through (listArray limits) (go (rangeSize limits) start)
-  where
-    go :: Key x => Int -> Int -> Got [x]
-    go count from
-      | count <= 0 = Got from []
-      | otherwise = case get bytes from of Got next x -> through (x :) (go (count - 1) next)
+getArray bytes at = case get bytes at of
+  Got start limits@(low, high) -> case checkedGrid limits of
+    Grid size top rows left columns -> let !empty = Storage.blank size in go 0 start empty
+      where
+        go !i !from !store
+          | i == size = Got from (unshaped (Storage.Shaped low high size top rows left columns store))
+          | otherwise = case get bytes from of Got next x -> let !more = Storage.put store i x in go (i + 1) next more
 
 instance (Ix i, Key i, Key e) => Key (Array i e) where
   put a draft = putArray a draft

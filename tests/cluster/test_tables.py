@@ -111,3 +111,12 @@ def test_nodes_join_and_leave_during_a_search(make_cluster, program):
     cluster.signal(signal.SIGTERM, leaver)
     assert cluster.ok("result", "--wait", job) == SLOW_ANSWER
     assert cluster.status(job)["stats"]["later_runs"] == 0
+
+
+def test_an_array_is_rebuilt_in_little_more_than_its_own_room(cluster, program):
+    source = """\
+import Control.Parallel.Table
+import Data.Array.Unboxed
+main = print [a ! 1000000 | a <- keys (fromList [(listArray (1, 1000000) [1 ..] :: UArray Int Int, ())])]
+"""
+    assert cluster.ok("result", "--wait", cluster.submit("--memory=48M", program(source))) == "1000000\n"

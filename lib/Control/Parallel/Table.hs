@@ -45,17 +45,14 @@ fromList pairs = fromListWith const pairs
 
 fromListWith :: forall k v. (Key k, Key v) => (v -> v -> v) -> [(k, v)] -> Table k v
 {-# INLINE fromListWith #-}
-fromListWith combine pairs = Table 0 (settle (Combine merge) rootZone (gather (Thin merge) 0 pairs)) NoLease
+fromListWith combine pairs = Table 0 (settle (Combine merge) rootZone (pour putPair add add emptyPile 0 pairs)) NoLease
   where
     merge = combineRepeats (undefined :: k) combine
+    add = pileDraft (Thin merge) rootZone (layoutOf (undefined :: k) (undefined :: v))
 
-gather :: forall k v. (Key k, Key v) => Tidy -> Int -> [(k, v)] -> Pile
-{-# INLINE gather #-}
-gather tidy expected pairs = pour write add add emptyPile expected pairs
-  where
-    layout = layoutOf (undefined :: k) (undefined :: v)
-    add = pileDraft tidy rootZone layout
-    write (k, v) draft = let !keyed = putKey layout k draft in putValue layout v keyed
+putPair :: (Key k, Key v) => (k, v) -> Draft -> Draft
+{-# INLINE putPair #-}
+putPair (k, v) draft = let !keyed = putKey (layoutOf k v) k draft in putValue (layoutOf k v) v keyed
 
 -- | From entries that are in order, and have different keys.
 build :: Zone -> Layout -> (a -> Draft -> Draft) -> Int -> [a] -> Trie
@@ -75,15 +72,16 @@ apply f block i = let !k = keyAt block i; !v = valueAt block i in f k v
 regroup ::
   forall k v j w. (Key k, Key v, Key j, Key w) => (w -> w -> w) -> (k -> v -> [(j, w)]) -> Table k v -> Table j w
 {-# INLINE regroup #-}
-regroup combine f table =
-  exchange merge (\part -> gather (Thin merge) (16 * entriesIn part) (concat (entries (apply f) part))) table
+regroup combine f table = exchange merge (layoutOf (undefined :: j) (undefined :: w)) write table
   where
     merge = combineRepeats (undefined :: j) combine
+    write part flush start =
+      pour putPair (flush False) (flush True) start (16 * entriesIn part) (concat (entries (apply f) part))
 
-exchange :: (Block -> Block) -> ([Span] -> Pile) -> Table k v -> Table j w
+exchange :: (Block -> Block) -> Layout -> ([Span] -> Writer Outflow) -> Table k v -> Table j w
 {-# NOINLINE exchange #-}
-exchange merge pairsOf table = keeping table $ withTicket sourceDepth $ \ticket ->
-  let source zone = postTries ticket zone (thinned (Thin merge) rootZone . pairsOf)
+exchange merge layout write table = keeping table $ withTicket sourceDepth $ \ticket ->
+  let source zone part = postPairs (Thin merge) layout ticket zone (write part)
       sent = overSpans ticket sourceDepth table (Sent 0 Empty) source
       !inbox = inboxOf ticket sent
       !depth = max sourceDepth (depthFor (sum [count outbox | Sent _ outbox <- sent] `quot` 4))

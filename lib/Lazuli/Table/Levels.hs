@@ -18,8 +18,8 @@ foreign import prim "LevelNote" levelNote :: Int -> Int -> Int
 -- | Where the successors of some states have gone so far.
 data Outlet = Posted !Int | Piled !Pile
 
--- | Writes the successors of some states. The function takes each draft, and is told whether that is the last.
-type Expander = (Bool -> Outlet -> Draft -> Outlet) -> Outlet -> [Span] -> Outlet
+-- | Writes the successors of some states.
+type Expander = [Span] -> Writer Outlet
 
 levels :: forall s. Key s => (s -> [s]) -> [s] -> [Table s ()]
 {-# INLINE levels #-}
@@ -31,7 +31,7 @@ levels next starts = search layout expand first
     write s draft = let !keyed = putKey layout s draft in putValue layout () keyed
     add = pileDraft KeepOne rootZone layout
     first = settle KeepOne rootZone (pour write add add emptyPile 0 starts)
-    expand flush outlet part =
+    expand part flush outlet =
       pour write (flush False) (flush True) outlet (6 * entriesIn part)
         [t | Span block from to <- part, i <- [from .. to - 1], let !s = keyAt block i, t <- next s, differs s t]
     differs :: s -> s -> Bool
@@ -110,14 +110,14 @@ guessFrom layout expand depth targets =
 source :: Layout -> Expander -> Ticket -> Zone -> [Span] -> Sent
 source layout expand ticket zone part
   | zone == rootZone = Sent 0 (stow (outboxOf layout expand part))
-  | otherwise = case expand post (Posted 0) part of
+  | otherwise = case expand part post (Posted 0) of
       Posted posted -> Sent posted (outboxAt zone 1 (outboxOf layout expand part))
   where
     post isLast (Posted number) draft = Posted (postDraft ticket zone layout isLast number draft)
 
 outboxOf :: Layout -> Expander -> [Span] -> Trie
 {-# NOINLINE outboxOf #-}
-outboxOf layout expand part = case expand add (Piled emptyPile) part of Piled piled -> settle KeepOne rootZone piled
+outboxOf layout expand part = case expand part add (Piled emptyPile) of Piled piled -> settle KeepOne rootZone piled
   where
     add _ (Piled below) draft = Piled (pileDraft KeepOne rootZone layout below draft)
 

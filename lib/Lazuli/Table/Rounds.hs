@@ -8,10 +8,10 @@
 -- An exchange is two rounds. Its sources post their entries. Once the caller has seen them all end, its targets take
 -- what was posted to them, or else get the same entries from the sources' outboxes.
 module Lazuli.Table.Rounds
-  ( Table (..), Ticket, Round, Sent (..), Inbox, Leases (..), depthFor, workDepth, assemble, viewOf, keeping
-  , beginRound, guessAfter, endRound, overZones, overSpans
+  ( Table (..), Ticket, Round, Writer, Outflow, Sent (..), Inbox, Leases (..)
+  , depthFor, workDepth, assemble, viewOf, keeping, beginRound, guessAfter, endRound, overZones, overSpans
   , openTicket, closing, withTicket, noTicket, forTargets
-  , postDraft, postTries, outboxAt, inboxOf, receive, leaseFor, spared
+  , postDraft, postPairs, outboxAt, inboxOf, receive, leaseFor, spared
   ) where
 
 import Control.Parallel (par, pseq)
@@ -220,16 +220,36 @@ postDraft :: Ticket -> Zone -> Layout -> Bool -> Int -> Draft -> Int
 postDraft (Ticket exchange) zone layout isLast number draft =
   case mailPost draft (label exchange zone number layout (fromEnum isLast)) of Box room -> room `pseq` number + 1
 
--- | The function gives the source's entries, which are to be united in that order.
-postTries :: Ticket -> Zone -> (a -> [Trie]) -> a -> Sent
-{-# NOINLINE postTries #-}
-postTries (Ticket 0) _ make part = Sent 0 (stow (again make part))
-postTries ticket zone make part = go 0 0 (foldr blocks [] (make part))
+-- | Writes a source's entries. The function takes each draft, and is told whether that is the last.
+type Writer s = (Bool -> s -> Draft -> s) -> s -> s
+
+-- | What has left a source: blocks, entries, and the tries unless they were posted, latest first. Then what it holds.
+data Outflow = Outflow !Int !Int [Trie] !Pile
+
+-- | A block leaves at once, unless keys have begun to repeat. The rest are then combined first.
+postPairs :: Tidy -> Layout -> Ticket -> Zone -> Writer Outflow -> Sent
+{-# NOINLINE postPairs #-}
+postPairs tidy layout ticket zone write = case ticket of
+  Ticket 0 -> Sent 0 (stow outbox)
+  _ -> case run post of
+    Outflow posted entries _ _ -> Sent posted (if entries == 0 then Empty else outboxAt zone entries outbox)
   where
-    sealed = 3
-    go !number !entries [] = Sent number (if entries == 0 then Empty else outboxAt zone entries (again make part))
-    go number entries (!block : rest) =
-      go (postDraft ticket zone sealed (null rest) number block) (entries + countOf block) rest
+    outbox = case run keep of Outflow _ _ tries _ -> unite KeepAll rootZone (reverse tries)
+    run leave = write (flush leave) (Outflow 0 0 [] emptyPile)
+    flush leave isLast (Outflow posted entries kept held) draft
+      | not (isThinned more) = leave isLast (triesOf more) (Outflow posted entries kept emptyPile)
+      | isLast = leave isLast [settle tidy rootZone more] (Outflow posted entries kept emptyPile)
+      | otherwise = Outflow posted entries kept more
+      where
+        !more = pileDraft tidy rootZone layout held draft
+    keep _ tries (Outflow posted entries kept held) = Outflow posted entries (reverse tries ++ kept) held
+    post isLast tries = go (foldr blocks [] tries)
+      where
+        sealed = 3
+        go [] done = done
+        go (!block : rest) (Outflow posted entries kept held) =
+          let !next = postDraft ticket zone sealed (isLast && null rest) posted block
+           in go rest (Outflow next (entries + countOf block) kept held)
 
 -- | For a source that has posted. Once the trie has been evaluated, a target can fetch the part that has its zone.
 -- There are at most 64 parts, since a reference from each source to each target would outweigh the data.
@@ -239,10 +259,6 @@ outboxAt source entries trie = Away entries (far (cut rootZone trie))
     cut zone part
       | depthOf zone == min 6 (depthOf source) = stow (unite KeepAll zone [part])
       | otherwise = branch (cut (2 * zone) (lower zone part)) (cut (2 * zone + 1) (upper zone part))
-
-again :: (a -> [Trie]) -> a -> Trie
-{-# NOINLINE again #-}
-again make part = unite KeepAll rootZone (make part)
 
 -- | All that a target needs to know: the exchange, how many blocks were posted, and the outboxes.
 data Inbox = Inbox !Int !Int !(Far [Trie])

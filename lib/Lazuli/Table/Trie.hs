@@ -7,7 +7,7 @@
 module Lazuli.Table.Trie
   ( Trie (..), Far, View (..), Tidy (..), Pile
   , far, near, count, leaf, branch, stow, isSpread, narrow, open, lower, upper, spans, blocks, blockFor
-  , repeatsOf, unite, sieved, without, emptyPile, pile, pileDraft, settle, thinned, pour
+  , repeatsOf, unite, sieved, without, emptyPile, pile, pileDraft, settle, triesOf, isThinned, pour
   ) where
 
 import Data.List (foldl')
@@ -188,11 +188,9 @@ triesOf (Pile _ layers) = go [] layers
 settle :: Tidy -> Zone -> Pile -> Trie
 settle tidy zone = unite tidy zone . triesOf
 
--- | Unites its tries only if keys have repeated within them, and so are likely to repeat between them.
-thinned :: Tidy -> Zone -> Pile -> [Trie]
-thinned tidy zone piled@(Pile entries _)
-  | sum (map count (triesOf piled)) < entries = [settle tidy zone piled]
-  | otherwise = triesOf piled
+-- | Whether keys have repeated within its tries, and so are likely to repeat between them.
+isThinned :: Pile -> Bool
+isThinned piled@(Pile entries _) = sum (map count (triesOf piled)) < entries
 
 -- | Writes an entry for each item, and hands on the draft whenever it is full. `finish` gets the last one.
 pour :: (a -> Draft -> Draft) -> (s -> Draft -> s) -> (s -> Draft -> s) -> s -> Int -> [a] -> s
