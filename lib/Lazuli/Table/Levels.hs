@@ -109,7 +109,7 @@ guessFrom layout expand depth targets =
 -- | The count of an outbox that was posted only says that it may have entries.
 source :: Layout -> Expander -> Ticket -> Zone -> [Span] -> Sent
 source layout expand ticket zone part
-  | zone == rootZone = Sent 0 (stow (outboxOf layout expand part))
+  | zone == rootZone = Sent 0 (unposted (outboxOf layout expand part))
   | otherwise = case expand part post (Posted 0) of
       Posted posted -> Sent posted (outboxAt zone 1 (outboxOf layout expand part))
   where

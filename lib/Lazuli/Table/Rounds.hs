@@ -11,7 +11,7 @@ module Lazuli.Table.Rounds
   ( Table (..), Ticket, Round, Writer, Outflow, Sent (..), Inbox, Leases (..)
   , depthFor, workDepth, assemble, viewOf, keeping, beginRound, guessAfter, endRound, overZones, overSpans
   , openTicket, closing, withTicket, noTicket, forTargets
-  , postDraft, postPairs, outboxAt, inboxOf, receive, leaseFor, spared
+  , postDraft, postPairs, outboxAt, unposted, inboxOf, receive, leaseFor, spared
   ) where
 
 import Control.Parallel (par, pseq)
@@ -230,7 +230,7 @@ data Outflow = Outflow !Int !Int [Trie] !Pile
 postPairs :: Tidy -> Layout -> Ticket -> Zone -> Writer Outflow -> Sent
 {-# NOINLINE postPairs #-}
 postPairs tidy layout ticket zone write = case ticket of
-  Ticket 0 -> Sent 0 (stow outbox)
+  Ticket 0 -> Sent 0 (unposted outbox)
   _ -> case run post of
     Outflow posted entries _ _ -> Sent posted (if entries == 0 then Empty else outboxAt zone entries outbox)
   where
@@ -251,14 +251,22 @@ postPairs tidy layout ticket zone write = case ticket of
           let !next = postDraft ticket zone sealed (isLast && null rest) posted block
            in go rest (Outflow next (entries + countOf block) kept held)
 
--- | For a source that has posted. Once the trie has been evaluated, a target can fetch the part that has its zone.
--- There are at most 64 parts, since a reference from each source to each target would outweigh the data.
+-- | For a source that has posted. The trie is evaluated only if the outbox is opened.
 outboxAt :: Zone -> Int -> Trie -> Trie
-outboxAt source entries trie = Away entries (far (cut rootZone trie))
+outboxAt source entries trie = Away entries (far (cutTo (depthOf source) trie))
+
+-- | For a part of a small table.
+unposted :: Trie -> Trie
+unposted trie = cutTo (63 - leadingZeros (1 + 32 * count trie `quot` maxWeight (count trie))) trie
+
+-- | Lets a target fetch only the part that has its zone. There are at most 64, since a reference from each source to
+-- each target would outweigh the data.
+cutTo :: Int -> Trie -> Trie
+cutTo depth = go rootZone
   where
-    cut zone part
-      | depthOf zone == min 6 (depthOf source) = stow (unite KeepAll zone [part])
-      | otherwise = branch (cut (2 * zone) (lower zone part)) (cut (2 * zone + 1) (upper zone part))
+    go zone part
+      | depthOf zone == min 6 depth = stow (unite KeepAll zone [part])
+      | otherwise = branch (go (2 * zone) (lower zone part)) (go (2 * zone + 1) (upper zone part))
 
 -- | All that a target needs to know: the exchange, how many blocks were posted, and the outboxes.
 data Inbox = Inbox !Int !Int !(Far [Trie])

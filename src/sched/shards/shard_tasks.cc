@@ -29,7 +29,9 @@ void ShardTasks::start_sources(std::span<const Value> thunks, OpenExchange& exch
   std::ranges::copy(start(thunks, exchange.role), std::back_inserter(exchange.sources));
 }
 
+// The maker does not help. A source that came home would have no recipe, and would be lost with its input.
 void ShardTasks::on_sources_ended(const std::shared_ptr<OpenExchange>& exchange, Time now) {
+  if (exchange->plan->maker() == self_) return;
   const std::span<const net::Peer> nodes = exchange->plan->nodes();
   const auto place = static_cast<uint64_t>(std::ranges::find(nodes, self_) - nodes.begin());
   if (kHelp && place < nodes.size() && policy::offers_help(now - exchange->opened_at))
