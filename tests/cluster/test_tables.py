@@ -119,4 +119,4 @@ import Control.Parallel.Table
 import Data.Array.Unboxed
 main = print [a ! 1000000 | a <- keys (fromList [(listArray (1, 1000000) [1 ..] :: UArray Int Int, ())])]
 """
-    assert cluster.ok("result", "--wait", cluster.submit("--memory=48M", program(source))) == "1000000\n"
+    assert cluster.ok("result", "--wait", cluster.submit("--memory=48M", program(source))) == "[1000000]\n"
