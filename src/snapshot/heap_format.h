@@ -4,9 +4,9 @@
 // between them. A Value is written as:
 //
 //   an immediate, or a block's constant data   itself
-//   an object in the slab of its holder        kNear, plus its distance in bytes from the holder, plus its
-//   tag another object                             its slab's number + 1, from bit 32; its offset in bytes;
-//   its tag a Remote                                   kRemoteSlab, from bit 32; eight times its number
+//   an object in the slab of its holder        kNear + its distance in bytes from the holder + its tag
+//   another object                             its slab's number + 1, from bit 32; its offset; its tag
+//   a Remote                                   kRemoteSlab, from bit 32; eight times its number
 //
 // Distances repeat, so they compress well.
 //
@@ -14,10 +14,17 @@
 // the values that the writer's owner has numbered. Then come the slabs. A slab's size is two numbers: the
 // words of its small objects, and those of its last one if that is larger than a granule. Receipts and the
 // entries of bales are written as plain objects. Last come the receipts' bytes, in the order of their
-// numbers.
+// numbers, each in a frame that begins with its size.
+//
+// The slabs of one *tract* of addresses have consecutive numbers, which stay the same all through a run.
+// Their small objects make one frame, and each large object has frames of its own. So data that has not
+// changed gives the same frames again, and large Bytes do even if they have moved.
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "code/abi.h"
 
@@ -25,10 +32,25 @@ namespace lazuli::snapshot {
 
 inline constexpr int kGranuleShift = 14;
 inline constexpr size_t kGranuleWords = (size_t{1} << kGranuleShift) / sizeof(uint64_t);
+inline constexpr size_t kTractSlabs = 8;
 
 inline constexpr uint64_t kRemoteSlab = UINT32_MAX;
 inline constexpr uint64_t kNear = abi::kBlocksEnd + (uint64_t{1} << kGranuleShift);
 
 inline bool is_written_as_it_is(Value value) { return value.is_immediate() || value.bits < abi::kBlocksEnd; }
+
+struct SlabSize {
+  size_t small_words = 0;
+  size_t large_words = 0;
+  bool is_bytes = false;  // The large one is.
+};
+
+struct FramePlan {
+  size_t slab = 0;
+  size_t words = 0;
+  // In that slab's large object. Without it, the frame has the small ones of the tract that begins there.
+  std::optional<size_t> offset;
+};
+std::vector<FramePlan> plan_frames(std::span<const SlabSize> sizes);
 
 }  // namespace lazuli::snapshot

@@ -1,6 +1,7 @@
 #include "snapshot/heap_loader.h"
 
 #include <cstring>
+#include <mutex>
 #include <span>
 
 #include "base/bytes.h"
@@ -16,8 +17,7 @@ class HeapLoader {
   HeapLoader(machine::Machine& machine, Input& in) : machine_(machine), in_(in) {}
 
   LoadedHeap load() {
-    const std::string bytes = in_.read_sized();
-    ByteReader index(bytes);
+    ByteReader index(in_.read_sized());
     allocate_slabs(index);
     loaded_.stand_ins.resize(index.varint());
     for (Value& stand_in : loaded_.stand_ins) {
@@ -28,17 +28,10 @@ class HeapLoader {
     read_cells(index);
     loaded_.values.resize(index.count());
     for (Value& value : loaded_.values) value = decode(index.word());
-    for (size_t number = 0; number < slabs_.size(); number += 2) {
-      const uint64_t place = (number / 2 + 1) << 32;
-      read_objects(slabs_[number], place);
-      read_objects(slabs_[number + 1], place + slabs_[number].size_bytes());
-    }
-    machine_.bales().adopt(bale_entries_);
-    std::ranges::sort(receipts_, {}, [](Value receipt) { return receipt.raw(0); });
-    for (const Value receipt : receipts_) {
-      machine_.bales().cellar().store(in_.read_sized(), receipt);
-      check_room(0);
-    }
+    const std::vector<FramePlan> frames = plan_frames(sizes_);
+    in_.read_frames(frames.size(), [&](size_t number, Words words) { read_frame(frames[number], words); });
+    for (Value* field : young_fields_) heap_.write(*field, *field);
+    read_spilled();
     return std::move(loaded_);
   }
 
@@ -50,14 +43,21 @@ class HeapLoader {
   }
 
   void allocate_slabs(ByteReader& index) {
-    slabs_.resize(2 * index.count());
-    for (std::span<uint64_t>& slab : slabs_) {
-      const size_t words = index.varint();
-      if (words == 0) continue;
-      check_room(words);
-      heap_.note_lasting(words * sizeof(uint64_t));
-      slab = {heap_.allocate_words(words), words};
+    sizes_.resize(index.count());
+    for (SlabSize& size : sizes_) {
+      size.small_words = index.varint();
+      const uint64_t large = index.varint();
+      size.large_words = large / 2;
+      size.is_bytes = large % 2 == 1;
+      for (const size_t words : {size.small_words, size.large_words}) slabs_.push_back(allocate(words));
     }
+  }
+
+  std::span<uint64_t> allocate(size_t words) {
+    if (words == 0) return {};
+    check_room(words);
+    heap_.note_lasting(words * sizeof(uint64_t));
+    return {heap_.allocate_words(words), words};
   }
 
   [[nodiscard]] Value decode(uint64_t bits) const {
@@ -94,28 +94,65 @@ class HeapLoader {
     machine_.cells().restore(cells);
   }
 
+  void read_spilled() {
+    machine_.bales().adopt(bale_entries_);
+    std::ranges::sort(receipts_, {}, [](Value receipt) { return receipt.raw(0); });
+    for (const Value receipt : receipts_) {
+      ByteReader lot(bytes_of(in_.read_frame()));
+      machine_.bales().cellar().store(lot.raw(lot.word()), receipt);
+      check_room(0);
+    }
+  }
+
+  // On any thread, as are the next two.
+  void read_frame(const FramePlan& frame, Words words) {
+    if (words.size() != frame.words) throw Error("a part of a snapshot is malformed");
+    if (frame.offset) {
+      const std::span to = slabs_[2 * frame.slab + 1].subspan(*frame.offset, words.size());
+      std::ranges::copy(words, to.begin());
+      if (!sizes_[frame.slab].is_bytes) link(to.subspan(*frame.offset == 0 ? 1 : 0), 0);
+      return;
+    }
+    for (uint64_t number = frame.slab; !words.empty(); ++number) {
+      const std::span slab = slabs_[2 * number];
+      std::ranges::copy(words.first(slab.size()), slab.begin());
+      words = words.subspan(slab.size());
+      link_objects(slab, (number + 1) << 32);
+    }
+  }
+
   // `place` is how a pointer to the first of them is written in another slab.
-  void read_objects(std::span<uint64_t> slab, uint64_t place) {
-    in_.read(slab.data(), slab.size_bytes());
+  void link_objects(std::span<uint64_t> slab, uint64_t place) {
     while (!slab.empty()) {
       const Header header{slab[0]};
       if (header.words() > slab.size()) throw Error("a part of a snapshot is malformed");
       if (header.is_blackhole()) slab[0] += (uint64_t{loaded_.tasks.at(header.task())} - header.task()) << 32;
-      if (machine::is_spilled(header))
+      if (machine::is_spilled(header)) {
+        const std::scoped_lock lock(mutex_);
         (header == machine::kReceipt ? receipts_ : bale_entries_).push_back(Value::of(slab.data()));
-      for (uint64_t& field : slab.subspan(1, header.pointer_count())) {
-        if (!is_written_as_it_is(Value{field}))
-          heap_.write(reinterpret_cast<Value&>(field),
-                      decode(field >> 32 == 0 ? place + field - kNear : field));
       }
+      link(slab.subspan(1, header.pointer_count()), place);
       place += header.words() * sizeof(uint64_t);
       slab = slab.subspan(header.words());
+    }
+  }
+
+  void link(std::span<uint64_t> fields, uint64_t place) {
+    for (uint64_t& field : fields) {
+      if (is_written_as_it_is(Value{field})) continue;
+      field = decode(field >> 32 == 0 ? place + field - kNear : field).bits;
+      if (!heap_.is_young(Value{field})) continue;
+      const std::scoped_lock lock(mutex_);
+      young_fields_.push_back(reinterpret_cast<Value*>(&field));
     }
   }
 
   machine::Machine& machine_;
   heap::Heap& heap_ = machine_.heap();
   Input& in_;
+  std::mutex mutex_;  // For what the threads find.
+  std::vector<Value*> young_fields_;
+  std::vector<SlabSize> sizes_;
   std::vector<std::span<uint64_t>> slabs_;  // The small objects of each, and then its large one.
   std::vector<Value> receipts_;
   std::vector<Value> bale_entries_;

@@ -7,16 +7,14 @@
 #include "snapshot/marking.h"
 
 namespace lazuli::snapshot {
-namespace {
 
-std::string_view bytes_of(std::span<const uint64_t> words) {
-  return {reinterpret_cast<const char*>(words.data()), words.size_bytes()};
-}
-
-}  // namespace
-
-HeapWriter::HeapWriter(machine::Machine& machine, Replace replace, size_t threads)
-    : machine_(machine), replace_(std::move(replace)), threads_(threads), cells_(machine.cells().save()) {}
+HeapWriter::HeapWriter(machine::Machine& machine, Replace replace, std::vector<uint64_t>& tracts,
+                       size_t threads)
+    : machine_(machine),
+      replace_(std::move(replace)),
+      threads_(threads),
+      slabs_(tracts),
+      cells_(machine.cells().save()) {}
 
 uint64_t HeapWriter::keep(Value value) {
   push(value);
@@ -116,12 +114,20 @@ size_t HeapWriter::write(Output& out) {
   if (remotes_.size() * sizeof(uint64_t) > UINT32_MAX) throw Error("it has too many placeholders");
   ByteWriter index;
   size_t words = 0;
-  index.varint(slabs_.all().size());
+  std::vector<SlabSize> sizes(slabs_.numbers());
+  numbered_slabs_.resize(sizes.size());
   for (Slab& slab : slabs_.all()) {
     slab.count();
-    index.varint(slab.words() - slab.large().size());
-    index.varint(slab.large().size());
+    const Words large = slab.large();
+    sizes[slab.number()] = {slab.words() - large.size(), large.size(),
+                            !large.empty() && Header{large[0]}.kind() == Kind::Bytes};
+    numbered_slabs_[slab.number()] = &slab;
     words += slab.words();
+  }
+  index.varint(sizes.size());
+  for (const SlabSize& size : sizes) {
+    index.varint(size.small_words);
+    index.varint(2 * size.large_words + (size.is_bytes ? 1 : 0));
   }
   for (const auto& [id, task] : tasks_) words += task.stack.size();
   index.varint(remotes_.size());
@@ -138,11 +144,10 @@ size_t HeapWriter::write(Output& out) {
     index.word(is_kept ? encode(value) : find(value).value_or(Value{}.bits));
   out.write_sized(index.view());
 
-  const std::vector<Batch> batches = plan_batches();
-  out.write_frames(batches.size(), threads_, [&](size_t number, uint64_t* to) {
-    for (const auto& [slab, large] : batches[number])
-      to = large.empty() ? write_small(*slab, to) : write_large(slab->large().data(), large, to);
-    return to;
+  std::vector<FramePlan> frames = plan_frames(sizes);
+  const size_t count = frames.size();
+  out.write_frames(count, [this, frames = std::move(frames)](size_t number, Scratch<uint64_t>& buffer) {
+    return fill(frames[number], buffer.data());
   });
   return words * sizeof(uint64_t) + write_lots(out);
 }
@@ -150,15 +155,17 @@ size_t HeapWriter::write(Output& out) {
 size_t HeapWriter::write_lots(Output& out) {
   size_t loose_bytes = 0;
   std::ranges::sort(lots_);
-  std::string bytes;
-  for (const uint64_t number : lots_) {
-    const machine::Cellar::Lot& lot = *machine_.bales().cellar().numbered(number);
-    bytes.resize(lot.bytes());
-    if (!lot.read(bytes.data())) throw Error("its disk has damaged what it had spilled");
-    out.write_sized(bytes);
-    out.finish();
-    loose_bytes += lot.loose().size();
-  }
+  const machine::Cellar& cellar = machine_.bales().cellar();
+  for (const uint64_t number : lots_) loose_bytes += cellar.numbered(number)->loose().size();
+  out.write_frames(lots_.size(), [this, &cellar](size_t index, Scratch<uint64_t>& buffer) {
+    const machine::Cellar::Lot& lot = *cellar.numbered(lots_[index]);
+    const size_t words = lot.bytes() / sizeof(uint64_t) + 2;
+    buffer.resize(std::max(buffer.size(), words));
+    buffer[0] = lot.bytes();
+    buffer[words - 1] = 0;
+    if (!lot.read(reinterpret_cast<char*>(&buffer[1]))) throw Error("its disk has damaged what it had spilled");
+    return Words(buffer).first(words);
+  });
   return loose_bytes;
 }
 
@@ -176,27 +183,20 @@ void HeapWriter::write_tasks(ByteWriter& out) {
   }
 }
 
-std::vector<HeapWriter::Batch> HeapWriter::plan_batches() {
-  std::vector<Batch> batches;
-  size_t room = 0;
-  const auto add = [&](const Stretch& stretch, size_t words) {
-    if (words == 0) return;
-    if (words > room) {
-      batches.emplace_back();
-      room = Output::kFrameWords;
+Words HeapWriter::fill(const FramePlan& frame, uint64_t* buffer) const {
+  uint64_t* to = buffer;
+  if (!frame.offset) {
+    for (const Slab* slab : std::span(numbered_slabs_).subspan(frame.slab, kTractSlabs)) {
+      if (slab != nullptr) to = write_small(*slab, to);
     }
-    batches.back().push_back(stretch);
-    room -= words;
-  };
-  for (const Slab& slab : slabs_.all()) {
-    add({&slab, {}}, slab.words() - slab.large().size());
-    for (std::span rest = slab.large(); !rest.empty();) {
-      const size_t words = std::min(rest.size(), room > 0 ? room : Output::kFrameWords);
-      add({&slab, rest.first(words)}, words);
-      rest = rest.subspan(words);
-    }
+    return {buffer, to};
   }
-  return batches;
+  const Words object = numbered_slabs_[frame.slab]->large();
+  const Words words = object.subspan(*frame.offset, frame.words);
+  const Header header = Header{object[0]}.unmarked();
+  if (header.kind() == Kind::Bytes) return words;
+  for (const uint64_t& word : words) *to++ = &word == object.data() ? header.bits : encode({word});
+  return {buffer, to};
 }
 
 uint64_t* HeapWriter::write_small(const Slab& slab, uint64_t* first) const {
@@ -224,14 +224,6 @@ uint64_t* HeapWriter::write_small(const Slab& slab, uint64_t* first) const {
     to += words;
     return words;
   });
-  return to;
-}
-
-uint64_t* HeapWriter::write_large(const uint64_t* object, std::span<const uint64_t> words,
-                                  uint64_t* to) const {
-  const Header header = Header{*object}.unmarked();
-  if (header.kind() == Kind::Bytes) return std::ranges::copy(words, to).out;
-  for (const uint64_t& word : words) *to++ = &word == object ? header.bits : encode({word});
   return to;
 }
 

@@ -22,7 +22,8 @@ class HeapWriter {
   // Gives a value that means the same as a Remote, or the Remote itself if it is to be numbered.
   using Replace = std::function<Value(Value remote)>;
 
-  HeapWriter(machine::Machine& machine, Replace replace, size_t threads = 1);
+  // `tracts` is as for Slabs.
+  HeapWriter(machine::Machine& machine, Replace replace, std::vector<uint64_t>& tracts, size_t threads);
 
   // Both give an index into LoadedHeap::values. What is only mentioned becomes an immediate, unless something
   // that is kept reaches it.
@@ -37,18 +38,11 @@ class HeapWriter {
   [[nodiscard]] bool has_task(machine::TaskId id) const { return tasks_.contains(id); }
   [[nodiscard]] bool has(Value value) const;
 
-  // After the last trace(). Returns the bytes that the objects and stacks take in memory.
+  // After the last trace(). It must live until the output is finished. Returns the bytes that the objects and
+  // stacks take in memory.
   size_t write(Output& out);
 
  private:
-  // A slab's small objects, or else some words of its large one.
-  struct Stretch {
-    const Slab* slab = nullptr;
-    std::span<const uint64_t> large;
-  };
-  // What one thread writes at a time.
-  using Batch = std::vector<Stretch>;
-
   [[nodiscard]] Value settle(Value value) const;
   void push(Value value);
   // For a Remote or a blackhole.
@@ -61,10 +55,9 @@ class HeapWriter {
   void write_tasks(ByteWriter& out);
   // Returns the bytes that they take in memory.
   size_t write_lots(Output& out);
-  std::vector<Batch> plan_batches();
-  // These return where they have got to.
+  Words fill(const FramePlan& frame, uint64_t* buffer) const;
+  // Returns where it has got to.
   uint64_t* write_small(const Slab& slab, uint64_t* first) const;
-  uint64_t* write_large(const uint64_t* object, std::span<const uint64_t> words, uint64_t* to) const;
 
   machine::Machine& machine_;
   Replace replace_;
@@ -73,6 +66,7 @@ class HeapWriter {
   std::vector<Value> pending_;
 
   Slabs slabs_;
+  std::vector<const Slab*> numbered_slabs_;  // Null for each that is empty.
   absl::flat_hash_map<uint64_t, Value> replaced_;
   absl::flat_hash_map<uint64_t, uint64_t> remote_numbers_;
   std::vector<Value> remotes_;

@@ -8,12 +8,12 @@
 namespace lazuli::snapshot {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 
 // A simulation must repeat, but what a part compresses to depends on where objects lie, and on the dead words
 // of stacks. So it is filled up to a size that depends on neither.
 std::string padding(size_t written_bytes, size_t plain_bytes) {
-  const size_t bytes = 256 + std::min(plain_bytes, (size_t{16} << 10) + plain_bytes / 2);
+  const size_t bytes = 2048 + std::min(plain_bytes, (size_t{16} << 10) + plain_bytes / 2);
   std::string zeros(bytes - std::min(bytes, written_bytes), 0);
   return zeros;
 }
@@ -34,7 +34,7 @@ Hash fingerprint_of(std::span<const Hash> blocks) {
   return Hash::of(out.view());
 }
 
-wire::Summary write_part(const Run& run, const Extras& extras, size_t threads, const Sink& sink) {
+wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalogue, const Sink& sink) {
   std::optional<graph::CrossingsWriter> crossings;
   HeapWriter heap(
       run.machine,
@@ -42,7 +42,7 @@ wire::Summary write_part(const Run& run, const Extras& extras, size_t threads, c
         const auto found = extras.replacements.find(remote.bits);
         return found != extras.replacements.end() ? found->second : crossings.value().replace(remote);
       },
-      threads);
+      catalogue.tracts, run.threads());
   crossings.emplace(run.global_heap.innards(), [&](Value value) { return heap.keep(value); });
   size_t imports = 0;
   do {
@@ -51,11 +51,12 @@ wire::Summary write_part(const Run& run, const Extras& extras, size_t threads, c
     }
   } while (keep_tasks(run.machine, run.scheduler, heap));
 
-  size_t written = 0;
-  Output out([&](std::string frame) {
+  std::atomic<size_t> written = 0;
+  const auto count = [&](std::string_view frame) {
     written += frame.size();
-    sink(std::move(frame));
-  });
+    sink(frame);
+  };
+  Output out(count, catalogue, extras.epoch, run.threads());
   const std::string work = write_work(run.machine, run.scheduler, extras.sparks, heap);
   const std::string links = crossings->finish();
   out.write_sized(run.fingerprint.view());
@@ -69,17 +70,22 @@ wire::Summary write_part(const Run& run, const Extras& extras, size_t threads, c
   if (run.machine.counts_safe_points())
     sink(padding(written, summary.heap_bytes() + work.size() + links.size() + extras.log.size()));
   for (const net::Peer& peer : crossings->needs()) summary.add_needs(peer.bytes());
+  for (const auto& [epoch, bytes] : catalogue.file_bytes) {
+    if (epoch != extras.epoch) summary.add_bases(epoch);
+  }
+  summary.set_catalogue(catalogue.save());
   return summary;
 }
 
-std::string load_part(const Run& run, std::string_view bytes, graph::CrossingsJoiner& joiner, Time now) {
-  Input in(bytes);
+std::string load_part(const Run& run, std::vector<std::string> files, graph::CrossingsJoiner& joiner,
+                      Time now) {
+  Input in(std::move(files), run.threads());
   if (in.read_sized() != run.fingerprint.view())
     throw Error("it was written by another release, or with other code");
-  const std::string board = in.read_sized();
-  std::string log = in.read_sized();
-  const std::string work = in.read_sized();
-  const std::string crossings = in.read_sized();
+  const std::string_view board = in.read_sized();
+  std::string log(in.read_sized());
+  const std::string_view work = in.read_sized();
+  const std::string_view crossings = in.read_sized();
   const LoadedHeap heap = load_heap(run.machine, in);
   in.finish();
   run.machine.board().hear(board);

@@ -26,6 +26,9 @@ struct Run {
   sched::Scheduler& scheduler;
   graph::GlobalHeap& global_heap;
   Hash fingerprint;
+
+  // A simulated one starts none.
+  [[nodiscard]] size_t threads() const { return machine.counts_safe_points() ? 1 : machine.evaluators(); }
 };
 
 // What must be gathered before a fork, since it takes a lock.
@@ -34,12 +37,14 @@ struct Extras {
   std::vector<Value> sparks;                          // That are in no queue.
   std::string board;
   std::string log;
+  uint32_t epoch = 0;
 };
 
 // It changes nothing that a task or another node could see. Throws Error.
-wire::Summary write_part(const Run& run, const Extras& extras, size_t threads, const Sink& sink);
+wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalogue, const Sink& sink);
 
 // Returns the log. It never collects. If it throws Error, the machine must not run again.
-std::string load_part(const Run& run, std::string_view bytes, graph::CrossingsJoiner& joiner, Time now);
+std::string load_part(const Run& run, std::vector<std::string> files, graph::CrossingsJoiner& joiner,
+                      Time now);
 
 }  // namespace lazuli::snapshot

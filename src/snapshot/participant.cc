@@ -57,8 +57,10 @@ void Participant::on_peer_lost(const net::Peer& peer, Time now) {
 void Participant::on_order(const wire::Order& order, Time now) {
   switch (order.body_case()) {
     case wire::Order::kPiece:
-      parts_.resize(std::max<size_t>(parts_.size(), order.piece().number() + 1));
-      parts_[order.piece().number()] += order.piece().bytes();
+      return add_piece(order.piece());
+    case wire::Order::kBase:
+      if (order.base() == 0) catalogue_ = {};
+      if (order.base() == epoch_ && !next_catalogue_.empty()) catalogue_ = Catalogue::parse(next_catalogue_);
       return;
     case wire::Order::kBegin:
       return begin(order.begin(), now);
@@ -79,6 +81,13 @@ void Participant::on_order(const wire::Order& order, Time now) {
   }
 }
 
+void Participant::add_piece(const wire::Piece& piece) {
+  parts_.resize(std::max<size_t>(parts_.size(), piece.number() + 1));
+  std::vector<std::string>& files = parts_[piece.number()];
+  if (piece.file_bytes() > 0 || files.empty()) files.emplace_back().reserve(piece.file_bytes());
+  files.back() += piece.bytes();
+}
+
 void Participant::begin(const wire::Begin& order, Time now) {
   std::map<net::Peer, net::Peer> hosts;
   for (const wire::Host& host : order.hosts())
@@ -97,7 +106,8 @@ void Participant::begin(const wire::Begin& order, Time now) {
                         host_.send_stamped(to, std::move(bytes));
                       });
       std::string log;
-      for (std::string& part : parts_) log += load_part(run_, std::exchange(part, {}), *joiner_, now);
+      for (std::vector<std::string>& part : parts_)
+        log += load_part(run_, std::exchange(part, {}), *joiner_, now);
       joiner_->join_here();
       host_.on_restored(log);
     } catch (const Error& error) {
@@ -115,35 +125,39 @@ void Participant::cut(uint32_t epoch, Time now) {
   const Time start = now;
   writing_.reset();
   part_bytes_ = 0;
+  next_catalogue_.clear();
   host_.pause_for(now, [&] {
-    writing_ = start_writing();
+    writing_ = start_writing(epoch);
     epoch_ = epoch;
   });
   paused_ = now - start;
 }
 
-std::unique_ptr<Writing> Participant::start_writing() {
+std::unique_ptr<Writing> Participant::start_writing(uint32_t epoch) {
   if (joiner_ && joiner_->is_done()) joiner_->drop_exports();
-  const Extras extras = host_.extras(output_bytes_);
+  Extras extras = host_.extras(output_bytes_);
+  extras.epoch = epoch;
   const auto write = [&](const Sink& sink) {
     if (joiner_ && !joiner_->is_done()) throw Error("the last one is still being restored");
     if (is_root_ && run_.scheduler.tasks().root() == nullptr) throw Error("`main` is not running");
-    return write_part(run_, extras, is_real_ ? run_.machine.evaluators() : 1, sink);
+    return write_part(run_, extras, catalogue_, sink);
   };
-  if (!is_real_ || !is_too_large_for_a_pause()) return Writing::at_once(write);
-  std::unique_ptr<Writing> writing = Writing::in_child(write);
+  const size_t most_bytes = is_real_ ? room_for_a_part() : SIZE_MAX;
+  std::unique_ptr<Writing> writing = most_bytes > 0 ? Writing::at_once(write, most_bytes) : nullptr;
+  if (writing) return writing;
+  writing = Writing::in_child(write);
   writing->freeze = run_.machine.bales().cellar().disk().freeze();
   return writing;
 }
 
-bool Participant::is_too_large_for_a_pause() const {
+size_t Participant::room_for_a_part() const {
   constexpr size_t kCopiesOfStacks = 4;  // On their way to being compressed.
-  if (kCopiesOfStacks * run_.machine.stack_bytes() > kUncountedBytes) return true;
+  if (kCopiesOfStacks * run_.machine.stack_bytes() > kUncountedBytes) return 0;
   const heap::Heap& heap = run_.machine.heap();
-  const size_t bytes = heap.old_bytes() + run_.machine.stack_bytes() + run_.machine.bales().cellar().bytes();
-  const size_t free_bytes = heap.limit_bytes() - std::min(bytes, heap.limit_bytes());
-  return static_cast<size_t>(static_cast<double>(bytes) * compression_) > kUncountedBytes + free_bytes / 2 ||
-         bytes > kMostPauseBytesPerThread * heap.evaluators();
+  const size_t bytes = heap.old_bytes() + run_.machine.stack_bytes();
+  const size_t room = kUncountedBytes + (heap.limit_bytes() - std::min(bytes, heap.limit_bytes())) / 2;
+  const size_t spilled_bytes = run_.machine.bales().cellar().bytes();
+  return last_part_bytes_ > room || bytes + spilled_bytes > kMostPauseBytesPerThread * heap.evaluators() ? 0 : room;
 }
 
 Time Participant::serve(Time now) {
@@ -160,10 +174,9 @@ Time Participant::serve(Time now) {
   std::optional<wire::Summary> summary = writing_->summary();
   if (!summary) return now + kPollInterval;
   writing_.reset();
-  if (summary->heap_bytes() > kUncountedBytes) {
-    compression_ = static_cast<double>(part_bytes_) / static_cast<double>(summary->heap_bytes());
-    if (is_real_) malloc_trim(0);
-  }
+  last_part_bytes_ = part_bytes_;
+  next_catalogue_ = std::exchange(*summary->mutable_catalogue(), {});
+  if (is_real_ && summary->heap_bytes() > kUncountedBytes) malloc_trim(0);
   summary->set_epoch(epoch_);
   summary->set_paused_seconds(seconds(paused_));
   summary->set_output_bytes(output_bytes_);

@@ -53,10 +53,12 @@ class Participant {
 
  private:
   void stamp(std::string& message, bool is_own) const;
+  void add_piece(const wire::Piece& piece);
   void begin(const wire::Begin& order, Time now);
   void cut(uint32_t epoch, Time now);
-  std::unique_ptr<Writing> start_writing();
-  [[nodiscard]] bool is_too_large_for_a_pause() const;
+  std::unique_ptr<Writing> start_writing(uint32_t epoch);
+  // In memory. It is 0 if a child should write it.
+  [[nodiscard]] size_t room_for_a_part() const;
 
   Run run_;
   Host& host_;
@@ -64,7 +66,7 @@ class Participant {
   bool is_real_;
   uint32_t epoch_ = 0;
 
-  std::vector<std::string> parts_;  // To restore.
+  std::vector<std::vector<std::string>> parts_;  // The files of those to restore.
   std::optional<graph::CrossingsJoiner> joiner_;
   bool is_crowded_ = false;
 
@@ -73,7 +75,9 @@ class Participant {
   uint64_t output_bytes_ = 0;
   size_t untaken_pieces_ = 0;
   size_t part_bytes_ = 0;
-  double compression_ = 1;  // Of the last large part.
+  size_t last_part_bytes_ = 0;
+  Catalogue catalogue_;
+  std::string next_catalogue_;  // If this epoch's part is committed.
 };
 
 }  // namespace lazuli::snapshot

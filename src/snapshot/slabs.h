@@ -3,6 +3,8 @@
 // Any threads may call cover(), find() and mark() together.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <atomic>
 #include <bit>
@@ -80,6 +82,9 @@ class Slab {
 
 class Slabs {
  public:
+  // `tracts` has the address of each that has a number, divided by a tract's size. New ones are added.
+  explicit Slabs(std::vector<uint64_t>& tracts);
+
   // Null if nothing of that granule has been covered.
   [[nodiscard]] Slab* find(const uint64_t* object) const {
     const Middle* middle = top_[digit(object, 2)];
@@ -90,7 +95,7 @@ class Slabs {
     Slab* slab = find(object);
     return slab != nullptr ? *slab : add(object);
   }
-  // By number. One thread numbers them alike wherever the heap lies.
+  [[nodiscard]] size_t numbers() const { return tracts_.size() * kTractSlabs; }
   std::deque<Slab>& all() { return slabs_; }
 
  private:
@@ -109,6 +114,8 @@ class Slabs {
 
   Level<Middle> top_{};
   alignas(64) std::mutex mutex_;
+  std::vector<uint64_t>& tracts_;
+  absl::flat_hash_map<uint64_t, size_t> tract_numbers_;
   std::deque<Middle> middles_;
   std::deque<Bottom> bottoms_;
   std::deque<Slab> slabs_;

@@ -1,137 +1,128 @@
 #include "snapshot/stream.h"
 
-#include <zstd.h>
-
-#include <algorithm>
-#include <array>
-#include <atomic>
 #include <cstring>
-#include <mutex>
+#include <numeric>
 
-#include "base/bytes.h"
 #include "base/error.h"
-#include "snapshot/packing.h"
 #include "snapshot/team.h"
 
 namespace lazuli::snapshot {
 namespace {
 
-constexpr int kLevel = -1;
-constexpr size_t kMostExpansion = size_t{32} << 10;  // A whole block in four bytes.
-
-size_t checked(size_t result) {
-  if (ZSTD_isError(result) != 0)
-    throw Error("a part of a snapshot is damaged: {}", ZSTD_getErrorName(result));
-  return result;
-}
-
-class Compressor {
- public:
-  Compressor() {
-    checked(ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kLevel));
-    checked(ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_checksumFlag, 1));
-  }
-
-  std::string frame_of(const void* data, size_t bytes, uint64_t packed_words = 0) {
-    constexpr size_t kHead = sizeof packed_words;
-    buffer_.resize(std::max(buffer_.size(), kHead + ZSTD_compressBound(bytes)));
-    std::memcpy(buffer_.data(), &packed_words, kHead);
-    return buffer_.substr(0, kHead + checked(ZSTD_compress2(context_.get(), &buffer_[kHead],
-                                                            buffer_.size() - kHead, data, bytes)));
-  }
-
-  // Packing would only hide the patterns of text.
-  std::string frame_of(std::span<const uint64_t> words) {
-    packed_.resize(most_packed_bytes(words.size()));
-    const size_t bytes = pack(words, packed_.data());
-    return bytes < words.size_bytes() / 4 * 3 ? frame_of(packed_.data(), bytes, words.size())
-                                              : frame_of(words.data(), words.size_bytes());
-  }
-
- private:
-  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
-  std::string packed_;
-  std::string buffer_;
-};
-
-}  // namespace
-
-void Output::write_sized(std::string_view bytes) {
-  const uint64_t size = bytes.size();
-  unwritten_.append(reinterpret_cast<const char*>(&size), sizeof size).append(bytes);
-}
-
-void Output::write_frames(size_t count, size_t threads, const Fill& fill) {
-  constexpr size_t kFramesPerHelper = 4;
-  finish();
+// Each thread has a Tool of its own.
+template <typename Tool, typename Work>
+void for_each_frame(size_t count, size_t threads, const Work& work) {
+  constexpr size_t kFramesPerHelper = 16;
   std::atomic<size_t> begun = 0;
-  std::mutex mutex;
-  std::vector<std::string> frames(count);
-  size_t passed = 0;
-  const auto work = [&] {
-    Compressor compressor;
-    const auto words = std::make_unique_for_overwrite<std::array<uint64_t, kFrameWords>>();
-    for (size_t number = begun++; number < count; number = begun++) {
-      std::string frame = compressor.frame_of({words->data(), fill(number, words->data())});
-      const std::scoped_lock lock(mutex);
-      frames[number] = std::move(frame);
-      while (passed < count && !frames[passed].empty()) sink_(std::move(frames[passed++]));
-    }
+  const auto take_turns = [&] {
+    Tool tool;
+    for (size_t index = begun++; index < count; index = begun++) work(index, tool);
   };
-  Team team(threads, work);
+  Team team(threads, take_turns);
   for (size_t helpers = count / kFramesPerHelper; helpers > 0; --helpers) team.grow();
-  work();
+  take_turns();
   team.wait();
 }
 
+void release_pages(std::string_view bytes) {
+  constexpr uintptr_t kPageBytes = 4096;
+  const size_t before = -reinterpret_cast<uintptr_t>(bytes.data()) % kPageBytes;
+  if (bytes.size() >= before + kPageBytes)
+    madvise(const_cast<char*>(bytes.data()) + before, (bytes.size() - before) / kPageBytes * kPageBytes,
+            MADV_DONTNEED);
+}
+
+}  // namespace
+
+void Output::write_frames(size_t count, Fill fill) {
+  fills_[ids_.size()] = std::move(fill);
+  ids_.resize(ids_.size() + count);
+}
+
+void Output::write_new(const std::vector<size_t>& numbers) {
+  struct Tool {
+    Compressor compressor;
+    Scratch<uint64_t> buffer = Scratch<uint64_t>(kFrameWords);
+  };
+  for_each_frame<Tool>(numbers.size(), threads_, [&](size_t index, Tool& tool) {
+    const size_t number = numbers[index];
+    const auto& [first, fill] = *std::prev(fills_.upper_bound(number));
+    const Words words = fill(number - first, tool.buffer);
+    const FrameId id = ids_[number] = id_of(words);
+    std::unique_lock lock(catalogue_mutex_);
+    if (!catalogue_.frames.try_emplace(id).second) return;
+    lock.unlock();
+    const std::string_view frame = tool.compressor.frame_of(words, id);
+    sink_(frame);
+    lock.lock();
+    catalogue_.frames[id] = {epoch_, static_cast<uint32_t>(frame.size())};
+    catalogue_.file_bytes[epoch_] += frame.size();
+  });
+}
+
 void Output::finish() {
-  if (!unwritten_.empty()) sink_(Compressor().frame_of(unwritten_.data(), unwritten_.size()));
-  unwritten_ = std::string();
+  std::vector<size_t> numbers(ids_.size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  write_new(numbers);
+  catalogue_.narrow_to(ids_, epoch_);
+  std::erase_if(numbers, [&](size_t number) { return catalogue_.frames.contains(ids_[number]); });
+  write_new(numbers);
+
+  ByteWriter names;
+  names.varint(ids_.size());
+  for (const FrameId& id : ids_) {
+    for (const uint64_t word : id) names.word(word);
+  }
+  names.varint(sections_.view().size());
+  Scratch<uint64_t> words((names.view().size() + sections_.view().size()) / sizeof(uint64_t) + 1);
+  std::ranges::copy(sections_.take(),
+                    std::ranges::copy(names.view(), reinterpret_cast<char*>(words.data())).out);
+  sink_(Compressor().frame_of(words, id_of(words)));
 }
 
-Input::Input(std::string_view compressed) : rest_(compressed), context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {}
-
-void Input::expand_frame() {
-  if (rest_.size() < sizeof(uint64_t)) throw Error("a part of a snapshot ends early");
-  const uint64_t packed_words = ByteReader(rest_).word();
-  rest_.remove_prefix(sizeof packed_words);
-  const size_t compressed_bytes = checked(ZSTD_findFrameCompressedSize(rest_.data(), rest_.size()));
-  const uint64_t bytes = ZSTD_getFrameContentSize(rest_.data(), compressed_bytes);
-  if (bytes / kMostExpansion > compressed_bytes || packed_words > Output::kFrameWords)
-    throw Error("a part of a snapshot is malformed");
-  frame_.resize(bytes);
-  checked(ZSTD_decompressDCtx(context_.get(), frame_.data(), bytes, rest_.data(), compressed_bytes));
-  rest_.remove_prefix(compressed_bytes);
-  unread_ = frame_;
-  if (packed_words == 0) return;
-  words_.resize(packed_words);
-  unpack(frame_, words_);
-  unread_ = {reinterpret_cast<const char*>(words_.data()), packed_words * sizeof(uint64_t)};
+Input::Input(std::vector<std::string> files, size_t threads) : files_(std::move(files)), threads_(threads) {
+  absl::flat_hash_map<FrameId, Stored*> by_id;
+  std::string_view last;
+  for (std::string_view rest : files_) {
+    for (last = {}; rest.find_first_not_of('\0') != std::string_view::npos; rest.remove_prefix(last.size())) {
+      const FrameHead head = FrameHead::at(rest);
+      last = rest.substr(0, head.frame_bytes);
+      by_id[head.id] = &stored_.emplace_back(last);
+    }
+  }
+  const Words words = sections_expander_.words_of(last);
+  ByteReader in(bytes_of(words));
+  frames_.resize(in.count());
+  for (Stored*& frame : frames_) {
+    frame = by_id[FrameId{in.word(), in.word()}];
+    if (frame == nullptr) throw Error("a part of a snapshot lacks some of its data");
+    ++frame->uses;
+  }
+  sections_ = ByteReader(in.sized());
+  for (const Stored& frame : stored_) {
+    if (frame.uses == 0) release_pages(frame.bytes);
+  }
 }
 
-std::string_view Input::take(size_t most_bytes) {
-  while (unread_.empty()) expand_frame();
-  const std::string_view taken = unread_.substr(0, most_bytes);
-  unread_.remove_prefix(taken.size());
-  return taken;
+Words Input::expand(size_t number, Expander& expander) {
+  if (number >= frames_.size()) throw Error("a part of a snapshot ends early");
+  Stored& frame = *frames_[number];
+  const Words words = expander.words_of(frame.bytes);
+  if (--frame.uses == 0) advise(frame.bytes, MADV_DONTNEED);
+  return words;
 }
 
-void Input::read(void* to, size_t bytes) {
-  for (size_t filled = 0; filled < bytes;)
-    filled += take(bytes - filled).copy(static_cast<char*>(to) + filled, bytes);
+void Input::read_frames(size_t count, const Use& use) {
+  for_each_frame<Expander>(count, threads_, [&](size_t number, Expander& expander) {
+    use(number, expand(frames_read_ + number, expander));
+  });
+  frames_read_ += count;
 }
 
-std::string Input::read_sized() {
-  uint64_t size = 0;
-  read(&size, sizeof size);
-  std::string bytes;
-  while (bytes.size() < size) bytes += take(size - bytes.size());
-  return bytes;
-}
+Words Input::read_frame() { return expand(frames_read_++, expander_); }
 
 void Input::finish() const {
-  if (!unread_.empty() || rest_.find_first_not_of('\0') != std::string_view::npos)
-    throw Error("a part of a snapshot is too long");
+  if (!sections_.done() || frames_read_ < frames_.size()) throw Error("a part of a snapshot is too long");
 }
 
 }  // namespace lazuli::snapshot

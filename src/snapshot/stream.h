@@ -1,60 +1,88 @@
-// The bytes of a part, which are Zstandard frames. A word before each says how many words are packed in it,
-// or is 0 if they are not packed. Each object is for one thread.
+// The files of a part. Each is a series of frames in no order, and then perhaps zeros. The last frame of the
+// newest has the *sections*, each after its size. The first of those names the frames of the part, in order.
+// See Note [Bases]. Each object is for one thread, and starts others of its own.
 #pragma once
 
-#include <cstdint>
+#include <atomic>
+#include <deque>
 #include <functional>
-#include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
 #include <vector>
 
-struct ZSTD_DCtx_s;
+#include "base/bytes.h"
+#include "snapshot/frames.h"
 
 namespace lazuli::snapshot {
 
-// It is called from one thread at a time.
-using Sink = std::function<void(std::string)>;
+// It gets whole frames, from several threads at once.
+using Sink = std::function<void(std::string_view)>;
+
+// A frame stays in a core's own cache from being filled to being compressed.
+inline constexpr size_t kFrameWords = size_t{32} << 10;
 
 class Output {
  public:
-  // A frame stays in a core's own cache from being filled to being compressed.
-  static constexpr size_t kFrameWords = size_t{32} << 10;
-  // Writes at most kFrameWords, and returns their end. It is called from any thread.
-  using Fill = std::function<uint64_t*(size_t number, uint64_t* to)>;
+  // Gives a frame's words, which it may have put in a buffer of kFrameWords or more. It is called from any thread,
+  // and perhaps twice.
+  using Fill = std::function<Words(size_t number, Scratch<uint64_t>& buffer)>;
 
-  explicit Output(Sink sink) : sink_(std::move(sink)) {}
+  // It brings the catalogue up to date.
+  Output(Sink sink, Catalogue& catalogue, uint32_t epoch, size_t threads)
+      : sink_(std::move(sink)), catalogue_(catalogue), epoch_(epoch), threads_(threads) {}
 
-  void write_sized(std::string_view bytes);
-  // They reach the sink in order.
-  void write_frames(size_t count, size_t threads, const Fill& fill);
+  void write_sized(std::string_view bytes) { sections_.sized(bytes); }
+  // `fill` is called only by finish().
+  void write_frames(size_t count, Fill fill);
   void finish();
 
  private:
+  // Those that the catalogue lacks.
+  void write_new(const std::vector<size_t>& numbers);
+
   Sink sink_;
-  std::string unwritten_;
+  Catalogue& catalogue_;
+  std::mutex catalogue_mutex_;
+  uint32_t epoch_;
+  size_t threads_;
+  ByteWriter sections_;
+  std::map<size_t, Fill> fills_;  // By the number of the first frame.
+  std::vector<FrameId> ids_;
 };
 
 // Every call throws Error if the bytes are damaged or end early.
 class Input {
  public:
-  explicit Input(std::string_view compressed);
+  // It is called from any thread.
+  using Use = std::function<void(size_t number, Words words)>;
 
-  void read(void* to, size_t bytes);
-  std::string read_sized();
-  // Checks that nothing is left, but for any zeros after the last frame.
+  // The newest file is last. Their memory goes back to the system as they are read.
+  Input(std::vector<std::string> files, size_t threads);
+
+  std::string_view read_sized() { return sections_.sized(); }
+  void read_frames(size_t count, const Use& use);
+  // It is valid until the next call.
+  Words read_frame();
+  // Checks that nothing is left.
   void finish() const;
 
  private:
-  // At least one.
-  std::string_view take(size_t most_bytes);
-  void expand_frame();
+  struct Stored {
+    std::string_view bytes;
+    std::atomic<size_t> uses = 0;
+  };
 
-  std::string_view rest_;
-  std::unique_ptr<ZSTD_DCtx_s, size_t (*)(ZSTD_DCtx_s*)> context_;
-  std::string frame_;
-  std::vector<uint64_t> words_;
-  std::string_view unread_;  // Of one of those two.
+  Words expand(size_t number, Expander& expander);
+
+  std::vector<std::string> files_;
+  size_t threads_;
+  Expander expander_;
+  Expander sections_expander_;
+  ByteReader sections_{{}};
+  std::deque<Stored> stored_;
+  std::vector<Stored*> frames_;
+  size_t frames_read_ = 0;
 };
 
 }  // namespace lazuli::snapshot

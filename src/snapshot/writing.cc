@@ -17,7 +17,6 @@
 #include "base/error.h"
 #include "base/processor_time.h"
 #include "heap/region.h"
-#include "snapshot/scratch.h"
 
 namespace lazuli::snapshot {
 namespace {
@@ -36,18 +35,22 @@ wire::Summary try_to(const Writing::Write& write, const Sink& sink) {
   }
 }
 
+struct TooLarge : std::exception {};
+
 class Written : public Writing {
  public:
-  explicit Written(const Write& write)
-      : summary_(try_to(write, [this](std::string_view frame) { add(frame); })) {}
+  Written(const Write& write, size_t most_bytes)
+      : most_bytes_(most_bytes), summary_(try_to(write, [this](std::string_view frame) {
+          std::ranges::copy(frame, reserve(frame.size()));
+        })) {}
 
   std::string take(size_t bytes) override {
     std::string piece;
     while (!blocks_.empty() && piece.size() < bytes) {
-      const size_t count = std::min(bytes - piece.size(), blocks_.front().size() - taken_);
+      const size_t count = std::min(bytes - piece.size(), blocks_.front().size - taken_);
       piece.append(blocks_.front().data() + taken_, count);
       taken_ += count;
-      if (taken_ < blocks_.front().size()) break;
+      if (taken_ < blocks_.front().size) break;
       blocks_.pop_front();
       taken_ = 0;
     }
@@ -58,14 +61,30 @@ class Written : public Writing {
   }
 
  private:
-  void add(std::string_view frame) {
-    constexpr size_t kBlockBytes = size_t{1} << 20;
-    if (blocks_.empty() || blocks_.back().size() + frame.size() > blocks_.back().capacity())
-      blocks_.emplace_back().reserve(std::max(frame.size(), kBlockBytes));
-    blocks_.back().insert(blocks_.back().end(), frame.begin(), frame.end());
+  struct Block {
+    explicit Block(size_t bytes) : memory(bytes, heap::kHugePageBytes) {}
+    [[nodiscard]] char* data() const { return reinterpret_cast<char*>(memory.begin()); }
+
+    heap::Region memory;
+    size_t size = 0;
+  };
+
+  char* reserve(size_t bytes) {
+    constexpr size_t kBlockBytes = size_t{8} << 20;
+    const std::scoped_lock lock(mutex_);
+    if (bytes > most_bytes_) throw TooLarge();
+    most_bytes_ -= bytes;
+    if (blocks_.empty() || blocks_.back().size + bytes > blocks_.back().memory.bytes()) {
+      blocks_.emplace_back(std::max(bytes, kBlockBytes));
+      if (blocks_.size() > 1) blocks_.back().memory.use_huge_pages(0, SIZE_MAX);
+    }
+    Block& block = blocks_.back();
+    return block.data() + std::exchange(block.size, block.size + bytes);
   }
 
-  std::deque<Scratch<char>> blocks_;
+  std::mutex mutex_;
+  size_t most_bytes_;
+  std::deque<Block> blocks_;
   size_t taken_ = 0;  // Of the first.
   wire::Summary summary_;
 };
@@ -107,7 +126,11 @@ struct Ring {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
 
-  wire::Summary summary = try_to(write, [&](std::string_view bytes) { ring.put(bytes); });
+  std::mutex mutex;
+  wire::Summary summary = try_to(write, [&](std::string_view bytes) {
+    const std::scoped_lock lock(mutex);
+    ring.put(bytes);
+  });
   summary.set_aside_seconds(seconds(process_processor_time()));
   ring.part_bytes = ring.written.load();
   ring.put(summary.SerializeAsString());
@@ -147,17 +170,19 @@ class Child : public Writing {
     // In this order, so that no byte of the summary is taken for the part's.
     const size_t written = ring_->written;
     const size_t end = ring_->part_bytes;
+    if (ring_->taken >= end) return {};
     const size_t count = std::min(bytes, std::min(written, end) - ring_->taken);
     return count == bytes || ring_->taken + count == end ? ring_->get(count) : std::string();
   }
 
   std::optional<wire::Summary> summary() override {
     has_exited_ = has_exited_ || has_exited(pid_);
+    if (ring_->taken >= ring_->part_bytes) summary_ += ring_->get(ring_->written - ring_->taken);
     if (!has_exited_) return std::nullopt;
     if (!ring_->is_whole) return failure("its writer has died");
     if (ring_->taken < ring_->part_bytes) return std::nullopt;
     wire::Summary summary;
-    LAZULI_CHECK_JOB(summary.ParseFromString(ring_->get(ring_->written - ring_->taken)));
+    LAZULI_CHECK_JOB(summary.ParseFromString(summary_));
     // Most of that went into copying the pages that the two shared.
     summary.set_aside_seconds(summary.aside_seconds() + seconds(kernel_time() - kernel_time_before_));
     return summary;
@@ -176,13 +201,20 @@ class Child : public Writing {
 
   std::unique_ptr<Ring, Unmap> ring_;
   Duration kernel_time_before_ = kernel_time();
+  std::string summary_;
   pid_t pid_ = 0;
   bool has_exited_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<Writing> Writing::at_once(const Write& write) { return std::make_unique<Written>(write); }
+std::unique_ptr<Writing> Writing::at_once(const Write& write, size_t most_bytes) {
+  try {
+    return std::make_unique<Written>(write, most_bytes);
+  } catch (const TooLarge&) {
+    return nullptr;
+  }
+}
 
 std::unique_ptr<Writing> Writing::in_child(const Write& write) {
   try {

@@ -20,8 +20,8 @@ class Writing {
   // It may throw Error, which becomes the summary's obstacle.
   using Write = std::function<wire::Summary(const Sink&)>;
 
-  // Both need the evaluators stopped.
-  static std::unique_ptr<Writing> at_once(const Write& write);
+  // Both need the evaluators stopped. The first gives null if the part comes to more than `most_bytes`.
+  static std::unique_ptr<Writing> at_once(const Write& write, size_t most_bytes = SIZE_MAX);
   static std::unique_ptr<Writing> in_child(const Write& write);
 
   // One that has not ended is given up.

@@ -11,8 +11,6 @@
 namespace lazuli::node {
 namespace {
 
-constexpr int kTagBytes = 16;
-
 using Context = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
 
 unsigned char* bytes_of(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }

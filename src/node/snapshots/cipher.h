@@ -9,6 +9,9 @@
 
 namespace lazuli::node {
 
+// A sealed piece ends with its tag.
+inline constexpr int kTagBytes = 16;
+
 std::string encrypt_piece(const Hash& key, uint64_t number, std::string_view piece);
 // Throws Error unless it is that piece, as it was encrypted.
 std::string decrypt_piece(const Hash& key, uint64_t number, std::string_view sealed);

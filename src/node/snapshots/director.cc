@@ -27,12 +27,6 @@ Hash purpose_of(const wire::Spec& spec) {
   return Hash::of(out.view());
 }
 
-// Empty if it has no files.
-std::string file_prefix_of(const store::Snapshot& snapshot) {
-  const auto found = std::ranges::find_if(snapshot.parts(), &store::SnapshotPart::has_file);
-  return found == snapshot.parts().end() ? "" : found->file().substr(0, part_file_prefix(0, 0).size());
-}
-
 bool is_on_own_disks(const store::SnapshotPart& part) { return !part.keepers().empty(); }
 
 bool is_in_shared_folder(const store::SnapshotPart& part) {
@@ -61,6 +55,7 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
       inherits_manner_(order.resumes() && order.waits_for_nodes() == 0 && !order.is_frugal()),
       odd_nodes_(order.odd_nodes().begin(), order.odd_nodes().end()),
       hindered_(duration_of(order.hindered_seconds())),
+      files_(spec.attempt()),
       cut_at_(tree.start()),
       rested_since_(tree.start()),
       patience_(kFirstPatience),
@@ -116,8 +111,7 @@ bool Director::adopt_purpose(const store::Snapshot& snapshot) {
 
 void Director::choose(std::vector<store::SnapshotSlot> slots) {
   state_ = State::kResting;
-  for (const store::SnapshotSlot& slot : slots)
-    files_.at(slot.number() % files_.size()) = file_prefix_of(slot.snapshot());
+  for (const store::SnapshotSlot& slot : slots) files_.inherit(slot);
   for (store::SnapshotSlot& slot : slots) {
     const store::Snapshot& snapshot = slot.snapshot();
     if (snapshot.parts().empty() ||
@@ -200,6 +194,7 @@ void Director::on_loaded(const wire::Gathered& answer, Time now) {
     has_news_ = true;
     return;
   }
+  spdlog::debug("the snapshot has been loaded");
   state_ = State::kResting;
   announce(kLoadingEpoch);
   committed_cut_at_ = cut_at_ = rested_since_ = now;
@@ -237,7 +232,7 @@ void Director::announce(uint32_t epoch) {
   cut.set_epoch(epoch);
   cut.set_may_join(state_ != State::kLoading);
   cut.set_probes(slowness_.probes());
-  if (epoch > kLoadingEpoch) *cut.mutable_kept() = kept_files(epoch);
+  if (epoch > kLoadingEpoch) files_.describe(cut);
   tree_.set_cut(cut);
   has_news_ = true;
 }
@@ -321,7 +316,7 @@ void Director::commit(wire::Gathered gathered, Time now) {
   offered_heap_bytes_ = 0;
   for (const store::SnapshotPart& part : snapshot.parts()) offered_heap_bytes_ += part.heap_bytes();
   cost_.replica_bytes = snapshot.ByteSizeLong() + snapshot.printed_bytes() % store::kChunkBytes;
-  offered_files_ = file_prefix_of(snapshot);
+  if (!files_.offer(snapshot, gathered.epoch())) return end_cut("", now);
   uses_own_disks_ = std::ranges::any_of(snapshot.parts(), is_on_own_disks);
   state_ = State::kCommitting;
   context_.store.commit_snapshot(job_, std::move(slot), [answers = answers_](std::string refusal) {
@@ -331,7 +326,7 @@ void Director::commit(wire::Gathered gathered, Time now) {
 
 // A commit that failed may have been stored all the same, so its slot stays the next.
 void Director::on_committed() {
-  files_.at(slot_) = std::exchange(offered_files_, {});
+  if (files_.commit(slot_)) announce(tree_.cut().epoch());
   ++commits_;
   heap_bytes_ = offered_heap_bytes_;
   has_moved_ = tree_.cut().epoch() == moving_epoch_;
@@ -341,18 +336,9 @@ void Director::on_committed() {
   if (probation_ == 0 && !offered_doubtful_) slot_ = 1 - slot_;
 }
 
-wire::KeptFiles Director::kept_files(uint32_t new_epoch) const {
-  wire::KeptFiles kept;
-  for (const std::string& prefix : {files_[0], files_[1], offered_files_}) {
-    if (!prefix.empty()) kept.add_prefixes(prefix);
-  }
-  kept.set_first_new(part_file_prefix(spec_.attempt(), new_epoch));
-  return kept;
-}
-
 void Director::end_cut(std::string obstacle, Time now) {
   // Also after a failure, or files would fill the folder while nothing can be committed.
-  remove_unkept(context_.vault, job_, kept_files(next_epoch()));
+  remove_unkept(context_.vault, job_, files_.kept(next_epoch()));
   cost_.elapsed = obstacle.empty() ? now - cut_at_ : Duration{};
   rested_since_ = now;
   back_off_ = !obstacle.empty() && obstacle == obstacle_ ? kBackOff : 1;

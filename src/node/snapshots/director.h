@@ -7,10 +7,10 @@
 //        '--> resting, if there is no snapshot to use. A first run begins there.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <optional>
 
+#include "node/snapshots/files_in_use.h"
 #include "node/snapshots/gathering.h"
 #include "policy/slow_root.h"
 #include "policy/snapshots.h"
@@ -88,7 +88,6 @@ class Director {
   Time rest(Time now);
   void commit(wire::Gathered gathered, Time now);
   void on_committed();
-  [[nodiscard]] wire::KeptFiles kept_files(uint32_t new_epoch) const;
   void end_cut(std::string obstacle, Time now);
   [[nodiscard]] Time next_cut() const;
   [[nodiscard]] uint32_t next_epoch() const { return std::max(tree_.cut().epoch(), kLoadingEpoch) + 1; }
@@ -117,8 +116,7 @@ class Director {
   Time last_joined_;
   uint64_t probation_ = 0;  // In snapshots.
 
-  std::array<std::string, 2> files_;  // What the names of each slot's begin with.
-  std::string offered_files_;         // Of the last commit that was tried.
+  FilesInUse files_;
   bool offered_doubtful_ = false;
   bool uses_own_disks_ = false;
   uint32_t slot_ = 0;  // The next to be written.

@@ -41,16 +41,23 @@ bool Gathering::prepare() {
   return has_fetched_ && !shelf_.is_fetching() && !load_obstacle_;
 }
 
+void Gathering::pass_on(size_t part, PartShelf::Pieces file, Time now) {
+  uint64_t file_bytes = 0;
+  for (const std::string& bytes : file) file_bytes += bytes.size();
+  for (std::string& bytes : file) {
+    snapshot::wire::Order order;
+    order.mutable_piece()->set_number(part);
+    order.mutable_piece()->set_bytes(std::move(bytes));
+    order.mutable_piece()->set_file_bytes(std::exchange(file_bytes, 0));
+    order_(std::move(order), now);
+  }
+}
+
 void Gathering::begin(Time now) {
   has_begun_ = true;
-  std::vector<std::vector<std::string>> parts = shelf_.take_fetched();
+  std::vector<std::vector<PartShelf::Pieces>> parts = shelf_.take_fetched();
   for (size_t number = 0; number < parts.size(); ++number) {
-    for (std::string& bytes : parts[number]) {
-      snapshot::wire::Order piece;
-      piece.mutable_piece()->set_number(number);
-      piece.mutable_piece()->set_bytes(std::move(bytes));
-      order_(std::move(piece), now);
-    }
+    for (PartShelf::Pieces& file : parts[number]) pass_on(number, std::move(file), now);
   }
   const wire::Restore& restore = spec_.restore();
   snapshot::wire::Order order;
@@ -102,7 +109,7 @@ size_t Gathering::inline_bytes() const {
 
 void Gathering::on_notice(snapshot::wire::Notice& notice) {
   if (notice.has_piece()) shelf_.on_piece(*notice.mutable_piece(), inline_bytes());
-  if (notice.has_summary()) shelf_.on_summary(std::move(*notice.mutable_summary()), tree_.cut().kept());
+  if (notice.has_summary()) shelf_.on_summary(std::move(*notice.mutable_summary()), tree_.cut());
   if (!notice.has_loaded()) return;
   load_obstacle_ = notice.loaded().obstacle();
   is_hindered_ = notice.loaded().lacks_room();
@@ -150,6 +157,11 @@ void Gathering::step(Time now) {
   snapshot::wire::Order order;
   if (has_begun_ && cut.may_join() && !std::exchange(has_joined_, true)) {
     order.set_join(true);
+    order_(order, now);
+  }
+  const uint32_t base = shelf_.can_build_on(cut.committed_epoch()) ? cut.committed_epoch() : 0;
+  if (has_begun_ && std::exchange(base_, base) != base) {
+    order.set_base(base);
     order_(order, now);
   }
   if (has_begun_ && epoch_ > kLoadingEpoch && std::exchange(ordered_epoch_, epoch_) != epoch_) {

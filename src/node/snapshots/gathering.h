@@ -59,6 +59,7 @@ class Gathering {
 
  private:
   [[nodiscard]] std::vector<store::SnapshotPart> parts_for(const net::Peer& host) const;
+  void pass_on(size_t part, PartShelf::Pieces file, Time now);
   void begin_epoch(uint32_t epoch);
   void add(wire::Gathered more);
   [[nodiscard]] size_t inline_bytes() const;
@@ -84,6 +85,7 @@ class Gathering {
   // The epoch in hand.
   uint32_t epoch_ = 0;
   uint32_t ordered_epoch_ = 0;
+  uint32_t base_ = 0;
   bool awaits_own_ = false;
   std::set<net::Peer> awaited_;
   wire::Gathered gathered_;

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
+#include "node/snapshots/files_in_use.h"
 #include "store/encoding.h"
 
 namespace lazuli::node {
@@ -10,19 +13,43 @@ namespace {
 constexpr size_t kMaxPieceBytes = size_t{1} << 20;
 // A part holds a heap, its stacks and its tables.
 constexpr size_t kMostPartBytesPerLimit = 4;
-// Of a processor: to pass it on, hash it, encrypt it and write it.
+// Of a processor: to pass it on, encrypt it, write it and have a partner do so.
 constexpr Duration kStoringPerByte = 3ns;
+constexpr const char* kLostFile = "one of its files has gone";
 
 }  // namespace
 
-std::string part_file_prefix(uint64_t attempt, uint32_t epoch) {
-  return fmt::format("{:010}-{:010}-", attempt, epoch);
+struct PartShelf::Storing {
+  void on_spread(store::SnapshotPart* file, const std::optional<std::vector<net::Peer>>& keepers) {
+    if (!keepers) {
+      shared->broken_epoch = std::max(shared->broken_epoch, own.epoch());
+      if (own.obstacle().empty()) own.set_obstacle(kLostFile);
+    }
+    for (const net::Peer& keeper : keepers.value_or(std::vector<net::Peer>()))
+      file->add_keepers(keeper.bytes());
+    if (--open_files == 0 && (!shared->stored || shared->stored->epoch() <= own.epoch()))
+      shared->stored = own;
+  }
+
+  std::shared_ptr<Shared> shared;
+  wire::Gathered own;
+  int open_files = 0;
+};
+
+std::string PartShelf::file_suffix() const {
+  constexpr size_t kDigits = 24;
+  return Hash::of(fmt::format("{} {}", run_, context_.transport.self().bytes())).hex().substr(0, kDigits);
 }
 
-std::string PartShelf::file_name() const {
-  constexpr size_t kDigits = 24;
-  return part_file_prefix(spec_.attempt(), epoch_) +
-         Hash::of(fmt::format("{} {}", run_, context_.transport.self().bytes())).hex().substr(0, kDigits);
+std::string PartShelf::file_name(uint32_t epoch) const {
+  return part_file_prefix(spec_.attempt(), epoch) + file_suffix();
+}
+
+void PartShelf::open_file() {
+  if (!draft_) draft_ = context_.vault.begin(Hash::from_bytes(spec_.job()), file_name(epoch_));
+  const std::string bytes = std::exchange(bytes_, {});
+  for (size_t at = 0; at < bytes.size(); at += kMaxPieceBytes)
+    context_.vault.append(draft_, bytes.substr(at, kMaxPieceBytes), {});
 }
 
 void PartShelf::begin(uint32_t epoch) {
@@ -44,12 +71,11 @@ void PartShelf::on_piece(snapshot::wire::Piece& piece, size_t inline_bytes) {
     ++shared_->credit;
     return;
   }
-  if (!draft_) draft_ = context_.vault.begin(Hash::from_bytes(spec_.job()), file_name());
-  if (!bytes_.empty()) context_.vault.append(draft_, std::exchange(bytes_, {}), {});
+  open_file();
   context_.vault.append(draft_, std::move(*piece.mutable_bytes()), [shared = shared_] { ++shared->credit; });
 }
 
-void PartShelf::on_summary(snapshot::wire::Summary summary, const wire::KeptFiles& kept) {
+void PartShelf::on_summary(snapshot::wire::Summary summary, const wire::Cut& cut) {
   if (summary.epoch() < epoch_ || summary.epoch() <= summary_.epoch())
     throw Error("its worker gave a senseless part of a snapshot");
   if (summary.epoch() > epoch_) begin(summary.epoch());
@@ -71,7 +97,12 @@ void PartShelf::on_summary(snapshot::wire::Summary summary, const wire::KeptFile
   store::SnapshotPart& part = *own.add_parts();
   part.set_writer(context_.transport.self().bytes());
   part.set_heap_bytes(summary_.heap_bytes());
-  if (draft_ && own.obstacle().empty()) return finish_file(std::move(own), kept);
+  if (!std::ranges::all_of(summary_.bases(), [&](uint32_t epoch) { return shared_->files.contains(epoch); }))
+    own.set_obstacle(kLostFile);
+  if (own.obstacle().empty() && (draft_ || !summary_.bases().empty())) {
+    open_file();
+    return finish_file(std::move(own), cut);
+  }
   if (own.obstacle().empty() && bytes_.size() < size_bytes_)
     own.set_obstacle(fmt::format("it is too large for the replicas, and {} has no --snapshots folder",
                                  context_.settings.name));
@@ -81,20 +112,48 @@ void PartShelf::on_summary(snapshot::wire::Summary summary, const wire::KeptFile
   begin(epoch_);
 }
 
-void PartShelf::finish_file(wire::Gathered own, const wire::KeptFiles& kept) {
-  own.mutable_parts(0)->set_file(file_name());
-  const auto shelve = [shared = shared_](wire::Gathered stored, const std::vector<net::Peer>& keepers) {
-    for (const net::Peer& keeper : keepers) stored.mutable_parts(0)->add_keepers(keeper.bytes());
-    if (!shared->stored || shared->stored->epoch() <= stored.epoch()) shared->stored = std::move(stored);
-  };
-  context_.vault.finish(
-      std::exchange(draft_, nullptr), [=, &context = context_, job = Hash::from_bytes(spec_.job())](
-                                          const Hash& hash, const std::string& obstacle) mutable {
-        own.set_obstacle(obstacle);
-        own.mutable_parts(0)->set_hash(store::bytes_of(hash));
-        if (!obstacle.empty() || context.vault.is_shared()) return shelve(own, {});
-        context.partners.spread(job, own.parts(0).file(), kept, std::bind_front(shelve, own));
-      });
+wire::KeptFiles PartShelf::own_kept_files(const wire::Cut& cut) {
+  std::set<uint32_t> epochs(summary_.bases().begin(), summary_.bases().end());
+  for (const auto& [epoch, file] : shared_->files) {
+    if (epoch < cut.epoch() && std::ranges::count(cut.kept_epochs(), epoch) == 0) continue;
+    epochs.insert(epoch);
+    epochs.insert(file.bases.begin(), file.bases.end());
+  }
+  std::erase_if(shared_->files, [&](const auto& file) { return !epochs.contains(file.first); });
+  wire::KeptFiles kept;
+  for (const uint32_t epoch : epochs) kept.add_prefixes(file_name(epoch));
+  kept.set_first_new(cut.kept().first_new());
+  kept.set_suffix(file_suffix());
+  return kept;
+}
+
+// The bases are spread again, in case a partner has gone.
+void PartShelf::finish_file(wire::Gathered own, const wire::Cut& cut) {
+  const Hash job = Hash::from_bytes(spec_.job());
+  const std::vector kept{cut.kept(), own_kept_files(cut)};
+  if (!context_.vault.is_shared()) remove_unkept(context_.vault, job, kept.back());
+  store::SnapshotPart& part = *own.mutable_parts(0);
+  part.set_file(file_name(epoch_));
+  for (const uint32_t epoch : summary_.bases()) {
+    store::SnapshotPart& base = *part.add_bases();
+    base.set_file(file_name(epoch));
+    base.set_hash(store::bytes_of(shared_->files.at(epoch).hash));
+  }
+
+  const auto storing = std::make_shared<Storing>(shared_, std::move(own), 1 + summary_.bases().size());
+  const std::vector bases(summary_.bases().begin(), summary_.bases().end());
+  context_.vault.finish(std::exchange(draft_, nullptr), [=, &partners = context_.partners](
+                                                            const Hash& hash, const std::string& obstacle) {
+    storing->shared->files[storing->own.epoch()] = {hash, bases};
+    storing->own.set_obstacle(obstacle);
+    store::SnapshotPart& newest = *storing->own.mutable_parts(0);
+    newest.set_hash(store::bytes_of(hash));
+    const auto spread = [&](store::SnapshotPart& file) {
+      partners.spread(job, file.file(), kept, std::bind_front(&Storing::on_spread, storing, &file));
+    };
+    spread(newest);
+    std::ranges::for_each(*newest.mutable_bases(), spread);
+  });
 }
 
 std::optional<wire::Gathered> PartShelf::take_part(uint32_t epoch) {
@@ -104,28 +163,34 @@ std::optional<wire::Gathered> PartShelf::take_part(uint32_t epoch) {
 
 void PartShelf::fetch(const Hash& folder, const std::vector<store::SnapshotPart>& parts) {
   shared_->fetched.resize(parts.size());
-  for (size_t index = 0; index < parts.size(); ++index) {
-    const store::SnapshotPart& part = parts[index];
-    if (!part.has_file()) {
-      if (Hash::of(part.bytes()).view() != part.hash()) {
-        shared_->fetch_obstacle = "one of its parts is damaged";
-        shared_->is_damaged = true;
-      }
-      for (size_t at = 0; at < part.bytes().size(); at += kMaxPieceBytes)
-        shared_->fetched[index].push_back(part.bytes().substr(at, kMaxPieceBytes));
-    } else if (!(part.keepers().empty() ? context_.vault.is_shared() : context_.vault.exists())) {
-      shared_->fetch_obstacle = fmt::format("{} has no --snapshots folder", context_.settings.name);
-    } else {
-      ++shared_->reading;
-      context_.partners.read(folder, part,
-                             [shared = shared_, index](std::vector<std::string> pieces,
-                                                       const std::string& obstacle, bool is_damaged) {
-                               shared->is_damaged = shared->is_damaged || is_damaged;
-                               --shared->reading;
-                               shared->fetched[index] = std::move(pieces);
-                               if (!obstacle.empty()) shared->fetch_obstacle = obstacle;
-                             });
+  for (size_t number = 0; number < parts.size(); ++number) {
+    for (const store::SnapshotPart& base : parts[number].bases()) fetch_file(folder, base, number);
+    fetch_file(folder, parts[number], number);
+  }
+}
+
+void PartShelf::fetch_file(const Hash& folder, const store::SnapshotPart& part, size_t number) {
+  std::vector<Pieces>& files = shared_->fetched[number];
+  files.emplace_back();
+  if (!part.has_file()) {
+    if (Hash::of(part.bytes()).view() != part.hash()) {
+      shared_->fetch_obstacle = "one of its parts is damaged";
+      shared_->is_damaged = true;
     }
+    for (size_t at = 0; at < part.bytes().size(); at += kMaxPieceBytes)
+      files.back().push_back(part.bytes().substr(at, kMaxPieceBytes));
+  } else if (!(part.keepers().empty() ? context_.vault.is_shared() : context_.vault.exists())) {
+    shared_->fetch_obstacle = fmt::format("{} has no --snapshots folder", context_.settings.name);
+  } else {
+    ++shared_->reading;
+    context_.partners.read(folder, part,
+                           [shared = shared_, number, file = files.size() - 1](
+                               Pieces pieces, const std::string& obstacle, bool is_damaged) {
+                             shared->is_damaged = shared->is_damaged || is_damaged;
+                             --shared->reading;
+                             shared->fetched[number][file] = std::move(pieces);
+                             if (!obstacle.empty()) shared->fetch_obstacle = obstacle;
+                           });
   }
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -13,11 +14,10 @@
 
 namespace lazuli::node {
 
-// They sort in the order in which they were written.
-std::string part_file_prefix(uint64_t attempt, uint32_t epoch);
-
 class PartShelf {
  public:
+  using Pieces = std::vector<std::string>;
+
   PartShelf(const Context& context, RunId run, const wire::Spec& spec)
       : context_(context), run_(run), spec_(spec) {}
   PartShelf(const PartShelf&) = delete;
@@ -26,11 +26,15 @@ class PartShelf {
 
   // A part of up to `inline_bytes` stays in memory. Both throw Error if no honest worker would say it.
   void on_piece(snapshot::wire::Piece& piece, size_t inline_bytes);
-  void on_summary(snapshot::wire::Summary summary, const wire::KeptFiles& kept);
+  void on_summary(snapshot::wire::Summary summary, const wire::Cut& cut);
   // How many pieces it has dealt with since the last call.
   size_t take_credit() { return std::exchange(shared_->credit, 0); }
   // Once that epoch's part is stored, or has failed. It gives each once.
   std::optional<wire::Gathered> take_part(uint32_t epoch);
+  // Whether that epoch's part is in files that are all still there.
+  [[nodiscard]] bool can_build_on(uint32_t epoch) const {
+    return epoch > shared_->broken_epoch && shared_->files.contains(epoch);
+  }
   // Of the last part.
   [[nodiscard]] const snapshot::wire::Summary& summary() const { return summary_; }
 
@@ -39,24 +43,37 @@ class PartShelf {
   [[nodiscard]] bool is_fetching() const { return shared_->reading > 0; }
   [[nodiscard]] const std::string& fetch_obstacle() const { return shared_->fetch_obstacle; }
   [[nodiscard]] bool has_fetched_damage() const { return shared_->is_damaged; }
-  // The pieces of each.
-  std::vector<std::vector<std::string>> take_fetched() { return std::exchange(shared_->fetched, {}); }
+  // The files of each, the newest last.
+  std::vector<std::vector<Pieces>> take_fetched() { return std::exchange(shared_->fetched, {}); }
 
  private:
+  struct Storing;
+  struct File {
+    Hash hash;
+    std::vector<uint32_t> bases;
+  };
+
   // The vault may answer after the run has ended.
   struct Shared {
     size_t credit = 0;
     std::optional<wire::Gathered> stored;
+    std::map<uint32_t, File> files;  // By epoch.
+    uint32_t broken_epoch = 0;       // The last that has missed one of its files.
     size_t reading = 0;
-    std::vector<std::vector<std::string>> fetched;
+    std::vector<std::vector<Pieces>> fetched;
     std::string fetch_obstacle;
     bool is_damaged = false;
   };
 
+  void fetch_file(const Hash& folder, const store::SnapshotPart& part, size_t number);
   // Gives up any earlier part.
   void begin(uint32_t epoch);
-  void finish_file(wire::Gathered own, const wire::KeptFiles& kept);
-  [[nodiscard]] std::string file_name() const;
+  void open_file();
+  void finish_file(wire::Gathered own, const wire::Cut& cut);
+  // Those of this node that the root's snapshots name. It forgets the others.
+  wire::KeptFiles own_kept_files(const wire::Cut& cut);
+  [[nodiscard]] std::string file_suffix() const;
+  [[nodiscard]] std::string file_name(uint32_t epoch) const;
 
   const Context& context_;
   RunId run_;

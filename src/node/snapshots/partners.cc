@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "policy/snapshots.h"
 #include "store/encoding.h"
@@ -24,24 +25,27 @@ std::vector<typename Map::key_type> keys_of(const Map& map, const net::Peer& pee
 }  // namespace
 
 void remove_unkept(Vault& vault, const Hash& job, const wire::KeptFiles& kept) {
-  vault.remove_if(job, [kept](const std::string& name) {
-    return name < kept.first_new() &&
-           std::ranges::none_of(
-               kept.prefixes(), [&](const std::string& one) { return name.starts_with(one); });
-  });
+  const std::set<std::string> prefixes(kept.prefixes().begin(), kept.prefixes().end());
+  vault.remove_if(job,
+                  [prefixes, first_new = kept.first_new(), suffix = kept.suffix()](const std::string& name) {
+                    const auto after = prefixes.upper_bound(name);
+                    return name < first_new && name.ends_with(suffix) &&
+                           (after == prefixes.begin() || !name.starts_with(*std::prev(after)));
+                  });
 }
 
 struct Partners::Spreading {
   Hash job;
   std::string name;
-  wire::KeptFiles kept;
+  std::vector<wire::KeptFiles> kept;
   Spread done;
   std::vector<net::Peer> keepers;
   std::deque<net::Peer> candidates;
   size_t open = 0;  // Copies that may yet be made.
 };
 
-void Partners::spread(const Hash& job, const std::string& name, const wire::KeptFiles& kept, Spread done) {
+void Partners::spread(const Hash& job, const std::string& name, std::vector<wire::KeptFiles> kept,
+                      Spread done) {
   const net::Peer self = transport_.self();
   std::vector<net::Peer> nodes = store_.members();
   // One that is draining is no member.
@@ -50,12 +54,15 @@ void Partners::spread(const Hash& job, const std::string& name, const wire::Kept
   for (const net::Peer& node : nodes) machines.push_back(node.address.ip);
   const policy::Partnership plan =
       policy::choose_partners(machines, std::ranges::find(nodes, self) - nodes.begin());
-  if (plan.wanted == 0) return done({self});
-
-  const auto spreading =
-      std::make_shared<Spreading>(Spreading{job, name, kept, std::move(done), {self}, {}, plan.wanted});
+  const auto spreading = std::make_shared<Spreading>(
+      Spreading{job, name, std::move(kept), std::move(done), {self}, {}, plan.wanted});
   for (const size_t node : plan.candidates) spreading->candidates.push_back(nodes[node]);
-  for (size_t copy = 0; copy < plan.wanted; ++copy) ask_next_partner(spreading);
+  vault_.read_range(job, name, 0, 0, [this, spreading](const std::string& /*bytes*/, uint64_t file_bytes) {
+    if (file_bytes == 0) return spreading->done(std::nullopt);
+    if (vault_.is_shared()) return spreading->done(std::vector<net::Peer>());
+    if (spreading->open == 0) return spreading->done(spreading->keepers);
+    for (size_t copies = spreading->open; copies > 0; --copies) ask_next_partner(spreading);
+  });
 }
 
 void Partners::ask_next_partner(const std::shared_ptr<Spreading>& spreading) {
@@ -72,7 +79,8 @@ void Partners::ask_next_partner(const std::shared_ptr<Spreading>& spreading) {
                    close_one();
                  }};
   wire::PartMessage message;
-  *message.mutable_keep() = spreading->kept;
+  message.set_keep(true);
+  message.mutable_kept()->Add(spreading->kept.begin(), spreading->kept.end());
   send(key, std::move(message));
 }
 
@@ -114,6 +122,18 @@ void Partners::try_next_keeper(const std::shared_ptr<Reading>& reading) {
   reading->candidates.pop_front();
   pull({keeper, reading->job, reading->name},
        [this, reading](bool is_whole) { is_whole ? read_own(reading) : try_next_keeper(reading); });
+}
+
+void Partners::keep(const Key& key) {
+  const auto answer = [this, key](bool is_whole) {
+    wire::PartMessage message;
+    message.set_is_kept(is_whole);
+    send(key, std::move(message));
+  };
+  const auto& [writer, job, name] = key;
+  vault_.read_range(job, name, 0, 0, [=, this](const std::string& /*bytes*/, uint64_t file_bytes) {
+    file_bytes > 0 ? answer(true) : pull(key, answer);
+  });
 }
 
 void Partners::pull(const Key& key, Done done) {
@@ -172,12 +192,8 @@ void Partners::on_message(const net::Peer& from, wire::PartMessage message) {
   const Key key{from, job, message.name()};
   switch (message.body_case()) {
     case wire::PartMessage::kKeep:
-      remove_unkept(vault_, job, message.keep());
-      return pull(key, [this, key](bool is_whole) {
-        wire::PartMessage answer;
-        answer.set_is_kept(is_whole);
-        send(key, std::move(answer));
-      });
+      for (const wire::KeptFiles& kept : message.kept()) remove_unkept(vault_, job, kept);
+      return keep(key);
     case wire::PartMessage::kIsKept:
       if (const auto plea = pleas_.extract(key)) plea.mapped().done(message.is_kept());
       return;

@@ -28,14 +28,15 @@ class Partners {
  public:
   static constexpr const char* kNoKeeper = "one of its parts is on the disk of no node that is here";
 
-  using Spread = std::function<void(const std::vector<net::Peer>& keepers)>;
+  // There is nothing if the file has gone, and no keeper if the vault is shared.
+  using Spread = std::function<void(const std::optional<std::vector<net::Peer>>& keepers)>;
 
   Partners(net::Transport& transport, const store::NodeLink& store, Vault& vault)
       : transport_(transport), store_(store), vault_(vault) {}
 
   // For a file that this node has finished. Another stands in for each partner that fails, while there is
   // one.
-  void spread(const Hash& job, const std::string& name, const wire::KeptFiles& kept, Spread done);
+  void spread(const Hash& job, const std::string& name, std::vector<wire::KeptFiles> kept, Spread done);
   // From this node's vault, or else from any keeper that has it whole.
   void read(const Hash& job, const store::SnapshotPart& part, Vault::Read done);
 
@@ -66,6 +67,7 @@ class Partners {
   void read_own(const std::shared_ptr<Reading>& reading);
   void try_next_keeper(const std::shared_ptr<Reading>& reading);
 
+  void keep(const Key& key);
   void pull(const Key& key, Done done);
   void ask_for_range(const Key& key, Pull& pull);
   void on_range(const Key& key, wire::FileRange range);

@@ -46,6 +46,11 @@ bool read_fully(const Descriptor& file, std::string& bytes) {
   return true;
 }
 
+// A piece's tag stands for all of it, since nobody can forge one without the key.
+Hash extend_hash(const Hash& so_far, std::string_view sealed) {
+  return Hash::of(std::string(so_far.view()).append(sealed.substr(sealed.size() - kTagBytes)));
+}
+
 std::vector<std::string> read_pieces(const fs::path& path, const Hash& key, const Hash& expected) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (!file.valid()) {
@@ -60,7 +65,8 @@ std::vector<std::string> read_pieces(const fs::path& path, const Hash& key, cons
   for (std::string size(sizeof(uint64_t), 0); read_fully(file, size);) {
     std::string sealed(std::min<uint64_t>(ByteReader(size).word(), kMaxPieceBytes), 0);
     read_fully(file, sealed);
-    hash = extend_hash(hash, pieces.emplace_back(decrypt_piece(key, pieces.size(), sealed)));
+    pieces.push_back(decrypt_piece(key, pieces.size(), sealed));
+    hash = extend_hash(hash, sealed);
   }
   if (hash != expected) throw Error("it is not the part that the job's record names");
   return pieces;
@@ -76,10 +82,6 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
 }
 
 }  // namespace
-
-Hash extend_hash(const Hash& so_far, std::string_view piece) {
-  return Hash::of(std::string(so_far.view()).append(Hash::of(piece).view()));
-}
 
 class Vault::Draft {
  public:
@@ -100,7 +102,7 @@ class Vault::Draft {
       size.word(sealed.size());
       write(size.view());
       write(sealed);
-      hash_ = extend_hash(hash_, piece);
+      hash_ = extend_hash(hash_, sealed);
     });
     // Or else gigabytes would wait for finish(), which would then hold up whatever else uses the disk.
     if (written_bytes_ >= flushed_bytes_ + kFlushBytes) {

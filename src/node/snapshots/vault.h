@@ -16,9 +16,6 @@
 
 namespace lazuli::node {
 
-// The hash of a part, piece by piece. It starts as Hash{}.
-Hash extend_hash(const Hash& so_far, std::string_view piece);
-
 class Vault {
  public:
   struct Options {

@@ -42,13 +42,14 @@ struct Place : machine::Host {
 
   wire::Summary write(const std::vector<Value>& kept, const Sink& sink,
                       const std::vector<Value>& mentioned = {}) {
+    if (!builds_on_last) catalogue = {};
     HeapWriter writer(
         machine, [](Value remote) { return remote.pointers().empty() ? remote : remote.pointer(0); },
-        threads);
+        catalogue.tracts, threads);
     for (const Value value : kept) writer.keep(value);
     for (const Value value : mentioned) writer.mention(value);
     writer.trace();
-    Output out(sink);
+    Output out(sink, catalogue, ++epoch, threads);
     wire::Summary summary;
     summary.set_heap_bytes(writer.write(out));
     out.finish();
@@ -57,12 +58,19 @@ struct Place : machine::Host {
 
   std::string write(const std::vector<Value>& kept, const std::vector<Value>& mentioned = {}) {
     std::string bytes;
-    write(kept, [&](std::string_view more) { bytes += more; }, mentioned);
+    std::mutex mutex;
+    const auto append = [&](std::string_view more) {
+      const std::scoped_lock lock(mutex);
+      bytes += more;
+    };
+    write(kept, append, mentioned);
     return bytes;
   }
 
-  LoadedHeap load(std::string_view bytes) {
-    Input in(bytes);
+  LoadedHeap load(const std::string& bytes) { return load(std::vector{bytes}); }
+
+  LoadedHeap load(std::vector<std::string> files) {
+    Input in(std::move(files), threads);
     LoadedHeap loaded = load_heap(machine, in);
     in.finish();
     return loaded;
@@ -71,6 +79,9 @@ struct Place : machine::Host {
   machine::Machine machine;
   heap::Heap& heap = machine.heap();
   size_t threads = 1;
+  bool builds_on_last = false;
+  Catalogue catalogue;
+  uint32_t epoch = 0;
 };
 
 void expect_numbers(Value list, int64_t count) {
@@ -128,6 +139,7 @@ TEST(Heaps, AreWrittenAlikeBySeveralThreads) {
   EXPECT_EQ(from.write({rows, list}, [](const auto&) {}).heap_bytes(), bytes);
 
   Place to;
+  to.threads = 4;
   const LoadedHeap loaded = to.load(from.write({rows, list, shared}));
   expect_numbers(loaded.values[2], 20'000);
   list = loaded.values[1];
@@ -138,6 +150,68 @@ TEST(Heaps, AreWrittenAlikeBySeveralThreads) {
     expect_numbers(item.pointer(0).pointer(0), row % 70);
     expect_numbers(item.pointer(0).pointer(1), row % 50);
   }
+}
+
+std::string noise(size_t bytes, int seed) {
+  std::string made;
+  for (int i = 0; made.size() < bytes; ++i) made += Hash::of(fmt::format("{} {}", seed, i)).view();
+  return made;
+}
+
+TEST(LaterParts, HoldOnlyWhatHasChanged) {
+  Place from;
+  from.builds_on_last = true;
+  const heap::Handle list(from.heap, from.numbers(300'000));
+  const heap::Handle bytes(from.heap, from.heap.make_bytes(noise(4 << 20, 1)));
+  const std::string first = from.write({list.get(), bytes.get()});
+  bytes.get().data()[1 << 20] ^= 1;
+  const std::string second = from.write({from.numbers(10), bytes.get(), list.get()});
+  EXPECT_LT(second.size(), kFrameWords * sizeof(uint64_t) + 40'000);
+
+  Place to;
+  const LoadedHeap loaded = to.load({first, second});
+  expect_numbers(loaded.values[0], 10);
+  EXPECT_TRUE(loaded.values[1].bytes() == bytes.get().bytes());
+  expect_numbers(loaded.values[2], 300'000);
+  EXPECT_THAT([&] { Place().load(second); }, ThrowsMessage<Error>(HasSubstr("lacks")));
+}
+
+TEST(LaterParts, GiveUpABaseThatIsMostlyDead) {
+  Place from;
+  from.builds_on_last = true;
+  const Value kept = from.heap.make_bytes(noise(1 << 20, 1));
+  from.write({kept, from.heap.make_bytes(noise(2 << 20, 2))});
+  Place to;
+  EXPECT_TRUE(to.load(from.write({kept})).values[0].bytes() == kept.bytes());
+}
+
+TEST(LaterParts, OfAGrowingHeapHaveFewBases) {
+  Place from;
+  from.builds_on_last = true;
+  std::vector<Value> rows;
+  std::vector<std::string> files{""};
+  for (int row = 0; row < 20; ++row) {
+    rows.push_back(from.heap.make_bytes(noise(50'000, row)));
+    files.push_back(from.write(rows));
+  }
+  std::vector<std::string> named;
+  for (const auto& [epoch, bytes] : from.catalogue.file_bytes) named.push_back(files[epoch]);
+  EXPECT_EQ(named.size(), 8);
+  Place to;
+  const LoadedHeap loaded = to.load(named);
+  for (size_t row = 0; row < rows.size(); ++row) EXPECT_TRUE(loaded.values[row].bytes() == rows[row].bytes());
+}
+
+TEST(Heaps, ThatGainARemoteAfterTracingAreNotWritten) {
+  Place from;
+  const Value top = from.pair({}, {});
+  HeapWriter writer(from.machine, [](Value /*remote*/) { return Value{}; }, from.catalogue.tracts, 1);
+  writer.keep(top);
+  writer.trace();
+  top.pointer(0) = from.machine.make_remote(0, 1);
+  Output out([](std::string_view /*frame*/) {}, from.catalogue, 1, 1);
+  writer.write(out);
+  EXPECT_THAT([&] { out.finish(); }, ThrowsMessage<Error>(HasSubstr("has changed")));
 }
 
 TEST(Words, OfEveryLengthArePackedAndRepeatsTakeOneByte) {
