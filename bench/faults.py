@@ -202,6 +202,7 @@ def main() -> None:
     parser.add_argument("--link-round-trip", default="0", metavar="MS")
     parser.add_argument("--link-rate", default="0", metavar="MB/S")
     parser.add_argument("--node-memory", metavar="SIZE")
+    parser.add_argument("--partners", action="store_true", help="give the nodes no shared folder for snapshots")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the cluster is stopped.
     needs_others = options.faults != ["everything"]
@@ -214,6 +215,7 @@ def main() -> None:
     print("| --- " * 8 + "|")
     more = [f"--link-round-trip={options.link_round_trip}", f"--link-rate={options.link_rate}"]
     more += [f"--node-memory={options.node_memory}"] if options.node_memory else []
+    more += ["--snapshots="] if options.partners else []
     with tempfile.TemporaryDirectory() as scratch, local_cluster(options.lazuli, Path(scratch), options.nodes, more):
         saboteur = Saboteur(options.lazuli, Path(scratch))
         for name, *args in options.workloads:

@@ -29,7 +29,7 @@ constexpr uint64_t kLeastPartWeight = uint64_t{64} << 20;
 // The price of a byte starts as a guess, which weighs as much as having written a small heap.
 Duration expected_cost(const SnapshotCost& last, uint64_t heap_bytes) {
   constexpr uint64_t kGuessBytes = uint64_t{16} << 20;
-  constexpr Duration kGuessTime = 80ms;
+  constexpr Duration kGuessTime = 60ms;
   constexpr int64_t kMostUsefulThreads = 10;
   const Duration guess = kGuessTime / std::min(static_cast<int64_t>(last.threads), kMostUsefulThreads);
   const double growth = (static_cast<double>(heap_bytes) - static_cast<double>(last.heap_bytes)) /
@@ -48,8 +48,10 @@ double sum_of(std::span<const uint64_t> bytes) { return std::accumulate(bytes.be
 
 Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap_bytes) {
   if (last.elapsed == Duration{}) heap_bytes -= std::min(heap_bytes, kCreditBytes);
-  const Duration cost = std::max(last.evaluators, expected_cost(last, heap_bytes));
-  return std::max({kLeastInterval, std::min(age / kAgeParts, kLongestCheapInterval), kIntervalPerCost * cost,
+  Duration earning = kIntervalPerCost * std::max(last.evaluators, expected_cost(last, heap_bytes));
+  // The first may have come while the heap was being built, and the second need not write that again.
+  if (last.is_first && heap_bytes <= kCreditBytes) earning = std::min(earning, 3 * age);
+  return std::max({kLeastInterval, std::min(age / kAgeParts, kLongestCheapInterval), earning,
                    kIntervalPerElapsed * last.elapsed,
                    kIntervalPerReplicaByte * static_cast<int64_t>(last.replica_bytes)});
 }

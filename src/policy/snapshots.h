@@ -37,6 +37,7 @@ struct SnapshotCost {
   size_t replica_bytes = 0;
   uint64_t heap_bytes = 0;  // Of the fullest node, at the cut.
   size_t threads = 1;       // Of a node.
+  bool is_first = false;    // Of its run.
 };
 
 // From one cut to the next, or from the run's start to its first. `age` is the run's, and `heap_bytes` what

@@ -108,6 +108,7 @@ class Marker {
     size_t size = size_;
     size_t fuel = fuel_;
     Slab* slab = nullptr;
+    Slab::Pending pending;
     for (; size > 0 && fuel > 0; --fuel) {
       const Value value = follow(stack_[--size]);
       if (is_written_as_it_is(value)) continue;
@@ -118,7 +119,7 @@ class Marker {
       const Header header{*object};
       if (!value.is_evaluated() && (header.kind() == Kind::Remote || header.is_blackhole()))
         left_.push_back(value);
-      else if (slab->mark(object, header.words()))
+      else if (pending.mark(*slab, object, header.words()))
         size = scan({&value.pointer(0), header.pointer_count()}, size, size < wide_size);
     }
     size_ = size;

@@ -85,6 +85,7 @@ void Participant::add_piece(const wire::Piece& piece) {
   parts_.resize(std::max<size_t>(parts_.size(), piece.number() + 1));
   std::vector<std::string>& files = parts_[piece.number()];
   if (piece.file_bytes() > 0 || files.empty()) files.emplace_back().reserve(piece.file_bytes());
+  advise({files.back().data() + files.back().size(), piece.bytes().size()}, MADV_POPULATE_WRITE);
   files.back() += piece.bytes();
 }
 

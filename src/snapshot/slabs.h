@@ -10,6 +10,7 @@
 #include <bit>
 #include <deque>
 #include <mutex>
+#include <utility>
 
 #include "snapshot/heap_format.h"
 
@@ -36,6 +37,35 @@ class Slab {
     if (end > kGranuleWords) overhanging_ = {object, words};
     return true;
   }
+
+  // Marks that one thread has made in one word, and has yet to show the others, since that is dear. Meanwhile
+  // another may visit the same objects, which does no harm.
+  class Pending {
+   public:
+    Pending() = default;
+    Pending(const Pending&) = delete;
+    Pending& operator=(const Pending&) = delete;
+    ~Pending() { show(); }
+
+    // Returns false if this has it already.
+    bool mark(Slab& slab, const uint64_t* object, size_t words) {
+      const size_t at = index_of(object);
+      if (at % 64 + words > 64) return slab.mark(object, words);
+      if (word_ != &slab.marks_[at / 64]) {
+        show();
+        word_ = &slab.marks_[at / 64];
+      }
+      return (std::exchange(marks_, marks_ | UINT64_MAX >> (64 - words) << at % 64) >> at % 64 & 1) == 0;
+    }
+
+   private:
+    void show() {
+      if (word_ != nullptr) word_->fetch_or(std::exchange(marks_, 0), kRelaxed);
+    }
+
+    std::atomic<uint64_t>* word_ = nullptr;
+    uint64_t marks_ = 0;
+  };
 
   // Once all are marked, and before the rest.
   void count();

@@ -24,14 +24,6 @@ void for_each_frame(size_t count, size_t threads, const Work& work) {
   team.wait();
 }
 
-void release_pages(std::string_view bytes) {
-  constexpr uintptr_t kPageBytes = 4096;
-  const size_t before = -reinterpret_cast<uintptr_t>(bytes.data()) % kPageBytes;
-  if (bytes.size() >= before + kPageBytes)
-    madvise(const_cast<char*>(bytes.data()) + before, (bytes.size() - before) / kPageBytes * kPageBytes,
-            MADV_DONTNEED);
-}
-
 }  // namespace
 
 void Output::write_frames(size_t count, Fill fill) {
@@ -100,7 +92,7 @@ Input::Input(std::vector<std::string> files, size_t threads) : files_(std::move(
   }
   sections_ = ByteReader(in.sized());
   for (const Stored& frame : stored_) {
-    if (frame.uses == 0) release_pages(frame.bytes);
+    if (frame.uses == 0) advise(frame.bytes, MADV_DONTNEED);
   }
 }
 

@@ -40,9 +40,7 @@ struct TooLarge : std::exception {};
 class Written : public Writing {
  public:
   Written(const Write& write, size_t most_bytes)
-      : most_bytes_(most_bytes), summary_(try_to(write, [this](std::string_view frame) {
-          std::ranges::copy(frame, reserve(frame.size()));
-        })) {}
+      : most_bytes_(most_bytes), summary_(try_to(write, [this](std::string_view frame) { add(frame); })) {}
 
   std::string take(size_t bytes) override {
     std::string piece;
@@ -62,22 +60,26 @@ class Written : public Writing {
 
  private:
   struct Block {
-    explicit Block(size_t bytes) : memory(bytes, heap::kHugePageBytes) {}
+    explicit Block(size_t bytes) : memory(bytes, kPageBytes) {}
     [[nodiscard]] char* data() const { return reinterpret_cast<char*>(memory.begin()); }
 
     heap::Region memory;
     size_t size = 0;
   };
 
+  void add(std::string_view frame) {
+    char* const to = reserve(frame.size());
+    advise({to, frame.size()}, MADV_POPULATE_WRITE);
+    std::ranges::copy(frame, to);
+  }
+
   char* reserve(size_t bytes) {
     constexpr size_t kBlockBytes = size_t{8} << 20;
     const std::scoped_lock lock(mutex_);
     if (bytes > most_bytes_) throw TooLarge();
     most_bytes_ -= bytes;
-    if (blocks_.empty() || blocks_.back().size + bytes > blocks_.back().memory.bytes()) {
+    if (blocks_.empty() || blocks_.back().size + bytes > blocks_.back().memory.bytes())
       blocks_.emplace_back(std::max(bytes, kBlockBytes));
-      if (blocks_.size() > 1) blocks_.back().memory.use_huge_pages(0, SIZE_MAX);
-    }
     Block& block = blocks_.back();
     return block.data() + std::exchange(block.size, block.size + bytes);
   }

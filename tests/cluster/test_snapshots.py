@@ -100,8 +100,7 @@ def test_a_node_that_has_run_other_programs_restores_a_part(make_cluster, progra
 
 @pytest.mark.parametrize("number, nodes", [(signal.SIGKILL, 1), (signal.SIGTERM, 4)])
 def test_a_large_job_outlives_all_of_its_nodes(make_cluster, program, tmp_path, number, nodes):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", "--snapshots", tmp_path / "shared",
-                           LAZULI_SNAPSHOT_MILLISECONDS=500)
+    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", "--snapshots", tmp_path / "shared")
     command = [program(COUNTING), "--", 2_000_000, 600]
     job = cluster.submit("--time-limit=150", *command)
     status = await_snapshot(cluster, job, least_bytes=40_000_000)

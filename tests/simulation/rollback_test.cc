@@ -285,7 +285,8 @@ TEST(FullNodes, MakeRoomForWhatMainHadDeposited) {
 // Every part goes to a file.
 class FilesTest : public testing::Test {
  protected:
-  explicit FilesTest(bool is_shared = true) : is_shared_(is_shared) {
+  explicit FilesTest(bool is_shared = true, Program program = workload("queens", {"10", "3"}))
+      : program_(std::move(program)), is_shared_(is_shared) {
     spdlog::set_level(spdlog::level::off);
     cluster_.submit();
   }
@@ -305,8 +306,14 @@ class FilesTest : public testing::Test {
     EXPECT_EQ(cluster_.answer(), program_.evaluate());
   }
 
+  void expect_no_loss() {
+    finish();
+    EXPECT_GT(rollbacks(cluster_), 0);
+    EXPECT_EQ(cluster_.status().stats().restarts(), 0);
+  }
+
   static constexpr size_t kNodes = 3;
-  const Program program_ = workload("queens", {"10", "3"});
+  const Program program_;
   bool is_shared_;
   ScratchVault vault_;
   Cluster cluster_{1,
@@ -372,11 +379,6 @@ class PartnersTest : public FilesTest {
   PartnersTest() : FilesTest(/*is_shared=*/false) {}
 
   void SetUp() override { ASSERT_TRUE(await_snapshots(cluster_, 5)); }
-  void expect_no_loss() {
-    finish();
-    EXPECT_GT(rollbacks(cluster_), 0);
-    EXPECT_EQ(cluster_.status().stats().restarts(), 0);
-  }
 };
 
 TEST_F(PartnersTest, EachPartIsOnTwoDisksUntilTheJobIsSaved) {
@@ -421,6 +423,51 @@ TEST_F(PartnersTest, AJobWhoseDisksHaveAllGoneStartsAgainSoon) {
   finish();
   EXPECT_EQ(cluster_.status().stats().restarts(), 1);
 }
+
+// With a shared folder, and without.
+class BasesTest : public FilesTest, public testing::WithParamInterface<bool> {
+ protected:
+  BasesTest()
+      : FilesTest(GetParam(),
+                  Program::compile(fs::path(LAZULI_SOURCE_DIR) / "tests/simulation/Hoard.hs", {})) {}
+
+  [[nodiscard]] std::vector<fs::path> large_files() const {
+    std::vector<fs::path> found = files();
+    std::erase_if(found, [](const fs::path& file) { return fs::file_size(file) < 100'000; });
+    return found;
+  }
+};
+
+TEST_P(BasesTest, DataThatStaysIsWrittenOnce) {
+  ASSERT_TRUE(await_snapshots(cluster_, 2));
+  const std::vector<fs::path> bases = large_files();
+  EXPECT_EQ(bases.size(), GetParam() ? 1 : 2);
+  ASSERT_TRUE(await_snapshots(cluster_, 8));
+  EXPECT_EQ(large_files(), bases);
+  EXPECT_LE(files().size(), 4 * bases.size());
+  kill_root(cluster_);
+  ASSERT_TRUE(await_snapshots(cluster_, 3));
+  if (GetParam()) EXPECT_FALSE(fs::exists(bases.front()));
+  expect_no_loss();
+}
+
+TEST_P(BasesTest, OneThatHasGoneIsWrittenAgain) {
+  ASSERT_TRUE(await_snapshots(cluster_, 3));
+  for (const fs::path& file : large_files()) fs::remove(file);
+  ASSERT_TRUE(await_snapshots(cluster_, 4));
+  kill_root(cluster_);
+  expect_no_loss();
+}
+
+TEST_P(BasesTest, OneOutlivesItsPartnerAndThenItsWriter) {
+  ASSERT_TRUE(await_snapshots(cluster_, 3));
+  cluster_.network().crash(cluster_.address((cluster_.root().value_or(0) + 1) % kNodes));
+  ASSERT_TRUE(await_snapshots(cluster_, 4));
+  kill_root(cluster_);
+  expect_no_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(Folders, BasesTest, testing::Bool());
 
 }  // namespace
 }  // namespace lazuli::simulation

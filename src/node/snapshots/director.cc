@@ -289,7 +289,8 @@ Time Director::rest(Time now) {
 void Director::commit(wire::Gathered gathered, Time now) {
   cost_ = {.evaluators = duration_of(gathered.cost_seconds()),
            .heap_bytes = fullest_bytes_,
-           .threads = cost_.threads};
+           .threads = cost_.threads,
+           .is_first = commits_ == 0 && !is_restored()};
   spent_ += cost_.evaluators;
   if (!gathered.obstacle().empty() || gathered.is_interrupted()) return end_cut(gathered.obstacle(), now);
   auto& parts = *gathered.mutable_parts();

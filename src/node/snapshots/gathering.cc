@@ -1,5 +1,7 @@
 #include "node/snapshots/gathering.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace lazuli::node {
@@ -56,6 +58,7 @@ void Gathering::pass_on(size_t part, PartShelf::Pieces file, Time now) {
 void Gathering::begin(Time now) {
   has_begun_ = true;
   std::vector<std::vector<PartShelf::Pieces>> parts = shelf_.take_fetched();
+  if (!parts.empty()) spdlog::debug("{} parts of the snapshot have been read", parts.size());
   for (size_t number = 0; number < parts.size(); ++number) {
     for (PartShelf::Pieces& file : parts[number]) pass_on(number, std::move(file), now);
   }
