@@ -260,7 +260,8 @@ def test_a_folder_that_is_away_for_a_while_costs_no_snapshot(make_cluster, progr
 
 def test_a_child_writes_a_part_for_which_there_is_no_room(make_cluster, program):
     cluster = make_cluster(1, "--threads=3", "--node-memory=128M", LAZULI_LOG="debug", LAZULI_SNAPSHOT_MILLISECONDS=500)
-    job = cluster.submit("--time-limit=150", program(HOLDING), "--", 1, 90)
+    noise = HOLDING.replace("[first ..]", "(map (`div` 2) (filter (> 0) (iterate (* 6364136223846793005) first)))")
+    job = cluster.submit("--time-limit=150", program(noise), "--", 1, 90)
     await_snapshot(cluster, job, 90 << 20)
     assert any(map(float, re.findall(r"aside_s=([\d.]+)", cluster.log("node0"))))
     cluster.kill("node0")

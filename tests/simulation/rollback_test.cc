@@ -431,19 +431,22 @@ class BasesTest : public FilesTest, public testing::WithParamInterface<bool> {
       : FilesTest(GetParam(),
                   Program::compile(fs::path(LAZULI_SOURCE_DIR) / "tests/simulation/Hoard.hs", {})) {}
 
-  [[nodiscard]] std::vector<fs::path> large_files() const {
-    std::vector<fs::path> found = files();
-    std::erase_if(found, [](const fs::path& file) { return fs::file_size(file) < 100'000; });
-    return found;
+  // The numbers have long been made by then.
+  void SetUp() override { ASSERT_TRUE(await_snapshots(cluster_, 8)); }
+
+  // Every copy of the oldest file.
+  [[nodiscard]] std::vector<fs::path> first_files() const {
+    std::map<fs::path, std::vector<fs::path>> copies;
+    for (const fs::path& file : files()) copies[file.filename()].push_back(file);
+    return copies.begin()->second;
   }
 };
 
 TEST_P(BasesTest, DataThatStaysIsWrittenOnce) {
-  ASSERT_TRUE(await_snapshots(cluster_, 2));
-  const std::vector<fs::path> bases = large_files();
+  const std::vector<fs::path> bases = first_files();
   EXPECT_EQ(bases.size(), GetParam() ? 1 : 2);
-  ASSERT_TRUE(await_snapshots(cluster_, 8));
-  EXPECT_EQ(large_files(), bases);
+  ASSERT_TRUE(await_snapshots(cluster_, 14));
+  EXPECT_EQ(first_files(), bases);
   EXPECT_LE(files().size(), 4 * bases.size());
   kill_root(cluster_);
   ASSERT_TRUE(await_snapshots(cluster_, 3));
@@ -452,17 +455,15 @@ TEST_P(BasesTest, DataThatStaysIsWrittenOnce) {
 }
 
 TEST_P(BasesTest, OneThatHasGoneIsWrittenAgain) {
-  ASSERT_TRUE(await_snapshots(cluster_, 3));
-  for (const fs::path& file : large_files()) fs::remove(file);
-  ASSERT_TRUE(await_snapshots(cluster_, 4));
+  for (const fs::path& file : first_files()) fs::remove(file);
+  ASSERT_TRUE(await_snapshots(cluster_, 9));
   kill_root(cluster_);
   expect_no_loss();
 }
 
 TEST_P(BasesTest, OneOutlivesItsPartnerAndThenItsWriter) {
-  ASSERT_TRUE(await_snapshots(cluster_, 3));
   cluster_.network().crash(cluster_.address((cluster_.root().value_or(0) + 1) % kNodes));
-  ASSERT_TRUE(await_snapshots(cluster_, 4));
+  ASSERT_TRUE(await_snapshots(cluster_, 9));
   kill_root(cluster_);
   expect_no_loss();
 }
