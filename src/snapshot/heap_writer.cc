@@ -163,7 +163,8 @@ size_t HeapWriter::write_lots(Output& out) {
     buffer.resize(std::max(buffer.size(), words));
     buffer[0] = lot.bytes();
     buffer[words - 1] = 0;
-    if (!lot.read(reinterpret_cast<char*>(&buffer[1]))) throw Error("its disk has damaged what it had spilled");
+    if (!lot.read(reinterpret_cast<char*>(&buffer[1])))
+      throw Error("its disk has damaged what it had spilled");
     return Words(buffer).first(words);
   });
   return loose_bytes;

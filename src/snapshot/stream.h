@@ -24,8 +24,8 @@ inline constexpr size_t kFrameWords = size_t{32} << 10;
 
 class Output {
  public:
-  // Gives a frame's words, which it may have put in a buffer of kFrameWords or more. It is called from any thread,
-  // and perhaps twice.
+  // Gives a frame's words, which it may have put in a buffer of kFrameWords or more. It is called from any
+  // thread, and perhaps twice.
   using Fill = std::function<Words(size_t number, Scratch<uint64_t>& buffer)>;
 
   // It brings the catalogue up to date.
