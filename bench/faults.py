@@ -190,6 +190,7 @@ def row(name: str, fault: str, pairs: list[Pair]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     known = catalogue.workloads()
+    known |= {f"tables/{name}": one for name, one in catalogue.workloads(catalogue.FOLDER.parent / "tables").items()}
     parser.add_argument("workloads", nargs="+", type=lambda text: text.split(":"), metavar="WORKLOAD[:ARG...]",
                         help="with arguments, the answer to expect is that of a first run")
     parser.add_argument("--size", choices=catalogue.SIZES, default="huge")
