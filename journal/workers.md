@@ -81,6 +81,3 @@ pass `--node-memory` by half. The price is that a large job waits behind an olde
    could put each `fork` to the node.
 3. Stop a worker that overdraws its cores, and take `cpu_seconds` from the kernel. The node has that figure already.
 4. Keep the compiler's cache apart for each user, or have the helper store only what a second compiler agrees with.
-5. Look replicas' names up again when they move, and show a node that others cannot reach. The first needs a name for a replica that is not its address.
-6. Measure `escort` on whole programs, several times over, and the rings' own rate.
-7. `live_bytes` is that of the last major collection, so it can show half of what a job holds.

@@ -87,7 +87,7 @@ std::string progress_of(const store::JobStatus& status) {
   if (progress.has_top_sparks_seconds_left())
     text += fmt::format(", the rest of those in about {:.0f} s", progress.top_sparks_seconds_left());
   return text + fmt::format(", sparks {} made {} stolen, heap {}, sent {}", status.stats().sparks_created(),
-                            status.stats().sparks_stolen(), format_bytes(progress.live_bytes()),
+                            status.stats().sparks_stolen(), format_bytes(progress.held_bytes()),
                             format_bytes(status.stats().graph_bytes_sent()));
 }
 
@@ -172,7 +172,7 @@ Json status_json(const store::JobStatus& status) {
             {"best", search.has_best() ? Json(search.best()) : Json()},
             {"snapshot_age_seconds",
              progress.has_snapshot_age_seconds() ? Json(progress.snapshot_age_seconds()) : Json()},
-            {"live_bytes", progress.live_bytes()}}},
+            {"live_bytes", progress.held_bytes()}}},
           {"stats", stats_json(status.stats())},
           {"notes", std::vector<std::string>(status.stats().notes().begin(), status.stats().notes().end())}};
 }

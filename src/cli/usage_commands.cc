@@ -50,7 +50,7 @@ Table users_table(const store::Usage& found) {
     Sums& sums = users[job.user()];
     ++(job.state() == store::RUNNING ? sums.running : sums.queued);
     sums.cpu_seconds += job.stats().cpu_seconds();
-    sums.live_bytes += job.progress().live_bytes();
+    sums.live_bytes += job.progress().held_bytes();
   }
   Table rows{{"USER", "RUNNING", "QUEUED", "CPU", "LIVE"}};
   for (const auto& [user, sums] : users) {
@@ -68,7 +68,7 @@ Table running_table(const store::Usage& found) {
     rows.push_back({is_own ? Hash::from_bytes(job.id()).hex().substr(0, kShortIdDigits) : "-",
                     printable(job.user()), std::to_string(job.progress().nodes_working()),
                     format_seconds(job.stats().run_seconds()), format_seconds(job.stats().cpu_seconds()),
-                    format_bytes(job.progress().live_bytes()), is_own ? printable(job.main_file()) : "-"});
+                    format_bytes(job.progress().held_bytes()), is_own ? printable(job.main_file()) : "-"});
   }
   return rows;
 }

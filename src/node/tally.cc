@@ -77,6 +77,7 @@ void add_to(store::Progress& total, const store::Progress& part) {
   total.set_nodes_working(total.nodes_working() + part.nodes_working());
   total.set_sparks_waiting(total.sparks_waiting() + part.sparks_waiting());
   total.set_live_bytes(total.live_bytes() + part.live_bytes());
+  total.set_held_bytes(total.held_bytes() + part.held_bytes());
   total.set_crowded_bytes(std::max(total.crowded_bytes(), part.crowded_bytes()));
   total.set_demand(total.demand() + part.demand());
   total.set_lost_to_own_jobs(total.lost_to_own_jobs() + part.lost_to_own_jobs());
@@ -143,6 +144,7 @@ wire::Tally take_from_worker(wire::Tally claimed) {
   progress.set_top_sparks_done(claimed.progress().top_sparks_done());
   progress.set_sparks_waiting(claimed.progress().sparks_waiting());
   progress.set_live_bytes(claimed.progress().live_bytes());
+  progress.set_held_bytes(claimed.progress().held_bytes());
   return tally;
 }
 

@@ -13,7 +13,7 @@ JobStatus public_part(const JobStatus& status) {
   part.mutable_stats()->set_run_seconds(status.stats().run_seconds());
   part.mutable_stats()->set_cpu_seconds(cpu_seconds_of_all_runs(status.stats()));
   part.mutable_progress()->set_nodes_working(status.progress().nodes_working());
-  part.mutable_progress()->set_live_bytes(status.progress().live_bytes());
+  part.mutable_progress()->set_held_bytes(status.progress().held_bytes());
   return part;
 }
 
