@@ -80,7 +80,7 @@ format:
 define sanitized
 	test -f $(BUILD)-$(1)/build.ninja || $(CONFIGURE) -B $(BUILD)-$(1) -DLAZULI_SANITIZE=$(2)
 	ninja -C $(BUILD)-$(1) -j $(JOBS) $(addsuffix _test,$(3))
-	GTEST_FILTER='-*BrokenRule*' LAZULI_STORE_SEEDS=5 setarch -R $(CTEST) --test-dir $(BUILD)-$(1) -R '^unit\.($(subst $() ,|,$(3)))$$'
+	GTEST_FILTER='-*BrokenRule*' LAZULI_STORE_SEEDS=5 setarch -R $(CTEST) --test-dir $(BUILD)-$(1) -R '^unit\.($(subst $() ,|,$(3)))($$|\.)'
 endef
 
 # ThreadSanitizer is for the components that start threads. It cannot follow generated code.
