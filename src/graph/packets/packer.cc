@@ -43,7 +43,7 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
   estimate_steps_ = kEstimateSteps;
   has_left_bytes_ = false;
   set_limits(roots);
-  may_grow_ = plan_.roots == Plan::Roots::Values && !plan_.is_deposit && plan_.whole_bytes == 0 &&
+  may_grow_ = plan_.roots == Plan::Roots::Values && plan_.whole_bytes == 0 &&
               plan_.order == Order::DepthFirst && 2 * limit_ >= kLargePacketBytes;
   writer_.start(plan_.reader);
   writer_.put_head(plan_.order, roots.size());
@@ -238,14 +238,19 @@ inline void Packer::put(Value value, Place place) {
   value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);
 }
 
-// See Note [Heads] for why a root is copied.
+bool Packer::is_headless(Value value) {
+  const Origin origin = tables_.regions.origins().find(value);
+  return origin && origin.piece == piece::kRoot && origin.region->is_headless;
+}
+
+// See Note [Heads] for why a root is copied, unless it is a region by itself.
 bool Packer::try_region(Value value, Place place) {
   if (plan_.reader == kSelf || (place.is_root && plan_.is_repair)) return false;
-  const bool may_be_in_region =
-      value.is_evaluated()
-          ? Origins::may_have(value.header()) &&
-                (place.is_root ? value.kind() >= Kind::Array : !must_stay_along(value, place.parent))
-          : Reference::is(value);
+  const bool may_be_in_region = value.is_evaluated()
+                                    ? Origins::may_have(value.header()) && !plan_.is_deposit &&
+                                          (place.is_root ? value.kind() >= Kind::Array || is_headless(value)
+                                                         : !must_stay_along(value, place.parent))
+                                    : Reference::is(value);
   // Many regions in one packet are probably the results of many nodes.
   const Relaying relaying = regions_ >= kMaxRelayedRegions                  ? Relaying::Never
                             : plan_.is_relay                                ? Relaying::Always

@@ -113,6 +113,7 @@ class Packer {
   void walk();
   void put_extras(std::span<const Address> extras);
   void put(Value value, Place place);
+  bool is_headless(Value value);
   bool try_region(Value value, Place place);
   void put_evaluated(Value value, Place place);
   void put_copy(Value value, Entry entry, uint64_t note);

@@ -52,9 +52,11 @@ Value Decoder::decode(const Reference& reference, bool is_lasting) {
   is_directory_ = reference.piece == piece::kRoot && !region_->manifest().columns.empty();
   spare_bytes_ = is_directory_ ? 0 : kSparePieces * piece_bytes_;
   Value* const floor = stack_.reserve(length - std::min<uint64_t>(unread, length) + spare_bytes_ + 1);
-  run(ops, ops + length, floor);
+  length > 0 && *ops == piece::kGraph ? run<true>(ops + 1, ops + length, floor)
+                                      : run(ops, ops + length, floor);
   const Value value = *floor;
   stack_.clear();
+  numbered_.clear();
   if (!nodes_.empty()) give_routes(reference);
   // Some of it will not last.
   if (is_lasting) heap_.note_lasting(words_ * sizeof(Value) / 2);
@@ -79,12 +81,14 @@ Value Decoder::decode(const Reference& reference, bool is_lasting) {
   return top + 1;
 }
 
+template <bool kIsGraph>
 void Decoder::run(const char8_t* at, const char8_t* end, Value* floor) {
   Value* top = floor;
   while (at < end) {
     const uint8_t op = *at++;
     if (op >= piece::kFirstShape) {
       top = make(kHeaders[op - piece::kFirstShape], at, end, floor, top);
+      if (kIsGraph) numbered_.push() = top[-1];
     } else if (op >= piece::kFirstWord) {
       *top++ = Value::small_word(op - piece::kFirstWord);
     } else if (op >= piece::kFirstLongWord) {
@@ -94,10 +98,15 @@ void Decoder::run(const char8_t* at, const char8_t* end, Value* floor) {
       at += bytes;
     } else if (op >= piece::kFirstNullary) {
       *top++ = Value::nullary(op - piece::kFirstNullary);
+    } else if (kIsGraph && op == piece::kRepeat) {
+      const uint64_t back = take_number(at);
+      if (back >= numbered_.size()) malformed_piece("a repeat of no value");
+      *top++ = numbered_[numbered_.size() - 1 - back];
     } else {
       const char8_t* next = at;  // So that `at` can stay in a register.
       top = take_unusual(op, next, end, floor, top);
       at = next;
+      if (kIsGraph && op >= piece::kConstructor && op <= piece::kBytes) numbered_.push() = top[-1];
     }
   }
   if (at != end || top != floor + 1) malformed_piece("a piece that is not one value");
@@ -132,16 +141,9 @@ void Decoder::run(const char8_t* at, const char8_t* end, Value* floor) {
     case piece::kShared:
       *top = take_shared(at, end, top);
       return top + 1;
-    case piece::kNumber:
-      if (top == floor) malformed_piece("a number for no value");
-      numbered_.push_back(top[-1]);
+    case piece::kKnot:
+      tie_knot(at);
       return top;
-    case piece::kRepeat: {
-      const uint64_t back = take_number(at);
-      if (back >= numbered_.size()) malformed_piece("a repeat of no value");
-      *top = numbered_[numbered_.size() - 1 - back];
-      return top + 1;
-    }
     case piece::kPiece:
     case piece::kCommon:
     case piece::kForeign:
@@ -153,9 +155,19 @@ void Decoder::run(const char8_t* at, const char8_t* end, Value* floor) {
   }
 }
 
+void Decoder::tie_knot(const char8_t*& at) {
+  const uint64_t from = take_number(at);
+  const uint64_t field = take_number(at);
+  const uint64_t to = take_number(at);
+  if (std::max(from, to) >= numbered_.size() || field >= numbered_[from].header().pointer_count())
+    malformed_piece("a bad knot");
+  heap_.write(numbered_[from].pointer(field), numbered_[to]);
+}
+
 // Those that have an origin are mostly kept, and would be copied twice.
 Value Decoder::make_bytes(std::string_view bytes) {
-  if (bytes.size() < Origins::kLeastBytes || bytes.size() >= heap::OldSpace::kLargeWords * sizeof(Value))
+  if (bytes.empty() || (bytes.size() < Origins::kLeastBytes && !is_lasting_) ||
+      bytes.size() >= heap::OldSpace::kLargeWords * sizeof(Value))
     return heap_.make_bytes(bytes);
   const Header header = Header::of_length(Kind::Bytes, bytes.size());
   uint64_t* const object = heap_.allocate_words(header.words());

@@ -60,6 +60,7 @@ class alignas(heap::kCacheLineBytes) Decoder {
   };
 
   // Leaves one value at `floor`.
+  template <bool kIsGraph = false>
   void run(const char8_t* at, const char8_t* end, Value* floor);
   Value* take_unusual(uint8_t op, const char8_t*& at, const char8_t* end, const Value* floor, Value* top);
   Value* make(Header header, const char8_t*& at, const char8_t* end, const Value* floor, Value* top);
@@ -67,6 +68,7 @@ class alignas(heap::kCacheLineBytes) Decoder {
   Value* make_array(uint64_t length, const Value* floor, Value* top);
   Value take_shared(const char8_t*& at, const char8_t* end, Value* top);
   Value take_mention(uint8_t op, const char8_t*& at, Value* place);
+  void tie_knot(const char8_t*& at);
   bool try_small(uint32_t piece, Value* place);
   void adopt(Value object, const Value* fields);
   void give_routes(const Reference& reference);
@@ -87,7 +89,7 @@ class alignas(heap::kCacheLineBytes) Decoder {
   size_t spare_bytes_ = 0;  // For small pieces.
   std::vector<Decoded> others_;
   Scratch<Value> stack_;
-  std::vector<Value> numbered_;
+  Scratch<Value> numbered_;
   std::vector<Node> nodes_;
   std::vector<Open> open_;
   std::vector<Shared> shared_;  // By a hash of the ops.

@@ -6,7 +6,7 @@
 // mentions, so what lies below it is mostly the `span` of pieces that ends with it, and the root is last.
 //
 // What the columns of a directory share are its commons. Those pieces come first, so that the reader of one
-// column needs two ranges. A graph is one piece, in which an object can be numbered and then repeated.
+// column needs two ranges. A graph is one piece, in which objects are numbered and can be repeated.
 //
 //   piece    length and span, 32 bits each, and then so many bytes of ops
 //   number   its first byte has as many low zeros as more bytes follow. After a zero byte come 8 plain ones
@@ -58,8 +58,9 @@ enum Op : uint8_t {
   kExit,         // its number
   kShared,       // a byte of length, and ops that leave a value without mentions. A reader may keep one copy
   kCommon,       // the index of one of the commons
-  kNumber,       // gives the last value the next number
+  kGraph,        // only at the start: every object gets a number
   kRepeat,       // the value that was numbered so many before the last
+  kKnot,         // the number of an object, its field, and the number of what that is to point to
   kFirstNullary = 16,
   kFirstLongWord = 24,  // Plus the bytes of the signed word that follows.
   kFirstWord = 32,

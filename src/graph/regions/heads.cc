@@ -54,6 +54,15 @@ bool is_shared_below(Value value) {
   return kObjectsPerRepeat * repeats > met.size();
 }
 
+bool forks(Value value) {
+  const Header header = value.header().unmarked();
+  return header.kind() == Kind::Constructor && std::ranges::count_if(value.pointers(), [&](Value field) {
+                                                 const Value child = follow(field);
+                                                 return child.is_evaluated() && !child.is_immediate() &&
+                                                        is_subtree(child.header().unmarked(), header);
+                                               }) > 1;
+}
+
 bool is_cell(Value value) {
   return value.is_evaluated() && !value.is_immediate() &&
          value.header().unmarked() == Header::make(Kind::Constructor, 1, 2);
@@ -105,10 +114,11 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
       is_short_list_of_parts(value, least_words))
     return cut_list(value, place, least_words);
   const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
-  // See Note [Sealing].
-  if (verdict == Verdict::Large && !is_cell(value) && is_shared_below(value)) return Verdict::Lazy;
+  // The halves of a graph would be the same region twice.
+  const bool is_whole = verdict == Verdict::Large && !is_cell(value) && can_mark(value) &&
+                        (use_ == Use::Result ? is_shared_below(value) : forks(value));
   const bool is_head =
-      header.kind() <= Kind::Function &&
+      !is_whole && header.kind() <= Kind::Function &&
       (place.depth == 0 || (place.depth < kHeadDepth && header.pointers() <= kMaxRecordFields &&
                             (is_record || verdict == Verdict::Lazy || !can_mark(value))));
   if (!is_head && verdict == Verdict::Large) {
@@ -118,6 +128,7 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
             ? tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps), place.column)
             : Origin{};
     if (!origin) return Verdict::Lazy;
+    origin.region->is_headless = is_whole;
     if (use_ == Use::Result) tables_.regions.note_result(*origin.region);
   }
   for (size_t i = 0; is_head && i < header.pointers(); ++i) {

@@ -155,6 +155,7 @@ class Region {
   Supply supply;
   std::mutex decoding_root;       // If that is long. Its holder passes no safe point.
   bool may_have_columns = false;  // Known at its home from the start.
+  bool is_headless = false;       // Likewise: a packet does not copy its top. See Note [Heads].
   // These four are for its home. See Note [Outboxes].
   bool is_outbox = false;
   bool is_unasked = false;         // It was sealed before anybody asked, and nobody has since.
@@ -163,6 +164,8 @@ class Region {
   std::atomic<bool> is_cut_off = false;
   std::atomic<bool> is_declined =
       false;  // It turned out lazy, a graph or too large, so its root is just an exit.
+
+  std::atomic<bool> is_withdrawn = false;  // Likewise: the seal that declared it began again, as a graph.
 
  private:
   struct Slot {

@@ -21,6 +21,7 @@ constexpr size_t kLimitPerSealed = 8;
 constexpr uint32_t kRefusalsPerDecline = 16;
 constexpr uint32_t kMostDoublings = 12;
 constexpr size_t kPiecesPerLong = 64;
+constexpr size_t kLastingPieceBytes = size_t{1} << 20;
 constexpr size_t kPiecesPerOutbox = 64;
 constexpr size_t kPiecesPerLongSeal = 8192;
 constexpr size_t kLeastGrowthBytes = size_t{16} << 20;
@@ -109,7 +110,8 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   Decoder& decoder = *decoders_[heap::this_evaluator()];
   Value value;
   try {
-    value = decoder.decode(reference, !tables_.heap.is_young(remote) || is_directory || is_table(region));
+    value = decoder.decode(reference, !tables_.heap.is_young(remote) || is_directory || is_table(region) ||
+                                          piece::prefix_at(bytes).length > kLastingPieceBytes);
   } catch (const heap::OutOfMemory&) {
     throw;
   } catch (const Error& error) {

@@ -21,6 +21,8 @@ using piece::put_number;
 
 // What lies deeper is left to a region of its own, so a long list is sealed, sent and freed in stretches.
 constexpr size_t kMaxDepth = size_t{1} << 16;
+// So is the other half of a large tree. Several threads then seal it, and only where it is read.
+constexpr uint32_t kMostPiecesOfHalf = 2048;
 constexpr size_t kDeepestTree = 512;
 constexpr size_t kSpareDepth = 1024;  // For the elements of the last cells.
 constexpr size_t kMaxBlockBytes = size_t{256} << 10;
@@ -36,9 +38,9 @@ constexpr size_t kBytesPerCommon = 32;
 // A larger part of one column that another shares is not written again among the commons.
 constexpr uint32_t kMaxCommonSpan = 4;
 constexpr size_t kMaxGraphDepth = kMaxDepth / 4;
+constexpr size_t kGraphListBytes = size_t{4} << 20;
 // A graph is decoded without a safe point, or a look at the memory limit.
-constexpr size_t kMaxGraphBytes = size_t{8} << 20;
-constexpr size_t kLimitPerGraph = 256;
+constexpr size_t kLimitPerGraph = 8;
 constexpr size_t kFreeSentVertices = 1024;
 constexpr size_t kVerticesPerRepeat = 64;
 constexpr size_t kStretchSteps = 256;
@@ -93,9 +95,16 @@ bool Sealer::begin() {
   // It may have been deposited since it was declared.
   const Value root = follow(card_.pointer(Card::kOriginal));
   if (!root.is_evaluated() || regions_.room_bytes() < root.header().words() * sizeof(Value)) return false;
-  may_be_graph_ = root.kind() == Kind::Constructor;
+  may_be_graph_ =
+      root.kind() == Kind::Constructor || (root.kind() == Kind::Array && !region_.may_have_columns);
   is_graph_ = may_be_graph_ && (is_graph_ || regions_.has_graphs(region_.label.family));
   has_columns_ = region_.may_have_columns && !is_graph_;
+  if (is_graph_) {
+    vertices_.emplace(heap_);
+    ops_.push() = piece::kGraph;
+    put_vertex(root);
+    return true;
+  }
   know(root);
   push(root, has_columns_ ? Role::Spine : Role::Fresh);
   return true;
@@ -107,9 +116,11 @@ bool Sealer::run(size_t steps) {
     return true;
   }
   for (; steps > 0 && frames_.size() > 0; steps -= std::min(steps, kStretchSteps)) {
-    walk(kStretchSteps);
+    is_graph_ ? walk_graph(kStretchSteps) : walk(kStretchSteps);
     manifest_.is_deep = manifest_.is_deep || frames_.size() > kDeepestTree;
-    if (may_be_graph_ && !is_graph_ && (shares_much() || is_open_list_)) {
+    if (may_be_graph_ && !is_graph_ &&
+        (shares_much() || has_cycle_ || rests_.size() > most_detours() || is_open_list_)) {
+      for (Region* rest : rests_) rest->is_declined = rest->is_withdrawn = true;
       forget();
       is_graph_ = true;
       return has_begun_ = false;
@@ -136,6 +147,7 @@ void Sealer::walk(size_t steps) {
       if (top->next == top->count) {
         const Header header = top->object.header();
         if (header.kind() != Kind::Constructor || top->role > Role::Again || top == bottom ||
+            manifest_.pieces - top->first_piece >= kMostPiecesOfHalf ||
             static_cast<size_t>(at - ops) - top->start >= piece_bytes_)
           break;
         put_constructor(at, top->object, header);
@@ -168,12 +180,88 @@ void Sealer::walk(size_t steps) {
     frames_.set_end(top + 1);
     if (steps == 0) return;
     --steps;
-    unusual.is_immediate() ? end_object() : put_unusual(unusual);
+    if (!unusual.is_immediate()) {
+      put_unusual(unusual);
+      continue;
+    }
+    const bool is_large = manifest_.pieces - top->first_piece >= kMostPiecesOfHalf;
+    end_object();
+    if (is_large && !has_columns_ && frames_.size() > 0) leave_sibling();
   }
 }
 
+// It is likely to be as large as what has just been written.
+void Sealer::leave_sibling() {
+  Frame& top = frames_.end()[-1];
+  const Value next = top.next < top.count ? follow(load_field(top.object, top.next)) : Value{};
+  if (!next.is_evaluated() || next.is_immediate() || !can_mark(next) ||
+      has_mark(next.header(), Mark::Piece) || next.header().unmarked() != top.object.header().unmarked() ||
+      meetings_.of(next).get() != Met::Never)
+    return;
+  ++top.next;
+  put_rest(next);
+}
+
+void Sealer::walk_graph(size_t steps) {
+  for (; steps > 0 && frames_.size() > 0; --steps) {
+    Frame& top = frames_.end()[-1];
+    if (top.next == top.count) {
+      end_vertex();
+      continue;
+    }
+    const Value value = load_field(top.object, top.next++);
+    const Header header = value.is_immediate() ? Header{} : value.header();
+    const bool is_usual = value.is_evaluated() && header.kind() == Kind::Constructor &&
+                          header.pointers() > 0 && !has_mark(header, Mark::Piece) && !is_far(header);
+    is_usual ? put_vertex(value) : put_unusual(value);
+  }
+}
+
+inline void Sealer::put_vertex(Value object) {
+  const uint32_t place = vertices_->place_of(object);
+  if (place == 0) {
+    const Header header = object.header();
+    if (is_too_deep(header) && Origins::can_have(object)) return put_rest(object);
+    frames_.push() = {.object = object,
+                      .count = static_cast<uint32_t>(header.pointer_count()),
+                      .first_piece = vertices_->open(object, header)};
+    return;
+  }
+  char8_t* at = ops_.reserve(kMaxStepBytes);
+  if (vertices_->number_at(place) == Vertices::kOpen) {
+    vertices_->knots.push_back({frames_.end()[-1].first_piece, place, frames_.end()[-1].next - 1});
+    put_immediate(at, {});
+  } else {
+    *at++ = piece::kRepeat;
+    put_number(at, vertices_->repeat(place));
+  }
+  ops_.set_end(at);
+}
+
+inline void Sealer::end_vertex() {
+  const Frame frame = frames_.end()[-1];
+  frames_.set_end(frames_.end() - 1);
+  put_object(frame.object);
+  vertices_->close(frame.first_piece);
+  if (frames_.size() > 0) return;
+  for (const auto [from, to, field] : vertices_->knots) {
+    char8_t* at = ops_.reserve(kMaxStepBytes);
+    *at++ = piece::kKnot;
+    for (const uint32_t number : {vertices_->number_at(from), field, vertices_->number_at(to)})
+      put_number(at, number);
+    ops_.set_end(at);
+  }
+  add_piece({ops_.begin(), ops_.end()}, "", 1);
+}
+
+void Sealer::put_rest(Value object) {
+  const Origin rest = regions_.declare(object, region_.label.family, manifest_.bytes + ops_.size());
+  if (rest) rests_.push_back(rest.region);
+  rest ? put_foreign(object, rest, 0) : put_exit(object);
+}
+
 void Sealer::put_unusual(Value value) {
-  value = regions_.see_through(Tripwire::past(follow_selectors(value)));
+  if (!value.is_evaluated()) value = regions_.see_through(Tripwire::past(follow_selectors(value)));
   if (value.is_immediate()) {
     char8_t* at = ops_.reserve(kMaxStepBytes);
     put_immediate(at, value);
@@ -190,30 +278,26 @@ void Sealer::put_unusual(Value value) {
   const Frame& parent = frames_.end()[-1];
   if (is_far(header)) return put_exit(value);
   const bool is_bytes = header.kind() == Kind::Bytes;
-  if (is_bytes ? !has_identity(header) || must_stay_along(value, parent.object) : header.pointer_count() == 0)
+  if (is_bytes ? !has_identity(header) || must_stay_along(value, parent.object)
+               : header.pointer_count() == 0) {
+    if (is_graph_) vertices_->skip();
     return put_object(value);
+  }
+  if (is_graph_) {
+    if (vertices_->place_of(value) != 0 || !Origins::may_have(header) || !put_sealed(value))
+      put_vertex(value);
+    return;
+  }
 
   Meetings::Place place = meetings_.of(value);
   if (place.get() != Met::AsPiece && Origins::may_have(header) && put_sealed(value)) return;
   if (put_met(value, place)) return;
-  if (is_bytes && !is_graph_ && header.byte_count() < piece_bytes_ && place.get() == Met::Never) {
+  if (is_bytes && header.byte_count() < piece_bytes_ && place.get() == Met::Never) {
     place.set(Met::Once);
     return put_object(value);
   }
 
-  if (is_too_deep(header) && Origins::can_have(value)) {
-    const Origin rest = regions_.declare(value, region_.label.family, manifest_.bytes + ops_.size());
-    if (rest) rests_.push_back(rest.region);
-    return rest ? put_foreign(value, rest, 0) : put_exit(value);
-  }
-  if (is_graph_) {
-    if (can_mark(value)) {
-      sent_vertices_ += has_mark(header, Mark::Sent) ? 1 : 0;
-      add_hint(value, Mark::Sent);
-    }
-    know(value);
-    return push(value, Role::Vertex);
-  }
+  if (is_too_deep(header) && Origins::can_have(value)) return put_rest(value);
   const bool is_again =
       !is_bytes && place.get() == Met::Once && (parent.role == Role::Again || parent.role == Role::Shared);
   if (place.get() != Met::Never && !is_again) {
@@ -225,11 +309,13 @@ void Sealer::put_unusual(Value value) {
   push(value, is_again ? Role::Again : role_of(value));
 }
 
-// A list is cut in its spine, even if its elements are lists.
-bool Sealer::is_too_deep(Header header) const {
-  const size_t most = is_graph_ ? kMaxGraphDepth : kMaxDepth;
-  if (frames_.size() < most && !(is_graph_ && 2 * ops_.size() > most_graph_bytes())) return false;
-  return frames_.size() >= most + kSpareDepth ||
+// A list is cut in its spine, even if its elements are lists. Any other graph would lead round the cut.
+inline bool Sealer::is_too_deep(Header header) const {
+  if (is_graph_ ? (frames_.size() < kMaxGraphDepth && ops_.size() < kGraphListBytes) ||
+                      header.unmarked() != Header::make(Kind::Constructor, 1, 2)
+                : frames_.size() < kMaxDepth)
+    return false;
+  return (!is_graph_ && frames_.size() >= kMaxDepth + kSpareDepth) ||
          (header.unmarked() == frames_.end()[-1].object.header().unmarked() && is_on_spine());
 }
 
@@ -254,14 +340,14 @@ bool Sealer::put_met(Value object, Meetings::Place place) {
 // One that is met again is likely to be met often, and asking for its origin takes a lock.
 bool Sealer::put_sealed(Value object) {
   const Origin origin = regions_.origins().find(object);
-  if (!origin) return false;
+  if (!origin || origin.region->is_withdrawn) return false;
   if (origin.region->is_declined) {
     put_exit(object);
     return true;
   }
   const size_t start = ops_.size();
   put_foreign(object, origin, origin.span());
-  if (Meetings::Place place = meetings_.of(object); place.get() == Met::Never) {
+  if (Meetings::Place place = meetings_.of(object); is_graph_ || place.get() == Met::Never) {
     place.set(Met::Once);
     return true;
   }
@@ -280,10 +366,6 @@ void Sealer::put_known(const Known& known) {
   mentions_ += known.form == Known::Form::Ops ? 0 : 1;
   if (known.form == Known::Form::Ops || known.form == Known::Form::Foreign) {
     at = std::copy_n(shared_ops_.data() + known.first, known.size, at);
-  } else if (known.form == Known::Form::Vertex) {
-    *at++ = piece::kRepeat;
-    put_number(at, vertices_ - 1 - known.first);
-    ++repeats_;
   } else if (known.form == Known::Form::Common) {
     *at++ = piece::kCommon;
     put_number(at, known.first);
@@ -363,12 +445,6 @@ void Sealer::end_object() {
   const Frame frame = frames_.end()[-1];
   frames_.set_end(frames_.end() - 1);
   const absl::Cleanup leave = [&] { shared_frames_ -= frame.role == Role::Shared ? 1 : 0; };
-  if (frame.role == Role::Vertex) {
-    put_object(frame.object);
-    ops_.push() = piece::kNumber;
-    know(frame.object) = {frame.object, Known::Form::Vertex, false, vertices_++};
-    return;
-  }
   if (frame.object.kind() == Kind::Bytes) return cut(frame);
   put_object(frame.object);
   const size_t bytes = ops_.size() - frame.start;
@@ -450,14 +526,14 @@ bool Sealer::shares_much() const {
              bytes / (is_array_of_columns() ? kBytesPerCommon : kBytesPerSmallPiece);
 }
 
-size_t Sealer::most_graph_bytes() const {
-  return std::min(kMaxGraphBytes, heap_.limit_bytes() / kLimitPerGraph);
+size_t Sealer::most_detours() const {
+  return kFreeDetours + (manifest_.bytes + ops_.size()) / kBytesPerDetour;
 }
 
 // In an outbox, a placeholder or a shared thunk is most likely in an input, where nobody has needed it. Which
 // thunks are shared is not known until the end.
 bool Sealer::has_many_detours() const {
-  const size_t most = kFreeDetours + (manifest_.bytes + ops_.size()) / kBytesPerDetour;
+  const size_t most = most_detours();
   const size_t thunks = ways_out_.private_exits() + ways_out_.shared_exits();
   if (!is_array_of_columns())
     return rests_.size() + thunks + (ways_out_.exits() - thunks) / kHolesPerDetour > most;
@@ -467,7 +543,8 @@ bool Sealer::has_many_detours() const {
 
 bool Sealer::must_decline() const {
   const size_t bytes = manifest_.bytes + ops_.size();
-  if (is_graph_ && (bytes > most_graph_bytes() || sent_vertices_ > kFreeSentVertices + known_.size() / 2))
+  if (is_graph_ && (vertices_->heap_bytes() > heap_.limit_bytes() / kLimitPerGraph ||
+                    vertices_->sent_before() > kFreeSentVertices + vertices_->size() / 2))
     return true;
   return has_cycle_ || shares_much() || has_many_detours() ||
          ways_out_.exits() + kStretchSteps > piece::kMaxExits || ops_.size() > kMaxOpsBytes ||
@@ -478,7 +555,8 @@ void Sealer::forget() {
   frames_.clear();
   ops_.clear();
   rests_.clear();
-  small_pieces_ = shared_frames_ = repeats_ = column_start_ = 0;
+  small_pieces_ = shared_frames_ = column_start_ = 0;
+  has_cycle_ = false;
   meetings_.wipe([](Value /*object*/) { return true; });
   known_.clear();
   young_known_.clear();
@@ -512,7 +590,8 @@ void Sealer::finish() {
   blocks_.insert(blocks_.begin(), std::move_iterator(common_blocks_.begin()),
                  std::move_iterator(common_blocks_.end()));
   ways_out_.hand_to(region_, manifest_, heap_);
-  if (is_graph_) regions_.note_graph(region_.label.family, kVerticesPerRepeat * repeats_ > vertices_);
+  if (is_graph_)
+    regions_.note_graph(region_.label.family, kVerticesPerRepeat * vertices_->repeats() > vertices_->size());
   const bool is_worn = manifest_.is_worn();
   regions_.note_sealed(region_, manifest_.bytes);
   region_.publish(std::move(manifest_), std::move(blocks_));
@@ -528,6 +607,7 @@ void Sealer::trace(heap::Collector& collector) {
   collector.trace(card_);
   for (Frame& frame : frames_) collector.trace(frame.object);
   ways_out_.trace(collector);
+  if (vertices_) vertices_->trace(collector);
 
   meetings_.wipe([&](Value object) { return collector.is_major() || collector.is_young(object); });
   std::vector<uint32_t> moved = std::exchange(young_known_, {});

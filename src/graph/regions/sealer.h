@@ -9,12 +9,13 @@
 // next pieces, as a piece of its own or, if it is small, as ops that a reader keeps one copy of. So no object
 // is written more than three times between two collections.
 //
-// If much is shared it begins again, and writes a graph: one piece, in which every object has a number. No
-// later region can mention a part of that. So it declines a graph that is large, or has mostly been sent
-// before, and leaves it to packets. A list that ends in a thunk is one piece too, if its elements would have
-// pieces: a reference to one of those would keep the thunk, and the stream that it grows into.
+// If much is shared, or there is a cycle, it begins again, and writes a graph: one piece, in which every
+// object has a number. No later region can mention a part of that. So it declines a graph that is huge, or
+// has mostly been sent before, and leaves it to packets. A list that ends in a thunk is one piece too, if its
+// elements would have pieces: a reference to one of those would keep the thunk, and the stream that it grows
+// into.
 //
-// A thunk is an exit, which costs its reader a round trip. So it also declines if there are many, or a cycle.
+// A thunk is an exit, which costs its reader a round trip. So it also declines if there are many.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -27,6 +28,7 @@
 #include "graph/regions/origins.h"
 #include "graph/regions/regions.h"
 #include "graph/regions/scout.h"
+#include "graph/regions/vertices.h"
 #include "graph/regions/ways_out.h"
 
 namespace lazuli::graph {
@@ -51,36 +53,39 @@ class Sealer : private heap::Roots {
     Shared,  // It has been met before.
     Spine,   // It is a part of the region's directory.
     Column,  // It hangs from that.
-    Vertex,  // Of a graph.
   };
 
   struct Frame {
     Value object;
     uint32_t next = 0;
     uint32_t count = 0;
-    uint32_t start = 0;  // In ops_.
-    uint32_t first_piece = 0;
-    uint32_t mentions = 0;  // Of the whole seal, when it began.
+    uint32_t start = 0;        // In ops_.
+    uint32_t first_piece = 0;  // In a graph: its place among the vertices.
+    uint32_t mentions = 0;     // Of the whole seal, when it began.
     Role role = Role::Fresh;
   };
 
   // An object that is not written out again.
   struct Known {
-    enum class Form : uint8_t { Open, Piece, Common, Ops, Foreign, Vertex };
+    enum class Form : uint8_t { Open, Piece, Common, Ops, Foreign };
 
     Value object;
     Form form = Form::Open;
     bool is_notable = false;
-    uint32_t first = 0;  // A piece and its span, a range of shared_ops_, or the number of a vertex.
+    uint32_t first = 0;  // A piece and its span, or a range of shared_ops_.
     uint32_t size = 0;
   };
 
   bool begin();
   void walk(size_t steps);
+  void leave_sibling();
+  void walk_graph(size_t steps);
   // Each of these writes the next pointer of the top frame, or pushes a frame for it.
   void put_unusual(Value value);
   bool put_met(Value object, Meetings::Place place);
   bool put_sealed(Value object);
+  void put_vertex(Value object);
+  void put_rest(Value object);
   void put_known(const Known& known);
   void put_foreign(Value value, Origin origin, uint32_t span);
   void put_exit(Value value);
@@ -92,6 +97,7 @@ class Sealer : private heap::Roots {
 
   // For the top frame, whose fields have been written.
   void end_object();
+  void end_vertex();
   void share_ops(const Frame& frame);
   void cut(const Frame& frame);
   void add_piece(std::span<const char8_t> ops, std::string_view bytes, uint32_t span, bool is_common = false);
@@ -99,8 +105,8 @@ class Sealer : private heap::Roots {
 
   [[nodiscard]] bool is_in_commons() const { return has_columns_ && shared_frames_ > 0; }
   [[nodiscard]] bool is_array_of_columns() const { return has_columns_ && !may_be_graph_; }
-  [[nodiscard]] size_t most_graph_bytes() const;
   [[nodiscard]] bool shares_much() const;
+  [[nodiscard]] size_t most_detours() const;
   [[nodiscard]] bool has_many_detours() const;
   [[nodiscard]] bool must_decline() const;
   void forget();
@@ -118,9 +124,7 @@ class Sealer : private heap::Roots {
   bool has_columns_ = false;
   bool may_be_graph_ = false;
   bool is_graph_ = false;
-  uint32_t vertices_ = 0;
-  uint32_t sent_vertices_ = 0;
-  uint32_t repeats_ = 0;
+  std::optional<Vertices> vertices_;  // Of a graph.
 
   Scratch<Frame> frames_;
   Scratch<char8_t> ops_;  // Of the open frames, not yet cut.

@@ -118,8 +118,12 @@ TEST(Landmarks, ANewVersionOfATreeCostsLittle) {
   }
 }
 
-TEST(Graphs, AGraphCrossesAfterAFewWaitsWithFewAddresses) {
-  PacketHeaps heaps(2);
+class Graphs : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(WithRegionsOrNot, Graphs, testing::Bool());
+
+TEST_P(Graphs, AGraphCrossesAfterAFewWaitsWithFewAddresses) {
+  Heaps heaps(2, 0, {kSpark}, GetParam());
   const heap::Handle graph = ring(heaps[0]);
   const auto shared = heaps.share(0, 1, graph.get());
   EXPECT_EQ(wander(heaps[1], shared.value.get()), wander(heaps[0], graph.get()));
@@ -127,10 +131,10 @@ TEST(Graphs, AGraphCrossesAfterAFewWaitsWithFewAddresses) {
   EXPECT_LT(addresses(heaps[1]), kCells / 4);
 }
 
-TEST(Graphs, ManyWaysIntoAGraphDoNotCopyItManyTimes) {
+TEST_P(Graphs, ManyWaysIntoAGraphDoNotCopyItManyTimes) {
   constexpr size_t kReaders = 8;
   constexpr int kWays = 10;
-  PacketHeaps heaps(1 + kReaders);
+  Heaps heaps(1 + kReaders, 0, {kSpark}, GetParam());
   const heap::Handle graph = ring(heaps[0]);
   const auto total_bytes = [&] {
     uint64_t bytes = 0;

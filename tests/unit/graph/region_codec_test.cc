@@ -120,7 +120,13 @@ TEST_P(RegionCodec, ACycleStaysACycle) {
 }
 
 TEST_P(RegionCodec, CollectionsMayComeBetweenSlices) {
-  const heap::Handle copy = cross(heaps_[0].pair({}, tree(heaps_[0], GetParam() == 0 ? 19 : 15)));
+  // Its levels differ, so it is one region.
+  const auto striped = [&](const auto& self, uint32_t depth) -> Value {
+    if (depth == 0) return Value::small_word(1);
+    return heaps_[0].make(Header::make(Kind::Constructor, 1 + depth % 2, 2),
+                          {self(self, depth - 1), self(self, depth - 1)});
+  };
+  const heap::Handle copy = cross(heaps_[0].pair({}, striped(striped, GetParam() == 0 ? 19 : 15)));
   heaps_[0].is_sealing_held = true;
   heaps_[1].force(heaps_[1].force(copy.get()).pointer(1));
   int slices = 0;
@@ -142,7 +148,7 @@ TEST(RegionCodec, ASmallObjectThatManyShareIsDecodedOnce) {
   EXPECT_EQ(std::ranges::count(copy.pointers(), copy.pointer(1)), 70'000 - 1);
 }
 
-TEST(RegionCodec, AGraphIsNeverSealed) {
+TEST(RegionCodec, ADeepGraphIsSealedOnce) {
   RegionHeaps heaps(2);
   std::array<Value, 2> layer{Value::small_word(1), Value::small_word(1)};
   for (int depth = 0; depth < 5000; ++depth) {
@@ -153,7 +159,8 @@ TEST(RegionCodec, AGraphIsNeverSealed) {
   Value place = graph.get();
   for (int depth = 0; depth < 5000; ++depth) place = heaps[0].force(place).pointer(depth % 2);
   EXPECT_EQ(heaps[0].force(place), Value::small_word(1));
-  EXPECT_EQ(counters(heaps[1]).regions, 0);
+  EXPECT_LE(counters(heaps[1]).regions, 2);
+  EXPECT_LT(counters(heaps[1]).bytes_sent, 2 * 5000 * 10);
   EXPECT_LT(counters(heaps[0]).fetch_round_trips, 50);
 }
 

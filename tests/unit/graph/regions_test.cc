@@ -38,6 +38,16 @@ TEST(Regions, ALookUpOrTwoBringLittleOfALargeTree) {
   EXPECT_LT(counters(heaps[0]).bytes_sent, 16 * kTreeBytes / 8);
 }
 
+TEST(Regions, AVeryLargeTreeIsSealedInPartsAndOnlyWhereItIsRead) {
+  RegionHeaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth + 5));
+  EXPECT_EQ(probe(heaps[1], shared.value.get(), 0), Value::small_word(1));
+  const uint64_t sealed = counters(heaps[0]).regions;
+  probe_often(heaps[1], shared.value);
+  EXPECT_GT(counters(heaps[0]).regions, 2 * sealed);
+  EXPECT_LT(counters(heaps[1]).fetch_round_trips, 40);
+}
+
 TEST(Regions, ManyProbesCostFewWaitsFewAddressesAndBoundedMessages) {
   RegionHeaps heaps(2);
   const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth + 2));
