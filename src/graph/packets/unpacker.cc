@@ -10,6 +10,7 @@ namespace {
 
 // Room is reserved for so many objects at a time.
 constexpr size_t kStretchObjects = 512;
+constexpr size_t kInputsPerSpark = 4;
 
 }  // namespace
 
@@ -22,7 +23,13 @@ Value Unpacker::unpack_reply(ByteReader& in, PeerId sender, Value route) {
 
 std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   has_sparks_ = true;
+  leads_.clear();
   unpack(in, sender, {});
+  // So many whole regions are likely to be the shards of all the sparks.
+  const auto is_root = [](const Lead& lead) { return lead.piece == piece::kRoot; };
+  if (std::cmp_greater(std::ranges::count_if(leads_, is_root), kInputsPerSpark * roots_.size()))
+    std::erase_if(leads_, is_root);
+  tables_.regions.note_leads(leads_);
   yield_.frontier.bytes = 0;
   yield_.frontier.is_input = yield_.frontier.is_common = true;
   return roots_;
@@ -243,6 +250,8 @@ Value Unpacker::read_region(Place place) {
   const Value value = take_mention(tables_, mention, sender_, positions_.route_to(place.parent, place.field));
   if (value.is_evaluated()) mentions_.note_sighting(value, place);
   yield_.is_partial = yield_.is_partial || mention.label.address.origin == sender_;
+  if (has_sparks_ && !value.is_evaluated())
+    leads_.push_back({mention.label.address, mention.piece, mention.span});
   // The next loan is likely to mention it too.
   if (has_sparks_ && !value.is_immediate()) tables_.directory.cache(tables_.directory.name(value));
   return value;

@@ -1,5 +1,7 @@
 #include "graph/regions/buyer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -18,24 +20,21 @@ constexpr size_t kSmallPartBytes = size_t{64} << 10;
 constexpr int64_t kBytesPerCreditByte = 8;
 constexpr size_t kMembersPerBought = 16;  // When a family is pruned.
 constexpr uint32_t kReadingsOfAColumn = 4;
+constexpr uint64_t kLargestPerMeanColumn = 8;
+constexpr size_t kMaxHabits = 128;
 constexpr uint8_t kMaxRedirects = 8;
 // A relay may be waiting for a long seal, or may have lost its core.
 constexpr Duration kPatienceWithRelay = 2s;
 constexpr size_t kRememberedTasks = 4096;
 
-uint32_t column_of(const Region& region, uint32_t piece) {
-  if (region.label.column != kNoColumn || !region.is_known()) return region.label.column;
-  const std::vector<PieceRange>& columns = region.manifest().columns;
-  const auto found = std::ranges::find_if(
-      columns, [&](PieceRange column) { return column.first <= piece && piece < column.end; });
-  return found == columns.end() ? kNoColumn : found - columns.begin();
-}
-
 // A task may want only a look at the top of each of many large regions, and it waits for their seals too.
 bool earns(const Region& region, uint32_t piece) {
-  return piece != piece::kRoot ||
-         (region.label.column != kNoColumn && region.label.estimate_bytes < kSmallPartBytes);
+  return piece != piece::kRoot || region.is_rest || region.label.estimate_bytes < kSmallPartBytes;
 }
+
+bool is_entered(const Region& region) { return region.is_rooted || region.is_rest; }
+
+uint64_t serial_of(const Region* region) { return region->supply.serial; }
 
 bool is_bought(const Region* region) {
   return region->is_known() && region->supply.bought == region->manifest().pieces;
@@ -46,15 +45,17 @@ bool is_bought(const Region* region) {
 template <typename Visit>
 void visit_siblings(Family& family, const Visit& visit) {
   const std::vector<Region*>& members = family.members;
-  const size_t first = std::ranges::lower_bound(members, family.last.serial, {},
-                                                [](const Region* region) { return region->supply.serial; }) -
-                       members.begin();
-  const auto goes_on = [&](size_t index) { return members[index]->is_cut_off || visit(*members[index]); };
+  const size_t first = std::ranges::lower_bound(members, family.last.serial, {}, serial_of) - members.begin();
+  const auto goes_on = [&](size_t index) {
+    return members[index]->is_cut_off || !is_entered(*members[index]) || visit(*members[index]);
+  };
   const bool has_last = first < members.size() && members[first]->supply.serial == family.last.serial;
   for (size_t index = first; index < members.size(); ++index) {
     const uint32_t column = members[index]->label.column;
     const bool is_in_row =
-        index == first ? has_last : column != kNoColumn && column > members[index - 1]->label.column;
+        index == first
+            ? has_last
+            : members[index]->is_rest || (column != kNoColumn && column > members[index - 1]->label.column);
     if (!(family.is_crossed || is_in_row) || !goes_on(index)) return;
   }
   if (!family.is_crossed) return;
@@ -79,13 +80,18 @@ void Buyer::want(Value remote, uint64_t task) {
                     tables_.host.now()});
   ++tables_.counters.fetch_round_trips;
   if (family.waits++ == 0) buying_.push_back(&family);
-  note_place(family,
-             {region.supply.serial, region.supply.cohort, column_of(region, reference.piece),
-              region.label.column != kNoColumn},
-             task);
+  if (is_entered(region))
+    note_place(family,
+               {region.supply.serial, region.supply.cohort, region.column_of(reference.piece),
+                region.label.column != kNoColumn},
+               task);
   earn(family, region.home(), earns(region, reference.piece) ? 1 : 0, {});
+  if (family.is_read_in_columns()) buy_habits(family);
   ask_for(region, reference.piece, reference.span);
-  family.is_read_in_columns() ? buy_column(family, family.last.column) : buy_whole(family);
+  sort_leads();
+  buy_leads(family);
+  if (is_entered(region))
+    family.is_read_in_columns() ? buy_column(family, family.last.column) : buy_whole(family);
   post_.flush();
 }
 
@@ -93,6 +99,7 @@ bool Buyer::hand_over(Value remote) {
   const Reference reference = Reference::of(remote);
   const char8_t* const bytes = reference.region().bytes_of(reference.piece);
   if (bytes == nullptr || !tables_.regions.is_long(bytes)) return false;
+  reference.region().is_due = true;
   tables_.machine.resolve(remote, reference.make(tables_.heap));
   return true;
 }
@@ -158,6 +165,13 @@ void Buyer::wake() {
       ask_for(region, wait.piece, wait.span);
       return false;
     }
+    spdlog::trace(
+        "wait at {:.6f} on {}: {} us for piece {} of region {} of {}, family {}, {} bytes, credit {}",
+        seconds(wait.since.time_since_epoch()), tables_.options.self.address.str(),
+        (tables_.host.now() - wait.since) / 1us, static_cast<int32_t>(wait.piece),
+        static_cast<uint32_t>(region.label.address.slot), tables_.links.peer(region.home()).address.str(),
+        region.label.family, region.is_known() ? region.manifest().bytes : 0,
+        region.supply.family->credit_bytes);
     if (earns(region, wait.piece))
       earn(*region.supply.family, region.home(), 0, tables_.host.now() - wait.since);
     return true;
@@ -169,6 +183,11 @@ void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
   if (family.places.size() == kRememberedTasks) family.places.clear();
   place.readings = family.readings_of(place.column);
   family.last = place;
+  if (place.column != kNoColumn) {
+    std::erase_if(family.habits, [&](Family::Habit habit) { return habit.column == place.column; });
+    if (family.habits.size() == kMaxHabits) family.habits.erase(family.habits.begin());
+    family.habits.push_back({place.column, place.readings, family.all_readings});
+  }
   const auto [found, is_new] = family.places.try_emplace(task, place);
   const Family::Place before = found->second;
   const bool is_later_part = place.is_part && place.column > before.column &&
@@ -226,19 +245,88 @@ void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
 }
 
 void Buyer::buy_column(Family& family, uint32_t column) {
-  const auto head_bytes = static_cast<int64_t>(2 * tables_.regions.sizes().piece_bytes);
   visit_siblings(family, [&](Region& region) {
-    if (family.credit_bytes <= 0) return false;
-    if (region.label.column != kNoColumn) return region.label.column != column || buy_rest(region);
-    if (region.state() == Region::State::Named) open(region, {}, head_bytes);
-    if (column == kNoColumn) return true;
-    if (!region.is_known()) {
-      if (std::ranges::count(region.supply.columns, column) == 0) region.supply.columns.push_back(column);
-    } else {
-      ask_for_column(region, column);
-    }
-    return true;
+    buy_columns(region, {&column, column == kNoColumn ? 0U : 1U});
+    return family.credit_bytes > 0;
   });
+}
+
+void Buyer::buy_habits(Family& family) {
+  const std::span fresh(std::ranges::upper_bound(family.members, family.habit_serial, {}, serial_of),
+                        family.members.end());
+  if (fresh.empty()) return;
+  family.habit_serial = serial_of(fresh.back());
+  if (!family.is_crossed) return;
+  for (Family::Habit& habit : family.habits) {
+    if (const uint32_t readings = family.readings_of(habit.column); readings != habit.readings)
+      habit = {habit.column, readings, family.all_readings};
+  }
+  // It has been passed over, while a good part of the others have been read.
+  std::erase_if(family.habits, [&, others = 2 + family.habits.size() / 4](const Family::Habit& habit) {
+    return habit.bought > 0 && family.all_readings - habit.family_readings >
+                                   others * std::max<uint64_t>(habit.bought, kReadingsOfAColumn);
+  });
+  std::vector<uint32_t> columns;
+  for (Family::Habit& habit : family.habits) {
+    columns.push_back(habit.column);
+    habit.bought += std::ranges::count_if(fresh, [&](const Region* region) {
+      return region->label.column == kNoColumn || region->label.column == habit.column;
+    });
+  }
+  for (Region* region : fresh) buy_columns(*region, columns);
+}
+
+void Buyer::buy_columns(Region& region, std::span<const uint32_t> columns) {
+  const Family& family = *region.supply.family;
+  if (region.is_cut_off || family.credit_bytes <= 0) return;
+  if (region.label.column != kNoColumn) {
+    if (std::ranges::count(columns, region.label.column) > 0) buy_rest(region);
+  } else if (region.state() == Region::State::Named) {
+    const uint64_t column_bytes = std::max(family.column_bytes, tables_.regions.sizes().piece_bytes);
+    open(region,
+         {.budget_bytes = kLargestPerMeanColumn * column_bytes, .columns = {columns.begin(), columns.end()}},
+         static_cast<int64_t>((1 + columns.size()) * column_bytes));
+  } else if (region.is_known()) {
+    for (const uint32_t column : columns) ask_for_column(region, column);
+  } else {
+    region.supply.columns.insert(region.supply.columns.end(), columns.begin(), columns.end());
+  }
+}
+
+void Buyer::sort_leads() {
+  for (const Lead& lead : tables_.regions.take_leads()) {
+    const Region* region = tables_.regions.find(lead.address);
+    if (region == nullptr || region->is_own() || piece::is_exit(lead.piece)) continue;
+    std::vector<Lead>& leads = region->supply.family->leads;
+    if (leads.size() == Lead::kMostKept) leads.erase(leads.begin(), leads.begin() + Lead::kMostKept / 2);
+    leads.push_back(lead);
+  }
+}
+
+void Buyer::buy_leads(Family& family) {
+  std::vector<Lead> later;
+  for (; family.credit_bytes > 0 && !family.leads.empty(); family.leads.pop_back()) {
+    if (!buy(family.leads.back())) later.push_back(family.leads.back());
+  }
+  family.leads.insert(family.leads.end(), later.rbegin(), later.rend());
+}
+
+bool Buyer::buy(const Lead& lead) {
+  Region* region = tables_.regions.find(lead.address);
+  if (region == nullptr) return true;
+  const Family& family = *region->supply.family;
+  const auto credit_bytes = static_cast<uint64_t>(family.credit_bytes);
+  if (lead.piece == piece::kRoot) {
+    if (!family.has_columns || region->label.column != kNoColumn) buy_rest(*region);
+  } else if (region->state() == Region::State::Named) {
+    open(*region, {lead.piece, lead.span, credit_bytes},
+         static_cast<int64_t>(std::min(credit_bytes, lead.span * tables_.regions.sizes().piece_bytes)));
+  } else if (!region->is_known()) {
+    return false;
+  } else if (lead.piece < region->manifest().pieces) {
+    ask(*region, region->below(lead.piece, lead.span, credit_bytes, false), false);
+  }
+  return true;
 }
 
 void Buyer::ask_for_column(Region& region, uint32_t column) {
@@ -295,9 +383,11 @@ bool Buyer::can_spend() const {
 
 void Buyer::spend() {
   heard_ = tables_.regions.heard();
+  sort_leads();
   for (Family* family : buying_) {
     earn(*family, kSelf, 0, {});
-    if (!family->is_read_in_columns()) buy_whole(*family);
+    buy_leads(*family);
+    family->is_read_in_columns() ? buy_habits(*family) : buy_whole(*family);
   }
   post_.flush();
 }
@@ -356,18 +446,20 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   if (pieces <= manifest.commons || pieces >= piece::kFirstExit || exits > piece::kMaxExits ||
       manifest.bytes >> 40 != 0 || manifest.bytes / sizeof(piece::Prefix) < pieces)
     throw Error("malformed region: a bad manifest");
-  std::vector<Region::Label> bases(in.count());
-  for (Region::Label& base : bases) base = read_label(in, tables_.links.read_address(in, from));
+  std::vector<std::pair<Region::Label, bool>> bases(in.count());
+  for (auto& base : bases) base = {read_label(in, tables_.links.read_address(in, from)), in.byte() != 0};
   manifest.columns.resize(in.count());
   for (PieceRange& column : manifest.columns) column = read_range(in, manifest.pieces);
-  const PieceRange promised = read_range(in, manifest.pieces);
+  std::vector<PieceRange> promised(in.count());
+  for (PieceRange& range : promised) range = read_range(in, manifest.pieces);
 
   Region* region = tables_.regions.find(address);
   if (region == nullptr || region->state() != Region::State::Busy || region->supply.source != from) return;
   if (pieces * 2 * sizeof(Value) > tables_.heap.limit_bytes()) return tables_.regions.cut_off(*region);
   const bool is_held = tables_.regions.is_held(*region);
-  for (const Region::Label& label : bases) {
+  for (const auto& [label, is_rest] : bases) {
     Region& base = tables_.regions.hear_of(label);
+    if (is_rest) base.is_rest = true;
     if (is_held && !base.is_own() && !tables_.regions.is_held(base))
       base.card.pointer(Card::kKeeper) = region->card;
     if (base.home() == region->home() && base.state() == Region::State::Named && !base.is_cut_off)
@@ -384,11 +476,14 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   const uint64_t bytes = region->manifest().bytes;
   family.mean_bytes = family.mean_bytes == 0 ? bytes : (family.mean_bytes + bytes) / 2;
   family.has_columns = !region->manifest().columns.empty() || region->label.column != kNoColumn;
-  family.credit_bytes += std::exchange(supply.charged_bytes, 0) -
-                         static_cast<int64_t>(promised.size() * region->mean_piece_bytes());
+  family.column_bytes = family.mean_bytes / std::max<size_t>(region->manifest().columns.size(), 1);
+  family.credit_bytes += std::exchange(supply.charged_bytes, 0);
   supply.is_asked.resize(pieces);
-  std::fill(supply.is_asked.begin() + promised.first, supply.is_asked.begin() + promised.end, true);
-  expect(*region, promised.size());
+  for (const auto [first, end] : promised)
+    std::fill(supply.is_asked.begin() + first, supply.is_asked.begin() + end, true);
+  const int64_t coming = std::ranges::count(supply.is_asked, true);
+  family.credit_bytes -= coming * static_cast<int64_t>(region->mean_piece_bytes());
+  expect(*region, coming);
   expect(*region, -1);
   for (const uint32_t column : std::exchange(supply.columns, {})) ask_for_column(*region, column);
 }

@@ -5,9 +5,11 @@
 // Note [Credit]), which buys the rest of the region that a task last waited for. Once one task has waited for
 // two of them it buys the others too, in the order in which this node heard of them. So a shard that only its
 // owner reads is never asked for.
+// Before those come its leads. A region to whose root nothing here has led is bought only by its leads.
 //
 // Of regions with columns it buys only the column that was waited for, as an exchange needs, until one task
-// has waited for two columns of the same region.
+// has waited for two columns of the same region. A node mostly reads the same columns in each round, so it
+// buys those as soon as it hears of further regions, for as long as they are read.
 #pragma once
 
 #include <cstdint>
@@ -72,7 +74,13 @@ class Buyer {
   void earn(Family& family, PeerId source, uint64_t waits, Duration waited);
   void ask_for(Region& region, uint32_t piece, uint32_t span);
   void buy_column(Family& family, uint32_t column);
+  void buy_columns(Region& region, std::span<const uint32_t> columns);
   void ask_for_column(Region& region, uint32_t column);
+  void buy_habits(Family& family);
+  void sort_leads();
+  void buy_leads(Family& family);
+  // Returns whether it is done with the lead.
+  bool buy(const Lead& lead);
   void buy_whole(Family& family);
   // Returns whether the region has been bought whole.
   bool buy_rest(Region& region);

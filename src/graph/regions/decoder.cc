@@ -40,6 +40,7 @@ Value Decoder::decode(const Reference& reference, bool is_lasting) {
   numbered_.clear();
   nodes_.clear();
   others_.clear();
+  leads_.clear();
   open_.clear();
   const char8_t* const bytes = region_->bytes_of(reference.piece);
   const char8_t* const ops = bytes + sizeof(piece::Prefix);
@@ -243,6 +244,13 @@ Value Decoder::take_mention(uint8_t op, const char8_t*& at, Value* place) {
           found != region_->stand_ins.end())
         return region_->card.pointer(Card::kOutlets)
             .pointer(manifest.bases.size() + manifest.exits + found->second);
+    }
+    if (Region& base = reference.region(); op == piece::kForeign && !base.is_own()) {
+      if (reference.piece == piece::kRoot) {
+        base.is_rooted = true;
+      } else if (base.bytes_of(reference.piece) == nullptr) {
+        leads_.push_back({base.label.address, reference.piece, reference.span});
+      }
     }
     if (op == piece::kPiece && try_small(reference.piece, place)) return *place;
   }

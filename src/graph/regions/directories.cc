@@ -10,7 +10,9 @@ namespace {
 
 constexpr size_t kLeastColumns = 8;
 constexpr size_t kMaxArrayColumns = 4096;
-constexpr size_t kMaxSpineObjects = 1024;
+constexpr size_t kMaxListCells = 1024;
+constexpr size_t kMaxTreeNodes = 4096;
+constexpr size_t kObjectsPerSample = 64;
 constexpr size_t kLeastColumnBytes = 128;
 constexpr size_t kStepsPerSample = 64;
 
@@ -28,12 +30,12 @@ bool is_directory(Value value) {
   SizeEstimate estimate;
   size_t objects = 0;
   size_t samples = 0;
-  size_t large = 0;
+  size_t bytes = 0;
+  const size_t most_objects = value.header().raws() == 0 ? kMaxListCells : kMaxTreeNodes;
   for (std::vector<Value> spine{value}; !spine.empty();) {
     const Value object = spine.back();
     spine.pop_back();
-    const bool is_sample = std::has_single_bit(++objects);
-    size_t bytes = 0;
+    const bool is_sample = std::has_single_bit(++objects) || objects % kObjectsPerSample == 0;
     for (size_t field = 0; field < object.header().pointer_count(); ++field) {
       const Value child = follow(object.pointer(field));
       // The right edge of a tree ends in a leaf.
@@ -50,10 +52,10 @@ bool is_directory(Value value) {
       }
     }
     samples += is_sample ? 1 : 0;
-    large += bytes >= kLeastColumnBytes ? 1 : 0;
-    if (objects > kMaxSpineObjects || samples > 2 * large + 3) return false;
+    // The elements may differ much in size.
+    if (objects > most_objects || samples > 8 * bytes / kLeastColumnBytes + 5) return false;
   }
-  return 2 * objects >= kLeastColumns && 2 * large > samples;
+  return 2 * objects >= kLeastColumns && bytes > samples * kLeastColumnBytes;
 }
 
 }  // namespace lazuli::graph

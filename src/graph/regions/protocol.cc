@@ -20,15 +20,20 @@ void Opening::write(ByteWriter& out) const {
   out.byte(takes_columns ? 1 : 0);
   out.byte(is_awaited ? 1 : 0);
   out.byte(is_direct ? 1 : 0);
+  out.varint(columns.size());
+  for (const uint32_t column : columns) out.varint(column);
 }
 
 Opening Opening::read(ByteReader& in) {
-  return {static_cast<uint32_t>(in.varint() - 1),
-          static_cast<uint32_t>(in.varint()),
-          in.varint(),
-          in.byte() != 0,
-          in.byte() != 0,
-          in.byte() != 0};
+  Opening opening{static_cast<uint32_t>(in.varint() - 1),
+                  static_cast<uint32_t>(in.varint()),
+                  in.varint(),
+                  in.byte() != 0,
+                  in.byte() != 0,
+                  in.byte() != 0};
+  opening.columns.resize(in.count());
+  for (uint32_t& column : opening.columns) column = static_cast<uint32_t>(in.varint());
+  return opening;
 }
 
 void write_label(ByteWriter& out, const Region::Label& label) {

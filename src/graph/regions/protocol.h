@@ -3,7 +3,7 @@
 //     reader                                     its source
 //       |---- open: a piece, and a budget ---------->|   which seals the region, if it has yet to
 //       |<--- redirect: a relay ---------------------|   or else:
-//       |<--- manifest, with the range that follows -|
+//       |<--- manifest, with the ranges that follow -|
 //       |<--- pieces --------------------------------|
 //       |---- ask: a range ------------------------->|
 //       |<--- pieces --------------------------------|
@@ -32,7 +32,8 @@ struct Opening {
   uint64_t budget_bytes = 0;  // For what lies below the piece, which comes in any case.
   bool takes_columns = false;
   bool is_awaited = false;
-  bool is_direct = false;  // It must not be redirected.
+  bool is_direct = false;         // It must not be redirected.
+  std::vector<uint32_t> columns;  // To come too, if it has them.
 
   void write(ByteWriter& out) const;
   static Opening read(ByteReader& in);

@@ -24,6 +24,14 @@ PieceRange Region::below(uint32_t piece, uint32_t span, uint64_t budget_bytes, b
           end};
 }
 
+uint32_t Region::column_of(uint32_t piece) const {
+  if (label.column != kNoColumn || !is_known()) return label.column;
+  const std::vector<PieceRange>& columns = manifest_.columns;
+  const auto found = std::ranges::find_if(
+      columns, [&](PieceRange column) { return column.first <= piece && piece < column.end; });
+  return found == columns.end() ? kNoColumn : found - columns.begin();
+}
+
 PieceRange Region::add(uint32_t first, uint64_t total_bytes, uint64_t offset_bytes, std::string_view bytes) {
   if (total_bytes > manifest_.bytes || offset_bytes > total_bytes ||
       bytes.size() > total_bytes - offset_bytes)

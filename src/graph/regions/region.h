@@ -130,6 +130,8 @@ class Region {
   // columns nothing lies, unless it `takes_columns`.
   [[nodiscard]] PieceRange below(uint32_t piece, uint32_t span, uint64_t budget_bytes,
                                  bool takes_columns) const;
+  // The column that a piece belongs to, or kNoColumn. It need not be Known.
+  [[nodiscard]] uint32_t column_of(uint32_t piece) const;
   // Takes the next `bytes` of a run of pieces, and returns their range once the run is whole. Only a run of
   // one long piece comes in parts. Throws Error if they are no pieces, or not its own.
   PieceRange add(uint32_t first, uint64_t total_bytes, uint64_t offset_bytes, std::string_view bytes);
@@ -158,9 +160,12 @@ class Region {
   bool is_headless = false;       // Likewise: a packet does not copy its top. See Note [Heads].
   // These four are for its home. See Note [Outboxes].
   bool is_outbox = false;
-  bool is_unasked = false;         // It was sealed before anybody asked, and nobody has since.
-  bool is_self_contained = false;  // Decoding it here needs no route, whatever is lost.
-  StandIns stand_ins;              // What an outbox's mentions of other regions stood for, to make it so.
+  bool is_unasked = false;           // It was sealed before anybody asked, and nobody has since.
+  bool is_self_contained = false;    // Decoding it here needs no route, whatever is lost.
+  StandIns stand_ins;                // What an outbox's mentions of other regions stood for, to make it so.
+  std::atomic<bool> is_due = false;  // A task has been woken to decode it, so its bytes are not dropped.
+  std::atomic<bool> is_rooted = false;  // This node has had a reference to its root.
+  std::atomic<bool> is_rest = false;    // The seal of another region has left it over.
   std::atomic<bool> is_cut_off = false;
   std::atomic<bool> is_declined =
       false;  // It turned out lazy, a graph or too large, so its root is just an exit.

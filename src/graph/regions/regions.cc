@@ -86,7 +86,6 @@ bool Regions::open(Value remote) {
   Value& field = reference.parent.pointer(reference.field);
   if (load(field) != remote) return true;
   if (std::exchange(reference.is_column, false) && !reference.region().is_cut_off) {
-    if (Family* family = reference.region().supply.family) ++family->readings_of(reference.field);
     __atomic_store_n(&field.bits, reference.make(tables_.heap, true).bits, __ATOMIC_RELEASE);
   } else if (value.is_evaluated() && !tables_.heap.is_young(value)) {
     // Only a major collection would remove the indirection.
@@ -120,8 +119,15 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   }
   const size_t length = piece::prefix_at(bytes).length;
   decoded_bytes_.fetch_add(decoder.read_bytes(), std::memory_order_relaxed);
-  if (region.supply.family != nullptr)
-    region.supply.family->decoded_bytes.fetch_add(length, std::memory_order_relaxed);
+  if (Family* family = region.supply.family) {
+    family->decoded_bytes.fetch_add(length, std::memory_order_relaxed);
+    if (reference.is_column || (is_root && region.label.column != kNoColumn)) {
+      ++family->readings_of(region.column_of(reference.piece));
+      ++family->all_readings;
+    }
+  }
+  if (region.is_due) region.is_due = false;
+  note_leads(decoder.leads());
   for (const auto& [piece, object] : decoder.others()) origins_.fill({&region, piece}, object, false);
   if (!value.is_evaluated() || value.is_immediate()) return value;
   const bool is_small =
@@ -269,6 +275,18 @@ Region& Regions::hear_of(const Region::Label& label) {
   return region;
 }
 
+void Regions::note_leads(std::span<const Lead> leads) {
+  if (leads.empty()) return;
+  const std::scoped_lock lock(mutex_);
+  if (leads_.size() < Lead::kMostKept) leads_.insert(leads_.end(), leads.rbegin(), leads.rend());
+  ++heard_;
+}
+
+std::vector<Lead> Regions::take_leads() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(leads_, {});
+}
+
 bool Regions::is_held(const Region& region) {
   Value keeper = region.card;
   for (; Card::is(keeper); keeper = follow(keeper.pointer(Card::kKeeper))) {
@@ -307,7 +325,7 @@ void Regions::cut_off(Region& region) {
 
 void Regions::drop_bytes() {
   for_each([](Region& region) {
-    if (!region.is_own() && !region.is_cut_off) region.drop_bytes();
+    if (!region.is_own() && !region.is_cut_off && !region.is_due) region.drop_bytes();
   });
 }
 

@@ -78,6 +78,7 @@ class Regions : public machine::Opener {
   bool has_graphs(uint32_t family);
   // Whether a piece takes so long to decode that it should not be done in a pause, or twice at once.
   [[nodiscard]] bool is_long(const char8_t* piece) const;
+  void note_leads(std::span<const Lead> leads);
   // Null if it is unknown, or cut off.
   Region* find(Address address);
   [[nodiscard]] size_t bytes() const { return bytes_ + origins_.bytes(); }
@@ -97,8 +98,10 @@ class Regions : public machine::Opener {
   void empty_outboxes();
   // Finds another node's region, or makes a record of it, with no keeper yet.
   Region& hear_of(const Region::Label& label);
-  // How many of those there have been.
+  // It rises with each of those, and with new leads.
   [[nodiscard]] uint64_t heard() const { return heard_; }
+  // Since the last call.
+  std::vector<Lead> take_leads();
   // Whether a hold of this node keeps it at its home.
   bool is_held(const Region& region);
   // The one that other nodes hold.
@@ -150,7 +153,7 @@ class Regions : public machine::Opener {
   Origins origins_;
   std::vector<std::unique_ptr<Decoder>> decoders_;  // By evaluator.
   absl::node_hash_map<uint32_t, Family> families_;
-  uint64_t heard_ = 0;
+  std::atomic<uint64_t> heard_ = 0;
   absl::flat_hash_map<std::pair<Address, uint32_t>, Value> repairs_;  // By region and piece. Weak.
   std::vector<Address> foreseen_;                                     // To be sealed unasked.
   std::vector<Address> full_outboxes_;                                // Their seals have begun.
@@ -162,6 +165,7 @@ class Regions : public machine::Opener {
   std::vector<std::unique_ptr<Region>> all_;
   absl::flat_hash_map<Address, Region*> by_address_;
   uint64_t declared_ = 0;
+  std::vector<Lead> leads_;
   absl::flat_hash_map<uint32_t, Declines> declines_;  // By family.
   absl::flat_hash_set<uint32_t> graph_families_;
 };

@@ -256,7 +256,7 @@ inline void Sealer::end_vertex() {
 
 void Sealer::put_rest(Value object) {
   const Origin rest = regions_.declare(object, region_.label.family, manifest_.bytes + ops_.size());
-  if (rest) rests_.push_back(rest.region);
+  if (rest) rests_.emplace_back(rest.region)->is_rest = true;
   rest ? put_foreign(object, rest, 0) : put_exit(object);
 }
 

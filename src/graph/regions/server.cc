@@ -22,12 +22,21 @@ std::string_view view_of(const char8_t* piece) {
   return {reinterpret_cast<const char*>(piece), sizeof(piece::Prefix) + piece::prefix_at(piece).length};
 }
 
-PieceRange range_for(const Region& region, const Opening& opening, size_t piece_bytes) {
+std::vector<PieceRange> ranges_for(const Region& region, const Opening& opening, size_t piece_bytes) {
   const Manifest& manifest = region.manifest();
-  if (manifest.bytes <= kPiecesPerWhole * piece_bytes) return {0, manifest.pieces};
-  return region.index_of(opening.piece) < manifest.pieces
-             ? region.below(opening.piece, opening.span, opening.budget_bytes, opening.takes_columns)
-             : PieceRange{};
+  if (manifest.bytes <= kPiecesPerWhole * piece_bytes) return {{0, manifest.pieces}};
+  if (region.index_of(opening.piece) >= manifest.pieces) return {};
+  std::vector ranges{region.below(opening.piece, opening.span, opening.budget_bytes, opening.takes_columns)};
+  if (opening.takes_columns || opening.piece != piece::kRoot) return ranges;
+  const auto add = [&](PieceRange range) {
+    if (range.size() > 0)
+      ranges.push_back(region.below(range.end - 1, range.size(), opening.budget_bytes, false));
+  };
+  for (const uint32_t column : opening.columns) {
+    if (column < manifest.columns.size()) add(manifest.columns[column]);
+  }
+  if (ranges.size() > 1) add({0, manifest.commons});
+  return ranges;
 }
 
 }  // namespace
@@ -58,7 +67,7 @@ void RegionServer::on_ask(ByteReader& in, PeerId from, Address address) {
   if (region == nullptr) return;
   if (!region->is_known() || range.end > region->manifest().pieces)
     return static_cast<void>(post_.add(from, RegionStep::Missing, address));
-  Request request{from, {tables_.heap, region->card}, std::nullopt, range, is_awaited};
+  Request request{from, {tables_.heap, region->card}, std::nullopt, {range}, is_awaited};
   if (!answer(request)) requests_.push_back(std::move(request));
 }
 
@@ -97,15 +106,18 @@ bool RegionServer::answer(Request& request) {
     region.is_own() ? seals_.add(region, request.is_awaited) : buyer_.open(region, *request.opening, 0);
   if (!region.is_known()) return false;
   if (const std::optional<Opening> opening = std::exchange(request.opening, std::nullopt)) {
-    request.range = range_for(region, *opening, tables_.regions.sizes().piece_bytes);
-    send_manifest(request.peer, region, request.range);
+    request.ranges = ranges_for(region, *opening, tables_.regions.sizes().piece_bytes);
+    send_manifest(request.peer, region, request.ranges);
   }
-  send_pieces(request, region);
-  if (request.range.size() > 0) buyer_.ask(region, request.range, request.is_awaited);
-  return request.range.size() == 0;
+  for (PieceRange& range : request.ranges) {
+    send_pieces(request, region, range);
+    if (range.size() > 0) buyer_.ask(region, range, request.is_awaited);
+  }
+  std::erase_if(request.ranges, [](PieceRange range) { return range.size() == 0; });
+  return request.ranges.empty();
 }
 
-void RegionServer::send_manifest(PeerId to, const Region& region, PieceRange promised) {
+void RegionServer::send_manifest(PeerId to, const Region& region, std::span<const PieceRange> promised) {
   const Manifest& manifest = region.manifest();
   ByteWriter& out = post_.add(to, RegionStep::Manifest, region.label.address);
   for (const uint64_t number :
@@ -115,16 +127,17 @@ void RegionServer::send_manifest(PeerId to, const Region& region, PieceRange pro
   for (const Region* base : manifest.bases) {
     tables_.links.write_address(out, base->label.address, to);
     write_label(out, base->label);
+    out.byte(base->is_rest ? 1 : 0);
   }
   out.varint(manifest.columns.size());
   for (const PieceRange column : manifest.columns) write_range(out, column);
-  write_range(out, promised);
+  out.varint(promised.size());
+  for (const PieceRange range : promised) write_range(out, range);
 }
 
 // The last pieces go first, since they lead to the others. It stops at one that is not here.
-void RegionServer::send_pieces(Request& request, const Region& region) {
+void RegionServer::send_pieces(Request& request, const Region& region, PieceRange& range) {
   const size_t message_bytes = tables_.regions.sizes().message_bytes;
-  PieceRange& range = request.range;
   const auto next = [&] { return range.size() > 0 ? region.bytes_of(range.end - 1) : nullptr; };
   while (next() != nullptr) {
     const size_t most_bytes = request.is_awaited ? std::min(message_bytes, kUrgentBytes) : message_bytes;

@@ -35,7 +35,7 @@ class RegionServer {
     PeerId peer = kNoPeer;
     heap::Handle card;
     std::optional<Opening> opening;  // Until the manifest has been sent.
-    PieceRange range;                // That is left.
+    std::vector<PieceRange> ranges;  // That are left.
     bool is_awaited = false;
   };
 
@@ -45,8 +45,8 @@ class RegionServer {
   PeerId relay_for(Region& region, PeerId reader);
   // Returns whether it has been answered in full.
   bool answer(Request& request);
-  void send_manifest(PeerId to, const Region& region, PieceRange promised);
-  void send_pieces(Request& request, const Region& region);
+  void send_manifest(PeerId to, const Region& region, std::span<const PieceRange> promised);
+  void send_pieces(Request& request, const Region& region, PieceRange& range);
 
   Tables& tables_;
   RegionPost& post_;

@@ -18,6 +18,15 @@ class Region;
 
 inline constexpr uint32_t kNoColumn = UINT32_MAX;
 
+// A reference that a task has been handed, to what is not here: by a loan, or by a piece of another region.
+struct Lead {
+  static constexpr size_t kMostKept = size_t{1} << 16;
+
+  Address address;
+  uint32_t piece = 0;
+  uint32_t span = 0;
+};
+
 struct Family {
   // Where a task last waited.
   struct Place {
@@ -28,16 +37,28 @@ struct Family {
     uint32_t readings = 0;  // Of that column, by then.
   };
 
+  // A column that this node has waited for, and is likely to read in the next round too.
+  struct Habit {
+    uint32_t column = 0;
+    uint32_t readings = 0;  // These two are as of when it was last seen to have been read.
+    uint64_t family_readings = 0;
+    uint64_t bought = 0;  // Since then.
+  };
+
   std::vector<Region*>
       members;  // Those that have yet to be bought whole, in the order in which it heard of them.
   std::atomic<uint64_t> decoded_bytes = 0;
-  std::array<std::atomic<uint32_t>, 256>
-      readings{};  // Of the columns of arrays, by the low byte of the index.
+  std::array<std::atomic<uint32_t>, 1024> readings{};  // Of columns, by the low bits of the index.
+  std::atomic<uint64_t> all_readings = 0;
   int64_t credit_bytes = 0;
   uint64_t waits = 0;
   Place last;
+  std::vector<Lead> leads;  // The last is bought first.
+  std::vector<Habit> habits;
+  uint64_t habit_serial = 0;                    // Of the last member that they were bought from.
   absl::flat_hash_map<uint64_t, Place> places;  // By task.
   uint64_t mean_bytes = 0;                      // Of the latest whose manifests have come.
+  uint64_t column_bytes = 0;                    // Likewise.
   bool has_columns = false;                     // Likewise.
   bool is_crossed = false;                      // A task has waited for two of them.
   bool is_read_in_rows = false;                 // A task has waited for two columns of one.

@@ -45,7 +45,7 @@ TEST(Regions, AVeryLargeTreeIsSealedInPartsAndOnlyWhereItIsRead) {
   const uint64_t sealed = counters(heaps[0]).regions;
   probe_often(heaps[1], shared.value);
   EXPECT_GT(counters(heaps[0]).regions, 2 * sealed);
-  EXPECT_LT(counters(heaps[1]).fetch_round_trips, 40);
+  EXPECT_LT(counters(heaps[1]).fetch_round_trips, 32 * kTreeBytes / 100'000);
 }
 
 TEST(Regions, ManyProbesCostFewWaitsFewAddressesAndBoundedMessages) {
@@ -210,7 +210,10 @@ class Outboxes : public testing::TestWithParam<std::tuple<Kind, size_t>> {
   static constexpr int64_t kLength = 100;
   static constexpr size_t kPartBytes = 11 * kLength;
 
-  Outboxes() {
+  Outboxes() { make_round(); }
+
+  void make_round() {
+    results_.clear();
     for (size_t row = 0; row < kRows; ++row) {
       Heaps::Node& maker = heaps_[1 + row % 3];
       Value box =
@@ -250,6 +253,24 @@ TEST_P(Outboxes, AReaderOfOneColumnGetsLittleElseInAFewWaits) {
     EXPECT_LE(waits() - before, 4);
   }
   EXPECT_LT(bytes_sent(), kRows * (3 * kPartBytes + 30 * columns_));
+}
+
+TEST_P(Outboxes, TheColumnsOfTheLastRoundComeUnaskedUntilTheyAreNoLongerRead) {
+  const auto round = [&](size_t first) {
+    const size_t before = bytes_sent();
+    make_round();
+    for (size_t column = first; column < first + 4; ++column, ++heaps_[0].task) {
+      for (size_t row = 0; row < kRows; ++row) read(row, column);
+    }
+    return bytes_sent() - before;
+  };
+  round(0);
+  const uint64_t before = waits();
+  const size_t steady_bytes = round(0);
+  EXPECT_EQ(waits(), before);
+  round(10);
+  round(10);
+  EXPECT_LT(round(10), steady_bytes * 5 / 4);
 }
 
 TEST_P(Outboxes, AReaderOfOneRowGetsThatAndNoOther) {
