@@ -372,6 +372,12 @@ Time GlobalHeap::step(Time now) {
 
 bool GlobalHeap::is_streaming() const { return parts_->exchange.is_streaming(); }
 
+void GlobalHeap::on_idle() {
+  if (has_seals() || !parts_->tables.regions.has_likely()) return;
+  const heap::Heap::Access access(parts_->tables.heap);
+  parts_->tables.regions.foresee_more();
+}
+
 bool GlobalHeap::has_seals() const { return parts_->exchange.seals().has_waiting(); }
 
 bool GlobalHeap::seal() { return parts_->exchange.seals().run(); }

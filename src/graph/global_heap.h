@@ -90,6 +90,8 @@ class GlobalHeap {
   // Does that. It needs only Access. Returns whether step() is due.
   bool stream();
 
+  // An evaluator has nothing to do. It needs no pause, and stream() may then be due.
+  void on_idle();
   // Whether a region waits to be sealed. Its readers wait too, so that comes before any slice. Any evaluator
   // may call these two, and the first needs no Access.
   [[nodiscard]] bool has_seals() const;

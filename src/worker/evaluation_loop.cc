@@ -106,6 +106,7 @@ Time Evaluation::serve(Time& now) {
   }
   pauses_.end(now);
   if (ending_) return kNever;
+  if (scheduler_.next_work(now) > now) global_heap_.on_idle();
   is_streaming_ = global_heap_.is_streaming() && stream(now);
   return is_streaming_ ? now : std::min({courier_.send_letters(now), global_heap_.push_entries(now), due()});
 }

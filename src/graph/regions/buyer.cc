@@ -262,7 +262,7 @@ void Buyer::buy_habits(Family& family) {
       habit = {habit.column, readings, family.all_readings};
   }
   // It has been passed over, while a good part of the others have been read.
-  std::erase_if(family.habits, [&, others = 2 + family.habits.size() / 4](const Family::Habit& habit) {
+  std::erase_if(family.habits, [&, others = 1 + family.habits.size() / 4](const Family::Habit& habit) {
     return habit.bought > 0 && family.all_readings - habit.family_readings >
                                    others * std::max<uint64_t>(habit.bought, kReadingsOfAColumn);
   });

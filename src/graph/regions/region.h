@@ -170,7 +170,7 @@ class Region {
   std::atomic<bool> is_declined =
       false;  // It turned out lazy, a graph or too large, so its root is just an exit.
 
-  std::atomic<bool> is_withdrawn = false;  // Likewise: the seal that declared it began again, as a graph.
+  std::atomic<bool> is_withdrawn = false;  // Likewise: the seal that declared it began again.
 
  private:
   struct Slot {

@@ -24,6 +24,7 @@ constexpr size_t kPiecesPerLong = 64;
 constexpr size_t kLastingPieceBytes = size_t{1} << 20;
 constexpr size_t kPiecesPerOutbox = 64;
 constexpr size_t kPiecesPerLongSeal = 8192;
+constexpr size_t kMostLikely = 4096;
 constexpr size_t kLeastGrowthBytes = size_t{16} << 20;
 
 Regions::Sizes sizes_for(size_t packet_bytes) {
@@ -188,9 +189,22 @@ bool Regions::is_long(const char8_t* piece) const {
 
 void Regions::note_result(const Region& region) {
   const size_t least_pieces = region.may_have_columns ? kPiecesPerOutbox : kPiecesPerLongSeal;
-  if (region.label.estimate_bytes >= least_pieces * sizes_.piece_bytes &&
-      foresight_[region.label.family] >= 0)
-    foreseen_.push_back(region.label.address);
+  const int64_t foresight = foresight_[region.label.family];
+  if (foresight < 0) return;
+  if (region.label.estimate_bytes >= least_pieces * sizes_.piece_bytes)
+    return foreseen_.push_back(region.label.address);
+  if (likely_.size() == kMostLikely) likely_.pop_front();
+  likely_.push_back(region.label.address);
+}
+
+void Regions::foresee_more() {
+  for (uint64_t bytes = 0; !likely_.empty() && bytes < sizes_.message_bytes; likely_.pop_front()) {
+    const Region* region = find(likely_.front());
+    if (region == nullptr || region->state() != Region::State::Named || foresight_[region->label.family] < 0)
+      continue;
+    foreseen_.push_back(likely_.front());
+    bytes += std::min(region->label.estimate_bytes, sizes_.message_bytes / decoders_.size());
+  }
 }
 
 // Half of the room is kept for what is asked for.

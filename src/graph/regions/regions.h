@@ -14,8 +14,8 @@
 // sealed before anybody asks, and references then take the place of an array's elements. When a column is
 // first read, its directory gets a new reference to it, so only a second reading makes its objects stay.
 //
-// A very large result is sealed unasked too, or a reader of several would wait for each seal in turn. Both
-// stop once those of a family have mostly died unasked.
+// A very large result is sealed unasked too, or a reader of several would wait for each seal in turn. So is
+// a smaller one, by an idle evaluator. All that stops once those of a family have mostly died unasked.
 //
 // Thread safety: the first group of calls is for any evaluator under heap access, and the rest are the
 // loop's.
@@ -27,6 +27,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -93,6 +94,9 @@ class Regions : public machine::Opener {
   [[nodiscard]] bool has_foreseen() const { return !foreseen_.empty(); }
   // Those that should be sealed now.
   std::vector<Region*> take_foreseen();
+  // An evaluator has nothing to do, so a smaller result is foreseen too.
+  [[nodiscard]] bool has_likely() const { return !likely_.empty(); }
+  void foresee_more();
   void note_opened(Region& region);
   // Puts references in place of the elements of the arrays that have been sealed so. It needs a pause.
   void empty_outboxes();
@@ -156,6 +160,7 @@ class Regions : public machine::Opener {
   std::atomic<uint64_t> heard_ = 0;
   absl::flat_hash_map<std::pair<Address, uint32_t>, Value> repairs_;  // By region and piece. Weak.
   std::vector<Address> foreseen_;                                     // To be sealed unasked.
+  std::deque<Address> likely_;                                        // Likewise, if there is time.
   std::vector<Address> full_outboxes_;                                // Their seals have begun.
   // By family: how many that were sealed unasked have been opened since, less those that have died first.
   absl::flat_hash_map<uint32_t, int64_t> foresight_;

@@ -98,7 +98,7 @@ bool Sealer::begin() {
   may_be_graph_ =
       root.kind() == Kind::Constructor || (root.kind() == Kind::Array && !region_.may_have_columns);
   is_graph_ = may_be_graph_ && (is_graph_ || regions_.has_graphs(region_.label.family));
-  has_columns_ = region_.may_have_columns && !is_graph_;
+  has_columns_ = (has_columns_ || region_.may_have_columns) && !is_graph_;
   if (is_graph_) {
     vertices_.emplace(heap_);
     ops_.push() = piece::kGraph;
@@ -118,11 +118,11 @@ bool Sealer::run(size_t steps) {
   for (; steps > 0 && frames_.size() > 0; steps -= std::min(steps, kStretchSteps)) {
     is_graph_ ? walk_graph(kStretchSteps) : walk(kStretchSteps);
     manifest_.is_deep = manifest_.is_deep || frames_.size() > kDeepestTree;
-    if (may_be_graph_ && !is_graph_ &&
-        (shares_much() || has_cycle_ || rests_.size() > most_detours() || is_open_list_)) {
+    const bool proves_graph = shares_much() || has_cycle_ || rests_.size() > most_detours() || is_open_list_;
+    if (may_be_graph_ && !is_graph_ && (proves_graph || proves_directory())) {
       for (Region* rest : rests_) rest->is_declined = rest->is_withdrawn = true;
       forget();
-      is_graph_ = true;
+      (proves_graph ? is_graph_ : has_columns_) = true;
       return has_begun_ = false;
     }
     if (frames_.size() > 0 && must_decline()) {
@@ -516,6 +516,16 @@ Sealer::Known& Sealer::know(Value object) {
   meetings_.of(object).set(Met::AsPiece);
   if (is_new && heap_.is_young(object)) young_known_.push_back(known_.size());
   return is_new ? known_.emplace_back(object) : known_[found->second];
+}
+
+// A sample can miss a few large elements among many small ones.
+bool Sealer::proves_directory() {
+  constexpr uint32_t kLeastPieces = 64;
+  if (has_columns_ || frames_.size() == 0 || manifest_.pieces < kLeastPieces ||
+      region_.label.column != kNoColumn || frames_[0].object.kind() != Kind::Constructor)
+    return false;
+  if (!directory_bytes_) directory_bytes_ = least_directory_bytes(frames_[0].object);
+  return manifest_.bytes > *directory_bytes_;
 }
 
 // Later outboxes will mention the commons of this one.

@@ -105,6 +105,7 @@ class Sealer : private heap::Roots {
 
   [[nodiscard]] bool is_in_commons() const { return has_columns_ && shared_frames_ > 0; }
   [[nodiscard]] bool is_array_of_columns() const { return has_columns_ && !may_be_graph_; }
+  bool proves_directory();
   [[nodiscard]] bool shares_much() const;
   [[nodiscard]] size_t most_detours() const;
   [[nodiscard]] bool has_many_detours() const;
@@ -122,6 +123,7 @@ class Sealer : private heap::Roots {
   Value card_ = region_.card;
   bool has_begun_ = false;
   bool has_columns_ = false;
+  std::optional<size_t> directory_bytes_;  // From which it is one.
   bool may_be_graph_ = false;
   bool is_graph_ = false;
   std::optional<Vertices> vertices_;  // Of a graph.
