@@ -8,7 +8,9 @@ namespace lazuli::worker {
 Time Evaluation::next_work(Time now) {
   if (machine_.heap().wants_help() || global_heap_.has_seals()) return now;
   if (heap::this_evaluator() == 0 && is_streaming_) return kNever;
-  return may_run_ ? scheduler_.next_work(now) : kNever;
+  if (!may_run_) return kNever;
+  const Time next = scheduler_.next_work(now);
+  return global_heap_.has_arrivals() ? now : next;
 }
 
 void Evaluation::seal(Time& now) {
@@ -27,7 +29,8 @@ void Evaluation::seal(Time& now) {
 }
 
 void Evaluation::run(Time& now) {
-  if (global_heap_.has_seals()) return seal(now);
+  if (global_heap_.has_seals() || (global_heap_.has_arrivals() && scheduler_.next_work(now) > now))
+    return seal(now);
   timeline_.end_wait(now);
   const Time arrival = now;
   const Duration paused_at_arrival = pauses_.total();

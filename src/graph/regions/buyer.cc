@@ -15,7 +15,6 @@ constexpr size_t kMostCreditBytes = size_t{32} << 20;
 constexpr size_t kLimitPerCredit = 64;
 // Beyond its credit, a wait may bring so many pieces.
 constexpr size_t kFreePieces = 16;
-constexpr size_t kSmallPartBytes = size_t{64} << 10;
 // A purchase has all of a region sealed, so the credit must cover one part in so many.
 constexpr int64_t kBytesPerCreditByte = 8;
 constexpr size_t kMembersPerBought = 16;  // When a family is pruned.
@@ -29,7 +28,7 @@ constexpr size_t kRememberedTasks = 4096;
 
 // A task may want only a look at the top of each of many large regions, and it waits for their seals too.
 bool earns(const Region& region, uint32_t piece) {
-  return piece != piece::kRoot || region.is_rest || region.label.estimate_bytes < kSmallPartBytes;
+  return piece != piece::kRoot || region.is_rest || region.is_small();
 }
 
 bool is_entered(const Region& region) { return region.is_rooted || region.is_rest; }
@@ -218,11 +217,12 @@ int64_t Buyer::most_credit_bytes() const {
 void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited) {
   const net::LinkEstimate link =
       source == kSelf ? net::LinkEstimate{} : tables_.host.estimate(tables_.links.peer(source));
+  const uint64_t read_bytes = family.read_bytes;
   family.credit_bytes =
       policy::credit_bytes({.credit_bytes = family.credit_bytes,
                             .waits = waits,
                             .waited = waited,
-                            .decoded_bytes = family.decoded_bytes.exchange(0, std::memory_order_relaxed),
+                            .decoded_bytes = read_bytes - std::exchange(family.earning_bytes, read_bytes),
                             .round_trip = link.round_trip,
                             .link_bytes_per_second = link.bytes_per_second,
                             .most_bytes = most_credit_bytes()});
@@ -317,7 +317,8 @@ bool Buyer::buy(const Lead& lead) {
   const Family& family = *region->supply.family;
   const auto credit_bytes = static_cast<uint64_t>(family.credit_bytes);
   if (lead.piece == piece::kRoot) {
-    if (!family.has_columns || region->label.column != kNoColumn) buy_rest(*region);
+    family.is_read_in_columns() && region->label.column == kNoColumn ? buy_columns(*region, {})
+                                                                     : static_cast<void>(buy_rest(*region));
   } else if (region->state() == Region::State::Named) {
     open(*region, {lead.piece, lead.span, credit_bytes},
          static_cast<int64_t>(std::min(credit_bytes, lead.span * tables_.regions.sizes().piece_bytes)));
@@ -377,7 +378,7 @@ bool Buyer::can_spend() const {
   const size_t lot_bytes = tables_.regions.sizes().message_bytes;
   return !buying_.empty() &&
          (heard_ != tables_.regions.heard() || std::ranges::any_of(buying_, [&](const Family* family) {
-            return family->decoded_bytes.load(std::memory_order_relaxed) >= lot_bytes;
+            return family->read_bytes - family->earning_bytes >= lot_bytes;
           }));
 }
 
@@ -504,6 +505,7 @@ void Buyer::on_pieces(ByteReader& in, PeerId from, Address address) {
     region->supply.is_asked[index] = false;
   }
   expect(*region, -answers);
+  if (answers > 0 && region->is_whole()) arrivals_.add(*region);
 }
 
 // What was on its way is asked for again by whoever still wants it.

@@ -246,11 +246,10 @@ Value Decoder::take_mention(uint8_t op, const char8_t*& at, Value* place) {
             .pointer(manifest.bases.size() + manifest.exits + found->second);
     }
     if (Region& base = reference.region(); op == piece::kForeign && !base.is_own()) {
-      if (reference.piece == piece::kRoot) {
-        base.is_rooted = true;
-      } else if (base.bytes_of(reference.piece) == nullptr) {
+      const bool is_root = reference.piece == piece::kRoot;
+      if (is_root) base.is_rooted = true;
+      if ((!is_root || base.is_small()) && base.bytes_of(reference.piece) == nullptr)
         leads_.push_back({base.label.address, reference.piece, reference.span});
-      }
     }
     if (op == piece::kPiece && try_small(reference.piece, place)) return *place;
   }

@@ -1,6 +1,7 @@
 // Both sides of the protocol of regions, as the global heap drives them. See protocol.h.
 //
-// Thread safety: it is the loop's, but for seals(). Only step() and Buyer::want() need a pause.
+// Thread safety: it is the loop's, but for seals() and arrivals(). Only step() and Buyer::want() need a
+// pause.
 #pragma once
 
 #include <string_view>
@@ -29,13 +30,15 @@ class RegionExchange {
   }
 
   Seals& seals() { return seals_; }
+  Arrivals& arrivals() { return arrivals_; }
   Buyer& buyer() { return buyer_; }
 
  private:
   Tables& tables_;
   RegionPost post_{tables_.links, tables_.host, tables_.regions.sizes().message_bytes};
   Seals seals_{tables_.regions, tables_.counters};
-  Buyer buyer_{tables_, post_};
+  Arrivals arrivals_{tables_.regions};
+  Buyer buyer_{tables_, post_, arrivals_};
   RegionServer server_{tables_, post_, buyer_, seals_};
 };
 

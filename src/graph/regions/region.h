@@ -113,6 +113,8 @@ class Region {
 
   [[nodiscard]] PeerId home() const { return label.address.origin; }
   [[nodiscard]] bool is_own() const { return home() == kSelf; }
+  // It costs less to move than to wait for.
+  [[nodiscard]] bool is_small() const { return label.estimate_bytes < uint64_t{64} << 10; }
   [[nodiscard]] State state() const { return state_.load(std::memory_order_acquire); }
   [[nodiscard]] bool is_known() const { return state() == State::Known; }
   void set_state(State state) { state_ = state; }
@@ -126,6 +128,13 @@ class Region {
     return piece == piece::kRoot ? manifest_.pieces - 1 : piece;
   }
   [[nodiscard]] uint64_t mean_piece_bytes() const { return manifest_.bytes / manifest_.pieces; }
+  [[nodiscard]] bool is_whole() const { return pieces_here_ == manifest_.pieces; }
+  // A large tree is mostly kept and probed. A list or a column is mostly read once.
+  [[nodiscard]] bool is_table() const {
+    constexpr uint32_t kLeastPieces = 32;
+    return manifest_.pieces >= kLeastPieces && !manifest_.is_deep && manifest_.columns.empty() &&
+           label.column == kNoColumn;
+  }
   // The piece, which it must have, and about `budget_bytes` of the `span` below it. Below a root that has
   // columns nothing lies, unless it `takes_columns`.
   [[nodiscard]] PieceRange below(uint32_t piece, uint32_t span, uint64_t budget_bytes,
@@ -160,10 +169,11 @@ class Region {
   bool is_headless = false;       // Likewise: a packet does not copy its top. See Note [Heads].
   // These four are for its home. See Note [Outboxes].
   bool is_outbox = false;
-  bool is_unasked = false;           // It was sealed before anybody asked, and nobody has since.
-  bool is_self_contained = false;    // Decoding it here needs no route, whatever is lost.
-  StandIns stand_ins;                // What an outbox's mentions of other regions stood for, to make it so.
-  std::atomic<bool> is_due = false;  // A task has been woken to decode it, so its bytes are not dropped.
+  bool is_unasked = false;         // It was sealed before anybody asked, and nobody has since.
+  bool is_self_contained = false;  // Decoding it here needs no route, whatever is lost.
+  StandIns stand_ins;              // What an outbox's mentions of other regions stood for, to make it so.
+  std::atomic<uint64_t> unread_bytes = 0;  // That have been decoded ahead.
+  std::atomic<bool> is_due = false;     // A task has been woken to decode it, so its bytes are not dropped.
   std::atomic<bool> is_rooted = false;  // This node has had a reference to its root.
   std::atomic<bool> is_rest = false;    // The seal of another region has left it over.
   std::atomic<bool> is_cut_off = false;
@@ -193,6 +203,7 @@ class Region {
   std::atomic<Value> root_;
   Manifest manifest_;
   std::vector<Slot> slots_;
+  uint32_t pieces_here_ = 0;
   std::vector<PieceBlock> blocks_;
   std::optional<PieceBlock> unfinished_;
   uint32_t unfinished_piece_ = 0;

@@ -37,12 +37,16 @@ std::optional<Value> own_exit(const Region& region, uint32_t number) {
   return region.card.pointer(Card::kOutlets).pointer(region.manifest().bases.size() + number);
 }
 
-// A large tree is mostly kept and probed. A list or a column is mostly read once.
-bool is_table(const Region& region) {
-  constexpr uint32_t kLeastPieces = 32;
-  const Manifest& manifest = region.manifest();
-  return manifest.pieces >= kLeastPieces && !manifest.is_deep && manifest.columns.empty() &&
-         region.label.column == kNoColumn;
+// What has been decoded ahead counts once a task comes to the region, if such regions are mostly read.
+void note_reading(Family& family, const Reference& reference, uint64_t bytes) {
+  Region& region = reference.region();
+  const bool is_root = reference.piece == piece::kRoot;
+  if (is_root && 2 * family.read_bytes > family.entered_bytes) bytes += region.unread_bytes.exchange(0);
+  if (is_root) family.entered_bytes += region.manifest().bytes;
+  family.read_bytes.fetch_add(bytes, std::memory_order_relaxed);
+  if (!reference.is_column && !(is_root && region.label.column != kNoColumn)) return;
+  ++family.readings_of(region.column_of(reference.piece));
+  ++family.all_readings;
 }
 
 Value load(const Value& slot) { return {__atomic_load_n(&slot.bits, __ATOMIC_ACQUIRE)}; }
@@ -110,7 +114,7 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   Decoder& decoder = *decoders_[heap::this_evaluator()];
   Value value;
   try {
-    value = decoder.decode(reference, !tables_.heap.is_young(remote) || is_directory || is_table(region) ||
+    value = decoder.decode(reference, !tables_.heap.is_young(remote) || is_directory || region.is_table() ||
                                           piece::prefix_at(bytes).length > kLastingPieceBytes);
   } catch (const heap::OutOfMemory&) {
     throw;
@@ -121,10 +125,10 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   const size_t length = piece::prefix_at(bytes).length;
   decoded_bytes_.fetch_add(decoder.read_bytes(), std::memory_order_relaxed);
   if (Family* family = region.supply.family) {
-    family->decoded_bytes.fetch_add(length, std::memory_order_relaxed);
-    if (reference.is_column || (is_root && region.label.column != kNoColumn)) {
-      ++family->readings_of(region.column_of(reference.piece));
-      ++family->all_readings;
+    if (remote.is_immediate() && region.object(piece::kRoot).is_immediate()) {
+      region.unread_bytes += length;
+    } else {
+      note_reading(*family, reference, length);
     }
   }
   if (region.is_due) region.is_due = false;
@@ -138,6 +142,10 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   if (is_root && object == value && !region.is_own())
     tables_.heap.write(reference.card.pointer(Card::kRoute), route_of(reference));
   return object;
+}
+
+bool Regions::decode_ahead(Region& region, uint32_t piece) {
+  return !region.object(piece).is_immediate() || decode({}, {.card = region.card, .piece = piece});
 }
 
 Value Regions::route_of(const Reference& reference) {

@@ -61,6 +61,8 @@ class Regions : public machine::Opener {
 
   // Decodes a reference's piece, if that is here.
   bool open(Value remote) override;
+  // Those that it mentions have been decoded. Returns false if it is not here.
+  bool decode_ahead(Region& region, uint32_t piece);
   // Gives a region's name to an evaluated object that can have an origin. Gives nothing if memory is short,
   // or if the last seals of its family were declined.
   Origin declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column = kNoColumn);
@@ -146,6 +148,7 @@ class Regions : public machine::Opener {
   Region& add(const Region::Label& label);
   // Gives the reference itself unless its piece is here.
   Value value_of(Value remote);
+  // `remote` is an immediate if nothing has entered it.
   std::optional<Value> decode(Value remote, const Reference& reference);
 
   Tables& tables_;

@@ -12,7 +12,7 @@ constexpr size_t kLeastPartBytes = 64;
 // Room for a step's numbers, and for what the host adds, saves a copy.
 constexpr size_t kSpareBytes = 128;
 // A smaller region goes whole, whatever its columns.
-constexpr size_t kPiecesPerWhole = 8;
+constexpr size_t kPiecesPerWhole = 32;
 // How many readers a node serves: of any region, and of one that takes its link longer than kLongSending.
 constexpr size_t kFanOut = 7;
 constexpr size_t kLargeFanOut = 2;
