@@ -253,7 +253,8 @@ Value Unpacker::read_region(Place place) {
   if (has_sparks_ && !value.is_evaluated())
     leads_.push_back({mention.label.address, mention.piece, mention.span});
   // The next loan is likely to mention it too.
-  if (has_sparks_ && !value.is_immediate()) tables_.directory.cache(tables_.directory.name(value));
+  if (has_sparks_ && !value.is_immediate() && (mention.is_held || mention.piece == piece::kRoot))
+    tables_.directory.cache(tables_.directory.name(value));
   return value;
 }
 

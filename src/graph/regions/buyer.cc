@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/switch.h"
 #include "policy/credit.h"
 
 namespace lazuli::graph {
 namespace {
+
+Switch kHabits{"habits", true};
 
 // What one family may have asked for and not yet decoded.
 constexpr size_t kMostCreditBytes = size_t{32} << 20;
@@ -256,7 +259,7 @@ void Buyer::buy_habits(Family& family) {
                         family.members.end());
   if (fresh.empty()) return;
   family.habit_serial = serial_of(fresh.back());
-  if (!family.is_crossed) return;
+  if (!family.is_crossed || !kHabits) return;
   for (Family::Habit& habit : family.habits) {
     if (const uint32_t readings = family.readings_of(habit.column); readings != habit.readings)
       habit = {habit.column, readings, family.all_readings};

@@ -63,6 +63,17 @@ bool forks(Value value) {
                                                }) > 1;
 }
 
+// As in an IntMap or a HashMap.
+bool is_trie_node(Value array, Header above) {
+  constexpr size_t kMaxChildren = 64;
+  return array.kind() == Kind::Array && array.header().low() <= kMaxChildren && above.pointers() == 1 &&
+         std::ranges::any_of(array.pointers(), [&](Value element) {
+           const Value child = follow(element);
+           return child.is_evaluated() && !child.is_immediate() &&
+                  is_subtree(child.header().unmarked(), above);
+         });
+}
+
 bool is_cell(Value value) {
   return value.is_evaluated() && !value.is_immediate() &&
          value.header().unmarked() == Header::make(Kind::Constructor, 1, 2);
@@ -125,7 +136,9 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
     size_t steps = kEstimateSteps;
     const Origin origin =
         Origins::can_have(value)
-            ? tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps), place.column)
+            ? tables_.regions.declare(
+                  value, place.family, estimate_.bytes_behind(value, steps), place.column,
+                  place.column == kNoColumn && !is_trie_node(value, place.above) && is_directory(value))
             : Origin{};
     if (!origin) return Verdict::Lazy;
     origin.region->is_headless = is_whole;

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "graph/regions/decoder.h"
-#include "graph/regions/directories.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
@@ -176,7 +175,8 @@ Region& Regions::add(const Region::Label& label) {
   return region;
 }
 
-Origin Regions::declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column) {
+Origin Regions::declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column,
+                        bool may_have_columns) {
   const std::scoped_lock lock(mutex_);
   if (declared_ == kMaxRegions || room_bytes() == 0) return {};
   if (const auto found = declines_.find(family); found != declines_.end()) {
@@ -185,7 +185,7 @@ Origin Regions::declare(Value object, uint32_t family, uint64_t estimate_bytes, 
     declines.refusals = 0;
   }
   Region& region = add({{kSelf, kFirstCardSlot + declared_++}, family, estimate_bytes, column});
-  region.may_have_columns = column == kNoColumn && is_directory(object);
+  region.may_have_columns = may_have_columns;
   tables_.heap.write(region.card.pointer(Card::kOriginal), object);
   origins_.fill({&region, piece::kRoot}, object, true);
   return {&region, piece::kRoot};

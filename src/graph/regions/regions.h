@@ -65,7 +65,8 @@ class Regions : public machine::Opener {
   bool decode_ahead(Region& region, uint32_t piece);
   // Gives a region's name to an evaluated object that can have an origin. Gives nothing if memory is short,
   // or if the last seals of its family were declined.
-  Origin declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column = kNoColumn);
+  Origin declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column = kNoColumn,
+                 bool may_have_columns = false);
   // Whether another node can be told of it.
   static bool can_mention(const Reference& reference) { return !reference.region().is_cut_off; }
   // What a reference that cannot be mentioned stands for, if its piece is here. Otherwise the value itself. A

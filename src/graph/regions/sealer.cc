@@ -23,6 +23,7 @@ using piece::put_number;
 constexpr size_t kMaxDepth = size_t{1} << 16;
 // So is the other half of a large tree. Several threads then seal it, and only where it is read.
 constexpr uint32_t kMostPiecesOfHalf = 2048;
+constexpr uint32_t kMaxSiblings = 64;
 constexpr size_t kDeepestTree = 512;
 constexpr size_t kSpareDepth = 1024;  // For the elements of the last cells.
 constexpr size_t kMaxBlockBytes = size_t{256} << 10;
@@ -45,7 +46,8 @@ constexpr size_t kFreeSentVertices = 1024;
 constexpr size_t kVerticesPerRepeat = 64;
 constexpr size_t kStretchSteps = 256;
 constexpr size_t kMaxStepBytes = (3 + kMaxFields) * piece::kMaxNumberBytes;
-// A smaller element costs less in the directory than a mention of it would.
+// A smaller element costs less in the directory than a mention of it would. The values of a map
+// mostly have one reader, who hands them on, so they must be larger.
 constexpr size_t kLeastColumnBytes = 24;
 
 [[gnu::always_inline]] inline void put_immediate(char8_t*& at, Value value) {
@@ -186,20 +188,24 @@ void Sealer::walk(size_t steps) {
     }
     const bool is_large = manifest_.pieces - top->first_piece >= kMostPiecesOfHalf;
     end_object();
-    if (is_large && !has_columns_ && frames_.size() > 0) leave_sibling();
+    if (is_large && !has_columns_ && frames_.size() > 0) leave_siblings();
   }
 }
 
-// It is likely to be as large as what has just been written.
-void Sealer::leave_sibling() {
+// They are likely to be as large as what has just been written.
+void Sealer::leave_siblings() {
   Frame& top = frames_.end()[-1];
-  const Value next = top.next < top.count ? follow(load_field(top.object, top.next)) : Value{};
-  if (!next.is_evaluated() || next.is_immediate() || !can_mark(next) ||
-      has_mark(next.header(), Mark::Piece) || next.header().unmarked() != top.object.header().unmarked() ||
-      meetings_.of(next).get() != Met::Never)
-    return;
-  ++top.next;
-  put_rest(next);
+  for (const Header header = top.object.header().unmarked();
+       top.next < top.count && top.count <= kMaxSiblings;) {
+    const Value next = follow(load_field(top.object, top.next));
+    if (!next.is_evaluated() || next.is_immediate() || !can_mark(next) ||
+        has_mark(next.header(), Mark::Piece) || is_far(next.header()) ||
+        (next.header().unmarked() != header && header.kind() != Kind::Array) ||
+        next.header().pointers() == 0 || meetings_.of(next).get() != Met::Never)
+      return;
+    ++top.next;
+    put_rest(next);
+  }
 }
 
 void Sealer::walk_graph(size_t steps) {
@@ -453,7 +459,10 @@ void Sealer::end_object() {
   if (frame.role == Role::Shared)
     return !has_mentions && bytes <= std::min(piece::kMaxSharedBytes, piece_bytes_) ? share_ops(frame)
                                                                                     : cut(frame);
-  if (frame.role == Role::Column && (has_mentions || bytes >= kLeastColumnBytes)) return cut(frame);
+  if (frame.role == Role::Column &&
+      (has_mentions ||
+       bytes >= (frames_[0].object.header().raws() == 0 ? kLeastColumnBytes : piece_bytes_ / 2)))
+    return cut(frame);
   // A directory stays with the root, so that one piece shows where all the columns are.
   if (bytes >= piece_bytes_ && frame.role != Role::Spine) cut(frame);
 }

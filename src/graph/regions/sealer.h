@@ -78,7 +78,7 @@ class Sealer : private heap::Roots {
 
   bool begin();
   void walk(size_t steps);
-  void leave_sibling();
+  void leave_siblings();
   void walk_graph(size_t steps);
   // Each of these writes the next pointer of the top frame, or pushes a frame for it.
   void put_unusual(Value value);
