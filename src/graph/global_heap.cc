@@ -244,9 +244,10 @@ bool GlobalHeap::take_back(const net::Peer& borrower) {
   return parts_->fetcher.take_back(parts_->tables.links.id_of(borrower));
 }
 
-std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const net::Peer* sender) {
+std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const net::Peer* sender,
+                                               bool is_reluctant) {
   const PeerId from = sender == nullptr ? kNoPeer : parts_->tables.links.id_of(*sender);
-  const PeerId place = parts_->placement.place(thunk, sibling, from);
+  const PeerId place = parts_->placement.place(thunk, sibling, from, is_reluctant);
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
 

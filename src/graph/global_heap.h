@@ -45,7 +45,8 @@ class GlobalHeap {
   // The node that this spark should be lent to, because its input lives there. An input that it
   // has in common with `sibling`, another spark, does not count. `sender` has just sent it here for its
   // input.
-  std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr);
+  std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr,
+                                     bool is_reluctant = false);
   bool would_wait(Value thunk, Value sibling);
 
   // Thunks with this header are sparked here, so they are left to the scheduler.

@@ -17,17 +17,18 @@ constexpr size_t kUnknownBytes = kLargePacketBytes;
 
 }  // namespace
 
-PeerId Placement::place(Value spark, Value sibling, PeerId sender) {
+PeerId Placement::place(Value spark, Value sibling, PeerId sender, bool is_reluctant) {
   if (tables_.placeholders.size() == 0) return kNoPeer;
   const Entry own = tables_.directory.find(spark);
   is_borrowed_ = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
   sender_ = sender;
+  is_reluctant_ = is_reluctant;
   code_ = tables_.code.of(spark.header()).number;
   is_link_ = false;
   shares_.clear();
   pending_.clear();
   next_pending_ = 0;
-  size_t here_bytes = 0;
+  size_t here_bytes = is_reluctant ? kUnknownBytes / 4 : 0;
   for (const Value input : inputs_.of(spark, sibling)) {
     if (input.is_evaluated()) {
       pending_.push_back(input);
@@ -66,6 +67,7 @@ size_t Placement::count(Value remote, size_t unknown_bytes) {
   // What has been asked for is on its way here.
   if (record != nullptr && !is_lent && (record->role != Placeholder::Role::Value || record->asked != kNoPeer))
     return 0;
+  if (is_reluctant_ && is_lent) return 0;
   if (is_lent && record->code == code_) {
     if (links_.contains(record->address)) return 0;
     is_link_ = true;

@@ -28,7 +28,8 @@ class Placement {
 
   // Gives kNoPeer if the spark may as well run here. `sibling` is another spark of its list, or an immediate.
   // `sender` has just sent the spark here for its data, or is kNoPeer.
-  PeerId place(Value spark, Value sibling, PeerId sender);
+  // If it `is_reluctant`, neither an unfinished spark nor an input that is known to be small draws it.
+  PeerId place(Value spark, Value sibling, PeerId sender, bool is_reluctant);
   // Whether one of its inputs is being evaluated, here or by a borrower.
   bool would_wait(Value spark, Value sibling);
 
@@ -60,6 +61,7 @@ class Placement {
   Inputs inputs_{tables_.heap};
   // Of the spark in hand.
   bool is_borrowed_ = false;
+  bool is_reluctant_ = false;
   PeerId sender_ = kNoPeer;
   uint32_t code_ = 0;     // Its number.
   bool is_link_ = false;  // It reads an unfinished spark of its own code.

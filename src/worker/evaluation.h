@@ -124,7 +124,7 @@ class Evaluation : public Work,
   void on_blocked(Value remote, bool demanded, uint64_t task) override;
   void on_woken(uint64_t token) override;
   std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
-    return global_heap_.place_for(thunk, sibling, sender);
+    return global_heap_.place_for(thunk, sibling, sender, stealing_.is_reluctant(thunk.header().low()));
   }
   bool is_input(Value remote, Header spark) override { return global_heap_.is_input(remote, spark); }
   void on_sparked(Header header) override { global_heap_.on_sparked(header); }
@@ -141,6 +141,7 @@ class Evaluation : public Work,
 
   void send_steal(const net::Peer& to, std::string bytes) override;
   [[nodiscard]] bool has_dealings() const override { return watches_ > 0; }
+  [[nodiscard]] Duration moving_time() const override { return timeline_.totals()[Activity::kCommunicating]; }
   void send_about_shards(const net::Peer& to, std::string bytes, net::Priority priority) override;
   void wake_loop() override { context_.node.wake(); }
 

@@ -12,6 +12,7 @@ store::Bundle bundle_of(code::Executable executable) {
   store::Bundle bundle;
   for (code::NamedBlock& block : executable.blocks) bundle.add_blocks(std::exchange(block.bytes, {}));
   bundle.set_executable(executable.serialise());
+  bundle.set_uses_input(executable.uses_input);
   return bundle;
 }
 

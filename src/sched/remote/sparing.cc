@@ -100,7 +100,7 @@ bool Sparing::is_worth_reordering(const Group& group, Time now) const {
 // The waits for further loans from one list overlap with the first.
 bool Sparing::is_worth_lending(const Group& group, Duration each) const {
   const bool is_further = !group.is_borrowed() && group.number() == last_lent_group_;
-  const Duration price = (round_trip_ + kHandling) / (is_further ? 2 : 1);
+  const Duration price = delay() / (is_further ? 2 : 1) + debt_.surcharge();
   const size_t turns = (group.size() - 1) / (2 * scheduler_.evaluators()) + 1;
   return times(each - kCostOfSpark, turns) > price;
 }

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "graph/global_heap.h"
+#include "policy/debt.h"
 #include "sched/scheduler.h"
 
 namespace lazuli::sched {
@@ -51,6 +52,7 @@ class Sparing {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   // With what a message costs its two ends.
   [[nodiscard]] Duration delay() const;
+  policy::Debt& debt() { return debt_; }
   void on_sleepers_woken(Time now) { sleepers_woke_at_ = now; }
 
   Appetite appetite(Time now);
@@ -80,6 +82,7 @@ class Sparing {
   Scheduler& scheduler_;
   graph::GlobalHeap& heap_;
   Sparks& sparks_;
+  policy::Debt debt_{scheduler_.evaluators()};
   size_t nodes_ = 1;
   Duration round_trip_ = 200us;
   Time sleepers_woke_at_;

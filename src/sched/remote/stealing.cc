@@ -153,6 +153,10 @@ Time Stealing::step(Time now) {
   if (host_.has_dealings()) quiet_from_ = now + kQuietTime;
   const bool has_all_work = root_ == self_ && now >= quiet_from_;
   scheduler_.on_peers(!has_all_work);
+  const size_t width = scheduler_.evaluators();
+  if (root_ == self_)
+    sparing_.debt().book(host_.moving_time(),
+                         host_.has_dealings() ? width - std::min(scheduler_.tasks().ready(), width) : 0, now);
   wake_for_spare(now);
   scheduler_.set_has_sleepers(!sleepers_.empty() || has_waiters());
   return has_all_work ? kNever : steal(now);
@@ -422,6 +426,7 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   const Grains::Key key{batch.thunks.front().header().low(), batch.runs.front().rank.depth_words};
   const std::optional<Duration> mean = scheduler_.grains().mean(key);
   if (mean) write_timing(*grant.mutable_timing(), key, *mean, 1);
+  sparing_.debt().on_lent(mean.value_or(Duration{}) * std::ssize(batch.thunks), now);
   if (!is_unasked) forget_waiter(to);
   grant.set_is_own(batch.is_own);
   grant.set_hops(batch.hops);

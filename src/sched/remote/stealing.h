@@ -52,6 +52,8 @@ class Stealing {
     [[nodiscard]] virtual net::LinkEstimate estimate(const net::Peer& peer) const = 0;
     // Whether any loan or request is open between this node and another.
     [[nodiscard]] virtual bool has_dealings() const = 0;
+    // That this node's threads have spent on moving sparks and data, in all.
+    [[nodiscard]] virtual Duration moving_time() const = 0;
   };
 
   struct Counters {
@@ -78,6 +80,11 @@ class Stealing {
   void on_data_received(size_t bytes, Time now);
   void push(const net::Peer& to, const Batch& batch, Time now) {
     grant(to, batch, Occasion::kPlacement, now);
+  }
+  // Whether a spark with this code is so short that only a large input should draw it.
+  bool is_reluctant(uint32_t code) {
+    return sparing_.debt().surcharge() >
+           scheduler_.grains().mean_at_any_depth(code).value_or(Duration::max());
   }
   bool has_spare(Time now) { return sparing_.has_spare(now); }
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
