@@ -24,7 +24,6 @@ module Data.IntSet
 import qualified Data.Foldable as Foldable
 import Data.Maybe (fromMaybe)
 import Lazuli.Base (Located, build)
-import Lazuli.Bitmap (filterBits)
 import Lazuli.IntSet
 import qualified Lazuli.List as List
 import Prelude hiding (filter, foldl, foldr, map, null)
@@ -36,7 +35,7 @@ empty = Empty
 
 fromList, fromAscList, fromDistinctAscList :: [Key] -> IntSet
 {-# INLINE fromList #-}
-fromList keys = List.foldl' (\set key -> insert key set) Empty keys
+fromList keys = fromKeys keys
 fromAscList keys = fromList keys
 fromDistinctAscList keys = fromList keys
 
@@ -64,7 +63,7 @@ isProperSubsetOf s t = isSubsetOf s t && s /= t
 
 unions :: Foldable f => f IntSet -> IntSet
 {-# INLINE unions #-}
-unions sets = Foldable.foldl' union Empty sets
+unions sets = collapse (Foldable.foldl' addToPile emptyPile sets)
 
 (\\) :: IntSet -> IntSet -> IntSet
 {-# INLINE (\\) #-}
@@ -72,9 +71,7 @@ s \\ t = difference s t
 
 filter :: (Key -> Bool) -> IntSet -> IntSet
 {-# INLINE filter #-}
-filter keep set = go set
-  where
-    go s = inspect s Empty (\base bits -> leaf base (filterBits keep base bits)) (\p l r -> branch p (go l) $! go r)
+filter keep set = filterKeys keep set
 
 partition :: (Key -> Bool) -> IntSet -> (IntSet, IntSet)
 {-# INLINE partition #-}

@@ -73,14 +73,3 @@ highestBit (Bitmap a b c d)
   | c /= 0 = 191 - leadingZeros c
   | b /= 0 = 127 - leadingZeros b
   | otherwise = 63 - leadingZeros a
-
--- | Keeps the numbers that pass a test once the base is added.
-filterBits :: (Int -> Bool) -> Int -> Bitmap -> Bitmap
-{-# INLINE filterBits #-}
-filterBits keep base (Bitmap a b c d) =
-  Bitmap (go base a a) (go (base + 64) b b) (go (base + 128) c c) (go (base + 192) d d)
-  where
-    go !start !kept rest
-      | rest == 0 = kept
-      | keep (start + trailingZeros rest) = go start kept (andInt rest (rest - 1))
-      | otherwise = go start (xorInt kept (andInt rest (negate rest))) (andInt rest (rest - 1))
