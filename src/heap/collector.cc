@@ -249,11 +249,8 @@ void Collector::mark(Value value, Header header) {
   if (!try_mark<true>(tables_, object, std::min(words, Arena::kMarksPerWord))) return;
   tally_.marked_words += words;
   // The marks measure how dense a chunk is. A large object may have a run, of which one mark is looked at.
-  if (words < OldSpace::kLargeWords || tables_.offset(object) % (OldSpace::kRunStepWords * kWordBytes) != 0) {
-    for (size_t at = Arena::kMarksPerWord - Arena::Tables::mark_index(object); at < words;
-         at += Arena::kMarksPerWord)
-      try_mark<true>(tables_, object + at, std::min(words - at, Arena::kMarksPerWord));
-  }
+  if (words < OldSpace::kLargeWords || tables_.offset(object) % (OldSpace::kRunStepWords * kWordBytes) != 0)
+    mark_rest(tables_, object, words);
   note_reached(header, value, value);
   push_fields(object, header.pointer_count());
 }

@@ -20,6 +20,8 @@ constexpr Kinds kPlainKinds = kinds(Kind::Constructor, Kind::Function, Kind::Thu
 constexpr size_t kCondemnedYoungBytes = 2 * Spaces::kPartBytes;
 constexpr size_t kLanePieceWords = 1023;  // A chunk holds 32.
 constexpr size_t kPrefetchedWords = 32;
+constexpr size_t kRoughlyMarkedWords =
+    8;  // Up to here, the first word of marks measures an object well enough.
 constexpr ptrdiff_t kFewLanes = 3;
 constexpr size_t kListAheadBytes = 768;
 
@@ -31,6 +33,15 @@ void prefetch(uint64_t address) {
   } else {
     asm("prefetcht0 (%0)" : : "r"(address));
   }
+}
+
+// A short array or string counts as a constructor with as many fields.
+[[gnu::always_inline]] inline Header shape_of(Header header) {
+  if (!is_of(kinds(Kind::Array, Kind::Bytes), header)) [[likely]]
+    return header;
+  const size_t fields = header.words() - 1;
+  if (fields >= kPlainWords) return header;
+  return Header::make(Kind::Constructor, 0, header.pointer_count(), fields - header.pointer_count());
 }
 
 }  // namespace
@@ -111,12 +122,15 @@ class Collector::Loop {
         return check_age(slot, value);
 
       const Header header{load(*from)};
-      const size_t words = 1 + header.pointers() + header.raws();
-      if (is_of(kPlainKinds, header) && words - 2 <= kPlainWords - 2) [[likely]] {
+      const Header shape = shape_of(header);
+      const size_t words = 1 + shape.pointers() + shape.raws();
+      if (is_of(kPlainKinds, shape) && words - 2 <= kPlainWords - 2) [[likely]] {
         if (fate == Fate::Marked) {
           if (!try_mark<kShared>(self_.tables_, from, words)) return;
           self_.tally_.marked_words += words;
-          pending = take_fields<false>(pending, from, from, header);
+          if (words > kRoughlyMarkedWords) [[unlikely]]
+            mark_rest(self_.tables_, from, words);
+          pending = take_fields<false>(pending, from, from, shape);
           return;
         }
         if (old_end - old_top < static_cast<ptrdiff_t>(words + kSmallWords)) [[unlikely]]
@@ -130,7 +144,7 @@ class Collector::Loop {
         if (kShared) prefetch<true>(reinterpret_cast<uint64_t>(to + kPrefetchedWords));
         if (kShared) prefetch<true>(value.bits + ahead_bytes_);
         *to = header.bits;
-        Value** const next = take_fields<true>(pending, from, to, header);
+        Value** const next = take_fields<true>(pending, from, to, shape);
         const uint64_t copy = reinterpret_cast<uint64_t>(to) | value.tag();
         if (!replace<kShared>(*from, header.bits, copy)) continue;
         const size_t young_words = words & -static_cast<size_t>(stays_young);
@@ -172,8 +186,12 @@ class Collector::Loop {
       next += static_cast<size_t>(is_wanted);
     };
     if (const size_t last = header.pointers() + header.raws(); last >= kSmallWords) [[unlikely]] {
+      // Like `take`, this may go beyond both objects.
+      for (size_t word = header.pointers() + 1; kCopies && word <= last; word += kSmallWords) {
+        for (size_t i = 0; i < kSmallWords; ++i) to[word + i] = load_relaxed(from[word + i]);
+      }
 #pragma nounroll
-      for (size_t word = last; word >= kSmallWords; --word) take(word);
+      for (size_t word = header.pointers(); word >= kSmallWords; --word) take(word);
     }
 #pragma unroll
     for (size_t word = kSmallWords - 1; word > 0; --word) take(word);

@@ -47,6 +47,13 @@ bool try_mark(const Arena::Tables& tables, const uint64_t* object, size_t words)
   }
 }
 
+// Marks the words that try_mark() leaves out.
+inline void mark_rest(const Arena::Tables& tables, const uint64_t* object, size_t words) {
+  for (size_t at = Arena::kMarksPerWord - Arena::Tables::mark_index(object); at < words;
+       at += Arena::kMarksPerWord)
+    try_mark<true>(tables, object + at, std::min(words - at, Arena::kMarksPerWord));
+}
+
 inline Value* odd(Value* slot) {
   return reinterpret_cast<Value*>(reinterpret_cast<uintptr_t>(slot) +
                                   1);  // NOLINT(performance-no-int-to-ptr)
