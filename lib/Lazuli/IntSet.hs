@@ -170,7 +170,7 @@ ofUnsorted !from !to !buffer = if to - from <= mostPacked then oneByOne from Emp
     oneByOne !at !set = if at == to then set else oneByOne (at + 1) (insert (index64 buffer at) set)
     measure !at !least !greatest
       | at < to = let !key = index64 buffer at in measure (at + 1) (min least key) (max greatest key)
-      | baseOf least == baseOf greatest = oneByOne from Empty
+      | ltUnsigned (greatest - least) (64 * (to - from)) = ofDense (baseOf least) (baseOf greatest) from to buffer
       | otherwise = divide (pivotBetween least greatest) from from buffer
     divide !pivot !middle !at !keys
       | at == to = Branch pivot (ofUnsorted from middle keys) (ofUnsorted middle to keys)
@@ -178,6 +178,21 @@ ofUnsorted !from !to !buffer = if to - from <= mostPacked then oneByOne from Emp
           let !key = index64 keys at
               !moved = write64 keys at (index64 keys middle)
            in divide pivot (middle + fromEnum (key < pivot)) (at + 1) $! write64 moved middle key
+
+-- | The same for keys that lie close, given their first and last leaves. It sets their bits in one long bitmap.
+ofDense :: Int -> Int -> Int -> Int -> Bytes -> IntSet
+ofDense !first !final !from !to !buffer = let !blank = newBytes (shiftRight (final - first) 3 + 32) in fill from blank
+  where
+    wordOf key = shiftRight (key - first) 6
+    fill !at !bits
+      | at == to = leaves first final bits
+      | otherwise =
+          let !key = index64 buffer at
+              !word = orInt (index64 bits (wordOf key)) (shiftLeft 1 (andInt key 63))
+           in fill (at + 1) $! write64 bits (wordOf key) word
+    leaves !low !high !bits
+      | low == high = let word i = index64 bits (wordOf low + i) in leaf low (Bitmap (word 0) (word 1) (word 2) (word 3))
+      | otherwise = let !p = pivotBetween low high in branch p (leaves low (p - 256) bits) $! leaves p high bits
 
 -- Two sets
 
