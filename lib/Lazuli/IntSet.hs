@@ -23,7 +23,7 @@ type Key = Int
 
 -- | A leaf has its first possible key and the words of a 'Bitmap'. Packed keys have the pivot of the branch that they
 -- stand for, so they never fit in one leaf.
-data IntSet = Leaf !Int !Int !Int !Int !Int | Branch !Int !IntSet !IntSet | Packed !Int !Sorted | Empty
+data IntSet = Packed !Int !Sorted | Branch !Int !IntSet !IntSet | Leaf !Int !Int !Int !Int !Int | Empty
 
 -- | With their header, as many words as the collector copies on its quick path.
 mostPacked :: Int
@@ -244,6 +244,8 @@ unionTrees, intersectTrees, subtractTrees :: IntSet -> IntSet -> IntSet
 {-# NOINLINE unionTrees #-}
 {-# NOINLINE intersectTrees #-}
 {-# NOINLINE subtractTrees #-}
+unionTrees (Branch p l r) (Branch q l' r') | p == q = Branch p (union l l') (union r r')
+unionTrees s t | Just key <- onlyKey t = insert key s | Just key <- onlyKey s = insert key t
 unionTrees (Packed _ xs) (Packed _ ys) = unionKeys xs ys
 unionTrees (Packed _ xs) t | isSparse t = unionKeys xs (sparseKeys t)
 unionTrees s (Packed _ ys) | isSparse s = unionKeys (sparseKeys s) ys
@@ -265,7 +267,12 @@ unionKeys :: Sorted -> Sorted -> IntSet
 {-# NOINLINE unionKeys #-}
 unionKeys xs ys = merging xs ys (ofKeys 0)
 
--- | Whether it is a leaf that takes more room than its keys would.
+onlyKey :: IntSet -> Maybe Int
+{-# INLINE onlyKey #-}
+onlyKey set@Leaf {} | size set == 1 = lookupMin set
+onlyKey _ = Nothing
+
+-- | Whether it is a leaf that has few enough keys to be worth packing.
 isSparse :: IntSet -> Bool
 isSparse (Leaf _ a b c d) = countBits (Bitmap a b c d) <= 8
 isSparse _ = False
