@@ -105,7 +105,7 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
 }
 
 void Job::on_message(net::Message message, Time now) {
-  if (is_running()) {
+  if (is_running() && gathering_.has_begun()) {
     relay_.on_delivered(message);
     return worker_->deliver(std::move(message), now);
   }
@@ -156,6 +156,11 @@ Time Job::serve_worker(Time& now) {
     next = worker_->serve(now);
     hear_worker(now);
     if (tree_.state() == JobTree::State::kRunning) gathering_.step(now);
+    if (!is_running() || !gathering_.has_begun()) continue;
+    for (net::Message& message : early_.take()) {
+      on_message(std::move(message), now);
+      has_new_orders_ = true;
+    }
   } while (worker_ && has_new_orders_);
   if (now >= stopped_by_) dismiss_worker();
   if (!worker_) return kNever;
@@ -293,7 +298,6 @@ void Job::load(Time now) {
   gathering_.begin(now);
   if (is_draining_) drain(now);
   on_loaded(now);
-  for (net::Message& message : early_.take()) on_message(std::move(message), now);
 }
 
 wire::Order Job::start_order() {

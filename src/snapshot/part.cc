@@ -77,9 +77,8 @@ wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalog
   return summary;
 }
 
-std::string load_part(const Run& run, std::vector<std::string> files, graph::CrossingsJoiner& joiner,
-                      Time now) {
-  Input in(std::move(files), run.threads());
+std::string load_part(const Run& run, Stock& stock, graph::CrossingsJoiner& joiner, Time now) {
+  Input in(stock, run.threads());
   if (in.read_sized() != run.fingerprint.view())
     throw Error("it was written by another release, or with other code");
   const std::string_view board = in.read_sized();

@@ -44,7 +44,6 @@ struct Extras {
 wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalogue, const Sink& sink);
 
 // Returns the log. It never collects. If it throws Error, the machine must not run again.
-std::string load_part(const Run& run, std::vector<std::string> files, graph::CrossingsJoiner& joiner,
-                      Time now);
+std::string load_part(const Run& run, Stock& stock, graph::CrossingsJoiner& joiner, Time now);
 
 }  // namespace lazuli::snapshot

@@ -83,10 +83,13 @@ void Participant::on_order(const wire::Order& order, Time now) {
 
 void Participant::add_piece(const wire::Piece& piece) {
   parts_.resize(std::max<size_t>(parts_.size(), piece.number() + 1));
-  std::vector<std::string>& files = parts_[piece.number()];
-  if (piece.file_bytes() > 0 || files.empty()) files.emplace_back().reserve(piece.file_bytes());
-  advise({files.back().data() + files.back().size(), piece.bytes().size()}, MADV_POPULATE_WRITE);
-  files.back() += piece.bytes();
+  if (piece.begins_file()) parts_[piece.number()].begin_file();
+  stocked_bytes_ += piece.bytes().size();
+  const bool has_room = stocked_bytes_ < run_.machine.heap().limit_bytes() / 2;
+  parts_[piece.number()].add(piece.bytes(), has_room ? nullptr : &run_.machine.bales().cellar().disk());
+  wire::Notice notice;
+  notice.set_piece_taken(true);
+  host_.tell_node(std::move(notice));
 }
 
 void Participant::begin(const wire::Begin& order, Time now) {
@@ -107,8 +110,7 @@ void Participant::begin(const wire::Begin& order, Time now) {
                         host_.send_stamped(to, std::move(bytes));
                       });
       std::string log;
-      for (std::vector<std::string>& part : parts_)
-        log += load_part(run_, std::exchange(part, {}), *joiner_, now);
+      for (Stock& part : std::exchange(parts_, {})) log += load_part(run_, part, *joiner_, now);
       joiner_->join_here();
       host_.on_restored(log);
     } catch (const Error& error) {

@@ -66,7 +66,8 @@ class Participant {
   bool is_real_;
   uint32_t epoch_ = 0;
 
-  std::vector<std::vector<std::string>> parts_;  // The files of those to restore.
+  std::deque<Stock> parts_;  // To restore.
+  size_t stocked_bytes_ = 0;
   std::optional<graph::CrossingsJoiner> joiner_;
   bool is_crowded_ = false;
 

@@ -72,36 +72,21 @@ void Output::finish() {
   sink_(Compressor().frame_of(words, id_of(words)));
 }
 
-Input::Input(std::vector<std::string> files, size_t threads) : files_(std::move(files)), threads_(threads) {
-  absl::flat_hash_map<FrameId, Stored*> by_id;
-  std::string_view last;
-  for (std::string_view rest : files_) {
-    for (last = {}; rest.find_first_not_of('\0') != std::string_view::npos; rest.remove_prefix(last.size())) {
-      const FrameHead head = FrameHead::at(rest);
-      last = rest.substr(0, head.frame_bytes);
-      by_id[head.id] = &stored_.emplace_back(last);
-    }
-  }
-  const Words words = sections_expander_.words_of(last);
-  ByteReader in(bytes_of(words));
+Input::Input(Stock& stock, size_t threads) : threads_(threads) {
+  ++stock.last().uses;
+  ByteReader in(bytes_of(stock.last().use(sections_expander_)));
   frames_.resize(in.count());
-  for (Stored*& frame : frames_) {
-    frame = by_id[FrameId{in.word(), in.word()}];
-    if (frame == nullptr) throw Error("a part of a snapshot lacks some of its data");
+  for (Stock::Frame*& frame : frames_) {
+    frame = &stock.find({in.word(), in.word()});
     ++frame->uses;
   }
   sections_ = ByteReader(in.sized());
-  for (const Stored& frame : stored_) {
-    if (frame.uses == 0) advise(frame.bytes, MADV_DONTNEED);
-  }
+  stock.drop_unused();
 }
 
 Words Input::expand(size_t number, Expander& expander) {
   if (number >= frames_.size()) throw Error("a part of a snapshot ends early");
-  Stored& frame = *frames_[number];
-  const Words words = expander.words_of(frame.bytes);
-  if (--frame.uses == 0) advise(frame.bytes, MADV_DONTNEED);
-  return words;
+  return frames_[number]->use(expander);
 }
 
 void Input::read_frames(size_t count, const Use& use) {

@@ -3,8 +3,6 @@
 // See Note [Bases]. Each object is for one thread, and starts others of its own.
 #pragma once
 
-#include <atomic>
-#include <deque>
 #include <functional>
 #include <mutex>
 #include <string>
@@ -12,7 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "snapshot/frames.h"
+#include "snapshot/stock.h"
 
 namespace lazuli::snapshot {
 
@@ -57,8 +55,7 @@ class Input {
   // It is called from any thread.
   using Use = std::function<void(size_t number, Words words)>;
 
-  // The newest file is last. Their memory goes back to the system as they are read.
-  Input(std::vector<std::string> files, size_t threads);
+  Input(Stock& stock, size_t threads);
 
   std::string_view read_sized() { return sections_.sized(); }
   void read_frames(size_t count, const Use& use);
@@ -68,20 +65,13 @@ class Input {
   void finish() const;
 
  private:
-  struct Stored {
-    std::string_view bytes;
-    std::atomic<size_t> uses = 0;
-  };
-
   Words expand(size_t number, Expander& expander);
 
-  std::vector<std::string> files_;
   size_t threads_;
   Expander expander_;
   Expander sections_expander_;
   ByteReader sections_{{}};
-  std::deque<Stored> stored_;
-  std::vector<Stored*> frames_;
+  std::vector<Stock::Frame*> frames_;
   size_t frames_read_ = 0;
 };
 

@@ -43,6 +43,17 @@ main = do
   print (parMap rseq work [1 .. sparks])
 """
 
+# It makes 400 MB of noise, and keeps that for ever.
+SPILLING = """
+import Data.Array.Unboxed
+import Debug.Trace
+main = do
+  let rows = [listArray (0, 9999) (iterate (* 6364136223846793005) (2 * r + 1)) :: UArray Int Int | r <- [1 .. 5000]]
+  print (sum (map (! 0) rows))
+  print (trace "made" (until (< 0) (\\x -> x * 48271 `rem` 2147483647) (48271 :: Int)))
+  print (sum (map (! 9999) rows))
+"""
+
 
 def await_snapshot(cluster, job, least_bytes=0, count=1):
     """Returns the job's status once its present root has one, or it has ended."""
@@ -268,6 +279,20 @@ def test_a_child_writes_a_part_for_which_there_is_no_room(make_cluster, program)
     cluster.restart("node0")
     wait_for(lambda: cluster.status(job)["stats"].get("rollbacks"), "a rollback")
     check_that_it_goes_back(cluster, job)
+
+
+def test_a_part_that_is_larger_than_its_node_is_restored(make_cluster, program):
+    cluster = make_cluster(1, "--threads=2", "--node-memory=96M", "--node-disk=1G", LAZULI_LOG="debug",
+                           LAZULI_SNAPSHOT_MILLISECONDS=300)
+    job = cluster.submit("--time-limit=150", program(SPILLING))
+    wait_for(lambda: "made" in cluster.ok("log", job), "the rows", seconds=150)
+    await_snapshot(cluster, job, count=cluster.status(job)["stats"]["snapshots"] + 2)
+    cluster.kill("node0")
+    cluster.restart("node0")
+    wait_for(lambda: cluster.status(job)["stats"].get("rollbacks"), "a rollback")
+    check_that_it_goes_back(cluster, job)
+    peaks = wait_for(lambda: re.findall(r"has held (\d+) kB", cluster.log("node0")), "the worker to end")
+    assert max(map(int, peaks)) < 300_000
 
 
 def test_sigterm_to_a_nodes_whole_family_leaves_a_last_snapshot(make_cluster, program):

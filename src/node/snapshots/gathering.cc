@@ -1,7 +1,5 @@
 #include "node/snapshots/gathering.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 namespace lazuli::node {
@@ -28,7 +26,7 @@ bool Gathering::prepare() {
   if (!has_fetched_ && !has_asked_root_) {
     const std::vector<store::SnapshotPart> parts = parts_for(context_.transport.self());
     has_fetched_ = source_ != nullptr || std::ranges::all_of(parts, &store::SnapshotPart::has_file);
-    if (has_fetched_) shelf_.fetch(Hash::from_bytes(spec_.restore().folder()), parts);
+    if (has_fetched_) feeder_.start(Hash::from_bytes(spec_.restore().folder()), parts);
   }
   if (!has_fetched_ && !std::exchange(has_asked_root_, true)) {
     root_watch_ = net::Watch(context_.transport, tree_.roster().root());
@@ -36,38 +34,29 @@ bool Gathering::prepare() {
     message.set_wants_parts(true);
     send(tree_.roster().root(), std::move(message));
   }
-  if (!shelf_.fetch_obstacle().empty()) {
-    load_obstacle_ = shelf_.fetch_obstacle();
-    is_hindered_ = !shelf_.has_fetched_damage();
-  }
-  return has_fetched_ && !shelf_.is_fetching() && !load_obstacle_;
-}
-
-void Gathering::pass_on(size_t part, PartShelf::Pieces file, Time now) {
-  uint64_t file_bytes = 0;
-  for (const std::string& bytes : file) file_bytes += bytes.size();
-  for (std::string& bytes : file) {
-    snapshot::wire::Order order;
-    order.mutable_piece()->set_number(part);
-    order.mutable_piece()->set_bytes(std::move(bytes));
-    order.mutable_piece()->set_file_bytes(std::exchange(file_bytes, 0));
-    order_(std::move(order), now);
-  }
+  return has_fetched_;
 }
 
 void Gathering::begin(Time now) {
-  has_begun_ = true;
-  std::vector<std::vector<PartShelf::Pieces>> parts = shelf_.take_fetched();
-  if (!parts.empty()) spdlog::debug("{} parts of the snapshot have been read", parts.size());
-  for (size_t number = 0; number < parts.size(); ++number) {
-    for (PartShelf::Pieces& file : parts[number]) pass_on(number, std::move(file), now);
+  has_worker_ = true;
+  for (snapshot::wire::Piece& piece : feeder_.take_pieces()) {
+    snapshot::wire::Order order;
+    *order.mutable_piece() = std::move(piece);
+    order_(std::move(order), now);
   }
+  if (!feeder_.obstacle().empty()) {
+    load_obstacle_ = feeder_.obstacle();
+    is_hindered_ = !feeder_.is_damaged();
+  }
+  has_begun_ = feeder_.is_done();
+  if (!has_begun_) return;
+
   const wire::Restore& restore = spec_.restore();
   snapshot::wire::Order order;
   order.mutable_begin()->set_key_range(restore.key_ranges() + tree_.place());
   order.mutable_begin()->set_crowded_share(restore.crowded_share());
-  for (int index = 0; !parts.empty() && index < std::min(restore.hosts_size(), restore.parts_size());
-       ++index) {
+  const bool is_host = std::ranges::count(restore.hosts(), context_.transport.self().bytes()) > 0;
+  for (int index = 0; is_host && index < std::min(restore.hosts_size(), restore.parts_size()); ++index) {
     snapshot::wire::Host& host = *order.mutable_begin()->add_hosts();
     host.set_writer(restore.parts(index).writer());
     host.set_node(restore.hosts(index));
@@ -89,8 +78,8 @@ void Gathering::on_message(const net::Peer& from, wire::SnapshotMessage message)
     case wire::SnapshotMessage::kParts:
       if (from != tree_.roster().root() || !has_asked_root_ || std::exchange(has_fetched_, true)) return;
       root_watch_ = {};
-      return shelf_.fetch(Hash::from_bytes(spec_.restore().folder()),
-                          {message.parts().parts().begin(), message.parts().parts().end()});
+      return feeder_.start(Hash::from_bytes(spec_.restore().folder()),
+                           {message.parts().parts().begin(), message.parts().parts().end()});
     case wire::SnapshotMessage::kWantsCut:
       if (tree_.is_root())
         last_wanted_ =
@@ -113,6 +102,7 @@ size_t Gathering::inline_bytes() const {
 void Gathering::on_notice(snapshot::wire::Notice& notice) {
   if (notice.has_piece()) shelf_.on_piece(*notice.mutable_piece(), inline_bytes());
   if (notice.has_summary()) shelf_.on_summary(std::move(*notice.mutable_summary()), tree_.cut());
+  if (notice.piece_taken()) feeder_.on_piece_taken();
   if (!notice.has_loaded()) return;
   load_obstacle_ = notice.loaded().obstacle();
   is_hindered_ = notice.loaded().lacks_room();
@@ -155,6 +145,7 @@ void Gathering::add(wire::Gathered more) {
 }
 
 void Gathering::step(Time now) {
+  if (has_worker_ && !has_begun_) begin(now);
   const wire::Cut& cut = tree_.cut();
   if (cut.epoch() > epoch_) begin_epoch(cut.epoch());
   snapshot::wire::Order order;

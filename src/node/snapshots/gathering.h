@@ -14,6 +14,7 @@
 
 #include "node/context.h"
 #include "node/job_tree.h"
+#include "node/snapshots/part_feeder.h"
 #include "node/snapshots/part_shelf.h"
 
 namespace lazuli::node {
@@ -38,6 +39,8 @@ class Gathering {
   bool prepare();
   // Just after the worker has started.
   void begin(Time now);
+  // The worker has been given all of its parts. Until then it must get no message.
+  [[nodiscard]] bool has_begun() const { return has_begun_; }
   // The root hears of that, and ends the run.
   [[nodiscard]] bool has_failed_to_load() const { return load_obstacle_ && !load_obstacle_->empty(); }
 
@@ -59,7 +62,6 @@ class Gathering {
 
  private:
   [[nodiscard]] std::vector<store::SnapshotPart> parts_for(const net::Peer& host) const;
-  void pass_on(size_t part, PartShelf::Pieces file, Time now);
   void begin_epoch(uint32_t epoch);
   void add(wire::Gathered more);
   [[nodiscard]] size_t inline_bytes() const;
@@ -71,6 +73,7 @@ class Gathering {
   JobTree& tree_;
   Order order_;
   PartShelf shelf_;
+  PartFeeder feeder_{context_};
 
   // Restoring.
   const store::Snapshot* source_ = nullptr;
@@ -79,6 +82,7 @@ class Gathering {
   bool has_fetched_ = false;
   std::optional<std::string> load_obstacle_;  // Empty once the worker has loaded its parts.
   bool is_hindered_ = false;
+  bool has_worker_ = false;
   bool has_begun_ = false;
   bool has_joined_ = false;
 

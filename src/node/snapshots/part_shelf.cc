@@ -64,7 +64,8 @@ void PartShelf::on_piece(snapshot::wire::Piece& piece, size_t inline_bytes) {
     throw Error("its worker gave a senseless piece of a snapshot");
   if (piece.number() > epoch_) begin(piece.number());
   size_bytes_ += piece.bytes().size();
-  if (size_bytes_ / kMostPartBytesPerLimit > context_.settings.memory_limit_bytes)
+  if (size_bytes_ / kMostPartBytesPerLimit >
+      context_.settings.memory_limit_bytes + context_.settings.disk_bytes)
     throw Error("its worker gave a part of a snapshot that has no end");
   if (!draft_ && (size_bytes_ <= inline_bytes || !context_.vault.exists())) {
     size_bytes_ <= inline_bytes ? bytes_ += piece.bytes() : bytes_ = std::string();
@@ -159,39 +160,6 @@ void PartShelf::finish_file(wire::Gathered own, const wire::Cut& cut) {
 std::optional<wire::Gathered> PartShelf::take_part(uint32_t epoch) {
   return shared_->stored && shared_->stored->epoch() == epoch ? std::exchange(shared_->stored, std::nullopt)
                                                               : std::nullopt;
-}
-
-void PartShelf::fetch(const Hash& folder, const std::vector<store::SnapshotPart>& parts) {
-  shared_->fetched.resize(parts.size());
-  for (size_t number = 0; number < parts.size(); ++number) {
-    for (const store::SnapshotPart& base : parts[number].bases()) fetch_file(folder, base, number);
-    fetch_file(folder, parts[number], number);
-  }
-}
-
-void PartShelf::fetch_file(const Hash& folder, const store::SnapshotPart& part, size_t number) {
-  std::vector<Pieces>& files = shared_->fetched[number];
-  files.emplace_back();
-  if (!part.has_file()) {
-    if (Hash::of(part.bytes()).view() != part.hash()) {
-      shared_->fetch_obstacle = "one of its parts is damaged";
-      shared_->is_damaged = true;
-    }
-    for (size_t at = 0; at < part.bytes().size(); at += kMaxPieceBytes)
-      files.back().push_back(part.bytes().substr(at, kMaxPieceBytes));
-  } else if (!(part.keepers().empty() ? context_.vault.is_shared() : context_.vault.exists())) {
-    shared_->fetch_obstacle = fmt::format("{} has no --snapshots folder", context_.settings.name);
-  } else {
-    ++shared_->reading;
-    context_.partners.read(folder, part,
-                           [shared = shared_, number, file = files.size() - 1](
-                               Pieces pieces, const std::string& obstacle, bool is_damaged) {
-                             shared->is_damaged = shared->is_damaged || is_damaged;
-                             --shared->reading;
-                             shared->fetched[number][file] = std::move(pieces);
-                             if (!obstacle.empty()) shared->fetch_obstacle = obstacle;
-                           });
-  }
 }
 
 }  // namespace lazuli::node

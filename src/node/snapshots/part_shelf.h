@@ -1,5 +1,4 @@
-// One node's parts of one run's snapshots: it stores each that its worker writes, and finds those that the
-// worker is to restore. On the loop's thread.
+// One node's parts of one run's snapshots: it stores each that its worker writes. On the loop's thread.
 #pragma once
 
 #include <functional>
@@ -16,8 +15,6 @@ namespace lazuli::node {
 
 class PartShelf {
  public:
-  using Pieces = std::vector<std::string>;
-
   PartShelf(const Context& context, RunId run, const wire::Spec& spec)
       : context_(context), run_(run), spec_(spec) {}
   PartShelf(const PartShelf&) = delete;
@@ -38,14 +35,6 @@ class PartShelf {
   // Of the last part.
   [[nodiscard]] const snapshot::wire::Summary& summary() const { return summary_; }
 
-  // Each part that is not in a file must have its bytes.
-  void fetch(const Hash& folder, const std::vector<store::SnapshotPart>& parts);
-  [[nodiscard]] bool is_fetching() const { return shared_->reading > 0; }
-  [[nodiscard]] const std::string& fetch_obstacle() const { return shared_->fetch_obstacle; }
-  [[nodiscard]] bool has_fetched_damage() const { return shared_->is_damaged; }
-  // The files of each, the newest last.
-  std::vector<std::vector<Pieces>> take_fetched() { return std::exchange(shared_->fetched, {}); }
-
  private:
   struct Storing;
   struct File {
@@ -59,13 +48,8 @@ class PartShelf {
     std::optional<wire::Gathered> stored;
     std::map<uint32_t, File> files;  // By epoch.
     uint32_t broken_epoch = 0;       // The last that has missed one of its files.
-    size_t reading = 0;
-    std::vector<std::vector<Pieces>> fetched;
-    std::string fetch_obstacle;
-    bool is_damaged = false;
   };
 
-  void fetch_file(const Hash& folder, const store::SnapshotPart& part, size_t number);
   // Gives up any earlier part.
   void begin(uint32_t epoch);
   void open_file();

@@ -84,44 +84,18 @@ void Partners::ask_next_partner(const std::shared_ptr<Spreading>& spreading) {
   send(key, std::move(message));
 }
 
-struct Partners::Reading {
-  Hash job;
-  std::string name;
-  Hash hash;
-  Vault::Read done;
-  bool has_keepers = false;
-  std::deque<net::Peer> candidates;
-};
-
-void Partners::read(const Hash& job, const store::SnapshotPart& part, Vault::Read done) {
-  const auto reading = std::make_shared<Reading>(
-      Reading{job, part.file(), Hash::from_bytes(part.hash()), std::move(done), !part.keepers().empty()});
+std::deque<net::Peer> Partners::likely_keepers(const store::SnapshotPart& file) const {
   std::vector<net::Address> keepers;
-  for (const std::string& keeper : part.keepers()) keepers.push_back(net::Peer::from_bytes(keeper).address);
+  for (const std::string& keeper : file.keepers()) keepers.push_back(net::Peer::from_bytes(keeper).address);
+  std::deque<net::Peer> nodes;
   for (const net::Peer& node : store_.members()) {
     if (node == transport_.self()) continue;
     if (std::ranges::count(keepers, node.address) > 0)
-      reading->candidates.push_front(node);
+      nodes.push_front(node);
     else if (std::ranges::count(keepers, node.address.ip, &net::Address::ip) > 0)
-      reading->candidates.push_back(node);
+      nodes.push_back(node);
   }
-  read_own(reading);
-}
-
-void Partners::read_own(const std::shared_ptr<Reading>& reading) {
-  vault_.read(reading->job, reading->name, reading->hash,
-              [this, reading](std::vector<std::string> pieces, const std::string& obstacle, bool is_damaged) {
-                if (!obstacle.empty() && reading->has_keepers) return try_next_keeper(reading);
-                reading->done(std::move(pieces), obstacle, is_damaged);
-              });
-}
-
-void Partners::try_next_keeper(const std::shared_ptr<Reading>& reading) {
-  if (reading->candidates.empty()) return reading->done({}, kNoKeeper, /*is_damaged=*/false);
-  const net::Peer keeper = reading->candidates.front();
-  reading->candidates.pop_front();
-  pull({keeper, reading->job, reading->name},
-       [this, reading](bool is_whole) { is_whole ? read_own(reading) : try_next_keeper(reading); });
+  return nodes;
 }
 
 void Partners::keep(const Key& key) {

@@ -8,6 +8,7 @@
 // so a host asks every node on the keepers' machines.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -28,6 +29,9 @@ class Partners {
  public:
   static constexpr const char* kNoKeeper = "one of its parts is on the disk of no node that is here";
 
+  // The other node, and the file's job and name.
+  using Key = std::tuple<net::Peer, Hash, std::string>;
+  using Done = std::function<void(bool is_whole)>;
   // There is nothing if the file has gone, and no keeper if the vault is shared.
   using Spread = std::function<void(const std::optional<std::vector<net::Peer>>& keepers)>;
 
@@ -37,19 +41,16 @@ class Partners {
   // For a file that this node has finished. Another stands in for each partner that fails, while there is
   // one.
   void spread(const Hash& job, const std::string& name, std::vector<wire::KeptFiles> kept, Spread done);
-  // From this node's vault, or else from any keeper that has it whole.
-  void read(const Hash& job, const store::SnapshotPart& part, Vault::Read done);
+  // Other nodes, the likeliest first.
+  [[nodiscard]] std::deque<net::Peer> likely_keepers(const store::SnapshotPart& file) const;
+  void pull(const Key& key, Done done);
 
   // Throws Error on a malformed one.
   void on_message(const net::Peer& from, wire::PartMessage message);
   void on_peer_lost(const net::Peer& peer);
 
  private:
-  // The other node, and the file's job and name.
-  using Key = std::tuple<net::Peer, Hash, std::string>;
-  using Done = std::function<void(bool is_whole)>;
   struct Spreading;
-  struct Reading;
 
   struct Pull {
     net::Watch watch;
@@ -64,11 +65,7 @@ class Partners {
   };
 
   void ask_next_partner(const std::shared_ptr<Spreading>& spreading);
-  void read_own(const std::shared_ptr<Reading>& reading);
-  void try_next_keeper(const std::shared_ptr<Reading>& reading);
-
   void keep(const Key& key);
-  void pull(const Key& key, Done done);
   void ask_for_range(const Key& key, Pull& pull);
   void on_range(const Key& key, wire::FileRange range);
   void give_up(const Key& key);

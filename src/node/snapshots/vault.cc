@@ -27,6 +27,7 @@ class Unreadable : public Error {
 };
 
 constexpr size_t kMaxPieceBytes = size_t{4} << 20;
+constexpr int64_t kPortionBytes = 4 << 20;
 constexpr off_t kFlushBytes = 8 << 20;
 // What snapshots leave free of the disk, which may be a replica's too: a part of it, up to a bound.
 constexpr uint64_t kSpareParts = 8;
@@ -51,7 +52,7 @@ Hash extend_hash(const Hash& so_far, std::string_view sealed) {
   return Hash::of(std::string(so_far.view()).append(sealed.substr(sealed.size() - kTagBytes)));
 }
 
-std::vector<std::string> read_pieces(const fs::path& path, const Hash& key, const Hash& expected) {
+Vault::Portion read_portion(const fs::path& path, const Hash& key, const Hash& expected, Vault::Bookmark at) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (!file.valid()) {
     const bool is_missing = errno == ENOENT;
@@ -60,16 +61,19 @@ std::vector<std::string> read_pieces(const fs::path& path, const Hash& key, cons
       throw Error("{}", reason);
     throw Unreadable("{}", reason);
   }
+  lseek(file.get(), at.offset, SEEK_SET);
+  const int64_t end = at.offset + kPortionBytes;
   std::vector<std::string> pieces;
-  Hash hash;
   for (std::string size(sizeof(uint64_t), 0); read_fully(file, size);) {
     std::string sealed(std::min<uint64_t>(ByteReader(size).word(), kMaxPieceBytes), 0);
     read_fully(file, sealed);
-    pieces.push_back(decrypt_piece(key, pieces.size(), sealed));
-    hash = extend_hash(hash, sealed);
+    pieces.push_back(decrypt_piece(key, at.pieces++, sealed));
+    at.hash = extend_hash(at.hash, sealed);
+    at.offset += std::ssize(size) + std::ssize(sealed);
+    if (at.offset >= end) return {std::move(pieces), at};
   }
-  if (hash != expected) throw Error("it is not the part that the job's record names");
-  return pieces;
+  if (at.hash != expected) throw Error("it is not the part that the job's record names");
+  return {std::move(pieces)};
 }
 
 std::vector<fs::path> entries_of(const fs::path& folder) {
@@ -263,17 +267,17 @@ void Vault::give_up(std::shared_ptr<Draft> draft) {
   });
 }
 
-void Vault::read(const Hash& job, const std::string& name, const Hash& hash, Read done) {
-  run([path = folder_ / job.hex() / name, key = key_of(job, name), hash,
-       done = std::move(done)]() -> std::function<void()> {
+void Vault::read(const Hash& job, const std::string& name, const Hash& hash, const Bookmark& from,
+                 std::function<void(Portion)> done) {
+  run([path = folder_ / job.hex() / name, key = key_of(job, name), hash, from, done = std::move(done)] {
+    Portion portion;
     try {
-      return [done, pieces = read_pieces(path, key, hash)]() mutable { done(std::move(pieces), {}, false); };
+      portion = read_portion(path, key, hash, from);
     } catch (const Error& error) {
-      const bool is_damaged = dynamic_cast<const Unreadable*>(&error) == nullptr;
-      return [done, is_damaged, obstacle = fmt::format("{}: {}", path.string(), error.what())] {
-        done({}, obstacle, is_damaged);
-      };
+      portion.obstacle = fmt::format("{}: {}", path.string(), error.what());
+      portion.is_damaged = dynamic_cast<const Unreadable*>(&error) == nullptr;
     }
+    return [done, portion = std::move(portion)]() mutable { done(std::move(portion)); };
   });
 }
 

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,9 +30,18 @@ class Vault {
   class Draft;
   // `obstacle` is empty if all went well.
   using Finished = std::function<void(const Hash& hash, const std::string& obstacle)>;
-  // Unless `is_damaged`, the obstacle may pass, as when the folder is not mounted.
-  using Read =
-      std::function<void(std::vector<std::string> pieces, const std::string& obstacle, bool is_damaged)>;
+  // How far a file has been read.
+  struct Bookmark {
+    int64_t offset = 0;
+    uint64_t pieces = 0;
+    Hash hash;
+  };
+  struct Portion {
+    std::vector<std::string> pieces;
+    std::optional<Bookmark> next;  // Unless the file has ended, or failed.
+    std::string obstacle;
+    bool is_damaged = false;  // Otherwise the obstacle may pass, as when the folder is not mounted.
+  };
   // `file_bytes` is 0 if it cannot be read.
   using Range = std::function<void(std::string bytes, uint64_t file_bytes)>;
 
@@ -49,7 +59,8 @@ class Vault {
   // The file then survives a loss of power.
   void finish(const std::shared_ptr<Draft>& draft, Finished done);
   void give_up(std::shared_ptr<Draft> draft);
-  void read(const Hash& job, const std::string& name, const Hash& hash, Read done);
+  void read(const Hash& job, const std::string& name, const Hash& hash, const Bookmark& from,
+            std::function<void(Portion)> done);
 
   // These two move a file between vaults as it is. A copy replaces any file of its name, once it is finished.
   std::shared_ptr<Draft> begin_copy(const Hash& job, const std::string& name);

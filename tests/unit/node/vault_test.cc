@@ -44,14 +44,16 @@ class VaultTest : public testing::Test {
 
   std::vector<std::string> read(const Hash& job, const std::string& name, const Hash& hash) {
     std::vector<std::string> found;
-    bool is_done = false;
-    vault_.read(job, name, hash,
-                [&](std::vector<std::string> pieces, const std::string& obstacle, bool /*is_damaged*/) {
-                  found = std::move(pieces);
-                  obstacle_ = obstacle;
-                  is_done = true;
-                });
-    wait_for(is_done);
+    for (std::optional bookmark = Vault::Bookmark(); bookmark;) {
+      bool is_done = false;
+      vault_.read(job, name, hash, *bookmark, [&](Vault::Portion portion) {
+        found.insert(found.end(), portion.pieces.begin(), portion.pieces.end());
+        obstacle_ = portion.obstacle;
+        bookmark = portion.next;
+        is_done = true;
+      });
+      wait_for(is_done);
+    }
     return found;
   }
 
@@ -70,6 +72,12 @@ TEST_F(VaultTest, GivesBackWhatItHides) {
   const Hash hash = write(job_, "part", {"a secret", "and another"});
   EXPECT_THAT(read_file(path(job_, "part")), Not(HasSubstr("secret")));
   EXPECT_THAT(read(job_, "part", hash), ElementsAre("a secret", "and another"));
+}
+
+TEST_F(VaultTest, GivesALargeFileBackInPortions) {
+  std::vector<std::string> pieces;
+  for (char letter = 'a'; letter < 'k'; ++letter) pieces.emplace_back(1 << 20, letter);
+  EXPECT_TRUE(read(job_, "part", write(job_, "part", pieces)) == pieces);
 }
 
 TEST_F(VaultTest, RefusesAFileWithAnyByteChangedOrMissing) {

@@ -69,8 +69,13 @@ struct Place : machine::Host {
 
   LoadedHeap load(const std::string& bytes) { return load(std::vector{bytes}); }
 
-  LoadedHeap load(std::vector<std::string> files) {
-    Input in(std::move(files), threads);
+  LoadedHeap load(const std::vector<std::string>& files) {
+    Stock stock;
+    for (const std::string& file : files) {
+      stock.begin_file();
+      for (size_t at = 0; at < file.size(); at += 1001) stock.add(file.substr(at, 1001), nullptr);
+    }
+    Input in(stock, threads);
     LoadedHeap loaded = load_heap(machine, in);
     in.finish();
     return loaded;

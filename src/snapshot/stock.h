@@ -1,0 +1,44 @@
+// The frames of one part, from when they come until they are loaded. They wait on the run's disk if memory is
+// short, since a part with spilled data can be larger than its node.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "base/disk.h"
+#include "snapshot/frames.h"
+
+namespace lazuli::snapshot {
+
+class Stock {
+ public:
+  struct Frame {
+    // Any threads may call it, `uses` times in all. Throws Error if it is damaged.
+    Words use(Expander& expander);
+    void drop();
+
+    std::string bytes;
+    std::optional<Disk::Extent> extent;  // In their place.
+    std::atomic<size_t> uses = 0;
+  };
+
+  // The newest file must come last. One that breaks off may be begun again.
+  void begin_file();
+  // The frames that these bytes complete go to the disk, unless that is null or full.
+  void add(std::string_view bytes, Disk* disk);
+
+  // Both throw Error if there is none.
+  Frame& last();
+  Frame& find(const FrameId& id);
+  void drop_unused();
+
+ private:
+  std::string partial_;
+  std::deque<Frame> frames_;
+  absl::flat_hash_map<FrameId, Frame*> by_id_;
+  Frame* last_ = nullptr;
+};
+
+}  // namespace lazuli::snapshot
