@@ -40,10 +40,11 @@ size_t group_size() {
   return kGroupSize;
 }
 
-Duration claim_life() {
+Duration claim_life(Duration age) {
+  constexpr int kAgeParts = 8;
   constexpr Duration kLife = 50ms;
   if (const std::optional<uint64_t> any = whim()) return Duration(*any % (2 * kLife).count());
-  return kLife;
+  return std::min(age / kAgeParts, kLife);
 }
 
 Duration time_to_claim(Duration round_trip) {

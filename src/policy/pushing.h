@@ -20,7 +20,8 @@ int64_t key_words(Duration cost);
 // The most nodes, beside the root, that push to each other.
 size_t group_size();
 // For how long others wait for an entry that is under way.
-Duration claim_life();
+// The claimant may not get a turn, so that is a small part of the run's `age`.
+Duration claim_life(Duration age);
 // For how long an entry of a memo table is under way before its node claims it.
 Duration time_to_claim(Duration round_trip);
 

@@ -69,7 +69,8 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
 }
 
 void EntryExchange::file(std::string_view batch) {
-  const WriteOnceTable::Filed filed = table_.file(batch, host_.now() + policy::claim_life());
+  const WriteOnceTable::Filed filed =
+      table_.file(batch, host_.now() + policy::claim_life(host_.now() - made_at_));
   read_.received += filed.changes;
   if (filed.changes > 0) delay_ = policy::next_delay(delay_, filed.changes, filed.contested);
 }

@@ -93,6 +93,7 @@ class EntryExchange {
 
   const Options& options_;
   Host& host_;
+  Time made_at_ = host_.now();
   Counters& counters_;
   WriteOnceTable& table_;
   const std::string heading_;
