@@ -1,7 +1,9 @@
 #include "node/run_node.h"
 
+#include <linux/magic.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -62,11 +64,16 @@ uint64_t machine_id() {
   return Hash::of(boot_id).prefix();
 }
 
+bool is_on_a_disk(const std::filesystem::path& folder) {
+  struct statfs system{};
+  return statfs(folder.c_str(), &system) == 0 && system.f_type != TMPFS_MAGIC;
+}
+
 SnapshotSettings snapshot_settings(const NodeOptions& options) {
   const net::Key& key = options.config.credential.key;
   SnapshotSettings settings{
       {options.snapshots_dir, Hash::of("snapshots " + std::string(key.begin(), key.end()))}};
-  if (options.snapshots_dir.empty() && !options.data_dir.empty()) {
+  if (options.snapshots_dir.empty() && options.disk_bytes != 0 && is_on_a_disk(options.data_dir)) {
     settings.vault.folder = options.data_dir / "snapshots";
     settings.vault.is_shared = false;
   }

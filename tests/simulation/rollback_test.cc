@@ -407,6 +407,14 @@ TEST_F(PartnersTest, AJobWaitsForNodesThatComeBackWithTheirDisks) {
   expect_no_loss();
 }
 
+TEST_F(PartnersTest, DisksMayComeBackAtOtherAddresses) {
+  for (size_t node = 0; node < kNodes; ++node)
+    fs::rename(vault_.folder() / fmt::format("node{}", node),
+               vault_.folder() / fmt::format("node{}", kNodes + node));
+  replace_all_nodes(cluster_, kNodes);
+  expect_no_loss();
+}
+
 TEST_F(PartnersTest, ADamagedCopyIsReplacedByAnother) {
   replace_all_nodes(cluster_, 0);
   for (const fs::path& file : files()) {
@@ -464,6 +472,15 @@ TEST_P(BasesTest, OneThatHasGoneIsWrittenAgain) {
 TEST_P(BasesTest, OneOutlivesItsPartnerAndThenItsWriter) {
   cluster_.network().crash(cluster_.address((cluster_.root().value_or(0) + 1) % kNodes));
   ASSERT_TRUE(await_snapshots(cluster_, 9));
+  kill_root(cluster_);
+  expect_no_loss();
+}
+
+TEST_P(BasesTest, AnotherNodeStandsInForAPartnerWhoseDiskFails) {
+  const fs::path disk = vault_.folder() / fmt::format("node{}", (cluster_.root().value_or(0) + 1) % kNodes);
+  fs::remove_all(disk);
+  replace_file(disk, "no folder");
+  ASSERT_TRUE(await_snapshots(cluster_, 10));
   kill_root(cluster_);
   expect_no_loss();
 }

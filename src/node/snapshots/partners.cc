@@ -87,14 +87,13 @@ void Partners::ask_next_partner(const std::shared_ptr<Spreading>& spreading) {
 std::deque<net::Peer> Partners::likely_keepers(const store::SnapshotPart& file) const {
   std::vector<net::Address> keepers;
   for (const std::string& keeper : file.keepers()) keepers.push_back(net::Peer::from_bytes(keeper).address);
-  std::deque<net::Peer> nodes;
-  for (const net::Peer& node : store_.members()) {
-    if (node == transport_.self()) continue;
-    if (std::ranges::count(keepers, node.address) > 0)
-      nodes.push_front(node);
-    else if (std::ranges::count(keepers, node.address.ip, &net::Address::ip) > 0)
-      nodes.push_back(node);
-  }
+  if (keepers.empty()) return {};
+  std::deque nodes(store_.members().begin(), store_.members().end());
+  std::erase(nodes, transport_.self());
+  std::ranges::stable_sort(nodes, std::greater{}, [&](const net::Peer& node) {
+    return std::pair(std::ranges::count(keepers, node.address),
+                     std::ranges::count(keepers, node.address.ip, &net::Address::ip));
+  });
   return nodes;
 }
 

@@ -5,7 +5,7 @@
 // A part's *keepers* are its writer and a few partners on other machines. There is one way to move a file: a
 // node *pulls* it from another into its own vault, still encrypted. The writer asks its partners to do that,
 // and a host does it to restore a part that it lacks. A keeper that has been started again is another peer,
-// so a host asks every node on the keepers' machines.
+// so a host asks every node in the end.
 #pragma once
 
 #include <deque>
