@@ -95,6 +95,8 @@ struct alignas(128) Registers {
   // For the stubs alone: Stub::TryClaim leaves the thunks of these codes to the runtime.
   std::array<uint32_t, 4> intercepted;
   uint64_t pars;  // Every Spark adds 1, whether or not it logs.
+  // For the stubs alone: Stub::TryClaim needs no lock in a page that has this in page_owners.
+  uint32_t own_pages;
 };
 
 enum class Stub : uint8_t {

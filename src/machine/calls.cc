@@ -91,7 +91,8 @@ void Machine::set_registers(Evaluator& self) {
   regs.spark_signal.store(self.yields_at_spark ? static_cast<void*>(&regs.heap_limit) : &regs.unread,
                           std::memory_order_relaxed);
   regs.intercepted = intercepted_;
-  private_thunks_.begin_run(self.is_sampled || interceptor_ != nullptr);
+  using enum PrivateThunks::Checks;
+  private_thunks_.begin_run(self.is_sampled ? kByRuntime : interceptor_ != nullptr ? kByStub : kNone);
   regs.updatable = self.is_sampled ? 0 : regs.blackhole;
 }
 

@@ -1,5 +1,5 @@
 // May give a thunk its value just before it would be evaluated. Only the thunks of a few codes are shown to
-// it, and the others pay a locked instruction each.
+// it, and the others pay a call each.
 #pragma once
 
 #include <array>

@@ -1,6 +1,7 @@
 #include "machine/private_thunks.h"
 
 #include <thread>
+#include <utility>
 
 #include "base/spin_lock.h"
 #include "machine/registers.h"
@@ -14,21 +15,26 @@ static_assert(abi::kNurseryPages * heap::kHugePageBytes == heap::Spaces::kPartBy
 PrivateThunks::PrivateThunks(const heap::Heap& heap)
     : heap_(heap), base_(reinterpret_cast<uint64_t>(heap.nurseries())), nurseries_(heap.evaluators()) {}
 
-void PrivateThunks::begin_run(bool uses_stub) {
+void PrivateThunks::begin_run(Checks checks) {
   abi::Registers& regs = registers(heap::this_evaluator());
   regs.nurseries = base_;
   regs.page_owners = owners_.data();
   regs.private_from = 0;
-  regs.private_bytes = nurseries_.size() == 1 && !uses_stub ? UINT64_MAX : 0;
+  regs.private_bytes = nurseries_.size() == 1 && checks == Checks::kNone ? UINT64_MAX : 0;
+  regs.own_pages = nurseries_.size() == 1 && checks != Checks::kByRuntime ? 0 : kNoPages;
   if (nurseries_.size() == 1) return;
   Nursery& nursery = own();
-  if (uses_stub) {
+  if (checks == Checks::kByRuntime) {
     if (!nursery.is_asked.exchange(true)) mark(nursery, 0);
     return;
   }
   if (heap_.top() == heap_.nursery()) make_private(nursery);
   if (nursery.is_asked) return;
   nursery.claims_plainly = true;
+  if (checks == Checks::kByStub) {
+    regs.own_pages = 1 + heap::this_evaluator();
+    return;
+  }
   regs.private_from = base_ + (nursery.first_page << abi::kNurseryPageShift);
   regs.private_bytes = (nursery.end_page - nursery.first_page) << abi::kNurseryPageShift;
 }
@@ -52,7 +58,9 @@ void PrivateThunks::mark(const Nursery& nursery, size_t owner) {
 
 void PrivateThunks::notice() {
   if (!own().claims_plainly.load(std::memory_order_relaxed) || !own().is_asked) return;
-  registers(heap::this_evaluator()).private_bytes = 0;
+  abi::Registers& regs = registers(heap::this_evaluator());
+  // Under Checks::kByStub, the private range is one thunk that the runtime has claimed.
+  if (std::exchange(regs.own_pages, kNoPages) == kNoPages) regs.private_bytes = 0;
   end_run();
 }
 

@@ -20,11 +20,14 @@ namespace lazuli::machine {
 
 class PrivateThunks {
  public:
+  // Who must see each thunk before it is claimed.
+  enum class Checks : uint8_t { kNone, kByStub, kByRuntime };
+
   explicit PrivateThunks(const heap::Heap& heap);
 
   // These three are for the calling evaluator's runs, and set its registers. It notices after each time that
   // it raises its heap limit.
-  void begin_run(bool uses_stub);
+  void begin_run(Checks checks);
   void notice();
   void end_run() { own().claims_plainly.store(false, std::memory_order_release); }
 
@@ -32,6 +35,8 @@ class PrivateThunks {
   void share(Value object);
 
  private:
+  static constexpr uint32_t kNoPages = UINT32_MAX;
+
   struct alignas(heap::kCacheLineBytes) Nursery {
     std::atomic<bool> is_asked = true;
     std::atomic<bool> claims_plainly = false;

@@ -34,6 +34,7 @@ static_assert(REGISTER_BARRIER == offsetof(Registers, barrier));
 static_assert(REGISTER_NURSERIES == offsetof(Registers, nurseries));
 static_assert(REGISTER_PAGE_OWNERS == offsetof(Registers, page_owners));
 static_assert(REGISTER_INTERCEPTED == offsetof(Registers, intercepted));
+static_assert(REGISTER_OWN_PAGES == offsetof(Registers, own_pages));
 static_assert(NURSERY_PAGE_SHIFT == abi::kNurseryPageShift && NURSERY_PAGES == abi::kNurseryPages);
 static_assert(YOUNG_SHIFT == abi::kYoungShift);
 static_assert(KIND_SELECTOR == static_cast<int>(Kind::Selector));

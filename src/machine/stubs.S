@@ -135,24 +135,21 @@ lazuli_stubs:
         mov rax, rdi
         sub rax, qword ptr gs:[REGISTER_NURSERIES]
         shr rax, NURSERY_PAGE_SHIFT
+        xor r11d, r11d
         cmp rax, NURSERY_PAGES
         jae 1f
         mov r11, qword ptr gs:[REGISTER_PAGE_OWNERS]
-        cmp word ptr [r11 + 2 * rax], 0
-        jne 2f
+        movzx r11d, word ptr [r11 + 2 * rax]
 1:      mov rax, [rdi]
-        movabs r11, (KIND_SELECTOR + 1) << 56
-        cmp rax, r11
-        jae 2f
         .irp offset, 0, 4, 8, 12
         cmp eax, dword ptr gs:[REGISTER_INTERCEPTED + \offset]
         je 2f
         .endr
+        cmp r11d, dword ptr gs:[REGISTER_OWN_PAGES]
+        jne .Lclaim_shared
         mov r11, qword ptr gs:[REGISTER_UPDATABLE]
-        test r11, r11
-        jz 2f
-        lock cmpxchg [rdi], r11
-        sete al
+        mov [rdi], r11
+        mov al, 1
         ret
 2:      xor eax, eax
         ret
@@ -168,6 +165,22 @@ lazuli_stubs:
         mov r13, rax
         mov rbp, rdx
         jmp qword ptr gs:[REGISTER_NEXT_CODE]
+
+// The rest of TryClaim (rax: the header, r11: the page's owner).
+.Lclaim_shared:
+        test r11d, r11d
+        jnz 1f
+        movabs r11, (KIND_SELECTOR + 1) << 56
+        cmp rax, r11
+        jae 1f
+        mov r11, qword ptr gs:[REGISTER_UPDATABLE]
+        test r11, r11
+        jz 1f
+        lock cmpxchg [rdi], r11
+        sete al
+        ret
+1:      xor eax, eax
+        ret
 lazuli_stubs_end:
 
 // void lazuli_enter(uint64_t* stack, uint64_t* hp, uint64_t value, uint64_t stub)
