@@ -304,6 +304,10 @@ void GlobalHeap::on_message(const net::Peer& from, std::string_view bytes) {
   parts_->read_message(parts_->tables.links.id_of(from), bytes);
 }
 
+bool GlobalHeap::has_entries() const {
+  return parts_->tables.findings.exchange().is_used() || parts_->memo_tables.is_used();
+}
+
 Time GlobalHeap::push_entries(Time now) {
   const std::scoped_lock lock(parts_->tables.outside_pause);
   return std::min(parts_->tables.findings.exchange().push(now), parts_->memo_tables.push(now));

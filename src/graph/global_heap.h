@@ -79,6 +79,7 @@ class GlobalHeap {
   bool on_bulk(const net::Peer& from, std::string_view bytes);
   // See Note [Write-once tables]. It needs no pause. Returns when to call it again, unless tasks run.
   Time push_entries(Time now);
+  [[nodiscard]] bool has_entries() const;
   void on_peer_lost(const net::Peer& peer);
 
   // Answers fetches, evaluates ahead of readers, sends what has been batched, and runs timers. Call it after

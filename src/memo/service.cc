@@ -36,13 +36,8 @@ Value found(heap::Heap& heap, Value value) {
   return box;
 }
 
-size_t least_budget_bytes(const heap::Heap& heap) { return heap.limit_bytes() / 32; }
-
-// Tables give way to the heap before the node counts as full.
 size_t budget_bytes(const heap::Heap& heap) {
-  const size_t room_bytes = heap.limit_bytes() / 8 * 5;
-  return std::clamp(room_bytes - std::min(room_bytes, heap.statistics().live_bytes), least_budget_bytes(heap),
-                    heap.limit_bytes() / 2);
+  return Budget::bytes_beside(heap.statistics().live_bytes, heap.limit_bytes());
 }
 
 }  // namespace
@@ -296,7 +291,7 @@ void Service::sweep_tables(const heap::Collector& collector) {
 bool Service::shed() {
   const std::scoped_lock lock(mutex_);
   const size_t goal_bytes = budget_.bytes / 4 * 3;
-  if (goal_bytes < least_budget_bytes(heap_)) return false;
+  if (goal_bytes < Budget::least_bytes(heap_.limit_bytes())) return false;
   thin_to(goal_bytes);
   return budget_.bytes <= goal_bytes;
 }

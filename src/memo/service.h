@@ -52,6 +52,7 @@ class Service : private heap::Roots {
   void set_node(std::string node) { node_ = std::move(node); }
   // The tables from elsewhere that tasks have used since the last call. They are shared. It needs no access.
   std::vector<TablePointer> take_newcomers();
+  [[nodiscard]] bool has_newcomers() const { return has_newcomers_; }
   // A table that is shared stays, though nothing here holds it. The second needs a pause.
   TablePointer share(std::string_view name);
   void unshare(MemoTable& table);

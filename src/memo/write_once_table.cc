@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <new>
 #include <utility>
@@ -16,9 +17,22 @@ namespace {
 enum Change : uint8_t { kWithdrawal, kClaim, kValue };
 
 constexpr size_t kLeastSlots = 4;
+constexpr size_t kMostUnsplitSlots = 192;
+// In small pages, a lookup in a table of such shards would miss the TLB as well as the cache.
+constexpr size_t kLeastCutBytes = size_t{96} << 10;
 
 std::align_val_t alignment_for(size_t bytes) {
   return std::align_val_t{bytes >= heap::kHugePageBytes ? heap::kHugePageBytes : alignof(std::max_align_t)};
+}
+
+size_t whole_pages(size_t bytes) {
+  return bytes < heap::kHugePageBytes ? bytes : heap::round_up(bytes, size_t{4} << 10);
+}
+
+char* allocate(size_t bytes) {
+  void* const memory = operator new(bytes, alignment_for(bytes));
+  if (bytes >= heap::kHugePageBytes) madvise(memory, bytes - bytes % heap::kHugePageBytes, MADV_HUGEPAGE);
+  return static_cast<char*>(memory);
 }
 
 }  // namespace
@@ -67,9 +81,25 @@ WriteOnceTable::Slot& WriteOnceTable::copy_slot(const Slot& from, Block& block) 
   return to;
 }
 
+void WriteOnceTable::copy_entry(const Slot& from, Shard& shard, Block& block) {
+  Slot& to = copy_slot(from, block);
+  if (from.form() == kApart) to.word = put_apart(shard, from.value(kApart));
+}
+
+WriteOnceTable::Block* WriteOnceTable::block_for(Digest key) const {
+  const Shards* const shards = shards_;
+  return shards == nullptr ? first_block_ : shards->blocks[key.low % kShards];
+}
+
+std::span<WriteOnceTable::Shard> WriteOnceTable::shards() {
+  Shards* const shards = shards_;
+  return shards == nullptr ? std::span(&first_, 1) : std::span<Shard>(shards->all);
+}
+
 WriteOnceTable::Found WriteOnceTable::find(Digest key) const {
-  Block* const block = blocks_[key.low % kShards];
+  Block* const block = block_for(key);
   if (block == nullptr) return {};
+  __builtin_prefetch(first_slot(*block, key) + 3);
   Slot& slot = slot_for(*block, key);
   const uint64_t high = slot.high;
   const uint8_t form = high & kFormMask;
@@ -80,11 +110,17 @@ WriteOnceTable::Found WriteOnceTable::find(Digest key) const {
   return {slot.value(form), form == kMarked, is_news};
 }
 
-WriteOnceTable::Place::Place(WriteOnceTable& table, Digest key)
-    : table_(table), key_(key), shard_(table.shards_[key.low % kShards]), lock_(shard_.lock) {
-  Block* const block = table.blocks_[key.low % kShards];
-  const bool has_room = block != nullptr && 4 * (shard_.used_slots + 1) <= 3 * block->capacity;
-  slot_ = &table.slot_for(has_room ? *block : table.grow(key.low % kShards), key);
+WriteOnceTable::Place::Place(WriteOnceTable& table, Digest key) : table_(table), key_(key) {
+  if (table.shards_ == nullptr) {
+    shard_ = &table.first_;
+    lock_ = std::unique_lock(shard_->lock);
+    if (table.shards_ == nullptr && shard_->used_slots >= kMostUnsplitSlots) table.split();
+  }
+  if (Shards* const shards = table.shards_) {
+    shard_ = &shards->all[key.low % kShards];
+    lock_ = std::unique_lock(shard_->lock);
+  }
+  slot_ = &table.slot_for(table.make_room(*shard_, key), key);
 }
 
 std::string_view WriteOnceTable::Place::value() const { return slot_->value(slot_->form()); }
@@ -96,7 +132,7 @@ std::optional<uint64_t> WriteOnceTable::Place::mark() const {
 void WriteOnceTable::Place::set(uint8_t form, uint64_t word) {
   if (slot_->form() == kEmpty) {
     slot_->low = key_.low;
-    ++shard_.used_slots;
+    ++shard_->used_slots;
   }
   slot_->word = word;
   slot_->high.store(key_.high | form, std::memory_order_release);
@@ -107,7 +143,7 @@ void WriteOnceTable::Place::set_value(std::string_view value, bool is_news) {
   if (value.size() > UINT32_MAX) return withdraw();
   const uint8_t news = is_news ? kNews : 0;
   uint64_t word = 0;
-  if (value.size() > sizeof word) return set(kApart | news, table_.put_apart(shard_, value));
+  if (value.size() > sizeof word) return set(kApart | news, table_.put_apart(*shard_, value));
   std::memcpy(&word, value.data(), value.size());
   set(value.size() | news, word);
 }
@@ -126,29 +162,40 @@ void WriteOnceTable::count(ptrdiff_t bytes) {
 }
 
 WriteOnceTable::Block* WriteOnceTable::make_block(size_t capacity) {
+  using heap::kHugePageBytes;
   const size_t bytes = sizeof(Block) + capacity * sizeof(Slot);
-  void* const memory = operator new(bytes, alignment_for(bytes));
-  if (bytes >= heap::kHugePageBytes) madvise(memory, bytes - bytes % heap::kHugePageBytes, MADV_HUGEPAGE);
+  std::shared_ptr<char> part;
+  if (bytes >= kLeastCutBytes && bytes <= kHugePageBytes) {
+    const std::scoped_lock lock(page_lock_);
+    if (page_ == nullptr || page_used_bytes_ + bytes > kHugePageBytes) {
+      page_ = {allocate(kHugePageBytes),
+               [](char* page) { operator delete(page, alignment_for(kHugePageBytes)); }};
+      page_used_bytes_ = 0;
+    }
+    part = {page_, page_.get() + std::exchange(page_used_bytes_, page_used_bytes_ + bytes)};
+  }
+  char* const memory = part != nullptr ? part.get() : allocate(whole_pages(bytes));
   std::memset(memory, 0, bytes);
   count(static_cast<ptrdiff_t>(bytes));
-  return new (memory) Block{capacity, nullptr};
+  return new (memory) Block{capacity, nullptr, std::move(part)};
 }
 
 void WriteOnceTable::free_blocks(Block* first) {
   while (first != nullptr) {
-    const size_t bytes = sizeof(Block) + first->slots().size_bytes();
+    Block* const block = std::exchange(first, first->outgrown);
+    const size_t bytes = sizeof(Block) + block->slots().size_bytes();
     count(-static_cast<ptrdiff_t>(bytes));
-    operator delete(std::exchange(first, first->outgrown), alignment_for(bytes));
+    if (std::exchange(block->page, {}) == nullptr) operator delete(block, alignment_for(bytes));
   }
 }
 
 // Small shards have different sizes, so that they do not all grow at once. Large ones fill huge pages.
-WriteOnceTable::Block& WriteOnceTable::grow(size_t shard) {
-  Block* const old = blocks_[shard];
-  size_t capacity = old == nullptr ? kLeastSlots + shard % kLeastSlots : 2 * old->capacity;
-  if (const size_t pages = (capacity * sizeof(Slot) + heap::kHugePageBytes / 4) / heap::kHugePageBytes;
-      pages > 0)
-    capacity = (pages * heap::kHugePageBytes - sizeof(Block)) / sizeof(Slot);
+WriteOnceTable::Block& WriteOnceTable::make_room(Shard& shard, Digest key) {
+  Block* const old = *shard.block;
+  if (old != nullptr && 4 * (shard.used_slots + 1) <= 3 * old->capacity) return *old;
+  size_t capacity = old == nullptr ? kLeastSlots + key.low % kLeastSlots : 2 * old->capacity;
+  if (capacity * sizeof(Slot) >= kLeastCutBytes)
+    capacity = (std::bit_floor(capacity * sizeof(Slot) / 2 * 3) - sizeof(Block)) / sizeof(Slot);
   Block* const block = make_block(capacity);
   if (old != nullptr) {
     for (const Slot& from : old->slots()) {
@@ -157,8 +204,23 @@ WriteOnceTable::Block& WriteOnceTable::grow(size_t shard) {
     block->outgrown = old;
     has_outgrown_ = true;
   }
-  blocks_[shard] = block;
+  *shard.block = block;
   return *block;
+}
+
+// Under the lock of the first shard, which stays as it is until tidy().
+void WriteOnceTable::split() {
+  auto shards = std::make_unique<Shards>();
+  for (size_t number = 0; number < kShards; ++number) shards->all[number].block = &shards->blocks[number];
+  for (const Slot& from : first_block_.load()->slots()) {
+    if (from.form() == kEmpty) continue;
+    Shard& shard = shards->all[from.low % kShards];
+    copy_entry(from, shard, make_room(shard, from.key()));
+    ++shard.used_slots;
+  }
+  count(sizeof(Shards));
+  has_outgrown_ = true;
+  shards_ = shards.release();
 }
 
 uint64_t WriteOnceTable::put_apart(Shard& shard, std::string_view value) {
@@ -192,7 +254,7 @@ WriteOnceTable::Filed WriteOnceTable::file(std::string_view batch, Time claimed_
       Pending& next = pending[count] = {Digest::read(in), in.varint()};
       if (next.change == kValue) throw Error("malformed graph message: an entry has an empty value");
       if (next.change > kValue) next.value = in.raw(next.change - kValue);
-      if (Block* const block = blocks_[next.key.low % kShards]) {
+      if (Block* const block = block_for(next.key)) {
         __builtin_prefetch(first_slot(*block, next.key), 1);
         __builtin_prefetch(first_slot(*block, next.key) + 2, 1);
       }
@@ -213,8 +275,10 @@ WriteOnceTable::Filed WriteOnceTable::file(std::string_view batch, Time claimed_
 }
 
 void WriteOnceTable::copy_shard(size_t shard, EntryBatch& batch) {
-  const std::scoped_lock lock(shards_[shard].lock);
-  Block* const block = blocks_[shard];
+  const std::span<Shard> all = shards();
+  if (kShards - shard > all.size()) return;
+  const std::scoped_lock lock(all[shard % all.size()].lock);
+  Block* const block = *all[shard % all.size()].block;
   if (block == nullptr) return;
   for (const Slot& slot : block->slots()) {
     if (const std::string_view value = slot.value(slot.form()); !value.empty()) batch.add(slot.key(), value);
@@ -223,16 +287,15 @@ void WriteOnceTable::copy_shard(size_t shard, EntryBatch& batch) {
 
 void WriteOnceTable::tidy() {
   if (!has_outgrown_.exchange(false)) return;
-  for (Block* const block : blocks_) {
-    if (block != nullptr) free_blocks(std::exchange(block->outgrown, nullptr));
+  if (shards_ != nullptr) empty(first_);
+  for (const Shard& shard : shards()) {
+    if (Block* const block = *shard.block) free_blocks(std::exchange(block->outgrown, nullptr));
   }
 }
 
 size_t WriteOnceTable::thin() {
-  const size_t number = thinnings_++ % kShards;
-  Shard& shard = shards_[number];
-  const std::scoped_lock lock(shard.lock);
-  Block* const old = blocks_[number];
+  Shard& shard = shards()[thinnings_++ % shards().size()];
+  Block* const old = *shard.block;
   if (old == nullptr) return 0;
   const auto stays = [&](const Slot& slot) {
     return slot.form() == kMarked || (slot.form() != kEmpty && slot.form() != kWithdrawn &&
@@ -243,25 +306,29 @@ size_t WriteOnceTable::thin() {
   count(-static_cast<ptrdiff_t>(std::exchange(shard.value_bytes, 0)));
   Block* const block = kept == 0 ? nullptr : make_block(std::max(kLeastSlots, kept * 7 / 4));
   for (const Slot& from : old->slots()) {
-    if (block == nullptr || !stays(from)) continue;
-    Slot& to = copy_slot(from, *block);
-    if (from.form() == kApart) to.word = put_apart(shard, from.value(kApart));
+    if (block != nullptr && stays(from)) copy_entry(from, shard, *block);
   }
-  blocks_[number] = block;
+  *shard.block = block;
   free_blocks(old);
-  return std::exchange(shard.used_slots, kept) - kept;
+  const size_t dropped = std::exchange(shard.used_slots, kept) - kept;
+  if (shards_ != nullptr && bytes_ == sizeof(Shards)) clear();
+  return dropped;
+}
+
+void WriteOnceTable::empty(Shard& shard) {
+  free_blocks(shard.block->exchange(nullptr));
+  count(-static_cast<ptrdiff_t>(std::exchange(shard.value_bytes, 0)));
+  shard.values.clear();
+  shard.used_slots = 0;
 }
 
 void WriteOnceTable::clear() {
-  for (size_t number = 0; number < kShards; ++number) {
-    if (blocks_[number] == nullptr) continue;
-    Shard& shard = shards_[number];
-    const std::scoped_lock lock(shard.lock);
-    free_blocks(blocks_[number].exchange(nullptr));
-    count(-static_cast<ptrdiff_t>(std::exchange(shard.value_bytes, 0)));
-    shard.values.clear();
-    shard.used_slots = 0;
-  }
+  empty(first_);
+  page_ = nullptr;
+  const std::unique_ptr<Shards> shards(shards_.exchange(nullptr));
+  if (shards == nullptr) return;
+  for (Shard& shard : shards->all) empty(shard);
+  count(-static_cast<ptrdiff_t>(sizeof(Shards)));
 }
 
 }  // namespace lazuli::memo

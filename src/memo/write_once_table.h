@@ -1,7 +1,7 @@
 // One node's copy of a table from digests to bytes. It holds no object of the heap.
 //
-// Thread-safe. A lookup takes no lock and seldom writes, so it may still be reading slots that the table has
-// outgrown. The calls that free memory therefore need a pause, or a collection.
+// Thread-safe under heap access. A lookup takes no lock and seldom writes, so it may still be reading slots
+// that the table has outgrown. The calls that free memory therefore need a pause, or a collection.
 //
 // Note [Write-once tables]
 // Every node of a run keeps its own copy, and pushes what it adds to the others: see
@@ -15,10 +15,12 @@
 //     '---withdrawn----'
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
 #include <forward_list>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -50,6 +52,13 @@ class EntryBatch {
 struct Budget {
   std::atomic<size_t> limit_bytes = 0;
   std::atomic<size_t> bytes = 0;
+
+  // Tables give way to the heap before the node counts as full.
+  static size_t least_bytes(size_t node_bytes) { return node_bytes / 32; }
+  static size_t bytes_beside(size_t live_bytes, size_t node_bytes) {
+    const size_t room_bytes = node_bytes / 8 * 5;
+    return std::clamp(room_bytes - std::min(room_bytes, live_bytes), least_bytes(node_bytes), node_bytes / 2);
+  }
 
   [[nodiscard]] bool is_spent() const { return bytes > limit_bytes; }
   // What to thin them to.
@@ -94,9 +103,9 @@ class WriteOnceTable {
 
     WriteOnceTable& table_;
     Digest key_;
-    Shard& shard_;
-    std::scoped_lock<SpinLock> lock_;
-    Slot* slot_;
+    Shard* shard_ = nullptr;
+    std::unique_lock<SpinLock> lock_;
+    Slot* slot_ = nullptr;
   };
 
   // `salt` should differ between nodes, or one's entries would come to another in the order of its slots.
@@ -107,7 +116,7 @@ class WriteOnceTable {
   // Applies an EntryBatch, unless the budget is far overspent. Its claims last until the given time. Throws
   // Error on malformed input.
   Filed file(std::string_view batch, Time claimed_until);
-  // Adds one shard's values to the batch.
+  // Adds one shard's values to the batch. While there is only one, it is the last.
   void copy_shard(size_t shard, EntryBatch& batch);
   [[nodiscard]] size_t bytes() const { return bytes_; }
 
@@ -134,30 +143,47 @@ class WriteOnceTable {
   struct Block {
     size_t capacity;
     Block* outgrown;
+    std::shared_ptr<char> page;  // If it has a part of one.
 
     [[nodiscard]] std::span<Slot> slots() { return {reinterpret_cast<Slot*>(this + 1), capacity}; }
   };
   struct Shard {
+    std::atomic<Block*>* block = nullptr;
     SpinLock lock;
     size_t used_slots = 0;
     size_t value_bytes = 0;
     std::forward_list<std::string> values;  // None grows beyond its first capacity.
   };
+  // Lookups read only the blocks, so those lie apart from what is written.
+  struct Shards {
+    std::array<std::atomic<Block*>, kShards> blocks{};
+    std::array<Shard, kShards> all;
+  };
 
+  [[nodiscard]] Block* block_for(Digest key) const;
+  std::span<Shard> shards();
   [[nodiscard]] Slot* first_slot(Block& block, Digest key) const;
   [[nodiscard]] Slot& slot_for(Block& block, Digest key) const;
   Slot& copy_slot(const Slot& from, Block& block) const;
+  void copy_entry(const Slot& from, Shard& shard, Block& block);
   Block* make_block(size_t capacity);
   void free_blocks(Block* first);
-  Block& grow(size_t shard);
+  void empty(Shard& shard);
+  Block& make_room(Shard& shard, Digest key);
+  void split();
   uint64_t put_apart(Shard& shard, std::string_view value);
   void count(ptrdiff_t bytes);
 
   Budget& budget_;
   const Marks marks_;
   const uint64_t salt_;
-  std::array<std::atomic<Block*>, kShards> blocks_{};
-  std::array<Shard, kShards> shards_;
+  // A table begins with one shard, since a program may have very many small ones.
+  std::atomic<Shards*> shards_ = nullptr;
+  std::atomic<Block*> first_block_ = nullptr;
+  Shard first_{&first_block_};
+  SpinLock page_lock_;          // For the next two.
+  std::shared_ptr<char> page_;  // A huge one, from which blocks of middling size are cut.
+  size_t page_used_bytes_ = 0;
   std::atomic<size_t> bytes_ = 0;
   std::atomic<bool> has_outgrown_ = false;
   uint64_t thinnings_ = 0;

@@ -26,6 +26,11 @@ bool is_worth_an_entry(Duration cost, bool is_chosen) {
   return cost >= (is_chosen ? 1 : 2) * kMakingCost;
 }
 
+bool is_claimed_at_once(Duration cost, bool was_so) {
+  if (const std::optional<uint64_t> any = whim()) return *any % 4 == 1;
+  return cost >= kIntervalPerReader / (was_so ? 8 : 2);
+}
+
 int64_t words_worth(Duration time) {
   constexpr int64_t kLeastWords = 8;
   constexpr int64_t kMostWords = 2048;

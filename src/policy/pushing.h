@@ -11,6 +11,8 @@ namespace lazuli::policy {
 // Whether to look up and push the thunks of a code that cost so much. One that has been chosen stays so
 // through the noise of its samples.
 bool is_worth_an_entry(Duration cost, bool is_chosen);
+// Whether to end a run so as to claim an entry that costs so much. Samples miss the dearest entries.
+bool is_claimed_at_once(Duration cost, bool was_so);
 // How large a value may be, if pushing it is to cost less than finding it again in this time.
 int64_t words_worth(Duration time);
 

@@ -159,6 +159,7 @@ class Evaluation : public Work,
   void on_shard_message(const net::Message& message, Time now);
   void on_bulk(const net::Message& message, Time now);
   bool stream(Time& now);
+  Time push_entries(Time& now);
   void attend(Time& now);
   void pause_for(Time& now, absl::FunctionRef<void()> work);
   void follow_evaluators(uint8_t news, Time& now);

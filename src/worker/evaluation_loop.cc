@@ -108,7 +108,17 @@ Time Evaluation::serve(Time& now) {
   if (ending_) return kNever;
   if (scheduler_.next_work(now) > now) global_heap_.on_idle();
   is_streaming_ = global_heap_.is_streaming() && stream(now);
-  return is_streaming_ ? now : std::min({courier_.send_letters(now), global_heap_.push_entries(now), due()});
+  const Time next_push = global_heap_.has_entries() ? push_entries(now) : kNever;
+  return is_streaming_ ? now : std::min({courier_.send_letters(now), next_push, due()});
+}
+
+Time Evaluation::push_entries(Time& now) {
+  const heap::Heap::Access access(machine_.heap());
+  const Time start = context_.clock.read(now);
+  const Time next = global_heap_.push_entries(start);
+  now = context_.clock.read(start);
+  timeline_.add(Activity::kCommunicating, start, now);
+  return next;
 }
 
 // The other evaluators run meanwhile. Returns whether there is more.

@@ -3,15 +3,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/switch.h"
 #include "policy/pushing.h"
 
 namespace lazuli::graph {
 namespace {
 
 using Stage = memo::OpenEntry::Stage;
-
-Switch kMemoClaims{"memo-claims", true};
 
 // A recursion may have millions of entries under way.
 constexpr size_t kMostSeenAtOnce = 4096;
@@ -116,7 +113,7 @@ Time EntryClaims::step(Time now) {
   while (!kept_.empty() && kept_.front().until <= now) kept_.pop_front();
   if (now >= look_at_) {
     look_at_ = now + kLookInterval;
-    due_ = kMemoClaims && shared_.nodes().size() > 1 ? std::max(claim_expensive(now), look_at_) : kNever;
+    due_ = shared_.nodes().size() > 1 ? std::max(claim_expensive(now), look_at_) : kNever;
   }
   send_letters();
   for (const Answer& answer : std::exchange(answers_, {})) give_way(answer, now);

@@ -51,7 +51,7 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
     case Subject::kEntries:
       // One that was taken for lost is a member again.
       if (options_.self != options_.root || members_.size() < policy::group_size()) meet(from);
-      file(in.rest());
+      if (!in.done()) inbox_.emplace_back(in.rest());
       break;
     case Subject::kGreeting:
       welcome(from);
@@ -68,9 +68,8 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
   if (const auto member = members_.find(from); member != members_.end()) member->second.flags = its_flags;
 }
 
-void EntryExchange::file(std::string_view batch) {
-  const WriteOnceTable::Filed filed =
-      table_.file(batch, host_.now() + policy::claim_life(host_.now() - made_at_));
+void EntryExchange::file(std::string_view batch, Time now) {
+  const WriteOnceTable::Filed filed = table_.file(batch, now + policy::claim_life(now - made_at_));
   read_.received += filed.changes;
   if (filed.changes > 0) delay_ = policy::next_delay(delay_, filed.changes, filed.contested);
 }
@@ -115,6 +114,7 @@ void EntryExchange::weigh(Time now) {
 }
 
 Time EntryExchange::push(Time now) {
+  for (const std::string& batch : std::exchange(inbox_, {})) file(batch, now);
   if (!has_had_use_) return kNever;
   now_.store(now, std::memory_order_relaxed);
   if (now < push_at_) return has_news_ || owes_shards_ ? push_at_ : kNever;

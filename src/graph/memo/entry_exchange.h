@@ -62,6 +62,7 @@ class EntryExchange {
     has_use_ = has_use;
     has_had_use_ = has_had_use_ || has_use;
   }
+  [[nodiscard]] bool is_used() const { return has_had_use_ || !inbox_.empty(); }
   [[nodiscard]] bool is_used_elsewhere() const;
   // Whether it is sent entries, or any other node wants its own.
   [[nodiscard]] bool is_active() const;
@@ -72,7 +73,8 @@ class EntryExchange {
   void welcome(const net::Peer& joiner);
   void leave();
   void on_peer_lost(const net::Peer& peer);
-  // Returns when to call it again, unless more is published.
+  // Also files what has come, and throws Error if that is malformed. Returns when to call it again, unless
+  // more is published.
   Time push(Time now);
 
  private:
@@ -87,7 +89,7 @@ class EntryExchange {
 
   void send(const net::Peer& to, Subject subject, std::string_view body = {});
   [[nodiscard]] uint8_t flags() const;
-  void file(std::string_view batch);
+  void file(std::string_view batch, Time now);
   void meet(const net::Peer& peer);
   void weigh(Time now);
 
@@ -104,6 +106,7 @@ class EntryExchange {
   std::atomic<bool> has_news_ = false;
   std::atomic<Time> now_{};
 
+  std::vector<std::string> inbox_;  // A letter may come in a pause, and filing it must not prolong that.
   absl::btree_map<net::Peer, Member> members_;
   std::vector<net::Peer> last_group_;  // At the root: the group that is filling.
   bool is_first_group_ = true;         // The root is a member of that one only.

@@ -4,14 +4,7 @@
 #include <mutex>
 #include <utility>
 
-#include "base/switch.h"
-
 namespace lazuli::graph {
-namespace {
-
-Switch kMemoPushing{"memo-pushing", true};
-
-}  // namespace
 
 SharedTables::SharedTables(const Options& options, Host& host, Counters& counters, memo::Service& service)
     : options_(options), host_(host), counters_(counters), service_(service) {
@@ -61,7 +54,7 @@ void SharedTables::empty_outboxes(Shared& shared, Time now) {
     read += static_cast<int64_t>(outbox.news_read.exchange(0));
     const std::scoped_lock lock(outbox.lock);
     made += static_cast<int64_t>(std::exchange(outbox.made, 0));
-    if (kMemoPushing) shared.exchange->publish(outbox.batch.view());
+    shared.exchange->publish(outbox.batch.view());
     outbox.batch.clear();
   }
   if (made > 0)

@@ -22,6 +22,7 @@ class SharedTables {
   void set_nodes(std::vector<net::Peer> nodes);
   [[nodiscard]] const std::vector<net::Peer>& nodes() const { return nodes_; }
   [[nodiscard]] bool has(uint64_t table) const { return shared_.contains(table); }
+  [[nodiscard]] bool is_used() const { return !shared_.empty() || service_.has_newcomers(); }
 
   // After its first byte, a letter has the table's name. Throws Error on malformed input.
   void on_letter(const net::Peer& from, std::string_view letter);

@@ -339,7 +339,9 @@ Value Unpacker::read_branch(Place place) {
 // Until its variables have been read, its elements are lost.
 Value Unpacker::add_lazy_array(Place place) {
   const bool is_array = in_->byte() == op::kArray;
-  const Value array = reader_.make_array(is_array ? in_->count() : 0);
+  const uint64_t length = is_array ? in_->varint() : 0;
+  if (length / LazyArrays::kMostElementsPerByte > in_->rest().size()) malformed("a long lazy array");
+  const Value array = reader_.make_array(length);
   if (array.header().low() < kLeastLazyArrayLength) malformed("a short lazy array");
   std::ranges::fill(array.pointers(), make_lost(tables_.heap));
   LazyArrays::Image image = LazyArrays::Image::read(*in_, tables_.heap, array.header().low());

@@ -13,10 +13,8 @@
 namespace lazuli::graph {
 namespace {
 
-Switch kPushing{"pushing", true};
 Switch kClaims{"claims", true};
 
-constexpr size_t kLimitPerTable = 16;
 // Every collection looks at each.
 constexpr size_t kMostClaims = 16 << 10;
 constexpr Duration kWaitsInterval = 250us;
@@ -26,7 +24,7 @@ constexpr Duration kChoosingInterval = 2ms;
 
 Findings::Findings(Tables& tables)
     : tables_(tables),
-      budget_{tables.heap.limit_bytes() / kLimitPerTable},
+      budget_{memo::Budget::bytes_beside(0, tables.heap.limit_bytes())},
       table_(budget_, WriteOnceTable::Marks::kClaims, tables.options.self.incarnation),
       values_(tables.heap, table_),
       exchange_(tables.options, tables.host, tables.counters, table_, {static_cast<char>(Letter::kFindings)}),
@@ -90,11 +88,21 @@ std::optional<Value> Findings::intercept(Value thunk, Header header) {
   }
   ++own.misses;
   own.open.push_back({thunk, *key});
+  if (header.low() == dear_code_) tables_.machine.request_yield();
   return std::nullopt;
 }
 
 bool Findings::is_claimed(Digest key, Time now) {
   return Time{Duration(WriteOnceTable::Place(table_, key).mark().value_or(0))} > now;
+}
+
+bool Findings::has_only_claim(Value blackhole, CodeNumber code) {
+  const auto claims = claimed_.find(blackhole.header().task());
+  if (tables_.code.at(code).header.low() != dear_code_ || claims == claimed_.end()) return false;
+  const auto open = std::ranges::find(claims->second, blackhole, &Open::thunk);
+  if (open == claims->second.end()) return false;
+  const WriteOnceTable::Place place(table_, open->key);
+  return place.mark() == 0;
 }
 
 bool Findings::close(const Open& open, bool has_claim, EntryBatch& batch) {
@@ -148,6 +156,8 @@ void Findings::trace(heap::Collector& collector) {
 
 void Findings::sweep(heap::Collector& collector) {
   table_.tidy();
+  budget_.limit_bytes = memo::Budget::bytes_beside(
+      tables_.heap.statistics().live_bytes + tables_.machine.memo().bytes(), tables_.heap.limit_bytes());
   for (size_t turn = 0; turn < WriteOnceTable::kShards && budget_.is_spent(); ++turn) table_.thin();
   if (budget_.is_spent()) table_.clear();
   for (Finder& finder : finders_) {
@@ -206,9 +216,8 @@ Time Findings::step(Time now) {
     tables_.counters.findings_made += std::exchange(finder.misses, 0);
     exchange_.note_use(std::exchange(finder.entered, 0), cost_ * std::exchange(finder.hits, 0));
   }
-  const Time next = exchange_.push(now);
   if (!waits_.empty()) end_waits(now);
-  return std::min(next, waits_.empty() ? kNever : waits_checked_at_.load() + 2 * kWaitsInterval);
+  return waits_.empty() ? kNever : waits_checked_at_.load() + 2 * kWaitsInterval;
 }
 
 // The dearest of the codes that other nodes have too, or grow.
@@ -232,7 +241,7 @@ void Findings::choose_codes() {
     // Until this node has samples, it takes the sender's word.
     const Duration cost =
         verdict.cost == Duration{} && shared_.contains(code) ? verdict.elapsed : verdict.cost;
-    if (kPushing && (verdict.is_told || is_chosen) && policy::is_worth_an_entry(cost, is_chosen))
+    if ((verdict.is_told || is_chosen) && policy::is_worth_an_entry(cost, is_chosen))
       candidates.emplace_back(cost, code);
   }
   std::ranges::sort(candidates, std::greater());
@@ -241,8 +250,12 @@ void Findings::choose_codes() {
 
   Codes codes{};
   most_words_ = 0;
+  const uint32_t was_dear = std::exchange(dear_code_, 0);
   for (size_t i = 0; i < candidates.size(); ++i) {
     codes[i] = tables_.code.at(candidates[i].second).header.low();
+    if (dear_code_ == 0 &&
+        policy::is_claimed_at_once(costs.verdict(candidates[i].second).cost, codes[i] == was_dear))
+      dear_code_ = codes[i];
     most_words_ = std::max(most_words_, policy::words_worth(costs.verdict(candidates[i].second).elapsed));
   }
   if (!candidates.empty()) cost_ = candidates.front().first;

@@ -50,6 +50,9 @@ class Findings : private machine::Interceptor, private heap::Roots {
   // For the variables of a lazy array: the names that they have, or new ones. In a pause.
   std::vector<Digest> names_of(std::span<const Value> objects);
 
+  // Whether it is a dear entry that other nodes would wait for, since none has begun it. In a pause.
+  bool has_only_claim(Value blackhole, CodeNumber code);
+
   EntryExchange& exchange() { return exchange_; }
   // Returns when to call it again.
   Time step(Time now);
@@ -106,7 +109,8 @@ class Findings : private machine::Interceptor, private heap::Roots {
 
   absl::btree_set<CodeNumber> shared_;
   Codes codes_{};
-  Duration cost_{};  // Of the dearest.
+  uint32_t dear_code_ = 0;  // The one of those, if any, that is claimed as it is entered.
+  Duration cost_{};         // Of the dearest.
   int64_t key_words_ = 0;
   int64_t most_words_ = 0;
   Time choose_at_{};

@@ -19,16 +19,45 @@ Switch kLazyArrays{"lazy-arrays", true};
 // A larger value goes in the packet, where it keeps its sharing.
 constexpr int64_t kInlineWords = 16;
 
-// An element is a small value, or one of the first two of these. A thunk's pointers follow, each a small
+// An element is a small value, or one of the first three of these. A thunk's pointers follow, each a small
 // value or one of the last two, and then its raw words, as differences from the last thunk's.
 enum Form : uint8_t {
   kThunk = kFirstFreeForm,  // Of the last one's code.
   kNewCode,                 // varint
+  kRun,                     // varint: so many thunks, each as far from the last as that was from its own
   kSame,                    // As in the last thunk.
   kVariable,                // varint: its place in Image::variables
 };
 
 using Words = std::array<uint64_t, 2 * kMaxFields>;
+
+// The last thunk's fields, and how its numbers differed from those of the one before.
+struct Progression {
+  Header header;
+  Words last{};
+  Words steps{};
+
+  [[nodiscard]] size_t count() const { return header.pointers() + header.raws(); }
+  void restart(Header code) {
+    header = code;
+    std::fill_n(last.begin(), count(), 0);
+  }
+  void set(size_t field, uint64_t word) {
+    const auto is_number = [](uint64_t bits) { return static_cast<uint8_t>(bits) == Value::kSmallWordByte; };
+    const bool counts = field >= header.pointers() || (is_number(word) && is_number(last[field]));
+    steps[field] = counts ? word - last[field] : 0;
+    last[field] = word;
+  }
+  [[nodiscard]] bool goes_on_with(const Words& words) const {
+    for (size_t i = 0; i < count(); ++i) {
+      if (words[i] != last[i] + steps[i]) return false;
+    }
+    return true;
+  }
+  void advance() {
+    for (size_t i = 0; i < count(); ++i) last[i] += steps[i];
+  }
+};
 
 const Costs::Verdict& verdict_on(Tables& tables, Header code) {
   return tables.costs.verdict(tables.code.of(code).number);
@@ -36,30 +65,51 @@ const Costs::Verdict& verdict_on(Tables& tables, Header code) {
 
 [[noreturn]] void malformed() { throw Error("malformed graph message: a bad lazy array"); }
 
-// Writes thunks, each by how it differs from the one before.
-class ThunkWriter {
+// Writes elements, each thunk by how it differs from the one before.
+class ElementWriter {
  public:
-  ThunkWriter(Tables& tables, ByteWriter& out) : tables_(tables), out_(out) {}
+  ElementWriter(Tables& tables, ByteWriter& out) : tables_(tables), out_(out) {}
 
-  // Returns false if it is no thunk that may be copied.
-  bool write(Value thunk) {
-    const Header header = thunk.header();
-    if (header != header_ && (header.kind() != Kind::Thunk || !verdict_on(tables_, header).is_repeatable()))
+  // Returns false if it is neither a small value nor a thunk that may be copied.
+  bool write(Value element) {
+    if (element.is_evaluated()) {
+      end_run();
+      return write_small_value(out_, element, kInlineWords);
+    }
+    const Header header = element.header();
+    const bool is_new_code = header != thunks_.header;
+    if (is_new_code && (header.kind() != Kind::Thunk || !verdict_on(tables_, header).is_repeatable()))
       return false;
-    const size_t count = header.pointers() + header.raws();
-    if (!copy_fields(thunk, header, words_.data())) return false;
+    if (!copy_fields(element, header, words_.data())) return false;
+    ++tables_.counters.thunks_copied;
+    if (!is_new_code && thunks_.goes_on_with(words_)) {
+      thunks_.advance();
+      if (++run_ == LazyArrays::kMostElementsPerByte) end_run();
+      return true;
+    }
 
-    out_.byte(header == header_ ? kThunk : kNewCode);
-    if (std::exchange(header_, header) != header) {
+    end_run();
+    out_.byte(is_new_code ? kNewCode : kThunk);
+    if (is_new_code) {
       out_.varint(tables_.code.of(header).number);
       tables_.findings.note_shared(tables_.code.of(header).number);
-      std::fill_n(last_.begin(), count, 0);
+      thunks_.restart(header);
     }
-    for (size_t i = 0; i < header.pointers(); ++i)
-      std::exchange(last_[i], words_[i]) == words_[i] ? out_.byte(kSame) : write_variable(Value{words_[i]});
-    for (size_t i = header.pointers(); i < count; ++i)
-      out_.signed_varint(static_cast<int64_t>(words_[i] - std::exchange(last_[i], words_[i])));
+    for (size_t i = 0; i < thunks_.count(); ++i) {
+      if (i >= header.pointers()) {
+        out_.signed_varint(static_cast<int64_t>(words_[i] - thunks_.last[i]));
+      } else {
+        words_[i] == thunks_.last[i] ? out_.byte(kSame) : write_variable(Value{words_[i]});
+      }
+      thunks_.set(i, words_[i]);
+    }
     return true;
+  }
+
+  void end_run() {
+    if (run_ == 0) return;
+    out_.byte(kRun);
+    out_.varint(std::exchange(run_, 0));
   }
 
   std::vector<Value> variables;
@@ -76,58 +126,70 @@ class ThunkWriter {
 
   Tables& tables_;
   ByteWriter& out_;
-  Header header_;
   Words words_{};
-  Words last_{};
+  Progression thunks_;
+  uint64_t run_ = 0;
   absl::flat_hash_map<uint64_t, size_t> places_;
 };
 
-class ThunkReader {
+class ElementReader {
  public:
-  ThunkReader(Tables& tables, ByteReader& in, Value variables, PeerId sender)
+  ElementReader(Tables& tables, ByteReader& in, Value variables, PeerId sender)
       : tables_(tables), in_(in), variables_(variables), sender_(sender) {}
 
-  Value read_element() {
-    const uint8_t form = ByteReader(in_).byte();
-    if (form < kFirstFreeForm) return read_small_value(in_, tables_.heap);
-    if (in_.byte() == kNewCode) read_code();
-    if (form > kNewCode || header_.kind() != Kind::Thunk) malformed();
-    const size_t count = header_.pointers() + header_.raws();
-    for (size_t i = 0; i < header_.pointers(); ++i) read_variable(last_[i]);
-    for (size_t i = header_.pointers(); i < count; ++i) last_[i] += in_.signed_varint();
-    const Value thunk = tables_.heap.allocate_small(header_, true);
-    for (size_t i = 0; i < header_.pointers(); ++i) tables_.heap.write(thunk.pointer(i), Value{last_[i]});
-    for (size_t i = header_.pointers(); i < count; ++i) thunk.object()[1 + i] = last_[i];
-    return thunk;
+  Value read() {
+    if (run_ > 0) {
+      --run_;
+      thunks_.advance();
+      return make_thunk();
+    }
+    if (ByteReader(in_).byte() < kFirstFreeForm) return read_small_value(in_, tables_.heap);
+    const uint8_t form = in_.byte();
+    if (form == kNewCode) read_code();
+    if (form > kRun || thunks_.header.kind() != Kind::Thunk) malformed();
+    if (form == kRun) {
+      run_ = in_.varint();
+      if (run_ == 0) malformed();
+      return read();
+    }
+    for (size_t i = 0; i < thunks_.count(); ++i) {
+      const uint64_t last = thunks_.last[i];
+      thunks_.set(i, i < thunks_.header.pointers() ? read_variable(last) : last + in_.signed_varint());
+    }
+    return make_thunk();
   }
 
  private:
+  Value make_thunk() {
+    const Value thunk = tables_.heap.allocate_small(thunks_.header, true);
+    const size_t pointers = thunks_.header.pointers();
+    for (size_t i = 0; i < pointers; ++i) tables_.heap.write(thunk.pointer(i), Value{thunks_.last[i]});
+    for (size_t i = pointers; i < thunks_.count(); ++i) thunk.object()[1 + i] = thunks_.last[i];
+    return thunk;
+  }
+
   void read_code() {
     const CodeTable::Code& code = tables_.code.at(in_.varint());
-    header_ = code.header;
-    std::fill_n(last_.begin(), header_.pointers() + header_.raws(), 0);
+    thunks_.restart(code.header);
     take_word_for(tables_, code.number, sender_);
     tables_.findings.note_shared(code.number);
   }
 
-  void read_variable(uint64_t& word) {
-    if (ByteReader(in_).byte() < kFirstFreeForm) {
-      word = read_small_value(in_, tables_.heap).bits;
-      return;
-    }
+  uint64_t read_variable(uint64_t last) {
+    if (ByteReader(in_).byte() < kFirstFreeForm) return read_small_value(in_, tables_.heap).bits;
     const uint8_t form = in_.byte();
-    if (form == kSame && word != 0) return;
+    if (form == kSame && last != 0) return last;
     const uint64_t place = in_.varint();
     if (form != kVariable || place >= variables_.header().low()) malformed();
-    word = variables_.pointer(place).bits;
+    return variables_.pointer(place).bits;
   }
 
   Tables& tables_;
   ByteReader& in_;
   Value variables_;
   PeerId sender_;
-  Header header_;
-  Words last_{};
+  Progression thunks_;
+  uint64_t run_ = 0;
 };
 
 }  // namespace
@@ -193,17 +255,14 @@ std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
 
   Image image;
   scratch_.clear();
-  ThunkWriter writer(tables_, scratch_);
+  ElementWriter writer(tables_, scratch_);
   const std::span<Value> elements = array.pointers();
   for (uint32_t index = 0; index < elements.size(); ++index) {
-    const Value element = follow(elements[index]);
-    const bool is_written =
-        element.is_evaluated() ? write_small_value(scratch_, element, kInlineWords) : writer.write(element);
-    if (is_written && !element.is_evaluated()) ++tables_.counters.thunks_copied;
-    if (is_written) continue;
+    if (writer.write(follow(elements[index]))) continue;
     if (image.gaps.empty() || image.gaps.back().second != index) image.gaps.emplace_back(index, index);
     ++image.gaps.back().second;
   }
+  writer.end_run();
   if (tables_.links.peer(reader) == tables_.options.root &&
       !tables_.thunks.is_closed(writer.variables, reader))
     return std::nullopt;
@@ -221,11 +280,11 @@ void LazyArrays::receive(Value array, Address address, const Image& image, PeerI
   tables_.thunks.keep({array, address, sender}, is_new);
   if (!is_new) return;
   ByteReader in(image.bytes);
-  ThunkReader reader(tables_, in, image.variables, sender);
+  ElementReader reader(tables_, in, image.variables, sender);
   const std::span<Value> elements = array.pointers();
   size_t index = 0;
   const auto read_until = [&](size_t end) {
-    for (; index < end; ++index) tables_.heap.write(elements[index], reader.read_element());
+    for (; index < end; ++index) tables_.heap.write(elements[index], reader.read());
   };
   for (const auto& [begin, end] : image.gaps) {
     read_until(begin);

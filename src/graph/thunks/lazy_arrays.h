@@ -25,6 +25,8 @@ struct Tables;
 
 class LazyArrays {
  public:
+  static constexpr size_t kMostElementsPerByte = 127;
+
   // An array as it travels. The packet holds `variables` and the elements in `gaps`.
   struct Image {
     std::string_view bytes;                           // The other elements.

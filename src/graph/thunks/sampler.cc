@@ -244,6 +244,7 @@ bool Sampler::can_be_told(Watch& watch, Value value, const uint64_t* hp, int64_t
   value = follow(value);
   if (value.is_immediate()) return true;
   if (!is_data(value)) return false;
+  watch.credit -= kEventCost / 4;
   const auto words = static_cast<int64_t>(value.header().words());
   if (maker_of(watch, value, hp) == watch.frames.back().maker) {
     if ((made_left -= words) < 0) return false;

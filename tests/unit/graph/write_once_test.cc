@@ -216,6 +216,7 @@ class Exchanges : public testing::Test {
       for (; !letters_.empty(); letters_.pop_front()) {
         const auto& [from, to, bytes] = letters_.front();
         nodes_[to].exchange.on_letter(from, bytes);
+        nodes_[to].exchange.push(now_);
       }
     }
   }
