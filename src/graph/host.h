@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,6 +39,8 @@ class Host {
   // A weak task that evaluated ahead of a reader has used up its budget. From now on it is the host's, which
   // runs it only when something waits for one of its blackholes.
   virtual void park(machine::TaskId task) = 0;
+  // Starts a weak task that nothing has asked for, with this first goal.
+  virtual void speculate(Value /*thunk*/, const std::shared_ptr<machine::Goals>& /*goals*/) {}
   // The task was blocked, and Machine::detach has taken that wait from it.
   virtual void end_wait(machine::TaskId /*task*/) {}
   // The attempt that a task waits for. See Note [Attempts].

@@ -169,7 +169,7 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
       if (heap_.needs_collection() || heap_.should_stop()) return self.stop(Outcome::Kind::Yielded, Value{b});
       return b;
     case number(abi::Call::Finished):
-      if (self.goals != nullptr && !must_stop(self)) {
+      if (self.goals != nullptr && (self.task->goals != nullptr || !must_stop(self))) {
         if (const std::optional<Value> goal = self.goals->next_goal()) return goal->bits;
       }
       return self.stop(Outcome::Kind::Finished, Value{a});

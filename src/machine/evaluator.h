@@ -27,6 +27,8 @@ class Goals {
   virtual std::optional<Value> next_goal() = 0;
   // Before an Allocation. If not, the task yields, and makes it when it is next run.
   virtual bool may_allocate(size_t /*bytes*/) { return true; }
+  // For goals that a task owns, after each of its runs: whether it should go on only once it is needed.
+  virtual bool should_sleep(Duration /*took*/, size_t /*made_bytes*/) { return false; }
 };
 
 struct Outcome {

@@ -68,7 +68,7 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
   }
   self.current = id;
   self.task = &task;
-  self.goals = goals;
+  self.goals = goals != nullptr ? goals : task.goals.get();
   self.runs += 1;
   task.last_evaluator = heap::this_evaluator();
   mark_dirty(self, id);
@@ -158,6 +158,7 @@ void Machine::empty_task(Evaluator& self, Task& task) {
   self.stack_bytes -= task.stack.bytes();
   task.stack.clear();
   task.operation.reset();
+  task.goals.reset();
   task.value = {};
   task.awaited.store({}, std::memory_order_relaxed);
 }

@@ -130,6 +130,7 @@ class Machine : private heap::Roots {
   std::optional<Detached> detach(TaskId id, Value blackhole);
   // A major collection removes a weak task that has started if nothing else can reach any of its blackholes.
   void set_weak(TaskId id, bool weak) { tasks_[id].is_weak.store(weak, std::memory_order_relaxed); }
+  void set_goals(TaskId id, std::shared_ptr<Goals> goals) { tasks_[id].goals = std::move(goals); }
   // The weak tasks removed since the last call. Until it, their ids are not used again, and a run of one only
   // yields.
   std::vector<TaskId> take_abandoned();

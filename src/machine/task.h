@@ -20,6 +20,8 @@
 
 namespace lazuli::machine {
 
+class Goals;
+
 using TaskId = uint32_t;
 
 // The owner of what Machine::try_claim takes. A blackhole's header has 24 bits for its task.
@@ -71,6 +73,7 @@ struct alignas(64) Task {
   // The long operation whose result a yielded task waits for.
   std::unique_ptr<SideWork> operation;
   LongOperation::Finish finish_operation = nullptr;
+  std::shared_ptr<Goals> goals;  // For a run that is given none. A snapshot drops them.
   Allocation allocation;
   // Its share of the collections that followed its runs: an estimate of the heap that it has built.
   uint64_t promoted_bytes = 0;

@@ -251,6 +251,7 @@ bool Demands::answer(Id id, Value value) {
     demand.ahead = std::make_unique<Ahead>(tables_, demand.plan, value, std::move(demand.fetch.extras));
     if (!demand.ahead->run()) return false;
   }
+  if (demand.plan.goes_on) forerunners_.run_ahead(demand.value.get(), demand.plan.read_bytes);
   if (!awaits_verdict(id)) reply(id, demand.value.get(), Plan::Roots::Values);
   return true;
 }

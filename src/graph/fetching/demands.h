@@ -28,6 +28,7 @@
 #include "graph/packets/packer.h"
 #include "graph/repair/milestones.h"
 #include "graph/tables.h"
+#include "graph/thunks/forerunners.h"
 
 namespace lazuli::graph {
 
@@ -128,6 +129,7 @@ class Demands {
   // A constant's code runs once, so only a slow one before it can tell that it is worth lending.
   bool lends_constants_ = tables_.options.self != tables_.options.root;
   Redirects redirects_{tables_};
+  Forerunners forerunners_{tables_};
   Planner planner_{tables_};
   Milestones milestones_{tables_};
 };
