@@ -310,7 +310,7 @@ void Service::thin_to(size_t bytes) {
     const size_t next = largest.top().second;
     largest.pop();
     dropped_ += all[next]->thin();
-    if (++turns[next] < kMostHalvings * WriteOnceTable::kShards && all[next]->bytes() > 0)
+    if (++turns[next] < kMostHalvings * all[next]->shard_count() && all[next]->bytes() > 0)
       largest.emplace(weight(next), next);
   }
   bytes_after_tidying_ = budget_.bytes;

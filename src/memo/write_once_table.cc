@@ -25,10 +25,6 @@ std::align_val_t alignment_for(size_t bytes) {
   return std::align_val_t{bytes >= heap::kHugePageBytes ? heap::kHugePageBytes : alignof(std::max_align_t)};
 }
 
-size_t whole_pages(size_t bytes) {
-  return bytes < heap::kHugePageBytes ? bytes : heap::round_up(bytes, size_t{4} << 10);
-}
-
 char* allocate(size_t bytes) {
   void* const memory = operator new(bytes, alignment_for(bytes));
   if (bytes >= heap::kHugePageBytes) madvise(memory, bytes - bytes % heap::kHugePageBytes, MADV_HUGEPAGE);
@@ -174,7 +170,7 @@ WriteOnceTable::Block* WriteOnceTable::make_block(size_t capacity) {
     }
     part = {page_, page_.get() + std::exchange(page_used_bytes_, page_used_bytes_ + bytes)};
   }
-  char* const memory = part != nullptr ? part.get() : allocate(whole_pages(bytes));
+  char* const memory = part != nullptr ? part.get() : allocate(bytes);
   std::memset(memory, 0, bytes);
   count(static_cast<ptrdiff_t>(bytes));
   return new (memory) Block{capacity, nullptr, std::move(part)};

@@ -118,6 +118,7 @@ class WriteOnceTable {
   Filed file(std::string_view batch, Time claimed_until);
   // Adds one shard's values to the batch. While there is only one, it is the last.
   void copy_shard(size_t shard, EntryBatch& batch);
+  [[nodiscard]] size_t shard_count() const { return shards_ == nullptr ? 1 : kShards; }
   [[nodiscard]] size_t bytes() const { return bytes_; }
 
   // These three need a pause. The first frees what the table has outgrown. The second drops about half of the

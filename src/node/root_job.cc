@@ -274,8 +274,9 @@ void RootJob::on_tree_ended(Time now) {
   store::NodeLink& store = context().store;
   if (wait_for_room(tally)) return;
   if (director_.has_failed() || is_troubled(stats)) {
+    const uint32_t troubles = ending_->message == machine::kLoopMessage ? policy::kTroublesOfLoop : 1;
     if (!is_hindered)
-      tally.mutable_progress()->set_troubles(director_.has_failed() ? policy::kTroublesOfDamage : 1);
+      tally.mutable_progress()->set_troubles(director_.has_failed() ? policy::kTroublesOfDamage : troubles);
     store.report(job_, stats, tally.progress());
     return store.abandon(job_);
   }

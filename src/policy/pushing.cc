@@ -77,7 +77,8 @@ Duration push_interval(const Push& push) {
 ReaderAccount weigh_entries(ReaderAccount account, const EntriesRead& reading) {
   if (const std::optional<uint64_t> any = whim()) return {.wants = *any % 16 != 0};
   account.gain += reading.saved - kFilingCost * static_cast<int64_t>(reading.received) -
-                  kMakingCost * static_cast<int64_t>(reading.lookups);
+                  kMakingCost * static_cast<int64_t>(reading.lookups) -
+                  2 * kWordCost * static_cast<int64_t>(reading.received_bytes / sizeof(uint64_t));
   if (account.gain < Duration{})
     account.gain = std::min(account.gain + reading.elapsed / kTimePerStake, Duration{});
   account.gain = std::min(account.gain, 4 * kStake);

@@ -51,6 +51,7 @@ struct EntriesRead {
   size_t received = 0;
   size_t lookups = 0;
   Duration elapsed{};
+  size_t received_bytes = 0;
 };
 ReaderAccount weigh_entries(ReaderAccount account, const EntriesRead& reading);
 

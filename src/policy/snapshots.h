@@ -30,6 +30,8 @@ namespace lazuli::policy {
 
 // What one run that could not load its snapshot counts for.
 inline constexpr uint32_t kTroublesOfDamage = 2;
+// Likewise, one that ended in <<loop>>. That is nearly always the program's, and every snapshot leads to it.
+inline constexpr uint32_t kTroublesOfLoop = kTroublesOfDamage + 1;
 
 struct SnapshotCost {
   Duration evaluators{};  // What the slowest node's evaluators lost.

@@ -116,7 +116,8 @@ class Evaluation : public Work,
   void respark(Value thunk) override { scheduler_.add_returned(thunk, now_); }
   void park(machine::TaskId task) override { scheduler_.park(task); }
   void speculate(Value thunk, const std::shared_ptr<machine::Goals>& goals) override {
-    machine_.set_goals(scheduler_.tasks().start(thunk, sched::Rank::awaited(), sched::Urgency::kSpeculative).id, goals);
+    machine_.set_goals(
+        scheduler_.tasks().start(thunk, sched::Rank::awaited(), sched::Urgency::kSpeculative).id, goals);
   }
   void end_wait(machine::TaskId task) override { scheduler_.tasks().end_wait(task); }
   std::optional<machine::TaskId> attempt_of(machine::TaskId task) override {

@@ -26,6 +26,7 @@ add_test(NAME simulation_rollbacks_of_chains COMMAND simulate --seeds 400 --faul
 add_test(NAME simulation_regions COMMAND simulate --seeds 320 --shapes regions)
 add_test(NAME simulation_tables COMMAND simulate --seeds 280 --shapes tables)
 add_test(NAME simulation_memos COMMAND simulate --seeds 144 --shapes memos)
+add_test(NAME simulation_streams COMMAND simulate --seeds 110 --shapes streams)
 add_test(NAME simulation_minimise COMMAND simulate --seeds 120 --faults rollbacks-and-any --shapes minimise)
 add_test(NAME simulation_policies_off COMMAND simulate --first 1000 --seeds 100 --policies off)
 add_test(NAME simulation_policies_random COMMAND simulate --first 2000 --seeds 200 --policies random)

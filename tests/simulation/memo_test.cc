@@ -57,7 +57,6 @@ TEST(Memo, ATableThatOutgrowsItsNodeDropsEntries) {
   EXPECT_EQ(trial.stats().restarts(), 0);
 }
 
-// What a search's sparks return depends on timing, so the simulator's observer cannot watch it.
 TEST(Memo, ASearchWithMemoisedCostsOutlivesADeath) {
   const Program program = memos("search", 6);
   const Answer answer = program.evaluate();

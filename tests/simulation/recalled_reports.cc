@@ -17,10 +17,12 @@ RecalledReports::RecalledReports(const code::Executable& executable) {
   }
 }
 
-bool RecalledReports::is_report(Value recipe) const {
+bool RecalledReports::is_report(Value recipe) {
   if (recipe.is_evaluated() || recipe.kind() != Kind::Thunk) return false;
+  const auto [known, is_new] = verdicts_.try_emplace(recipe.header().low());
+  if (!is_new) return known->second;
   const std::optional<code::CodeLocation> location = code::Loader::instance().locate(recipe.header().low());
-  return location && codes_.contains(absl::HashOf(location->block, location->offset));
+  return known->second = location && codes_.contains(absl::HashOf(location->block, location->offset));
 }
 
 void RecalledReports::follow_loans(uint64_t run, graph::GlobalHeap& heap) {

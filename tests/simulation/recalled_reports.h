@@ -35,9 +35,10 @@ class RecalledReports {
     absl::flat_hash_set<graph::Address> awaited;
   };
 
-  [[nodiscard]] bool is_report(Value recipe) const;
+  bool is_report(Value recipe);
 
-  absl::flat_hash_set<uint64_t> codes_;  // Hashes of a block and an offset.
+  absl::flat_hash_set<uint64_t> codes_;           // Hashes of a block and an offset.
+  absl::flat_hash_map<uint32_t, bool> verdicts_;  // By the address of a code.
   absl::flat_hash_map<uint64_t, Lender> lenders_;
   absl::flat_hash_set<uint64_t> recalled_;
 };

@@ -129,9 +129,18 @@ constexpr std::array kMemos{
     Line{"memos", "words 40", 8},    Line{"memos", "dense 9", 8},      Line{"memos", "forms 40", 4},
     Line{"memos", "constant 30", 4}, Line{"memos", "hot 12", 8},       Line{"memos", "ladder 12", 8},
     Line{"memos", "sparking 6", 8},  Line{"memos", "private 10", 8},   Line{"memos", "returned 12", 8},
-    Line{"memos", "rounds 5", 8},    Line{"memos", "full 24", 8, 256}, Line{"memos", "error 12", 4},
+    Line{"memos", "rounds 12", 8},   Line{"memos", "full 24", 8, 256}, Line{"memos", "error 12", 4},
     Line{"memos", "unneeded 30", 4}, Line{"memos", "loop 10", 4},      Line{"memos", "sparked-loop 6", 4},
     Line{"memos", "state 16", 4},    Line{"memos", "selectors 16", 4}, Line{"memos", "levels 600", 4},
+};
+
+constexpr std::array kStreams{
+    Line{"streams", "whole 6000", 8},        Line{"streams", "buffered 6000", 8},
+    Line{"streams", "shared 6000", 8},       Line{"streams", "error 6000", 8},
+    Line{"streams", "loop 6000", 8},         Line{"streams", "selectors 6000", 8},
+    Line{"streams", "state 6000", 8},        Line{"streams", "search 6000", 8},
+    Line{"streams", "unread-error 6000", 8}, Line{"streams", "unread-endless 6000", 8},
+    Line{"streams", "unread-huge 6000", 8},
 };
 
 constexpr std::array kSearches{
@@ -143,6 +152,7 @@ constexpr std::array kSearches{
 
 std::span<const Line> lines_for(std::string_view text) {
   if (text == "minimise") return kSearches;
+  if (text.starts_with("streams")) return kStreams;
   if (text.starts_with("memos")) return kMemos;
   if (text.starts_with("regions")) return kRegions;
   if (text.starts_with("tables")) return kTables;
@@ -153,7 +163,7 @@ std::filesystem::path main_file(std::string_view folder) {
   const std::filesystem::path source(LAZULI_SOURCE_DIR);
   if (folder == "tangle") return source / "tests/promises/Tangle.hs";
   const bool is_here = folder == "shapes" || folder == "state" || folder == "idioms" || folder == "tables" ||
-                       folder == "regions" || folder == "memos";
+                       folder == "regions" || folder == "memos" || folder == "streams";
   return source / (is_here ? "tests/simulation" : "bench/workloads") / folder / "Main.hs";
 }
 

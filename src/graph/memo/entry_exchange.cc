@@ -9,6 +9,8 @@ namespace {
 
 // What is published beyond this, while the link is behind, is dropped.
 constexpr size_t kMostOutboxBytes = size_t{1} << 20;
+// A change of mind costs a letter to every member, each of which then thinks again.
+constexpr Duration kWeighingInterval = 20ms;
 
 }  // namespace
 
@@ -71,6 +73,7 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
 void EntryExchange::file(std::string_view batch, Time now) {
   const WriteOnceTable::Filed filed = table_.file(batch, now + policy::claim_life(now - made_at_));
   read_.received += filed.changes;
+  read_.received_bytes += batch.size();
   if (filed.changes > 0) delay_ = policy::next_delay(delay_, filed.changes, filed.contested);
 }
 
@@ -104,8 +107,10 @@ void EntryExchange::on_peer_lost(const net::Peer& peer) {
 }
 
 void EntryExchange::weigh(Time now) {
-  read_.elapsed = now - std::exchange(weighed_at_, now);
-  account_ = policy::weigh_entries(account_, std::exchange(read_, {}));
+  if (now >= weighed_at_ + kWeighingInterval) {
+    read_.elapsed = now - std::exchange(weighed_at_, now);
+    account_ = policy::weigh_entries(account_, std::exchange(read_, {}));
+  }
   if (std::exchange(told_flags_, flags()) != flags()) {
     for (const auto& [peer, member] : members_) send(peer, Subject::kEntries);
   }

@@ -158,7 +158,7 @@ void Findings::sweep(heap::Collector& collector) {
   table_.tidy();
   budget_.limit_bytes = memo::Budget::bytes_beside(
       tables_.heap.statistics().live_bytes + tables_.machine.memo().bytes(), tables_.heap.limit_bytes());
-  for (size_t turn = 0; turn < WriteOnceTable::kShards && budget_.is_spent(); ++turn) table_.thin();
+  for (size_t turn = 0; turn < table_.shard_count() && budget_.is_spent(); ++turn) table_.thin();
   if (budget_.is_spent()) table_.clear();
   for (Finder& finder : finders_) {
     finder.keys.forget();

@@ -1,6 +1,9 @@
 #include "graph/thunks/forerunners.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "base/switch.h"
 #include "graph/tables.h"
@@ -26,7 +29,8 @@ size_t bytes_of(Value cell) {
 
 class Forerunners::Runner : public machine::Goals {
  public:
-  Runner(Tables& tables, Value first, size_t cell_bytes) : cell(first), tables_(tables), cell_bytes_(cell_bytes) {}
+  Runner(Tables& tables, Value first, size_t cell_bytes)
+      : cell(first), tables_(tables), cell_bytes_(cell_bytes) {}
 
   void allow(size_t bytes) {
     bytes_left_ = std::max(bytes_left_, bytes);
@@ -95,8 +99,9 @@ Forerunners::~Forerunners() { tables_.heap.remove_roots(this); }
 
 void Forerunners::run_ahead(Value list, size_t read_bytes) {
   const heap::Heap& heap = tables_.heap;
-  if (!kForerunners || read_bytes < kLeastReadBytes || is_leaf(list) || list.kind() != Kind::Constructor ||
-      list.header().pointers() == 0 || heap.old_bytes() > heap.limit_bytes() / 2)
+  if (!kForerunners || read_bytes < (tables_.options.packet_bytes == 0 ? kLeastReadBytes : 0) ||
+      is_leaf(list) || list.kind() != Kind::Constructor || list.header().pointers() == 0 ||
+      heap.old_bytes() > heap.limit_bytes() / 2)
     return;
   size_t steps = 64;
   size_t cell_bytes = bytes_of(list);
@@ -124,6 +129,7 @@ void Forerunners::run_ahead(Value list, size_t read_bytes) {
   const auto runner = std::make_shared<Runner>(tables_, list, cell_bytes);
   runner->allow(bytes);
   runners_.push_back(runner);
+  spdlog::trace("{} runs {} bytes ahead of a reader", tables_.options.self.address.str(), bytes);
   tables_.host.speculate(rest, runner);
 }
 

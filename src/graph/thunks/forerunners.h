@@ -2,13 +2,13 @@
 // of its tasks.
 //
 // Note [Forerunners]
-// Evaluating ahead of a packet stops the node, ends at the first wait, and begins only once the reader has run
-// out. So when a scan has been sent a stretch of a list, an ordinary task goes on from its end, while the
+// Evaluating ahead of a packet stops the node, ends at the first wait, and begins only once the reader has
+// run out. So when a scan has been sent a stretch of a list, an ordinary task goes on from its end, while the
 // reader reads. It may make sparks, and wait for them. It enters the spine, and those elements that have been
 // seen to be cheap.
 //
-// Nobody may read what it makes. It ends at twice what the reader has just read, or at its share of time or of
-// memory. In the middle of a cell, it sleeps instead until something needs that.
+// Nobody may read what it makes. It ends at twice what the reader has just read, or at its share of time or
+// of memory. In the middle of a cell, it sleeps instead until something needs that.
 #pragma once
 
 #include <cstddef>

@@ -97,8 +97,7 @@ void Overruns::step() {
 }
 
 void Overruns::examine(Suspect& suspect) {
-  if (suspect.blame < kMostClaimedBlame &&
-      tables_.findings.has_only_claim(suspect.thunk, suspect.code)) {
+  if (suspect.blame < kMostClaimedBlame && tables_.findings.has_only_claim(suspect.thunk, suspect.code)) {
     suspect.due = suspect.blame + allowed_blame(suspect.code);
     return;
   }

@@ -314,7 +314,8 @@ void Tasks::add_time(TaskRecord& task, Duration took, bool made_sparks) {
 void Tasks::account(const Outcome& outcome, Duration took, bool made_sparks) {
   TaskRecord& task = *held();
   add_time(task, took, made_sparks);
-  if (const machine::Task& own = machine_.task(task.id); own.goals != nullptr && task.aside == Aside::kNo &&
+  if (const machine::Task& own = machine_.task(task.id);
+      own.goals != nullptr && task.aside == Aside::kNo &&
       own.goals->should_sleep(took, own.promoted_bytes + task.born_old_bytes)) {
     const std::scoped_lock guard(lock_);
     task.aside = Aside::kDormant;
