@@ -33,6 +33,7 @@ Machine::Machine(Options options, Host& host)
     evaluators_.push_back(std::make_unique<Evaluator>(*this, registers(index)));
   heap_.add_roots(this);
   bales_ = std::make_unique<Bales>(*this, options_.disk);
+  tables_.set_peek(std::bind_front(&Bales::peek, bales_.get()));
   heap_.set_interrupter([](size_t evaluator) { registers(evaluator).heap_limit = 0; });
 }
 

@@ -264,10 +264,10 @@ void make_sieve(const Entries& entries, Allocate allocate) {
   if (words > 0) Sieve::write(entries.hashes(), {sieve, words});
 }
 
-void subtract(const Entries& entries, std::span<const Subtrahend> others, Allocate allocate) {
+void subtract(const Entries& entries, size_t count, Subtrahends others, Allocate allocate) {
   Striker striker(entries);
-  for (const Subtrahend& other : others)
-    if (!other.entries.empty()) striker.strike(other);
+  for (size_t i = 0; i < count; ++i)
+    if (const Subtrahend other = others(i); !other.entries.empty()) striker.strike(other);
   with_item(entries.shape(), [&]<typename Item>(Item) {
     const std::span<Item> items = read_items<Item>({&entries, 1});
     size_t kept = 0;

@@ -41,9 +41,11 @@ struct Subtrahend {
   Entries entries;
   std::span<const Word> sieve;
 };
-// The entries whose keys are in none of the others. Each argument is sorted. The time grows with the first,
+// Gives the one with an index. It need last only until the next call.
+using Subtrahends = absl::FunctionRef<Subtrahend(size_t index)>;
+// The entries whose keys are in none of so many others. All are sorted. The time grows with the entries,
 // and at most by the logarithm with the others.
-void subtract(const Entries& entries, std::span<const Subtrahend> others, Allocate allocate);
+void subtract(const Entries& entries, size_t count, Subtrahends others, Allocate allocate);
 
 // Groups them by the first `depth` bits of their hashes. The result lasts until this thread calls a kernel
 // again.

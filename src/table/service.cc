@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <cstdlib>
 #include <optional>
 #include <span>
@@ -96,15 +97,30 @@ Value unite_blocks(heap::Heap& heap, Value blocks, Zone zone, Repeats repeats) {
   return make_block(heap, [&](Allocate room) { unite(pieces, repeats, room); });
 }
 
-// After the first block come the others, each with its sieve, or with itself again if it has none.
-Value subtract_blocks(heap::Heap& heap, Value blocks) {
-  if (!are_here(blocks)) return refuse(heap, Refusal::kNotHere);
-  const auto at = [&](size_t i) { return words_of(follow(blocks.pointer(i))); };
-  absl::InlinedVector<Subtrahend, 16> others;
-  for (size_t i = 1; i < blocks.pointers().size(); i += 2)
-    others.push_back(
-        {Entries(at(i)), at(i + 1).data() == at(i).data() ? std::span<const Word>() : at(i + 1)});
-  return make_block<Life::kLasting>(heap, [&](Allocate room) { subtract(Entries(at(0)), others, room); });
+// After the first block come the others, each with its sieve, or with an immediate if it has none.
+// Those are read once in a round, so any that are on the disk stay there.
+Value subtract_blocks(heap::Heap& heap, Value blocks, const Service::Peek& peek) {
+  const Value first = follow(blocks.pointer(0));
+  if (!first.is_evaluated()) return refuse(heap, Refusal::kNotHere);
+  thread_local std::array<std::vector<Word>, 2> copies;
+  bool has_all = true;
+  const auto read = [&](Value block, std::vector<Word>& copy) -> std::span<const Word> {
+    if (block.is_evaluated()) return words_of(block);
+    has_all = has_all && peek(block, copy);
+    return copy;
+  };
+  const auto other = [&](size_t i) -> Subtrahend {
+    const Value block = follow(blocks.pointer(1 + 2 * i));
+    const bool has_sieve = !blocks.pointer(2 + 2 * i).is_immediate();
+    const std::span<const Word> words = read(block, copies[0]);
+    const auto sieve =
+        has_sieve ? read(follow(blocks.pointer(2 + 2 * i)), copies[1]) : std::span<const Word>();
+    return has_all ? Subtrahend{Entries(words), sieve} : Subtrahend{};
+  };
+  const Value rest = make_block<Life::kLasting>(heap, [&](Allocate room) {
+    subtract(Entries(words_of(first)), blocks.pointers().size() / 2, other, room);
+  });
+  return has_all ? rest : refuse(heap, Refusal::kNotHere);
 }
 
 Value make_constructor(heap::Heap& heap, Header header, std::initializer_list<Value> fields) {
@@ -140,7 +156,7 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
     case Primitive::BlockUnite:
       return unite_blocks(heap_, Value{a}, Zone{b >> 1}, repeats_of(b)).bits;
     case Primitive::BlockSubtract:
-      return subtract_blocks(heap_, Value{a}).bits;
+      return subtract_blocks(heap_, Value{a}, peek_).bits;
     case Primitive::BlockSieve:
       return make_block<Life::kLasting>(heap_,
                                         [&](Allocate room) { make_sieve(Entries(words_of(Value{a})), room); })

@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <vector>
 
 #include "base/primitive.h"
 #include "base/spin_lock.h"
@@ -24,6 +26,9 @@ class Service {
     Time made_at;
   };
 
+  // Copies the Bytes that a Remote stands for, if they are whole on this node's disk, and leaves them there.
+  using Peek = std::function<bool(Value remote, std::vector<Word>& words)>;
+
   // `seed` must differ between the nodes and the runs of a job. The disk may be null.
   Service(heap::Heap& heap, Disk* disk, uint64_t seed);
 
@@ -33,6 +38,7 @@ class Service {
   }
   uint64_t call(Primitive primitive, uint64_t a, uint64_t b);
 
+  void set_peek(Peek peek) { peek_ = std::move(peek); }
   // Not while any task runs. Without one, all shards are here.
   void set_courier(Courier* courier) { courier_ = courier; }
   // Drops an exchange's mail. Its round has left the last one's blocks dead, here and on other nodes, and
@@ -54,6 +60,7 @@ class Service {
   Value collect(Value label);
 
   heap::Heap& heap_;
+  Peek peek_;
   Mailbox mailbox_;
   Spares spares_;
   Courier* courier_ = nullptr;

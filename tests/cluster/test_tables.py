@@ -120,3 +120,8 @@ import Data.Array.Unboxed
 main = print [a ! 1000000 | a <- keys (fromList [(listArray (1, 1000000) [1 ..] :: UArray Int Int, ())])]
 """
     assert cluster.ok("result", "--wait", cluster.submit("--memory=48M", program(source))) == "[1000000]\n"
+
+
+def test_a_search_of_several_times_the_nodes_memory_goes_to_their_disks(make_cluster):
+    stats = run(make_cluster(2, "--threads=2", "--node-memory=32M", "--node-disk=512M"), "puzzle", "medium")
+    assert (stats["later_runs"], stats["disk_bytes_written"] > 32 << 20) == (0, True)

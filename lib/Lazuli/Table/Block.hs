@@ -13,7 +13,7 @@ module Lazuli.Table.Block
   ) where
 
 import Control.Parallel (pseq)
-import Data.Maybe (fromMaybe)
+import Data.Maybe (maybeToList)
 import Lazuli.Flat
 import Lazuli.Key
 import Lazuli.Prim
@@ -291,8 +291,15 @@ sieveOf block = let !sieve = blockSieve block in if bytesLength sieve == 0 then 
 
 subtractBlocks :: Block -> [(Block, Maybe Sieve)] -> Block
 subtractBlocks block [] = block
-subtractBlocks block others =
-  withBlocks (\items _ -> blockSubtract items) 0 (block : concat [[b, fromMaybe b sieve] | (b, sieve) <- others])
+subtractBlocks !block others = go 0
+  where
+    -- At first it does not enter the others, which would bring them back from the disk.
+    go !tries =
+      let !items = itemsOf (if tries < 0 then [] else block : foldr add [] others); !result = blockSubtract items
+       in if bytesLength result > 0 then result else entered tries everything `pseq` go (tries + 1)
+    add (other, Just sieve) rest = other : sieve : rest
+    add (other, Nothing) rest = other : coerce () : rest
+    everything = block : concat [other : maybeToList sieve | (other, sieve) <- others]
 
 -- | Combines what lies from one index up to another, which is greater, as a balanced tree.
 halve :: (a -> a -> a) -> (Int -> a) -> Int -> Int -> a

@@ -170,7 +170,7 @@ pile tidy zone (Pile entries layers) block = Pile (entries + countOf block) (go 
   where
     first = if weightOf block > maxWeight zone then unite tidy zone [leaf block] else tidied tidy zone block
     go !rank (Layer same height tries below) !trie
-      | same == rank && height == 31 = go (rank + 1) below (unite tidy zone (reverse (trie : tries)))
+      | same == rank && height == 63 = go (rank + 1) below (unite tidy zone (reverse (trie : tries)))
       | same == rank = Layer rank (height + 1) (trie : tries) below
     go rank below trie = Layer rank 1 [trie] below
 

@@ -91,6 +91,14 @@ Value Bales::read(Value receipt) {
   return lot.read(bytes.data()) ? bytes : make_loss();
 }
 
+bool Bales::peek(Value remote, std::vector<uint64_t>& words) {
+  const std::scoped_lock lock(lock_for(remote.bits));
+  const Cellar::Lot* lot = cellar_.find(remote);
+  if (lot == nullptr) return false;
+  words.resize((lot->bytes() + sizeof(uint64_t) - 1) / sizeof(uint64_t));
+  return lot->read(reinterpret_cast<char*>(words.data()));
+}
+
 Value Bales::make_loss() {
   spdlog::warn("the disk has damaged data that a job had put there");
   return make_failure(heap_, Reason::Lost, "a value was lost to a damaged disk");

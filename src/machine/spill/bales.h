@@ -45,6 +45,8 @@ class Bales : private heap::Roots {
   std::optional<Value> open(Value spilled);
   // What a receipt would be resolved to.
   Value read(Value receipt);
+  // A table::Service::Peek.
+  bool peek(Value remote, std::vector<uint64_t>& words);
   // The bodies that a reader who has come to this entry will probably need next, within `most_bytes`.
   std::vector<Value> bodies_ahead(Value entry, size_t most_bytes);
   // An entry of each of some bales that have lost one. Their garbage, and all that it leads to, stays until

@@ -94,7 +94,9 @@ TEST(Kernels, SubtractGoesByKeysAlone) {
         for (const Sample& sample : *other) keys.insert(sample.key);
       std::erase_if(samples, [&](const Sample& sample) { return keys.contains(sample.key); });
       std::array<Subtrahend, 2> others{{{views[1]}, {views[2]}}};
-      const auto difference = [&](Allocate room) { subtract(views[0], others, room); };
+      const auto difference = [&](Allocate room) {
+        subtract(views[0], others.size(), [&](size_t i) { return others[i]; }, room);
+      };
       ASSERT_EQ(block_from(difference), block_of(samples)) << seed << " " << count;
       std::array<Block, 2> sieves;
       for (size_t i = 0; i < others.size(); ++i)
