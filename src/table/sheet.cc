@@ -25,7 +25,12 @@ bool Sheet::move_to_disk() {
 
 std::shared_ptr<const std::string> Sheet::read() const {
   if (!extent_) return bytes_;
-  auto bytes = std::make_shared<std::string>(extent_->bytes(), '\0');
+  if (stock_.borrowed_bytes > stock_.limit_bytes) return nullptr;
+  const std::shared_ptr<std::string> bytes(
+      new std::string(extent_->bytes(), '\0'), [&stock = stock_](std::string* copy) {
+        stock.borrowed_bytes -= std::unique_ptr<std::string>(copy)->size();
+      });
+  stock_.borrowed_bytes += bytes->size();
   return extent_->read(bytes->data()) ? bytes : nullptr;
 }
 

@@ -15,6 +15,7 @@ struct Stock {
   const size_t limit_bytes;
   Disk* const disk;  // Or null.
   std::atomic<size_t> bytes = 0;
+  std::atomic<size_t> borrowed_bytes = 0;  // Copies from the disk that are in use. They have the same limit.
 
   [[nodiscard]] bool is_tight() const { return bytes > limit_bytes / 2; }
   [[nodiscard]] bool is_over() const { return bytes > limit_bytes; }
@@ -33,7 +34,7 @@ class Sheet {
   std::string& bytes() { return *bytes_; }
   // Returns whether it is there now.
   bool move_to_disk();
-  // Null if the disk has damaged it.
+  // Null if the disk has damaged it, or there is no room for a copy.
   [[nodiscard]] std::shared_ptr<const std::string> read() const;
 
  private:

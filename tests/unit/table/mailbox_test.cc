@@ -139,7 +139,7 @@ TEST(Spares, DropsTheOldestExchangeAtItsLimit) {
 class OnDisk : public testing::Test {
  protected:
   static constexpr uint32_t kBlocks = 100;
-  static constexpr size_t kLimitBytes = 16 << 10;
+  static constexpr size_t kLimitBytes = 32 << 10;
   static constexpr size_t kDiskBytes = 1 << 20;
 
   Descriptor emptied_file() {
@@ -147,7 +147,7 @@ class OnDisk : public testing::Test {
     return Descriptor(dup(file_.get()));
   }
   void post(uint64_t exchange, uint32_t blocks) {
-    for (uint32_t number = blocks; number-- > 0;) deliver(mailbox_, letter_from({exchange, 2, number}));
+    for (uint32_t number = blocks; number-- > 0;) deliver(mailbox_, letter_from({exchange, 32, number}));
   }
 
   Descriptor file_{memfd_create("disk", 0)};
@@ -159,12 +159,18 @@ class OnDisk : public testing::Test {
 TEST_F(OnDisk, MailBeyondTheLimitIsKept) {
   post(7, kBlocks);
   EXPECT_LE(mailbox_.bytes(), kLimitBytes);
-  EXPECT_EQ(found_for(mailbox_, {7, {2}, kBlocks}), posted_to({2}, kBlocks));
+  EXPECT_EQ(found_for(mailbox_, {7, {32}, kBlocks}), posted_to({32}, kBlocks));
   mailbox_.shed();
   EXPECT_EQ(mailbox_.bytes(), 0);
-  EXPECT_EQ(found_for(mailbox_, {7, {3}, kBlocks}), posted_to({3}, kBlocks));
+  EXPECT_EQ(found_for(mailbox_, {7, {33}, kBlocks}), posted_to({33}, kBlocks));
   mailbox_.close(7);
   EXPECT_EQ(disk_.room_bytes(), kDiskBytes);
+}
+
+TEST_F(OnDisk, AShardsMailIsNotReadBackBeyondTheLimit) {
+  for (uint32_t number = 0; number < kBlocks; ++number) deliver(mailbox_, letter_from({7, 1, number}));
+  EXPECT_EQ(mailbox_.count({7, {}, kBlocks}), kBlocks);
+  EXPECT_EQ(mailbox_.find({7, {}, kBlocks}), nullptr);
 }
 
 TEST_F(OnDisk, MailThatFillsTheDiskIsDropped) {
@@ -186,7 +192,7 @@ TEST_F(OnDisk, WhatIsDamagedCountsAsMissing) {
   spares_.keep(7, {4}, letter_from({}));
   spares_.shed();
   emptied_file();
-  EXPECT_EQ(mailbox_.find({7, {2}, kBlocks}), nullptr);
+  EXPECT_EQ(mailbox_.find({7, {32}, kBlocks}), nullptr);
   EXPECT_TRUE(spares_.find(7, {4}).empty());
 }
 
