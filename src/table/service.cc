@@ -1,23 +1,16 @@
 #include "table/service.h"
 
-#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
-#include <array>
 #include <cstdlib>
 #include <optional>
 #include <span>
 
+#include "table/blocks.h"
 #include "table/far.h"
-#include "table/kernels.h"
 
 namespace lazuli::table {
 namespace {
-
-using Views = absl::InlinedVector<Entries, 16>;
-
-// The lengths of the Bytes that stand for no block. Lazuli.Table.Block has the same numbers.
-enum class Refusal : uint8_t { kNotHere, kTooHeavy };
 
 // The words of a draft before its entries.
 constexpr size_t kDraftHeadWords = 2;
@@ -25,10 +18,6 @@ constexpr size_t kDraftHeadWords = 2;
 constexpr Word kSealed = 3;
 // An exchange's number is never 0, and has these bits free.
 constexpr Word kRoleMask = 3;
-
-std::span<const Word> words_of(Value bytes) {
-  return {bytes.object() + 1, bytes.header().byte_count() / sizeof(Word)};
-}
 
 Draft draft_of(Value bytes, Word layout) {
   const std::span<const Word> words = words_of(bytes);
@@ -39,89 +28,6 @@ Draft draft_of(Value bytes, Word layout) {
 Repeats repeats_of(Word argument) { return static_cast<Repeats>(argument & 1); }
 
 Claim claim_of(std::span<const Word> label) { return {label[0], {label[1]}, label[2]}; }
-
-// A lasting block starts old, so that no collection has to copy it, or to wait for its pages.
-enum class Life : uint8_t { kUnknown, kLasting };
-
-template <Life kLife = Life::kUnknown, typename Kernel>
-Value make_block(heap::Heap& heap, const Kernel& kernel) {
-  constexpr size_t kLeastLastingWords = 512;
-  Value block;
-  kernel([&](size_t words) {
-    if (words > max_length(Kind::Bytes) / sizeof(Word))
-      throw heap::OutOfMemory("out of memory: one key of a table has over 4 GiB");
-    block = heap.allocate(Header::of_length(Kind::Bytes, words * sizeof(Word)),
-                          kLife == Life::kLasting && words >= kLeastLastingWords);
-    return block.object() + 1;
-  });
-  return block;
-}
-
-Value refuse(heap::Heap& heap, Refusal refusal) {
-  return heap.allocate(Header::of_length(Kind::Bytes, static_cast<uint8_t>(refusal)));
-}
-
-// A block can turn into a placeholder after the caller has entered it.
-bool are_here(Value blocks) {
-  return std::ranges::all_of(blocks.pointers(), [](Value block) { return follow(block).is_evaluated(); });
-}
-
-std::optional<Views> views_of(Value blocks) {
-  if (!are_here(blocks)) return std::nullopt;
-  Views views;
-  for (const Value block : blocks.pointers()) views.emplace_back(words_of(follow(block)));
-  return views;
-}
-
-Value unite_blocks(heap::Heap& heap, Value blocks, Zone zone, Repeats repeats) {
-  const std::optional<Views> views = views_of(blocks);
-  if (!views) return refuse(heap, Refusal::kNotHere);
-  Views pieces;
-  size_t weight = 0;
-  Stretch extent{~Word{0}, 0};
-  for (const Entries& view : *views) {
-    const Entries piece = view.within(zone.stretch());
-    if (piece.empty()) continue;
-    pieces.push_back(piece);
-    weight += piece.weight();
-    extent = {std::min(extent.first, piece.hashes().front()), std::max(extent.last, piece.hashes().back())};
-  }
-  if (weight <= max_block_weight() && views->size() == 1 && weight == views->front().weight() &&
-      repeats == Repeats::kKeep)
-    return follow(blocks.pointer(0));
-  if (weight > max_block_weight() && extent.first != extent.last && zone.depth() < Zone::kMaxDepth)
-    return refuse(heap, Refusal::kTooHeavy);
-  if (pieces.size() == 2 && repeats == Repeats::kKeep)
-    return make_block<Life::kLasting>(heap,
-                                      [&](Allocate room) { merge(std::span(pieces).first<2>(), room); });
-  return make_block(heap, [&](Allocate room) { unite(pieces, repeats, room); });
-}
-
-// After the first block come the others, each with its sieve, or with an immediate if it has none.
-// Those are read once in a round, so any that are on the disk stay there.
-Value subtract_blocks(heap::Heap& heap, Value blocks, const Service::Peek& peek) {
-  const Value first = follow(blocks.pointer(0));
-  if (!first.is_evaluated()) return refuse(heap, Refusal::kNotHere);
-  thread_local std::array<std::vector<Word>, 2> copies;
-  bool has_all = true;
-  const auto read = [&](Value block, std::vector<Word>& copy) -> std::span<const Word> {
-    if (block.is_evaluated()) return words_of(block);
-    has_all = has_all && peek(block, copy);
-    return copy;
-  };
-  const auto other = [&](size_t i) -> Subtrahend {
-    const Value block = follow(blocks.pointer(1 + 2 * i));
-    const bool has_sieve = !blocks.pointer(2 + 2 * i).is_immediate();
-    const std::span<const Word> words = read(block, copies[0]);
-    const auto sieve =
-        has_sieve ? read(follow(blocks.pointer(2 + 2 * i)), copies[1]) : std::span<const Word>();
-    return has_all ? Subtrahend{Entries(words), sieve} : Subtrahend{};
-  };
-  const Value rest = make_block<Life::kLasting>(heap, [&](Allocate room) {
-    subtract(Entries(words_of(first)), blocks.pointers().size() / 2, other, room);
-  });
-  return has_all ? rest : refuse(heap, Refusal::kNotHere);
-}
 
 Value make_constructor(heap::Heap& heap, Header header, std::initializer_list<Value> fields) {
   const Value made = heap.allocate(header);
@@ -151,15 +57,16 @@ Service::Service(heap::Heap& heap, Disk* disk, uint64_t seed)
 uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
   switch (primitive) {
     case Primitive::BlockSort:
-      return make_block(heap_, [&](Allocate room) { sort(draft_of(Value{a}, b >> 1), repeats_of(b), room); })
+      return make_block(heap_, Life::kUnknown,
+                        [&](Allocate room) { sort(draft_of(Value{a}, b >> 1), repeats_of(b), room); })
           .bits;
     case Primitive::BlockUnite:
       return unite_blocks(heap_, Value{a}, Zone{b >> 1}, repeats_of(b)).bits;
     case Primitive::BlockSubtract:
       return subtract_blocks(heap_, Value{a}, peek_).bits;
     case Primitive::BlockSieve:
-      return make_block<Life::kLasting>(heap_,
-                                        [&](Allocate room) { make_sieve(Entries(words_of(Value{a})), room); })
+      return make_block(heap_, Life::kLasting,
+                        [&](Allocate room) { make_sieve(Entries(words_of(Value{a})), room); })
           .bits;
     case Primitive::MailMisses:
       return misses_;
@@ -288,7 +195,8 @@ Value Service::collect(Value label) {
     weight += piece.weight();
     if (!piece.empty()) pieces.push_back(piece);
   }
-  const Value block = make_block(heap_, [&](Allocate room) { unite(pieces, repeats_of(words[4]), room); });
+  const Value block =
+      make_block(heap_, Life::kUnknown, [&](Allocate room) { unite(pieces, repeats_of(words[4]), room); });
   if (next < all.size()) return answer(static_cast<int64_t>(next), block);
   mailbox_.finish(claim);
   return answer(0, block);

@@ -4,12 +4,11 @@
 
 #include <atomic>
 #include <cstdint>
-#include <functional>
-#include <vector>
 
 #include "base/primitive.h"
 #include "base/spin_lock.h"
 #include "heap/heap.h"
+#include "table/blocks.h"
 #include "table/courier.h"
 #include "table/mailbox.h"
 #include "table/spares.h"
@@ -25,9 +24,6 @@ class Service {
     double states_per_second = 0;
     Time made_at;
   };
-
-  // Copies the Bytes that a Remote stands for, if they are whole on this node's disk, and leaves them there.
-  using Peek = std::function<bool(Value remote, std::vector<Word>& words)>;
 
   // `seed` must differ between the nodes and the runs of a job. The disk may be null.
   Service(heap::Heap& heap, Disk* disk, uint64_t seed);

@@ -140,14 +140,14 @@ class OnDisk : public testing::Test {
  protected:
   static constexpr uint32_t kBlocks = 100;
   static constexpr size_t kLimitBytes = 32 << 10;
-  static constexpr size_t kDiskBytes = 1 << 20;
+  static constexpr size_t kDiskBytes = 4 << 20;
 
   Descriptor emptied_file() {
     LAZULI_CHECK(ftruncate(file_.get(), 0) == 0 && ftruncate(file_.get(), kDiskBytes) == 0);
     return Descriptor(dup(file_.get()));
   }
   void post(uint64_t exchange, uint32_t blocks) {
-    for (uint32_t number = blocks; number-- > 0;) deliver(mailbox_, letter_from({exchange, 32, number}));
+    for (uint32_t number = blocks; number-- > 0;) deliver(mailbox_, letter_from({exchange, 16, number}));
   }
 
   Descriptor file_{memfd_create("disk", 0)};
@@ -159,10 +159,10 @@ class OnDisk : public testing::Test {
 TEST_F(OnDisk, MailBeyondTheLimitIsKept) {
   post(7, kBlocks);
   EXPECT_LE(mailbox_.bytes(), kLimitBytes);
-  EXPECT_EQ(found_for(mailbox_, {7, {32}, kBlocks}), posted_to({32}, kBlocks));
+  EXPECT_EQ(found_for(mailbox_, {7, {16}, kBlocks}), posted_to({16}, kBlocks));
   mailbox_.shed();
   EXPECT_EQ(mailbox_.bytes(), 0);
-  EXPECT_EQ(found_for(mailbox_, {7, {33}, kBlocks}), posted_to({33}, kBlocks));
+  EXPECT_EQ(found_for(mailbox_, {7, {17}, kBlocks}), posted_to({17}, kBlocks));
   mailbox_.close(7);
   EXPECT_EQ(disk_.room_bytes(), kDiskBytes);
 }
@@ -174,8 +174,8 @@ TEST_F(OnDisk, AShardsMailIsNotReadBackBeyondTheLimit) {
 }
 
 TEST_F(OnDisk, MailThatFillsTheDiskIsDropped) {
-  post(7, 10 * kBlocks);
-  EXPECT_EQ(mailbox_.count({7, {2}, 10 * kBlocks}), std::nullopt);
+  post(7, 40 * kBlocks);
+  EXPECT_EQ(mailbox_.count({7, {2}, 40 * kBlocks}), std::nullopt);
   EXPECT_EQ(disk_.room_bytes(), kDiskBytes);
 }
 
@@ -192,7 +192,7 @@ TEST_F(OnDisk, WhatIsDamagedCountsAsMissing) {
   spares_.keep(7, {4}, letter_from({}));
   spares_.shed();
   emptied_file();
-  EXPECT_EQ(mailbox_.find({7, {32}, kBlocks}), nullptr);
+  EXPECT_EQ(mailbox_.find({7, {16}, kBlocks}), nullptr);
   EXPECT_TRUE(spares_.find(7, {4}).empty());
 }
 
