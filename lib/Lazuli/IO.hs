@@ -60,6 +60,7 @@ instance Monad IO where
   {-# INLINE (>>=) #-}
   {-# INLINE foldActions #-}
   foldActions f start xs = foldActionsOnce f start xs
+  isSequential _ = True
   m >>= f = action $ \token input -> case perform m token input of
     Outcome token' input' x -> perform (f x) token' input'
 

@@ -61,7 +61,7 @@ class Functor f => Applicative f where
   a *> b = (id <$ a) <*> b
   a <* b = liftA2 const a b
 
--- | The last two methods are hidden from programs.
+-- | The last three methods are hidden from programs.
 class Applicative m => Monad m where
   (>>=) :: m a -> (a -> m b) -> m b
   (>>) :: m a -> m b -> m b
@@ -73,11 +73,15 @@ class Applicative m => Monad m where
   -- | Whether this is ST, perhaps under another name. The argument is not evaluated.
   isST :: m a -> Bool
 
+  -- | Whether each step ends before the next begins, and runs once, as in IO and ST. Likewise.
+  isSequential :: m a -> Bool
+
   {-# INLINE (>>) #-}
   {-# INLINE foldActions #-}
   a >> b = a >>= \_ -> b
   return = pure
   isST _ = False
+  isSequential _ = False
   foldActions f start list = go start list
     where
       go acc [] = return acc
