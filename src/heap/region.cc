@@ -43,6 +43,7 @@ Region::Region(size_t bytes, size_t alignment) : bytes_(round_up(bytes, alignmen
   if (before > 0) munmap(mapped, before);
   munmap(start + bytes_, alignment - before);
   madvise(start, bytes_, MADV_WIPEONFORK);
+  madvise(start, bytes_, MADV_NOHUGEPAGE);  // Whatever the system's default.
   begin_ = reinterpret_cast<uint64_t*>(start);
   const std::scoped_lock lock(all().mutex);
   all().regions.insert(this);

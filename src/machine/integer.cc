@@ -128,7 +128,12 @@ bool is_long(const heap::Heap& heap, uint64_t nanoseconds) {
 // One of this cost must end when its job does. After a fork, every page that malloc gave faults once more.
 constexpr uint64_t kHugeNanoseconds = 2'000'000'000;
 
-[[noreturn]] void set_aside(uint64_t nanoseconds, SideWork::Compute compute, LongOperation::Finish finish) {
+// GMP's working space is outside the heap. So operations take turns if together they could fill the node.
+[[noreturn]] void set_aside(const heap::Heap& heap, size_t limbs, uint64_t nanoseconds,
+                            SideWork::Compute compute, LongOperation::Finish finish) {
+  constexpr size_t kSpaceBytesPerLimb = 8 * sizeof(mp_limb_t);
+  if (limbs * kSpaceBytesPerLimb * heap.evaluators() > heap.limit_bytes() / 2)
+    compute = SideWork::in_turn(std::move(compute));
   throw LongOperation{nanoseconds > kHugeNanoseconds ? SideWork::in_process(compute)
                                                      : SideWork::in_thread(std::move(compute)),
                       finish};
@@ -146,7 +151,7 @@ uint64_t binary(heap::Heap& heap, Primitive primitive, void (*operation)(mpz_ptr
       operation(scratch(), view_of(x, x_view), view_of(y, y_view));
       return to_bytes(scratch());
     };
-    set_aside(cost, std::move(compute), from_bytes);
+    set_aside(heap, left.limbs() + right.limbs(), cost, std::move(compute), from_bytes);
   }
   operation(scratch(), left.get(), right.get());
   return store(heap, scratch());
@@ -192,7 +197,7 @@ uint64_t show(heap::Heap& heap, const Operand& number) {
       mpz_t view;
       return to_digits(view_of(bytes, view));
     };
-    set_aside(cost, std::move(compute), finish);
+    set_aside(heap, number.limbs(), cost, std::move(compute), finish);
   }
   return finish(heap, to_digits(number.get()));
 }
@@ -204,9 +209,11 @@ mpz_srcptr from_digits(const std::string& digits) {
 
 uint64_t read(heap::Heap& heap, std::string digits) {
   constexpr size_t kDigitsInALimb = 19;
-  if (const uint64_t cost = cost_of(Primitive::IntegerRead, digits.size() / kDigitsInALimb, 0);
-      is_long(heap, cost))
-    set_aside(cost, [digits = std::move(digits)] { return to_bytes(from_digits(digits)); }, from_bytes);
+  const size_t limbs = digits.size() / kDigitsInALimb;
+  if (const uint64_t cost = cost_of(Primitive::IntegerRead, limbs, 0); is_long(heap, cost))
+    set_aside(
+        heap, limbs, cost, [digits = std::move(digits)] { return to_bytes(from_digits(digits)); },
+        from_bytes);
   return store(heap, from_digits(digits));
 }
 

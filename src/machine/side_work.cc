@@ -1,7 +1,10 @@
 #include "machine/side_work.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <pthread.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/time.h>
 #include <sys/wait.h>
@@ -124,6 +127,20 @@ std::optional<std::string> SideProcess::take(Duration limit) {
   return std::nullopt;
 }
 
+// Forked copies share it, and may die while they hold it.
+pthread_mutex_t* make_shared_mutex() {
+  void* memory =
+      mmap(nullptr, sizeof(pthread_mutex_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw heap::OutOfMemory("out of memory: no room for a long operation");
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  auto* mutex = static_cast<pthread_mutex_t*>(memory);
+  pthread_mutex_init(mutex, &attributes);
+  return mutex;
+}
+
 }  // namespace
 
 std::unique_ptr<SideWork> SideWork::in_thread(Compute compute) {
@@ -136,6 +153,15 @@ std::unique_ptr<SideWork> SideWork::in_process(const Compute& compute) {
   } catch (const std::system_error&) {
     return in_thread(compute);
   }
+}
+
+SideWork::Compute SideWork::in_turn(Compute compute) {
+  static pthread_mutex_t* const turn = make_shared_mutex();
+  return [compute = std::move(compute)] {
+    if (pthread_mutex_lock(turn) == EOWNERDEAD) pthread_mutex_consistent(turn);
+    const absl::Cleanup pass_on = [] { pthread_mutex_unlock(turn); };
+    return compute();
+  };
 }
 
 std::optional<std::string> SideWork::wait(Duration limit) {

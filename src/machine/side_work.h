@@ -22,6 +22,8 @@ class SideWork {
   // In a forked copy of this process, without its other threads, its files and its heaps, which ends with the
   // object. If the system refuses a process, it is in_thread().
   static std::unique_ptr<SideWork> in_process(const Compute& compute);
+  // The same work, which first waits until no other such is under way, in any thread or copy of this process.
+  static Compute in_turn(Compute compute);
   virtual ~SideWork() = default;
 
   // The bytes, if they are all there within the limit. Throws heap::OutOfMemory if the work has failed.
