@@ -269,6 +269,7 @@ void GlobalHeap::on_listed(Value spark, Header header) {
 
 void GlobalHeap::on_blocked(Value remote, bool demanded, uint64_t task) {
   parts_->fetcher.enter(follow(remote), demanded, task);
+  parts_->deposits.read_ahead(follow(remote));
 }
 
 void GlobalHeap::supply(Value remote, Value value) {
@@ -432,7 +433,8 @@ bool GlobalHeap::bale(const std::function<std::optional<machine::BalingPlan>()>&
   // What has a name stays. Most such objects are small and far apart.
   Tables& tables = parts_->tables;
   const bool has_many_names = tables.directory.bytes() > tables.heap.limit_bytes() / 16;
-  const absl::flat_hash_set<uint64_t> spared = tables.holds.known_in_flight();
+  absl::flat_hash_set<uint64_t> spared = tables.holds.known_in_flight();
+  tables.copies.for_each([&](const Placeholder& /*record*/, Value copy) { spared.insert(copy.bits); });
   tables.directory.forget_values([&](Entry entry) {
     const Value value = tables.directory.value(entry);
     return value.is_evaluated() && !value.is_immediate() && (has_many_names || value.kind() == Kind::Bytes) &&

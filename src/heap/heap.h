@@ -107,6 +107,8 @@ class Heap {
   // So many bytes that the caller has just made old will live, so they bring the next major collection no
   // nearer. Call it before or soon after.
   void note_lasting(size_t bytes) { pacing_.note_lasting(bytes); }
+  // Until further notice the old space will grow to so much, and mostly live. Under Exclusive.
+  void expect_growth(size_t bytes) { pacing_.expect_growth(bytes); }
   [[nodiscard]] size_t lasting_bytes() const { return pacing_.lasting_bytes(); }  // Since the last major one.
 
   // The caller is about to make so many bytes old. New pages can take longer to clear than to fill, so idle

@@ -33,8 +33,11 @@ class Pacing {
   [[nodiscard]] bool is_near_limit() const { return live_bytes_ + root_bytes_ > limit_bytes_ / 4 * 3; }
   [[nodiscard]] size_t lasting_bytes() const { return lasting_bytes_.load(std::memory_order_relaxed); }
   void note_lasting(size_t bytes) { lasting_bytes_.fetch_add(bytes, std::memory_order_relaxed); }
+  void expect_growth(size_t bytes) { note_lasting(expected_bytes_ = bytes); }
   // The free pages that are worth keeping after a major collection.
-  [[nodiscard]] size_t spare_bytes() const { return spare_bytes_; }
+  [[nodiscard]] size_t spare_bytes() const {
+    return std::max(spare_bytes_ + live_bytes_, expected_bytes_) - live_bytes_;
+  }
 
   [[nodiscard]] Collection::Plan plan(bool must_be_major, size_t old_bytes, bool has_helpers) const;
   void note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes,
@@ -59,6 +62,7 @@ class Pacing {
   size_t threshold_bytes_;
   std::atomic<size_t> lasting_bytes_ = 0;
   size_t spare_bytes_ = 0;
+  size_t expected_bytes_ = 0;
   size_t major_credit_bytes_ = 0;
   // These four are of the last major collection.
   size_t live_bytes_ = 0;

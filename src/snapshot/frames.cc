@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "snapshot/packing.h"
+#include "base/word_packing.h"
 
 namespace lazuli::snapshot {
 namespace {

@@ -181,6 +181,7 @@ void Evaluation::attend(Time& now) {
   stealing_.rest_until(crowding_.rests_until());
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
   used_bytes_ = guard_.used_bytes();
+  if (const std::string_view warning = guard_.spiller().take_warning(); !warning.empty()) log(warning);
   has_waiters_ = stealing_.has_waiters();
   has_spare_ = looks_for_spare_ &&
                (courier_.wants_roster() || guard_.spiller().wants_peers() || stealing_.has_spare(now));

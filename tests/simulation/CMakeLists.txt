@@ -31,7 +31,7 @@ add_test(NAME simulation_minimise COMMAND simulate --seeds 120 --faults rollback
 add_test(NAME simulation_policies_off COMMAND simulate --first 1000 --seeds 100 --policies off)
 add_test(NAME simulation_policies_random COMMAND simulate --first 2000 --seeds 200 --policies random)
 
-foreach(subject rollback scheduling memory memo delivery search lone_node worker_death)
+foreach(subject rollback scheduling memory spill memo delivery search lone_node worker_death)
   add_executable(${subject}_test ${subject}_test.cc)
   target_link_libraries(${subject}_test PRIVATE simulation GTest::gmock GTest::gtest_main)
   add_dependencies(${subject}_test lazuli-compile)

@@ -178,7 +178,7 @@ TEST(Deposits, ATaskThatRevisitsItsDataFetchesLittleMoreThanItReads) {
       std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Revisit.hs", {"3000", "2000"});
   Lab lab(program, 3, 16 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
-  KNOWN_BUG(EXPECT_LT(lab.stats().graph_bytes_sent(), 32 * kMiB), "graph_bytes_sent");
+  EXPECT_LT(lab.stats().graph_bytes_sent(), 32 * kMiB);
 }
 
 // graph-2. The rows are twice the limit. Those within mutable state may move, but not the state itself.

@@ -58,6 +58,7 @@ void Deposits::send_more() {
     ByteWriter head;
     head.byte(static_cast<uint8_t>(Kind::Put));
     head.varint(++last_serial_);
+    head.varint(lot->weight_bytes());
     tables_.links.send_bulk(peer_, Item::Deposit, head.view(), lot->loose());
     unanswered_[last_serial_] = {unsent_.back(), lot->bytes()};
     credit_bytes_ -= static_cast<int64_t>(lot->bytes());
@@ -81,10 +82,12 @@ void Deposits::on_item(ByteReader& in, PeerId from) {
   throw Error("malformed graph message: an unknown step of a deposit");
 }
 
-bool Deposits::try_keep(PeerId from, uint64_t serial, std::string_view bytes) {
-  const bool fits_memory = tables_.heap.old_bytes() + bales_.held_bytes() + bytes.size() <= ceiling_bytes_;
-  if (!fits_memory && cellar_.disk().room_bytes() < bytes.size()) return false;
-  const Value receipt = cellar_.store(bytes);
+bool Deposits::try_keep(PeerId from, uint64_t serial, std::string_view put) {
+  ByteReader in(put);
+  const size_t weight_bytes = in.varint();
+  const bool fits_memory = tables_.heap.old_bytes() + bales_.held_bytes() + weight_bytes <= ceiling_bytes_;
+  if (!fits_memory && cellar_.disk_room_bytes() < weight_bytes) return false;
+  const Value receipt = cellar_.store_packed(in.rest(), weight_bytes);
   if (!fits_memory && !cellar_.find(receipt)->loose().empty()) {
     cellar_.drop(receipt.raw(0));
     return false;
@@ -114,8 +117,9 @@ void Deposits::on_answer(PeerId from, uint64_t serial, Address kept_at) {
     const Value placeholder = tables_.placeholders.make(record, {}).remote;
     tables_.directory.bind(kept_at, placeholder);
     tables_.machine.resolve(lot->receipt(), placeholder);
+    tables_.counters.deposited_bytes += lot->weight_bytes();
+    usual_lot_bytes_ = std::max(bytes, usual_lot_bytes_ / 2);
     cellar_.drop(number);
-    tables_.counters.deposited_bytes += bytes;
   }
   const size_t growth_bytes = window_bytes_ < most_window_bytes(tables_.heap) ? bytes : 0;
   window_bytes_ += growth_bytes;
@@ -138,6 +142,26 @@ void Deposits::want(Value spilled, bool is_demanded) {
   fetcher_.want(*body, is_demanded);
   for (const Value ahead : bales_.bodies_ahead(spilled, most_window_bytes(tables_.heap)))
     fetcher_.look_at(tables_.placeholders.of(ahead));
+}
+
+// A keeper names lots in the order in which they were made.
+void Deposits::read_ahead(Value remote) {
+  const Placeholder* record = tables_.placeholders.of(remote);
+  if (last_serial_ == 0 || record == nullptr || !record->was_dropped || record->address == last_awaited_)
+    return;
+  Address next = record->address;
+  const Address last = std::exchange(last_awaited_, next);
+  const auto distance = static_cast<int64_t>(next.slot - last.slot);
+  const auto most_lots =
+      static_cast<int64_t>(most_window_bytes(tables_.heap) / std::max(usual_lot_bytes_, kLargePacketBytes));
+  lots_ahead_ = last.origin == next.origin && std::abs(distance) <= lots_ahead_ + 2
+                    ? std::min(2 * lots_ahead_ + 1, most_lots)
+                    : 0;
+  for (int64_t lot = 0; lot < lots_ahead_ && next.slot > 0; ++lot) {
+    next.slot += distance > 0 ? 1 : -1;
+    Placeholder* ahead = tables_.placeholder_at(tables_.directory.find(next));
+    if (ahead != nullptr && ahead->was_dropped) fetcher_.look_at(ahead);
+  }
 }
 
 void Deposits::step() {

@@ -39,6 +39,9 @@ class Deposits {
   // room.
   void set_ceiling(size_t bytes) { ceiling_bytes_ = bytes; }
 
+  // A task waits for this. If it is going through Bytes that went alone, the next ones are fetched too.
+  void read_ahead(Value remote);
+
   // Throws Error on malformed input.
   void on_item(ByteReader& in, PeerId from);
   void on_peer_lost(PeerId peer);
@@ -66,7 +69,7 @@ class Deposits {
 
   void turn_to_next();
   void send_more();
-  bool try_keep(PeerId from, uint64_t serial, std::string_view bytes);
+  bool try_keep(PeerId from, uint64_t serial, std::string_view put);
   void on_answer(PeerId from, uint64_t serial, Address kept_at);
   void want(Value spilled, bool is_demanded);
 
@@ -89,6 +92,9 @@ class Deposits {
   size_t ceiling_bytes_ = 0;
   std::vector<Put> put_off_;  // Until a collection has shown whether there is room.
   std::vector<Wait> waits_;
+  Address last_awaited_;
+  int64_t lots_ahead_ = 0;
+  size_t usual_lot_bytes_ = 1;
 };
 
 }  // namespace lazuli::graph

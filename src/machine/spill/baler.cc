@@ -5,6 +5,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/word_packing.h"
 #include "machine/big.h"
 
 namespace lazuli::machine {
@@ -31,6 +32,10 @@ bool has_digits(Value value) {
          header_of(value.pointer(0)).kind() == Kind::Bytes;
 }
 
+uint64_t inner(size_t field_offset, size_t offset) {
+  return bale::kInner + (offset - field_offset) * kWordBytes;
+}
+
 Spot spot_in(uint64_t trail) {
   if (trail % 2 != 0) return {trail / 2};
   return {is_receipt({trail}) ? 0 : Value{trail}.raw(0)};
@@ -52,9 +57,12 @@ Baler::Baler(Machine& machine)
 
 void Baler::mark(Value object) {
   const size_t index = object.bits / kWordBytes % heap::kChunkWords;
-  Marks*& marks = marks_by_chunk_[object.bits >> heap::kChunkShift];
-  if (marks == nullptr) (marks = &marks_.emplace_back())->first = object.object() - index;
-  marks->bits[index / 64] |= uint64_t{1} << index % 64;
+  if (last_marks_ == nullptr || last_marks_->first != object.object() - index) {
+    Marks*& marks = marks_by_chunk_[object.bits >> heap::kChunkShift];
+    if (marks == nullptr) (marks = &marks_.emplace_back())->first = object.object() - index;
+    last_marks_ = marks;
+  }
+  last_marks_->bits[index / 64] |= uint64_t{1} << index % 64;
 }
 
 // It may or may not come to those that `visit` adds.
@@ -116,13 +124,13 @@ void Baler::settle(Value& field, bool is_small) {
   LAZULI_CHECK(header.kind() <= Kind::Selector);
   if (trail_of(value) == nullptr) {
     // In a graph with no small cut, the entries and exits would outgrow what they replace.
-    has_stopped_ = has_stopped_ || bales_.cellar().loose_bytes() > plan_.most_loose_bytes ||
+    has_stopped_ = has_stopped_ || bales_.cellar().resident_bytes() > plan_.most_loose_bytes ||
                    added_bytes_ > moved_bytes_ / 4 * 3 + heap_.limit_bytes() / kLimitPerLoss;
-    if (!has_stopped_ && header.kind() == Kind::Bytes && header.byte_count() >= plan_.bale_bytes) {
+    if (!has_stopped_ && goes_alone(header)) {
       trails_of_bytes_[value.bits] = bales_.cellar().store(value.bytes()).bits;
       moved_bytes_ += header.byte_count();
     } else if (!has_stopped_ && !is_small && weighs(value, kLeastWords)) {
-      pack(value);
+      take(value);
     } else {
       settle_fields(value, can_move(value));
       return keep(value);
@@ -130,6 +138,12 @@ void Baler::settle(Value& field, bool is_small) {
   }
   field = enter(*trail_of(value));
   if ((words_ + exits_.size()) * kWordBytes >= plan_.bale_bytes) close();
+}
+
+// Once it has come back from another node it is a copy, which need not be sent again.
+inline bool Baler::goes_alone(Header header) const {
+  constexpr size_t kLeastBytes = 4096;
+  return header.kind() == Kind::Bytes && header.byte_count() >= std::max(kLeastBytes, plan_.bale_bytes / 16);
 }
 
 inline bool Baler::can_move(Value value) const {
@@ -176,42 +190,42 @@ Value Baler::enter(uint64_t& trail) {
 
 // A field that is left pending when the bale is full would cost an exit and an entry. So those count towards
 // its size, and the small ones go along.
-void Baler::pack(Value root) {
+void Baler::take(Value root) {
   constexpr size_t kWordsPerPending = 8;
   const size_t bale_words = plan_.bale_bytes / kWordBytes;
   bool is_full = false;
   size_t small_above = SIZE_MAX;  // The pending fields from here on are those of something small.
   copy(root);
   while (!pending_.empty()) {
-    uint64_t& field = body_.begin()[pending_.back()];
+    const size_t at = pending_.back();
+    uint64_t& field = body_.begin()[at];
     pending_.pop_back();
     const Value value{field};
     if (pending_.size() < small_above) small_above = SIZE_MAX;
     if (const uint64_t* trail = trail_of(value)) {
       const Spot spot = spot_in(*trail);
-      field = spot.number() == number_ ? bale::kInner + spot.offset_words() * kWordBytes : exit_to(value);
+      field = spot.number() == number_ ? inner(at, spot.offset_words()) : exit_to(value);
       continue;
     }
     is_full = is_full || words_ + kWordsPerPending * pending_.size() >= bale_words;
-    bool goes = words_ < most_words_ && can_move(value) &&
-                (value.kind() != Kind::Bytes || value.header().byte_count() < plan_.bale_bytes);
+    bool goes = words_ < most_words_ && can_move(value) && !goes_alone(value.header());
     if (goes && is_full && small_above == SIZE_MAX) {
       goes = !weighs(value, kTrailingWords);
       if (goes) small_above = pending_.size();
     }
-    field = goes ? copy(value) : exit_to(value);
+    field = goes ? inner(at, copy(value)) : exit_to(value);
   }
 }
 
-inline uint64_t Baler::copy(Value value) {
+inline size_t Baler::copy(Value value) {
   uint64_t* const from = value.object();
   const Header header = header_of(value).unmarked();
   const size_t offset = std::exchange(words_, words_ + header.words());
   uint64_t* const to = body_.begin() + offset;
+  bale::copy_words(from, header.words(), to);
   to[0] = header.bits;
-  std::copy_n(from + 1, header.words() - 1, to + 1);
   if (has_digits(value)) {
-    to[1] = copy(value.pointer(0));
+    to[1] = inner(offset + 1, copy(value.pointer(0)));
   } else {
     for (size_t word = header.pointer_count(); word > 0; --word) {
       if (is_literal({from[word]})) continue;
@@ -226,7 +240,7 @@ inline uint64_t Baler::copy(Value value) {
     from[0] |= kMoved;
     from[1] = trail;
   }
-  return bale::kInner + offset * kWordBytes;
+  return offset;
 }
 
 uint64_t Baler::exit_to(Value value) {
@@ -240,13 +254,18 @@ void Baler::close() {
   uint64_t* const object = heap_.allocate_words(header.words());
   *object = header.bits;
   const Value tag = tags_.emplace_back(Value::of(object));
-  const std::string_view body(reinterpret_cast<const char*>(body_.begin()), words_ * kWordBytes);
-  tag.pointer(0) = bales_.cellar().store(body);
+  const size_t bytes = words_ * kWordBytes;
+  packed_.resize(std::max(packed_.size(), 2 + most_packed_bytes(words_) / kWordBytes));
+  packed_[0] = words_;
+  const size_t packed_bytes =
+      kWordBytes + pack({body_.begin(), words_}, reinterpret_cast<char*>(&packed_[1]));
+  tag.pointer(0) =
+      bales_.cellar().store_packed({reinterpret_cast<char*>(packed_.data()), packed_bytes}, bytes);
   std::ranges::copy(exits_, &tag.pointer(1));
   if (!exits_.empty()) unsettled_.emplace_back(tag.pointers().subspan(1), false);
   for (const Value entry : entries_) entry.pointer(0) = tag;
-  bales_.set_bytes(std::exchange(number_, bales_.add()), body.size());
-  moved_bytes_ += body.size();
+  bales_.set_bytes(std::exchange(number_, bales_.add()), bytes);
+  moved_bytes_ += bytes;
   added_bytes_ += header.words() * kWordBytes;
   words_ = 0;
   entries_.clear();

@@ -50,11 +50,12 @@ class Baler {
   // Whether what could move with it comes to so many words.
   bool weighs(Value value, size_t words);
   [[nodiscard]] bool can_move(Value value) const;
+  [[nodiscard]] bool goes_alone(Header header) const;
   // The word that says where it has gone: its entry or receipt, or twice its Spot plus 1. Null if it is here.
   uint64_t* trail_of(Value value);
   Value enter(uint64_t& trail);
-  void pack(Value root);
-  uint64_t copy(Value value);
+  void take(Value root);
+  size_t copy(Value value);  // Gives its offset.
   uint64_t exit_to(Value value);
   void close();
 
@@ -69,6 +70,7 @@ class Baler {
   SpinLock marks_lock_;
   std::deque<Marks> marks_;
   absl::flat_hash_map<uint64_t, Marks*> marks_by_chunk_;
+  Marks* last_marks_ = nullptr;
   // Fields that wait for settle(), and whether they are known to lead to little.
   std::vector<std::pair<std::span<Value>, bool>> unsettled_;
   absl::flat_hash_map<uint64_t, uint64_t> trails_of_bytes_;  // An Integer may still need the original.
@@ -78,6 +80,7 @@ class Baler {
   // The open bale.
   uint64_t number_ = 0;
   heap::Region body_;
+  std::vector<uint64_t> packed_;
   size_t words_ = 0;
   std::vector<uint32_t> pending_;  // Offsets of fields that still hold their Values.
   std::vector<Value> entries_;

@@ -3,9 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <memory>
 #include <utility>
 
+#include "base/bytes.h"
+#include "base/word_packing.h"
 #include "machine/machine.h"
 
 namespace lazuli::machine {
@@ -63,25 +64,28 @@ std::optional<Value> Bales::open(Value spilled) {
   const Cellar::Lot* lot = cellar_.find(body);
   if (lot == nullptr && !body.is_evaluated() && !is_failure(body)) return body;
 
-  const size_t bytes = lot != nullptr ? lot->bytes() : body.is_evaluated() ? body.bytes().size() : 0;
-  // NOLINTNEXTLINE(modernize-avoid-c-arrays)
-  const auto words = std::make_unique_for_overwrite<uint64_t[]>(bytes / sizeof(uint64_t) + 1);
-  char* const data = reinterpret_cast<char*>(words.get());
-  if (body.is_evaluated()) body.bytes().copy(data, bytes);
-  if (is_failure(body) || (lot != nullptr && !lot->read(data))) {
+  std::string read(lot != nullptr ? lot->bytes() : 0, '\0');
+  if (is_failure(body) || (lot != nullptr && !lot->read(read.data()))) {
     const Value failure = is_failure(body) ? body : make_loss();
     for (const Value entry : std::exchange(bale.entries, {})) machine_.resolve(entry, failure);
     return std::nullopt;
   }
-  unpack({words.get(), bytes / sizeof(uint64_t)}, tag);
+  ByteReader in(lot != nullptr ? read : body.bytes());
+  const size_t count = in.word();
+  LAZULI_CHECK_JOB(count <= bale::kMaxWords);
+  std::vector<uint64_t> words(count + heap::kSmallWords);
+  unpack(in.rest(), {words.data(), count});
+  rebuild({words.data(), count}, tag);
   for (const Value entry : std::exchange(bale.entries, {}))
     machine_.resolve(entry, {words[spot_of(entry).offset_words()]});
 
+  const size_t bytes = count * sizeof(uint64_t);
   const size_t before_bytes = std::max(run_bytes(number - 1), run_bytes(number + 1));
   bale.run_bytes = before_bytes + bytes;
   bale.opened_at = ++openings_;
   counters_.opened_bytes += bytes;
-  if (before_bytes > 0) counters_.scanned_bytes += bytes;
+  // A look-up in a tree often ends with two or three neighbours.
+  if (before_bytes > 3 * bytes) counters_.scanned_bytes += bytes;
   return std::nullopt;
 }
 
@@ -104,32 +108,36 @@ Value Bales::make_loss() {
   return make_failure(heap_, Reason::Lost, "a value was lost to a damaged disk");
 }
 
-void Bales::unpack(std::span<uint64_t> words, Value tag) {
+void Bales::rebuild(std::span<uint64_t> words, Value tag) {
   heap_.note_lasting(words.size_bytes());
   for (size_t at = 0; at < words.size();) {
     const size_t count = Header{words[at]}.words();
     LAZULI_CHECK_JOB(count <= words.size() - at);
     uint64_t* const object = heap_.allocate_words(count);
-    std::copy_n(&words[at], count, object);
+    bale::copy_words(&words[at], count, object);
     words[std::exchange(at, at + count)] = Value::of(object).bits;
   }
   for (size_t at = 0; at < words.size();) {
     const Value object{words[at]};
-    for (Value& field : object.pointers()) {
+    for (size_t word = object.header().pointer_count(); word > 0; --word) {
+      Value& field = object.pointer(word - 1);
       if (bale::is_literal(field)) continue;
-      const size_t index = static_cast<uint32_t>(field.bits) / sizeof(uint64_t);
-      field.bits >= bale::kExit ? heap_.write(field, tag.pointer(index))
-                                : static_cast<void>(field.bits = words[index]);
+      if (field.bits >= bale::kExit) {
+        heap_.write(field, tag.pointer((field.bits - bale::kExit) / sizeof(uint64_t)));
+      } else {
+        field.bits = words[at + word + field.bits / sizeof(uint64_t) - bale::kInner / sizeof(uint64_t)];
+      }
     }
     at += object.header().words();
   }
 }
 
 size_t Bales::run_bytes(uint64_t number) {
-  constexpr uint64_t kLateOpeningsPerEvaluator = 4;
+  // Several tasks may take turns. By chance, one in a few dozen would seem to follow a neighbour.
+  const uint64_t late_openings = std::clamp<uint64_t>(bales_.size() / 32, 4, 1024);
   const auto found = bales_.find(number);
   if (found == bales_.end()) return 0;
-  const bool is_late = openings_ - found->second.opened_at < kLateOpeningsPerEvaluator * heap_.evaluators();
+  const bool is_late = openings_ - found->second.opened_at < late_openings;
   return is_late ? found->second.run_bytes.load() : 0;
 }
 

@@ -26,7 +26,7 @@ class Bales : private heap::Roots {
   struct Counters {
     uint64_t baled_bytes = 0;
     std::atomic<uint64_t> opened_bytes = 0;
-    std::atomic<uint64_t> scanned_bytes = 0;  // Of those, what was opened just after a neighbour.
+    std::atomic<uint64_t> scanned_bytes = 0;  // Of those, what was opened after a row of neighbours.
   };
 
   Bales(Machine& machine, Disk* disk);
@@ -71,7 +71,7 @@ class Bales : private heap::Roots {
 
   std::mutex& lock_for(uint64_t number) { return locks_[number % locks_.size()]; }
   // Leaves in `words`, in the place of each object's header, its new self.
-  void unpack(std::span<uint64_t> words, Value tag);
+  void rebuild(std::span<uint64_t> words, Value tag);
   // That of the bale with this number, if it has been opened lately.
   size_t run_bytes(uint64_t number);
   Value make_loss();

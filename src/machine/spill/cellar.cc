@@ -1,5 +1,6 @@
 #include "machine/spill/cellar.h"
 
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
@@ -11,8 +12,10 @@ bool Cellar::Lot::read(char* to) const {
   return true;
 }
 
-Value Cellar::store(std::string_view bytes) {
+Value Cellar::store_packed(std::string_view bytes, size_t weight_bytes) {
   const Value receipt = heap_.allocate_small(kReceipt, /*is_lasting=*/true);
+  receipt.raw(1) = weight_bytes;
+  receipt.raw(2) = Value{}.bits;
   store(bytes, receipt);
   return receipt;
 }
@@ -20,17 +23,25 @@ Value Cellar::store(std::string_view bytes) {
 void Cellar::store(std::string_view bytes, Value receipt) {
   Lot lot;
   lot.receipt_ = receipt;
+  lot.weight_bytes_ = receipt.raw(1);
   if (!write(lot, bytes)) lot.loose_ = bytes;
-  bytes_ += bytes.size();
-  loose_bytes_ += lot.loose_.size();
+  bytes_ += lot.weight_bytes_;
+  if (!lot.extent_) loose_bytes_ += lot.weight_bytes_;
+  resident_bytes_ += lot.loose_.size();
   const std::scoped_lock lock(mutex_);
   receipt.raw(0) = ++last_number_;
   lots_.emplace_hint(lots_.end(), last_number_, std::move(lot));
 }
 
+size_t Cellar::disk_room_bytes() const {
+  const size_t allowance_bytes = disk_.allowance_bytes();
+  return std::min(disk_.room_bytes(), allowance_bytes - std::min(allowance_bytes, disk_bytes()));
+}
+
 bool Cellar::write(Lot& lot, std::string_view bytes) {
+  if (lot.weight_bytes_ > disk_room_bytes()) return false;
   lot.extent_ = disk_.write(bytes);
-  if (lot.extent_) written_bytes_ += bytes.size();
+  if (lot.extent_) written_bytes_ += lot.weight_bytes_;
   return lot.extent_.has_value();
 }
 
@@ -50,7 +61,8 @@ std::vector<uint64_t> Cellar::tidy() {
   for (auto& [number, lot] : std::views::reverse(lots_)) {
     if (lot.extent_) continue;
     if (write(lot, lot.loose_)) {
-      loose_bytes_ -= std::exchange(lot.loose_, {}).size();
+      loose_bytes_ -= lot.weight_bytes_;
+      resident_bytes_ -= std::exchange(lot.loose_, {}).size();
     } else {
       numbers.push_back(number);
     }
@@ -60,8 +72,9 @@ std::vector<uint64_t> Cellar::tidy() {
 
 void Cellar::drop(uint64_t number) {
   const Lot& lot = lots_.at(number);
-  bytes_ -= lot.bytes();
-  loose_bytes_ -= lot.loose_.size();
+  bytes_ -= lot.weight_bytes_;
+  if (!lot.extent_) loose_bytes_ -= lot.weight_bytes_;
+  resident_bytes_ -= lot.loose_.size();
   lots_.erase(number);
 }
 

@@ -1,5 +1,8 @@
 // Bytes outside the heap, each kept for as long as its receipt lives. They are on the disk if that has room,
 // and otherwise *loose*: in memory, until another node takes them. Thread-safe under Access.
+//
+// Limits are on live data. So a lot counts with its *weight*: what it stands for in a heap, however well it
+// is packed.
 #pragma once
 
 #include <atomic>
@@ -22,6 +25,7 @@ class Cellar {
    public:
     [[nodiscard]] Value receipt() const { return receipt_; }
     [[nodiscard]] size_t bytes() const { return extent_ ? extent_->bytes() : loose_.size(); }
+    [[nodiscard]] size_t weight_bytes() const { return weight_bytes_; }
     [[nodiscard]] std::string_view loose() const { return loose_; }  // Empty if it is on the disk.
     // Returns false if the disk has damaged them.
     [[nodiscard]] bool read(char* to) const;
@@ -30,6 +34,7 @@ class Cellar {
     friend class Cellar;
 
     Value receipt_;  // Weak.
+    size_t weight_bytes_ = 0;
     std::optional<Disk::Extent> extent_;
     std::string loose_;
   };
@@ -37,7 +42,8 @@ class Cellar {
   Cellar(heap::Heap& heap, Disk* disk) : heap_(heap), disk_(disk != nullptr ? *disk : no_disk_) {}
 
   // Gives a new receipt.
-  Value store(std::string_view bytes);
+  Value store(std::string_view bytes) { return store_packed(bytes, bytes.size()); }
+  Value store_packed(std::string_view bytes, size_t weight_bytes);
   // For a receipt that has come from a snapshot.
   void store(std::string_view bytes, Value receipt);
   // Null if it is no receipt. Nobody may be resolving it. The lot lasts until the next pause or collection.
@@ -54,8 +60,12 @@ class Cellar {
   void sweep(const heap::Collector& collector);
 
   Disk& disk() { return disk_; }
+  // These four are weights.
   [[nodiscard]] size_t bytes() const { return bytes_; }
   [[nodiscard]] size_t loose_bytes() const { return loose_bytes_; }
+  [[nodiscard]] size_t disk_bytes() const { return bytes_ - loose_bytes_; }
+  [[nodiscard]] size_t disk_room_bytes() const;
+  [[nodiscard]] size_t resident_bytes() const { return resident_bytes_; }
   [[nodiscard]] uint64_t written_bytes() const { return written_bytes_; }  // To the disk, ever.
   [[nodiscard]] size_t size() const { return lots_.size(); }
 
@@ -67,6 +77,7 @@ class Cellar {
   Disk& disk_;
   std::atomic<size_t> bytes_ = 0;
   std::atomic<size_t> loose_bytes_ = 0;
+  std::atomic<size_t> resident_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
   std::mutex mutex_;  // For the rest.
   std::map<uint64_t, Lot> lots_;

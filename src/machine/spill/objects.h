@@ -10,18 +10,21 @@
 // The collector sees only these ordinary pointers. So a bale lives while an entry does, and keeps its exits,
 // and cycles through bales are collected like any other.
 //
-// The body is the objects, end to end. A pointer in it is an immediate, a block's constant data, kInner plus
-// an offset in bytes, or kExit plus eight times an index into the tag.
+// The objects lie end to end. A pointer in one is an immediate, a block's constant data, kInner plus a
+// distance in bytes from that pointer, or kExit plus eight times an index into the tag. The body is the count
+// of those words, and then the words, packed.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "code/abi.h"
+#include "heap/old_space.h"
 
 namespace lazuli::machine {
 
-// Evaluates to Bytes. Its first word is their number in the cellar.
-inline constexpr Header kReceipt = Header::make(Kind::Remote, abi::address(abi::Stub::Blocked), 0, 2, 7);
+// Evaluates to Bytes. Its raw words are their number in the cellar, and their weight there.
+inline constexpr Header kReceipt = Header::make(Kind::Remote, abi::address(abi::Stub::Blocked), 0, 3, 7);
 // Points to its bale's tag. Its first raw word is a Spot.
 inline constexpr Header kBaleEntry = Header::make(Kind::Remote, abi::address(abi::Stub::Blocked), 1, 2, 8);
 
@@ -34,7 +37,7 @@ inline bool is_spilled(Value value) { return !value.is_evaluated() && is_spilled
 
 struct BalingPlan {
   size_t bale_bytes = 0;
-  size_t most_loose_bytes = 0;  // It stops once the cellar has more.
+  size_t most_loose_bytes = 0;  // It stops once the loose lots really take more memory.
 };
 
 namespace bale {
@@ -45,6 +48,11 @@ inline constexpr int kOffsetBits = 23;
 inline constexpr size_t kMaxWords = size_t{1} << kOffsetBits;
 
 inline bool is_literal(Value value) { return value.is_immediate() || value.bits < abi::kBlocksEnd; }
+
+// Most objects are small, and every space has room beyond its last one.
+inline void copy_words(const uint64_t* from, size_t words, uint64_t* to) {
+  words <= heap::kSmallWords ? std::copy_n(from, heap::kSmallWords, to) : std::copy_n(from, words, to);
+}
 
 // Where an object has gone.
 struct Spot {

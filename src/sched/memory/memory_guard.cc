@@ -105,7 +105,8 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
       std::max(limit_bytes / 8 * 5, static_cast<size_t>(crowded_share_ * static_cast<double>(limit_bytes))));
   if (is_held_ || spiller_.is_busy(now) || (awaits_census_ && global_heap_.is_in_census())) return;
   if (is_overflowing_ && !is_waiting() && (has_outgrown(limit_bytes) || used_bytes() > limit_bytes / 8 * 7)) {
-    spill(full_bytes(limit_bytes), limit_bytes, now);
+    // What has come from other nodes leaves its bytes as garbage.
+    spill(spiller_.is_reading() ? limit_bytes / 2 : full_bytes(limit_bytes), limit_bytes, now);
     if (spiller_.is_busy(now)) return;
   }
 
@@ -131,9 +132,9 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   scheduler_.set_full(used_bytes() > full_bytes(limit_bytes));
   const bool has_spilled = machine_.bales().size() + machine_.bales().cellar().size() > 0;
   scheduler_.ballast().set_has_spilled(has_spilled);
-  is_overflowing_ = is_overflowing_ && has_spilled;
+  is_overflowing_ = is_overflowing_ && has_spilled && !spiller_.was_mostly_copies();
   may_hurry_ = !scheduler_.is_speculating() && spiller_.has_disk_for(limit_bytes);
-  if (is_overflowing_) machine_.heap().note_lasting(limit_bytes);
+  machine_.heap().expect_growth(is_overflowing_ ? limit_bytes : 0);
   collections_ = heap.statistics().major_collections;
   held_bytes_ = held_bytes();
   stack_bytes_ = machine_.stack_bytes();

@@ -27,7 +27,7 @@ void Spiller::set_peers(const std::vector<net::Peer>& peers, uint64_t seed) {
 }
 
 bool Spiller::has_disk_for(size_t bytes) const {
-  return machine_.bales().cellar().disk().room_bytes() >= bytes;
+  return machine_.bales().cellar().disk_room_bytes() >= bytes;
 }
 
 bool Spiller::has_outlet() const {
@@ -36,9 +36,13 @@ bool Spiller::has_outlet() const {
          has_disk_for(machine_.heap().limit_bytes() / kLimitParts);
 }
 
+bool Spiller::is_reading() const {
+  return machine_.bales().counters().opened_bytes - opened_bytes_ > machine_.heap().limit_bytes() / 2;
+}
+
 // A scan wants large bales, whose entries cost least. Look-ups want small ones.
-size_t Spiller::next_bale_bytes() {
-  constexpr size_t kLeastBytes = size_t{15} << 9;    // With what goes along, it fills two blocks of the disk.
+machine::BalingPlan Spiller::plan(size_t spare_bytes) {
+  constexpr size_t kLeastBytes = size_t{15} << 9;  // With what goes along, it packs into a block of the disk.
   constexpr size_t kUsualBytes = size_t{112} << 10;  // One that comes back from another node dies young.
   constexpr size_t kMostBytes = size_t{1} << 20;
   constexpr size_t kLimitParts = 64;
@@ -50,8 +54,10 @@ size_t Spiller::next_bale_bytes() {
   const size_t most_bytes =
       std::clamp(limit_bytes / kLimitParts, kLeastBytes, is_dear ? kMostBytes : kUsualBytes);
   const bool is_scattered = opened > limit_bytes / 8 && scanned < opened / 4;
+  scattered_rounds_ = is_scattered ? scattered_rounds_ + 1 : 0;
   const size_t bytes = std::min(bale_bytes_, most_bytes);
-  return bale_bytes_ = std::clamp(is_scattered && !is_dear ? bytes / 8 : 2 * bytes, kLeastBytes, most_bytes);
+  bale_bytes_ = std::clamp(is_scattered && !is_dear ? bytes / 8 : 2 * bytes, kLeastBytes, most_bytes);
+  return {bale_bytes_, may_recruit_ || !candidates_.empty() ? spare_bytes : 0};
 }
 
 void Spiller::spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Time now) {
@@ -65,16 +71,19 @@ void Spiller::spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Tim
     if (!is_needed()) return std::nullopt;
     before_bytes = heap.statistics().live_bytes;
     bales.cellar().tidy();
-    return {{next_bale_bytes(), may_recruit_ || !candidates_.empty() ? spare_bytes : 0}};
+    return plan(spare_bytes);
   });
   if (before_bytes == 0) return;
   spdlog::debug("bales of {} bytes took a heap from {} to {}, and leave {} loose", bale_bytes_, before_bytes,
                 heap.statistics().live_bytes, bales.cellar().loose_bytes());
   // The first collection could not know which chunks would be left nearly empty.
   const uint64_t collections = heap.statistics().major_collections;
+  const auto all_bytes = [&] { return bales.cellar().bytes() + heap.statistics().live_bytes; };
+  const size_t kept_bytes = all_bytes();
   global_heap_.shed();
   if (heap.statistics().major_collections == collections && heap.statistics().live_bytes < before_bytes / 2)
     machine_.heap().collect(true);
+  was_mostly_copies_ = kept_bytes > all_bytes() + before_bytes / 4;
   deposit(/*insists=*/false, now);
 }
 
@@ -102,13 +111,18 @@ bool Spiller::insist(Time now) {
   return is_busy(now);
 }
 
+std::string_view Spiller::take_warning() {
+  constexpr int kRounds = 16;
+  if (scattered_rounds_ < kRounds || std::exchange(has_warned_, true)) return {};
+  return "lazuli: the job is slow, since it reads in no order from more data than one node's memory holds\n";
+}
+
 std::string Spiller::explain() const {
   machine::Cellar& cellar = machine_.bales().cellar();
   const size_t allowance_bytes = cellar.disk().allowance_bytes();
-  const size_t bytes = cellar.bytes() - cellar.loose_bytes();
   if (allowance_bytes == 0 || (cellar.loose_bytes() == 0 && has_disk_for(allowance_bytes / 2))) return {};
   return fmt::format("\n  It had {} MiB more on that node's disk, where --node-disk allows {} MiB",
-                     bytes >> 20, allowance_bytes >> 20);
+                     cellar.disk_bytes() >> 20, allowance_bytes >> 20);
 }
 
 }  // namespace lazuli::sched

@@ -33,6 +33,10 @@ class Spiller {
   // Makes a major collection, and then bales, if that `is_needed`. That may not change the heap. What the
   // disk cannot take stays in memory, up to `spare_bytes`, and is then deposited.
   void spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Time now);
+  // Whether much has come back since the last round.
+  [[nodiscard]] bool is_reading() const;
+  // Whether shedding would have done in place of the last round.
+  [[nodiscard]] bool was_mostly_copies() const { return was_mostly_copies_; }
   // Whether tasks must wait for other nodes to take bales.
   [[nodiscard]] bool is_busy(Time now);
   // Asks again those that have not answered, unless they have had their time. Returns whether it is busy.
@@ -40,9 +44,11 @@ class Spiller {
   void on_relief() { patient_until_.reset(); }
   // For the message of a run that ends for memory: lines about the disk, or none.
   [[nodiscard]] std::string explain() const;
+  // A line for the job's log, once, if look-ups keep missing.
+  std::string_view take_warning();
 
  private:
-  size_t next_bale_bytes();
+  machine::BalingPlan plan(size_t spare_bytes);
   void deposit(bool insists, Time now);
 
   machine::Machine& machine_;
@@ -51,8 +57,11 @@ class Spiller {
   std::minstd_rand random_;
   bool may_recruit_ = false;
   bool owes_deposit_ = false;
+  bool was_mostly_copies_ = false;
   std::optional<Time> patient_until_;  // With nodes that do not answer.
   size_t bale_bytes_ = SIZE_MAX;
+  int scattered_rounds_ = 0;  // In a row.
+  bool has_warned_ = false;
   // These two are as of the last round.
   uint64_t opened_bytes_ = 0;
   uint64_t scanned_bytes_ = 0;

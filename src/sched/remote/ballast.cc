@@ -100,7 +100,7 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
   Weighing& weighing = weighings_[group.number()];
   if (!weighing.objects || weighing.gone != group.gone()) {
     const size_t objects = weigh(group.thunk(), group.sibling(), kLightObjects);
-    const bool is_free = objects < kLightObjects || (!follows && !is_spread(group));
+    const bool is_free = objects < kLightObjects || (!follows && !has_spilled_ && !is_spread(group));
     if (follows) is_free ? ++light_[group.code()] : light_[group.code()] = 0;
     weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free ? 0 : objects, now};
   }

@@ -4,9 +4,9 @@
 
 #include <thread>
 
+#include "base/word_packing.h"
 #include "snapshot/heap_loader.h"
 #include "snapshot/heap_writer.h"
-#include "snapshot/packing.h"
 #include "snapshot/writing.h"
 
 namespace lazuli::snapshot {

@@ -6,7 +6,7 @@
 #include <span>
 #include <string_view>
 
-namespace lazuli::snapshot {
+namespace lazuli {
 
 constexpr size_t most_packed_bytes(size_t words) { return 9 * words; }
 
@@ -15,4 +15,4 @@ size_t pack(std::span<const uint64_t> words, char* to);
 // Throws Error unless the bytes stand for just so many words.
 void unpack(std::string_view bytes, std::span<uint64_t> words);
 
-}  // namespace lazuli::snapshot
+}  // namespace lazuli

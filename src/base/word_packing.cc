@@ -1,6 +1,6 @@
 // Each word has a byte: its place in a cache of recent words, or else its length. After all of those come the
 // words that were not in the cache, without their high zeros.
-#include "snapshot/packing.h"
+#include "base/word_packing.h"
 
 #include <array>
 #include <bit>
@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 
-namespace lazuli::snapshot {
+namespace lazuli {
 namespace {
 
 constexpr size_t kPlaces = 256 - sizeof(uint64_t);
@@ -53,7 +53,7 @@ void unpack(std::string_view bytes, std::span<uint64_t> words) {
     words[i] = cache[place_of(word)] = word;
     at += length;
   }
-  if (at != bytes.size()) throw Error("a part of a snapshot is malformed");
+  if (at != bytes.size()) throw Error("packed words are malformed");
 }
 
-}  // namespace lazuli::snapshot
+}  // namespace lazuli

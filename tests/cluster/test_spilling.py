@@ -1,0 +1,18 @@
+"""Heaps that are larger than their nodes, on real threads, disks and forked writers of snapshots."""
+
+import signal
+
+from programs import REPOSITORY
+from test_snapshots import await_snapshot, replace_nodes
+
+OVERFLOW = REPOSITORY / "tests/simulation/Overflow.hs"
+
+
+def test_thunks_of_twice_the_clusters_memory_outlive_their_root(make_cluster, tmp_path):
+    cluster = make_cluster(2, "--threads=3", "--node-memory=16M", "--node-disk=40M", "--snapshots", tmp_path / "shared",
+                           LAZULI_SNAPSHOT_MILLISECONDS=200)
+    job = cluster.submit("--time-limit=150", OVERFLOW, "--", "kept", 15, 12)
+    replace_nodes(cluster, signal.SIGKILL, await_snapshot(cluster, job)["root"])
+    assert cluster.ok("result", "--wait", job) == cluster.ok("eval", OVERFLOW, "--", "dropped", 15, 12)
+    stats = cluster.status(job)["stats"]
+    assert stats["disk_bytes_written"] > 0 and stats["deposited_bytes"] > 0

@@ -1,0 +1,52 @@
+-- Heaps that outgrow their nodes. Arguments: MODE N PASSES.
+--   kept     `main` alone builds a tree of 2^N leaves of 60 thunks, 2 kB each. In each pass, sparks search all
+--            of it, and evaluate one thunk in every leaf
+--   dropped  prints the same, and keeps no tree
+--   lookups  a map of N numbers is built in order, and PASSES thousand of them are read in no order
+--   forM     N boxed arrays of 24 kB are made by a loop in IO
+import Control.Monad
+import Control.Parallel
+import Data.Array
+import Data.Bits
+import Data.List (foldl')
+import qualified Data.Map.Strict as M
+import System.Environment
+
+data Tree = Leaf !(Array Int Int) | Fork !Tree !Tree
+
+mix :: Int -> Int -> Int
+{-# NOINLINE mix #-}
+mix a b = let y = (a + b) * 0x2545f4914f6cdd1d + 1 in y `xor` (y `shiftR` 29)
+
+grow :: Int -> Int -> Tree
+grow 0 seed = Leaf (listArray (0, 59) [mix seed i | i <- [0 .. 59]])
+grow depth seed = Fork (grow (depth - 1) (mix seed 1)) (grow (depth - 1) (mix seed 2))
+
+both :: Int -> Int -> Int -> Int
+both depth a b = if depth > 10 then b `par` a `pseq` mix a b else a `pseq` mix a b
+
+search :: Int -> Int -> Tree -> Int
+search pass _ (Leaf cells) = cells ! (pass `mod` 60)
+search pass depth (Fork l r) = both depth (search pass (depth - 1) l) (search pass (depth - 1) r)
+
+imagine :: Int -> Int -> Int -> Int
+imagine pass 0 seed = mix seed (pass `mod` 60)
+imagine pass depth seed = both depth (imagine pass (depth - 1) (mix seed 1)) (imagine pass (depth - 1) (mix seed 2))
+
+row :: Int -> Array Int Int
+{-# NOINLINE row #-}
+row seed = let xs = take 1000 (iterate (mix 1) seed) in foldl' (flip seq) () xs `seq` listArray (1, 1000) xs
+
+main :: IO ()
+main = do
+  mode : numbers <- getArgs
+  let [n, passes] = map read numbers
+  case mode of
+    "kept" -> let tree = grow n 1 in tree `pseq` forM_ [1 .. passes] (\pass -> print (search pass n tree))
+    "dropped" -> forM_ [1 .. passes] (\pass -> print (imagine pass n 1))
+    "lookups" -> do
+      let table = foldl' (\m i -> M.insert i (mix 0 i) m) M.empty [0 .. n - 1]
+      print (foldl' (\a i -> mix i (table M.! (a `mod` n))) 0 [1 .. 1000 * passes])
+    _ -> do
+      rows <- forM [1 .. n] (\i -> return $! row i)
+      forM_ [1 .. passes] (\pass -> print (foldl' (foldl' mix) pass rows))

@@ -1,0 +1,126 @@
+#include "machine/spill/bales.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "machine/big.h"
+#include "machine/spill/baler.h"
+
+namespace lazuli::machine {
+namespace {
+
+class Baling : public testing::Test, private Host {
+ protected:
+  // Its raw word is its number.
+  Value make(Kind kind, uint64_t number, Value first, Value second) {
+    const Value made = heap_.allocate(Header::make(kind, 2, 2, 1));
+    made.pointer(0) = first;
+    made.pointer(1) = second;
+    made.raw(0) = number;
+    return made;
+  }
+  Value list(uint64_t length, Value last = {}) {
+    while (length > 0) last = make(Kind::Constructor, --length, {}, last);
+    return last;
+  }
+  void bale(size_t bale_bytes = 4096) { Baler(machine_).run({bale_bytes, SIZE_MAX}); }
+  Value open(Value value) {
+    while (is_spilled(value = follow(value))) bales_.open(value);
+    return value;
+  }
+  [[nodiscard]] size_t live_bytes() const { return heap_.statistics().live_bytes; }
+
+  Machine machine_{{.heap = {.limit_bytes = size_t{8} << 20}}, *this};
+  heap::Heap& heap_ = machine_.heap();
+  Bales& bales_ = machine_.bales();
+
+ private:
+  std::optional<std::string_view> input_chunk(uint64_t /*index*/) override { return ""; }
+};
+
+TEST_F(Baling, AGraphWithThunksKeepsItsShapeAndHasOneOfEach) {
+  constexpr size_t kCount = 20'000;
+  std::minstd_rand random(1);
+  for (const size_t reach : {size_t{3}, size_t{300}, kCount}) {
+    std::vector<Value> objects(kCount);
+    std::vector<size_t> seconds(kCount);
+    for (size_t i = 0; i < kCount; ++i)
+      objects[i] = make(i % 3 == 0 ? Kind::Thunk : Kind::Constructor, i, {}, {});
+    for (size_t i = 0; i < kCount; ++i) {
+      objects[i].pointer(0) = objects[(i + 1) % kCount];
+      objects[i].pointer(1) = objects[seconds[i] = (i + kCount - random() % reach) % kCount];
+    }
+    const heap::Handle root(heap_, objects[0]);
+    for (const size_t steps : {kCount / 2, kCount / 4, kCount}) {
+      bale();
+      objects[0] = root.get();
+      for (size_t i = 1; i < steps; ++i) objects[i] = open(objects[i - 1].pointer(0));
+    }
+    for (size_t i = 0; i < kCount; ++i) {
+      ASSERT_EQ(objects[i].raw(0), i);
+      ASSERT_EQ(objects[i].is_evaluated(), i % 3 != 0);
+      ASSERT_EQ(open(objects[i].pointer(1)), objects[seconds[i]]);
+    }
+  }
+  EXPECT_GT(bales_.counters().baled_bytes, kCount * 32);
+}
+
+TEST_F(Baling, AListLeavesLittleBehindWhicheverFieldIsItsTail) {
+  for (const bool is_tail_first : {false, true}) {
+    Value rest;
+    for (int i = 0; i < 10'000; ++i)
+      rest = is_tail_first ? make(Kind::Thunk, i, rest, list(2)) : make(Kind::Thunk, i, list(2), rest);
+    const heap::Handle root(heap_, rest);
+    bale(size_t{64} << 10);
+    EXPECT_LT(live_bytes(), 10'000);
+  }
+}
+
+TEST_F(Baling, ACycleThroughBalesIsFreed) {
+  heap::Handle root(heap_, list(1));
+  root.get().pointer(1) = list(1000, root.get());
+  bale();
+  ASSERT_GT(bales_.size(), 1);
+  root = {};
+  heap_.collect(true);
+  EXPECT_EQ(bales_.size() + bales_.cellar().bytes(), 0);
+}
+
+TEST_F(Baling, GarbageThatSharesABaleGoesOnceThatIsOpened) {
+  const heap::Handle both(heap_, make(Kind::Constructor, 0, list(10), list(10'000)));
+  bale();
+  both.get().pointer(1) = {};
+  heap_.collect(true);
+  for (const Value entry : bales_.stale_entries(1)) open(entry);
+  heap_.collect(true);
+  EXPECT_EQ(bales_.size(), 0);
+  EXPECT_LT(live_bytes(), 1000);
+}
+
+TEST_F(Baling, AnIntegerKeepsItsDigitsAndACellItsContents) {
+  const std::string digits(10'000, '7');
+  const Value bytes = heap_.make_bytes(digits);
+  const auto make_big = [&] {
+    const Value big = heap_.allocate(kBig);
+    big.pointer(0) = bytes;
+    return big;
+  };
+  const Value cell = heap_.allocate(abi::kCell);
+  cell.pointer(0) = list(100);
+  cell.pointer(1) = {};
+  const heap::Handle root(
+      heap_, make(Kind::Constructor, 0, bytes, list(3, make(Kind::Constructor, 1, make_big(), cell))));
+  const heap::Handle held(heap_, make_big());
+  bale();
+  EXPECT_EQ(held.get().pointer(0).bytes(), digits);
+  EXPECT_EQ(open(root.get().pointer(0)).bytes(), digits);
+  ASSERT_TRUE(is_spilled(root.get().pointer(1)));
+  const Value rest = open(root.get().pointer(1)).pointer(1).pointer(1).pointer(1);
+  EXPECT_EQ(rest.pointer(0).pointer(0).bytes(), digits);
+  EXPECT_TRUE(rest.pointer(1).pointer(0).is_evaluated());
+  EXPECT_TRUE(is_spilled(rest.pointer(1).pointer(0).pointer(1)));
+}
+
+}  // namespace
+}  // namespace lazuli::machine
