@@ -126,3 +126,8 @@ A first touch of a page there runs at 0.3 GB/s, and collecting took two fifths o
 
 **4. On 256 threads they do.** `queens 17 5` kept 87% busy over 9.6 s. A hot thunk took 0.5 s, and no holder sent a block over six times. `queens 18 5` lost three
 machines of 31, its root among them, at 43 s, and ended at 73.9 s, with 16,630 core-seconds.
+
+## A question for spilling
+
+Does a heap that `main` alone builds spread over machines when it is larger than any machine's memory and disk allowance? One machine has no room to try 68 GB beside other work.
+Eight machines of 4 cores, first at a quarter of the size.
