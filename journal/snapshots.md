@@ -52,8 +52,53 @@ Even that copy costs about as much as writing the part on all threads, so the fo
 Packing halved the pause for `memo`, whose data are numbers, and doubled its part. For `filterlock` the one run with it was slower, 1.2 s against 0.7 s, which was not looked into.
 Of what is left, Zstandard takes 42%, marking 28%, encoding 20% and packing 10%. Marking alone runs at about 1 GB/s a thread, so no whole snapshot can be over 3.5 times cheaper.
 
+## Writing only what has changed
+
+A job of ten minutes may lose 90 s, and spend 2% on snapshots, so one may cost 1.8 s. At 5 s a gigabyte and thread that covered 0.36 GB a thread, where machines hold about 1.7.
+The floor is one reading of the heap, at about 0.1 s a gigabyte for XXH3. Data that is new must also be copied once, into pages that cost 0.5 to 2.5 s a gigabyte to touch in a virtual machine.
+
+Seconds of pause for a gigabyte, times the threads, on 2 nodes of 4 threads, in single runs:
+
+| | `bigheap`, new | unchanged | `tables/puzzle`, new | unchanged |
+| --- | --- | --- | --- | --- |
+| Whole snapshots | 4.8 | 5.2 | 3.7 | 3.7 |
+| Frames by their hashes, gathered in huge pages by all threads | 2.9 | 2.2 | 3.5 | 0.1 |
+| Gathered in small pages, populated a frame at a time | | | 2.0 | |
+| One atomic write for each word of marks, not for each object | 2.9 to 3.7 | 1.7 | | |
+
+An unchanged part of 1.3 GB of `bigheap` is now 0.3 MB in place of 157, so the node's work and the disk's go too. A file's hash is now made from its pieces' GCM tags, which saves a pass of SHA-256.
+Loading 1.4 GB of `bigheap` takes 1.2 s on four threads.
+
+| Option | Why not |
+| --- | --- |
+| Naming regions, shards and large `Bytes` as immutable | Three mechanisms, and `Bytes` in `ST` do change. A hash covers those, plain objects and spilled data alike |
+| Streaming large `Bytes` after the pause, with no copy | Nothing tells those that are being filled from the rest |
+| An image of the pages, with no tracing | It is the floor for small objects, 17 times below what they cost now. But references into regions cannot be listed without a trace, and dead objects point anywhere |
+| A chain of bases for each of the two snapshots | One damaged file would then cost only one of them, but all new data would be written twice |
+
+## Partners' disks
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Moving a file | The partner pulls it from the writer's disk, still encrypted, and a restore does the same | Pushing pieces as they are made, which is quicker by one reading, but needs a second protocol to restore and to replace a partner |
+| Which partners | Closed groups of machines that lie far apart in the order of addresses | A ring or a random choice, which has four or more times as many fatal sets |
+| Finding a copy | Asking the recorded keepers, and then every node | A list in the store, which is wrong once a disk returns at another address |
+| A part that nobody has | The job waits for a quarter of its age, and goes back further | Restoring without it, as after that node's death. With four copies that is too rare to pay for its code |
+
+## Values that a snapshot lacked
+
+Only the root must be able to repair everything, since any other node's failure goes to its lender. Three things broke that across a restore, in 1 seed of 200 of one program.
+
+- Two parts on the root's node were joined by plain links, so there was no lender between them. Hence Note [Guards]. Leaving the root's part alone on its node would do too, but not on one node, and it unbalances two.
+- A hold on a region's exit could be in flight at the cut, and the exit was exported only by its number in the region.
+- A value that was lost during a restore has no node, so the check for lost nodes missed it, and two more snapshots replaced both sound ones. Hence Note [Doubts].
+  To refuse such snapshots would leave a long job with none, for a reference that it may never follow.
+
 ## Wrong guesses
 
+- Seeds did not repeat, and the size of compressed parts got the blame. Fixing that left 2% of seeds still differing, and 3% did with snapshots off. The real time of collections
+  reached the ledger, and one hash table's order reached the list of sparks.
+- Huge pages for the part in memory looked like a sure gain. The host had to supply each afresh, at 2.5 s a gigabyte, while small pages came from the guest's own free lists.
 - The attempts of `minimise` were first restored as overdue, which looked harmless. The search took that for trouble, and `tsp` with ten drains took 2.3 times as long. They are now restored as they were, and it takes under 1.5 times.
 - Every failure to load counted as damage. So one node that came back three seconds before the others, or a folder that was mounted half a second late, cost a job both
   snapshots. Hence Note [Hindrances]. The simulator cannot see such a loss, since the answer is right.
@@ -69,16 +114,13 @@ Of what is left, Zstandard takes 42%, marking 28%, encoding 20% and packing 10%.
 
 ## What to do first
 
-A committed snapshot can lack a value that `main` needs. The job then goes back further, with the right answer. About one seed in 200 of
-`simulate --faults rollbacks --shapes 'idioms chains map'` shows it, such as 53, and so does seed 990000151 of `--shapes memos`. Each restore logs "no way is left ... role 5".
-A guess, not checked: where two parts share a host, the root's import becomes a plain link and loses its route, so a loss in the other part reaches `main`. After that:
-
-1. Write only what has changed. A whole snapshot costs about 4 s a gigabyte and thread, so at 2% of the time a death costs a job of under a minute with a large heap
-   most of its work, and a growing heap gets no snapshot. Regions and large `Bytes` seldom change, and could be files of their own that several snapshots name.
-2. Partners' disks, for clusters with no shared folder. Nothing of that is built.
-3. Measure the rest of the targets' table: `sat`, `tsp`, `protocol`, `visited`, tables and a `main` without sparks at their full lengths, with three runs each. No real loss of power has been tried.
-4. Split a part, for data that cannot be deposited. Such a job still waits as long as it had run, and then starts from `main`. The wait of 30 s for missing nodes should also go by the job's age.
-5. The expected cost goes by the peak of live data at major collections. That lags behind a growing heap, and never falls.
-6. A slow root moves after about 3 s, which is too late for a job of 3 s. One whose job has no sparks never moves.
-7. One seed in 13,000 of `simulate --faults rollbacks --shapes 'idioms selectors'` had a rollback too many, with the right answer. It did not come back after a rebuild.
-8. A node whose worker has died does not join that run again. The check that a root's part needs no lost value has no test.
+1. Copies lose their identity in a restore. A node that had a shared table gets it again: `memo` then holds 256 MB in place of 129, and ten drains add 81% to a run of 28 s.
+   The parts could list the evaluated copies that they have in common, and the joiner could give those one address.
+2. Tracing is all that is left of an unchanged heap's cost: marking 0.9 s a gigabyte, and encoding 0.5. A tract whose raw bytes are unchanged, and that points only to such tracts, could skip both.
+3. Go back to a snapshot when another node's death would cost more to repair. Nothing estimates that cost yet.
+4. The first snapshot after a restore is whole, though the host has the files. Large `Bytes` and spilled data would hash the same.
+5. Split a part, for data that cannot be deposited. The wait of 30 s for missing nodes should also go by the job's age.
+6. The expected cost goes by the peak of live data at major collections. That lags behind a growing heap, never falls, and leaves out spilled data.
+7. After a restore, a loan is a plain placeholder. If the root steals that thunk back, its variables have no route, and a later snapshot can be doubtful.
+   `Routes::to_variables` is not safe there, since the export may by then be another thunk of the same code. A guard also covers only the top of a part's work, not lazy fields below it.
+8. A partner whose disk hangs is waited for until the cut's patience ends, each time. A slow root whose job has no sparks never moves. A node whose worker has died does not join that run again.

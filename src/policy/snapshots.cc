@@ -49,6 +49,8 @@ double sum_of(std::span<const uint64_t> bytes) { return std::accumulate(bytes.be
 Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap_bytes) {
   if (last.elapsed == Duration{}) heap_bytes -= std::min(heap_bytes, kCreditBytes);
   Duration earning = kIntervalPerCost * std::max(last.evaluators, expected_cost(last, heap_bytes));
+  // What the run has not spent is not spent all at once.
+  if (last.spent) earning -= std::clamp(age - kIntervalPerCost * *last.spent, Duration{}, earning / 3 * 2);
   // The first may have come while the heap was being built, and the second need not write that again.
   if (last.is_first && heap_bytes <= kCreditBytes) earning = std::min(earning, 3 * age);
   return std::max({kLeastInterval, std::min(age / kAgeParts, kLongestCheapInterval), earning,

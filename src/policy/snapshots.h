@@ -21,6 +21,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -37,9 +38,10 @@ struct SnapshotCost {
   Duration evaluators{};  // What the slowest node's evaluators lost.
   Duration elapsed{};     // From the cut to the commit.
   size_t replica_bytes = 0;
-  uint64_t heap_bytes = 0;  // Of the fullest node, at the cut.
-  size_t threads = 1;       // Of a node.
-  bool is_first = false;    // Of its run.
+  uint64_t heap_bytes = 0;        // Of the fullest node, at the cut.
+  size_t threads = 1;             // Of a node.
+  bool is_first = false;          // Of its run.
+  std::optional<Duration> spent;  // By all of the run's so far.
 };
 
 // From one cut to the next, or from the run's start to its first. `age` is the run's, and `heap_bytes` what

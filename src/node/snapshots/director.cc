@@ -291,7 +291,7 @@ void Director::commit(wire::Gathered gathered, Time now) {
            .heap_bytes = fullest_bytes_,
            .threads = cost_.threads,
            .is_first = commits_ == 0 && !is_restored()};
-  spent_ += cost_.evaluators;
+  cost_.spent = spent_ += cost_.evaluators;
   if (!gathered.obstacle().empty() || gathered.is_interrupted()) return end_cut(gathered.obstacle(), now);
   auto& parts = *gathered.mutable_parts();
   const auto part_of = [&](const std::string& writer) {

@@ -25,6 +25,18 @@ TEST(Snapshots, WaitUntilTheHeapsPresentSizeIsPaidFor) {
   EXPECT_GT(snapshot_interval(0s, last, 4 * kGiB), 190s);
 }
 
+TEST(Snapshots, ComeSoonerWhileTheRunHasSpentLessThanItsShare) {
+  EXPECT_EQ(snapshot_interval(1h, {.evaluators = 3s, .spent = 3s}), 50s);
+  EXPECT_EQ(snapshot_interval(1h, {.evaluators = 3s, .spent = 71s}), 100s);
+  EXPECT_EQ(snapshot_interval(1h, {.evaluators = 3s, .spent = 80s}), 150s);
+}
+
+TEST(Snapshots, OfASmallHeapHaveAnEarlySecond) {
+  const SnapshotCost first{.evaluators = 50ms, .elapsed = 60ms, .is_first = true};
+  EXPECT_EQ(snapshot_interval(300ms, first, kGiB / 20), 900ms);
+  EXPECT_GT(snapshot_interval(300ms, first, kGiB), 1min);
+}
+
 TEST(Snapshots, ArePassedOverAsTroublesMount) {
   EXPECT_TRUE(may_restore(6, 5, /*is_newest=*/true));
   EXPECT_FALSE(may_restore(7, 5, /*is_newest=*/true));
