@@ -351,6 +351,18 @@ TEST_F(FilesTest, TwoThatAreIncompleteArePassedOverForMain) {
   EXPECT_EQ(cluster_.status().stats().restarts(), 1);
 }
 
+TEST_F(FilesTest, APartIsNotLeftToAHostThatHasLostPowerUnnoticed) {
+  ASSERT_TRUE(await_snapshots(cluster_, 5));
+  kill_root(cluster_);
+  cluster_.run_until_answered(cluster_.network().now() + 1min, [&] { return cluster_.root().has_value(); });
+  for (size_t node = 0; node < kNodes; ++node) {
+    if (cluster_.node(node) != nullptr && cluster_.root() != node)
+      cluster_.network().power_off(cluster_.address(node));
+  }
+  expect_no_loss();
+  EXPECT_GT(rollbacks(cluster_), 1);
+}
+
 TEST_F(FilesTest, OneThatKeepsLeadingToAFailureIsDropped) {
   ASSERT_TRUE(await_snapshots(cluster_, 5));
   kill_root(cluster_);

@@ -74,6 +74,7 @@ class Scenario {
   void collect(size_t node);
   void leave(size_t victim);
   bool on_event();
+  void look_for_dead_hosts();
   void do_chore(size_t node, size_t other);
   void heal();
   [[nodiscard]] std::string check_counters() const;
@@ -89,6 +90,8 @@ class Scenario {
   Observer observer_{cluster_};
   std::set<size_t> paused_;
   std::set<size_t> draining_;
+  std::set<node::RunId> restoring_runs_;
+  size_t runs_with_dead_hosts_ = 0;
   size_t leaks_left_ = 0;
   size_t chores_left_ = below(2) * below(kMaxChores);
   bool is_interrupted_ = below(2) == 0;  // As a real node is by its timer, also while it evaluates ahead.
@@ -326,7 +329,23 @@ bool Scenario::on_event() {
   if (collections_left_ > 0 && below(events_per_collection_) == 0) collect(below(cluster_.size()));
   if (is_interrupted_ && below(kEventsPerInterrupt) == 0)
     machine::Machine::interrupt(below(2) * below(kMaxEvaluators));
+  if (faults_ == Faults::kRollbacks) look_for_dead_hosts();
   return observer_.on_event();
+}
+
+// A root may choose a node whose death it has yet to hear of. That restore is begun again.
+void Scenario::look_for_dead_hosts() {
+  const std::optional<size_t> root = cluster_.root();
+  if (!root) return;
+  for (const auto& [run, job] : cluster_.node(*root)->node().jobs()) {
+    if (!job->is_root() || !job->spec().has_restore() || !restoring_runs_.insert(run).second) continue;
+    for (const std::string& bytes : job->spec().restore().hosts()) {
+      const net::Peer host = net::Peer::from_bytes(bytes);
+      if (!cluster_.network().alive(host.address) ||
+          cluster_.network().transport(host.address).self() != host)
+        ++runs_with_dead_hosts_;
+    }
+  }
 }
 
 // What larger heaps would call for. None is a fault, so none may cause a repair.
@@ -370,7 +389,7 @@ std::string Scenario::check_counters() const {
   if (stats.max_block_sends() > node::BlockExchange::kMaxCopies) return "a block was sent too often";
   if (faults_ == Faults::kRollbacks && shape_.keeps_recipes && shape_.answer.error != machine::kLoopMessage) {
     if (stats.restarts() > 0) return "it had a snapshot, and yet started from main";
-    if (store::counter(stats, "rollbacks") > static_cast<double>(verdict_.faults))
+    if (store::counter(stats, "rollbacks") > static_cast<double>(verdict_.faults + runs_with_dead_hosts_))
       return "a snapshot led to a failure";
   }
   if (verdict_.faults > 0) return "";

@@ -194,6 +194,14 @@ void Director::on_loaded(const wire::Gathered& answer, Time now) {
     has_news_ = true;
     return;
   }
+  // It may well have died with the last root. To repair its part could cost all the work that went into that.
+  if (answer.is_interrupted() &&
+      hindered_ < policy::patience_with_keepers(duration_of(source_.work_seconds()))) {
+    load_obstacle_ = "a node was lost before it had loaded its part";
+    hindered_ += now - tree_.start();
+    state_ = State::kGivenBack;
+    return;
+  }
   spdlog::debug("the snapshot has been loaded");
   state_ = State::kResting;
   announce(kLoadingEpoch);

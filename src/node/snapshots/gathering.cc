@@ -114,8 +114,9 @@ void Gathering::on_peer_lost(const net::Peer& peer) {
     has_asked_root_ = has_fetched_;
     if (!tree_.is_root()) last_wanted_ = 0;
   }
-  // Whatever a lost host was to restore is repaired.
-  if (awaited_.erase(peer) > 0 && epoch_ != kLoadingEpoch) gathered_.set_is_interrupted(true);
+  if (awaited_.erase(peer) > 0 &&
+      (epoch_ != kLoadingEpoch || std::ranges::count(spec_.restore().hosts(), peer.bytes()) > 0))
+    gathered_.set_is_interrupted(true);
 }
 
 void Gathering::begin_epoch(uint32_t epoch) {
