@@ -9,8 +9,8 @@ namespace lazuli::policy {
 namespace {
 
 constexpr uint64_t kPositions = uint64_t{1} << 16;
-// A loan, the fetch of its input and its result.
-constexpr Duration kCostOfSharing = 3ms;
+// Nodes of equal speed often differ by less.
+constexpr Duration kLeastLag = 30ms;
 
 uint64_t scramble(uint64_t a, uint64_t b) {
   const uint64_t x = (a * kPositions + b + 1) * 0x9e3779b97f4a7c15;
@@ -29,14 +29,14 @@ bool spreads(const TableRound& round) {
 
 bool offers_help(Duration took) {
   if (const std::optional<uint64_t> any = whim()) return *any % 4 != 0;
-  return took >= 2 * kCostOfSharing;
+  return took >= kLeastLag / 3;
 }
 
 size_t sources_to_share(const SourcesLeft& left) {
   if (const std::optional<uint64_t> any = whim()) return *any % (left.waiting + 1);
-  const Duration each = left.so_far / static_cast<int64_t>(left.begun) + 1ns;
-  const auto meanwhile = static_cast<size_t>(kCostOfSharing / each);
-  return (left.waiting - std::min(left.waiting, meanwhile) + 1) / 2;
+  // To move a source's input can cost as much as to run it, so the node must be far behind.
+  const Duration lag = left.so_far * static_cast<int64_t>(left.waiting) / static_cast<int64_t>(left.begun);
+  return left.waiting < left.begun || lag < kLeastLag ? 0 : (left.waiting + 1) / 2;
 }
 
 std::vector<size_t> owners(size_t shards, size_t founders, const std::vector<bool>& is_able) {

@@ -72,7 +72,8 @@ bool ShardTasks::share(const Offer& offer, Time now) {
       waiting.push_back(follow(task.value));
   }
   // Until one has begun, a guess might take its target along.
-  const size_t begun = exchange.sources.size() - waiting.size();
+  const size_t begun =
+      exchange.sources.size() - std::min(exchange.sources.size(), exchange.shared + waiting.size());
   const size_t count =
       begun == 0 ? 0 : policy::sources_to_share({begun, waiting.size(), now - exchange.opened_at});
   if (count == 0) return false;
@@ -82,6 +83,7 @@ bool ShardTasks::share(const Offer& offer, Time now) {
   out.raw(heap_.lend(std::span(waiting).last(count), helper));
   links_.send_about_shards(helper, out.take(), net::Priority::kUrgent);
   exchange.unfinished -= static_cast<int64_t>(count);
+  exchange.shared += count;
   shared_ += count;
   return true;
 }

@@ -28,7 +28,9 @@ struct OpenExchange {
   const table::Role role;
   const Time opened_at;
   std::atomic<int64_t> unfinished = 0;
-  std::vector<Stamp> sources;  // The loop's.
+  // These two are the loop's.
+  std::vector<Stamp> sources;
+  size_t shared = 0;
 };
 
 class ShardTasks {

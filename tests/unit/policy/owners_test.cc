@@ -17,11 +17,12 @@ TEST(Owners, AModestTableStaysHomeWhileSparksKeepTheNodesBusy) {
   EXPECT_TRUE(spreads({.shards = 64, .spark_age = 10ms, .waiting_work = 1s}));
 }
 
-TEST(Owners, ANodeSharesHalfOfTheSourcesThatOutlastALoan) {
+TEST(Owners, OnlyANodeThatIsFarBehindSharesItsSources) {
   EXPECT_EQ(sources_to_share({.begun = 1, .waiting = 8, .so_far = 1s}), 4);
   EXPECT_EQ(sources_to_share({.begun = 1, .waiting = 1, .so_far = 1s}), 1);
   EXPECT_EQ(sources_to_share({.begun = 1, .waiting = 0, .so_far = 1s}), 0);
-  EXPECT_EQ(sources_to_share({.begun = 10, .waiting = 8, .so_far = 1ms}), 0);
+  EXPECT_EQ(sources_to_share({.begun = 10, .waiting = 8, .so_far = 1s}), 0);
+  EXPECT_EQ(sources_to_share({.begun = 1, .waiting = 8, .so_far = 1ms}), 0);
 }
 
 TEST(Owners, TheFirstNodesOwnEqualStretchesThatOutlastASplit) {
