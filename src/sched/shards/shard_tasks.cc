@@ -3,13 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/switch.h"
 #include "policy/owners.h"
 
 namespace lazuli::sched {
 namespace {
 
-Switch kHelp{"table-help", true};
 constexpr uint64_t kMostHops = 8;
 
 }  // namespace
@@ -34,8 +32,7 @@ void ShardTasks::on_sources_ended(const std::shared_ptr<OpenExchange>& exchange,
   if (exchange->plan->maker() == self_) return;
   const std::span<const net::Peer> nodes = exchange->plan->nodes();
   const auto place = static_cast<uint64_t>(std::ranges::find(nodes, self_) - nodes.begin());
-  if (kHelp && place < nodes.size() && policy::offers_help(now - exchange->opened_at))
-    pass_on({exchange, place});
+  if (place < nodes.size() && policy::offers_help(now - exchange->opened_at)) pass_on({exchange, place});
 }
 
 bool ShardTasks::on_offer(const std::shared_ptr<OpenExchange>& exchange, ByteReader& in) {
