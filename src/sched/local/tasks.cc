@@ -379,9 +379,9 @@ void Tasks::block(TaskRecord& task, const Outcome& outcome) {
 
 void Tasks::classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote) {
   task.blocker = owner;
-  const bool is_input =
-      is_remote || (owner != nullptr && (++owner->waiters > kFewWaiters ||
-                                         (owner->state == State::kBlocked && owner->wait != Wait::kTask)));
+  // A blackhole without an owner is being evaluated ahead of a packet.
+  const bool is_input = owner == nullptr || ++owner->waiters > kFewWaiters ||
+                        (owner->state == State::kBlocked && owner->wait != Wait::kTask);
   // A recursion could unfold completely before the loop has looked at this wait. See on_joining().
   const bool is_stalled =
       is_input && task.grain && (task.sparks_made == 0 || (is_remote && task.ran.load() < kBarelyBegun));
