@@ -3,6 +3,7 @@
 #include "base/switch.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <utility>
@@ -33,6 +34,21 @@ bool is_barely_begun(Value list) {
   for (int cells = 0; cells < kMostCells && !is_leaf(list) && list.header().unmarked() == kCell; ++cells)
     list = follow(list.pointer(1));
   return !list.is_evaluated() && list.header().is_thunk();
+}
+
+// Whether sending it again costs less than the risk that its reader has dropped it.
+bool is_tiny(Value value) {
+  constexpr size_t kMostObjects = 32;
+  absl::InlinedVector<Value, 2 * kMostObjects> found{value};
+  for (size_t next = 0; next < found.size(); ++next) {
+    const Value object = found[next];
+    if (!object.is_evaluated() || object.kind() != Kind::Constructor || found.size() > kMostObjects)
+      return false;
+    for (const Value field : object.pointers()) {
+      if (!is_leaf(follow(field))) found.push_back(follow(field));
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -332,7 +348,8 @@ void Packer::put_evaluated(Value value, Place place) {
   const bool fits = !place.is_aside && !is_part && header.kind() != Kind::Bytes &&
                     has_room(header.pointer_count(), is_private) &&
                     !tables_.arrays.is_lazy(value, plan_.reader);
-  if (fits && (!is_known || plan_.resends)) return put_copy(value, entry, note);
+  if (fits && (!is_known || plan_.resends || (plan_.reader != kSelf && is_tiny(value))))
+    return put_copy(value, entry, note);
   if (is_known) return put_known(value, entry);
   directory.assign(entry, Flag::Private, is_private && plan_.lends);
   if (!place.is_element) ++cuts_;
