@@ -72,6 +72,7 @@ struct GlobalHeap::Parts {
   Collection collection{tables, census};
   Deposits deposits{tables, fetcher};
   Placement placement{tables};
+  Hands hands{tables};
   absl::flat_hash_map<uint32_t, heap::Handle> constants;
   Time forget_at{};
   bool has_heard = false;
@@ -254,6 +255,8 @@ std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const
 bool GlobalHeap::would_wait(Value thunk, Value sibling) {
   return parts_->placement.would_wait(thunk, sibling);
 }
+
+Hands& GlobalHeap::hands() { return parts_->hands; }
 
 bool GlobalHeap::is_input(Value remote, Header spark) {
   const Placeholder* record = parts_->tables.placeholders.of(remote);

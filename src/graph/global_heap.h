@@ -15,6 +15,7 @@
 
 #include "base/time.h"
 #include "code/object.h"
+#include "graph/hands.h"
 #include "graph/host.h"
 #include "machine/machine.h"
 #include "machine/spill/objects.h"
@@ -48,6 +49,7 @@ class GlobalHeap {
   std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr,
                                      bool is_reluctant = false);
   bool would_wait(Value thunk, Value sibling);
+  Hands& hands();
 
   // Thunks with this header are sparked here, so they are left to the scheduler.
   void on_sparked(Header header);

@@ -17,6 +17,9 @@ constexpr int kWaitParts = 128;
 // stay under the spark's own time.
 constexpr int64_t kMostWorth = 8;
 
+// If no node has one part in so many of an input, the spark fetches nearly as much wherever it runs.
+constexpr size_t kScatteredParts = 3;
+
 // A round may take one part in so many longer than it must.
 constexpr size_t kSlackParts = 8;
 
@@ -36,7 +39,9 @@ std::optional<size_t> best_home(std::span<const size_t> bytes, size_t here) {
   if (const std::optional<uint64_t> any = whim())
     return *any % 2 == 0 ? std::nullopt : std::optional(*any / 2 % bytes.size());
   const auto most = std::ranges::max_element(bytes);
-  return *most > here ? std::optional(most - bytes.begin()) : std::nullopt;
+  return *most > here && kScatteredParts * *most > std::reduce(bytes.begin(), bytes.end())
+             ? std::optional(most - bytes.begin())
+             : std::nullopt;
 }
 
 size_t affordable_objects(Duration each, size_t turns, Duration wait) {

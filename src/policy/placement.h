@@ -11,7 +11,7 @@
 namespace lazuli::policy {
 
 // The index of the node that a spark should go to, given how many bytes of its input each has. It stays
-// unless one has more than are `here`.
+// unless one has more than are `here`, and a good part of all.
 std::optional<size_t> best_home(std::span<const size_t> bytes, size_t here);
 
 // How many objects of input a spark may take away from its data, if it should run for `each`, its list takes

@@ -105,6 +105,30 @@ TEST(Scheduling, ANodeThatWaitsTakesTheProducers) {
   EXPECT_EQ(trial.answer(), program.evaluate());
 }
 
+Program hands(std::string name) {
+  return Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Hands.hs", {std::move(name)});
+}
+
+// Each of its 128 sparks reads 64 cells.
+TEST(Scheduling, APoolIsDealtBeforeItsSparksAreLent) {
+  const Program program = hands("whole");
+  const Duration alone = Trial(program, 1).finish();
+  Trial trial(program, 8);
+  EXPECT_LT(trial.finish(), alone / 5);
+  EXPECT_LT(trial.stats().fetch_round_trips(), 128);
+  EXPECT_EQ(trial.answer(), program.evaluate());
+}
+
+TEST(Scheduling, AHandMayBeEndlessOrFailBeyondWhatIsRead) {
+  for (const char* name : {"endless", "failing"}) {
+    const Program program = hands(name);
+    Trial trial(program, 4, 200us, {}, 1, 2);
+    trial.finish();
+    EXPECT_EQ(trial.answer(), program.evaluate());
+    EXPECT_EQ(trial.answer().error, "");
+  }
+}
+
 TEST(Threads, ASearchScales) {
   const Program program = workload("queens", {"11", "4"});
   const Duration alone = Trial(program, 1).finish();

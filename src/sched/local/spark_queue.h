@@ -49,7 +49,8 @@ class SparkQueue {
     [[nodiscard]] uint32_t code() const { return sparks_[head_].code; }
     // Another of its sparks, or an immediate. It may have been entered.
     [[nodiscard]] Value sibling() const { return size() > 1 ? sparks_.back().thunk : Value{}; }
-    // Includes some that have been entered.
+    // These two include some that have been entered.
+    [[nodiscard]] std::span<const Spark> sparks() const { return std::span(sparks_).subspan(head_); }
     [[nodiscard]] size_t size() const { return sparks_.size() - head_; }
     [[nodiscard]] bool is_borrowed() const { return origin_.is_borrowed; }
     [[nodiscard]] Time made_at() const { return origin_.made_at; }

@@ -112,12 +112,29 @@ bool Sparing::is_premature(const Group& group, Time now) const {
          heap_.would_wait(group.thunk(), group.sibling());
 }
 
+// See Note [Hands]. The first sparks' hands may have been made by their readers.
+bool Sparing::awaits_hands(const Group& group, Duration each) const {
+  graph::Hands& hands = heap_.hands();
+  if (hands.are_being_dealt(group.code())) return true;
+  if (group.is_borrowed() || !SparkQueue::is_waiting(group.sibling()) ||
+      (each > Duration{} && !is_worth_lending(group, each)) ||
+      !hands.are_due(group.sibling(), group.thunk(), group.number()))
+    return false;
+  std::vector<Value> sparks;
+  for (const SparkQueue::Spark& spark : group.sparks()) {
+    if (SparkQueue::is_waiting(spark.thunk)) sparks.push_back(spark.thunk);
+  }
+  hands.deal(sparks, each);
+  return hands.are_being_dealt(group.code());
+}
+
 bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) const {
   if (sparks_.is_too_new(group, now) || is_premature(group, now) ||
       std::ranges::count(appetite.held, group.key()) > 0 ||
       std::ranges::count(appetite.held, Stalls::any_depth(group.code())) > 0)
     return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
+  if (awaits_hands(group, each.value_or(Duration{}))) return false;
   if (scheduler_.ballast().holds(group, scheduler_.likely_time(group), appetite.kind == Wish::kIdle, now))
     return false;
   switch (appetite.kind) {

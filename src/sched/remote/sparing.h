@@ -72,6 +72,7 @@ class Sparing {
   [[nodiscard]] bool is_worth_reordering(const Group& group, Time now) const;
   [[nodiscard]] bool is_worth_lending(const Group& group, Duration each) const;
   [[nodiscard]] bool is_premature(const Group& group, Time now) const;
+  [[nodiscard]] bool awaits_hands(const Group& group, Duration each) const;
   [[nodiscard]] bool suits(const Group& group, const Appetite& appetite, Time now) const;
   const Group* find_spare(const Appetite& appetite, Time now);
   const Group* find_among(Sparks::Filter is_suitable, const Appetite& appetite, Time now);

@@ -29,6 +29,7 @@ Nodes counts_of(const Nodes& places, size_t nodes) {
 TEST(BestHome, IsTheNodeWithMostOfTheInput) {
   EXPECT_EQ(best_home(Nodes{10, 30, 20}, 25), 1);
   EXPECT_EQ(best_home(Nodes{10, 30, 20}, 30), std::nullopt);
+  EXPECT_EQ(best_home(Nodes{20, 30, 20, 25}, 0), std::nullopt);
 }
 
 TEST(EvenOut, ShardsStayWhereARoundIsNearlyAsShortAsItCanBe) {
