@@ -18,10 +18,11 @@ namespace {
 
 constexpr int kMostBegunCells = 4;
 constexpr Duration kLeastTime = 4ms;
+constexpr Duration kMostTime = 250ms;
 constexpr int kWorkParts = 16;
 // Sparks that take less for each cell are better off making their own.
 constexpr Duration kWorkPerCell = 1us;
-constexpr size_t kUntimedCellsPerSpark = 1024;
+constexpr Duration kUntimedSpark = 4ms;
 constexpr size_t kLimitBytesPerCell = 4096;
 
 bool is_cell(Value value) {
@@ -83,11 +84,11 @@ Hands::Hands(Tables& tables) : tables_(tables), inputs_(tables.heap) { tables_.h
 
 Hands::~Hands() { tables_.heap.remove_roots(this); }
 
-bool Hands::are_due(Value spark, Value sibling, uint64_t list) {
-  Deals& deals = deals_[spark.header().low()];
-  if (std::exchange(deals.list, list) == list || tables_.heap.old_bytes() > tables_.heap.limit_bytes() / 2 ||
+bool Hands::are_due(Value spark, Value sibling) {
+  if (tables_.heap.old_bytes() > tables_.heap.limit_bytes() / 2 ||
       std::ranges::none_of(inputs_.of(spark, sibling), is_hand))
     return false;
+  Deals& deals = deals_[spark.header().low()];
   deals.in_vain = deals.last == nullptr || deals.last->cells.empty() ? 1 : deals.in_vain + 1;
   return std::has_single_bit(deals.in_vain);
 }
@@ -95,8 +96,9 @@ bool Hands::are_due(Value spark, Value sibling, uint64_t list) {
 void Hands::deal(std::span<const Value> sparks, Duration each) {
   constexpr size_t kLimitPerDeal = 64;
   const size_t limit_bytes = tables_.heap.limit_bytes();
-  const Duration time = kLeastTime + each * std::ssize(sparks) / kWorkParts;
-  const size_t cells = sparks.size() * (each > Duration{} ? each / kWorkPerCell : kUntimedCellsPerSpark);
+  if (each == Duration{}) each = kUntimedSpark;
+  const Duration time = std::min(kLeastTime + each * std::ssize(sparks) / kWorkParts, kMostTime);
+  const size_t cells = sparks.size() * (each / kWorkPerCell);
   Deals& deals = deals_[sparks.front().header().low()];
   if (deals.last != nullptr) deals.last->stop();
   deals.last = std::make_shared<Walker>(time, std::min(cells, limit_bytes / kLimitBytesPerCell),
@@ -106,7 +108,7 @@ void Hands::deal(std::span<const Value> sparks, Duration each) {
     std::ranges::copy_if(inputs_.of(spark, {}), std::back_inserter(deals.last->cells), is_hand);
   spdlog::trace("{} hands are dealt at {:.6f}", deals.last->cells.size(),
                 seconds(tables_.host.now().time_since_epoch()));
-  if (const std::optional<Value> goal = deals.last->next_goal()) tables_.host.speculate(*goal, deals.last);
+  if (const std::optional<Value> goal = deals.last->next_goal()) tables_.host.prepare(*goal, deals.last);
 }
 
 // The task owns the walker too, until it ends.

@@ -32,9 +32,9 @@ class Hands : private heap::Roots {
   Hands& operator=(const Hands&) = delete;
   ~Hands() override;
 
-  // Whether the spark has a hand. `sibling` is as in Inputs, and `list` tells its list from others.
-  bool are_due(Value spark, Value sibling, uint64_t list);
-  // For the rest of that list. `each` is the time of a spark, or zero if that is unknown.
+  // Whether the spark has a hand that is worth a try. `sibling` is as in Inputs.
+  bool are_due(Value spark, Value sibling);
+  // `each` is the time of a spark, or zero if that is unknown.
   void deal(std::span<const Value> sparks, Duration each);
   [[nodiscard]] bool are_being_dealt(uint32_t code) const;
 
@@ -45,8 +45,7 @@ class Hands : private heap::Roots {
   struct Deals {
     std::shared_ptr<Walker> last;
     Time overdue_at;
-    uint64_t list = 0;
-    uint64_t in_vain = 0;  // Lists since the last that was dealt to its end.
+    uint64_t in_vain = 0;  // Chances since a task last came to its end.
   };
 
   void sweep(heap::Collector& collector) override;

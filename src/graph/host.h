@@ -41,6 +41,8 @@ class Host {
   virtual void park(machine::TaskId task) = 0;
   // Starts a weak task that nothing has asked for, with this first goal.
   virtual void speculate(Value /*thunk*/, const std::shared_ptr<machine::Goals>& /*goals*/) {}
+  // Likewise, but other nodes stand idle until it ends or sleeps.
+  virtual void prepare(Value /*thunk*/, const std::shared_ptr<machine::Goals>& /*goals*/) {}
   // The task was blocked, and Machine::detach has taken that wait from it.
   virtual void end_wait(machine::TaskId /*task*/) {}
   // The attempt that a task waits for. See Note [Attempts].

@@ -119,6 +119,10 @@ class Evaluation : public Work,
     machine_.set_goals(
         scheduler_.tasks().start(thunk, sched::Rank::awaited(), sched::Urgency::kSpeculative).id, goals);
   }
+  void prepare(Value thunk, const std::shared_ptr<machine::Goals>& goals) override {
+    machine_.set_goals(scheduler_.tasks().start(thunk, sched::Rank::awaited(), sched::Urgency::kAwaited).id,
+                       goals);
+  }
   void end_wait(machine::TaskId task) override { scheduler_.tasks().end_wait(task); }
   std::optional<machine::TaskId> attempt_of(machine::TaskId task) override {
     return scheduler_.tasks().attempt_of(task);

@@ -1,6 +1,7 @@
 -- Sparks whose inputs are lazy lists that have barely begun.
 module Main (main) where
 
+import Control.Parallel (pseq)
 import Control.Parallel.Strategies
 import Data.List (foldl', transpose)
 import System.Environment (getArgs)
@@ -19,7 +20,7 @@ main = do
       play = map (\(x, trail) -> (stir x, take 2 (x : trail)))
       deal hand = concat . parMap rdeepseq (play . hand) . take 32 . transpose . chunks 32
       next = case shape of
-        "whole" -> deal id
+        "whole" -> \xs -> length xs `pseq` deal id xs
         "endless" -> deal (take 64) . cycle
         _ -> \xs -> deal (take 64) (xs ++ xs ++ error "nothing reads this far")
   print (sum (map fst (iterate next pool !! 4)))

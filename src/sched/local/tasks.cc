@@ -318,6 +318,7 @@ void Tasks::account(const Outcome& outcome, Duration took, bool made_sparks) {
       own.goals != nullptr && task.aside == Aside::kNo &&
       own.goals->should_sleep(took, own.promoted_bytes + task.born_old_bytes)) {
     const std::scoped_lock guard(lock_);
+    task.own_urgency = Urgency::kSpeculative;
     task.aside = Aside::kDormant;
     task.may_sleep = true;
   }

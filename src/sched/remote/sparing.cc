@@ -113,28 +113,31 @@ bool Sparing::is_premature(const Group& group, Time now) const {
 }
 
 // See Note [Hands]. The first sparks' hands may have been made by their readers.
-bool Sparing::awaits_hands(const Group& group, Duration each) const {
+bool Sparing::awaits_hands(const Group& group) {
   graph::Hands& hands = heap_.hands();
-  if (hands.are_being_dealt(group.code())) return true;
-  if (group.is_borrowed() || !SparkQueue::is_waiting(group.sibling()) ||
-      (each > Duration{} && !is_worth_lending(group, each)) ||
-      !hands.are_due(group.sibling(), group.thunk(), group.number()))
+  const Duration each = scheduler_.grains().mean_at_any_depth(group.code()).value_or(Duration{});
+  const size_t end = group.gone() + group.size();
+  const Deal last = deal_.group == group.number() ? deal_ : Deal{};
+  if (hands.are_being_dealt(group.code())) return group.gone() >= last.first;
+  if (group.is_borrowed() || last.end == end || !SparkQueue::is_waiting(group.sibling()) ||
+      (each > Duration{} && !is_worth_lending(group, each)) || !hands.are_due(group.sibling(), group.thunk()))
     return false;
+  deal_ = {group.number(), std::max(last.end, group.gone()), end};
   std::vector<Value> sparks;
-  for (const SparkQueue::Spark& spark : group.sparks()) {
+  for (const SparkQueue::Spark& spark : group.sparks().last(end - deal_.first)) {
     if (SparkQueue::is_waiting(spark.thunk)) sparks.push_back(spark.thunk);
   }
   hands.deal(sparks, each);
-  return hands.are_being_dealt(group.code());
+  return hands.are_being_dealt(group.code()) && group.gone() >= deal_.first;
 }
 
-bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) const {
+bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) {
   if (sparks_.is_too_new(group, now) || is_premature(group, now) ||
       std::ranges::count(appetite.held, group.key()) > 0 ||
       std::ranges::count(appetite.held, Stalls::any_depth(group.code())) > 0)
     return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
-  if (awaits_hands(group, each.value_or(Duration{}))) return false;
+  if (awaits_hands(group)) return false;
   if (scheduler_.ballast().holds(group, scheduler_.likely_time(group), appetite.kind == Wish::kIdle, now))
     return false;
   switch (appetite.kind) {

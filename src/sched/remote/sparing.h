@@ -67,13 +67,20 @@ class Sparing {
  private:
   using Group = SparkQueue::Group;
 
+  // The sparks whose hands were last dealt. A list may still grow.
+  struct Deal {
+    uint64_t group = 0;
+    size_t first = 0;
+    size_t end = 0;
+  };
+
   [[nodiscard]] Duration batch_time() const;
   std::optional<Rank> rank_after(Duration time);
   [[nodiscard]] bool is_worth_reordering(const Group& group, Time now) const;
   [[nodiscard]] bool is_worth_lending(const Group& group, Duration each) const;
   [[nodiscard]] bool is_premature(const Group& group, Time now) const;
-  [[nodiscard]] bool awaits_hands(const Group& group, Duration each) const;
-  [[nodiscard]] bool suits(const Group& group, const Appetite& appetite, Time now) const;
+  bool awaits_hands(const Group& group);
+  bool suits(const Group& group, const Appetite& appetite, Time now);
   const Group* find_spare(const Appetite& appetite, Time now);
   const Group* find_among(Sparks::Filter is_suitable, const Appetite& appetite, Time now);
   [[nodiscard]] size_t batch_size(const Group& group, bool is_scattered, const Appetite& appetite,
@@ -88,6 +95,7 @@ class Sparing {
   Duration round_trip_ = 200us;
   Time sleepers_woke_at_;
   std::optional<uint64_t> last_lent_group_;
+  Deal deal_;
   std::vector<SparkQueue::Spark> taken_;
 };
 
