@@ -10,8 +10,8 @@ namespace {
 
 // A longer wait is for long sparks.
 constexpr Duration kAftermath = 20ms;
-constexpr Duration kMostDebt = 200ms;  // Or credit.
-constexpr int kForgivenParts = 24;     // Of the time that passes.
+constexpr Duration kMostDebt = 8s;  // Or credit.
+constexpr int kForgivenParts = 24;  // Of the time that passes.
 constexpr int kSurchargeParts = 3;
 // Copies also cost their decoding and their collection, which nothing measures.
 constexpr int kWorthPercent = 70;

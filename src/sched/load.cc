@@ -42,6 +42,12 @@ Duration Scheduler::worked() const {
   return most;
 }
 
+Duration Scheduler::all_worked() const {
+  Duration sum{};
+  for (const Evaluator& evaluator : evaluators_) sum += evaluator.worked.load();
+  return sum;
+}
+
 ResultSamples::Counts Scheduler::result_samples() const {
   ResultSamples::Counts counts;
   for (const Evaluator& evaluator : evaluators_) evaluator.result_samples.add_to(counts);

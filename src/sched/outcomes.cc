@@ -148,6 +148,7 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   const bool awaits_loop = has_peers_ && note_sparks(made, task.rank, task.sparks_made,
                                                      Tasks::urgency(task) == Urgency::kDemanded);
   const bool is_held = !is_list(made) && ballast_.holds_at_first(made.front().code);
+  if (task.sparks_made == 0) task.node_worked = has_peers_ ? all_worked() : Duration{};
   task.sparks_made += made.size();
   if (held_sparks_.load(std::memory_order_relaxed) > 0) held_sparks_ = 0;
   machine_.sparks().clear();
@@ -225,13 +226,19 @@ void Scheduler::note_listed(std::span<const machine::Spark> made) {
   }
 }
 
+// Other evaluators may have done most of it, in the sparks that it made. A node that waits for data does
+// none.
+Duration Scheduler::work_of(const TaskRecord& task, Duration took, Time now) const {
+  const Duration own = task.ran.load(std::memory_order_relaxed) + took;
+  if (task.sparks_made == 0 || !task.has_blocked) return own;
+  return std::min(now - task.began_at, has_peers_ ? own + all_worked() - task.node_worked : Duration::max());
+}
+
 void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took, Time now) {
   if (task.attempter != nullptr) return tasks_.end_attempt(outcome, took);
   Evaluator& self = own();
   if (task.grain) {
-    // Other evaluators may have done most of its work, in the sparks that it made.
-    const bool was_helped = task.sparks_made > 0 && task.has_blocked;
-    const Duration total = was_helped ? now - task.began_at : task.ran.load(std::memory_order_relaxed) + took;
+    const Duration total = work_of(task, took, now);
     if (total > kShortestLooking) self.next_look = {};
     self.timings.record(*task.grain, total);
     if (tasks_.stalls().on_ended(*task.grain)) held_sparks_ = 0;

@@ -177,6 +177,7 @@ class Scheduler {
   // How long its busiest evaluator has run tasks. Upkeep is paced by this, since other jobs may take most of
   // the node's time.
   [[nodiscard]] Duration worked() const;
+  [[nodiscard]] Duration all_worked() const;
   [[nodiscard]] ResultSamples::Counts result_samples() const;
   // Whether it runs anything that may be garbage.
   [[nodiscard]] bool is_speculating() const {
@@ -242,6 +243,7 @@ class Scheduler {
   void note_list(size_t length, bool is_demanded);
   void note_codes(std::span<const machine::Spark> made);
   void note_listed(std::span<const machine::Spark> made);
+  [[nodiscard]] Duration work_of(const TaskRecord& task, Duration took, Time now) const;
   void on_ended(TaskRecord& task, const machine::Outcome& outcome, Duration took, Time now);
   void share_with_long(Band band, Duration took);
   void call_loop();

@@ -51,6 +51,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   std::optional<Rank> lent_rank;     // An earlier one, from a task that waits for it.
   std::optional<Grains::Key> grain;  // Of a task that runs a spark.
   Time began_at;                     // Once it has run.
+  Duration node_worked{};            // By all evaluators, when it made its first spark.
   bool is_root = false;
   bool has_blocked = false;
   uint64_t sparks_made = 0;

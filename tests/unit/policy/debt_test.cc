@@ -40,11 +40,11 @@ TEST_F(DebtTest, AWaitForALongSparkCostsLittle) {
 
 TEST_F(DebtTest, AnyDebtIsRepaidByALongListOrForgiven) {
   lend(0ms, 1h, 0ms);
-  lend(2s, 0ms, 0ms);
+  lend(1min, 0ms, 0ms);
   EXPECT_EQ(debt_.surcharge(), 0ms);
   lend(0ms, 1h, 0ms);
   EXPECT_GT(debt_.surcharge(), 10ms);
-  debt_.book(moved_, 0, now_ + 10s);
+  debt_.book(moved_, 0, now_ + 5min);
   EXPECT_EQ(debt_.surcharge(), 0ms);
 }
 
