@@ -91,7 +91,7 @@ class Scenario {
   std::set<size_t> paused_;
   std::set<size_t> draining_;
   std::set<node::RunId> restoring_runs_;
-  size_t runs_with_dead_hosts_ = 0;
+  std::set<node::RunId> runs_with_dead_hosts_;
   size_t leaks_left_ = 0;
   size_t chores_left_ = below(2) * below(kMaxChores);
   bool is_interrupted_ = below(2) == 0;  // As a real node is by its timer, also while it evaluates ahead.
@@ -333,17 +333,21 @@ bool Scenario::on_event() {
   return observer_.on_event();
 }
 
-// A root may choose a node whose death it has yet to hear of. That restore is begun again.
+// A root may choose a node whose death it has yet to hear of, or one whose link to the last root at that
+// address has yet to break. That restore is begun again.
 void Scenario::look_for_dead_hosts() {
   const std::optional<size_t> root = cluster_.root();
   if (!root) return;
   for (const auto& [run, job] : cluster_.node(*root)->node().jobs()) {
-    if (!job->is_root() || !job->spec().has_restore() || !restoring_runs_.insert(run).second) continue;
+    if (!job->is_root() || !job->spec().has_restore()) continue;
+    if (static_cast<const node::RootJob&>(*job).director().reason_to_end().ends_with("had loaded its part"))
+      runs_with_dead_hosts_.insert(run);
+    if (!restoring_runs_.insert(run).second) continue;
     for (const std::string& bytes : job->spec().restore().hosts()) {
       const net::Peer host = net::Peer::from_bytes(bytes);
       if (!cluster_.network().alive(host.address) ||
           cluster_.network().transport(host.address).self() != host)
-        ++runs_with_dead_hosts_;
+        runs_with_dead_hosts_.insert(run);
     }
   }
 }
@@ -389,7 +393,8 @@ std::string Scenario::check_counters() const {
   if (stats.max_block_sends() > node::BlockExchange::kMaxCopies) return "a block was sent too often";
   if (faults_ == Faults::kRollbacks && shape_.keeps_recipes && shape_.answer.error != machine::kLoopMessage) {
     if (stats.restarts() > 0) return "it had a snapshot, and yet started from main";
-    if (store::counter(stats, "rollbacks") > static_cast<double>(verdict_.faults + runs_with_dead_hosts_))
+    if (store::counter(stats, "rollbacks") >
+        static_cast<double>(verdict_.faults + runs_with_dead_hosts_.size()))
       return "a snapshot led to a failure";
   }
   if (verdict_.faults > 0) return "";

@@ -198,8 +198,7 @@ void Director::on_loaded(const wire::Gathered& answer, Time now) {
   if (answer.is_interrupted() &&
       hindered_ < policy::patience_with_keepers(duration_of(source_.work_seconds()))) {
     load_obstacle_ = "a node was lost before it had loaded its part";
-    hindered_ += now - tree_.start();
-    state_ = State::kGivenBack;
+    state_ = State::kHindered;
     return;
   }
   spdlog::debug("the snapshot has been loaded");
