@@ -14,6 +14,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 USERS_LINK = ["--link-round-trip=0.3", "--link-rate=1250"]
+EXCHANGERS = 8
 Command = Callable[..., str]
 
 
@@ -72,6 +73,28 @@ def bulk_mb_s(lazuli: Path) -> float:
         return stats["graph_bytes_sent"] / 1e6 / seconds
 
 
+def exchange(lazuli: Path, length: int, rounds: int, work: int) -> dict[str, float]:
+    with cluster(lazuli, [f"--nodes={EXCHANGERS}", "--threads=4", *USERS_LINK]) as command:
+        words = [HERE / "workers/Exchange.hs", "--", 4 * EXCHANGERS]
+        command("run", *words, 1, 1, 0)
+        job = command("submit", "--time-limit=60", *words, length, rounds, work).strip()
+        command("result", "--wait", job)
+        stats: dict[str, float] = json.loads(command("status", "--json", job))["stats"]
+        return stats
+
+
+def exchange_mb_s(lazuli: Path) -> float:
+    stats = exchange(lazuli, 32768, 24, 2_000_000)
+    return stats["graph_bytes_sent"] / 1e6 / EXCHANGERS / stats["run_seconds"]
+
+
+def small_round_ms(lazuli: Path) -> float:
+    """Beyond its work."""
+    rounds = 200
+    stats = exchange(lazuli, 20, rounds, 2_000_000)
+    return 1e3 * (stats["run_seconds"] - stats["cpu_seconds"] / (4 * EXCHANGERS)) / rounds
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--lazuli", type=Path, action="append", help="may be given twice, to compare")
@@ -81,7 +104,9 @@ def main() -> None:
         "trivial job, ms": trivial_ms,
         "round trip on loopback, us": lambda lazuli: round_trip_us(lazuli, []),
         "round trip at 0.3 ms, us": lambda lazuli: round_trip_us(lazuli, USERS_LINK),
-        "bulk, MB/s": bulk_mb_s}
+        "bulk, MB/s": bulk_mb_s,
+        "exchange, MB/s a node": exchange_mb_s,
+        "round of small sparks, ms": small_round_ms}
     programs = arguments.lazuli or [HERE.parent / "build/bin/lazuli"]
     for name, measure in measures.items():
         runs = [[measure(lazuli) for lazuli in programs] for _ in range(arguments.runs)]

@@ -1,7 +1,6 @@
 #include "node/run_node.h"
 
 #include <linux/magic.h>
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -11,6 +10,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "base/freed_pages.h"
 #include "base/memory.h"
 #include "net/stop_signals.h"
 #include "node/crash_record.h"
@@ -20,6 +20,7 @@
 namespace lazuli::node {
 namespace {
 
+constexpr size_t kKeptMessageBytes = size_t{8} << 20;
 constexpr Duration kDrainTime = 2s;
 constexpr Duration kLastSnapshotTime = 25s;
 constexpr Duration kFarewellTime = 200ms;
@@ -124,18 +125,10 @@ NodeCounters counters_of(const Node& node) {
   return counters;
 }
 
-// Otherwise glibc gives back the pages of each burst of large messages, and the next takes a fault on each.
-void keep_message_pages() {
-  constexpr int kLeastMappedBytes = 2 << 20;
-  constexpr int kKeptBytes = 8 << 20;
-  mallopt(M_MMAP_THRESHOLD, kLeastMappedBytes);
-  mallopt(M_TRIM_THRESHOLD, kKeptBytes);
-}
-
 }  // namespace
 
 void run_node(const NodeOptions& options, Zygote& zygote) {
-  keep_message_pages();
+  keep_freed_pages(kKeptMessageBytes);
   WorkerProcesses workers(zygote, net::kServerStuckAfter, options.data_dir);
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,

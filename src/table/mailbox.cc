@@ -1,9 +1,9 @@
 #include "table/mailbox.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 #include <climits>
+
+#include "base/freed_pages.h"
 
 namespace lazuli::table {
 namespace {
@@ -105,19 +105,13 @@ void Mailbox::close(uint64_t exchange) {
   drop(exchange);
 }
 
-// The next exchange will have about as much mail. So glibc should not give its pages back, only to take a
-// fault on each. Nothing counts those that it keeps, until a full node trims them.
+// The next exchange will have about as much mail.
 void Mailbox::keep_pages() {
   constexpr size_t kLeastMailBytes = size_t{1} << 20;
   constexpr size_t kKeptPerMail = 4;  // Letters also leave, and are copied on the way.
   constexpr size_t kLimitPerKept = 4;
-  constexpr int kLeastMappedBytes = 4 << 20;
-  const size_t wanted_bytes =
-      std::min({kKeptPerMail * std::bit_floor(bytes()), stock_.limit_bytes / kLimitPerKept, size_t{INT_MAX}});
-  if (bytes() < kLeastMailBytes || wanted_bytes <= kept_bytes_) return;
-  kept_bytes_ = wanted_bytes;
-  mallopt(M_MMAP_THRESHOLD, kLeastMappedBytes);  // Setting the other stops this one from adapting.
-  mallopt(M_TRIM_THRESHOLD, static_cast<int>(kept_bytes_));
+  if (bytes() >= kLeastMailBytes)
+    keep_freed_pages(std::min(kKeptPerMail * std::bit_floor(bytes()), stock_.limit_bytes / kLimitPerKept));
 }
 
 void Mailbox::shed() {

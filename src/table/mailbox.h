@@ -86,7 +86,6 @@ class Mailbox {
   std::map<uint64_t, Box> boxes_;
   std::deque<uint64_t> closed_;  // The latest.
   uint64_t uses_ = 0;
-  size_t kept_bytes_ = 0;
 };
 
 }  // namespace lazuli::table

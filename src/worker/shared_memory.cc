@@ -28,7 +28,7 @@ bool LoopBell::sleep(Time deadline) {
 }
 
 Descriptor SharedMemory::make_file() {
-  constexpr rlim_t kMostBytes = rlim_t{1} << 20;
+  constexpr rlim_t kMostBytes = rlim_t{4} << 20;
   constexpr rlim_t kLeastBytes = 4096;
   static_assert(sizeof(Head) <= kLeastBytes / 2);
   rlimit limit{};  // It counts for a file in memory too.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/freed_pages.h"
 #include "graph/regions/decoder.h"
 #include "graph/tables.h"
 
@@ -403,6 +404,9 @@ void Regions::cut_off_unreached(const heap::Collector& collector) {
 
 void Regions::sweep(const heap::Collector& collector) {
   if (!collector.is_major()) return;
+  // The next round will have about as many.
+  if (bytes_ > kLeastGrowthBytes)
+    keep_freed_pages(std::min(2 * bytes_, tables_.heap.limit_bytes() / kLimitPerSealed));
   const auto is_cut_off = [](const Region* region) { return region->is_cut_off.load(); };
   for (auto& [number, family] : families_) std::erase_if(family.members, is_cut_off);
   std::erase_if(all_, [&](const std::unique_ptr<Region>& region) {
